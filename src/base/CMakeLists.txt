@@ -1,0 +1,1 @@
+tidemark_layer(base fmt::fmt OpenSSL::Crypto isal Threads::Threads)

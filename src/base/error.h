@@ -1,0 +1,52 @@
+// Expected failures (bad input, bad bytes, a failing disk) throw Error. Broken invariants abort.
+#pragma once
+
+#include <fmt/format.h>
+
+#include <cstdint>
+#include <stdexcept>
+#include <string>
+#include <string_view>
+#include <utility>
+
+namespace tidemark {
+
+enum class Code : uint8_t {
+  kInvalid,  // a malformed or refused request, file or option
+  kIo,       // a failed read, write or sync
+  kNoSpace,
+  kCorrupt,
+  kReadOnly,
+  kLoading,
+  kConflict,
+  kTimeout,
+  kExpired,
+  kAbandoned,
+  kFenced,
+  kNoAuth,
+};
+
+// The word that begins an error reply, such as CORRUPT.
+std::string_view code_name(Code code);
+
+class Error : public std::runtime_error {
+ public:
+  Error(Code code, const std::string& message) : std::runtime_error(message), code_(code) {}
+  [[nodiscard]] Code code() const { return code_; }
+
+ private:
+  Code code_;
+};
+
+template <class... Args>
+[[noreturn]] void fail(Code code, fmt::format_string<Args...> format, Args&&... args) {
+  throw Error(code, fmt::format(format, std::forward<Args>(args)...));
+}
+
+[[noreturn]] void abort_on_bug(const char* condition, const char* file, int line);
+
+}  // namespace tidemark
+
+// Active in release builds too. Never for bytes that came from a disk, a peer or a client.
+#define TIDEMARK_CHECK(condition) \
+  ((condition) ? static_cast<void>(0) : ::tidemark::abort_on_bug(#condition, __FILE__, __LINE__))

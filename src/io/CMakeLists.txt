@@ -1,0 +1,1 @@
+tidemark_layer(io tidemark_base Boost::headers)

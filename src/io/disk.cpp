@@ -1,0 +1,22 @@
+#include "io/disk.h"
+
+namespace tidemark {
+
+std::string read_file(Disk& disk, const Path& path) {
+  const auto file = disk.open(path, Open::kRead);
+  std::string content(file->size(), '\0');
+  content.resize(file->read(0, content));
+  return content;
+}
+
+void replace_file(Disk& disk, const Path& path, Bytes content) {
+  const Path temporary = Path(path) += ".new";
+  disk.remove(temporary);
+  const auto file = disk.open(temporary, Open::kCreate);
+  file->write(0, content);
+  file->sync();
+  disk.rename(temporary, path);
+  disk.sync_directory(disk.canonical(path).parent_path());
+}
+
+}  // namespace tidemark

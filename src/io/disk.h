@@ -1,0 +1,63 @@
+// The file system, passed in so that production logic also runs on a simulated disk.
+// Every call is thread-safe, and throws Error: kNoSpace for a full disk, otherwise kIo.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/bytes.h"
+
+namespace tidemark {
+
+using Path = std::filesystem::path;
+
+class File {
+ public:
+  virtual ~File() = default;
+  // Fills `into`, except at the end of the file. Returns the bytes read.
+  virtual size_t read(uint64_t offset, std::span<char> into) = 0;
+  // Writes all of it. After a failure any part may have been written.
+  virtual void write(uint64_t offset, Bytes bytes) = 0;
+  // Makes the content and size durable. After a failure, earlier writes may be readable yet never reach
+  // the disk, even if a later sync succeeds.
+  virtual void sync() = 0;
+  virtual uint64_t size() = 0;
+  virtual void truncate(uint64_t size) = 0;
+  // Gives a range back to the file system, if it can take it. The range's content is then undefined.
+  virtual void discard(uint64_t offset, uint64_t size) = 0;
+  // A hint, which does not wait, that the range will be read soon.
+  virtual void prefetch(uint64_t offset, uint64_t size) = 0;
+  // Takes the file's exclusive lock until it is closed. False if another holder has it.
+  virtual bool try_lock() = 0;
+};
+
+enum class Open : uint8_t { kRead, kExisting, kCreate /* if missing, with mode 0600; never truncates */ };
+
+// Creating, renaming or removing a file is durable only after sync_directory.
+class Disk {
+ public:
+  virtual ~Disk() = default;
+  virtual std::unique_ptr<File> open(const Path& path, Open mode) = 0;
+  virtual bool exists(const Path& path) = 0;
+  // The names in a directory, sorted.
+  virtual std::vector<std::string> list(const Path& directory) = 0;
+  // With its parents, durably.
+  virtual void make_directory(const Path& directory) = 0;
+  virtual void sync_directory(const Path& directory) = 0;
+  virtual void rename(const Path& from, const Path& to) = 0;
+  // Does nothing if the file is missing.
+  virtual void remove(const Path& path) = 0;
+  // Absolute and free of links, whether or not it exists.
+  virtual Path canonical(const Path& path) = 0;
+  virtual uint64_t free_bytes(const Path& directory) = 0;
+};
+
+std::string read_file(Disk& disk, const Path& path);
+// Atomic and durable: after a crash the file has its old content or the new.
+void replace_file(Disk& disk, const Path& path, Bytes content);
+
+}  // namespace tidemark

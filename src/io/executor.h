@@ -1,0 +1,33 @@
+// Where logic runs. Real executors own threads; a simulation runs every task on one, in a seeded order.
+// So a task never sleeps or waits for another task: it does a bounded piece of work and posts the rest.
+#pragma once
+
+#include <functional>
+
+#include "io/environment.h"
+
+namespace tidemark {
+
+using Task = std::move_only_function<void()>;
+
+class Executor {
+ public:
+  // Waits for running tasks, and drops the others.
+  virtual ~Executor() = default;
+  virtual void post(Task task) = 0;
+  virtual void post_after(Duration delay, Task task) = 0;
+  // As the destructor, but the executor stays valid and drops what is posted later. Stop all of a node's
+  // executors before destroying anything that their tasks use.
+  virtual void stop() = 0;
+};
+
+class Scheduler {
+ public:
+  virtual ~Scheduler() = default;
+  // With one thread, tasks run one at a time in the order posted. Threads start when first needed.
+  virtual std::unique_ptr<Executor> make_executor(std::string_view name, unsigned threads) = 0;
+};
+
+Scheduler& system_scheduler();
+
+}  // namespace tidemark

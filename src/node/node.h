@@ -1,0 +1,40 @@
+// A running primary or follower, as the client protocols see it. Every call is thread-safe and returns
+// promptly. Callbacks run once, on any thread, perhaps before the call returns, and must not block.
+#pragma once
+
+#include <expected>
+#include <functional>
+#include <vector>
+
+#include "io/environment.h"
+#include "store/commit.h"
+#include "store/snapshot.h"
+
+namespace tidemark {
+
+struct NodeStatus;
+
+class Node {
+ public:
+  virtual ~Node() = default;
+
+  // The version to read at; its label has the restore id. Throws kLoading or kFenced.
+  virtual SnapshotPtr view() = 0;
+  // Keeps view() readable through pinned() for `ttl`. Throws kNoSpace if the budget for old pages is spent.
+  virtual SnapshotPtr pin(Duration ttl) = 0;
+  // Throws kExpired.
+  virtual SnapshotPtr pinned(Version version) = 0;
+  // Ends with a version at or past the one given, or with kTimeout, kAbandoned or kFenced.
+  virtual void wait_version(Version version, Duration timeout,
+                            std::move_only_function<void(std::expected<Label, Error>)> done) = 0;
+
+  // Each commit stands alone. They take effect in the order of the calls, and have a result each.
+  // The caller bounds how much it has outstanding.
+  virtual void commit(std::vector<Commit> commits,
+                      std::move_only_function<void(std::vector<CommitResult>)> done) = 0;
+
+  // Always answers. The fleet's rows are left out unless asked for.
+  virtual NodeStatus status(bool with_fleet) = 0;
+};
+
+}  // namespace tidemark

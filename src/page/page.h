@@ -1,0 +1,131 @@
+// A page in memory: a small header, followed by the page's image as docs/format.md lays it out.
+// Once a snapshot can reach a page, its hashed bytes never change.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <span>
+
+#include "page/cell.h"
+#include "page/geometry.h"
+
+namespace tidemark {
+
+class alignas(64) Page {
+ public:
+  // Leaves are level 0. The pages of a large value have this level.
+  static constexpr unsigned kValueLevel = 255;
+
+  [[nodiscard]] unsigned level() const { return layout().level; }
+  [[nodiscard]] bool is_leaf() const { return level() == 0; }
+  // The cells of a leaf, or the children of an interior page.
+  [[nodiscard]] size_t count() const { return is_leaf() ? layout().keys : layout().refs; }
+  [[nodiscard]] Key key(size_t index) const;
+  [[nodiscard]] Version stamp(size_t index) const;
+  [[nodiscard]] Cell cell(size_t index) const;
+  void append_cells(Cells& out) const;
+
+  // Every page that this one points to: children, large values, or parts of a large value.
+  [[nodiscard]] size_t ref_count() const { return layout().refs; }
+  [[nodiscard]] Ref ref(size_t index) const;
+
+  // In a leaf, the first cell at or after `key`, or count().
+  [[nodiscard]] size_t lower_bound(Bytes key) const;
+  // In an interior page, the child whose range holds `key`.
+  [[nodiscard]] size_t child_for(Bytes key) const;
+  // The range of a child, given this page's own.
+  [[nodiscard]] KeyRange child_range(size_t index, const KeyRange& own) const;
+
+  // In a page of a large value, the bytes that follow those of its parts.
+  [[nodiscard]] Bytes value_bytes() const;
+
+  [[nodiscard]] size_t size() const { return size_; }
+  [[nodiscard]] size_t used_bytes() const { return layout().end + ref_count() * sizeof(Ref); }
+  // Computed on first use. Thread-safe.
+  [[nodiscard]] const Digest& hash() const;
+
+ private:
+  friend class PageWriter;
+  friend class PagePool;
+  friend class PageHandle;
+  friend class PageImage;
+
+  struct Layout {
+    uint32_t checksum;  // local; the hash covers what follows it
+    uint16_t level;
+    uint16_t keys;
+    uint16_t refs;
+    uint16_t prefix;
+    uint16_t end;
+    uint16_t unused;
+  };
+  static constexpr uint16_t kLargeFlag = 0x8000;
+  static constexpr unsigned kStampBits = 53;
+
+  explicit Page(uint32_t size) : size_(size) {}
+  [[nodiscard]] char* image() const { return const_cast<char*>(reinterpret_cast<const char*>(this + 1)); }
+  [[nodiscard]] Layout& layout() const { return *reinterpret_cast<Layout*>(image()); }
+  [[nodiscard]] Bytes prefix() const { return {image() + sizeof(Layout), layout().prefix}; }
+  [[nodiscard]] char* slots() const { return image() + sizeof(Layout) + layout().prefix; }
+  [[nodiscard]] char* cell_area() const { return slots() + size_t{2} * layout().keys; }
+  [[nodiscard]] uint16_t slot(size_t index) const { return load_fixed<uint16_t>(slots() + 2 * index); }
+  [[nodiscard]] size_t cell_end(size_t index) const { return slot(index) & ~kLargeFlag; }
+  [[nodiscard]] size_t cell_start(size_t index) const { return index == 0 ? 0 : cell_end(index - 1); }
+  [[nodiscard]] Bytes suffix(size_t index) const;
+  [[nodiscard]] Ref* refs() const { return reinterpret_cast<Ref*>(image() + size_) - ref_count(); }
+  [[nodiscard]] Cell leaf_cell(size_t index, size_t ref_index) const;
+  [[nodiscard]] size_t keys_before(Bytes key, bool or_equal) const;
+
+  enum class Hashing : uint8_t { kNotYet, kStoring, kDone };
+  mutable Digest hash_{};
+  mutable std::atomic<Hashing> hashing_ = Hashing::kNotYet;
+  mutable std::atomic<uint32_t> holders_ = 1;
+  uint32_t size_;
+
+ public:
+  // The store's bookkeeping.
+  mutable std::atomic<bool> recently_used = false;
+  mutable std::atomic<uint64_t> saved_where = 0;  // as Ref::where, once a checkpoint has written the page
+  uint64_t maker = 0;                             // the edit that made the page, which alone may change it
+};
+
+static_assert(sizeof(Page) == 64 && sizeof(Ref) == 48);
+
+// Keeps a page in memory. A borrowed page is kept by the snapshot that it was reached from.
+class PageHandle {
+ public:
+  PageHandle() = default;
+  static PageHandle borrow(const Page* page) { return {page, false}; }
+  static PageHandle adopt(const Page* page) { return {page, true}; }
+  static PageHandle share(const Page* page) {
+    page->holders_.fetch_add(1, std::memory_order_relaxed);
+    return adopt(page);
+  }
+  PageHandle(const PageHandle& other) : PageHandle(other.owned_ ? share(other.page_) : borrow(other.page_)) {}
+  PageHandle(PageHandle&& other) noexcept
+      : page_(std::exchange(other.page_, nullptr)), owned_(std::exchange(other.owned_, false)) {}
+  PageHandle& operator=(PageHandle other) noexcept {
+    std::swap(page_, other.page_);
+    std::swap(owned_, other.owned_);
+    return *this;
+  }
+  ~PageHandle() {
+    if (owned_) release(page_);
+  }
+
+  static void release(const Page* page);
+  const Page& operator*() const { return *page_; }
+  const Page* operator->() const { return page_; }
+  [[nodiscard]] const Page* get() const { return page_; }
+  explicit operator bool() const { return page_ != nullptr; }
+
+ private:
+  PageHandle(const Page* page, bool owned) : page_(page), owned_(owned) {}
+  const Page* page_ = nullptr;
+  bool owned_ = false;
+};
+
+// The bytes that a page of these cells, in ascending order, would use.
+size_t encoded_size(unsigned level, std::span<const Cell> cells);
+
+}  // namespace tidemark

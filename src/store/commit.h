@@ -1,0 +1,59 @@
+// The operations of one commit, held in the encoding that the log uses.
+#pragma once
+
+#include <array>
+#include <optional>
+#include <string>
+
+#include "base/bytes.h"
+#include "page/ref.h"
+
+namespace tidemark {
+
+constexpr size_t kMaxCommitBytes = size_t{64} << 20;  // of keys and values
+
+struct Operation {
+  enum class Kind : uint8_t { kPut, kErase, kEraseRange, kRequire, kRequireAbsent };
+  Kind kind;
+  Bytes key;    // or a range's start
+  Bytes value;  // or a range's end
+};
+
+using CommitId = std::array<uint64_t, 2>;
+
+// Adding an operation throws Error(kInvalid) if it breaks a size limit.
+class Commit {
+ public:
+  void put(Bytes key, Bytes value) { add({Operation::Kind::kPut, key, value}); }
+  void erase(Bytes key) { add({Operation::Kind::kErase, key, {}}); }
+  // From `start` up to but not including `end`. An empty bound is open.
+  void erase_range(Bytes start, Bytes end) { add({Operation::Kind::kEraseRange, start, end}); }
+  // Conditions see the operations before them. If one fails, the commit fails with kConflict.
+  void require(Bytes key, Bytes value) { add({Operation::Kind::kRequire, key, value}); }
+  void require_absent(Bytes key) { add({Operation::Kind::kRequireAbsent, key, {}}); }
+  void add(const Operation& operation);
+  // A commit whose token the store remembers gets its first version again, and changes nothing.
+  void set_id(Bytes token);
+
+  [[nodiscard]] const std::optional<CommitId>& id() const { return id_; }
+  [[nodiscard]] Bytes encoded() const { return encoded_; }
+  [[nodiscard]] bool has_conditions() const { return has_conditions_; }
+
+ private:
+  std::string encoded_;
+  std::optional<CommitId> id_;
+  size_t payload_bytes_ = 0;
+  bool has_conditions_ = false;
+};
+
+// Takes the next operation from a reader over Commit::encoded().
+Operation read_operation(ByteReader& reader);
+
+struct CommitResult {
+  Version version = 0;
+  std::optional<Error> error;  // if set, nothing of the commit happened
+  // For each erase operation in order, '1' if the key was there, else '0'. Empty for a repeated id.
+  std::string erased;
+};
+
+}  // namespace tidemark

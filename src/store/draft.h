@@ -1,0 +1,44 @@
+// A tree that is being built, bottom-up, beside the store's newest version. No reader sees any of it until
+// the store adopts its root. One thread at a time uses a draft.
+#pragma once
+
+#include <span>
+
+#include "store/snapshot.h"
+
+namespace tidemark {
+
+struct Target {
+  Ref root;
+  Label label;  // its version is never below the store's
+};
+
+// New pages may point to the draft's own pages and to the base's, each from one parent. A Ref taken from the
+// base keeps its birth. The store works out which pages the finished tree leaves unused.
+class Draft {
+ public:
+  virtual ~Draft() = default;
+  [[nodiscard]] virtual const Snapshot& base() const = 0;
+  // Loads the draft's pages and the base's.
+  [[nodiscard]] virtual const PageSource& pages() const = 0;
+
+  // Throws Error(kCorrupt) if the cells cannot be a page. `held` may name a page of the base, which is
+  // returned in place of a new one if it is sound and the same in every way.
+  virtual Ref add_page(unsigned level, std::span<const Cell> cells, Version birth,
+                       const Ref* held = nullptr) = 0;
+  // The pages of a value for which Geometry::is_large holds. `held` is as above.
+  virtual Ref add_value(Bytes value, Version birth, const Ref* held = nullptr) = 0;
+};
+
+// A draft whose pages go straight into free places of the data file, so that it can be of any size.
+// After Error(kNoSpace) from any call, earlier Refs stay valid and the call can be repeated.
+class Staging : public Draft {
+ public:
+  // Makes the pages so far durable, with the caller's note of where it is, which may hold their Refs.
+  virtual void save(Bytes progress) = 0;
+  // The last note saved, also after a restart. Empty at first.
+  [[nodiscard]] virtual Bytes progress() const = 0;
+  [[nodiscard]] virtual uint64_t staged_bytes() const = 0;
+};
+
+}  // namespace tidemark

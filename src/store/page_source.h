@@ -1,0 +1,31 @@
+#pragma once
+
+#include <string>
+
+#include "page/page.h"
+
+namespace tidemark {
+
+enum class Access : uint8_t {
+  kKeep,        // keep the page cached
+  kOnce,        // for long walks: use the cache, but do not push hot pages out of it
+  kCachedOnly,  // throw NotCached instead of reading the disk
+  kFromDisk,    // read and check the stored copy, even if the page is cached
+};
+
+struct NotCached {};
+
+// Gives pages for Refs. Every page from disk is checked against its Ref; a bad one throws Error(kCorrupt).
+class PageSource {
+ public:
+  virtual ~PageSource() = default;
+  [[nodiscard]] virtual PageHandle load(const Ref& ref, Access access) const = 0;
+  // Starts reading the page, unless it is in memory, and does not wait.
+  virtual void prefetch(const Ref& ref) const = 0;
+  [[nodiscard]] virtual Geometry geometry() const = 0;
+
+  // The value of a leaf's cell: the cell's own bytes, or `buffer` after reading a large value into it.
+  Bytes value(const Cell& cell, std::string& buffer, Access access) const;
+};
+
+}  // namespace tidemark

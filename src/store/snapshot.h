@@ -1,0 +1,60 @@
+// One exact version of the database. It is immutable and thread-safe. While it is held, none of its pages is
+// reused, so it costs at most one copy of what changes meanwhile. Release it before its Store.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "store/page_source.h"
+
+namespace tidemark {
+
+// What names a version, and is made durable and swapped together with its root.
+struct Label {
+  Version version = 0;
+  uint64_t commit_time_ms = 0;
+  uint64_t restore_id = 0;
+  // Opaque to the store, which carries it from commit to commit: the layers above keep history here.
+  std::shared_ptr<const std::string> annex = std::make_shared<const std::string>();
+};
+
+enum class Direction : uint8_t { kForward, kBackward };
+
+// Returns whether to go on. The bytes are valid during the call.
+using Visitor = std::function<bool(Bytes key, Bytes value)>;
+
+class PageFile;
+class Lease;
+
+class Snapshot {
+ public:
+  Snapshot(PageFile& file, const Ref& root, Label label, std::shared_ptr<Lease> lease);
+  Snapshot(const Snapshot&) = delete;
+  ~Snapshot();
+
+  [[nodiscard]] const Label& label() const { return label_; }
+  [[nodiscard]] Version version() const { return label_.version; }
+  [[nodiscard]] const Ref& root() const { return root_; }
+  // The first call hashes the pages that are new since the last version hashed.
+  [[nodiscard]] Digest root_hash() const { return hash_of(root_); }
+  // Valid for the Refs reached from root(), while this snapshot is held.
+  [[nodiscard]] const PageSource& pages() const;
+
+  [[nodiscard]] std::optional<std::string> get(Bytes key, Access access = Access::kKeep) const;
+  void scan(const KeyRange& range, Direction direction, const Visitor& visit,
+            Access access = Access::kOnce) const;
+  // Loads the leaf that holds `key`, so that a commit need not wait for it. Ignores damage.
+  // With kCachedOnly, returns false if that would need the disk.
+  bool warm(Bytes key, Access access) const;
+
+ private:
+  PageFile& file_;
+  Ref root_;
+  Label label_;
+  std::shared_ptr<Lease> lease_;
+};
+
+using SnapshotPtr = std::shared_ptr<const Snapshot>;
+
+}  // namespace tidemark

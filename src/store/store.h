@@ -1,0 +1,133 @@
+// A durable copy-on-write B+tree in one directory. It has no threads and knows nothing of the network.
+// Every call is thread-safe. Changes go to the tip; sync() makes the tip durable, and only then current.
+// After a failed write or sync, other than for lack of space, every change throws and reads go on.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "io/environment.h"
+#include "store/commit.h"
+#include "store/draft.h"
+
+namespace tidemark {
+
+struct StoreOptions {
+  size_t cache_bytes = size_t{512} << 20;  // covers cached and unsaved pages
+  // A checkpoint is due after this long, after this much log, or when half the cache is unsaved.
+  Duration checkpoint_interval = std::chrono::seconds(20);
+  uint64_t checkpoint_log_bytes = uint64_t{128} << 20;
+  uint64_t log_segment_bytes = uint64_t{8} << 20;
+  size_t pages_per_checkpoint_step = 512;
+  size_t commit_id_window = 1'000'000;
+
+  // Rebuilds a logged step during recovery, from the payload that apply_step was given.
+  std::function<Target(Draft& draft, Bytes payload)> replay_step;
+  // Whether to open at the last good version when the log is damaged or cannot be replayed, instead of
+  // throwing kCorrupt. Versions that were shown may then be missing: see StoreStats::log_abandoned.
+  bool abandon_damaged_log = false;
+  // Called with each durable snapshot just before it becomes current, one call at a time. If it throws, the
+  // snapshot does not become current until a later sync().
+  std::function<void(const Snapshot&)> before_publish;
+};
+
+struct StoreStats {
+  uint64_t file_bytes = 0;
+  uint64_t used_bytes = 0;  // by the last checkpoint
+  uint64_t log_bytes = 0;
+  uint64_t cached_bytes = 0;
+  uint64_t unsaved_bytes = 0;
+  uint64_t held_memory_bytes = 0;  // kept only for old snapshots, a running checkpoint's included
+  uint64_t held_disk_bytes = 0;    // likewise
+  uint64_t pages_read = 0;
+  uint64_t pages_written = 0;
+  uint64_t bad_page_reads = 0;
+  uint64_t checkpoints = 0;
+  bool log_abandoned = false;
+  bool out_of_space = false;  // the last attempt to write found the disk full
+  std::string failure;        // why writes have stopped, if they have
+};
+
+// A page of the current version that cannot be read. A bad page of a large value counts as its leaf's.
+struct Damage {
+  KeyRange range;
+  Version birth = 0;
+  Digest hash{};
+};
+
+struct VerifyReport {
+  uint64_t pages = 0;
+  uint64_t keys = 0;
+  uint64_t key_value_bytes = 0;
+  std::vector<std::string> problems;  // empty if the store is sound
+};
+
+class Store {
+ public:
+  // Makes an empty tree, born at the label's version. Refuses a directory that holds a store.
+  static void create(Environment environment, const Path& directory, Geometry geometry, const Label& label);
+  static bool exists(Disk& disk, const Path& directory);
+  // Removes a closed store's files, and no others.
+  static void destroy(Disk& disk, const Path& directory);
+
+  // Locks the directory and recovers. Throws kInvalid if it is locked, foreign or of an unknown format.
+  Store(Environment environment, const Path& directory, StoreOptions options);
+  // Writes nothing, so it is as safe as a crash. Call checkpoint() first for a quick next start.
+  ~Store();
+
+  [[nodiscard]] SnapshotPtr current() const;
+  [[nodiscard]] Geometry geometry() const;
+  [[nodiscard]] StoreStats stats() const;
+
+  // Applies the commits in order, each with its own version, and writes them to the log as one record.
+  // No result, not even a conflict, may be reported before a later sync() returns. If this throws, none
+  // happened.
+  std::vector<CommitResult> commit(std::span<const Commit> commits);
+  // Moves the tip to a tree that `build` makes in memory, and logs `payload`, from which
+  // StoreOptions::replay_step can make it again. If `build` throws, it leaves no trace.
+  void apply_step(Bytes payload, const std::function<Target(Draft&)>& build);
+  // Gives the tip's tree another label, whose version is no lower. For a new epoch, a jump or a restore.
+  void relabel(const Label& label);
+  // Returns the new current snapshot. Further changes can be made while it waits for the disk.
+  SnapshotPtr sync();
+
+  // The staged tree, resumed if there is one, else begun after a checkpoint. The reference is valid until it
+  // is finished or discarded. A commit, step or graft discards it, and must not run while it is in use.
+  Staging& stage();
+  [[nodiscard]] bool has_staging() const;
+  // Makes the target durable and current. The caller has checked its root hash. Can be repeated after
+  // kNoSpace.
+  SnapshotPtr finish_staging(const Target& target);
+  void discard_staging();
+
+  // Does a bounded piece of a checkpoint, if one is due or running, and frees what old snapshots have let go.
+  // Returns whether to call again at once; otherwise call every few tens of milliseconds. Failures go to
+  // stats().
+  bool maintain();
+  // Whether changes should wait for maintain(), because unsaved pages fill the cache.
+  [[nodiscard]] bool needs_checkpoint_first() const;
+  // Saves the tip and empties the log before returning.
+  void checkpoint();
+
+  // Rereads about this many stored pages, going on from the last call. Returns true when a pass ends.
+  bool scrub(size_t pages);
+  // Reads, commits and scrub() note damage themselves. Other walks name a key whose path threw kCorrupt.
+  void suspect(Bytes key);
+  // What has been noted and is still damaged, in key order.
+  std::vector<Damage> damage();
+  // Puts the subtree that `build` makes in the damaged page's place, if it has that page's hash, else throws
+  // kCorrupt. The version stays the same. It is current after sync(), and durable after the next checkpoint.
+  void graft(const Damage& damage, const std::function<Ref(Draft&)>& build);
+
+  // Checks every page, the tree's structure, and that each place is used or free exactly once.
+  // Writes nothing. No change may run meanwhile.
+  VerifyReport verify();
+
+ private:
+  class Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace tidemark
