@@ -1,0 +1,88 @@
+// Links between the nodes of one database, passed in so that fleet logic also runs on a simulated network.
+// A link opens only once both ends have proved a token of the same database. Revocation is the caller's job.
+//
+// Every link and listener belongs to the one-thread Executor that it was given. Its events run there, never
+// inside a call, and it is used and destroyed only there (also from its own event), or after that executor
+// has stopped. None comes after it is destroyed. Destroy links and listeners before their executor and their
+// Network. A link has no thread of its own.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "history/credentials.h"
+#include "io/executor.h"
+
+namespace tidemark {
+
+// Immutable, so that one buffer can be queued on many links.
+using Message = std::shared_ptr<const std::string>;
+
+constexpr size_t kMaxMessageBytes = size_t{20} << 20;
+
+struct LinkEvents {
+  // Only for a dialled link; an accepted one is open already.
+  std::function<void()> opened;
+  // Whole messages, in the order sent.
+  std::function<void(Message)> received;
+  // Answers notify_when_drained.
+  std::function<void()> drained;
+  // The last event. kNoAuth: a token was refused, by either end. kTimeout: no handshake in time.
+  // kCorrupt: not this protocol, or an oversized message. kIo: anything else, the peer's close included.
+  std::function<void(const Error&)> closed;
+};
+
+// Counted below TLS, so with its handshake and framing. They move while a long message is in transit.
+struct WireBytes {
+  uint64_t sent = 0;
+  uint64_t received = 0;
+};
+
+// A link that goes silent stays open: the caller's heartbeats find that out.
+class Link {
+ public:
+  // Closes. What was sent just before, such as a refusal, still gets a few seconds to leave.
+  virtual ~Link() = default;
+
+  // Begins the events. Call it once. Events that are not needed may be empty.
+  virtual void start(LinkEvents events) = 0;
+  // Queues without limit, also before the link opens. Ignored once it has closed.
+  virtual void send(Message message) = 0;
+  // Queued and not yet taken by the kernel, which holds little more than what is in flight.
+  [[nodiscard]] virtual size_t unsent_bytes() const = 0;
+  // Asks for one `drained` event, as soon as unsent_bytes() is at most `bytes`.
+  virtual void notify_when_drained(size_t bytes) = 0;
+  // No `received` event runs while paused, and the peer is soon held up. `closed` waits its turn as well.
+  virtual void pause_reading() = 0;
+  virtual void resume_reading() = 0;
+
+  // Valid once open.
+  [[nodiscard]] virtual const Identity& peer() const = 0;
+  // host:port. The numeric address once open.
+  [[nodiscard]] virtual std::string peer_address() const = 0;
+  [[nodiscard]] virtual WireBytes wire_bytes() const = 0;
+};
+
+class Listener {
+ public:
+  // Links that were handed over stay open.
+  virtual ~Listener() = default;
+  // With the port that was chosen, if 0 was asked for.
+  [[nodiscard]] virtual std::string address() const = 0;
+};
+
+// One node's way onto the network, with its token. Calls are thread-safe. Addresses are host:port.
+class Network {
+ public:
+  virtual ~Network() = default;
+  // Throws kInvalid or kIo if it cannot listen there.
+  virtual std::unique_ptr<Listener> listen(const std::string& address, Executor& executor,
+                                           std::function<void(std::unique_ptr<Link>)> accepted) = 0;
+  // Never throws or waits: a failure, a bad address included, is a `closed` event.
+  virtual std::unique_ptr<Link> dial(const std::string& address, Executor& executor) = 0;
+  // Over every link so far.
+  [[nodiscard]] virtual WireBytes wire_bytes() const = 0;
+};
+
+}  // namespace tidemark

@@ -1,0 +1,95 @@
+// Who may sign versions, and who may join the fleet. The primary's key is the only authority. Nothing here
+// expires or reads a clock. All of it is cheap to copy, and thread-safe while unchanged.
+#pragma once
+
+#include <array>
+#include <set>
+#include <string>
+
+#include "base/bytes.h"
+#include "io/environment.h"
+
+namespace tidemark {
+
+using Signature = std::array<uint8_t, 64>;
+
+// The Ed25519 public key of a database.
+struct PublicKey {
+  std::array<uint8_t, 32> bytes{};
+
+  // `purpose` is a fixed word for each kind of message, so that no signature serves for another kind.
+  [[nodiscard]] bool verify(std::string_view purpose, Bytes message, const Signature& signature) const;
+  bool operator==(const PublicKey&) const = default;
+};
+
+// What a link has proved about a node.
+struct Identity {
+  std::string name;         // of its token, which a group of followers may share
+  uint64_t token_id = 0;    // tells apart tokens of one name
+  bool is_primary = false;  // it holds the primary's key itself, which no token can claim
+};
+
+// The content of a token file: a certificate from the primary, its private key, and the database's key.
+class Token {
+ public:
+  // Throws kInvalid, with the cause, unless the parts are whole and belong together.
+  static Token parse(Bytes text);
+
+  // Secret. PEM blocks: this node's certificate, the authority's certificate, this node's key.
+  [[nodiscard]] const std::string& text() const { return text_; }
+  [[nodiscard]] const PublicKey& database_key() const { return database_key_; }
+  [[nodiscard]] const Identity& identity() const { return identity_; }
+
+ private:
+  Token() = default;
+
+  std::string text_;
+  PublicKey database_key_;
+  Identity identity_;
+};
+
+// The content of primary.key.
+class PrimaryKey {
+ public:
+  static PrimaryKey generate(Random& random);
+  // Throws kInvalid.
+  static PrimaryKey parse(Bytes text);
+
+  // Secret.
+  [[nodiscard]] std::string text() const;
+  [[nodiscard]] const PublicKey& public_key() const { return public_key_; }
+  [[nodiscard]] Signature sign(std::string_view purpose, Bytes message) const;
+
+  // Throws kInvalid unless the name is 1 to 64 letters, digits, dots, dashes or underscores.
+  [[nodiscard]] Token issue(std::string_view name, Random& random) const;
+  // What the primary itself shows on fleet links. It holds this key, so it is never written anywhere.
+  [[nodiscard]] Token own_token() const;
+
+ private:
+  using Secret = std::array<uint8_t, 32>;
+  explicit PrimaryKey(const Secret& secret);
+
+  Secret secret_;
+  PublicKey public_key_;
+};
+
+// The token names that may no longer join. Each entry is signed by itself and the list only grows, so lists
+// merge in any order, and neither a relay nor a primary restored from an old backup can take an entry back.
+class Revocations {
+ public:
+  // Covers every token of that name, for good. Throws kInvalid for a name that no token can have.
+  void revoke(std::string_view name, const PrimaryKey& key);
+  // Takes in another list's encode(), and returns whether this one grew. Throws kCorrupt, having changed
+  // nothing, if any entry is malformed or not signed by `key`.
+  bool merge(Bytes encoded, const PublicKey& key);
+
+  [[nodiscard]] bool covers(const Identity& identity) const;
+  [[nodiscard]] const std::set<std::string, std::less<>>& names() const { return names_; }
+  [[nodiscard]] std::string encode() const;
+
+ private:
+  std::set<std::string, std::less<>> names_;
+  std::string entries_;
+};
+
+}  // namespace tidemark

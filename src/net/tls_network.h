@@ -1,0 +1,21 @@
+// Fleet links over TCP and TLS 1.3.
+#pragma once
+
+#include <memory>
+
+#include "fleet/network.h"
+
+namespace tidemark {
+
+struct TlsOptions {
+  unsigned threads = 1;  // for sockets and encryption; a link stays on one of them
+  // For resolving, connecting and the handshake together.
+  Duration handshake_timeout = std::chrono::seconds(10);
+  size_t max_accepted_links = 2048;
+  // Beyond this many unfinished handshakes, a newcomer takes the place of the oldest.
+  size_t max_handshakes = 512;
+};
+
+std::unique_ptr<Network> make_tls_network(const Token& token, const TlsOptions& options = {});
+
+}  // namespace tidemark
