@@ -4,6 +4,8 @@
 
 #include <expected>
 #include <functional>
+#include <memory>
+#include <string>
 #include <vector>
 
 #include "io/environment.h"
@@ -13,6 +15,34 @@
 namespace tidemark {
 
 struct NodeStatus;
+
+template <class T>
+using Done = std::move_only_function<void(std::expected<T, Error>)>;
+
+// A backup or a delta file on its way out. Dropping it lets go of the version that it holds.
+class Download {
+ public:
+  struct Piece {
+    std::string bytes;      // about a megabyte at most, unless one value is larger
+    uint32_t permille = 0;  // an estimate of the part done
+    bool last = false;
+  };
+
+  virtual ~Download() = default;
+  [[nodiscard]] virtual Version version() const = 0;
+  // One call at a time.
+  virtual void next(Done<Piece> done) = 0;
+};
+
+// A delta file on its way in. Dropping it before finish() leaves the old version. One call at a time.
+class Upload {
+ public:
+  virtual ~Upload() = default;
+  // Takes the file in order, cut anywhere.
+  virtual void write(std::string bytes, Done<void> done) = 0;
+  // Ends with the version now served.
+  virtual void finish(Done<Version> done) = 0;
+};
 
 class Node {
  public:
@@ -32,6 +62,20 @@ class Node {
   // The caller bounds how much it has outstanding.
   virtual void commit(std::vector<Commit> commits,
                       std::move_only_function<void(std::vector<CommitResult>)> done) = 0;
+
+  // The whole of a sealed version, at or past every commit acknowledged so far, as a backup file.
+  virtual void backup(Done<std::unique_ptr<Download>> done) = 0;
+  // A follower's base, as the content of a ticket file. Throws kInvalid on a primary.
+  virtual std::string ticket() = 0;
+  // The delta file from a ticket's base to this node's version, or a snapshot if the base is no ancestor.
+  virtual void make_delta(std::string ticket, Done<std::unique_ptr<Download>> done) = 0;
+  // Throws kInvalid on a primary.
+  virtual std::unique_ptr<Upload> apply_delta() = 0;
+
+  // Both need a primary, and otherwise end with kReadOnly. The first gives the content of a token file.
+  virtual void issue_token(std::string name, Done<std::string> done) = 0;
+  // Ends once the revocation is durable here. It then spreads, and cuts the links that used such a token.
+  virtual void revoke_token(std::string name, Done<void> done) = 0;
 
   // Always answers. The fleet's rows are left out unless asked for.
   virtual NodeStatus status(bool with_fleet) = 0;

@@ -1,0 +1,65 @@
+// What the fleet knows of one follower. Rows travel up the relay tree to the primary.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "page/ref.h"
+
+namespace tidemark {
+
+// The values are sent between nodes.
+enum class NodeState : uint8_t {
+  kServing,     // a primary
+  kFenced,      // a primary that lost commits or was replaced
+  kLoading,     // a follower that answers no reads yet
+  kCatchingUp,  // has a source, and serves a version over 2 s old (plus its pace)
+  kInStep,
+  kOffline,   // serves what it has, with no source
+  kNoSpace,   // either role
+  kDiverged,  // holds history that the primary lacks, or another database
+  kFailed,    // either role: a write or sync failed; reads go on
+  kAbsent,    // only in a row: the follower has not been heard from lately
+};
+
+constexpr std::string_view state_name(NodeState state) {
+  constexpr std::string_view kNames[] = {"serving", "fenced",   "loading",  "catching_up", "in_step",
+                                         "offline", "no_space", "diverged", "failed",      "absent"};
+  return kNames[static_cast<size_t>(state)];
+}
+
+enum class TransferKind : uint8_t { kNone, kDelta, kSnapshot, kRepair };
+
+constexpr std::string_view transfer_name(TransferKind kind) {
+  constexpr std::string_view kNames[] = {"none", "delta", "snapshot", "repair"};
+  return kNames[static_cast<size_t>(kind)];
+}
+
+// A long transfer that a follower is receiving. Live steps do not count as one.
+struct TransferProgress {
+  TransferKind kind = TransferKind::kNone;
+  Version target = 0;
+  uint64_t bytes_done = 0;
+  uint64_t bytes_total = 0;  // 0 until the source has encoded all of it
+  uint32_t permille = 0;     // an estimate of the part done
+};
+
+struct FollowerRow {
+  uint64_t id = 0;     // stays the same while the follower keeps its machine and directory
+  std::string name;    // users' text
+  std::string token;   // the name of the token that it joined with
+  std::string source;  // the name of the node that feeds it
+  std::string relay;   // the address at which it relays, if it does
+  NodeState state = NodeState::kAbsent;
+  uint32_t depth = 0;  // 1 for a follower that the primary feeds
+  Version version = 0;
+  uint64_t restore_id = 0;
+  uint64_t lag_ms = 0;           // goes on growing while it is absent
+  uint64_t last_contact_ms = 0;  // how long ago
+  uint64_t bytes_received = 0;
+  uint64_t bytes_sent = 0;
+  TransferProgress transfer;
+};
+
+}  // namespace tidemark

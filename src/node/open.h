@@ -1,0 +1,53 @@
+// Starts a node: its store, its engine and its part in the fleet. Both calls throw Error if the directory
+// or an option cannot be used. Destroying the node stops it cleanly; callbacks still pending are dropped.
+// The environment, the scheduler and the network must outlive it.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "fleet/tuning.h"
+#include "io/executor.h"
+#include "node/node.h"
+#include "store/store.h"
+
+namespace tidemark {
+
+class Network;
+
+struct NodeOptions {
+  Path directory;
+  Path state_directory;  // of the witness
+  std::string name;      // in the fleet's status
+  // Where to feed followers, as host:port. Empty for nowhere.
+  std::string fleet_listen;
+  StoreOptions store;  // the sizes and intervals; the node sets the hooks
+  FleetTuning fleet;
+};
+
+struct PrimaryNodeOptions : NodeOptions {
+  unsigned sync_followers = 0;
+};
+
+struct FollowerNodeOptions : NodeOptions {
+  std::vector<std::string> primaries;  // fleet addresses, tried in turn
+  std::string token;                   // the content of the token file
+  std::string advertise;               // where others reach fleet_listen; empty for fleet_listen itself
+  std::string source;                  // if set, the only node that it takes data from
+  Duration pace{};                     // the least time between steps
+  uint64_t max_bytes_per_second = 0;   // 0 for no cap
+};
+
+std::unique_ptr<Node> open_primary(Environment environment, Scheduler& scheduler, Network& network,
+                                   PrimaryNodeOptions options);
+std::unique_ptr<Node> open_follower(Environment environment, Scheduler& scheduler, Network& network,
+                                    FollowerNodeOptions options);
+
+// For a promotion: brings a stopped follower's directory up to the most advanced of the peers, which are
+// fleet addresses, that answers within `patience`. Keep the node until `done` has the version reached.
+std::unique_ptr<Node> catch_up_from_peers(Environment environment, Scheduler& scheduler, Network& network,
+                                          FollowerNodeOptions options, std::vector<std::string> peers,
+                                          Duration patience, Done<Version> done);
+
+}  // namespace tidemark

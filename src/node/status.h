@@ -1,0 +1,58 @@
+// Everything that a node reports of itself. Counts run from the start of the process.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "fleet/follower_row.h"
+#include "store/store.h"
+
+namespace tidemark {
+
+enum class Role : uint8_t { kPrimary, kFollower };
+
+constexpr std::string_view role_name(Role role) { return role == Role::kPrimary ? "primary" : "follower"; }
+
+struct NodeStatus {
+  Role role = Role::kPrimary;
+  std::string name;
+  NodeState state = NodeState::kLoading;
+  std::string state_reason;  // what happened and what to do; empty if all is well
+  bool ready = false;        // whether it answers reads
+  std::string database_id;   // in hex; empty until a new follower has learnt it
+
+  Version version = 0;
+  uint64_t restore_id = 0;
+  uint64_t commit_time_ms = 0;
+  Version sealed_version = 0;
+  std::string root_hash;  // of sealed_version, in hex
+
+  // How long ago this node's version was last known to be the primary's newest. 0 on a primary.
+  uint64_t lag_ms = 0;
+  // Since a follower last heard from a source, or since it started. 0 on a primary.
+  uint64_t last_contact_ms = 0;
+  std::string source;  // the address that a follower is fed from, if any
+  uint32_t depth = 0;  // hops from the primary
+  TransferProgress transfer;
+
+  uint64_t deltas_applied = 0;  // live steps included
+  uint64_t snapshots_applied = 0;
+  uint64_t transfers_refused = 0;
+  uint64_t repairs_applied = 0;
+  uint64_t fleet_bytes_received = 0;
+  uint64_t fleet_bytes_sent = 0;
+
+  uint64_t direct_followers = 0;  // fed by this node
+  uint64_t bodies_encoded = 0;    // catch-up deltas and snapshots that this node made
+  uint64_t spool_bytes = 0;
+  uint64_t damaged_ranges = 0;
+  uint64_t free_disk_bytes = 0;
+  uint64_t needed_disk_bytes = 0;  // in state no_space, an estimate of what is missing
+  StoreStats store;
+
+  // On a primary every follower that it has known, and on a relay those below it. In order of name.
+  std::vector<FollowerRow> fleet;
+};
+
+}  // namespace tidemark
