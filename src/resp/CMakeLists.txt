@@ -1,0 +1,1 @@
+tidemark_layer(resp tidemark_base)
