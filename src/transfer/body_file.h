@@ -1,0 +1,63 @@
+// A body as a file or a stream: a backup, or a delta carried by hand. docs/transfer.md gives the layout.
+// Both ends hold one chunk at a time and never seek.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <span>
+#include <string>
+
+#include "io/disk.h"
+
+namespace tidemark {
+
+enum class BodyFileKind : uint8_t { kBackup, kDelta };
+
+constexpr size_t kMaxBodyFileHeaderBytes = size_t{16} << 20;
+
+using ByteSink = std::function<void(Bytes)>;
+// Fills the span, except at the end of the input, and returns the bytes given.
+using ByteSource = std::function<size_t(std::span<char>)>;
+
+// From the start of a file, which outlives the result.
+ByteSink sink_into(File& file);
+ByteSource source_from(File& file);
+
+class BodyFileWriter {
+ public:
+  // `header` is the caller's, and opaque here.
+  BodyFileWriter(ByteSink sink, BodyFileKind kind, Bytes header);
+  void append(Bytes packed_chunk);
+  // Writes the end mark. Syncing is left to the caller.
+  void finish();
+
+ private:
+  void write_record(Bytes payload);
+
+  ByteSink sink_;
+  uint32_t checksum_ = 0;
+};
+
+// Throws Error(kInvalid) for another kind of file or an unknown format version, and Error(kCorrupt) for a
+// file that is damaged or cut short.
+class BodyFileReader {
+ public:
+  BodyFileReader(ByteSource source, BodyFileKind kind);
+  [[nodiscard]] const std::string& header() const { return header_; }
+  // The next packed chunk, or nothing after the end mark.
+  std::optional<std::string> next();
+  [[nodiscard]] uint64_t bytes_read() const { return offset_; }
+
+ private:
+  std::string read_exactly(size_t size);
+  std::string read_record(size_t limit);
+
+  ByteSource source_;
+  BodyFileKind kind_;
+  std::string header_;
+  uint64_t offset_ = 0;
+  uint32_t checksum_ = 0;
+  bool ended_ = false;
+};
+
+}  // namespace tidemark

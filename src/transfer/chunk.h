@@ -1,0 +1,51 @@
+// A body is a sequence of chunks that rebuild a tree when applied in order.
+//   Encoder -> raw chunk -> pack -> (link, spool, log or file) -> unpack -> raw chunk -> Rebuilder
+// pack and unpack are pure and thread-safe, and most of the work: run them on several chunks at once.
+#pragma once
+
+#include <string>
+
+#include "page/geometry.h"
+#include "page/ref.h"
+
+namespace tidemark {
+
+// No chunk, raw or packed, is larger. Only one that holds a very large value comes near it.
+constexpr size_t kMaxChunkBytes = kMaxValueBytes + (size_t{8} << 20);
+
+struct ChunkInfo {
+  // The pages that it makes, those of large values included. The Rebuilder holds it to this number, so a
+  // receiver can decide from it whether a body fits in memory.
+  uint64_t pages = 0;
+  bool last = false;
+};
+
+struct Chunk : ChunkInfo {
+  std::string raw;
+};
+
+// Throws Error(kCorrupt).
+ChunkInfo describe_chunk(Bytes raw);
+
+enum class Effort : uint8_t {
+  kFast,    // for a local disk or a link of several hundred Mbit/s
+  kNormal,  // for live steps, and links of tens of Mbit/s
+  kBest,    // for slower links, and files to be carried
+};
+
+std::string pack(Bytes raw, Effort effort = Effort::kNormal);
+// Throws Error(kCorrupt) for bad bytes, and Error(kInvalid) for an unknown format.
+std::string unpack(Bytes packed);
+
+// A page of this node's own tree cannot be read, on the path to `key`. Pass that to Store::suspect.
+class LocalDamage : public Error {
+ public:
+  LocalDamage(std::string key, const std::string& message)
+      : Error(Code::kCorrupt, message), key_(std::move(key)) {}
+  [[nodiscard]] const std::string& key() const { return key_; }
+
+ private:
+  std::string key_;
+};
+
+}  // namespace tidemark

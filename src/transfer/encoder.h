@@ -1,0 +1,47 @@
+// Walks the pages of a target that were born after the floors, and yields a body one chunk at a time.
+// A body with floor F serves every base from F up to its target. Its memory does not depend on the body's
+// size. One thread at a time uses an encoder; destroying it releases its snapshots.
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "store/store.h"
+#include "transfer/chunk.h"
+#include "transfer/floors.h"
+
+namespace tidemark {
+
+// A chunk ends soon after it reaches either limit.
+struct ChunkLimits {
+  size_t bytes = size_t{1} << 20;  // raw; packing typically leaves a fifth
+  size_t pages = 4096;
+};
+
+class Encoder {
+ public:
+  Encoder(SnapshotPtr target, Floors floors, ChunkLimits limits = {});
+  // A smaller body, with values encoded against their old bytes, which serves exactly this base.
+  // The base is an earlier snapshot of the same history.
+  Encoder(SnapshotPtr target, SnapshotPtr base, ChunkLimits limits = {});
+  // A body for the subtree that another node has lost, whose rebuilt root suits Store::graft.
+  // Empty if `source` has no page with that range and hash. Throws LocalDamage.
+  static std::optional<Encoder> for_damage(SnapshotPtr source, const Damage& damage, ChunkLimits limits = {});
+
+  Encoder(Encoder&& other) noexcept;
+  Encoder& operator=(Encoder&& other) noexcept;
+  ~Encoder();
+
+  // Every body has at least one chunk. After an Error, such as LocalDamage, the encoder is spent.
+  Chunk next();
+  [[nodiscard]] bool done() const;
+  // An estimate, from 0 to 1, of how much of the tree has been passed.
+  [[nodiscard]] double progress() const;
+
+ private:
+  class Walk;
+  explicit Encoder(std::unique_ptr<Walk> walk);
+  std::unique_ptr<Walk> walk_;
+};
+
+}  // namespace tidemark

@@ -1,0 +1,41 @@
+// What a receiver holds: for each key, a version at which it has that part of the tree. Floor 0 is nothing.
+// A snapshot has floor 0, a delta has its base, and a repair has the base with 0 on the damaged ranges.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "page/cell.h"
+
+namespace tidemark {
+
+class Floors {
+ public:
+  explicit Floors(Version everywhere = 0) : steps_{{"", everywhere}} {}
+
+  // The bounds must be those of pages that the receiver holds, such as a Damage's.
+  void set(const KeyRange& range, Version floor);
+
+  [[nodiscard]] Version at(Bytes key) const;
+  [[nodiscard]] Version lowest(Bytes low = {}, Bytes high = {}) const;
+  [[nodiscard]] Version highest() const;
+  [[nodiscard]] bool uniform() const { return steps_.size() == 1; }
+
+  void encode(std::string& out) const;
+  // Throws Error(kCorrupt).
+  static Floors decode(ByteReader& reader);
+
+  bool operator==(const Floors&) const = default;
+
+ private:
+  struct Step {
+    std::string from;
+    Version floor = 0;
+    bool operator==(const Step&) const = default;
+  };
+  [[nodiscard]] size_t step_at(Bytes key) const;
+
+  std::vector<Step> steps_;  // ascending from the empty key; neighbours differ in floor
+};
+
+}  // namespace tidemark

@@ -1,0 +1,47 @@
+// Builds a target's pages in a draft from a body's chunks, which may come from anyone. Only the caller's
+// comparison of hash_of(root()) with a signed hash proves the result. One thread at a time uses a rebuilder.
+#pragma once
+
+#include <memory>
+
+#include "store/draft.h"
+#include "transfer/chunk.h"
+#include "transfer/floors.h"
+
+namespace tidemark {
+
+class Rebuilder {
+ public:
+  // `saved` is empty, or what save() gave for this same Staging. The draft outlives the rebuilder.
+  explicit Rebuilder(Draft& draft, Bytes saved = {});
+  ~Rebuilder();
+
+  // Takes the next raw chunk. If it throws, the rebuilder is as it was, so a chunk can be tried again:
+  //   LocalDamage      a page held here is bad; ask again with floor 0 on Store::damage()
+  //   Error(kCorrupt)  the chunk is malformed, out of order, or does not fit what is held here
+  //   other Errors     come from the draft, such as kNoSpace
+  void apply(Bytes raw);
+
+  // The number of chunks applied, which is the index of the next.
+  [[nodiscard]] uint64_t chunks() const;
+  [[nodiscard]] bool done() const;
+  // Once done().
+  [[nodiscard]] Ref root() const;
+
+  // The state between chunks, to be kept with Staging::save. Usually a few KB.
+  [[nodiscard]] std::string save() const;
+
+  // Gives up the present body, whose target is version `target`, and expects chunk 0 of another.
+  // What has been built stays, as pages that the next body can copy. That body's target must be `target` or
+  // descend from it; otherwise discard the staging. Does nothing if no chunk has been applied.
+  void abandon_body(Version target);
+  // The floors to ask for: `base`, raised over the keys that abandoned bodies built. `base` is the version
+  // of the draft's base, or 0 if that is no ancestor of the target, with 0 on damaged ranges.
+  [[nodiscard]] Floors floors(Floors base) const;
+
+ private:
+  class Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace tidemark
