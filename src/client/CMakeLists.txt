@@ -1,0 +1,1 @@
+tidemark_layer(client tidemark_base OpenSSL::SSL)

@@ -1,0 +1,76 @@
+// A blocking, pipelining client for the Redis wire format (RESP2). One thread at a time uses it.
+// A broken, silent or garbled connection throws Error (kIo, kTimeout, kCorrupt); make a new client then.
+#pragma once
+
+#include <initializer_list>
+#include <map>
+#include <span>
+#include <vector>
+
+#include "client/connection.h"
+
+namespace tidemark {
+
+struct Reply {
+  enum class Kind : uint8_t { kNil, kText, kInteger, kArray, kError };
+
+  Kind kind = Kind::kNil;
+  int64_t integer = 0;
+  std::string text;  // also an error's code and message
+  std::vector<Reply> elements;
+
+  [[nodiscard]] bool is_nil() const { return kind == Kind::kNil; }
+  [[nodiscard]] bool is_error() const { return kind == Kind::kError; }
+  // Throws an error reply as an Error with the code that it names.
+  void throw_if_error() const;
+  // Throws kCorrupt if there is no such element.
+  [[nodiscard]] const Reply& at(size_t index) const;
+};
+
+// Builds requests: a count, then that many words.
+void append_word_count(std::string& request, size_t count);
+void append_word(std::string& request, Bytes word);
+
+class Client {
+ public:
+  // Connects to host:port, and gives the password if there is one.
+  explicit Client(std::string address, const ClientOptions& options = {});
+
+  // One request and its reply, when no other is outstanding. An error reply is thrown.
+  Reply call(std::span<const Bytes> words);
+  Reply call(std::initializer_list<Bytes> words) { return call(std::span(words)); }
+  // The name:value lines of INFO.
+  std::map<std::string, std::string> info();
+
+  // Queue a request. It goes out with flush(), receive() or wait_for_reply().
+  void send(std::span<const Bytes> words);
+  void send(std::initializer_list<Bytes> words) { send(std::span(words)); }
+  void send_encoded(Bytes requests) { output_.append(requests); }
+  // Takes in replies while it writes, so a pipeline of any length cannot deadlock.
+  void flush();
+  // The next reply, in the order of the requests. An error reply is returned, not thrown.
+  Reply receive();
+  // Whether a reply has begun to arrive within `limit`, which may be zero.
+  bool wait_for_reply(std::chrono::nanoseconds limit);
+
+  void set_timeout(std::chrono::milliseconds timeout) { timeout_ = timeout; }
+
+ private:
+  [[nodiscard]] Bytes unread() const { return {input_.data() + input_begin_, input_end_ - input_begin_}; }
+  bool take_in();
+  void wait_or_time_out(bool to_write);
+  void read_more();
+  Bytes read_line();
+  void read_reply(Reply& reply, unsigned depth);
+  int64_t parse_number(Bytes digits) const;
+  [[noreturn]] void fail_garbled() const;
+
+  Connection connection_;
+  std::chrono::milliseconds timeout_;
+  std::string output_;
+  std::vector<char> input_;
+  size_t input_begin_ = 0;
+  size_t input_end_ = 0;
+};
+
+}  // namespace tidemark

@@ -1,0 +1,105 @@
+#include "client/connection.h"
+
+#include <openssl/bio.h>
+#include <openssl/err.h>
+#include <openssl/ssl.h>
+#include <poll.h>
+
+#include <cerrno>
+#include <csignal>
+#include <system_error>
+
+namespace tidemark {
+namespace {
+
+// The first queued error is the cause; later ones only say which calls passed it on.
+std::string failure_reason() {
+  const unsigned long code = ERR_get_error();
+  ERR_clear_error();
+  if (ERR_SYSTEM_ERROR(code)) return std::generic_category().message(ERR_GET_REASON(code));
+  if (ERR_GET_LIB(code) == ERR_LIB_BIO && ERR_GET_REASON(code) == ERR_R_SYS_LIB)
+    return "unknown host or port";
+  const char* reason = ERR_reason_error_string(code);
+  return reason != nullptr ? reason : "the node closed the connection";
+}
+
+}  // namespace
+
+void Connection::FreeChain::operator()(BIO* chain) const { BIO_free_all(chain); }
+
+Connection::Connection(std::string address, const ClientOptions& options)
+    : address_(std::move(address)), chain_(BIO_new(BIO_s_connect())) {
+  // OpenSSL writes to sockets without MSG_NOSIGNAL.
+  std::ignore = std::signal(SIGPIPE, SIG_IGN);
+  ERR_clear_error();
+  BIO_set_conn_mode(chain_.get(), BIO_SOCK_NONBLOCK | BIO_SOCK_NODELAY | BIO_SOCK_KEEPALIVE);
+  if (BIO_set_conn_hostname(chain_.get(), address_.c_str()) != 1 ||
+      BIO_get_conn_hostname(chain_.get()) == nullptr || BIO_get_conn_port(chain_.get()) == nullptr) {
+    fail(Code::kInvalid, "'{}' is not an address: write host:port", address_);
+  }
+  finish_connecting(options.timeout);
+  if (options.tls || !options.tls_ca_file.empty()) start_tls(options);
+}
+
+void Connection::start_tls(const ClientOptions& options) {
+  const std::unique_ptr<SSL_CTX, decltype(&SSL_CTX_free)> context(SSL_CTX_new(TLS_client_method()),
+                                                                  SSL_CTX_free);
+  SSL_CTX_set_min_proto_version(context.get(), TLS1_2_VERSION);
+  SSL_CTX_set_verify(context.get(), SSL_VERIFY_PEER, nullptr);
+  SSL_CTX_set_mode(context.get(), SSL_MODE_ENABLE_PARTIAL_WRITE);
+  if (options.tls_ca_file.empty()) {
+    SSL_CTX_set_default_verify_paths(context.get());
+  } else if (SSL_CTX_load_verify_file(context.get(), options.tls_ca_file.c_str()) != 1) {
+    fail(Code::kInvalid, "cannot read certificates from {}: {}", options.tls_ca_file, failure_reason());
+  }
+
+  const std::string host = BIO_get_conn_hostname(chain_.get());
+  BIO* filter = BIO_new_ssl(context.get(), /*client=*/1);
+  SSL* session = nullptr;
+  BIO_get_ssl(filter, &session);
+  SSL_set1_host(session, host.c_str());
+  chain_.reset(BIO_push(filter, chain_.release()));
+  finish_connecting(options.timeout);
+}
+
+void Connection::finish_connecting(std::chrono::milliseconds timeout) {
+  while (BIO_do_handshake(chain_.get()) <= 0) {
+    if (!BIO_should_retry(chain_.get()))
+      fail(Code::kIo, "cannot connect to {}: {}", address_, failure_reason());
+    if (!wait(!BIO_should_read(chain_.get()), timeout)) {
+      fail(Code::kTimeout, "cannot connect to {}: no answer in {} ms", address_, timeout.count());
+    }
+  }
+  ERR_clear_error();
+}
+
+size_t Connection::moved_or_zero(int result, size_t moved) {
+  if (result == 1) return moved;
+  if (BIO_should_retry(chain_.get())) return 0;
+  fail(Code::kIo, "lost the connection to {}: {}", address_, failure_reason());
+}
+
+size_t Connection::write_some(Bytes bytes) {
+  size_t moved = 0;
+  const int result = BIO_write_ex(chain_.get(), bytes.data(), bytes.size(), &moved);
+  return moved_or_zero(result, moved);
+}
+
+size_t Connection::read_some(std::span<char> into) {
+  size_t moved = 0;
+  const int result = BIO_read_ex(chain_.get(), into.data(), into.size(), &moved);
+  return moved_or_zero(result, moved);
+}
+
+bool Connection::wait(bool to_write, std::chrono::nanoseconds limit) {
+  pollfd socket{.fd = static_cast<int>(BIO_get_fd(chain_.get(), nullptr)),
+                .events = static_cast<short>(to_write ? POLLIN | POLLOUT : POLLIN)};
+  const auto seconds = std::chrono::floor<std::chrono::seconds>(limit);
+  const timespec time{.tv_sec = seconds.count(), .tv_nsec = (limit - seconds).count()};
+  int ready = 0;
+  while ((ready = ppoll(&socket, 1, &time, nullptr)) < 0 && errno == EINTR) {
+  }
+  return ready != 0;
+}
+
+}  // namespace tidemark

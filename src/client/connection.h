@@ -1,0 +1,49 @@
+// A TCP connection to a node's client address, with or without TLS. Failures throw Error.
+#pragma once
+
+#include <chrono>
+#include <memory>
+#include <span>
+#include <string>
+
+#include "base/bytes.h"
+
+struct bio_st;
+
+namespace tidemark {
+
+struct ClientOptions {
+  std::string password;
+  bool tls = false;
+  std::string tls_ca_file;  // implies `tls`; without it the system's authorities are trusted
+  // The longest wait for a connection, or for any sign of progress on it.
+  std::chrono::milliseconds timeout = std::chrono::seconds(60);
+};
+
+class Connection {
+ public:
+  // `address` is host:port. With TLS, the certificate must name the host.
+  Connection(std::string address, const ClientOptions& options);
+
+  // These two never wait. They return the bytes moved, or 0 if wait() must come first.
+  size_t write_some(Bytes bytes);
+  size_t read_some(std::span<char> into);
+  // Waits until there may be input or, if `to_write`, room for output. False if the time ran out.
+  bool wait(bool to_write, std::chrono::nanoseconds limit);
+
+  [[nodiscard]] const std::string& address() const { return address_; }
+
+ private:
+  struct FreeChain {
+    void operator()(bio_st* chain) const;
+  };
+
+  void start_tls(const ClientOptions& options);
+  void finish_connecting(std::chrono::milliseconds timeout);
+  size_t moved_or_zero(int result, size_t moved);
+
+  std::string address_;
+  std::unique_ptr<bio_st, FreeChain> chain_;
+};
+
+}  // namespace tidemark

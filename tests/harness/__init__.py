@@ -1,0 +1,6 @@
+"""Starts real tidemark processes for tests. tests/conftest.py offers it as the `lab` fixture."""
+
+from .lab import BINARY, ROOT, Lab
+from .node import Node, free_address, wait_until
+
+__all__ = ["BINARY", "ROOT", "Lab", "Node", "free_address", "wait_until"]

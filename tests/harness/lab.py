@@ -1,0 +1,76 @@
+"""The nodes and commands of one test, in one scratch directory."""
+
+import os
+import subprocess
+from pathlib import Path
+
+from .node import Node, free_address, release_addresses
+
+ROOT = Path(__file__).resolve().parents[2]
+BINARY = Path(os.environ.get("TIDEMARK_BINARY", ROOT / "build" / "tidemark")).resolve()
+
+
+class Lab:
+    def __init__(self, directory):
+        self.directory = directory
+        self.nodes = []
+
+    def run(self, *words, expect=0, text=True, timeout=300, **run_options):
+        """Runs a tidemark command to its end. `expect` is its exit code, or None for any."""
+        command = [str(word) for word in (BINARY, *words)]
+        done = subprocess.run(
+            command, cwd=self.directory, capture_output=True, text=text, timeout=timeout, **run_options
+        )
+        assert expect in (None, done.returncode), f"{command} exited with {done.returncode}:\n{done.stderr}"
+        return done
+
+    def run_on(self, node, command, *words, **run_options):
+        """Runs a command, such as verify, on a stopped node's directory."""
+        return self.run(command, node.directory, "--state-dir", node.state_dir, *words, **run_options)
+
+    def primary(self, *options, name="primary", http=False, start=True, client_options=None):
+        """Creates a database and serves it. `client_options` are redis-py's, such as a password."""
+        node = self._add("primary", name, options, http, client_options)
+        node.fleet_address = free_address()
+        self.run_on(node, "init")
+        return node.start() if start else node
+
+    def follower(
+        self,
+        primary,
+        *options,
+        name=None,
+        token_file=None,
+        source=None,
+        relay=False,
+        http=False,
+        start=True,
+        client_options=None,
+    ):
+        """`source` replaces the primary's fleet address, say with a proxy's or a relay's."""
+        name = name or f"follower{len(self.nodes)}"
+        options += ("--name", name, "--primary", source or primary.fleet_address)
+        options += ("--token-file", token_file or primary.token_file)
+        node = self._add("follower", name, options, http, client_options)
+        node.fleet_address = free_address() if relay else None
+        return node.start() if start else node
+
+    def _add(self, role, name, options, http, client_options):
+        node = Node(BINARY, role, self.directory / name, options, client_options)
+        node.http_address = free_address() if http else None
+        self.nodes.append(node)
+        return node
+
+    def close(self):
+        """Stops every node, and fails if one had crashed or does not exit cleanly."""
+        try:
+            for node in reversed(self.nodes):
+                if node.process:
+                    node.stop()
+        finally:
+            for node in self.nodes:
+                if node.process:
+                    node.kill()
+                if node.log_path.exists():
+                    print(f"--- {node.log_path}\n{node.log()[-4000:]}")
+            release_addresses()
