@@ -1,0 +1,1 @@
+tidemark_layer(workload tidemark_base)

@@ -1,0 +1,39 @@
+#include "workload/workload.h"
+
+#include <fmt/ranges.h>
+
+#include "workload/shapes.h"
+
+namespace tidemark::workload {
+namespace {
+
+struct Shape {
+  std::string_view name;
+  std::unique_ptr<Workload> (*make)(Parameters);
+};
+
+constexpr std::array<Shape, 7> kShapes{{{"freight", make_freight},
+                                        {"uniform", make_uniform},
+                                        {"churn", make_churn},
+                                        {"purge", make_purge},
+                                        {"long-keys", make_long_keys},
+                                        {"large-values", make_large_values},
+                                        {"rewrite", make_rewrite}}};
+
+}  // namespace
+
+std::vector<std::string_view> names() {
+  std::vector<std::string_view> all;
+  all.reserve(kShapes.size());
+  for (const Shape& shape : kShapes) all.push_back(shape.name);
+  return all;
+}
+
+std::unique_ptr<Workload> make(std::string_view name, Parameters parameters) {
+  for (const Shape& shape : kShapes) {
+    if (shape.name == name) return shape.make(parameters);
+  }
+  fail(Code::kInvalid, "there is no workload named '{}'; choose one of {}", name, fmt::join(names(), ", "));
+}
+
+}  // namespace tidemark::workload

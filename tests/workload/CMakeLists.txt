@@ -1,0 +1,1 @@
+tidemark_test(workload tidemark_workload)

@@ -1,0 +1,48 @@
+#include "workload/workload.h"
+
+#include <gtest/gtest.h>
+
+#include "base/hash.h"
+
+namespace tidemark::workload {
+namespace {
+
+std::string trace_hash(std::string_view name, Parameters parameters, int steps) {
+  const auto workload = make(name, parameters);
+  Batch batch;
+  std::string trace;
+  while (workload->load(batch)) batch.append_request(trace);
+  for (int step = 0; step < steps; ++step) {
+    workload->step(batch);
+    batch.append_request(trace);
+  }
+  return to_hex(bytes_of(sha256({trace})));
+}
+
+// Other systems were measured on this trace, so figures compare only while it stays the same.
+TEST(Workload, FreightIsTheReferenceTrace) {
+  EXPECT_EQ(trace_hash("freight", {.seed = 7, .size_mb = 2}, 20'000),
+            "1516f893501d8b2b8ed4608faaaf28326893d6024709b8fed9329d1d1bc4495d");
+}
+
+TEST(Workload, EveryShapeDependsOnItsSeedAlone) {
+  for (const std::string_view name : names()) {
+    const std::string first = trace_hash(name, {.seed = 1, .size_mb = 1}, 100);
+    EXPECT_EQ(first, trace_hash(name, {.seed = 1, .size_mb = 1}, 100)) << name;
+    EXPECT_NE(first, trace_hash(name, {.seed = 2, .size_mb = 1}, 100)) << name;
+  }
+}
+
+TEST(Workload, EveryShapeLoadsAboutTheSizeAskedFor) {
+  for (const std::string_view name : names()) {
+    const auto workload = make(name, {.seed = 1, .size_mb = 5});
+    double bytes = 0;
+    for (Batch batch; workload->load(batch);) bytes += static_cast<double>(batch.payload().size());
+    EXPECT_NEAR(bytes, 5e6, 1e6) << name;
+  }
+}
+
+TEST(Workload, AnUnknownNameIsRefused) { EXPECT_THROW(make("fright", {}), Error); }
+
+}  // namespace
+}  // namespace tidemark::workload
