@@ -1,1 +1,1 @@
-tidemark_layer(client tidemark_base OpenSSL::SSL)
+tidemark_layer(client tidemark_resp OpenSSL::SSL)

@@ -1,34 +1,27 @@
 #include "client/client.h"
 
 #include <algorithm>
-#include <charconv>
 #include <ranges>
 
 namespace tidemark {
 namespace {
 
 constexpr size_t kLeastReadBytes = size_t{16} << 10;
-constexpr size_t kMaxLineBytes = size_t{64} << 10;
-constexpr int64_t kMaxTextBytes = int64_t{512} << 20;
-constexpr int64_t kMaxReservedElements = 1 << 16;
-constexpr unsigned kMaxDepth = 8;
 
-void append_length(std::string& request, char marker, size_t length) {
-  std::array<char, 24> line{marker};
-  char* end = std::to_chars(line.data() + 1, line.data() + 22, length).ptr;
-  *end++ = '\r';
-  *end++ = '\n';
-  request.append(line.data(), end - line.data());
+Reply copy_of(const resp::Reply& parsed) {
+  using enum Reply::Kind;
+  constexpr std::array kKindOfType = {kNil, kText, kError, kInteger, kText, kArray};
+  Reply reply{.kind = kKindOfType[std::to_underlying(parsed.type)]};
+  if (reply.kind == kInteger) reply.integer = parsed.integer;
+  if (reply.kind == kText || reply.kind == kError) reply.text = parsed.text;
+  if (reply.kind == kArray) {
+    reply.elements.reserve(parsed.elements.size());
+    for (const resp::Reply& element : parsed.elements) reply.elements.push_back(copy_of(element));
+  }
+  return reply;
 }
 
 }  // namespace
-
-void append_word_count(std::string& request, size_t count) { append_length(request, '*', count); }
-
-void append_word(std::string& request, Bytes word) {
-  append_length(request, '$', word.size());
-  request.append(word).append("\r\n");
-}
 
 void Reply::throw_if_error() const {
   if (!is_error()) return;
@@ -68,11 +61,6 @@ std::map<std::string, std::string> Client::info() {
   return fields;
 }
 
-void Client::send(std::span<const Bytes> words) {
-  append_word_count(output_, words.size());
-  for (const Bytes word : words) append_word(output_, word);
-}
-
 void Client::flush() {
   for (Bytes rest = output_; !rest.empty();) {
     const size_t written = connection_.write_some(rest);
@@ -83,10 +71,14 @@ void Client::flush() {
 }
 
 Reply Client::receive() {
-  flush();
-  Reply reply;
-  read_reply(reply, 0);
-  return reply;
+  parse_next();
+  return copy_of(parsed_);
+}
+
+const resp::Reply& Client::receive_in_place() {
+  parse_next();
+  if (parsed_.type == resp::Reply::Type::kError) copy_of(parsed_).throw_if_error();
+  return parsed_;
 }
 
 bool Client::wait_for_reply(std::chrono::nanoseconds limit) {
@@ -102,12 +94,9 @@ bool Client::wait_for_reply(std::chrono::nanoseconds limit) {
 bool Client::take_in() {
   if (input_begin_ == input_end_) input_begin_ = input_end_ = 0;
   if (input_.size() - input_end_ < kLeastReadBytes) {
-    const Bytes kept = unread();
-    std::vector<char> moved(std::max(input_.size(), 2 * (kept.size() + kLeastReadBytes)));
-    std::ranges::copy(kept, moved.begin());
-    input_begin_ = 0;
-    input_end_ = kept.size();
-    input_ = std::move(moved);
+    if (input_begin_ > 0) std::ranges::copy(unread(), input_.begin());
+    input_end_ -= std::exchange(input_begin_, 0);
+    input_.resize(std::max(input_.size(), 2 * (input_end_ + kLeastReadBytes)));
   }
   const size_t count = connection_.read_some(std::span(input_).subspan(input_end_));
   input_end_ += count;
@@ -120,68 +109,20 @@ void Client::wait_or_time_out(bool to_write) {
   }
 }
 
-void Client::read_more() {
-  while (!take_in()) wait_or_time_out(false);
-}
-
-Bytes Client::read_line() {
-  size_t length = 0;
-  while ((length = unread().find("\r\n")) == Bytes::npos) {
-    if (unread().size() > kMaxLineBytes) fail_garbled();
-    read_more();
-  }
-  const Bytes line = unread().substr(0, length);
-  input_begin_ += length + 2;
-  return line;
-}
-
-void Client::read_reply(Reply& reply, unsigned depth) {
-  const Bytes line = read_line();
-  if (line.empty() || depth > kMaxDepth) fail_garbled();
-  const Bytes rest = line.substr(1);
-  switch (line[0]) {
-    case '+':
-    case '-':
-      reply.kind = line[0] == '+' ? Reply::Kind::kText : Reply::Kind::kError;
-      reply.text = rest;
-      return;
-    case ':':
-      reply.kind = Reply::Kind::kInteger;
-      reply.integer = parse_number(rest);
-      return;
-    case '$': {
-      const int64_t length = parse_number(rest);
-      if (length < 0) return;
-      if (length > kMaxTextBytes) fail_garbled();
-      while (std::cmp_less(unread().size(), length + 2)) read_more();
-      reply.kind = Reply::Kind::kText;
-      reply.text = unread().substr(0, length);
-      input_begin_ += length + 2;
-      return;
+void Client::parse_next() {
+  flush();
+  while (true) {
+    size_t size = 0;
+    try {
+      size = parser_.parse(unread(), parsed_);
+    } catch (const Error&) {
+      fail(Code::kCorrupt, "{} does not speak the client protocol: give a node's --listen address",
+           connection_.address());
     }
-    case '*': {
-      const int64_t count = parse_number(rest);
-      if (count < 0) return;
-      reply.kind = Reply::Kind::kArray;
-      reply.elements.reserve(std::min(count, kMaxReservedElements));
-      for (int64_t index = 0; index < count; ++index) read_reply(reply.elements.emplace_back(), depth + 1);
-      return;
-    }
-    default:
-      fail_garbled();
+    input_begin_ += size;
+    if (size > 0) return;
+    while (!take_in()) wait_or_time_out(false);
   }
-}
-
-int64_t Client::parse_number(Bytes digits) const {
-  int64_t number = 0;
-  const auto [end, error] = std::from_chars(digits.begin(), digits.end(), number);
-  if (error != std::errc{} || end != digits.end()) fail_garbled();
-  return number;
-}
-
-void Client::fail_garbled() const {
-  fail(Code::kCorrupt, "{} does not speak the client protocol: give a node's --listen address",
-       connection_.address());
 }
 
 }  // namespace tidemark

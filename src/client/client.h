@@ -8,6 +8,8 @@
 #include <vector>
 
 #include "client/connection.h"
+#include "resp/reply_parser.h"
+#include "resp/writer.h"
 
 namespace tidemark {
 
@@ -27,10 +29,6 @@ struct Reply {
   [[nodiscard]] const Reply& at(size_t index) const;
 };
 
-// Builds requests: a count, then that many words.
-void append_word_count(std::string& request, size_t count);
-void append_word(std::string& request, Bytes word);
-
 class Client {
  public:
   // Connects to host:port, and gives the password if there is one.
@@ -43,13 +41,15 @@ class Client {
   std::map<std::string, std::string> info();
 
   // Queue a request. It goes out with flush(), receive() or wait_for_reply().
-  void send(std::span<const Bytes> words);
+  void send(std::span<const Bytes> words) { resp::put_request(output_, words); }
   void send(std::initializer_list<Bytes> words) { send(std::span(words)); }
   void send_encoded(Bytes requests) { output_.append(requests); }
   // Takes in replies while it writes, so a pipeline of any length cannot deadlock.
   void flush();
   // The next reply, in the order of the requests. An error reply is returned, not thrown.
   Reply receive();
+  // As receive(), without copying: the reply is valid until the next call. An error reply is thrown.
+  const resp::Reply& receive_in_place();
   // Whether a reply has begun to arrive within `limit`, which may be zero.
   bool wait_for_reply(std::chrono::nanoseconds limit);
 
@@ -59,11 +59,7 @@ class Client {
   [[nodiscard]] Bytes unread() const { return {input_.data() + input_begin_, input_end_ - input_begin_}; }
   bool take_in();
   void wait_or_time_out(bool to_write);
-  void read_more();
-  Bytes read_line();
-  void read_reply(Reply& reply, unsigned depth);
-  int64_t parse_number(Bytes digits) const;
-  [[noreturn]] void fail_garbled() const;
+  void parse_next();
 
   Connection connection_;
   std::chrono::milliseconds timeout_;
@@ -71,6 +67,8 @@ class Client {
   std::vector<char> input_;
   size_t input_begin_ = 0;
   size_t input_end_ = 0;
+  resp::ReplyParser parser_;
+  resp::Reply parsed_;
 };
 
 }  // namespace tidemark

@@ -1,0 +1,110 @@
+# `make` builds build/tidemark, `make demo` runs the main job, `make test` runs every check.
+# docs/install.md lists the other targets.
+
+PREFIX ?= /usr/local
+JOBS ?= $(shell tools/job-count)
+# Only Debian's Python sees Debian's Python packages.
+PYTHON ?= /usr/bin/python3
+
+BUILD_PACKAGES = g++ cmake ninja-build libboost1.81-dev libssl-dev libisal-dev libzstd-dev libfmt-dev \
+  libspdlog-dev libcli11-dev libtomlplusplus-dev nlohmann-json3-dev libsimdjson-dev libcsv-dev
+TEST_PACKAGES = git libgtest-dev libgmock-dev python3-pytest python3-redis redis-tools openssl chromium \
+  dpkg-dev file $(if $(shell command -v npm),,nodejs npm)
+LINT_PACKAGES = clang-format-19 clang-tidy-19 black flake8 mypy shellcheck
+
+files = $(wildcard $(shell git ls-files --cached --others --exclude-standard $(1) 2>/dev/null))
+CXX_FILES = $(call files,'*.cpp' '*.h')
+PYTHON_FILES = $(call files,'*.py')
+TYPED_PYTHON_FILES = $(filter-out tests/%,$(PYTHON_FILES))
+JS_FILES = $(call files,'*.js' '*.mjs')
+SHELL_FILES = $(shell git grep --untracked -lE '^\#!.*\b(ba)?sh$$' -- ':!*.md' ':!*.py')
+NODE_MODULES = $(patsubst %package-lock.json,%node_modules,$(call files,'*package-lock.json'))
+
+# $(call configure,DIRECTORY,OPTIONS)
+configure = cmake -S . -B $(1) -G Ninja --log-level=WARNING $(2)
+build = cmake --build $(1) --parallel $(JOBS)
+# Sanitizers in g++ 12 cannot start under the address randomisation of recent kernels.
+FIXED_ADDRESSES = $(shell setarch -R true 2>/dev/null && echo setarch -R)
+CTEST = ctest --parallel $(JOBS) --output-on-failure --no-tests=error --timeout 900
+
+.NOTPARALLEL:
+.PHONY: all demo install package clean test lint format check-format tidy lint-scripts test-build test-unit \
+  test-e2e test-asan test-tsan build-tools test-tools
+
+all: build-tools
+	$(call configure,build)
+	$(call build,build) --target tidemark
+
+demo: all
+	build/tidemark bench demo
+
+install: all
+	cmake --install build --prefix $(PREFIX)
+
+package: all
+	@tools/install-packages dpkg-dev file
+	cd build && cpack
+
+clean:
+	rm -rf build build-asan build-tsan
+
+test: check-format lint-scripts test-unit test-e2e tidy test-asan test-tsan
+
+lint: check-format lint-scripts tidy
+
+format: test-tools
+	@clang-format-19 -i $(CXX_FILES)
+	@$(PYTHON) -m black --quiet $(PYTHON_FILES)
+	@node_modules/.bin/prettier --log-level warn --write $(JS_FILES)
+
+check-format: test-tools
+	@clang-format-19 --dry-run --Werror $(CXX_FILES)
+	@$(PYTHON) -m black --check $(PYTHON_FILES)
+	@node_modules/.bin/prettier --check $(JS_FILES)
+
+lint-scripts: test-tools
+	@$(PYTHON) -m flake8 $(PYTHON_FILES)
+	$(if $(TYPED_PYTHON_FILES),$(PYTHON) -m mypy $(TYPED_PYTHON_FILES))
+	shellcheck $(SHELL_FILES)
+	@node_modules/.bin/eslint --max-warnings 0 $(JS_FILES)
+
+tidy: test-build
+	@printf '%s\n' $(filter %.cpp,$(CXX_FILES)) | xargs -P $(JOBS) -n 1 \
+	  clang-tidy-19 -p build --quiet --extra-arg=-fno-caret-diagnostics
+
+test-build: test-tools
+	$(call configure,build,-DTIDEMARK_TESTS=ON)
+	$(call build,build)
+
+test-unit: test-build
+	$(CTEST) --test-dir build
+
+test-e2e: test-build build/prometheus
+	PATH="$(CURDIR)/build/prometheus/usr/bin:$$PATH" $(PYTHON) -m pytest
+
+# Unpacked for its promtool, not installed: that would start a server.
+build/prometheus:
+	mkdir -p build && cd build && apt-get -qq download prometheus && \
+	  dpkg-deb --extract prometheus_*.deb prometheus && rm prometheus_*.deb
+
+test-asan: SANITIZERS = address,undefined
+test-tsan: SANITIZERS = thread
+test-asan test-tsan: test-%: test-tools
+	$(call configure,build-$*,-DTIDEMARK_TESTS=ON -DTIDEMARK_SANITIZE=$(SANITIZERS))
+	$(call build,build-$*)
+	$(FIXED_ADDRESSES) $(CTEST) --test-dir build-$*
+	TIDEMARK_BINARY=build-$*/tidemark $(FIXED_ADDRESSES) $(PYTHON) -m pytest -m sanitized
+
+build-tools:
+	@tools/install-packages $(BUILD_PACKAGES)
+
+test-tools:
+	@tools/install-packages $(BUILD_PACKAGES) $(TEST_PACKAGES) $(LINT_PACKAGES)
+	@$(MAKE) --no-print-directory --silent node-modules
+
+.PHONY: node-modules
+node-modules: $(NODE_MODULES)
+
+$(NODE_MODULES): %node_modules: %package-lock.json
+	cd ./$* && npm ci --no-audit --no-fund --ignore-scripts
+	touch $@
