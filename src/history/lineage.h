@@ -1,0 +1,63 @@
+// A database's history, as the list of its epochs. Every start of a primary opens one with a random id.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "base/hash.h"
+#include "page/ref.h"
+
+namespace tidemark {
+
+// Names one state of a database: a version, and the epoch that made it. Version 0 is no state at all.
+struct Point {
+  uint64_t epoch = 0;
+  Version version = 0;
+
+  [[nodiscard]] bool none() const { return version == 0; }
+  bool operator==(const Point&) const = default;
+};
+
+struct Epoch {
+  uint64_t id = 0;
+  Version after = 0;  // the last version kept from the epochs before
+  Version first = 0;  // its own first version
+
+  // A restore or promotion: the versions between the two are abandoned.
+  [[nodiscard]] bool jumps() const { return first != after + 1; }
+  bool operator==(const Epoch&) const = default;
+};
+
+// Immutable. The last epoch has no end: whoever holds a lineage also knows how far it goes.
+class Lineage {
+ public:
+  Lineage() = default;
+
+  // With one more epoch. Any that made no version up to `epoch.after` is left out.
+  [[nodiscard]] Lineage with(const Epoch& epoch) const;
+  // The epochs that made the versions up to this one. A signed header names these, so that it depends on
+  // its state alone.
+  [[nodiscard]] Lineage up_to(Version version) const;
+
+  // None for an abandoned version.
+  [[nodiscard]] Point point_at(Version version) const;
+  [[nodiscard]] bool contains(const Point& point) const;
+  // Whether a restore or promotion dropped this version on purpose.
+  [[nodiscard]] bool abandons(const Point& point) const;
+  // The version that the latest restore or promotion jumped to, or 0.
+  [[nodiscard]] Version latest_jump() const;
+  [[nodiscard]] const std::vector<Epoch>& epochs() const { return epochs_; }
+  [[nodiscard]] const Digest& hash() const { return hash_; }
+
+  void encode(std::string& out) const;
+  // Throws Error(kCorrupt).
+  static Lineage decode(ByteReader& reader);
+
+ private:
+  explicit Lineage(std::vector<Epoch> epochs);
+
+  std::vector<Epoch> epochs_;
+  Digest hash_{};
+};
+
+}  // namespace tidemark

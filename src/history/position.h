@@ -1,0 +1,42 @@
+// Where a node stands in a database's history, in a form that any other node can check.
+#pragma once
+
+#include <memory>
+
+#include "history/signed_header.h"
+
+namespace tidemark {
+
+using LineagePtr = std::shared_ptr<const Lineage>;
+
+// A lineage changes only with the epoch, so a link need send it only when header.lineage_hash changes.
+struct Position {
+  SignedHeader header;
+  LineagePtr lineage;  // never null
+
+  [[nodiscard]] const Point& point() const { return header.point; }
+  [[nodiscard]] Version version() const { return header.point.version; }
+  // Whether this is that state, or descends from it.
+  [[nodiscard]] bool includes(const Point& earlier) const;
+  // Whether the header is signed by this key, and the lineage is the one that it names. Takes about 100 µs.
+  [[nodiscard]] bool authentic(const PublicKey& key) const;
+
+  void encode(std::string& out) const;
+  // Throws as SignedHeader::decode. Check the result with authentic().
+  static Position decode(ByteReader& reader);
+};
+
+// What a receiver's base is to a source's position.
+enum class Relation : uint8_t {
+  kSame,
+  kAncestor,       // send a delta
+  kAhead,          // the source is merely behind: wait, or look elsewhere
+  kAbandoned,      // a later jump in the source's history dropped the base: send a snapshot
+  kSuperseding,    // a later jump in the base's history dropped the source's version: look elsewhere
+  kForked,         // no jump explains the difference: the receiver keeps what it has
+  kOtherDatabase,  // likewise
+};
+
+Relation relate(const Position& base, const Position& source);
+
+}  // namespace tidemark

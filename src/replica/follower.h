@@ -1,0 +1,46 @@
+// The engine of a node that keeps a copy. It trusts nothing that it is given but the database's key.
+#pragma once
+
+#include "history/voucher.h"
+#include "replica/offer.h"
+#include "replica/replica.h"
+
+namespace tidemark {
+
+using OfferPtr = std::shared_ptr<const Offer>;
+
+// Offers from one source at a time are taken: a file that is being applied comes before the network.
+enum class Channel : uint8_t { kNetwork, kFile };
+
+class Follower : public virtual Replica {
+ public:
+  // Creates the directory if it is missing. Throws if it cannot be used, or holds another database.
+  static std::unique_ptr<Follower> open(Environment environment, Scheduler& scheduler, ReplicaOptions options,
+                                        const PublicKey& database_key, std::string name);
+
+  // What to ask a source for, once every earlier receive() has had its outcome.
+  virtual void want(std::move_only_function<void(Want)> done) = 0;
+  // Takes chunk `index` of a body, unpacked: a live step, a catch-up, a repair or a snapshot. Pass the same
+  // pointer for each chunk of a body. Chunks and whole bodies can be queued without waiting, each on the
+  // target of the one before, and have their outcomes in order. The caller bounds what is outstanding.
+  // A body that starts, at index 0, ends any other.
+  virtual void receive(OfferPtr offer, uint64_t index, std::string chunk,
+                       std::move_only_function<void(Outcome)> done, Channel channel = Channel::kNetwork) = 0;
+  // While the result is held, chunks from the network are kSkipped. Null if another file has the turn.
+  virtual std::shared_ptr<void> reserve_for_file() = 0;
+
+  // While there is one, get it to the primary on every new link, and again now and then. Until the voucher
+  // comes, a follower without a witness stays loading, and any other for ReplicaTuning::ask_patience.
+  virtual std::optional<Challenge> challenge() = 0;
+  // Ignores one that is not authentic or not for its challenge.
+  virtual void take_voucher(const Voucher& voucher) = 0;
+  // Ends the patience early, when no source can be reached.
+  virtual void give_up_asking() = 0;
+
+  // The newest header that this node ever showed, if its data lacks that version. For Primary::confront.
+  virtual std::optional<SignedHeader> evidence() = 0;
+  // For Primary::hear. It is up to date when on_sealed's listener or an outcome's callback runs.
+  virtual Standing standing() = 0;
+};
+
+}  // namespace tidemark

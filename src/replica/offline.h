@@ -1,0 +1,45 @@
+// What is done to a stopped node's directory. Each call throws Error, with the cause and what to do.
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "history/position.h"
+#include "replica/options.h"
+
+namespace tidemark {
+
+constexpr std::string_view kKeyFile = "primary.key";
+constexpr std::string_view kFirstTokenFile = "join.token";
+
+// Throws kInvalid if the file is missing or holds no key.
+PrimaryKey read_primary_key(Disk& disk, const Path& file);
+
+// Makes an empty database at version 1, its key, its first token and its witness.
+DatabaseId init_database(Environment environment, const ReplicaOptions& options, Geometry geometry = {});
+
+struct DirectoryReport : VerifyReport {
+  Version version = 0;
+  Digest root_hash{};
+};
+
+// Checks the store, and that its root is the one that was signed.
+DirectoryReport verify_directory(Environment environment, const ReplicaOptions& options);
+
+struct Restored {
+  bool primary = false;
+  Version from = 0;     // the version whose content it now has
+  Version version = 0;  // on a primary, the one jumped to
+  uint64_t restore_id = 0;
+};
+
+using RestoreProgress = std::function<void(uint64_t bytes_done, uint64_t bytes_total)>;
+
+// From a backup file, or else accepts what is in the directory. A bad file leaves the directory as it was.
+Restored restore_directory(Environment environment, const ReplicaOptions& options,
+                           const std::optional<Path>& backup, const RestoreProgress& progress = {});
+
+// Makes a follower's directory the primary's, with a copy of the key. Its restore id stays.
+Restored promote_directory(Environment environment, const ReplicaOptions& options, const PrimaryKey& key);
+
+}  // namespace tidemark

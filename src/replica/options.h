@@ -1,0 +1,44 @@
+// The settings of a node's engine. The defaults suit production; a simulation shrinks them.
+#pragma once
+
+#include <chrono>
+#include <string>
+
+#include "store/store.h"
+
+namespace tidemark {
+
+struct ReplicaTuning {
+  using Millis = std::chrono::milliseconds;
+
+  Duration upkeep_interval = Millis(50);  // while versions change
+  Duration idle_upkeep_interval = Millis(500);
+  Duration note_interval = Millis(2000);  // between syncs of the witness and of the notes of followers
+  Duration retry_interval = Millis(250);  // after the disk was found full
+  uint64_t scrub_bytes_per_second = uint64_t{4} << 20;  // 0 for no scrub
+  Duration scrub_pause = Millis(30'000);                // between passes
+  // For the old pages that pins and backups keep. 0: the size of the data, and at least 256 MiB.
+  uint64_t hold_budget_bytes = 0;
+
+  // Primary
+  Duration seal_interval = Millis(40);
+  Duration urgent_seal_interval = Millis(2);  // while acknowledgements wait for followers
+  size_t batch_bytes = size_t{4} << 20;       // a batch of commits ends once it has this much
+  unsigned loader_threads = 16;               // read the leaves that commits will need
+
+  // Follower
+  Duration ask_patience = Millis(1000);  // how long a plain restart waits for the primary's voucher
+  // A body within both limits, unpacked, goes through the log. A larger one is staged in the data file.
+  size_t step_bytes = size_t{8} << 20;
+  size_t step_pages = 16384;            // and at most a quarter of the cache, or 4 MiB
+  size_t save_bytes = size_t{8} << 20;  // of a staged body, unpacked, between durable notes of its progress
+};
+
+struct ReplicaOptions {
+  Path directory;
+  Path state_directory;  // of the witness
+  StoreOptions store;    // the sizes and intervals; the engine sets the hooks
+  ReplicaTuning tuning;
+};
+
+}  // namespace tidemark

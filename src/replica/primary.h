@@ -1,0 +1,46 @@
+// The engine of the node that takes commits.
+#pragma once
+
+#include <optional>
+
+#include "history/voucher.h"
+#include "replica/replica.h"
+
+namespace tidemark {
+
+using CommitDone = std::move_only_function<void(std::vector<CommitResult>)>;
+
+// How far a follower is known to have got. It survives restarts, a moment behind.
+struct FollowerNote {
+  uint64_t follower_id = 0;
+  std::string name;
+  Point shown;
+  uint64_t restore_id = 0;
+  uint64_t unix_ms = 0;  // when it last reported
+};
+
+class Primary : public virtual Replica {
+ public:
+  // Reads DIR/primary.key. Throws if the directory cannot be used. If the data is behind its witness, has
+  // none, or was fenced before, the result is fenced.
+  static std::unique_ptr<Primary> open(Environment environment, Scheduler& scheduler, ReplicaOptions options,
+                                       unsigned sync_followers = 0);
+
+  // As in Node.
+  virtual void commit(std::vector<Commit> commits, CommitDone done) = 0;
+
+  [[nodiscard]] virtual const PrimaryKey& key() const = 0;
+  // Both give nothing while fenced.
+  virtual std::optional<Heartbeat> heartbeat() = 0;
+  virtual std::optional<Voucher> vouch(const Challenge& challenge) = 0;
+
+  // Pass it every follower's base and Follower::evidence(), before answering that follower. An authentic
+  // header that this history neither has nor abandoned fences the primary, also across restarts.
+  // Returns whether the primary is fenced.
+  virtual bool confront(const SignedHeader& header) = 0;
+  // Releases the acknowledgements that wait for followers, and moves the note. Cheap.
+  virtual void hear(std::string_view name, const Standing& standing) = 0;
+  virtual std::vector<FollowerNote> notes() = 0;
+};
+
+}  // namespace tidemark
