@@ -1,1 +1,1 @@
-tidemark_layer(io tidemark_base Boost::headers)
+tidemark_layer(io tidemark_base)

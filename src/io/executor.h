@@ -17,7 +17,7 @@ class Executor {
   virtual void post(Task task) = 0;
   virtual void post_after(Duration delay, Task task) = 0;
   // As the destructor, but the executor stays valid and drops what is posted later. Stop all of a node's
-  // executors before destroying anything that their tasks use.
+  // executors before destroying anything that their tasks use. Never call it from the executor's own task.
   virtual void stop() = 0;
 };
 
@@ -29,5 +29,8 @@ class Scheduler {
 };
 
 Scheduler& system_scheduler();
+
+// As top and debuggers show it.
+void name_this_thread(std::string_view name);
 
 }  // namespace tidemark

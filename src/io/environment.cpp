@@ -1,0 +1,36 @@
+#include "io/environment.h"
+
+#include <openssl/rand.h>
+
+#include "io/posix_disk.h"
+
+namespace tidemark {
+namespace {
+
+class SystemClock final : public Clock {
+ public:
+  Instant now() override { return std::chrono::steady_clock::now(); }
+  uint64_t unix_micros() override {
+    const auto since_epoch = std::chrono::system_clock::now().time_since_epoch();
+    return static_cast<uint64_t>(std::chrono::duration_cast<std::chrono::microseconds>(since_epoch).count());
+  }
+};
+
+class SystemRandom final : public Random {
+ public:
+  void fill(std::span<char> bytes) override {
+    if (RAND_bytes_ex(nullptr, reinterpret_cast<unsigned char*>(bytes.data()), bytes.size(), 0) != 1) {
+      fail(Code::kIo, "the system gives no random numbers");
+    }
+  }
+};
+
+}  // namespace
+
+Environment system_environment() {
+  static SystemClock clock;
+  static SystemRandom random;
+  return {posix_disk(), clock, random};
+}
+
+}  // namespace tidemark

@@ -1,0 +1,182 @@
+#include "io/posix_disk.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <system_error>
+
+namespace tidemark {
+namespace {
+
+namespace fs = std::filesystem;
+
+[[noreturn]] void fail_to(std::string_view action, const Path& path, int number = errno) {
+  const bool full = number == ENOSPC || number == EDQUOT || number == EFBIG;
+  fail(full ? Code::kNoSpace : Code::kIo, "cannot {} {}: {}", action, path.string(),
+       std::generic_category().message(number));
+}
+
+// The result of a std::filesystem call that reports through the error code it is given.
+template <class Call>
+auto checked(std::string_view action, const Path& path, const Call& call) {
+  std::error_code error;
+  auto result = call(error);
+  if (error) fail_to(action, path, error.value());
+  return result;
+}
+
+Path or_current(const Path& directory) { return directory.empty() ? "." : directory; }
+
+off_t to_offset(uint64_t value) { return static_cast<off_t>(value); }
+
+class PosixFile final : public File {
+ public:
+  PosixFile(Path path, int flags)
+      : path_(std::move(path)),
+        fd_(static_cast<int>(TEMP_FAILURE_RETRY(::open(path_.c_str(), flags | O_CLOEXEC, 0600)))) {
+    if (fd_ < 0) fail_to("open", path_);
+  }
+  PosixFile(const PosixFile&) = delete;
+  ~PosixFile() override { ::close(fd_); }
+
+  size_t read(uint64_t offset, std::span<char> into) override {
+    size_t done = 0;
+    while (done < into.size()) {
+      const auto count =
+          TEMP_FAILURE_RETRY(::pread(fd_, into.data() + done, into.size() - done, to_offset(offset + done)));
+      if (count < 0) fail_to("read", path_);
+      if (count == 0) break;
+      done += static_cast<size_t>(count);
+    }
+    return done;
+  }
+
+  void write(uint64_t offset, Bytes bytes) override {
+    while (!bytes.empty()) {
+      const auto count = TEMP_FAILURE_RETRY(::pwrite(fd_, bytes.data(), bytes.size(), to_offset(offset)));
+      if (count <= 0) fail_to("write", path_, count == 0 ? EIO : errno);
+      offset += static_cast<uint64_t>(count);
+      bytes.remove_prefix(static_cast<size_t>(count));
+    }
+  }
+
+  void sync() override { check_sync(TEMP_FAILURE_RETRY(::fdatasync(fd_))); }
+  void sync_entries() { check_sync(TEMP_FAILURE_RETRY(::fsync(fd_))); }
+
+  // Not fstat: asking for a file's times makes Linux update them finely, so every later sync writes the
+  // inode.
+  uint64_t size() override {
+    const off_t end = ::lseek(fd_, 0, SEEK_END);
+    if (end < 0) fail_to("get the size of", path_);
+    return static_cast<uint64_t>(end);
+  }
+
+  void truncate(uint64_t size) override {
+    if (TEMP_FAILURE_RETRY(::ftruncate(fd_, to_offset(size))) != 0) fail_to("resize", path_);
+  }
+
+  void discard(uint64_t offset, uint64_t size) override {
+    if (size == 0) return;
+    constexpr int kPunch = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE;
+    if (TEMP_FAILURE_RETRY(::fallocate(fd_, kPunch, to_offset(offset), to_offset(size))) == 0) return;
+    // Splitting an extent can itself need room.
+    if (errno != EOPNOTSUPP && errno != ENOSPC) fail_to("give back space in", path_);
+  }
+
+  void prefetch(uint64_t offset, uint64_t size) override {
+    // A size of zero would mean the rest of the file.
+    if (size != 0) ::posix_fadvise(fd_, to_offset(offset), to_offset(size), POSIX_FADV_WILLNEED);
+  }
+
+  bool try_lock() override {
+    if (TEMP_FAILURE_RETRY(::flock(fd_, LOCK_EX | LOCK_NB)) == 0) return true;
+    if (errno != EWOULDBLOCK) fail_to("lock", path_);
+    return false;
+  }
+
+  void stop_read_ahead() const { ::posix_fadvise(fd_, 0, 0, POSIX_FADV_RANDOM); }
+
+ private:
+  // Never kNoSpace, which callers take as safe to retry: the kernel may have dropped the unwritten bytes.
+  void check_sync(long result) const {
+    if (result == 0) return;
+    fail(Code::kIo, "cannot sync {}: {}", path_.string(), std::generic_category().message(errno));
+  }
+
+  Path path_;
+  int fd_;
+};
+
+class PosixDisk final : public Disk {
+ public:
+  std::unique_ptr<File> open(const Path& path, Open mode) override {
+    if (mode == Open::kRead) return std::make_unique<PosixFile>(path, O_RDONLY);
+    auto file = std::make_unique<PosixFile>(path, mode == Open::kCreate ? O_RDWR | O_CREAT : O_RDWR);
+    // A page's neighbours in the file are rarely the next ones wanted. Walks name those with prefetch().
+    file->stop_read_ahead();
+    return file;
+  }
+
+  bool exists(const Path& path) override {
+    return checked("look for", path, [&](auto& error) { return fs::exists(path, error); });
+  }
+
+  std::vector<std::string> list(const Path& directory) override {
+    return checked("list", directory, [&](auto& error) {
+      std::vector<std::string> names;
+      for (fs::directory_iterator entry(directory, error), end; entry != end; entry.increment(error)) {
+        names.push_back(entry->path().filename());
+      }
+      std::ranges::sort(names);
+      return names;
+    });
+  }
+
+  void make_directory(const Path& directory) override {
+    const Path full = canonical(directory);
+    if (!exists(full.parent_path())) make_directory(full.parent_path());
+    const bool made = checked("create the directory", directory,
+                              [&](auto& error) { return fs::create_directory(full, error); });
+    // One that is already there may be from a process that died before this sync.
+    if (made || ::access(full.parent_path().c_str(), R_OK | W_OK) == 0) sync_directory(full.parent_path());
+  }
+
+  void sync_directory(const Path& directory) override {
+    PosixFile(or_current(directory), O_RDONLY | O_DIRECTORY).sync_entries();
+  }
+
+  void rename(const Path& from, const Path& to) override {
+    if (::rename(from.c_str(), to.c_str()) != 0) fail_to("rename", from);
+  }
+
+  void remove(const Path& path) override {
+    checked("remove", path, [&](auto& error) { return fs::remove(path, error); });
+  }
+
+  Path canonical(const Path& path) override {
+    const Path absolute =
+        checked("resolve", path, [&](auto& error) { return fs::absolute(or_current(path), error); });
+    const Path full =
+        checked("resolve", path, [&](auto& error) { return fs::weakly_canonical(absolute, error); });
+    // A path that does not exist yet keeps its trailing slash, and would get another name once it does.
+    return full.has_filename() ? full : full.parent_path();
+  }
+
+  uint64_t free_bytes(const Path& directory) override {
+    return checked("get the free space of", directory,
+                   [&](auto& error) { return fs::space(or_current(directory), error).available; });
+  }
+};
+
+}  // namespace
+
+Disk& posix_disk() {
+  static PosixDisk disk;
+  return disk;
+}
+
+}  // namespace tidemark

@@ -1,0 +1,1 @@
+tidemark_test(io tidemark_test_support)

@@ -1,0 +1,78 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <latch>
+
+#include "support/sim_environment.h"
+
+namespace tidemark {
+namespace {
+
+using namespace std::chrono_literals;
+
+TEST(SystemExecutor, OneThreadKeepsTheOrder) {
+  std::vector<int> order;
+  std::latch done(1);
+  const auto executor = system_scheduler().make_executor("test", 1);
+  executor->post_after(Duration::max(), [&] { order.push_back(-1); });
+  for (int i = 0; i < 1000; ++i) executor->post([&, i] { order.push_back(i); });
+  executor->post_after(1ms, [&] { done.count_down(); });
+  done.wait();
+  EXPECT_EQ(order.size(), 1000);
+  EXPECT_TRUE(std::ranges::is_sorted(order));
+}
+
+TEST(SystemExecutor, RunsTasksAndTimersSideBySide) {
+  std::latch all_running(5);
+  const auto executor = system_scheduler().make_executor("test", 4);
+  for (int i = 0; i < 2; ++i) {
+    executor->post_after(1ms, [&] { all_running.arrive_and_wait(); });
+    executor->post([&] { all_running.arrive_and_wait(); });
+  }
+  all_running.arrive_and_wait();
+  EXPECT_TRUE(all_running.try_wait());
+}
+
+TEST(SystemExecutor, StopDropsWhatIsWaitingAndWhatComesLater) {
+  const auto held = std::make_shared<int>();
+  const auto executor = system_scheduler().make_executor("test", 2);
+  executor->post_after(1h, [held] {});
+  executor->stop();
+  executor->post([held] {});
+  EXPECT_EQ(held.use_count(), 1);
+}
+
+std::string interleaving(uint64_t seed) {
+  SimEnvironment world(seed);
+  std::string order;
+  const auto letters = world.scheduler.make_executor("letters", 1);
+  const auto digits = world.scheduler.make_executor("digits", 1);
+  for (char i = 0; i < 8; ++i) {
+    letters->post([&, i] { order.push_back(static_cast<char>('a' + i)); });
+    digits->post([&, i] { order.push_back(static_cast<char>('0' + i)); });
+  }
+  world.scheduler.run_for(1s);
+  return order;
+}
+
+TEST(SimScheduler, TheSeedDecidesTheOrderBetweenExecutors) {
+  std::string order = interleaving(1);
+  EXPECT_EQ(order, interleaving(1));
+  EXPECT_NE(order, interleaving(2));
+  std::erase_if(order, [](char c) { return c < 'a'; });
+  EXPECT_EQ(order, "abcdefgh");
+}
+
+TEST(SimScheduler, APausedProcessRunsLater) {
+  SimEnvironment world;
+  SimProcess process(world.scheduler);
+  const auto executor = process.make_executor("test", 1);
+  bool ran = false;
+  executor->post([&] { ran = true; });
+  process.pause_for(10s);
+  EXPECT_FALSE(world.scheduler.run_until([&] { return ran; }, 9s));
+  EXPECT_TRUE(world.scheduler.run_until([&] { return ran; }, 2s));
+}
+
+}  // namespace
+}  // namespace tidemark

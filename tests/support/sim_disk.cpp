@@ -1,0 +1,375 @@
+#include "support/sim_disk.h"
+
+#include <algorithm>
+
+namespace tidemark {
+namespace {
+
+using Kind = DiskOperation::Kind;
+
+std::string full(const Path& path) {
+  const std::string& text = path.native();
+  const bool plain = text.starts_with('/') && !text.contains("/.") && !text.contains("//");
+  std::string result = plain ? text : ("/" / path).lexically_normal().native();
+  if (result.size() > 1 && result.ends_with('/')) result.pop_back();
+  return result;
+}
+
+std::string parent(const std::string& path) { return path.substr(0, std::max<size_t>(1, path.rfind('/'))); }
+
+bool is_under(const std::string& path, const std::string& directory) {
+  return directory == "/" ||
+         (path.starts_with(directory) && (path.size() == directory.size() || path[directory.size()] == '/'));
+}
+
+}  // namespace
+
+class SimDisk::Handle final : public File {
+ public:
+  Handle(SimDisk& disk, std::string path, std::shared_ptr<Inode> inode, bool writable)
+      : disk_(disk), path_(std::move(path)), inode_(std::move(inode)), writable_(writable) {
+    disk_.handles_.push_back(this);
+  }
+  ~Handle() override {
+    const std::scoped_lock lock(disk_.mutex_);
+    close();
+    std::erase(disk_.handles_, this);
+  }
+
+  size_t read(uint64_t offset, std::span<char> into) override {
+    const auto [lock, fault] = begin(Kind::kRead, offset, into.size());
+    disk_.strike(fault, path_);
+    const Bytes bytes = content().cached();
+    return offset >= bytes.size() ? 0 : bytes.copy(into.data(), into.size(), offset);
+  }
+
+  void write(uint64_t offset, Bytes bytes) override {
+    const auto [lock, fault] = begin(Kind::kWrite, offset, bytes.size());
+    const uint64_t fits = content().part_that_fits(offset, bytes.size(), disk_.room());
+    const bool fails = fault == DiskFault::kError || fault == DiskFault::kHalt;
+    const Bytes done = bytes.substr(0, fails ? disk_.random_.between(0, fits) : fits);
+    content().write(offset, done);
+    disk_.bytes_written_ += done.size();
+    disk_.strike(fault, path_);
+    if (fits < bytes.size()) fail(Code::kNoSpace, "cannot write {}: No space left on device", path_);
+    if (done.empty()) return;
+    if (fault == DiskFault::kLostWrite) content().lose_last_write();
+    if (fault == DiskFault::kMisdirectedWrite) content().misdirect_last_write(disk_.random_);
+  }
+
+  void sync() override {
+    const auto [lock, fault] = begin(Kind::kSync);
+    if (fault == DiskFault::kError) content().sync_partly(disk_.random_.chance(0.5) ? 0 : 0.5, disk_.random_);
+    disk_.strike(fault, path_);
+    content().sync();
+  }
+
+  uint64_t size() override {
+    const std::scoped_lock lock(disk_.mutex_);
+    return content().cached().size();
+  }
+
+  void truncate(uint64_t size) override {
+    const auto [lock, fault] = begin(Kind::kResize, size);
+    disk_.strike(fault, path_);
+    content().truncate(size);
+  }
+
+  void discard(uint64_t offset, uint64_t size) override {
+    const auto [lock, fault] = begin(Kind::kDiscard, offset, size);
+    disk_.strike(fault, path_);
+    content().discard(offset, size);
+  }
+
+  void prefetch(uint64_t /*offset*/, uint64_t /*size*/) override {}
+
+  bool try_lock() override {
+    const std::scoped_lock lock(disk_.mutex_);
+    content();
+    if (inode_->locked_by == nullptr) inode_->locked_by = this;
+    return inode_->locked_by == this;
+  }
+
+  void close() {
+    if (inode_ && inode_->locked_by == this) inode_->locked_by = nullptr;
+    inode_.reset();
+  }
+  [[nodiscard]] const std::string& path() const { return path_; }
+  [[nodiscard]] Inode* inode() const { return inode_.get(); }
+
+ private:
+  std::pair<std::unique_lock<std::recursive_mutex>, DiskFault> begin(Kind kind, uint64_t offset = 0,
+                                                                     uint64_t size = 0) {
+    if (!writable_ && kind != Kind::kRead && kind != Kind::kSync) {
+      fail(Code::kIo, "{} is open only for reading", path_);
+    }
+    const DiskFault fault = disk_.fault_for({kind, path_, offset, size});
+    return {std::unique_lock(disk_.mutex_), fault};
+  }
+
+  SimFile& content() {
+    disk_.require_running();
+    if (!inode_) fail(Code::kIo, "{} was opened before a crash", path_);
+    return inode_->content;
+  }
+
+  SimDisk& disk_;
+  const std::string path_;
+  std::shared_ptr<Inode> inode_;
+  const bool writable_;
+};
+
+std::unique_ptr<File> SimDisk::open(const Path& path, Open mode) {
+  const std::string name = full(path);
+  if (mode == Open::kCreate && !exists(name)) strike(fault_for({Kind::kCreate, name}), name);
+  const std::scoped_lock lock(mutex_);
+  require_running();
+  if (!entries_.contains(name)) {
+    if (mode != Open::kCreate) fail(Code::kIo, "cannot open {}: No such file or directory", name);
+    require_directory(parent(name));
+    change_entry({{}, name, std::make_shared<Inode>()});
+  }
+  return std::make_unique<Handle>(*this, name, entries_.at(name), mode != Open::kRead);
+}
+
+bool SimDisk::exists(const Path& path) {
+  const std::scoped_lock lock(mutex_);
+  require_running();
+  const std::string name = full(path);
+  return entries_.contains(name) || directories_.contains(name);
+}
+
+std::vector<std::string> SimDisk::list(const Path& directory) {
+  const std::scoped_lock lock(mutex_);
+  const std::string name = full(directory);
+  require_directory(name);
+  std::vector<std::string> names;
+  const auto add = [&](const std::string& path) {
+    if (path != "/" && parent(path) == name) names.push_back(path.substr(path.rfind('/') + 1));
+  };
+  for (const auto& [path, inode] : entries_) add(path);
+  std::ranges::for_each(directories_, add);
+  std::ranges::sort(names);
+  return names;
+}
+
+void SimDisk::make_directory(const Path& directory) {
+  const std::scoped_lock lock(mutex_);
+  require_running();
+  std::string name = full(directory);
+  while (directories_.insert(name).second) name = parent(name);
+}
+
+void SimDisk::sync_directory(const Path& directory) {
+  const std::string name = full(directory);
+  strike(fault_for({Kind::kSyncDirectory, name}), name);
+  const std::scoped_lock lock(mutex_);
+  require_directory(name);
+  std::erase_if(unsynced_entries_, [&](const EntryChange& change) {
+    if (parent(change.to.empty() ? change.from : change.to) != name) return false;
+    apply(change, durable_entries_);
+    return true;
+  });
+}
+
+void SimDisk::rename(const Path& from, const Path& to) {
+  const std::string name = full(from);
+  strike(fault_for({Kind::kRename, name}), name);
+  const std::scoped_lock lock(mutex_);
+  require_directory(parent(full(to)));
+  if (!entries_.contains(name)) fail(Code::kIo, "cannot rename {}: No such file", name);
+  change_entry({name, full(to), entries_.at(name)});
+}
+
+void SimDisk::remove(const Path& path) {
+  const std::string name = full(path);
+  if (!exists(name)) return;
+  strike(fault_for({Kind::kRemove, name}), name);
+  const std::scoped_lock lock(mutex_);
+  if (entries_.contains(name)) return change_entry({name, {}, entries_.at(name)});
+  if (!directories_.contains(name)) return;
+  if (!list(name).empty()) fail(Code::kIo, "cannot remove {}: Directory not empty", name);
+  remove_tree(name);
+}
+
+Path SimDisk::canonical(const Path& path) { return full(path); }
+
+uint64_t SimDisk::free_bytes(const Path& directory) {
+  const std::scoped_lock lock(mutex_);
+  require_directory(full(directory));
+  return room();
+}
+
+void SimDisk::crash(std::optional<double> chance_to_last) {
+  const std::scoped_lock lock(mutex_);
+  restart();
+  const auto draw_chance = [&] {
+    return chance_to_last ? *chance_to_last : random_.pick(std::array{0.0, 0.0, 0.5, 0.5, 0.9, 1.0});
+  };
+  const double entry_chance = draw_chance();
+  for (const EntryChange& change : std::exchange(unsynced_entries_, {})) {
+    if (random_.chance(entry_chance)) apply(change, durable_entries_);
+  }
+  entries_ = durable_entries_;
+  for (const auto& [path, inode] : entries_) {
+    inode->content.sync_partly(draw_chance(), random_);
+    inode->content.evict();
+  }
+}
+
+void SimDisk::restart() {
+  const std::scoped_lock lock(mutex_);
+  for (Handle* handle : handles_) handle->close();
+  planned_fault_.reset();
+  halted_ = false;
+}
+
+void SimDisk::halt() {
+  const std::scoped_lock lock(mutex_);
+  halted_ = true;
+}
+
+bool SimDisk::halted() const {
+  const std::scoped_lock lock(mutex_);
+  return halted_;
+}
+
+void SimDisk::set_fault_hook(std::function<DiskFault(const DiskOperation&)> hook) {
+  const std::scoped_lock lock(mutex_);
+  hook_ = hook ? std::make_shared<decltype(hook)>(std::move(hook)) : nullptr;
+}
+
+void SimDisk::fault_after(uint64_t changes, DiskFault fault) {
+  const std::scoped_lock lock(mutex_);
+  planned_fault_ = {changes_ + changes, fault};
+}
+
+uint64_t SimDisk::changes() const {
+  const std::scoped_lock lock(mutex_);
+  return changes_;
+}
+
+uint64_t SimDisk::bytes_written() const {
+  const std::scoped_lock lock(mutex_);
+  return bytes_written_;
+}
+
+void SimDisk::evict_cache() {
+  const std::scoped_lock lock(mutex_);
+  for (const auto& [path, inode] : entries_) inode->content.evict();
+}
+
+void SimDisk::rot(const Path& file, uint64_t offset) {
+  const std::scoped_lock lock(mutex_);
+  entries_.at(full(file))->content.rot(offset, random_);
+}
+
+void SimDisk::set_capacity(uint64_t bytes) {
+  const std::scoped_lock lock(mutex_);
+  capacity_ = bytes;
+}
+
+uint64_t SimDisk::bytes_in_use(const Path& directory) const {
+  const std::scoped_lock lock(mutex_);
+  const std::string name = full(directory);
+  std::set<const Inode*> inodes;
+  for (const auto& [path, inode] : entries_) {
+    if (is_under(path, name)) inodes.insert(inode.get());
+  }
+  for (const Handle* handle : handles_) {
+    if (handle->inode() != nullptr && is_under(handle->path(), name)) inodes.insert(handle->inode());
+  }
+  uint64_t bytes = 0;
+  for (const Inode* inode : inodes) bytes += inode->content.allocated_bytes();
+  return bytes;
+}
+
+std::vector<Path> SimDisk::files(const Path& directory) const {
+  const std::scoped_lock lock(mutex_);
+  const std::string name = full(directory);
+  std::vector<Path> paths;
+  for (const auto& [path, inode] : entries_) {
+    if (is_under(path, name)) paths.emplace_back(path);
+  }
+  return paths;
+}
+
+void SimDisk::remove_tree(const Path& directory) {
+  const std::scoped_lock lock(mutex_);
+  const std::string name = full(directory);
+  const auto inside = [&](const auto& entry) { return is_under(entry.first, name); };
+  std::erase_if(entries_, inside);
+  std::erase_if(durable_entries_, inside);
+  std::erase_if(unsynced_entries_, [&](const EntryChange& change) {
+    return is_under(change.to.empty() ? change.from : change.to, name);
+  });
+  std::erase_if(directories_, [&](const std::string& path) { return path != "/" && is_under(path, name); });
+}
+
+void SimDisk::copy_tree(const SimDisk& source, const Path& from, const Path& to) {
+  Entries copies;
+  {
+    const std::scoped_lock lock(source.mutex_);
+    for (const Path& path : source.files(from)) {
+      auto inode = std::make_shared<Inode>();
+      inode->content.write(0, source.entries_.at(path)->content.cached());
+      inode->content.sync();
+      copies.emplace(full(to / path.lexically_relative(full(from))), std::move(inode));
+    }
+  }
+  const std::scoped_lock lock(mutex_);
+  const bool was_halted = std::exchange(halted_, false);
+  remove_tree(to);
+  make_directory(to);
+  for (const auto& [path, inode] : copies) {
+    make_directory(parent(path));
+    entries_[path] = durable_entries_[path] = inode;
+  }
+  halted_ = was_halted;
+}
+
+void SimDisk::apply(const EntryChange& change, Entries& entries) {
+  const auto from = entries.find(change.from);
+  if (from != entries.end() && from->second == change.inode) entries.erase(from);
+  if (!change.to.empty()) entries[change.to] = change.inode;
+}
+
+DiskFault SimDisk::fault_for(const DiskOperation& operation) {
+  std::unique_lock lock(mutex_);
+  require_running();
+  if (operation.kind != Kind::kRead) {
+    const bool planned = planned_fault_ && planned_fault_->first == changes_;
+    ++changes_;
+    if (planned) return std::exchange(planned_fault_, {})->second;
+  }
+  const auto hook = hook_;
+  lock.unlock();
+  return hook ? (*hook)(operation) : DiskFault::kNone;
+}
+
+void SimDisk::strike(DiskFault fault, std::string_view path) {
+  if (fault == DiskFault::kHalt) halt();
+  if (fault == DiskFault::kHalt || fault == DiskFault::kError)
+    fail(Code::kIo, "{}: Input/output error", path);
+}
+
+void SimDisk::require_running() const {
+  if (halted_) fail(Code::kIo, "the disk has stopped");
+}
+
+void SimDisk::require_directory(const std::string& directory) const {
+  require_running();
+  if (!directories_.contains(directory)) fail(Code::kIo, "{}: No such directory", directory);
+}
+
+void SimDisk::change_entry(EntryChange change) {
+  apply(change, entries_);
+  unsynced_entries_.push_back(std::move(change));
+}
+
+uint64_t SimDisk::room() const {
+  constexpr uint64_t kPlenty = uint64_t{1} << 50;
+  return capacity_ ? *capacity_ - std::min(*capacity_, bytes_in_use()) : kPlenty;
+}
+
+}  // namespace tidemark

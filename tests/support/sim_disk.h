@@ -1,0 +1,132 @@
+// A file system in memory that keeps no promise beyond those of io/disk.h. Thread-safe.
+// Relative paths start at the root. It must outlive its open files.
+#pragma once
+
+#include <functional>
+#include <limits>
+#include <map>
+#include <mutex>
+#include <optional>
+#include <set>
+
+#include "io/disk.h"
+#include "support/seeded_random.h"
+#include "support/sim_file.h"
+
+namespace tidemark {
+
+struct DiskOperation {
+  enum class Kind : uint8_t {
+    kRead,
+    kWrite,
+    kResize,
+    kDiscard,
+    kSync,
+    kCreate,
+    kRename,
+    kRemove,
+    kSyncDirectory
+  };
+  Kind kind;
+  std::string_view path;
+  uint64_t offset = 0;
+  uint64_t size = 0;
+};
+
+enum class DiskFault : uint8_t {
+  kNone,
+  // Throws kIo. A write has done any part. After a sync, the unsynced bytes are readable but some never last.
+  kError,
+  // Throws kIo, as does every later call, until crash() or restart(). A write has done any part.
+  kHalt,
+  // These two affect only writes, report success, and show after evict_cache() or crash().
+  kLostWrite,
+  kMisdirectedWrite,
+};
+
+class SimDisk final : public Disk {
+ public:
+  explicit SimDisk(uint64_t seed = 1) : random_(seed) {}
+
+  std::unique_ptr<File> open(const Path& path, Open mode) override;
+  bool exists(const Path& path) override;
+  std::vector<std::string> list(const Path& directory) override;
+  void make_directory(const Path& directory) override;
+  void sync_directory(const Path& directory) override;
+  void rename(const Path& from, const Path& to) override;
+  void remove(const Path& path) override;
+  Path canonical(const Path& path) override;
+  uint64_t free_bytes(const Path& directory) override;
+
+  // Power loss. Each unsynced sector and directory entry lasts with the chance given (by default, one drawn
+  // from none, all and some), and sectors tear. Files that were open throw from now on, and hold no lock.
+  void crash(std::optional<double> chance_to_last = {});
+  // The process dies and the machine stays up: as crash(), but unsynced bytes stay readable and unsynced.
+  void restart();
+  // As if kHalt had struck.
+  void halt();
+  [[nodiscard]] bool halted() const;
+
+  // Asked before each operation, with no lock held, so it may also call this disk or block.
+  void set_fault_hook(std::function<DiskFault(const DiskOperation&)> hook);
+  // Strikes once, after `changes` more operations other than reads have passed.
+  void fault_after(uint64_t changes, DiskFault fault);
+  // Operations other than reads, so far.
+  [[nodiscard]] uint64_t changes() const;
+  [[nodiscard]] uint64_t bytes_written() const;
+
+  // Reads now see what is really stored.
+  void evict_cache();
+  // Inverts some bits of one stored byte.
+  void rot(const Path& file, uint64_t offset);
+  // Writes that need more than this in all throw kNoSpace, having done the part that fits.
+  void set_capacity(uint64_t bytes);
+  // Allocated by the files under a directory, with those that are removed but still open.
+  [[nodiscard]] uint64_t bytes_in_use(const Path& directory = "/") const;
+  // Every file under a directory, as full paths.
+  [[nodiscard]] std::vector<Path> files(const Path& directory = "/") const;
+
+  // An operator's commands. They are durable at once, and never fail.
+  void remove_tree(const Path& directory);
+  // Replaces `to` with what reads see in `from`, which is on `source` (this disk or another).
+  void copy_tree(const SimDisk& source, const Path& from, const Path& to);
+
+ private:
+  class Handle;
+  struct Inode {
+    SimFile content;
+    const Handle* locked_by = nullptr;
+  };
+  using Entries = std::map<std::string, std::shared_ptr<Inode>>;
+  // Creating has no `from`, and removing has no `to`.
+  struct EntryChange {
+    std::string from;
+    std::string to;
+    std::shared_ptr<Inode> inode;
+  };
+
+  static void apply(const EntryChange& change, Entries& entries);
+  DiskFault fault_for(const DiskOperation& operation);
+  // Throws for kError and kHalt.
+  void strike(DiskFault fault, std::string_view path);
+  void require_running() const;
+  void require_directory(const std::string& directory) const;
+  void change_entry(EntryChange change);
+  [[nodiscard]] uint64_t room() const;
+
+  mutable std::recursive_mutex mutex_;  // guards all below, and every inode
+  SeededRandom random_;
+  Entries entries_;
+  Entries durable_entries_;
+  std::vector<EntryChange> unsynced_entries_;
+  std::set<std::string> directories_{"/"};
+  std::vector<Handle*> handles_;
+  std::shared_ptr<std::function<DiskFault(const DiskOperation&)>> hook_;
+  std::optional<std::pair<uint64_t, DiskFault>> planned_fault_;
+  std::optional<uint64_t> capacity_;
+  uint64_t changes_ = 0;
+  uint64_t bytes_written_ = 0;
+  bool halted_ = false;
+};
+
+}  // namespace tidemark

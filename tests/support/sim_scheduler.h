@@ -1,0 +1,83 @@
+// Runs every executor's tasks on the calling thread, in virtual time and in an order drawn from a seed.
+// Not thread-safe. It must outlive its executors.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "io/executor.h"
+#include "support/seeded_random.h"
+#include "support/sim_clock.h"
+
+namespace tidemark {
+
+class SimScheduler final : public Scheduler {
+ public:
+  // How long a task waits for its thread. The rare long stalls are what reorder whole phases of work.
+  struct Timing {
+    Duration longest_wait = std::chrono::microseconds(50);
+    double stall_chance = 0;
+    Duration longest_stall = std::chrono::milliseconds(100);
+  };
+
+  SimScheduler(SimClock& clock, uint64_t seed) : clock_(clock), random_(seed) {}
+  ~SimScheduler() override;
+
+  std::unique_ptr<Executor> make_executor(std::string_view name, unsigned threads) override;
+  void set_timing(const Timing& timing) { timing_ = timing; }
+  [[nodiscard]] SimClock& clock() const { return clock_; }
+
+  // An event of the world itself, at an exact time. Events of one time run in the order added.
+  void after(Duration delay, Task task);
+
+  // Advances the clock to the next event and runs it. False if there is none.
+  bool step();
+  void run_for(Duration duration);
+  // False if `limit` of virtual time passes first.
+  bool run_until(const std::function<bool()>& done, Duration limit = std::chrono::minutes(1));
+
+ private:
+  friend class SimProcess;
+  class Queue;
+  struct ProcessState {
+    Instant paused_until;
+    bool killed = false;
+  };
+  struct Event {
+    Instant due;
+    uint64_t order;
+    size_t slot;  // of its task, which stays put while the heap moves
+    auto operator<=>(const Event&) const = default;
+  };
+
+  std::unique_ptr<Executor> make_executor(unsigned threads, std::shared_ptr<ProcessState> process);
+  Duration draw_wait();
+
+  SimClock& clock_;
+  SeededRandom random_;
+  Timing timing_;
+  std::vector<Event> heap_;
+  std::vector<Task> tasks_;
+  std::vector<size_t> free_slots_;
+  uint64_t events_added_ = 0;
+};
+
+// The executors of one simulated process, which can be frozen or killed together.
+class SimProcess final : public Scheduler {
+ public:
+  explicit SimProcess(SimScheduler& scheduler) : scheduler_(scheduler) {}
+
+  std::unique_ptr<Executor> make_executor(std::string_view /*name*/, unsigned threads) override {
+    return scheduler_.make_executor(threads, state_);
+  }
+  void pause_for(Duration duration) { state_->paused_until = scheduler_.clock().now() + duration; }
+  // None of its tasks runs again.
+  void kill() { state_->killed = true; }
+
+ private:
+  SimScheduler& scheduler_;
+  std::shared_ptr<SimScheduler::ProcessState> state_ = std::make_shared<SimScheduler::ProcessState>();
+};
+
+}  // namespace tidemark
