@@ -1,0 +1,1 @@
+"""A black-box history checker: it knows Tidemark only through its commands and client protocol."""

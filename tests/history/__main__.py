@@ -1,0 +1,105 @@
+"""Records what real clients see while nodes suffer faults, and checks it against each promise."""
+
+import argparse
+import signal
+import sys
+import time
+from contextlib import suppress
+from pathlib import Path
+
+from . import driver
+from .checker import check
+from .keyspace import Keyspace
+from .record import Fault, Record, Setup
+from .recorder import Recorder
+
+_KEYS_PER_LANE = 32
+
+
+def _parse() -> argparse.Namespace:
+    load = argparse.ArgumentParser(add_help=False)
+    load.add_argument("directory", type=Path, help="a new directory for the run")
+    load.add_argument("--seconds", type=float, default=120)
+    load.add_argument("--seed", type=int, default=1)
+    load.add_argument("--rate", type=int, default=15_000, help="commits a second")
+    load.add_argument("--reads", type=int, default=100, help="reads a second on each node")
+    load.add_argument("--writers", type=int, default=4)
+    load.add_argument("--keys", type=int, default=250_000)
+    load.add_argument("--sync-followers", type=int, default=0)
+    load.add_argument("--patience", type=float, default=60, help="seconds after which a wait is a hang")
+
+    parser = argparse.ArgumentParser(prog="python3 -m history", description=__doc__)
+    commands = parser.add_subparsers(dest="command", required=True)
+    run = commands.add_parser("run", parents=[load], help="start a fleet here, inflict faults, and check")
+    run.add_argument("--binary", type=Path, default=Path("build/tidemark"))
+    run.add_argument("--relays", type=int, default=2)
+    run.add_argument("--followers", type=int, default=2)
+    run.add_argument("--faults", nargs="*", choices=driver.SCENARIOS, help="default: all that can run")
+    run.add_argument("--hold", type=float, default=2, help="seconds that a typical fault lasts")
+    run.add_argument("--gap", type=float, default=0.5, help="seconds between faults")
+    run.add_argument("--disk-mb", type=int, default=0, help="mount a tmpfs per node; run under unshare -rm")
+    record = commands.add_parser("record", parents=[load], help="load and record a fresh fleet elsewhere")
+    record.add_argument("nodes", nargs="+", metavar="NAME=ADDR", help="the primary first")
+    record.add_argument("--password-file", default="")
+    note = commands.add_parser("note", help="add a fault to a record in progress")
+    note.add_argument("directory", type=Path)
+    note.add_argument("node")
+    note.add_argument("kind", help="outage, healed, wipe, replace, old-copy, restore, promote, damage, ...")
+    commands.add_parser("check", help="check a finished record").add_argument("directory", type=Path)
+    return parser.parse_args()
+
+
+def _keyspace(options: argparse.Namespace) -> Keyspace:
+    return Keyspace(options.writers, options.keys // options.writers // _KEYS_PER_LANE, _KEYS_PER_LANE)
+
+
+def _run(options: argparse.Namespace) -> Record:
+    possible = [name for name in driver.SCENARIOS if options.disk_mb or name != "full_disk"]
+    plan = driver.Plan(
+        faults=possible if options.faults is None else options.faults,
+        seconds=options.seconds,
+        seed=options.seed,
+        relays=options.relays,
+        followers=options.followers,
+        sync_followers=options.sync_followers,
+        keyspace=_keyspace(options),
+        commits_per_s=options.rate,
+        reads_per_s=options.reads,
+        hold_s=options.hold,
+        gap_s=options.gap,
+        patience_s=options.patience,
+        disk_mb=options.disk_mb,
+    )
+    return driver.run(options.binary.resolve(), options.directory.resolve(), plan)
+
+
+def _record(options: argparse.Namespace) -> Record:
+    record = Record(options.directory)
+    nodes = dict(node.split("=") for node in options.nodes)
+    load = _keyspace(options), options.seed, options.rate, options.reads
+    record.begin(Setup(nodes, *load, options.sync_followers, options.patience, options.password_file))
+    recorder = Recorder(record)
+    with suppress(KeyboardInterrupt):  # SIGTERM ends the load early.
+        time.sleep(options.seconds)
+    recorder.finish(options.patience)
+    return record
+
+
+def main() -> int:
+    options = _parse()
+    if options.command == "note":
+        Record(options.directory).append("run", Fault(time.monotonic(), options.node, options.kind))
+        return 0
+    if options.command == "check":
+        record = Record(options.directory)
+    else:
+        signal.signal(signal.SIGTERM, signal.default_int_handler)
+        record = _run(options) if options.command == "run" else _record(options)
+        signal.signal(signal.SIGTERM, signal.SIG_DFL)
+    report = check(record)
+    print(report)
+    return 1 if report.broken else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

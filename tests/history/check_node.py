@@ -1,0 +1,156 @@
+"""Checks the order of one node's replies: versions, restore ids, waits, pins, refusals, snapshots."""
+
+import math
+
+from .check_commits import Frontier
+from .lineage import Lineage
+from .record import Finding, Read, Record, Refused, Span, Status, node_stream
+from .report import Report
+
+_CODES = {"READONLY", "LOADING", "TIMEOUT", "EXPIRED", "ABANDONED", "CORRUPT", "NOSPACE", "FENCED"}
+_JAVASCRIPT_LIMIT = 2**53
+# A primary vouches for its newest sealed version, which trails its newest commit.
+_VOUCH_SLACK_S = 2.0
+
+
+class NodeCheck:
+    def __init__(self, record: Record, node: str, frontier: Frontier, report: Report) -> None:
+        self._record, self._node, self._frontier, self._report = record, node, frontier, report
+        self._eras = record.eras()
+        self._lineage = Lineage(self._eras)
+        self._faults = [fault for fault in record.faults() if fault.node == node]
+        self._eras_led = {era.start for era in self._eras if era.node == node}
+        if node == next(iter(record.setup().nodes)):
+            self._eras_led.add(0)
+        self._last: Read | None = None
+        self._restore_ids: set[int] = set()
+        self._restored = self._snapshot_time = -math.inf
+        self._snapshot_due = True
+        self.status: Status | None = None
+        self.final_read: Read | None = None
+
+    def run(self, facts: dict[tuple[str, int], object]) -> None:
+        """`facts` holds what every node must agree on: each version's root hash and commit time."""
+        for event in self._record.events(node_stream(self._node)):
+            if isinstance(event, Read):
+                self._check_read(event)
+                if event.commit_time_ms is not None:
+                    self._agree(facts, event.sent, "commit time", event.version, event.commit_time_ms)
+            elif isinstance(event, Refused):
+                self._check_refusal(event)
+            elif isinstance(event, Status):
+                self._check_status(event)
+                if event.sealed_version:
+                    self._agree(facts, event.time, "root hash", event.sealed_version, event.root_hash)
+            elif isinstance(event, Finding):
+                self._report.fail(*event)
+
+    def _fail(self, time: float, promise: str, text: str) -> None:
+        self._report.fail(time, promise, f"{self._node}: {text}")
+
+    def _suffered(self, start: float, end: float, *kinds: str) -> float | None:
+        times = [f.time for f in self._faults if f.kind in kinds and start < f.time < end]
+        return times[-1] if times else None
+
+    def _agree(
+        self, facts: dict[tuple[str, int], object], time: float, what: str, version: int, value: object
+    ) -> None:
+        if facts.setdefault((what, version), value) != value:
+            self._fail(time, "P2", f"version {version} has {what} {value} and {facts[what, version]}")
+
+    def _check_read(self, read: Read) -> None:
+        self._report.checked[f"reads: {read.request}"] += 1
+        self._check_shape(read)
+        if read.request == "AT":
+            if read.version != read.asked_version:
+                self._fail(read.answered, "pins", f"AT {read.asked_version} gave {read.version}")
+            return
+        if read.asked_version and not self._lineage.leads_to(read.asked_version, read.version):
+            self._fail(read.answered, "wait", f"WAITVERSION {read.asked_version} gave {read.version}")
+        era = self._lineage.era_of(read.version)
+        if self.status and self.status.role == "primary" and era in self._eras_led:
+            acknowledged = self._frontier.at(era, read.sent)
+            if read.version < acknowledged:
+                self._fail(read.answered, "P1", f"at {read.version}, after acknowledging {acknowledged}")
+        self._check_step(read)
+        self._last = read
+        if read.request == "FINAL" and read.span and not Span(*read.span).more:
+            self.final_read = read
+
+    def _check_shape(self, read: Read) -> None:
+        sound = len(read.keys) == len(read.digests)
+        sound &= 0 <= read.version < _JAVASCRIPT_LIMIT and 0 <= read.restore_id < _JAVASCRIPT_LIMIT
+        if read.span:
+            span = Span(*read.span)
+            sound &= read.keys == sorted(set(read.keys), reverse=span.reverse)
+            sound &= span.more <= len(read.keys) <= span.limit
+            if not all(span.start <= key < span.end for key in read.keys):
+                self._fail(read.answered, "P2", f"a key that nobody wrote there: {read}")
+        if not sound:
+            self._fail(read.answered, "protocol", f"malformed reply: {read}")
+
+    def _check_step(self, read: Read) -> None:
+        last = self._last
+        if last is None:
+            self._restore_ids = {read.restore_id}
+            return
+        onward = self._lineage.leads_to(last.version, read.version)
+        replaced = self._suffered(last.sent, read.answered, "replace")
+        if onward and read.restore_id == last.restore_id and not replaced:
+            return
+        step = f"({last.version}, {last.restore_id}) to ({read.version}, {read.restore_id})"
+        self._snapshot_due |= self._lineage.was_abandoned(last.version) and self._snapshot_time < last.sent
+        if replaced:
+            # A new machine knows nothing of the old one's restore ids, but has to be current.
+            self._restore_ids = {read.restore_id}
+            self._check_current(read, replaced)
+        elif read.restore_id == last.restore_id:
+            self._fail(read.answered, "P3", f"stepped back or sideways, unreported: {step}")
+        else:
+            self._check_restore(read, step, onward)
+
+    def _check_current(self, read: Read, replaced: float) -> None:
+        era = max([0] + [era.start for era in self._eras if era.time < replaced - _VOUCH_SLACK_S])
+        current = self._frontier.at(era, replaced - _VOUCH_SLACK_S)
+        if read.version < current:
+            self._fail(read.answered, "P6", f"a new machine answered at {read.version}, not {current}")
+
+    def _check_restore(self, read: Read, step: str, onward: bool) -> None:
+        self._report.checked["restores reported"] += 1
+        assert self._last
+        asked = self._suffered(self._restored, read.answered, "restore", "rollback", "promote")
+        dropped = not onward and self._lineage.was_abandoned(self._last.version)
+        if read.restore_id in self._restore_ids:
+            self._fail(read.answered, "P3", f"a restore id came back: {step}")
+        elif not asked and not dropped:
+            self._fail(read.answered, "P3", f"a restore that nobody asked for: {step}")
+        self._restore_ids.add(read.restore_id)
+        self._restored = read.answered
+
+    def _check_refusal(self, refused: Refused) -> None:
+        self._report.checked[f"refusals of reads: {refused.code}"] += 1
+        if refused.code not in _CODES:
+            self._fail(refused.time, "protocol", f"a sound request was refused: {refused}")
+        elif refused.code == "CORRUPT" and not self._suffered(-math.inf, refused.time, "damage"):
+            self._fail(refused.time, "damage", f"damage on a sound disk: {refused}")
+        elif refused.code == "ABANDONED" and not self._lineage.was_abandoned(refused.asked_version or 0):
+            self._fail(refused.time, "wait", f"the version was never abandoned: {refused}")
+        elif refused.code == "EXPIRED" and refused.request == "AT-IN-TIME":
+            if not self._lineage.was_abandoned(refused.asked_version or 0):
+                self._fail(refused.time, "pins", f"a pin ended early: {refused}")
+
+    def _check_status(self, status: Status) -> None:
+        before = self.status.snapshots_applied if self.status else 0
+        self.status = status
+        if status.snapshots_applied <= before:
+            return
+        self._report.checked["snapshots"] += 1
+        causes = ["wipe", "replace"]
+        if any(era.time < status.time for era in self._eras):
+            causes += ["old-copy", "rollback", "restore"]  # The old data may be of a dead branch.
+        shown = self._last.version if self._last else 0
+        due = self._snapshot_due or self._lineage.was_abandoned(shown)
+        if not due and not self._suffered(self._snapshot_time, status.time, *causes):
+            self._fail(status.time, "P4", f"a snapshot although its base {shown} was sound")
+        self._snapshot_due = False
+        self._snapshot_time = status.time

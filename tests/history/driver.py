@@ -1,0 +1,98 @@
+"""A whole run on one machine: start a fleet, record its clients, and inflict seeded faults."""
+
+import threading
+import time
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+
+from . import faults_disk, faults_primary, faults_runtime
+from .fleet import Fleet, Unexpected
+from .keyspace import Keyspace
+from .record import Finding, Record, Setup
+from .recorder import Recorder
+from .stage import Stage
+from .usage import sample_usage
+
+Scenario = Callable[[Stage], None]
+
+_ALL: list[Scenario] = [
+    faults_runtime.kill,
+    faults_runtime.kill_all,
+    faults_runtime.stop,
+    faults_runtime.pause,
+    faults_runtime.pause_followers,
+    faults_runtime.cut,
+    faults_runtime.bad_link,
+    faults_runtime.restart_offline,
+    faults_disk.wipe,
+    faults_disk.old_copy,
+    faults_disk.rollback,
+    faults_disk.restore_follower,
+    faults_disk.damage,
+    faults_disk.full_disk,
+    faults_primary.old_primary_disk,
+    faults_primary.restore_primary,
+    faults_primary.promote,
+]
+SCENARIOS = {scenario.__name__: scenario for scenario in _ALL}
+
+
+@dataclass
+class Plan:
+    faults: list[str]  # Each round runs them all, in a seeded order.
+    seconds: float = 0  # Rounds repeat until this much time has passed.
+    seed: int = 1
+    relays: int = 2
+    followers: int = 2
+    sync_followers: int = 0
+    keyspace: Keyspace = Keyspace(2, 200, 32)
+    commits_per_s: int = 500
+    reads_per_s: int = 100
+    hold_s: float = 0.5
+    gap_s: float = 0
+    patience_s: float = 120
+    disk_mb: int = 0
+
+
+def run(binary: Path, root: Path, plan: Plan) -> Record:
+    fleet = Fleet(binary, root, plan.relays, plan.followers, plan.sync_followers)
+    for node in fleet.nodes if plan.disk_mb else ():
+        faults_disk.mount_small_disk(node, plan.disk_mb)
+    record = Record(root / "record")
+    addresses = {node.name: node.address for node in fleet.nodes}
+    rates = plan.commits_per_s, plan.reads_per_s
+    record.begin(Setup(addresses, plan.keyspace, plan.seed, *rates, plan.sync_followers, plan.patience_s))
+    recorder = Recorder(record)  # It forks, so it comes before any thread.
+    done = threading.Event()
+    try:
+        fleet.create()
+        threading.Thread(target=sample_usage, args=(fleet, root / "usage.csv", done), daemon=True).start()
+        _inflict(Stage(fleet, record, recorder.survey, plan.hold_s), plan)
+        recorder.finish(plan.patience_s)
+        for node in fleet.nodes:
+            node.stop()
+            fleet.run("verify", *node.directories)
+    except Unexpected as failure:
+        record.append("run", Finding(time.monotonic(), failure.promise, str(failure)))
+    finally:
+        done.set()
+        fleet.destroy()
+        recorder.stop()
+    return record
+
+
+def _inflict(stage: Stage, plan: Plan) -> None:
+    deadline = time.monotonic() + plan.seconds
+    waiting = stage.random.sample(plan.faults, len(plan.faults))
+    while True:
+        stage.expect_commits("with every node up")
+        stage.expect_caught_up(*stage.fleet.nodes)
+        time.sleep(plan.gap_s)
+        if time.monotonic() >= deadline and (plan.seconds or not waiting):
+            return
+        waiting = waiting or stage.random.sample(plan.faults, len(plan.faults))
+        if waiting:
+            name = waiting.pop()
+            print(f"{time.strftime('%T')} {time.monotonic():.3f} {name}", flush=True)
+            SCENARIOS[name](stage)

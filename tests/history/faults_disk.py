@@ -1,0 +1,118 @@
+"""Faults of one node's disk: empty, old, restored, damaged and full."""
+
+import errno
+import os
+import shutil
+import subprocess
+import time
+
+from .fleet import Node, Unexpected
+from .recorder import served_version
+from .stage import Stage, copy_directory
+
+_PAGE = 4096
+
+
+def _start_maybe_offline(stage: Stage, node: Node, may_serve_offline: bool = False) -> None:
+    """Starts a node whose disk was changed: half the time cut off at first, and often killed midway."""
+    offline = stage.random.random() < 0.5
+    if offline:
+        stage.cut_off(node)
+    stage.fleet.start(node)
+    stage.expect_up(node)
+    if offline:
+        if may_serve_offline:
+            stage.expect_serving(node, "restore", "at once after a restore")
+        stage.hold()
+        if not may_serve_offline and served_version(node.address) is not None:
+            raise Unexpected("P6", f"{node.name} serves from an old or empty disk with no link")
+        stage.fleet.network.heal(node.name)
+    for _ in range(stage.random.randrange(3)):
+        time.sleep(stage.random.random() * 0.7)
+        node.kill()
+        stage.fleet.start(node)
+
+
+def wipe(stage: Stage) -> None:
+    node = stage.follower()
+    node.kill()
+    stage.erase(node, witness_too=stage.random.random() < 0.5)
+    _start_maybe_offline(stage, node)
+
+
+def old_copy(stage: Stage) -> None:
+    """Puts back an earlier copy of a follower's directory. It may or may not be declared a restore."""
+    node = stage.follower()
+    old_data, _ = stage.age(node)
+    copy_directory(old_data, node.data)
+    stage.note(node, "old-copy")
+    declared = stage.random.random() < 0.3
+    if declared:
+        stage.restore(node, None)
+    _start_maybe_offline(stage, node, declared)
+
+
+def rollback(stage: Stage) -> None:
+    """Rolls back a whole follower, witness included, while it can reach the primary."""
+    node = stage.follower()
+    old_data, old_state = stage.age(node)
+    copy_directory(old_data, node.data)
+    copy_directory(old_state, node.state)
+    stage.note(node, "rollback")
+    stage.fleet.start(node)
+
+
+def restore_follower(stage: Stage) -> None:
+    backup = stage.backup(stage.any_node(), "follower.backup")
+    stage.hold()
+    node = stage.follower()
+    node.kill()
+    if stage.random.random() < 0.5:
+        shutil.rmtree(node.data)
+    stage.restore(node, backup)
+    _start_maybe_offline(stage, node, may_serve_offline=True)
+
+
+def damage(stage: Stage) -> None:
+    """Overwrites bytes in a stopped follower's pages. It must never serve them."""
+    node = stage.follower()
+    node.stop()
+    stage.note(node, "damage")
+    with (node.data / "data").open("r+b") as file:
+        pages = os.fstat(file.fileno()).st_size // _PAGE
+        for _ in range(10):
+            file.seek(stage.random.randrange(pages * _PAGE))
+            file.write(b"rot")
+    stage.fleet.start(node)
+
+
+def full_disk(stage: Stage) -> None:
+    """Needs each node's disk to be a small filesystem of its own (--disk-mb)."""
+    node = stage.any_node()
+    ballast = node.disk / "ballast"
+    with stage.outage(node is stage.fleet.primary):
+        stage.note(node, "full-disk")
+        with ballast.open("wb", buffering=0) as file:
+            for _ in range(40):  # Again and again, to take what the node frees.
+                _fill(file.fileno())
+                time.sleep(0.1)
+        stage.hold()
+        stage.expect_serving(node, "space", "reads on a full disk")
+        if stage.random.random() < 0.3:
+            node.kill()
+            stage.fleet.start(node)
+            stage.expect_serving(node, "space", "reads after a restart on a full disk")
+        ballast.unlink()
+
+
+def _fill(descriptor: int) -> None:
+    while room := os.fstatvfs(descriptor).f_bavail:
+        try:
+            os.posix_fallocate(descriptor, os.fstat(descriptor).st_size, max(1, room // 2) * _PAGE)
+        except OSError as error:
+            if error.errno != errno.ENOSPC:
+                raise
+
+
+def mount_small_disk(node: Node, megabytes: int) -> None:
+    subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={megabytes}m", "tmpfs", node.disk], check=True)

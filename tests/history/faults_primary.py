@@ -1,0 +1,88 @@
+"""Faults that end a primary's history: an old disk, a restore, and promotion."""
+
+import time
+from contextlib import suppress
+
+from .fleet import Node, Unexpected
+from .recorder import served_version
+from .stage import Stage, copy_directory
+
+
+def _expect_jump(stage: Stage, least_fork: int, most_fork: int | None = None) -> None:
+    """Starts the primary, and checks where its new era branches off."""
+    eras = len(stage.record.eras())
+    stage.fleet.start(stage.fleet.primary)
+    stage.expect("restore", "the primary serves a new era", lambda: len(stage.record.eras()) > eras)
+    fork = stage.record.eras()[-1].fork
+    if fork < least_fork or (most_fork is not None and fork > most_fork):
+        raise Unexpected("restore", f"history forked at {fork}, outside {least_fork} to {most_fork}")
+
+
+def _expect_no_service(stage: Stage, node: Node, why: str) -> None:
+    """The node may exit or stay up to say why."""
+    stage.fleet.start(node, as_primary=True)
+    time.sleep(1.0)
+    with suppress(OSError):
+        if served_version(node.address) is not None:
+            raise Unexpected("P6", f"primary {node.name} serves {why}")
+    with suppress(Unexpected):
+        node.kill()
+
+
+def old_primary_disk(stage: Stage) -> None:
+    """An earlier copy of the primary serves nothing. Then the right disk returns, or a restore follows."""
+    node = stage.fleet.primary
+    with stage.outage():
+        old_data, _ = stage.age(node)
+        copy_directory(node.data, node.home / "true-data")
+        copy_directory(old_data, node.data)
+        stage.note(node, "old-copy")
+        _expect_no_service(stage, node, "from an old disk")
+        if stage.random.random() < 0.5:
+            copy_directory(node.home / "true-data", node.data)
+            stage.fleet.start(node)
+        else:
+            stage.restore(node, None)
+            _expect_jump(stage, 0)
+
+
+def restore_primary(stage: Stage) -> None:
+    """Restores the primary from a backup. One follower stays behind on the common part."""
+    node, laggard = stage.fleet.primary, stage.follower()
+    laggard.kill()
+    stage.expect_caught_up(node)
+    before = served_version(node.address) or 0
+    backup = stage.backup(node, "primary.backup")
+    after = served_version(node.address) or 0
+    stage.hold()
+    with stage.outage():
+        node.kill()
+        stage.restore(node, backup)
+        _expect_jump(stage, before, after)
+    stage.fleet.start(laggard)
+
+
+def promote(stage: Stage) -> None:
+    """Loses the primary and promotes a relay that lags. The old primary may come back, stale."""
+    fleet = stage.fleet
+    old, heir = fleet.primary, stage.relay()
+    peers = [node for node in fleet.followers if node.relays and node is not heir]
+    with stage.outage():
+        heir.kill()
+        stage.hold()
+        old.kill()
+        shown = max(served_version(peer.address) or 0 for peer in peers)
+        stage.note(heir, "promote")
+        addresses = ",".join(peer.fleet_address for peer in peers)
+        fleet.run("promote", *heir.directories, "--key-file", fleet.key, "--peers", addresses)
+        fleet.primary = heir
+        _expect_jump(stage, shown)
+    if stage.random.random() < 0.6:
+        stage.note(old, "stale-primary")
+        fleet.start(old, as_primary=True)
+        stage.hold()
+        stage.hold()
+        with suppress(Unexpected):
+            old.kill()
+    stage.erase(old, witness_too=True)
+    fleet.start(old)

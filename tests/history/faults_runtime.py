@@ -1,0 +1,97 @@
+"""Faults of processes and links. Each leaves every node running and connected."""
+
+import signal
+import time
+
+from .stage import Stage
+
+
+def kill(stage: Stage) -> None:
+    """Kills a node, and often again while it recovers or catches up."""
+    node = stage.any_node()
+    with stage.outage(node is stage.fleet.primary):
+        stage.note(node, "kill")
+        node.kill()
+        stage.hold()
+        for _ in range(stage.random.randrange(4)):
+            stage.fleet.start(node)
+            time.sleep(stage.random.random() ** 2 * 0.6)
+            node.kill()
+        stage.fleet.start(node)
+
+
+def kill_all(stage: Stage) -> None:
+    with stage.outage():
+        for node in stage.fleet.nodes:
+            stage.note(node, "kill")
+            node.kill()
+        for node in stage.fleet.followers:
+            stage.fleet.start(node)
+        for node in stage.fleet.followers:
+            stage.expect_serving(node, "P5", "after a plain restart, with the primary down")
+        stage.fleet.start(stage.fleet.primary)
+
+
+def stop(stage: Stage) -> None:
+    """Stops a node cleanly or kills it, and verifies what it left on disk."""
+    node = stage.any_node()
+    with stage.outage(node is stage.fleet.primary):
+        stage.note(node, "stop")
+        stage.random.choice([node.stop, node.kill])()
+        stage.fleet.run("verify", *node.directories)
+        stage.fleet.start(node)
+
+
+def pause(stage: Stage) -> None:
+    node = stage.any_node()
+    with stage.outage(node is stage.fleet.primary):
+        stage.note(node, "pause")
+        node.send_signal(signal.SIGSTOP)
+        stage.hold()
+        node.send_signal(signal.SIGCONT)
+
+
+def pause_followers(stage: Stage) -> None:
+    with stage.outage(stage.fleet.sync_followers > 0):
+        for node in stage.fleet.followers:
+            stage.note(node, "pause")
+            node.send_signal(signal.SIGSTOP)
+        stage.hold()
+        if not stage.fleet.sync_followers:
+            stage.expect_commits("with every follower frozen")
+        for node in stage.fleet.followers:
+            node.send_signal(signal.SIGCONT)
+
+
+def cut(stage: Stage) -> None:
+    """Cuts a node's fleet links, in one direction or both."""
+    node, network = stage.any_node(), stage.fleet.network
+    sides = stage.random.choice([[network.deaf], [network.mute], [network.deaf, network.mute]])
+    with stage.outage(node is stage.fleet.primary and stage.fleet.sync_followers > 0):
+        stage.note(node, "cut" if len(sides) == 2 else "one-way-cut")
+        for side in sides:
+            side.add(node.name)
+        stage.hold()
+        stage.hold()
+        network.heal(node.name)
+
+
+def bad_link(stage: Stage) -> None:
+    """Slows a follower's link below the churn, and flips a bit on it now and then."""
+    node = stage.follower()
+    stage.note(node, "bad-link")
+    stage.fleet.network.bytes_per_s[node.name] = 200_000
+    for _ in range(3):
+        stage.hold()
+        stage.fleet.network.garbled.add(node.name)
+    stage.fleet.network.heal(node.name)
+
+
+def restart_offline(stage: Stage) -> None:
+    node = stage.follower()
+    stage.note(node, "restart-offline")
+    stage.cut_off(node)
+    node.kill()
+    stage.fleet.start(node)
+    stage.expect_serving(node, "P5", "after a plain restart with no link")
+    stage.fleet.network.heal(node.name)

@@ -1,0 +1,164 @@
+"""A primary, relays and followers as real processes on this machine, joined by proxies."""
+
+import os
+import random
+import shutil
+import signal
+import socket
+import subprocess
+from contextlib import suppress
+from dataclasses import dataclass
+from pathlib import Path
+
+from .proxy import Network
+from .resp import Connection
+
+_COMMAND_TIMEOUT_S = 300
+
+
+class Unexpected(Exception):
+    """The system did not do what its manual says."""
+
+    def __init__(self, promise: str, text: str) -> None:
+        super().__init__(text)
+        self.promise = promise
+
+
+def _free_port() -> int:
+    """Below the ports that the kernel hands out, so that it stays free while its node is down."""
+    while True:
+        port = random.SystemRandom().randrange(10_000, 32_000)
+        with suppress(OSError), socket.create_server(("127.0.0.1", port)):
+            return port
+
+
+@dataclass
+class Node:
+    name: str
+    home: Path
+    address: str
+    fleet_port: int
+    relays: bool
+    fleet_address: str = ""
+    process: subprocess.Popen[bytes] | None = None
+
+    @property
+    def disk(self) -> Path:
+        return self.home / "disk"
+
+    @property
+    def data(self) -> Path:
+        return self.disk / "data"
+
+    @property
+    def state(self) -> Path:
+        return self.home / "state"
+
+    @property
+    def directories(self) -> list[str | Path]:
+        return [self.data, "--state-dir", self.state]
+
+    def info(self) -> dict[str, str]:
+        with Connection(self.address, 5.0) as link:
+            return link.info()
+
+    def send_signal(self, number: signal.Signals) -> None:
+        assert self.process
+        self.process.send_signal(number)
+
+    def kill(self) -> None:
+        process, self.process = self.process, None
+        if process:
+            died = process.poll()
+            process.kill()
+            process.wait()
+            if died is not None:
+                raise Unexpected("crash", f"{self.name} had exited by itself with status {died}")
+
+    def stop(self) -> None:
+        process = self.process
+        assert process
+        process.terminate()
+        with suppress(subprocess.TimeoutExpired):
+            process.wait(60)
+        if process.returncode != 0:
+            raise Unexpected("crash", f"{self.name} answered SIGTERM with status {process.returncode}")
+        self.process = None
+
+    def owns(self, socket_name: str) -> bool:
+        process = self.process
+        with suppress(OSError):
+            for descriptor in Path(f"/proc/{process.pid}/fd").iterdir() if process else ():
+                with suppress(OSError):
+                    if os.readlink(descriptor) == socket_name:
+                        return True
+        return False
+
+
+class Fleet:
+    def __init__(self, binary: Path, root: Path, relays: int, followers: int, sync_followers: int) -> None:
+        self.binary, self.root, self.sync_followers = binary, root, sync_followers
+        self.key, self.token = root / "primary.key", root / "join.token"
+        self.network = Network(lambda name: next((n.name for n in self.nodes if n.owns(name)), None))
+        self.nodes: list[Node] = []
+        ports: set[int] = set()
+        while len(ports) < 2 * (1 + relays + followers):
+            ports.add(_free_port())
+        for index in range(1 + relays + followers):
+            name = f"n{index}"
+            node = Node(name, root / name, f"127.0.0.1:{ports.pop()}", ports.pop(), index <= relays)
+            node.disk.mkdir(parents=True)
+            self.nodes.append(node)
+        self.primary = self.nodes[0]
+
+    @property
+    def followers(self) -> list[Node]:
+        return [node for node in self.nodes if node is not self.primary]
+
+    def create(self) -> None:
+        for node in self.nodes:
+            node.fleet_address = self.network.front(node.name, node.fleet_port) if node.relays else ""
+        self.run("init", *self.primary.directories)
+        shutil.copy(self.primary.data / "primary.key", self.key)
+        shutil.copy(self.primary.data / "join.token", self.token)
+        for node in self.nodes:
+            self.start(node)
+
+    def start(self, node: Node, as_primary: bool = False) -> None:
+        words: list[str | Path] = [*node.directories, "--listen", node.address, "--cache-mb", "32"]
+        if node.relays:
+            words += ["--fleet-listen", f"127.0.0.1:{node.fleet_port}"]
+        if as_primary or node is self.primary:
+            words = ["primary", *words, "--sync-followers", str(self.sync_followers)]
+        else:
+            sources = ",".join(
+                other.fleet_address for other in self.nodes if other.relays and other is not node
+            )
+            words = [
+                "follower",
+                *words,
+                "--name",
+                node.name,
+                "--token-file",
+                self.token,
+                "--primary",
+                sources,
+            ]
+            words += ["--advertise", node.fleet_address] if node.relays else []
+        with (node.home / "log").open("ab") as log:
+            node.process = subprocess.Popen([self.binary, *words], stdout=log, stderr=log)
+
+    def run(self, *words: str | Path) -> str:
+        done = subprocess.run([self.binary, *words], capture_output=True, timeout=_COMMAND_TIMEOUT_S)
+        if done.returncode:
+            output = (done.stdout + done.stderr).decode(errors="replace")[-600:]
+            command = " ".join(map(str, words))
+            raise Unexpected("commands", f"tidemark {command} gave status {done.returncode}: {output}")
+        return done.stdout.decode()
+
+    def destroy(self) -> None:
+        for node in self.nodes:
+            with suppress(Unexpected):
+                node.kill()
+            self.network.heal(node.name)
+        self.network.close()

@@ -1,0 +1,113 @@
+"""What every fault scenario works with: the fleet, the record, seeded choices and live checks."""
+
+import random
+import shutil
+import subprocess
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+from .fleet import Fleet, Node, Unexpected
+from .record import Fault, Record
+from .recorder import served_version, wait_until
+from .survey import Survey
+
+
+def copy_directory(source: Path, target: Path) -> None:
+    shutil.rmtree(target, ignore_errors=True)
+    subprocess.run(["cp", "-a", "--sparse=always", source, target], check=True)
+
+
+class Stage:
+    def __init__(self, fleet: Fleet, record: Record, survey: Survey, hold_s: float) -> None:
+        self.fleet, self.record, self.survey, self._hold_s = fleet, record, survey, hold_s
+        self.random = random.Random(record.setup().seed)
+        self._patience_s = record.setup().stall_limit_s
+
+    def follower(self) -> Node:
+        return self.random.choice(self.fleet.followers)
+
+    def relay(self) -> Node:
+        return self.random.choice([node for node in self.fleet.followers if node.relays])
+
+    def any_node(self) -> Node:
+        return self.fleet.primary if self.random.random() < 0.4 else self.follower()
+
+    def note(self, node: Node, kind: str) -> None:
+        self.record.append("run", Fault(time.monotonic(), node.name, kind))
+
+    @contextmanager
+    def outage(self, expected: bool = True) -> Iterator[None]:
+        """Marks a time in which commits may have to wait."""
+        primary = self.fleet.primary
+        if expected:
+            self.note(primary, "outage")
+        yield
+        if expected:
+            self.note(primary, "healed")
+
+    def hold(self) -> None:
+        """Lets a fault last: mostly briefly, sometimes past the fleet's timeouts."""
+        time.sleep(self._hold_s * self.random.choice([0.1, 0.3, 1, 1, 3]) * self.random.uniform(0.5, 1.5))
+
+    def expect(self, promise: str, text: str, condition: Callable[[], object]) -> None:
+        def holds() -> object:
+            for node in self.fleet.nodes:
+                if node.process and node.process.poll() is not None:
+                    raise Unexpected("crash", f"{node.name} exited with status {node.process.returncode}")
+            return condition()
+
+        if not wait_until(holds, self._patience_s):
+            raise Unexpected(promise, f"not within {self._patience_s:.0f} s: {text}")
+
+    def expect_commits(self, why: str) -> None:
+        goal = self.survey.commit_count() + 200
+        self.expect("P7", f"commits go on {why}", lambda: self.survey.commit_count() >= goal)
+
+    def expect_serving(self, node: Node, promise: str, why: str) -> None:
+        self.expect(promise, f"{node.name} serves {why}", lambda: served_version(node.address) is not None)
+
+    def expect_caught_up(self, *nodes: Node) -> None:
+        goal = self.survey.newest_version()
+        for node in nodes:
+            text = f"{node.name} reaches version {goal}"
+            self.expect("converge", text, lambda: (served_version(node.address) or -1) >= goal)
+
+    def expect_up(self, node: Node) -> None:
+        self.expect("protocol", f"{node.name} answers INFO", node.info)
+
+    def cut_off(self, node: Node) -> None:
+        self.fleet.network.deaf.add(node.name)
+        self.fleet.network.mute.add(node.name)
+
+    def backup(self, node: Node, name: str) -> Path:
+        path = self.fleet.root / name
+        path.unlink(missing_ok=True)
+        self.fleet.run("backup", node.address, path)
+        return path
+
+    def restore(self, node: Node, backup: Path | None) -> None:
+        self.note(node, "restore")
+        source = ["--from", str(backup)] if backup else []
+        self.fleet.run("restore", *node.directories, *source)
+
+    def erase(self, node: Node, witness_too: bool) -> None:
+        shutil.rmtree(node.data, ignore_errors=True)
+        if witness_too:
+            shutil.rmtree(node.state, ignore_errors=True)
+        self.note(node, "replace" if witness_too else "wipe")
+
+    def age(self, node: Node) -> tuple[Path, Path]:
+        """Copies a node's data and witness, lets it move on, and leaves it killed."""
+        copies = node.home / "old-data", node.home / "old-state"
+        node.kill()
+        copy_directory(node.data, copies[0])
+        copy_directory(node.state, copies[1])
+        self.fleet.start(node)
+        self.expect_commits("after a restart")
+        self.hold()
+        self.expect_caught_up(node)
+        time.sleep(2.0)  # For the witness, and the primary's record of this node, to follow.
+        node.kill()
+        return copies

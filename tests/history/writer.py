@@ -1,0 +1,136 @@
+"""One writing client. It pipelines paced commits and resends each until it has a final answer."""
+
+import random
+import time
+from collections import deque
+from multiprocessing.synchronize import Event as Flag
+
+from .record import Commit, Event, Race, Record, Refused, Resend, writer_stream
+from .resp import Connection, Refusal
+from .survey import Survey
+from .workload import Draft, Workload
+
+_REPLY_TIMEOUT_S = 8.0
+_LARGEST_BATCH = 400
+_REPEAT_WITHIN_S = 10.0
+_LINGER_S = 8.0
+
+
+class Writer:
+    def __init__(self, record: Record, survey: Survey, index: int, stop: Flag) -> None:
+        self._record, self._survey, self._index, self._stop = record, survey, index, stop
+        self._setup = record.setup()
+        self._workload = Workload(self._setup.keyspace, index, self._setup.seed)
+        self._random = random.Random(index)
+        self._rate = self._setup.commits_per_s / self._setup.keyspace.writers
+        self._due = time.monotonic()
+        self._era = 0
+        self._era_was_newest = time.monotonic()
+        self._pending: deque[Draft] = deque()
+        self._repeatable: deque[tuple[Draft, int]] = deque(maxlen=200)
+        self._events: list[Event] = []
+
+    def run(self, give_up: Flag) -> None:
+        while (self._pending or not self._stop.is_set()) and not give_up.is_set():
+            try:
+                self._write_to_primary(give_up)
+            except OSError:
+                time.sleep(0.02)
+            self._flush()
+        for draft in self._pending:
+            self._conclude(draft, "", "unknown", 0)
+        self._flush()
+
+    def _wanted_era(self) -> int:
+        """The first writer lingers after a jump, like a client that still reaches the old primary."""
+        newest = self._survey.era_starts()[-1]
+        if newest == self._era:
+            self._era_was_newest = time.monotonic()
+        lingers = self._index == 0 and time.monotonic() < self._era_was_newest + _LINGER_S
+        return self._era if lingers else newest
+
+    def _write_to_primary(self, give_up: Flag) -> None:
+        era = self._wanted_era()
+        node = self._survey.primary_of(era)
+        if node is None:
+            raise ConnectionError("no primary yet")
+        with self._setup.connect(node, _REPLY_TIMEOUT_S) as link:
+            reply = link.call("VERSION")
+            if isinstance(reply, Refusal) or self._survey.era_of(reply[0]) != era:
+                raise ConnectionError("not the primary of this era")
+            if era != self._era:
+                self._era = era
+                self._repeatable.clear()
+            self._repeat_acknowledged(link)
+            while self._wanted_era() == era and not give_up.is_set():
+                if not self._pending:
+                    if self._stop.is_set():
+                        return
+                    self._pending.extend(self._workload.draw(self._wait_for_batch()))
+                self._exchange(link, node)
+                if self._random.random() < 0.02:
+                    self._repeat_acknowledged(link)
+                self._flush()
+
+    def _wait_for_batch(self) -> int:
+        time.sleep(max(0.0, self._due + 0.004 - time.monotonic()))
+        now = time.monotonic()
+        self._due = max(self._due, now - 1.0)
+        count = min(_LARGEST_BATCH, 1 + int((now - self._due) * self._rate))
+        self._due += count / self._rate
+        return count
+
+    def _exchange(self, link: Connection, node: str) -> None:
+        """Sends the pending commits. The last is followed by its rival and by a copy of itself."""
+        batch = list(self._pending)
+        for draft in batch:
+            draft.sent = draft.sent or time.monotonic()
+            if self._era not in draft.eras:
+                draft.eras.append(self._era)
+        rival = self._workload.rival_of(batch[-1]) if self._random.random() < 0.2 else None
+        extras = [rival, batch[-1].request] if rival else []
+        link.send(b"".join([draft.request for draft in batch] + extras))
+        if self._random.random() < 0.001:
+            raise ConnectionError("the replies are dropped on purpose")
+        for draft in batch:
+            reply = link.receive()
+            if isinstance(reply, int):
+                self._conclude(draft, node, "ok", reply)
+            elif reply.code == "CONFLICT":
+                self._conclude(draft, node, "conflict", 0)
+            else:
+                self._events.append(Refused(time.monotonic(), "COMMIT", *reply))
+                raise ConnectionError("outcome unknown")
+            self._pending.popleft()
+        if rival:
+            rival_reply, copy_reply = link.receive(), link.receive()
+            if isinstance(reply, int):
+                self._note_resend(reply, copy_reply)
+                if isinstance(rival_reply, int):
+                    self._events.append(Race(time.monotonic(), reply, rival_reply))
+
+    def _repeat_acknowledged(self, link: Connection) -> None:
+        if self._repeatable:
+            draft, version = self._random.choice(self._repeatable)
+            if time.monotonic() < draft.sent + _REPEAT_WITHIN_S:
+                link.send(draft.request)
+                self._note_resend(version, link.receive())
+
+    def _note_resend(self, version: int, reply: int | Refusal) -> None:
+        answer: int | str = reply.code if isinstance(reply, Refusal) else reply
+        self._events.append(Resend(time.monotonic(), version, answer))
+
+    def _conclude(self, draft: Draft, node: str, outcome: str, version: int) -> None:
+        now = time.monotonic()
+        self._events.append(
+            Commit(draft.sent, now, node, draft.head, draft.operations, outcome, version, draft.eras)
+        )
+        if outcome == "ok":
+            self._workload.head_values[draft.head] = draft.head_value
+            self._repeatable.append((draft, version))
+            self._survey.note_acknowledged(self._index, version)
+
+    def _flush(self) -> None:
+        if self._events:
+            self._record.append(writer_stream(self._index), *self._events)
+            self._events.clear()
