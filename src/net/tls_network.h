@@ -13,7 +13,9 @@ struct TlsOptions {
   Duration handshake_timeout = std::chrono::seconds(10);
   size_t max_accepted_links = 2048;
   // Beyond this many unfinished handshakes, a newcomer takes the place of the oldest.
-  size_t max_handshakes = 512;
+  size_t max_handshakes = 1024;
+  // If set, every dialled link is a tunnel through this HTTP proxy (host:port).
+  std::string proxy;
 };
 
 std::unique_ptr<Network> make_tls_network(const Token& token, const TlsOptions& options = {});

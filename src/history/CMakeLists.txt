@@ -1,0 +1,1 @@
+tidemark_layer(history tidemark_io)

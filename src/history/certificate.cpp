@@ -1,0 +1,133 @@
+#include "history/certificate.h"
+
+#include <openssl/err.h>
+#include <openssl/pem.h>
+#include <openssl/x509v3.h>
+
+namespace tidemark {
+namespace {
+
+using OwnedBio = Owned<BIO, BIO_free>;
+
+// It has a space, so no token can have this name.
+constexpr std::string_view kAuthorityName = "Tidemark primary";
+
+OwnedBio reader_of(Bytes text) {
+  constexpr size_t kLongestText = 1 << 16;
+  const std::string kept(text.substr(0, kLongestText));
+  OwnedBio bio(BIO_new(BIO_s_mem()));
+  BIO_write(bio.get(), kept.data(), static_cast<int>(kept.size()));
+  return bio;
+}
+
+template <class Write>
+std::string written_by(const Write& write) {
+  const OwnedBio bio(BIO_new(BIO_s_mem()));
+  TIDEMARK_CHECK(write(bio.get()) == 1);
+  char* data = nullptr;
+  const auto size = static_cast<size_t>(BIO_get_mem_data(bio.get(), &data));
+  return {data, size};
+}
+
+// Without it, OpenSSL would ask for a password on the terminal.
+int no_password(char* /*buffer*/, int /*size*/, int /*writing*/, void* /*user*/) { return -1; }
+
+template <class Get>
+ed25519::Key raw_part(const EVP_PKEY* key, const Get& get) {
+  ed25519::Key bytes;
+  size_t size = bytes.size();
+  if (key == nullptr || EVP_PKEY_get_id(key) != EVP_PKEY_ED25519 || get(key, bytes.data(), &size) != 1) {
+    fail(Code::kInvalid, "the key is not an Ed25519 key, so Tidemark did not make it");
+  }
+  return bytes;
+}
+
+void set_name(X509_NAME* field, std::string_view name) {
+  TIDEMARK_CHECK(X509_NAME_add_entry_by_NID(field, NID_commonName, MBSTRING_UTF8, unsigned_data(name),
+                                            static_cast<int>(name.size()), -1, 0) == 1);
+}
+
+OwnedCertificate certify(std::string_view name, uint64_t id, EVP_PKEY* holder, EVP_PKEY* authority,
+                         const char* constraints) {
+  OwnedCertificate owned(X509_new());
+  X509* certificate = owned.get();
+  set_name(X509_get_subject_name(certificate), name);
+  set_name(X509_get_issuer_name(certificate), kAuthorityName);
+  const Owned<X509_EXTENSION, X509_EXTENSION_free> extension(
+      X509V3_EXT_nconf_nid(nullptr, nullptr, NID_basic_constraints, constraints));
+  // The last date is RFC 5280's for "never expires".
+  TIDEMARK_CHECK(X509_set_version(certificate, X509_VERSION_3) == 1 &&
+                 ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate), id) == 1 &&
+                 ASN1_TIME_set_string_X509(X509_getm_notBefore(certificate), "19700101000000Z") == 1 &&
+                 ASN1_TIME_set_string_X509(X509_getm_notAfter(certificate), "99991231235959Z") == 1 &&
+                 X509_set_pubkey(certificate, holder) == 1 &&
+                 X509_add_ext(certificate, extension.get(), -1) == 1 &&
+                 X509_sign(certificate, authority, nullptr) > 0);
+  return owned;
+}
+
+}  // namespace
+
+OwnedKey key_from_secret(const ed25519::Key& secret) {
+  OwnedKey key(EVP_PKEY_new_raw_private_key(EVP_PKEY_ED25519, nullptr, secret.data(), secret.size()));
+  TIDEMARK_CHECK(key != nullptr);
+  return key;
+}
+
+ed25519::Key secret_of(const EVP_PKEY* key) { return raw_part(key, EVP_PKEY_get_raw_private_key); }
+
+PublicKey public_key_of(const EVP_PKEY* key) { return {raw_part(key, EVP_PKEY_get_raw_public_key)}; }
+
+std::string to_pem(const EVP_PKEY* key) {
+  return written_by(
+      [&](BIO* bio) { return PEM_write_bio_PrivateKey(bio, key, nullptr, nullptr, 0, nullptr, nullptr); });
+}
+
+std::string to_pem(const X509* certificate) {
+  return written_by([&](BIO* bio) { return PEM_write_bio_X509(bio, certificate); });
+}
+
+OwnedKey key_from_pem(Bytes text) {
+  OwnedKey key(PEM_read_bio_PrivateKey(reader_of(text).get(), nullptr, no_password, nullptr));
+  ERR_clear_error();
+  return key;
+}
+
+OwnedCertificate authority_certificate(EVP_PKEY* authority) {
+  return certify(kAuthorityName, 1, authority, authority, "critical,CA:TRUE,pathlen:0");
+}
+
+OwnedCertificate token_certificate(std::string_view name, uint64_t id, EVP_PKEY* holder,
+                                   EVP_PKEY* authority) {
+  return certify(name, id, holder, authority, "critical,CA:FALSE");
+}
+
+Identity identity_of(const X509* certificate, const PublicKey& database_key) {
+  if (public_key_of(X509_get0_pubkey(certificate)) == database_key) return {"primary", 0, true};
+  std::array<char, 128> name{};
+  X509_NAME_get_text_by_NID(X509_get_subject_name(certificate), NID_commonName, name.data(), name.size());
+  Identity identity{name.data()};
+  ASN1_INTEGER_get_uint64(&identity.token_id, X509_get0_serialNumber(certificate));
+  return identity;
+}
+
+TokenParts TokenParts::parse(Bytes text) {
+  const OwnedBio bio = reader_of(text);
+  const auto next_certificate = [&] {
+    return OwnedCertificate(PEM_read_bio_X509(bio.get(), nullptr, no_password, nullptr));
+  };
+  TokenParts parts{next_certificate(), next_certificate(), key_from_pem(text)};
+  if (!parts.certificate || !parts.authority || !parts.key) {
+    fail(Code::kInvalid, "the token is cut short or damaged: copy the whole file again");
+  }
+  const bool belong_together =
+      X509_verify(parts.certificate.get(), X509_get0_pubkey(parts.authority.get())) == 1 &&
+      X509_verify(parts.authority.get(), X509_get0_pubkey(parts.authority.get())) == 1 &&
+      X509_check_private_key(parts.certificate.get(), parts.key.get()) == 1;
+  ERR_clear_error();
+  if (!belong_together)
+    fail(Code::kInvalid, "the token's parts do not belong together: copy the whole file again");
+  return parts;
+}
+
+}  // namespace tidemark

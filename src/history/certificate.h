@@ -1,0 +1,40 @@
+// Keys and tokens as X.509 and PEM, so that OpenSSL's own TLS handshake can prove them.
+#pragma once
+
+#include <openssl/x509.h>
+
+#include "history/credentials.h"
+#include "history/ed25519.h"
+#include "history/openssl.h"
+
+namespace tidemark {
+
+using OwnedCertificate = Owned<X509, X509_free>;
+
+OwnedKey key_from_secret(const ed25519::Key& secret);
+// These two throw kInvalid for a key of another scheme.
+ed25519::Key secret_of(const EVP_PKEY* key);
+PublicKey public_key_of(const EVP_PKEY* key);
+
+std::string to_pem(const EVP_PKEY* key);
+std::string to_pem(const X509* certificate);
+// Null if the text has no whole, unencrypted private key.
+OwnedKey key_from_pem(Bytes text);
+
+// Signed by itself, and the same every time for one key.
+OwnedCertificate authority_certificate(EVP_PKEY* authority);
+// It cannot sign other certificates.
+OwnedCertificate token_certificate(std::string_view name, uint64_t id, EVP_PKEY* holder, EVP_PKEY* authority);
+// The certificate must have been checked against the database's key.
+Identity identity_of(const X509* certificate, const PublicKey& database_key);
+
+struct TokenParts {
+  // Throws kInvalid unless they are all there and belong together.
+  static TokenParts parse(Bytes text);
+
+  OwnedCertificate certificate;
+  OwnedCertificate authority;
+  OwnedKey key;
+};
+
+}  // namespace tidemark

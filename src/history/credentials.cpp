@@ -1,0 +1,142 @@
+#include "history/credentials.h"
+
+#include <algorithm>
+
+#include "history/certificate.h"
+
+namespace tidemark {
+namespace {
+
+constexpr std::string_view kTokenTitle = "Tidemark token, format ";
+constexpr std::string_view kKeyTitle = "Tidemark primary key, format ";
+constexpr std::string_view kFileFormat = "1.";
+constexpr uint8_t kRevocationsFormat = 1;
+constexpr std::string_view kRevocationPurpose = "revocation";
+
+// Neither a certificate nor a TLS handshake, which the same key signs, can begin like this.
+std::string signed_text(std::string_view purpose, Bytes message) {
+  std::string text = "tidemark";
+  put_sized(text, purpose);
+  return text.append(message);
+}
+
+void require_title(Bytes text, std::string_view title, std::string_view kind) {
+  const size_t at = text.find(title);
+  if (at != Bytes::npos) {
+    if (text.substr(at + title.size()).starts_with(kFileFormat)) return;
+    fail(Code::kInvalid, "the {} has an unknown format: use a newer Tidemark", kind);
+  }
+  if (text.contains(kTokenTitle)) fail(Code::kInvalid, "this is a token, not the primary's key");
+  if (text.contains(kKeyTitle)) fail(Code::kInvalid, "this is the primary's key, not a token");
+  if (text.starts_with("\xff\xfe") || text.starts_with("\xfe\xff")) {
+    fail(Code::kInvalid, "the {} was saved as UTF-16: save it as UTF-8", kind);
+  }
+  fail(Code::kInvalid, "this is not a Tidemark {}, or its first line is missing", kind);
+}
+
+void require_valid_name(std::string_view name) {
+  constexpr size_t kLongestName = 64;
+  const auto allowed = [](char c) {
+    return (c >= 'a' && c <= 'z') || (c >= 'A' && c <= 'Z') || (c >= '0' && c <= '9') || c == '.' ||
+           c == '-' || c == '_';
+  };
+  if (name.empty() || name.size() > kLongestName || !std::ranges::all_of(name, allowed)) {
+    fail(Code::kInvalid, "a token's name is 1 to {} letters, digits, dots, dashes or underscores",
+         kLongestName);
+  }
+}
+
+Token assemble(const X509* certificate, const X509* authority, const EVP_PKEY* key) {
+  return Token::parse(fmt::format("{}{} Keep it secret.\n{}{}{}", kTokenTitle, kFileFormat,
+                                  to_pem(certificate), to_pem(authority), to_pem(key)));
+}
+
+void put_entry(std::string& out, std::string_view name, const Signature& signature) {
+  put_sized(out, name);
+  put_fixed(out, signature);
+}
+
+}  // namespace
+
+bool PublicKey::verify(std::string_view purpose, Bytes message, const Signature& signature) const {
+  return ed25519::verify(bytes, signed_text(purpose, message), signature);
+}
+
+Token Token::parse(Bytes text) {
+  require_title(text, kTokenTitle, "token");
+  const TokenParts parts = TokenParts::parse(text);
+  Token token;
+  token.text_ = text;
+  token.database_key_ = public_key_of(X509_get0_pubkey(parts.authority.get()));
+  token.identity_ = identity_of(parts.certificate.get(), token.database_key_);
+  return token;
+}
+
+PrimaryKey::PrimaryKey(const Secret& secret)
+    : secret_(secret), public_key_(public_key_of(key_from_secret(secret).get())) {}
+
+PrimaryKey PrimaryKey::generate(Random& random) { return PrimaryKey(random.next<Secret>()); }
+
+PrimaryKey PrimaryKey::parse(Bytes text) {
+  require_title(text, kKeyTitle, "primary key");
+  const OwnedKey key = key_from_pem(text);
+  if (!key) fail(Code::kInvalid, "the primary's key is cut short or damaged: use your copy of it");
+  return PrimaryKey(secret_of(key.get()));
+}
+
+std::string PrimaryKey::text() const {
+  return fmt::format("{}{} Keep it secret, and keep a copy on another machine.\n{}", kKeyTitle, kFileFormat,
+                     to_pem(key_from_secret(secret_).get()));
+}
+
+Signature PrimaryKey::sign(std::string_view purpose, Bytes message) const {
+  return ed25519::sign(secret_, public_key_.bytes, signed_text(purpose, message));
+}
+
+Token PrimaryKey::issue(std::string_view name, Random& random) const {
+  require_valid_name(name);
+  const OwnedKey authority = key_from_secret(secret_);
+  const OwnedKey holder = key_from_secret(random.next<Secret>());
+  const uint64_t id = 2 + (random.next() >> 12);  // the authority's is 1, and JSON holds 53 bits
+  return assemble(token_certificate(name, id, holder.get(), authority.get()).get(),
+                  authority_certificate(authority.get()).get(), holder.get());
+}
+
+Token PrimaryKey::own_token() const {
+  const OwnedKey key = key_from_secret(secret_);
+  const OwnedCertificate authority = authority_certificate(key.get());
+  return assemble(authority.get(), authority.get(), key.get());
+}
+
+void Revocations::revoke(std::string_view name, const PrimaryKey& key) {
+  require_valid_name(name);
+  if (names_.emplace(name).second) put_entry(entries_, name, key.sign(kRevocationPurpose, name));
+}
+
+bool Revocations::merge(Bytes encoded, const PublicKey& key) {
+  ByteReader reader(encoded);
+  if (const auto format = reader.fixed<uint8_t>(); format != kRevocationsFormat) {
+    fail(Code::kCorrupt, "the list of revoked tokens has the unknown format {}", format);
+  }
+  Revocations added;
+  while (!reader.done()) {
+    const Bytes name = reader.sized();
+    const auto signature = reader.fixed<Signature>();
+    if (names_.contains(name) || !added.names_.emplace(name).second) continue;
+    if (!key.verify(kRevocationPurpose, name, signature)) {
+      fail(Code::kCorrupt, "a revocation is not signed by this database's primary");
+    }
+    put_entry(added.entries_, name, signature);
+  }
+  names_.merge(added.names_);
+  entries_ += added.entries_;
+  return !added.entries_.empty();
+}
+
+bool Revocations::covers(const Identity& identity) const {
+  return !identity.is_primary && names_.contains(identity.name);
+}
+
+std::string Revocations::encode() const { return static_cast<char>(kRevocationsFormat) + entries_; }
+
+}  // namespace tidemark

@@ -1,0 +1,19 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+namespace tidemark {
+
+// host:port, with an IPv6 host in brackets.
+struct Address {
+  // Throws kInvalid.
+  static Address parse(std::string_view text);
+  [[nodiscard]] std::string text() const;
+
+  std::string host;  // without brackets
+  uint16_t port = 0;
+};
+
+}  // namespace tidemark

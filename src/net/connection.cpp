@@ -1,0 +1,272 @@
+#include "net/connection.h"
+
+#include <netinet/tcp.h>
+
+#include <boost/asio/connect.hpp>
+#include <boost/asio/post.hpp>
+#include <boost/asio/read_until.hpp>
+#include <boost/asio/write.hpp>
+
+#include "history/certificate.h"
+#include "io/address.h"
+
+namespace tidemark {
+namespace {
+
+constexpr Duration kLingerTime = std::chrono::seconds(3);
+
+// The kernel sizes its window to the link by itself. Setting SO_SNDBUF would turn that off, so this limits
+// only what it holds beyond the window.
+void tune(Tcp::socket& socket) {
+  const int unsent_limit = 64 << 10;
+  ::setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &unsent_limit, sizeof unsent_limit);
+  boost::system::error_code already_reset;
+  std::ignore = socket.set_option(Tcp::no_delay(true), already_reset);
+}
+
+bool is_about_tokens(int reason) {
+  switch (reason) {
+    case SSL_R_PEER_DID_NOT_RETURN_A_CERTIFICATE:
+    case SSL_R_SSLV3_ALERT_BAD_CERTIFICATE:
+    case SSL_R_TLSV1_ALERT_UNKNOWN_CA:
+    case SSL_R_TLSV1_ALERT_DECRYPT_ERROR:
+    case SSL_R_TLSV13_ALERT_CERTIFICATE_REQUIRED:
+      return true;
+    default:
+      return false;
+  }
+}
+
+}  // namespace
+
+std::string address_of(const Tcp::endpoint& endpoint) {
+  return Address{endpoint.address().to_string(), endpoint.port()}.text();
+}
+
+template <class Work>
+void Connection::post(Work work) {
+  asio::post(deadline_.get_executor(),
+             [self = shared_from_this(), work = std::move(work)]() mutable { work(*self); });
+}
+
+template <class Next>
+auto Connection::then(const char* action, Next next) {
+  return
+      [self = shared_from_this(), action, next = std::move(next)](const ErrorCode& error, auto&&... result) {
+        self->count_wire_bytes();
+        if (self->state_ == State::kClosed) return;
+        if (error) return self->close(self->explain(action, error));
+        next(result...);
+      };
+}
+
+class Connection::UserEnd final : public MailboxLink {
+ public:
+  explicit UserEnd(std::shared_ptr<Connection> connection)
+      : MailboxLink(connection->mailbox_), connection_(std::move(connection)) {}
+  ~UserEnd() override {
+    connection_->post([](Connection& connection) { connection.linger(); });
+  }
+
+ private:
+  void transmit(Message message) override {
+    connection_->post([message = std::move(message)](Connection& connection) mutable {
+      if (connection.state_ == State::kClosed) return;
+      connection.writer_.add(std::move(message));
+      connection.write();
+    });
+  }
+
+  std::shared_ptr<Connection> connection_;
+};
+
+Connection::Connection(Tcp::socket socket, ConnectionContext& context, std::shared_ptr<Mailbox> mailbox,
+                       std::shared_ptr<void> place)
+    : context_(context),
+      stream_(std::move(socket), context.tls),
+      deadline_(stream_.get_executor()),
+      mailbox_(std::move(mailbox)),
+      place_(std::move(place)) {}
+
+std::unique_ptr<Link> Connection::make_link() {
+  // Called only while the user's end, and so this connection, exists.
+  mailbox_->set_on_room([this] { post([](Connection& self) { self.read(); }); });
+  return std::make_unique<UserEnd>(shared_from_this());
+}
+
+void Connection::dial(std::string address) {
+  post([address = std::move(address)](Connection& self) {
+    const TlsOptions& options = self.context_.options;
+    self.close_after(options.handshake_timeout, Error(Code::kTimeout, "no answer in time"));
+    try {
+      if (options.proxy.empty())
+        return self.resolve(address, [&self] { self.shake_hands(asio::ssl::stream_base::client); });
+      // Parsed and written again, so that an address from a peer cannot add lines to the request.
+      self.tunnel_address_ = Address::parse(address).text();
+      self.resolve(options.proxy, [&self] { self.open_tunnel(self.tunnel_address_); });
+    } catch (const Error& error) {
+      self.close(Error(Code::kIo, error.what()));
+    }
+  });
+}
+
+void Connection::accept(HandshakeDone done) {
+  post([done = std::move(done)](Connection& self) {
+    self.handshake_done_ = done;
+    self.close_after(self.context_.options.handshake_timeout, Error(Code::kTimeout, "no handshake in time"));
+    self.shake_hands(asio::ssl::stream_base::server);
+  });
+}
+
+void Connection::abort(Error reason) {
+  post([reason = std::move(reason)](Connection& self) { self.close(reason); });
+}
+
+void Connection::close_after(Duration limit, Error reason) {
+  deadline_.expires_after(limit);
+  deadline_.async_wait(
+      [self = shared_from_this(), state = state_, reason = std::move(reason)](ErrorCode error) {
+        if (!error && self->state_ == state) self->close(reason);
+      });
+}
+
+void Connection::resolve(const std::string& address, std::function<void()> connected) {
+  const Address parsed = Address::parse(address);
+  const auto connect = [this, connected = std::move(connected)](const auto& endpoints) {
+    asio::async_connect(stream_.next_layer(), endpoints,
+                        then("connect", [connected](const auto&) { connected(); }));
+  };
+  ErrorCode not_numeric;
+  const auto host = asio::ip::make_address(parsed.host, not_numeric);
+  // The resolver would start a thread.
+  if (!not_numeric) return connect(std::array{Tcp::endpoint(host, parsed.port)});
+  const auto resolver = std::make_shared<Tcp::resolver>(stream_.get_executor());
+  resolver->async_resolve(
+      parsed.host, std::to_string(parsed.port), Tcp::resolver::numeric_service,
+      then("find the host", [resolver, connect](const auto& endpoints) { connect(endpoints); }));
+}
+
+void Connection::open_tunnel(const std::string& address) {
+  const auto check_reply = [this](size_t size) {
+    const Bytes status = Bytes(incoming_).substr(0, incoming_.find('\r'));
+    const Bytes code = status.substr(std::min(status.size(), status.find(' '))).substr(0, 4);
+    if (status.starts_with("HTTP/1.") && code == " 200" && size == incoming_.size()) {
+      return shake_hands(asio::ssl::stream_base::client);
+    }
+    close(Error(Code::kIo, fmt::format("the proxy did not open a tunnel: {:?}", status.substr(0, 80))));
+  };
+  outgoing_ = fmt::format("CONNECT {0} HTTP/1.1\r\nHost: {0}\r\n\r\n", address);
+  asio::async_write(
+      stream_.next_layer(), asio::buffer(outgoing_), then("write to the proxy", [=, this](size_t) {
+        asio::async_read_until(stream_.next_layer(), asio::dynamic_buffer(incoming_, kRecordBytes),
+                               "\r\n\r\n", then("read from the proxy", check_reply));
+      }));
+}
+
+void Connection::shake_hands(asio::ssl::stream_base::handshake_type role) {
+  tune(stream_.next_layer());
+  ErrorCode already_reset;
+  std::string address = tunnel_address_;
+  if (address.empty()) address = address_of(stream_.next_layer().remote_endpoint(already_reset));
+  stream_.async_handshake(role, then("shake hands", [this, role, address] {
+                            state_ = State::kOpen;
+                            deadline_.cancel();
+                            const X509* certificate = SSL_get0_peer_certificate(stream_.native_handle());
+                            mailbox_->open(identity_of(certificate, context_.database_key), address,
+                                           role == asio::ssl::stream_base::client);
+                            if (const auto done = std::exchange(handshake_done_, {})) done({});
+                            incoming_.resize(kRecordBytes);
+                            write();
+                            read();
+                          }));
+}
+
+void Connection::read() {
+  if (state_ == State::kClosed || std::exchange(reading_, true)) return;
+  stream_.async_read_some(asio::buffer(incoming_), then("read", [this](size_t size) {
+                            reading_ = false;
+                            bool room = true;
+                            try {
+                              Bytes bytes(incoming_.data(), size);
+                              while (Message message = reader_.take(bytes))
+                                room = mailbox_->receive(std::move(message));
+                            } catch (const Error& error) {
+                              close(error);
+                            }
+                            if (room || state_ == State::kLingering) read();
+                          }));
+}
+
+void Connection::write() {
+  if (writing_ || state_ == State::kOpening || state_ == State::kClosed) return;
+  outgoing_.clear();
+  const size_t message_bytes = writer_.fill(outgoing_, kRecordBytes);
+  if (outgoing_.empty()) {
+    ErrorCode already_reset;
+    if (state_ == State::kLingering)
+      std::ignore = stream_.next_layer().shutdown(Tcp::socket::shutdown_send, already_reset);
+    return;
+  }
+  writing_ = true;
+  asio::async_write(stream_, asio::buffer(outgoing_),
+                    [self = shared_from_this(), message_bytes](ErrorCode error, size_t) {
+                      self->count_wire_bytes();
+                      // The read fails too, but only after the peer's last words.
+                      if (error) return;
+                      self->writing_ = false;
+                      self->mailbox_->count_sent(message_bytes);
+                      self->write();
+                    });
+}
+
+// Closing a socket with unread bytes resets it, and the peer may then never see what was sent last.
+void Connection::linger() {
+  const Error reason(Code::kIo, "closed at this end");
+  if (state_ != State::kOpen) return close(reason);
+  state_ = State::kLingering;
+  close_after(kLingerTime, reason);
+  write();
+  read();
+}
+
+void Connection::close(const Error& reason) {
+  if (std::exchange(state_, State::kClosed) == State::kClosed) return;
+  ErrorCode ignored;
+  std::ignore = stream_.next_layer().close(ignored);
+  deadline_.cancel();
+  place_.reset();
+  writer_ = {};
+  reader_ = {};
+  mailbox_->close(reason);
+  if (const auto done = std::exchange(handshake_done_, {})) done(reason);
+}
+
+void Connection::count_wire_bytes() {
+  SSL* tls = stream_.native_handle();
+  const WireBytes now{BIO_number_written(SSL_get_wbio(tls)), BIO_number_read(SSL_get_rbio(tls))};
+  context_.bytes_sent += now.sent - wire_bytes_.sent;
+  context_.bytes_received += now.received - wire_bytes_.received;
+  wire_bytes_ = now;
+  mailbox_->set_wire_bytes(now);
+}
+
+Error Connection::explain(const char* action, const ErrorCode& error) {
+  if (error == asio::error::eof || error == asio::ssl::error::stream_truncated) {
+    return {Code::kIo, "the peer closed the link"};
+  }
+  if (error.category() != asio::error::get_ssl_category()) {
+    return {Code::kIo, fmt::format("cannot {}: {}", action, error.message())};
+  }
+  if (SSL_get_verify_result(stream_.native_handle()) != X509_V_OK ||
+      is_about_tokens(ERR_GET_REASON(static_cast<unsigned>(error.value())))) {
+    return {Code::kNoAuth,
+            "the two ends do not hold tokens of the same database: check the address and the token file"};
+  }
+  if (state_ != State::kOpening)
+    return {Code::kCorrupt, fmt::format("the link is garbled: {}", error.message())};
+  return {Code::kCorrupt, fmt::format("the peer does not speak the fleet's TLS ({}): check that the address "
+                                      "is a fleet address, not a client one",
+                                      error.message())};
+}
+
+}  // namespace tidemark

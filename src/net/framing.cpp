@@ -1,0 +1,49 @@
+#include "net/framing.h"
+
+namespace tidemark {
+namespace {
+
+using Length = uint32_t;
+
+// Returns whether `to` has reached `size`.
+bool top_up(std::string& to, size_t size, Bytes& from) {
+  const Bytes part = from.substr(0, size - to.size());
+  to.append(part);
+  from.remove_prefix(part.size());
+  return to.size() == size;
+}
+
+}  // namespace
+
+size_t FrameWriter::fill(std::string& out, size_t limit) {
+  size_t message_bytes = 0;
+  while (!queue_.empty() && out.size() + sizeof(Length) <= limit) {
+    const Bytes message = *queue_.front();
+    if (offset_ == 0) {
+      put_fixed(out, static_cast<Length>(message.size()));
+      offset_ = sizeof(Length);
+    }
+    const Bytes part = message.substr(offset_ - sizeof(Length), limit - out.size());
+    out.append(part);
+    message_bytes += part.size();
+    offset_ += part.size();
+    if (offset_ < sizeof(Length) + message.size()) break;
+    queue_.pop_front();
+    offset_ = 0;
+  }
+  return message_bytes;
+}
+
+Message FrameReader::take(Bytes& bytes) {
+  if (!top_up(length_, sizeof(Length), bytes)) return nullptr;
+  const auto size = load_fixed<Length>(length_.data());
+  if (size > kMaxMessageBytes) {
+    fail(Code::kCorrupt, "the peer sent a message of {} bytes, past the limit of {}", size, kMaxMessageBytes);
+  }
+  message_.reserve(size);
+  if (!top_up(message_, size, bytes)) return nullptr;
+  length_.clear();
+  return std::make_shared<const std::string>(std::exchange(message_, {}));
+}
+
+}  // namespace tidemark

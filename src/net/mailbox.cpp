@@ -1,0 +1,152 @@
+#include "net/mailbox.h"
+
+namespace tidemark {
+namespace {
+
+// So that a flood of empty messages fills the mailbox too.
+size_t weight(const Message& message) { return message->size() + 64; }
+
+}  // namespace
+
+void Mailbox::open(Identity peer, std::string address, bool dialled) {
+  const std::scoped_lock lock(mutex_);
+  peer_ = std::move(peer);
+  address_ = std::move(address);
+  open_is_due_ = dialled;
+  schedule_delivery();
+}
+
+bool Mailbox::receive(Message message) {
+  const std::scoped_lock lock(mutex_);
+  if (executor_ == nullptr) return true;
+  received_bytes_ += weight(message);
+  received_.push_back(std::move(message));
+  transport_waits_ = received_bytes_ >= kFullBytes;
+  if (!paused_) schedule_delivery();
+  return !transport_waits_;
+}
+
+void Mailbox::count_sent(size_t bytes) {
+  const std::scoped_lock lock(mutex_);
+  unsent_bytes_ -= bytes;
+  if (drain_is_due()) schedule_delivery();
+}
+
+void Mailbox::set_wire_bytes(WireBytes bytes) {
+  const std::scoped_lock lock(mutex_);
+  wire_bytes_ = bytes;
+}
+
+void Mailbox::close(const Error& reason) {
+  const std::scoped_lock lock(mutex_);
+  if (!closed_) closed_ = reason;
+  schedule_delivery();
+}
+
+void Mailbox::schedule_delivery() {
+  if (executor_ == nullptr || !events_ || std::exchange(scheduled_, true)) return;
+  executor_->post([self = shared_from_this()] { self->deliver(); });
+}
+
+void Mailbox::deliver() {
+  constexpr int kEventsPerTurn = 16;         // then the executor's other links get theirs
+  std::shared_ptr<const LinkEvents> events;  // outlives the link, which an event may destroy
+  std::unique_lock lock(mutex_);
+  events = events_;
+  if (!events) return;
+  bool more = true;
+  for (int count = 0; more && count < kEventsPerTurn; ++count) more = deliver_one(lock, *events);
+  scheduled_ = false;
+  if (more) schedule_delivery();
+  if (!transport_waits_ || received_bytes_ >= kFullBytes / 2) return;
+  transport_waits_ = false;
+  if (executor_ == nullptr) return;
+  lock.unlock();
+  on_room_();
+}
+
+bool Mailbox::deliver_one(std::unique_lock<std::mutex>& lock, const LinkEvents& events) {
+  const auto run = [&](const auto& event, auto&&... arguments) {
+    lock.unlock();
+    if (event) event(std::forward<decltype(arguments)>(arguments)...);
+    lock.lock();
+    return true;
+  };
+  if (executor_ == nullptr) return false;
+  if (std::exchange(open_is_due_, false)) return run(events.opened);
+  if (!paused_ && !received_.empty()) {
+    Message message = std::move(received_.front());
+    received_.pop_front();
+    received_bytes_ -= weight(message);
+    run(events.received, std::move(message));
+    // A steady stream of messages must not starve the other direction.
+    if (executor_ == nullptr || !drain_is_due()) return true;
+  }
+  if (drain_is_due() && !closed_) {
+    drain_at_.reset();
+    return run(events.drained);
+  }
+  if (paused_) return false;
+  if (!received_.empty()) return true;
+  if (!closed_) return false;
+  executor_ = nullptr;
+  return run(events.closed, Error(*closed_));
+}
+
+MailboxLink::~MailboxLink() {
+  std::shared_ptr<const LinkEvents> events;  // what they hold is destroyed with no lock held
+  const std::scoped_lock lock(mailbox_->mutex_);
+  events.swap(mailbox_->events_);
+  mailbox_->executor_ = nullptr;
+  mailbox_->received_.clear();
+}
+
+void MailboxLink::start(LinkEvents events) {
+  const std::scoped_lock lock(mailbox_->mutex_);
+  TIDEMARK_CHECK(!mailbox_->events_);
+  mailbox_->events_ = std::make_shared<const LinkEvents>(std::move(events));
+  mailbox_->schedule_delivery();
+}
+
+void MailboxLink::send(Message message) {
+  TIDEMARK_CHECK(message->size() <= kMaxMessageBytes);
+  {
+    const std::scoped_lock lock(mailbox_->mutex_);
+    if (mailbox_->closed_) return;
+    mailbox_->unsent_bytes_ += message->size();
+  }
+  transmit(std::move(message));
+}
+
+size_t MailboxLink::unsent_bytes() const {
+  const std::scoped_lock lock(mailbox_->mutex_);
+  return mailbox_->unsent_bytes_;
+}
+
+void MailboxLink::notify_when_drained(size_t bytes) {
+  const std::scoped_lock lock(mailbox_->mutex_);
+  mailbox_->drain_at_ = bytes;
+  if (mailbox_->drain_is_due()) mailbox_->schedule_delivery();
+}
+
+void MailboxLink::pause_reading() {
+  const std::scoped_lock lock(mailbox_->mutex_);
+  mailbox_->paused_ = true;
+}
+
+void MailboxLink::resume_reading() {
+  const std::scoped_lock lock(mailbox_->mutex_);
+  if (std::exchange(mailbox_->paused_, false)) mailbox_->schedule_delivery();
+}
+
+std::string MailboxLink::peer_address() const {
+  const std::scoped_lock lock(mailbox_->mutex_);
+  return mailbox_->address_;
+}
+
+WireBytes MailboxLink::wire_bytes() const {
+  const std::scoped_lock lock(mailbox_->mutex_);
+  return mailbox_->wire_bytes_;
+}
+
+}  // namespace tidemark

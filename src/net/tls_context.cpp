@@ -1,0 +1,33 @@
+#include "net/tls_context.h"
+
+#include "history/certificate.h"
+
+namespace tidemark {
+
+Owned<SSL_CTX, SSL_CTX_free> make_tls_context(const Token& token) {
+  const TokenParts parts = TokenParts::parse(token.text());
+  Owned<SSL_CTX, SSL_CTX_free> owned(SSL_CTX_new(TLS_method()));
+  SSL_CTX* context = owned.get();
+  // The database's key is the only authority, and a ship's clock may be years off.
+  TIDEMARK_CHECK(X509_STORE_add_cert(SSL_CTX_get_cert_store(context), parts.authority.get()) == 1 &&
+                 X509_VERIFY_PARAM_set_flags(SSL_CTX_get0_param(context), X509_V_FLAG_NO_CHECK_TIME) == 1);
+  SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  SSL_CTX_set_verify_depth(context, 0);
+  // The peer has the authority's certificate already. With no resumption, every link proves a token afresh.
+  SSL_CTX_set_mode(context, SSL_MODE_NO_AUTO_CHAIN);
+  SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
+  SSL_CTX_clear_options(context, SSL_OP_ENABLE_MIDDLEBOX_COMPAT);
+  constexpr long kLongestCertificates = 4096;
+  SSL_CTX_set_max_cert_list(context, kLongestCertificates);
+  TIDEMARK_CHECK(SSL_CTX_set_num_tickets(context, 0) == 1 &&
+                 SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1 &&
+                 SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256:TLS_CHACHA20_POLY1305_SHA256") ==
+                     1 &&
+                 SSL_CTX_set1_groups_list(context, "X25519") == 1 &&
+                 SSL_CTX_set1_sigalgs_list(context, "ed25519") == 1 &&
+                 SSL_CTX_use_certificate(context, parts.certificate.get()) == 1 &&
+                 SSL_CTX_use_PrivateKey(context, parts.key.get()) == 1);
+  return owned;
+}
+
+}  // namespace tidemark

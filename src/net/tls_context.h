@@ -1,0 +1,13 @@
+#pragma once
+
+#include <openssl/ssl.h>
+
+#include "history/credentials.h"
+#include "history/openssl.h"
+
+namespace tidemark {
+
+// For either end of a link: TLS 1.3 only, showing this token, and demanding one of the same database.
+Owned<SSL_CTX, SSL_CTX_free> make_tls_context(const Token& token);
+
+}  // namespace tidemark

@@ -1,0 +1,223 @@
+#include "net/tls_network.h"
+
+#include <spdlog/spdlog.h>
+
+#include <boost/asio/executor_work_guard.hpp>
+#include <boost/asio/post.hpp>
+#include <future>
+#include <map>
+#include <thread>
+
+#include "io/address.h"
+#include "net/connection.h"
+#include "net/tls_context.h"
+
+namespace tidemark {
+namespace {
+
+class IoThreads {
+ public:
+  explicit IoThreads(unsigned count) : threads_(count) {}
+  ~IoThreads() {
+    // Behind what is queued, so that last messages reach the kernel.
+    for (Thread& each : threads_) asio::post(each.context, [&each] { each.context.stop(); });
+    for (Thread& each : threads_) each.thread.join();
+  }
+
+  asio::io_context& first() { return threads_.front().context; }
+  asio::io_context& next() { return threads_[turn_++ % threads_.size()].context; }
+
+ private:
+  struct Thread {
+    asio::io_context context{1};
+    std::thread thread{[this] {
+      name_this_thread("fleet-net");
+      const auto keep_running = asio::make_work_guard(context);
+      context.run();
+    }};
+  };
+
+  std::vector<Thread> threads_;
+  std::atomic<size_t> turn_ = 0;
+};
+
+// Takes connections, and hands over those that prove a token. Until it is closed it may use the executor.
+class Acceptor : public std::enable_shared_from_this<Acceptor> {
+ public:
+  using Accepted = std::function<void(std::unique_ptr<Link>)>;
+
+  Acceptor(IoThreads& threads, ConnectionContext& context, Executor& executor, Accepted accepted)
+      : threads_(threads),
+        context_(context),
+        executor_(executor),
+        socket_(threads.first()),
+        retry_(threads.first()),
+        accepted_(std::move(accepted)) {}
+
+  std::string listen(const std::string& address) try {
+    const Address parsed = Address::parse(address);
+    const Tcp::endpoint endpoint =
+        *Tcp::resolver(threads_.first())
+             .resolve(parsed.host, std::to_string(parsed.port), Tcp::resolver::numeric_service)
+             .begin();
+    socket_ = Tcp::acceptor(threads_.first(), endpoint);
+    const std::string bound = address_of(socket_.local_endpoint());
+    asio::post(threads_.first(), [self = shared_from_this()] { self->accept(); });
+    return bound;
+  } catch (const boost::system::system_error& error) {
+    fail(Code::kIo, "cannot listen on {}: {}", address, error.code().message());
+  }
+
+  // Waits for the socket's thread, so that the port is free when it returns.
+  void close() {
+    std::packaged_task<void()> task([this] {
+      const std::scoped_lock lock(mutex_);
+      closed_ = true;
+      socket_.close();
+      retry_.cancel();
+      proven_.clear();
+      while (!handshakes_.empty()) drop_oldest_handshake("the listener has closed");
+    });
+    const auto done = task.get_future();
+    asio::post(threads_.first(), [task = std::move(task)]() mutable { task(); });
+    done.wait();
+  }
+
+ private:
+  void accept() {
+    socket_.async_accept(threads_.next(),
+                         [self = shared_from_this()](boost::system::error_code error, Tcp::socket socket) {
+                           const std::scoped_lock lock(self->mutex_);
+                           if (self->closed_) return;
+                           if (error) return self->accept_later(error.message());
+                           self->greet(std::move(socket));
+                           self->accept();
+                         });
+  }
+
+  // Out of file descriptors, most likely. Trying again at once would spin.
+  void accept_later(const std::string& cause) {
+    warn("a peer", cause);
+    retry_.expires_after(std::chrono::milliseconds(100));
+    retry_.async_wait([self = shared_from_this()](boost::system::error_code error) {
+      if (!error) self->accept();
+    });
+  }
+
+  void greet(Tcp::socket socket) {
+    boost::system::error_code already_reset;
+    const std::string address = address_of(socket.remote_endpoint(already_reset));
+    if (static_cast<size_t>(places_.use_count()) > context_.options.max_accepted_links + handshakes_.size()) {
+      return warn(address,
+                  fmt::format("{} links are open, which is the limit", context_.options.max_accepted_links));
+    }
+    if (handshakes_.size() >= context_.options.max_handshakes)
+      drop_oldest_handshake("too many handshakes at once");
+    const auto connection = std::make_shared<Connection>(
+        std::move(socket), context_, std::make_shared<Mailbox>(executor_, address), places_);
+    const uint64_t turn = turns_++;
+    handshakes_.emplace(turn, connection);
+    connection->accept([weak = weak_from_this(), turn, address](const std::optional<Error>& failure) {
+      if (const auto self = weak.lock()) self->finish(turn, address, failure);
+    });
+  }
+
+  void drop_oldest_handshake(const char* cause) {
+    handshakes_.extract(handshakes_.begin()).mapped()->abort(Error(Code::kTimeout, cause));
+  }
+
+  void finish(uint64_t turn, const std::string& address, const std::optional<Error>& failure) {
+    const std::scoped_lock lock(mutex_);
+    const auto entry = handshakes_.extract(turn);
+    if (closed_) return;
+    // A port check that connects and hangs up is not worth a line.
+    if (failure && failure->code() != Code::kIo) warn(address, failure->what());
+    if (failure || entry.empty()) return;
+    proven_.push_back(entry.mapped()->make_link());
+    executor_.post([weak = weak_from_this()] {
+      if (const auto self = weak.lock()) self->hand_over();
+    });
+  }
+
+  void hand_over() {
+    std::unique_lock lock(mutex_);
+    if (closed_) return;
+    auto link = std::move(proven_.front());
+    proven_.pop_front();
+    lock.unlock();
+    accepted_(std::move(link));
+  }
+
+  // At most once a second: strangers must not be able to fill the log.
+  void warn(const std::string& peer, const std::string& cause) {
+    const Instant now = std::chrono::steady_clock::now();
+    if (now < quiet_until_) return;
+    quiet_until_ = now + std::chrono::seconds(1);
+    spdlog::warn("refused a fleet link from {}: {}", peer, cause);
+  }
+
+  IoThreads& threads_;
+  ConnectionContext& context_;
+  Executor& executor_;
+  Tcp::acceptor socket_;
+  asio::steady_timer retry_;
+  const Accepted accepted_;
+  const std::shared_ptr<void> places_ = std::make_shared<char>();  // each open socket holds a copy
+  std::mutex mutex_;                                               // guards all below
+  std::map<uint64_t, std::shared_ptr<Connection>> handshakes_;
+  std::deque<std::unique_ptr<Link>> proven_;
+  uint64_t turns_ = 0;
+  Instant quiet_until_;
+  bool closed_ = false;
+};
+
+class TlsListener final : public Listener {
+ public:
+  TlsListener(std::shared_ptr<Acceptor> acceptor, const std::string& address)
+      : acceptor_(std::move(acceptor)), address_(acceptor_->listen(address)) {}
+  ~TlsListener() override { acceptor_->close(); }
+  [[nodiscard]] std::string address() const override { return address_; }
+
+ private:
+  std::shared_ptr<Acceptor> acceptor_;
+  std::string address_;
+};
+
+class TlsNetwork final : public Network {
+ public:
+  TlsNetwork(const Token& token, const TlsOptions& options)
+      : context_{asio::ssl::context(make_tls_context(token).release()), token.database_key(), options},
+        threads_(options.threads) {}
+
+  std::unique_ptr<Listener> listen(const std::string& address, Executor& executor,
+                                   Acceptor::Accepted accepted) override {
+    return std::make_unique<TlsListener>(
+        std::make_shared<Acceptor>(threads_, context_, executor, std::move(accepted)), address);
+  }
+
+  std::unique_ptr<Link> dial(const std::string& address, Executor& executor) override {
+    const auto connection = std::make_shared<Connection>(Tcp::socket(threads_.next()), context_,
+                                                         std::make_shared<Mailbox>(executor, address));
+    auto link = connection->make_link();
+    connection->dial(address);
+    return link;
+  }
+
+  [[nodiscard]] WireBytes wire_bytes() const override {
+    return {context_.bytes_sent, context_.bytes_received};
+  }
+
+ private:
+  ConnectionContext context_;
+  IoThreads threads_;
+};
+
+}  // namespace
+
+std::unique_ptr<Network> make_tls_network(const Token& token, const TlsOptions& options) {
+  TIDEMARK_CHECK(options.threads > 0 && options.max_handshakes > 0);
+  if (!options.proxy.empty()) Address::parse(options.proxy);
+  return std::make_unique<TlsNetwork>(token, options);
+}
+
+}  // namespace tidemark

@@ -1,0 +1,1 @@
+tidemark_test(net tidemark_sim_network)

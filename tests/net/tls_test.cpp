@@ -1,0 +1,147 @@
+// What only real sockets can show. Every peer here is the test's own, on loopback.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <boost/asio/read.hpp>
+#include <boost/asio/read_until.hpp>
+#include <boost/asio/write.hpp>
+
+#include "history/certificate.h"
+#include "io/address.h"
+#include "net/connection.h"
+#include "net/network_rig.h"
+#include "net/tls_context.h"
+
+namespace tidemark {
+namespace {
+
+using namespace std::chrono_literals;
+
+Tcp::socket connect_to(asio::io_context& io, const std::string& address) {
+  Tcp::socket socket(io);
+  socket.connect({asio::ip::address_v4::loopback(), Address::parse(address).port});
+  return socket;
+}
+
+// Returns once the peer has closed, or refused it.
+void read_to_end(auto& stream) {
+  std::string bytes;
+  boost::system::error_code end;
+  asio::read(stream, asio::dynamic_buffer(bytes), end);
+}
+
+TEST(Tls, ATokenCannotMintTokensOrPoseAsThePrimary) {
+  NetworkRig rig(true);
+  const Token relay = rig.key.issue("relay", rig.world.random);
+  const TokenParts parts = TokenParts::parse(relay.text());
+  const OwnedKey key = key_from_secret(rig.world.random.next<ed25519::Key>());
+  const OwnedCertificate in_primarys_name = token_certificate("minted", 7, key.get(), parts.key.get());
+  const OwnedCertificate in_own_name(X509_dup(in_primarys_name.get()));
+  X509_set_issuer_name(in_own_name.get(), X509_get_subject_name(parts.certificate.get()));
+  X509_sign(in_own_name.get(), parts.key.get(), nullptr);
+  const OwnedCertificate look_alike = authority_certificate(key.get());
+
+  for (X509* forged : {in_primarys_name.get(), in_own_name.get(), look_alike.get()}) {
+    asio::io_context io;
+    asio::ssl::context tls(make_tls_context(relay).release());
+    ASSERT_EQ(SSL_CTX_use_cert_and_key(tls.native_handle(), forged, key.get(), nullptr, 1), 1);
+    SSL_CTX_add1_chain_cert(tls.native_handle(), parts.certificate.get());
+    asio::ssl::stream<Tcp::socket> stream(connect_to(io, rig.listener->address()), tls);
+    stream.handshake(asio::ssl::stream_base::client);
+    read_to_end(stream);
+  }
+  rig.connect();
+  ASSERT_EQ(rig.accepted.size(), 1);
+  EXPECT_EQ(rig.accepted[0].link->peer().name, "aurora");
+}
+
+TEST(Tls, AnOversizedMessageClosesTheLinkAtOnce) {
+  NetworkRig rig(true);
+  asio::io_context io;
+  asio::ssl::context tls(make_tls_context(rig.key.issue("big", rig.world.random)).release());
+  asio::ssl::stream<Tcp::socket> stream(connect_to(io, rig.listener->address()), tls);
+  stream.handshake(asio::ssl::stream_base::client);
+  asio::write(stream, asio::buffer(bytes_of(uint32_t{kMaxMessageBytes + 1})));
+  ASSERT_TRUE(rig.run_until([&] { return !rig.accepted.empty() && rig.accepted[0].closed; }));
+  EXPECT_EQ(rig.accepted[0].closed->code(), Code::kCorrupt);
+}
+
+TEST(Tls, SilentAndGarbledPeersAreDroppedAndKeepNobodyOut) {
+  NetworkRig rig(true, {.handshake_timeout = 1h, .max_handshakes = 2});
+  asio::io_context io;
+  std::vector<Tcp::socket> silent;
+  for (int i = 0; i < 3; ++i) silent.push_back(connect_to(io, rig.listener->address()));
+  read_to_end(silent[0]);
+  asio::write(silent[1], asio::buffer(Bytes("*1\r\n$4\r\nPING\r\n")));
+  read_to_end(silent[1]);
+  rig.connect();
+  EXPECT_EQ(rig.accepted.size(), 1);
+}
+
+TEST(Tls, ADialToASilentPortTimesOut) {
+  NetworkRig rig(true, {.handshake_timeout = 50ms});
+  asio::io_context io;
+  const Tcp::acceptor silent(io, {asio::ip::address_v4::loopback(), 0});
+  const Watched near(rig.server->dial(address_of(silent.local_endpoint()), rig.executor()));
+  ASSERT_TRUE(rig.run_until([&] { return near.closed.has_value(); }));
+  EXPECT_EQ(near.closed->code(), Code::kTimeout);
+}
+
+TEST(Tls, LinksPastTheLimitAreRefusedUntilOneCloses) {
+  NetworkRig rig(true, {.threads = 2, .max_accepted_links = 1});
+  const auto [near, far] = rig.connect();
+  const Watched refused(rig.client->dial(rig.listener->address(), rig.executor()));
+  ASSERT_TRUE(rig.run_until([&] { return refused.closed.has_value(); }));
+  near.link.reset();
+  ASSERT_TRUE(rig.run_until([&] { return far.closed.has_value(); }));
+  rig.connect();
+  EXPECT_EQ(rig.accepted.size(), 2);
+}
+
+TEST(Tls, ResolvesNames) {
+  NetworkRig rig(true);
+  const Watched near(rig.client->dial(
+      Address{"localhost", Address::parse(rig.listener->address()).port}.text(), rig.executor()));
+  ASSERT_TRUE(rig.run_until([&] { return near.opened; }));
+  EXPECT_EQ(near.link->peer_address(), rig.listener->address());
+}
+
+TEST(Tls, DialsThroughAProxy) {
+  NetworkRig rig(true);
+  asio::io_context io;
+  Tcp::acceptor proxy(io, {asio::ip::address_v4::loopback(), 0});
+  const auto network = rig.attach("", rig.key.issue("behind", rig.world.random),
+                                  {.proxy = address_of(proxy.local_endpoint())});
+  const auto answer = [&](Bytes reply) {
+    Tcp::socket socket = proxy.accept();
+    std::string request;
+    asio::read_until(socket, asio::dynamic_buffer(request), "\r\n\r\n");
+    EXPECT_EQ(request, "CONNECT shore:7401 HTTP/1.1\r\nHost: shore:7401\r\n\r\n");
+    asio::write(socket, asio::buffer(reply));
+    return socket;
+  };
+
+  const Watched refused(network->dial("shore:7401", rig.executor()));
+  answer("HTTP/1.1 403 Forbidden\r\n\r\n");
+  ASSERT_TRUE(rig.run_until([&] { return refused.closed.has_value(); }));
+  EXPECT_THAT(refused.closed->what(), testing::HasSubstr("403 Forbidden"));
+
+  const Watched near(network->dial("shore:7401", rig.executor()));
+  asio::ssl::context tls(make_tls_context(rig.key.own_token()).release());
+  asio::ssl::stream<Tcp::socket> stream(answer("HTTP/1.0 200 OK\r\nVia: test\r\n\r\n"), tls);
+  stream.handshake(asio::ssl::stream_base::server);
+  ASSERT_TRUE(rig.run_until([&] { return near.opened; }));
+  EXPECT_EQ(near.link->peer_address(), "shore:7401");
+}
+
+TEST(Address, ParsesHostAndPort) {
+  EXPECT_EQ(Address::parse("[::1]:7400").host, "::1");
+  EXPECT_EQ(Address::parse("[::1]:7400").text(), "[::1]:7400");
+  for (const char* text :
+       {"", "host", ":1", "host:", "host:65536", "host:-1", "::1:7400", "a\r\nb:1", "host:1x"}) {
+    EXPECT_THROW(Address::parse(text), Error) << text;
+  }
+}
+
+}  // namespace
+}  // namespace tidemark

@@ -1,0 +1,1 @@
+tidemark_layer(sim_network tidemark_test_support tidemark_net)
