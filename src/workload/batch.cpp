@@ -1,20 +1,8 @@
 #include "workload/batch.h"
 
+#include "resp/writer.h"
+
 namespace tidemark::workload {
-namespace {
-
-void append_header(std::string& out, char type, size_t number) {
-  const fmt::format_int digits(number);
-  out.push_back(type);
-  out.append(digits.data(), digits.size()).append("\r\n");
-}
-
-void append_word(std::string& out, Bytes word) {
-  append_header(out, '$', word.size());
-  out.append(word).append("\r\n");
-}
-
-}  // namespace
 
 void Batch::clear() {
   payload_.clear();
@@ -32,17 +20,21 @@ Change Batch::operator[](size_t index) const {
           payload().substr(slot.offset + slot.key_size, slot.value_size)};
 }
 
-void Batch::append_request(std::string& out) const {
+void Batch::append_request(std::string& out, Bytes id) const {
   static constexpr std::array<Bytes, 3> kNames{"PUT", "DEL", "DELRANGE"};
-  size_t words = 1;
+  size_t words = id.empty() ? 1 : 3;
   for (const Slot& slot : slots_) words += slot.action == Action::kDelete ? 2 : 3;
-  append_header(out, '*', words);
-  append_word(out, "COMMIT");
+  resp::put_array(out, words);
+  resp::put_bulk(out, "COMMIT");
+  if (!id.empty()) {
+    resp::put_bulk(out, "ID");
+    resp::put_bulk(out, id);
+  }
   for (size_t index = 0; index < size(); ++index) {
     const Change change = (*this)[index];
-    append_word(out, kNames.at(static_cast<size_t>(change.action)));
-    append_word(out, change.key);
-    if (change.action != Action::kDelete) append_word(out, change.value);
+    resp::put_bulk(out, kNames.at(static_cast<size_t>(change.action)));
+    resp::put_bulk(out, change.key);
+    if (change.action != Action::kDelete) resp::put_bulk(out, change.value);
   }
 }
 

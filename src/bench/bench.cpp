@@ -1,0 +1,201 @@
+#include "bench/bench.h"
+
+#include <CLI/CLI.hpp>
+
+#include "bench/scenarios/scenarios.h"
+
+namespace tidemark::bench {
+namespace {
+
+// A subcommand. The chained calls add the groups of options that it takes.
+class Scenario {
+ public:
+  Scenario(CLI::App& parent, const std::string& name, const std::string& summary, void (*body)(Rig&),
+           Options defaults)
+      : options_(std::move(defaults)), body_(body), app_(parent.add_subcommand(name, summary)) {
+    app_->option_defaults()->always_capture_default();
+    if (body != nullptr) add_common();
+  }
+
+  template <class Value>
+  Scenario& with(const std::string& name, Value Options::* member, const std::string& help) {
+    if constexpr (std::is_same_v<Value, bool>) {
+      app_->add_flag(name, options_.*member, help);
+    } else if constexpr (std::is_arithmetic_v<Value>) {
+      app_->add_option(name, options_.*member, help)
+          ->check(CLI::Validator(CLI::NonNegativeNumber).description(""));
+    } else {
+      app_->add_option(name, options_.*member, help);
+    }
+    return *this;
+  }
+  Scenario& with_seconds() {
+    app_->add_option("--seconds", options_.seconds, "How long to measure")->check(positive());
+    return *this;
+  }
+  Scenario& with_link() {
+    return with("--link", &Options::link,
+                "fast, ship (50 Mbit/s, 100 ms), geostationary, or Mbit/ms as in 20/250");
+  }
+  Scenario& with_hold() {
+    return with_link().with("--hold", &Options::hold_seconds, "Seconds that a follower must stay in step");
+  }
+  Scenario& with_absence() {
+    app_->add_option("--away", options_.away, "How the follower is lost")
+        ->check(CLI::IsMember({"cut", "silence", "kill"}));
+    return with_hold()
+        .with("--shifts", &Options::shifts, "Time away; a week is 28")
+        .with("--paced", &Options::paced, "Commit at full load meanwhile, not as fast as the primary can")
+        .with("--followers", &Options::followers, "Other followers, which stay");
+  }
+  Scenario& with_clients() {
+    app_->add_option("--clients", options_.clients, "Connections")->check(positive());
+    app_->add_option("--threads", options_.threads, "Threads that drive them")->check(positive());
+    return with_seconds();
+  }
+  Scenario& with_given_nodes() {
+    CLI::Option* primary = app_->add_option("--primary", options_.primary,
+                                            "Use this running, empty primary instead of starting one");
+    const auto add = [&](const std::string& name, auto& value, const std::string& help) {
+      return app_->add_option(name, value, help)->needs(primary);
+    };
+    add("--follower", options_.given_followers, "Its running followers, as ADDR or GROUP=ADDR");
+    add("--primary-fleet", options_.primary_fleet,
+        "Its fleet address, for followers that the benchmark starts");
+    add("--token-file", options_.token_file, "Their token")->check(CLI::ExistingFile);
+    add("--password-file", options_.password_file, "The running nodes' password")->check(CLI::ExistingFile);
+    app_->add_flag("--loaded", options_.loaded, "It holds this workload's load already")->needs(primary);
+    add("--skip", options_.skip, "And this many commits of the run");
+    return *this;
+  }
+
+  [[nodiscard]] bool chosen() const { return app_->parsed(); }
+
+  int run() {
+    Report report;
+    try {
+      parse_link_shape(options_.link);
+      if (body_ == nullptr) {
+        serve_link(options_, report);
+      } else {
+        Rig rig(options_, report);
+        if (options_.keep) report.step("the nodes' files stay in {}", rig.deployment.scratch().string());
+        run_body(rig);
+        rig.conclude();
+      }
+    } catch (const std::exception& error) {
+      report.problem(error.what());
+    }
+    report.finish(app_->get_name());
+    return report.failed() ? 1 : 0;
+  }
+
+ private:
+  static CLI::Validator positive() { return CLI::Validator(CLI::PositiveNumber).description(""); }
+
+  // A node's own last words explain a failure better than a client's lost connection does.
+  void run_body(Rig& rig) const {
+    try {
+      body_(rig);
+    } catch (const Error&) {
+      rig.pass_time(0.1);
+      throw;
+    }
+  }
+
+  void add_common() {
+    options_.binary = std::filesystem::read_symlink("/proc/self/exe");
+    options_.directory = std::filesystem::temp_directory_path();
+    const std::vector<std::string_view> names = workload::names();
+    app_->add_option("--workload", options_.workload)
+        ->check(CLI::IsMember(std::vector<std::string>(names.begin(), names.end())));
+    app_->add_option("--size-mb", options_.trace.size_mb, "Keys and values to load")->check(positive());
+    app_->add_option("--seed", options_.trace.seed);
+    with("--rate", &Options::rate, "Commits a second at full load; 0 for the workload's own");
+    with("--give-up", &Options::give_up_seconds, "Seconds to wait for a follower");
+    with("--dir", &Options::directory, "Where the nodes' scratch directory goes; choose a real disk");
+    with("--keep", &Options::keep, "Leave the nodes' data and logs there");
+    with("--binary", &Options::binary, "The tidemark program to measure");
+    with("--primary-option", &Options::primary_options, "For the primary: --primary-option=--cache-mb=200");
+    with("--follower-option", &Options::follower_options, "For each follower: --follower-option=--pace=1s");
+    app_->add_option("--wrap", options_.wrapper,
+                     "A command to start each node under, its words joined by commas")
+        ->delimiter(',');
+  }
+
+  Options options_;
+  void (*body_)(Rig&);
+  CLI::App* app_;
+};
+
+void add_scenarios(CLI::App& app, std::deque<Scenario>& all) {
+  const auto add = [&](const char* name, const char* summary, void (*body)(Rig&),
+                       Options defaults) -> Scenario& {
+    return all.emplace_back(app, name, summary, body, std::move(defaults));
+  };
+  add("demo", "A small catch-up in real time", catch_up,
+      {.trace = {.size_mb = 100}, .followers = 2, .link = "ship", .hold_seconds = 5, .paced = true})
+      .with_absence();
+  add("catch-up", "A follower returns over a link after a shift away", catch_up, {.link = "ship"})
+      .with_absence()
+      .with_given_nodes();
+  add("seed", "An empty follower gets in step over a link", seed_over_link,
+      {.link = "ship", .give_up_seconds = 900})
+      .with_hold()
+      .with_given_nodes();
+  add("live", "Commit latency, lag and cost under a steady load", live_lag, {.followers = 1, .seconds = 60})
+      .with("--followers", &Options::followers, "Followers to start")
+      .with_link()
+      .with_seconds()
+      .with_given_nodes();
+  add("commits", "Durable commits from clients that each wait for their reply", commit_rate, {})
+      .with("--followers", &Options::followers, "Followers to start")
+      .with_clients()
+      .with_given_nodes();
+  add("reads", "Point reads on a follower that is applying the live stream", point_reads,
+      {.sampled_keys = 800, .seconds = 10})
+      .with_clients()
+      .with_given_nodes();
+  add("load", "Bulk load, and the disk space that it takes", bulk_load, {.shifts = 0})
+      .with("--shifts", &Options::shifts, "Churn to follow it; a week is 28")
+      .with_given_nodes();
+  add("requests", "Ranges, conditions, large values, restarts, backup, restore, verify and a purge",
+      other_requests, {})
+      .with_seconds();
+  add("fleet", "A tree of relays, with a crowd of ships returning at once", fleet,
+      {.trace = {.size_mb = 100}, .followers = 20, .link = "ship", .hold_seconds = 10, .returning = 6})
+      .with("--followers", &Options::followers, "Followers to start; those that stay are relays")
+      .with("--returning", &Options::returning, "How many of them are ships")
+      .with("--shifts", &Options::shifts, "The ships' time away")
+      .with("--kill-relays", &Options::relay_kill_fraction, "Then kill this fraction of the relays")
+      .with("--kill-primary", &Options::kill_primary, "Then kill and restart the primary")
+      .with("--phase", &Options::phases,
+            "Start no followers and only watch: a phase's name and Unix start time")
+      .with_hold()
+      .with_seconds()
+      .with_given_nodes();
+  add("link", "The shaped link alone. SIGUSR1 cuts it, SIGUSR2 restores it", nullptr,
+      {.link = "ship", .listen = "127.0.0.1:0"})
+      .with("--listen", &Options::listen, "Where to take connections")
+      .with("--to", &Options::target, "Where they lead; without it, an HTTP proxy for a follower's --proxy")
+      .with_link();
+}
+
+}  // namespace
+
+int run(int argc, const char* const* argv) {
+  CLI::App app("Measures real processes, and checks their answers against the workload's trace.",
+               "tidemark bench");
+  app.require_subcommand(1);
+  app.footer("Example: tidemark bench catch-up --size-mb 200 --hold 10");
+  std::deque<Scenario> scenarios;
+  add_scenarios(app, scenarios);
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : 2;
+  }
+  return std::ranges::find_if(scenarios, &Scenario::chosen)->run();
+}
+
+}  // namespace tidemark::bench

@@ -1,0 +1,69 @@
+// Sends a feed to the primary in order, over one pipelined connection. A paced run is open-loop: each
+// commit has a time at which it is due, and its latency counts from then, however late it was sent.
+#pragma once
+
+#include <atomic>
+#include <future>
+
+#include "bench/endpoint.h"
+#include "bench/feed.h"
+#include "bench/histogram.h"
+#include "bench/timeline.h"
+
+namespace tidemark::bench {
+
+class Committer {
+ public:
+  static constexpr double kFlatOut = 0;
+  static constexpr uint64_t kEndless = UINT64_MAX;
+
+  // With `resend`, which needs a feed with IDs, it outlasts a restart of the primary.
+  Committer(Endpoint primary, Feed& feed, Ledger& ledger, Timeline& timeline, bool resend);
+  ~Committer() { stopping_ = true; }
+
+  // Sends the whole load, and returns the bytes of its keys and values.
+  uint64_t load();
+  // Instead of load(), when the primary already holds the load and this many steps.
+  void assume_loaded(uint64_t steps);
+
+  // Runs in the background, after stopping the run before it.
+  void start(double per_second, uint64_t commits = kEndless);
+  // Both wait for the last acknowledgement, and throw if the run failed.
+  void finish();
+  void stop();
+  [[nodiscard]] bool running() const;
+
+  // Steps acknowledged since the load.
+  [[nodiscard]] uint64_t steps() const { return steps_; }
+  // Those recorded since the last call.
+  Histogram take_latencies();
+
+ private:
+  struct InFlight {
+    Feed::Commit commit;
+    double due;
+  };
+
+  uint64_t run(double per_second, uint64_t commits);
+  void exchange(double wait_limit);
+  void receive_acknowledgement();
+  void reconnect(const Error& cause);
+
+  Endpoint primary_;
+  FeedCursor cursor_;
+  Ledger& ledger_;
+  Timeline& timeline_;
+  bool resend_;
+  Client client_;
+  std::deque<InFlight> in_flight_;
+  size_t in_flight_bytes_ = 0;
+  double last_progress_ = 0;
+
+  std::mutex mutex_;
+  Histogram latencies_;  // guarded by mutex_
+  std::atomic<uint64_t> steps_ = 0;
+  std::atomic<bool> stopping_ = false;
+  std::future<uint64_t> run_;  // last, so that its thread ends before the rest is destroyed
+};
+
+}  // namespace tidemark::bench

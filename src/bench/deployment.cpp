@@ -1,0 +1,113 @@
+#include "bench/deployment.h"
+
+#include <unistd.h>
+
+#include <fstream>
+
+namespace tidemark::bench {
+namespace {
+
+constexpr double kStartSeconds = 30;
+
+void append(std::vector<std::string>& words, const std::vector<std::string>& more) {
+  words.insert(words.end(), more.begin(), more.end());
+}
+
+}  // namespace
+
+Deployment::Deployment(const Options& options)
+    : options_(options),
+      scratch_(options.directory / fmt::format("tidemark-bench-{}", getpid())),
+      fleet_address_(options.primary_fleet),
+      token_file_(options.token_file) {
+  if (!options.password_file.empty()) std::ifstream(options.password_file) >> client_options_.password;
+  std::filesystem::create_directories(options.directory);
+  if (!std::filesystem::create_directory(scratch_))
+    fail(Code::kInvalid, "{} exists already", scratch_.string());
+  try {
+    if (options.primary.empty()) {
+      start_primary();
+    } else {
+      add_given("primary", "primary", options.primary);
+    }
+    primary().await_serving(kStartSeconds);
+  } catch (...) {
+    nodes_.clear();
+    std::filesystem::remove_all(scratch_);
+    throw;
+  }
+  for (const std::string& given : options.given_followers) {
+    const size_t sign = given.find('=');
+    const std::string address = given.substr(sign + 1);
+    add_given(address, sign == std::string::npos ? "depot" : given.substr(0, sign), address);
+  }
+}
+
+Deployment::~Deployment() {
+  nodes_.clear();
+  std::error_code ignored;
+  if (!options_.keep) std::filesystem::remove_all(scratch_, ignored);
+}
+
+void Deployment::add_given(const std::string& name, const std::string& group, const std::string& address) {
+  nodes_.push_back({.endpoint = {name, address, client_options_}, .group = group});
+}
+
+NodeUnderTest& Deployment::add_own(const std::string& name, const std::string& role) {
+  NodeUnderTest& node = nodes_.emplace_back();
+  node.endpoint = {name, free_address()};
+  node.group = role;
+  node.directory = scratch_ / name;
+  node.command = options_.wrapper;
+  append(node.command,
+         {options_.binary, role, node.directory, state_option(), "--listen", node.endpoint.address});
+  append(node.command, role == "primary" ? options_.primary_options : options_.follower_options);
+  return node;
+}
+
+void Deployment::start_primary() {
+  NodeUnderTest& node = add_own("primary", "primary");
+  fleet_address_ = free_address();
+  token_file_ = node.directory / "join.token";
+  append(node.command, {"--fleet-listen", fleet_address_});
+  run_tool({"init", node.directory, state_option()});
+  node.start();
+}
+
+NodeUnderTest& Deployment::add_follower(const std::string& group, Route route) {
+  if (fleet_address_.empty() || token_file_.empty()) {
+    fail(Code::kInvalid, "to start followers of a given primary, pass --primary-fleet and --token-file");
+  }
+  NodeUnderTest& node = add_own(fmt::format("{}-{}", group, followers(group).size() + 1), "follower");
+  node.group = group;
+  std::string primary = fleet_address_;
+  if (route == Route::kLinkToPrimary) {
+    node.link = std::make_unique<Link>(free_address(), fleet_address_);
+    primary = node.link->address();
+  } else if (route == Route::kLinkToAnywhere) {
+    node.link = std::make_unique<Link>(free_address(), "");
+    append(node.command, {"--proxy", node.link->address()});
+  } else if (route == Route::kRelay) {
+    append(node.command, {"--fleet-listen", free_address()});
+  }
+  append(node.command, {"--primary", primary, "--token-file", token_file_, "--name", node.name()});
+  return node;
+}
+
+std::vector<NodeUnderTest*> Deployment::followers(std::string_view group) {
+  std::vector<NodeUnderTest*> found;
+  for (NodeUnderTest& node : nodes_) {
+    if (&node != &primary() && (group.empty() || node.group == group)) found.push_back(&node);
+  }
+  return found;
+}
+
+void Deployment::run_tool(std::vector<std::string> arguments) const {
+  const std::filesystem::path log = scratch_ / (arguments.front() + ".log");
+  arguments.insert(arguments.begin(), options_.binary);
+  if (Process(arguments, log).wait() != 0) {
+    fail(Code::kIo, "`{}` failed:\n{}", fmt::join(arguments, " "), tail_of(log));
+  }
+}
+
+}  // namespace tidemark::bench

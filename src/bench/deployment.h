@@ -1,0 +1,50 @@
+// A primary and its followers: started in a scratch directory, or given by address, or some of each.
+#pragma once
+
+#include <deque>
+
+#include "bench/node.h"
+#include "bench/options.h"
+
+namespace tidemark::bench {
+
+enum class Route : uint8_t {
+  kDirect,
+  kLinkToPrimary,   // behind a link that leads to the primary
+  kLinkToAnywhere,  // behind a link that every connection of its own takes
+  kRelay,           // direct, and feeds others
+};
+
+class Deployment {
+ public:
+  // Returns once the primary answers.
+  explicit Deployment(const Options& options);
+  Deployment(const Deployment&) = delete;
+  ~Deployment();
+
+  NodeUnderTest& primary() { return nodes_.front(); }
+  std::deque<NodeUnderTest>& nodes() { return nodes_; }
+  // All of them, or one group.
+  std::vector<NodeUnderTest*> followers(std::string_view group = {});
+  // Does not start it.
+  NodeUnderTest& add_follower(const std::string& group, Route route);
+
+  // Runs a command of the binary under test to its end, and throws if it fails.
+  void run_tool(std::vector<std::string> arguments) const;
+  [[nodiscard]] const std::filesystem::path& scratch() const { return scratch_; }
+  [[nodiscard]] std::string state_option() const { return "--state-dir=" + (scratch_ / "state").string(); }
+
+ private:
+  void start_primary();
+  void add_given(const std::string& name, const std::string& group, const std::string& address);
+  NodeUnderTest& add_own(const std::string& name, const std::string& role);
+
+  const Options& options_;
+  ClientOptions client_options_;
+  std::filesystem::path scratch_;
+  std::string fleet_address_;
+  std::filesystem::path token_file_;
+  std::deque<NodeUnderTest> nodes_;
+};
+
+}  // namespace tidemark::bench

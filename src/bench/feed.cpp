@@ -1,0 +1,88 @@
+#include "bench/feed.h"
+
+#include <zstd.h>
+
+namespace tidemark::bench {
+namespace {
+
+constexpr size_t kBlockCommits = 128;
+constexpr size_t kBlockBytes = 256'000;
+constexpr size_t kBlocksAhead = 32;
+
+}  // namespace
+
+Feed::Feed(std::unique_ptr<workload::Workload> workload, Ledger& ledger, std::string id_prefix)
+    : workload_(std::move(workload)),
+      ledger_(ledger),
+      id_prefix_(std::move(id_prefix)),
+      producer_([this](const std::stop_token& stop) { produce(stop); }) {}
+
+Feed::Block Feed::take() {
+  std::unique_lock lock(mutex_);
+  changed_.wait(lock, [&] { return !ready_.empty(); });
+  Block block = std::move(ready_.front());
+  ready_.pop_front();
+  changed_.notify_all();
+  return block;
+}
+
+void Feed::produce(const std::stop_token& stop) {
+  while (!stop.stop_requested()) {
+    Block block = make_block();
+    std::unique_lock lock(mutex_);
+    ready_.push_back(std::move(block));
+    changed_.notify_all();
+    changed_.wait(lock, stop, [&] { return ready_.size() < kBlocksAhead; });
+  }
+}
+
+Feed::Block Feed::make_block() {
+  Block block;
+  for (size_t bytes = 0; block.size() < kBlockCommits && bytes < kBlockBytes;
+       bytes += batch_.payload().size()) {
+    if (!loading_) {
+      workload_->step(batch_);
+    } else if (!workload_->load(batch_)) {
+      loading_ = !block.empty();
+      break;
+    }
+    Commit& commit = block.emplace_back(Commit{{}, ledger_.note(batch_), batch_.payload().size()});
+    commit.request.reserve(commit.payload_bytes + 32 * batch_.size() + 64);
+    batch_.append_request(commit.request, id_prefix_.empty() ? "" : id_prefix_ + std::to_string(made_++));
+  }
+  return block;
+}
+
+std::optional<Feed::Commit> FeedCursor::next() {
+  if (block_.empty()) block_ = feed_.take();
+  if (block_.empty()) return std::nullopt;
+  Feed::Commit commit = std::move(block_.front());
+  block_.pop_front();
+  return commit;
+}
+
+uint64_t yardstick_bytes(workload::Workload& fresh, uint64_t first, uint64_t last) {
+  const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> stream(ZSTD_createCCtx(), ZSTD_freeCCtx);
+  ZSTD_CCtx_setParameter(stream.get(), ZSTD_c_compressionLevel, 3);
+  std::string discarded(ZSTD_CStreamOutSize(), '\0');
+  uint64_t total = 0;
+  const auto compress = [&](Bytes bytes, ZSTD_EndDirective directive) {
+    ZSTD_inBuffer in{bytes.data(), bytes.size(), 0};
+    for (bool more = true; more;) {
+      ZSTD_outBuffer out{discarded.data(), discarded.size(), 0};
+      const size_t unflushed = ZSTD_compressStream2(stream.get(), &out, &in, directive);
+      TIDEMARK_CHECK(ZSTD_isError(unflushed) == 0);
+      total += out.pos;
+      more = directive == ZSTD_e_end ? unflushed > 0 : in.pos < in.size;
+    }
+  };
+  workload::Batch batch;
+  for (uint64_t step = 0; step < last; ++step) {
+    fresh.step(batch);
+    if (step >= first) compress(batch.payload(), ZSTD_e_continue);
+  }
+  compress({}, ZSTD_e_end);
+  return total;
+}
+
+}  // namespace tidemark::bench

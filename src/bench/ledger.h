@@ -1,0 +1,77 @@
+// What a sample of the keys held at every version, and what nodes answered for them. Commits may be
+// acknowledged in any order and after a follower has shown them, so answers are judged at the end.
+// Thread-safe.
+#pragma once
+
+#include <deque>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <unordered_map>
+#include <vector>
+
+#include "workload/batch.h"
+#include "workload/random.h"
+
+namespace tidemark::bench {
+
+class Ledger {
+ public:
+  // The sampled writes of one commit.
+  struct Ticket {
+    size_t begin = 0;
+    size_t end = 0;
+  };
+  struct Key {
+    uint32_t id = 0;
+    Bytes bytes;  // lives as long as the ledger
+  };
+  struct Answer {
+    uint32_t key;
+    uint64_t version;
+    uint64_t value;  // a fingerprint
+  };
+  struct Verdict {
+    uint64_t checked = 0;
+    uint64_t wrong = 0;
+    std::string first_wrong;
+  };
+
+  explicit Ledger(uint64_t one_key_in) : one_key_in_(one_key_in) {}
+
+  static uint64_t fingerprint(std::optional<Bytes> value);
+
+  // Before the commit is sent. One that is never acknowledged counts as never sent.
+  Ticket note(const workload::Batch& batch);
+  void acknowledge(Ticket ticket, uint64_t version);
+
+  // Half of the picks are keys written lately, where a stale or mixed answer would show.
+  [[nodiscard]] std::optional<Key> pick(workload::SplitMix& random) const;
+  [[nodiscard]] std::vector<Key> keys() const;
+
+  void submit(const std::string& node, std::vector<Answer> answers);
+  void submit_violation(const std::string& what);
+  // Call once every commit that was sent has been acknowledged.
+  [[nodiscard]] Verdict judge() const;
+
+ private:
+  struct Write {
+    uint32_t key;    // or kRange
+    uint64_t value;  // a fingerprint, or an index into ranges_
+    uint64_t version = 0;
+  };
+  static constexpr uint32_t kRange = UINT32_MAX;
+
+  uint32_t id_of(Bytes key);
+
+  const uint64_t one_key_in_;
+  mutable std::mutex mutex_;
+  std::deque<std::string> keys_;
+  std::unordered_map<Bytes, uint32_t> ids_;
+  std::deque<Write> writes_;  // within one commit, in its order
+  std::vector<std::pair<std::string, std::string>> ranges_;
+  std::vector<std::pair<std::string, std::vector<Answer>>> answers_;
+  std::vector<std::string> violations_;
+};
+
+}  // namespace tidemark::bench

@@ -1,0 +1,291 @@
+#include "bench/link.h"
+
+#include <boost/asio.hpp>
+#include <deque>
+#include <future>
+#include <sstream>
+
+#include "bench/clock.h"
+#include "bench/sockets.h"
+#include "workload/random.h"
+
+namespace tidemark::bench {
+namespace {
+
+using asio::awaitable;
+using asio::use_awaitable;
+
+constexpr double kQueueSeconds = 0.05;     // of traffic waiting for the bottleneck
+constexpr double kSegmentSeconds = 0.002;  // traffic moves in pieces of about this long
+constexpr size_t kPacketBytes = 1448;
+constexpr size_t kLargestSegment = size_t{256} << 10;
+constexpr size_t kWindowBytes = size_t{4} << 20;  // under way on one connection, as Linux allows by default
+constexpr int kSocketBufferBytes = 128 << 10;     // so that the kernel adds no queue of its own
+
+asio::thread_pool& threads() {
+  static asio::thread_pool pool(4);
+  return pool;
+}
+
+// Ends early if the timer is cancelled.
+awaitable<void> pause(asio::steady_timer& timer, double seconds) {
+  boost::system::error_code ignored;
+  timer.expires_after(as_duration(seconds));
+  auto token = asio::redirect_error(use_awaitable, ignored);
+  co_await timer.async_wait(token);
+}
+
+struct Bottleneck {
+  double busy_until = 0;
+  std::atomic<uint64_t> delivered = 0;
+};
+
+// One direction of one connection.
+struct Pipe {
+  struct Segment {
+    double arrival;
+    std::string bytes;  // empty at the end of the stream
+  };
+
+  Pipe(tcp::socket& from, tcp::socket& to, Bottleneck& bottleneck)
+      : from(from), to(to), bottleneck(bottleneck), room(from.get_executor()), work(from.get_executor()) {}
+
+  tcp::socket& from;
+  tcp::socket& to;
+  Bottleneck& bottleneck;
+  std::deque<Segment> segments;
+  size_t bytes = 0;
+  asio::steady_timer room;
+  asio::steady_timer work;
+};
+
+struct Connection {
+  Connection(tcp::socket accepted, Bottleneck& upward, Bottleneck& downward)
+      : near(std::move(accepted)),
+        far(near.get_executor()),
+        up(near, far, upward),
+        down(far, near, downward) {}
+
+  void close() {
+    boost::system::error_code ignored;
+    for (Pipe* pipe : {&up, &down}) {
+      pipe->from.close(ignored);
+      pipe->room.cancel();
+      pipe->work.cancel();
+    }
+  }
+
+  tcp::socket near;
+  tcp::socket far;
+  Pipe up;
+  Pipe down;
+  bool silent = false;
+};
+
+using ConnectionPtr = std::shared_ptr<Connection>;
+
+}  // namespace
+
+// Everything but the byte counts belongs to the strand.
+class Link::Relay : public std::enable_shared_from_this<Relay> {
+ public:
+  Relay(const std::string& listen, std::string target)
+      : strand_(asio::make_strand(threads())),
+        acceptor_(strand_, resolve(strand_, listen)),
+        address_(
+            fmt::format("{}:{}", listen.substr(0, listen.rfind(':')), acceptor_.local_endpoint().port())),
+        drop_timer_(strand_),
+        target_(std::move(target)) {
+    acceptor_.set_option(tcp::socket::receive_buffer_size(kSocketBufferBytes));
+  }
+
+  template <class Work>
+  void call(Work work) {
+    asio::post(strand_, std::packaged_task<void()>(std::move(work))).get();
+  }
+  void start() { spawn(accept(), nullptr); }
+  void stop() {
+    acceptor_.close();
+    drop_timer_.cancel();
+    set_state(LinkState::kCut);
+  }
+  void set_shape(LinkShape shape) {
+    shape_ = shape;
+    schedule_drop();
+  }
+  void set_state(LinkState state) {
+    state_ = state;
+    if (state == LinkState::kUp) return;
+    for (const auto& weak : connections_) {
+      const ConnectionPtr connection = weak.lock();
+      if (connection) connection->silent = true;
+      if (connection && state == LinkState::kCut) connection->close();
+    }
+  }
+
+  [[nodiscard]] const std::string& address() const { return address_; }
+  [[nodiscard]] uint64_t bytes_up() const { return upward_.delivered; }
+  [[nodiscard]] uint64_t bytes_down() const { return downward_.delivered; }
+
+ private:
+  // Keeps the relay and the connection alive, and closes the connection if the task throws.
+  void spawn(awaitable<void> task, const ConnectionPtr& connection) {
+    asio::co_spawn(strand_, std::move(task),
+                   [self = shared_from_this(), connection](std::exception_ptr error) {
+                     if (error && connection) connection->close();
+                   });
+  }
+
+  void schedule_drop() {
+    drop_timer_.cancel();
+    if (shape_.drop_every_seconds <= 0 || !acceptor_.is_open()) return;
+    drop_timer_.expires_after(as_duration(shape_.drop_every_seconds));
+    drop_timer_.async_wait([self = shared_from_this()](boost::system::error_code cancelled) {
+      if (cancelled) return;
+      const LinkState before = self->state_;
+      self->set_state(LinkState::kCut);
+      self->state_ = before;
+      self->schedule_drop();
+    });
+  }
+
+  awaitable<void> accept() {
+    while (true) {
+      tcp::socket socket = co_await acceptor_.async_accept(use_awaitable);
+      if (state_ == LinkState::kCut) continue;
+      const auto connection = std::make_shared<Connection>(std::move(socket), upward_, downward_);
+      connection->silent = state_ == LinkState::kSilent;
+      std::erase_if(connections_, [](const auto& weak) { return weak.expired(); });
+      connections_.push_back(connection);
+      spawn(open(connection), connection);
+    }
+  }
+
+  awaitable<void> open(ConnectionPtr connection) {
+    std::string target = target_;
+    if (target_.empty()) {
+      std::string request;
+      auto buffer = asio::dynamic_buffer(request, 4096);
+      co_await asio::async_read_until(connection->near, buffer, "\r\n\r\n", use_awaitable);
+      std::string method;
+      std::istringstream(request) >> method >> target;
+    }
+    co_await pause(connection->up.room, shape_.round_trip_ms / 1e3);
+    const tcp::endpoint endpoint = resolve(strand_, target);
+    connection->far.open(endpoint.protocol());
+    connection->far.set_option(tcp::socket::receive_buffer_size(kSocketBufferBytes));
+    if (!connection->silent) co_await connection->far.async_connect(endpoint, use_awaitable);
+    if (target_.empty() && !connection->silent) {
+      asio::write(connection->near, asio::buffer(std::string_view("HTTP/1.1 200 OK\r\n\r\n")));
+    }
+    for (Pipe* pipe : {&connection->up, &connection->down}) {
+      if (pipe == &connection->down && connection->silent) break;
+      pipe->from.set_option(tcp::no_delay(true));
+      spawn(take_in(*connection, *pipe), connection);
+      spawn(deliver(*connection, *pipe), connection);
+    }
+  }
+
+  [[nodiscard]] double bytes_per_second() const { return shape_.mbit_per_second * 1e6 / 8; }
+
+  double arrival_of(Pipe& pipe, size_t bytes) {
+    const auto size = static_cast<double>(bytes);
+    double& busy_until = pipe.bottleneck.busy_until;
+    busy_until = std::max(busy_until, now()) + (bytes_per_second() > 0 ? size / bytes_per_second() : 0);
+    const bool lost = random_.unit() < std::ceil(size / kPacketBytes) * shape_.loss_percent / 100;
+    return busy_until + shape_.round_trip_ms / 1e3 * (lost ? 1.5 : 0.5);
+  }
+
+  awaitable<void> take_in(Connection& connection, Pipe& pipe) {
+    std::string buffer;
+    for (boost::system::error_code ended; !ended;) {
+      const double excess = pipe.bottleneck.busy_until - now() - kQueueSeconds;
+      if (pipe.from.is_open() && (excess > 0 || pipe.bytes >= kWindowBytes)) {
+        co_await pause(pipe.room, excess > 0 ? excess + kSegmentSeconds : kQueueSeconds);
+        continue;
+      }
+      const auto paced = static_cast<size_t>(bytes_per_second() * kSegmentSeconds);
+      buffer.resize(bytes_per_second() > 0 ? std::clamp(paced, kPacketBytes, kLargestSegment)
+                                           : kLargestSegment);
+      auto token = asio::redirect_error(use_awaitable, ended);
+      const size_t size = co_await pipe.from.async_read_some(asio::buffer(buffer), token);
+      if (connection.silent && !ended) continue;
+      pipe.segments.push_back({arrival_of(pipe, size), buffer.substr(0, size)});
+      pipe.bytes += size;
+      if (pipe.segments.size() == 1) pipe.work.cancel();
+    }
+  }
+
+  static awaitable<void> deliver(Connection& connection, Pipe& pipe) {
+    while (true) {
+      const double wait = pipe.segments.empty() ? 3600 : pipe.segments.front().arrival - now();
+      if (wait > 0 && pipe.from.is_open()) {
+        co_await pause(pipe.work, wait);
+        continue;
+      }
+      if (pipe.segments.empty() || pipe.segments.front().bytes.empty()) break;
+      const std::string& bytes = pipe.segments.front().bytes;
+      if (!connection.silent) {
+        co_await asio::async_write(pipe.to, asio::buffer(bytes), use_awaitable);
+        pipe.bottleneck.delivered += bytes.size();
+      }
+      if (pipe.bytes >= kWindowBytes) pipe.room.cancel();
+      pipe.bytes -= bytes.size();
+      pipe.segments.pop_front();
+    }
+    if (!connection.silent) pipe.to.shutdown(tcp::socket::shutdown_send);
+  }
+
+  asio::any_io_executor strand_;
+  tcp::acceptor acceptor_;
+  const std::string address_;
+  asio::steady_timer drop_timer_;
+  const std::string target_;
+  LinkShape shape_;
+  LinkState state_ = LinkState::kUp;
+  Bottleneck upward_;
+  Bottleneck downward_;
+  workload::SplitMix random_{1};
+  std::vector<std::weak_ptr<Connection>> connections_;
+};
+
+LinkShape parse_link_shape(const std::string& text) {
+  if (text == "fast") return {};
+  if (text == "ship") return {.mbit_per_second = 50, .round_trip_ms = 100};
+  if (text == "geostationary") {
+    return {.mbit_per_second = 10, .round_trip_ms = 600, .loss_percent = 0.1, .drop_every_seconds = 90};
+  }
+  LinkShape shape;
+  char slash = 0;
+  std::istringstream in(text);
+  if (!(in >> shape.mbit_per_second >> slash >> shape.round_trip_ms) || !in.eof() || slash != '/' ||
+      shape.mbit_per_second < 0 || shape.round_trip_ms < 0) {
+    fail(Code::kInvalid, "'{}' is not a link; give fast, ship, geostationary, or Mbit/ms such as 20/250",
+         text);
+  }
+  return shape;
+}
+
+Link::Link(const std::string& listen, const std::string& target)
+    : relay_(std::make_shared<Relay>(listen, target)) {
+  relay_->start();
+}
+
+Link::~Link() {
+  relay_->call([this] { relay_->stop(); });
+}
+
+std::string Link::address() const { return relay_->address(); }
+
+void Link::set_shape(LinkShape shape) {
+  relay_->call([&] { relay_->set_shape(shape); });
+}
+
+void Link::set_state(LinkState state) {
+  relay_->call([&] { relay_->set_state(state); });
+}
+
+uint64_t Link::bytes_down() const { return relay_->bytes_down(); }
+uint64_t Link::bytes_up() const { return relay_->bytes_up(); }
+
+}  // namespace tidemark::bench

@@ -1,0 +1,72 @@
+#include "bench/node.h"
+
+#include <csignal>
+
+#include "bench/clock.h"
+
+namespace tidemark::bench {
+namespace {
+
+constexpr double kStopSeconds = 120;
+
+}  // namespace
+
+Meter Meter::operator-(const Meter& earlier) const {
+  return {time - earlier.time,
+          cpu_seconds - earlier.cpu_seconds,
+          written_bytes - earlier.written_bytes,
+          fleet_bytes_sent - earlier.fleet_bytes_sent,
+          fleet_bytes_received - earlier.fleet_bytes_received,
+          snapshots - earlier.snapshots};
+}
+
+void NodeUnderTest::stop() {
+  process->signal(SIGTERM);
+  await(kStopSeconds, [&] { return process->poll().has_value(); });
+  if (process->poll() != 0) fail(Code::kIo, "{} did not stop cleanly:\n{}", name(), tail_of(log()));
+  process.reset();
+}
+
+void NodeUnderTest::check_alive() const {
+  if (const auto code = process ? process->poll() : std::nullopt) {
+    fail(Code::kIo, "{} ended with exit code {}:\n{}", name(), *code, tail_of(log()));
+  }
+}
+
+std::optional<uint64_t> NodeUnderTest::version() const {
+  check_alive();
+  try {
+    return endpoint.connect().call({"VERSION"}).at(0).integer;
+  } catch (const Error& error) {
+    if (error.code() == Code::kNoAuth) throw;
+    return std::nullopt;
+  }
+}
+
+void NodeUnderTest::await_serving(double limit_seconds) const {
+  if (!await(limit_seconds, [&] { return version().has_value(); }, 0.005)) {
+    fail(Code::kTimeout, "{} at {} answers no reads after {} s", name(), endpoint.address, limit_seconds);
+  }
+}
+
+std::map<std::string, std::string> NodeUnderTest::info() const {
+  try {
+    return endpoint.connect().info();
+  } catch (const Error&) {
+    return {};
+  }
+}
+
+Meter NodeUnderTest::meter() const {
+  auto fields = info();
+  const auto count = [&](const char* field) { return std::strtod(fields[field].c_str(), nullptr); };
+  const Usage usage = process ? process->usage() : Usage{};
+  return {now(),
+          usage.cpu_seconds,
+          usage.written_bytes,
+          count("fleet_bytes_sent"),
+          count("fleet_bytes_received"),
+          count("snapshots_applied")};
+}
+
+}  // namespace tidemark::bench

@@ -1,0 +1,50 @@
+// A node under test: a process of the benchmark's own, or only an address.
+#pragma once
+
+#include "bench/endpoint.h"
+#include "bench/link.h"
+#include "bench/process.h"
+
+namespace tidemark::bench {
+
+// What a node has done since it started. Subtract two to get a stretch's.
+struct Meter {
+  double time = 0;
+  double cpu_seconds = 0;
+  double written_bytes = 0;
+  double fleet_bytes_sent = 0;
+  double fleet_bytes_received = 0;
+  double snapshots = 0;
+
+  Meter operator-(const Meter& earlier) const;
+  [[nodiscard]] double cores() const { return cpu_seconds / time; }
+  [[nodiscard]] double written_mb_per_second() const { return written_bytes / 1e6 / time; }
+};
+
+struct NodeUnderTest {
+  Endpoint endpoint;
+  std::string group;
+  // The rest is empty for a node that was given by address.
+  std::filesystem::path directory;
+  std::vector<std::string> command;
+  std::unique_ptr<Link> link;  // between a follower and its sources
+  std::unique_ptr<Process> process;
+
+  [[nodiscard]] const std::string& name() const { return endpoint.name; }
+  [[nodiscard]] std::filesystem::path log() const { return directory.string() + ".log"; }
+  void start() { process = std::make_unique<Process>(command, log()); }
+  void kill() { process.reset(); }
+  // Throws unless it ends cleanly.
+  void stop();
+  // Throws if its process has ended by itself.
+  void check_alive() const;
+
+  // The version that it serves, or nothing if it does not answer reads.
+  [[nodiscard]] std::optional<uint64_t> version() const;
+  void await_serving(double limit_seconds) const;
+  // INFO, or nothing if it does not answer.
+  [[nodiscard]] std::map<std::string, std::string> info() const;
+  [[nodiscard]] Meter meter() const;
+};
+
+}  // namespace tidemark::bench

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "workload/workload.h"
+
+namespace tidemark::bench {
+
+// Each scenario sets its own defaults, and offers the options that it uses.
+struct Options {
+  std::string workload = "freight";
+  workload::Parameters trace{.seed = 1, .size_mb = 2000};
+  double rate = 0;            // commits a second; 0 for the workload's full load
+  uint64_t sampled_keys = 8;  // for each MB, at least; answers for these are checked
+
+  // Nodes that the benchmark starts
+  std::filesystem::path binary;
+  std::filesystem::path directory;
+  bool keep = false;
+  std::vector<std::string> primary_options;
+  std::vector<std::string> follower_options;
+  std::vector<std::string> wrapper;
+  unsigned followers = 0;
+  std::string link = "fast";
+
+  // Nodes that are already running
+  std::string primary;
+  std::string primary_fleet;
+  std::filesystem::path token_file;
+  std::filesystem::path password_file;
+  std::vector<std::string> given_followers;  // ADDR or GROUP=ADDR
+  bool loaded = false;
+  uint64_t skip = 0;
+
+  double seconds = 20;
+  double hold_seconds = 60;
+  double give_up_seconds = 120;
+  double shifts = 1;
+  bool paced = false;
+  std::string away = "cut";
+  unsigned clients = 256;
+  unsigned threads = 4;
+
+  unsigned returning = 0;
+  double relay_kill_fraction = 0;
+  bool kill_primary = false;
+  std::vector<std::pair<std::string, std::string>> phases;  // names, and starts in Unix seconds
+
+  std::string listen;
+  std::string target;
+};
+
+}  // namespace tidemark::bench

@@ -1,0 +1,47 @@
+// A child process that cannot outlive the benchmark. Start it from the main thread.
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+namespace tidemark::bench {
+
+struct Usage {
+  double cpu_seconds = 0;
+  double written_bytes = 0;  // sent to the disk
+  double peak_resident_bytes = 0;
+  double threads = 0;
+};
+
+class Process {
+ public:
+  // Output is appended to `log`.
+  Process(const std::vector<std::string>& command, const std::filesystem::path& log);
+  Process(const Process&) = delete;
+  ~Process();
+
+  void signal(int number) const;
+  // The exit code, or 128 plus the signal, once it has ended.
+  std::optional<int> poll();
+  int wait();
+  [[nodiscard]] Usage usage() const;
+
+ private:
+  void reap(int options);
+
+  pid_t pid_;
+  std::optional<int> exit_code_;
+};
+
+// The disk space that a directory's files take up.
+double directory_bytes(const std::filesystem::path& directory);
+// A loopback address with a port that nothing listens on and that outgoing connections do not use.
+std::string free_address();
+// The last few lines of a file.
+std::string tail_of(const std::filesystem::path& file);
+
+}  // namespace tidemark::bench

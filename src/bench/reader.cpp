@@ -1,0 +1,64 @@
+#include "bench/reader.h"
+
+#include "bench/clock.h"
+
+namespace tidemark::bench {
+
+void AnswerLog::add_version(int64_t version, int64_t restore_id) {
+  if (version < version_ && restore_id == restore_id_) {
+    ledger_.submit_violation(fmt::format("{} went back from version {} to {}", node_, version_, version));
+  }
+  version_ = version;
+  restore_id_ = restore_id;
+}
+
+void AnswerLog::add_value(uint32_t key, std::optional<Bytes> value) {
+  answers_.push_back({key, static_cast<uint64_t>(version_), Ledger::fingerprint(value)});
+}
+
+void AnswerLog::read(Client& client, std::span<const Ledger::Key> keys) {
+  if (keys.empty()) return;
+  std::vector<Bytes> words{"READ"};
+  for (const Ledger::Key& key : keys) words.push_back(key.bytes);
+  const Reply reply = client.call(words);
+  add_version(reply.at(0).integer, reply.at(1).integer);
+  for (size_t index = 0; index < keys.size(); ++index) {
+    const Reply& value = reply.at(2).at(index);
+    add_value(keys[index].id, value.is_nil() ? std::nullopt : std::optional<Bytes>(value.text));
+  }
+}
+
+void AnswerLog::read_some(Client& client, size_t count, workload::SplitMix& random) {
+  std::vector<Ledger::Key> keys;
+  for (size_t index = 0; index < count; ++index) {
+    if (const auto key = ledger_.pick(random)) keys.push_back(*key);
+  }
+  read(client, keys);
+}
+
+ReadTimer::ReadTimer(Endpoint node, Ledger& ledger)
+    : node_(std::move(node)),
+      answers_(node_.name, ledger),
+      thread_([this](const std::stop_token& stop) { run(stop); }) {}
+
+Histogram ReadTimer::take_latencies() {
+  const std::lock_guard lock(mutex_);
+  return std::exchange(latencies_, {});
+}
+
+void ReadTimer::run(const std::stop_token& stop) {
+  workload::SplitMix random{1};
+  while (!stop.stop_requested()) {
+    try {
+      for (Client client = node_.connect(); !stop.stop_requested(); sleep_for(1e-3)) {
+        const double latency = timed([&] { answers_.read_some(client, 1, random); });
+        const std::lock_guard lock(mutex_);
+        latencies_.add(latency);
+      }
+    } catch (const Error&) {
+      sleep_for(0.05);  // the node is stopped or still loading
+    }
+  }
+}
+
+}  // namespace tidemark::bench

@@ -1,0 +1,52 @@
+// Reads whose answers go to the ledger to be judged.
+#pragma once
+
+#include <thread>
+
+#include "bench/endpoint.h"
+#include "bench/histogram.h"
+#include "bench/ledger.h"
+
+namespace tidemark::bench {
+
+// The answers that one node gave, one after another. They are submitted on destruction.
+class AnswerLog {
+ public:
+  AnswerLog(std::string node, Ledger& ledger) : node_(std::move(node)), ledger_(ledger) {}
+  AnswerLog(const AnswerLog&) = delete;
+  ~AnswerLog() { ledger_.submit(node_, std::move(answers_)); }
+
+  // A step backward with the same restore id is a violation.
+  void add_version(int64_t version, int64_t restore_id);
+  // At the version last added.
+  void add_value(uint32_t key, std::optional<Bytes> value);
+  // Sends one READ for these keys.
+  void read(Client& client, std::span<const Ledger::Key> keys);
+  void read_some(Client& client, size_t count, workload::SplitMix& random);
+
+ private:
+  std::string node_;
+  Ledger& ledger_;
+  int64_t version_ = 0;
+  int64_t restore_id_ = 0;
+  std::vector<Ledger::Answer> answers_;
+};
+
+// Times a point read every millisecond or so, in the background, while the node answers.
+class ReadTimer {
+ public:
+  ReadTimer(Endpoint node, Ledger& ledger);
+  // Those recorded since the last call.
+  Histogram take_latencies();
+
+ private:
+  void run(const std::stop_token& stop);
+
+  Endpoint node_;
+  AnswerLog answers_;
+  std::mutex mutex_;
+  Histogram latencies_;
+  std::jthread thread_;
+};
+
+}  // namespace tidemark::bench

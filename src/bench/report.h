@@ -1,0 +1,48 @@
+// What a run prints: steps as they begin, figures as they are known, and one last line of name=value pairs.
+#pragma once
+
+#include <fmt/format.h>
+
+#include <cstdio>
+#include <string>
+
+#include "bench/clock.h"
+
+namespace tidemark::bench {
+
+constexpr double kMb = 1e6;
+
+class Report {
+ public:
+  template <class... Args>
+  void step(fmt::format_string<Args...> format, Args&&... args) {
+    print(fmt::format("[{:6.1f} s] {}", now(), fmt::format(format, std::forward<Args>(args)...)));
+  }
+  template <class... Args>
+  void figure(std::string_view label, fmt::format_string<Args...> format, Args&&... args) {
+    print(fmt::format("           {:<26} {}", label, fmt::format(format, std::forward<Args>(args)...)));
+  }
+  void headline(std::string_view name, double value, int decimals = 2) {
+    headline_ += fmt::format(" {}={:.{}f}", name, value, decimals);
+  }
+  // Makes the run fail, but lets it go on to its figures.
+  void problem(std::string_view what) {
+    step("FAILED: {}", what);
+    failed_ = true;
+  }
+  void finish(std::string_view scenario) {
+    print(fmt::format("{}:{} result={}", scenario, headline_, failed_ ? "failed" : "ok"));
+  }
+  [[nodiscard]] bool failed() const { return failed_; }
+
+ private:
+  static void print(const std::string& line) {
+    std::puts(line.c_str());
+    std::fflush(stdout);
+  }
+
+  std::string headline_;
+  bool failed_ = false;
+};
+
+}  // namespace tidemark::bench

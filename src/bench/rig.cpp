@@ -1,0 +1,178 @@
+#include "bench/rig.h"
+
+#include <unistd.h>
+
+namespace tidemark::bench {
+namespace {
+
+constexpr uint64_t kKeysPerMb = 7000;  // as in freight
+constexpr uint64_t kFewestSampledKeys = 20'000;
+constexpr size_t kNodesListed = 6;
+constexpr size_t kFinalReads = 100'000;
+constexpr double kSettleSeconds = 30;
+
+uint64_t one_key_in(const Options& options) {
+  if (options.workload == "large-values") return 1;
+  const uint64_t keys = options.trace.size_mb * kKeysPerMb;
+  return std::max<uint64_t>(
+      1, keys / std::max(kFewestSampledKeys, options.trace.size_mb * options.sampled_keys));
+}
+
+bool resends(const Options& options) { return options.kill_primary || !options.phases.empty(); }
+
+}  // namespace
+
+Rig::Rig(const Options& options, Report& report)
+    : options(options),
+      report(report),
+      deployment(options),
+      ledger(one_key_in(options)),
+      feed(workload::make(options.workload, options.trace), ledger,
+           resends(options) ? fmt::format("{}-", getpid()) : ""),
+      committer(primary().endpoint, feed, ledger, timeline, resends(options)),
+      primary_size(primary().directory),
+      shape_(workload::make(options.workload, options.trace)) {}
+
+uint64_t Rig::commits_away() const {
+  return static_cast<uint64_t>(static_cast<double>(shape_->shift_commits()) * options.shifts);
+}
+
+double Rig::load() {
+  if (options.loaded) {
+    committer.assume_loaded(options.skip);
+    return 0;
+  }
+  if (!primary().endpoint.connect().call({"RANGE", "", "", "LIMIT", "1"}).at(2).elements.empty()) {
+    fail(Code::kInvalid, "the primary holds data, which the benchmark would overwrite; give it an empty one");
+  }
+  report.step("loading {} MB of {}, seed {}", options.trace.size_mb, options.workload, options.trace.seed);
+  const double start = now();
+  const auto bytes = static_cast<double>(committer.load());
+  report.figure("load", "{:.0f} MB of keys and values at {:.0f} MB/s", bytes / kMb,
+                bytes / kMb / (now() - start));
+  return bytes;
+}
+
+std::vector<NodeUnderTest*> Rig::seed(unsigned count, const std::string& group, Route route) {
+  if (count > 0) report.step("seeding {} {}{} by snapshot", count, group, count == 1 ? "" : "s");
+  std::vector<NodeUnderTest*> followers;
+  for (unsigned index = 0; index < count; ++index) {
+    followers.push_back(&deployment.add_follower(group, route));
+    followers.back()->start();
+  }
+  await_caught_up(followers);
+  return followers;
+}
+
+void Rig::await_caught_up(const std::vector<NodeUnderTest*>& followers) {
+  const uint64_t target = timeline.version_at(now());
+  const double limit = options.give_up_seconds + static_cast<double>(options.trace.size_mb) / 10;
+  for (const NodeUnderTest* follower : followers) {
+    if (!await(limit, [&] { return follower->version() >= target; })) {
+      fail(Code::kTimeout, "{} has not reached version {} after {} s", follower->name(), target, limit);
+    }
+  }
+}
+
+Watcher& Rig::watch(const NodeUnderTest& follower, double interval) {
+  return watchers_.emplace_back(follower.endpoint, timeline, ledger, interval);
+}
+
+void Rig::check_health() {
+  for (const NodeUnderTest& node : deployment.nodes()) node.check_alive();
+  if (!committer.running()) committer.finish();
+}
+
+void Rig::pass_time(double seconds) {
+  const double end = now() + seconds;
+  do {
+    sleep_until(std::min(end, now() + 0.25));
+    check_health();
+  } while (now() < end);
+}
+
+std::vector<std::optional<double>> Rig::await_in_step(const std::vector<Watcher*>& watchers, double from) {
+  std::vector<std::optional<double>> seconds(watchers.size());
+  for (bool settled = false; !settled;) {
+    pass_time(0.25);
+    const double elapsed = now() - from;
+    settled = true;
+    for (size_t index = 0; index < watchers.size(); ++index) {
+      const auto since = watchers[index]->in_step_since(from, now());
+      const bool in_time = since && *since - from <= options.give_up_seconds;
+      seconds[index] = in_time ? std::optional(*since - from) : std::nullopt;
+      settled &= elapsed >= (in_time ? *seconds[index] + options.hold_seconds : options.give_up_seconds);
+    }
+  }
+  return seconds;
+}
+
+std::future<uint64_t> Rig::yardstick(uint64_t first_step, uint64_t last_step) const {
+  return std::async(std::launch::async, [=, this] {
+    return yardstick_bytes(*workload::make(options.workload, options.trace), first_step, last_step);
+  });
+}
+
+void Rig::compare_roots() {
+  const std::string newest = std::to_string(primary().version().value_or(0));
+  const double deadline = now() + kSettleSeconds;
+  const auto root_of = [&](const NodeUnderTest& node) {
+    std::map<std::string, std::string> info;
+    const bool there =
+        await(deadline - now(), [&] { return (info = node.info())["sealed_version"] == newest; });
+    return there ? info["root_hash"] : "";
+  };
+  const std::string root = root_of(primary());
+  std::vector<Ledger::Key> keys = ledger.keys();
+  keys.resize(std::min(keys.size(), kFinalReads / deployment.nodes().size()));
+  size_t same = 0;
+  for (const NodeUnderTest& node : deployment.nodes()) {
+    const std::string own = root_of(node);
+    if (own.empty()) {
+      report.problem(fmt::format("{} never reached the last version, {}", node.name(), newest));
+      continue;
+    }
+    if (own != root)
+      ledger.submit_violation(fmt::format("{} has the root {}, not {}", node.name(), own, root));
+    same += own == root ? 1 : 0;
+    Client client = node.endpoint.connect();
+    AnswerLog answers(node.name(), ledger);
+    for (size_t first = 0; first < keys.size(); first += 64) {
+      answers.read(client, std::span(keys).subspan(first, std::min<size_t>(64, keys.size() - first)));
+    }
+  }
+  report.figure("root hash", "{:.16} at version {}, on {} of {} nodes", root, newest, same,
+                deployment.nodes().size());
+}
+
+void Rig::report_resources() {
+  size_t listed = 0;
+  for (const NodeUnderTest& node : deployment.nodes()) {
+    if (!node.process || ++listed > kNodesListed) continue;
+    const Usage usage = node.process->usage();
+    const std::string peak =
+        &node == &primary() ? fmt::format(" (peak {:.0f})", primary_size.bytes() / kMb) : "";
+    report.figure(node.name(),
+                  "directory {:.0f} MB{}, peak memory {:.0f} MB, {:.0f} CPU s, {:.0f} MB written",
+                  directory_bytes(node.directory) / kMb, peak, usage.peak_resident_bytes / kMb,
+                  usage.cpu_seconds, usage.written_bytes / kMb);
+  }
+}
+
+void Rig::conclude() {
+  committer.stop();
+  report.step("checking every node against the trace, after {} commits of the run", committer.steps());
+  for (NodeUnderTest& node : deployment.nodes()) {
+    if (node.link) node.link->set_shape({});
+  }
+  for (Watcher& watcher : watchers_) watcher.request_stop();
+  watchers_.clear();
+  compare_roots();
+  report_resources();
+  const Ledger::Verdict verdict = ledger.judge();
+  report.figure("answers", "{} checked, {} wrong", verdict.checked, verdict.wrong);
+  report.headline("wrong", static_cast<double>(verdict.wrong), 0);
+  if (verdict.wrong > 0) report.problem(verdict.first_wrong);
+}
+
+}  // namespace tidemark::bench

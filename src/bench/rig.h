@@ -1,0 +1,54 @@
+// What every scenario works with: the nodes, the load on them, and the record that answers are judged by.
+#pragma once
+
+#include "bench/committer.h"
+#include "bench/deployment.h"
+#include "bench/peak_size.h"
+#include "bench/report.h"
+#include "bench/watcher.h"
+
+namespace tidemark::bench {
+
+class Rig {
+ public:
+  Rig(const Options& options, Report& report);
+
+  // Returns the bytes of keys and values sent.
+  double load();
+  // Starts this many followers, and returns them once they serve the primary's version.
+  std::vector<NodeUnderTest*> seed(unsigned count, const std::string& group, Route route);
+  void await_caught_up(const std::vector<NodeUnderTest*>& followers);
+  Watcher& watch(const NodeUnderTest& follower, double interval = 0.005);
+  // Sleeps, and throws early if a node or the load fails.
+  void pass_time(double seconds);
+  // Waits until the followers have been in step for the hold, or until it is time to give up. Returns how
+  // long after `from` each got in step, or nothing for one that did not.
+  std::vector<std::optional<double>> await_in_step(const std::vector<Watcher*>& watchers, double from);
+  // Computed in the background.
+  [[nodiscard]] std::future<uint64_t> yardstick(uint64_t first_step, uint64_t last_step) const;
+  // Stops the load, has the followers that can catch up, compares roots, and judges every answer.
+  void conclude();
+
+  NodeUnderTest& primary() { return deployment.primary(); }
+  [[nodiscard]] double rate() const { return options.rate > 0 ? options.rate : shape_->full_rate(); }
+  [[nodiscard]] uint64_t commits_away() const;
+
+  const Options& options;
+  Report& report;
+  Deployment deployment;
+  Ledger ledger;
+  Timeline timeline;
+  Feed feed;
+  Committer committer;
+  PeakSize primary_size;
+
+ private:
+  void check_health();
+  void compare_roots();
+  void report_resources();
+
+  std::unique_ptr<const workload::Workload> shape_;
+  std::deque<Watcher> watchers_;
+};
+
+}  // namespace tidemark::bench

@@ -1,0 +1,173 @@
+// A follower behind a link gets in step with a primary at full load: after a time away, or from nothing.
+#include "bench/scenarios/scenarios.h"
+
+namespace tidemark::bench {
+namespace {
+
+constexpr double kCalmSeconds = 3;
+
+// A link's byte count over time, since when a follower got in step is only known later.
+class ByteHistory {
+ public:
+  explicit ByteHistory(const Link& link)
+      : thread_([this, &link, before = link.bytes()](const std::stop_token& stop) {
+          for (; !stop.stop_requested(); sleep_for(0.005)) counts_.emplace_back(now(), link.bytes() - before);
+        }) {}
+
+  // Ends the recording.
+  double bytes_by(double time) {
+    thread_ = {};
+    const auto after = std::ranges::lower_bound(counts_, time, {}, &Count::first);
+    return counts_.empty() ? 0 : (after == counts_.end() ? counts_.back() : *after).second;
+  }
+
+ private:
+  using Count = std::pair<double, double>;
+  std::vector<Count> counts_;
+  std::jthread thread_;
+};
+
+struct Latencies {
+  Histogram commits;
+  Histogram reads;
+};
+
+struct Arrival {
+  double seconds = 0;  // until it was in step, or until the run gave up
+  double bytes = 0;
+  Latencies meanwhile;
+};
+
+// Call at the moment that the ship's link or process comes up.
+Arrival await_arrival(Rig& rig, const NodeUnderTest& ship, Watcher& watcher, ReadTimer& reads) {
+  const double start = now();
+  ByteHistory history(*ship.link);
+  rig.committer.take_latencies();
+  reads.take_latencies();
+  await(rig.options.give_up_seconds, [&] {
+    ship.check_alive();
+    return watcher.in_step_since(start, now()).has_value();
+  });
+  Arrival arrival{.meanwhile = {rig.committer.take_latencies(), reads.take_latencies()}};
+  const std::optional<double> seconds = rig.await_in_step({&watcher}, start).front();
+  arrival.seconds = seconds.value_or(now() - start);
+  arrival.bytes = history.bytes_by(start + arrival.seconds);
+  if (seconds) {
+    rig.report.figure("in step after", "{:.2f} s and {:.1f} MB, and for {} s since", *seconds,
+                      arrival.bytes / kMb, rig.options.hold_seconds);
+    rig.report.figure("lag since", "{}", watcher.lags(start + *seconds, now()).summary());
+  } else {
+    rig.report.problem(fmt::format("{} is not in step after {:.0f} s and {:.1f} MB", ship.name(),
+                                   arrival.seconds, arrival.bytes / kMb));
+    rig.report.figure("lag meanwhile", "{}", watcher.lags(start, now()).summary());
+  }
+  rig.report.headline("in_step", seconds ? 1 : 0, 0);
+  rig.report.headline("seconds", arrival.seconds);
+  rig.report.headline("mb", arrival.bytes / kMb);
+  return arrival;
+}
+
+void leave(const Options& options, NodeUnderTest& ship) {
+  if (options.away == "kill") {
+    ship.kill();
+  } else {
+    ship.link->set_state(options.away == "silence" ? LinkState::kSilent : LinkState::kCut);
+  }
+}
+
+void commit_while_away(Rig& rig, const std::vector<Watcher*>& depots) {
+  const uint64_t commits = rig.commits_away();
+  const double start = now();
+  rig.committer.take_latencies();
+  rig.committer.start(rig.options.paced ? rig.rate() : Committer::kFlatOut, commits);
+  rig.committer.finish();
+  rig.report.figure("missed", "{} commits, at {:.0f} a second", commits,
+                    static_cast<double>(commits) / (now() - start));
+  if (!rig.options.paced) return;
+  rig.report.figure("commit latency", "{}", rig.committer.take_latencies().summary());
+  for (const Watcher* depot : depots) {
+    rig.report.figure("lag of " + depot->name(), "{}", depot->lags(start, now()).summary());
+  }
+}
+
+}  // namespace
+
+void catch_up(Rig& rig) {
+  const Options& options = rig.options;
+  Report& report = rig.report;
+  rig.load();
+  std::vector<Watcher*> depots;
+  for (const auto* depot : rig.seed(options.followers, "depot", Route::kDirect)) {
+    depots.push_back(&rig.watch(*depot));
+  }
+  NodeUnderTest& ship = *rig.seed(1, "ship", Route::kLinkToPrimary).front();
+  ship.link->set_shape(parse_link_shape(options.link));
+  Watcher& watcher = rig.watch(ship);
+  ReadTimer reads(ship.endpoint, rig.ledger);
+
+  report.step("committing {:.0f} a second, with {} on a {} link", rig.rate(), ship.name(), options.link);
+  rig.committer.start(rig.rate());
+  rig.pass_time(kCalmSeconds);
+  rig.committer.stop();
+  const Histogram calm_commits = rig.committer.take_latencies();
+  rig.await_caught_up({&ship});
+
+  report.step("{} goes away ({})", ship.name(), options.away);
+  leave(options, ship);
+  const double size_before = directory_bytes(ship.directory);
+  const uint64_t first_missed = rig.committer.steps();
+  auto yardstick = rig.yardstick(first_missed, first_missed + rig.commits_away());
+  reads.take_latencies();
+  commit_while_away(rig, depots);
+  const Histogram idle_reads = reads.take_latencies();
+
+  report.step("{} comes back, with the primary at full load", ship.name());
+  const Meter before = ship.meter();
+  const PeakSize size(ship.directory);
+  rig.committer.start(rig.rate());
+  ship.link->set_state(LinkState::kUp);
+  if (!ship.process) ship.start();
+  const Arrival arrival = await_arrival(rig, ship, watcher, reads);
+
+  const Meter used = ship.meter() - before;
+  const auto log_bytes = static_cast<double>(yardstick.get());
+  report.figure("came back by", "{}", used.snapshots > 0 ? "snapshot" : "delta");
+  report.figure("yardstick", "{:.1f} MB as a compressed log; Tidemark sent {:.2f} times that",
+                log_bytes / kMb, arrival.bytes / log_bytes);
+  report.figure("reads, idle", "{}", idle_reads.summary());
+  report.figure("reads, catching up", "{}", arrival.meanwhile.reads.summary());
+  report.figure("commits, before", "{}", calm_commits.summary());
+  report.figure("commits, catching up", "{}", arrival.meanwhile.commits.summary());
+  report.figure("ship's directory", "{:.0f} MB before, {:.0f} MB at most", size_before / kMb,
+                size.bytes() / kMb);
+  report.headline("yardstick_mb", log_bytes / kMb);
+  report.headline("snapshots", used.snapshots, 0);
+}
+
+void seed_over_link(Rig& rig) {
+  rig.load();
+  const LinkShape shape = parse_link_shape(rig.options.link);
+  NodeUnderTest& ship = rig.deployment.add_follower("ship", Route::kLinkToPrimary);
+  ship.link->set_shape(shape);
+  rig.report.step("{} starts empty on a {} link, with {:.0f} commits a second", ship.name(), rig.options.link,
+                  rig.rate());
+  rig.committer.start(rig.rate());
+  Watcher& watcher = rig.watch(ship);
+  ReadTimer reads(ship.endpoint, rig.ledger);
+  rig.pass_time(0.1);
+
+  ship.start();
+  const double start = now();
+  auto snapshot = std::async(std::launch::async, [&] {
+    await(rig.options.give_up_seconds, [&] { return ship.meter().snapshots > 0; }, 0.05);
+    return std::pair(now() - start, static_cast<double>(ship.link->bytes()));
+  });
+  await_arrival(rig, ship, watcher, reads);
+  const auto [seconds, bytes] = snapshot.get();
+  rig.report.figure("snapshot", "{:.1f} MB in {:.1f} s, {:.1f} Mbit/s", bytes / kMb, seconds,
+                    mbit_per_second(bytes, seconds));
+  rig.report.headline("snapshot_mb", bytes / kMb);
+  rig.report.headline("snapshot_seconds", seconds);
+}
+
+}  // namespace tidemark::bench

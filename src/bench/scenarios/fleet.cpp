@@ -1,0 +1,202 @@
+// Many followers, each with a reader, through a series of phases. With its own processes the benchmark
+// causes each phase; with given ones it is told when each begins, and only watches.
+#include "bench/scenarios/scenarios.h"
+
+namespace tidemark::bench {
+namespace {
+
+constexpr double kProbesPerSecond = 4000;  // over the whole fleet
+constexpr double kDepartureShare = 0.2;    // of the time away, over which departures are spread
+constexpr std::string_view kShips = "ship";
+constexpr std::string_view kVictims = "victim";
+
+struct Phase {
+  std::string name;
+  double from = 0;
+  double to = 0;
+  Histogram commits;
+  Meter primary;
+};
+
+class FleetRun {
+ public:
+  explicit FleetRun(Rig& rig) : rig_(rig), options_(rig.options), report_(rig.report) {}
+
+  void run() {
+    rig_.load();
+    if (options_.phases.empty()) start_followers();
+    const std::vector<NodeUnderTest*> followers = rig_.deployment.followers();
+    rig_.await_caught_up(followers);
+    for (const NodeUnderTest* follower : followers) meters_[follower] = follower->meter();
+    rig_.committer.start(rig_.rate());
+    const double interval = std::max(0.02, static_cast<double>(followers.size()) / kProbesPerSecond);
+    for (const NodeUnderTest* follower : followers) {
+      groups_[follower->group].push_back(&rig_.watch(*follower, interval));
+    }
+    rig_.pass_time(3);
+    if (options_.phases.empty()) {
+      cause_phases();
+    } else {
+      watch_phases();
+    }
+    rig_.pass_time(LagRecord::kInStepLag);  // so that the last ticks can be seen
+    for (const Phase& phase : phases_) report_phase(phase);
+    report_.step("over the whole run");
+    for (const auto& [group, watchers] : groups_) report_costs(group);
+  }
+
+ private:
+  void start_followers() {
+    const unsigned relays = options_.followers - std::min(options_.followers, options_.returning);
+    const auto victims = static_cast<unsigned>(std::ceil(options_.relay_kill_fraction * relays));
+    // Victims join between depots, so that they are found at every depth of the tree.
+    report_.step("seeding {} relays by snapshot", relays);
+    for (unsigned index = 0; index < relays; ++index) {
+      const bool victim = index * victims % relays < victims;
+      rig_.deployment.add_follower(victim ? std::string(kVictims) : "depot", Route::kRelay).start();
+    }
+    rig_.await_caught_up(rig_.deployment.followers());
+    for (NodeUnderTest* ship : rig_.seed(options_.returning, std::string(kShips), Route::kLinkToAnywhere)) {
+      ship->link->set_shape(parse_link_shape(options_.link));
+    }
+  }
+
+  template <class Body>
+  void phase(const std::string& name, Body body) {
+    report_.step("{}", name);
+    const Meter before = rig_.primary().meter();
+    rig_.committer.take_latencies();
+    body();
+    phases_.push_back(
+        {name, before.time, now(), rig_.committer.take_latencies(), rig_.primary().meter() - before});
+  }
+
+  void watch_phases() {
+    std::vector<double> starts;
+    for (const auto& [name, time] : options_.phases) starts.push_back(from_unix_time(std::stod(time)));
+    starts.push_back(starts.back() + options_.seconds);
+    rig_.pass_time(starts.front() - now());
+    for (size_t index = 0; index + 1 < starts.size(); ++index) {
+      phase(options_.phases[index].first, [&] { rig_.pass_time(starts[index + 1] - now()); });
+    }
+  }
+
+  void cause_phases() {
+    phase("steady", [&] { rig_.pass_time(options_.seconds); });
+    if (options_.returning > 0) send_ships_away_and_back();
+    if (options_.relay_kill_fraction > 0) {
+      const std::vector<NodeUnderTest*> victims = rig_.deployment.followers(kVictims);
+      phase("relays_killed", [&] {
+        for (NodeUnderTest* victim : victims) victim->kill();
+        rig_.pass_time(options_.seconds);
+      });
+      phase("relays_back", [&] {
+        for (NodeUnderTest* victim : victims) victim->start();
+        rig_.await_in_step(groups_[std::string(kVictims)], now());
+      });
+    }
+    if (options_.kill_primary) {
+      rig_.primary().kill();
+      rig_.pass_time(2);
+      rig_.primary().start();
+      rig_.primary().await_serving(options_.give_up_seconds);
+      phase("primary_back", [&] { rig_.pass_time(options_.seconds); });
+    }
+  }
+
+  void send_ships_away_and_back() {
+    const std::vector<NodeUnderTest*> ships = rig_.deployment.followers(kShips);
+    const double away = static_cast<double>(rig_.commits_away()) / rig_.rate();
+    phase("away", [&] {
+      for (NodeUnderTest* ship : ships) {
+        ship->link->set_state(LinkState::kCut);
+        sleep_for(away * kDepartureShare / static_cast<double>(ships.size()));
+      }
+      rig_.pass_time(away);
+    });
+    std::vector<uint64_t> bytes;
+    phase("return", [&] {
+      const double start = now();
+      for (NodeUnderTest* ship : ships) {
+        bytes.push_back(ship->link->bytes());
+        ship->link->set_state(LinkState::kUp);
+      }
+      const auto seconds = rig_.await_in_step(groups_[std::string(kShips)], start);
+      if (std::ranges::count(seconds, std::optional<double>()) > 0)
+        report_.problem("a ship did not get in step");
+    });
+    for (size_t index = 0; index < ships.size(); ++index)
+      bytes[index] = ships[index]->link->bytes() - bytes[index];
+    const auto [least, most] = std::ranges::minmax(bytes);
+    report_.figure("bytes to a ship, hold too", "{:.1f} to {:.1f} MB", static_cast<double>(least) / kMb,
+                   static_cast<double>(most) / kMb);
+  }
+
+  void report_phase(const Phase& phase) {
+    report_.step("during {} ({:.0f} s)", phase.name, phase.to - phase.from);
+    report_.figure("commits", "{}", phase.commits.summary());
+    report_.figure("primary", "{:.2f} cores, {:.1f} Mbit/s sent", phase.primary.cores(),
+                   mbit_per_second(phase.primary.fleet_bytes_sent, phase.primary.time));
+    report_.headline(phase.name + ".commit_p99_ms", phase.commits.p99_ms());
+    for (const auto& [group, watchers] : groups_) report_group(phase, group, watchers);
+  }
+
+  void report_group(const Phase& phase, const std::string& group, const std::vector<Watcher*>& watchers) {
+    Histogram lags;
+    Histogram in_step;
+    std::pair<double, std::string> worst;
+    for (const Watcher* watcher : watchers) {
+      const Histogram own = watcher->lags(phase.from, phase.to);
+      lags.merge(own);
+      worst = std::max(worst, {own.max(), watcher->name()});
+      const auto since = watcher->in_step_since(phase.from, phase.to);
+      if (since && *since <= phase.to) in_step.add(*since - phase.from);
+    }
+    report_.figure(group + " lag", "{}; worst on {}", lags.summary(), worst.second);
+    if (lags.max() <= LagRecord::kInStepLag && in_step.max() <= LagRecord::kInStepLag &&
+        in_step.count() == watchers.size()) {
+      report_.headline(fmt::format("{}.{}.lag_p99_ms", phase.name, group), lags.p99_ms(), 0);
+      return;
+    }
+    report_.figure(group + " in step after", "{} of {}: {}", in_step.count(), watchers.size(),
+                   in_step.summary());
+    if (in_step.count() < watchers.size()) return;
+    report_.headline(fmt::format("{}.{}.in_step_s", phase.name, group), in_step.max());
+  }
+
+  void report_costs(const std::string& group) {
+    double snapshots = 0;
+    double most_cores = 0;
+    Usage most;
+    for (const NodeUnderTest* follower : rig_.deployment.followers(group)) {
+      const Meter now = follower->meter();
+      const Meter before = meters_[follower];
+      // A restarted process counts from zero.
+      const bool restarted = group == kVictims || now.fleet_bytes_received < before.fleet_bytes_received;
+      snapshots += restarted ? now.snapshots : (now - before).snapshots;
+      if (!follower->process) continue;
+      const Usage usage = follower->process->usage();
+      most_cores = std::max(most_cores, (now - before).cores());
+      most.peak_resident_bytes = std::max(most.peak_resident_bytes, usage.peak_resident_bytes);
+      most.threads = std::max(most.threads, usage.threads);
+    }
+    report_.figure(group + " snapshots", "{}", snapshots);
+    report_.headline(group + ".snapshots", snapshots, 0);
+    if (most.threads == 0) return;
+    report_.figure(group + " cost, at most", "{:.3f} cores, {:.0f} MB of memory, {} threads", most_cores,
+                   most.peak_resident_bytes / kMb, most.threads);
+  }
+
+  Rig& rig_;
+  const Options& options_;
+  Report& report_;
+  std::map<std::string, std::vector<Watcher*>> groups_;
+  std::map<const NodeUnderTest*, Meter> meters_;
+  std::vector<Phase> phases_;
+};
+
+}  // namespace
+
+void fleet(Rig& rig) { FleetRun(rig).run(); }
+
+}  // namespace tidemark::bench

@@ -1,0 +1,125 @@
+// How many commits or reads a node answers, from clients that each wait for their reply.
+#include <fcntl.h>
+#include <unistd.h>
+
+#include "bench/crowd.h"
+#include "bench/scenarios/scenarios.h"
+#include "resp/writer.h"
+
+namespace tidemark::bench {
+namespace {
+
+constexpr double kWarmUpSeconds = 3;
+
+class Committing final : public Conversation {
+ public:
+  Committing(FeedCursor& cursor, Ledger& ledger) : cursor_(cursor), ledger_(ledger) {}
+
+  Bytes next_request() override {
+    commit_ = *cursor_.next();
+    return commit_.request;
+  }
+  void hear(const resp::Reply& reply) override {
+    ledger_.acknowledge(commit_.ticket, static_cast<uint64_t>(reply.integer));
+  }
+
+ private:
+  FeedCursor& cursor_;
+  Ledger& ledger_;
+  Feed::Commit commit_;
+};
+
+class Reading final : public Conversation {
+ public:
+  Reading(const std::string& node, Ledger& ledger, std::span<const Ledger::Key> keys, uint64_t seed)
+      : answers_(node, ledger), keys_(keys), random_{seed} {}
+
+  Bytes next_request() override {
+    key_ = keys_[random_.below(keys_.size())];
+    request_.clear();
+    resp::put_request(request_, {"READ", key_.bytes});
+    return request_;
+  }
+  void hear(const resp::Reply& reply) override {
+    const resp::Reply& value = reply.elements.at(2).elements.at(0);
+    answers_.add_version(reply.elements[0].integer, reply.elements[1].integer);
+    answers_.add_value(key_.id,
+                       value.type == resp::Reply::Type::kNil ? std::nullopt : std::optional(value.text));
+  }
+
+ private:
+  AnswerLog answers_;
+  std::span<const Ledger::Key> keys_;
+  workload::SplitMix random_;
+  Ledger::Key key_;
+  std::string request_;
+};
+
+void measure(Rig& rig, const NodeUnderTest& node, std::string_view what,
+             const std::function<std::unique_ptr<Conversation>(unsigned)>& make) {
+  const Options& options = rig.options;
+  rig.report.step("{} from {} clients for {} s", what, options.clients, options.seconds);
+  const Meter before = node.meter();
+  const CrowdPlan plan{options.clients, options.threads, std::min(kWarmUpSeconds, options.seconds),
+                       options.seconds};
+  const Histogram latencies = run_crowd(node.endpoint, plan, make);
+  const double per_second = static_cast<double>(latencies.count()) / options.seconds;
+  rig.report.figure(what, "{:.0f} a second; {}", per_second, latencies.summary());
+  rig.report.figure(node.name(), "{:.2f} cores", (node.meter() - before).cores());
+  rig.report.headline("per_second", per_second, 0);
+  rig.report.headline("p50_ms", latencies.quantile(0.5) * 1e3, 3);
+  rig.report.headline("p99_ms", latencies.p99_ms(), 3);
+}
+
+// The least that a lone client could wait: a sync of space already written, and a round trip.
+void report_floor(Rig& rig) {
+  constexpr size_t kBlocks = 2000;
+  const std::string block(4096, 'x');
+  const int file =
+      open((rig.deployment.scratch() / "sync-probe").c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600);
+  Client client = rig.primary().endpoint.connect();
+  Histogram syncs;
+  Histogram round_trips;
+  for (size_t index = 0; index < 2 * kBlocks; ++index) {
+    const auto offset = static_cast<off_t>(index % kBlocks * block.size());
+    const double start = now();
+    if (pwrite(file, block.data(), block.size(), offset) < 0 || fdatasync(file) != 0) break;
+    if (index < kBlocks) continue;
+    syncs.add(now() - start);
+    round_trips.add(timed([&] { client.call({"PING"}); }));
+  }
+  close(file);
+  rig.report.figure("bare fdatasync", "{}", syncs.summary());
+  rig.report.figure("round trip", "{}", round_trips.summary());
+  rig.report.headline("floor_p50_ms", (syncs.quantile(0.5) + round_trips.quantile(0.5)) * 1e3, 3);
+}
+
+}  // namespace
+
+void commit_rate(Rig& rig) {
+  rig.load();
+  rig.seed(rig.options.followers, "follower", Route::kDirect);
+  std::vector<FeedCursor> cursors(rig.options.threads, FeedCursor(rig.feed));
+  measure(rig, rig.primary(), "durable commits",
+          [&](unsigned thread) { return std::make_unique<Committing>(cursors[thread], rig.ledger); });
+  if (rig.options.clients == 1) report_floor(rig);
+}
+
+void point_reads(Rig& rig) {
+  rig.load();
+  if (rig.deployment.followers().empty()) rig.seed(1, "follower", Route::kDirect);
+  const NodeUnderTest& follower = *rig.deployment.followers().front();
+  rig.await_caught_up(rig.deployment.followers());
+  const std::vector<Ledger::Key> keys = rig.ledger.keys();
+  rig.committer.start(rig.rate());
+  const Watcher& watcher = rig.watch(follower, 0.05);
+  const double start = now();
+  workload::SplitMix seeds{rig.options.trace.seed};
+  measure(rig, follower, "point reads", [&](unsigned) {
+    return std::make_unique<Reading>(follower.name(), rig.ledger, keys, seeds.next());
+  });
+  rig.report.figure("keys drawn from", "{}, spread over the database", keys.size());
+  rig.report.figure("lag meanwhile", "{}", watcher.lags(start, now()).summary());
+}
+
+}  // namespace tidemark::bench

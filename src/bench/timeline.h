@@ -1,0 +1,38 @@
+// When each version was acknowledged, to within a millisecond. Thread-safe.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <deque>
+#include <mutex>
+
+namespace tidemark::bench {
+
+class Timeline {
+ public:
+  void acknowledge(uint64_t version, double time) {
+    const std::lock_guard lock(mutex_);
+    if (marks_.empty() || time > marks_.back().time + kResolution) marks_.push_back({time, 0});
+    marks_.back().version = newest_ = std::max(newest_, version);
+  }
+
+  // The newest version acknowledged by `time`.
+  [[nodiscard]] uint64_t version_at(double time) const {
+    const std::lock_guard lock(mutex_);
+    const auto after = std::ranges::upper_bound(marks_, time, {}, &Mark::time);
+    return after == marks_.begin() ? 0 : std::prev(after)->version;
+  }
+
+ private:
+  static constexpr double kResolution = 1e-3;
+  struct Mark {
+    double time;
+    uint64_t version;
+  };
+
+  mutable std::mutex mutex_;
+  std::deque<Mark> marks_;
+  uint64_t newest_ = 0;
+};
+
+}  // namespace tidemark::bench

@@ -1,0 +1,84 @@
+#include "bench/watcher.h"
+
+#include "bench/clock.h"
+
+namespace tidemark::bench {
+namespace {
+
+constexpr Bytes kWaitMs = "250";
+constexpr size_t kKeysPerRead = 8;
+constexpr double kRetryInterval = 0.05;
+
+}  // namespace
+
+size_t LagRecord::ticks_before(double time) const {
+  return static_cast<size_t>(std::max(0.0, std::ceil((time - first_tick_) / interval_)));
+}
+
+Histogram LagRecord::lags(double from, double to, double present) const {
+  Histogram lags;
+  for (size_t index = ticks_before(from); index < ticks_before(std::min(to, present)); ++index) {
+    lags.add((index < seen_.size() ? seen_[index] : present) - tick(index));
+  }
+  return lags;
+}
+
+std::optional<double> LagRecord::in_step_since(double from, double to, double present) const {
+  const size_t first = ticks_before(from);
+  const size_t end = ticks_before(std::min(to, present));
+  if (seen_.size() < first || (seen_.size() < end && present - next_tick() > kInStepLag)) return std::nullopt;
+  double since = first > 0 ? std::max(from, seen_[first - 1]) : from;
+  for (size_t index = first; index < std::min(end, seen_.size()); ++index) {
+    if (seen_[index] - tick(index) > kInStepLag) since = seen_[index];
+  }
+  return since;
+}
+
+Watcher::Watcher(Endpoint follower, const Timeline& timeline, Ledger& ledger, double interval)
+    : follower_(std::move(follower)),
+      timeline_(timeline),
+      random_{std::hash<std::string>{}(follower_.address)},
+      answers_(follower_.name, ledger),
+      record_(now() + interval * random_.unit(), interval),
+      thread_([this](const std::stop_token& stop) { run(stop); }) {}
+
+Histogram Watcher::lags(double from, double to) const {
+  const std::lock_guard lock(mutex_);
+  return record_.lags(from, to, now());
+}
+
+std::optional<double> Watcher::in_step_since(double from, double to) const {
+  const std::lock_guard lock(mutex_);
+  return record_.in_step_since(from, to, now());
+}
+
+void Watcher::run(const std::stop_token& stop) {
+  follower_.options.timeout = std::chrono::seconds(5);
+  while (!stop.stop_requested()) {
+    try {
+      for (Client client = follower_.connect(); !stop.stop_requested();) {
+        await_next_tick(client);
+        answers_.read_some(client, kKeysPerRead, random_);
+      }
+    } catch (const Error&) {
+      sleep_for(kRetryInterval);  // the follower is stopped or still loading, which shows as lag
+    }
+  }
+}
+
+void Watcher::await_next_tick(Client& client) {
+  sleep_until(record_.next_tick());
+  client.send({"WAITVERSION", std::to_string(timeline_.version_at(record_.next_tick())), kWaitMs});
+  const Reply reply = client.receive();
+  if (reply.is_error() && reply.text.starts_with("TIMEOUT")) return;
+  reply.throw_if_error();
+  const double seen = now();
+  answers_.add_version(reply.at(0).integer, reply.at(1).integer);
+  const auto version = static_cast<uint64_t>(reply.at(0).integer);
+  const std::lock_guard lock(mutex_);
+  while (record_.next_tick() <= seen && timeline_.version_at(record_.next_tick()) <= version) {
+    record_.see_next_tick(seen);
+  }
+}
+
+}  // namespace tidemark::bench

@@ -1,0 +1,61 @@
+// Follows one follower from a thread of its own. At regular ticks it asks when everything acknowledged by
+// that tick becomes visible, so a stall counts once for every tick that it covers. It also reads sampled
+// keys, for the ledger to judge.
+#pragma once
+
+#include "bench/reader.h"
+#include "bench/timeline.h"
+
+namespace tidemark::bench {
+
+// When each tick became visible. A tick that has not yet is late by at least the time since.
+class LagRecord {
+ public:
+  static constexpr double kInStepLag = 2;
+
+  LagRecord(double first_tick, double interval) : first_tick_(first_tick), interval_(interval) {}
+
+  [[nodiscard]] double next_tick() const { return tick(seen_.size()); }
+  void see_next_tick(double time) { seen_.push_back(time); }
+
+  // The lags of the ticks in [from, to), as known at `present`.
+  [[nodiscard]] Histogram lags(double from, double to, double present) const;
+  // The time from which the follower showed all that was committed before `from`, and then no version
+  // older than kInStepLag for the ticks up to `to`. Nothing if it has not got there.
+  [[nodiscard]] std::optional<double> in_step_since(double from, double to, double present) const;
+
+ private:
+  [[nodiscard]] double tick(size_t index) const {
+    return first_tick_ + interval_ * static_cast<double>(index);
+  }
+  [[nodiscard]] size_t ticks_before(double time) const;
+
+  double first_tick_;
+  double interval_;
+  std::vector<double> seen_;
+};
+
+class Watcher {
+ public:
+  Watcher(Endpoint follower, const Timeline& timeline, Ledger& ledger, double interval);
+
+  [[nodiscard]] const std::string& name() const { return follower_.name; }
+  [[nodiscard]] Histogram lags(double from, double to) const;
+  [[nodiscard]] std::optional<double> in_step_since(double from, double to) const;
+  // Lets many watchers wind down at once, before their destructors wait for each.
+  void request_stop() { thread_.request_stop(); }
+
+ private:
+  void run(const std::stop_token& stop);
+  void await_next_tick(Client& client);
+
+  Endpoint follower_;
+  const Timeline& timeline_;
+  workload::SplitMix random_;
+  AnswerLog answers_;
+  mutable std::mutex mutex_;
+  LagRecord record_;  // written by thread_ alone, under mutex_
+  std::jthread thread_;
+};
+
+}  // namespace tidemark::bench

@@ -1,0 +1,1 @@
+tidemark_test(bench tidemark_bench)
