@@ -9,6 +9,7 @@ namespace tidemark::resp {
 namespace {
 
 constexpr size_t kMaxInlineBytes = size_t{64} << 10;
+constexpr int64_t kLongestSkipped = int64_t{512} << 20;
 constexpr size_t kKeptArguments = 1024;
 
 bool is_space(char c) { return c == ' ' || c == '\t' || c == '\r'; }
@@ -47,11 +48,22 @@ void take_word(Bytes& rest, std::string& out) {
   if (quote != 0) fail(Code::kInvalid, "Protocol error: unbalanced quotes in the request");
 }
 
+std::optional<size_t> take_argument_size(Bytes input, size_t& at) {
+  if (at == input.size()) return std::nullopt;
+  if (input[at] != '$') fail(Code::kInvalid, "Protocol error: each argument must begin with '$'");
+  const auto size = take_number_line(input, at);
+  if (size && (*size < 0 || *size > kLongestSkipped)) {
+    fail(Code::kInvalid, "Protocol error: an argument cannot be {} bytes long", *size);
+  }
+  return size;
+}
+
 }  // namespace
 
 size_t RequestParser::parse(Bytes input, const RequestLimits& limits) {
   arguments_.clear();
   if (input.empty()) return 0;
+  if (skipping_) return skip(input);
   return input.front() == '*' ? parse_array(input, limits) : parse_inline(input, limits);
 }
 
@@ -84,22 +96,41 @@ size_t RequestParser::parse_array(Bytes input, const RequestLimits& limits) {
 bool RequestParser::take_arguments(Bytes input, const RequestLimits& limits, bool keep) {
   for (; arguments_left_ > 0; --arguments_left_) {
     size_t at = checked_;
-    if (at == input.size()) return false;
-    if (input[at] != '$') fail(Code::kInvalid, "Protocol error: each argument must begin with '$'");
-    const auto size = take_number_line(input, at);
+    const auto size = take_argument_size(input, at);
     if (!size) return false;
-    if (*size < 0) fail(Code::kInvalid, "Protocol error: an argument has a negative length");
-    expected_bytes_ = at + static_cast<size_t>(*size) + 2;
-    if (expected_bytes_ > limits.max_bytes) {
-      fail(Code::kInvalid, "Protocol error: the request is larger than the limit of {} bytes",
-           limits.max_bytes);
+    expected_bytes_ = at + *size + 2;
+    if (*size > limits.max_argument_bytes || expected_bytes_ > limits.max_bytes) {
+      skipping_ = true;
+      expected_bytes_ = 0;
+      if (*size > limits.max_argument_bytes) {
+        fail(Code::kInvalid, "an argument of {} bytes is too large: the limit is {} bytes", *size,
+             limits.max_argument_bytes);
+      }
+      fail(Code::kInvalid, "the request is too large: the limit is {} bytes", limits.max_bytes);
     }
-    const auto argument = take_bulk_body(input, at, static_cast<size_t>(*size));
+    const auto argument = take_bulk_body(input, at, *size);
     if (!argument) return false;
     if (keep) arguments_.push_back(*argument);
     checked_ = at;
   }
   return true;
+}
+
+size_t RequestParser::skip(Bytes input) {
+  skipping_ = false;  // stays so if the rest is malformed
+  size_t at = 0;
+  while (true) {
+    const size_t passed = std::min(checked_, input.size() - at);
+    at += passed;
+    checked_ -= passed;
+    if (checked_ == 0 && arguments_left_ == 0) return at;
+    const auto size = take_argument_size(input, at);
+    if (!size) break;
+    checked_ = *size + 2;
+    --arguments_left_;
+  }
+  skipping_ = true;
+  return at;
 }
 
 size_t RequestParser::parse_inline(Bytes input, const RequestLimits& limits) {

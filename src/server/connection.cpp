@@ -1,0 +1,351 @@
+#include "server/connection.h"
+
+#include <spdlog/spdlog.h>
+
+namespace tidemark::server {
+namespace {
+
+using std::chrono::milliseconds;
+
+// No more requests are taken while this much waits to be sent.
+constexpr size_t kBacklogBytes = 256 * kKiB;
+// Of one connection's commits, so that a bulk load leaves room for others.
+constexpr size_t kOutstandingBytes = 8 * kMiB;
+// A busy connection keeps buffers up to this size between requests.
+constexpr size_t kKeptBytes = 2 * kMiB;
+// Then the loop's other connections get their turn.
+constexpr unsigned kRequestsPerTurn = 512;
+// A peer that moves less than this within the stall timeout has stalled.
+constexpr size_t kProgressBytes = 16 * kKiB;
+constexpr milliseconds kMemoryPatience{2000};
+constexpr milliseconds kLinger{2000};
+// A backup or a large transaction may pause for this many stall timeouts.
+constexpr int kHolderPatience = 20;
+// A wait for a version is renewed this often, so that none outlives its client for long.
+constexpr milliseconds kWaitSlice{1000};
+
+}  // namespace
+
+Connection::Connection(Loop& loop, Stream stream)
+    : loop_(loop),
+      stream_(std::move(stream)),
+      input_(loop.context().budget),
+      output_claim_(loop.context().budget) {}
+
+// A failure that no reply was made for, such as a lack of memory, costs this client its connection.
+template <class Work>
+void Connection::guarded(const Work& work) {
+  if (phase_ == Phase::kClosed) return;
+  try {
+    work();
+  } catch (const std::exception& error) {
+    spdlog::error("closed a client's connection: {}", error.what());
+    close();
+  }
+}
+
+void Connection::start() {
+  opened_ = progressed_ = loop_.now();
+  guarded([&] {
+    loop_.poller().add(stream_.fd(), *this, interest_);
+    if (!turned_away_) return;
+    refuse(
+        {Code::kInvalid, fmt::format("max number of clients reached: the server allows {} connections; close "
+                                     "some, or raise --max-connections",
+                                     context().limits.max_connections)},
+        Count::kRefusedAtConnectionLimit);
+  });
+}
+
+void Connection::on_ready(Interest ready, bool broken) {
+  guarded([&] {
+    serve(ready.read || read_needs_write_);
+    if (broken && !(ready.read && wants_input())) close();
+  });
+}
+
+void Connection::serve_scheduled() {
+  scheduled_ = false;
+  guarded([&] { serve(stream_.has_decrypted() || short_of_memory_since_); });
+}
+
+void Connection::schedule() {
+  if (!std::exchange(scheduled_, true)) loop_.schedule(shared_from_this());
+}
+
+void Connection::serve(bool readable) {
+  const Bytes unbuffered = readable && wants_input() ? receive() : Bytes();
+  if (!unbuffered.empty()) {
+    input_.assign(unbuffered.substr(take_requests(unbuffered)));
+  } else if (!input_.empty() && !starved_) {
+    input_.consume(take_requests(input_.bytes()));
+  }
+  if (phase_ != Phase::kClosed) send();
+  if (phase_ != Phase::kClosed) settle();
+}
+
+// Returns what it read into the loop's buffer. Anything else has gone into input_.
+Bytes Connection::receive() {
+  std::span<char> space = loop_.read_buffer();
+  const bool buffered = phase_ == Phase::kOpen && (!input_.empty() || input_.capacity() > space.size());
+  if (buffered) {
+    space = input_.space(starved_ ? expected_bytes() : 0);
+    if (space.empty()) {
+      if (!short_of_memory_since_) short_of_memory_since_ = loop_.now();
+      loop_.check_soon();
+      return {};
+    }
+  } else if (context().budget.spent()) {
+    space = space.first(kAllowanceBytes);
+  }
+  short_of_memory_since_.reset();
+  if (input_.empty() && backlog() == 0 && phase_ == Phase::kOpen && !in_request()) note_progress();
+
+  const auto [size, stop] = stream_.read(space);
+  counters().add(Count::kBytesReceived, size);
+  note_moved(size);
+  read_needs_write_ = stop == Stream::Stop::kNeedsWrite;
+  peer_ended_ = stop == Stream::Stop::kEnded;
+  if (stop == Stream::Stop::kBroken) close();
+  if (stop == Stream::Stop::kNotTls) {
+    stream_.drop_tls();
+    refuse({Code::kInvalid, "this address speaks only TLS; connect with TLS"}, Count::kProtocolErrors);
+  }
+  if (size == 0 || phase_ != Phase::kOpen) return {};
+  starved_ = false;
+  if (!buffered) return {space.data(), size};
+  input_.filled(size);
+  return {};
+}
+
+size_t Connection::take_requests(Bytes input) {
+  size_t taken = 0;
+  for (unsigned i = 0; i < kRequestsPerTurn && taken < input.size() && can_take(); ++i) {
+    const size_t size = take_request(input.substr(taken));
+    if (size == 0) {
+      starved_ = !awaits_commits_;
+      break;
+    }
+    taken += size;
+  }
+  end_round();
+  if (taken > 0 && !in_request() && !backlogged()) note_progress();
+  return taken;
+}
+
+void Connection::send() {
+  if (backlog() == 0) return;
+  const auto [size, stop] = stream_.write(Bytes(output_).substr(sent_));
+  counters().add(Count::kBytesSent, size);
+  note_moved(size);
+  sent_ += size;
+  write_needs_read_ = stop == Stream::Stop::kNeedsRead;
+  if (stop != Stream::Stop::kNone && stop != Stream::Stop::kNeedsWrite && !write_needs_read_) {
+    close();
+  } else if (sent_ >= backlog()) {
+    output_.erase(0, std::exchange(sent_, 0));
+  }
+}
+
+// Decides what the connection waits for next.
+void Connection::settle() {
+  if (peer_ended_ && (input_.empty() || starved_)) close_after_replies();
+  if (phase_ != Phase::kOpen) {
+    input_.release();
+    short_of_memory_since_.reset();
+    if (backlog() == 0 && outstanding_bytes_ == 0 && tasks_ == 0) {
+      if (std::exchange(phase_, Phase::kLingering) == Phase::kClosing) {
+        stream_.end_writing();
+        opened_ = progressed_ = loop_.now();
+      }
+      if (peer_ended_) {
+        close();
+        return;
+      }
+    }
+  }
+  release_spare_memory(context().budget.spent() ? kAllowanceBytes : kKeptBytes);
+
+  const bool reading = wants_input() && !short_of_memory_since_;
+  if ((!input_.empty() && !starved_ && can_take()) || (reading && stream_.has_decrypted())) schedule();
+  const bool writing = backlog() > 0;
+  const Interest interest{.read = (reading && !read_needs_write_) || (writing && write_needs_read_),
+                          .write = (writing && !write_needs_read_) || (reading && read_needs_write_)};
+  if (interest != interest_) loop_.poller().change(stream_.fd(), *this, interest_ = interest);
+}
+
+void Connection::release_spare_memory(size_t kept_bytes) {
+  if (input_.empty() && input_.capacity() > kept_bytes) input_.release();
+  if (output_.empty() && output_.capacity() > kept_bytes) std::string().swap(output_);
+  output_claim_.set(output_.capacity());
+}
+
+bool Connection::backlogged() const {
+  return backlog() >= (loop_.context().budget.spent() ? kAllowanceBytes / 2 : kBacklogBytes);
+}
+
+bool Connection::can_take() const {
+  if (phase_ != Phase::kOpen || tasks_ > 0 || backlogged()) return false;
+  return outstanding_bytes_ == 0 ||
+         (!awaits_commits_ && outstanding_bytes_ < kOutstandingBytes && !loop_.commits().crowded());
+}
+
+bool Connection::wants_input() const {
+  if (peer_ended_ || phase_ == Phase::kClosed) return false;
+  if (phase_ != Phase::kOpen || input_.empty() || starved_) return true;
+  // Many clients send a whole pipeline before they read a reply, and would block for good.
+  return backlogged() && input_.size() < kMaxRequestBytes && logged_in();
+}
+
+void Connection::append_output(std::string bytes) {
+  if (output_.empty()) {
+    output_ = std::move(bytes);
+  } else {
+    output_.append(bytes);
+  }
+  output_claim_.set(output_.capacity());
+}
+
+void Connection::close_after_replies() {
+  if (phase_ == Phase::kOpen) phase_ = Phase::kClosing;
+}
+
+void Connection::refuse(const Error& error, Count reason) {
+  if (phase_ != Phase::kOpen) return;
+  counters().add(reason);
+  // While a task's reply is owed, it would pass for that reply.
+  if (tasks_ == 0) reply_with_refusal(error, reason);
+  close_after_replies();
+  note_progress();
+  schedule();
+}
+
+void Connection::close() {
+  if (std::exchange(phase_, Phase::kClosed) == Phase::kClosed) return;
+  loop_.poller().remove(stream_.fd());
+  loop_.forget(*this);
+  stream_.close();
+}
+
+void Connection::commit(Commit commit) {
+  outstanding_bytes_ += loop_.commits().add(std::move(commit), shared_from_this());
+}
+
+void Connection::finish_commit(const CommitResult& result, size_t bytes) {
+  outstanding_bytes_ -= bytes;
+  if (outstanding_bytes_ == 0) awaits_commits_ = false;
+  guarded([&] {
+    reply_to_commit(result);
+    note_progress();
+    schedule();
+  });
+}
+
+void Connection::resume(const std::function<void()>& then) {
+  --tasks_;
+  guarded([&] {
+    then();
+    note_progress();
+    schedule();
+  });
+}
+
+bool Connection::try_read_on_loop(const std::function<void(Reader&)>& read) {
+  counters().add(Count::kReads);
+  const size_t reply_start = output_.size();
+  try {
+    Reader reader(context().budget, Reader::Place::kLoop);
+    read(reader);
+    return true;
+  } catch (const NotCached&) {
+    output_.resize(reply_start);
+    counters().add(Count::kPooledReads);
+    return false;
+  }
+}
+
+void Connection::run_job(std::move_only_function<void(Reader&)> job, Done<void> then) {
+  // The reader comes back with the result, and keeps its memory claimed on the way.
+  using Claimed = std::unique_ptr<Reader>;
+  auto done =
+      resume_with<Claimed>([then = std::move(then)](const std::expected<Claimed, Error>& ran) mutable {
+        then(ran ? std::expected<void, Error>() : std::unexpected(ran.error()));
+      });
+  context().pool->post([&budget = context().budget, job = std::move(job), done = std::move(done)]() mutable {
+    try {
+      auto reader = std::make_unique<Reader>(budget, Reader::Place::kPool);
+      job(*reader);
+      done(std::move(reader));
+    } catch (const Error& error) {
+      done(std::unexpected(error));
+    } catch (const std::bad_alloc&) {
+      done(std::unexpected(Error(Code::kNoSpace, "the server is out of memory; ask for less at once")));
+    }
+  });
+}
+
+void Connection::wait_for_version(Version version, milliseconds timeout, Done<Label> then) {
+  wait_until(version, std::chrono::steady_clock::now() + timeout, std::move(then));
+}
+
+void Connection::wait_until(Version version, Instant deadline, Done<Label> then) {
+  const Duration left = std::max(deadline - std::chrono::steady_clock::now(), Duration::zero());
+  auto renew = [this, version, deadline, last = left <= kWaitSlice,
+                then = std::move(then)](std::expected<Label, Error> label) mutable {
+    if (label || label.error().code() != Code::kTimeout || last || peer_ended_) {
+      then(std::move(label));
+    } else {
+      wait_until(version, deadline, std::move(then));
+    }
+  };
+  context().node.wait_version(version, std::min<Duration>(left, kWaitSlice),
+                              resume_with<Label>(std::move(renew)));
+}
+
+void Connection::note_moved(size_t bytes) {
+  moved_since_progress_ += bytes;
+  if (moved_since_progress_ >= kProgressBytes) note_progress();
+}
+
+void Connection::note_progress() {
+  progressed_ = loop_.now();
+  moved_since_progress_ = 0;
+}
+
+void Connection::check() {
+  guarded([&] {
+    const ServerLimits& limits = context().limits;
+    const Duration age = loop_.now() - opened_;
+    const Duration still = loop_.now() - progressed_;
+    const auto time_out = [&](std::string_view why, milliseconds after) {
+      refuse({Code::kTimeout, fmt::format("{} for {} ms; connect again", why, after.count())},
+             Count::kTimedOut);
+    };
+    if (still > kMemoryPatience / 4) release_spare_memory(kAllowanceBytes);
+
+    if (phase_ == Phase::kLingering) {
+      if (still > kLinger || age > limits.stall_timeout) close();
+    } else if (stream_.in_handshake() ? age > limits.stall_timeout
+                                      : backlog() > 0 && still > limits.stall_timeout) {
+      counters().add(Count::kTimedOut);
+      close();
+    } else if (short_of_memory_since_) {
+      if (starved_ && loop_.now() - *short_of_memory_since_ > kMemoryPatience) {
+        refuse(input_.refusal(), Count::kRefusedForMemory);
+      }
+      schedule();
+    } else if (!logged_in() && age > limits.stall_timeout) {
+      time_out("the client gave no valid password", limits.stall_timeout);
+    } else if (tasks_ > 0 || outstanding_bytes_ > 0 || scheduled_) {
+      note_progress();  // the server is the one that is busy
+    } else if ((starved_ || in_request()) && still > limits.stall_timeout) {
+      time_out("the request stalled", limits.stall_timeout);
+    } else if (holds_resources() && still > kHolderPatience * limits.stall_timeout) {
+      time_out("the transfer or transaction stalled", kHolderPatience * limits.stall_timeout);
+    } else if (limits.idle_timeout.count() > 0 && still > limits.idle_timeout) {
+      time_out("the connection was idle", limits.idle_timeout);
+    }
+  });
+}
+
+}  // namespace tidemark::server

@@ -1,0 +1,138 @@
+// One client, whatever it speaks: buffers, flow control, deadlines, and the ways in which a request waits.
+// It lives on one event loop. Requests are taken in order; while one waits for a task, no other is taken.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "server/input_buffer.h"
+#include "server/loop.h"
+#include "server/reader.h"
+#include "server/stream.h"
+
+namespace tidemark::server {
+
+class Connection : public Watcher, public std::enable_shared_from_this<Connection> {
+ public:
+  Connection(Loop& loop, Stream stream);
+
+  // Before it is adopted: the client is only told that the server is full.
+  void turn_away() { turned_away_ = true; }
+
+  // For the loop.
+  void start();
+  void on_ready(Interest ready, bool broken) final;
+  void serve_scheduled();
+  void finish_commit(const CommitResult& result, size_t bytes);
+  void check();
+
+ protected:
+  // Handles the request that `input` begins with, or a part of it, and returns the bytes used. Returns 0 if
+  // it needs more input, or after wait_for_commits().
+  virtual size_t take_request(Bytes input) = 0;
+  // Ends a round of take_request calls. What they read had all arrived before the round began.
+  virtual void end_round() {}
+  // The size that the input must reach before take_request can go on, if known.
+  [[nodiscard]] virtual size_t expected_bytes() const { return 0; }
+  // Whether part of a request has been taken, and the rest is awaited.
+  [[nodiscard]] virtual bool in_request() const = 0;
+  // Whether it keeps memory or a version from others between requests.
+  [[nodiscard]] virtual bool holds_resources() const { return false; }
+  [[nodiscard]] virtual bool logged_in() const = 0;
+  virtual void reply_to_commit(const CommitResult& result) = 0;
+  // The last reply of a connection that the server ends.
+  virtual void reply_with_refusal(const Error& error, Count reason) = 0;
+
+  Context& context() { return loop_.context(); }
+  Counters& counters() { return loop_.counters(); }
+  std::string& output() { return output_; }
+  void append_output(std::string bytes);
+
+  // Sends the replies owed, and takes no more requests.
+  void close_after_replies();
+  void refuse(const Error& error, Count reason);
+
+  void commit(Commit commit);
+  // If commits are outstanding, returns true, and no request is taken until they have finished.
+  bool wait_for_commits() { return awaits_commits_ = outstanding_bytes_ > 0; }
+
+  // Takes no more requests until the returned callback has been called, on any thread, and `then` has run
+  // with its argument on the loop. If the connection closes first, `then` is dropped.
+  template <class T>
+  Done<T> resume_with(Done<T> then) {
+    ++tasks_;
+    return [mailbox = loop_.mailbox(), weak = weak_from_this(),
+            then = std::move(then)](std::expected<T, Error> result) mutable {
+      mailbox->post([weak = std::move(weak), then = std::move(then), result = std::move(result)]() mutable {
+        if (const auto self = weak.lock()) self->resume([&] { then(std::move(result)); });
+      });
+    };
+  }
+
+  // `work` must own what it uses, apart from the context.
+  template <class T>
+  void run_on_pool(std::move_only_function<T(Reader&)> work, Done<T> then) {
+    auto made = std::make_shared<std::optional<T>>();
+    run_job([made, work = std::move(work)](Reader& reader) mutable { *made = work(reader); },
+            [made, then = std::move(then)](const std::expected<void, Error>& ran) mutable {
+              then(ran ? std::expected<T, Error>(std::move(**made)) : std::unexpected(ran.error()));
+            });
+  }
+  // Returns false, with the output as it was, if the read is cold or long and so belongs on the pool.
+  bool try_read_on_loop(const std::function<void(Reader&)>& read);
+  void wait_for_version(Version version, std::chrono::milliseconds timeout, Done<Label> then);
+
+ private:
+  enum class Phase : uint8_t {
+    kOpen,
+    kClosing,    // replies are still owed
+    kLingering,  // all is sent; closing with input unread would reset the peer before it reads them
+    kClosed,
+  };
+
+  void serve(bool readable);
+  Bytes receive();
+  size_t take_requests(Bytes input);
+  void send();
+  void settle();
+  void release_spare_memory(size_t kept_bytes);
+  void resume(const std::function<void()>& then);
+  void run_job(std::move_only_function<void(Reader&)> job, Done<void> then);
+  void schedule();
+  void close();
+  void wait_until(Version version, Instant deadline, Done<Label> then);
+  void note_moved(size_t bytes);
+  void note_progress();
+  template <class Work>
+  void guarded(const Work& work);
+  [[nodiscard]] size_t backlog() const { return output_.size() - sent_; }
+  [[nodiscard]] bool backlogged() const;
+  [[nodiscard]] bool can_take() const;
+  [[nodiscard]] bool wants_input() const;
+
+  Loop& loop_;
+  Stream stream_;
+  InputBuffer input_;
+  std::string output_;
+  size_t sent_ = 0;  // of output_
+  Claim output_claim_;
+
+  Phase phase_ = Phase::kOpen;
+  Interest interest_{.read = true};
+  size_t outstanding_bytes_ = 0;  // of commits
+  unsigned tasks_ = 0;
+  bool awaits_commits_ = false;
+  bool starved_ = false;  // the input holds only part of a request
+  bool peer_ended_ = false;
+  bool scheduled_ = false;
+  bool turned_away_ = false;
+  bool read_needs_write_ = false;
+  bool write_needs_read_ = false;
+
+  Instant opened_;
+  Instant progressed_;
+  size_t moved_since_progress_ = 0;
+  std::optional<Instant> short_of_memory_since_;
+};
+
+}  // namespace tidemark::server

@@ -1,0 +1,37 @@
+// What all of a server's threads share.
+#pragma once
+
+#include <atomic>
+#include <vector>
+
+#include "io/executor.h"
+#include "node/node.h"
+#include "server/budget.h"
+#include "server/counters.h"
+#include "server/lag_history.h"
+#include "server/passwords.h"
+#include "server/server.h"
+
+namespace tidemark::server {
+
+struct Context {
+  Node& node;
+  const ServerLimits limits;
+  const Passwords passwords;
+  const std::string http_host;  // as the operator wrote it
+  Budget budget;
+  std::vector<Counters> counters;  // one for each event loop
+  // For work that may wait for the disk or take long, and so must stay off the event loops.
+  std::unique_ptr<Executor> pool;
+  LagHistory lag_history;
+  std::atomic<size_t> open_connections = 0;
+  std::atomic<size_t> outstanding_commit_bytes = 0;
+
+  [[nodiscard]] uint64_t total(Count count) const {
+    uint64_t sum = 0;
+    for (const Counters& loop : counters) sum += loop.get(count);
+    return sum;
+  }
+};
+
+}  // namespace tidemark::server

@@ -1,0 +1,95 @@
+// HTTP requests and responses, as the API's handlers see them.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "store/snapshot.h"
+
+namespace tidemark::server {
+
+enum class HttpStatus : uint16_t {
+  kOk = 200,
+  kBadRequest = 400,
+  kUnauthorized = 401,
+  kForbidden = 403,
+  kNotFound = 404,
+  kMethodNotAllowed = 405,
+  kRequestTimeout = 408,
+  kConflict = 409,
+  kGone = 410,
+  kPayloadTooLarge = 413,
+  kUnsupportedMediaType = 415,
+  kHeadersTooLarge = 431,
+  kInternalError = 500,
+  kUnavailable = 503,
+  kGatewayTimeout = 504,
+  kInsufficientStorage = 507,
+};
+
+// An error whose status does not follow from its code.
+class HttpError : public Error {
+ public:
+  // `headers` is a literal of whole lines.
+  HttpError(HttpStatus status, Code code, const std::string& message, Bytes headers = "")
+      : Error(code, message), status_(status), headers_(headers) {}
+  [[nodiscard]] Bytes headers() const { return headers_; }
+  [[nodiscard]] HttpStatus status() const { return status_; }
+
+ private:
+  HttpStatus status_;
+  Bytes headers_;
+};
+
+// The parts of a request's head that matter here. A missing header is empty.
+struct HttpHead {
+  std::string method;
+  std::string target;
+  std::string host;
+  std::string origin;
+  std::string fetch_site;
+  std::string authorization;
+  std::string content_type;
+
+  [[nodiscard]] Bytes path() const { return Bytes(target).substr(0, target.find('?')); }
+};
+
+// What of a request shapes its response, whatever that says.
+struct HttpFraming {
+  bool keep_alive = false;
+  bool head_only = false;
+};
+
+constexpr Bytes kJsonType = "application/json";
+constexpr Bytes kTextType = "text/plain; charset=utf-8";
+
+struct HttpResponse {
+  HttpStatus status = HttpStatus::kOk;
+  Bytes content_type = kJsonType;
+  std::string headers;  // whole lines
+  std::string body;
+
+  void add_version(Version version);
+  void add_label(const Label& label);
+  [[nodiscard]] std::string serialize(HttpFraming framing) const;
+};
+
+HttpResponse error_response(const Error& error);
+
+// Throws Error(kInvalid) for a bad escape. A plus sign is a space only in a query.
+std::string percent_decode(Bytes text, bool in_query);
+
+class HttpQuery {
+ public:
+  // Throws Error(kInvalid) for a parameter that is repeated or not `known`.
+  HttpQuery(Bytes target, std::initializer_list<Bytes> known);
+  [[nodiscard]] std::optional<Bytes> get(Bytes name) const;
+  // A parameter without a value is true.
+  [[nodiscard]] bool flag(Bytes name, bool otherwise) const;
+
+ private:
+  std::map<std::string, std::string, std::less<>> values_;
+};
+
+}  // namespace tidemark::server

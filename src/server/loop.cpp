@@ -1,0 +1,96 @@
+#include "server/loop.h"
+
+#include <pthread.h>
+
+#include <algorithm>
+#include <csignal>
+
+#include "server/connection.h"
+
+namespace tidemark::server {
+
+using std::chrono::milliseconds;
+
+Loop::Loop(Context& context, Counters& counters)
+    : context_(context), counters_(counters), commits_(context, counters, mailbox_) {}
+
+Loop::~Loop() {
+  stop();
+  std::vector<Task> dropped;
+  mailbox_->collect(dropped);
+}
+
+void Loop::start() {
+  thread_ = std::thread([this] {
+    pthread_setname_np(pthread_self(), "clients");
+    // OpenSSL writes with write(2), which would raise it when a peer has gone.
+    sigset_t blocked;
+    sigemptyset(&blocked);
+    sigaddset(&blocked, SIGPIPE);
+    pthread_sigmask(SIG_BLOCK, &blocked, nullptr);
+    run();
+  });
+}
+
+void Loop::stop() {
+  mailbox_->close();
+  if (thread_.joinable()) thread_.join();
+}
+
+void Loop::adopt(std::shared_ptr<Connection> connection) {
+  ++load_;
+  ++context_.open_connections;
+  mailbox_->post([this, connection = std::move(connection)] {
+    connections_.emplace(connection.get(), connection);
+    counters_.add(Count::kConnections);
+    connection->start();
+  });
+}
+
+void Loop::forget(Connection& connection) {
+  closed_.push_back(&connection);
+  --load_;
+  --context_.open_connections;
+}
+
+void Loop::check_soon() { next_check_ = std::min(next_check_, now_ + milliseconds(10)); }
+
+void Loop::run() {
+  std::vector<Task> tasks;
+  while (true) {
+    poller_->wait(scheduled_.empty() && mailbox_->try_sleep() ? time_to_next_check() : milliseconds(0));
+    now_ = std::chrono::steady_clock::now();
+    if (!mailbox_->collect(tasks)) return;
+    for (Task& task : tasks) task();
+    tasks.clear();
+    poller_->dispatch();
+    commits_.submit();
+    if (now_ >= next_check_) check_connections();
+    serve_scheduled();
+    commits_.submit();
+    for (Connection* connection : closed_) connections_.erase(connection);
+    closed_.clear();
+  }
+}
+
+void Loop::serve_scheduled() {
+  serving_.swap(scheduled_);
+  for (const auto& connection : serving_) connection->serve_scheduled();
+  serving_.clear();
+}
+
+void Loop::check_connections() {
+  const ServerLimits& limits = context_.limits;
+  const milliseconds shortest = limits.idle_timeout.count() == 0
+                                    ? limits.stall_timeout
+                                    : std::min(limits.stall_timeout, limits.idle_timeout);
+  next_check_ = now_ + std::clamp(shortest / 4, milliseconds(10), milliseconds(1000));
+  for (const auto& entry : connections_) entry.second->check();
+}
+
+milliseconds Loop::time_to_next_check() const {
+  if (connections_.empty()) return std::chrono::hours(1);
+  return std::max(std::chrono::ceil<milliseconds>(next_check_ - now_), milliseconds(0));
+}
+
+}  // namespace tidemark::server

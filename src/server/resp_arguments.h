@@ -1,0 +1,50 @@
+// The words of one RESP request. The first is the command.
+#pragma once
+
+#include <algorithm>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "base/bytes.h"
+
+namespace tidemark::server {
+
+using Arguments = std::span<const Bytes>;
+
+// Whether `word` is `upper`, in any case.
+inline bool is_word(Bytes word, Bytes upper) {
+  return std::ranges::equal(word, upper, {}, [](char c) { return c >= 'a' && c <= 'z' ? c - 'a' + 'A' : c; });
+}
+
+// The start of a client's word, safe to put in an error.
+inline std::string shown(Bytes word) {
+  std::string text(word.substr(0, 32));
+  std::ranges::replace_if(text, [](char c) { return c < ' ' || c > '~'; }, '?');
+  return text;
+}
+
+// A copy, for a request that outlives the connection's input.
+class OwnedArguments {
+ public:
+  explicit OwnedArguments(Arguments arguments) {
+    for (const Bytes argument : arguments) size_ += argument.size();
+    bytes_ = std::make_unique_for_overwrite<char[]>(size_);
+    arguments_.reserve(arguments.size());
+    char* next = bytes_.get();
+    for (const Bytes argument : arguments) {
+      arguments_.emplace_back(next, argument.size());
+      next = std::ranges::copy(argument, next).out;
+    }
+  }
+
+  [[nodiscard]] Arguments get() const { return arguments_; }
+  [[nodiscard]] size_t memory() const { return sizeof *this + size_ + arguments_.size() * sizeof(Bytes); }
+
+ private:
+  size_t size_ = 0;
+  std::unique_ptr<char[]> bytes_;
+  std::vector<Bytes> arguments_;
+};
+
+}  // namespace tidemark::server

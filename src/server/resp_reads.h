@@ -1,0 +1,21 @@
+// The RESP requests that read one version: READ, RANGE, VERSION and AT.
+#pragma once
+
+#include "node/node.h"
+#include "resp/writer.h"
+#include "server/reader.h"
+#include "server/resp_arguments.h"
+
+namespace tidemark::server {
+
+// The version that an AT request names, or null for any other request. Throws kExpired.
+SnapshotPtr pinned_for(Node& node, Arguments request);
+
+// Appends the reply. If it throws, part of a reply may have been appended.
+void answer_read(const Snapshot& snapshot, Arguments request, Reader& reader, resp::Protocol protocol,
+                 std::string& out);
+
+// The reply of VERSION, WAITVERSION and PIN.
+void put_label(std::string& out, const Label& label);
+
+}  // namespace tidemark::server

@@ -1,0 +1,153 @@
+#include "server/server.h"
+
+#include <sched.h>
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+
+#include "server/http_connection.h"
+#include "server/listener.h"
+#include "server/resp_connection.h"
+
+namespace tidemark {
+namespace {
+
+using namespace server;  // NOLINT(google-build-using-namespace): this file only assembles that namespace
+
+constexpr unsigned kMostNetworkThreads = 16;
+// They mostly wait for the disk, which needs many reads in flight.
+constexpr unsigned kPoolThreads = 32;
+// Past the limit on connections, this many more are kept for long enough to be told so.
+constexpr size_t kTurnedAwayAtOnce = 32;
+
+unsigned network_threads(const ServerOptions& options) {
+  if (options.network_threads > 0) return options.network_threads;
+  cpu_set_t cores;
+  checked(sched_getaffinity(0, sizeof cores, &cores), "count the cores");
+  return std::min(static_cast<unsigned>(CPU_COUNT(&cores)), kMostNetworkThreads);
+}
+
+// Clients must not use up the descriptors that the store and the fleet need.
+ServerLimits fit_to_process(ServerLimits limits) {
+  if (limits.max_connections == 0 || limits.max_buffered_bytes == 0 || limits.stall_timeout.count() <= 0) {
+    fail(Code::kInvalid, "the limits on connections, buffers and stalls must be above zero");
+  }
+  rlimit files{};
+  checked(getrlimit(RLIMIT_NOFILE, &files), "read the open-file limit");
+  const size_t for_clients = files.rlim_cur - std::min<size_t>(files.rlim_cur / 2, 2048);
+  if (for_clients < limits.max_connections) {
+    spdlog::info("the open-file limit of {} allows {} client connections; raise it for more", files.rlim_cur,
+                 for_clients);
+    limits.max_connections = for_clients;
+  }
+  return limits;
+}
+
+TlsContext load_tls(const ServerOptions& options) {
+  if (options.tls_cert.empty() != options.tls_key.empty()) {
+    fail(Code::kInvalid, "TLS needs both --tls-cert and --tls-key");
+  }
+  return options.tls_cert.empty() ? nullptr : load_tls_context(options.tls_cert, options.tls_key);
+}
+
+}  // namespace
+
+class Server::Impl {
+ public:
+  Impl(Node& node, const ServerOptions& options)
+      : context_{.node = node,
+                 .limits = fit_to_process(options.limits),
+                 .passwords = {options.password, options.read_password},
+                 .http_host = std::string(host_of(options.http)),
+                 .budget = Budget(options.limits.max_buffered_bytes),
+                 .counters = std::vector<Counters>(network_threads(options)),
+                 .pool = system_scheduler().make_executor("reads", kPoolThreads)},
+        tls_(load_tls(options)),
+        resp_(options.listen, context_.passwords.required(),
+              [this](Descriptor socket) { accept<RespConnection>(std::move(socket)); }) {
+    if (!options.http.empty()) {
+      http_.emplace(options.http, context_.passwords.required(),
+                    [this](Descriptor socket) { accept<HttpConnection>(std::move(socket)); });
+    }
+    Loop& first = *loops_.emplace_back(std::make_unique<Loop>(context_, context_.counters[0]));
+    first.poller().add(resp_.fd(), resp_, {.read = true});
+    if (http_) first.poller().add(http_->fd(), *http_, {.read = true});
+    first_ = &first;
+    first.start();
+    if (http_) context_.pool->post([this] { sample_lag(); });
+  }
+
+  ~Impl() {
+    first_->stop();  // it is the only one that adds loops
+    for (const auto& loop : loops_) loop->stop();
+    context_.pool->stop();
+  }
+
+  [[nodiscard]] std::string address() const { return resp_.address(); }
+  [[nodiscard]] std::string http_address() const { return http_ ? http_->address() : ""; }
+
+ private:
+  template <class Protocol>
+  void accept(Descriptor socket) {
+    const size_t open = context_.open_connections;
+    const size_t allowed = context_.limits.max_connections;
+    if (open >= allowed) warn_of_full_server();
+    if (open >= allowed + kTurnedAwayAtOnce) {
+      first_->counters().add(Count::kRefusedAtConnectionLimit);
+      if (!tls_) Stream(std::move(socket), nullptr).write(Protocol::kServerFull);
+      return;
+    }
+    try {
+      Loop& loop = least_loaded_loop();
+      auto connection = std::make_shared<Protocol>(loop, Stream(std::move(socket), tls_));
+      if (open >= allowed) connection->turn_away();
+      loop.adopt(std::move(connection));
+    } catch (const std::exception& error) {
+      spdlog::error("dropped a new client: {}", error.what());
+    }
+  }
+
+  // Starts another loop rather than give a second connection to one, so threads follow the clients.
+  Loop& least_loaded_loop() {
+    Loop& least = **std::ranges::min_element(loops_, {}, &Loop::load);
+    if (least.load() == 0 || loops_.size() == context_.counters.size()) return least;
+    try {
+      auto loop = std::make_unique<Loop>(context_, context_.counters[loops_.size()]);
+      loop->start();
+      return *loops_.emplace_back(std::move(loop));
+    } catch (const std::runtime_error&) {
+      return least;  // the process may have no more threads or descriptors
+    }
+  }
+
+  void warn_of_full_server() {
+    if (first_->now() < next_warning_) return;
+    next_warning_ = first_->now() + std::chrono::minutes(1);
+    spdlog::warn("refusing clients: all {} connections are in use; close some, or raise --max-connections",
+                 context_.limits.max_connections);
+  }
+
+  void sample_lag() {
+    const auto now = std::chrono::system_clock::now().time_since_epoch();
+    context_.lag_history.record(context_.node.status(true),
+                                static_cast<uint64_t>(now / std::chrono::milliseconds(1)));
+    context_.pool->post_after(LagHistory::kInterval, [this] { sample_lag(); });
+  }
+
+  Context context_;
+  TlsContext tls_;
+  Listener resp_;
+  std::optional<Listener> http_;
+  std::vector<std::unique_ptr<Loop>> loops_;
+  Loop* first_ = nullptr;  // also accepts
+  Instant next_warning_;
+};
+
+Server::Server(Node& node, const ServerOptions& options) : impl_(std::make_unique<Impl>(node, options)) {}
+
+Server::~Server() = default;
+
+std::string Server::address() const { return impl_->address(); }
+
+std::string Server::http_address() const { return impl_->http_address(); }
+
+}  // namespace tidemark

@@ -1,0 +1,138 @@
+#include "server/status_report.h"
+
+#include <nlohmann/json.hpp>
+
+#include "node/status.h"
+#include "server/json_text.h"
+
+namespace tidemark::server {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+// Raised when a field is removed or changes its meaning.
+constexpr int kStatusFormat = 1;
+
+Json describe(const TransferProgress& transfer) {
+  return {{"kind", transfer_name(transfer.kind)},
+          {"target", transfer.target},
+          {"bytes_done", transfer.bytes_done},
+          {"bytes_total", transfer.bytes_total},
+          {"permille", transfer.permille}};
+}
+
+Json describe(const FollowerRow& row) {
+  return {{"id", fmt::format("{:016x}", row.id)},  // as text, since JavaScript would round it
+          {"name", row.name},
+          {"token", row.token},
+          {"source", row.source},
+          {"relay", row.relay},
+          {"state", state_name(row.state)},
+          {"depth", row.depth},
+          {"version", row.version},
+          {"restore_id", row.restore_id},
+          {"lag_ms", row.lag_ms},
+          {"last_contact_ms", row.last_contact_ms},
+          {"bytes_received", row.bytes_received},
+          {"bytes_sent", row.bytes_sent},
+          {"transfer", describe(row.transfer)}};
+}
+
+Json describe(const StoreStats& store) {
+  return {{"file_bytes", store.file_bytes},
+          {"used_bytes", store.used_bytes},
+          {"log_bytes", store.log_bytes},
+          {"cached_bytes", store.cached_bytes},
+          {"unsaved_bytes", store.unsaved_bytes},
+          {"held_memory_bytes", store.held_memory_bytes},
+          {"held_disk_bytes", store.held_disk_bytes},
+          {"pages_read", store.pages_read},
+          {"pages_written", store.pages_written},
+          {"bad_page_reads", store.bad_page_reads},
+          {"checkpoints", store.checkpoints}};
+}
+
+Json describe_clients(const Context& context) {
+  return {
+      {"connected", context.open_connections.load()},          {"buffered_bytes", context.budget.used()},
+      {"requests", context.total(Count::kRequests)},           {"reads", context.total(Count::kReads)},
+      {"pooled_reads", context.total(Count::kPooledReads)},    {"commits", context.total(Count::kCommits)},
+      {"failed_commits", context.total(Count::kFailedCommits)}};
+}
+
+Json describe(const Context& context, const NodeStatus& status) {
+  return {{"status_format", kStatusFormat},
+          {"tidemark_version", software_version()},
+          {"role", role_name(status.role)},
+          {"name", status.name},
+          {"state", state_name(status.state)},
+          {"state_reason", status.state_reason},
+          {"ready", status.ready},
+          {"database_id", status.database_id},
+          {"version", status.version},
+          {"restore_id", status.restore_id},
+          {"commit_time_ms", status.commit_time_ms},
+          {"sealed_version", status.sealed_version},
+          {"root_hash", status.root_hash},
+          {"lag_ms", status.lag_ms},
+          {"last_contact_ms", status.last_contact_ms},
+          {"source", status.source},
+          {"depth", status.depth},
+          {"transfer", describe(status.transfer)},
+          {"deltas_applied", status.deltas_applied},
+          {"snapshots_applied", status.snapshots_applied},
+          {"transfers_refused", status.transfers_refused},
+          {"repairs_applied", status.repairs_applied},
+          {"fleet_bytes_received", status.fleet_bytes_received},
+          {"fleet_bytes_sent", status.fleet_bytes_sent},
+          {"direct_followers", status.direct_followers},
+          {"bodies_encoded", status.bodies_encoded},
+          {"spool_bytes", status.spool_bytes},
+          {"damaged_ranges", status.damaged_ranges},
+          {"free_disk_bytes", status.free_disk_bytes},
+          {"needed_disk_bytes", status.needed_disk_bytes},
+          {"store", describe(status.store)},
+          {"clients", describe_clients(context)}};
+}
+
+std::string dump(const Json& json) { return json.dump(-1, ' ', false, Json::error_handler_t::replace); }
+
+std::string line_value(const Json& value) {
+  if (value.is_boolean()) return value.get<bool>() ? "1" : "0";
+  if (!value.is_string()) return dump(value);
+  // Clients decode the reply as UTF-8, split it at line ends, and take "a=1,b=2" for a list of fields.
+  std::string text = printable_utf8(value.get<std::string>());
+  if (text.contains(',')) std::ranges::replace(text, '=', ' ');
+  return text;
+}
+
+}  // namespace
+
+std::string_view software_version() { return TIDEMARK_SOFTWARE_VERSION; }
+
+std::string status_json(Context& context, bool with_fleet) {
+  const NodeStatus status = context.node.status(with_fleet);
+  Json json = describe(context, status);
+  if (with_fleet) {
+    Json& fleet = json["fleet"] = Json::array();
+    for (const FollowerRow& row : status.fleet) fleet.push_back(describe(row));
+  }
+  return dump(json);
+}
+
+std::string status_lines(Context& context) {
+  const Json json = describe(context, context.node.status(false));
+  std::string lines = "# Tidemark\r\n";
+  for (const auto& [name, value] : json.items()) {
+    if (!value.is_object()) {
+      lines += fmt::format("{}:{}\r\n", name, line_value(value));
+      continue;
+    }
+    for (const auto& [inner_name, inner_value] : value.items()) {
+      lines += fmt::format("{}_{}:{}\r\n", name, inner_name, line_value(inner_value));
+    }
+  }
+  return lines;
+}
+
+}  // namespace tidemark::server

@@ -1,0 +1,105 @@
+#include "server/stream.h"
+
+#include <openssl/err.h>
+#include <openssl/ssl.h>
+#include <sys/socket.h>
+
+namespace tidemark::server {
+namespace {
+
+void require_tls(int result, std::string_view what, const std::filesystem::path& file) {
+  if (result == 1) return;
+  const auto error = ERR_get_error();
+  ERR_clear_error();
+  const char* reason = ERR_reason_error_string(error);
+  fail(Code::kInvalid, "cannot use {} as the TLS {}: {}", file.string(), what,
+       ERR_SYSTEM_ERROR(error) || reason == nullptr ? std::generic_category().message(ERR_GET_REASON(error))
+                                                    : reason);
+}
+
+Stream::Moved socket_result(ssize_t result, Stream::Stop if_blocked) {
+  if (result > 0) return {static_cast<size_t>(result)};
+  if (result == 0) return {0, Stream::Stop::kEnded};
+  return {0, errno == EAGAIN || errno == EINTR ? if_blocked : Stream::Stop::kBroken};
+}
+
+}  // namespace
+
+TlsContext load_tls_context(const std::filesystem::path& certificate, const std::filesystem::path& key) {
+  TlsContext context(SSL_CTX_new(TLS_server_method()), SSL_CTX_free);
+  TIDEMARK_CHECK(context != nullptr);
+  SSL_CTX* tls = context.get();
+  SSL_CTX_set_min_proto_version(tls, TLS1_2_VERSION);
+  // Both protocols frame their own requests, so a cut stream cannot pass for a whole one.
+  SSL_CTX_set_options(tls, SSL_OP_NO_RENEGOTIATION | SSL_OP_IGNORE_UNEXPECTED_EOF);
+  SSL_CTX_set_mode(
+      tls, SSL_MODE_ENABLE_PARTIAL_WRITE | SSL_MODE_ACCEPT_MOVING_WRITE_BUFFER | SSL_MODE_RELEASE_BUFFERS);
+  SSL_CTX_set_session_cache_mode(tls, SSL_SESS_CACHE_OFF);
+  // A server has no terminal to ask for a passphrase at.
+  SSL_CTX_set_default_passwd_cb(tls, [](char*, int, int, void*) { return 0; });
+  require_tls(SSL_CTX_use_certificate_chain_file(tls, certificate.c_str()), "certificate (PEM)", certificate);
+  require_tls(SSL_CTX_use_PrivateKey_file(tls, key.c_str(), SSL_FILETYPE_PEM), "key (PEM, no passphrase)",
+              key);
+  require_tls(SSL_CTX_check_private_key(tls), "key of that certificate", key);
+  return context;
+}
+
+void Stream::FreeTls::operator()(ssl_st* tls) const { SSL_free(tls); }
+
+Stream::Stream(Descriptor socket, const TlsContext& tls) : socket_(std::move(socket)) {
+  if (!tls) return;
+  tls_.reset(SSL_new(tls.get()));
+  if (!tls_ || SSL_set_fd(tls_.get(), fd()) != 1) throw std::bad_alloc();
+  SSL_set_accept_state(tls_.get());
+}
+
+Stream::Moved Stream::read(std::span<char> into) {
+  if (!tls_) return socket_result(::recv(fd(), into.data(), into.size(), 0), Stop::kNeedsRead);
+  size_t total = 0;
+  for (size_t got = 0; total < into.size(); total += got) {
+    if (SSL_read_ex(tls_.get(), &into[total], into.size() - total, &got) != 1) return {total, tls_stop()};
+    // A short record is the end of what the peer wrote at once; if not, the socket stays readable.
+    if (got < SSL3_RT_MAX_PLAIN_LENGTH) return {total + got};
+  }
+  return {total};
+}
+
+Stream::Moved Stream::write(Bytes bytes) {
+  if (!tls_) return socket_result(::send(fd(), bytes.data(), bytes.size(), MSG_NOSIGNAL), Stop::kNeedsWrite);
+  size_t total = 0;
+  for (size_t put = 0; total < bytes.size(); total += put) {
+    if (SSL_write_ex(tls_.get(), &bytes[total], bytes.size() - total, &put) != 1) return {total, tls_stop()};
+  }
+  return {total};
+}
+
+Stream::Stop Stream::tls_stop() const {
+  const int error = SSL_get_error(tls_.get(), 0);
+  if (error == SSL_ERROR_WANT_READ) return Stop::kNeedsRead;
+  if (error == SSL_ERROR_WANT_WRITE) return Stop::kNeedsWrite;
+  const int reason = ERR_GET_REASON(ERR_peek_error());
+  ERR_clear_error();  // the queue is the thread's, and would be blamed on its next connection
+  if (error == SSL_ERROR_ZERO_RETURN) return Stop::kEnded;
+  const bool plain_text = reason == SSL_R_WRONG_VERSION_NUMBER || reason == SSL_R_HTTP_REQUEST;
+  return plain_text && SSL_get_current_cipher(tls_.get()) == nullptr ? Stop::kNotTls : Stop::kBroken;
+}
+
+bool Stream::has_decrypted() const { return tls_ && SSL_pending(tls_.get()) > 0; }
+
+bool Stream::in_handshake() const { return tls_ && SSL_is_init_finished(tls_.get()) != 1; }
+
+void Stream::end_writing() {
+  if (tls_) {
+    SSL_shutdown(tls_.get());
+    ERR_clear_error();
+    drop_tls();
+  }
+  ::shutdown(fd(), SHUT_WR);
+}
+
+void Stream::close() {
+  tls_.reset();
+  socket_ = Descriptor();
+}
+
+}  // namespace tidemark::server
