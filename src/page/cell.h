@@ -32,8 +32,15 @@ struct Cell {
   Version stamp = 0;
   uint32_t large_size = 0;
   Ref ref;
+  // When a small value was put, if the cell has been stamped again since; otherwise 0.
+  Version written = 0;
 
   [[nodiscard]] bool large() const { return large_size != 0; }
+  // For a cell whose value stays the same, so that a transfer need not send the value again.
+  void restamp(Version version) {
+    if (!large() && written == 0 && stamp != version) written = stamp;
+    stamp = version;
+  }
 };
 
 using Cells = std::vector<Cell>;

@@ -31,6 +31,9 @@ class alignas(64) Page {
 
   // In a leaf, the first cell at or after `key`, or count().
   [[nodiscard]] size_t lower_bound(Bytes key) const;
+  [[nodiscard]] bool holds(size_t index, Bytes wanted) const {
+    return index < count() && key(index).compare(wanted) == 0;
+  }
   // In an interior page, the child whose range holds `key`.
   [[nodiscard]] size_t child_for(Bytes key) const;
   // The range of a child, given this page's own.
@@ -60,6 +63,7 @@ class alignas(64) Page {
     uint16_t unused;
   };
   static constexpr uint16_t kLargeFlag = 0x8000;
+  static constexpr uint16_t kWrittenFlag = 0x4000;
   static constexpr unsigned kStampBits = 53;
 
   explicit Page(uint32_t size) : size_(size) {}
@@ -69,7 +73,7 @@ class alignas(64) Page {
   [[nodiscard]] char* slots() const { return image() + sizeof(Layout) + layout().prefix; }
   [[nodiscard]] char* cell_area() const { return slots() + size_t{2} * layout().keys; }
   [[nodiscard]] uint16_t slot(size_t index) const { return load_fixed<uint16_t>(slots() + 2 * index); }
-  [[nodiscard]] size_t cell_end(size_t index) const { return slot(index) & ~kLargeFlag; }
+  [[nodiscard]] size_t cell_end(size_t index) const { return slot(index) & (kWrittenFlag - 1); }
   [[nodiscard]] size_t cell_start(size_t index) const { return index == 0 ? 0 : cell_end(index - 1); }
   [[nodiscard]] Bytes suffix(size_t index) const;
   [[nodiscard]] Ref* refs() const { return reinterpret_cast<Ref*>(image() + size_) - ref_count(); }

@@ -123,7 +123,7 @@ class Store {
 
   // Checks every page, the tree's structure, and that each place is used or free exactly once.
   // Writes nothing. No change may run meanwhile.
-  VerifyReport verify();
+  VerifyReport verify(const std::function<void(uint64_t pages)>& progress = {});
 
  private:
   class Impl;

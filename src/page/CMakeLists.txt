@@ -1,0 +1,1 @@
+tidemark_layer(page tidemark_base)

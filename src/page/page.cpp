@@ -1,0 +1,122 @@
+#include "page/page.h"
+
+#include <thread>
+
+#include "page/page_pool.h"
+
+namespace tidemark {
+
+Bytes Page::suffix(size_t index) const {
+  const char* start = cell_area() + cell_start(index);
+  if (!is_leaf()) return {start, cell_end(index) - cell_start(index)};
+  return {start + sizeof(uint64_t), load_fixed<uint64_t>(start) >> kStampBits};
+}
+
+Key Page::key(size_t index) const {
+  if (is_leaf()) return {prefix(), suffix(index)};
+  return index == 0 ? Key{} : Key{prefix(), suffix(index - 1)};
+}
+
+Version Page::stamp(size_t index) const {
+  return load_fixed<uint64_t>(cell_area() + cell_start(index)) & (kVersionLimit - 1);
+}
+
+Ref Page::ref(size_t index) const {
+  // The store turns a pointer into a place while others read: it stores the hash first, then `where`.
+  Ref& stored = refs()[index];
+  const uint64_t where = std::atomic_ref(stored.where).load(std::memory_order_acquire);
+  return {stored.birth, (where & Ref::kInMemory) != 0 ? Digest{} : stored.hash, where};
+}
+
+Cell Page::leaf_cell(size_t index, size_t ref_index) const {
+  Cell cell{.key = {prefix(), suffix(index)}, .stamp = stamp(index)};
+  const char* value = cell.key.tail.data() + cell.key.tail.size();
+  if ((slot(index) & kWrittenFlag) != 0) {
+    cell.written = load_fixed<Version>(value);
+    value += sizeof(Version);
+  }
+  if ((slot(index) & kLargeFlag) == 0) {
+    cell.value = {value, cell_area() + cell_end(index)};
+  } else {
+    cell.large_size = load_fixed<uint32_t>(value);
+    cell.ref = ref(ref_index);
+  }
+  return cell;
+}
+
+Cell Page::cell(size_t index) const {
+  if (!is_leaf()) return {.key = key(index), .ref = ref(index)};
+  size_t ref_index = 0;
+  if ((slot(index) & kLargeFlag) != 0) {
+    for (size_t i = 0; i < index; ++i) ref_index += slot(i) / kLargeFlag;
+  }
+  return leaf_cell(index, ref_index);
+}
+
+void Page::append_cells(Cells& out) const {
+  size_t ref_index = 0;
+  for (size_t i = 0; i < count(); ++i) {
+    out.push_back(is_leaf() ? leaf_cell(i, ref_index) : cell(i));
+    ref_index += out.back().large() ? 1 : 0;
+  }
+}
+
+size_t Page::keys_before(Bytes key, bool or_equal) const {
+  const Bytes shared = prefix();
+  size_t high = layout().keys;
+  if (const int order = key.substr(0, shared.size()).compare(shared); order != 0) return order < 0 ? 0 : high;
+  key.remove_prefix(shared.size());
+  const int limit = or_equal ? 1 : 0;
+  size_t low = 0;
+  while (low < high) {
+    const size_t middle = (low + high) / 2;
+    if (suffix(middle).compare(key) < limit) {
+      low = middle + 1;
+    } else {
+      high = middle;
+    }
+  }
+  return low;
+}
+
+size_t Page::lower_bound(Bytes key) const { return keys_before(key, false); }
+size_t Page::child_for(Bytes key) const { return keys_before(key, true); }
+
+KeyRange Page::child_range(size_t index, const KeyRange& own) const {
+  return {index == 0 ? own.low : key(index).str(), index + 1 == count() ? own.high : key(index + 1).str()};
+}
+
+Bytes Page::value_bytes() const { return {image() + sizeof(Layout), image() + layout().end}; }
+
+const Digest& Page::hash() const {
+  if (hashing_.load(std::memory_order_acquire) == Hashing::kDone) return hash_;
+  for (size_t i = 0; i < ref_count(); ++i) {
+    if (const Page* child = ref(i).unsaved()) static_cast<void>(child->hash());
+  }
+  // Filled only now, because hashing a child uses it too.
+  thread_local std::string pointers;
+  pointers.clear();
+  for (size_t i = 0; i < ref_count(); ++i) {
+    const Ref child = ref(i);
+    put_fixed(pointers, child.birth);
+    put_fixed(pointers, hash_of(child));
+  }
+  const Digest digest = sha256({{image() + sizeof(Layout::checksum), image() + layout().end}, pointers});
+  if (auto expected = Hashing::kNotYet; hashing_.compare_exchange_strong(expected, Hashing::kStoring)) {
+    hash_ = digest;
+    hashing_.store(Hashing::kDone, std::memory_order_release);
+  }
+  while (hashing_.load(std::memory_order_acquire) != Hashing::kDone) std::this_thread::yield();
+  return hash_;
+}
+
+Digest hash_of(const Ref& ref) {
+  const Page* page = ref.unsaved();
+  return page != nullptr ? page->hash() : ref.hash;
+}
+
+void PageHandle::release(const Page* page) {
+  if (page->holders_.fetch_sub(1, std::memory_order_acq_rel) == 1) PagePool::give_back(page);
+}
+
+}  // namespace tidemark

@@ -1,0 +1,18 @@
+// The process's page memory. Pages are made on one thread and freed on another, which makes malloc's
+// per-thread arenas each grow to their own peak; one pool grows only to the peak of the sum.
+#pragma once
+
+#include "page/page.h"
+
+namespace tidemark {
+
+class PagePool {
+ public:
+  // A page with one holder and an undefined image.
+  static Page* take(uint32_t page_size);
+  static void give_back(const Page* page);
+  // Makes a page that only the caller holds as if it had just been taken.
+  static Page* renew(Page* page) { return new (page) Page(page->size_); }
+};
+
+}  // namespace tidemark

@@ -1,0 +1,1 @@
+tidemark_layer(store tidemark_page tidemark_io)

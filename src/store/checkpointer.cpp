@@ -1,0 +1,146 @@
+#include "store/checkpointer.h"
+
+#include "page/page_image.h"
+#include "store/tree/inspector.h"
+
+namespace tidemark {
+
+Checkpointer::Checkpointer(Parts parts, Manifest manifest)
+    : parts_(std::move(parts)),
+      manifest_(std::move(manifest)),
+      last_begun_(parts_.environment.clock.now()),
+      log_start_(manifest_.log_start),
+      used_places_(manifest_.used.size()) {}
+
+uint64_t Checkpointer::unsaved_bytes() const {
+  return parts_.tip.unsaved_pages() * parts_.file.geometry().page_size;
+}
+
+uint64_t Checkpointer::log_bytes() const {
+  const LogOffset start = log_start_;
+  return parts_.log.end() - start;
+}
+
+bool Checkpointer::due() const {
+  const StoreOptions& options = parts_.options;
+  return running() ||
+         (has_work() && (hurried_ || unsaved_bytes() >= options.cache_bytes / 2 ||
+                         log_bytes() >= options.checkpoint_log_bytes ||
+                         parts_.environment.clock.now() - last_begun_ >= options.checkpoint_interval));
+}
+
+void Checkpointer::step() {
+  parts_.health.require_sound();
+  if (settling_) {
+    const auto lock = parts_.tip.lock();
+    settling_ = !parts_.tip.settle(parts_.options.pages_per_checkpoint_step);
+  } else if (!run_) {
+    begin();
+  } else if (!run_->stack.empty()) {
+    write_pages();
+  } else {
+    finish();
+  }
+}
+
+void Checkpointer::begin() {
+  hurried_ = false;
+  last_begun_ = parts_.environment.clock.now();
+  const auto lock = parts_.tip.lock();
+  run_ = std::make_unique<Run>(parts_.tip.begin_checkpoint(), parts_.ids.capture(), parts_.log.end(),
+                               parts_.tip.changes(), PageSink(parts_.file), std::vector<Visit>());
+  if (const Page* root = run_->tree.snapshot->root().unsaved()) run_->stack.push_back({root, 0});
+}
+
+void Checkpointer::write_pages() {
+  std::vector<Visit>& stack = run_->stack;
+  for (size_t written = 0; !stack.empty() && written < parts_.options.pages_per_checkpoint_step;) {
+    const Page* page = stack.back().page;
+    if (stack.back().next_ref < page->ref_count()) {
+      if (const Page* child = page->ref(stack.back().next_ref++).unsaved()) stack.push_back({child, 0});
+      continue;
+    }
+    if (page->saved_where == 0) page->saved_where = run_->sink.add(*page);
+    static_cast<void>(page->hash());
+    stack.pop_back();
+    ++written;
+  }
+  // Syncing as it goes keeps the disk's queue short, so that the log's syncs do not wait behind it.
+  run_->sink.flush();
+  parts_.file.sync();
+}
+
+void Checkpointer::finish() {
+  run_->sink.flush();
+  parts_.file.sync();
+  parts_.log.sync();
+  Manifest next = manifest_;
+  next.label = run_->tree.snapshot->label();
+  next.root = saved_ref(run_->tree.snapshot->root());
+  next.log_start = run_->log_end;
+  next.commit_ids = parts_.ids.save(run_->ids);
+  next.leaked |= run_->tree.leaked;
+  replace_manifest(std::move(next), run_->sink.places(), run_->tree.dropped);
+  {
+    const auto lock = parts_.tip.lock();
+    parts_.tip.end_checkpoint(run_->tree);
+  }
+  saved_changes_ = run_->changes;
+  last_pages_written_ = run_->sink.places().size();
+  run_.reset();
+  settling_ = true;
+  parts_.log.trim(manifest_.log_start);
+  parts_.ids.trim(manifest_.commit_ids);
+}
+
+// Adds to `dropped` the places that damage had hidden, once the whole tree can be walked again.
+void Checkpointer::replace_manifest(Manifest next, const PlaceSet& added, std::vector<DroppedPage>& dropped) {
+  ++next.sequence;
+  for (const DroppedPage& page : dropped) next.used.erase(page.ref().place(), page.ref().copies());
+  next.used.insert(added);
+  PlaceSet lost;
+  if (next.leaked) {
+    try {
+      const PlaceSet reachable = reachable_places(parts_.file, next.root);
+      lost = std::exchange(next.used, reachable);
+      lost.erase(reachable);
+      next.leaked = false;
+    } catch (const Error&) {  // NOLINT(bugprone-empty-catch): tried again at the next checkpoint
+    }
+  }
+  write_manifest(parts_.environment.disk, parts_.health, parts_.directory, next);
+  manifest_ = std::move(next);
+  lost.for_each_run([&](Place first, uint64_t count) {
+    for (Place place = first; place < first + count; ++place) dropped.push_back({0, place});
+  });
+  log_start_ = manifest_.log_start;
+  used_places_ = manifest_.used.size();
+  ++completed_;
+}
+
+void Checkpointer::adopt_staged(const Target& target, const PlaceSet& places, const TreeChange& change) {
+  TIDEMARK_CHECK(!has_work());
+  Manifest next = manifest_;
+  next.label = target.label;
+  next.root = target.root;
+  next.commit_ids.start = next.commit_ids.end;
+  next.leaked |= change.leaked();
+  std::vector<DroppedPage> dropped = change.dropped();
+  replace_manifest(std::move(next), places, dropped);
+  const auto lock = parts_.tip.lock();
+  parts_.ids.clear();
+  parts_.tip.advance_saved(target.root, target.label, dropped);
+  saved_changes_ = parts_.tip.changes();
+  last_begun_ = parts_.environment.clock.now();
+}
+
+void Checkpointer::shrink_file() {
+  const bool idle = parts_.environment.clock.now() - last_begun_ >= 2 * parts_.options.checkpoint_interval;
+  parts_.file.shrink(idle ? 0 : last_pages_written_ + last_pages_written_ / 4);
+}
+
+std::vector<DroppedPage> Checkpointer::places_dropped() const {
+  return run_ ? run_->tree.dropped : std::vector<DroppedPage>();
+}
+
+}  // namespace tidemark

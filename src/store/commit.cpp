@@ -1,0 +1,43 @@
+#include "store/commit.h"
+
+#include "page/geometry.h"
+
+namespace tidemark {
+
+void Commit::add(const Operation& operation) {
+  using Kind = Operation::Kind;
+  if (operation.kind == Kind::kEraseRange) {
+    const size_t longest = std::max(operation.key.size(), operation.value.size());
+    // One byte more than a key, so that a bound can lie just past any key.
+    if (longest > kMaxKeyBytes + 1) {
+      fail(Code::kInvalid, "a range's bound has {} bytes; the limit is {}", longest, kMaxKeyBytes + 1);
+    }
+  } else if (operation.key.empty() || operation.key.size() > kMaxKeyBytes) {
+    fail(Code::kInvalid, "a key has {} bytes; it must have 1 to {}", operation.key.size(), kMaxKeyBytes);
+  } else if (operation.value.size() > kMaxValueBytes) {
+    fail(Code::kInvalid, "a value has {} bytes; the limit is 16 MiB", operation.value.size());
+  }
+  const size_t bytes = std::max<size_t>(operation.key.size() + operation.value.size(), 1);
+  if (payload_bytes_ + bytes > kMaxCommitBytes) {
+    fail(Code::kInvalid, "the commit is over the limit of 64 MiB; split it");
+  }
+  payload_bytes_ += bytes;
+  has_conditions_ |= operation.kind == Kind::kRequire || operation.kind == Kind::kRequireAbsent;
+  constexpr size_t kFraming = 8;
+  if (encoded_.capacity() < encoded_.size() + bytes + kFraming)
+    encoded_.reserve(encoded_.size() + bytes + kFraming);
+  put_fixed(encoded_, operation.kind);
+  put_sized(encoded_, operation.key);
+  put_sized(encoded_, operation.value);
+}
+
+void Commit::set_id(Bytes token) { id_ = load_fixed<CommitId>(bytes_of(sha256({token})).data()); }
+
+Operation read_operation(ByteReader& reader) {
+  const auto kind = reader.fixed<Operation::Kind>();
+  if (kind > Operation::Kind::kRequireAbsent) fail(Code::kCorrupt, "a commit has an unknown operation");
+  const Bytes key = reader.sized();
+  return {kind, key, reader.sized()};
+}
+
+}  // namespace tidemark

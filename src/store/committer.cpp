@@ -1,0 +1,179 @@
+#include "store/committer.h"
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "store/conditions.h"
+#include "store/tree/inspector.h"
+#include "store/tree/tree_builder.h"
+
+namespace tidemark {
+
+void require_forward(const Label& from, const Label& to) {
+  if (to.version < from.version || to.version >= kVersionLimit) {
+    fail(Code::kInvalid, "a store at version {} cannot move to version {}", from.version, to.version);
+  }
+}
+
+void Committer::apply(TreeEditor& editor, Bytes operations, std::string& erased) const {
+  for (ByteReader reader(operations); !reader.done();) {
+    const auto [kind, key, value] = read_operation(reader);
+    if (kind == Operation::Kind::kPut) {
+      if (const size_t limit = file_.geometry().max_key(); key.empty() || key.size() > limit) {
+        fail(Code::kInvalid, "a key has {} bytes; with this page size it must have 1 to {}", key.size(),
+             limit);
+      }
+      editor.put(key, value);
+    } else if (kind == Operation::Kind::kErase) {
+      erased.push_back(editor.erase(key) ? '1' : '0');
+    } else if (kind == Operation::Kind::kEraseRange) {
+      editor.erase_range({std::string(key), std::string(value)});
+    }
+  }
+}
+
+std::vector<CommitResult> Committer::commit(std::span<const Commit> commits, uint64_t time_ms) {
+  std::vector<CommitResult> results(commits.size());
+  std::vector<bool> refused(commits.size());
+  const auto lock = tip_.lock();
+  while (!try_commit(commits, time_ms, results, refused)) {
+  }
+  return results;
+}
+
+// A commit that fails half way has altered pages that it shares with the others. It is marked as refused, and
+// the caller starts again without it.
+bool Committer::try_commit(std::span<const Commit> commits, uint64_t time_ms,
+                           std::vector<CommitResult>& results, std::vector<bool>& refused) {
+  TreeChange change(file_, tip_.next_generation());
+  TreeEditor editor(file_, change, tip_.snapshot()->root());
+  Label label = tip_.snapshot()->label();
+  std::vector<CommitIds::Entry> new_ids;
+  boost::unordered_flat_map<CommitId, Version> batch_ids;
+  std::string record;
+  size_t bytes = 0;
+  for (const Commit& commit : commits) bytes += commit.encoded().size() + sizeof(CommitId) + 8;
+  record.reserve(bytes + 32);
+  put_fixed(record, Record::kCommits);
+  put_fixed(record, label.version + 1);
+  put_fixed(record, time_ms);
+
+  for (size_t i = 0; i < commits.size(); ++i) {
+    if (refused[i]) continue;
+    const Commit& commit = commits[i];
+    CommitResult& result = results[i] = {};
+    const auto& id = commit.id();
+    if (id) {
+      const auto earlier = batch_ids.find(*id);
+      result.version = earlier != batch_ids.end() ? earlier->second : ids_.find(*id).value_or(0);
+      if (result.version != 0) continue;
+    }
+    try {
+      result.error = check_conditions(commit, editor.reader());
+      if (result.error) continue;
+      editor.set_version(label.version + 1);
+      apply(editor, commit.encoded(), result.erased);
+    } catch (const Error& error) {
+      result = {.error = error};
+      refused[i] = true;
+      return false;
+    }
+    result.version = ++label.version;
+    put_sized(record, id ? bytes_of(*id) : Bytes());
+    put_sized(record, commit.encoded());
+    if (id) {
+      batch_ids.emplace(*id, result.version);
+      new_ids.push_back({*id, result.version});
+    }
+  }
+  if (label.version == tip_.snapshot()->version()) return true;
+  require_forward(tip_.snapshot()->label(), label);
+  log_.append(record);
+  label.commit_time_ms = time_ms;
+  for (const auto& entry : new_ids) ids_.remember(entry);
+  tip_.advance(change, editor.root(), label);
+  return true;
+}
+
+void Committer::replay_commits(ByteReader& reader) {
+  TreeChange change(file_, tip_.next_generation());
+  TreeEditor editor(file_, change, tip_.snapshot()->root());
+  Label label = tip_.snapshot()->label();
+  if (const auto first = reader.fixed<Version>(); first != label.version + 1) {
+    fail(Code::kCorrupt, "the log goes on at version {}, but the data is at version {}", first,
+         label.version);
+  }
+  label.commit_time_ms = reader.fixed<uint64_t>();
+  std::vector<CommitIds::Entry> new_ids;
+  for (std::string erased; !reader.done(); erased.clear()) {
+    editor.set_version(++label.version);
+    if (ByteReader id(reader.sized()); !id.done()) new_ids.push_back({id.fixed<CommitId>(), label.version});
+    apply(editor, reader.sized(), erased);
+  }
+  for (const auto& entry : new_ids) ids_.remember(entry);
+  tip_.advance(change, editor.root(), label);
+}
+
+void Committer::advance_by_draft(const Build& build, std::optional<Bytes> payload) {
+  TreeChange change(file_, tip_.next_generation());
+  MemoryDraft draft(*tip_.snapshot(), change);
+  const Target target = build(draft);
+  require_forward(tip_.snapshot()->label(), target.label);
+  draft.finish(target.root);
+  if (payload) log_.append(std::string(bytes_of(Record::kStep)).append(*payload));
+  tip_.advance(change, target.root, target.label);
+}
+
+void Committer::apply_step(Bytes payload, const Build& build) {
+  const auto lock = tip_.lock();
+  advance_by_draft(build, payload);
+  ids_.clear();
+}
+
+void Committer::graft(const Damage& damage, const std::function<Ref(Draft&)>& build) {
+  const auto lock = tip_.lock();
+  advance_by_draft(
+      [&](Draft& draft) { return Target{graft_subtree(draft, damage, build(draft)), draft.base().label()}; },
+      std::nullopt);
+}
+
+void Committer::advance_label(const Label& label) {
+  TreeChange change(file_, tip_.next_generation());
+  tip_.advance(change, Ref(tip_.snapshot()->root()), label);
+}
+
+void Committer::relabel(const Label& label) {
+  const auto lock = tip_.lock();
+  require_forward(tip_.snapshot()->label(), label);
+  std::string record(bytes_of(Record::kLabel));
+  write_label(record, label);
+  log_.append(record);
+  advance_label(label);
+}
+
+void Committer::replay(Bytes record, const StoreOptions& options) {
+  const auto lock = tip_.lock();
+  ByteReader reader(record);
+  switch (reader.fixed<Record>()) {
+    case Record::kCommits:
+      replay_commits(reader);
+      break;
+    case Record::kStep:
+      if (!options.replay_step)
+        fail(Code::kInvalid, "the log holds a follower's steps; open it as a follower");
+      advance_by_draft([&](Draft& draft) { return options.replay_step(draft, reader.rest()); }, std::nullopt);
+      ids_.clear();
+      break;
+    case Record::kLabel: {
+      const Label label = read_label(reader);
+      require_forward(tip_.snapshot()->label(), label);
+      advance_label(label);
+      break;
+    }
+    default:
+      fail(Code::kCorrupt, "the log holds a record of an unknown kind");
+  }
+  // Nobody reads yet, and an older snapshot would keep every page that the replay replaces.
+  tip_.publish(tip_.state());
+}
+
+}  // namespace tidemark

@@ -1,0 +1,43 @@
+// Moves the tip, logs each move first, and makes the same moves again from the log. Thread-safe.
+#pragma once
+
+#include "store/commit_ids.h"
+#include "store/store.h"
+#include "store/tip.h"
+#include "store/tree/tree_editor.h"
+
+namespace tidemark {
+
+class Committer {
+ public:
+  using Build = std::function<Target(Draft&)>;
+
+  Committer(PageFile& file, Tip& tip, Log& log, CommitIds& ids)
+      : file_(file), tip_(tip), log_(log), ids_(ids) {}
+
+  std::vector<CommitResult> commit(std::span<const Commit> commits, uint64_t time_ms);
+  void apply_step(Bytes payload, const Build& build);
+  void relabel(const Label& label);
+  void graft(const Damage& damage, const std::function<Ref(Draft&)>& build);
+  void replay(Bytes record, const StoreOptions& options);
+
+ private:
+  enum class Record : uint8_t { kCommits = 1, kStep = 2, kLabel = 3 };
+
+  bool try_commit(std::span<const Commit> commits, uint64_t time_ms, std::vector<CommitResult>& results,
+                  std::vector<bool>& refused);
+  void apply(TreeEditor& editor, Bytes operations, std::string& erased) const;
+  void replay_commits(ByteReader& reader);
+  void advance_by_draft(const Build& build, std::optional<Bytes> payload);
+  void advance_label(const Label& label);
+
+  PageFile& file_;
+  Tip& tip_;
+  Log& log_;
+  CommitIds& ids_;
+};
+
+// Throws kInvalid unless a store at `from` may move to `to`.
+void require_forward(const Label& from, const Label& to);
+
+}  // namespace tidemark

@@ -1,0 +1,17 @@
+// The files that make up a store, and their creation and removal.
+#pragma once
+
+#include "io/environment.h"
+#include "store/snapshot.h"
+
+namespace tidemark {
+
+constexpr const char* kDataFile = "data";
+constexpr const char* kLogStem = "log";
+constexpr const char* kCommitIdsStem = "ids";
+constexpr const char* kStagingFile = "staging";
+
+// Opens the data file and takes the directory's lock. Throws kInvalid if there is no store, or it is in use.
+std::unique_ptr<File> lock_store(Disk& disk, const Path& directory);
+
+}  // namespace tidemark

@@ -1,0 +1,182 @@
+#include "store/disk/log.h"
+
+#include <algorithm>
+#include <charconv>
+
+#include "base/hash.h"
+#include "page/geometry.h"
+
+namespace tidemark {
+namespace {
+
+constexpr size_t kAlignment = 8;
+constexpr size_t kMaxPayloadBytes = size_t{1} << 30;
+// A sync that overwrites is twice as fast as one that grows the file, so the file is grown ahead with zeros.
+constexpr uint64_t kGrowthBytes = uint64_t{256} << 10;
+
+size_t aligned(size_t bytes) { return (bytes + kAlignment - 1) / kAlignment * kAlignment; }
+
+}  // namespace
+
+Log::Log(Disk& disk, Health& health, Path stem, uint32_t salt, uint64_t segment_bytes)
+    : disk_(disk), health_(health), stem_(std::move(stem)), salt_(salt), segment_bytes_(segment_bytes) {
+  for (const std::string& name : disk_.list(stem_.parent_path())) {
+    LogOffset start = 0;
+    std::from_chars(name.data() + name.rfind('.') + 1, name.data() + name.size(), start, 16);
+    if (segment_path(stem_, start).filename() == name) segments_.push_back(start);
+  }
+}
+
+Path Log::segment_path(const Path& stem, LogOffset start) {
+  return Path(stem) += fmt::format(".{:016x}", start);
+}
+
+uint32_t Log::checksum(const RecordHeader& header, LogOffset offset) const {
+  return crc32c(bytes_of(header).substr(sizeof header.checksum), crc32c(bytes_of(offset), salt_));
+}
+
+std::optional<Log::RecordHeader> Log::header_at(Bytes rest, LogOffset offset) const {
+  if (rest.size() < sizeof(RecordHeader)) return std::nullopt;
+  const auto header = load_fixed<RecordHeader>(rest.data());
+  if (header.tree_format == 0 || header.checksum != checksum(header, offset)) return std::nullopt;
+  return header;
+}
+
+void Log::replay(LogOffset start, std::optional<LogOffset> stop, const std::function<void(Bytes)>& visit) {
+  end_ = synced_ = start;
+  if (start == stop) return;
+  auto segment = std::ranges::upper_bound(segments_, start);
+  if (segment == segments_.begin()) fail(Code::kCorrupt, "a file of {}.* is missing", stem_.string());
+  for (--segment; end_ != stop; ++segment) {
+    const std::string content = read_file(disk_, segment_path(stem_, *segment));
+    const auto rest = [&] {
+      return Bytes(content).substr(std::min<uint64_t>(end_ - *segment, content.size()));
+    };
+    replay_segment(rest(), stop.value_or(UINT64_MAX), visit);
+    const bool last = segment + 1 == segments_.end();
+    if (last && !stop) {
+      require_torn_tail(rest());
+      return;
+    }
+    if (end_ != stop && (last || segment[1] != end_)) {
+      fail(Code::kCorrupt, "{} is damaged at byte {}, or the file after it is missing",
+           segment_path(stem_, *segment).string(), end_ - *segment);
+    }
+  }
+}
+
+void Log::replay_segment(Bytes rest, LogOffset stop, const std::function<void(Bytes)>& visit) {
+  while (end_ < stop) {
+    const auto header = header_at(rest, end_);
+    if (!header) return;
+    const size_t size = aligned(sizeof(RecordHeader) + header->payload_bytes);
+    const Bytes payload = rest.substr(sizeof(RecordHeader), header->payload_bytes);
+    if (size > rest.size() || crc32c(payload) != header->payload_checksum) return;
+    if (header->tree_format != kTreeFormat) {
+      fail(Code::kInvalid,
+           "the log needs tree format {}, and this program has {}; use the release that wrote it",
+           header->tree_format, kTreeFormat);
+    }
+    visit(payload);
+    synced_ = std::max<LogOffset>(synced_, header->synced);
+    end_ += size;
+    rest.remove_prefix(size);
+  }
+}
+
+// Unsynced sectors land in any order, so sound records may follow a hole. Only one that was written after the
+// hole had been synced shows damage.
+void Log::require_torn_tail(Bytes rest) const {
+  for (size_t skipped = 0; skipped < rest.size(); skipped += kAlignment) {
+    if (const auto header = header_at(rest.substr(skipped), end_ + skipped);
+        header && header->synced > end_) {
+      fail(Code::kCorrupt, "{} is damaged at byte {}, in a record that had been synced",
+           segment_path(stem_, segments_.back()).string(), end_ - segments_.back());
+    }
+  }
+}
+
+void Log::resume() {
+  health_.insist([&] {
+    for (; !segments_.empty() && segments_.back() > end_; segments_.pop_back()) {
+      disk_.remove(segment_path(stem_, segments_.back()));
+      disk_.sync_directory(stem_.parent_path());
+    }
+    if (segments_.empty()) return;
+    file_ = disk_.open(segment_path(stem_, segments_.back()), Open::kExisting);
+    file_start_ = segments_.back();
+    file_bytes_ = end_ - file_start_;
+    // After a failed sync the kernel can show bytes that it will never write, unless they are written again.
+    const uint64_t proven = std::max<LogOffset>(synced_, file_start_) - file_start_;
+    std::string unproven(file_bytes_ - proven, '\0');
+    file_->read(proven, unproven);
+    if (!unproven.empty()) file_->write(proven, unproven);
+    file_->truncate(file_bytes_);
+    file_->sync();
+  });
+  synced_ = end_.load();
+}
+
+void Log::begin_segment() {
+  sync();
+  std::unique_ptr<File> file;
+  health_.attempt(Health::Writer::kLog, [&] { file = disk_.open(segment_path(stem_, end_), Open::kCreate); });
+  health_.insist([&] { disk_.sync_directory(stem_.parent_path()); });
+  const std::scoped_lock lock(sync_mutex_, segments_mutex_);
+  file_ = std::move(file);
+  file_start_ = end_;
+  file_bytes_ = 0;
+  segments_.push_back(file_start_);
+}
+
+void Log::append(Bytes payload) {
+  if (payload.size() > kMaxPayloadBytes) fail(Code::kInvalid, "more than 1 GiB was given to the log at once");
+  if (!file_ || end_ - file_start_ >= segment_bytes_) begin_segment();
+  RecordHeader header{0, kTreeFormat, crc32c(payload), static_cast<uint32_t>(payload.size()), synced_};
+  header.checksum = checksum(header, end_);
+  const size_t size = aligned(sizeof header + payload.size());
+  const uint64_t growth = std::min(kGrowthBytes, segment_bytes_ / 4);
+  const bool grows = end_ - file_start_ + size > file_bytes_ && size < growth / 4;
+  record_.assign(bytes_of(header)).append(payload).resize(size + (grows ? growth : 0));
+  write_record();
+  end_ += size;
+  if (record_.capacity() > segment_bytes_) std::string().swap(record_);
+}
+
+void Log::write_record() {
+  const uint64_t offset = end_ - file_start_;
+  try {
+    health_.attempt(Health::Writer::kLog, [&] { file_->write(offset, record_); });
+  } catch (const Error&) {
+    // The record may be whole even so, and must not come back after it was reported as refused.
+    const std::lock_guard lock(sync_mutex_);
+    health_.insist([&] {
+      file_->truncate(offset);
+      file_->sync();
+    });
+    file_bytes_ = offset;
+    throw;
+  }
+  file_bytes_ = std::max<uint64_t>(file_bytes_, offset + record_.size());
+}
+
+void Log::sync() {
+  const std::lock_guard lock(sync_mutex_);
+  const LogOffset end = end_;
+  if (end == synced_) return;
+  health_.insist([&] { file_->sync(); });
+  synced_ = end;
+}
+
+void Log::trim(LogOffset start) {
+  std::unique_lock lock(segments_mutex_);
+  while (segments_.size() > 1 && segments_[1] <= start) {
+    const Path path = segment_path(stem_, segments_.front());
+    segments_.pop_front();
+    lock.unlock();
+    health_.insist([&] { disk_.remove(path); });
+    lock.lock();
+  }
+}
+
+}  // namespace tidemark

@@ -1,0 +1,70 @@
+// An append-only sequence of checksummed records, in files named after the offset at which each begins.
+// One thread appends at a time; sync() and trim() may run beside it.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <optional>
+
+#include "io/disk.h"
+#include "store/disk/health.h"
+
+namespace tidemark {
+
+using LogOffset = uint64_t;
+
+class Log {
+ public:
+  // Its files are `stem`.<offset>. The salt keeps a user's bytes from ever passing for a record.
+  Log(Disk& disk, Health& health, Path stem, uint32_t salt, uint64_t segment_bytes);
+
+  // Visits the records from `start`, up to `stop` if given, and leaves end() after the last one that was
+  // visited without an exception. Throws kCorrupt if records that had been synced are missing.
+  void replay(LogOffset start, std::optional<LogOffset> stop, const std::function<void(Bytes)>& visit);
+  // Drops all that follows end(), and makes all before it durable. Call once, after replay().
+  void resume();
+
+  // If it throws kNoSpace, the record is not in the log.
+  void append(Bytes payload);
+  // Makes durable all that was appended before the call.
+  void sync();
+  // Removes the files that hold nothing from `start` on.
+  void trim(LogOffset start);
+
+  [[nodiscard]] LogOffset end() const { return end_; }
+  static Path segment_path(const Path& stem, LogOffset start);
+
+ private:
+  struct RecordHeader {
+    uint32_t checksum;  // of the salt, the record's offset and the fields below
+    uint32_t tree_format;
+    uint32_t payload_checksum;
+    uint32_t payload_bytes;
+    LogOffset synced;  // how much of the log was durable when this was written
+  };
+
+  [[nodiscard]] uint32_t checksum(const RecordHeader& header, LogOffset offset) const;
+  [[nodiscard]] std::optional<RecordHeader> header_at(Bytes rest, LogOffset offset) const;
+  void replay_segment(Bytes rest, LogOffset stop, const std::function<void(Bytes)>& visit);
+  void require_torn_tail(Bytes rest) const;
+  void begin_segment();
+  void write_record();
+
+  Disk& disk_;
+  Health& health_;
+  Path stem_;
+  uint32_t salt_;
+  uint64_t segment_bytes_;
+
+  std::mutex sync_mutex_;       // also held to change file_
+  std::unique_ptr<File> file_;  // the last segment, if there is one
+  LogOffset file_start_ = 0;
+  uint64_t file_bytes_ = 0;
+  std::mutex segments_mutex_;
+  std::deque<LogOffset> segments_;
+  std::atomic<LogOffset> end_ = 0;
+  std::atomic<LogOffset> synced_ = 0;
+  std::string record_;
+};
+
+}  // namespace tidemark

@@ -1,0 +1,116 @@
+#include "store/disk/manifest.h"
+
+#include "store/disk/sealed_file.h"
+
+namespace tidemark {
+namespace {
+
+constexpr Bytes kMagic = "TIDEHEAD";
+constexpr std::array kCopies{"header.0", "header.1"};
+
+std::string encode(const Manifest& manifest) {
+  std::string out;
+  put_fixed(out, kTreeFormat);
+  put_fixed(out, manifest.sequence);
+  put_fixed(out, manifest.geometry.page_size);
+  put_fixed(out, manifest.log_salt);
+  write_label(out, manifest.label);
+  put_fixed(out, manifest.root);
+  put_fixed(out, manifest.log_start);
+  put_fixed(out, manifest.commit_ids);
+  put_fixed(out, static_cast<uint8_t>(manifest.leaked));
+  manifest.used.write(out);
+  return seal_content(kMagic, out);
+}
+
+Manifest decode(Bytes content) {
+  ByteReader reader(content);
+  if (const auto format = reader.fixed<uint32_t>(); format != kTreeFormat) {
+    fail(Code::kInvalid, "the data has tree format {}, and this program reads format {}; use a newer release",
+         format, kTreeFormat);
+  }
+  Manifest manifest;
+  manifest.sequence = reader.fixed<uint64_t>();
+  manifest.geometry.page_size = reader.fixed<uint32_t>();
+  manifest.log_salt = reader.fixed<uint32_t>();
+  manifest.label = read_label(reader);
+  manifest.root = reader.fixed<Ref>();
+  manifest.log_start = reader.fixed<LogOffset>();
+  manifest.commit_ids = reader.fixed<LogSpan>();
+  manifest.leaked = reader.fixed<uint8_t>() != 0;
+  manifest.used = PlaceSet::read(reader);
+  if (!manifest.geometry.valid() || (manifest.root.where & Ref::kInMemory) != 0) {
+    fail(Code::kCorrupt, "the header holds impossible values");
+  }
+  return manifest;
+}
+
+}  // namespace
+
+void write_label(std::string& out, const Label& label) {
+  put_fixed(out, label.version);
+  put_fixed(out, label.commit_time_ms);
+  put_fixed(out, label.restore_id);
+  put_sized(out, *label.annex);
+}
+
+Label read_label(ByteReader& reader) {
+  Label label;
+  label.version = reader.fixed<Version>();
+  label.commit_time_ms = reader.fixed<uint64_t>();
+  label.restore_id = reader.fixed<uint64_t>();
+  label.annex = std::make_shared<const std::string>(reader.sized());
+  return label;
+}
+
+bool has_manifest(Disk& disk, const Path& directory) {
+  return std::ranges::any_of(kCopies, [&](const char* name) { return disk.exists(directory / name); });
+}
+
+Manifest recover_manifest(Disk& disk, Health& health, const Path& directory) {
+  std::optional<Manifest> newest;
+  size_t agreeing = 0;
+  for (const char* name : kCopies) {
+    const auto content = read_sealed(disk, directory / name, kMagic);
+    if (!content) continue;
+    Manifest copy = decode(*content);
+    if (newest && copy.sequence == newest->sequence) ++agreeing;
+    if (newest && copy.sequence <= newest->sequence) continue;
+    newest = std::move(copy);
+    agreeing = 1;
+  }
+  if (!newest) {
+    fail(Code::kCorrupt,
+         "both headers in {} are damaged; restore it from a backup, or empty it if it is a follower's",
+         directory.string());
+  }
+  // The last process may have died between a rename and this sync.
+  disk.sync_directory(directory);
+  try {
+    if (agreeing != kCopies.size()) write_manifest(disk, health, directory, *newest);
+  } catch (const Error& error) {
+    if (error.code() != Code::kNoSpace) throw;
+    health.forget_full(Health::Writer::kPages);
+  }
+  return std::move(*newest);
+}
+
+void write_manifest(Disk& disk, Health& health, const Path& directory, const Manifest& manifest) {
+  const std::string content = encode(manifest);
+  const auto temporary = [&](const char* name) { return (directory / name) += ".new"; };
+  for (const char* name : kCopies) {
+    std::unique_ptr<File> file;
+    health.attempt(Health::Writer::kPages, [&] {
+      disk.remove(temporary(name));
+      file = disk.open(temporary(name), Open::kCreate);
+      file->write(0, content);
+    });
+    health.insist([&] { file->sync(); });
+  }
+  health.insist([&] {
+    for (const char* name : kCopies) disk.rename(temporary(name), directory / name);
+    disk.sync_directory(directory);
+  });
+}
+
+}  // namespace tidemark

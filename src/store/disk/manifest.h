@@ -1,0 +1,38 @@
+// The durable header: what recovery starts from. It is kept twice, and each copy is replaced atomically, so a
+// bad copy is always damage and the other then holds the same state.
+#pragma once
+
+#include "store/disk/log.h"
+#include "store/disk/place_set.h"
+#include "store/snapshot.h"
+
+namespace tidemark {
+
+struct LogSpan {
+  LogOffset start = 0;
+  LogOffset end = 0;
+};
+
+struct Manifest {
+  uint64_t sequence = 0;
+  Geometry geometry;
+  uint32_t log_salt = 0;
+  Label label;
+  Ref root;
+  LogOffset log_start = 0;
+  LogSpan commit_ids;
+  // Pages below a damaged one were dropped without being found, so `used` may have too many places.
+  bool leaked = false;
+  PlaceSet used;
+};
+
+bool has_manifest(Disk& disk, const Path& directory);
+// Also makes what it returns durable in both copies, if there is room.
+Manifest recover_manifest(Disk& disk, Health& health, const Path& directory);
+// If it throws kNoSpace, both copies are as before.
+void write_manifest(Disk& disk, Health& health, const Path& directory, const Manifest& manifest);
+
+void write_label(std::string& out, const Label& label);
+Label read_label(ByteReader& reader);
+
+}  // namespace tidemark

@@ -1,0 +1,65 @@
+#include "store/disk/page_cache.h"
+
+#include <algorithm>
+
+namespace tidemark {
+
+PageCache::PageCache(size_t capacity_pages)
+    : capacity_(capacity_pages), shards_(std::clamp<size_t>(capacity_pages / 512, 1, 128)) {
+  reserve(0);
+}
+
+PageHandle PageCache::find(Place place) {
+  Shard& shard = shard_of(place);
+  const std::lock_guard lock(shard.mutex);
+  const auto found = shard.index.find(place);
+  return found == shard.index.end() ? PageHandle() : shard.slots[found->second].page;
+}
+
+void PageCache::insert(Place place, PageHandle page) {
+  Shard& shard = shard_of(place);
+  const std::lock_guard lock(shard.mutex);
+  if (shard.index.contains(place)) return;
+  shrink(shard, shard_limit_ - 1);
+  shard.index.emplace(place, static_cast<uint32_t>(shard.slots.size()));
+  shard.slots.push_back({place, std::move(page)});
+  ++size_;
+}
+
+void PageCache::erase(Place place) {
+  Shard& shard = shard_of(place);
+  const std::lock_guard lock(shard.mutex);
+  if (const auto found = shard.index.find(place); found != shard.index.end()) remove(shard, found->second);
+}
+
+void PageCache::reserve(size_t pages) {
+  // Some room always stays, so that the upper levels are not read again for every key.
+  const size_t available = std::max(capacity_ - std::min(pages, capacity_), capacity_ / 16);
+  const size_t limit = std::max<size_t>(available / shards_.size(), 1);
+  if (shard_limit_.exchange(limit) <= limit || size_ <= limit * shards_.size() + capacity_ / 256) return;
+  for (Shard& shard : shards_) {
+    const std::lock_guard lock(shard.mutex);
+    shrink(shard, limit);
+  }
+}
+
+void PageCache::remove(Shard& shard, size_t slot) {
+  shard.index.erase(shard.slots[slot].place);
+  if (slot + 1 != shard.slots.size()) {
+    shard.slots[slot] = std::move(shard.slots.back());
+    shard.index[shard.slots[slot].place] = static_cast<uint32_t>(slot);
+  }
+  shard.slots.pop_back();
+  --size_;
+}
+
+void PageCache::shrink(Shard& shard, size_t pages) {
+  while (shard.slots.size() > pages) {
+    if (++shard.hand >= shard.slots.size()) shard.hand = 0;
+    if (!shard.slots[shard.hand].page->recently_used.exchange(false, std::memory_order_relaxed)) {
+      remove(shard, shard.hand);
+    }
+  }
+}
+
+}  // namespace tidemark

@@ -1,0 +1,75 @@
+#include "store/lifetimes.h"
+
+#include <algorithm>
+
+namespace tidemark {
+
+Lifetimes::~Lifetimes() {
+  collect();
+  TIDEMARK_CHECK(leases_.empty() && "a snapshot outlived its store");
+}
+
+std::shared_ptr<Lease> Lifetimes::lease(Generation generation, Version version) {
+  TIDEMARK_CHECK(leases_.empty() || leases_.back().version_ <= version);
+  const auto position = leases_.emplace(leases_.end(), generation, version);
+  return {&*position, [this, position](Lease*) {
+            const std::lock_guard lock(released_mutex_);
+            released_.push_back(position);
+          }};
+}
+
+void Lifetimes::retire_memory(const Page* page) {
+  leases_.back().pages_.push_back({page->maker, page});
+  held_pages_.store(held_pages_.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed);
+}
+
+void Lifetimes::retire_places(const std::vector<DroppedPage>& places, Generation generation) {
+  const auto holder = std::find_if(leases_.rbegin(), leases_.rend(),
+                                   [&](const Lease& lease) { return lease.generation_ < generation; });
+  held_places_ += places.size();
+  hand_over(holder == leases_.rend() ? nullptr : &*holder, places);
+}
+
+// A stored page does not record the generation that made it. Its birth version is a safe stand-in: no
+// snapshot of an earlier version can reach it.
+void Lifetimes::hand_over(Lease* holder, const std::vector<DroppedPage>& places) {
+  for (const DroppedPage& dead : places) {
+    if (holder != nullptr && dead.birth <= holder->version_) {
+      holder->places_.push_back(dead);
+    } else {
+      file_.release(dead.ref().place(), dead.ref().copies());
+      --held_places_;
+    }
+  }
+}
+
+void Lifetimes::collect() {
+  std::vector<Position> released;
+  {
+    const std::lock_guard lock(released_mutex_);
+    released.swap(released_);
+  }
+  for (const Position lease : released) {
+    Lease* older = lease == leases_.begin() ? nullptr : &*std::prev(lease);
+    uint64_t freed = 0;
+    for (const Lease::DeadPage& dead : lease->pages_) {
+      if (older != nullptr && dead.made <= older->generation_) {
+        older->pages_.push_back(dead);
+      } else {
+        PageHandle::release(dead.page);
+        ++freed;
+      }
+    }
+    held_pages_ -= freed;
+    hand_over(older, lease->places_);
+    leases_.erase(lease);
+  }
+}
+
+std::vector<DroppedPage> Lifetimes::all_held_places() const {
+  std::vector<DroppedPage> places;
+  for (const Lease& lease : leases_) places.insert(places.end(), lease.places_.begin(), lease.places_.end());
+  return places;
+}
+
+}  // namespace tidemark

@@ -1,0 +1,32 @@
+#include "store/snapshot.h"
+
+#include "store/tree/tree_reader.h"
+
+namespace tidemark {
+
+Snapshot::Snapshot(PageFile& file, const Ref& root, Label label, std::shared_ptr<Lease> lease)
+    : file_(file), root_(root), label_(std::move(label)), lease_(std::move(lease)) {}
+
+Snapshot::~Snapshot() = default;
+
+const PageSource& Snapshot::pages() const { return file_; }
+
+std::optional<std::string> Snapshot::get(Bytes key, Access access) const {
+  return TreeReader(file_, root_, access).get(key);
+}
+
+void Snapshot::scan(const KeyRange& range, Direction direction, const Visitor& visit, Access access) const {
+  TreeReader(file_, root_, access).scan(range, direction, visit);
+}
+
+bool Snapshot::warm(Bytes key, Access access) const {
+  try {
+    static_cast<void>(TreeReader(file_, root_, access).leaf_for(key));
+  } catch (const NotCached&) {
+    return false;
+  } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the commit will report it
+  }
+  return true;
+}
+
+}  // namespace tidemark

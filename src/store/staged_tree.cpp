@@ -1,0 +1,87 @@
+#include "store/staged_tree.h"
+
+#include "page/page_pool.h"
+#include "store/disk/sealed_file.h"
+
+namespace tidemark {
+namespace {
+
+constexpr Bytes kMagic = "TIDESTAG";
+
+// Durably, because the places that the file lists are about to be reused.
+void remove_note(const StagedTree::Home& home) {
+  home.health.insist([&] {
+    home.disk.remove(home.path);
+    home.disk.sync_directory(home.path.parent_path());
+  });
+}
+
+}  // namespace
+
+StagedTree::StagedTree(Home home, SnapshotPtr base, PlaceSet places, std::string progress)
+    : home_(std::move(home)),
+      base_(std::move(base)),
+      sink_(home_.file, std::move(places)),
+      builder_(*this,
+               [this](const auto& fill, Version birth) {
+                 Page* page = PagePool::take(geometry().page_size);
+                 const PageHandle owner = PageHandle::adopt(page);
+                 fill(*page);
+                 return Ref{birth, page->hash(), sink_.add(*page)};
+               }),
+      progress_(std::move(progress)) {
+  TIDEMARK_CHECK(base_->root().unsaved() == nullptr);
+  home_.file.take_all(sink_.places());
+}
+
+std::unique_ptr<StagedTree> StagedTree::resume(const Home& home, const SnapshotPtr& base) {
+  if (!home.disk.exists(home.path)) return nullptr;
+  if (const auto content = read_sealed(home.disk, home.path, kMagic)) {
+    ByteReader reader(*content);
+    if (reader.take(sizeof(Ref)) == bytes_of(base->root())) {
+      PlaceSet places = PlaceSet::read(reader);
+      return std::make_unique<StagedTree>(home, base, std::move(places), std::string(reader.rest()));
+    }
+  }
+  remove_note(home);
+  return nullptr;
+}
+
+PageHandle StagedTree::load(const Ref& ref, Access access) const {
+  if (ref.unsaved() == nullptr && sink_.is_pending(ref.place())) sink_.flush();
+  return home_.file.load(ref, access);
+}
+
+void StagedTree::save(Bytes progress) {
+  sink_.flush();
+  home_.file.sync();
+  std::string content(bytes_of(base_->root()));
+  places().write(content);
+  content.append(progress);
+  home_.health.attempt(Health::Writer::kPages,
+                       [&] { replace_file(home_.disk, home_.path, seal_content(kMagic, content)); });
+  progress_ = std::string(progress);
+}
+
+PlaceSet StagedTree::complete(const Ref& root, TreeChange& change) {
+  sink_.flush();
+  home_.file.sync();
+  PlaceSet kept;
+  drop_replaced(home_.file, base_->root(), root, change, [&](const Ref& ref) {
+    TIDEMARK_CHECK(ref.unsaved() == nullptr);
+    if (!places().contains(ref.place())) return false;
+    kept.insert(ref.place(), ref.copies());
+    return true;
+  });
+  return kept;
+}
+
+void StagedTree::remove(const PlaceSet& kept) {
+  remove_note(home_);
+  PlaceSet unused = places();
+  unused.erase(kept);
+  unused.for_each_run([&](Place first, uint64_t count) { home_.file.release(first, count); });
+  home_.health.forget_full(Health::Writer::kPages);
+}
+
+}  // namespace tidemark

@@ -1,0 +1,57 @@
+// A draft in free places of the data file. The durable header counts those places as free, so a crash leaks
+// none; the file `staging` lists the ones to keep for a resume.
+#pragma once
+
+#include "store/disk/page_sink.h"
+#include "store/tree/tree_builder.h"
+
+namespace tidemark {
+
+class StagedTree final : public Staging, private PageSource {
+ public:
+  struct Home {
+    Disk& disk;
+    Health& health;
+    PageFile& file;
+    Path path;
+  };
+
+  // The base must be saved, and must stay the tip's tree.
+  StagedTree(Home home, SnapshotPtr base, PlaceSet places = {}, std::string progress = {});
+  // The tree that was saved beside this base, if any. Removes the file of any other.
+  static std::unique_ptr<StagedTree> resume(const Home& home, const SnapshotPtr& base);
+
+  [[nodiscard]] const Snapshot& base() const override { return *base_; }
+  [[nodiscard]] const PageSource& pages() const override { return *this; }
+  Ref add_page(unsigned level, std::span<const Cell> cells, Version birth,
+               const Ref* held = nullptr) override {
+    return builder_.add_page(level, cells, birth, held);
+  }
+  Ref add_value(Bytes value, Version birth, const Ref* held = nullptr) override {
+    return builder_.add_value(value, birth, held);
+  }
+  void save(Bytes progress) override;
+  [[nodiscard]] Bytes progress() const override { return progress_; }
+  [[nodiscard]] uint64_t staged_bytes() const override { return places().size() * geometry().page_size; }
+
+  void rebase(SnapshotPtr same_tree) { base_ = std::move(same_tree); }
+  [[nodiscard]] const PlaceSet& places() const { return sink_.places(); }
+  // Makes the pages durable, has `change` drop those of the base that `root` replaces, and returns the staged
+  // places that `root` reaches.
+  PlaceSet complete(const Ref& root, TreeChange& change);
+  // Forgets the tree on disk, and frees its places except `kept`.
+  void remove(const PlaceSet& kept);
+
+ private:
+  [[nodiscard]] PageHandle load(const Ref& ref, Access access) const override;
+  void prefetch(const Ref& ref) const override { home_.file.prefetch(ref); }
+  [[nodiscard]] Geometry geometry() const override { return home_.file.geometry(); }
+
+  Home home_;
+  SnapshotPtr base_;
+  mutable PageSink sink_;
+  TreeBuilder builder_;
+  std::string progress_;
+};
+
+}  // namespace tidemark

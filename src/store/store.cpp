@@ -1,0 +1,242 @@
+#include "store/store.h"
+
+#include "store/checkpointer.h"
+#include "store/committer.h"
+#include "store/directory.h"
+#include "store/space_audit.h"
+#include "store/staged_tree.h"
+#include "store/tree/inspector.h"
+
+namespace tidemark {
+
+// Locks are taken in this order: checkpoint_mutex, publish_mutex, the tip's.
+class Store::Impl {
+ public:
+  Impl(Environment outside, const Path& path, StoreOptions chosen, std::unique_ptr<File> locked)
+      : environment(outside),
+        directory(path),
+        options(std::move(chosen)),
+        data(std::move(locked)),
+        opened(recover_manifest(outside.disk, health, path)),
+        file(*data, health, opened.geometry, options.cache_bytes, opened.used),
+        tip(file, opened.root, opened.label),
+        log(outside.disk, health, path / kLogStem, opened.log_salt, options.log_segment_bytes),
+        id_log(outside.disk, health, path / kCommitIdsStem, ~opened.log_salt, options.log_segment_bytes),
+        ids(id_log, opened.commit_ids, options.commit_id_window),
+        committer(file, tip, log, ids),
+        checkpointer({outside, path, options, health, file, tip, log, ids}, std::move(opened)) {}
+
+  void recover() {
+    try {
+      log.replay(checkpointer.manifest().log_start, std::nullopt,
+                 [&](Bytes record) { committer.replay(record, options); });
+    } catch (const Error& error) {
+      if (error.code() != Code::kCorrupt || !options.abandon_damaged_log) throw;
+      log_abandoned = true;
+    }
+    log.resume();
+    set_staging(StagedTree::resume(staging_home(), tip.current()));
+  }
+
+  [[nodiscard]] StagedTree::Home staging_home() {
+    return {environment.disk, health, file, directory / kStagingFile};
+  }
+  void set_staging(std::unique_ptr<StagedTree> tree) {
+    staging = std::move(tree);
+    has_staging = staging != nullptr;
+  }
+
+  // With checkpoint_mutex. Changes made meanwhile by other threads are not waited for.
+  void save_tip() {
+    const auto finish_running = [&] {
+      while (checkpointer.running()) checkpointer.step();
+    };
+    finish_running();
+    if (checkpointer.has_work()) checkpointer.step();
+    finish_running();
+  }
+
+  SnapshotPtr publish() {
+    const std::lock_guard lock(publish_mutex);
+    Tip::State state = tip.state();
+    log.sync();
+    if (options.before_publish && state.changes != tip.published().changes)
+      options.before_publish(*state.snapshot);
+    tip.publish(std::move(state));
+    return tip.current();
+  }
+
+  Environment environment;
+  Path directory;
+  StoreOptions options;
+  Health health;
+  std::unique_ptr<File> data;
+  Manifest opened;  // moves to the checkpointer
+  PageFile file;
+  Tip tip;
+  Log log;
+  Log id_log;
+  CommitIds ids;
+  Committer committer;
+  bool log_abandoned = false;
+
+  std::mutex checkpoint_mutex;
+  Checkpointer checkpointer;
+  std::unique_ptr<StagedTree> staging;
+  std::atomic<bool> has_staging = false;
+
+  std::mutex publish_mutex;
+  std::mutex inspect_mutex;
+  std::string scrub_from;
+};
+
+Store::Store(Environment environment, const Path& directory, StoreOptions options)
+    : impl_(std::make_unique<Impl>(environment, directory, std::move(options),
+                                   lock_store(environment.disk, directory))) {
+  impl_->recover();
+}
+
+Store::~Store() = default;
+
+SnapshotPtr Store::current() const { return impl_->tip.current(); }
+Geometry Store::geometry() const { return impl_->file.geometry(); }
+
+StoreStats Store::stats() const {
+  const uint64_t page = geometry().page_size;
+  return {.file_bytes = impl_->file.size_bytes(),
+          .used_bytes = impl_->checkpointer.used_places() * page,
+          .log_bytes = impl_->checkpointer.log_bytes(),
+          .cached_bytes = impl_->file.cache().size() * page,
+          .unsaved_bytes = impl_->checkpointer.unsaved_bytes(),
+          .held_memory_bytes = impl_->tip.lifetimes().held_pages() * page,
+          .held_disk_bytes = impl_->tip.lifetimes().held_places() * page,
+          .pages_read = impl_->file.pages_read(),
+          .pages_written = impl_->file.pages_written(),
+          .bad_page_reads = impl_->file.bad_reads(),
+          .checkpoints = impl_->checkpointer.completed(),
+          .log_abandoned = impl_->log_abandoned,
+          .out_of_space = impl_->health.out_of_space(),
+          .failure = impl_->health.failure()};
+}
+
+std::vector<CommitResult> Store::commit(std::span<const Commit> commits) {
+  discard_staging();
+  return impl_->committer.commit(commits, impl_->environment.clock.unix_micros() / 1000);
+}
+
+void Store::apply_step(Bytes payload, const std::function<Target(Draft&)>& build) {
+  discard_staging();
+  impl_->committer.apply_step(payload, build);
+}
+
+void Store::relabel(const Label& label) { impl_->committer.relabel(label); }
+
+void Store::graft(const Damage& damage, const std::function<Ref(Draft&)>& build) {
+  discard_staging();
+  impl_->committer.graft(damage, build);
+  impl_->checkpointer.hurry();
+}
+
+SnapshotPtr Store::sync() { return impl_->publish(); }
+
+Staging& Store::stage() {
+  const std::lock_guard lock(impl_->checkpoint_mutex);
+  impl_->health.require_sound();
+  if (impl_->staging) {
+    impl_->staging->rebase(impl_->tip.state().snapshot);
+  } else {
+    impl_->save_tip();
+    impl_->set_staging(std::make_unique<StagedTree>(impl_->staging_home(), impl_->tip.state().snapshot));
+  }
+  return *impl_->staging;
+}
+
+bool Store::has_staging() const { return impl_->has_staging; }
+
+SnapshotPtr Store::finish_staging(const Target& target) {
+  const std::lock_guard lock(impl_->checkpoint_mutex);
+  if (impl_->staging) {
+    require_forward(impl_->tip.state().snapshot->label(), target.label);
+    impl_->save_tip();
+    TreeChange change(impl_->file, 0);
+    const PlaceSet kept = impl_->staging->complete(target.root, change);
+    impl_->checkpointer.adopt_staged(target, kept, change);
+    const auto finished = std::move(impl_->staging);
+    impl_->set_staging(nullptr);
+    finished->remove(kept);
+  }
+  TIDEMARK_CHECK(impl_->tip.state().snapshot->root().where == target.root.where);
+  return impl_->publish();
+}
+
+void Store::discard_staging() {
+  impl_->health.require_sound();
+  if (!has_staging()) return;
+  const std::lock_guard lock(impl_->checkpoint_mutex);
+  if (impl_->staging) impl_->staging->remove({});
+  impl_->set_staging(nullptr);
+}
+
+bool Store::maintain() {
+  const std::unique_lock lock(impl_->checkpoint_mutex, std::try_to_lock);
+  if (!lock) return false;
+  {
+    const auto tip_lock = impl_->tip.lock();
+    impl_->tip.collect();
+  }
+  try {
+    if (impl_->checkpointer.due()) {
+      impl_->checkpointer.step();
+      return true;
+    }
+    if (!impl_->staging) impl_->checkpointer.shrink_file();
+  } catch (const Error&) {  // NOLINT(bugprone-empty-catch): Health has it, for stats() and the next change
+  }
+  return false;
+}
+
+bool Store::needs_checkpoint_first() const {
+  const Checkpointer& checkpointer = impl_->checkpointer;
+  return checkpointer.unsaved_bytes() >= impl_->options.cache_bytes - impl_->options.cache_bytes / 8 ||
+         checkpointer.log_bytes() >= 4 * impl_->options.checkpoint_log_bytes;
+}
+
+void Store::checkpoint() {
+  const std::lock_guard lock(impl_->checkpoint_mutex);
+  impl_->save_tip();
+}
+
+bool Store::scrub(size_t pages) {
+  const std::lock_guard lock(impl_->inspect_mutex);
+  const Inspection found = inspect(impl_->file, *current(), impl_->scrub_from, pages);
+  for (const Damage& damage : found.damage) suspect(damage.range.low);
+  impl_->scrub_from = found.resume_at.value_or("");
+  return !found.resume_at;
+}
+
+void Store::suspect(Bytes key) { impl_->file.suspect(key); }
+
+std::vector<Damage> Store::damage() {
+  const std::lock_guard lock(impl_->inspect_mutex);
+  const SnapshotPtr snapshot = current();
+  std::vector<Damage> found;
+  for (const std::string& key : impl_->file.take_suspects()) {
+    if (!found.empty() && found.back().range.contains(key)) continue;
+    for (Damage& damage : inspect(impl_->file, *snapshot, key, 0).damage) {
+      suspect(key);
+      found.push_back(std::move(damage));
+    }
+  }
+  return found;
+}
+
+VerifyReport Store::verify(const std::function<void(uint64_t)>& progress) {
+  const std::lock_guard lock(impl_->checkpoint_mutex);
+  const auto tip_lock = impl_->tip.lock();
+  TreeCensus census = verify_tree(impl_->file, *impl_->tip.snapshot(), progress);
+  audit_space(census, impl_->file, impl_->tip, impl_->checkpointer,
+              impl_->staging ? impl_->staging->places() : PlaceSet());
+  return std::move(census.report);
+}
+
+}  // namespace tidemark

@@ -1,0 +1,142 @@
+#include "store/tip.h"
+
+#include "page/page_image.h"
+#include "page/page_writer.h"
+
+namespace tidemark {
+namespace {
+
+void free_unsaved(const Ref& ref) {
+  const Page* page = ref.unsaved();
+  if (page == nullptr) return;
+  for (size_t i = 0; i < page->ref_count(); ++i) free_unsaved(page->ref(i));
+  PageHandle::release(page);
+}
+
+}  // namespace
+
+Tip::Tip(PageFile& file, const Ref& root, const Label& label) : file_(file), lifetimes_(file) {
+  move_to(root, label);
+  publish(state());
+}
+
+Tip::~Tip() { free_unsaved(snapshot_->root()); }
+
+void Tip::move_to(const Ref& root, const Label& label) {
+  ++generation_;
+  snapshot_ =
+      std::make_shared<const Snapshot>(file_, root, label, lifetimes_.lease(generation_, label.version));
+  State next{snapshot_, generation_, changes_};
+  const std::lock_guard lock(state_mutex_);
+  std::swap(state_, next);
+}
+
+void Tip::advance(TreeChange& change, const Ref& root, const Label& label) {
+  TIDEMARK_CHECK(change.generation() == next_generation());
+  uint64_t unsaved = unsaved_pages_ + change.adopt();
+  for (const DroppedPage& dropped : change.dropped()) {
+    const Page* page = dropped.ref().unsaved();
+    if (page == nullptr) {
+      dropped_.push_back(dropped);
+      continue;
+    }
+    if (page->maker <= being_saved_) {
+      dropped_while_saving_.push_back(dropped);
+    } else if (const uint64_t where = page->saved_where; where != 0) {
+      dropped_.push_back({dropped.birth, where});
+    }
+    lifetimes_.retire_memory(page);
+    --unsaved;
+  }
+  unsaved_pages_ = unsaved;
+  leaked_ |= change.leaked();
+  ++changes_;
+  move_to(root, label);
+  collect();
+}
+
+void Tip::advance_saved(const Ref& root, const Label& label, const std::vector<DroppedPage>& dropped) {
+  ++changes_;
+  move_to(root, label);
+  lifetimes_.retire_places(dropped, generation_);
+}
+
+void Tip::collect() {
+  lifetimes_.collect();
+  file_.cache().reserve(unsaved_pages_ + lifetimes_.held_pages());
+  // Settling moves the tip without changing it. Readers follow, or they would keep its old pages in memory.
+  if (const State tip = state(); tip.changes == published().changes) publish(tip);
+}
+
+Tip::Capture Tip::begin_checkpoint() {
+  being_saved_ = generation_;
+  return {snapshot_, generation_, std::exchange(dropped_, {}), std::exchange(leaked_, false)};
+}
+
+void Tip::end_checkpoint(const Capture& capture) {
+  for (const DroppedPage& dropped : std::exchange(dropped_while_saving_, {})) {
+    dropped_.push_back({dropped.birth, dropped.ref().unsaved()->saved_where});
+  }
+  being_saved_ = 0;
+  lifetimes_.retire_places(capture.dropped, capture.generation);
+}
+
+Ref Tip::settle_page(const Ref& ref) {
+  const Page* page = ref.unsaved();
+  const Ref saved = saved_ref(ref);
+  page->recently_used.store(page->level() != Page::kValueLevel, std::memory_order_relaxed);
+  file_.cache().insert(saved.place(), PageHandle::share(page));
+  lifetimes_.retire_memory(page);
+  --unsaved_pages_;
+  return saved;
+}
+
+// Children go first, because a cached page must not point into memory.
+bool Tip::settle_below(const Page& page, bool resuming, size_t& budget) {
+  const bool interior = !page.is_leaf() && page.level() != Page::kValueLevel;
+  const size_t first = interior && resuming && page.saved_where == 0 ? page.child_for(settle_from_) : 0;
+  for (size_t i = first; i < page.ref_count(); ++i) {
+    const Ref ref = page.ref(i);
+    const Page* child = ref.unsaved();
+    if (child == nullptr) continue;
+    if (interior && i > first && budget == 0 && page.key(i).compare(settle_from_) > 0) {
+      settle_from_ = page.key(i).str();
+      return false;
+    }
+    if (!settle_below(*child, resuming && i == first, budget)) return false;
+    if (child->saved_where != 0) PageWriter::settle(page, i, settle_page(ref));
+    budget -= budget > 0 ? 1 : 0;
+  }
+  return true;
+}
+
+bool Tip::settle(size_t pages) {
+  Ref root = snapshot_->root();
+  const Page* page = root.unsaved();
+  const bool done = page == nullptr || settle_below(*page, true, pages);
+  if (done) settle_from_.clear();
+  if (page == nullptr) return true;
+  if (done && page->saved_where != 0) root = settle_page(root);
+  move_to(root, Label(snapshot_->label()));
+  collect();
+  return done;
+}
+
+Tip::State Tip::state() const {
+  const std::lock_guard lock(state_mutex_);
+  return state_;
+}
+
+Tip::State Tip::published() const {
+  const std::lock_guard lock(published_mutex_);
+  return published_;
+}
+
+SnapshotPtr Tip::current() const { return published().snapshot; }
+
+void Tip::publish(State state) {
+  const std::lock_guard lock(published_mutex_);
+  if (state.generation > published_.generation) std::swap(published_, state);
+}
+
+}  // namespace tidemark

@@ -1,0 +1,83 @@
+// The newest tree, which may not be durable yet, and the pages that it has dropped since the last checkpoint.
+// Hold lock() for every call, except where noted.
+#pragma once
+
+#include "store/lifetimes.h"
+#include "store/snapshot.h"
+
+namespace tidemark {
+
+class Tip {
+ public:
+  // What a checkpoint saves, and the stored pages that it no longer needs.
+  struct Capture {
+    SnapshotPtr snapshot;
+    Generation generation = 0;
+    std::vector<DroppedPage> dropped;
+    bool leaked = false;
+  };
+
+  Tip(PageFile& file, const Ref& root, const Label& label);
+  ~Tip();
+
+  [[nodiscard]] std::unique_lock<std::mutex> lock() { return std::unique_lock(mutex_); }
+  [[nodiscard]] const SnapshotPtr& snapshot() const { return snapshot_; }
+  [[nodiscard]] Generation next_generation() const { return generation_ + 1; }
+  void advance(TreeChange& change, const Ref& root, const Label& label);
+  // Moves to a tree that the durable header already names, and that drops these places.
+  void advance_saved(const Ref& root, const Label& label, const std::vector<DroppedPage>& dropped);
+
+  Capture begin_checkpoint();
+  // Call when the header is durable. Frees the captured tree's dropped places once no snapshot needs them.
+  void end_checkpoint(const Capture& capture);
+  // Makes the tip point at stored copies of the pages that have one, so that the cache can evict them.
+  // Does a bounded part; returns true when none is left.
+  bool settle(size_t pages);
+  // Frees what released snapshots were holding.
+  void collect();
+
+  // Dropped places that the durable header still has.
+  [[nodiscard]] const std::vector<DroppedPage>& dropped() const { return dropped_; }
+  [[nodiscard]] bool leaked() const { return leaked_; }
+  [[nodiscard]] const Lifetimes& lifetimes() const { return lifetimes_; }
+
+  // These need no lock. A state of the tip is published once it is durable.
+  struct State {
+    SnapshotPtr snapshot;
+    Generation generation = 0;
+    uint64_t changes = 0;
+  };
+  [[nodiscard]] State state() const;
+  [[nodiscard]] State published() const;
+  [[nodiscard]] SnapshotPtr current() const;
+  void publish(State state);
+  [[nodiscard]] uint64_t unsaved_pages() const { return unsaved_pages_; }
+  // Counts the moves of the tip that a checkpoint would have to save.
+  [[nodiscard]] uint64_t changes() const { return changes_; }
+
+ private:
+  void move_to(const Ref& root, const Label& label);
+  bool settle_below(const Page& page, bool resuming, size_t& budget);
+  Ref settle_page(const Ref& ref);
+
+  PageFile& file_;
+  std::mutex mutex_;
+  Lifetimes lifetimes_;
+  Generation generation_ = 0;
+  SnapshotPtr snapshot_;
+  std::atomic<uint64_t> changes_ = 0;
+  std::atomic<uint64_t> unsaved_pages_ = 0;
+
+  std::vector<DroppedPage> dropped_;
+  bool leaked_ = false;
+  Generation being_saved_ = 0;
+  std::vector<DroppedPage> dropped_while_saving_;  // their places are known when the checkpoint ends
+  std::string settle_from_;
+
+  mutable std::mutex state_mutex_;  // held only to copy a pointer
+  State state_;
+  mutable std::mutex published_mutex_;  // likewise
+  State published_;
+};
+
+}  // namespace tidemark

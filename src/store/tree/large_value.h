@@ -1,0 +1,17 @@
+// A large value is a small tree of its own. Each page holds pointers to parts, followed by the bytes that
+// come after those parts. The shape depends on the value's size alone.
+#pragma once
+
+#include <functional>
+
+#include "store/page_source.h"
+
+namespace tidemark {
+
+// Makes one page from its parts and its own bytes.
+using ValuePageMaker = std::function<Ref(std::span<const Ref> parts, Bytes rest)>;
+
+Ref build_large_value(Bytes value, Geometry geometry, const ValuePageMaker& make);
+void append_large_value(const PageSource& pages, const Ref& root, Access access, std::string& out);
+
+}  // namespace tidemark

@@ -1,0 +1,123 @@
+#include "store/tree/tree_builder.h"
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
+
+#include "page/page_pool.h"
+#include "page/page_writer.h"
+#include "store/tree/large_value.h"
+
+namespace tidemark {
+namespace {
+
+// Neighbouring places share a word, so that the pages of a whole file take little memory.
+class PageSet {
+ public:
+  bool insert(const Ref& ref) {
+    uint64_t& word = words_[ref.where / 64];
+    return (std::exchange(word, word | bit(ref)) & bit(ref)) == 0;
+  }
+  [[nodiscard]] bool contains(const Ref& ref) const {
+    const auto found = words_.find(ref.where / 64);
+    return found != words_.end() && (found->second & bit(ref)) != 0;
+  }
+
+ private:
+  static uint64_t bit(const Ref& ref) { return uint64_t{1} << ref.where % 64; }
+  boost::unordered_flat_map<uint64_t, uint64_t> words_;
+};
+
+bool ascending(const Key& a, const Key& b) {
+  if (a.head.data() == b.head.data() && a.head.size() == b.head.size()) return a.tail < b.tail;
+  const size_t shared = common_prefix(a, b);
+  return shared < b.size() &&
+         (shared == a.size() || static_cast<uint8_t>(a[shared]) < static_cast<uint8_t>(b[shared]));
+}
+
+template <class Compare>
+bool sound_and(const Compare& compare) {
+  try {
+    return compare();
+  } catch (const Error& error) {
+    if (error.code() != Code::kCorrupt) throw;
+    return false;
+  }
+}
+
+}  // namespace
+
+void TreeBuilder::require_page(unsigned level, std::span<const Cell> cells) const {
+  const Geometry geometry = pages_.geometry();
+  if (level > kMaxLevel || (level > 0 && cells.empty()))
+    fail(Code::kCorrupt, "a page has an impossible level");
+  const size_t first = level == 0 ? 0 : 1;
+  for (size_t i = first; i < cells.size(); ++i) {
+    const Cell& cell = cells[i];
+    if (cell.key.size() == 0 || cell.key.size() > geometry.max_key() || cell.stamp >= kVersionLimit) {
+      fail(Code::kCorrupt, "a page has an impossible cell");
+    }
+    if (i > first && !ascending(cells[i - 1].key, cell.key))
+      fail(Code::kCorrupt, "a page's keys are out of order");
+  }
+  if (encoded_size(level, cells) > geometry.page_size) fail(Code::kCorrupt, "a page's cells do not fit it");
+}
+
+// A page is shared only with the same birth, because its birth decides which snapshots can reach its place.
+Ref TreeBuilder::add_page(unsigned level, std::span<const Cell> cells, Version birth, const Ref* held) {
+  require_page(level, cells);
+  if (held == nullptr || held->birth != birth) {
+    return keep_([&](Page& page) { PageWriter(page).fill(level, cells); }, birth);
+  }
+  Page* trial = PagePool::take(pages_.geometry().page_size);
+  const PageHandle owner = PageHandle::adopt(trial);
+  PageWriter(*trial).fill(level, cells);
+  if (trial->hash() == hash_of(*held) &&
+      sound_and([&] { return PageWriter::same(*trial, *pages_.load(*held, Access::kFromDisk)); })) {
+    return *held;
+  }
+  return keep_([&](Page& page) { PageWriter(page).copy(*trial); }, birth);
+}
+
+Ref TreeBuilder::add_value(Bytes value, Version birth, const Ref* held) {
+  if (value.size() > kMaxValueBytes) fail(Code::kCorrupt, "a value is over the size limit");
+  const auto is_held = [&] {
+    std::string old;
+    append_large_value(pages_, *held, Access::kFromDisk, old);
+    return old == value;
+  };
+  if (held != nullptr && held->birth == birth && sound_and(is_held)) return *held;
+  return build_large_value(value, pages_.geometry(), [&](std::span<const Ref> parts, Bytes rest) {
+    return keep_([&](Page& page) { PageWriter(page).fill_value(parts, rest); }, birth);
+  });
+}
+
+MemoryDraft::MemoryDraft(const Snapshot& base, TreeChange& change)
+    : base_(base), change_(change), builder_(base.pages(), [&change](const auto& fill, Version birth) {
+        Page* page = change.make_page();
+        fill(*page);
+        return Ref::to_unsaved(page, birth);
+      }) {}
+
+void MemoryDraft::finish(const Ref& root) {
+  boost::unordered_flat_set<const Page*> made(change_.made().begin(), change_.made().end());
+  // Looking a page up is cheaper than reading its maker, which would miss the processor's cache for every
+  // child.
+  drop_replaced(pages(), base_.root(), root, change_,
+                [&](const Ref& ref) { return made.erase(ref.unsaved()) != 0; });
+  for (const Page* unused : made) change_.drop(Ref::to_unsaved(unused, 0));
+}
+
+void drop_replaced(const PageSource& pages, const Ref& old_root, const Ref& root, TreeChange& change,
+                   const std::function<bool(const Ref&)>& visit_if_new) {
+  PageSet reached;
+  const auto walk = [&](const auto& self, const Ref& ref) -> void {
+    if (!reached.insert(ref)) fail(Code::kCorrupt, "the new tree points to one page twice");
+    if (!visit_if_new(ref) || ref.childless()) return;
+    const PageHandle page = pages.load(ref, Access::kOnce);
+    for (size_t i = 0; i < page->ref_count(); ++i) self(self, page->ref(i));
+  };
+  walk(walk, root);
+  change.drop_tree(old_root, [&](const Ref& ref) { return reached.contains(ref); });
+}
+
+}  // namespace tidemark

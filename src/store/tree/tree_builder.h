@@ -1,0 +1,55 @@
+// What all drafts share: checking cells that came from outside, and keeping the base's page where it is the
+// same.
+#pragma once
+
+#include <functional>
+
+#include "store/draft.h"
+#include "store/tree/tree_change.h"
+
+namespace tidemark {
+
+class TreeBuilder {
+ public:
+  // Takes a filled page, and gives its Ref.
+  using Keep = std::function<Ref(const std::function<void(Page&)>& fill, Version birth)>;
+
+  TreeBuilder(const PageSource& pages, Keep keep) : pages_(pages), keep_(std::move(keep)) {}
+  Ref add_page(unsigned level, std::span<const Cell> cells, Version birth, const Ref* held);
+  Ref add_value(Bytes value, Version birth, const Ref* held);
+
+ private:
+  void require_page(unsigned level, std::span<const Cell> cells) const;
+
+  const PageSource& pages_;
+  Keep keep_;
+};
+
+// A draft whose pages stay in memory, as part of `change`.
+class MemoryDraft final : public Draft {
+ public:
+  MemoryDraft(const Snapshot& base, TreeChange& change);
+  [[nodiscard]] const Snapshot& base() const override { return base_; }
+  [[nodiscard]] const PageSource& pages() const override { return base_.pages(); }
+  Ref add_page(unsigned level, std::span<const Cell> cells, Version birth,
+               const Ref* held = nullptr) override {
+    return builder_.add_page(level, cells, birth, held);
+  }
+  Ref add_value(Bytes value, Version birth, const Ref* held = nullptr) override {
+    return builder_.add_value(value, birth, held);
+  }
+  // Drops the pages, of the base and of the draft, that `root` does not reach.
+  void finish(const Ref& root);
+
+ private:
+  const Snapshot& base_;
+  TreeChange& change_;
+  TreeBuilder builder_;
+};
+
+// Walks the new pages under `root`, for which `visit_if_new` returns true, and has `change` drop every page
+// under `old_root` that they do not point to. Throws kCorrupt if a page is pointed to twice.
+void drop_replaced(const PageSource& pages, const Ref& old_root, const Ref& root, TreeChange& change,
+                   const std::function<bool(const Ref&)>& visit_if_new);
+
+}  // namespace tidemark

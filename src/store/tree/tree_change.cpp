@@ -1,0 +1,46 @@
+#include "store/tree/tree_change.h"
+
+#include "page/page_pool.h"
+
+namespace tidemark {
+
+TreeChange::~TreeChange() {
+  for (const Page* page : made_) PageHandle::release(page);
+}
+
+Page* TreeChange::make_page() {
+  Page* page = nullptr;
+  if (spare_.empty()) {
+    page = made_.emplace_back(PagePool::take(pages_.geometry().page_size));
+  } else {
+    page = PagePool::renew(spare_.back());
+    spare_.pop_back();
+  }
+  page->maker = generation_;
+  return page;
+}
+
+void TreeChange::drop(const Ref& ref) {
+  if (Page* page = own_page(ref)) {
+    just_dropped_.push_back(page);
+  } else {
+    dropped_.push_back({ref.birth, ref.where});
+  }
+}
+
+void TreeChange::recycle() {
+  for (Page* page : just_dropped_) {
+    page->maker = 0;
+    spare_.push_back(page);
+  }
+  just_dropped_.clear();
+}
+
+size_t TreeChange::adopt() {
+  recycle();
+  const size_t kept = made_.size() - spare_.size();
+  made_ = std::exchange(spare_, {});
+  return kept;
+}
+
+}  // namespace tidemark

@@ -1,0 +1,272 @@
+#include "store/tree/tree_editor.h"
+
+#include "page/page_writer.h"
+#include "store/tree/large_value.h"
+#include "store/tree/page_split.h"
+
+namespace tidemark {
+namespace {
+
+bool is_sparse(size_t used, size_t page_size) { return used < page_size / 3; }
+// Sharing cells with a sibling that has room keeps pages fuller than splitting does.
+bool can_share(size_t used_by_both, size_t page_size) { return used_by_both <= 2 * page_size * 7 / 8; }
+
+}  // namespace
+
+const Page& TreeEditor::load(const Ref& ref, const Key& key) {
+  try {
+    return *viewed_.emplace_back(file_.load(ref, Access::kKeep));
+  } catch (const Error&) {
+    file_.suspect(key.str());
+    throw;
+  }
+}
+
+Page* TreeEditor::own(const Ref& ref, const Key& key) {
+  if (Page* page = change_.own_page(ref)) return page;
+  const Page& old = load(ref, key);
+  Page* page = change_.make_page();
+  PageWriter(*page).copy(old);
+  if (ref.unsaved() == nullptr) old.recently_used.store(false, std::memory_order_relaxed);
+  change_.drop(ref);
+  return page;
+}
+
+Ref TreeEditor::make(unsigned level, std::span<const Cell> cells) {
+  Page* page = change_.make_page();
+  PageWriter(*page).fill(level, cells);
+  return born_now(page);
+}
+
+void TreeEditor::descend(Bytes key) {
+  path_.clear();
+  viewed_.clear();
+  change_.recycle();
+  Page* page = own(root_, {key, {}});
+  root_ = born_now(page);
+  while (!page->is_leaf()) {
+    const size_t index = page->child_for(key);
+    Page* child = own(page->ref(index), {key, {}});
+    PageWriter(*page).set_ref(index, born_now(child));
+    path_.push_back({page, index});
+    page = child;
+  }
+  path_.push_back({page, page->lower_bound(key)});
+}
+
+Cells TreeEditor::cells_at(size_t depth) const {
+  Cells cells;
+  cells.reserve(path_[depth].page->count() + 2);
+  path_[depth].page->append_cells(cells);
+  return cells;
+}
+
+const Page* TreeEditor::sibling(size_t depth, bool right) {
+  if (depth == 0) return nullptr;
+  const auto [parent, own_index] = path_[depth - 1];
+  if (right ? own_index + 1 == parent->count() : own_index == 0) return nullptr;
+  const size_t index = right ? own_index + 1 : own_index - 1;
+  Key low = parent->key(index);
+  for (size_t above = depth - 1; low.size() == 0 && above-- > 0;)
+    low = path_[above].page->key(path_[above].index);
+  return &load(parent->ref(index), low);
+}
+
+void TreeEditor::put(Bytes key, Bytes value) {
+  Cell cell{.key = {key, {}}, .value = value, .stamp = version_};
+  if (geometry_.is_large(key.size(), value.size())) {
+    cell.large_size = static_cast<uint32_t>(std::exchange(cell.value, {}).size());
+    cell.ref = build_large_value(value, geometry_, [&](std::span<const Ref> parts, Bytes rest) {
+      Page* page = change_.make_page();
+      PageWriter(*page).fill_value(parts, rest);
+      return born_now(page);
+    });
+  }
+  descend(key);
+  const size_t depth = path_.size() - 1;
+  const auto [leaf, index] = path_.back();
+  const bool replace = leaf->holds(index, key);
+  const size_t used = leaf->used_bytes();
+  if (PageWriter(*leaf).try_put(index, replace, cell)) {
+    if (depth > 0 && leaf->used_bytes() < used && is_sparse(leaf->used_bytes(), leaf->size())) {
+      rewrite(depth, {cells_at(depth), true});
+    }
+    return;
+  }
+
+  Edit edit{cells_at(depth)};
+  if (replace) {
+    const Cell old = std::exchange(edit.cells[index], cell);
+    if (old.large()) change_.drop_tree(old.ref);
+    edit.shrank = cell_size(0, cell) < cell_size(0, old);
+  } else {
+    edit.cells.insert(edit.cells.begin() + static_cast<ptrdiff_t>(index), cell);
+    if (encoded_size(0, edit.cells) > leaf->size()) {
+      const Page* next = index == leaf->count() ? sibling(depth, true) : nullptr;
+      if (continues_run(edit.cells, index, next != nullptr && next->count() > 0 ? next->stamp(0) : 0)) {
+        edit.run_end = index;
+      }
+    }
+  }
+  rewrite(depth, std::move(edit));
+}
+
+bool TreeEditor::erase(Bytes key) {
+  if (!reader().contains(key)) return false;
+  descend(key);
+  erase_cells(path_.back().index, path_.back().index + 1);
+  return true;
+}
+
+bool TreeEditor::try_restamp(Page& leaf, size_t index) {
+  Cell cell = leaf.cell(index);
+  if (cell.stamp == version_) return true;
+  // The cell moves within the page, so it is written from a copy.
+  const Bytes copy = scratch_.assign(cell.key.head).append(cell.key.tail).append(cell.value);
+  cell.value = copy.substr(cell.key.size());
+  cell.key = {copy.substr(0, cell.key.size()), {}};
+  cell.restamp(version_);
+  return PageWriter(leaf).try_put(index, true, cell);
+}
+
+void TreeEditor::erase_cells(size_t first, size_t end) {
+  const size_t depth = path_.size() - 1;
+  Page& leaf = *path_.back().page;
+  if (end == first + 1 && PageWriter(leaf).try_erase(first)) {
+    end = first;
+    const bool sparse = depth > 0 && is_sparse(leaf.used_bytes(), leaf.size());
+    if (!sparse && (first == leaf.count() || try_restamp(leaf, first))) return;
+  }
+  Cells cells = cells_at(depth);
+  if (end < cells.size()) cells[end].restamp(version_);
+  for (size_t i = first; i < end; ++i) {
+    if (cells[i].large()) change_.drop_tree(cells[i].ref);
+  }
+  cells.erase(cells.begin() + static_cast<ptrdiff_t>(first), cells.begin() + static_cast<ptrdiff_t>(end));
+  rewrite(depth, {std::move(cells), true});
+}
+
+// Whole subtrees go first, without their leaves being read. The range's first leaf inherits their keys on its
+// right, which needs no stamp.
+void TreeEditor::erase_range(const KeyRange& range) {
+  while (const auto key = reader().first_key(range)) {
+    descend(*key);
+    if (erase_subtrees_before(range.high)) continue;
+    const auto [leaf, first] = path_.back();
+    erase_cells(first, range.high.empty() ? leaf->count() : leaf->lower_bound(range.high));
+  }
+}
+
+bool TreeEditor::ends_before(size_t depth, size_t child, Bytes end) const {
+  if (end.empty()) return true;
+  while (child + 1 == path_[depth].page->count()) {
+    if (depth == 0) return false;
+    child = path_[--depth].index;
+  }
+  return path_[depth].page->key(child + 1).compare(end) <= 0;
+}
+
+bool TreeEditor::erase_subtrees_before(Bytes end) {
+  for (size_t depth = path_.size() - 1; depth-- > 0;) {
+    const auto [page, index] = path_[depth];
+    if (index + 1 == page->count()) continue;
+    size_t kept = index + 1;
+    for (; kept < page->count() && ends_before(depth, kept, end); ++kept) change_.drop_tree(page->ref(kept));
+    if (kept == index + 1) return false;
+    Cells cells = cells_at(depth);
+    cells.erase(cells.begin() + static_cast<ptrdiff_t>(index + 1),
+                cells.begin() + static_cast<ptrdiff_t>(kept));
+    rewrite(depth, {std::move(cells), true});
+    return true;
+  }
+  return false;
+}
+
+// Whether the page's cells are pooled with its right sibling's, its left sibling's, or neither's.
+std::optional<bool> TreeEditor::choose_partner(size_t depth, const Edit& edit, size_t size) {
+  const bool sparse = edit.shrank && is_sparse(size, geometry_.page_size);
+  if (!sparse && (size <= geometry_.page_size || edit.run_end)) return std::nullopt;
+  // Deletes tend to sweep upwards, so the page on the left is the one that has thinned out.
+  if (const Page* left = sparse ? sibling(depth, false) : nullptr;
+      left != nullptr && size + left->used_bytes() <= geometry_.page_size)
+    return false;
+  for (const bool right : {true, false}) {
+    const Page* other = sibling(depth, right);
+    if (other != nullptr && (sparse || can_share(size + other->used_bytes(), geometry_.page_size)))
+      return right;
+  }
+  return std::nullopt;
+}
+
+void TreeEditor::join(size_t depth, bool right, Cells& cells) {
+  const Page& other = *sibling(depth, right);
+  const auto [parent, index] = path_[depth - 1];
+  Cells theirs;
+  theirs.reserve(other.count() + cells.size());
+  other.append_cells(theirs);
+  if (!right) std::swap(cells, theirs);
+  if (!other.is_leaf()) {
+    theirs.front().key = parent->key(right ? index + 1 : index);
+  } else if (!theirs.empty()) {
+    theirs.front().restamp(version_);
+  }
+  cells.insert(cells.end(), theirs.begin(), theirs.end());
+}
+
+// Returns the new pages' entries for their parent. The first one's key is left to the caller.
+Cells TreeEditor::make_pages(unsigned level, const Edit& edit) {
+  Cells entries;
+  for (const auto piece : split_cells(level, edit.cells, geometry_.page_size, edit.run_end)) {
+    Cell entry{.ref = make(level, piece)};
+    if (!entries.empty())
+      entry.key = level == 0 ? separator((piece.data() - 1)->key, piece[0].key) : piece[0].key;
+    entries.push_back(entry);
+  }
+  return entries;
+}
+
+// Replaces the page at this depth of the path, and as many above it as that takes.
+void TreeEditor::rewrite(size_t depth, Edit edit) {
+  if (depth == 0) {
+    rewrite_root(std::move(edit));
+    return;
+  }
+  const unsigned level = path_[depth].page->level();
+  const auto [parent, index] = path_[depth - 1];
+  const std::optional<bool> partner = choose_partner(depth, edit, encoded_size(level, edit.cells));
+  if (partner) join(depth, *partner, edit.cells);
+  const size_t first = partner == false ? index - 1 : index;
+  const size_t replaced = partner ? 2 : 1;
+  for (size_t i = first; i < first + replaced; ++i) change_.drop(parent->ref(i));
+
+  Cells entries = make_pages(level, edit);
+  if (replaced == 1 && entries.size() == 1) {
+    PageWriter(*parent).set_ref(index, entries[0].ref);
+    return;
+  }
+  entries[0].key = parent->key(first);
+  Edit above{cells_at(depth - 1), entries.size() < replaced};
+  const auto at = above.cells.begin() + static_cast<ptrdiff_t>(first);
+  above.cells.insert(above.cells.erase(at, at + static_cast<ptrdiff_t>(replaced)), entries.begin(),
+                     entries.end());
+  if (edit.run_end && 3 * (first + entries.size()) >= 2 * above.cells.size())
+    above.run_end = first + entries.size() - 1;
+  rewrite(depth - 1, std::move(above));
+}
+
+void TreeEditor::rewrite_root(Edit edit) {
+  unsigned level = path_[0].page->level();
+  change_.drop(root_);
+  while (level > 0 && edit.cells.size() == 1) {
+    const Ref child = edit.cells[0].ref;
+    edit.cells.clear();
+    load(child, {}).append_cells(edit.cells);
+    change_.drop(child);
+    --level;
+  }
+  for (edit = {make_pages(level, edit)}; edit.cells.size() > 1; edit = {make_pages(level, edit)}) ++level;
+  TIDEMARK_CHECK(level <= kMaxLevel);
+  root_ = edit.cells[0].ref;
+}
+
+}  // namespace tidemark

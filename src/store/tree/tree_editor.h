@@ -1,0 +1,69 @@
+// Applies operations to a tree by path copying. A page is copied once per change, and altered in place after
+// that. The hashed bytes that result depend on the operations and their versions alone. Transfers rely on two
+// rules:
+//  - a cell is stamped when it is written, and when the gap between it and the cell or bound on its left
+//  widens;
+//  - a page is reborn when it, its key range or anything below it changes.
+// After an exception the change must be abandoned.
+#pragma once
+
+#include "store/tree/tree_change.h"
+#include "store/tree/tree_reader.h"
+
+namespace tidemark {
+
+class TreeEditor {
+ public:
+  TreeEditor(PageFile& file, TreeChange& change, const Ref& root)
+      : file_(file), change_(change), geometry_(file.geometry()), root_(root) {}
+
+  void set_version(Version version) { version_ = version; }
+  void put(Bytes key, Bytes value);
+  // Returns whether the key was there.
+  bool erase(Bytes key);
+  void erase_range(const KeyRange& range);
+
+  [[nodiscard]] const Ref& root() const { return root_; }
+  [[nodiscard]] TreeReader reader() const { return {file_, root_, Access::kKeep}; }
+
+ private:
+  struct Step {
+    Page* page;
+    size_t index;  // the child taken, or in the leaf the key's position
+  };
+  struct Edit {
+    Cells cells;
+    bool shrank = false;
+    std::optional<size_t> run_end;
+  };
+
+  void descend(Bytes key);
+  Page* own(const Ref& ref, const Key& key);
+  const Page& load(const Ref& ref, const Key& key);
+  Ref make(unsigned level, std::span<const Cell> cells);
+  [[nodiscard]] Ref born_now(const Page* page) const { return Ref::to_unsaved(page, version_); }
+  [[nodiscard]] Cells cells_at(size_t depth) const;
+  const Page* sibling(size_t depth, bool right);
+
+  bool try_restamp(Page& leaf, size_t index);
+  void erase_cells(size_t first, size_t end);
+  bool erase_subtrees_before(Bytes end);
+  [[nodiscard]] bool ends_before(size_t depth, size_t child, Bytes end) const;
+
+  void rewrite(size_t depth, Edit edit);
+  void rewrite_root(Edit edit);
+  std::optional<bool> choose_partner(size_t depth, const Edit& edit, size_t size);
+  void join(size_t depth, bool right, Cells& cells);
+  Cells make_pages(unsigned level, const Edit& edit);
+
+  PageFile& file_;
+  TreeChange& change_;
+  Geometry geometry_;
+  Ref root_;
+  Version version_ = 0;
+  std::vector<Step> path_;
+  std::string scratch_;
+  std::vector<PageHandle> viewed_;  // pages whose cells the current operation is moving
+};
+
+}  // namespace tidemark

@@ -1,0 +1,77 @@
+#include "store/tree/tree_reader.h"
+
+namespace tidemark {
+
+PageHandle TreeReader::load(const Ref& ref, const Key& key) const {
+  try {
+    return file_.load(ref, access_);
+  } catch (const Error&) {
+    file_.suspect(key.str());
+    throw;
+  }
+}
+
+Bytes TreeReader::value(const Cell& cell, std::string& buffer) const {
+  try {
+    return file_.value(cell, buffer, access_);
+  } catch (const Error&) {
+    file_.suspect(cell.key.str());
+    throw;
+  }
+}
+
+PageHandle TreeReader::leaf_for(Bytes key) const {
+  PageHandle page = load(root_, {key, {}});
+  while (!page->is_leaf()) page = load(page->ref(page->child_for(key)), {key, {}});
+  return page;
+}
+
+bool TreeReader::contains(Bytes key) const {
+  const PageHandle leaf = leaf_for(key);
+  return leaf->holds(leaf->lower_bound(key), key);
+}
+
+std::optional<std::string> TreeReader::get(Bytes key) const {
+  const PageHandle leaf = leaf_for(key);
+  const size_t index = leaf->lower_bound(key);
+  if (!leaf->holds(index, key)) return std::nullopt;
+  const Cell cell = leaf->cell(index);
+  std::string bytes(cell.value);
+  value(cell, bytes);
+  return bytes;
+}
+
+bool TreeReader::walk(const Ref& ref, const Key& low, const KeyRange& range, Direction direction,
+                      const CellVisitor& visit) const {
+  const PageHandle page = load(ref, low);
+  const bool leaf = page->is_leaf();
+  const size_t first = leaf ? page->lower_bound(range.low) : page->child_for(range.low);
+  const size_t end = range.high.empty() ? page->count() : page->lower_bound(range.high) + (leaf ? 0 : 1);
+  for (size_t step = 0; first + step < end; ++step) {
+    const size_t i = direction == Direction::kForward ? first + step : end - 1 - step;
+    if (!(leaf ? visit(page->cell(i))
+               : walk(page->ref(i), i == 0 ? low : page->key(i), range, direction, visit))) {
+      return false;
+    }
+  }
+  return true;
+}
+
+std::optional<std::string> TreeReader::first_key(const KeyRange& range) const {
+  std::optional<std::string> found;
+  static_cast<void>(walk(root_, {}, range, Direction::kForward, [&](const Cell& cell) {
+    found = cell.key.str();
+    return false;
+  }));
+  return found;
+}
+
+void TreeReader::scan(const KeyRange& range, Direction direction, const Visitor& visit) const {
+  std::string key;
+  std::string buffer;
+  static_cast<void>(walk(root_, {}, range, direction, [&](const Cell& cell) {
+    return visit(key.assign(cell.key.head).append(cell.key.tail), value(cell, buffer));
+  }));
+}
+
+}  // namespace tidemark

@@ -1,0 +1,31 @@
+// Reads of the tree under one root. Each notes the key at which it met damage before throwing kCorrupt.
+#pragma once
+
+#include "store/disk/page_file.h"
+#include "store/snapshot.h"
+
+namespace tidemark {
+
+class TreeReader {
+ public:
+  TreeReader(PageFile& file, const Ref& root, Access access) : file_(file), root_(root), access_(access) {}
+
+  [[nodiscard]] PageHandle leaf_for(Bytes key) const;
+  [[nodiscard]] bool contains(Bytes key) const;
+  [[nodiscard]] std::optional<std::string> get(Bytes key) const;
+  [[nodiscard]] std::optional<std::string> first_key(const KeyRange& range) const;
+  void scan(const KeyRange& range, Direction direction, const Visitor& visit) const;
+
+ private:
+  using CellVisitor = std::function<bool(const Cell&)>;
+  [[nodiscard]] PageHandle load(const Ref& ref, const Key& key) const;
+  Bytes value(const Cell& cell, std::string& buffer) const;
+  [[nodiscard]] bool walk(const Ref& ref, const Key& low, const KeyRange& range, Direction direction,
+                          const CellVisitor& visit) const;
+
+  PageFile& file_;
+  Ref root_;
+  Access access_;
+};
+
+}  // namespace tidemark

@@ -1,0 +1,1 @@
+tidemark_test(store tidemark_store tidemark_test_support)
