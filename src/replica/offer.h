@@ -46,7 +46,7 @@ enum class Verdict : uint8_t {
   kTaken,        // the body needs more chunks
   kApplied,      // the target is durable and current
   kDuplicate,    // the follower is at or past the target
-  kSkipped,      // the chunk is not the one expected next, as after any other verdict on its body
+  kSkipped,      // not the chunk expected next, as after a refusal of its body: ask again
   kWrongBase,    // the offer names another base: ask again
   kBadHeader,    // the signature or the lineage is wrong: the source is at fault
   kBadBody,      // it does not rebuild to the signed root: ask once more, elsewhere, then for a snapshot

@@ -12,6 +12,8 @@ namespace tidemark {
 constexpr std::string_view kKeyFile = "primary.key";
 constexpr std::string_view kFirstTokenFile = "join.token";
 
+// Throws kInvalid unless the directory holds a store.
+void require_database(Disk& disk, const Path& directory);
 // Throws kInvalid if the file is missing or holds no key.
 PrimaryKey read_primary_key(Disk& disk, const Path& file);
 

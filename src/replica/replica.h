@@ -57,6 +57,8 @@ class Replica {
   virtual SnapshotPtr view() = 0;
   virtual SnapshotPtr pin(Duration ttl) = 0;
   virtual SnapshotPtr pinned(Version version) = 0;
+  // Keeps a pinned version for at least `ttl` more. Throws kExpired.
+  virtual SnapshotPtr renew_pin(Version version, Duration ttl) = 0;
   virtual void wait_version(Version version, Duration timeout, Done<Label> done) = 0;
 
   [[nodiscard]] virtual const PublicKey& database_key() const = 0;

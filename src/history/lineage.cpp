@@ -1,0 +1,68 @@
+#include "history/lineage.h"
+
+#include <algorithm>
+#include <functional>
+
+namespace tidemark {
+namespace {
+
+bool can_follow(const std::vector<Epoch>& earlier, const Epoch& epoch) {
+  const bool joins = earlier.empty() ? epoch.after == 0 : epoch.after >= earlier.back().first;
+  return joins && epoch.after < epoch.first && epoch.first < kVersionLimit;
+}
+
+}  // namespace
+
+Lineage::Lineage(std::vector<Epoch> epochs) : epochs_(std::move(epochs)) {
+  std::string encoded;
+  encode(encoded);
+  hash_ = sha256({encoded});
+}
+
+Lineage Lineage::with(const Epoch& epoch) const {
+  std::vector<Epoch> epochs = up_to(epoch.after).epochs_;
+  TIDEMARK_CHECK(can_follow(epochs, epoch));
+  epochs.push_back(epoch);
+  return Lineage(std::move(epochs));
+}
+
+Lineage Lineage::up_to(Version version) const {
+  return Lineage({epochs_.begin(), std::ranges::upper_bound(epochs_, version, {}, &Epoch::first)});
+}
+
+Point Lineage::point_at(Version version) const {
+  const auto next = std::ranges::upper_bound(epochs_, version, {}, &Epoch::first);
+  if (next == epochs_.begin() || (next != epochs_.end() && version > next->after)) return {};
+  return {std::prev(next)->id, version};
+}
+
+bool Lineage::contains(const Point& point) const { return point_at(point.version) == point; }
+
+bool Lineage::abandons(const Point& point) const { return !contains(point) && point.version < latest_jump(); }
+
+Version Lineage::latest_jump() const {
+  const auto jump = std::find_if(epochs_.rbegin(), epochs_.rend(), std::mem_fn(&Epoch::jumps));
+  return jump == epochs_.rend() ? 0 : jump->first;
+}
+
+void Lineage::encode(std::string& out) const {
+  put_varint(out, epochs_.size());
+  for (const Epoch& epoch : epochs_) {
+    put_fixed(out, epoch.id);
+    put_varint(out, epoch.after);
+    put_varint(out, epoch.first - epoch.after);
+  }
+}
+
+Lineage Lineage::decode(ByteReader& reader) {
+  std::vector<Epoch> epochs;
+  for (uint64_t left = reader.varint(); left > 0; --left) {
+    Epoch epoch{.id = reader.fixed<uint64_t>(), .after = reader.varint()};
+    epoch.first = epoch.after + reader.varint();
+    if (!can_follow(epochs, epoch)) fail(Code::kCorrupt, "the epochs of a lineage are out of order");
+    epochs.push_back(epoch);
+  }
+  return Lineage(std::move(epochs));
+}
+
+}  // namespace tidemark

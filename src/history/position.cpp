@@ -1,0 +1,33 @@
+#include "history/position.h"
+
+namespace tidemark {
+
+bool Position::includes(const Point& earlier) const {
+  return earlier.version <= version() && lineage->contains(earlier);
+}
+
+bool Position::authentic(const PublicKey& key) const {
+  return header.database == database_id_of(key) && header.lineage_hash == lineage->hash() &&
+         header.signed_by(key);
+}
+
+void Position::encode(std::string& out) const {
+  header.encode(out);
+  lineage->encode(out);
+}
+
+Position Position::decode(ByteReader& reader) {
+  return {SignedHeader::decode(reader), std::make_shared<const Lineage>(Lineage::decode(reader))};
+}
+
+Relation relate(const Position& base, const Position& source) {
+  if (base.header.database != source.header.database) return Relation::kOtherDatabase;
+  if (base.point() == source.point()) return Relation::kSame;
+  if (source.includes(base.point())) return Relation::kAncestor;
+  if (base.includes(source.point())) return Relation::kAhead;
+  if (source.lineage->abandons(base.point())) return Relation::kAbandoned;
+  if (base.lineage->abandons(source.point())) return Relation::kSuperseding;
+  return Relation::kForked;
+}
+
+}  // namespace tidemark

@@ -1,0 +1,164 @@
+#include "history/witness.h"
+
+#include <algorithm>
+
+#include "history/format.h"
+
+namespace tidemark {
+namespace {
+
+constexpr Bytes kMagic = "TDMKWITN";
+constexpr uint8_t kWitnessFormat = 1;
+constexpr size_t kSlots = 3;
+constexpr size_t kSlotSpacing = 4096;
+constexpr size_t kRecordBytes = 508;  // with its checksum, one sector
+
+std::string encode_slot(uint64_t sequence, const Testimony& testimony) {
+  std::string out(kMagic);
+  out.reserve(kRecordBytes + sizeof(uint32_t));
+  put_fixed(out, kWitnessFormat);
+  put_fixed(out, sequence);
+  put_fixed(out, testimony.database);
+  put_fixed(out, testimony.node_id);
+  put_fixed(out, testimony.shown);
+  put_fixed(out, testimony.restore_id);
+  put_fixed(out, testimony.fenced_by);
+  for (const bool flag :
+       {testimony.primary, testimony.needs_voucher, testimony.just_restored, testimony.header.has_value()}) {
+    put_fixed(out, flag);
+  }
+  if (testimony.header) testimony.header->encode(out);
+  out.resize(kRecordBytes);
+  put_fixed(out, crc32c(out));
+  return out;
+}
+
+std::optional<std::pair<uint64_t, Testimony>> decode_slot(Bytes slot, const Path& path) {
+  const Bytes record = slot.substr(0, kRecordBytes);
+  if (!record.starts_with(kMagic) || crc32c(record) != load_fixed<uint32_t>(&slot[kRecordBytes])) return {};
+  ByteReader reader(record.substr(kMagic.size()));
+  expect_format(reader, kWitnessFormat, fmt::format("the witness {}", path.string()));
+  const auto sequence = reader.fixed<uint64_t>();
+  Testimony testimony;
+  testimony.database = reader.fixed<DatabaseId>();
+  testimony.node_id = reader.fixed<uint64_t>();
+  testimony.shown = reader.fixed<Point>();
+  testimony.restore_id = reader.fixed<uint64_t>();
+  testimony.fenced_by = reader.fixed<Version>();
+  for (bool* flag : {&testimony.primary, &testimony.needs_voucher, &testimony.just_restored}) {
+    *flag = reader.fixed<uint8_t>() != 0;
+  }
+  if (reader.fixed<uint8_t>() != 0) testimony.header = SignedHeader::decode(reader);
+  return {{sequence, testimony}};
+}
+
+Path witness_path(Disk& disk, const Path& state_directory, const Path& directory) {
+  const std::string data = (disk.canonical(directory) / "").string();
+  const Path state = disk.canonical(state_directory) / "";
+  if (state.string().starts_with(data)) {
+    fail(Code::kInvalid,
+         "the state directory {} is inside {}, so an old copy would bring its own witness; "
+         "give --state-dir a place outside it",
+         state_directory.string(), directory.string());
+  }
+  return state / (to_hex(bytes_of(sha256({data})).substr(0, 16)) + ".witness");
+}
+
+}  // namespace
+
+uint64_t next_restore_id(uint64_t last, Environment environment) {
+  // The random part keeps ids apart when the clock and the witness have both gone back.
+  constexpr uint64_t kSpread = uint64_t{1} << 24;
+  const uint64_t now = std::min(environment.clock.unix_micros(), kVersionLimit / 2);
+  return std::max(last, now) + 1 + environment.random.next() % kSpread;
+}
+
+Witness::Witness(Disk& disk, const Path& state_directory, const Path& directory)
+    : path_(witness_path(disk, state_directory, directory)) {
+  disk.make_directory(state_directory);
+  file_ = disk.open(path_, Open::kCreate);
+  if (!file_->try_lock()) {
+    fail(Code::kInvalid, "{} is locked: another process is using it; stop that process first",
+         directory.string());
+  }
+  std::string slots(kSlots * kSlotSpacing, '\0');
+  if (const size_t size = file_->read(0, slots); size < slots.size()) {
+    // Takes its room now, so that a full disk cannot stop a write later.
+    file_->write(size, Bytes(slots).substr(size));
+  }
+  for (size_t slot = 0; slot < kSlots; ++slot) {
+    const auto found = decode_slot(Bytes(slots).substr(slot * kSlotSpacing), path_);
+    if (!found || found->first <= sequence_) continue;
+    std::tie(sequence_, testimony_) = *found;
+    live_slot_ = (slot + 1) % kSlots;
+  }
+  file_->sync();
+  disk.sync_directory(state_directory);
+}
+
+std::optional<Testimony> Witness::read(const DatabaseId& database) const {
+  const std::lock_guard lock(mutex_);
+  return testimony_ && testimony_->database == database ? testimony_ : std::nullopt;
+}
+
+void Witness::save(const Testimony& testimony) {
+  const std::scoped_lock lock(syncing_, mutex_);
+  write_durably(testimony);
+}
+
+void Witness::update(const std::function<bool(Testimony&)>& change) {
+  const auto lasting = [](const Testimony& of) {
+    return std::tuple(of.restore_id, of.primary, of.needs_voucher, of.fenced_by);
+  };
+  const auto changed = [&]() -> std::optional<Testimony> {
+    std::optional<Testimony> next = testimony_;
+    return next && change(*next) ? next : std::nullopt;
+  };
+  {
+    const std::lock_guard lock(mutex_);
+    const auto next = changed();
+    if (!next) return;
+    if (lasting(*next) == lasting(testimony_.value_or(*next))) {
+      write(*next);
+      testimony_ = next;
+      return;
+    }
+  }
+  const std::scoped_lock lock(syncing_, mutex_);
+  if (const auto next = changed()) write_durably(*next);
+}
+
+void Witness::sync() {
+  const std::lock_guard syncing(syncing_);
+  std::unique_lock lock(mutex_);
+  if (!std::exchange(unsynced_, false) || !testimony_) return;
+  const size_t written = std::exchange(live_slot_, (live_slot_ + 1) % kSlots);
+  lock.unlock();
+  try {
+    file_->sync();
+  } catch (const Error&) {
+    // That slot may never reach the disk, so the one before it must stay as it is.
+    lock.lock();
+    live_slot_ = written;
+    write(*testimony_);
+    throw;
+  }
+}
+
+void Witness::write(const Testimony& testimony) {
+  file_->write(live_slot_ * kSlotSpacing, encode_slot(++sequence_, testimony));
+  unsynced_ = true;
+}
+
+void Witness::write_durably(const Testimony& testimony) {
+  // Twice, so that one bad sector cannot bring back an old restore id or lift a fence.
+  for (int copy = 0; copy < 2; ++copy) {
+    write(testimony);
+    file_->sync();
+    live_slot_ = (live_slot_ + 1) % kSlots;
+  }
+  unsynced_ = false;
+  testimony_ = testimony;
+}
+
+}  // namespace tidemark

@@ -1,0 +1,61 @@
+// A small file outside the data directory that says how far the node got, because a directory cannot know
+// that it was replaced by an older copy. Thread-safe.
+//
+// It has three slots: one durable, one being synced, and one that takes writes. So a write needs no sync of
+// its own, and a power loss can make the witness trail but cannot destroy it.
+#pragma once
+
+#include <functional>
+#include <mutex>
+#include <optional>
+
+#include "history/signed_header.h"
+
+namespace tidemark {
+
+struct Testimony {
+  DatabaseId database{};
+  uint64_t node_id = 0;
+  Point shown;  // the newest
+  uint64_t restore_id = 0;
+  std::optional<SignedHeader> header;  // the newest that a follower has shown
+  bool primary = false;
+  bool needs_voucher = false;  // `shown` may be far too low, so only the primary can say what is safe
+  bool just_restored = false;
+  Version fenced_by = 0;  // a version that a follower proved and this primary lacks
+};
+
+// A restore id that the node never had, and above the one given, so that the later of two can be told.
+uint64_t next_restore_id(uint64_t last, Environment environment);
+
+class Witness {
+ public:
+  // Locks the witness of `directory`. Throws kInvalid if it is locked, of an unknown format or misplaced.
+  Witness(Disk& disk, const Path& state_directory, const Path& directory);
+
+  // Nothing if it is missing, unreadable or about another database.
+  [[nodiscard]] std::optional<Testimony> read(const DatabaseId& database) const;
+  // Durably. If it throws, read() is as before, and the disk may have either.
+  void save(const Testimony& testimony);
+  // Writes what `change` makes of the testimony, if it returns true. Durable after the next sync(), or at
+  // once if more than the version shown has changed.
+  void update(const std::function<bool(Testimony&)>& change);
+  void sync();
+
+  [[nodiscard]] const Path& path() const { return path_; }
+
+ private:
+  void write(const Testimony& testimony);
+  void write_durably(const Testimony& testimony);
+
+  Path path_;
+  std::unique_ptr<File> file_;
+  std::mutex syncing_;  // taken before mutex_
+  mutable std::mutex mutex_;
+  std::optional<Testimony> testimony_;
+  uint64_t sequence_ = 0;
+  size_t live_slot_ = 0;
+  bool unsynced_ = false;
+};
+
+}  // namespace tidemark

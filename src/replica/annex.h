@@ -1,0 +1,27 @@
+// The history that a node keeps in each Label, so that it is durable and swapped together with the root.
+#pragma once
+
+#include <optional>
+
+#include "history/position.h"
+#include "store/snapshot.h"
+
+namespace tidemark {
+
+struct Annex {
+  PublicKey key;
+  LineagePtr lineage;
+  // A follower's always has one. A primary's has one only for the version at which it last stopped cleanly.
+  std::optional<SignedHeader> header;
+
+  [[nodiscard]] std::shared_ptr<const std::string> encode() const;
+  // Nothing for a store that has never had a version. Drops a header that is for another version.
+  static std::optional<Annex> of(const Label& label);
+};
+
+Label label_for(const PublicKey& key, const Position& position, uint64_t restore_id);
+
+// The snapshot's position, not yet signed. Hashes its new pages.
+Position position_of(const Snapshot& snapshot, const PublicKey& key, const Lineage& lineage);
+
+}  // namespace tidemark

@@ -1,0 +1,217 @@
+#include "replica/commit_pipeline.h"
+
+#include <algorithm>
+
+namespace tidemark {
+namespace {
+
+// The caller's thread looks up no more than this; the keys of larger commits all go to the loaders.
+constexpr size_t kLargestProbeBytes = size_t{64} << 10;
+constexpr size_t kMostWaitingForFollowers = size_t{1} << 20;
+constexpr Duration kCheckpointPoll = std::chrono::milliseconds(1);
+
+Error outcome_unknown(Code code, std::string_view cause) {
+  return {code,
+          fmt::format("{}; this commit may or may not survive, so send it again with the same ID", cause)};
+}
+
+}  // namespace
+
+CommitPipeline::CommitPipeline(Store& store, Scheduler& scheduler, const ReplicaTuning& tuning,
+                               bool wait_for_followers, Hooks hooks)
+    : store_(store),
+      tuning_(tuning),
+      wait_for_followers_(wait_for_followers),
+      hooks_(std::move(hooks)),
+      writers_(scheduler.make_executor("commit", 2)),
+      loaders_(scheduler.make_executor("load", tuning.loader_threads)) {}
+
+void CommitPipeline::stop() {
+  loaders_->stop();
+  writers_->stop();
+}
+
+void CommitPipeline::submit(std::vector<Commit> commits, CommitDone done) {
+  const auto entry = std::make_shared<Entry>(std::move(commits), std::move(done));
+  entry->count = entry->commits.size();
+  for (const Commit& commit : entry->commits) entry->bytes += commit.encoded().size();
+  const std::vector<Bytes> cold = cold_keys(*entry);
+  const size_t loads = entry->loads_left = std::min<size_t>(cold.size(), tuning_.loader_threads);
+
+  Lock lock(mutex_);
+  if (closed_ || synced_commits_ >= kMostWaitingForFollowers) {
+    const Error why = closed_.value_or(
+        Error(Code::kTimeout, "too many commits are waiting for --sync-followers; bring followers back"));
+    lock.unlock();
+    end({entry}, why);
+    return;
+  }
+  arrived_.push_back(entry);
+  summon(lock);
+  for (size_t part = 0; part < loads; ++part) {
+    const auto bound = [&](size_t index) { return cold.data() + cold.size() * index / loads; };
+    load(entry, {bound(part), bound(part + 1)});
+  }
+}
+
+void CommitPipeline::release(Version held) {
+  Lock lock(mutex_);
+  held_ = held;
+  acknowledge_held(lock);
+}
+
+void CommitPipeline::close(const Error& why) {
+  Lock lock(mutex_);
+  closed_ = why;
+  Entries unwritten = std::exchange(arrived_, {});
+  acknowledge_held(lock);
+  end(std::move(unwritten), why);
+}
+
+std::vector<Bytes> CommitPipeline::cold_keys(const Entry& entry) const {
+  std::vector<Bytes> cold;
+  const SnapshotPtr current = store_.current();
+  for (const Commit& commit : entry.commits) {
+    for (ByteReader reader(commit.encoded()); !reader.done();) {
+      const Bytes key = read_operation(reader).key;
+      if (entry.bytes > kLargestProbeBytes || !current->warm(key, Access::kCachedOnly)) cold.push_back(key);
+    }
+  }
+  return cold;
+}
+
+void CommitPipeline::load(const std::shared_ptr<Entry>& entry, std::vector<Bytes> keys) {
+  loaders_->post([this, entry, keys = std::move(keys)] {
+    const SnapshotPtr current = store_.current();
+    for (const Bytes key : keys) current->warm(key, Access::kKeep);
+    Lock lock(mutex_);
+    --entry->loads_left;
+    summon(lock);
+  });
+}
+
+bool CommitPipeline::can_write() const {
+  return !writing_ && !arrived_.empty() && arrived_.front()->loads_left == 0;
+}
+
+void CommitPipeline::summon(Lock& lock) {
+  const bool needed = (can_write() || can_sync()) && !std::exchange(summoned_, true);
+  lock.unlock();
+  if (needed) writers_->post([this] { work(); });
+}
+
+void CommitPipeline::work() {
+  Lock lock(mutex_);
+  summoned_ = false;
+  if (!can_sync() && can_write()) write_batch(lock);
+  if (can_sync()) sync_written(lock);
+  summon(lock);
+}
+
+void CommitPipeline::write_batch(Lock& lock) {
+  writing_ = true;
+  lock.unlock();
+  std::optional<Error> failure;
+  if (store_.needs_checkpoint_first()) {
+    const StoreStats stats = store_.stats();
+    if (stats.out_of_space) {
+      failure.emplace(Code::kNoSpace, "the disk is full; free some room, then send the commit again");
+    } else if (stats.failure.empty()) {
+      lock.lock();
+      resume_after(kCheckpointPoll, writing_);
+      return;
+    }
+  }
+
+  lock.lock();
+  Entries batch;
+  for (size_t bytes = 0;
+       bytes < tuning_.batch_bytes && !arrived_.empty() && arrived_.front()->loads_left == 0;
+       arrived_.pop_front()) {
+    bytes += arrived_.front()->bytes;
+    batch.push_back(std::move(arrived_.front()));
+  }
+  lock.unlock();
+  try {
+    if (!failure && !batch.empty()) write(batch);
+  } catch (const Error& error) {
+    failure = error;
+  }
+  if (failure) end(std::exchange(batch, {}), failure);
+  lock.lock();
+  std::ranges::move(batch, std::back_inserter(written_));
+  writing_ = false;
+}
+
+void CommitPipeline::write(Entries& batch) {
+  hooks_.before_write();
+  std::vector<Commit> commits;
+  for (const auto& entry : batch) std::ranges::move(entry->commits, std::back_inserter(commits));
+  std::vector<CommitResult> results = store_.commit(commits);
+  auto next = std::make_move_iterator(results.begin());
+  for (const auto& entry : batch) {
+    const auto first = std::exchange(next, next + static_cast<ptrdiff_t>(entry->count));
+    entry->results.assign(first, next);
+    entry->commits.clear();
+  }
+}
+
+void CommitPipeline::sync_written(Lock& lock) {
+  syncing_ = true;
+  Entries group = std::exchange(written_, {});
+  summon(lock);
+  try {
+    const Version durable = store_.sync()->version();
+    for (const auto& entry : group) entry->durable_at = durable;
+    if (!wait_for_followers_) end(std::exchange(group, {}));
+    hooks_.after_sync();
+  } catch (const Error& error) {
+    if (error.code() == Code::kNoSpace) {
+      // They are in the tip and will be durable once there is room, so they cannot be refused.
+      lock.lock();
+      written_.insert(written_.begin(), group.begin(), group.end());
+      resume_after(tuning_.retry_interval, syncing_);
+      return;
+    }
+    end(std::exchange(group, {}), outcome_unknown(error.code(), error.what()));
+  }
+  lock.lock();
+  syncing_ = false;
+  if (group.empty()) return;
+  for (auto& entry : group) {
+    synced_commits_ += entry->count;
+    synced_.push_back(std::move(entry));
+  }
+  acknowledge_held(lock);
+  lock.lock();
+}
+
+void CommitPipeline::acknowledge_held(Lock& lock) {
+  Entries held;
+  for (; !synced_.empty() && synced_.front()->durable_at <= held_; synced_.pop_front()) {
+    synced_commits_ -= synced_.front()->count;
+    held.push_back(std::move(synced_.front()));
+  }
+  const std::optional<Error> closed = closed_;
+  Entries stranded = closed ? std::exchange(synced_, {}) : Entries();
+  lock.unlock();
+  end(std::move(held));
+  if (closed) end(std::move(stranded), outcome_unknown(closed->code(), closed->what()));
+}
+
+void CommitPipeline::resume_after(Duration delay, bool& flag) {
+  writers_->post_after(delay, [this, &flag] {
+    Lock lock(mutex_);
+    flag = false;
+    summon(lock);
+  });
+}
+
+void CommitPipeline::end(Entries entries, const std::optional<Error>& error) {
+  for (const auto& entry : entries) {
+    if (error) entry->results.assign(entry->count, CommitResult{.error = error});
+    entry->done(std::move(entry->results));
+  }
+}
+
+}  // namespace tidemark

@@ -1,0 +1,265 @@
+#include "replica/engine.h"
+
+#include <spdlog/spdlog.h>
+
+#include "replica/logged_step.h"
+
+namespace tidemark {
+namespace {
+
+// What keeps the store from writing, and what to do about it.
+std::string trouble_in(const StoreStats& stats) {
+  if (!stats.failure.empty()) {
+    return fmt::format("writes have stopped: {}; reads go on; check the disk, then restart", stats.failure);
+  }
+  return stats.out_of_space ? "the disk is full; reads go on, and writes resume once there is room" : "";
+}
+
+}  // namespace
+
+Engine::Engine(Environment environment, Scheduler& scheduler, ReplicaOptions options, const PublicKey& key)
+    : environment_(environment),
+      options_(std::move(options)),
+      database_key_(key),
+      witness_(environment.disk, options_.state_directory, options_.directory),
+      upkeep_(scheduler.make_executor("upkeep", 1)),
+      timers_(scheduler.make_executor("timeouts", 1)),
+      holds_(environment.clock, options_),
+      waiters_(environment.clock, *timers_,
+               [this]() -> VersionWaiters::Showing {
+                 if (showing()) return store_->current()->label();
+                 return std::unexpected(refusal());
+               }),
+      upkeep_alarm_(environment.clock, *upkeep_, [this] { keep_up(); }) {}
+
+void Engine::halt() {
+  halted_ = true;
+  halt_role();
+  upkeep_->stop();
+  timers_->stop();
+}
+
+void Engine::stop() {
+  if (halted_) return;
+  halt();
+  on_sealed({});
+  try {
+    prepare_to_stop();
+    store_->checkpoint();
+  } catch (const Error& error) {
+    spdlog::warn("no checkpoint before stopping, so the next start replays the log: {}", error.what());
+  }
+  sync_notes();
+}
+
+SnapshotPtr Engine::view() {
+  if (!showing()) throw refusal();
+  return store_->current();
+}
+
+SnapshotPtr Engine::pin(Duration ttl) {
+  SnapshotPtr snapshot = view();
+  holds_.pin(snapshot, ttl);
+  return snapshot;
+}
+
+SnapshotPtr Engine::pinned(Version version) { return renew_pin(version, {}); }
+
+SnapshotPtr Engine::renew_pin(Version version, Duration ttl) {
+  if (!showing()) throw refusal();
+  return holds_.pinned(version, ttl);
+}
+
+void Engine::wait_version(Version version, Duration timeout, Done<Label> done) {
+  waiters_.add(version, timeout, std::move(done));
+}
+
+Health Engine::health() {
+  Health health;
+  health.ready = showing();
+  {
+    const std::shared_lock lock(store_mutex_);
+    if (store_) {
+      health.label = store_->current()->label();
+      health.store = store_->stats();
+    }
+  }
+  health.damaged_ranges = damage().size();
+  health.repairs_applied = repairs_;
+  try {
+    health.free_disk_bytes = environment_.disk.free_bytes(options_.directory);
+  } catch (const Error& error) {
+    health.reason = error.what();
+  }
+  if (health.damaged_ranges > 0) {
+    health.reason = fmt::format(
+        "{} key ranges are damaged on disk, and answer CORRUPT until another node has "
+        "sent them again",
+        health.damaged_ranges);
+  }
+  if (std::string trouble = trouble_in(health.store); !trouble.empty()) health.reason = std::move(trouble);
+  if (!health.ready) {
+    const Error why = refusal();
+    health.condition = why.code() == Code::kFenced ? Health::Condition::kFenced : Health::Condition::kLoading;
+    health.reason = why.what();
+  }
+  if (health.condition == Health::Condition::kFenced) return health;
+  add_role_health(health);
+  if (!health.store.failure.empty()) {
+    health.condition = Health::Condition::kFailed;
+    health.reason = trouble_in(health.store);
+  }
+  return health;
+}
+
+SealedPtr Engine::newest() {
+  const std::lock_guard lock(mutex_);
+  return refusal_.code() == Code::kFenced ? nullptr : newest_;
+}
+
+void Engine::on_sealed(std::function<void(SealedPtr)> listener) {
+  const std::lock_guard lock(listener_mutex_);
+  listener_ = std::move(listener);
+}
+
+std::shared_ptr<void> Engine::hold(Version version, Task let_go) {
+  return holds_.hold(version, std::move(let_go));
+}
+
+void Engine::suspect(std::string key) {
+  upkeep_->post([this, key = std::move(key)] {
+    const std::shared_lock lock(store_mutex_);
+    if (!store_) return;
+    store_->suspect(key);
+    review_damage();
+  });
+}
+
+std::vector<Damage> Engine::damage() {
+  const std::lock_guard lock(mutex_);
+  return damage_;
+}
+
+void Engine::replace_store(const std::function<std::unique_ptr<Store>()>& open) {
+  TIDEMARK_CHECK(!showing());
+  const std::unique_lock lock(store_mutex_);
+  store_.reset();
+  store_ = open();
+}
+
+void Engine::start_upkeep() {
+  next_review_ = scrubbed_until_ = environment_.clock.now();
+  next_notes_ = next_review_ + tuning().note_interval;
+  upkeep_alarm_.ring_within(tuning().upkeep_interval);
+}
+
+void Engine::show() {
+  showing_.store(true, std::memory_order_release);
+  waiters_.wake();
+}
+
+void Engine::withhold(Error why) {
+  {
+    const std::lock_guard lock(mutex_);
+    refusal_ = std::move(why);
+  }
+  showing_.store(false, std::memory_order_release);
+  waiters_.wake();
+}
+
+void Engine::note_publish() {
+  waiters_.wake();
+  if (!published_.exchange(true)) upkeep_alarm_.ring_within(tuning().upkeep_interval);
+}
+
+void Engine::set_newest(SealedPtr sealed) {
+  SealedPtr before;
+  {
+    const std::lock_guard lock(mutex_);
+    before = std::exchange(newest_, sealed);
+  }
+  if (before && before->position.point() == sealed->position.point()) return;
+  const std::lock_guard lock(listener_mutex_);
+  if (listener_) listener_(std::move(sealed));
+}
+
+std::expected<void, Error> Engine::graft(const Damage& damage, const std::vector<std::string>& chunks) {
+  try {
+    const std::vector<Bytes> body(chunks.begin(), chunks.end());
+    store_->graft(damage, [&](Draft& draft) { return rebuild_whole(draft, body); });
+    store_->sync();
+    ++repairs_;
+    spdlog::info("repaired a damaged page from another node");
+    review_damage();
+    // Many repairs share one checkpoint, or wait for the next that is due.
+    if (this->damage().empty()) store_->checkpoint();
+    return {};
+  } catch (const Error& error) {
+    return std::unexpected(error);
+  }
+}
+
+void Engine::review_damage() {
+  std::vector<Damage> found = store_->damage();
+  const std::lock_guard lock(mutex_);
+  if (found.size() > damage_.size()) {
+    spdlog::error("{} key ranges are damaged on disk; asking other nodes for them; check the disk",
+                  found.size());
+  }
+  damage_ = std::move(found);
+}
+
+void Engine::keep_up() {
+  const std::shared_lock lock(store_mutex_);
+  if (!store_) return;
+  published_ = false;
+  const bool more = store_->maintain();
+  upkeep_alarm_.ring_within(more ? Duration::zero() : tuning().idle_upkeep_interval);
+
+  const Instant now = environment_.clock.now();
+  if (more && now < next_review_) return;
+  const StoreStats stats = store_->stats();
+  holds_.review(stats);
+  if (now < next_review_) return;
+  next_review_ = now + tuning().idle_upkeep_interval;
+
+  if (std::string trouble = trouble_in(stats); trouble != reported_trouble_) {
+    if (trouble.empty()) {
+      spdlog::info("the disk has room again");
+    } else {
+      spdlog::error("{}", trouble);
+    }
+    reported_trouble_ = std::move(trouble);
+  }
+  scrub(now);
+  review_damage();
+  if (now >= next_notes_) {
+    next_notes_ = now + tuning().note_interval;
+    sync_notes();
+  }
+}
+
+void Engine::scrub(Instant now) {
+  if (tuning().scrub_bytes_per_second == 0 || now <= scrubbed_until_) return;
+  const std::chrono::duration<double> owed =
+      std::min(now - scrubbed_until_, 2 * tuning().idle_upkeep_interval);
+  const double bytes = owed.count() * static_cast<double>(tuning().scrub_bytes_per_second);
+  const bool pass_ended = store_->scrub(1 + static_cast<size_t>(bytes) / store_->geometry().page_size);
+  scrubbed_until_ = pass_ended ? now + tuning().scrub_pause : now;
+}
+
+void Engine::sync_notes() {
+  try {
+    witness_.sync();
+    save_notes();
+  } catch (const Error& error) {
+    spdlog::warn("cannot save how far this node has got, and will try again: {}", error.what());
+  }
+}
+
+Error Engine::refusal() {
+  const std::lock_guard lock(mutex_);
+  return refusal_;
+}
+
+}  // namespace tidemark

@@ -1,0 +1,110 @@
+// The part of Replica that is the same for both roles: what is shown, held and awaited, and upkeep.
+// A role's constructor opens the store and then calls start_upkeep(); its destructor calls halt().
+#pragma once
+
+#include <atomic>
+#include <shared_mutex>
+
+#include "history/witness.h"
+#include "replica/holds.h"
+#include "replica/version_waiters.h"
+
+namespace tidemark {
+
+class Engine : public virtual Replica {
+ public:
+  void stop() final;
+  void halt() final;
+
+  SnapshotPtr view() final;
+  SnapshotPtr pin(Duration ttl) final;
+  SnapshotPtr pinned(Version version) final;
+  SnapshotPtr renew_pin(Version version, Duration ttl) final;
+  void wait_version(Version version, Duration timeout, Done<Label> done) final;
+
+  [[nodiscard]] const PublicKey& database_key() const final { return database_key_; }
+  Health health() final;
+
+  SealedPtr newest() final;
+  void on_sealed(std::function<void(SealedPtr)> listener) final;
+  std::shared_ptr<void> hold(Version version, Task let_go) final;
+
+  void suspect(std::string key) final;
+  std::vector<Damage> damage() final;
+
+ protected:
+  Engine(Environment environment, Scheduler& scheduler, ReplicaOptions options, const PublicKey& key);
+
+  // Stops the role's own executors.
+  virtual void halt_role() = 0;
+  // The role's last writes, once no task runs.
+  virtual void prepare_to_stop() = 0;
+  // The role's share of the periodic sync.
+  virtual void save_notes() {}
+  virtual void add_role_health(Health& health) = 0;
+
+  [[nodiscard]] const Environment& environment() const { return environment_; }
+  [[nodiscard]] const ReplicaOptions& options() const { return options_; }
+  [[nodiscard]] const ReplicaTuning& tuning() const { return options_.tuning; }
+  Witness& witness() { return witness_; }
+  Store& store() { return *store_; }
+  Executor& upkeep_executor() { return *upkeep_; }
+
+  // Closes the store, if there is one, and takes the one that `open` gives. Only while nothing is shown.
+  void replace_store(const std::function<std::unique_ptr<Store>()>& open);
+  void start_upkeep();
+
+  [[nodiscard]] bool showing() const { return showing_.load(std::memory_order_acquire); }
+  // From now on, reads get the store's current version...
+  void show();
+  // ...or this error.
+  void withhold(Error why);
+  Error refusal();
+  // After each change of the store's current version.
+  void note_publish();
+  // One call at a time. The listener hears of it if the version is new.
+  void set_newest(SealedPtr sealed);
+
+  // Mends the tip, and makes that current and durable.
+  std::expected<void, Error> graft(const Damage& damage, const std::vector<std::string>& chunks);
+  void review_damage();
+
+ private:
+  void keep_up();
+  void scrub(Instant now);
+  void sync_notes();
+
+  Environment environment_;
+  ReplicaOptions options_;
+  PublicKey database_key_;
+  Witness witness_;
+  // Taken by the calls that can run while a follower is empty, when its store may be replaced.
+  std::shared_mutex store_mutex_;
+  std::unique_ptr<Store> store_;
+  std::unique_ptr<Executor> upkeep_;
+  std::unique_ptr<Executor> timers_;
+  Holds holds_;
+  VersionWaiters waiters_;
+  Alarm upkeep_alarm_;
+
+  std::atomic<bool> showing_ = false;
+  std::atomic<bool> published_ = false;  // since the last upkeep
+  std::atomic<bool> halted_ = false;
+  std::atomic<uint64_t> repairs_ = 0;
+
+  std::mutex mutex_;
+  Error refusal_{Code::kLoading, "this node is starting"};
+  SealedPtr newest_;
+  std::vector<Damage> damage_;
+
+  std::mutex listener_mutex_;
+  std::function<void(SealedPtr)> listener_;
+
+  // For the upkeep executor alone.
+  Instant next_review_;
+  Instant next_notes_;
+  Instant scrubbed_until_;
+  std::string reported_trouble_;
+};
+
+}  // namespace tidemark

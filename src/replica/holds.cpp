@@ -1,0 +1,86 @@
+#include "replica/holds.h"
+
+#include <spdlog/spdlog.h>
+
+#include "replica/alarm.h"
+
+namespace tidemark {
+namespace {
+
+constexpr uint64_t kLeastDiskBudget = uint64_t{256} << 20;
+constexpr uint64_t kLeastMemoryBudget = uint64_t{64} << 20;
+constexpr size_t kMostPins = 16384;
+// Newcomers are refused first, so that holds already promised are rarely broken.
+constexpr double kRefuseAbove = 0.75;
+
+}  // namespace
+
+void Holds::pin(const SnapshotPtr& snapshot, Duration ttl) {
+  const std::lock_guard lock(mutex_);
+  if (!pins_.contains(snapshot->version())) require_room();
+  Pin& pin = pins_[snapshot->version()];
+  pin = {snapshot, std::max(pin.expiry, deadline_in(clock_, ttl))};
+}
+
+SnapshotPtr Holds::pinned(Version version, Duration renewal) {
+  const std::lock_guard lock(mutex_);
+  const auto found = pins_.find(version);
+  if (found == pins_.end() || found->second.expiry <= clock_.now()) {
+    fail(Code::kExpired, "version {} is not pinned on this node; PIN again and start over", version);
+  }
+  found->second.expiry = std::max(found->second.expiry, deadline_in(clock_, renewal));
+  return found->second.snapshot;
+}
+
+std::shared_ptr<void> Holds::hold(Version version, Task let_go) {
+  const std::lock_guard lock(mutex_);
+  require_room();
+  auto token = std::make_shared<Task>(std::move(let_go));
+  holds_.emplace(version, token);
+  return token;
+}
+
+void Holds::review(const StoreStats& stats) {
+  std::vector<std::shared_ptr<Task>> evicted;
+  {
+    const std::lock_guard lock(mutex_);
+    std::erase_if(pins_, [now = clock_.now()](const auto& pin) { return pin.second.expiry <= now; });
+    std::erase_if(holds_, [](const auto& hold) { return hold.second.expired(); });
+    const size_t holders = pins_.size() + holds_.size();
+    refusing_ = holders > 0 && spent(stats) > kRefuseAbove;
+    if (holders == 0 || spent(stats) <= 1) return;
+
+    // Only a few at a time: the next review shows what that freed.
+    const size_t count = 1 + holders / 8;
+    for (size_t left = count; left > 0; --left) {
+      if (holds_.empty() || (!pins_.empty() && pins_.begin()->first <= holds_.begin()->first)) {
+        pins_.erase(pins_.begin());
+      } else if (auto let_go = holds_.extract(holds_.begin()).mapped().lock()) {
+        evicted.push_back(std::move(let_go));
+      }
+    }
+    spdlog::warn(
+        "old versions keep {} MiB of disk and {} MiB of memory, over the budget; ended the {} oldest "
+        "pins or backups early",
+        stats.held_disk_bytes >> 20, stats.held_memory_bytes >> 20, count);
+  }
+  for (const auto& let_go : evicted) (*let_go)();
+}
+
+void Holds::require_room() const {
+  if (refusing_ || pins_.size() >= kMostPins) {
+    fail(Code::kNoSpace, "the budget for old versions is spent; try again when a pin or a backup has ended");
+  }
+}
+
+double Holds::spent(const StoreStats& stats) const {
+  // One holder costs at most one copy of the data, so by default a lone one is never ended.
+  const uint64_t data_bytes = stats.file_bytes - std::min(stats.file_bytes, stats.held_disk_bytes);
+  const uint64_t chosen = options_.tuning.hold_budget_bytes;
+  const uint64_t disk = chosen != 0 ? chosen : std::max(kLeastDiskBudget, data_bytes);
+  const uint64_t memory = std::max<uint64_t>(kLeastMemoryBudget, options_.store.cache_bytes);
+  return std::max(static_cast<double>(stats.held_disk_bytes) / static_cast<double>(disk),
+                  static_cast<double>(stats.held_memory_bytes) / static_cast<double>(memory));
+}
+
+}  // namespace tidemark

@@ -1,0 +1,42 @@
+// Everything that keeps an old version for long, under one budget. Thread-safe.
+#pragma once
+
+#include <map>
+#include <mutex>
+
+#include "io/executor.h"
+#include "replica/options.h"
+
+namespace tidemark {
+
+class Holds {
+ public:
+  Holds(Clock& clock, const ReplicaOptions& options) : clock_(clock), options_(options) {}
+
+  // These three are as in Replica.
+  void pin(const SnapshotPtr& snapshot, Duration ttl);
+  SnapshotPtr pinned(Version version, Duration renewal = {});
+  std::shared_ptr<void> hold(Version version, Task let_go);
+
+  // Drops the pins that have run out, and the oldest holds while the budget is overrun.
+  void review(const StoreStats& stats);
+
+ private:
+  struct Pin {
+    SnapshotPtr snapshot;
+    Instant expiry;
+  };
+
+  void require_room() const;
+  // The part of the budget in use, of disk or of memory, whichever is more.
+  [[nodiscard]] double spent(const StoreStats& stats) const;
+
+  Clock& clock_;
+  const ReplicaOptions& options_;
+  std::mutex mutex_;
+  std::map<Version, Pin> pins_;
+  std::multimap<Version, std::weak_ptr<Task>> holds_;
+  bool refusing_ = false;
+};
+
+}  // namespace tidemark

@@ -1,0 +1,70 @@
+#include "replica/offline.h"
+
+#include "history/witness.h"
+#include "replica/annex.h"
+#include "replica/logged_step.h"
+
+namespace tidemark {
+
+void require_database(Disk& disk, const Path& directory) {
+  if (!disk.exists(directory) || !Store::exists(disk, directory)) {
+    fail(Code::kInvalid, "{} holds no database; check the path, or make one with `tidemark init`",
+         directory.string());
+  }
+}
+
+PrimaryKey read_primary_key(Disk& disk, const Path& file) {
+  if (!disk.exists(file)) fail(Code::kInvalid, "the key file {} is missing", file.string());
+  try {
+    return PrimaryKey::parse(read_file(disk, file));
+  } catch (const Error& error) {
+    fail(error.code(), "{}: {}", file.string(), error.what());
+  }
+}
+
+DatabaseId init_database(Environment environment, const ReplicaOptions& options, Geometry geometry) {
+  Disk& disk = environment.disk;
+  const Path& directory = options.directory;
+  if (disk.exists(directory) && Store::exists(disk, directory)) {
+    fail(Code::kInvalid, "{} already holds a database; choose another directory", directory.string());
+  }
+  if (disk.exists(directory / kKeyFile)) {
+    fail(Code::kInvalid,
+         "{} already holds a database's {}; use `tidemark restore --from`, or another directory",
+         directory.string(), kKeyFile);
+  }
+  Witness witness(disk, options.state_directory, directory);
+  const PrimaryKey key = PrimaryKey::generate(environment.random);
+  const DatabaseId database = database_id_of(key.public_key());
+  const auto lineage = std::make_shared<const Lineage>(Lineage().with({environment.random.next(), 0, 1}));
+
+  disk.make_directory(directory);
+  Store::create(environment, directory, geometry,
+                {.version = 1,
+                 .commit_time_ms = environment.clock.unix_micros() / 1000,
+                 .annex = Annex{key.public_key(), lineage}.encode()});
+  replace_file(disk, directory / kKeyFile, key.text());
+  replace_file(disk, directory / kFirstTokenFile, key.issue("join", environment.random).text());
+  witness.save({.database = database, .shown = lineage->point_at(1), .primary = true});
+  return database;
+}
+
+DirectoryReport verify_directory(Environment environment, const ReplicaOptions& options) {
+  require_database(environment.disk, options.directory);
+  Store store(environment, options.directory, with_step_replay(options.store));
+  const SnapshotPtr current = store.current();
+  DirectoryReport report{store.verify(), current->version(), current->root_hash()};
+  // A store that the library made has no history to check.
+  const auto annex = current->label().annex->empty() ? std::nullopt : Annex::of(current->label());
+  if (annex && annex->header) {
+    if (!Position{*annex->header, annex->lineage}.authentic(annex->key)) {
+      report.problems.emplace_back("the header is not signed by the database's key");
+    }
+    if (annex->header->root_hash != report.root_hash) {
+      report.problems.emplace_back("the root hash is not the one that the primary signed");
+    }
+  }
+  return report;
+}
+
+}  // namespace tidemark

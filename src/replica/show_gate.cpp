@@ -1,0 +1,131 @@
+#include "replica/show_gate.h"
+
+#include <spdlog/spdlog.h>
+
+namespace tidemark {
+
+ShowGate::ShowGate(Environment environment, Witness& witness, const DatabaseId& database,
+                   const std::optional<Position>& data, uint64_t data_restore_id)
+    : environment_(environment), witness_(witness), nonce_(environment.random.next()) {
+  std::optional<Testimony> testimony = witness.read(database);
+  if (!testimony || testimony->primary) {
+    // A former primary has shown versions that no follower may have, so it too starts by asking.
+    testimony = Testimony{.database = database,
+                          .node_id = environment.random.next(),
+                          .shown = testimony ? testimony->shown
+                                   : data    ? data->point()
+                                             : Point(),
+                          .restore_id = testimony ? testimony->restore_id : data_restore_id,
+                          .needs_voucher = true};
+    witness.save(*testimony);
+  }
+  node_id_ = testimony->node_id;
+  promised_ = {testimony->shown, testimony->restore_id};
+  needs_voucher_ = testimony->needs_voucher;
+  asking_ = !testimony->just_restored;
+}
+
+void ShowGate::bear_witness(Witness& witness, const SignedHeader& header, const Lineage& lineage,
+                            uint64_t restore_id) {
+  witness.update([&](Testimony& testimony) {
+    const Point& shown = testimony.shown;
+    const bool follows = shown.version <= header.point.version && lineage.contains(shown);
+    const bool replaces = lineage.abandons(shown) && restore_id > testimony.restore_id;
+    if (!replaces && !(follows && restore_id >= testimony.restore_id)) return false;
+    testimony.shown = header.point;
+    testimony.restore_id = restore_id;
+    testimony.header = header;
+    testimony.just_restored = false;
+    return true;
+  });
+}
+
+uint64_t ShowGate::restore_id_for(const Position& target) {
+  return target.lineage->abandons(promised_.point) ? next_restore_id(promised_.restore_id, environment_)
+                                                   : promised_.restore_id;
+}
+
+void ShowGate::advance(const Position& tip, uint64_t restore_id) {
+  if (tip.lineage->abandons(promised_.point)) {
+    spdlog::warn(
+        "version {} was abandoned by a restore or promotion of the primary; moving to version {}, "
+        "reported as restore {}",
+        promised_.point.version, tip.version(), restore_id);
+  } else if (!tip.includes(promised_.point)) {
+    return;
+  }
+  promised_ = {tip.point(), restore_id};
+}
+
+std::optional<std::string> ShowGate::try_open(const std::optional<Position>& current) {
+  if (opened_at_) return std::nullopt;
+  if (!current) return "this follower has no data yet, and is waiting for a snapshot";
+  if (!current->includes(promised_.point)) {
+    return fmt::format(
+        "this follower's data, at version {}, lacks version {}, which it has shown before; let "
+        "it catch up, or accept the data with `tidemark restore`",
+        current->version(), promised_.point.version);
+  }
+  if (needs_voucher_) {
+    if (vouched_current_ && current->lineage->abandons(*vouched_current_)) {
+      vouched_current_.reset();
+      nonce_ = environment_.random.next();
+    }
+    if (!vouched_current_) {
+      return "this follower cannot tell whether its data is old, and is waiting to hear from the primary; "
+             "with no link, accept the data with `tidemark restore`";
+    }
+    if (!current->includes(*vouched_current_)) {
+      return fmt::format("this follower is catching up to version {}", vouched_current_->version);
+    }
+    witness_.update([](Testimony& testimony) { return std::exchange(testimony.needs_voucher, false); });
+    needs_voucher_ = false;
+  } else if (asking_) {
+    return "this follower has just started, and is asking the primary how far it had got";
+  }
+  opened_at_ = promised_;
+  return std::nullopt;
+}
+
+void ShowGate::take_voucher(const Voucher& voucher, const std::optional<Position>& tip) {
+  // A primary that was replaced knows nothing of what is current.
+  if (voucher.nonce != nonce_ || (tip && tip->lineage->abandons(voucher.current))) return;
+  if (!voucher.noted.none()) heed_note(voucher, tip);
+  vouched_current_ = voucher.current;
+  nonce_.reset();
+  asking_ = false;
+}
+
+void ShowGate::heed_note(const Voucher& voucher, const std::optional<Position>& tip) {
+  const bool own = voucher.noted_id == node_id_;
+  const Mark noted{voucher.noted, voucher.noted_restore_id};
+  const Mark known = opened_at_.value_or(promised_);
+  // A namesake's note is most likely this node's own, from before it lost its witness.
+  if ((!own && !needs_voucher_) || noted.restore_id < promised_.restore_id) return;
+  const bool further = noted.point.version > known.point.version;
+  const bool restored_since = noted.restore_id > promised_.restore_id;
+  const bool abandoned = tip && tip->lineage->abandons(noted.point);
+  if (!further && !restored_since && !abandoned) return;
+
+  Mark next{promised_.point, std::max(promised_.restore_id, noted.restore_id)};
+  if (opened_at_ || abandoned || (own && restored_since)) {
+    next.restore_id = next_restore_id(next.restore_id, environment_);
+  }
+  if (!opened_at_ && further && !abandoned) {
+    next.point = noted.point;
+    witness_.update([&](Testimony& testimony) {
+      testimony.shown = next.point;
+      testimony.restore_id = next.restore_id;
+      return true;
+    });
+  }
+  if (own) {
+    spdlog::warn("this machine was rolled back: it had shown version {}, and started at {}; {}",
+                 noted.point.version, known.point.version,
+                 opened_at_ ? fmt::format("reporting that as restore {}", next.restore_id)
+                            : "catching up before answering");
+  }
+  promised_ = next;
+}
+
+}  // namespace tidemark

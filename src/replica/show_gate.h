@@ -1,0 +1,59 @@
+// Decides when a follower may show its data, and under which restore id: the follower's rows of the start-up
+// table in docs/history.md. Once open it stays open. One thread at a time uses it.
+//
+// Invariant: all that the node ever showed under the promised restore id is included in the promised point,
+// or else the witness says that a voucher is needed.
+#pragma once
+
+#include "history/position.h"
+#include "history/voucher.h"
+#include "history/witness.h"
+
+namespace tidemark {
+
+class ShowGate {
+ public:
+  // `data` and `data_restore_id` are what the store holds. Makes the witness if it is missing.
+  ShowGate(Environment environment, Witness& witness, const DatabaseId& database,
+           const std::optional<Position>& data, uint64_t data_restore_id);
+
+  // Moves the witness on to a durable version that is about to become current. Thread-safe.
+  static void bear_witness(Witness& witness, const SignedHeader& header, const Lineage& lineage,
+                           uint64_t restore_id);
+
+  // The restore id for the label of a version that is to be the tip.
+  uint64_t restore_id_for(const Position& target);
+  // That version is the tip.
+  void advance(const Position& tip, uint64_t restore_id);
+
+  // With the current version, labelled by restore_id_for. Returns why it may not be shown, or nothing.
+  std::optional<std::string> try_open(const std::optional<Position>& current);
+
+  // For a voucher with the nonce. The caller has checked its signature.
+  void take_voucher(const Voucher& voucher, const std::optional<Position>& tip);
+  void stop_asking() { asking_ = false; }
+
+  [[nodiscard]] std::optional<uint64_t> nonce() const { return nonce_; }
+  [[nodiscard]] uint64_t node_id() const { return node_id_; }
+  [[nodiscard]] bool vouched() const { return opened_at_ && !nonce_; }
+
+ private:
+  struct Mark {
+    Point point;
+    uint64_t restore_id = 0;
+  };
+
+  void heed_note(const Voucher& voucher, const std::optional<Position>& tip);
+
+  Environment environment_;
+  Witness& witness_;
+  uint64_t node_id_ = 0;
+  Mark promised_;
+  bool needs_voucher_ = false;
+  bool asking_ = true;
+  std::optional<uint64_t> nonce_;
+  std::optional<Point> vouched_current_;
+  std::optional<Mark> opened_at_;
+};
+
+}  // namespace tidemark
