@@ -49,11 +49,12 @@ DatabaseId init_database(Environment environment, const ReplicaOptions& options,
   return database;
 }
 
-DirectoryReport verify_directory(Environment environment, const ReplicaOptions& options) {
+DirectoryReport verify_directory(Environment environment, const ReplicaOptions& options,
+                                 const RestoreProgress& progress) {
   require_database(environment.disk, options.directory);
   Store store(environment, options.directory, with_step_replay(options.store));
   const SnapshotPtr current = store.current();
-  DirectoryReport report{store.verify(), current->version(), current->root_hash()};
+  DirectoryReport report{store.verify(progress), current->version(), current->root_hash()};
   // A store that the library made has no history to check.
   const auto annex = current->label().annex->empty() ? std::nullopt : Annex::of(current->label());
   if (annex && annex->header) {

@@ -20,13 +20,16 @@ PrimaryKey read_primary_key(Disk& disk, const Path& file);
 // Makes an empty database at version 1, its key, its first token and its witness.
 DatabaseId init_database(Environment environment, const ReplicaOptions& options, Geometry geometry = {});
 
+using RestoreProgress = std::function<void(uint64_t done, uint64_t total)>;
+
 struct DirectoryReport : VerifyReport {
   Version version = 0;
   Digest root_hash{};
 };
 
 // Checks the store, and that its root is the one that was signed.
-DirectoryReport verify_directory(Environment environment, const ReplicaOptions& options);
+DirectoryReport verify_directory(Environment environment, const ReplicaOptions& options,
+                                 const RestoreProgress& progress = {});
 
 struct Restored {
   bool primary = false;
@@ -34,8 +37,6 @@ struct Restored {
   Version version = 0;  // on a primary, the one jumped to
   uint64_t restore_id = 0;
 };
-
-using RestoreProgress = std::function<void(uint64_t bytes_done, uint64_t bytes_total)>;
 
 // From a backup file, or else accepts what is in the directory. A bad file leaves the directory as it was.
 Restored restore_directory(Environment environment, const ReplicaOptions& options,
