@@ -74,8 +74,8 @@ void Engine::wait_version(Version version, Duration timeout, Done<Label> done) {
   waiters_.add(version, timeout, std::move(done));
 }
 
-Health Engine::health() {
-  Health health;
+ReplicaHealth Engine::health() {
+  ReplicaHealth health;
   health.ready = showing();
   {
     const std::shared_lock lock(store_mutex_);
@@ -100,13 +100,14 @@ Health Engine::health() {
   if (std::string trouble = trouble_in(health.store); !trouble.empty()) health.reason = std::move(trouble);
   if (!health.ready) {
     const Error why = refusal();
-    health.condition = why.code() == Code::kFenced ? Health::Condition::kFenced : Health::Condition::kLoading;
+    health.condition =
+        why.code() == Code::kFenced ? ReplicaHealth::Condition::kFenced : ReplicaHealth::Condition::kLoading;
     health.reason = why.what();
   }
-  if (health.condition == Health::Condition::kFenced) return health;
+  if (health.condition == ReplicaHealth::Condition::kFenced) return health;
   add_role_health(health);
   if (!health.store.failure.empty()) {
-    health.condition = Health::Condition::kFailed;
+    health.condition = ReplicaHealth::Condition::kFailed;
     health.reason = trouble_in(health.store);
   }
   return health;

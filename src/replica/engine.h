@@ -23,7 +23,7 @@ class Engine : public virtual Replica {
   void wait_version(Version version, Duration timeout, Done<Label> done) final;
 
   [[nodiscard]] const PublicKey& database_key() const final { return database_key_; }
-  Health health() final;
+  ReplicaHealth health() final;
 
   SealedPtr newest() final;
   void on_sealed(std::function<void(SealedPtr)> listener) final;
@@ -41,7 +41,7 @@ class Engine : public virtual Replica {
   virtual void prepare_to_stop() = 0;
   // The role's share of the periodic sync.
   virtual void save_notes() {}
-  virtual void add_role_health(Health& health) = 0;
+  virtual void add_role_health(ReplicaHealth& health) = 0;
 
   [[nodiscard]] const Environment& environment() const { return environment_; }
   [[nodiscard]] const ReplicaOptions& options() const { return options_; }

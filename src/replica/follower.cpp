@@ -276,16 +276,16 @@ class FollowerEngine final : public Follower, public Engine {
 
   void prepare_to_stop() override { receiver_->save_progress(); }
 
-  void add_role_health(Health& health) override {
+  void add_role_health(ReplicaHealth& health) override {
     health.deltas_applied = deltas_applied_;
     health.snapshots_applied = snapshots_applied_;
     health.transfers_refused = transfers_refused_;
     const std::lock_guard lock(mutex_);
     if (!reported_stall_) return;
-    health.condition = Health::Condition::kFailed;
+    health.condition = ReplicaHealth::Condition::kFailed;
     health.reason = reported_stall_->reason;
     if (reported_stall_->verdict != Verdict::kNoSpace) return;
-    health.condition = Health::Condition::kNoSpace;
+    health.condition = ReplicaHealth::Condition::kNoSpace;
     health.needed_disk_bytes = needed_bytes_ + health.store.unsaved_bytes;
     health.reason = fmt::format("the disk is full; free at least {} MiB, and this follower goes on by itself",
                                 1 + (health.needed_disk_bytes >> 20));

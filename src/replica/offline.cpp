@@ -54,7 +54,12 @@ DirectoryReport verify_directory(Environment environment, const ReplicaOptions& 
   require_database(environment.disk, options.directory);
   Store store(environment, options.directory, with_step_replay(options.store));
   const SnapshotPtr current = store.current();
-  DirectoryReport report{store.verify(progress), current->version(), current->root_hash()};
+  const uint64_t page_size = store.geometry().page_size;
+  const StoreStats stats = store.stats();
+  const auto on_pages = [&, total = stats.used_bytes + stats.unsaved_bytes](uint64_t pages) {
+    if (progress) progress(std::min(pages * page_size, total), total);
+  };
+  DirectoryReport report{store.verify(on_pages), current->version(), current->root_hash()};
   // A store that the library made has no history to check.
   const auto annex = current->label().annex->empty() ? std::nullopt : Annex::of(current->label());
   if (annex && annex->header) {

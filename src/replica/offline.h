@@ -20,7 +20,7 @@ PrimaryKey read_primary_key(Disk& disk, const Path& file);
 // Makes an empty database at version 1, its key, its first token and its witness.
 DatabaseId init_database(Environment environment, const ReplicaOptions& options, Geometry geometry = {});
 
-using RestoreProgress = std::function<void(uint64_t done, uint64_t total)>;
+using RestoreProgress = std::function<void(uint64_t bytes_done, uint64_t bytes_total)>;
 
 struct DirectoryReport : VerifyReport {
   Version version = 0;

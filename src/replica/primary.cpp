@@ -236,9 +236,9 @@ class PrimaryEngine final : public Primary, public Engine {
 
   void save_notes() override { notes_.save(); }
 
-  void add_role_health(Health& health) override {
+  void add_role_health(ReplicaHealth& health) override {
     if (!health.store.out_of_space) return;
-    health.condition = Health::Condition::kNoSpace;
+    health.condition = ReplicaHealth::Condition::kNoSpace;
     health.needed_disk_bytes = health.store.unsaved_bytes + options().store.log_segment_bytes;
   }
 

@@ -26,7 +26,7 @@ struct Sealed {
 
 using SealedPtr = std::shared_ptr<const Sealed>;
 
-struct Health {
+struct ReplicaHealth {
   enum class Condition : uint8_t { kSound, kLoading, kFenced, kNoSpace, kFailed };
 
   Condition condition = Condition::kSound;
@@ -62,7 +62,7 @@ class Replica {
   virtual void wait_version(Version version, Duration timeout, Done<Label> done) = 0;
 
   [[nodiscard]] virtual const PublicKey& database_key() const = 0;
-  virtual Health health() = 0;
+  virtual ReplicaHealth health() = 0;
 
   // Null on an empty follower and on a fenced primary. A follower that is still loading has one.
   virtual SealedPtr newest() = 0;
