@@ -20,6 +20,7 @@ class Floors {
   [[nodiscard]] Version lowest(Bytes low = {}, Bytes high = {}) const;
   [[nodiscard]] Version highest() const;
   [[nodiscard]] bool uniform() const { return steps_.size() == 1; }
+  [[nodiscard]] std::vector<KeyRange> ranges_at(Version floor) const;
 
   void encode(std::string& out) const;
   // Throws Error(kCorrupt).

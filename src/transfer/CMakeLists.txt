@@ -1,0 +1,1 @@
+tidemark_layer(transfer tidemark_store zstd)

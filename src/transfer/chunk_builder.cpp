@@ -1,0 +1,177 @@
+#include "transfer/chunk_builder.h"
+
+namespace tidemark {
+namespace {
+
+void require(bool condition, Bytes problem) {
+  if (!condition) fail(Code::kCorrupt, "a body {}", problem);
+}
+
+bool ends_within(Bytes high, const KeyRange& range) {
+  return range.high.empty() || (!high.empty() && high <= range.high);
+}
+
+Version newest_entry(const OpenPage& page) {
+  Version newest = 0;
+  for (const Cell& cell : page.cells) newest = std::max(newest, page.level == 0 ? cell.stamp : cell.ref.birth);
+  return newest;
+}
+
+const Ref* pointer_to(const std::optional<Ref>& ref) { return ref ? &*ref : nullptr; }
+
+}  // namespace
+
+ChunkBuilder::ChunkBuilder(Draft& draft, RebuildState& state, const ChunkParts& chunk)
+    : draft_(draft),
+      geometry_(draft.pages().geometry()),
+      state_(state),
+      chunk_(chunk),
+      holdings_(draft, state.remnants) {}
+
+void ChunkBuilder::run() {
+  if (state_.done || chunk_.header.index != state_.chunks) {
+    fail(Code::kCorrupt, "chunk {} of a body arrived after {} chunks", chunk_.header.index, state_.chunks);
+  }
+  for (InstructionReader reader(chunk_); !reader.done();) execute(reader.next());
+  finish();
+}
+
+void ChunkBuilder::execute(const Instruction& instruction) {
+  switch (instruction.op) {
+    case Op::kBegin:
+      return begin(instruction);
+    case Op::kOpen: {
+      std::string high = instruction.bound.from(state_.cursor);
+      require(high > state_.cursor, "has bounds out of order");
+      return open(std::move(high));
+    }
+    case Op::kOpenLast:
+      return open(top().range.high);
+    case Op::kClose:
+      return close(newest_entry(top()));
+    case Op::kCloseAged:
+      return close(chunk_.header.target - instruction.number);
+    case Op::kCopyPages:
+      return copy_pages(instruction.number);
+    case Op::kWritten:
+      written_age_ = instruction.number;
+      return;
+    case Op::kLiteral:
+      return add_cell(instruction.record.key, instruction.record.value, instruction.record.stamp);
+    case Op::kCount:
+      break;
+  }
+}
+
+void ChunkBuilder::begin(const Instruction& instruction) {
+  const auto& [stamp, low, high] = instruction.record;
+  require(state_.open.empty() && instruction.number <= kMaxLevel, "begins wrongly");
+  require(std::max(low.size(), high.size()) <= kMaxKeyBytes + 1 && (high.empty() || low < high),
+          "has a malformed range");
+  state_.open.push_back({static_cast<unsigned>(instruction.number) + 1, {std::string(low), std::string(high)}});
+  state_.cursor = low;
+}
+
+void ChunkBuilder::open(std::string high) {
+  const OpenPage& parent = open_parent();
+  require(ends_within(high, parent.range), "has a page that ends after its parent");
+  OpenPage page{parent.level - 1, {state_.cursor, std::move(high)}};
+  if (!spare_cells_.empty()) {
+    page.cells = std::move(spare_cells_.back());
+    spare_cells_.pop_back();
+  }
+  state_.open.push_back(std::move(page));
+}
+
+void ChunkBuilder::close(Version birth) {
+  require(state_.open.size() > 1, "closes a page that is not open");
+  OpenPage& page = top();
+  require(birth <= chunk_.header.target, "has a page born after its target");
+  if (page.level > 0) {
+    require(filled(page), "leaves part of a page's range out");
+    page.cells.front().key = {};
+  }
+  count_pages(1);
+  const auto twin = holdings_.twin_page(page.level, page.range, birth);
+  const Ref ref = draft_.add_page(page.level, page.cells, birth, pointer_to(twin));
+
+  OpenPage& parent = state_.open[state_.open.size() - 2];
+  parent.cells.push_back({.key = {parent.keep(std::move(page.range.low))}, .ref = ref});
+  state_.cursor = std::move(page.range.high);
+  page.cells.clear();
+  spare_cells_.push_back(std::move(page.cells));
+  state_.open.pop_back();
+}
+
+void ChunkBuilder::copy_pages(uint64_t count) {
+  while (count > 0) {
+    OpenPage& parent = open_parent();
+    count -= holdings_.copy_pages(parent.level - 1, count, state_.cursor, &parent);
+    require(ends_within(state_.cursor, parent.range), "copies a page that ends after its parent");
+  }
+}
+
+void ChunkBuilder::add_cell(Bytes key, Bytes value, Version stamp) {
+  OpenPage& leaf = open_leaf();
+  require(key >= state_.cursor && leaf.range.contains(key), "has a key out of order");
+  require(key.size() <= geometry_.max_key() && value.size() <= kMaxValueBytes, "has an oversized cell");
+  const uint64_t age = std::exchange(written_age_, 0);
+  require(stamp <= chunk_.header.target && age < stamp, "has an impossible stamp");
+
+  Cell cell{.key = {{}, key}, .stamp = stamp};
+  if (geometry_.is_large(key.size(), value.size())) {
+    count_pages(pages_of_value(value.size(), geometry_));
+    cell.large_size = static_cast<uint32_t>(value.size());
+    cell.ref = draft_.add_value(value, stamp - age, pointer_to(holdings_.twin_value(key, stamp - age)));
+  } else {
+    cell.value = value;
+    cell.written = age == 0 ? 0 : stamp - age;
+  }
+  leaf.cells.push_back(cell);
+  state_.cursor.assign(key).push_back('\0');
+}
+
+void ChunkBuilder::finish() {
+  require(pages_ == chunk_.header.pages, "makes fewer pages than it claims");
+  if (chunk_.header.last) {
+    require(state_.open.size() == 1 && top().cells.size() == 1 && filled(top()), "ends before its root");
+    state_.done = true;
+  } else {
+    uint32_t check = 0;
+    for (const OpenPage& page : state_.open) {
+      if (page.level == 0) break;
+      for (const Cell& cell : page.cells) check = crc32c(bytes_of(hash_of(cell.ref)), check);
+    }
+    require(!state_.open.empty() && check == chunk_.header.check, "rebuilds other pages here than at its source");
+  }
+  ++state_.chunks;
+}
+
+OpenPage& ChunkBuilder::top() {
+  require(!state_.open.empty(), "does not begin with its root");
+  require(state_.open.back().cells.size() <= geometry_.page_size / 4, "has too many entries in a page");
+  return state_.open.back();
+}
+
+OpenPage& ChunkBuilder::open_parent() {
+  OpenPage& page = top();
+  require(page.level > 0 && !filled(page), "has a page with no place in the tree");
+  return page;
+}
+
+OpenPage& ChunkBuilder::open_leaf() {
+  OpenPage& page = top();
+  require(page.level == 0, "has a cell outside a leaf");
+  return page;
+}
+
+bool ChunkBuilder::filled(const OpenPage& parent) const {
+  return !parent.cells.empty() && state_.cursor == parent.range.high;
+}
+
+void ChunkBuilder::count_pages(uint64_t pages) {
+  pages_ += pages;
+  require(pages_ <= chunk_.header.pages, "makes more pages than it claims");
+}
+
+}  // namespace tidemark

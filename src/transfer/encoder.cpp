@@ -1,0 +1,177 @@
+#include "transfer/encoder.h"
+
+#include "transfer/changed_pages.h"
+#include "transfer/instruction.h"
+
+namespace tidemark {
+namespace {
+
+// These leave room below the hard limits for the value or the page that crosses them.
+constexpr size_t kLargestByteLimit = size_t{4} << 20;
+constexpr size_t kLargestPageLimit = kMaxChunkPages / 4;
+
+Version newest_entry(const Page& page) {
+  Version newest = 0;
+  for (size_t i = 0; i < page.count(); ++i) {
+    newest = std::max(newest, page.is_leaf() ? page.stamp(i) : page.ref(i).birth);
+  }
+  return newest;
+}
+
+}  // namespace
+
+class Encoder::Walk {
+ public:
+  Walk(SnapshotPtr target, Floors floors, ChunkLimits limits, std::optional<Subtree> root = {})
+      : target_(std::move(target)),
+        limits_{std::min(limits.bytes, kLargestByteLimit), std::min(limits.pages, kLargestPageLimit)},
+        root_(std::move(root)),
+        walk_(target_->pages(), std::move(floors)) {}
+
+  Chunk next() {
+    TIDEMARK_CHECK(!done());
+    pages_ = 0;
+    if (chunks_ == 0) begin();
+    for (bool first = true; !walk_.path().empty(); first = false) {
+      if (!advance(first || !full())) break;
+    }
+    ChunkHeader header{{pages_, walk_.path().empty()}, chunks_++, target_->version(), check()};
+    return {{header.pages, header.last}, out_.take(header)};
+  }
+
+  [[nodiscard]] bool done() const { return chunks_ > 0 && walk_.path().empty(); }
+
+  [[nodiscard]] double progress() const {
+    double passed = done() ? 1 : 0;
+    double share = 1;
+    for (const auto& visit : walk_.path()) {
+      if (visit.page->is_leaf()) break;
+      share /= static_cast<double>(visit.page->count());
+      passed += share * static_cast<double>(finished_children(visit));
+    }
+    return passed;
+  }
+
+ private:
+  [[nodiscard]] bool full() const { return out_.bytes() >= limits_.bytes || pages_ >= limits_.pages; }
+
+  void begin() {
+    if (!root_) root_ = whole_tree(*target_);
+    out_.add({.op = Op::kBegin, .number = root_->level, .record = {0, root_->range.low, root_->range.high}});
+    if (walk_.holds(*root_)) {
+      out_.add({.op = Op::kCopyPages, .number = 1});
+    } else {
+      out_.add({Op::kOpenLast});
+      walk_.open_root(*root_);
+    }
+  }
+
+  // Takes one step, unless it needs room and there is none. A chunk never ends before a page that could be
+  // closed, so whatever a receiver has built is in whole subtrees.
+  bool advance(bool has_room) {
+    auto& visit = walk_.top();
+    if (visit.next == visit.page->count()) {
+      close(visit);
+    } else if (visit.page->is_leaf()) {
+      if (!has_room && visit.next > 0 && visit.page->ref_count() > 0) return false;
+      add_cells(visit);
+    } else if (const size_t held = walk_.pass_held(); held > 0) {
+      out_.add({.op = Op::kCopyPages, .number = held});
+    } else {
+      if (!has_room) return false;
+      open_child(visit);
+    }
+    return true;
+  }
+
+  void open_child(const ChangedPages::Visit& parent) {
+    walk_.open_child();
+    const KeyRange& range = walk_.top().subtree.range;
+    if (parent.next == parent.page->count()) {
+      out_.add({Op::kOpenLast});
+    } else {
+      out_.add({.op = Op::kOpen, .bound = Bound::of(range.high, range.low)});
+    }
+  }
+
+  void close(const ChangedPages::Visit& visit) {
+    const Version birth = visit.subtree.ref.birth;
+    if (birth == newest_entry(*visit.page)) {
+      out_.add({Op::kClose});
+    } else {
+      out_.add({.op = Op::kCloseAged, .number = target_->version() - birth});
+    }
+    ++pages_;
+    walk_.close();
+  }
+
+  // Stops after a large value, since a leaf's values together can be far larger than a chunk.
+  void add_cells(ChangedPages::Visit& leaf) {
+    while (leaf.next < leaf.page->count()) {
+      const Cell cell = leaf.page->cell(leaf.next++);
+      const Version written = cell.large() ? cell.ref.birth : cell.written;
+      if (written != 0 && written != cell.stamp) out_.add({.op = Op::kWritten, .number = cell.stamp - written});
+      key_.assign(cell.key.head).append(cell.key.tail);
+      out_.add({.op = Op::kLiteral, .record = {cell.stamp, key_, value_on_path(target_->pages(), cell, value_)}});
+      if (cell.large()) {
+        pages_ += pages_of_value(cell.large_size, target_->pages().geometry());
+        return;
+      }
+    }
+  }
+
+  [[nodiscard]] size_t finished_children(const ChangedPages::Visit& visit) const {
+    return &visit == &walk_.path().back() ? visit.next : visit.next - 1;
+  }
+
+  [[nodiscard]] uint32_t check() const {
+    uint32_t check = 0;
+    for (const auto& visit : walk_.path()) {
+      if (visit.page->is_leaf()) break;
+      for (size_t i = 0; i < finished_children(visit); ++i) {
+        check = crc32c(bytes_of(hash_of(visit.page->ref(i))), check);
+      }
+    }
+    return check;
+  }
+
+  SnapshotPtr target_;
+  ChunkLimits limits_;
+  std::optional<Subtree> root_;
+  ChangedPages walk_;
+  InstructionWriter out_;
+  uint64_t chunks_ = 0;
+  uint64_t pages_ = 0;  // of the present chunk
+  std::string key_;
+  std::string value_;
+};
+
+Encoder::Encoder(std::unique_ptr<Walk> walk) : walk_(std::move(walk)) {}
+
+Encoder::Encoder(SnapshotPtr target, Floors floors, ChunkLimits limits)
+    : Encoder(std::make_unique<Walk>(std::move(target), std::move(floors), limits)) {}
+
+Encoder::Encoder(SnapshotPtr target, SnapshotPtr base, ChunkLimits limits)
+    : Encoder(std::move(target), Floors(base->version()), limits) {}
+
+std::optional<Encoder> Encoder::for_damage(SnapshotPtr source, const Damage& damage, ChunkLimits limits) {
+  const Subtree root = whole_tree(*source);
+  HeldTree tree(source->pages(), {root});
+  for (unsigned level = root.level + 1; level-- > 0;) {
+    const Subtree& found = *tree.find(level, damage.range.low);
+    if (found.range == damage.range && hash_of(found.ref) == damage.hash) {
+      return Encoder(std::make_unique<Walk>(source, Floors(0), limits, found));
+    }
+  }
+  return std::nullopt;
+}
+
+Encoder::Encoder(Encoder&& other) noexcept = default;
+Encoder& Encoder::operator=(Encoder&& other) noexcept = default;
+Encoder::~Encoder() = default;
+
+Chunk Encoder::next() { return walk_->next(); }
+bool Encoder::done() const { return walk_->done(); }
+double Encoder::progress() const { return walk_->progress(); }
+
+}  // namespace tidemark

@@ -1,0 +1,78 @@
+#include "transfer/held_tree.h"
+
+#include <algorithm>
+
+namespace tidemark {
+namespace {
+
+[[noreturn]] void rethrow_as_damage(const Error& error, std::string key) {
+  if (error.code() != Code::kCorrupt) throw error;
+  throw LocalDamage(std::move(key), error.what());
+}
+
+void assign(std::string& out, const Key& key) { out.assign(key.head).append(key.tail); }
+
+}  // namespace
+
+PageHandle load_on_path(const PageSource& pages, const Ref& ref, Access access, Bytes key) {
+  try {
+    return pages.load(ref, access);
+  } catch (const Error& error) {
+    rethrow_as_damage(error, std::string(key));
+  }
+}
+
+Bytes value_on_path(const PageSource& pages, const Cell& cell, std::string& buffer) {
+  try {
+    return pages.value(cell, buffer, Access::kOnce);
+  } catch (const Error& error) {
+    rethrow_as_damage(error, cell.key.str());
+  }
+}
+
+Subtree whole_tree(const Snapshot& snapshot) {
+  return {load_on_path(snapshot.pages(), snapshot.root(), Access::kKeep, {})->level(), {}, snapshot.root()};
+}
+
+void enter_child(const Subtree& parent, const Page& page, size_t index, Subtree& child) {
+  child.level = parent.level - 1;
+  child.ref = page.ref(index);
+  assign(child.range.low, index == 0 ? Key{parent.range.low} : page.key(index));
+  assign(child.range.high, index + 1 == page.count() ? Key{parent.range.high} : page.key(index + 1));
+}
+
+HeldTree::HeldTree(const PageSource& pages, std::vector<Subtree> subtrees)
+    : pages_(pages), subtrees_(std::move(subtrees)) {}
+
+const Subtree* HeldTree::find(unsigned level, Bytes key) {
+  unsigned at = std::max(level, bottom_);
+  while (at < path_.size() && !path_[at].subtree.range.contains(key)) ++at;
+  if (at >= path_.size()) {
+    const auto top = std::ranges::partition_point(
+        subtrees_, [&](const Subtree& subtree) { return !subtree.range.high.empty() && subtree.range.high <= key; });
+    if (top == subtrees_.end() || top->level < level) return nullptr;
+    at = bottom_ = top->level;
+    path_.resize(at + 1);
+    path_[at] = {*top};
+  }
+  for (; at > level; --at) {
+    const Page& parent = *page(at);
+    Step& child = path_[at - 1];
+    enter_child(path_[at].subtree, parent, parent.child_for(key), child.subtree);
+    child.page = {};
+    bottom_ = at - 1;
+  }
+  return &path_[level].subtree;
+}
+
+const PageHandle& HeldTree::page(unsigned level) {
+  Step& step = path_[level];
+  if (!step.page) {
+    // Interior pages are few, and are needed once for reading ahead and again for copying.
+    const Access access = level == 0 ? Access::kOnce : Access::kKeep;
+    step.page = load_on_path(pages_, step.subtree.ref, access, step.subtree.range.low);
+  }
+  return step.page;
+}
+
+}  // namespace tidemark

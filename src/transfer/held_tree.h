@@ -1,0 +1,48 @@
+// Finds the pages of a tree by level and key. It remembers its last path, so ascending keys are cheap.
+#pragma once
+
+#include <vector>
+
+#include "store/snapshot.h"
+#include "transfer/chunk.h"
+
+namespace tidemark {
+
+struct Subtree {
+  unsigned level = 0;
+  KeyRange range;
+  Ref ref;
+};
+
+// These throw LocalDamage, naming `key`, in place of Error(kCorrupt).
+PageHandle load_on_path(const PageSource& pages, const Ref& ref, Access access, Bytes key);
+Bytes value_on_path(const PageSource& pages, const Cell& cell, std::string& buffer);
+
+Subtree whole_tree(const Snapshot& snapshot);
+// Sets `child` to an entry of the interior page of `parent`, reusing its memory.
+void enter_child(const Subtree& parent, const Page& page, size_t index, Subtree& child);
+
+class HeldTree {
+ public:
+  // The subtrees adjoin, in key order.
+  HeldTree(const PageSource& pages, std::vector<Subtree> subtrees);
+
+  // The page at `level` whose range holds `key`, without reading it; null if there is none.
+  // Valid until the next find. Throws LocalDamage.
+  const Subtree* find(unsigned level, Bytes key);
+  // Reads the page that the last find at this level returned. Throws LocalDamage.
+  const PageHandle& page(unsigned level);
+
+ private:
+  struct Step {
+    Subtree subtree;
+    PageHandle page;
+  };
+
+  const PageSource& pages_;
+  std::vector<Subtree> subtrees_;
+  std::vector<Step> path_;  // by level, up to the root of the subtree in use
+  unsigned bottom_ = 0;     // the lowest level that is on the path
+};
+
+}  // namespace tidemark

@@ -1,0 +1,132 @@
+#include "transfer/instruction.h"
+
+namespace tidemark {
+namespace {
+
+struct Operands {
+  Section number = kSections;  // kSections if there is none
+  bool bound = false;
+  bool record = false;
+};
+
+constexpr Operands operands_of(Op op) {
+  switch (op) {
+    case Op::kBegin:
+      return {.number = kNumbers, .record = true};
+    case Op::kOpen:
+      return {.bound = true};
+    case Op::kCloseAged:
+    case Op::kWritten:
+      return {.number = kNumbers};
+    case Op::kCopyPages:
+      return {.number = kPageCounts};
+    case Op::kLiteral:
+      return {.record = true};
+    default:
+      return {};
+  }
+}
+
+ChunkHeader read_header(ByteReader& reader) {
+  const auto format = reader.fixed<uint8_t>();
+  if (format != kBodyFormat) {
+    fail(Code::kCorrupt, "a raw chunk has format {}, and this release reads format {}", format, kBodyFormat);
+  }
+  ChunkHeader header;
+  const uint64_t position = reader.varint();
+  header.index = position >> 1;
+  header.last = (position & 1) != 0;
+  header.pages = reader.varint();
+  header.target = reader.varint();
+  if (!header.last) header.check = reader.fixed<uint32_t>();
+  if (header.pages > kMaxChunkPages) fail(Code::kCorrupt, "a chunk claims {} pages", header.pages);
+  if (header.target >= kVersionLimit) fail(Code::kCorrupt, "a chunk's target is not a version");
+  return header;
+}
+
+}  // namespace
+
+Bound Bound::of(Bytes key, Bytes cursor) {
+  const size_t shared = common_prefix(key, cursor);
+  return {shared, key.substr(shared)};
+}
+
+std::string Bound::from(Bytes cursor) const {
+  if (shared > cursor.size() || shared + rest.size() > kMaxKeyBytes + 1) {
+    fail(Code::kCorrupt, "a chunk has a malformed bound");
+  }
+  return std::string(cursor.substr(0, shared)).append(rest);
+}
+
+void put_record(std::string& out, const Record& record) {
+  put_varint(out, record.stamp);
+  put_sized(out, record.key);
+  put_sized(out, record.value);
+}
+
+Record read_record(ByteReader& reader) { return {reader.varint(), reader.sized(), reader.sized()}; }
+
+ChunkInfo describe_chunk(Bytes raw) {
+  ByteReader reader(raw);
+  const ChunkHeader header = read_header(reader);
+  return {header.pages, header.last};
+}
+
+ChunkParts ChunkParts::split(Bytes raw) {
+  ByteReader reader(raw);
+  ChunkParts parts{read_header(reader)};
+  for (Bytes& section : parts.sections) section = reader.sized();
+  if (!reader.done()) fail(Code::kCorrupt, "a chunk has bytes past its end");
+  return parts;
+}
+
+std::string ChunkParts::join() const {
+  std::string raw;
+  put_fixed(raw, kBodyFormat);
+  put_varint(raw, header.index << 1 | (header.last ? 1 : 0));
+  put_varint(raw, header.pages);
+  put_varint(raw, header.target);
+  if (!header.last) put_fixed(raw, header.check);
+  for (const Bytes section : sections) put_sized(raw, section);
+  return raw;
+}
+
+void InstructionWriter::add(const Instruction& instruction) {
+  const Operands operands = operands_of(instruction.op);
+  sections_[kOps].push_back(static_cast<char>(instruction.op));
+  if (operands.number != kSections) put_varint(sections_[operands.number], instruction.number);
+  if (operands.bound) {
+    put_varint(sections_[kBounds], instruction.bound.shared);
+    put_sized(sections_[kBounds], instruction.bound.rest);
+  }
+  if (operands.record) put_record(sections_[kRecords], instruction.record);
+}
+
+size_t InstructionWriter::bytes() const {
+  size_t total = 0;
+  for (const std::string& section : sections_) total += section.size();
+  return total;
+}
+
+std::string InstructionWriter::take(const ChunkHeader& header) {
+  ChunkParts parts{header};
+  std::ranges::copy(sections_, parts.sections.begin());
+  std::string raw = parts.join();
+  for (std::string& section : sections_) section.clear();
+  return raw;
+}
+
+InstructionReader::InstructionReader(const ChunkParts& parts)
+    : sections_(parts.sections.begin(), parts.sections.end()) {}
+
+Instruction InstructionReader::next() {
+  Instruction instruction{static_cast<Op>(sections_[kOps].fixed<uint8_t>())};
+  if (instruction.op >= Op::kCount) fail(Code::kCorrupt, "a chunk has an unknown instruction");
+  const Operands operands = operands_of(instruction.op);
+  if (operands.number != kSections) instruction.number = sections_[operands.number].varint();
+  if (operands.bound) instruction.bound = {sections_[kBounds].varint(), sections_[kBounds].sized()};
+  if (operands.record) instruction.record = read_record(sections_[kRecords]);
+  return instruction;
+}
+
+}  // namespace tidemark

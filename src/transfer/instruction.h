@@ -1,0 +1,95 @@
+// The raw form of a chunk: instructions in key order, with like fields kept together in sections.
+// docs/transfer.md says what each instruction does.
+#pragma once
+
+#include <array>
+#include <vector>
+
+#include "transfer/chunk.h"
+
+namespace tidemark {
+
+constexpr uint8_t kBodyFormat = 1;
+constexpr uint64_t kMaxChunkPages = uint64_t{1} << 16;
+
+enum class Op : uint8_t {
+  kBegin,      // number: the root's level; key, value: its low and high bound
+  kOpen,       // bound: the page's high bound
+  kOpenLast,   // the page ends where its parent does
+  kClose,      // the page's birth is its newest stamp, or its newest child's birth
+  kCloseAged,  // number: how long before the target the page was born
+  kCopyPages,  // number: how many
+  kWritten,    // number: how long before its stamp the next cell's value was written
+  kLiteral,    // record
+  kCount,
+};
+
+// A key as the bytes that it shares with the cursor, and the rest.
+struct Bound {
+  uint64_t shared = 0;
+  Bytes rest;
+
+  static Bound of(Bytes key, Bytes cursor);
+  [[nodiscard]] std::string from(Bytes cursor) const;
+};
+
+struct Record {
+  Version stamp = 0;
+  Bytes key;
+  Bytes value;
+};
+
+void put_record(std::string& out, const Record& record);
+Record read_record(ByteReader& reader);
+
+struct Instruction {
+  Op op = Op::kCount;
+  uint64_t number = 0;
+  Bound bound;
+  Record record;
+};
+
+struct ChunkHeader : ChunkInfo {
+  uint64_t index = 0;
+  Version target = 0;
+  uint32_t check = 0;  // of the finished pages whose parents are still open; not in the last chunk
+};
+
+enum Section : uint8_t { kOps, kPageCounts, kCellCounts, kNumbers, kBounds, kRecords, kSections };
+
+// Views of a raw chunk's parts.
+struct ChunkParts {
+  ChunkHeader header;
+  std::array<Bytes, kSections> sections;
+
+  // Throws as unpack does.
+  static ChunkParts split(Bytes raw);
+  [[nodiscard]] std::string join() const;
+};
+
+class InstructionWriter {
+ public:
+  void add(const Instruction& instruction);
+  [[nodiscard]] size_t bytes() const;
+  // Returns the raw chunk, and starts another.
+  std::string take(const ChunkHeader& header);
+
+ private:
+  std::array<std::string, kSections> sections_;
+};
+
+// Throws Error(kCorrupt).
+class InstructionReader {
+ public:
+  explicit InstructionReader(const ChunkParts& parts);
+  [[nodiscard]] bool done() const { return sections_[kOps].done(); }
+  Instruction next();
+
+ private:
+  std::vector<ByteReader> sections_;
+};
+
+// What a large value counts for in ChunkInfo::pages.
+inline uint64_t pages_of_value(size_t size, Geometry geometry) { return size / geometry.page_size + 1; }
+
+}  // namespace tidemark

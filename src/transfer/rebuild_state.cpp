@@ -1,0 +1,115 @@
+#include "transfer/rebuild_state.h"
+
+namespace tidemark {
+namespace {
+
+constexpr uint8_t kStateFormat = 1;
+
+void put_span(std::string& out, unsigned level, const KeyRange& range) {
+  put_varint(out, level);
+  put_sized(out, range.low);
+  put_sized(out, range.high);
+}
+
+void read_span(ByteReader& reader, unsigned& level, KeyRange& range) {
+  const uint64_t number = reader.varint();
+  if (number > kMaxLevel + 1) fail(Code::kCorrupt, "a saved transfer names a page at level {}", number);
+  level = static_cast<unsigned>(number);
+  range.low = reader.sized();
+  range.high = reader.sized();
+}
+
+void put_cell(std::string& out, const Cell& cell) {
+  put_sized(out, cell.key.str());
+  put_sized(out, cell.value);
+  put_varint(out, cell.stamp);
+  put_varint(out, cell.written);
+  put_varint(out, cell.large_size);
+  put_fixed(out, cell.ref);
+}
+
+Cell read_cell(ByteReader& reader) {
+  Cell cell;
+  cell.key.tail = reader.sized();
+  cell.value = reader.sized();
+  cell.stamp = reader.varint();
+  cell.written = reader.varint();
+  cell.large_size = static_cast<uint32_t>(reader.varint());
+  cell.ref = reader.fixed<Ref>();
+  return cell;
+}
+
+}  // namespace
+
+std::string RebuildState::save() const {
+  std::string out;
+  put_fixed(out, kStateFormat);
+  put_varint(out, chunks);
+  put_varint(out, done ? 1 : 0);
+  put_sized(out, cursor);
+  put_varint(out, open.size());
+  for (const OpenPage& page : open) {
+    put_span(out, page.level, page.range);
+    put_varint(out, page.cells.size());
+    for (const Cell& cell : page.cells) put_cell(out, cell);
+  }
+  put_varint(out, remnants.size());
+  for (const Remnant& remnant : remnants) {
+    put_varint(out, remnant.target);
+    put_varint(out, remnant.subtrees.size());
+    for (const Subtree& subtree : remnant.subtrees) {
+      put_span(out, subtree.level, subtree.range);
+      put_fixed(out, subtree.ref);
+    }
+  }
+  return out;
+}
+
+RebuildState RebuildState::load(Bytes saved) {
+  RebuildState state;
+  if (saved.empty()) return state;
+  ByteReader reader(saved);
+  if (const auto format = reader.fixed<uint8_t>(); format != kStateFormat) {
+    fail(Code::kInvalid, "a saved transfer has format {}, and this release reads format {}", format, kStateFormat);
+  }
+  state.chunks = reader.varint();
+  state.done = reader.varint() != 0;
+  state.cursor = reader.sized();
+  for (uint64_t pages = reader.varint(); pages > 0; --pages) {
+    OpenPage& page = state.open.emplace_back();
+    read_span(reader, page.level, page.range);
+    for (uint64_t cells = reader.varint(); cells > 0; --cells) page.cells.push_back(read_cell(reader));
+  }
+  for (uint64_t remnants = reader.varint(); remnants > 0; --remnants) {
+    Remnant& remnant = state.remnants.emplace_back(reader.varint());
+    for (uint64_t subtrees = reader.varint(); subtrees > 0; --subtrees) {
+      Subtree& subtree = remnant.subtrees.emplace_back();
+      read_span(reader, subtree.level, subtree.range);
+      subtree.ref = reader.fixed<Ref>();
+    }
+    if (remnant.subtrees.empty()) fail(Code::kCorrupt, "a saved transfer is malformed");
+  }
+  return state;
+}
+
+void RebuildState::abandon(Version target) {
+  Remnant remnant{target};
+  for (size_t depth = 0; depth < open.size() && open[depth].level > 0; ++depth) {
+    const OpenPage& page = open[depth];
+    const std::string& end = depth + 1 < open.size() ? open[depth + 1].range.low : cursor;
+    for (size_t i = 0; i < page.cells.size(); ++i) {
+      KeyRange range{i == 0 ? page.range.low : page.cells[i].key.str(),
+                     i + 1 < page.cells.size() ? page.cells[i + 1].key.str() : end};
+      remnant.subtrees.push_back({page.level - 1, std::move(range), page.cells[i].ref});
+    }
+  }
+  if (!remnant.subtrees.empty()) {
+    const std::string& end = remnant.end();
+    std::erase_if(remnants,
+                  [&](const Remnant& older) { return end.empty() || (!older.end().empty() && older.end() <= end); });
+    remnants.insert(remnants.begin(), std::move(remnant));
+  }
+  *this = {.remnants = std::move(remnants)};
+}
+
+}  // namespace tidemark

@@ -1,0 +1,48 @@
+// Everything that a rebuild carries from one chunk to the next.
+#pragma once
+
+#include <forward_list>
+#include <vector>
+
+#include "transfer/held_tree.h"
+
+namespace tidemark {
+
+// A page whose entries are still arriving.
+struct OpenPage {
+  unsigned level = 0;
+  KeyRange range;
+  Cells cells;
+  // What the cells view, besides the chunk and the saved state.
+  std::vector<PageHandle> viewed_pages;
+  std::forward_list<std::string> viewed_bytes;
+
+  Bytes keep(std::string bytes) { return viewed_bytes.emplace_front(std::move(bytes)); }
+};
+
+// The pages that an abandoned body finished: the start of the tree at version `target`.
+struct Remnant {
+  Version target = 0;
+  std::vector<Subtree> subtrees;
+
+  [[nodiscard]] const std::string& end() const { return subtrees.back().range.high; }
+};
+
+struct RebuildState {
+  uint64_t chunks = 0;
+  bool done = false;
+  // The lowest key that no entry has passed. Empty at the start, and again after an entry with no high bound.
+  std::string cursor;
+  // From the top down. The first stands above the root, and takes it as its only entry.
+  std::vector<OpenPage> open;
+  std::vector<Remnant> remnants;  // newest first; each reaches further than the one before
+
+  [[nodiscard]] std::string save() const;
+  // The result views `saved`. Throws Error(kCorrupt), or Error(kInvalid) for an unknown format.
+  static RebuildState load(Bytes saved);
+
+  // Turns the finished pages into a remnant.
+  void abandon(Version target);
+};
+
+}  // namespace tidemark
