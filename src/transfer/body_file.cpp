@@ -29,7 +29,8 @@ ByteSource source_from(File& file) {
 }
 
 BodyFileWriter::BodyFileWriter(ByteSink sink, BodyFileKind kind, Bytes header) : sink_(std::move(sink)) {
-  if (header.size() > kMaxBodyFileHeaderBytes) fail(Code::kInvalid, "a {}'s header is too long", name_of(kind));
+  if (header.size() > kMaxBodyFileHeaderBytes)
+    fail(Code::kInvalid, "a {}'s header is too long", name_of(kind));
   std::string start(magic_of(kind));
   put_fixed(start, kBodyFileFormat);
   sink_(start);
@@ -54,12 +55,14 @@ void BodyFileWriter::write_record(Bytes payload) {
   checksum_ = checksum;
 }
 
-BodyFileReader::BodyFileReader(ByteSource source, BodyFileKind kind) : source_(std::move(source)), kind_(kind) {
+BodyFileReader::BodyFileReader(ByteSource source, BodyFileKind kind)
+    : source_(std::move(source)), kind_(kind) {
   std::string magic(magic_of(kind).size(), '\0');
   offset_ = source_(magic);
   if (magic != magic_of(kind)) {
     const auto other = kind == BodyFileKind::kBackup ? BodyFileKind::kDelta : BodyFileKind::kBackup;
-    if (magic == magic_of(other)) fail(Code::kInvalid, "this is a {}, not a {}", name_of(other), name_of(kind));
+    if (magic == magic_of(other))
+      fail(Code::kInvalid, "this is a {}, not a {}", name_of(other), name_of(kind));
     fail(Code::kInvalid, "this is not a Tidemark {}", name_of(kind));
   }
   const auto format = load_fixed<uint32_t>(read_exactly(sizeof(uint32_t)).data());

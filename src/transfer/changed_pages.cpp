@@ -24,7 +24,8 @@ void ChangedPages::open_root(const Subtree& root) {
 size_t ChangedPages::pass_held() {
   Visit& visit = top();
   const size_t first = visit.next;
-  while (visit.next < visit.page->count() && holds_child(visit.subtree, *visit.page, visit.next)) ++visit.next;
+  while (visit.next < visit.page->count() && holds_child(visit.subtree, *visit.page, visit.next))
+    ++visit.next;
   return visit.next - first;
 }
 

@@ -1,4 +1,5 @@
-// Walks, in key order, the pages of a tree that a receiver with given floors lacks, and reads ahead of itself.
+// Walks, in key order, the pages of a tree that a receiver with given floors lacks, and reads ahead of
+// itself.
 #pragma once
 
 #include <deque>

@@ -13,7 +13,8 @@ bool ends_within(Bytes high, const KeyRange& range) {
 
 Version newest_entry(const OpenPage& page) {
   Version newest = 0;
-  for (const Cell& cell : page.cells) newest = std::max(newest, page.level == 0 ? cell.stamp : cell.ref.birth);
+  for (const Cell& cell : page.cells)
+    newest = std::max(newest, page.level == 0 ? cell.stamp : cell.ref.birth);
   return newest;
 }
 
@@ -68,7 +69,8 @@ void ChunkBuilder::begin(const Instruction& instruction) {
   require(state_.open.empty() && instruction.number <= kMaxLevel, "begins wrongly");
   require(std::max(low.size(), high.size()) <= kMaxKeyBytes + 1 && (high.empty() || low < high),
           "has a malformed range");
-  state_.open.push_back({static_cast<unsigned>(instruction.number) + 1, {std::string(low), std::string(high)}});
+  state_.open.push_back(
+      {static_cast<unsigned>(instruction.number) + 1, {std::string(low), std::string(high)}});
   state_.cursor = low;
 }
 
@@ -142,7 +144,8 @@ void ChunkBuilder::finish() {
       if (page.level == 0) break;
       for (const Cell& cell : page.cells) check = crc32c(bytes_of(hash_of(cell.ref)), check);
     }
-    require(!state_.open.empty() && check == chunk_.header.check, "rebuilds other pages here than at its source");
+    require(!state_.open.empty() && check == chunk_.header.check,
+            "rebuilds other pages here than at its source");
   }
   ++state_.chunks;
 }

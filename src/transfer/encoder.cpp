@@ -110,9 +110,11 @@ class Encoder::Walk {
     while (leaf.next < leaf.page->count()) {
       const Cell cell = leaf.page->cell(leaf.next++);
       const Version written = cell.large() ? cell.ref.birth : cell.written;
-      if (written != 0 && written != cell.stamp) out_.add({.op = Op::kWritten, .number = cell.stamp - written});
+      if (written != 0 && written != cell.stamp)
+        out_.add({.op = Op::kWritten, .number = cell.stamp - written});
       key_.assign(cell.key.head).append(cell.key.tail);
-      out_.add({.op = Op::kLiteral, .record = {cell.stamp, key_, value_on_path(target_->pages(), cell, value_)}});
+      out_.add(
+          {.op = Op::kLiteral, .record = {cell.stamp, key_, value_on_path(target_->pages(), cell, value_)}});
       if (cell.large()) {
         pages_ += pages_of_value(cell.large_size, target_->pages().geometry());
         return;

@@ -48,8 +48,9 @@ const Subtree* HeldTree::find(unsigned level, Bytes key) {
   unsigned at = std::max(level, bottom_);
   while (at < path_.size() && !path_[at].subtree.range.contains(key)) ++at;
   if (at >= path_.size()) {
-    const auto top = std::ranges::partition_point(
-        subtrees_, [&](const Subtree& subtree) { return !subtree.range.high.empty() && subtree.range.high <= key; });
+    const auto top = std::ranges::partition_point(subtrees_, [&](const Subtree& subtree) {
+      return !subtree.range.high.empty() && subtree.range.high <= key;
+    });
     if (top == subtrees_.end() || top->level < level) return nullptr;
     at = bottom_ = top->level;
     path_.resize(at + 1);

@@ -11,7 +11,8 @@ uint64_t copy_entries(const Subtree& from, const PageHandle& page, uint64_t limi
   if (parent != nullptr) {
     parent->viewed_pages.push_back(page);
     for (size_t i = first; i < end; ++i) {
-      parent->cells.push_back({.key = i == 0 ? Key{parent->keep(cursor)} : page->key(i), .ref = page->ref(i)});
+      parent->cells.push_back(
+          {.key = i == 0 ? Key{parent->keep(cursor)} : page->key(i), .ref = page->ref(i)});
     }
   }
   cursor = end == page->count() ? from.range.high : page->key(end).str();
@@ -35,7 +36,8 @@ uint64_t Holdings::copy_pages(unsigned level, uint64_t limit, std::string& curso
   for (size_t index = 0; index <= remnant_count_; ++index) {
     HeldTree& held = tree(index);
     if (const Subtree* above = held.find(level + 1, cursor)) {
-      if (const uint64_t count = copy_entries(*above, held.page(level + 1), limit, cursor, parent)) return count;
+      if (const uint64_t count = copy_entries(*above, held.page(level + 1), limit, cursor, parent))
+        return count;
     } else if (const Subtree* top = held.find(level, cursor); top != nullptr && top->range.low == cursor) {
       if (parent != nullptr) parent->cells.push_back({.key = {parent->keep(cursor)}, .ref = top->ref});
       cursor = top->range.high;

@@ -70,7 +70,8 @@ RebuildState RebuildState::load(Bytes saved) {
   if (saved.empty()) return state;
   ByteReader reader(saved);
   if (const auto format = reader.fixed<uint8_t>(); format != kStateFormat) {
-    fail(Code::kInvalid, "a saved transfer has format {}, and this release reads format {}", format, kStateFormat);
+    fail(Code::kInvalid, "a saved transfer has format {}, and this release reads format {}", format,
+         kStateFormat);
   }
   state.chunks = reader.varint();
   state.done = reader.varint() != 0;
@@ -105,8 +106,9 @@ void RebuildState::abandon(Version target) {
   }
   if (!remnant.subtrees.empty()) {
     const std::string& end = remnant.end();
-    std::erase_if(remnants,
-                  [&](const Remnant& older) { return end.empty() || (!older.end().empty() && older.end() <= end); });
+    std::erase_if(remnants, [&](const Remnant& older) {
+      return end.empty() || (!older.end().empty() && older.end() <= end);
+    });
     remnants.insert(remnants.begin(), std::move(remnant));
   }
   *this = {.remnants = std::move(remnants)};

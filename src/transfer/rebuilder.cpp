@@ -52,7 +52,8 @@ Floors Rebuilder::floors(Floors base) const {
   // A remnant may point to damaged pages of the base without having read them.
   const auto damaged = base.uniform() ? std::vector<KeyRange>{} : base.ranges_at(0);
   const RebuildState state = RebuildState::load(impl_->saved);
-  for (const Remnant& remnant : state.remnants | std::views::reverse) base.set({"", remnant.end()}, remnant.target);
+  for (const Remnant& remnant : state.remnants | std::views::reverse)
+    base.set({"", remnant.end()}, remnant.target);
   for (const KeyRange& range : damaged) base.set(range, 0);
   return base;
 }

@@ -1,0 +1,1 @@
+tidemark_test(transfer tidemark_transfer tidemark_test_support tidemark_workload)

@@ -1,0 +1,153 @@
+// Without faults, every body must rebuild its target exactly.
+#include <cstdlib>
+
+#include "transfer/fixture.h"
+
+namespace tidemark {
+namespace {
+
+// TIDEMARK_HISTORIES makes a longer run.
+uint64_t histories() {
+  const char* count = std::getenv("TIDEMARK_HISTORIES");
+  return count != nullptr ? std::stoull(count) : 60;
+}
+
+std::vector<SnapshotPtr> make_versions(History& history, size_t count) {
+  std::vector versions{history.advance(100)};
+  while (versions.size() < count) versions.push_back(history.advance(1U << history.below(6)));
+  return versions;
+}
+
+TEST(Delta, ABodyServesEveryBaseFromItsFloorToItsTarget) {
+  for (uint64_t seed = 0; seed < histories() && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    History history(seed);
+    const auto versions = make_versions(history, 7);
+    const SnapshotPtr& target = versions.back();
+    TestStore follower;
+    std::vector<Body> bodies;
+    for (const SnapshotPtr& base : versions) {
+      const Floors held(bodies.empty() ? 0 : follower->current()->version());
+      const Body step = drain(Encoder(base, held, history.small_chunks()));
+      history.below(2) == 0 ? follower.step_to(step, *base) : follower.stage_to(step, *base);
+      bodies.push_back(drain(Encoder(target, Floors(base->version()), history.small_chunks())));
+      for (const Body& body : bodies) EXPECT_TRUE(follower.rebuilds(body, *target));
+    }
+    follower.expect_equal(*target);
+  }
+}
+
+TEST(Delta, StepsAgainstAnExactBaseRebuild) {
+  for (uint64_t seed = 0; seed < histories() && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    History history(seed);
+    TestStore follower;
+    SnapshotPtr base = history.primary->current();
+    for (const SnapshotPtr& target : make_versions(history, 12)) {
+      follower.step_to(drain(Encoder(target, base, seed % 2 == 0 ? ChunkLimits{} : history.small_chunks())),
+                       *target);
+      if (history.below(4) == 0) follower->checkpoint();
+      base = target;
+    }
+    EXPECT_TRUE(follower.rebuilds(drain(Encoder(base, base)), *base));
+    follower.expect_equal(*base);
+  }
+}
+
+TEST(Delta, ResumesAfterCrashesAndTowardNewerTargets) {
+  for (uint64_t seed = 0; seed < histories() && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    History history(seed);
+    TestStore follower;
+    SnapshotPtr target = history.advance(100);
+    const Version base = seed % 3 == 0 ? 0 : target->version();
+    follower.stage_to(drain(Encoder(target, Floors(0))), *target);
+    const auto resume = [&] {
+      return std::make_unique<Rebuilder>(follower->stage(), follower->stage().progress());
+    };
+    auto rebuilder = resume();
+    for (uint64_t attempts = 1 + history.below(5); attempts-- > 0;) {
+      rebuilder->abandon_body(target->version());
+      if (history.below(5) != 0) target = history.advance(1U << history.below(7));
+      const Body body = drain(Encoder(target, rebuilder->floors(Floors(base)), history.small_chunks()));
+      const size_t stop = attempts == 0 ? body.size() : history.below(body.size() + 1);
+      follower->stage().save(rebuilder->save());
+      while (rebuilder->chunks() < stop) {
+        rebuilder->apply(body[rebuilder->chunks()]);
+        if (history.below(3) == 0) follower->stage().save(rebuilder->save());
+        if (history.below(20) != 0) continue;
+        rebuilder.reset();
+        follower.crash_and_reopen();
+        rebuilder = resume();
+      }
+    }
+    follower.finish_staging(rebuilder->root(), *target);
+    follower.expect_equal(*target);
+  }
+}
+
+TEST(Delta, AnAbandonedBodyIsNotSentAgain) {
+  History history(1);
+  Commit load;
+  for (int i = 0; i < 3000; ++i) load.put(fmt::format("{:05}", i), std::to_string(history.below(1ULL << 60)));
+  const SnapshotPtr first = history.primary.commit(load);
+  const Body whole = drain(Encoder(first, Floors(0), {.pages = 10}));
+  TestStore follower;
+  Rebuilder rebuilder(follower->stage());
+  while (rebuilder.chunks() < whole.size() * 9 / 10) rebuilder.apply(whole[rebuilder.chunks()]);
+  rebuilder.abandon_body(first->version());
+
+  Commit change;
+  change.put("00007", "changed");
+  const SnapshotPtr second = history.primary.commit(change);
+  const Body rest = drain(Encoder(second, rebuilder.floors(Floors(0))));
+  EXPECT_LT(packed_size(rest), packed_size(whole) / 5);
+  for (const std::string& raw : rest) rebuilder.apply(raw);
+  follower.finish_staging(rebuilder.root(), *second);
+  follower.expect_equal(*second);
+}
+
+TEST(Delta, ASnapshotSharesThePagesAlreadyHeld) {
+  TestStore primary;
+  Commit load;
+  for (int i = 0; i < 2000; ++i) load.put(fmt::format("{:05}", i), std::string(i % 10 == 0 ? 2000 : 50, 'v'));
+  const SnapshotPtr first = primary.commit(load);
+  TestStore follower;
+  follower.stage_to(drain(Encoder(first, Floors(0))), *first);
+
+  Commit change;
+  change.put("01001", "changed");
+  const SnapshotPtr second = primary.commit(change);
+  const Ref root = rebuild(follower->stage(), drain(Encoder(second, Floors(0))));
+  EXPECT_LE(follower->stage().staged_bytes(), 12 * kTinyPages.page_size);
+  follower.finish_staging(root, *second);
+  follower.expect_equal(*second);
+}
+
+TEST(Delta, ALeafOfLargeValuesSpansChunks) {
+  TestStore primary(Geometry{});
+  Commit load;
+  load.put("largest", std::string(kMaxValueBytes, 'x'));
+  for (int i = 0; i < 6; ++i)
+    load.put(fmt::format("v{}", i), std::string(1'200'000, static_cast<char>('a' + i)));
+  const SnapshotPtr target = primary.commit(load);
+  const Body body = drain(Encoder(target, Floors(0)));
+  EXPECT_GE(body.size(), 4U);
+  for (const std::string& raw : body) EXPECT_LE(raw.size(), kMaxChunkBytes);
+  TestStore follower(Geometry{});
+  follower.stage_to(body, *target);
+  follower.expect_equal(*target);
+}
+
+TEST(Delta, ProgressRisesToOne) {
+  History history(5);
+  Encoder encoder(history.advance(300), Floors(0), {.pages = 2});
+  for (double last = 0; !encoder.done(); last = encoder.progress()) {
+    encoder.next();
+    EXPECT_GE(encoder.progress(), last);
+  }
+  EXPECT_EQ(encoder.progress(), 1);
+}
+
+}  // namespace
+}  // namespace tidemark
