@@ -1,1 +1,1 @@
-tidemark_layer(client tidemark_resp OpenSSL::SSL)
+tidemark_layer(client tidemark_io tidemark_resp OpenSSL::SSL)

@@ -9,6 +9,8 @@
 #include <csignal>
 #include <system_error>
 
+#include "io/address.h"
+
 namespace tidemark {
 namespace {
 
@@ -33,10 +35,8 @@ Connection::Connection(std::string address, const ClientOptions& options)
   std::ignore = std::signal(SIGPIPE, SIG_IGN);
   ERR_clear_error();
   BIO_set_conn_mode(chain_.get(), BIO_SOCK_NONBLOCK | BIO_SOCK_NODELAY | BIO_SOCK_KEEPALIVE);
-  if (BIO_set_conn_hostname(chain_.get(), address_.c_str()) != 1 ||
-      BIO_get_conn_hostname(chain_.get()) == nullptr || BIO_get_conn_port(chain_.get()) == nullptr) {
-    fail(Code::kInvalid, "'{}' is not an address: write host:port", address_);
-  }
+  const std::string checked = Address::parse(address_).text();
+  BIO_set_conn_hostname(chain_.get(), checked.c_str());
   finish_connecting(options.timeout);
   if (options.tls || !options.tls_ca_file.empty()) start_tls(options);
 }

@@ -2,5 +2,6 @@
 
 from .lab import BINARY, ROOT, Lab
 from .node import Node, free_address, wait_until
+from .records import records
 
-__all__ = ["BINARY", "ROOT", "Lab", "Node", "free_address", "wait_until"]
+__all__ = ["BINARY", "ROOT", "Lab", "Node", "free_address", "records", "wait_until"]

@@ -15,9 +15,11 @@ class Lab:
         self.directory = directory
         self.nodes = []
 
-    def run(self, *words, expect=0, text=True, timeout=300, **run_options):
+    def run(self, *words, expect=0, text=True, timeout=300, file_size_limit=None, **run_options):
         """Runs a tidemark command to its end. `expect` is its exit code, or None for any."""
         command = [str(word) for word in (BINARY, *words)]
+        if file_size_limit:
+            command = ["prlimit", f"--fsize={file_size_limit}", *command]
         done = subprocess.run(
             command, cwd=self.directory, capture_output=True, text=text, timeout=timeout, **run_options
         )

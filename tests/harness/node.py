@@ -4,6 +4,7 @@ import signal
 import socket
 import subprocess
 import time
+from pathlib import Path
 
 import redis
 
@@ -86,6 +87,12 @@ class Node:
         wait_until(self._listening, f"{self.directory.name} to listen")
         return self
 
+    def start_as(self, role):
+        """As start(), but a promoted follower leaves its options behind."""
+        if role != self.role:
+            self.role, self.options = role, []
+        return self.start()
+
     def _listening(self):
         assert self.running, f"{self.directory.name} exited with {self.process.returncode}:\n{self.log()}"
         with socket.socket() as probe:
@@ -106,6 +113,13 @@ class Node:
         self.process.kill()
         self.process.wait()
         self.process = None
+
+    def is_frozen(self):
+        states = Path(f"/proc/{self.process.pid}/task").glob("*/status")
+        return all("(stopped)" in state.read_text() for state in states)
+
+    def files_holding(self, content):
+        return [path for path in self.directory.rglob("*") if path.is_file() and content in path.read_bytes()]
 
     def log(self):
         return self.log_path.read_text(errors="replace")

@@ -1,0 +1,59 @@
+// Backups and delta files, to and from a running node.
+#include "cli/connect.h"
+#include "cli/files.h"
+#include "cli/progress.h"
+
+namespace tidemark::cli {
+namespace {
+
+// Enough to keep a long link busy.
+constexpr unsigned kPiecesInFlight = 8;
+
+void download(const FileCommand& command, std::initializer_list<Bytes> request, std::string_view what) {
+  OutputFile file(command.file);
+  Client client = connect(command.remote);
+  Progress progress(fmt::format("Writing the {}", what));
+  const int64_t version = client.call(request).integer;
+  for (unsigned count = 1; count < kPiecesInFlight; ++count) client.send({"NEXT"});
+  for (bool last = false; !last;) {
+    client.send({"NEXT"});
+    const Reply piece = client.receive();
+    file.write(piece.at(0).text);
+    progress.update(file.size(), piece.at(1).integer / 1000.0);
+    last = piece.at(2).integer != 0;
+  }
+  file.finish();
+  progress.finish(fmt::format("Wrote the {} of version {} to {}", what, version, command.file.string()));
+}
+
+}  // namespace
+
+void run_backup(const FileCommand& command) { download(command, {"BACKUP"}, "backup"); }
+
+void run_ticket(const FileCommand& command) {
+  write_whole_file(command.file, connect(command.remote).call({"TICKET"}).text);
+  fmt::print(stderr, "Wrote the ticket to {}. Give it to 'tidemark delta make' on a newer node.\n",
+             command.file.string());
+}
+
+void run_make_delta(const MakeDeltaCommand& command) {
+  download(command, {"DELTA", "MAKE", read_small_file(command.ticket)}, "delta");
+}
+
+void run_apply_delta(const FileCommand& command) {
+  InputFile file(command.file);
+  Client client = connect(command.remote);
+  Progress progress("Applying the delta");
+  client.call({"DELTA", "BEGIN"});
+  unsigned in_flight = 0;
+  for (Bytes block; !(block = file.next_block()).empty();) {
+    client.send({"DELTA", "WRITE", block});
+    for (++in_flight; in_flight >= kPiecesInFlight; --in_flight) client.receive().throw_if_error();
+    progress.update(file.bytes_read(), file.fraction());
+  }
+  for (; in_flight > 0; --in_flight) client.receive().throw_if_error();
+  const int64_t version = client.call({"DELTA", "FINISH"}).integer;
+  progress.finish(fmt::format("The follower now serves version {}", version));
+}
+
+}  // namespace tidemark::cli

@@ -1,0 +1,380 @@
+// Every command and option. CLI11 is slow to compile, so it stays in this one file.
+#include "cli/command_line.h"
+
+#include <CLI/CLI.hpp>
+
+#include "cli/commands.h"
+#include "cli/config_file.h"
+#include "cli/exit_code.h"
+#include "cli/text.h"
+
+namespace tidemark::cli {
+namespace {
+
+using CLI::App;
+using CLI::Option;
+
+constexpr unsigned kMaxMegabytes = 16 << 20;
+
+// An option whose value is a number followed by one of the units, such as 250ms.
+Option* add_quantity(App& app, const std::string& name, const std::map<std::string, double>& units,
+                     const std::function<void(double)>& set, const std::string& help, const char* hint) {
+  const auto parse = [=](const std::string& text) {
+    char* end = nullptr;
+    const double number = std::strtod(text.c_str(), &end);
+    const auto unit = units.find(CLI::detail::to_lower(CLI::detail::trim_copy(end)));
+    const double value = unit != units.end() ? number * unit->second : -1;
+    if (text != "0" && (end == text.c_str() || !(value >= 0 && value < 1e17))) {
+      throw CLI::ValidationError(name, fmt::format("'{}' is not {}", text, hint));
+    }
+    set(text == "0" ? 0 : value);
+  };
+  return app.add_option_function<std::string>(name, parse, help);
+}
+
+template <class T>
+Option* add_time(App& app, const std::string& name, T& time, const std::string& help) {
+  const auto set = [&time](double nanoseconds) {
+    time = std::chrono::ceil<T>(std::chrono::nanoseconds(std::llround(nanoseconds)));
+  };
+  return add_quantity(app, name, {{"ms", 1e6}, {"s", 1e9}, {"m", 60e9}, {"min", 60e9}, {"h", 3600e9}}, set,
+                      time == T{} ? help : fmt::format("{} (default {})", help, duration_text(time)),
+                      "a time, such as 250ms, 10s, 5m or 1h")
+      ->type_name("TIME");
+}
+
+void add_rate(App& app, const std::string& name, uint64_t& bytes_per_second, const std::string& help) {
+  std::map<std::string, double> units;
+  for (const auto& [prefix, scale] : {std::pair{"", 1.0}, {"k", 1e3}, {"m", 1e6}, {"g", 1e9}}) {
+    for (const auto& [unit, bytes] :
+         {std::pair{"", 1.0}, {"b", 1.0}, {"b/s", 1.0}, {"bit", 0.125}, {"bit/s", 0.125}, {"bps", 0.125}}) {
+      units[std::string(prefix) + unit] = scale * bytes;
+    }
+  }
+  add_quantity(
+      app, name, units, [&](double rate) { bytes_per_second = std::ceil(rate); }, help,
+      "a rate, such as 500kB or 10Mbit")
+      ->type_name("RATE");
+}
+
+void add_megabytes(App& app, const std::string& name, uint64_t& bytes, unsigned least,
+                   const std::string& help) {
+  app.add_option_function<int64_t>(
+         name, [&](int64_t megabytes) { bytes = megabytes << 20; },
+         bytes == 0 ? help : fmt::format("{} (default {})", help, bytes >> 20))
+      ->check(CLI::Range(least, kMaxMegabytes).description(""))
+      ->type_name("N");
+}
+
+void add_count(App& app, const std::string& name, auto& count, unsigned least, const std::string& help) {
+  app.add_option(name, count, fmt::format("{} (default {})", help, count))
+      ->check(CLI::Range(least, 1'000'000U).description(""))
+      ->type_name("N");
+}
+
+Option* add_text(App& app, const std::string& name, const char* kind, std::string& text,
+                 const std::string& help) {
+  return app.add_option(name, text, text.empty() ? help : fmt::format("{} (default {})", help, text))
+      ->type_name(kind);
+}
+
+// CLI11 would cut a Path at its first space, and an unset shell variable must not pass for "none".
+Option* add_path(App& app, const std::string& name, const char* kind, Path& path, const std::string& help) {
+  const auto set = [&path, name](const std::string& text) {
+    if (text.empty()) throw CLI::ValidationError(name, "the path is empty");
+    path = text;
+  };
+  return app.add_option_function<std::string>(name, set, help)->type_name(kind);
+}
+
+Option* add_addresses(App& app, const std::string& name, std::vector<std::string>& list,
+                      const std::string& help) {
+  return app.add_option(name, list, help)->delimiter(',')->allow_extra_args(false)->type_name("ADDR[,ADDR]");
+}
+
+// Gives the options that the command line left out. It runs first, so before any check for required ones.
+void apply_config(App& app, const std::string& path) {
+  for (const Setting& setting : read_config_file(path)) {
+    Option* option = app.get_option_no_throw("--" + setting.name);
+    if (option == nullptr) option = app.get_option_no_throw(setting.name);
+    try {
+      if (option == nullptr || setting.name == "config") {
+        throw CLI::ValidationError(fmt::format("'{}' is not an option of {}", setting.name, app.get_name()));
+      }
+      if (option->count() == 0 && !setting.values.empty()) option->add_result(setting.values)->run_callback();
+    } catch (const CLI::ParseError& error) {
+      fail(Code::kInvalid, "{}, line {}: {}", path, setting.line, error.what());
+    }
+  }
+}
+
+template <class Command>
+std::pair<App&, Command&> add_command(App& parent, const std::string& name, void (*run)(const Command&),
+                                      const std::string& summary, const std::string& examples) {
+  const auto command = std::make_shared<Command>();
+  App& app = *parent.add_subcommand(name, summary);
+  app.footer("Examples:\n  " + CLI::detail::find_and_replace(examples, "\n", "\n  "));
+  app.callback([command, run] { run(*command); });
+  app.add_option_function<std::string>(
+         "--config", [&app](const std::string& path) { apply_config(app, path); },
+         "A TOML file of options; the command line wins")
+      ->type_name("FILE");
+  return {app, *command};
+}
+
+void add_state_directory(App& app, Path& directory, const std::string& purpose) {
+  add_path(
+      app, "--state-dir", "DIR", directory,
+      purpose + " (default $STATE_DIRECTORY, else $XDG_STATE_HOME/tidemark, else ~/.local/state/tidemark)");
+}
+
+void add_local(App& app, Local& local) {
+  add_path(app, "dir", "DIR", local.directory, "The data directory")->required();
+  add_state_directory(app, local.state_directory, "Where the witness lives, outside DIR");
+}
+
+void add_access(App& app, Remote& remote) {
+  add_path(app, "--password-file,--read-password-file", "FILE", remote.password_file,
+           "Holds the node's password");
+  app.add_flag("--tls", remote.tls, "Use TLS, trusting the system's authorities");
+  add_path(app, "--tls-ca,--tls-cert", "FILE", remote.tls_ca,
+           "Use TLS, trusting this authority or certificate");
+  add_time(app, "--timeout", remote.timeout, "The longest that the node may stay silent");
+}
+
+void add_remote(App& app, Remote& remote) {
+  add_text(app, "address", "ADDR", remote.address, "The node's client address, as host:port")->required();
+  add_access(app, remote);
+}
+
+void add_file(App& app, FileCommand& command, const std::string& help) {
+  add_path(app, "file", "FILE", command.file, help)->required();
+}
+
+void add_serving(App& app, Serving& serving, NodeOptions& node) {
+  ServerOptions& server = serving.server;
+  add_local(app, serving.local);
+  add_text(app, "--listen", "ADDR", server.listen, "Where clients connect");
+  add_text(app, "--fleet-listen", "ADDR", node.fleet_listen, "Where followers connect");
+  add_text(app, "--http", "ADDR", server.http, "Where to serve HTTP, metrics and the fleet page");
+  add_text(app, "--name", "NAME", node.name, "Its label in status (default HOST/DIR)");
+  add_path(app, "--password-file", "FILE", serving.password_file, "Holds the password for everything");
+  add_path(app, "--read-password-file", "FILE", serving.read_password_file,
+           "Holds a password for reads only");
+  add_path(app, "--tls-cert", "FILE", server.tls_cert, "A PEM certificate: clients must then use TLS");
+  add_path(app, "--tls-key", "FILE", server.tls_key, "The certificate's key");
+  add_megabytes(app, "--cache-mb", node.store.cache_bytes, 1, "Memory for pages");
+  add_text(app, "--log-level", "LEVEL", serving.log_level, "How much to log")
+      ->check(CLI::IsMember({"debug", "info", "warning", "error"}));
+
+  app.option_defaults()->group("Limits");
+  add_megabytes(app, "--spool-mb", node.fleet.spool_budget_bytes, 1,
+                "Disk for spools, backups and pins (default a quarter of the data file, at least 256)");
+  add_count(app, "--max-children", node.fleet.max_children, 1,
+            "Followers to feed before sending more to relays");
+  add_count(app, "--max-connections", server.limits.max_connections, 1, "Clients at once");
+  add_megabytes(app, "--max-buffer-mb", server.limits.max_buffered_bytes, 1,
+                "Memory for requests and replies");
+  add_time(app, "--idle-timeout", server.limits.idle_timeout, "Closes an idle client; 0 never does");
+  add_time(app, "--stall-timeout", server.limits.stall_timeout, "Closes a client that stalls in a request");
+  add_count(app, "--network-threads", server.network_threads, 0, "Threads for clients; 0 goes by the cores");
+  app.option_defaults()->group("Options");
+}
+
+void add_node_commands(App& root) {
+  {
+    auto [app, command] =
+        add_command(root, "init", run_init, "Create a database", "tidemark init /srv/freight");
+    add_local(app, command.local);
+    add_count(app, "--page-size", command.page_size, 4096, "Bytes in a page: 4096, 8192 or 16384");
+  }
+  {
+    auto [app, command] = add_command(root, "primary", run_primary, "Take commits and feed followers",
+                                      "tidemark primary /srv/freight\n"
+                                      "tidemark primary /srv/freight --listen 0.0.0.0:7379 --password-file "
+                                      "password --fleet-listen 0.0.0.0:7380\n"
+                                      "tidemark primary --config /etc/tidemark/primary.toml");
+    command.node.fleet_listen = kFleetAddress;
+    add_serving(app, command.serving, command.node);
+    add_count(app, "--sync-followers", command.node.sync_followers, 0,
+              "Acknowledge a commit once N followers have it");
+  }
+  {
+    auto [app, command] =
+        add_command(root, "follower", run_follower, "Keep a copy and serve reads",
+                    "tidemark follower /srv/copy --primary hq:7380 --token-file join.token\n"
+                    "tidemark follower /srv/copy --primary hq:7380,standby:7380 --token-file ship.token "
+                    "--pace 1s --max-rate 10Mbit\n"
+                    "tidemark follower /srv/copy --primary hq:7380 --token-file depot.token --fleet-listen "
+                    "0.0.0.0:7380 --advertise depot:7380");
+    FollowerNodeOptions& node = command.node;
+    add_addresses(app, "--primary", node.primaries,
+                  "The primary's fleet address, and those that it may move to")
+        ->required();
+    add_path(app, "--token-file", "FILE", command.joining.token_file, "A token from the primary")->required();
+    add_serving(app, command.serving, node);
+    add_text(app, "--advertise", "ADDR", node.advertise, "Where others reach --fleet-listen");
+    add_text(app, "--source", "ADDR", node.source, "Take data only from this fleet address");
+    add_text(app, "--proxy", "ADDR", command.joining.proxy, "An HTTP proxy for every outgoing fleet link");
+    add_time(app, "--pace", node.pace, "The least time between steps: more lag for fewer bytes");
+    add_rate(app, "--max-rate", node.max_bytes_per_second,
+             "The most to receive in a second, such as 500kB or 10Mbit");
+  }
+  {
+    auto [app, command] =
+        add_command(root, "cluster", run_cluster, "Run a primary and followers on this machine",
+                    "tidemark cluster /tmp/trial --followers 3");
+    add_local(app, command.local);
+    add_count(app, "--followers", command.followers, 0, "How many followers");
+    add_text(app, "--listen", "ADDR", command.listen, "The primary's client address (default a free port)");
+    add_text(app, "--http", "ADDR", command.http, "The primary's HTTP address (default none)");
+    for (const std::string name :
+         {"--cache-mb", "--password-file", "--read-password-file", "--tls-cert", "--tls-key"}) {
+      const auto pass_on = [&options = command.shared_options, name](const std::string& value) {
+        options.insert(options.end(), {name, value});
+      };
+      app.add_option_function<std::string>(name, pass_on, "Passed to every node");
+    }
+  }
+  {
+    auto [app, command] = add_command(
+        root, "status", run_status, "Show a node's state, and the fleet below it",
+        "tidemark status 127.0.0.1:7379\ntidemark status hq:7379 --password-file password --json");
+    add_remote(app, command.remote);
+    app.add_flag("--json", command.json, "Print JSON, for programs");
+  }
+}
+
+void add_recovery_commands(App& root) {
+  {
+    auto [app, local] = add_command(root, "verify", run_verify, "Check every page of a stopped node",
+                                    "tidemark verify /srv/freight");
+    add_local(app, local);
+  }
+  {
+    auto [app, command] =
+        add_command(root, "backup", run_backup, "Write one version of a running node to a file",
+                    "tidemark backup 127.0.0.1:7379 /media/usb/freight.backup");
+    add_remote(app, command.remote);
+    add_file(app, command, "The backup to write, or - for standard output");
+  }
+  {
+    auto [app, command] = add_command(
+        root, "restore", run_restore, "Put a stopped node back to an older version",
+        "tidemark restore /srv/copy --from /media/usb/freight.backup\ntidemark restore /srv/copy");
+    add_local(app, command.local);
+    add_path(app, "--from", "FILE", command.from, "A backup; without one, what DIR holds is accepted");
+  }
+  {
+    auto [app, command] =
+        add_command(root, "promote", run_promote, "Turn a stopped follower into the primary",
+                    "tidemark promote /srv/copy --key-file primary.key --peers depot1:7380,depot2:7380");
+    add_local(app, command.local);
+    add_path(app, "--key-file", "FILE", command.key_file, "Your copy of primary.key")->required();
+    add_addresses(app, "--peers", command.peers, "Fleet addresses of followers to catch up from first");
+    add_time(app, "--patience", command.patience, "How long to wait for the peers to answer");
+  }
+}
+
+void add_token_commands(App& root) {
+  App& token = *root.add_subcommand("token", "Issue or revoke a follower's token")->require_subcommand(1);
+  const auto add_shared = [](App& app, TokenCommand& command) {
+    add_text(app, "name", "NAME", command.name, "Of one follower or a group")->required();
+    add_text(app, "address,--address,--primary", "ADDR", command.remote.address,
+             "The primary's client address");
+    add_access(app, command.remote);
+  };
+  auto [issue, issued] =
+      add_command(token, "issue", run_issue_token, "Make a token",
+                  "tidemark token issue aurora --output aurora.token\n"
+                  "tidemark token issue depots --address hq:7379 --password-file password -o depots.token");
+  add_shared(issue, issued);
+  add_path(issue, "-o,--output", "FILE", issued.output, "The token file to write (default standard output)");
+  auto [revoke, revoked] =
+      add_command(token, "revoke", run_revoke_token, "Shut out every token of a name, for good",
+                  "tidemark token revoke aurora");
+  add_shared(revoke, revoked);
+}
+
+void add_delta_commands(App& root) {
+  App& delta =
+      *root.add_subcommand("delta", "Update a follower that has no link, by files")->require_subcommand(1);
+  auto [ticket, written] = add_command(delta, "ticket", run_ticket, "Write down which version a follower has",
+                                       "tidemark delta ticket 127.0.0.1:7381 aurora.ticket");
+  add_remote(ticket, written.remote);
+  add_file(ticket, written, "The ticket to write");
+  auto [make, made] =
+      add_command(delta, "make", run_make_delta, "Make the delta for a ticket, on any newer node",
+                  "tidemark delta make 127.0.0.1:7379 aurora.ticket aurora.delta");
+  add_remote(make, made.remote);
+  add_path(make, "ticket", "FILE", made.ticket, "The follower's ticket")->required();
+  add_file(make, made, "The delta to write");
+  auto [apply, applied] =
+      add_command(delta, "apply", run_apply_delta, "Apply a delta to the running follower",
+                  "tidemark delta apply 127.0.0.1:7381 aurora.delta");
+  add_remote(apply, applied.remote);
+  add_file(apply, applied, "The delta");
+}
+
+void add_data_commands(App& root) {
+  const auto add_format = [](App& app, std::string& format) {
+    add_text(app, "--format", "", format, "The default is csv for .csv and .tsv files, else jsonl")
+        ->check(CLI::IsMember({"jsonl", "csv"}));
+  };
+  {
+    auto [app, command] = add_command(root, "import", run_import, "Load records from JSON Lines or CSV",
+                                      "tidemark import 127.0.0.1:7379 shipments.csv\n"
+                                      "zcat shipments.jsonl.gz | tidemark import 127.0.0.1:7379 - --resume");
+    add_remote(app, command.remote);
+    add_file(app, command, "Records with the fields key and value, or - for standard input");
+    add_format(app, command.format);
+    app.add_flag("--resume", command.resume, "Skip what an earlier import of this file committed");
+    add_state_directory(app, command.state_directory, "Where to note how far it got");
+  }
+  {
+    auto [app, command] =
+        add_command(root, "export", run_export, "Write one version as JSON Lines or CSV",
+                    "tidemark export 127.0.0.1:7381 > all.jsonl\n"
+                    "tidemark export 127.0.0.1:7381 --start ship/ --end ship0 --output ships.csv");
+    add_remote(app, command.remote);
+    add_path(app, "output,-o,--output", "FILE", command.output,
+             "The file to write (default standard output)");
+    add_format(app, command.format);
+    add_text(app, "--start", "KEY", command.start, "The first key to include");
+    add_text(app, "--end", "KEY", command.end, "The first key to leave out");
+    app.add_flag("--resume", command.resume, "Go on with an unfinished --output, at its version");
+    add_time(app, "--pin", command.pin, "How long the node keeps the version after the export stops");
+  }
+}
+
+}  // namespace
+
+int run_command_line(int argc, const char* const* argv) {
+  App root("Tidemark: a durable page store whose followers may lag, but are never wrong.", "tidemark");
+  root.get_formatter()->column_width(34);
+  root.set_version_flag("--version", "tidemark " TIDEMARK_VERSION);
+  root.require_subcommand(0, 1);
+  add_node_commands(root);
+  add_recovery_commands(root);
+  add_token_commands(root);
+  add_delta_commands(root);
+  add_data_commands(root);
+  root.add_subcommand("bench", "Measure catch-up, lag and commit rate");  // main() hands it over
+  root.footer(
+      fmt::format("Examples:\n"
+                  "  tidemark cluster /tmp/trial --followers 3\n"
+                  "  tidemark init db && tidemark primary db\n"
+                  "  tidemark follower copy --primary {} --token-file db/join.token\n"
+                  "  tidemark COMMAND --help\n\n{}",
+                  kFleetAddress, kExitCodeHelp));
+  try {
+    root.parse(argc, argv);
+  } catch (const CLI::ParseError& error) {
+    return root.exit(error) == 0 ? 0 : kExitRefused;
+  }
+  if (!root.get_subcommands().empty()) return 0;
+  fmt::print(stderr, "{}", root.help());
+  return kExitRefused;
+}
+
+}  // namespace tidemark::cli

@@ -1,0 +1,135 @@
+// What each command takes, and the function that runs it. A failure throws Error; see exit_code.h.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "node/open.h"
+#include "server/server.h"
+
+namespace tidemark::cli {
+
+constexpr auto kPrimaryAddress = "127.0.0.1:7379";
+constexpr auto kFleetAddress = "127.0.0.1:7380";
+constexpr auto kFollowerAddress = "127.0.0.1:7381";
+
+// A node's files.
+struct Local {
+  Path directory;
+  Path state_directory;  // empty for the default
+};
+
+// How to reach a running node.
+struct Remote {
+  std::string address;
+  Path password_file;
+  bool tls = false;
+  Path tls_ca;
+  Duration timeout = std::chrono::seconds(60);
+};
+
+struct Serving {
+  Local local;
+  ServerOptions server;
+  Path password_file;
+  Path read_password_file;
+  std::string log_level = "info";
+};
+
+// How a follower joins the fleet.
+struct Joining {
+  Path token_file;
+  std::string proxy;
+};
+
+struct PrimaryCommand {
+  Serving serving{.server = {.listen = kPrimaryAddress}};
+  PrimaryNodeOptions node;
+};
+
+struct FollowerCommand {
+  Serving serving{.server = {.listen = kFollowerAddress}};
+  Joining joining;
+  FollowerNodeOptions node;
+};
+
+struct ClusterCommand {
+  Local local;
+  unsigned followers = 2;
+  std::string listen;                       // of the primary; empty for a free port
+  std::string http;                         // likewise
+  std::vector<std::string> shared_options;  // for every node
+};
+
+struct InitCommand {
+  Local local;
+  uint32_t page_size = Geometry{}.page_size;
+};
+
+struct RestoreCommand {
+  Local local;
+  Path from;  // empty to accept what the directory holds
+};
+
+struct PromoteCommand {
+  Local local;
+  Path key_file;
+  std::vector<std::string> peers;
+  Duration patience = std::chrono::seconds(10);
+};
+
+struct StatusCommand {
+  Remote remote;
+  bool json = false;
+};
+
+// Moves one file to or from a node. "-" is standard input or output.
+struct FileCommand {
+  Remote remote;
+  Path file;
+};
+
+struct MakeDeltaCommand : FileCommand {
+  Path ticket;
+};
+
+struct TokenCommand {
+  Remote remote{.address = kPrimaryAddress};
+  std::string name;
+  Path output = "-";
+};
+
+struct ImportCommand : FileCommand {
+  std::string format;  // empty to go by the file's ending
+  bool resume = false;
+  Path state_directory;
+};
+
+struct ExportCommand {
+  Remote remote;
+  Path output = "-";
+  std::string format;  // empty to go by the output's ending
+  std::string start;
+  std::string end;
+  bool resume = false;
+  Duration pin = std::chrono::minutes(2);
+};
+
+void run_init(const InitCommand& command);
+void run_primary(const PrimaryCommand& command);
+void run_follower(const FollowerCommand& command);
+void run_cluster(const ClusterCommand& command);
+void run_status(const StatusCommand& command);
+void run_verify(const Local& local);
+void run_backup(const FileCommand& command);
+void run_restore(const RestoreCommand& command);
+void run_promote(const PromoteCommand& command);
+void run_issue_token(const TokenCommand& command);
+void run_revoke_token(const TokenCommand& command);
+void run_import(const ImportCommand& command);
+void run_export(const ExportCommand& command);
+void run_ticket(const FileCommand& command);
+void run_make_delta(const MakeDeltaCommand& command);
+void run_apply_delta(const FileCommand& command);
+
+}  // namespace tidemark::cli

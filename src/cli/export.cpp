@@ -1,0 +1,153 @@
+#include <condition_variable>
+#include <mutex>
+#include <thread>
+
+#include "cli/connect.h"
+#include "cli/progress.h"
+#include "cli/records/record.h"
+#include "cli/resume_note.h"
+
+namespace tidemark::cli {
+namespace {
+
+constexpr Bytes kKeysPerRequest = "10000";
+constexpr Duration kNoteInterval = std::chrono::seconds(2);
+
+std::string milliseconds_text(Duration duration) {
+  return fmt::to_string(std::chrono::ceil<std::chrono::milliseconds>(duration).count());
+}
+
+// Keeps a version pinned, however long the output blocks.
+class PinKeeper {
+ public:
+  PinKeeper(Client client, std::string version, Duration life)
+      : client_(std::move(client)), version_(std::move(version)), life_(life) {
+    renew();
+    thread_ = std::jthread([this](const std::stop_token& stop) { keep(stop); });
+  }
+
+ private:
+  void renew() { client_.call({"AT", version_, "PIN", milliseconds_text(life_)}); }
+
+  void keep(const std::stop_token& stop) {
+    std::mutex mutex;
+    std::unique_lock lock(mutex);
+    std::condition_variable_any never;
+    try {
+      while (!never.wait_for(lock, stop, life_ / 4, [&] { return stop.stop_requested(); })) renew();
+    } catch (const Error&) {
+      // The export's next read meets the same failure, or EXPIRED, and reports it.
+    }
+  }
+
+  Client client_;
+  std::string version_;
+  Duration life_;
+  std::jthread thread_;
+};
+
+class Exporter {
+ public:
+  explicit Exporter(const ExportCommand& command)
+      : command_(command),
+        format_(choose_format(command.format, command.output)),
+        options_(client_options(command.remote)),
+        clients_{Client(command.remote.address, options_), Client(command.remote.address, options_)},
+        note_path_(std::filesystem::absolute(command.output).string() + ".resume") {}
+
+  void run() {
+    auto info = clients_[0].info();
+    done_ = {.job = fmt::format("{} {} {} {}", info["database_id"], format_.name,
+                                to_hex(bytes_of(sha256({command_.start}))), command_.end),
+             .version = static_cast<Version>(
+                 clients_[0].call({"PIN", milliseconds_text(command_.pin)}).at(0).integer),
+             .next_key = command_.start};
+    const bool resumed = command_.resume && load_note();
+    version_ = fmt::to_string(done_.version);
+    const PinKeeper keeper(Client(command_.remote.address, options_), version_, command_.pin);
+
+    OutputFile file(command_.output, resumed ? std::optional(done_.bytes) : std::nullopt);
+    if (!resumed) {
+      if (file.is_regular()) std::filesystem::remove(note_path_);
+      file.write(format_.header);
+    }
+    const bool is_whole = command_.start.empty() && command_.end.empty();
+    copy_records(file, is_whole && !resumed ? std::strtod(info["store_used_bytes"].c_str(), nullptr) : 0);
+    file.finish();
+    if (file.is_regular()) std::filesystem::remove(note_path_);
+    progress_.finish(fmt::format("Exported {} records of version {}", done_.records, version_));
+  }
+
+ private:
+  bool load_note() {
+    if (command_.output == "-") fail(Code::kInvalid, "--resume needs --output");
+    const auto note = ResumeNote::load(note_path_);
+    if (!note) return false;
+    if (note->job != done_.job) {
+      fail(Code::kInvalid,
+           "the unfinished export is of another database, format or range: run again without --resume");
+    }
+    clients_[0].send({"AT", fmt::to_string(note->version), "PIN", milliseconds_text(command_.pin)});
+    if (clients_[0].receive().is_error()) {
+      fail(Code::kExpired,
+           "the node no longer holds version {} of the unfinished export: run again without --resume",
+           note->version);
+    }
+    done_ = *note;
+    return true;
+  }
+
+  void request_next(Client& client) {
+    client.send({"AT", version_, "RANGE", done_.next_key, command_.end, "LIMIT", kKeysPerRequest});
+    client.flush();
+  }
+
+  // `expected_bytes` estimates the keys and values, or is zero.
+  void copy_records(OutputFile& file, double expected_bytes) {
+    std::string text;
+    double copied_bytes = 0;
+    Instant next_note = Instant::clock::now();
+    request_next(clients_[0]);
+    // The two connections take turns, so that the node reads one piece while the last is written out.
+    for (size_t turn = 0, more = 1; more != 0; turn ^= 1) {
+      const resp::Reply& reply = clients_[turn].receive_in_place();
+      const auto& words = reply.elements.at(2).elements;
+      more = reply.elements.at(3).integer;
+      if (more != 0) {
+        done_.next_key = std::string(words.at(words.size() - 2).text) + '\0';
+        request_next(clients_[turn ^ 1]);
+      }
+      text.clear();
+      for (size_t index = 0; index + 1 < words.size(); index += 2) {
+        format_.append(text, words[index].text, words[index + 1].text);
+        copied_bytes += words[index].text.size() + words[index + 1].text.size();
+      }
+      file.write(text);
+      done_.records += words.size() / 2;
+      done_.bytes = file.size();
+      progress_.update(file.size(),
+                       expected_bytes > 0 ? std::optional(copied_bytes / expected_bytes) : std::nullopt);
+
+      if (more != 0 && file.is_regular() && Instant::clock::now() >= next_note) {
+        file.keep();
+        done_.save(note_path_);
+        next_note = Instant::clock::now() + kNoteInterval;
+      }
+    }
+  }
+
+  const ExportCommand& command_;
+  const RecordFormat& format_;
+  ClientOptions options_;
+  std::array<Client, 2> clients_;
+  Path note_path_;
+  ResumeNote done_;
+  std::string version_;
+  Progress progress_{"Exporting"};
+};
+
+}  // namespace
+
+void run_export(const ExportCommand& command) { Exporter(command).run(); }
+
+}  // namespace tidemark::cli

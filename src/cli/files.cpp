@@ -1,0 +1,147 @@
+#include "cli/files.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <cstdlib>
+
+#include "io/environment.h"
+
+namespace tidemark::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr size_t kBlockBytes = size_t{1} << 20;
+
+[[noreturn]] void fail_on_file(std::string_view action, const Path& path) {
+  const int cause = errno;
+  const bool is_full = cause == ENOSPC || cause == EDQUOT || cause == EFBIG;
+  const bool is_wrong_path = cause == ENOENT || cause == EISDIR || cause == ENOTDIR || cause == EACCES;
+  fail(is_full         ? Code::kNoSpace
+       : is_wrong_path ? Code::kInvalid
+                       : Code::kIo,
+       "cannot {} {}: {}", action, path == "-" ? "standard output" : path.string(),
+       std::generic_category().message(cause));
+}
+
+Path from_environment(const char* name) {
+  const char* value = std::getenv(name);
+  return value != nullptr ? value : "";
+}
+
+}  // namespace
+
+void CloseStream::operator()(std::FILE* stream) const {
+  if (stream != stdin && stream != stdout) std::fclose(stream);
+}
+
+InputFile::InputFile(const Path& path)
+    : name_(path == "-" ? "standard input" : path.string()),
+      stream_(path == "-" ? stdin : std::fopen(path.c_str(), "re")),
+      block_(kBlockBytes, '\0') {
+  if (!stream_) fail_on_file("read", name_);
+  if (path != "-" && fs::is_regular_file(path)) size_ = fs::file_size(path);
+}
+
+Bytes InputFile::next_block() {
+  const size_t count = std::fread(block_.data(), 1, block_.size(), stream_.get());
+  if (std::ferror(stream_.get()) != 0) fail_on_file("read", name_);
+  bytes_read_ += count;
+  return {block_.data(), count};
+}
+
+std::optional<double> InputFile::fraction() const {
+  if (size_ == 0) return {};
+  return static_cast<double>(bytes_read_) / static_cast<double>(size_);
+}
+
+OutputFile::OutputFile(const Path& path, std::optional<uint64_t> resume_at)
+    : path_(path), size_(resume_at.value_or(0)), kept_(resume_at.has_value()) {
+  if (path == "-" || (fs::exists(path) && !fs::is_regular_file(path))) {
+    stream_.reset(path == "-" ? stdout : std::fopen(path.c_str(), "we"));
+    if (!stream_) fail_on_file("write", path);
+    return;
+  }
+  path_ = fs::weakly_canonical(fs::absolute(path));
+  partial_ = path_.string() + ".partial";
+  const int descriptor =
+      ::open(partial_.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_NOFOLLOW | O_CLOEXEC, 0600);
+  if (descriptor < 0) fail_on_file("write", partial_);
+  stream_.reset(fdopen(descriptor, "a"));
+  if (flock(descriptor, LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) {
+    fail(Code::kInvalid, "another command is writing {}", path_.string());
+  }
+  if (fs::file_size(partial_) < size_) {
+    fail(Code::kInvalid, "{} is missing or cut short: run again without --resume", partial_.string());
+  }
+  if (ftruncate(descriptor, static_cast<off_t>(size_)) != 0) fail_on_file("write", partial_);
+}
+
+OutputFile::~OutputFile() {
+  if (is_regular() && !kept_) ::unlink(partial_.c_str());
+}
+
+void OutputFile::write(Bytes bytes) {
+  if (std::fwrite(bytes.data(), 1, bytes.size(), stream_.get()) != bytes.size()) fail_on_file("write", path_);
+  size_ += bytes.size();
+}
+
+void OutputFile::flush() {
+  if (std::fflush(stream_.get()) != 0 || (is_regular() && fdatasync(fileno(stream_.get())) != 0)) {
+    fail_on_file("write", path_);
+  }
+}
+
+void OutputFile::keep() {
+  flush();
+  kept_ = true;
+}
+
+void OutputFile::finish() {
+  keep();
+  if (!is_regular()) return;
+  Disk& disk = system_environment().disk;
+  disk.rename(partial_, path_);
+  disk.sync_directory(path_.parent_path());
+}
+
+std::string read_small_file(const Path& path) {
+  InputFile file(path);
+  const Bytes content = file.next_block();
+  if (content.size() == kBlockBytes)
+    fail(Code::kInvalid, "{} is too large: is it the right file?", file.name());
+  return std::string(content);
+}
+
+std::string read_password(const Path& path) {
+  if (path.empty()) return {};
+  std::string password = read_small_file(path);
+  if (password.starts_with(kByteOrderMark)) password.erase(0, kByteOrderMark.size());
+  password.erase(password.find_last_not_of("\r\n") + 1);
+  if (password.empty() || password.find_first_of(Bytes("\n\0", 2)) != Bytes::npos) {
+    fail(Code::kInvalid, "{} must hold the password as one line of UTF-8", path.string());
+  }
+  return password;
+}
+
+void write_whole_file(const Path& path, Bytes content) {
+  OutputFile file(path);
+  file.write(content);
+  file.finish();
+}
+
+Path state_directory_or_default(const Path& given) {
+  if (!given.empty()) return given;
+  // systemd joins several state directories with colons.
+  if (const std::string list = from_environment("STATE_DIRECTORY"); !list.empty()) {
+    return list.substr(0, list.find(':'));
+  }
+  if (const Path base = from_environment("XDG_STATE_HOME"); !base.empty()) return base / "tidemark";
+  if (const Path home = from_environment("HOME"); !home.empty()) return home / ".local/state/tidemark";
+  fail(Code::kInvalid, "HOME is not set: give --state-dir");
+}
+
+}  // namespace tidemark::cli

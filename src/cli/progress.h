@@ -1,0 +1,35 @@
+// Reports a long command's bytes, rate and time left on stderr: in place on a terminal, else a line at a
+// time.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "io/environment.h"
+
+namespace tidemark::cli {
+
+class Progress {
+ public:
+  explicit Progress(std::string activity);
+  Progress(const Progress&) = delete;
+  ~Progress() { erase_line(); }
+
+  // `fraction` is the part of the whole job that is done, if that is known.
+  void update(uint64_t bytes, std::optional<double> fraction);
+  // Prints `outcome` with the totals.
+  void finish(std::string_view outcome);
+
+ private:
+  [[nodiscard]] std::string rate_text(Instant now) const;
+  void erase_line();
+
+  std::string activity_;
+  bool on_terminal_;
+  bool line_is_open_ = false;
+  Instant start_;
+  Instant next_report_;
+  uint64_t bytes_ = 0;
+};
+
+}  // namespace tidemark::cli

@@ -1,0 +1,68 @@
+// What JSON Lines and CSV have in common: a record has a key and a value, each as text or in base64.
+#pragma once
+
+#include <array>
+#include <functional>
+#include <optional>
+#include <set>
+
+#include "cli/files.h"
+#include "page/geometry.h"
+
+namespace tidemark::cli {
+
+// Longer than the largest record in its longest spelling, \u00XX for each byte.
+constexpr size_t kMaxRecordText = 7 * kMaxValueBytes;
+
+// Takes one record. If it throws BadRecord, the reader adds the line.
+using RecordSink = std::function<void(Bytes key, Bytes value)>;
+
+struct RecordFormat {
+  std::string_view name;
+  // Calls `sink` for each record in turn. Throws kInvalid, with the line and the cause, at the first bad one.
+  void (*read)(InputFile& file, const RecordSink& sink);
+  Bytes header;
+  void (*append)(std::string& out, Bytes key, Bytes value);
+};
+
+extern const RecordFormat kJsonLines;
+extern const RecordFormat kCsv;
+
+// The format of that name, or without one the format that the file's ending suggests.
+const RecordFormat& choose_format(std::string_view name, const Path& file);
+
+struct BadRecord : std::runtime_error {
+  using runtime_error::runtime_error;
+  [[noreturn]] void throw_at(const InputFile& file, uint64_t line) const;
+};
+
+// The file's first block, without a byte-order mark. Throws kInvalid for a file that is plainly not UTF-8.
+Bytes first_text_block(InputFile& file);
+
+enum Field : uint8_t { kKey, kValue, kKeyBase64, kValueBase64 };
+constexpr std::array<Bytes, 4> kFieldNames = {"key", "value", "key_base64", "value_base64"};
+using Fields = std::array<std::optional<Bytes>, kFieldNames.size()>;
+
+// Ignores case and surrounding spaces.
+std::optional<Field> field_named(Bytes name);
+
+class RecordDecoder {
+ public:
+  explicit RecordDecoder(const RecordSink& sink) : sink_(sink) {}
+  // Throws BadRecord.
+  void deliver(const Fields& fields);
+  // Tells the user, once for each name.
+  void note_ignored_field(Bytes name);
+
+ private:
+  const RecordSink& sink_;
+  std::string key_;
+  std::string value_;
+  std::string scratch_;
+  std::set<std::string, std::less<>> ignored_;
+};
+
+bool is_utf8(Bytes bytes);
+void append_base64(std::string& out, Bytes bytes);
+
+}  // namespace tidemark::cli

@@ -1,0 +1,84 @@
+#include <spdlog/spdlog.h>
+#include <sys/socket.h>
+#include <sys/un.h>
+#include <unistd.h>
+
+#include <thread>
+
+#include "cli/files.h"
+#include "cli/local.h"
+#include "net/tls_network.h"
+#include "replica/offline.h"
+
+namespace tidemark::cli {
+namespace {
+
+// The readiness protocol of sd_notify(3), so that `systemctl start` returns once clients can connect.
+void tell_systemd_ready() {
+  const char* path = std::getenv("NOTIFY_SOCKET");
+  if (path == nullptr) return;
+  sockaddr_un address{.sun_family = AF_UNIX};
+  const size_t length = Bytes(path).copy(address.sun_path, sizeof address.sun_path);
+  if (path[0] == '@') address.sun_path[0] = '\0';
+  constexpr Bytes kReady = "READY=1";
+  const int sender = socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0);
+  sendto(sender, kReady.data(), kReady.size(), 0, reinterpret_cast<sockaddr*>(&address),
+         offsetof(sockaddr_un, sun_path) + length);
+  close(sender);
+}
+
+void serve(const Serving& serving, const Token& token, const TlsOptions& tls,
+           const std::function<std::unique_ptr<Node>(Network&)>& open) {
+  spdlog::set_level(spdlog::level::from_str(serving.log_level));
+  ServerOptions options = serving.server;
+  options.password = read_password(serving.password_file);
+  options.read_password = read_password(serving.read_password_file);
+
+  const StopSignals stop;
+  const auto network = make_tls_network(token, tls);
+  const auto node = open(*network);
+  const Server server(*node, options);
+  spdlog::info("tidemark {} takes clients on {}", TIDEMARK_VERSION, server.address());
+  if (!options.http.empty())
+    spdlog::info("the fleet page is at http{}://{}/", options.tls_cert.empty() ? "" : "s",
+                 server.http_address());
+  tell_systemd_ready();
+  stop.wait();
+  spdlog::info("stopping");
+}
+
+Token read_token(const Path& file) {
+  const std::string text = read_small_file(file);
+  try {
+    return Token::parse(text);
+  } catch (const Error& error) {
+    fail(error.code(), "{}: {}", file.string(), error.what());
+  }
+}
+
+}  // namespace
+
+void run_primary(const PrimaryCommand& command) {
+  const Environment environment = system_environment();
+  PrimaryNodeOptions options = command.node;
+  place_node(options, command.serving.local);
+  if (!Store::exists(environment.disk, options.directory)) {
+    fail(Code::kInvalid, "{} holds no database: create one with 'tidemark init'", options.directory.string());
+  }
+  const PrimaryKey key = read_primary_key(environment.disk, options.directory / kKeyFile);
+  serve(command.serving, key.own_token(),
+        {.threads = std::clamp(std::thread::hardware_concurrency() / 2, 1U, 4U)},
+        [&](Network& network) { return open_primary(environment, system_scheduler(), network, options); });
+}
+
+void run_follower(const FollowerCommand& command) {
+  const Token token = read_token(command.joining.token_file);
+  FollowerNodeOptions options = command.node;
+  place_node(options, command.serving.local);
+  options.token = token.text();
+  serve(command.serving, token, {.proxy = command.joining.proxy}, [&](Network& network) {
+    return open_follower(system_environment(), system_scheduler(), network, options);
+  });
+}
+
+}  // namespace tidemark::cli

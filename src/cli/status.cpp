@@ -1,0 +1,108 @@
+#include <algorithm>
+#include <map>
+#include <nlohmann/json.hpp>
+
+#include "cli/connect.h"
+#include "cli/text.h"
+
+namespace tidemark::cli {
+namespace {
+
+using Json = nlohmann::json;
+using Table = std::vector<std::vector<std::string>>;
+
+std::string text_of(const Json& value) {
+  return value.is_string() ? printable(value.get<std::string>()) : value.dump();
+}
+std::string size_of(const Json& bytes) { return size_text(bytes.get<double>()); }
+std::string time_of(const Json& millis) {
+  return duration_text(std::chrono::milliseconds(millis.get<int64_t>()));
+}
+
+std::string transfer_of(const Json& transfer) {
+  if (transfer.at("kind") == "none") return "";
+  return fmt::format("{}, {}%, {}", text_of(transfer.at("kind")), transfer.at("permille").get<int>() / 10,
+                     size_of(transfer.at("bytes_done")));
+}
+
+size_t letter_count(Bytes utf8) {
+  return std::ranges::count_if(utf8, [](char byte) { return (byte & 0xc0) != 0x80; });
+}
+
+void print_table(const Table& table) {
+  std::vector<size_t> widths(table.front().size());
+  for (const auto& row : table) {
+    for (size_t column = 0; column < row.size(); ++column) {
+      widths[column] = std::max(widths[column], letter_count(row[column]));
+    }
+  }
+  for (const auto& row : table) {
+    std::string line;
+    for (size_t column = 0; column < row.size(); ++column) {
+      line.append(row[column]).append(widths[column] - letter_count(row[column]) + 2, ' ');
+    }
+    fmt::print("{}\n", line.substr(0, line.find_last_not_of(' ') + 1));
+  }
+}
+
+void print_node(const Json& node) {
+  const auto text = [&](const char* field) { return text_of(node.at(field)); };
+  const auto size = [&](const char* field) { return size_of(node.at(field)); };
+  Table table{
+      {"node", fmt::format("{} ({})", text("name"), text("role"))},
+      {"state", text("state")},
+      {"reason", text("state_reason")},
+      {"database", text("database_id")},
+      {"version", fmt::format("{}, restore id {}", text("version"), text("restore_id"))},
+      {"sealed", fmt::format("{} {}", text("sealed_version"), text("root_hash"))},
+  };
+  if (node.at("role") == "follower") {
+    table.push_back({"lag", time_of(node.at("lag_ms"))});
+    table.push_back({"source", text("source")});
+    table.push_back({"last contact", time_of(node.at("last_contact_ms")) + " ago"});
+    table.push_back({"transfer", transfer_of(node.at("transfer"))});
+    table.push_back({"applied", fmt::format("{} deltas, {} snapshots, {} repairs; {} refused",
+                                            text("deltas_applied"), text("snapshots_applied"),
+                                            text("repairs_applied"), text("transfers_refused"))});
+  }
+  table.push_back({"fleet traffic", fmt::format("{} sent, {} received", size("fleet_bytes_sent"),
+                                                size("fleet_bytes_received"))});
+  table.push_back(
+      {"disk", fmt::format("{} of data, {} of log, {} free", size_of(node.at("store").at("file_bytes")),
+                           size_of(node.at("store").at("log_bytes")), size("free_disk_bytes"))});
+  if (node.at("damaged_ranges") != 0) table.push_back({"damaged ranges", text("damaged_ranges")});
+  std::erase_if(table, [](const auto& row) { return row[1].empty(); });
+  print_table(table);
+}
+
+void print_fleet(const Json& fleet) {
+  std::map<std::string, unsigned> counts;
+  Table table{{"FOLLOWER", "STATE", "VERSION", "LAG", "LAST CONTACT", "SOURCE", "RECEIVED", "TRANSFER"}};
+  for (const Json& row : fleet) {
+    ++counts[text_of(row.at("state"))];
+    table.push_back({text_of(row.at("name")), text_of(row.at("state")), text_of(row.at("version")),
+                     time_of(row.at("lag_ms")), time_of(row.at("last_contact_ms")) + " ago",
+                     text_of(row.at("source")), size_of(row.at("bytes_received")),
+                     transfer_of(row.at("transfer"))});
+  }
+  fmt::print("\n");
+  print_table(table);
+  fmt::print("\nFollowers: {}", fleet.size());
+  for (const auto& [state, count] : counts) fmt::print(", {} {}", count, state);
+  fmt::print("\n");
+}
+
+}  // namespace
+
+void run_status(const StatusCommand& command) {
+  const std::string json = connect(command.remote).call({"STATUS", "FLEET"}).text;
+  if (command.json) {
+    fmt::print("{}\n", json);
+    return;
+  }
+  const Json node = Json::parse(json);
+  print_node(node);
+  if (const Json fleet = node.value("fleet", Json::array()); !fleet.empty()) print_fleet(fleet);
+}
+
+}  // namespace tidemark::cli

@@ -1,0 +1,201 @@
+"""import and export."""
+
+import base64
+import csv
+import io
+import json
+import subprocess
+import time
+
+import pytest
+
+from harness import BINARY, records, wait_until
+
+AWKWARD = {
+    b"plain": b"text",
+    b"empty": b"",
+    b"\xff\x00binary": bytes(range(256)),
+    "caf\u00e9 \U0001f6a2".encode(): b'quote " comma , semicolon ; tab \t line\r\nend\\ \x01',
+    b" padded ": b" padded ",
+    b" ": b" ",
+    b"=1+1": b"@SUM(A1)",
+    b"zero": b"a\x00b",
+    b"negative": b"-5",
+    b"k" * 1024: b"v" * (2 << 20),
+}
+
+
+def decoded(rows):
+    def field(row, name):
+        return base64.b64decode(row[name + "_base64"]) if row.get(name + "_base64") else row[name].encode()
+
+    return {field(row, "key"): field(row, "value") for row in rows}
+
+
+def parse(content, format):
+    if format == "jsonl":
+        return [json.loads(line) for line in content.splitlines()]
+    csv.field_size_limit(1 << 30)
+    return list(csv.DictReader(io.StringIO(content.decode(), newline="")))
+
+
+def as_lines(pairs):
+    return "".join(
+        json.dumps({"key": key.decode(), "value": value.decode()}) + "\n" for key, value in pairs.items()
+    )
+
+
+@pytest.mark.sanitized
+@pytest.mark.parametrize("format", ["jsonl", "csv"])
+def test_an_export_imports_to_the_same_bytes(lab, primary, format):
+    expected = AWKWARD | records(25_000, value_bytes=10)
+    primary.put(expected)
+    exported = lab.run("export", primary.address, "--format", format, text=False).stdout
+    assert decoded(parse(exported, format)) == expected
+
+    (lab.directory / f"all.{format}").write_bytes(exported)
+    other = lab.primary(name="other")
+    assert f"Imported {len(expected)} records" in lab.run("import", other.address, f"all.{format}").stderr
+    assert other.contents() == expected
+
+
+def test_no_cell_of_a_csv_export_is_a_formula(lab, primary):
+    primary.put({"=a": "+cmd|x", "b": "\t=1", "c": "-1+2", "d": "-5"})
+    rows = parse(lab.run("export", primary.address, "--format", "csv", text=False).stdout, "csv")
+    assert [(row["key"], row["value"]) for row in rows] == [("", ""), ("b", ""), ("c", ""), ("d", "-5")]
+
+
+def test_an_export_takes_a_range(lab, primary):
+    primary.put({"a": "1", "b": "2", "c": "3"})
+    lab.run("export", primary.address, "--start", "b", "--end", "c", "--output", "part.csv")
+    assert decoded(parse((lab.directory / "part.csv").read_bytes(), "csv")) == {b"b": b"2"}
+
+
+SAVED_FORMS = {
+    "bom.csv": b'\xef\xbb\xbf"key","value"\r\na,1\r\nb,"x,y"\r\n',
+    "semicolons.CSV": b"Key;VALUE\n\na;1\n;\nb;x,y",
+    "tabs.tsv": b"value\tkey\n1\ta\nx,y\tb\n",
+    "excel.csv": b"sep=;\r\nkey;value;\r\na;1;\r\nb;x,y;\r\n",
+    "mac.csv": b'key,value\ra,1\rb,"x,y"\r',
+    "padded.csv": b'key, value\na, 1\nb, "x,y"\n',
+    "extra.csv": b'id,key,value\n1,a,0\n2,a,1\n3,b,"x,y"\n',
+    "bom.jsonl": b'\xef\xbb\xbf{"key":"a","value":1}\r\n\r\n{"Value": "x,y", "Key": "b", "note": []}',
+}
+
+
+def test_files_as_people_save_them_read_like_clean_ones(lab, primary):
+    for name, content in SAVED_FORMS.items():
+        primary.call("COMMIT", "DELRANGE", "", "")
+        (lab.directory / name).write_bytes(content)
+        lab.run("import", primary.address, name)
+        assert primary.contents() == {b"a": b"1", b"b": b"x,y"}, name
+
+
+def test_json_that_is_not_a_string_is_stored_as_written(lab, primary):
+    lines = '{"key": 7, "value": 1.10 }\n{"value": {"a": [1e3, "}"]}, "key": "doc"}\n'
+    lab.run("import", primary.address, "-", input=lines)
+    assert primary.contents() == {b"7": b"1.10", b"doc": b'{"a": [1e3, "}"]}'}
+
+
+GOOD_LINE = b'{"key":"a","value":"1"}\n'
+BAD_FILES = [
+    ("csv", b"name,city\n", "line 1: the first row must be a header"),
+    ("csv", b"key,value,KEY\n", "line 1: two columns"),
+    ("csv", "key,value\n".encode("utf-16"), "line 1: this is UTF-16"),
+    ("csv", b"key,value\na,caf\xe9\n", "line 2: this is not UTF-8"),
+    ("csv", b'key,value\r\na,"1\r\n2"\r\n\r\nb,1,5\r\n', "line 5: the row has 3 fields"),
+    ("csv", b"key,value\na\n", "line 2: the row has 1 field"),
+    ("csv", b'key,value\na,5" pipe\n', "line 2: a quote"),
+    ("csv", b'key,value\na,"open\nb,2\n', "line 2: a closing quote"),
+    ("csv", b"key,value\n,1\n", "line 2: the key has 0 bytes"),
+    ("jsonl", GOOD_LINE + b'{"key":"b","val', "line 2: each line must be one object"),
+    ("jsonl", b"[\n" + GOOD_LINE, "line 1: each line must be one object"),
+    ("jsonl", b'{"key":"b","value":null}', "line 1: there is no value"),
+    ("jsonl", b'{"key":"b","key":"c","value":""}', "line 1: key is given twice"),
+    ("jsonl", b'{"key":"b","value":"x","value_base64":"eA=="}', "line 1: both value and"),
+    ("jsonl", b'{"key":"b","value_base64":"e=A="}', "line 1: value_base64 is not"),
+    (
+        "jsonl",
+        b'{"key":"b","value":"%s"}' % (b"v" * ((16 << 20) + 1)),
+        "line 1: the value has 16777217 bytes",
+    ),
+    ("jsonl", b"\x1f\x8b\x08", "line 1: this is compressed"),
+]
+
+
+@pytest.mark.sanitized
+def test_a_bad_file_names_the_line_and_the_cause(lab, primary):
+    for format, content, cause in BAD_FILES:
+        done = lab.run(
+            "import", primary.address, "-", "--format", format, input=content, text=False, expect=2
+        )
+        assert cause in done.stderr.decode()
+    assert list(primary.contents()) == [b"a"]
+
+
+def test_an_import_needs_the_primary(lab, follower):
+    assert "primary" in lab.run("import", follower.address, "-", input=GOOD_LINE.decode(), expect=6).stderr
+
+
+def test_an_import_resumes_after_a_bad_line(lab, primary):
+    file = lab.directory / "data.jsonl"
+    file.write_text(as_lines(records(5000)) + "oops\n" + as_lines({b"last": b"1"}))
+    assert "first 5000 records are in" in lab.run("import", primary.address, file, expect=2).stderr
+    assert primary.contents() == records(5000)
+
+    file.write_text(as_lines(records(5000, seed=2)))
+    assert "no longer begins" in lab.run("import", primary.address, file, "--resume", expect=2).stderr
+
+    changed = {next(iter(records(1))): b"changed since"}
+    primary.put(changed)
+    file.write_text(as_lines(records(5000) | {b"last": b"1"}))
+    assert "Imported 1 record" in lab.run("import", primary.address, file, "--resume").stderr
+    assert primary.contents() == records(5000) | changed | {b"last": b"1"}
+
+
+def test_an_import_resumes_after_the_primary_is_killed(lab, primary):
+    expected = records(30_000)
+    lines = as_lines(expected).encode()
+    command = [BINARY, "import", primary.address, "-"]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stderr=subprocess.PIPE) as importer:
+        importer.stdin.write(lines[: len(lines) // 2])
+        wait_until(lambda: primary.read(next(iter(expected))))
+        primary.kill()
+        importer.communicate(lines[len(lines) // 2 :])
+    assert importer.returncode == 1
+    lab.run("import", primary.start().address, "-", "--resume", input=lines, text=False)
+    assert primary.contents() == expected
+
+
+def test_an_import_does_not_resume_over_a_restore(lab, primary):
+    lab.run("backup", primary.address, "empty.backup")
+    lab.run("import", primary.address, "-", input=as_lines(records(10)))
+    primary.stop()
+    lab.run_on(primary, "restore", "--from", "empty.backup")
+    done = lab.run("import", primary.start().address, "-", "--resume", input=as_lines(records(10)), expect=2)
+    assert "without --resume" in done.stderr
+
+
+def test_a_blocked_export_outlasts_its_pin_and_is_one_version(lab, primary):
+    expected = records(40_000)
+    primary.put(expected)
+    with subprocess.Popen(
+        [BINARY, "export", primary.address, "--pin", "2s"], stdout=subprocess.PIPE
+    ) as exporter:
+        first = exporter.stdout.readline()
+        primary.put(records(40_000, seed=2))
+        time.sleep(3)
+        assert decoded(parse(first + exporter.stdout.read(), "jsonl")) == expected
+    assert exporter.returncode == 0
+
+
+def test_an_export_resumes_at_its_own_version(lab, primary):
+    expected = records(40_000)
+    primary.put(expected)
+    lab.run("export", primary.address, "--output", "all.csv", file_size_limit=3_000_000, expect=4)
+    assert not (lab.directory / "all.csv").exists()
+    primary.put(records(40_000, seed=2))
+    lab.run("export", primary.address, "--output", "all.csv", "--resume")
+    rows = parse((lab.directory / "all.csv").read_bytes(), "csv")
+    assert len(rows) == len(expected) and decoded(rows) == expected
+    assert not list(lab.directory.glob("all.csv.*"))

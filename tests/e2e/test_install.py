@@ -1,0 +1,116 @@
+"""What `make install` and `make package` give, used away from the checkout."""
+
+import os
+import re
+import shutil
+import socket
+import subprocess
+
+import pytest
+
+from harness import BINARY, ROOT, free_address
+
+BUILD = BINARY.parent
+
+
+def run(*words, expect=0, **options):
+    done = subprocess.run([str(word) for word in words], capture_output=True, text=True, **options)
+    assert done.returncode == expect, done.stdout + done.stderr
+    return done.stdout + done.stderr
+
+
+@pytest.fixture(scope="module")
+def booking(tmp_path_factory):
+    scratch = tmp_path_factory.mktemp("example")
+    run("cmake", "--install", BUILD, "--prefix", scratch / "prefix")
+    shutil.copytree(ROOT / "examples" / "library", scratch / "source")
+    run("cmake", "-S", scratch / "source", "-B", scratch, f"-DCMAKE_PREFIX_PATH={scratch / 'prefix'}")
+    run("cmake", "--build", scratch)
+    return scratch / "booking"
+
+
+@pytest.fixture(scope="module")
+def package(tmp_path_factory):
+    scratch = tmp_path_factory.mktemp("package")
+    run("cpack", "--config", BUILD / "CPackConfig.cmake", "-B", scratch)
+    (deb,) = scratch.glob("tidemark_*.deb")
+    run("dpkg-deb", "--raw-extract", deb, scratch / "root")
+    return scratch / "root"
+
+
+def test_the_library_example_builds_against_an_install(booking, tmp_path):
+    run(booking, tmp_path / "db", "7", "Acme")
+    assert "taken" in run(booking, tmp_path / "db", "7", "Borealis", expect=1)
+    assert run(booking, tmp_path / "db", "8", "Borealis").endswith("slot/7 Acme\nslot/8 Borealis\n")
+
+
+def test_the_library_and_nodes_refuse_each_other_s_directories(booking, lab, primary, follower):
+    follower.wait_version(primary.put({"a": "b"}))
+    for node in (follower, primary):
+        node.kill()
+        assert "a primary or a follower" in run(booking, node.directory, "7", "Acme", expect=1)
+        assert "is sound" in lab.run_on(node, "verify").stdout
+
+    node = lab.follower(primary, start=False)
+    run(booking, node.directory, "7", "Acme")
+    lab.run(*node.command()[1:], expect=2, timeout=60)
+    assert "slot/7 Acme" in run(booking, node.directory, "8", "Borealis")
+
+
+def test_the_package_names_its_dependencies_and_configuration(package):
+    assert re.search(r"^Depends: .*libssl3", (package / "DEBIAN/control").read_text(), re.MULTILINE)
+    for path in (package / "DEBIAN/conffiles").read_text().split():
+        assert (package / path.lstrip("/")).is_file()
+
+
+def test_the_units_commands_run_a_fleet(package, lab):
+    """Each unit's command line and option file, with / moved to the unpacked package."""
+    lab.run("init", package / "srv/tidemark/primary", "--state-dir", package / "var/lib/tidemark")
+    shutil.copy(package / "srv/tidemark/primary/join.token", package / "etc/tidemark/follower.token")
+    moves = {f"127.0.0.1:{port}": free_address() for port in (7379, 7380, 7381)}
+    moves |= {folder: f"{package}{folder}" for folder in ("/usr/bin/", "/srv/", "/etc/")}
+
+    def moved(path):
+        return re.sub("|".join(moves), lambda match: moves[match[0]], path.read_text())
+
+    processes = []
+    with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as systemd:
+        systemd.bind(str(lab.directory / "notify"))
+        systemd.settimeout(60)
+        try:
+            for role in ("primary", "follower"):
+                options = package / f"etc/tidemark/{role}.toml"
+                options.write_text(moved(options))
+                unit = dict(
+                    re.findall(
+                        r"^(\w+)=(.*)",
+                        moved(package / f"usr/lib/systemd/system/tidemark-{role}.service"),
+                        re.MULTILINE,
+                    )
+                )
+                environment = {
+                    "STATE_DIRECTORY": package / "var/lib" / unit["StateDirectory"],
+                    "NOTIFY_SOCKET": systemd.getsockname(),
+                }
+                processes.append(subprocess.Popen(unit["ExecStart"].split(), env=environment, cwd="/"))
+                assert systemd.recv(100) == b"READY=1"
+            version = run(
+                "redis-cli", "-u", f"redis://{moves['127.0.0.1:7379']}", "COMMIT", "PUT", "a", "b"
+            ).strip()
+            read = run(
+                "redis-cli",
+                "-u",
+                f"redis://{moves['127.0.0.1:7381']}",
+                input=f"WAITVERSION {version} 30000\nREAD a\n",
+            )
+            assert read.split()[-1] == "b"
+        finally:
+            for process in processes:
+                process.terminate()
+            assert [process.wait() for process in processes] == [0] * len(processes)
+
+
+def test_the_packaged_program_runs_the_main_job(package, tmp_path):
+    assert "in step" in run(
+        package / "usr/bin/tidemark", "bench", "demo", cwd=tmp_path, env=os.environ | {"TMPDIR": tmp_path}
+    )

@@ -1,0 +1,248 @@
+"""Runs the commands of docs/operations.md, as written there, on real nodes."""
+
+import os
+import re
+import resource
+import shutil
+import subprocess
+
+import pytest
+import redis
+
+from harness import BINARY, ROOT, free_address, records, wait_until
+
+MANUAL = (ROOT / "docs" / "operations.md").read_text()
+PROCEDURES = {
+    section.partition("\n")[0]: re.findall(r"```sh\n# On the (\w+)\n(.*?)```", section, re.DOTALL)
+    for section in MANUAL.split("\n## ")[1:]
+}
+
+
+def procedure(title):
+    return pytest.mark.parametrize("steps", [PROCEDURES[title]], ids=[""])
+
+
+def follow(lab, steps, machines, **variables):
+    """Returns what the commands printed."""
+    printed = ""
+    for machine, block in steps:
+        node = machines[machine]
+        environment = os.environ | variables | {"PATH": f"{BINARY.parent}:{os.environ['PATH']}"}
+        environment |= {
+            "DIR": node.directory,
+            "STATE": node.state_dir,
+            "NODE": node.address,
+            "USB": lab.directory,
+        }
+        for line in block.splitlines():
+            if re.match(r"systemctl (stop|disable --now) ", line):
+                node.stop()
+            elif started := re.fullmatch(r"systemctl (?:start|enable --now) tidemark-(\w+)", line):
+                node.start_as(started[1])
+            elif line.startswith("apt install "):
+                node.stop()
+                node.start()
+            else:
+                done = subprocess.run(["bash", "-uc", line], env=environment, capture_output=True, text=True)
+                assert done.returncode == 0, f"{line}\n{done.stderr}"
+                printed += done.stdout
+    return printed
+
+
+def cut_off(follower):
+    """Restarts it with a primary address at which nothing listens."""
+    if follower.running:
+        follower.stop()
+    follower.options[follower.options.index("--primary") + 1] = free_address()
+    return follower
+
+
+def test_every_procedure_has_a_test():
+    tested = re.findall(r'@procedure\("(.*)"\)', open(__file__).read())
+    assert sorted(title for title in tested if title in PROCEDURES) == sorted(PROCEDURES)
+    assert MANUAL.count("```sh") == sum(map(len, PROCEDURES.values()))
+
+
+@pytest.mark.sanitized
+@procedure("Seed a ship from a USB disk")
+def test_seeding(lab, primary, steps):
+    primary.put(records(5000))
+    ship = lab.follower(primary, token_file=lab.directory / "aurora.token", start=False)
+    follow(lab, steps[:1], {"primary": primary})
+    assert b"PRIVATE KEY" not in (lab.directory / "freight.backup").read_bytes()
+    version = primary.put({"after": "the backup"})
+    primary.stop()
+
+    follow(lab, steps[1:], {"ship": ship})
+    assert ship.contents() == records(5000)
+    primary.start()
+    ship.wait_version(version)
+    assert ship.contents() == primary.contents()
+    assert ship.info()["snapshots_applied"] == "0"
+
+
+@pytest.mark.sanitized
+@procedure("Update a ship that has no usable link")
+def test_delta_files(lab, primary, follower, steps):
+    follower.wait_version(primary.put(records(5000)))
+    cut_off(follower).start()
+    primary.put(records(100, seed=2))
+    follow(lab, steps[:2], {"primary": primary, "ship": follower})
+
+    delta = (lab.directory / "aurora.delta").read_bytes()
+    assert len(delta) < 50_000
+    middle = len(delta) // 2
+    for bad in (
+        delta[:middle],
+        delta[:middle] + bytes([delta[middle] ^ 1]) + delta[middle + 1 :],
+        b"",
+        b"text",
+    ):
+        assert lab.run(
+            "delta", "apply", follower.address, "-", input=bad, text=False, expect=None
+        ).returncode in (2, 3)
+        assert follower.contents() == records(5000)
+
+    follow(lab, steps[2:], {"ship": follower})
+    assert follower.contents() == primary.contents()
+
+
+@procedure("A depot restored from last week's backup")
+def test_an_old_depot(lab, primary, follower, steps):
+    follower.wait_version(primary.put({"week": "1"}))
+    follower.stop()
+    shutil.copytree(follower.directory, lab.directory / "tape")
+    follower.start().wait_version(primary.put({"week": "2"}))
+    follower.stop()
+    primary.stop()
+    shutil.rmtree(follower.directory)
+    shutil.copytree(lab.directory / "tape", follower.directory)
+    with pytest.raises(redis.BusyLoadingError):
+        follower.start().read("week")
+
+    follow(lab, steps, {"depot": follower})
+    _, restore_id, values = follower.call("READ", "week")
+    assert restore_id != 0 and values == [b"1"]
+    primary.start()
+    wait_until(lambda: follower.read("week") == b"2")
+
+
+@pytest.mark.sanitized
+@procedure("A lost primary")
+def test_promotion(lab, primary, steps):
+    standby = lab.follower(primary, relay=True)
+    depot = lab.follower(primary, source=f"{primary.fleet_address},{standby.fleet_address}", relay=True)
+    standby.wait_version(primary.put(records(1000)))
+    standby.stop()
+    last = primary.put({"only": "on the depot"})
+    depot.wait_version(last)
+    snapshots = depot.info()["snapshots_applied"]
+    shutil.copy(primary.key_file, lab.directory)
+    primary.kill()
+    standby.start()
+
+    follow(lab, steps, {"standby": standby}, PEERS=f"{free_address()},{depot.fleet_address}")
+    assert standby.read("only") == b"on the depot"
+    depot.wait_version(standby.put({"new": "primary"}))
+    assert depot.contents() == standby.contents()
+    assert depot.call("WAITVERSION", last, 0)[1] == 0
+    assert depot.info()["snapshots_applied"] == snapshots
+
+
+@procedure("A primary restored from a backup")
+def test_restoring_the_primary(lab, primary, follower, steps):
+    primary.put({"good": "1"})
+    lab.run("backup", primary.address, "freight.backup")
+    shutil.copy(primary.key_file, lab.directory)
+    bad = primary.put({"bad": "1"})
+    follower.wait_version(bad)
+
+    follow(lab, steps, {"primary": primary})
+    follower.wait_version(primary.put({"good": "2"}))
+    assert follower.contents() == {b"good": b"2"}
+    assert follower.call("VERSION")[1] != 0
+    with pytest.raises(redis.ResponseError, match="ABANDONED"):
+        follower.call("WAITVERSION", bad, 0)
+
+
+@procedure("A stolen computer")
+def test_revocation(lab, primary, steps):
+    (lab.directory / "aurora.token").write_text(lab.run("token", "issue", "aurora", primary.address).stdout)
+    relay = lab.follower(primary, relay=True)
+    stolen = [
+        lab.follower(primary, "--source", source.fleet_address, token_file=lab.directory / "aurora.token")
+        for source in (primary, relay)
+    ]
+    for node in stolen:
+        node.wait_state("in_step")
+
+    follow(lab, steps, {"primary": primary})
+    for node in stolen:
+        node.wait_state("offline")
+    version = primary.put({"new": "secret"})
+    lab.follower(primary, token_file=lab.directory / "aurora-2.token").wait_version(version)
+    relay.wait_version(version)
+    assert [node.read("new") for node in stolen] == [None, None]
+
+
+@procedure("A full disk")
+def test_a_full_disk(lab, primary, steps):
+    """A limit on file size stands in for the disk, since mounting one needs privileges."""
+
+    def limit_files_to(size):
+        resource.prlimit(primary.process.pid, resource.RLIMIT_FSIZE, (size, resource.RLIM_INFINITY))
+
+    def commits(pairs):
+        try:
+            return primary.put(pairs)
+        except redis.ResponseError as error:
+            assert str(error).startswith("NOSPACE")
+
+    primary.put({"before": "1"})
+    limit_files_to(100_000)
+    assert not commits(records(5000))
+    primary.wait_state("no_space")
+    assert primary.contents() == {b"before": b"1"}
+
+    (lab.directory / "spare").touch()
+    assert "no_space" in follow(lab, steps, {"primary": primary}, SPARE=lab.directory / "spare")
+    limit_files_to(resource.RLIM_INFINITY)
+    wait_until(lambda: commits({"after": "2"}))
+    primary.kill()
+    assert primary.start().contents() == {b"before": b"1", b"after": b"2"}
+
+
+@procedure("An upgrade with part of the fleet offline")
+def test_an_upgrade(lab, primary, follower, steps):
+    ship = lab.follower(primary)
+    ship.wait_version(primary.put(records(1000)))
+    ship.stop()
+    follow(lab, steps, {"primary": primary, "depot": follower})
+    version = primary.put({"after": "the upgrade"})
+    for node in (follower, ship.start()):
+        node.wait_version(version)
+        assert node.contents() == primary.contents()
+    assert ship.info()["snapshots_applied"] == "0"
+
+
+@procedure("Check a disk")
+def test_verify(lab, primary, follower, steps):
+    follower.wait_version(primary.put(records(1000)))
+    assert "is sound" in follow(lab, steps, {"depot": follower})
+
+
+def test_a_bad_backup_or_key_changes_nothing(lab, primary, follower):
+    lab.run("backup", primary.address, "old.backup")
+    follower.wait_version(primary.put(records(2000)))
+    lab.run("backup", follower.address, "whole.backup")
+    (lab.directory / "cut.backup").write_bytes((lab.directory / "whole.backup").read_bytes()[:-1000])
+    other = lab.primary(name="other")
+    lab.run("backup", other.address, "foreign.backup")
+    cut_off(follower)
+
+    for bad in ("cut.backup", "foreign.backup", "missing.backup", primary.token_file):
+        assert lab.run_on(follower, "restore", "--from", bad, expect=None).returncode in (2, 3), bad
+    for bad in (other.key_file, primary.token_file):
+        lab.run_on(follower, "promote", "--key-file", bad, expect=2)
+    follower.start().wait_state("offline")
+    assert follower.contents() == records(2000) and follower.call("VERSION")[1] == 0

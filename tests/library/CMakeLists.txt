@@ -1,0 +1,1 @@
+tidemark_test(library tidemark_library tidemark_test_support)

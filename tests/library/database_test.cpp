@@ -1,0 +1,99 @@
+#include "tidemark/database.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <set>
+#include <thread>
+
+#include "support/temp_directory.h"
+
+namespace tidemark {
+namespace {
+
+using Kind = DatabaseError::Kind;
+using testing::ElementsAre;
+
+auto fails_with(Kind kind) {
+  return testing::Throws<DatabaseError>(testing::Property(&DatabaseError::kind, kind));
+}
+
+std::vector<std::string> keys_of(const View& view, bool backward = false) {
+  std::vector<std::string> keys;
+  const auto collect = [&](std::string_view key, std::string_view) {
+    keys.emplace_back(key);
+    return true;
+  };
+  backward ? view.scan_backward("", "", collect) : view.scan("", "", collect);
+  return keys;
+}
+
+class DatabaseTest : public testing::Test {
+ protected:
+  TempDirectory scratch_;
+  Path directory_ = scratch_ / "db";
+};
+
+TEST_F(DatabaseTest, CommitsSurviveReopening) {
+  const uint64_t version =
+      Database(directory_).commit(Batch().put("a", "1").put("b", "2").put("c", "3").erase("b"));
+  const View view = Database(directory_).view();
+  EXPECT_EQ(view.version(), version);
+  EXPECT_EQ(view.get("a"), "1");
+  EXPECT_THAT(keys_of(view), ElementsAre("a", "c"));
+  EXPECT_THAT(keys_of(view, true), ElementsAre("c", "a"));
+}
+
+TEST_F(DatabaseTest, AViewKeepsItsVersion) {
+  Database database(directory_);
+  database.commit(Batch().put("a", "1"));
+  const View before = database.view();
+  database.commit(Batch().erase_range("", ""));
+  EXPECT_EQ(before.get("a"), "1");
+  EXPECT_EQ(database.view().get("a"), std::nullopt);
+}
+
+TEST_F(DatabaseTest, AFailedConditionChangesNothing) {
+  Database database(directory_);
+  database.commit(Batch().put("a", "1"));
+  EXPECT_THAT([&] { database.commit(Batch().put("b", "2").require("a", "0")); }, fails_with(Kind::kConflict));
+  EXPECT_THAT(keys_of(database.view()), ElementsAre("a"));
+}
+
+TEST_F(DatabaseTest, ARepeatedIdCommitsOnce) {
+  const uint64_t first = Database(directory_).commit(Batch().set_id("x").put("a", "1"));
+  Database database(directory_);
+  EXPECT_EQ(database.commit(Batch().set_id("x").put("a", "2")), first);
+  EXPECT_EQ(database.view().get("a"), "1");
+}
+
+TEST_F(DatabaseTest, RefusesBadUse) {
+  EXPECT_THAT([&] { Database(directory_, {.create_if_missing = false}); }, fails_with(Kind::kInvalid));
+  const Database holder(directory_);
+  EXPECT_THAT([&] { const Database second(directory_); }, fails_with(Kind::kInvalid));
+  EXPECT_THAT([] { Batch().put("", "value"); }, fails_with(Kind::kInvalid));
+}
+
+TEST_F(DatabaseTest, ThreadsCommitMoreThanTheCacheHolds) {
+  constexpr int kThreads = 4;
+  constexpr int kCommits = 100;
+  const std::string value(20'000, 'v');
+  Database database(directory_, {.cache_bytes = size_t{1} << 20});
+  std::vector<uint64_t> versions(kThreads * kCommits);
+  {
+    std::vector<std::jthread> threads;
+    for (int thread = 0; thread < kThreads; ++thread) {
+      threads.emplace_back([&, thread] {
+        for (int index = thread; index < kThreads * kCommits; index += kThreads) {
+          versions[index] = database.commit(Batch().put(std::to_string(index), value));
+          EXPECT_EQ(database.view().get(std::to_string(index)), value);
+        }
+      });
+    }
+  }
+  EXPECT_EQ(std::set(versions.begin(), versions.end()).size(), versions.size());
+  EXPECT_EQ(keys_of(database.view()).size(), versions.size());
+}
+
+}  // namespace
+}  // namespace tidemark
