@@ -1,0 +1,210 @@
+// Measures the bytes, and the CPU time of each stage, of a snapshot, a catch-up and live steps.
+// It runs on one thread, between two stores in DIRECTORY, which it removes afterwards.
+#include <zstd.h>
+
+#include <CLI/CLI.hpp>
+#include <ctime>
+
+#include "transfer/encoder.h"
+#include "transfer/rebuilder.h"
+#include "workload/workload.h"
+
+namespace tidemark {
+namespace {
+
+struct Options {
+  Path directory;
+  std::string workload = "freight";
+  workload::Parameters parameters;
+  Geometry geometry;
+  ChunkLimits limits;
+  Effort effort = Effort::kNormal;
+  double shifts = 1;
+  std::vector<unsigned> step_ms{50, 1000};
+  unsigned live_seconds = 10;
+  bool values_from_base = true;
+};
+
+double cpu_seconds() { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }
+
+template <class Work>
+auto timed(double& total, const Work& work) {
+  const double start = cpu_seconds();
+  auto result = work();
+  total += cpu_seconds() - start;
+  return result;
+}
+
+// The commits' keys and values as one zstd -3 stream.
+class Yardstick {
+ public:
+  void add(Bytes bytes, ZSTD_EndDirective directive = ZSTD_e_continue) {
+    ZSTD_inBuffer input{bytes.data(), bytes.size(), 0};
+    for (bool more = true; more;) {
+      ZSTD_outBuffer output{buffer_.data(), buffer_.size(), 0};
+      const size_t left = ZSTD_compressStream2(context_.get(), &output, &input, directive);
+      more = input.pos < input.size || (directive != ZSTD_e_continue && left != 0);
+      bytes_ += output.pos;
+    }
+  }
+  uint64_t take() {
+    add({}, ZSTD_e_flush);
+    return std::exchange(bytes_, 0);
+  }
+
+ private:
+  std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context_{ZSTD_createCCtx(), ZSTD_freeCCtx};
+  std::string buffer_ = std::string(ZSTD_CStreamOutSize(), '\0');
+  uint64_t bytes_ = 0;
+};
+
+struct Cost {
+  uint64_t pages = 0;
+  uint64_t raw_bytes = 0;
+  uint64_t packed_bytes = 0;
+  double encode = 0;
+  double pack = 0;
+  double unpack = 0;
+  double rebuild = 0;
+};
+
+class Run {
+ public:
+  explicit Run(const Options& options)
+      : options_(options),
+        workload_(workload::make(options.workload, options.parameters)),
+        primary_(open("primary")),
+        follower_(open("follower")) {}
+
+  void measure() {
+    while (workload_->load(batch_)) queue_batch();
+    stage("snapshot", 0);
+    const Version base = follower_->current()->version();
+    run_commits(static_cast<double>(workload_->shift_commits()) * options_.shifts);
+    stage("catch-up", base);
+    for (const unsigned step_ms : options_.step_ms) follow(step_ms);
+  }
+
+ private:
+  std::unique_ptr<Store> open(const char* name) const {
+    const Environment environment = system_environment();
+    environment.disk.make_directory(options_.directory / name);
+    Store::create(environment, options_.directory / name, options_.geometry, {.version = 1});
+    return std::make_unique<Store>(environment, options_.directory / name, StoreOptions{});
+  }
+
+  void queue_batch() {
+    Commit& commit = group_.emplace_back();
+    for (size_t i = 0; i < batch_.size(); ++i) {
+      using enum Operation::Kind;
+      const auto [action, key, value] = batch_[i];
+      commit.add({std::array{kPut, kErase, kEraseRange}.at(static_cast<size_t>(action)), key, value});
+    }
+    yardstick_.add(batch_.payload());
+    group_bytes_ += batch_.payload().size();
+    if (group_bytes_ > 2'000'000) commit_group();
+  }
+
+  SnapshotPtr commit_group() {
+    primary_->commit(group_);
+    group_.clear();
+    group_bytes_ = 0;
+    SnapshotPtr newest = primary_->sync();
+    while (primary_->maintain()) {
+    }
+    return newest;
+  }
+
+  void run_commits(double count) {
+    for (owed_commits_ += count; owed_commits_ >= 1; --owed_commits_) {
+      workload_->step(batch_);
+      queue_batch();
+    }
+  }
+
+  Target transfer(Encoder encoder, const Snapshot& target, Draft& draft, Cost& cost) const {
+    const Digest expected = target.root_hash();
+    Rebuilder rebuilder(draft);
+    while (!encoder.done()) {
+      const Chunk chunk = timed(cost.encode, [&] { return encoder.next(); });
+      const std::string packed = timed(cost.pack, [&] { return pack(chunk.raw, options_.effort); });
+      const std::string raw = timed(cost.unpack, [&] { return unpack(packed); });
+      timed(cost.rebuild, [&] { return rebuilder.apply(raw), true; });
+      cost.pages += chunk.pages;
+      cost.raw_bytes += raw.size();
+      cost.packed_bytes += packed.size();
+    }
+    TIDEMARK_CHECK(timed(cost.rebuild, [&] { return hash_of(rebuilder.root()); }) == expected);
+    return {rebuilder.root(), target.label()};
+  }
+
+  void stage(Bytes name, Version floor) {
+    const SnapshotPtr target = commit_group();
+    Cost cost;
+    follower_->finish_staging(
+        transfer({target, Floors(floor), options_.limits}, *target, follower_->stage(), cost));
+    report(name, cost, 1e6, "MB", 1, "s");
+  }
+
+  void follow(unsigned step_ms) {
+    Cost cost;
+    for (unsigned ms = 0; ms < options_.live_seconds * 1000; ms += step_ms) {
+      const SnapshotPtr base = primary_->current();
+      run_commits(workload_->full_rate() * step_ms / 1000);
+      const SnapshotPtr target = commit_group();
+      Encoder encoder = options_.values_from_base ? Encoder(target, base, options_.limits)
+                                                  : Encoder(target, Floors(base->version()), options_.limits);
+      follower_->apply_step("step",
+                            [&](Draft& draft) { return transfer(std::move(encoder), *target, draft, cost); });
+      follower_->sync();
+      while (follower_->maintain()) {
+      }
+    }
+    const double seconds = options_.live_seconds;
+    report(fmt::format("{} ms steps", step_ms), cost, seconds * 1e6 / 8, "Mbit/s", seconds, "cores");
+  }
+
+  void report(Bytes name, const Cost& cost, double byte_unit, Bytes byte_name, double time_unit,
+              Bytes time_name) {
+    const auto scaled = [&](uint64_t bytes) { return static_cast<double>(bytes) / byte_unit; };
+    const double yardstick = scaled(yardstick_.take());
+    fmt::print("{:14} {:8.3f} {:6} {:.2f}x yardstick, raw {:7.2f}, {:7} pages; ", name,
+               scaled(cost.packed_bytes), byte_name, scaled(cost.packed_bytes) / yardstick,
+               scaled(cost.raw_bytes), cost.pages);
+    fmt::print("encode {:.3f} pack {:.3f} unpack {:.3f} rebuild {:.3f} {}\n", cost.encode / time_unit,
+               cost.pack / time_unit, cost.unpack / time_unit, cost.rebuild / time_unit, time_name);
+    std::fflush(stdout);
+  }
+
+  const Options& options_;
+  std::unique_ptr<workload::Workload> workload_;
+  std::unique_ptr<Store> primary_;
+  std::unique_ptr<Store> follower_;
+  workload::Batch batch_;
+  std::vector<Commit> group_;
+  size_t group_bytes_ = 0;
+  double owed_commits_ = 0;
+  Yardstick yardstick_;
+};
+
+}  // namespace
+}  // namespace tidemark
+
+int main(int argc, char** argv) {
+  tidemark::Options options;
+  CLI::App app("Measures a snapshot, a catch-up and live steps between two stores");
+  app.add_option("DIRECTORY", options.directory)->required()->check(CLI::NonexistentPath);
+  app.add_option("--workload", options.workload);
+  app.add_option("--size-mb", options.parameters.size_mb);
+  app.add_option("--seed", options.parameters.seed);
+  app.add_option("--page-size", options.geometry.page_size);
+  app.add_option("--chunk-bytes", options.limits.bytes);
+  app.add_option("--effort", options.effort, "0 fast, 1 normal, 2 best");
+  app.add_option("--shifts", options.shifts);
+  app.add_option("--step-ms", options.step_ms);
+  app.add_option("--live-seconds", options.live_seconds);
+  app.add_flag("!--no-base", options.values_from_base, "Encode live steps by stamps alone");
+  CLI11_PARSE(app, argc, argv);
+  tidemark::Run(options).measure();
+  std::filesystem::remove_all(options.directory);
+}
