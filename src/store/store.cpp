@@ -180,10 +180,7 @@ void Store::discard_staging() {
 bool Store::maintain() {
   const std::unique_lock lock(impl_->checkpoint_mutex, std::try_to_lock);
   if (!lock) return false;
-  {
-    const auto tip_lock = impl_->tip.lock();
-    impl_->tip.collect();
-  }
+  if (const auto tip_lock = impl_->tip.try_lock()) impl_->tip.collect();
   try {
     if (impl_->checkpointer.due()) {
       impl_->checkpointer.step();

@@ -20,7 +20,12 @@ class Tip {
   Tip(PageFile& file, const Ref& root, const Label& label);
   ~Tip();
 
-  [[nodiscard]] std::unique_lock<std::mutex> lock() { return std::unique_lock(mutex_); }
+  [[nodiscard]] std::unique_lock<std::mutex> lock() {
+    // A thread that unlocks and locks again would otherwise starve the one that waits.
+    const std::lock_guard queue(turnstile_);
+    return std::unique_lock(mutex_);
+  }
+  [[nodiscard]] std::unique_lock<std::mutex> try_lock() { return {mutex_, std::try_to_lock}; }
   [[nodiscard]] const SnapshotPtr& snapshot() const { return snapshot_; }
   [[nodiscard]] Generation next_generation() const { return generation_ + 1; }
   void advance(TreeChange& change, const Ref& root, const Label& label);
@@ -61,6 +66,7 @@ class Tip {
   Ref settle_page(const Ref& ref);
 
   PageFile& file_;
+  std::mutex turnstile_;
   std::mutex mutex_;
   Lifetimes lifetimes_;
   Generation generation_ = 0;

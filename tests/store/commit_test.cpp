@@ -1,0 +1,95 @@
+#include "store_fixture.h"
+
+namespace tidemark {
+namespace {
+
+Commit with_id(Bytes token, Bytes value) {
+  Commit commit = put("key", value);
+  commit.set_id(token);
+  return commit;
+}
+
+TEST(Commit, ConditionsSeeEarlierOperationsAndEarlierCommitsOfTheBatch) {
+  TestStore store;
+  std::vector<Commit> batch(4);
+  batch[0].put("a", "1");
+  batch[1].require("a", "1");
+  batch[1].erase_range("", "b");
+  batch[1].require_absent("a");
+  batch[1].put("a", "2");
+  batch[1].require("a", "2");
+  batch[2].put("b", "lost");
+  batch[2].require("a", "1");
+  batch[3].require_absent("b");
+  batch[3].erase("a");
+  batch[3].erase("a");
+  batch[3].require_absent("a");
+  const auto results = store->commit(batch);
+  EXPECT_EQ(results[1].version, 3);
+  EXPECT_EQ(results[2].error.value().code(), Code::kConflict);
+  EXPECT_EQ(results[3].version, 4);
+  EXPECT_EQ(results[3].erased, "10");
+  EXPECT_EQ(contents(*store->sync()), Model());
+}
+
+TEST(Commit, IsNotReadBeforeItIsDurable) {
+  TestStore store;
+  const Commit commit = put("a", "1");
+  store->commit({&commit, 1});
+  store->maintain();
+  EXPECT_EQ(store->current()->get("a"), std::nullopt);
+  EXPECT_EQ(store->sync()->get("a"), "1");
+}
+
+TEST(Commit, OneThatFailsHalfWayLeavesNothingAndSparesItsBatch) {
+  TestStore store;
+  std::vector batch{put("a", "1"), put("b", "2"), put("c", "3")};
+  batch[1].put(std::string(500, 'k'), "too long a key for small pages");
+  const auto results = store->commit(batch);
+  EXPECT_EQ(results[1].error.value().code(), Code::kInvalid);
+  EXPECT_EQ(results[2].version, 3);
+  EXPECT_EQ(contents(*store->sync()), (Model{{"a", "1"}, {"c", "3"}}));
+  store.expect_sound();
+}
+
+TEST(Commit, RefusesWhatIsOverALimit) {
+  Commit commit;
+  const std::string largest(kMaxValueBytes, 'v');
+  EXPECT_EQ(code_thrown_by([&] { commit.put("", "v"); }), Code::kInvalid);
+  EXPECT_EQ(code_thrown_by([&] { commit.erase(std::string(kMaxKeyBytes + 1, 'k')); }), Code::kInvalid);
+  EXPECT_EQ(code_thrown_by([&] { commit.put("k", largest + "v"); }), Code::kInvalid);
+  for (int i = 0; i < 3; ++i) commit.put("k", largest);
+  EXPECT_EQ(code_thrown_by([&] { commit.put("k", largest); }), Code::kInvalid);
+}
+
+TEST(CommitId, CommitsOnceWithinABatchAndAcrossCrashesAndCheckpoints) {
+  TestStore store;
+  const auto results = store->commit(std::vector{with_id("x", "first"), with_id("x", "second")});
+  EXPECT_EQ(results[1].version, results[0].version);
+  store->sync();
+  for (const bool checkpoint : {false, true, true}) {
+    if (checkpoint) store->checkpoint();
+    store.crash();
+    EXPECT_EQ(store.commit(with_id("x", "again")).version, results[0].version);
+    EXPECT_EQ(store->current()->get("key"), "first");
+    store.commit(put("other", "value"));
+  }
+}
+
+TEST(CommitId, RemembersExactlyTheWindowInBoundedSpace) {
+  TestStore store;
+  store.options.commit_id_window = 100;
+  store.options.log_segment_bytes = 4096;
+  store.open();
+  for (int i = 0; i < 5000; ++i) {
+    store.commit(with_id(std::to_string(i), "v"));
+    if (i % 37 == 0) store->checkpoint();
+  }
+  store.crash();
+  EXPECT_EQ(store.commit(with_id("4900", "v")).version, 4902);
+  EXPECT_EQ(store.commit(with_id("4899", "v")).version, 5002);
+  EXPECT_LT(store.world.disk.bytes_in_use(), 64 << 10);
+}
+
+}  // namespace
+}  // namespace tidemark

@@ -1,0 +1,148 @@
+#include "store_fixture.h"
+
+namespace tidemark {
+namespace {
+
+// Copies a subtree of another store into a draft. `held` is the base's page at the same position, if any.
+Ref copy_tree(const PageSource& from, const Ref& ref, Draft& draft, const Ref* held = nullptr) {
+  const PageHandle page = from.load(ref, Access::kOnce);
+  const PageHandle old =
+      held != nullptr && !page->is_leaf() ? draft.pages().load(*held, Access::kOnce) : PageHandle();
+  Cells cells;
+  page->append_cells(cells);
+  for (size_t i = 0; i < cells.size(); ++i) {
+    std::string buffer;
+    if (!page->is_leaf()) {
+      const Ref child = old ? old->ref(i) : Ref();
+      cells[i].ref = copy_tree(from, cells[i].ref, draft, old ? &child : nullptr);
+    } else if (cells[i].large()) {
+      cells[i].ref = draft.add_value(from.value(cells[i], buffer, Access::kOnce), cells[i].ref.birth);
+    }
+  }
+  return draft.add_page(page->level(), cells, ref.birth, held);
+}
+
+class Drafts : public testing::Test {
+ protected:
+  Drafts() {
+    source.fill(3000, "value");
+    source.commit(put(TestStore::key(7), std::string(5000, 'x')));
+  }
+  Target copy_source(Draft& draft, const Ref* held = nullptr) {
+    const SnapshotPtr from = source->current();
+    return {copy_tree(from->pages(), from->root(), draft, held), from->label()};
+  }
+  void expect_copy() {
+    EXPECT_EQ(copy->current()->root_hash(), source->current()->root_hash());
+    EXPECT_EQ(contents(*copy->current()), contents(*source->current()));
+    copy.expect_sound();
+  }
+  static Ref ref_at_depth(const Snapshot& snapshot, int depth) {
+    Ref ref = snapshot.root();
+    for (; depth > 0; --depth) ref = snapshot.pages().load(ref, Access::kOnce)->ref(0);
+    return ref;
+  }
+  static int height(const Snapshot& snapshot) {
+    return static_cast<int>(snapshot.pages().load(snapshot.root(), Access::kOnce)->level());
+  }
+  // Returns the page's depth.
+  int damage_copy_at_level(int level) {
+    copy->finish_staging(copy_source(copy->stage()));
+    const int depth = height(*copy->current()) - level;
+    copy.world.disk.rot("/db/data", ref_at_depth(*copy->current(), depth).place() * 512 + 40);
+    copy.crash();
+    return depth;
+  }
+
+  TestStore source;
+  TestStore copy;
+};
+
+TEST_F(Drafts, AStepIsReplayedFromItsPayload) {
+  copy.options.replay_step = [&](Draft& draft, Bytes payload) {
+    EXPECT_EQ(payload, "note");
+    return copy_source(draft);
+  };
+  copy->apply_step("note", [&](Draft& draft) { return copy_source(draft); });
+  copy->sync();
+  copy.crash();
+  expect_copy();
+}
+
+TEST_F(Drafts, AStepThatThrowsLeavesNoTrace) {
+  const auto unordered = [&](Draft& draft) {
+    copy_source(draft);
+    return Target{draft.add_page(0, Cells{{.key = {"b", ""}}, {.key = {"a", ""}}}, 2), {.version = 2}};
+  };
+  EXPECT_EQ(code_thrown_by([&] { copy->apply_step("", unordered); }), Code::kCorrupt);
+  EXPECT_EQ(copy->sync()->version(), 1);
+  copy.expect_sound();
+}
+
+TEST_F(Drafts, SavedStagingResumesAfterACrashAndTheRestIsFreeAgain) {
+  const Target target = copy_source(copy->stage());
+  copy->stage().save(bytes_of(target.root));
+  copy_source(copy->stage());
+  copy.crash();
+  EXPECT_EQ(copy->current()->version(), 1);
+  copy.expect_sound();
+  copy->finish_staging({load_fixed<Ref>(copy->stage().progress().data()), target.label});
+  expect_copy();
+  copy.crash();
+  EXPECT_FALSE(copy->has_staging());
+  expect_copy();
+}
+
+TEST_F(Drafts, StagingSharesThePagesThatAreTheSame) {
+  copy->finish_staging(copy_source(copy->stage()));
+  source.commit(put(TestStore::key(2000), "other"));
+  const Ref held = copy->current()->root();
+  const Target target = copy_source(copy->stage(), &held);
+  EXPECT_LT(copy->stage().staged_bytes(), 30 * 512);
+  copy->finish_staging(target);
+  expect_copy();
+}
+
+TEST_F(Drafts, ADamagedPageIsAnErrorForItsKeysAloneUntilItIsGrafted) {
+  for (const int level : {0, 1}) {
+    const int depth = damage_copy_at_level(level);
+    EXPECT_EQ(code_thrown_by([&] { return copy->current()->get(TestStore::key(0)); }), Code::kCorrupt);
+    EXPECT_EQ(copy.commit(put(TestStore::key(0), "v")).error.value().code(), Code::kCorrupt);
+    EXPECT_EQ(copy->current()->get(TestStore::key(2999)), "value");
+    EXPECT_FALSE(copy->verify().problems.empty());
+
+    const std::vector<Damage> damage = copy->damage();
+    ASSERT_EQ(damage.size(), 1);
+    const auto subtree_at = [&](int at) {
+      return [&, at](Draft& draft) {
+        return copy_tree(source->current()->pages(), ref_at_depth(*source->current(), at), draft);
+      };
+    };
+    EXPECT_EQ(code_thrown_by([&] { copy->graft(damage[0], subtree_at(0)); }), Code::kCorrupt);
+    copy->graft(damage[0], subtree_at(depth));
+    copy->sync();
+    EXPECT_TRUE(copy->damage().empty());
+    copy->checkpoint();
+    EXPECT_EQ(copy->stats().used_bytes, (source->checkpoint(), source->stats().used_bytes));
+    expect_copy();
+  }
+}
+
+TEST_F(Drafts, TheScrubFindsDamageThatNoReadHasMet) {
+  damage_copy_at_level(0);
+  EXPECT_TRUE(copy->damage().empty());
+  while (!copy->scrub(10)) {
+  }
+  EXPECT_EQ(copy->damage().size(), 1);
+}
+
+TEST_F(Drafts, AnUpperPageIsReadFromItsTwinAndMendedByTheScrub) {
+  damage_copy_at_level(2);
+  EXPECT_EQ(copy->current()->get(TestStore::key(0)), "value");
+  EXPECT_FALSE(copy->verify().problems.empty());
+  copy->scrub(1);
+  expect_copy();
+}
+
+}  // namespace
+}  // namespace tidemark

@@ -1,0 +1,136 @@
+#include "store/disk/sealed_file.h"
+#include "store_fixture.h"
+
+namespace tidemark {
+namespace {
+
+const Path kFirstLog = "/db/log.0000000000000000";
+
+TEST(Recovery, AFaultAtEveryWriteAndSyncLosesNoAcknowledgedCommit) {
+  for (const DiskFault fault : {DiskFault::kHalt, DiskFault::kError}) {
+    bool struck = true;
+    for (uint64_t changes = 0; struck; ++changes) {
+      TestStore store(changes);
+      RandomCommits commits(7, store->geometry());
+      std::vector<Model> states(2);
+      Version acknowledged = 1;
+      store.world.disk.fault_after(changes, fault);
+      struck = code_thrown_by([&] {
+                 for (int i = 0; i < 40; ++i) {
+                   states.push_back(states.back());
+                   acknowledged = store.commit(commits.next(states.back())).version;
+                   if (i % 15 == 14) store->checkpoint();
+                 }
+               }).has_value();
+      if (!struck) break;
+      EXPECT_EQ(contents(*store->current()), states[acknowledged]);
+      EXPECT_EQ(code_thrown_by([&] { store.commit(put("a", "b")); }), Code::kIo);
+      // What a restart shows from the kernel's cache must also survive the power loss after it.
+      store.world.disk.restart();
+      store.open();
+      const Version shown = store->current()->version();
+      ASSERT_GE(shown, acknowledged);
+      store.crash();
+      ASSERT_EQ(store->current()->version(), shown);
+      ASSERT_EQ(contents(*store->current()), states[shown]);
+      store.expect_sound();
+    }
+  }
+}
+
+TEST(Recovery, TellsDamageInTheLogFromATornTail) {
+  TestStore store;
+  for (int i = 0; i < 10; ++i) store.commit(put(TestStore::key(i), "value"));
+  store.world.disk.rot(kFirstLog, 200);
+  EXPECT_EQ(code_thrown_by([&] { store.crash(); }), Code::kCorrupt);
+  store.options.abandon_damaged_log = true;
+  store.open();
+  EXPECT_TRUE(store->stats().log_abandoned);
+  EXPECT_EQ(contents(*store->current()).size(), store->current()->version() - 1);
+  EXPECT_LT(store->current()->version(), 11);
+}
+
+TEST(Recovery, RefusesAMissingLog) {
+  TestStore store;
+  store.commit(put("a", "1"));
+  store.world.disk.remove(kFirstLog);
+  EXPECT_EQ(code_thrown_by([&] { store.open(); }), Code::kCorrupt);
+}
+
+TEST(Recovery, EitherHeaderIsEnoughAndMendsTheOther) {
+  TestStore store;
+  store.commit(put("a", "1"));
+  store->checkpoint();
+  for (const char* header : {"/db/header.0", "/db/header.1", "/db/header.0"}) {
+    store.world.disk.rot(header, 30);
+    store.crash();
+    EXPECT_EQ(store->current()->get("a"), "1");
+  }
+  store.world.disk.rot("/db/header.0", 30);
+  store.world.disk.rot("/db/header.1", 30);
+  EXPECT_EQ(code_thrown_by([&] { store.crash(); }), Code::kCorrupt);
+}
+
+TEST(Directory, RefusesOneThatIsLockedForeignOrOfAnUnknownFormat) {
+  TestStore store;
+  SimEnvironment& world = store.world;
+  EXPECT_EQ(code_thrown_by([&] { Store(world, "/db", {}); }), Code::kInvalid);
+  EXPECT_EQ(code_thrown_by([&] { Store::create(world, "/db", {}, {}); }), Code::kInvalid);
+
+  world.disk.make_directory("/other");
+  replace_file(world.disk, "/other/data", "somebody's file");
+  EXPECT_EQ(code_thrown_by([&] { Store(world, "/other", {}); }), Code::kInvalid);
+  EXPECT_EQ(code_thrown_by([&] { Store::create(world, "/other", {}, {}); }), Code::kInvalid);
+  EXPECT_EQ(read_file(world.disk, "/other/data"), "somebody's file");
+
+  std::string header = "TIDEHEAD";
+  put_fixed(header, kStoreFormat + 1);
+  put_fixed(header, crc32c(header));
+  replace_file(world.disk, "/db/header.1", header);
+  EXPECT_EQ(code_thrown_by([&] { store.open(); }), Code::kInvalid);
+}
+
+TEST(Space, AFullDiskRefusesCommitsUntilThereIsRoom) {
+  TestStore store;
+  store.fill(500, "old");
+  store.world.disk.set_capacity(store.world.disk.bytes_in_use());
+  EXPECT_EQ(code_thrown_by([&] { store->checkpoint(); }), Code::kNoSpace);
+  EXPECT_EQ(code_thrown_by([&] { store.fill(5000, "new"); }), Code::kNoSpace);
+  EXPECT_TRUE(store->stats().out_of_space);
+  EXPECT_EQ(store->sync()->get(TestStore::key(1)), "old");
+  store.world.disk.set_capacity(uint64_t{1} << 30);
+  store.commit(put("a", "1"));
+  store->checkpoint();
+  EXPECT_FALSE(store->stats().out_of_space);
+  store.crash();
+  EXPECT_EQ(contents(*store->current()).size(), 501);
+  store.expect_sound();
+}
+
+TEST(Space, AnOldReaderCostsOneCopyAndAPurgeGivesTheDiskBack) {
+  TestStore store(1, Geometry{});
+  store.fill(20'000, std::string(100, 'a'));
+  store->checkpoint();
+  const uint64_t one_copy = store->stats().used_bytes;
+  SnapshotPtr reader = store->current();
+  for (char letter = 'b'; letter < 'm'; ++letter) {
+    store.fill(20'000, std::string(100, letter));
+    store->checkpoint();
+  }
+  // The reader's, the durable header's, and the one being written.
+  EXPECT_LT(store->stats().file_bytes, 3.1 * one_copy);
+  EXPECT_EQ(reader->get(TestStore::key(5)), std::string(100, 'a'));
+  reader.reset();
+
+  Commit purge;
+  purge.erase_range(TestStore::key(100), "");
+  store.commit(purge);
+  store.commit(put("a", "1"));
+  store->checkpoint();
+  store->maintain();
+  EXPECT_LT(store.world.disk.bytes_in_use(), one_copy / 10);
+  store.expect_sound();
+}
+
+}  // namespace
+}  // namespace tidemark

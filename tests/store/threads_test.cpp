@@ -1,0 +1,45 @@
+#include <thread>
+
+#include "store_fixture.h"
+
+namespace tidemark {
+namespace {
+
+// Each commit sets every 50th key, from an offset of its own, to its version.
+constexpr int kKeys = 2000;
+constexpr int kStride = 50;
+
+TEST(Threads, ReadersSealersAndCheckpointsSeeOnlyWholeVersions) {
+  TestStore store;
+  store.fill(kKeys, "0");
+  const auto repeat = [](auto work) {
+    return std::jthread([work](const std::stop_token& stop) {
+      for (; !stop.stop_requested(); std::this_thread::yield()) work();
+    });
+  };
+  const auto read = [&] {
+    const SnapshotPtr snapshot = store->current();
+    for (int key = 0; key < kKeys; key += 37) {
+      Version expected = snapshot->version();
+      while (expected > 2 && expected % kStride != static_cast<Version>(key % kStride)) --expected;
+      ASSERT_EQ(snapshot->get(TestStore::key(key)), std::to_string(expected > 2 ? expected : 0));
+    }
+  };
+  {
+    const std::array threads{repeat(read), repeat(read), repeat([&] { store->maintain(); }),
+                             repeat([&] { static_cast<void>(store->sync()->root_hash()); }),
+                             repeat([&] { store->scrub(20); })};
+    for (Version version = 3; version < 1500 || store->stats().checkpoints < 3; ++version) {
+      Commit commit;
+      for (int key = static_cast<int>(version % kStride); key < kKeys; key += kStride) {
+        commit.put(TestStore::key(key), std::to_string(version));
+      }
+      store->commit({&commit, 1});
+    }
+  }
+  EXPECT_TRUE(store->damage().empty());
+  store.expect_sound();
+}
+
+}  // namespace
+}  // namespace tidemark
