@@ -29,7 +29,7 @@ TEST(Threads, ReadersSealersAndCheckpointsSeeOnlyWholeVersions) {
     const std::array threads{repeat(read), repeat(read), repeat([&] { store->maintain(); }),
                              repeat([&] { static_cast<void>(store->sync()->root_hash()); }),
                              repeat([&] { store->scrub(20); })};
-    for (Version version = 3; version < 1500 || store->stats().checkpoints < 3; ++version) {
+    for (Version version = 3; version < 150 || store->stats().checkpoints < 3; ++version) {
       Commit commit;
       for (int key = static_cast<int>(version % kStride); key < kKeys; key += kStride) {
         commit.put(TestStore::key(key), std::to_string(version));

@@ -12,6 +12,8 @@ PageHandle TreeReader::load(const Ref& ref, const Key& key) const {
 }
 
 Bytes TreeReader::value(const Cell& cell, std::string& buffer) const {
+  constexpr size_t kLongestPromptValue = size_t{256} << 10;
+  if (access_ == Access::kCachedOnly && cell.large_size > kLongestPromptValue) throw NotCached{};
   try {
     return file_.value(cell, buffer, access_);
   } catch (const Error&) {
