@@ -4,7 +4,7 @@
 #include <cctype>
 #include <charconv>
 
-#include "base/error.h"
+#include "base/printable.h"
 
 namespace tidemark {
 
@@ -24,8 +24,8 @@ Address Address::parse(std::string_view text) {
   const auto [end, error] = std::from_chars(port.begin(), port.end(), address.port);
   if (error != std::errc() || end != port.end() || host.empty() || host.size() > kLongestHost ||
       !std::ranges::all_of(host, allowed)) {
-    fail(Code::kInvalid, "{:?} is not an address: write host:port, as in 127.0.0.1:7400 or [::1]:7400",
-         text.substr(0, kLongestHost));
+    fail(Code::kInvalid, "{} is not an address: write host:port, as in 127.0.0.1:7400 or [::1]:7400",
+         printable(text.substr(0, kLongestHost)));
   }
   return address;
 }

@@ -7,6 +7,7 @@
 #include <boost/asio/read_until.hpp>
 #include <boost/asio/write.hpp>
 
+#include "base/printable.h"
 #include "history/certificate.h"
 #include "io/address.h"
 
@@ -153,7 +154,8 @@ void Connection::open_tunnel(const std::string& address) {
     if (status.starts_with("HTTP/1.") && code == " 200" && size == incoming_.size()) {
       return shake_hands(asio::ssl::stream_base::client);
     }
-    close(Error(Code::kIo, fmt::format("the proxy did not open a tunnel: {:?}", status.substr(0, 80))));
+    close(Error(Code::kIo,
+                fmt::format("the proxy did not open a tunnel: {}", printable(status.substr(0, 80)))));
   };
   outgoing_ = fmt::format("CONNECT {0} HTTP/1.1\r\nHost: {0}\r\n\r\n", address);
   asio::async_write(

@@ -64,6 +64,7 @@ class SimScheduler::Queue : public std::enable_shared_from_this<Queue> {
     ready_.erase(chosen);
     if (!ready_.empty()) schedule(scheduler_.draw_wait());
     task();
+    if (process_->after_task) process_->after_task();
   }
 
   SimScheduler& scheduler_;

@@ -43,6 +43,7 @@ class SimScheduler final : public Scheduler {
   struct ProcessState {
     Instant paused_until;
     bool killed = false;
+    std::function<void()> after_task;
   };
   struct Event {
     Instant due;
@@ -66,7 +67,10 @@ class SimScheduler final : public Scheduler {
 // The executors of one simulated process, which can be frozen or killed together.
 class SimProcess final : public Scheduler {
  public:
-  explicit SimProcess(SimScheduler& scheduler) : scheduler_(scheduler) {}
+  explicit SimProcess(SimScheduler& scheduler, std::function<void()> after_task = {})
+      : scheduler_(scheduler) {
+    state_->after_task = std::move(after_task);
+  }
 
   std::unique_ptr<Executor> make_executor(std::string_view /*name*/, unsigned threads) override {
     return scheduler_.make_executor(threads, state_);
