@@ -117,8 +117,9 @@ void CommitPipeline::write_batch(Lock& lock) {
     if (stats.out_of_space) {
       failure.emplace(Code::kNoSpace, "the disk is full; free some room, then send the commit again");
     } else if (stats.failure.empty()) {
+      const bool helped = store_.maintain();
       lock.lock();
-      resume_after(kCheckpointPoll, writing_);
+      resume_after(helped ? Duration::zero() : kCheckpointPoll, writing_);
       return;
     }
   }
@@ -137,6 +138,7 @@ void CommitPipeline::write_batch(Lock& lock) {
   } catch (const Error& error) {
     failure = error;
   }
+  if (failure && failure->code() == Code::kNoSpace) hooks_.out_of_space();
   if (failure) end(std::exchange(batch, {}), failure);
   lock.lock();
   std::ranges::move(batch, std::back_inserter(written_));
@@ -167,6 +169,7 @@ void CommitPipeline::sync_written(Lock& lock) {
     hooks_.after_sync();
   } catch (const Error& error) {
     if (error.code() == Code::kNoSpace) {
+      hooks_.out_of_space();
       // They are in the tip and will be durable once there is room, so they cannot be refused.
       lock.lock();
       written_.insert(written_.begin(), group.begin(), group.end());

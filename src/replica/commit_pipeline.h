@@ -16,6 +16,7 @@ class CommitPipeline {
   struct Hooks {
     std::function<void()> before_write;  // may throw, which fails the batch
     std::function<void()> after_sync;
+    std::function<void()> out_of_space;
   };
 
   CommitPipeline(Store& store, Scheduler& scheduler, const ReplicaTuning& tuning, bool wait_for_followers,

@@ -9,9 +9,7 @@ namespace {
 
 // What keeps the store from writing, and what to do about it.
 std::string trouble_in(const StoreStats& stats) {
-  if (!stats.failure.empty()) {
-    return fmt::format("writes have stopped: {}; reads go on; check the disk, then restart", stats.failure);
-  }
+  if (!stats.failure.empty()) return stats.failure;
   return stats.out_of_space ? "the disk is full; reads go on, and writes resume once there is room" : "";
 }
 
@@ -97,7 +95,6 @@ ReplicaHealth Engine::health() {
         "sent them again",
         health.damaged_ranges);
   }
-  if (std::string trouble = trouble_in(health.store); !trouble.empty()) health.reason = std::move(trouble);
   if (!health.ready) {
     const Error why = refusal();
     health.condition =
@@ -108,9 +105,16 @@ ReplicaHealth Engine::health() {
   add_role_health(health);
   if (!health.store.failure.empty()) {
     health.condition = ReplicaHealth::Condition::kFailed;
-    health.reason = trouble_in(health.store);
+    health.reason = health.store.failure;
   }
   return health;
+}
+
+void Engine::report_no_space(ReplicaHealth& health, uint64_t needed_bytes) {
+  health.condition = ReplicaHealth::Condition::kNoSpace;
+  health.needed_disk_bytes = needed_bytes;
+  health.reason = fmt::format("the disk is full; free at least {} MiB, and this node goes on by itself",
+                              1 + (needed_bytes >> 20));
 }
 
 SealedPtr Engine::newest() {
@@ -189,11 +193,11 @@ std::expected<void, Error> Engine::graft(const Damage& damage, const std::vector
     const std::vector<Bytes> body(chunks.begin(), chunks.end());
     store_->graft(damage, [&](Draft& draft) { return rebuild_whole(draft, body); });
     store_->sync();
+    refresh_newest();
     ++repairs_;
     spdlog::info("repaired a damaged page from another node");
     review_damage();
-    // Many repairs share one checkpoint, or wait for the next that is due.
-    if (this->damage().empty()) store_->checkpoint();
+    upkeep_alarm_.ring_within({});
     return {};
   } catch (const Error& error) {
     return std::unexpected(error);
@@ -232,12 +236,21 @@ void Engine::keep_up() {
     }
     reported_trouble_ = std::move(trouble);
   }
+  refresh_newest();
   scrub(now);
   review_damage();
   if (now >= next_notes_) {
     next_notes_ = now + tuning().note_interval;
     sync_notes();
   }
+}
+
+// After a checkpoint or a repair the same version has other pages, and the old ones should be let go.
+void Engine::refresh_newest() {
+  const std::lock_guard lock(mutex_);
+  SnapshotPtr current = store_->current();
+  if (!newest_ || newest_->snapshot == current || newest_->position.version() != current->version()) return;
+  newest_ = std::make_shared<const Sealed>(std::move(current), newest_->position);
 }
 
 void Engine::scrub(Instant now) {

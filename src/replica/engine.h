@@ -42,6 +42,7 @@ class Engine : public virtual Replica {
   // The role's share of the periodic sync.
   virtual void save_notes() {}
   virtual void add_role_health(ReplicaHealth& health) = 0;
+  static void report_no_space(ReplicaHealth& health, uint64_t needed_bytes);
 
   [[nodiscard]] const Environment& environment() const { return environment_; }
   [[nodiscard]] const ReplicaOptions& options() const { return options_; }
@@ -65,12 +66,13 @@ class Engine : public virtual Replica {
   // One call at a time. The listener hears of it if the version is new.
   void set_newest(SealedPtr sealed);
 
-  // Mends the tip, and makes that current and durable.
+  // Mends the tip, and makes that current. A checkpoint follows at once.
   std::expected<void, Error> graft(const Damage& damage, const std::vector<std::string>& chunks);
   void review_damage();
 
  private:
   void keep_up();
+  void refresh_newest();
   void scrub(Instant now);
   void sync_notes();
 

@@ -284,11 +284,9 @@ class FollowerEngine final : public Follower, public Engine {
     if (!reported_stall_) return;
     health.condition = ReplicaHealth::Condition::kFailed;
     health.reason = reported_stall_->reason;
-    if (reported_stall_->verdict != Verdict::kNoSpace) return;
-    health.condition = ReplicaHealth::Condition::kNoSpace;
-    health.needed_disk_bytes = needed_bytes_ + health.store.unsaved_bytes;
-    health.reason = fmt::format("the disk is full; free at least {} MiB, and this follower goes on by itself",
-                                1 + (health.needed_disk_bytes >> 20));
+    if (reported_stall_->verdict == Verdict::kNoSpace) {
+      report_no_space(health, needed_bytes_ + health.store.unsaved_bytes);
+    }
   }
 
   const std::string name_;

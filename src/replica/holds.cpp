@@ -47,8 +47,9 @@ void Holds::review(const StoreStats& stats) {
     std::erase_if(pins_, [now = clock_.now()](const auto& pin) { return pin.second.expiry <= now; });
     std::erase_if(holds_, [](const auto& hold) { return hold.second.expired(); });
     const size_t holders = pins_.size() + holds_.size();
-    refusing_ = holders > 0 && spent(stats) > kRefuseAbove;
-    if (holders == 0 || spent(stats) <= 1) return;
+    const double share = holders == 0 ? 0 : spent(stats, holders);
+    refusing_ = share > kRefuseAbove;
+    if (share <= 1) return;
 
     // Only a few at a time: the next review shows what that freed.
     const size_t count = 1 + holders / 8;
@@ -73,14 +74,17 @@ void Holds::require_room() const {
   }
 }
 
-double Holds::spent(const StoreStats& stats) const {
-  // One holder costs at most one copy of the data, so by default a lone one is never ended.
-  const uint64_t data_bytes = stats.file_bytes - std::min(stats.file_bytes, stats.held_disk_bytes);
+double Holds::spent(const StoreStats& stats, size_t holders) const {
+  const auto share = [](uint64_t part, uint64_t whole) {
+    return static_cast<double>(part) / static_cast<double>(whole);
+  };
+  // One holder costs at most one copy of the data, and of the cache, so by default a lone one is never ended.
   const uint64_t chosen = options_.tuning.hold_budget_bytes;
+  const uint64_t data_bytes = stats.file_bytes - std::min(stats.file_bytes, stats.held_disk_bytes);
   const uint64_t disk = chosen != 0 ? chosen : std::max(kLeastDiskBudget, data_bytes);
   const uint64_t memory = std::max<uint64_t>(kLeastMemoryBudget, options_.store.cache_bytes);
-  return std::max(static_cast<double>(stats.held_disk_bytes) / static_cast<double>(disk),
-                  static_cast<double>(stats.held_memory_bytes) / static_cast<double>(memory));
+  const double spent = std::max(share(stats.held_disk_bytes, disk), share(stats.held_memory_bytes, memory));
+  return holders == 1 && chosen == 0 ? std::min(spent, 1.0) : spent;
 }
 
 }  // namespace tidemark

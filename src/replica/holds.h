@@ -29,7 +29,7 @@ class Holds {
 
   void require_room() const;
   // The part of the budget in use, of disk or of memory, whichever is more.
-  [[nodiscard]] double spent(const StoreStats& stats) const;
+  [[nodiscard]] double spent(const StoreStats& stats, size_t holders) const;
 
   Clock& clock_;
   const ReplicaOptions& options_;

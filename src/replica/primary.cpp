@@ -52,7 +52,10 @@ class PrimaryEngine final : public Primary, public Engine {
     open_store();
     pipeline_ = std::make_unique<CommitPipeline>(
         store(), scheduler, tuning(), sync_followers > 0,
-        CommitPipeline::Hooks{.before_write = [this] { log_epoch(); }, .after_sync = [this] { synced(); }});
+        CommitPipeline::Hooks{
+            .before_write = [this] { log_epoch(); },
+            .after_sync = [this] { synced(); },
+            .out_of_space = [this] { refused_for_space_ = this->environment().clock.now(); }});
 
     const SnapshotPtr data = store().current();
     const auto testimony = witness().read(database_id_of(database_key()));
@@ -84,12 +87,8 @@ class PrimaryEngine final : public Primary, public Engine {
   }
 
   void repair(Damage damage, std::vector<std::string> chunks, Done<void> done) override {
-    upkeep_executor().post(
-        [this, damage = std::move(damage), chunks = std::move(chunks), done = std::move(done)]() mutable {
-          auto result = graft(damage, chunks);
-          seal_alarm_.ring_within({});
-          done(std::move(result));
-        });
+    upkeep_executor().post([this, damage = std::move(damage), chunks = std::move(chunks),
+                            done = std::move(done)]() mutable { done(graft(damage, chunks)); });
   }
 
   std::optional<Heartbeat> heartbeat() override {
@@ -237,9 +236,11 @@ class PrimaryEngine final : public Primary, public Engine {
   void save_notes() override { notes_.save(); }
 
   void add_role_health(ReplicaHealth& health) override {
-    if (!health.store.out_of_space) return;
-    health.condition = ReplicaHealth::Condition::kNoSpace;
-    health.needed_disk_bytes = health.store.unsaved_bytes + options().store.log_segment_bytes;
+    // The store learns of room only by writing, and an idle primary writes nothing.
+    const uint64_t needed = health.store.unsaved_bytes + options().store.log_segment_bytes;
+    const bool lately = environment().clock.now() < refused_for_space_.load() + tuning().note_interval;
+    if (health.store.out_of_space && (lately || health.free_disk_bytes < needed))
+      report_no_space(health, needed);
   }
 
   const PrimaryKey key_;
@@ -248,6 +249,7 @@ class PrimaryEngine final : public Primary, public Engine {
   Lineage lineage_;  // ends with this run's epoch, and never changes after the constructor
   FollowerNotes notes_;
   std::unique_ptr<CommitPipeline> pipeline_;
+  std::atomic<Instant> refused_for_space_;
   bool epoch_logged_ = false;  // for the pipeline's writer alone
 
   std::unique_ptr<Executor> sealer_;

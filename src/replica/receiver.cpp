@@ -164,9 +164,7 @@ Outcome Receiver::advance(Body& body) {
   if (small) {
     log_step(body, restore_id);
   } else {
-    const Ref root = body.rebuilder->root();
-    require_signed_root(root, offer->target.header);
-    store_.finish_staging({root, label_for(key_, offer->target, restore_id)});
+    adopt_staged(body, restore_id);
   }
   body_.reset();
   tip_ = offer->target;
@@ -185,6 +183,17 @@ void Receiver::log_step(const Body& body, uint64_t restore_id) {
     require_signed_root(built.root, target.header);
     return built;
   });
+}
+
+void Receiver::adopt_staged(const Body& body, uint64_t restore_id) {
+  const Ref root = body.rebuilder->root();
+  require_signed_root(root, body.offer->target.header);
+  try {
+    store_.finish_staging({root, label_for(key_, body.offer->target, restore_id)});
+  } catch (const Error&) {
+    // If the staging is gone, the target is the tip and only publishing failed, which the next sync repeats.
+    if (store_.has_staging()) throw;
+  }
 }
 
 bool Receiver::stage(Body& body) {

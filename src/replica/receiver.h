@@ -53,6 +53,7 @@ class Receiver {
   Outcome guarded(const std::function<Outcome()>& work);
   Outcome advance(Body& body);
   void log_step(const Body& body, uint64_t restore_id);
+  void adopt_staged(const Body& body, uint64_t restore_id);
   // Returns whether the body is whole.
   bool stage(Body& body);
   void drop_body();

@@ -1,0 +1,1 @@
+tidemark_test(replica tidemark_replica tidemark_test_support)

@@ -1,0 +1,111 @@
+#include "replica/rig.h"
+
+namespace tidemark {
+namespace {
+
+class DamageTest : public Rig {
+ protected:
+  DamageTest() {
+    write(2000);
+    join(ship_a);
+  }
+
+  // Stops the node, and spoils the stored leaf of this key.
+  static void rot_leaf(Machine& machine, int key) {
+    machine.stop();
+    Place place = 0;
+    {
+      Store store(machine.environment, machine.options.directory, {});
+      const SnapshotPtr snapshot = store.current();
+      Ref ref = snapshot->root();
+      for (PageHandle page; !(page = snapshot->pages().load(ref, Access::kKeep))->is_leaf();) {
+        ref = page->ref(page->child_for(TestStore::key(key)));
+      }
+      place = ref.place();
+    }
+    machine.disk.rot(machine.options.directory / "data", place * 512 + 40);
+  }
+
+  std::expected<void, Error> repair(Machine& machine, Machine& from) {
+    const Damage damage = machine.node().damage().at(0);
+    std::vector<std::string> chunks;
+    for (auto encoder = Encoder::for_damage(sealed(from)->snapshot, damage); !encoder.value().done();) {
+      chunks.push_back(encoder->next().raw);
+    }
+    return await<std::expected<void, Error>>([&](auto done) { machine.node().repair(damage, chunks, done); });
+  }
+};
+
+TEST_F(DamageTest, TheScrubFindsItAndAPrimaryIsRepairedFromAFollower) {
+  rot_leaf(head, 700);
+  start_primary(head);
+  world.scheduler.run_for(5s);
+  EXPECT_EQ(head.node().health().damaged_ranges, 1);
+  EXPECT_EQ(code_thrown_by([&] { backup(head); }), Code::kCorrupt);
+  EXPECT_TRUE(head.node().view()->get(TestStore::key(0)));
+  EXPECT_TRUE(repair(head, ship_a));
+  EXPECT_EQ(head.node().health().damaged_ranges, 0);
+  EXPECT_EQ(contents(*head.node().newest()->snapshot), ship_a.data());
+  world.scheduler.run_for(1s);
+  head.lose_power();
+  expect_sound(head);
+}
+
+TEST_F(DamageTest, AFollowerIsRepairedAtTheSameVersionByGraftOrByFloors) {
+  for (const bool graft : {true, false}) {
+    rot_leaf(ship_a, 700);
+    start_follower(ship_a);
+    world.scheduler.run_for(5s);
+    EXPECT_TRUE(want(ship_a).damaged());
+    EXPECT_TRUE(graft ? repair(ship_a, head).has_value() : ship(head, ship_a) == Verdict::kApplied);
+    EXPECT_FALSE(want(ship_a).damaged());
+    EXPECT_EQ(ship_a.data(), head.data());
+    EXPECT_EQ(ship_a.node().health().snapshots_applied, 0);
+  }
+  ship_a.stop();
+  expect_sound(ship_a);
+}
+
+TEST_F(DamageTest, ABodyThatMeetsDamageIsAskedForAgainWithoutASnapshot) {
+  rot_leaf(ship_a, 1900);
+  ship_a.options.tuning.scrub_bytes_per_second = 0;
+  start_follower(ship_a);
+  Commit sparse;
+  for (int i = 0; i < 2000; i += 3) sparse.put(TestStore::key(i), std::string(40, 'x'));
+  commit(head, sparse);
+  if (ship(head, ship_a) == Verdict::kLocalDamage) {
+    EXPECT_TRUE(want(ship_a).damaged());
+    EXPECT_EQ(ship(head, ship_a), Verdict::kApplied);
+  }
+  vouch(head, ship_a);
+  EXPECT_EQ(ship_a.data(), head.data());
+  EXPECT_EQ(ship_a.node().health().snapshots_applied, 0);
+}
+
+TEST_F(DamageTest, AFollowerThatLostPartOfItsLogWaitsForAVoucher) {
+  for (int i = 0; i < 5; ++i) {
+    write(3);
+    ship(head, ship_a);
+  }
+  ship_a.lose_power();
+  for (const Path& file : ship_a.disk.files("/m/db")) {
+    if (file.stem() == "log") ship_a.disk.rot(file, 100);
+  }
+  start_follower(ship_a);
+  world.scheduler.run_for(5s);
+  ship(head, ship_a);
+  EXPECT_EQ(ship_a.refusal(), Code::kLoading);
+  vouch(head, ship_a);
+  EXPECT_EQ(ship_a.data(), head.data());
+  EXPECT_EQ(ship_a.shown().restore_id, 0);
+}
+
+TEST_F(DamageTest, AFollowerWhoseDataFileIsGoneStartsAgain) {
+  ship_a.stop();
+  ship_a.disk.remove("/m/db/data");
+  join(ship_a);
+  EXPECT_EQ(ship_a.node().health().snapshots_applied, 1);
+}
+
+}  // namespace
+}  // namespace tidemark

@@ -1,0 +1,177 @@
+#include "replica/rig.h"
+
+namespace tidemark {
+namespace {
+
+class FollowerTest : public Rig {
+ protected:
+  FollowerTest() {
+    write(2000);
+    join(ship_a);
+  }
+  static Body changed(Body body, const std::function<void(Offer&)>& change) {
+    Offer offer = *body.offer;
+    change(offer);
+    body.offer = std::make_shared<const Offer>(offer);
+    return body;
+  }
+};
+
+TEST_F(FollowerTest, FollowsRandomCommitsThroughLoggedAndStagedBodies) {
+  RandomCommits commits(7, {512});
+  Model model = head.data();
+  for (int round = 0; round < 60; ++round) {
+    for (uint64_t left = world.random.skewed(1, 60); left > 0; --left) commit(head, commits.next(model));
+    ASSERT_EQ(ship(head, ship_a), Verdict::kApplied);
+    world.scheduler.run_for(2s);
+    if (world.random.chance(0.3)) {
+      ship_a.lose_power();
+      start_follower(ship_a);
+      world.scheduler.run_for(2s);
+    }
+    ASSERT_EQ(ship_a.data(), model);
+  }
+  expect_sound(ship_a);
+}
+
+TEST_F(FollowerTest, SharesOneSyncAmongQueuedStepsAndTellsOutcomesOnlyOnceTheyAreShown) {
+  std::vector<Body> steps;
+  Want next = want(ship_a);
+  for (int i = 0; i < 10; ++i) {
+    write();
+    steps.push_back(body_for(next, head));
+    next = {steps.back().offer->target, Floors(steps.back().offer->target.version())};
+  }
+  int published = 0;
+  int told = 0;
+  ship_a.follower->on_sealed([&](auto) { ++published; });
+  for (const Body& step : steps) {
+    ship_a.follower->receive(step.offer, 0, step.chunks[0], [&](const Outcome& outcome) {
+      EXPECT_EQ(outcome.verdict, Verdict::kApplied);
+      EXPECT_GE(ship_a.shown().version, steps[told++].offer->target.version());
+    });
+  }
+  world.scheduler.run_for(1s);
+  EXPECT_EQ(told, 10);
+  EXPECT_EQ(published, 1);
+}
+
+TEST_F(FollowerTest, RefusesWhatIsNotProvenAndStaysAsItWas) {
+  for (const int keys : {1, 2000}) {
+    const Model before = ship_a.data();
+    write(keys);
+    const Body good = body_for(want(ship_a), head);
+    write(keys);
+    const Body later = body_for(want(ship_a), head);
+    EXPECT_EQ(send(ship_a, changed(good, [](Offer& o) { ++o.base.epoch; })), Verdict::kWrongBase);
+    EXPECT_EQ(send(ship_a, changed(good, [](Offer& o) { o.builds_on_partial = true; })), Verdict::kWrongBase);
+    EXPECT_EQ(send(ship_a, changed(good, [](Offer& o) { ++o.target.header.root_hash[0]; })),
+              Verdict::kBadHeader);
+    EXPECT_EQ(send(ship_a, changed(good, [](Offer& o) { ++o.target.header.database[0]; })),
+              Verdict::kOtherDatabase);
+    EXPECT_EQ(send(ship_a, {good.offer, later.chunks}), Verdict::kBadBody);
+    EXPECT_EQ(send(ship_a, {good.offer, {"garbage"}}), Verdict::kBadBody);
+    EXPECT_EQ(ship_a.data(), before);
+    EXPECT_FALSE(want(ship_a).partial);
+    EXPECT_EQ(send(ship_a, later), Verdict::kApplied);
+    EXPECT_EQ(send(ship_a, good), Verdict::kDuplicate);
+    EXPECT_EQ(send(ship_a, later), Verdict::kDuplicate);
+  }
+  EXPECT_EQ(ship_a.node().health().transfers_refused, 12);
+  EXPECT_EQ(ship_a.data(), head.data());
+  expect_sound(ship_a);
+}
+
+TEST_F(FollowerTest, IsAtTheOldVersionOrTheNewAfterPowerLossAtEveryWrite) {
+  for (const int keys : {3, 600}) {
+    for (uint64_t changes = 0;; ++changes) {
+      const Model before = ship_a.data();
+      write(keys);
+      ship_a.disk.fault_after(changes, DiskFault::kHalt);
+      ship(head, ship_a);
+      const bool struck = ship_a.disk.halted();
+      const Version shown = ship_a.shown().version;
+      ship_a.lose_power();
+      expect_sound(ship_a);
+      start_follower(ship_a);
+      world.scheduler.run_for(2s);
+      ASSERT_GE(ship_a.shown().version, shown);
+      ASSERT_EQ(ship_a.data(), ship_a.shown().version == head.shown().version ? head.data() : before);
+      ship(head, ship_a);
+      ASSERT_EQ(ship_a.data(), head.data());
+      if (!struck) break;
+    }
+  }
+}
+
+TEST_F(FollowerTest, ResumesTheSameBodyAfterPowerLoss) {
+  write(2000);
+  const Body body = body_for(want(ship_a), head);
+  const size_t half = body.chunks.size() / 2;
+  ASSERT_EQ(send(ship_a, body, 0, half), Verdict::kTaken);
+  EXPECT_EQ(send(ship_a, body, half + 1), Verdict::kSkipped);
+  ship_a.lose_power();
+  start_follower(ship_a);
+  const Partial partial = want(ship_a).partial.value();
+  EXPECT_GE(partial.chunks, half - 2);
+  EXPECT_EQ(send(ship_a, {std::make_shared<const Offer>(partial.offer), body.chunks}, partial.chunks),
+            Verdict::kApplied);
+  vouch(head, ship_a);
+  EXPECT_EQ(ship_a.data(), head.data());
+  expect_sound(ship_a);
+}
+
+TEST_F(FollowerTest, BuildsOnPartOfASnapshotTowardANewerTarget) {
+  start_follower(ship_b);
+  const Body first = body_for(want(ship_b), head);
+  ASSERT_EQ(send(ship_b, first, 0, first.chunks.size() * 3 / 4), Verdict::kTaken);
+  write(5);
+  const Body rest = body_for(want(ship_b), head);
+  EXPECT_LT(rest.chunks.size(), first.chunks.size() / 2);
+  EXPECT_EQ(send(ship_b, rest), Verdict::kApplied);
+  vouch(head, ship_b);
+  EXPECT_EQ(ship_b.data(), head.data());
+  expect_sound(ship_b);
+}
+
+TEST_F(FollowerTest, ServesItsBaseOnAFullDiskAndGoesOnByItself) {
+  for (const int keys : {100, 6000}) {
+    ship_a.stop();
+    start_follower(ship_a);
+    vouch(head, ship_a);
+    const Model before = ship_a.data();
+    write(keys);
+    ship_a.disk.set_capacity(ship_a.disk.bytes_in_use());
+    EXPECT_EQ(ship(head, ship_a), Verdict::kNoSpace);
+    world.scheduler.run_for(5s);
+    EXPECT_EQ(ship_a.node().health().condition, Condition::kNoSpace);
+    EXPECT_GT(ship_a.node().health().needed_disk_bytes, 0);
+    EXPECT_EQ(ship_a.data(), before);
+
+    ship_a.disk.set_capacity(1 << 30);
+    world.scheduler.run_for(1s);
+    EXPECT_EQ(ship_a.node().health().condition, Condition::kSound);
+    ship(head, ship_a);
+    EXPECT_EQ(ship_a.data(), head.data());
+  }
+  expect_sound(ship_a);
+}
+
+TEST_F(FollowerTest, ShowsNothingThatItsWitnessCouldNotRecord) {
+  for (const int keys : {1, 2000}) {
+    const Version before = ship_a.shown().version;
+    write(keys);
+    ship_a.disk.set_fault_hook([](const DiskOperation& operation) {
+      return operation.path.ends_with(".witness") ? DiskFault::kError : DiskFault::kNone;
+    });
+    EXPECT_EQ(ship(head, ship_a), Verdict::kFailed);
+    EXPECT_EQ(ship_a.shown().version, before);
+    ship_a.disk.set_fault_hook({});
+    world.scheduler.run_for(1s);
+    EXPECT_EQ(ship_a.data(), head.data());
+    EXPECT_EQ(sealed(ship_a)->position.header, sealed(head)->position.header);
+  }
+}
+
+}  // namespace
+}  // namespace tidemark

@@ -1,0 +1,164 @@
+#include "replica/rig.h"
+
+namespace tidemark {
+namespace {
+
+using PrimaryTest = Rig;
+
+TEST_F(PrimaryTest, KeepsTheOrderOfCommitsThatWaitForColdLeaves) {
+  write(3000);
+  head.stop();
+  start_primary(head);
+  std::vector<Version> versions(200);
+  for (int i = 0; i < 200; ++i) {
+    head.primary->commit({put(TestStore::key(i % 2 == 0 ? i * 13 : 0), "new")},
+                         [&versions, i](auto results) { versions[i] = results[0].version; });
+  }
+  world.scheduler.run_for(1s);
+  for (int i = 0; i < 200; ++i) EXPECT_EQ(versions[i], 3 + i);
+}
+
+TEST_F(PrimaryTest, LosesNoAcknowledgedCommitAndNoFollowerAtAnyPowerLoss) {
+  write(300);
+  join(ship_a);
+  for (uint64_t changes = 0; changes < 60; ++changes) {
+    head.disk.fault_after(changes, DiskFault::kHalt);
+    std::string last;
+    for (int i = 0; !head.disk.halted(); ++i) {
+      if (commit(head, put("count", fmt::format("{}.{}", changes, i))).error) break;
+      last = fmt::format("{}.{}", changes, i);
+      ASSERT_EQ(ship(head, ship_a), Verdict::kApplied);
+      world.scheduler.run_for(3s);
+    }
+    const Version shown = head.shown().version;
+    head.lose_power();
+    start_primary(head);
+    ASSERT_GE(head.shown().version, shown);
+    if (!last.empty() && head.shown().version == shown) {
+      ASSERT_EQ(head.data()["count"], last);
+    }
+    ASSERT_FALSE(head.primary->confront(sealed(ship_a)->position.header));
+  }
+  EXPECT_EQ(ship_a.node().health().snapshots_applied, 1);
+  expect_sound(head);
+}
+
+TEST_F(PrimaryTest, SealsAtMostOnceAnInterval) {
+  std::vector<Version> sealed;
+  head.primary->on_sealed([&](const SealedPtr& next) { sealed.push_back(next->position.version()); });
+  for (int i = 0; i < 400; ++i) {
+    write();
+    world.scheduler.run_for(1ms);
+  }
+  world.scheduler.run_for(50ms);
+  EXPECT_THAT(sealed.size(), testing::AllOf(testing::Ge(10), testing::Le(14)));
+  EXPECT_EQ(sealed.back(), head.shown().version);
+}
+
+TEST_F(PrimaryTest, RefusesCommitsOnAFullDiskAndResumes) {
+  write(100);
+  head.disk.set_capacity(head.disk.bytes_in_use());
+  const Commit large = put("large", std::string(100'000, 'x'));
+  EXPECT_EQ(commit(head, large).error->code(), Code::kNoSpace);
+  EXPECT_EQ(head.node().health().condition, Condition::kNoSpace);
+  head.kill();
+  start_primary(head);
+  EXPECT_EQ(head.data().size(), 100);
+  EXPECT_EQ(commit(head, large).error->code(), Code::kNoSpace);
+
+  head.disk.set_capacity(1 << 30);
+  world.scheduler.run_for(3s);
+  EXPECT_EQ(head.node().health().condition, Condition::kSound);
+  EXPECT_FALSE(commit(head, large).error);
+}
+
+TEST_F(PrimaryTest, StopsWritingAfterAFailedSyncAndGoesOnReading) {
+  const Version version = write();
+  head.disk.set_fault_hook([](const DiskOperation& operation) {
+    return operation.kind == DiskOperation::Kind::kSync ? DiskFault::kError : DiskFault::kNone;
+  });
+  EXPECT_THAT(commit(head, put("a", "b")).error->what(), testing::HasSubstr("may or may not"));
+  head.disk.set_fault_hook({});
+  EXPECT_TRUE(commit(head, put("a", "c")).error);
+  EXPECT_EQ(head.shown().version, version);
+  EXPECT_EQ(head.node().health().condition, Condition::kFailed);
+}
+
+TEST_F(PrimaryTest, SlowsCommitsDownWhileTheCacheIsFullOfUnsavedPages) {
+  head.stop();
+  head.options.store.cache_bytes = 64 << 10;
+  start_primary(head);
+  for (int i = 0; i < 300; ++i) {
+    ASSERT_FALSE(commit(head, put(TestStore::key(i), std::string(4000, 'x'))).error);
+    ASSERT_LT(head.node().health().store.unsaved_bytes, 72 << 10);
+  }
+}
+
+TEST_F(PrimaryTest, HoldsAcknowledgementsUntilEnoughFollowersHaveTheCommit) {
+  join(ship_a);
+  join(ship_b);
+  head.stop();
+  start_primary(head, 2);
+  Commit once = put("a", "b");
+  once.set_id("token");
+  int acknowledged = 0;
+  head.primary->commit({once}, [&](auto) { ++acknowledged; });
+  world.scheduler.run_for(1s);
+  head.primary->commit({once}, [&](auto) { ++acknowledged; });
+  ship(head, ship_a);
+  vouch(head, ship_a);
+  vouch(head, ship_a);
+  Standing elsewhere = ship_a.follower->standing();
+  ++elsewhere.follower_id;
+  ++elsewhere.held.epoch;
+  head.primary->hear("c", elsewhere);
+  world.scheduler.run_for(1s);
+  EXPECT_EQ(acknowledged, 0);
+  ship(head, ship_b);
+  vouch(head, ship_b);
+  EXPECT_EQ(acknowledged, 2);
+}
+
+TEST_F(PrimaryTest, WaitsForAVersionOrTimesOut) {
+  const Version version = write();
+  EXPECT_EQ(wait_version(head, version, 0s)->version, version);
+  const Instant start = world.clock.now();
+  EXPECT_EQ(wait_version(head, version + 1, 2s).error().code(), Code::kTimeout);
+  EXPECT_GE(world.clock.now() - start, 2s);
+  head.primary->commit({put("a", "b")}, [](auto) {});
+  EXPECT_EQ(wait_version(head, version + 1, Duration::max())->version, version + 1);
+}
+
+TEST_F(PrimaryTest, KeepsAPinForItsTime) {
+  const Version version = write(100);
+  const Model before = contents(*head.node().pin(60s));
+  write(100);
+  world.scheduler.run_for(50s);
+  head.node().renew_pin(version, 20s);
+  world.scheduler.run_for(15s);
+  EXPECT_EQ(contents(*head.node().pinned(version)), before);
+  world.scheduler.run_for(10s);
+  EXPECT_EQ(code_thrown_by([&] { head.node().pinned(version); }), Code::kExpired);
+  EXPECT_EQ(head.node().health().store.held_disk_bytes, 0);
+}
+
+TEST_F(PrimaryTest, KeepsPinsAndBackupsWithinTheBudget) {
+  head.stop();
+  head.options.tuning.hold_budget_bytes = 200 << 10;
+  start_primary(head);
+  const Version first = write(1000);
+  world.scheduler.run_for(30s);
+  auto stalled = await<std::expected<std::unique_ptr<Download>, Error>>(
+      [&](auto done) { start_backup(head.node(), *workers, done); });
+  for (int round = 0; round < 30; ++round) {
+    code_thrown_by([&] { head.node().pin(24h); });
+    write(1000);
+    world.scheduler.run_for(30s);
+    ASSERT_LE(head.node().health().store.held_disk_bytes, 200 << 10);
+  }
+  EXPECT_EQ(code_thrown_by([&] { head.node().pinned(first); }), Code::kExpired);
+  EXPECT_EQ(code_thrown_by([&] { drain(std::move(stalled)); }), Code::kExpired);
+}
+
+}  // namespace
+}  // namespace tidemark

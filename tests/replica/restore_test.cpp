@@ -1,0 +1,226 @@
+#include "replica/rig.h"
+
+namespace tidemark {
+namespace {
+
+// `ship_a` has the version of the backup. `ship_b` and `head` have a later one.
+class Restore : public Rig {
+ protected:
+  Restore() {
+    kept = write(600);
+    join(ship_a);
+    file = backup(head);
+    lost = write(300);
+    join(ship_b);
+  }
+  void restore_primary() {
+    head.stop();
+    restore(head, file);
+    start_primary(head);
+  }
+
+  Version kept;
+  Version lost;
+  std::string file;
+};
+
+TEST_F(Restore, AFollowerServesAtOnceUnderANewIdAndGoesOnByDelta) {
+  ship_b.stop();
+  const Restored restored = restore(ship_b, file);
+  start_follower(ship_b);
+  EXPECT_EQ(ship_b.data(), ship_a.data());
+  vouch(head, ship_b);
+  ship(head, ship_b);
+  EXPECT_EQ(ship_b.data(), head.data());
+  EXPECT_EQ(ship_b.node().health().snapshots_applied, 0);
+  EXPECT_NE(restored.restore_id, 0);
+  EXPECT_EQ(ship_b.shown().restore_id, restored.restore_id);
+}
+
+TEST_F(Restore, ACopyFromBeforeARestoreNeverBringsBackItsRestoreId) {
+  ship_b.stop();
+  ship_b.copy("/m/db", "/copy");
+  const Restored restored = restore(ship_b, file);
+  ship_b.copy("/copy", "/m/db");
+  start_follower(ship_b);
+  EXPECT_EQ(ship_b.shown().version, lost);
+  EXPECT_EQ(ship_b.shown().restore_id, restored.restore_id);
+}
+
+TEST_F(Restore, APrimaryJumpsAndOnlyAbandonedFollowersReportIt) {
+  restore_primary();
+  EXPECT_GT(head.shown().version, lost);
+  EXPECT_NE(head.shown().restore_id, 0);
+  EXPECT_EQ(head.data(), ship_a.data());
+  for (Machine* follower : {&ship_a, &ship_b}) {
+    EXPECT_FALSE(head.primary->confront(sealed(*follower)->position.header));
+    EXPECT_EQ(ship(head, *follower), Verdict::kApplied);
+    EXPECT_EQ(follower->data(), head.data());
+  }
+  EXPECT_EQ(ship_a.shown().restore_id, 0);
+  EXPECT_EQ(ship_a.node().health().snapshots_applied, 1);
+  EXPECT_NE(ship_b.shown().restore_id, 0);
+  for (Machine* machine : {&head, &ship_a, &ship_b}) {
+    EXPECT_TRUE(wait_version(*machine, kept));
+    EXPECT_EQ(wait_version(*machine, lost).error().code(), Code::kAbandoned);
+  }
+}
+
+TEST_F(Restore, AnAbandonedFollowerReportsItEvenIfItWasWipedOrLosesPowerAtAnyWrite) {
+  restore_primary();
+  ship_b.stop();
+  ship_b.copy("/m", "/abandoned");
+  for (uint64_t changes = 0;; ++changes) {
+    ship_b.copy("/abandoned", "/m");
+    if (changes % 2 == 1) ship_b.disk.remove_tree("/m/db");
+    start_follower(ship_b);
+    world.scheduler.run_for(2s);
+    ship_b.disk.fault_after(changes, DiskFault::kHalt);
+    ship(head, ship_b);
+    const bool struck = ship_b.disk.halted();
+    const uint64_t shown = ship_b.refusal() ? 0 : ship_b.shown().restore_id;
+    ship_b.lose_power();
+    join(ship_b);
+    ASSERT_NE(ship_b.shown().restore_id, 0) << changes;
+    ASSERT_TRUE(shown == 0 || shown == ship_b.shown().restore_id) << changes;
+    ship_b.kill();
+    if (!struck) break;
+  }
+}
+
+TEST_F(Restore, ABadOrForeignFileChangesNothing) {
+  ship_b.stop();
+  std::string flipped = file;
+  flipped[file.size() / 2] ^= 1;
+  for (const std::string& bad : {flipped, file.substr(0, file.size() - 1), std::string("hello")}) {
+    EXPECT_TRUE(code_thrown_by([&] { restore(ship_b, bad); }));
+  }
+  EXPECT_EQ(verify_directory(ship_b.environment, ship_b.options).version, lost);
+
+  Machine other(world, "other");
+  init_database(other.environment, other.options);
+  EXPECT_EQ(code_thrown_by([&] { restore(other, file); }), Code::kInvalid);
+  other.disk.remove("/m/db/primary.key");
+  EXPECT_EQ(code_thrown_by([&] { restore(other, file); }), Code::kInvalid);
+  EXPECT_EQ(code_thrown_by([&] { restore(ship_a, file); }), Code::kInvalid) << "it is running";
+}
+
+TEST_F(Restore, AnInterruptedOneNeverServesOldDataAndCanBeRepeated) {
+  head.stop();
+  head.copy("/m", "/before");
+  replace_file(head.disk, "/backup", file);
+  for (uint64_t changes = 0;; ++changes) {
+    head.copy("/before", "/m");
+    head.disk.fault_after(changes, DiskFault::kHalt);
+    const bool struck =
+        code_thrown_by([&] { restore_directory(head.environment, head.options, "/backup"); }).has_value();
+    head.lose_power();
+    if (!code_thrown_by([&] { start_primary(head); }) && !head.refusal()) {
+      ASSERT_EQ(head.data(), head.shown().restore_id == 0 ? ship_b.data() : ship_a.data());
+    }
+    head.kill();
+    world.scheduler.run_for(1s);
+    restore(head, file);
+    start_primary(head);
+    ASSERT_EQ(head.data(), ship_a.data());
+    head.kill();
+    if (!struck) break;
+  }
+}
+
+TEST_F(Restore, AJumpIsRefusedIfTheClockIsBehindAKnownVersion) {
+  restore_primary();
+  head.stop();
+  world.clock.jump(-1h);
+  EXPECT_EQ(code_thrown_by([&] { restore(head, file); }), Code::kInvalid);
+  start_primary(head);
+  EXPECT_EQ(head.data(), ship_a.data());
+}
+
+TEST_F(Restore, APromotionFencesTheOldPrimaryWhichCanThenFollow) {
+  write();
+  const Restored promoted = promote(ship_b);
+  EXPECT_EQ(promoted.from, lost);
+  EXPECT_EQ(promoted.restore_id, 0);
+  EXPECT_EQ(commit(ship_b, put("after", "promotion")).version, promoted.version + 1);
+  EXPECT_EQ(ship(ship_b, ship_a), Verdict::kApplied);
+  EXPECT_EQ(ship_a.shown().restore_id, 0);
+  EXPECT_EQ(ship(head, ship_a), Verdict::kStaleBranch);
+  EXPECT_TRUE(head.primary->confront(sealed(ship_a)->position.header));
+  EXPECT_EQ(commit(head, put("a", "b")).error->code(), Code::kFenced);
+
+  head.kill();
+  head.disk.remove("/m/db/primary.key");
+  start_follower(head);
+  world.scheduler.run_for(5s);
+  EXPECT_EQ(head.refusal(), Code::kLoading);
+  vouch(ship_b, head);
+  ship(ship_b, head);
+  EXPECT_EQ(head.data(), ship_b.data());
+  EXPECT_NE(head.shown().restore_id, 0);
+}
+
+TEST_F(Restore, PromotingDataThatIsBehindItsWitnessIsARestore) {
+  ship_a.stop();
+  ship_b.stop();
+  ship_b.disk.copy_tree(ship_a.disk, "/m/db", "/m/db");
+  EXPECT_NE(promote_directory(ship_b.environment, ship_b.options, *key).restore_id, 0);
+}
+
+TEST_F(Restore, ACopyOfAStoppedPrimaryFollowsByDelta) {
+  Machine copy(world, "copy");
+  head.stop();
+  copy.disk.copy_tree(head.disk, "/m/db", "/m/db");
+  copy.disk.remove("/m/db/primary.key");
+  start_primary(head);
+  write();
+  join(copy);
+  EXPECT_EQ(copy.node().health().snapshots_applied, 0);
+}
+
+class DeltaFile : public Restore {
+ protected:
+  std::string make(Machine& source, const std::string& ticket) {
+    return drain(await<std::expected<std::unique_ptr<Download>, Error>>(
+        [&](auto done) { start_delta_file(source.node(), *workers, ticket, done); }));
+  }
+  std::expected<Version, Error> apply(Machine& to, const std::string& delta) {
+    const auto upload = accept_delta_file(*to.follower, *workers, to.disk, to.options.directory);
+    for (size_t at = 0; at < delta.size(); at += 1000) {
+      await<std::expected<void, Error>>([&](auto done) {
+        upload->write(delta.substr(at, 1000), done);
+      }).value();
+    }
+    return await<std::expected<Version, Error>>([&](auto done) { upload->finish(done); });
+  }
+};
+
+TEST_F(DeltaFile, TakesAFollowerFromItsTicketToTheSourcesVersion) {
+  const std::string delta = make(ship_b, make_ticket(*ship_a.follower));
+  EXPECT_FALSE(apply(ship_a, delta.substr(0, delta.size() - 1)));
+  EXPECT_FALSE(apply(ship_a, file));
+  EXPECT_EQ(ship_a.shown().version, kept);
+  EXPECT_EQ(apply(ship_a, delta).value(), lost);
+  EXPECT_EQ(ship_a.data(), head.data());
+  EXPECT_EQ(apply(ship_a, delta).value(), lost);
+  EXPECT_FALSE(ship_a.disk.exists("/m/db/incoming.delta"));
+}
+
+TEST_F(DeltaFile, IsRefusedByAnotherBaseAndForABadTicket) {
+  write();
+  std::string ticket = make_ticket(*ship_b.follower);
+  EXPECT_EQ(apply(ship_a, make(head, ticket)).error().code(), Code::kInvalid);
+  EXPECT_EQ(code_thrown_by([&] { make(ship_a, ticket); }), Code::kInvalid);
+  ticket.back() ^= 1;
+  EXPECT_EQ(code_thrown_by([&] { make(head, ticket); }), Code::kCorrupt);
+}
+
+TEST_F(DeltaFile, IsASnapshotForAnAbandonedBase) {
+  restore_primary();
+  EXPECT_TRUE(apply(ship_b, make(head, make_ticket(*ship_b.follower))));
+  EXPECT_EQ(ship_b.data(), head.data());
+  EXPECT_NE(ship_b.shown().restore_id, 0);
+}
+
+}  // namespace
+}  // namespace tidemark

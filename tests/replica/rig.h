@@ -1,0 +1,94 @@
+// Primaries and followers on simulated machines, with the test itself in the place of the network.
+#pragma once
+
+#include "replica/carried.h"
+#include "replica/offline.h"
+#include "replica/primary.h"
+#include "store/store_fixture.h"
+#include "transfer/encoder.h"
+
+namespace tidemark {
+
+using namespace std::chrono_literals;
+using Condition = ReplicaHealth::Condition;
+
+struct Machine {
+  Machine(SimEnvironment& world, std::string name);
+
+  // With no clean stop.
+  void kill();
+  void lose_power();
+  void stop();
+  Replica& node() { return primary ? static_cast<Replica&>(*primary) : *follower; }
+  Label shown() { return node().view()->label(); }
+  Model data() { return contents(*node().view()); }
+  std::optional<Code> refusal() {
+    return code_thrown_by([&] { node().view(); });
+  }
+  // Like cp -r, of a stopped or idle node.
+  void copy(const Path& from, const Path& to) { disk.copy_tree(disk, from, to); }
+
+  SimDisk disk;
+  Environment environment;
+  std::string name;
+  ReplicaOptions options{"/m/db", "/m/state"};
+  std::unique_ptr<Primary> primary;
+  std::unique_ptr<Follower> follower;
+};
+
+struct Body {
+  OfferPtr offer;
+  std::vector<std::string> chunks;
+};
+
+class Rig : public testing::Test {
+ protected:
+  Rig();
+
+  void start_primary(Machine& machine, unsigned sync_followers = 0);
+  void start_follower(Machine& machine);
+  // Starts it, and brings it in step with `head`.
+  void join(Machine& machine);
+
+  // Runs the simulation until `call` has given its callback a result.
+  template <class Result, class Call>
+  Result await(const Call& call) {
+    std::optional<Result> result;
+    call([&result](Result given) { result.emplace(std::move(given)); });
+    TIDEMARK_CHECK(world.scheduler.run_until([&] { return result.has_value(); }));
+    return std::move(*result);
+  }
+  CommitResult commit(Machine& machine, const Commit& commit);
+  // Each call gives the first `keys` keys a new value, in one commit on `head`.
+  Version write(int keys = 1);
+  std::expected<Label, Error> wait_version(Machine& machine, Version version, Duration timeout = 1s);
+
+  SealedPtr sealed(Machine& machine);
+  Want want(Machine& machine);
+  // What a source would send.
+  Body body_for(const Want& want, Machine& source);
+  // The first outcome other than kTaken, of chunks `first` up to `end`.
+  Verdict send(Machine& to, const Body& body, size_t first = 0, size_t end = SIZE_MAX);
+  Verdict ship(Machine& from, Machine& to) { return send(to, body_for(want(to), from)); }
+  // The follower's challenge, if it has one, and then its standing.
+  void vouch(Machine& primary, Machine& follower);
+
+  std::string drain(std::expected<std::unique_ptr<Download>, Error> download);
+  std::string backup(Machine& machine);
+  Restored restore(Machine& machine, const std::optional<std::string>& backup = {});
+  Restored promote(Machine& machine);
+  static void expect_sound(Machine& machine);
+
+  SimEnvironment world;
+  std::unique_ptr<Executor> workers = world.scheduler.make_executor("workers", 4);
+  Machine head{world, "head"};
+  Machine ship_a{world, "a"};
+  Machine ship_b{world, "b"};
+  std::optional<PrimaryKey> key;
+  int writes = 0;
+
+ public:
+  ~Rig() override { workers->stop(); }
+};
+
+}  // namespace tidemark

@@ -1,0 +1,176 @@
+// The start-up table of docs/history.md, row by row.
+#include "replica/rig.h"
+
+namespace tidemark {
+namespace {
+
+// Each machine has a copy of itself from an earlier version, in /old.
+class StartUp : public Rig {
+ protected:
+  StartUp() {
+    old_version = write(50);
+    join(ship_a);
+    for (Machine* machine : {&head, &ship_a}) machine->copy("/m", "/old");
+    write(50);
+    ship(head, ship_a);
+    vouch(head, ship_a);
+    world.scheduler.run_for(5s);
+    ship_a.kill();
+  }
+  void start_offline() {
+    start_follower(ship_a);
+    world.scheduler.run_for(10s);
+  }
+
+  Version old_version;
+};
+
+TEST_F(StartUp, AFollowerAtItsWitnessAsksBrieflyAndThenServesWithNoLink) {
+  start_follower(ship_a);
+  EXPECT_EQ(ship_a.refusal(), Code::kLoading);
+  world.scheduler.run_for(1100ms);
+  EXPECT_EQ(ship_a.data(), head.data());
+  vouch(head, ship_a);
+  EXPECT_EQ(ship_a.shown().restore_id, 0);
+}
+
+TEST_F(StartUp, AFollowerThatMerelyLagsServesAsSoonAsItIsVouchedFor) {
+  const Version next = write();
+  start_follower(ship_a);
+  vouch(head, ship_a);
+  EXPECT_EQ(ship_a.shown().version, next - 1);
+}
+
+TEST_F(StartUp, AFollowerWithAnOldOrEmptyDirectoryLoadsUntilItReachesItsWitness) {
+  for (const bool empty : {false, true}) {
+    empty ? ship_a.disk.remove_tree("/m/db") : ship_a.copy("/old/db", "/m/db");
+    start_offline();
+    ship_a.kill();
+    start_offline();
+    EXPECT_EQ(ship_a.refusal(), Code::kLoading);
+    EXPECT_EQ(wait_version(ship_a, old_version).error().code(), Code::kTimeout);
+    EXPECT_EQ(ship_a.follower->evidence(), sealed(head)->position.header);
+    ship(head, ship_a);
+    EXPECT_EQ(ship_a.data(), head.data());
+    EXPECT_EQ(ship_a.shown().restore_id, 0);
+    ship_a.kill();
+  }
+}
+
+TEST_F(StartUp, AFollowerWithoutAWitnessNeedsAFreshVoucherAndItsVersion) {
+  join(ship_b);
+  start_follower(ship_a);
+  const Voucher stale = head.primary->vouch(ship_a.follower->challenge().value()).value();
+  ship_a.kill();
+  write();
+  ship_a.disk.remove_tree("/m");
+  start_offline();
+  ship(ship_b, ship_a);
+  ship_a.kill();
+  start_offline();
+  Voucher altered = stale;
+  altered.nonce = ship_a.follower->challenge()->nonce;
+  for (const Voucher& voucher : {stale, altered}) ship_a.follower->take_voucher(voucher);
+  world.scheduler.run_for(1s);
+  EXPECT_EQ(ship_a.refusal(), Code::kLoading);
+  vouch(head, ship_a);
+  EXPECT_EQ(ship_a.refusal(), Code::kLoading);
+  ship(head, ship_a);
+  EXPECT_EQ(ship_a.data(), head.data());
+  EXPECT_EQ(ship_a.shown().restore_id, 0);
+}
+
+TEST_F(StartUp, AWholeMachineRolledBackIsCaughtByThePrimarysNote) {
+  head.lose_power();
+  start_primary(head);
+  ship_a.copy("/old", "/m");
+  start_follower(ship_a);
+  head.primary->hear("a", ship_a.follower->standing());
+  vouch(head, ship_a);
+  ship_a.lose_power();
+  start_offline();
+  EXPECT_EQ(ship_a.refusal(), Code::kLoading);
+  ship(head, ship_a);
+  EXPECT_EQ(ship_a.data(), head.data());
+}
+
+TEST_F(StartUp, AWholeMachineRolledBackWhileCutOffReportsARestoreOnReconnection) {
+  ship_a.copy("/old", "/m");
+  start_offline();
+  EXPECT_EQ(ship_a.shown().version, old_version);
+  write();
+  ship(head, ship_a);
+  head.primary->hear("a", ship_a.follower->standing());
+  vouch(head, ship_a);
+  const uint64_t restore_id = ship_a.shown().restore_id;
+  EXPECT_NE(restore_id, 0);
+  ship_a.lose_power();
+  start_follower(ship_a);
+  vouch(head, ship_a);
+  EXPECT_EQ(ship_a.shown().restore_id, restore_id);
+}
+
+TEST_F(StartUp, AFollowerLeavesAnotherDatabaseAlone) {
+  init_database(ship_b.environment, ship_b.options);
+  EXPECT_EQ(code_thrown_by([&] { start_follower(ship_b); }), Code::kInvalid);
+  ship_a.disk.copy_tree(ship_b.disk, "/m/db", "/m/db");
+  ship_a.disk.remove("/m/db/primary.key");
+  EXPECT_EQ(code_thrown_by([&] { start_follower(ship_a); }), Code::kInvalid);
+  EXPECT_EQ(verify_directory(ship_a.environment, ship_a.options).version, 1);
+}
+
+TEST_F(StartUp, APrimaryBehindItsWitnessOrWithoutOneServesNothing) {
+  const Model latest = head.data();
+  head.kill();
+  head.copy("/m", "/latest");
+  for (const bool witness : {true, false}) {
+    witness ? head.copy("/old/db", "/m/db") : head.disk.remove_tree("/m/state");
+    start_primary(head);
+    EXPECT_EQ(head.refusal(), Code::kFenced);
+    EXPECT_EQ(commit(head, put("a", "b")).error->code(), Code::kFenced);
+    EXPECT_THAT(head.node().health().reason, testing::HasSubstr("tidemark restore"));
+    EXPECT_FALSE(head.node().newest() || head.primary->heartbeat() || head.primary->vouch({}));
+    head.stop();
+    head.copy("/latest/db", "/m/db");
+  }
+  head.copy("/latest", "/m");
+  start_primary(head);
+  EXPECT_EQ(head.data(), latest);
+}
+
+TEST_F(StartUp, APrimaryRolledBackWholeIsFencedByAFollowerAtTheSameNumber) {
+  start_offline();
+  const Model held = ship_a.data();
+  head.kill();
+  head.copy("/old", "/m");
+  start_primary(head);
+  EXPECT_EQ(write(50), ship_a.shown().version);
+  write();
+  EXPECT_EQ(ship(head, ship_a), Verdict::kDiverged);
+  EXPECT_EQ(ship_a.data(), held);
+
+  SignedHeader unsigned_claim = sealed(ship_a)->position.header;
+  ++unsigned_claim.point.version;
+  EXPECT_FALSE(head.primary->confront(unsigned_claim));
+  EXPECT_TRUE(head.primary->confront(sealed(ship_a)->position.header));
+  head.lose_power();
+  start_primary(head);
+  EXPECT_EQ(head.refusal(), Code::kFenced);
+
+  head.stop();
+  restore(head);
+  start_primary(head);
+  EXPECT_FALSE(head.primary->confront(sealed(ship_a)->position.header));
+  EXPECT_EQ(ship(head, ship_a), Verdict::kApplied);
+  EXPECT_EQ(ship_a.data(), head.data());
+  EXPECT_NE(ship_a.shown().restore_id, 0);
+}
+
+TEST_F(StartUp, AFollowersDirectoryIsNoPrimaryJustBecauseItHasTheKey) {
+  replace_file(ship_a.disk, "/m/db/primary.key", key->text());
+  start_primary(ship_a);
+  EXPECT_EQ(ship_a.refusal(), Code::kFenced);
+}
+
+}  // namespace
+}  // namespace tidemark
