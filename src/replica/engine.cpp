@@ -43,7 +43,7 @@ void Engine::stop() {
   on_sealed({});
   try {
     prepare_to_stop();
-    store_->checkpoint();
+    if (store_) store_->checkpoint();
   } catch (const Error& error) {
     spdlog::warn("no checkpoint before stopping, so the next start replays the log: {}", error.what());
   }

@@ -25,9 +25,7 @@ class FollowerEngine final : public Follower, public Engine {
         name_(std::move(name)),
         applier_(scheduler.make_executor("apply", 1)),
         retry_alarm_(environment.clock, *applier_, [this] { retry(); }) {
-    open_store([&] {
-      return open_follower_store(environment, this->options().directory, store_options(), key, witness());
-    });
+    recover_store();
     gate_ = std::make_unique<ShowGate>(environment, witness(), database_id_of(key), receiver_->tip(),
                                        receiver_->restore_id());
     settle();
@@ -38,7 +36,7 @@ class FollowerEngine final : public Follower, public Engine {
   ~FollowerEngine() override { halt(); }
 
   void want(std::move_only_function<void(Want)> done) override {
-    run_settled([this, done = std::move(done)]() mutable { done(receiver_->want()); });
+    run_settled([this, done = std::move(done)]() mutable { done(receiver_ ? receiver_->want() : Want()); });
   }
 
   void receive(OfferPtr offer, uint64_t index, std::string chunk, std::move_only_function<void(Outcome)> done,
@@ -67,7 +65,7 @@ class FollowerEngine final : public Follower, public Engine {
 
   void take_voucher(const Voucher& voucher) override {
     run_settled([this, voucher] {
-      if (voucher.nonce != gate_->nonce() || !voucher.signed_by(database_key())) return;
+      if (!receiver_ || voucher.nonce != gate_->nonce() || !voucher.signed_by(database_key())) return;
       try {
         gate_->take_voucher(voucher, receiver_->tip());
       } catch (const Error& error) {
@@ -109,7 +107,7 @@ class FollowerEngine final : public Follower, public Engine {
   void repair(Damage damage, std::vector<std::string> chunks, Done<void> done) override {
     run_settled(
         [this, damage = std::move(damage), chunks = std::move(chunks), done = std::move(done)]() mutable {
-          if (receiver_->staging() || unsynced_) {
+          if (!receiver_ || receiver_->staging() || unsynced_) {
             return done(std::unexpected(Error(Code::kLoading, "a transfer is under way; repair after it")));
           }
           auto result = graft(damage, chunks);
@@ -137,6 +135,13 @@ class FollowerEngine final : public Follower, public Engine {
                                    [this](const Position& target) { return gate_->restore_id_for(target); });
   }
 
+  void recover_store() {
+    open_store([&] {
+      return open_follower_store(environment(), options().directory, store_options(), database_key(),
+                                 witness());
+    });
+  }
+
   void run_settled(Task task) {
     applier_->post([this, task = std::move(task)]() mutable {
       if (!untold_.empty()) settle();
@@ -149,8 +154,12 @@ class FollowerEngine final : public Follower, public Engine {
       return {Verdict::kSkipped, "a delta file is being applied"};
     }
     if (stall_) return *stall_;
-    if (auto obstacle = make_room()) return *obstacle;
-    if (index == 0 && !receiver_->tip()) adopt_page_size(*offer);
+    try {
+      make_room();
+      if (index == 0 && !receiver_->tip()) adopt_page_size(*offer);
+    } catch (const Error& error) {
+      return stall(error);
+    }
     return account(receiver_->take(offer, index, std::move(chunk)));
   }
 
@@ -163,14 +172,9 @@ class FollowerEngine final : public Follower, public Engine {
   }
 
   // Holds a step back while unsaved pages fill the cache.
-  std::optional<Outcome> make_room() {
-    try {
-      while (store().needs_checkpoint_first()) {
-        if (!store().maintain()) store().checkpoint();
-      }
-      return std::nullopt;
-    } catch (const Error& error) {
-      return stall(error);
+  void make_room() {
+    while (store().needs_checkpoint_first()) {
+      if (!store().maintain()) store().checkpoint();
     }
   }
 
@@ -211,13 +215,19 @@ class FollowerEngine final : public Follower, public Engine {
     const std::lock_guard lock(mutex_);
     if (!reported_stall_) spdlog::error("cannot take new versions, and will keep trying: {}", error.what());
     reported_stall_ = outcome;
-    needed_bytes_ = receiver_->needed_bytes();
+    needed_bytes_ = options().store.log_segment_bytes + (receiver_ ? receiver_->needed_bytes() : 0);
     return outcome;
   }
 
   void retry() {
     stall_.reset();
-    if (!make_room() && std::exchange(body_stalled_, false)) account(receiver_->retry());
+    try {
+      if (!receiver_) recover_store();
+      make_room();
+      if (std::exchange(body_stalled_, false)) account(receiver_->retry());
+    } catch (const Error& error) {
+      stall(error);
+    }
     settle();
     if (stall_) return;
     spdlog::info("taking new versions again");
@@ -229,7 +239,7 @@ class FollowerEngine final : public Follower, public Engine {
   void settle() {
     std::optional<Outcome> failure;
     try {
-      publish();
+      if (receiver_) publish();
     } catch (const Error& error) {
       failure = stall(error);
     }
@@ -274,7 +284,9 @@ class FollowerEngine final : public Follower, public Engine {
 
   void halt_role() override { applier_->stop(); }
 
-  void prepare_to_stop() override { receiver_->save_progress(); }
+  void prepare_to_stop() override {
+    if (receiver_) receiver_->save_progress();
+  }
 
   void add_role_health(ReplicaHealth& health) override {
     health.deltas_applied = deltas_applied_;
@@ -298,7 +310,7 @@ class FollowerEngine final : public Follower, public Engine {
   std::atomic<uint64_t> transfers_refused_ = 0;
 
   // For the applier alone.
-  std::unique_ptr<Receiver> receiver_;
+  std::unique_ptr<Receiver> receiver_;  // null if an empty store could not be made again
   std::unique_ptr<ShowGate> gate_;
   std::vector<std::pair<std::move_only_function<void(Outcome)>, Outcome>> untold_;
   bool unsynced_ = false;

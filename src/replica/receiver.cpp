@@ -259,8 +259,6 @@ void Receiver::set_restore_id(uint64_t restore_id) {
   restore_id_ = restore_id;
 }
 
-uint64_t Receiver::needed_bytes() const {
-  return options_.store.log_segment_bytes + (body_ ? body_->pages * store_.geometry().page_size : 0);
-}
+uint64_t Receiver::needed_bytes() const { return body_ ? body_->pages * store_.geometry().page_size : 0; }
 
 }  // namespace tidemark

@@ -118,6 +118,7 @@ void ShowGate::heed_note(const Voucher& voucher, const std::optional<Position>& 
       testimony.restore_id = next.restore_id;
       return true;
     });
+    witness_.sync();
   }
   if (own) {
     spdlog::warn("this machine was rolled back: it had shown version {}, and started at {}; {}",

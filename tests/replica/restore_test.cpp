@@ -71,6 +71,10 @@ TEST_F(Restore, AnAbandonedFollowerReportsItEvenIfItWasWipedOrLosesPowerAtAnyWri
   ship_b.stop();
   ship_b.copy("/m", "/abandoned");
   for (uint64_t changes = 0;; ++changes) {
+    // Each round rolls the machine back, which the primary's notes would report as a restore of its own.
+    head.kill();
+    head.disk.remove("/m/db/followers");
+    start_primary(head);
     ship_b.copy("/abandoned", "/m");
     if (changes % 2 == 1) ship_b.disk.remove_tree("/m/db");
     start_follower(ship_b);
