@@ -1,0 +1,181 @@
+// @ts-check
+// Polls the node, keeps what the operator has chosen, and draws the page.
+import { chartView } from "./chart.mjs";
+import { element, show } from "./dom.mjs";
+import { STATES, bytes, count, duration, stateBadge, stateName, transferProgress } from "./format.mjs";
+import { findBranch, relayTree } from "./model.mjs";
+import { PAGE_ROWS, pagingView, tableView } from "./table.mjs";
+import { treeView } from "./tree.mjs";
+
+/** @typedef {import("./model.mjs").Status} Status */
+/** @typedef {import("./model.mjs").Follower} Follower */
+/** @typedef {{time_ms: number, followers: number, median_ms: number, p99_ms: number, worst_ms: number}} Sample */
+
+const POLL_MS = 2000;
+const PATIENCE_MS = 20000;
+
+const search = /** @type {HTMLInputElement} */ (document.getElementById("search"));
+const chosen = { state: "", branch: "", follower: "", page: 0, order: { column: "State", reversed: false } };
+/** @type {Status | undefined} */
+let status;
+/** @type {Sample[]} */
+let history = [];
+/**
+ * The node keeps only the fleet's percentiles, so one follower's past begins when the page was opened.
+ * @type {Map<number, Map<string, number>>}
+ */
+const lagsByTime = new Map();
+let problem = "";
+
+/** @type {(row: Follower, state: string) => boolean} */
+const inState = (row, state) =>
+  state === "" || row.state === state || (state === "transferring" && row.transfer.kind !== "none");
+
+/** @type {(node: Status) => void} */
+function drawNode(node) {
+  const follows = node.role === "follower";
+  /** @type {(name: string, value: import("./dom.mjs").Child) => Element | undefined} */
+  const fact = (name, value) =>
+    value ? element("div", {}, element("dt", {}, name), element("dd", {}, value)) : undefined;
+  document.title = `${node.name || node.role} · Tidemark fleet`;
+  show(
+    "node",
+    element("h1", {}, element("bdi", {}, node.name || node.role)),
+    stateBadge(node.state),
+    element(
+      "dl",
+      {},
+      fact("Role", node.role),
+      fact("Version", count(node.version)),
+      fact("Lag", follows && duration(node.lag_ms)),
+      fact("Source", node.source),
+      fact("Transfer", transferProgress(node.transfer)),
+      fact("Restore id", String(node.restore_id)),
+      fact("Free disk", bytes(node.free_disk_bytes)),
+      fact("Database", node.database_id.slice(0, 12)),
+    ),
+  );
+}
+
+/** @type {(fleet: Follower[]) => void} */
+function drawStates(fleet) {
+  const always = ["", "in_step", "catching_up", "absent", "transferring", chosen.state];
+  const tiles = ["", ...STATES.toReversed(), "transferring"].map((state) => {
+    const total = fleet.filter((row) => inState(row, state)).length;
+    if (total === 0 && !always.includes(state)) return undefined;
+    return element(
+      "button",
+      { "data-filter": state, "data-state": state, "aria-pressed": String(state === chosen.state) },
+      element("b", {}, count(total)),
+      stateName(state || "followers"),
+    );
+  });
+  show("states", tiles);
+}
+
+/** @type {(fleet: Follower[]) => void} */
+function drawChart(fleet) {
+  /** @type {(name: string, kind: "worst" | "p99" | "median") => import("./chart.mjs").Series} */
+  const series = (name, kind) => ({
+    name,
+    kind,
+    points: history.map((sample) => [sample.time_ms, sample.followers > 0 ? sample[`${kind}_ms`] : null]),
+  });
+  const lines = [series("Worst", "worst"), series("99th percentile", "p99"), series("Median", "median")];
+  const one = fleet.find((row) => row.id === chosen.follower);
+  if (one) {
+    lines.push({
+      name: one.name,
+      kind: "one",
+      points: [...lagsByTime].map(([time, lags]) => [time, lags.get(one.id) ?? null]),
+    });
+  }
+  show("chart", chartView(lines, document.getElementById("chart")?.clientWidth ?? 0));
+}
+
+function draw() {
+  const damage =
+    status?.damaged_ranges && `Damaged key ranges on this node: ${count(status.damaged_ranges)}.`;
+  show(
+    "notices",
+    [problem, status?.state_reason, damage].map((text) => (text ? element("p", {}, text) : undefined)),
+  );
+  if (!status) return;
+  const tree = relayTree(status);
+  const words = search.value.toLowerCase().split(/\s+/);
+  const rows = (findBranch(tree, chosen.branch)?.below ?? status.fleet).filter((row) => {
+    const text = [row.name, row.source, row.token, row.relay, row.state, stateName(row.state)]
+      .join("\n")
+      .toLowerCase();
+    return inState(row, chosen.state) && words.every((word) => text.includes(word));
+  });
+  chosen.page = Math.max(0, Math.min(chosen.page, Math.ceil(rows.length / PAGE_ROWS) - 1));
+  const nothing = status.fleet.length > 0 ? "No follower matches." : "This node feeds no follower.";
+
+  drawNode(status);
+  drawStates(status.fleet);
+  drawChart(status.fleet);
+  show("tree", treeView(tree, new Set(rows), chosen.branch));
+  show("paging", pagingView(rows.length, chosen.page));
+  show(
+    "table",
+    rows.length > 0
+      ? tableView(rows, chosen.order, chosen.page, chosen.follower)
+      : element("p", { class: "empty" }, nothing),
+  );
+}
+
+/** @type {(path: string) => Promise<any>} */
+async function get(path) {
+  // Not relative to the whole address, which fetch refuses if it holds a password.
+  const response = await fetch(new URL(path, location.origin + location.pathname), {
+    signal: AbortSignal.timeout(PATIENCE_MS),
+  });
+  if (!response.ok) throw new Error(`HTTP ${response.status}`);
+  return response.json();
+}
+
+/** @type {(fleet: Follower[]) => void} */
+function rememberLags(fleet) {
+  const now = history.at(-1)?.time_ms;
+  if (now === undefined) return;
+  lagsByTime.set(now, new Map(fleet.map((row) => [row.id, row.lag_ms])));
+  for (const time of lagsByTime.keys()) if (time < history[0].time_ms) lagsByTime.delete(time);
+}
+
+async function poll() {
+  try {
+    [status, history] = await Promise.all([get("v1/status"), get("v1/lag")]);
+    rememberLags(status?.fleet ?? []);
+    problem = "";
+  } catch (error) {
+    problem ||= `The node has not answered since ${new Date().toLocaleTimeString("en-GB")} (${error}). The figures below are older.`;
+  }
+  setTimeout(poll, POLL_MS);
+  draw();
+}
+
+document.addEventListener("click", ({ target }) => {
+  const control = target instanceof Element && target.closest("button, i");
+  if (!(control instanceof HTMLElement)) return;
+  const { filter, branch, follower, column, page } = control.dataset;
+  if (filter !== undefined) chosen.state = filter === chosen.state ? "" : filter;
+  if (branch) chosen.branch = branch === chosen.branch ? "" : branch;
+  if (column) chosen.order = { column, reversed: column === chosen.order.column && !chosen.order.reversed };
+  if (follower) {
+    chosen.follower = follower === chosen.follower ? "" : follower;
+    if (control.tagName === "I") {
+      search.value = status?.fleet.find((row) => row.id === chosen.follower)?.name ?? "";
+      chosen.state = chosen.branch = "";
+    }
+  } else {
+    chosen.page = Number(page ?? 0);
+  }
+  draw();
+});
+search.addEventListener("input", () => {
+  chosen.page = 0;
+  draw();
+});
+addEventListener("resize", draw);
+poll();

@@ -1,0 +1,82 @@
+// @ts-check
+// The fleet as /v1/status reports it, arranged as a tree.
+
+/** @typedef {{kind: string, permille: number, bytes_done: number, bytes_total: number}} Transfer */
+/**
+ * @typedef {object} Follower
+ * @property {string} id
+ * @property {string} name
+ * @property {string} token
+ * @property {string} source
+ * @property {string} relay
+ * @property {string} state
+ * @property {number} depth
+ * @property {number} version
+ * @property {number} lag_ms
+ * @property {number} last_contact_ms
+ * @property {number} bytes_received
+ * @property {Transfer} transfer
+ */
+/**
+ * @typedef {object} Status
+ * @property {string} role
+ * @property {string} name
+ * @property {string} state
+ * @property {string} state_reason
+ * @property {string} database_id
+ * @property {string} source
+ * @property {number} depth
+ * @property {number} version
+ * @property {number} restore_id
+ * @property {number} lag_ms
+ * @property {number} free_disk_bytes
+ * @property {number} damaged_ranges
+ * @property {Transfer} transfer
+ * @property {Follower[]} fleet
+ */
+/**
+ * A node that feeds others, or a group of followers that have no place in the tree.
+ * @typedef {{id: string, name: string, fed: Follower[], below: Follower[], branches: Branch[]}} Branch
+ */
+
+/** @type {(status: Status) => Branch[]} */
+export function relayTree(status) {
+  const connected = status.fleet.filter(({ state }) => state !== "absent" && state !== "offline");
+  const placed = new Set();
+  /** @type {Map<string, Follower[]>} */
+  const bySource = new Map();
+  for (const row of connected) {
+    if (!bySource.has(row.source)) bySource.set(row.source, []);
+    bySource.get(row.source)?.push(row);
+  }
+
+  // Names may repeat and reports may be stale, so each follower is placed once, whatever it says.
+  /** @type {(id: string, name: string, candidates: Follower[]) => Branch} */
+  function grow(id, name, candidates) {
+    const fed = candidates.filter((row) => !placed.has(row));
+    for (const row of fed) placed.add(row);
+    const branches = fed
+      .filter((row) => row.relay)
+      .map((row) => grow(row.id, row.name, bySource.get(row.name) ?? []))
+      .filter((branch) => branch.fed.length > 0);
+    return { id, name, fed, branches, below: [...fed, ...branches.flatMap((branch) => branch.below)] };
+  }
+
+  const root = grow(
+    "root",
+    status.name || status.role,
+    connected.filter((row) => row.depth === status.depth + 1),
+  );
+  const moving = grow("moving", "Between sources", connected);
+  const away = grow("away", "Not connected", status.fleet);
+  return [root, ...[moving, away].filter((group) => group.fed.length > 0)];
+}
+
+/** @type {(branches: Branch[], id: string) => Branch | undefined} */
+export function findBranch(branches, id) {
+  for (const branch of branches) {
+    const found = branch.id === id ? branch : findBranch(branch.branches, id);
+    if (found) return found;
+  }
+  return undefined;
+}

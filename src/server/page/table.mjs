@@ -1,0 +1,91 @@
+// @ts-check
+// The table of followers, a page at a time.
+import { element } from "./dom.mjs";
+import { STATES, bytes, count, duration, stateBadge, transferProgress } from "./format.mjs";
+
+/** @typedef {import("./model.mjs").Follower} Follower */
+/** @typedef {{column: string, reversed: boolean}} Order */
+/**
+ * @typedef {object} Column
+ * @property {(row: Follower) => import("./dom.mjs").Child} cell
+ * @property {(a: Follower, b: Follower) => number} compare
+ * @property {boolean} [numeric]
+ */
+
+export const PAGE_ROWS = 100;
+const alphabet = new Intl.Collator("en", { numeric: true });
+
+/** @type {(field: "lag_ms" | "last_contact_ms" | "version" | "bytes_received", write: (n: number) => string) => Column} */
+const figure = (field, write) => ({
+  cell: (row) => write(row[field]),
+  compare: (a, b) => b[field] - a[field],
+  numeric: true,
+});
+
+/** @type {(row: Follower) => number} */
+const progress = ({ transfer }) => (transfer.kind === "none" ? 1001 : transfer.permille);
+
+/** @type {Record<string, Column>} */
+const COLUMNS = {
+  Name: {
+    cell: (row) =>
+      element(
+        "button",
+        { "data-follower": row.id, title: `${row.name} (token ${row.token})` },
+        element("bdi", {}, row.name),
+      ),
+    compare: (a, b) => alphabet.compare(a.name, b.name),
+  },
+  State: {
+    cell: (row) => stateBadge(row.state),
+    compare: (a, b) => STATES.indexOf(a.state) - STATES.indexOf(b.state),
+  },
+  Lag: figure("lag_ms", duration),
+  Version: figure("version", count),
+  Source: {
+    cell: (row) => element("bdi", { title: row.source }, row.source),
+    compare: (a, b) => alphabet.compare(a.source, b.source),
+  },
+  "Last contact": figure("last_contact_ms", duration),
+  Received: figure("bytes_received", bytes),
+  Transfer: { cell: (row) => transferProgress(row.transfer), compare: (a, b) => progress(a) - progress(b) },
+};
+
+/** @type {(rows: Follower[], order: Order, page: number, chosen: string) => Element} */
+export function tableView(rows, order, page, chosen) {
+  const sign = order.reversed ? -1 : 1;
+  const sorted = rows.toSorted(
+    (a, b) => sign * COLUMNS[order.column].compare(a, b) || COLUMNS.Name.compare(a, b),
+  );
+  const columns = Object.entries(COLUMNS);
+  const heads = columns.map(([title, { numeric = false }]) => {
+    const direction = order.reversed === numeric ? "ascending" : "descending";
+    return element(
+      "th",
+      { scope: "col", class: numeric && "figure", "aria-sort": title === order.column && direction },
+      element("button", { "data-column": title }, title),
+    );
+  });
+  const lines = sorted.slice(page * PAGE_ROWS, (page + 1) * PAGE_ROWS).map((row) =>
+    element(
+      "tr",
+      { class: row.id === chosen && "chosen" },
+      columns.map(([, { cell, numeric }]) => element("td", { class: numeric && "figure" }, cell(row))),
+    ),
+  );
+  return element("table", {}, element("thead", {}, element("tr", {}, heads)), element("tbody", {}, lines));
+}
+
+/** @type {(total: number, page: number) => Element[]} */
+export function pagingView(total, page) {
+  const last = Math.min(total, (page + 1) * PAGE_ROWS);
+  return [
+    element(
+      "span",
+      {},
+      total === 0 ? "0" : `${count(page * PAGE_ROWS + 1)}–${count(last)} of ${count(total)}`,
+    ),
+    element("button", { "data-page": page - 1, disabled: page === 0, "aria-label": "Previous page" }, "‹"),
+    element("button", { "data-page": page + 1, disabled: last === total, "aria-label": "Next page" }, "›"),
+  ];
+}

@@ -1,0 +1,37 @@
+// @ts-check
+// The relay tree: a line for each node that feeds others, and under it a square for each that it feeds.
+import { element } from "./dom.mjs";
+import { count, duration, stateName } from "./format.mjs";
+
+/** @typedef {import("./model.mjs").Branch} Branch */
+/** @typedef {import("./model.mjs").Follower} Follower */
+
+/** @type {(branches: Branch[], shown: Set<Follower>, chosen: string) => Element} */
+export function treeView(branches, shown, chosen) {
+  /** @type {(row: Follower) => Element} */
+  const square = (row) =>
+    element("i", {
+      "data-state": row.state,
+      "data-follower": row.id,
+      class: shown.has(row) ? undefined : "faded",
+      title: `${row.name}: ${stateName(row.state)}, lag ${duration(row.lag_ms)}`,
+    });
+
+  /** @type {(branch: Branch) => Element} */
+  function item(branch) {
+    const worst = branch.below.reduce((most, row) => Math.max(most, row.lag_ms), 0);
+    return element(
+      "li",
+      {},
+      element(
+        "button",
+        { "data-branch": branch.id, "aria-pressed": String(branch.id === chosen), title: branch.name },
+        element("bdi", {}, branch.name),
+        element("small", {}, count(branch.below.length), worst > 0 && ` · worst ${duration(worst)}`),
+      ),
+      element("div", { class: "squares" }, branch.fed.map(square)),
+      branch.branches.length > 0 && treeView(branch.branches, shown, chosen),
+    );
+  }
+  return element("ul", {}, branches.map(item));
+}
