@@ -1,0 +1,72 @@
+# Example alert rules. Add this file to rule_files in prometheus.yml, and name the scrape job "tidemark".
+# Rules on tidemark_fleet_* need only the primary to be scraped, so they also cover ships out of reach.
+groups:
+  - name: tidemark
+    rules:
+      - alert: TidemarkStaleShip
+        expr: tidemark_fleet_follower_lag_seconds > 12 * 3600
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.follower }} serves data over 12 hours old. Check its link, or send it a delta file."
+
+      - alert: TidemarkFollowerFallingBehind
+        expr: tidemark_fleet_follower_lag_seconds > 300 and tidemark_fleet_follower_last_contact_seconds < 60
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.follower }} is connected but has lagged for an hour. Check its link's rate and its disk."
+
+      - alert: TidemarkFollowerNeedsOperator
+        expr: tidemark_fleet_follower_trouble == 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.follower }} is in state {{ $labels.state }}. Run tidemark status against it."
+
+      - alert: TidemarkDeltaRefused
+        # The second half catches a refusal before the first scrape, as after a start from an old disk.
+        expr: >-
+          increase(tidemark_transfers_refused_total[15m]) > 0
+          or (tidemark_transfers_refused_total > 0 unless tidemark_transfers_refused_total offset 15m)
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} refused a transfer and kept its version. Its log says why."
+
+      - alert: TidemarkDamage
+        expr: tidemark_damaged_ranges > 0 or increase(tidemark_bad_page_reads_total[1h]) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} found damaged pages. Check that they were repaired, and check its disk."
+
+      - alert: TidemarkNoSpace
+        expr: tidemark_state{state="no_space"} == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} is out of disk. Free some; it then goes on by itself."
+
+      - alert: TidemarkDiskLow
+        expr: tidemark_disk_free_bytes < 0.25 * tidemark_data_file_bytes
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has less free disk than a quarter of its data. A long catch-up may not fit."
+
+      - alert: TidemarkPrimaryFenced
+        expr: tidemark_state{state="fenced"} == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} lost commits or was replaced, and serves nothing. Promote a follower or restore."
+
+      - alert: TidemarkWritesFailed
+        expr: tidemark_state{state="failed"} == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} stopped writing after a disk error. Check the disk, then restart it."
+
+      - alert: TidemarkDown
+        expr: up{job="tidemark"} == 0
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} does not answer. Check the process and its log."

@@ -1,0 +1,1 @@
+tidemark_test(resp tidemark_resp)

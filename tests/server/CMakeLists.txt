@@ -1,0 +1,1 @@
+tidemark_test(server tidemark_server tidemark_client tidemark_test_support)

@@ -1,0 +1,40 @@
+# Every "bad" instance has its trouble from the start, and no "good" one may raise an alert.
+rule_files:
+  - ../../examples/prometheus/alerts.yml
+tests:
+  - interval: 1m
+    input_series:
+      - { series: 'tidemark_fleet_follower_lag_seconds{instance="bad", follower="away"}', values: 50000+60x70 }
+      - { series: 'tidemark_fleet_follower_lag_seconds{instance="bad", follower="slow"}', values: 400+1x70 }
+      - { series: 'tidemark_fleet_follower_last_contact_seconds{instance="bad", follower="slow"}', values: 1+0x70 }
+      - { series: 'tidemark_fleet_follower_lag_seconds{instance="good", follower="at sea"}', values: 9000+60x70 }
+      - series: 'tidemark_fleet_follower_last_contact_seconds{instance="good", follower="at sea"}'
+        values: 9000+60x70
+      - { series: 'tidemark_fleet_follower_trouble{instance="bad", state="diverged"}', values: 1+0x70 }
+      - { series: 'tidemark_transfers_refused_total{instance="bad"}', values: 0+0x60 1+0x10 }
+      - { series: 'tidemark_transfers_refused_total{instance="bad", when="at start"}', values: _x60 1+0x10 }
+      - { series: 'tidemark_transfers_refused_total{instance="good"}', values: 1+0x70 }
+      - { series: 'tidemark_damaged_ranges{instance="bad"}', values: 1+0x70 }
+      - { series: 'tidemark_damaged_ranges{instance="good"}', values: 0+0x70 }
+      - { series: 'tidemark_state{instance="bad", state="no_space"}', values: 1+0x70 }
+      - { series: 'tidemark_state{instance="bad", state="fenced"}', values: 1+0x70 }
+      - { series: 'tidemark_state{instance="bad", state="failed"}', values: 1+0x70 }
+      - { series: 'tidemark_state{instance="good", state="fenced"}', values: 0+0x70 }
+      - { series: 'tidemark_state{instance="good", state="offline"}', values: 1+0x70 }
+      - { series: 'tidemark_disk_free_bytes{instance="bad"}', values: 10+0x70 }
+      - { series: 'tidemark_data_file_bytes{instance="bad"}', values: 100+0x70 }
+      - { series: 'up{instance="bad", job="tidemark"}', values: 0+0x70 }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 65m
+        exp_samples:
+          - { labels: '{alertname="TidemarkStaleShip", instance="bad"}', value: 1 }
+          - { labels: '{alertname="TidemarkFollowerFallingBehind", instance="bad"}', value: 1 }
+          - { labels: '{alertname="TidemarkFollowerNeedsOperator", instance="bad"}', value: 1 }
+          - { labels: '{alertname="TidemarkDeltaRefused", instance="bad"}', value: 2 }
+          - { labels: '{alertname="TidemarkDamage", instance="bad"}', value: 1 }
+          - { labels: '{alertname="TidemarkNoSpace", instance="bad"}', value: 1 }
+          - { labels: '{alertname="TidemarkDiskLow", instance="bad"}', value: 1 }
+          - { labels: '{alertname="TidemarkPrimaryFenced", instance="bad"}', value: 1 }
+          - { labels: '{alertname="TidemarkWritesFailed", instance="bad"}', value: 1 }
+          - { labels: '{alertname="TidemarkDown", instance="bad"}', value: 1 }

@@ -1,0 +1,71 @@
+// A Node over a real store, whose commits finish only when a test says so.
+#pragma once
+
+#include <condition_variable>
+#include <mutex>
+
+#include "node/node.h"
+#include "node/status.h"
+#include "store/store_fixture.h"
+
+namespace tidemark {
+
+class PausedNode final : public Node {
+ public:
+  TestStore store{1, Geometry{}};
+
+  void wait_for_commits(size_t count) {
+    std::unique_lock lock(mutex_);
+    changed_.wait(lock, [&] { return waiting_ >= count; });
+  }
+  size_t waiting_commits() {
+    const std::scoped_lock lock(mutex_);
+    return waiting_;
+  }
+  // Reports the newest call first, since the server may not rely on any order.
+  void finish_commits() {
+    std::unique_lock lock(mutex_);
+    std::vector<Call> calls = std::exchange(calls_, {});
+    waiting_ = 0;
+    lock.unlock();
+    std::vector<std::vector<CommitResult>> results;
+    for (const Call& call : calls) results.push_back(store->commit(call.commits));
+    store->sync();
+    for (size_t i = calls.size(); i-- > 0;) calls[i].done(std::move(results[i]));
+  }
+
+  void commit(std::vector<Commit> commits,
+              std::move_only_function<void(std::vector<CommitResult>)> done) override {
+    const std::scoped_lock lock(mutex_);
+    waiting_ += commits.size();
+    calls_.push_back({std::move(commits), std::move(done)});
+    changed_.notify_all();
+  }
+  SnapshotPtr view() override { return store->current(); }
+  NodeStatus status(bool /*with_fleet*/) override { return {}; }
+
+  SnapshotPtr pin(Duration /*ttl*/) override { unused(); }
+  SnapshotPtr pinned(Version /*version*/) override { unused(); }
+  void wait_version(Version /*version*/, Duration /*timeout*/, Done<Label> /*done*/) override { unused(); }
+  void backup(Done<std::unique_ptr<Download>> /*done*/) override { unused(); }
+  std::string ticket() override { unused(); }
+  void make_delta(std::string /*ticket*/, Done<std::unique_ptr<Download>> /*done*/) override { unused(); }
+  std::unique_ptr<Upload> apply_delta() override { unused(); }
+  void issue_token(std::string /*name*/, Done<std::string> /*done*/) override { unused(); }
+  void revoke_token(std::string /*name*/, Done<void> /*done*/) override { unused(); }
+
+ private:
+  struct Call {
+    std::vector<Commit> commits;
+    std::move_only_function<void(std::vector<CommitResult>)> done;
+  };
+
+  [[noreturn]] static void unused() { fail(Code::kInvalid, "this test node cannot do that"); }
+
+  std::mutex mutex_;
+  std::condition_variable changed_;
+  std::vector<Call> calls_;
+  size_t waiting_ = 0;
+};
+
+}  // namespace tidemark
