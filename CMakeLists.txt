@@ -18,10 +18,11 @@ set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1")
 option(TIDEMARK_TESTS "Build the tests" OFF)
 set(TIDEMARK_SANITIZE "" CACHE STRING "Sanitizers, as for -fsanitize=")
 
-add_compile_options(-Wall -Wextra -Wno-missing-field-initializers)
+add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -include ${PROJECT_SOURCE_DIR}/cmake/fmt_once.h)
 if(TIDEMARK_SANITIZE)
   set(CMAKE_CXX_FLAGS_RELEASE "-O1 -g1")
   add_compile_options(-fsanitize=${TIDEMARK_SANITIZE} -fno-sanitize-recover=all -fno-omit-frame-pointer)
+  add_compile_options(-Wno-maybe-uninitialized)  # instrumentation sets it off falsely
   add_link_options(-fsanitize=${TIDEMARK_SANITIZE})
 endif()
 

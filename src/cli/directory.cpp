@@ -62,7 +62,7 @@ void run_verify(const Local& local) {
     Progress progress("Verifying");
     return verify_directory(system_environment(), replica_options(local), reporting_to(progress));
   }();
-  for (const std::string& problem : report.problems) fmt::print("{}\n", printable(problem));
+  for (const std::string& problem : report.problems) fmt::print("{}\n", without_controls(problem));
   if (!report.problems.empty()) {
     fail(Code::kCorrupt,
          "{} is damaged. Start the node to have it repaired from the fleet, or restore a backup",

@@ -71,8 +71,9 @@ class Exporter {
       if (file.is_regular()) std::filesystem::remove(note_path_);
       file.write(format_.header);
     }
-    const bool is_whole = command_.start.empty() && command_.end.empty();
-    copy_records(file, is_whole && !resumed ? std::strtod(info["store_used_bytes"].c_str(), nullptr) : 0);
+    const bool is_whole = !resumed && command_.start.empty() && command_.end.empty();
+    copy_records(file,
+                 is_whole ? std::stod(info["store_used_bytes"]) + std::stod(info["store_unsaved_bytes"]) : 0);
     file.finish();
     if (file.is_regular()) std::filesystem::remove(note_path_);
     progress_.finish(fmt::format("Exported {} records of version {}", done_.records, version_));

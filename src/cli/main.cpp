@@ -28,7 +28,7 @@ void prepare_process() {
 
 int report(const std::exception& error, int code) {
   std::fflush(stdout);
-  std::fprintf(stderr, "tidemark: %s\n", printable(error.what()).c_str());
+  std::fprintf(stderr, "tidemark: %s\n", without_controls(error.what()).c_str());
   return code;
 }
 

@@ -12,7 +12,7 @@ using Json = nlohmann::json;
 using Table = std::vector<std::vector<std::string>>;
 
 std::string text_of(const Json& value) {
-  return value.is_string() ? printable(value.get<std::string>()) : value.dump();
+  return value.is_string() ? without_controls(value.get<std::string>()) : value.dump();
 }
 std::string size_of(const Json& bytes) { return size_text(bytes.get<double>()); }
 std::string time_of(const Json& millis) {

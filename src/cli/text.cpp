@@ -18,7 +18,7 @@ std::string duration_text(Duration duration) {
   return fmt::format("{} h {} min", seconds / 3600, seconds % 3600 / 60);
 }
 
-std::string printable(Bytes text) {
+std::string without_controls(Bytes text) {
   std::string shown;
   uint8_t previous = 0;
   for (const char letter : text) {

@@ -12,6 +12,6 @@ std::string size_text(double bytes);
 // Such as "40 ms" or "2 h 5 min".
 std::string duration_text(Duration duration);
 // Control characters become \xNN, so that they cannot steer a terminal.
-std::string printable(Bytes text);
+std::string without_controls(Bytes text);
 
 }  // namespace tidemark::cli

@@ -6,8 +6,6 @@
 namespace tidemark {
 namespace {
 
-// In place of a node's signed history. Committing to a node's directory would fork that history.
-constexpr Bytes kLibraryAnnex = "tidemark library 1";
 constexpr Duration kMaintenanceInterval = std::chrono::milliseconds(50);
 
 DatabaseError::Kind kind_of(Code code) {
@@ -37,8 +35,7 @@ auto with_public_errors(const auto& call) {
 std::shared_ptr<Store> open_store(const Path& directory, const DatabaseOptions& options) {
   const Environment environment = system_environment();
   if (options.create_if_missing && !Store::exists(environment.disk, directory)) {
-    Store::create(environment, directory, {},
-                  {.version = 1, .annex = std::make_shared<const std::string>(kLibraryAnnex)});
+    Store::create(environment, directory, {}, {.version = 1});
   }
   const DatabaseError foreign(
       DatabaseError::Kind::kInvalid,
@@ -47,7 +44,9 @@ std::shared_ptr<Store> open_store(const Path& directory, const DatabaseOptions& 
       environment, directory,
       StoreOptions{.cache_bytes = options.cache_bytes,
                    .replay_step = [foreign](Draft&, Bytes) -> Target { throw DatabaseError(foreign); }});
-  if (*store->current()->label().annex != kLibraryAnnex) throw DatabaseError(foreign);
+  // A node's label holds its history, which a commit from here would fork. A new follower is at version 0.
+  const Label label = store->current()->label();
+  if (label.version == 0 || !label.annex->empty()) throw DatabaseError(foreign);
   return store;
 }
 

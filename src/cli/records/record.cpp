@@ -99,7 +99,7 @@ void RecordDecoder::note_ignored_field(Bytes name) {
   if (ignored_.size() >= kMaxIgnoredNames || ignored_.contains(name)) return;
   ignored_.emplace(name);
   fmt::print(stderr, "Ignoring the field '{}': only the key and the value are stored.\n",
-             printable(name.substr(0, 80)));
+             without_controls(name.substr(0, 80)));
 }
 
 bool is_utf8(Bytes bytes) { return simdjson::validate_utf8(bytes); }
