@@ -9,40 +9,13 @@
 #include <vector>
 
 #include "io/environment.h"
+#include "replica/carried.h"
 #include "store/commit.h"
 #include "store/snapshot.h"
 
 namespace tidemark {
 
 struct NodeStatus;
-
-template <class T>
-using Done = std::move_only_function<void(std::expected<T, Error>)>;
-
-// A backup or a delta file on its way out. Dropping it lets go of the version that it holds.
-class Download {
- public:
-  struct Piece {
-    std::string bytes;      // about a megabyte at most, unless one value is larger
-    uint32_t permille = 0;  // an estimate of the part done
-    bool last = false;
-  };
-
-  virtual ~Download() = default;
-  [[nodiscard]] virtual Version version() const = 0;
-  // One call at a time.
-  virtual void next(Done<Piece> done) = 0;
-};
-
-// A delta file on its way in. Dropping it before finish() leaves the old version. One call at a time.
-class Upload {
- public:
-  virtual ~Upload() = default;
-  // Takes the file in order, cut anywhere.
-  virtual void write(std::string bytes, Done<void> done) = 0;
-  // Ends with the version now served.
-  virtual void finish(Done<Version> done) = 0;
-};
 
 class Node {
  public:

@@ -10,7 +10,7 @@
 #include "fleet/tuning.h"
 #include "io/executor.h"
 #include "node/node.h"
-#include "store/store.h"
+#include "replica/options.h"
 
 namespace tidemark {
 
@@ -22,6 +22,7 @@ struct NodeOptions {
   std::string name;      // in the fleet's status
   // Where to feed followers, as host:port. Empty for nowhere.
   std::string fleet_listen;
+  ReplicaTuning replica;
   StoreOptions store;  // the sizes and intervals; the node sets the hooks
   FleetTuning fleet;
 };

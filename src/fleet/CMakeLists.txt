@@ -1,0 +1,1 @@
+tidemark_layer(fleet tidemark_replica)

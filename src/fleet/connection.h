@@ -1,0 +1,34 @@
+// A dialled link that speaks frames, and can be handed from one owner to another.
+#pragma once
+
+#include "fleet/context.h"
+#include "fleet/frames.h"
+
+namespace tidemark {
+
+struct Connection {
+  // An owner may drop the connection from within any of these.
+  class Owner {
+   public:
+    virtual ~Owner() = default;
+    virtual void opened(Connection& /*connection*/) {}
+    // An Error that this throws ends in closed().
+    virtual void received(Connection& connection, Frame& frame, const Message& message) = 0;
+    virtual void closed(Connection& connection, const Error& error) = 0;
+  };
+
+  static std::shared_ptr<Connection> dial(const FleetContext& context, std::string address, Approach approach,
+                                          Owner& owner);
+  void send(const Frame& frame) const { send_unless_stalled(*link, encode_frame(frame)); }
+
+  Owner* owner = nullptr;
+  std::unique_ptr<Link> link;
+  std::string address;
+  Approach approach = Approach::kConfigured;
+  Instant dialled;
+  Duration round_trip{};  // the least seen, once open
+};
+
+using ConnectionPtr = std::shared_ptr<Connection>;
+
+}  // namespace tidemark

@@ -1,0 +1,70 @@
+// What every part of one node's fleet logic shares. All of that logic runs on `loop`, unless it says
+// otherwise, and hands heavy work to the other executors.
+#pragma once
+
+#include <chrono>
+#include <expected>
+#include <string>
+#include <utility>
+
+#include "fleet/network.h"
+#include "fleet/tuning.h"
+#include "replica/replica.h"
+
+namespace tidemark {
+
+inline uint64_t to_millis(Duration duration) {
+  return std::chrono::duration_cast<std::chrono::milliseconds>(std::max(duration, Duration::zero())).count();
+}
+
+// For numbers from a peer: capped at a century, so that sums of instants cannot overflow.
+inline Duration from_millis(uint64_t millis) {
+  return std::chrono::milliseconds(std::min<uint64_t>(millis, uint64_t{100} * 365 * 86'400'000));
+}
+
+inline double to_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
+
+struct FleetContext {
+  Environment environment;
+  FleetTuning tuning;
+  Network& network;
+  Replica& replica;
+  Executor& loop;     // one thread
+  Executor& steps;    // one thread, for live steps, which must not queue behind bodies
+  Executor& workers;  // tuning.workers threads
+  Path directory;
+  uint64_t id = 0;  // 0 on a primary
+  std::string name;
+
+  [[nodiscard]] Instant now() const { return environment.clock.now(); }
+  // From three quarters to five quarters of it, so that a crowd spreads out.
+  [[nodiscard]] Duration jittered(Duration duration) const {
+    return duration * static_cast<int64_t>(768 + environment.random.next() % 512) / 1024;
+  }
+
+  // Runs `work` on `executor`, then `done` on the loop with its result or its Error.
+  template <class Work, class Then>
+  void offload(Executor& executor, Work work, Then done) const {
+    executor.post([&loop = loop, work = std::move(work), done = std::move(done)]() mutable {
+      using Result = std::expected<decltype(work()), Error>;
+      auto result = [&]() -> Result {
+        try {
+          return work();
+        } catch (const Error& error) {
+          return std::unexpected(error);
+        }
+      }();
+      loop.post([result = std::move(result), done = std::move(done)]() mutable { done(std::move(result)); });
+    });
+  }
+
+  // Runs `task` on the loop now and after each `interval`, until the loop stops.
+  void repeat(Duration interval, std::function<void()> task, Duration delay = {}) const {
+    loop.post_after(delay, [this, interval, task = std::move(task)]() mutable {
+      task();
+      repeat(interval, std::move(task), interval);
+    });
+  }
+};
+
+}  // namespace tidemark

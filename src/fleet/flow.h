@@ -1,0 +1,56 @@
+// How much may be sent to one follower, and when, judged from its acknowledgements. Socket buffers and
+// proxies hide megabytes, so what the link has taken says little about what has arrived.
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "fleet/context.h"
+#include "fleet/frames.h"
+
+namespace tidemark {
+
+class Flow {
+ public:
+  Flow(const FleetTuning& tuning, uint64_t max_bytes_per_second, Duration round_trip);
+
+  // Begins the counts again, for a new Ask.
+  void restart();
+  void count_sent(size_t bytes, Instant now);
+  // Throws Error(kCorrupt) if it counts more than was sent.
+  void take(const Ack& ack, Instant now);
+
+  [[nodiscard]] uint64_t sent() const { return sent_; }
+  [[nodiscard]] uint64_t applied() const { return applied_; }
+  // Whether the follower has room for another chunk.
+  [[nodiscard]] bool window_open() const { return sent_ - applied_ < tuning_.window_bytes; }
+  // Whether what was sent is nearly through. Only then is the next target chosen, so that it is fresh.
+  [[nodiscard]] bool nearly_drained(Instant now) const;
+  // Whether the link could carry more than it has been given.
+  [[nodiscard]] bool underfed() const;
+  // Under the follower's cap on bytes.
+  [[nodiscard]] Instant next_send() const { return next_send_; }
+  [[nodiscard]] size_t piece_bytes() const;
+
+ private:
+  struct Mark {
+    uint64_t end = 0;
+    Instant sent;
+  };
+
+  [[nodiscard]] bool in_flight_within(Duration time) const;
+
+  const FleetTuning& tuning_;
+  const uint64_t max_bytes_per_second_;
+  Duration round_trip_;
+  uint64_t sent_ = 0;
+  uint64_t received_ = 0;
+  uint64_t applied_ = 0;
+  std::deque<Mark> unapplied_;
+  Instant next_send_;
+  double bytes_per_second_ = 0;
+  std::optional<Instant> sample_start_;
+  uint64_t sample_received_ = 0;
+};
+
+}  // namespace tidemark

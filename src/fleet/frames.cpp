@@ -1,0 +1,177 @@
+#include "fleet/frames.h"
+
+#include <concepts>
+#include <limits>
+
+namespace tidemark {
+namespace {
+
+// The fields of each record, in the order sent.
+template <class T, class U>
+concept Is = std::same_as<std::remove_const_t<T>, U>;
+
+auto fields(Is<Point> auto& v) { return std::tie(v.epoch, v.version); }
+auto fields(Is<Damage> auto& v) { return std::tie(v.range.low, v.range.high, v.birth, v.hash); }
+auto fields(Is<TransferProgress> auto& v) {
+  return std::tie(v.kind, v.target, v.bytes_done, v.bytes_total, v.permille);
+}
+auto fields(Is<FollowerRow> auto& v) {
+  return std::tie(v.name, v.token, v.source, v.relay, v.state, v.depth, v.lag_ms, v.last_contact_ms,
+                  v.bytes_received, v.bytes_sent, v.transfer);
+}
+auto fields(Is<Member> auto& v) {
+  return std::tie(v.row, v.standing, v.parent, v.capacity, v.children, v.bodies, v.round_trip_ms);
+}
+auto fields(Is<Holder> auto& v) { return std::tie(v.name, v.standing); }
+auto fields(Is<Hello> auto& v) {
+  return std::tie(v.protocol, v.run, v.member, v.approach, v.patient, v.avoid, v.pace_ms,
+                  v.max_bytes_per_second, v.ask, v.question);
+}
+auto fields(Is<Refusal> auto& v) { return std::tie(v.code, v.reason, v.position); }
+auto fields(Is<Welcome> auto& v) { return std::tie(v.protocol, v.name); }
+auto fields(Is<Redirect> auto& v) { return std::tie(v.addresses); }
+auto fields(Is<Ask> auto& v) { return std::tie(v.serial, v.want, v.held, v.fresh); }
+auto fields(Is<Answer> auto& v) { return std::tie(v.serial, v.position); }
+auto fields(Is<Ack> auto& v) { return std::tie(v.serial, v.received, v.applied, v.round_trip_ms); }
+auto fields(Is<Report> auto& v) { return std::tie(v.members); }
+auto fields(Is<Ping> auto& v) { return std::tie(v.stamp); }
+auto fields(Is<Holders> auto& v) { return std::tie(v.holders); }
+auto fields(Is<Question> auto& v) { return std::tie(v.evidence, v.challenge); }
+auto fields(Is<Pulse> auto& v) {
+  return std::tie(v.heartbeat, v.path, v.footing, v.sync_followers, v.round_trip_ms);
+}
+auto fields(Is<NewLineage> auto& v) { return std::tie(v.lineage); }
+auto fields(Is<Step> auto& v) { return std::tie(v.base, v.target, v.chunks); }
+auto fields(Is<BodyStart> auto& v) { return std::tie(v.offer, v.first_chunk, v.bytes_before, v.repair); }
+auto fields(Is<Piece> auto& v) {
+  return std::tie(v.ends_chunk, v.ends_body, v.permille, v.body_bytes, v.bytes);
+}
+auto fields(Is<BodyLost> auto& /*v*/) { return std::tie(); }
+auto fields(Is<RepairRequest> auto& v) { return std::tie(v.serial, v.damage); }
+auto fields(Is<RepairReply> auto& v) { return std::tie(v.serial, v.chunk); }
+auto fields(Is<Revoked> auto& v) { return std::tie(v.list); }
+
+template <class T>
+constexpr T kLargest = std::numeric_limits<T>::max();
+template <>
+constexpr auto kLargest<Code> = Code::kNoAuth;
+template <>
+constexpr auto kLargest<NodeState> = NodeState::kAbsent;
+template <>
+constexpr auto kLargest<TransferKind> = TransferKind::kRepair;
+template <>
+constexpr auto kLargest<Approach> = Approach::kTied;
+template <>
+constexpr auto kLargest<Footing> = Footing::kCutOff;
+
+template <class T>
+concept Number = std::is_integral_v<T> || std::is_enum_v<T>;
+template <class T>
+concept Optional = std::same_as<T, std::optional<typename T::value_type>>;
+template <class T>
+concept List = std::same_as<T, std::vector<typename T::value_type>>;
+template <class T>
+concept SelfCoding = requires(ByteReader& reader) { T::decode(reader); };
+
+template <class T>
+void put(std::string& out, const T& value) {
+  if constexpr (Number<T>) {
+    put_varint(out, static_cast<uint64_t>(value));
+  } else if constexpr (Is<T, std::string>) {
+    put_sized(out, value);
+  } else if constexpr (Is<T, Digest>) {
+    put_fixed(out, value);
+  } else if constexpr (Optional<T>) {
+    put(out, value.has_value());
+    if (value) put(out, *value);
+  } else if constexpr (List<T>) {
+    put(out, value.size());
+    for (const auto& item : value) put(out, item);
+  } else if constexpr (SelfCoding<T>) {
+    value.encode(out);
+  } else {
+    std::apply([&](const auto&... field) { (put(out, field), ...); }, fields(value));
+  }
+}
+
+uint64_t get_up_to(ByteReader& reader, uint64_t largest) {
+  const uint64_t number = reader.varint();
+  if (number > largest) fail(Code::kCorrupt, "a number in a fleet frame is out of range");
+  return number;
+}
+
+// The row does not repeat on the wire what the standing says.
+void complete(Member& member) {
+  FollowerRow& row = member.row;
+  if (std::max({row.name.size(), row.token.size(), row.source.size(), row.relay.size()}) > kMaxLabelBytes) {
+    fail(Code::kCorrupt, "a follower's name or address is longer than {} bytes", kMaxLabelBytes);
+  }
+  row.id = member.standing.follower_id;
+  row.version = member.standing.held.version;
+  row.restore_id = member.standing.restore_id;
+}
+
+template <class T>
+void get(ByteReader& reader, T& value) {
+  if constexpr (Number<T>) {
+    value = static_cast<T>(get_up_to(reader, static_cast<uint64_t>(kLargest<T>)));
+  } else if constexpr (Is<T, std::string>) {
+    value = reader.sized();
+  } else if constexpr (Is<T, Digest>) {
+    value = reader.fixed<Digest>();
+  } else if constexpr (Optional<T>) {
+    if (get_up_to(reader, 1) != 0) get(reader, value.emplace());
+  } else if constexpr (List<T>) {
+    for (uint64_t left = get_up_to(reader, kMaxListItems); left > 0; --left)
+      get(reader, value.emplace_back());
+  } else if constexpr (SelfCoding<T>) {
+    value = T::decode(reader);
+  } else {
+    std::apply([&](auto&... field) { (get(reader, field), ...); }, fields(value));
+    if constexpr (Is<T, Member>) complete(value);
+  }
+}
+
+template <size_t Kind = 0>
+Frame get_frame(ByteReader& reader, size_t kind) {
+  if constexpr (Kind == std::variant_size_v<Frame>) {
+    fail(Code::kCorrupt, "a fleet frame is of the unknown kind {}", kind);
+  } else {
+    if (kind != Kind) return get_frame<Kind + 1>(reader, kind);
+    std::variant_alternative_t<Kind, Frame> frame;
+    get(reader, frame);
+    return frame;
+  }
+}
+
+}  // namespace
+
+void Protocol::encode(std::string& out) { put_varint(out, kFleetProtocol); }
+
+Protocol Protocol::decode(ByteReader& reader) {
+  if (const uint64_t theirs = reader.varint(); theirs != kFleetProtocol) {
+    fail(Code::kInvalid, "the nodes speak fleet protocols {} and {}; upgrade the older one", theirs,
+         kFleetProtocol);
+  }
+  return {};
+}
+
+Message encode_frame(const Frame& frame) {
+  std::string out(1, static_cast<char>(frame.index()));
+  std::visit([&](const auto& record) { put(out, record); }, frame);
+  return std::make_shared<const std::string>(std::move(out));
+}
+
+Frame decode_frame(Bytes bytes) {
+  ByteReader reader(bytes);
+  const auto kind = reader.fixed<uint8_t>();
+  Frame frame = get_frame(reader, kind);
+  if (!reader.done()) fail(Code::kCorrupt, "a fleet frame has bytes after its end");
+  return frame;
+}
+
+void send_unless_stalled(Link& link, Message message) {
+  if (link.unsent_bytes() <= kMaxMessageBytes / 4) link.send(std::move(message));
+}
+
+}  // namespace tidemark

@@ -1,0 +1,193 @@
+// The messages of a fleet link. docs/fleet.md gives their encoding and their order.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <tuple>
+#include <variant>
+#include <vector>
+
+#include "fleet/follower_row.h"
+#include "fleet/network.h"
+#include "history/voucher.h"
+#include "replica/offer.h"
+#include "store/store.h"
+
+namespace tidemark {
+
+constexpr uint64_t kFleetProtocol = 1;
+constexpr size_t kMaxListItems = 4096;
+constexpr size_t kMaxLabelBytes = 512;  // of a name or an address
+
+// Stands first in each end's first frame. Decoding another number throws Error(kInvalid).
+struct Protocol {
+  static void encode(std::string& out);
+  static Protocol decode(ByteReader& reader);
+};
+
+// A follower, as the nodes above it know it.
+struct Member {
+  FollowerRow row;
+  Standing standing;
+  uint64_t parent = 0;    // its source's id
+  uint32_t capacity = 0;  // how many followers it offers to feed
+  uint32_t children = 0;
+  uint32_t bodies = 0;         // that it is encoding
+  uint64_t round_trip_ms = 0;  // summed over the links from the primary
+};
+
+// From a follower.
+
+// Replaces any earlier one. Without a want, the source sends no data.
+struct Ask {
+  uint64_t serial = 0;
+  std::optional<Want> want;
+  Version held = 0;
+  bool fresh = false;  // the last body did not rebuild, so no stored one will do
+};
+
+// Travels up to the primary.
+struct Question {
+  std::vector<SignedHeader> evidence;  // versions that the primary should have
+  std::optional<Challenge> challenge;
+};
+
+enum class Approach : uint8_t {
+  kConfigured,  // the address was given to the follower
+  kRemembered,  // it was the follower's last source
+  kRedirected,
+  kInsisting,  // no relay that it was sent to would have it
+  kTied,       // the follower will go nowhere else
+};
+
+struct Hello {
+  Protocol protocol;
+  uint64_t run = 0;  // random for each start of the follower
+  Member member;
+  Approach approach = Approach::kConfigured;
+  bool patient = false;            // it has a source that is catching up, and moves only to one in step
+  std::vector<std::string> avoid;  // relays that failed it
+  uint64_t pace_ms = 0;
+  uint64_t max_bytes_per_second = 0;
+  Ask ask;
+  Question question;
+};
+
+// Counts the bytes of Step and Piece frames since the Ask.
+struct Ack {
+  uint64_t serial = 0;
+  uint64_t received = 0;
+  uint64_t applied = 0;
+  uint64_t round_trip_ms = 0;
+};
+
+struct Report {
+  std::vector<Member> members;
+};
+
+struct Ping {
+  uint64_t stamp = 0;  // comes back unchanged in a Ping from the source
+};
+
+struct Holder {
+  std::string name;
+  Standing standing;
+};
+
+// The most advanced followers at or below the sender, for acknowledgements that wait for followers.
+struct Holders {
+  std::vector<Holder> holders;
+};
+
+struct RepairReply {
+  uint64_t serial = 0;
+  std::string chunk;  // packed; empty in the last reply
+};
+
+// From a source.
+
+struct Welcome {
+  Protocol protocol;
+  std::string name;
+};
+
+// The link's last frame. Its first two fields stay the same in every version of the protocol.
+struct Refusal {
+  Code code = Code::kInvalid;
+  std::string reason;
+  std::optional<Position> position;  // a fenced primary's last
+};
+
+// Relays to try, best first. In place of a Welcome it ends the link; later it is only advice.
+struct Redirect {
+  std::vector<std::string> addresses;
+};
+
+// The data that follows is for this Ask.
+struct Answer {
+  uint64_t serial = 0;
+  std::optional<Position> position;
+};
+
+enum class Footing : uint8_t { kInStep, kCatchingUp, kCutOff };
+
+struct Pulse {
+  std::optional<Heartbeat> heartbeat;
+  std::vector<uint64_t> path;  // the relays from the primary down to the sender
+  Footing footing = Footing::kCutOff;
+  uint32_t sync_followers = 0;
+  uint64_t round_trip_ms = 0;  // as in Member
+};
+
+// For the Step frames that follow.
+struct NewLineage {
+  Lineage lineage;
+};
+
+struct Step {
+  Point base;
+  SignedHeader target;
+  std::vector<std::string> chunks;  // packed
+};
+
+struct BodyStart {
+  Offer offer;
+  uint64_t first_chunk = 0;
+  uint64_t bytes_before = 0;
+  bool repair = false;
+};
+
+struct Piece {
+  bool ends_chunk = false;
+  bool ends_body = false;
+  uint32_t permille = 0;
+  uint64_t body_bytes = 0;  // 0 until known
+  std::string bytes;
+};
+
+// The source has lost the body that it was sending, and needs a new Ask.
+struct BodyLost {};
+
+struct RepairRequest {
+  uint64_t serial = 0;
+  Damage damage;
+};
+
+// From either end.
+struct Revoked {
+  std::string list;  // Revocations::encode()
+};
+
+// A frame's first byte is its place in this list, so new kinds go at the end.
+using Frame = std::variant<Hello, Refusal, Welcome, Redirect, Ask, Answer, Ack, Report, Ping, Holders,
+                           Question, Voucher, Pulse, NewLineage, Step, BodyStart, Piece, BodyLost,
+                           RepairRequest, RepairReply, Revoked>;
+
+Message encode_frame(const Frame& frame);
+// Throws Error(kCorrupt), or Error(kInvalid) for an unknown version.
+Frame decode_frame(Bytes bytes);
+
+// For frames that are sent again and again: dropped while the link is stalled, so that no queue grows.
+void send_unless_stalled(Link& link, Message message);
+
+}  // namespace tidemark

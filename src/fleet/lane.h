@@ -1,0 +1,53 @@
+// A chain of recent steps, each encoded once against the version before it and sent to many followers as the
+// same bytes. A body always ends at the lane's head, so that its receiver can join the chain there.
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "fleet/context.h"
+
+namespace tidemark {
+
+struct LiveStep {
+  Point base;
+  Position target;
+  Message frame;
+};
+
+class Lane : public std::enable_shared_from_this<Lane> {
+ public:
+  // With a pace, it makes a step at most that often. A `forwarding` lane makes none, and is given them.
+  Lane(const FleetContext& context, Duration pace, bool forwarding, std::function<void()> changed);
+
+  [[nodiscard]] const SealedPtr& head() const { return head_; }
+  [[nodiscard]] const LiveStep* step_from(const Point& base) const;
+
+  // Moves the head toward `newest`, if it is time. Steps are made only if someone is `following`.
+  void advance(const SealedPtr& newest, bool following);
+  void add(LiveStep step);
+  void forget_steps();
+
+ private:
+  struct Entry {
+    LiveStep step;
+    Instant added;
+  };
+
+  void encode_step();
+  void trim();
+
+  const FleetContext& context_;
+  const Duration pace_;
+  const bool forwarding_;
+  const std::function<void()> changed_;
+  SealedPtr head_;
+  SealedPtr newest_;
+  bool encoding_ = false;
+  Instant due_;
+  std::optional<Instant> last_followed_;
+  std::map<Version, Entry> steps_;  // by base
+  size_t bytes_ = 0;
+};
+
+}  // namespace tidemark

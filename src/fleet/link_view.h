@@ -1,0 +1,33 @@
+// What a follower knows of its link at one moment, and the state that it reports as a result.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "fleet/context.h"
+#include "fleet/follower_row.h"
+
+namespace tidemark {
+
+struct LinkView {
+  std::string source;  // empty without one, or while it is silent
+  uint32_t depth = 0;
+  Duration pace{};
+  Instant last_contact;
+  Instant hears_primary_until;
+  std::optional<Instant> current_at;  // as in Freshness
+  TransferProgress transfer;
+  std::string trouble;     // why it has no source
+  std::string divergence;  // set if its history is not the primary's
+  uint64_t refusals = 0;   // besides the engine's
+};
+
+struct FollowerCondition {
+  NodeState state = NodeState::kLoading;
+  std::string reason;
+  uint64_t lag_ms = 0;
+};
+
+FollowerCondition condition_of(const LinkView& link, const Health& health, const FleetContext& context);
+
+}  // namespace tidemark

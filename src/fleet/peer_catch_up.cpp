@@ -1,0 +1,129 @@
+#include "fleet/peer_catch_up.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace tidemark {
+namespace {
+
+constexpr unsigned kMaxFailures = 3;
+
+}  // namespace
+
+PeerCatchUp::PeerCatchUp(const FleetContext& context, Follower& follower, std::vector<std::string> peers,
+                         Duration patience, Done<Version> done)
+    : context_(context),
+      follower_(follower),
+      patience_(patience),
+      done_(std::move(done)),
+      receiver_(context, follower,
+                {.acknowledge = [this](const Ack& ack) { chosen_->send(ack); },
+                 .step_arrived = [](const LiveStep&) {},
+                 .failed =
+                     [this](const Outcome& outcome) {
+                       if (!chosen_) return;
+                       if (receiver_.failures_in_a_row() < kMaxFailures) return ask();
+                       drop(std::string(chosen_->address), outcome.reason);
+                     }}),
+      deadline_(context.now() + patience) {
+  context.loop.post([this, peers = std::move(peers)] {
+    for (const std::string& address : peers) {
+      peers_[address].connection = Connection::dial(context_, address, Approach::kTied, *this);
+    }
+    context_.repeat(context_.tuning.tick, [this] { tick(); });
+  });
+}
+
+void PeerCatchUp::opened(Connection& connection) {
+  connection.send(Hello{.run = context_.environment.random.next(),
+                        .member = {.row = {.name = context_.name, .state = NodeState::kCatchingUp},
+                                   .standing = follower_.standing()},
+                        .approach = Approach::kTied});
+}
+
+void PeerCatchUp::received(Connection& connection, Frame& frame, const Message& message) {
+  if (const auto* refusal = std::get_if<Refusal>(&frame)) fail(refusal->code, "{:?}", refusal->reason);
+  if (const auto* answer = std::get_if<Answer>(&frame); answer != nullptr && answer->serial == 0) {
+    ++answers_;
+    if (!answer->position) fail(Code::kLoading, "it holds no data");
+    if (!answer->position->authentic(follower_.database_key()))
+      fail(Code::kCorrupt, "its version is not signed");
+    spdlog::info("Peer {} is at version {}", connection.address, answer->position->version());
+    peers_[connection.address].position = answer->position;
+  }
+  if (&connection != chosen_.get()) return;
+  std::visit(
+      [&]<class T>(T& record) {
+        if constexpr (requires { this->receiver_.take(record, message); }) {
+          receiver_.take(record, message);
+        } else if constexpr (requires { this->receiver_.take(record); }) {
+          receiver_.take(record);
+        } else if constexpr (std::same_as<T, BodyLost>) {
+          fail(Code::kIo, "it could not finish the transfer");
+        }
+      },
+      frame);
+}
+
+void PeerCatchUp::closed(Connection& connection, const Error& error) {
+  drop(connection.address, error.what());
+}
+
+void PeerCatchUp::drop(const std::string& address, std::string_view why) {
+  spdlog::warn("Going on without peer {}: {}", address, why);
+  if (chosen_ && chosen_->address == address) {
+    receiver_.stop_taking();
+    chosen_.reset();
+  }
+  peers_.erase(address);
+}
+
+void PeerCatchUp::tick() {
+  if (!done_) return;
+  const Instant now = context_.now();
+  for (auto& [address, peer] : peers_) {
+    if (peer.position) peer.connection->send(Ping{});
+  }
+  if (chosen_) {
+    receiver_.acknowledge();
+    if (now > std::max(deadline_, receiver_.last_progress() + patience_)) {
+      drop(std::string(chosen_->address), "it has stopped sending");
+    }
+  }
+  const auto silent = std::ranges::find_if(peers_, [](const auto& each) { return !each.second.position; });
+  if (silent == peers_.end()) return choose();
+  if (now > deadline_) drop(std::string(silent->first), "it did not answer in time");
+}
+
+void PeerCatchUp::choose() {
+  const SealedPtr newest = follower_.newest();
+  const Peer* best = nullptr;
+  for (const auto& [address, peer] : peers_) {
+    const Relation relation = newest ? relate(newest->position, *peer.position) : Relation::kAncestor;
+    if (relation != Relation::kAncestor && relation != Relation::kAbandoned) continue;
+    if (best == nullptr || peer.position->version() > best->position->version()) best = &peer;
+  }
+  if (best != nullptr) {
+    if (std::exchange(chosen_, best->connection) != best->connection) ask();
+    return;
+  }
+  receiver_.stop_taking();
+  chosen_.reset();
+  peers_.clear();
+  auto done = std::exchange(done_, nullptr);
+  if (answers_ == 0)
+    return done(std::unexpected(Error(Code::kTimeout, "none of the peers could be reached")));
+  done(newest ? newest->position.version() : 0);
+}
+
+void PeerCatchUp::ask() {
+  deadline_ = context_.now() + patience_;
+  receiver_.prepare_ask([this, connection = chosen_](const Ask& ask) {
+    if (connection != chosen_) return;
+    chosen_->send(ask);
+    receiver_.expect(ask);
+  });
+}
+
+}  // namespace tidemark

@@ -1,0 +1,143 @@
+#include "fleet/receiver.h"
+
+#include "transfer/chunk.h"
+
+namespace tidemark {
+
+Receiver::Receiver(const FleetContext& context, Follower& follower, Events events)
+    : context_(context),
+      follower_(follower),
+      events_(std::move(events)),
+      intake_(context, follower, [this](const Outcome& outcome, uint64_t mark) { finished(outcome, mark); }) {
+}
+
+void Receiver::prepare_ask(std::move_only_function<void(Ask)> done) {
+  intake_.when_idle([this, done = std::move(done)]() mutable {
+    follower_.want([this, done = std::move(done)](Want want) mutable {
+      context_.loop.post([this, done = std::move(done), want = std::move(want)]() mutable {
+        const Health health = follower_.health();
+        const SealedPtr newest = follower_.newest();
+        Ask ask{.serial = ++last_serial_, .held = newest ? newest->position.version() : 0, .fresh = fresh_};
+        if (health.condition != Health::Condition::kNoSpace &&
+            health.condition != Health::Condition::kFailed) {
+          ask.want = std::move(want);
+        }
+        done(std::move(ask));
+      });
+    });
+  });
+}
+
+void Receiver::expect(const Ask& ask) {
+  stop_taking();
+  intake_.clear();
+  expected_ = ask.serial;
+  holding_ = !ask.want;
+  counts_ = acknowledged_ = {.serial = ask.serial};
+  last_progress_ = context_.now();
+}
+
+void Receiver::stop_taking() {
+  taking_ = false;
+  holding_ = false;
+  expected_.reset();
+  lineage_.reset();
+  body_.reset();
+  chunk_ = {};
+  transfer_ = {};
+  transfer_end_.reset();
+}
+
+void Receiver::take(const Answer& answer) {
+  if (expected_ != answer.serial) return;
+  expected_.reset();
+  taking_ = true;
+}
+
+void Receiver::take(NewLineage& lineage) {
+  if (taking_) lineage_ = std::make_shared<const Lineage>(std::move(lineage.lineage));
+}
+
+void Receiver::take(Step& step, const Message& message) {
+  if (!taking_) return;
+  if (!lineage_ || body_ || step.chunks.empty() || step.base.none())
+    fail(Code::kCorrupt, "a step is out of place");
+  const Position target{step.target, lineage_};
+  events_.step_arrived({step.base, target, message});
+  const uint64_t before = counts_.received;
+  count(message->size());
+  const auto offer = std::make_shared<const Offer>(Offer{target, step.base});
+  for (size_t i = 0; i < step.chunks.size(); ++i) {
+    const bool last = i + 1 == step.chunks.size();
+    intake_.add({offer, i, std::move(step.chunks[i]), last ? counts_.received : before, true});
+  }
+}
+
+void Receiver::take(BodyStart& start) {
+  if (!taking_) return;
+  if (body_) fail(Code::kCorrupt, "a body begins inside another");
+  body_ = std::make_shared<const Offer>(std::move(start.offer));
+  index_ = start.first_chunk;
+  const TransferKind kind = body_->base.none() ? TransferKind::kSnapshot
+                            : start.repair     ? TransferKind::kRepair
+                                               : TransferKind::kDelta;
+  transfer_ = {.kind = kind, .target = body_->target.version(), .bytes_done = start.bytes_before};
+  transfer_end_.reset();
+}
+
+void Receiver::take(Piece& piece, const Message& message) {
+  if (!taking_) return;
+  if (!body_ || chunk_.size() + piece.bytes.size() > kMaxChunkBytes)
+    fail(Code::kCorrupt, "a piece is out of place");
+  count(message->size());
+  chunk_ += piece.bytes;
+  transfer_.bytes_done += piece.bytes.size();
+  transfer_.bytes_total = piece.body_bytes;
+  const uint64_t permille =
+      piece.body_bytes == 0 ? piece.permille : transfer_.bytes_done * 1000 / piece.body_bytes;
+  transfer_.permille = std::min<uint64_t>(permille, 1000);
+  if (!piece.ends_chunk) return;
+  OfferPtr offer = body_;
+  if (piece.ends_body) {
+    body_.reset();
+    transfer_end_ = counts_.received;
+  }
+  intake_.add({std::move(offer), index_++, std::exchange(chunk_, {}), counts_.received});
+}
+
+void Receiver::count(size_t bytes) {
+  counts_.received += bytes;
+  if (counts_.received - counts_.applied > context_.tuning.window_bytes + 2 * kMaxChunkBytes) {
+    fail(Code::kCorrupt, "it sent more than the window allows");
+  }
+  last_progress_ = context_.now();
+  acknowledge(context_.tuning.piece_bytes);
+}
+
+void Receiver::acknowledge(uint64_t least_bytes) {
+  const uint64_t owed =
+      std::max(counts_.received - acknowledged_.received, counts_.applied - acknowledged_.applied);
+  if (!taking_ || owed < least_bytes) return;
+  acknowledged_ = counts_;
+  events_.acknowledge(counts_);
+}
+
+void Receiver::finished(const Outcome& outcome, uint64_t mark) {
+  last_progress_ = context_.now();
+  const Verdict verdict = outcome.verdict;
+  if (verdict != Verdict::kTaken && verdict != Verdict::kApplied && verdict != Verdict::kDuplicate) {
+    fresh_ = fresh_ || verdict == Verdict::kBadBody;
+    ++failures_;
+    stop_taking();
+    intake_.clear();
+    return events_.failed(outcome);
+  }
+  // Whatever was wrong, the body now under way was encoded after it.
+  fresh_ = false;
+  if (verdict == Verdict::kApplied) failures_ = 0;
+  if (transfer_end_ == mark) transfer_ = {};
+  counts_.applied = std::max(counts_.applied, mark);
+  acknowledge(std::min(context_.tuning.piece_bytes, context_.tuning.window_bytes / 4));
+}
+
+}  // namespace tidemark

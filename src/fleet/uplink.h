@@ -1,0 +1,99 @@
+// A follower's part in the fleet: it keeps one source, leaves it when it fails, reports upward, and is the
+// Upstream of the followers that this node feeds in turn.
+#pragma once
+
+#include <mutex>
+
+#include "fleet/freshness.h"
+#include "fleet/holders.h"
+#include "fleet/link_view.h"
+#include "fleet/receiver.h"
+#include "fleet/seeker.h"
+#include "fleet/source.h"
+
+namespace tidemark {
+
+struct UplinkOptions {
+  std::vector<std::string> addresses;
+  bool tied = false;  // to its one address
+  std::string listen;
+  std::string advertise;
+  Duration pace{};
+  uint64_t max_bytes_per_second = 0;
+};
+
+class Uplink final : private Seeker::Client, private Connection::Owner, private Upstream {
+ public:
+  Uplink(const FleetContext& context, Follower& follower, UplinkOptions options);
+
+  // Both from any thread.
+  [[nodiscard]] LinkView view() const;
+  [[nodiscard]] Source& source() { return source_; }
+
+ private:
+  // The link, in uplink.cpp.
+  void prepare_hello(std::move_only_function<void(Hello)> done) override;
+  void carry_on() override;
+  void joined(ConnectionPtr connection, const Hello& hello, const Welcome& welcome) override;
+  void vouched(const Voucher& voucher) override;
+  void refused(const Connection& connection, const Refusal& refusal) override;
+  void unreachable(const std::string& address, const Error& error, bool all) override;
+  [[nodiscard]] bool trusts(const Identity& peer) const override { return !revocations_.covers(peer); }
+  void received(Connection& connection, Frame& frame, const Message& message) override;
+  void closed(Connection& connection, const Error& error) override;
+  void handle(const Answer& answer);
+  void handle(Pulse& pulse);
+  void handle(const Refusal& refusal);
+  void drop_source(const std::string& why, bool at_fault);
+  void transfer_failed(const Outcome& outcome);
+  void ask_again();
+  void tick();
+  void watch_silence();
+  void watch_progress(const FollowerCondition& condition);
+  void set_trouble(std::string trouble);
+  void set_divergence(std::string divergence);
+
+  // What it tells others, in uplink_reports.cpp.
+  void take(const Question& question) override;
+  void take(const Holder& holder) override;
+  void sealed();
+  void report(const FollowerCondition& condition);
+  void pulse_down(const std::optional<Heartbeat>& heartbeat);
+  [[nodiscard]] Member describe(const FollowerCondition& condition) const;
+  [[nodiscard]] Question own_question() const;
+  // Also updates view().
+  FollowerCondition publish();
+
+  const FleetContext& context_;
+  Follower& follower_;
+  UplinkOptions options_;
+  const uint64_t run_;
+  RevocationFile revocations_;
+  Source source_;
+  Receiver receiver_;
+  Seeker seeker_;
+  Freshness freshness_;
+
+  ConnectionPtr connection_;
+  Pulse above_;  // the source's last
+  bool paused_ = false;
+  uint64_t wire_received_ = 0;
+  uint64_t ask_token_ = 0;  // only the newest delayed Ask is sent
+  Instant next_repair_;
+  std::optional<Instant> next_probe_;
+  Duration probe_interval_{};
+  bool answering_repair_ = false;
+
+  Instant next_report_;
+  Instant last_pulse_down_;
+  std::tuple<NodeState, unsigned, unsigned> reported_{};  // state, children and bodies
+  TopHolders holders_;
+  bool holders_due_ = false;
+
+  LinkView view_;
+  uint64_t bases_refused_ = 0;
+  mutable std::mutex mutex_;
+  LinkView published_;  // guarded by mutex_
+};
+
+}  // namespace tidemark

@@ -1,0 +1,1 @@
+tidemark_layer(node tidemark_fleet)

@@ -1,0 +1,95 @@
+#include "fleet/root.h"
+#include "node/replica_node.h"
+
+namespace tidemark {
+namespace {
+
+NodeState primary_state(Health::Condition condition) {
+  switch (condition) {
+    case Health::Condition::kFenced:
+      return NodeState::kFenced;
+    case Health::Condition::kNoSpace:
+      return NodeState::kNoSpace;
+    case Health::Condition::kFailed:
+      return NodeState::kFailed;
+    default:
+      return NodeState::kServing;
+  }
+}
+
+class PrimaryNode final : public ReplicaNode {
+ public:
+  PrimaryNode(Environment environment, Scheduler& scheduler, Network& network,
+              const PrimaryNodeOptions& options, const std::shared_ptr<Primary>& primary)
+      : ReplicaNode(environment, scheduler, network, options, primary, 0),
+        primary_(*primary),
+        root_(context(), primary_, options.fleet_listen, options.sync_followers) {}
+  ~PrimaryNode() override { stop(); }
+
+  void commit(std::vector<Commit> commits, CommitDone done) override {
+    primary_.commit(std::move(commits), std::move(done));
+  }
+
+  std::string ticket() override {
+    fail(Code::kInvalid, "this is the primary; make the ticket on the follower");
+  }
+  std::unique_ptr<Upload> apply_delta() override {
+    fail(Code::kInvalid, "this is the primary; apply the delta on the follower that made the ticket");
+  }
+
+  void issue_token(std::string name, Done<std::string> done) override {
+    on_loop(std::move(done), [this, name = std::move(name)] {
+      const Token token = primary_.key().issue(name, context().environment.random);
+      if (root_.revoked(token.identity()))
+        fail(Code::kInvalid, "the name {} has been revoked for good; choose another", name);
+      return token.text();
+    });
+  }
+
+  void revoke_token(std::string name, Done<void> done) override {
+    on_loop(std::move(done), [this, name = std::move(name)] {
+      root_.revoke(name);
+      return std::expected<void, Error>();
+    });
+  }
+
+  NodeStatus status(bool with_fleet) override {
+    const Health health = primary_.health();
+    NodeStatus status = common_status(health, &root_.source());
+    status.state = primary_state(health.condition);
+    if (with_fleet) status.fleet = by_name(root_.rows());
+    return status;
+  }
+
+ private:
+  template <class T, class Work>
+  void on_loop(std::move_only_function<void(std::expected<T, Error>)> done, Work work) {
+    context().loop.post([done = std::move(done), work = std::move(work)]() mutable {
+      done([&]() -> std::expected<T, Error> {
+        try {
+          return work();
+        } catch (const Error& error) {
+          return std::unexpected(error);
+        }
+      }());
+    });
+  }
+
+  Primary& primary_;
+  Root root_;
+};
+
+}  // namespace
+
+std::unique_ptr<Node> open_primary(Environment environment, Scheduler& scheduler, Network& network,
+                                   PrimaryNodeOptions options) {
+  if (options.sync_followers > 0 && options.fleet_listen.empty()) {
+    fail(Code::kInvalid, "commits cannot wait for followers on a primary that feeds none");
+  }
+  if (options.name.empty()) options.name = "primary";
+  return std::make_unique<PrimaryNode>(
+      environment, scheduler, network, options,
+      Primary::open(environment, scheduler, replica_options(options), options.sync_followers));
+}
+
+}  // namespace tidemark

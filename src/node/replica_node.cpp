@@ -1,0 +1,85 @@
+#include "node/replica_node.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <thread>
+
+namespace tidemark {
+namespace {
+
+constexpr unsigned kMostDefaultWorkers = 8;
+
+FleetTuning with_workers(FleetTuning tuning) {
+  if (tuning.workers == 0)
+    tuning.workers = std::clamp(std::thread::hardware_concurrency(), 1U, kMostDefaultWorkers);
+  return tuning;
+}
+
+}  // namespace
+
+ReplicaOptions replica_options(const NodeOptions& options) {
+  if (options.name.size() > kMaxLabelBytes)
+    fail(Code::kInvalid, "a name may have {} bytes at most", kMaxLabelBytes);
+  if (options.fleet.max_children == 0) fail(Code::kInvalid, "a source must be allowed at least one follower");
+  return {options.directory, options.state_directory, options.store, options.replica};
+}
+
+ReplicaNode::ReplicaNode(Environment environment, Scheduler& scheduler, Network& network,
+                         const NodeOptions& options, std::shared_ptr<Replica> replica, uint64_t id)
+    : replica_(std::move(replica)),
+      tuning_(with_workers(options.fleet)),
+      loop_(scheduler.make_executor("fleet", 1)),
+      steps_(scheduler.make_executor("fleet-steps", 1)),
+      workers_(scheduler.make_executor("fleet-work", tuning_.workers)),
+      context_{environment, tuning_,   network,           *replica_, *loop_,
+               *steps_,     *workers_, options.directory, id,        options.name} {}
+
+void ReplicaNode::stop() {
+  loop_->stop();
+  steps_->stop();
+  workers_->stop();
+  try {
+    replica_->stop();
+  } catch (const Error& error) {
+    spdlog::warn("The last checkpoint failed, so the next start will replay the log: {}", error.what());
+  }
+}
+
+NodeStatus ReplicaNode::common_status(const Health& health, const Source* source) const {
+  const WireBytes bytes = context_.network.wire_bytes();
+  NodeStatus status{.name = context_.name,
+                    .state_reason = health.reason,
+                    .ready = health.ready,
+                    .database_id = to_hex(bytes_of(database_id_of(replica_->database_key()))),
+                    .version = health.label.version,
+                    .restore_id = health.label.restore_id,
+                    .commit_time_ms = health.label.commit_time_ms,
+                    .deltas_applied = health.deltas_applied,
+                    .snapshots_applied = health.snapshots_applied,
+                    .transfers_refused = health.transfers_refused,
+                    .repairs_applied = health.repairs_applied,
+                    .fleet_bytes_received = bytes.received,
+                    .fleet_bytes_sent = bytes.sent,
+                    .damaged_ranges = health.damaged_ranges,
+                    .free_disk_bytes = health.free_disk_bytes,
+                    .needed_disk_bytes = health.needed_disk_bytes,
+                    .store = health.store};
+  if (const SealedPtr newest = replica_->newest()) {
+    status.sealed_version = newest->position.version();
+    status.root_hash = to_hex(bytes_of(newest->position.header.root_hash));
+  }
+  if (source != nullptr) {
+    status.direct_followers = source->counts().followers;
+    status.bodies_encoded = source->counts().bodies_encoded;
+    status.spool_bytes = source->counts().spool_bytes;
+  }
+  return status;
+}
+
+std::vector<FollowerRow> by_name(std::vector<FollowerRow> rows) {
+  std::ranges::sort(rows, {}, [](const FollowerRow& row) { return std::tie(row.name, row.id); });
+  return rows;
+}
+
+}  // namespace tidemark

@@ -1,0 +1,51 @@
+// What every kind of Node has: an engine, the executors of the fleet's logic, and the order in which they
+// stop.
+#pragma once
+
+#include "fleet/context.h"
+#include "fleet/source.h"
+#include "node/open.h"
+#include "node/status.h"
+
+namespace tidemark {
+
+// Throws kInvalid for options that no node can use.
+ReplicaOptions replica_options(const NodeOptions& options);
+
+class ReplicaNode : public Node {
+ public:
+  SnapshotPtr view() final { return replica_->view(); }
+  SnapshotPtr pin(Duration ttl) final { return replica_->pin(ttl); }
+  SnapshotPtr pinned(Version version) final { return replica_->pinned(version); }
+  void wait_version(Version version, Duration timeout, Done<Label> done) final {
+    replica_->wait_version(version, timeout, std::move(done));
+  }
+  void backup(Done<std::unique_ptr<Download>> done) final {
+    start_backup(*replica_, *workers_, std::move(done));
+  }
+  void make_delta(std::string ticket, Done<std::unique_ptr<Download>> done) final {
+    start_delta_file(*replica_, *workers_, ticket, std::move(done));
+  }
+
+ protected:
+  ReplicaNode(Environment environment, Scheduler& scheduler, Network& network, const NodeOptions& options,
+              std::shared_ptr<Replica> replica, uint64_t id);
+
+  // A derived destructor calls this first, so that no task uses its members.
+  void stop();
+  [[nodiscard]] const FleetContext& context() const { return context_; }
+  // The fields that do not depend on the role. `source` may be null.
+  [[nodiscard]] NodeStatus common_status(const Health& health, const Source* source) const;
+
+ private:
+  const std::shared_ptr<Replica> replica_;
+  const FleetTuning tuning_;
+  const std::unique_ptr<Executor> loop_;
+  const std::unique_ptr<Executor> steps_;
+  const std::unique_ptr<Executor> workers_;
+  const FleetContext context_;
+};
+
+std::vector<FollowerRow> by_name(std::vector<FollowerRow> rows);
+
+}  // namespace tidemark
