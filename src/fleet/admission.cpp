@@ -1,6 +1,8 @@
 // How a Source shapes the tree below it: whom it feeds itself, and whom it sends further down.
 #include <spdlog/spdlog.h>
 
+#include "base/printable.h"
+
 #include <algorithm>
 
 #include "fleet/source.h"
@@ -62,7 +64,7 @@ std::optional<Redirect> Source::turn_away(const Hello& hello) {
 }
 
 void Source::admit(Child& child, Hello& hello) {
-  spdlog::info("Follower {:?} joined from {} at version {}", hello.member.row.name,
+  spdlog::info("Follower {} joined from {} at version {}", printable(hello.member.row.name),
                child.link->peer_address(), hello.member.row.version);
   child.run = hello.run;
   child.tied = hello.approach == Approach::kTied;

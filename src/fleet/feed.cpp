@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/printable.h"
+
 namespace tidemark {
 namespace {
 
@@ -20,7 +22,7 @@ Feed::Feed(const FleetContext& context, Link& link, Spools& spools, std::shared_
       lane_(std::move(lane)),
       spacing_(spacing),
       follower_(hello.member.row.id),
-      name_(hello.member.row.name),
+      name_(printable(hello.member.row.name)),
       wake_(std::move(wake)),
       flow_(context.tuning, hello.max_bytes_per_second, from_millis(hello.member.round_trip_ms)) {}
 
@@ -73,7 +75,7 @@ bool Feed::send_next() {
 bool Feed::send_first() {
   if (const std::optional<Partial>& partial = want_->partial) {
     if (auto body = fresh_ ? nullptr : spools_.resumable(*partial)) {
-      spdlog::info("Resuming the transfer to {:?} at chunk {}", name_, partial->chunks);
+      spdlog::info("Resuming the transfer to {} at chunk {}", name_, partial->chunks);
       start_body(std::move(body), {.offer = partial->offer, .first_chunk = partial->chunks});
       return true;
     }
@@ -83,7 +85,7 @@ bool Feed::send_first() {
     if (relation == Relation::kSame || relation == Relation::kAncestor) {
       auto body = spools_.obtain({.target = target, .floors = partial->floors, .shareable = false});
       if (!body) return false;
-      spdlog::info("Resuming the transfer to {:?} toward version {}", name_, target->position.version());
+      spdlog::info("Resuming the transfer to {} toward version {}", name_, target->position.version());
       const Offer offer{body->target(), partial->offer.base, body->id(), true};
       start_body(std::move(body), {.offer = offer});
       return true;
@@ -120,7 +122,7 @@ bool Feed::send_body(const Floors& floors, bool shareable) {
   auto body = spools_.obtain(
       {target, delta ? floors : Floors(), shareable && (delta || position_ || held_ == 0), recent});
   if (!body) return false;
-  spdlog::log(recent ? spdlog::level::debug : spdlog::level::info, "Sending {:?} version {} as {}", name_,
+  spdlog::log(recent ? spdlog::level::debug : spdlog::level::info, "Sending {} version {} as {}", name_,
               body->target().version(),
               delta ? fmt::format("a delta from version {}", position_->version()) : "a snapshot");
   const Offer offer{body->target(), delta ? position_->point() : Point{}, body->id()};

@@ -1,5 +1,6 @@
 #include "fleet/frames.h"
 
+#include <algorithm>
 #include <concepts>
 #include <limits>
 
@@ -168,6 +169,12 @@ Frame decode_frame(Bytes bytes) {
   Frame frame = get_frame(reader, kind);
   if (!reader.done()) fail(Code::kCorrupt, "a fleet frame has bytes after its end");
   return frame;
+}
+
+std::string plain_text(std::string_view words) {
+  std::string text(words.substr(0, 2 * kMaxLabelBytes));
+  std::ranges::replace_if(text, [](char c) { return c < ' ' || c > '~'; }, '?');
+  return text;
 }
 
 void send_unless_stalled(Link& link, Message message) {

@@ -187,6 +187,9 @@ Message encode_frame(const Frame& frame);
 // Throws Error(kCorrupt), or Error(kInvalid) for an unknown version.
 Frame decode_frame(Bytes bytes);
 
+// A peer's words, made fit for one line of a log or of INFO.
+std::string plain_text(std::string_view words);
+
 // For frames that are sent again and again: dropped while the link is stalled, so that no queue grows.
 void send_unless_stalled(Link& link, Message message);
 

@@ -3,7 +3,7 @@
 namespace tidemark {
 namespace {
 
-uint64_t lag_ms(const LinkView& link, const Health& health, const FleetContext& context) {
+uint64_t lag_ms(const LinkView& link, const ReplicaHealth& health, const FleetContext& context) {
   if (link.current_at) return to_millis(context.now() - *link.current_at);
   if (health.label.version == 0) return 0;
   // With no word from the primary since the start, only the wall clock can say.
@@ -13,10 +13,12 @@ uint64_t lag_ms(const LinkView& link, const Health& health, const FleetContext& 
 
 }  // namespace
 
-FollowerCondition condition_of(const LinkView& link, const Health& health, const FleetContext& context) {
+FollowerCondition condition_of(const LinkView& link, const ReplicaHealth& health,
+                               const FleetContext& context) {
   const uint64_t lag = lag_ms(link, health, context);
-  if (health.condition == Health::Condition::kFailed) return {NodeState::kFailed, health.reason, lag};
-  if (health.condition == Health::Condition::kNoSpace) return {NodeState::kNoSpace, health.reason, lag};
+  if (health.condition == ReplicaHealth::Condition::kFailed) return {NodeState::kFailed, health.reason, lag};
+  if (health.condition == ReplicaHealth::Condition::kNoSpace)
+    return {NodeState::kNoSpace, health.reason, lag};
   if (!link.divergence.empty()) return {NodeState::kDiverged, link.divergence, lag};
   if (!health.ready) {
     const bool explained = link.source.empty() && !link.trouble.empty();

@@ -28,6 +28,7 @@ struct FollowerCondition {
   uint64_t lag_ms = 0;
 };
 
-FollowerCondition condition_of(const LinkView& link, const Health& health, const FleetContext& context);
+FollowerCondition condition_of(const LinkView& link, const ReplicaHealth& health,
+                               const FleetContext& context);
 
 }  // namespace tidemark

@@ -43,7 +43,8 @@ void PeerCatchUp::opened(Connection& connection) {
 }
 
 void PeerCatchUp::received(Connection& connection, Frame& frame, const Message& message) {
-  if (const auto* refusal = std::get_if<Refusal>(&frame)) fail(refusal->code, "{:?}", refusal->reason);
+  if (const auto* refusal = std::get_if<Refusal>(&frame))
+    fail(refusal->code, "{}", plain_text(refusal->reason));
   if (const auto* answer = std::get_if<Answer>(&frame); answer != nullptr && answer->serial == 0) {
     ++answers_;
     if (!answer->position) fail(Code::kLoading, "it holds no data");

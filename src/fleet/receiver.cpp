@@ -15,11 +15,11 @@ void Receiver::prepare_ask(std::move_only_function<void(Ask)> done) {
   intake_.when_idle([this, done = std::move(done)]() mutable {
     follower_.want([this, done = std::move(done)](Want want) mutable {
       context_.loop.post([this, done = std::move(done), want = std::move(want)]() mutable {
-        const Health health = follower_.health();
+        const ReplicaHealth health = follower_.health();
         const SealedPtr newest = follower_.newest();
         Ask ask{.serial = ++last_serial_, .held = newest ? newest->position.version() : 0, .fresh = fresh_};
-        if (health.condition != Health::Condition::kNoSpace &&
-            health.condition != Health::Condition::kFailed) {
+        if (health.condition != ReplicaHealth::Condition::kNoSpace &&
+            health.condition != ReplicaHealth::Condition::kFailed) {
           ask.want = std::move(want);
         }
         done(std::move(ask));

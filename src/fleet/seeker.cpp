@@ -144,7 +144,8 @@ void Seeker::received(Connection& connection, Frame& frame, const Message& /*mes
   if (const auto* refusal = std::get_if<Refusal>(&frame)) {
     client_.refused(connection, *refusal);
     shun(connection.address);
-    return end_greeting(leads_.empty() ? context_.tuning.report_interval / addresses_.size() : Duration());
+    return end_greeting(leads_.empty() ? context_.tuning.report_interval / std::ssize(addresses_)
+                                       : Duration());
   }
   if (!hello_) fail(Code::kCorrupt, "it spoke before it was asked");
   if (const auto* voucher = std::get_if<Voucher>(&frame)) return client_.vouched(*voucher);

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/printable.h"
+
 namespace tidemark {
 namespace {
 
@@ -56,7 +58,8 @@ void Source::accept(std::unique_ptr<Link> link) {
           [this, serial](const Error& error) {
             Child* gone = find(serial);
             if (gone == nullptr) return;
-            if (gone->feed) spdlog::info("Follower {:?} left: {}", gone->member.row.name, error.what());
+            if (gone->feed)
+              spdlog::info("Follower {} left: {}", printable(gone->member.row.name), error.what());
             close(*gone);
           },
   });
@@ -187,7 +190,7 @@ void Source::refuse_revoked() {
     if (!child.feed) continue;
     revocations_.send_to(*child.link);
     if (!revocations_.covers(child.link->peer())) continue;
-    spdlog::info("Cut off follower {:?}, whose token has been revoked", child.member.row.name);
+    spdlog::info("Cut off follower {}, whose token has been revoked", printable(child.member.row.name));
     close(child, revoked(child.link->peer()));
   }
 }
@@ -237,7 +240,7 @@ void Source::tick() {
   for (auto& [serial, child] : children_) {
     if (refusal && child.feed) close(child, *refusal);
     if (now - child.heard <= context_.tuning.drop_limit) continue;
-    if (child.feed) spdlog::info("Follower {:?} has gone silent", child.member.row.name);
+    if (child.feed) spdlog::info("Follower {} has gone silent", printable(child.member.row.name));
     close(child);
   }
   std::erase_if(routes_,

@@ -135,7 +135,7 @@ void Spools::tick() {
 }
 
 void Spools::set_budget() {
-  const Health health = context_.replica.health();
+  const ReplicaHealth health = context_.replica.health();
   const uint64_t allowed = context_.tuning.spool_budget_bytes != 0
                                ? context_.tuning.spool_budget_bytes
                                : std::max(kLeastBudget, health.store.file_bytes / 4);

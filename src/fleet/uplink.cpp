@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/printable.h"
+
 #include <algorithm>
 
 #include "fleet/repair.h"
@@ -69,7 +71,7 @@ void Uplink::carry_on() {
 }
 
 void Uplink::joined(ConnectionPtr connection, const Hello& hello, const Welcome& welcome) {
-  spdlog::info("Following {:?} at {}", welcome.name.substr(0, kMaxLabelBytes), connection->address);
+  spdlog::info("Following {} at {}", printable(welcome.name), connection->address);
   connection_ = std::move(connection);
   connection_->owner = this;
   paused_ = false;
@@ -91,8 +93,7 @@ void Uplink::vouched(const Voucher& voucher) {
 }
 
 void Uplink::refused(const Connection& connection, const Refusal& refusal) {
-  const std::string reason = refusal.reason.substr(0, 2 * kMaxLabelBytes);
-  set_trouble(fmt::format("{} refused it: {:?}", connection.address, reason));
+  set_trouble(fmt::format("{} refused it: {}", connection.address, plain_text(refusal.reason)));
   if (!connection.link->peer().is_primary) return;
   if (options_.addresses.size() == 1) follower_.give_up_asking();
   const SealedPtr newest = follower_.newest();

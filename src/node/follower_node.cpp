@@ -36,7 +36,7 @@ class CopyNode : public ReplicaNode {
   [[nodiscard]] Follower& follower() const { return follower_; }
 
   [[nodiscard]] NodeStatus status_with(const LinkView& link, const Source* source) const {
-    const Health health = follower_.health();
+    const ReplicaHealth health = follower_.health();
     FollowerCondition condition = condition_of(link, health, context());
     NodeStatus status = common_status(health, source);
     status.role = Role::kFollower;

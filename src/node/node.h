@@ -27,6 +27,8 @@ class Node {
   virtual SnapshotPtr pin(Duration ttl) = 0;
   // Throws kExpired.
   virtual SnapshotPtr pinned(Version version) = 0;
+  // Keeps a pinned version for at least `ttl` from now. Throws kExpired.
+  virtual SnapshotPtr renew_pin(Version version, Duration ttl) = 0;
   // Ends with a version at or past the one given, or with kTimeout, kAbandoned or kFenced.
   virtual void wait_version(Version version, Duration timeout,
                             std::move_only_function<void(std::expected<Label, Error>)> done) = 0;

@@ -4,13 +4,13 @@
 namespace tidemark {
 namespace {
 
-NodeState primary_state(Health::Condition condition) {
+NodeState primary_state(ReplicaHealth::Condition condition) {
   switch (condition) {
-    case Health::Condition::kFenced:
+    case ReplicaHealth::Condition::kFenced:
       return NodeState::kFenced;
-    case Health::Condition::kNoSpace:
+    case ReplicaHealth::Condition::kNoSpace:
       return NodeState::kNoSpace;
-    case Health::Condition::kFailed:
+    case ReplicaHealth::Condition::kFailed:
       return NodeState::kFailed;
     default:
       return NodeState::kServing;
@@ -54,7 +54,7 @@ class PrimaryNode final : public ReplicaNode {
   }
 
   NodeStatus status(bool with_fleet) override {
-    const Health health = primary_.health();
+    const ReplicaHealth health = primary_.health();
     NodeStatus status = common_status(health, &root_.source());
     status.state = primary_state(health.condition);
     if (with_fleet) status.fleet = by_name(root_.rows());

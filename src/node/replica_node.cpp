@@ -46,7 +46,7 @@ void ReplicaNode::stop() {
   }
 }
 
-NodeStatus ReplicaNode::common_status(const Health& health, const Source* source) const {
+NodeStatus ReplicaNode::common_status(const ReplicaHealth& health, const Source* source) const {
   const WireBytes bytes = context_.network.wire_bytes();
   NodeStatus status{.name = context_.name,
                     .state_reason = health.reason,

@@ -17,6 +17,7 @@ class ReplicaNode : public Node {
   SnapshotPtr view() final { return replica_->view(); }
   SnapshotPtr pin(Duration ttl) final { return replica_->pin(ttl); }
   SnapshotPtr pinned(Version version) final { return replica_->pinned(version); }
+  SnapshotPtr renew_pin(Version version, Duration ttl) final { return replica_->renew_pin(version, ttl); }
   void wait_version(Version version, Duration timeout, Done<Label> done) final {
     replica_->wait_version(version, timeout, std::move(done));
   }
@@ -35,7 +36,7 @@ class ReplicaNode : public Node {
   void stop();
   [[nodiscard]] const FleetContext& context() const { return context_; }
   // The fields that do not depend on the role. `source` may be null.
-  [[nodiscard]] NodeStatus common_status(const Health& health, const Source* source) const;
+  [[nodiscard]] NodeStatus common_status(const ReplicaHealth& health, const Source* source) const;
 
  private:
   const std::shared_ptr<Replica> replica_;

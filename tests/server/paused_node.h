@@ -46,6 +46,7 @@ class PausedNode final : public Node {
 
   SnapshotPtr pin(Duration /*ttl*/) override { unused(); }
   SnapshotPtr pinned(Version /*version*/) override { unused(); }
+  SnapshotPtr renew_pin(Version version, Duration /*ttl*/) override { return pinned(version); }
   void wait_version(Version /*version*/, Duration /*timeout*/, Done<Label> /*done*/) override { unused(); }
   void backup(Done<std::unique_ptr<Download>> /*done*/) override { unused(); }
   std::string ticket() override { unused(); }
