@@ -7,7 +7,8 @@ namespace {
 
 constexpr size_t kSlotBytes = sizeof(uint16_t);
 
-char* write_bytes(char* to, Bytes bytes) { return std::ranges::copy(bytes, to).out; }
+// Not ranges::copy, which libstdc++ 12 turns into a loop over bytes.
+char* write_bytes(char* to, Bytes bytes) { return to + bytes.copy(to, bytes.size()); }
 
 // The key's bytes from `from` up to `until`.
 char* write_key(char* to, const Key& key, size_t from, size_t until) {
