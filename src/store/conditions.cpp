@@ -3,6 +3,8 @@
 #include <boost/icl/interval_set.hpp>
 #include <map>
 
+#include "base/printable.h"
+
 namespace tidemark {
 namespace {
 
@@ -49,10 +51,9 @@ std::optional<Error> check_conditions(const Commit& commit, const TreeReader& tr
     if (operation.kind != Operation::Kind::kRequire && operation.kind != Operation::Kind::kRequireAbsent) {
       overlay.apply(operation);
     } else if (!overlay.holds(operation, tree)) {
-      return Error(
-          Code::kConflict,
-          fmt::format("the condition on key {:?} (operation {}) does not hold; read it and try again",
-                      operation.key.substr(0, 100), position));
+      return Error(Code::kConflict,
+                   fmt::format("the condition on key {} (operation {}) does not hold; read it and try again",
+                               printable(operation.key), position));
     }
   }
   return std::nullopt;

@@ -19,7 +19,7 @@ TEST(Commit, ConditionsSeeEarlierOperationsAndEarlierCommitsOfTheBatch) {
   batch[1].put("a", "2");
   batch[1].require("a", "2");
   batch[2].put("b", "lost");
-  batch[2].require("a", "1");
+  batch[2].require("\xff\xfe is not UTF-8", "1");
   batch[3].require_absent("b");
   batch[3].erase("a");
   batch[3].erase("a");

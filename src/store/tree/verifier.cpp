@@ -1,5 +1,7 @@
 #include "store/tree/verifier.h"
 
+#include "base/printable.h"
+
 namespace tidemark {
 namespace {
 
@@ -41,8 +43,8 @@ class Verifier {
  private:
   void complain(const KeyRange& range, std::string_view problem) {
     if (census.report.problems.size() >= kMaxProblems) return;
-    census.report.problems.push_back(
-        fmt::format("the page for keys from {:?} up to {:?} {}", range.low, range.high, problem));
+    census.report.problems.push_back(fmt::format("the page for keys from {} up to {} {}",
+                                                 printable(range.low), printable(range.high), problem));
   }
 
   PageHandle enter(const Ref& ref, const KeyRange& range, Version newest) {
