@@ -28,7 +28,8 @@ Engine::Engine(Environment environment, Scheduler& scheduler, ReplicaOptions opt
                  if (showing()) return store_->current()->label();
                  return std::unexpected(refusal());
                }),
-      upkeep_alarm_(environment.clock, *upkeep_, [this] { keep_up(); }) {}
+      upkeep_alarm_(environment.clock, *upkeep_, [this] { keep_up(); }),
+      scrubbed_until_(environment.clock.now()) {}
 
 void Engine::halt() {
   halted_ = true;
@@ -47,7 +48,7 @@ void Engine::stop() {
   } catch (const Error& error) {
     spdlog::warn("no checkpoint before stopping, so the next start replays the log: {}", error.what());
   }
-  sync_notes();
+  sync_notes(true);
 }
 
 SnapshotPtr Engine::view() {
@@ -152,11 +153,7 @@ void Engine::replace_store(const std::function<std::unique_ptr<Store>()>& open) 
   store_ = open();
 }
 
-void Engine::start_upkeep() {
-  next_review_ = scrubbed_until_ = environment_.clock.now();
-  next_notes_ = next_review_ + tuning().note_interval;
-  upkeep_alarm_.ring_within(tuning().upkeep_interval);
-}
+void Engine::start_upkeep() { upkeep_alarm_.ring_within(tuning().upkeep_interval); }
 
 void Engine::show() {
   showing_.store(true, std::memory_order_release);
@@ -239,10 +236,9 @@ void Engine::keep_up() {
   refresh_newest();
   scrub(now);
   review_damage();
-  if (now >= next_notes_) {
-    next_notes_ = now + tuning().note_interval;
-    sync_notes();
-  }
+  const bool notes_due = now >= next_notes_;
+  if (notes_due) next_notes_ = now + tuning().note_interval;
+  sync_notes(notes_due);
 }
 
 // After a checkpoint or a repair the same version has other pages, and the old ones should be let go.
@@ -262,10 +258,10 @@ void Engine::scrub(Instant now) {
   scrubbed_until_ = pass_ended ? now + tuning().scrub_pause : now;
 }
 
-void Engine::sync_notes() {
+void Engine::sync_notes(bool all) {
   try {
     witness_.sync();
-    save_notes();
+    if (all) save_notes();
   } catch (const Error& error) {
     spdlog::warn("cannot save how far this node has got, and will try again: {}", error.what());
   }

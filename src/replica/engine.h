@@ -74,7 +74,7 @@ class Engine : public virtual Replica {
   void keep_up();
   void refresh_newest();
   void scrub(Instant now);
-  void sync_notes();
+  void sync_notes(bool all);
 
   Environment environment_;
   ReplicaOptions options_;

@@ -152,7 +152,12 @@ class PrimaryEngine final : public Primary, public Engine {
     settings.before_publish = [this](const Snapshot& snapshot) {
       if (showing()) bear_witness(snapshot);
     };
-    replace_store([&] { return std::make_unique<Store>(environment(), options().directory, settings); });
+    try {
+      replace_store([&] { return std::make_unique<Store>(environment(), options().directory, settings); });
+    } catch (const Error& error) {
+      if (error.code() != Code::kCorrupt) throw;
+      fail(Code::kCorrupt, "{}; {}", error.what(), kRemedy);
+    }
 
     const Label label = store().current()->label();
     const auto annex = Annex::of(label);

@@ -242,9 +242,14 @@ Want Receiver::want() const {
   Partial& partial =
       want.partial.emplace(*body_->offer, body_->chunks, body_->offer->base.none() ? Floors() : want.floors);
   if (body_->rebuilder) {
-    Rebuilder trial(store_.stage(), body_->rebuilder->save());
-    trial.abandon_body(partial.offer.target.version());
-    partial.floors = trial.floors(partial.floors);
+    try {
+      Rebuilder trial(store_.stage(), body_->rebuilder->save());
+      trial.abandon_body(partial.offer.target.version());
+      partial.floors = trial.floors(partial.floors);
+    } catch (const Error&) {
+      want.partial.reset();
+      return want;
+    }
   }
   // The same body would need the same damaged page, so name one that no source has.
   if (body_->met_damage) partial.offer.body_id = ~partial.offer.body_id;

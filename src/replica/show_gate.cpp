@@ -23,6 +23,7 @@ ShowGate::ShowGate(Environment environment, Witness& witness, const DatabaseId& 
   promised_ = {testimony->shown, testimony->restore_id};
   needs_voucher_ = testimony->needs_voucher;
   asking_ = !testimony->just_restored;
+  replaced_ = !data || !data->includes(promised_.point);
 }
 
 void ShowGate::bear_witness(Witness& witness, const SignedHeader& header, const Lineage& lineage,
@@ -66,17 +67,18 @@ std::optional<std::string> ShowGate::try_open(const std::optional<Position>& cur
         "it catch up, or accept the data with `tidemark restore`",
         current->version(), promised_.point.version);
   }
+  if (vouched_current_ && current->lineage->abandons(*vouched_current_)) {
+    vouched_current_.reset();
+    nonce_ = environment_.random.next();
+  }
+  // Data that was replaced goes all the way if it can, since a power loss may have left the witness trailing.
+  if ((needs_voucher_ || replaced_) && vouched_current_ && !current->includes(*vouched_current_)) {
+    return fmt::format("this follower is catching up to version {}", vouched_current_->version);
+  }
   if (needs_voucher_) {
-    if (vouched_current_ && current->lineage->abandons(*vouched_current_)) {
-      vouched_current_.reset();
-      nonce_ = environment_.random.next();
-    }
     if (!vouched_current_) {
       return "this follower cannot tell whether its data is old, and is waiting to hear from the primary; "
              "with no link, accept the data with `tidemark restore`";
-    }
-    if (!current->includes(*vouched_current_)) {
-      return fmt::format("this follower is catching up to version {}", vouched_current_->version);
     }
     witness_.update([](Testimony& testimony) { return std::exchange(testimony.needs_voucher, false); });
     needs_voucher_ = false;
@@ -113,6 +115,7 @@ void ShowGate::heed_note(const Voucher& voucher, const std::optional<Position>& 
   }
   if (!opened_at_ && further && !abandoned) {
     next.point = noted.point;
+    replaced_ = true;
     witness_.update([&](Testimony& testimony) {
       testimony.shown = next.point;
       testimony.restore_id = next.restore_id;

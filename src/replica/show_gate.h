@@ -50,6 +50,7 @@ class ShowGate {
   uint64_t node_id_ = 0;
   Mark promised_;
   bool needs_voucher_ = false;
+  bool replaced_ = false;  // the data was behind the witness at the start
   bool asking_ = true;
   std::optional<uint64_t> nonce_;
   std::optional<Point> vouched_current_;
