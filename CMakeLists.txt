@@ -34,6 +34,7 @@ find_package(fmt REQUIRED)
 find_package(spdlog REQUIRED)
 
 tidemark_add_subdirectories(src)
+include(cmake/install.cmake)
 if(TIDEMARK_TESTS)
   enable_testing()
   find_package(GTest REQUIRED)

@@ -33,7 +33,7 @@ CTEST = ctest --parallel $(JOBS) --output-on-failure --no-tests=error --timeout 
 
 all: build-tools
 	$(call configure,build)
-	$(call build,build) --target tidemark
+	$(call build,build) --target tidemark tidemark_library
 
 demo: all
 	build/tidemark bench demo

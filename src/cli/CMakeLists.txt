@@ -1,0 +1,11 @@
+find_package(CLI11 REQUIRED)
+find_package(nlohmann_json REQUIRED)
+find_package(simdjson REQUIRED)
+find_package(tomlplusplus REQUIRED)
+
+file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
+add_executable(tidemark ${sources})
+target_compile_definitions(tidemark PRIVATE TIDEMARK_VERSION="${PROJECT_VERSION}")
+target_link_libraries(tidemark PRIVATE
+  tidemark_bench tidemark_client tidemark_server tidemark_net tidemark_node spdlog::spdlog
+  CLI11::CLI11 nlohmann_json::nlohmann_json simdjson::simdjson tomlplusplus::tomlplusplus csv)
