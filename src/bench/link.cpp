@@ -67,9 +67,8 @@ struct Connection {
         down(far, near, downward) {}
 
   void close() {
-    boost::system::error_code ignored;
     for (Pipe* pipe : {&up, &down}) {
-      pipe->from.close(ignored);
+      pipe->from.close();
       pipe->room.cancel();
       pipe->work.cancel();
     }
