@@ -3,7 +3,7 @@
 #include <deque>
 #include <future>
 
-#include "replica/receiver.h"
+#include "replica/assembler.h"
 #include "transfer/body_file.h"
 
 namespace tidemark {

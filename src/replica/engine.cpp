@@ -85,11 +85,7 @@ ReplicaHealth Engine::health() {
   }
   health.damaged_ranges = damage().size();
   health.repairs_applied = repairs_;
-  try {
-    health.free_disk_bytes = environment_.disk.free_bytes(options_.directory);
-  } catch (const Error& error) {
-    health.reason = error.what();
-  }
+  health.free_disk_bytes = free_disk_bytes_;
   if (health.damaged_ranges > 0) {
     health.reason = fmt::format(
         "{} key ranges are damaged on disk, and answer CORRUPT until another node has "
@@ -153,7 +149,10 @@ void Engine::replace_store(const std::function<std::unique_ptr<Store>()>& open) 
   store_ = open();
 }
 
-void Engine::start_upkeep() { upkeep_alarm_.ring_within(tuning().upkeep_interval); }
+void Engine::start_upkeep() {
+  measure_free_disk();
+  upkeep_alarm_.ring_within(tuning().upkeep_interval);
+}
 
 void Engine::show() {
   showing_.store(true, std::memory_order_release);
@@ -233,6 +232,7 @@ void Engine::keep_up() {
     }
     reported_trouble_ = std::move(trouble);
   }
+  measure_free_disk();
   refresh_newest();
   scrub(now);
   review_damage();
@@ -247,6 +247,14 @@ void Engine::refresh_newest() {
   SnapshotPtr current = store_->current();
   if (!newest_ || newest_->snapshot == current || newest_->position.version() != current->version()) return;
   newest_ = std::make_shared<const Sealed>(std::move(current), newest_->position);
+}
+
+void Engine::measure_free_disk() {
+  try {
+    free_disk_bytes_ = environment_.disk.free_bytes(options_.directory);
+  } catch (const Error&) {
+    free_disk_bytes_ = 0;
+  }
 }
 
 void Engine::scrub(Instant now) {

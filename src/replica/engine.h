@@ -72,6 +72,7 @@ class Engine : public virtual Replica {
 
  private:
   void keep_up();
+  void measure_free_disk();
   void refresh_newest();
   void scrub(Instant now);
   void sync_notes(bool all);
@@ -93,6 +94,7 @@ class Engine : public virtual Replica {
   std::atomic<bool> published_ = false;  // since the last upkeep
   std::atomic<bool> halted_ = false;
   std::atomic<uint64_t> repairs_ = 0;
+  std::atomic<uint64_t> free_disk_bytes_ = 0;
 
   std::mutex mutex_;
   Error refusal_{Code::kLoading, "this node is starting"};

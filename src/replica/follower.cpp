@@ -5,11 +5,11 @@
 #include <spdlog/spdlog.h>
 
 #include "replica/annex.h"
+#include "replica/assembler.h"
 #include "replica/engine.h"
 #include "replica/follower_store.h"
 #include "replica/logged_step.h"
 #include "replica/offline.h"
-#include "replica/receiver.h"
 #include "replica/show_gate.h"
 
 namespace tidemark {
@@ -26,8 +26,8 @@ class FollowerEngine final : public Follower, public Engine {
         applier_(scheduler.make_executor("apply", 1)),
         retry_alarm_(environment.clock, *applier_, [this] { retry(); }) {
     recover_store();
-    gate_ = std::make_unique<ShowGate>(environment, witness(), database_id_of(key), receiver_->tip(),
-                                       receiver_->restore_id());
+    gate_ = std::make_unique<ShowGate>(environment, witness(), database_id_of(key), assembler_->tip(),
+                                       assembler_->restore_id());
     settle();
     if (!showing()) spdlog::info("{}", refusal().what());
     applier_->post_after(tuning().ask_patience, [this] { give_up_asking(); });
@@ -36,7 +36,7 @@ class FollowerEngine final : public Follower, public Engine {
   ~FollowerEngine() override { halt(); }
 
   void want(std::move_only_function<void(Want)> done) override {
-    run_settled([this, done = std::move(done)]() mutable { done(receiver_ ? receiver_->want() : Want()); });
+    run_settled([this, done = std::move(done)]() mutable { done(assembler_ ? assembler_->want() : Want()); });
   }
 
   void receive(OfferPtr offer, uint64_t index, std::string chunk, std::move_only_function<void(Outcome)> done,
@@ -65,9 +65,9 @@ class FollowerEngine final : public Follower, public Engine {
 
   void take_voucher(const Voucher& voucher) override {
     run_settled([this, voucher] {
-      if (!receiver_ || voucher.nonce != gate_->nonce() || !voucher.signed_by(database_key())) return;
+      if (!assembler_ || voucher.nonce != gate_->nonce() || !voucher.signed_by(database_key())) return;
       try {
-        gate_->take_voucher(voucher, receiver_->tip());
+        gate_->take_voucher(voucher, assembler_->tip());
       } catch (const Error& error) {
         spdlog::error("cannot write the witness, and will ask the primary again: {}", error.what());
       }
@@ -107,7 +107,7 @@ class FollowerEngine final : public Follower, public Engine {
   void repair(Damage damage, std::vector<std::string> chunks, Done<void> done) override {
     run_settled(
         [this, damage = std::move(damage), chunks = std::move(chunks), done = std::move(done)]() mutable {
-          if (!receiver_ || receiver_->staging() || unsynced_) {
+          if (!assembler_ || assembler_->staging() || unsynced_) {
             return done(std::unexpected(Error(Code::kLoading, "a transfer is under way; repair after it")));
           }
           auto result = graft(damage, chunks);
@@ -128,11 +128,11 @@ class FollowerEngine final : public Follower, public Engine {
   }
 
   void open_store(const std::function<std::unique_ptr<Store>()>& open) {
-    receiver_.reset();
+    assembler_.reset();
     replace_store(open);
-    receiver_ =
-        std::make_unique<Receiver>(store(), database_key(), options(),
-                                   [this](const Position& target) { return gate_->restore_id_for(target); });
+    assembler_ =
+        std::make_unique<Assembler>(store(), database_key(), options(),
+                                    [this](const Position& target) { return gate_->restore_id_for(target); });
   }
 
   void recover_store() {
@@ -156,17 +156,17 @@ class FollowerEngine final : public Follower, public Engine {
     if (stall_) return *stall_;
     try {
       make_room();
-      if (index == 0 && !receiver_->tip()) adopt_page_size(*offer);
+      if (index == 0 && !assembler_->tip()) adopt_page_size(*offer);
     } catch (const Error& error) {
       return stall(error);
     }
-    return account(receiver_->take(offer, index, std::move(chunk)));
+    return account(assembler_->take(offer, index, std::move(chunk)));
   }
 
   // An empty follower learns the page size from its first header.
   void adopt_page_size(const Offer& offer) {
     const Geometry geometry{offer.target.header.page_size};
-    if (geometry.page_size == store().geometry().page_size || receiver_->refusal_of(offer)) return;
+    if (geometry.page_size == store().geometry().page_size || assembler_->refusal_of(offer)) return;
     open_store(
         [&] { return make_empty_store(environment(), options().directory, store_options(), geometry); });
   }
@@ -182,8 +182,8 @@ class FollowerEngine final : public Follower, public Engine {
     switch (outcome.verdict) {
       case Verdict::kApplied:
         unsynced_ = true;
-        if (const auto& tip = receiver_->tip()) gate_->advance(*tip, receiver_->restore_id());
-        ++(receiver_->tip_came_whole() ? snapshots_applied_ : deltas_applied_);
+        if (const auto& tip = assembler_->tip()) gate_->advance(*tip, assembler_->restore_id());
+        ++(assembler_->tip_came_whole() ? snapshots_applied_ : deltas_applied_);
         break;
       case Verdict::kNoSpace:
         body_stalled_ = true;
@@ -215,16 +215,16 @@ class FollowerEngine final : public Follower, public Engine {
     const std::lock_guard lock(mutex_);
     if (!reported_stall_) spdlog::error("cannot take new versions, and will keep trying: {}", error.what());
     reported_stall_ = outcome;
-    needed_bytes_ = options().store.log_segment_bytes + (receiver_ ? receiver_->needed_bytes() : 0);
+    needed_bytes_ = options().store.log_segment_bytes + (assembler_ ? assembler_->needed_bytes() : 0);
     return outcome;
   }
 
   void retry() {
     stall_.reset();
     try {
-      if (!receiver_) recover_store();
+      if (!assembler_) recover_store();
       make_room();
-      if (std::exchange(body_stalled_, false)) account(receiver_->retry());
+      if (std::exchange(body_stalled_, false)) account(assembler_->retry());
     } catch (const Error& error) {
       stall(error);
     }
@@ -239,7 +239,7 @@ class FollowerEngine final : public Follower, public Engine {
   void settle() {
     std::optional<Outcome> failure;
     try {
-      if (receiver_) publish();
+      if (assembler_) publish();
     } catch (const Error& error) {
       failure = stall(error);
     }
@@ -249,11 +249,11 @@ class FollowerEngine final : public Follower, public Engine {
   }
 
   void publish() {
-    const std::optional<Position>& tip = receiver_->tip();
+    const std::optional<Position>& tip = assembler_->tip();
     if (tip) {
       const uint64_t restore_id = gate_->restore_id_for(*tip);
-      if (restore_id != receiver_->restore_id()) {
-        receiver_->set_restore_id(restore_id);
+      if (restore_id != assembler_->restore_id()) {
+        assembler_->set_restore_id(restore_id);
         unsynced_ = true;
       }
       gate_->advance(*tip, restore_id);
@@ -263,7 +263,7 @@ class FollowerEngine final : public Follower, public Engine {
     unsynced_ = false;
 
     if (!showing()) {
-      if (tip) ShowGate::bear_witness(witness(), tip->header, *tip->lineage, receiver_->restore_id());
+      if (tip) ShowGate::bear_witness(witness(), tip->header, *tip->lineage, assembler_->restore_id());
       if (const auto why = gate_->try_open(tip)) {
         withhold(Error(Code::kLoading, *why));
       } else {
@@ -274,9 +274,10 @@ class FollowerEngine final : public Follower, public Engine {
     {
       const std::lock_guard lock(mutex_);
       nonce_ = gate_->nonce();
-      standing_ = {gate_->node_id(), tip ? tip->point() : Point(), receiver_->restore_id(), gate_->vouched()};
+      standing_ = {gate_->node_id(), tip ? tip->point() : Point(), assembler_->restore_id(),
+                   gate_->vouched()};
     }
-    if (tip && receiver_->tip_signed()) set_newest(std::make_shared<const Sealed>(std::move(current), *tip));
+    if (tip && assembler_->tip_signed()) set_newest(std::make_shared<const Sealed>(std::move(current), *tip));
     if (!changed) return;
     note_publish();
     if (!damage().empty()) review_damage();
@@ -285,7 +286,7 @@ class FollowerEngine final : public Follower, public Engine {
   void halt_role() override { applier_->stop(); }
 
   void prepare_to_stop() override {
-    if (receiver_) receiver_->save_progress();
+    if (assembler_) assembler_->save_progress();
   }
 
   void add_role_health(ReplicaHealth& health) override {
@@ -310,7 +311,7 @@ class FollowerEngine final : public Follower, public Engine {
   std::atomic<uint64_t> transfers_refused_ = 0;
 
   // For the applier alone.
-  std::unique_ptr<Receiver> receiver_;  // null if an empty store could not be made again
+  std::unique_ptr<Assembler> assembler_;  // null if an empty store could not be made again
   std::unique_ptr<ShowGate> gate_;
   std::vector<std::pair<std::move_only_function<void(Outcome)>, Outcome>> untold_;
   bool unsynced_ = false;

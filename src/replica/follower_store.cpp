@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "replica/annex.h"
-#include "replica/receiver.h"
+#include "replica/assembler.h"
 
 namespace tidemark {
 namespace {

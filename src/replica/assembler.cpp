@@ -1,4 +1,4 @@
-#include "replica/receiver.h"
+#include "replica/assembler.h"
 
 #include <spdlog/spdlog.h>
 
@@ -26,7 +26,8 @@ void require_signed_root(const Ref& root, const SignedHeader& header) {
   }
 }
 
-Receiver::Receiver(Store& store, const PublicKey& key, const ReplicaOptions& options, RestoreIds restore_ids)
+Assembler::Assembler(Store& store, const PublicKey& key, const ReplicaOptions& options,
+                     RestoreIds restore_ids)
     : store_(store), key_(key), options_(options), restore_ids_(std::move(restore_ids)) {
   const SnapshotPtr current = store.current();
   restore_id_ = current->label().restore_id;
@@ -38,7 +39,7 @@ Receiver::Receiver(Store& store, const PublicKey& key, const ReplicaOptions& opt
   if (store.has_staging()) resume_staging();
 }
 
-void Receiver::resume_staging() {
+void Assembler::resume_staging() {
   try {
     Staging& staging = store_.stage();
     ByteReader reader(staging.progress());
@@ -53,7 +54,7 @@ void Receiver::resume_staging() {
   }
 }
 
-Outcome Receiver::take(const OfferPtr& offer, uint64_t index, std::string chunk) {
+Outcome Assembler::take(const OfferPtr& offer, uint64_t index, std::string chunk) {
   return guarded([&]() -> Outcome {
     if (index == 0) {
       if (auto refusal = begin(offer)) return *refusal;
@@ -71,11 +72,11 @@ Outcome Receiver::take(const OfferPtr& offer, uint64_t index, std::string chunk)
   });
 }
 
-Outcome Receiver::retry() {
+Outcome Assembler::retry() {
   return guarded([&] { return body_ ? advance(*body_) : Outcome{Verdict::kSkipped}; });
 }
 
-std::optional<Outcome> Receiver::refusal_of(const Offer& offer) const {
+std::optional<Outcome> Assembler::refusal_of(const Offer& offer) const {
   const Position& target = offer.target;
   if (target.header.database != database_id_of(key_)) {
     return Outcome{Verdict::kOtherDatabase, "it is of another database"};
@@ -110,7 +111,7 @@ std::optional<Outcome> Receiver::refusal_of(const Offer& offer) const {
   return std::nullopt;
 }
 
-std::optional<Outcome> Receiver::begin(const OfferPtr& offer) {
+std::optional<Outcome> Assembler::begin(const OfferPtr& offer) {
   if (auto refusal = refusal_of(*offer)) return refusal;
   std::unique_ptr<Rebuilder> kept;
   if (offer->builds_on_partial) {
@@ -130,7 +131,7 @@ std::optional<Outcome> Receiver::begin(const OfferPtr& offer) {
   return std::nullopt;
 }
 
-Outcome Receiver::guarded(const std::function<Outcome()>& work) {
+Outcome Assembler::guarded(const std::function<Outcome()>& work) {
   try {
     return work();
   } catch (const LocalDamage& damage) {
@@ -151,7 +152,7 @@ Outcome Receiver::guarded(const std::function<Outcome()>& work) {
   }
 }
 
-Outcome Receiver::advance(Body& body) {
+Outcome Assembler::advance(Body& body) {
   const ReplicaTuning& tuning = options_.tuning;
   const uint64_t memory = std::max<uint64_t>(kLeastStepMemory, options_.store.cache_bytes / 4);
   const bool small =
@@ -174,7 +175,7 @@ Outcome Receiver::advance(Body& body) {
   return {Verdict::kApplied};
 }
 
-void Receiver::log_step(const Body& body, uint64_t restore_id) {
+void Assembler::log_step(const Body& body, uint64_t restore_id) {
   const Position& target = body.offer->target;
   const bool new_lineage = !tip_signed_ || !tip_ || tip_->header.lineage_hash != target.header.lineage_hash;
   const std::string step = encode_step(key_, target, new_lineage, restore_id, body.waiting);
@@ -185,7 +186,7 @@ void Receiver::log_step(const Body& body, uint64_t restore_id) {
   });
 }
 
-void Receiver::adopt_staged(const Body& body, uint64_t restore_id) {
+void Assembler::adopt_staged(const Body& body, uint64_t restore_id) {
   const Ref root = body.rebuilder->root();
   require_signed_root(root, body.offer->target.header);
   try {
@@ -196,7 +197,7 @@ void Receiver::adopt_staged(const Body& body, uint64_t restore_id) {
   }
 }
 
-bool Receiver::stage(Body& body) {
+bool Assembler::stage(Body& body) {
   if (!body.rebuilder) body.rebuilder = std::make_unique<Rebuilder>(store_.stage());
   for (; !body.waiting.empty(); body.waiting.erase(body.waiting.begin())) {
     body.rebuilder->apply(body.waiting.front());
@@ -209,7 +210,7 @@ bool Receiver::stage(Body& body) {
   return body.complete;
 }
 
-void Receiver::save_progress() {
+void Assembler::save_progress() {
   if (!staging() || body_->rebuilder->done()) return;
   std::string progress;
   body_->offer->encode(progress);
@@ -217,7 +218,7 @@ void Receiver::save_progress() {
   body_->bytes = body_->pages = 0;
 }
 
-void Receiver::drop_body() {
+void Assembler::drop_body() {
   body_.reset();
   if (!store_.has_staging()) return;
   try {
@@ -227,13 +228,13 @@ void Receiver::drop_body() {
   }
 }
 
-Floors Receiver::floors() const {
+Floors Assembler::floors() const {
   Floors floors(tip_ && tip_signed_ ? tip_->version() : 0);
   for (const Damage& damage : store_.damage()) floors.set(damage.range, 0);
   return floors;
 }
 
-Want Receiver::want() const {
+Want Assembler::want() const {
   Want want;
   if (tip_signed_) want.base = tip_;
   want.floors = floors();
@@ -256,7 +257,7 @@ Want Receiver::want() const {
   return want;
 }
 
-void Receiver::set_restore_id(uint64_t restore_id) {
+void Assembler::set_restore_id(uint64_t restore_id) {
   drop_body();
   Label label = store_.sync()->label();
   label.restore_id = restore_id;
@@ -264,6 +265,6 @@ void Receiver::set_restore_id(uint64_t restore_id) {
   restore_id_ = restore_id;
 }
 
-uint64_t Receiver::needed_bytes() const { return body_ ? body_->pages * store_.geometry().page_size : 0; }
+uint64_t Assembler::needed_bytes() const { return body_ ? body_->pages * store_.geometry().page_size : 0; }
 
 }  // namespace tidemark

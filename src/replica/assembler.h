@@ -1,6 +1,6 @@
 // Turns offers and their chunks into the store's tip, or refuses them and leaves no trace.
 // A small body becomes a step in the log, which the caller syncs. A large one is staged in the data file,
-// and can be resumed after a crash. One thread at a time uses a receiver.
+// and can be resumed after a crash. One thread at a time uses an assembler.
 #pragma once
 
 #include "replica/follower.h"
@@ -8,13 +8,13 @@
 
 namespace tidemark {
 
-class Receiver {
+class Assembler {
  public:
   // Gives the restore id for a target's label.
   using RestoreIds = std::function<uint64_t(const Position&)>;
 
   // Takes up a staged body, if the store has one.
-  Receiver(Store& store, const PublicKey& key, const ReplicaOptions& options, RestoreIds restore_ids);
+  Assembler(Store& store, const PublicKey& key, const ReplicaOptions& options, RestoreIds restore_ids);
 
   // kApplied means that the target is the tip. After kNoSpace the chunk is kept: call retry().
   Outcome take(const OfferPtr& offer, uint64_t index, std::string chunk);
