@@ -118,9 +118,9 @@ bool Feed::send_body(const Floors& floors, bool shareable) {
   if (!delta && !snapshot) return false;
 
   const bool recent = delta && is_recent(position_, target->position, context_.tuning);
-  // A stored snapshot may be older than what a follower that asks for one already shows.
+  
   auto body = spools_.obtain(
-      {target, delta ? floors : Floors(), shareable && (delta || position_ || held_ == 0), recent});
+      {target, delta ? floors : Floors(), shareable, recent, held_});
   if (!body) return false;
   spdlog::log(recent ? spdlog::level::debug : spdlog::level::info, "Sending {} version {} as {}", name_,
               body->target().version(),

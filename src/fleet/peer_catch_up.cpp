@@ -17,32 +17,32 @@ PeerCatchUp::PeerCatchUp(const FleetContext& context, Follower& follower, std::v
       follower_(follower),
       patience_(patience),
       done_(std::move(done)),
-      receiver_(context, follower,
+      inflow_(context, follower,
                 {.acknowledge = [this](const Ack& ack) { chosen_->send(ack); },
                  .step_arrived = [](const LiveStep&) {},
                  .failed =
                      [this](const Outcome& outcome) {
                        if (!chosen_) return;
-                       if (receiver_.failures_in_a_row() < kMaxFailures) return ask();
+                       if (inflow_.failures_in_a_row() < kMaxFailures) return ask();
                        drop(std::string(chosen_->address), outcome.reason);
                      }}),
       deadline_(context.now() + patience) {
   context.loop.post([this, peers = std::move(peers)] {
     for (const std::string& address : peers) {
-      peers_[address].connection = Connection::dial(context_, address, Approach::kTied, *this);
+      peers_[address].call = Call::dial(context_, address, Approach::kTied, *this);
     }
     context_.repeat(context_.tuning.tick, [this] { tick(); });
   });
 }
 
-void PeerCatchUp::opened(Connection& connection) {
-  connection.send(Hello{.run = context_.environment.random.next(),
+void PeerCatchUp::opened(Call& call) {
+  call.send(Hello{.run = context_.environment.random.next(),
                         .member = {.row = {.name = context_.name, .state = NodeState::kCatchingUp},
                                    .standing = follower_.standing()},
                         .approach = Approach::kTied});
 }
 
-void PeerCatchUp::received(Connection& connection, Frame& frame, const Message& message) {
+void PeerCatchUp::received(Call& call, Frame& frame, const Message& message) {
   if (const auto* refusal = std::get_if<Refusal>(&frame))
     fail(refusal->code, "{}", plain_text(refusal->reason));
   if (const auto* answer = std::get_if<Answer>(&frame); answer != nullptr && answer->serial == 0) {
@@ -50,16 +50,16 @@ void PeerCatchUp::received(Connection& connection, Frame& frame, const Message& 
     if (!answer->position) fail(Code::kLoading, "it holds no data");
     if (!answer->position->authentic(follower_.database_key()))
       fail(Code::kCorrupt, "its version is not signed");
-    spdlog::info("Peer {} is at version {}", connection.address, answer->position->version());
-    peers_[connection.address].position = answer->position;
+    spdlog::info("Peer {} is at version {}", call.address, answer->position->version());
+    peers_[call.address].position = answer->position;
   }
-  if (&connection != chosen_.get()) return;
+  if (&call != chosen_.get()) return;
   std::visit(
       [&]<class T>(T& record) {
-        if constexpr (requires { this->receiver_.take(record, message); }) {
-          receiver_.take(record, message);
-        } else if constexpr (requires { this->receiver_.take(record); }) {
-          receiver_.take(record);
+        if constexpr (requires { this->inflow_.take(record, message); }) {
+          inflow_.take(record, message);
+        } else if constexpr (requires { this->inflow_.take(record); }) {
+          inflow_.take(record);
         } else if constexpr (std::same_as<T, BodyLost>) {
           fail(Code::kIo, "it could not finish the transfer");
         }
@@ -67,14 +67,14 @@ void PeerCatchUp::received(Connection& connection, Frame& frame, const Message& 
       frame);
 }
 
-void PeerCatchUp::closed(Connection& connection, const Error& error) {
-  drop(connection.address, error.what());
+void PeerCatchUp::closed(Call& call, const Error& error) {
+  drop(call.address, error.what());
 }
 
 void PeerCatchUp::drop(const std::string& address, std::string_view why) {
   spdlog::warn("Going on without peer {}: {}", address, why);
   if (chosen_ && chosen_->address == address) {
-    receiver_.stop_taking();
+    inflow_.stop_taking();
     chosen_.reset();
   }
   peers_.erase(address);
@@ -84,11 +84,11 @@ void PeerCatchUp::tick() {
   if (!done_) return;
   const Instant now = context_.now();
   for (auto& [address, peer] : peers_) {
-    if (peer.position) peer.connection->send(Ping{});
+    if (peer.position) peer.call->send(Ping{});
   }
   if (chosen_) {
-    receiver_.acknowledge();
-    if (now > std::max(deadline_, receiver_.last_progress() + patience_)) {
+    inflow_.acknowledge();
+    if (now > std::max(deadline_, inflow_.last_progress() + patience_)) {
       drop(std::string(chosen_->address), "it has stopped sending");
     }
   }
@@ -106,10 +106,10 @@ void PeerCatchUp::choose() {
     if (best == nullptr || peer.position->version() > best->position->version()) best = &peer;
   }
   if (best != nullptr) {
-    if (std::exchange(chosen_, best->connection) != best->connection) ask();
+    if (std::exchange(chosen_, best->call) != best->call) ask();
     return;
   }
-  receiver_.stop_taking();
+  inflow_.stop_taking();
   chosen_.reset();
   peers_.clear();
   auto done = std::exchange(done_, nullptr);
@@ -120,10 +120,10 @@ void PeerCatchUp::choose() {
 
 void PeerCatchUp::ask() {
   deadline_ = context_.now() + patience_;
-  receiver_.prepare_ask([this, connection = chosen_](const Ask& ask) {
-    if (connection != chosen_) return;
+  inflow_.prepare_ask([this, call = chosen_](const Ask& ask) {
+    if (call != chosen_) return;
     chosen_->send(ask);
-    receiver_.expect(ask);
+    inflow_.expect(ask);
   });
 }
 

@@ -4,12 +4,12 @@
 
 #include <map>
 
-#include "fleet/connection.h"
-#include "fleet/receiver.h"
+#include "fleet/call.h"
+#include "fleet/inflow.h"
 
 namespace tidemark {
 
-class PeerCatchUp final : private Connection::Owner {
+class PeerCatchUp final : private Call::Owner {
  public:
   // A peer gets `patience` to answer, and again between pieces. `done` has the version reached.
   PeerCatchUp(const FleetContext& context, Follower& follower, std::vector<std::string> peers,
@@ -17,13 +17,13 @@ class PeerCatchUp final : private Connection::Owner {
 
  private:
   struct Peer {
-    ConnectionPtr connection;
+    CallPtr call;
     std::optional<Position> position;
   };
 
-  void opened(Connection& connection) override;
-  void received(Connection& connection, Frame& frame, const Message& message) override;
-  void closed(Connection& connection, const Error& error) override;
+  void opened(Call& call) override;
+  void received(Call& call, Frame& frame, const Message& message) override;
+  void closed(Call& call, const Error& error) override;
   void drop(const std::string& address, std::string_view why);
   void tick();
   void ask();
@@ -33,10 +33,10 @@ class PeerCatchUp final : private Connection::Owner {
   Follower& follower_;
   const Duration patience_;
   Done<Version> done_;
-  Receiver receiver_;
+  Inflow inflow_;
   std::map<std::string, Peer> peers_;
   Instant deadline_;
-  ConnectionPtr chosen_;
+  CallPtr chosen_;
   size_t answers_ = 0;
 };
 

@@ -98,7 +98,7 @@ void Seeker::dial() {
   }
   // The oldest dial is kept, in case the link is just very slow.
   if (dials_.size() == kMaxDials) dials_.erase(dials_.begin() + 1);
-  dials_.push_back(Connection::dial(context_, std::move(lead->address), lead->approach, *this));
+  dials_.push_back(Call::dial(context_, std::move(lead->address), lead->approach, *this));
 
   const Duration redial = context_.tuning.redial;
   if (lead->approach == Approach::kRemembered) return dial_after(redial / 4);
@@ -106,19 +106,19 @@ void Seeker::dial() {
   dial_after(context_.jittered(std::max(2 * redial, std::min(handshake, 2 * context_.tuning.silence_limit))));
 }
 
-void Seeker::opened(Connection& connection) {
-  if (!client_.trusts(connection.link->peer())) {
-    return closed(connection, Error(Code::kNoAuth, "its token has been revoked"));
+void Seeker::opened(Call& call) {
+  if (!client_.trusts(call.link->peer())) {
+    return closed(call, Error(Code::kNoAuth, "its token has been revoked"));
   }
-  for (ConnectionPtr& other : dials_) {
-    if (other.get() == &connection) {
+  for (CallPtr& other : dials_) {
+    if (other.get() == &call) {
       greeting_ = other;
-    } else if (other->approach == Approach::kRedirected && other->dialled < connection.dialled) {
+    } else if (other->approach == Approach::kRedirected && other->dialled < call.dialled) {
       shun(other->address);
     }
   }
   dials_.clear();
-  round_trip_ = connection.round_trip;
+  round_trip_ = call.round_trip;
   client_.prepare_hello([this, timer = ++timer_](Hello hello) {
     if (timer == timer_) greet(std::move(hello));
   });
@@ -136,14 +136,14 @@ void Seeker::greet(Hello hello) {
   greeted_ = context_.now();
   context_.loop.post_after(context_.tuning.silence_limit + 6 * round_trip_, [this, timer = timer_] {
     if (timer == timer_)
-      closed(*ConnectionPtr(greeting_), Error(Code::kTimeout, "it did not answer in time"));
+      closed(*CallPtr(greeting_), Error(Code::kTimeout, "it did not answer in time"));
   });
 }
 
-void Seeker::received(Connection& connection, Frame& frame, const Message& /*message*/) {
+void Seeker::received(Call& call, Frame& frame, const Message& /*message*/) {
   if (const auto* refusal = std::get_if<Refusal>(&frame)) {
-    client_.refused(connection, *refusal);
-    shun(connection.address);
+    client_.refused(call, *refusal);
+    shun(call.address);
     return end_greeting(leads_.empty() ? context_.tuning.report_interval / std::ssize(addresses_)
                                        : Duration());
   }
@@ -153,7 +153,7 @@ void Seeker::received(Connection& connection, Frame& frame, const Message& /*mes
   const auto* welcome = std::get_if<Welcome>(&frame);
   if (welcome == nullptr) fail(Code::kCorrupt, "it did not answer the hello");
 
-  connection.round_trip = std::min(connection.round_trip, context_.now() - greeted_);
+  call.round_trip = std::min(call.round_trip, context_.now() - greeted_);
   const Hello hello = *std::exchange(hello_, std::nullopt);
   reset();
   client_.joined(std::exchange(greeting_, nullptr), hello, *welcome);
@@ -183,18 +183,18 @@ void Seeker::end_greeting(Duration delay) {
   dial_after(delay);
 }
 
-void Seeker::closed(Connection& connection, const Error& error) {
-  const bool greeting = greeting_.get() == &connection;
-  if (!greeting && std::erase_if(dials_, [&](const auto& each) { return each.get() == &connection; }) == 0)
+void Seeker::closed(Call& call, const Error& error) {
+  const bool greeting = greeting_.get() == &call;
+  if (!greeting && std::erase_if(dials_, [&](const auto& each) { return each.get() == &call; }) == 0)
     return;
-  if (std::ranges::find(addresses_, connection.address) != addresses_.end()) {
-    client_.unreachable(connection.address, error, ++failures_ >= addresses_.size());
-  } else if (greeting || connection.approach == Approach::kRedirected) {
-    shun(connection.address);
+  if (std::ranges::find(addresses_, call.address) != addresses_.end()) {
+    client_.unreachable(call.address, error, ++failures_ >= addresses_.size());
+  } else if (greeting || call.approach == Approach::kRedirected) {
+    shun(call.address);
   }
   const Duration pause =
       error.code() == Code::kNoAuth ? context_.tuning.report_interval : context_.tuning.redial;
-  const bool first_round = connection.approach == Approach::kRemembered || failures_ < addresses_.size();
+  const bool first_round = call.approach == Approach::kRemembered || failures_ < addresses_.size();
   const Duration delay =
       !leads_.empty() || (first_round && !greeting) ? Duration() : context_.jittered(pause);
   if (greeting) return end_greeting(delay);

@@ -4,11 +4,11 @@
 
 #include <deque>
 
-#include "fleet/connection.h"
+#include "fleet/call.h"
 
 namespace tidemark {
 
-class Seeker final : private Connection::Owner {
+class Seeker final : private Call::Owner {
  public:
   class Client {
    public:
@@ -16,9 +16,9 @@ class Seeker final : private Connection::Owner {
     // Stops taking data, so that what the hello asks for stays true until joined() or carry_on().
     virtual void prepare_hello(std::move_only_function<void(Hello)> done) = 0;
     virtual void carry_on() = 0;
-    virtual void joined(ConnectionPtr connection, const Hello& hello, const Welcome& welcome) = 0;
+    virtual void joined(CallPtr call, const Hello& hello, const Welcome& welcome) = 0;
     virtual void vouched(const Voucher& voucher) = 0;
-    virtual void refused(const Connection& connection, const Refusal& refusal) = 0;
+    virtual void refused(const Call& call, const Refusal& refusal) = 0;
     // A configured address did not work. `all` is set once each has been tried.
     virtual void unreachable(const std::string& address, const Error& error, bool all) = 0;
     [[nodiscard]] virtual bool trusts(const Identity& peer) const = 0;
@@ -51,9 +51,9 @@ class Seeker final : private Connection::Owner {
     Instant until;
   };
 
-  void opened(Connection& connection) override;
-  void received(Connection& connection, Frame& frame, const Message& message) override;
-  void closed(Connection& connection, const Error& error) override;
+  void opened(Call& call) override;
+  void received(Call& call, Frame& frame, const Message& message) override;
+  void closed(Call& call, const Error& error) override;
 
   void dial_after(Duration delay);
   void dial();
@@ -78,8 +78,8 @@ class Seeker final : private Connection::Owner {
   size_t failures_ = 0;
   unsigned redirects_ = 0;  // by configured addresses, in this search
   std::deque<Shunned> shunned_;
-  std::vector<ConnectionPtr> dials_;
-  ConnectionPtr greeting_;
+  std::vector<CallPtr> dials_;
+  CallPtr greeting_;
   std::optional<Hello> hello_;  // as sent on greeting_
   Instant greeted_;
   Duration round_trip_{};

@@ -7,7 +7,7 @@
 #include "fleet/freshness.h"
 #include "fleet/holders.h"
 #include "fleet/link_view.h"
-#include "fleet/receiver.h"
+#include "fleet/inflow.h"
 #include "fleet/seeker.h"
 #include "fleet/source.h"
 
@@ -22,7 +22,7 @@ struct UplinkOptions {
   uint64_t max_bytes_per_second = 0;
 };
 
-class Uplink final : private Seeker::Client, private Connection::Owner, private Upstream {
+class Uplink final : private Seeker::Client, private Call::Owner, private Upstream {
  public:
   Uplink(const FleetContext& context, Follower& follower, UplinkOptions options);
 
@@ -34,13 +34,13 @@ class Uplink final : private Seeker::Client, private Connection::Owner, private 
   // The link, in uplink.cpp.
   void prepare_hello(std::move_only_function<void(Hello)> done) override;
   void carry_on() override;
-  void joined(ConnectionPtr connection, const Hello& hello, const Welcome& welcome) override;
+  void joined(CallPtr call, const Hello& hello, const Welcome& welcome) override;
   void vouched(const Voucher& voucher) override;
-  void refused(const Connection& connection, const Refusal& refusal) override;
+  void refused(const Call& call, const Refusal& refusal) override;
   void unreachable(const std::string& address, const Error& error, bool all) override;
   [[nodiscard]] bool trusts(const Identity& peer) const override { return !revocations_.covers(peer); }
-  void received(Connection& connection, Frame& frame, const Message& message) override;
-  void closed(Connection& connection, const Error& error) override;
+  void received(Call& call, Frame& frame, const Message& message) override;
+  void closed(Call& call, const Error& error) override;
   void handle(const Answer& answer);
   void handle(Pulse& pulse);
   void handle(const Refusal& refusal);
@@ -70,11 +70,11 @@ class Uplink final : private Seeker::Client, private Connection::Owner, private 
   const uint64_t run_;
   RevocationFile revocations_;
   Source source_;
-  Receiver receiver_;
+  Inflow inflow_;
   Seeker seeker_;
   Freshness freshness_;
 
-  ConnectionPtr connection_;
+  CallPtr call_;
   Pulse above_;  // the source's last
   bool paused_ = false;
   uint64_t wire_received_ = 0;
@@ -92,6 +92,7 @@ class Uplink final : private Seeker::Client, private Connection::Owner, private 
 
   LinkView view_;
   uint64_t bases_refused_ = 0;
+ Point abandoned_;  // the last base counted for that reason
   mutable std::mutex mutex_;
   LinkView published_;  // guarded by mutex_
 };

@@ -10,8 +10,8 @@ LinkView Uplink::view() const {
 
 FollowerCondition Uplink::publish() {
   view_.current_at = freshness_.current_at();
-  view_.transfer = receiver_.transfer();
-  view_.refusals = bases_refused_ + receiver_.refusals();
+  view_.transfer = inflow_.transfer();
+  view_.refusals = bases_refused_ + inflow_.refusals();
   {
     const std::scoped_lock lock(mutex_);
     published_ = view_;
@@ -28,7 +28,7 @@ void Uplink::sealed() {
 }
 
 void Uplink::take(const Question& question) {
-  if (connection_) connection_->send(question);
+  if (call_) call_->send(question);
 }
 
 void Uplink::take(const Holder& holder) {
@@ -37,7 +37,7 @@ void Uplink::take(const Holder& holder) {
   if (std::exchange(holders_due_, true)) return;
   context_.loop.post([this] {
     holders_due_ = false;
-    if (connection_) connection_->send(Holders{holders_.list()});
+    if (call_) call_->send(Holders{holders_.list()});
   });
 }
 
@@ -63,7 +63,7 @@ Member Uplink::describe(const FollowerCondition& condition) const {
           .capacity = offers ? context_.tuning.max_children : 0,
           .children = source_.load(),
           .bodies = source_.bodies(),
-          .round_trip_ms = connection_ ? to_millis(connection_->round_trip) : 0};
+          .round_trip_ms = call_ ? to_millis(call_->round_trip) : 0};
 }
 
 void Uplink::report(const FollowerCondition& condition) {
@@ -72,11 +72,11 @@ void Uplink::report(const FollowerCondition& condition) {
   const std::tuple summary(condition.state, source_.load(), source_.bodies());
   const bool due = now >= next_report_;
   if (std::exchange(reported_, summary) != summary || due) report.members.push_back(describe(condition));
-  if (!report.members.empty()) connection_->send(report);
+  if (!report.members.empty()) call_->send(report);
   if (!due) return;
 
   next_report_ = now + context_.tuning.report_interval - context_.tuning.tick / 2;
-  connection_->send(Ping{to_millis(now.time_since_epoch())});
+  call_->send(Ping{to_millis(now.time_since_epoch())});
   if (const Question question = own_question(); question.challenge || !question.evidence.empty())
     take(question);
 }
@@ -90,12 +90,12 @@ void Uplink::pulse_down(const std::optional<Heartbeat>& heartbeat) {
   Pulse pulse = above_;
   pulse.heartbeat = heartbeat;
   // A relay without a source has no ancestors, so any node outside its subtree may become its follower.
-  if (!connection_) pulse.path.clear();
+  if (!call_) pulse.path.clear();
   pulse.path.push_back(context_.id);
   pulse.footing = state == NodeState::kInStep ? Footing::kInStep
                   : fed && advancing          ? Footing::kCatchingUp
                                               : Footing::kCutOff;
-  if (connection_) pulse.round_trip_ms += to_millis(connection_->round_trip);
+  if (call_) pulse.round_trip_ms += to_millis(call_->round_trip);
   source_.broadcast(pulse);
 }
 

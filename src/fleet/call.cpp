@@ -1,26 +1,26 @@
-#include "fleet/connection.h"
+#include "fleet/call.h"
 
 namespace tidemark {
 
-ConnectionPtr Connection::dial(const FleetContext& context, std::string address, Approach approach,
+CallPtr Call::dial(const FleetContext& context, std::string address, Approach approach,
                                Owner& owner) {
-  auto connection = std::make_shared<Connection>();
-  connection->owner = &owner;
-  connection->link = context.network.dial(address, context.loop);
-  connection->address = std::move(address);
-  connection->approach = approach;
-  connection->dialled = context.now();
-  const std::weak_ptr<Connection> weak = connection;
-  connection->link->start({
+  auto call = std::make_shared<Call>();
+  call->owner = &owner;
+  call->link = context.network.dial(address, context.loop);
+  call->address = std::move(address);
+  call->approach = approach;
+  call->dialled = context.now();
+  const std::weak_ptr<Call> weak = call;
+  call->link->start({
       .opened =
           [&context, weak] {
-            const ConnectionPtr self = weak.lock();
+            const CallPtr self = weak.lock();
             self->round_trip = (context.now() - self->dialled) / 2;  // one for TCP and one for TLS
             self->owner->opened(*self);
           },
       .received =
           [weak](const Message& message) {
-            const ConnectionPtr self = weak.lock();
+            const CallPtr self = weak.lock();
             try {
               Frame frame = decode_frame(*message);
               self->owner->received(*self, frame, message);
@@ -30,11 +30,11 @@ ConnectionPtr Connection::dial(const FleetContext& context, std::string address,
           },
       .closed =
           [weak](const Error& error) {
-            const ConnectionPtr self = weak.lock();
+            const CallPtr self = weak.lock();
             self->owner->closed(*self, error);
           },
   });
-  return connection;
+  return call;
 }
 
 }  // namespace tidemark

@@ -8,7 +8,7 @@
 
 namespace tidemark {
 
-class Receiver {
+class Inflow {
  public:
   struct Events {
     std::function<void(Ack)> acknowledge;
@@ -17,7 +17,7 @@ class Receiver {
     std::function<void(const Outcome&)> failed;
   };
 
-  Receiver(const FleetContext& context, Follower& follower, Events events);
+  Inflow(const FleetContext& context, Follower& follower, Events events);
 
   // Gives what to ask for, once all that has arrived has been applied. No data may be taken meanwhile.
   void prepare_ask(std::move_only_function<void(Ask)> done);
@@ -59,6 +59,8 @@ class Receiver {
   bool holding_ = false;
   bool fresh_ = false;
   unsigned failures_ = 0;
+ unsigned bad_bodies_ = 0;
+ uint64_t garbled_seen_ = 0;
   Ack counts_;
   Ack acknowledged_;
   Instant last_progress_;

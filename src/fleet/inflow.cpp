@@ -1,17 +1,30 @@
-#include "fleet/receiver.h"
+#include "fleet/inflow.h"
 
 #include "transfer/chunk.h"
 
 namespace tidemark {
 
-Receiver::Receiver(const FleetContext& context, Follower& follower, Events events)
+namespace {
+
+// The second was encoded afresh, and by another source if there is one, so the fault is likely the base's.
+constexpr unsigned kBadBodiesBeforeSnapshot = 2;
+
+void ask_for_snapshot(Ask& ask) {
+  std::optional<Partial> partial = std::move(ask.want->partial);
+  if (partial && !partial->offer.base.none()) partial.reset();
+  ask.want = Want{.partial = std::move(partial)};
+}
+
+}  // namespace
+
+Inflow::Inflow(const FleetContext& context, Follower& follower, Events events)
     : context_(context),
       follower_(follower),
       events_(std::move(events)),
       intake_(context, follower, [this](const Outcome& outcome, uint64_t mark) { finished(outcome, mark); }) {
 }
 
-void Receiver::prepare_ask(std::move_only_function<void(Ask)> done) {
+void Inflow::prepare_ask(std::move_only_function<void(Ask)> done) {
   intake_.when_idle([this, done = std::move(done)]() mutable {
     follower_.want([this, done = std::move(done)](Want want) mutable {
       context_.loop.post([this, done = std::move(done), want = std::move(want)]() mutable {
@@ -22,13 +35,14 @@ void Receiver::prepare_ask(std::move_only_function<void(Ask)> done) {
             health.condition != ReplicaHealth::Condition::kFailed) {
           ask.want = std::move(want);
         }
+        if (ask.want && bad_bodies_ >= kBadBodiesBeforeSnapshot) ask_for_snapshot(ask);
         done(std::move(ask));
       });
     });
   });
 }
 
-void Receiver::expect(const Ask& ask) {
+void Inflow::expect(const Ask& ask) {
   stop_taking();
   intake_.clear();
   expected_ = ask.serial;
@@ -37,7 +51,7 @@ void Receiver::expect(const Ask& ask) {
   last_progress_ = context_.now();
 }
 
-void Receiver::stop_taking() {
+void Inflow::stop_taking() {
   taking_ = false;
   holding_ = false;
   expected_.reset();
@@ -48,17 +62,17 @@ void Receiver::stop_taking() {
   transfer_end_.reset();
 }
 
-void Receiver::take(const Answer& answer) {
+void Inflow::take(const Answer& answer) {
   if (expected_ != answer.serial) return;
   expected_.reset();
   taking_ = true;
 }
 
-void Receiver::take(NewLineage& lineage) {
+void Inflow::take(NewLineage& lineage) {
   if (taking_) lineage_ = std::make_shared<const Lineage>(std::move(lineage.lineage));
 }
 
-void Receiver::take(Step& step, const Message& message) {
+void Inflow::take(Step& step, const Message& message) {
   if (!taking_) return;
   if (!lineage_ || body_ || step.chunks.empty() || step.base.none())
     fail(Code::kCorrupt, "a step is out of place");
@@ -73,7 +87,7 @@ void Receiver::take(Step& step, const Message& message) {
   }
 }
 
-void Receiver::take(BodyStart& start) {
+void Inflow::take(BodyStart& start) {
   if (!taking_) return;
   if (body_) fail(Code::kCorrupt, "a body begins inside another");
   body_ = std::make_shared<const Offer>(std::move(start.offer));
@@ -85,7 +99,7 @@ void Receiver::take(BodyStart& start) {
   transfer_end_.reset();
 }
 
-void Receiver::take(Piece& piece, const Message& message) {
+void Inflow::take(Piece& piece, const Message& message) {
   if (!taking_) return;
   if (!body_ || chunk_.size() + piece.bytes.size() > kMaxChunkBytes)
     fail(Code::kCorrupt, "a piece is out of place");
@@ -105,7 +119,7 @@ void Receiver::take(Piece& piece, const Message& message) {
   intake_.add({std::move(offer), index_++, std::exchange(chunk_, {}), counts_.received});
 }
 
-void Receiver::count(size_t bytes) {
+void Inflow::count(size_t bytes) {
   counts_.received += bytes;
   if (counts_.received - counts_.applied > context_.tuning.window_bytes + 2 * kMaxChunkBytes) {
     fail(Code::kCorrupt, "it sent more than the window allows");
@@ -114,7 +128,7 @@ void Receiver::count(size_t bytes) {
   acknowledge(context_.tuning.piece_bytes);
 }
 
-void Receiver::acknowledge(uint64_t least_bytes) {
+void Inflow::acknowledge(uint64_t least_bytes) {
   const uint64_t owed =
       std::max(counts_.received - acknowledged_.received, counts_.applied - acknowledged_.applied);
   if (!taking_ || owed < least_bytes) return;
@@ -122,11 +136,14 @@ void Receiver::acknowledge(uint64_t least_bytes) {
   events_.acknowledge(counts_);
 }
 
-void Receiver::finished(const Outcome& outcome, uint64_t mark) {
+void Inflow::finished(const Outcome& outcome, uint64_t mark) {
   last_progress_ = context_.now();
   const Verdict verdict = outcome.verdict;
   if (verdict != Verdict::kTaken && verdict != Verdict::kApplied && verdict != Verdict::kDuplicate) {
     fresh_ = fresh_ || verdict == Verdict::kBadBody;
+    // A chunk that cannot even be unpacked says nothing about the base.
+    const bool garbled = std::exchange(garbled_seen_, intake_.garbled()) != intake_.garbled();
+    if (verdict == Verdict::kBadBody && !garbled) ++bad_bodies_;
     ++failures_;
     stop_taking();
     intake_.clear();
@@ -134,7 +151,7 @@ void Receiver::finished(const Outcome& outcome, uint64_t mark) {
   }
   // Whatever was wrong, the body now under way was encoded after it.
   fresh_ = false;
-  if (verdict == Verdict::kApplied) failures_ = 0;
+  if (verdict == Verdict::kApplied) failures_ = bad_bodies_ = 0;
   if (transfer_end_ == mark) transfer_ = {};
   counts_.applied = std::max(counts_.applied, mark);
   acknowledge(std::min(context_.tuning.piece_bytes, context_.tuning.window_bytes / 4));

@@ -6,18 +6,18 @@
 
 namespace tidemark {
 
-struct Connection {
-  // An owner may drop the connection from within any of these.
+struct Call {
+  // An owner may drop the call from within any of these.
   class Owner {
    public:
     virtual ~Owner() = default;
-    virtual void opened(Connection& /*connection*/) {}
+    virtual void opened(Call& /*call*/) {}
     // An Error that this throws ends in closed().
-    virtual void received(Connection& connection, Frame& frame, const Message& message) = 0;
-    virtual void closed(Connection& connection, const Error& error) = 0;
+    virtual void received(Call& call, Frame& frame, const Message& message) = 0;
+    virtual void closed(Call& call, const Error& error) = 0;
   };
 
-  static std::shared_ptr<Connection> dial(const FleetContext& context, std::string address, Approach approach,
+  static std::shared_ptr<Call> dial(const FleetContext& context, std::string address, Approach approach,
                                           Owner& owner);
   void send(const Frame& frame) const { send_unless_stalled(*link, encode_frame(frame)); }
 
@@ -29,6 +29,6 @@ struct Connection {
   Duration round_trip{};  // the least seen, once open
 };
 
-using ConnectionPtr = std::shared_ptr<Connection>;
+using CallPtr = std::shared_ptr<Call>;
 
 }  // namespace tidemark
