@@ -90,6 +90,8 @@ Bytes Page::value_bytes() const { return {image() + sizeof(Layout), image() + la
 
 const Digest& Page::hash() const {
   if (hashing_.load(std::memory_order_acquire) == Hashing::kDone) return hash_;
+  // Most children only have their hash read, and these misses of the processor's cache can overlap.
+  for (size_t i = 0; i < ref_count(); ++i) __builtin_prefetch(ref(i).unsaved());
   for (size_t i = 0; i < ref_count(); ++i) {
     if (const Page* child = ref(i).unsaved()) static_cast<void>(child->hash());
   }

@@ -38,12 +38,13 @@ void remove_all_but_data(Disk& disk, const Path& directory) {
   }
 }
 
-// An unfinished create() leaves a data file that is empty, zeroed or marked. Any other is not ours to
+// An unfinished create() leaves a data file with all, part or none of its mark. Any other is not ours to
 // overwrite.
 void require_ours(File& data, const Path& directory) {
   std::string start(kDataMagic.size(), '\0');
   data.read(0, start);
-  if (start != kDataMagic && start != std::string(start.size(), '\0')) {
+  if (!std::ranges::equal(start, kDataMagic,
+                          [](char found, char mark) { return found == mark || found == 0; })) {
     fail(Code::kInvalid, "{} holds a file named '{}' that is not Tidemark's; choose an empty directory",
          directory.string(), kDataFile);
   }
