@@ -66,6 +66,7 @@ lint-scripts: test-tools
 	@$(PYTHON) -m flake8 $(PYTHON_FILES)
 	$(if $(TYPED_PYTHON_FILES),$(PYTHON) -m mypy $(TYPED_PYTHON_FILES))
 	shellcheck $(SHELL_FILES)
+	tools/check-names
 	@node_modules/.bin/eslint --max-warnings 0 $(JS_FILES)
 
 tidy: test-build

@@ -3,7 +3,7 @@
 
 #include "bench/process.h"
 #include "cli/local.h"
-#include "client/connection.h"
+#include "client/client_socket.h"
 #include "replica/offline.h"
 
 namespace tidemark::cli {
@@ -25,7 +25,7 @@ struct Member {
 
   [[nodiscard]] bool is_listening() const {
     try {
-      const Connection probe(address, {});
+      const ClientSocket probe(address, {});
       return true;
     } catch (const Error&) {
       return false;

@@ -39,7 +39,7 @@ const Reply& Reply::at(size_t index) const {
 }
 
 Client::Client(std::string address, const ClientOptions& options)
-    : connection_(std::move(address), options), timeout_(options.timeout) {
+    : socket_(std::move(address), options), timeout_(options.timeout) {
   if (!options.password.empty()) call({"AUTH", options.password});
 }
 
@@ -63,7 +63,7 @@ std::map<std::string, std::string> Client::info() {
 
 void Client::flush() {
   for (Bytes rest = output_; !rest.empty();) {
-    const size_t written = connection_.write_some(rest);
+    const size_t written = socket_.write_some(rest);
     rest.remove_prefix(written);
     if (written == 0 && !take_in()) wait_or_time_out(true);
   }
@@ -86,7 +86,7 @@ bool Client::wait_for_reply(std::chrono::nanoseconds limit) {
   const auto deadline = std::chrono::steady_clock::now() + limit;
   while (unread().empty() && !take_in()) {
     const auto left = deadline - std::chrono::steady_clock::now();
-    if (left.count() <= 0 || !connection_.wait(false, left)) return false;
+    if (left.count() <= 0 || !socket_.wait(false, left)) return false;
   }
   return true;
 }
@@ -98,14 +98,14 @@ bool Client::take_in() {
     input_end_ -= std::exchange(input_begin_, 0);
     input_.resize(std::max(input_.size(), 2 * (input_end_ + kLeastReadBytes)));
   }
-  const size_t count = connection_.read_some(std::span(input_).subspan(input_end_));
+  const size_t count = socket_.read_some(std::span(input_).subspan(input_end_));
   input_end_ += count;
   return count > 0;
 }
 
 void Client::wait_or_time_out(bool to_write) {
-  if (!connection_.wait(to_write, timeout_)) {
-    fail(Code::kTimeout, "{} has not answered for {} ms", connection_.address(), timeout_.count());
+  if (!socket_.wait(to_write, timeout_)) {
+    fail(Code::kTimeout, "{} has not answered for {} ms", socket_.address(), timeout_.count());
   }
 }
 
@@ -117,7 +117,7 @@ void Client::parse_next() {
       size = parser_.parse(unread(), parsed_);
     } catch (const Error&) {
       fail(Code::kCorrupt, "{} does not speak the client protocol: give a node's --listen address",
-           connection_.address());
+           socket_.address());
     }
     input_begin_ += size;
     if (size > 0) return;

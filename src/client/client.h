@@ -7,7 +7,7 @@
 #include <span>
 #include <vector>
 
-#include "client/connection.h"
+#include "client/client_socket.h"
 #include "resp/reply_parser.h"
 #include "resp/writer.h"
 
@@ -61,7 +61,7 @@ class Client {
   void wait_or_time_out(bool to_write);
   void parse_next();
 
-  Connection connection_;
+  ClientSocket socket_;
   std::chrono::milliseconds timeout_;
   std::string output_;
   std::vector<char> input_;

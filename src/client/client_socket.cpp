@@ -1,4 +1,4 @@
-#include "client/connection.h"
+#include "client/client_socket.h"
 
 #include <openssl/bio.h>
 #include <openssl/err.h>
@@ -27,9 +27,9 @@ std::string failure_reason() {
 
 }  // namespace
 
-void Connection::FreeChain::operator()(BIO* chain) const { BIO_free_all(chain); }
+void ClientSocket::FreeChain::operator()(BIO* chain) const { BIO_free_all(chain); }
 
-Connection::Connection(std::string address, const ClientOptions& options)
+ClientSocket::ClientSocket(std::string address, const ClientOptions& options)
     : address_(std::move(address)), chain_(BIO_new(BIO_s_connect())) {
   // OpenSSL writes to sockets without MSG_NOSIGNAL.
   std::ignore = std::signal(SIGPIPE, SIG_IGN);
@@ -41,7 +41,7 @@ Connection::Connection(std::string address, const ClientOptions& options)
   if (options.tls || !options.tls_ca_file.empty()) start_tls(options);
 }
 
-void Connection::start_tls(const ClientOptions& options) {
+void ClientSocket::start_tls(const ClientOptions& options) {
   const std::unique_ptr<SSL_CTX, decltype(&SSL_CTX_free)> context(SSL_CTX_new(TLS_client_method()),
                                                                   SSL_CTX_free);
   SSL_CTX_set_min_proto_version(context.get(), TLS1_2_VERSION);
@@ -62,7 +62,7 @@ void Connection::start_tls(const ClientOptions& options) {
   finish_connecting(options.timeout);
 }
 
-void Connection::finish_connecting(std::chrono::milliseconds timeout) {
+void ClientSocket::finish_connecting(std::chrono::milliseconds timeout) {
   while (BIO_do_handshake(chain_.get()) <= 0) {
     if (!BIO_should_retry(chain_.get()))
       fail(Code::kIo, "cannot connect to {}: {}", address_, failure_reason());
@@ -73,25 +73,25 @@ void Connection::finish_connecting(std::chrono::milliseconds timeout) {
   ERR_clear_error();
 }
 
-size_t Connection::moved_or_zero(int result, size_t moved) {
+size_t ClientSocket::moved_or_zero(int result, size_t moved) {
   if (result == 1) return moved;
   if (BIO_should_retry(chain_.get())) return 0;
   fail(Code::kIo, "lost the connection to {}: {}", address_, failure_reason());
 }
 
-size_t Connection::write_some(Bytes bytes) {
+size_t ClientSocket::write_some(Bytes bytes) {
   size_t moved = 0;
   const int result = BIO_write_ex(chain_.get(), bytes.data(), bytes.size(), &moved);
   return moved_or_zero(result, moved);
 }
 
-size_t Connection::read_some(std::span<char> into) {
+size_t ClientSocket::read_some(std::span<char> into) {
   size_t moved = 0;
   const int result = BIO_read_ex(chain_.get(), into.data(), into.size(), &moved);
   return moved_or_zero(result, moved);
 }
 
-bool Connection::wait(bool to_write, std::chrono::nanoseconds limit) {
+bool ClientSocket::wait(bool to_write, std::chrono::nanoseconds limit) {
   pollfd socket{.fd = static_cast<int>(BIO_get_fd(chain_.get(), nullptr)),
                 .events = static_cast<short>(to_write ? POLLIN | POLLOUT : POLLIN)};
   const auto seconds = std::chrono::floor<std::chrono::seconds>(limit);

@@ -20,10 +20,10 @@ struct ClientOptions {
   std::chrono::milliseconds timeout = std::chrono::seconds(60);
 };
 
-class Connection {
+class ClientSocket {
  public:
   // `address` is host:port. With TLS, the certificate must name the host.
-  Connection(std::string address, const ClientOptions& options);
+  ClientSocket(std::string address, const ClientOptions& options);
 
   // These two never wait. They return the bytes moved, or 0 if wait() must come first.
   size_t write_some(Bytes bytes);
