@@ -6,7 +6,7 @@
 #include <span>
 #include <vector>
 
-#include "base/bytes.h"
+#include "base/printable.h"
 
 namespace tidemark::server {
 
@@ -17,12 +17,8 @@ inline bool is_word(Bytes word, Bytes upper) {
   return std::ranges::equal(word, upper, {}, [](char c) { return c >= 'a' && c <= 'z' ? c - 'a' + 'A' : c; });
 }
 
-// The start of a client's word, safe to put in an error.
-inline std::string shown(Bytes word) {
-  std::string text(word.substr(0, 32));
-  std::ranges::replace_if(text, [](char c) { return c < ' ' || c > '~'; }, '?');
-  return text;
-}
+// The start of a client's word, for an error.
+inline std::string shown(Bytes word) { return printable(word.substr(0, 32)); }
 
 // A copy, for a request that outlives the connection's input.
 class OwnedArguments {

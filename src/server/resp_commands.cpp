@@ -29,7 +29,7 @@ const RespConnection::Command& RespConnection::find_command(Arguments request) c
       {"MSET", "key value [key value ...]", 2, kAny, kOwner, kWrite, &Self::write},
       {"DEL", "key [key ...]", 1, kAny, kOwner, kWrite, &Self::write},
       {"VERSION", "", 0, 0, kReader, kRead, &Self::read},
-      {"AT", "version READ|RANGE ...", 3, kAny, kReader, kRead, &Self::read},
+      {"AT", "version READ|RANGE|PIN ...", 2, kAny, kReader, kRead, &Self::read},
       {"WAITVERSION", "version timeout_ms", 2, 2, kReader, kOther, &Self::wait_version},
       {"PIN", "[ttl_ms]", 0, 1, kReader, kOther, &Self::pin},
       {"MULTI", "", 0, 0, kReader, kSession, &Self::multi},
@@ -68,7 +68,7 @@ const RespConnection::Command& RespConnection::find_command(Arguments request) c
   }
   if (!known) {
     fail(Code::kInvalid,
-         "unknown command '{}'; Tidemark's are COMMIT, READ, RANGE, VERSION, WAITVERSION, PIN, AT and INFO",
+         "unknown command {}; Tidemark's are COMMIT, READ, RANGE, VERSION, WAITVERSION, PIN, AT and INFO",
          shown(request[0]));
   }
   if (rights_ < command->needs) {
@@ -158,7 +158,7 @@ void RespConnection::client(Arguments request) {
     resp::put_nil(out(), protocol_);
   } else if (is_word(request[1], "TRACKING") || is_word(request[1], "REPLY")) {
     // Agreeing would leave the client with a stale cache, or with replies that it does not expect.
-    fail(Code::kInvalid, "CLIENT {} is not supported; turn it off in the client", shown(request[1]));
+    fail(Code::kInvalid, "CLIENT {} is not supported; turn it off in the client", request[1]);
   } else {
     resp::put_status(out(), "OK");
   }

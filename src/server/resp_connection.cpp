@@ -131,8 +131,7 @@ void RespConnection::read(Arguments request) {
 }
 
 void RespConnection::pin(Arguments request) {
-  const auto ttl = request.size() > 1 ? require_milliseconds(request[1], "ttl_ms", 1) : kDefaultPin;
-  put_label(out(), context().node.pin(ttl)->label());
+  put_label(out(), context().node.pin(pin_ttl(request))->label());
 }
 
 void RespConnection::wait_version(Arguments request) {

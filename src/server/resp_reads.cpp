@@ -35,7 +35,7 @@ RangeQuery parse_range(Arguments words) {
     } else if (is_word(words[i], "LIMIT") && i + 1 < words.size()) {
       query.limit = require_number(words[++i], "LIMIT");
     } else {
-      fail(Code::kInvalid, "syntax error at '{}'; {}", shown(words[i]), kUsage);
+      fail(Code::kInvalid, "syntax error at {}; {}", shown(words[i]), kUsage);
     }
   }
   return query;
@@ -60,10 +60,17 @@ void answer_range(const Snapshot& snapshot, const RangeQuery& query, Reader& rea
 
 SnapshotPtr pinned_for(Node& node, Arguments request) {
   if (!is_word(request[0], "AT")) return nullptr;
+  const Version version = require_number(request[1], "the version");
+  if (is_word(request[2], "PIN") && request.size() <= 4)
+    return node.renew_pin(version, pin_ttl(request.subspan(2)));
   if (!is_word(request[2], "READ") && !is_word(request[2], "RANGE")) {
-    fail(Code::kInvalid, "write AT version READ ... or AT version RANGE ...");
+    fail(Code::kInvalid, "write AT version READ ..., AT version RANGE ... or AT version PIN [ttl_ms]");
   }
-  return node.pinned(require_number(request[1], "the version"));
+  return node.pinned(version);
+}
+
+Duration pin_ttl(Arguments request) {
+  return request.size() > 1 ? require_milliseconds(request[1], "ttl_ms", 1) : kDefaultPin;
 }
 
 void answer_read(const Snapshot& snapshot, Arguments request, Reader& reader, resp::Protocol protocol,

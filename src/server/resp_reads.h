@@ -8,8 +8,12 @@
 
 namespace tidemark::server {
 
-// The version that an AT request names, or null for any other request. Throws kExpired.
+// The version that an AT request names, or null for any other request. AT ... PIN also renews it.
+// Throws kExpired.
 SnapshotPtr pinned_for(Node& node, Arguments request);
+
+// Of a PIN request.
+Duration pin_ttl(Arguments request);
 
 // Appends the reply. If it throws, part of a reply may have been appended.
 void answer_read(const Snapshot& snapshot, Arguments request, Reader& reader, resp::Protocol protocol,

@@ -24,7 +24,7 @@ WriteReply add_operations(Commit& commit, Arguments words) {
   WriteReply reply{WriteReply::Kind::kVersion};
   while (!words.empty()) {
     const OperationSyntax* syntax = find_operation(words[0]);
-    if (syntax == nullptr) fail(Code::kInvalid, "unknown operation '{}'; {}", shown(words[0]), kUsage);
+    if (syntax == nullptr) fail(Code::kInvalid, "unknown operation {}; {}", shown(words[0]), kUsage);
     if (words.size() <= syntax->operands())
       fail(Code::kInvalid, "{} lacks an argument; {}", syntax->word, kUsage);
     commit.add({syntax->kind, words[1], syntax->operands() == 2 ? words[2] : Bytes()});

@@ -103,19 +103,22 @@ function draw() {
   if (!status) return;
   const tree = relayTree(status);
   const words = search.value.toLowerCase().split(/\s+/);
-  const rows = (findBranch(tree, chosen.branch)?.below ?? status.fleet).filter((row) => {
-    const text = [row.name, row.source, row.token, row.relay, row.state, stateName(row.state)]
-      .join("\n")
-      .toLowerCase();
-    return inState(row, chosen.state) && words.every((word) => text.includes(word));
-  });
+  const matching = new Set(
+    status.fleet.filter((row) => {
+      const text = [row.name, row.source, row.token, row.relay, row.state, stateName(row.state)]
+        .join("\n")
+        .toLowerCase();
+      return inState(row, chosen.state) && words.every((word) => text.includes(word));
+    }),
+  );
+  const rows = (findBranch(tree, chosen.branch)?.below ?? status.fleet).filter((row) => matching.has(row));
   chosen.page = Math.max(0, Math.min(chosen.page, Math.ceil(rows.length / PAGE_ROWS) - 1));
   const nothing = status.fleet.length > 0 ? "No follower matches." : "This node feeds no follower.";
 
   drawNode(status);
   drawStates(status.fleet);
   drawChart(status.fleet);
-  show("tree", treeView(tree, new Set(rows), chosen.branch));
+  show("tree", treeView(tree, matching, chosen.branch));
   show("paging", pagingView(rows.length, chosen.page));
   show(
     "table",

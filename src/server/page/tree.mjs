@@ -33,5 +33,9 @@ export function treeView(branches, shown, chosen) {
       branch.branches.length > 0 && treeView(branch.branches, shown, chosen),
     );
   }
-  return element("ul", {}, branches.map(item));
+  // A search leaves only the paths to what it found.
+  const matching = branches.filter(
+    ({ id, below }) => id === "root" || id === chosen || below.some((row) => shown.has(row)),
+  );
+  return element("ul", {}, matching.map(item));
 }
