@@ -1,0 +1,9 @@
+# An object library, so that its signatures are linked in place of the real ones.
+file(GLOB sources CONFIGURE_DEPENDS model/*.cpp store/*.cpp cluster/*.cpp)
+add_library(tidemark_sim OBJECT ${sources})
+target_link_libraries(tidemark_sim PUBLIC tidemark_node tidemark_sim_network)
+
+add_executable(simulate runner/main.cpp)
+target_link_libraries(simulate PRIVATE tidemark_sim)
+
+tidemark_test(sim tidemark_sim)

@@ -1,0 +1,68 @@
+// Checks what clients are told against the promises. Every call throws Violation if one is broken.
+#pragma once
+
+#include <set>
+
+#include "sim/model/history.h"
+
+namespace tidemark::sim {
+
+class Auditor {
+ public:
+  explicit Auditor(const History& history) : history_(history) {}
+
+  // A node answers reads at this label. `state` is what its content was found to be, if it could be read.
+  void shown(const std::string& node, const Label& label, std::optional<StateId> state);
+  // Some read, perhaps at an old version, found this content.
+  void found(Version version, StateId state);
+  void found_root(Version version, const Digest& root);
+  void acknowledged(Version version, StateId state);
+  // The commit failed with an error that says nothing of it happened.
+  void refused(StateId state);
+  // The primary answers reads at this version. `first` says that it has only just started.
+  void primary_serves(Version version, bool first) const;
+
+  // What operators did.
+
+  // A restore or promotion made `version` out of the content of `from`.
+  void history_jumped(Version from, Version version);
+  // The primary's whole machine went back to this version, so later numbers will be used again.
+  void history_rolled_back(Version version);
+  void node_restored(const std::string& node) { nodes_[node].may_restore = true; }
+  // The node cannot know what it showed before, and must next show at least this version.
+  void forget(const std::string& node, Version at_least) { nodes_[node] = {.at_least = at_least}; }
+
+  [[nodiscard]] Version newest_acknowledged() const { return acknowledged_; }
+  [[nodiscard]] bool has_jumped() const { return branches_.size() > 1; }
+  // Of the newest history: whether it is past this commit.
+  [[nodiscard]] bool keeps(StateId state) const {
+    return history_.leads_to(state, branches_.rbegin()->second.state);
+  }
+
+ private:
+  // The versions from one jump up to the next, and the newest of them that anyone has seen.
+  struct Branch {
+    Version version = 0;
+    StateId state = 0;
+    std::optional<Version> made_from;  // until its content is first seen
+  };
+  struct Reader {
+    std::optional<Label> last;
+    std::optional<StateId> state;
+    std::set<uint64_t> restore_ids;
+    bool may_restore = false;
+    Version at_least = 0;
+  };
+
+  void check_restore(const std::string& node, Reader& reader, const Label& label) const;
+
+  const History& history_;
+  std::map<Version, Branch> branches_{{0, {}}};
+  std::map<Version, StateId> states_;
+  std::map<Version, Digest> roots_;
+  std::set<StateId> refused_;
+  std::map<std::string, Reader> nodes_;
+  Version acknowledged_ = 0;
+};
+
+}  // namespace tidemark::sim

@@ -1,0 +1,212 @@
+#include "sim/cluster/cluster.h"
+
+#include <spdlog/spdlog.h>
+
+#include "replica/offline.h"
+
+namespace tidemark::sim {
+
+using namespace std::chrono_literals;
+
+Cluster::Cluster(uint64_t seed, Settings chosen)
+    : settings(std::move(chosen)),
+      random(seed),
+      scheduler(clock, random.bits()),
+      network(scheduler, random.bits()),
+      history(random.bits(), settings.geometry, settings.keys) {
+  scheduler.set_timing(settings.timing);
+  for (size_t index = 0; index <= settings.followers; ++index) {
+    Machine& machine = machines.emplace_back(fmt::format("m{}", index), settings, scheduler, network,
+                                             random.bits(), [this](Machine& ran) { ran_ = &ran; });
+    if (index <= settings.relays) machine.options.fleet_listen = machine.address();
+    machine.options.primaries = {machines.front().address()};
+  }
+  set_primary(machines.front());
+  primary().is_primary = true;
+  primary().disk.copy_tree(*Founding::of(settings.geometry).disk, "/", "/");
+  for (Machine& machine : machines) start(machine);
+  writer.resume();
+  if (settings.readers_keep_versions) read_at_random();
+}
+
+void Cluster::run_for(Duration duration) {
+  run_until([] { return false; }, duration);
+}
+
+bool Cluster::run_until(const std::function<bool()>& done, Duration limit) {
+  return scheduler.run_until(
+      [&] {
+        after_step();
+        return done();
+      },
+      limit);
+}
+
+void Cluster::after_step() {
+  if (ran_ == nullptr) return;
+  Machine& machine = *std::exchange(ran_, nullptr);
+  if (!machine.disk.halted()) return observe(machine);
+  note("crashes inside a disk operation", machine.name);
+  restart(machine, random.chance(0.7) ? Stop::kPowerLoss : Stop::kKill,
+          std::chrono::milliseconds(random.skewed(1, 2000)));
+}
+
+void Cluster::observe(Machine& machine) {
+  const SnapshotPtr snapshot = view(machine);
+  if (!snapshot || !machine.audited) return;
+  const Label& label = snapshot->label();
+  const Seen now{machine.life(), label.version, label.restore_id};
+  const Seen before = std::exchange(seen_[&machine], now);
+  if (before == now) return;
+  std::optional<StateId> state;
+  excusing(machine, [&] { state = history.identify(*snapshot); });
+  if (spdlog::should_log(spdlog::level::debug)) {
+    note("shown", fmt::format("{} version {} restore {} commit {}", machine.name, label.version,
+                              label.restore_id, state.value_or(0)));
+  }
+  auditor.shown(machine.name, label, state);
+  if (&machine == primary_) auditor.primary_serves(label.version, before.life != now.life);
+  machine.witness_is_exact = !machine.failing && !machine.full;
+  if (before.life != now.life || random.chance(0.3))
+    audit(machine, *snapshot, before.life != now.life || random.chance(0.1));
+}
+
+bool Cluster::audit(Machine& machine, const Snapshot& snapshot, bool whole) {
+  ++tally["reads checked"];
+  return excusing(machine, [&] {
+    const StateId state = history.identify(snapshot);
+    auditor.found(snapshot.version(), state);
+    whole ? history.check_all(snapshot, state) : history.check_some(snapshot, state);
+    if (whole) auditor.found_root(snapshot.version(), snapshot.root_hash());
+  });
+}
+
+// Readers that keep old versions while the node moves on.
+void Cluster::read_at_random() {
+  scheduler.after(random.between(0ms, 400ms), [this] { read_at_random(); });
+  Machine& machine = random.pick(machines);
+  const SnapshotPtr now = view(machine);
+  if (!now || !machine.audited) return;
+  std::vector<SnapshotPtr>& kept = machine.snapshots;
+  if (kept.size() < 2 && random.chance(0.5)) return kept.push_back(now);
+  if (kept.empty()) return;
+  std::swap(random.pick(kept), kept.back());
+  audit(machine, *kept.back(), true);
+  if (random.chance(0.7)) kept.pop_back();
+}
+
+SnapshotPtr Cluster::view(Machine& machine) {
+  if (machine.node() == nullptr || machine.disk.halted()) return nullptr;
+  try {
+    return machine.node()->view();
+  } catch (const Error& error) {
+    expect(error.code() == (machine.is_primary ? Code::kFenced : Code::kLoading) ||
+               error.code() == Code::kLoading,
+           "{} answers {}", machine.name, error.what());
+    return nullptr;
+  }
+}
+
+Version Cluster::version(Machine& machine) {
+  const SnapshotPtr snapshot = view(machine);
+  return snapshot ? snapshot->version() : 0;
+}
+
+bool Cluster::excusing(const Machine& machine, const std::function<void()>& action) {
+  try {
+    action();
+    return true;
+  } catch (const Error& error) {
+    const Code code = error.code();
+    expect((code == Code::kIo && (machine.failing || machine.disk.halted())) ||
+               (code == Code::kNoSpace && machine.full) ||
+               (code == Code::kCorrupt && (machine.damaged || machine.disk.halted())),
+           "{} failed with no cause: {} {}", machine.name, code_name(code), error.what());
+    note(fmt::format("errors: {}", code_name(code)), error.what());
+    return false;
+  }
+}
+
+void Cluster::start(Machine& machine) {
+  machine.held = false;
+  if (machine.node() != nullptr) return;
+  note("starts", machine.name);
+  if (excusing(machine, [&] { machine.start(); }) && !machine.disk.halted()) return observe(machine);
+  note("starts that failed", machine.name);
+  restart(machine, random.chance(0.5) ? Stop::kPowerLoss : Stop::kKill, random.between(0ms, 1s));
+}
+
+void Cluster::stop(Machine& machine, Stop how) {
+  constexpr std::array kEvents{"clean stops", "kills", "power losses"};
+  note(kEvents[static_cast<size_t>(how)], machine.name);
+  if (machine.node() != nullptr) {
+    const NodeStatus status = machine.status();
+    tally["deltas applied"] += status.deltas_applied;
+    tally["snapshots applied"] += status.snapshots_applied;
+    tally["repairs applied"] += status.repairs_applied;
+    tally["transfers refused"] += status.transfers_refused;
+    tally["bodies encoded"] += status.bodies_encoded;
+    tally["checkpoints"] += status.store.checkpoints;
+    tally["followers stopped below a relay"] += status.depth > 1 ? 1 : 0;
+  }
+  machine.stop(how);
+  machine.held = true;
+}
+
+void Cluster::restart(Machine& machine, Stop how, Duration downtime) {
+  stop(machine, how);
+  machine.held = false;
+  scheduler.after(downtime, [this, &machine, life = machine.life()] {
+    if (machine.life() == life) start(machine);
+  });
+}
+
+bool Cluster::converge(Duration limit) {
+  writer.pause();
+  const auto in_step = [&](Machine& machine) {
+    if (machine.held) return true;
+    const SnapshotPtr snapshot = view(machine);
+    return snapshot && snapshot->version() == version(primary()) && audit(machine, *snapshot, true);
+  };
+  for (const Instant end = clock.now() + limit; clock.now() < end;) {
+    run_for(100ms);
+    if (writer.idle() &&
+        std::ranges::all_of(
+            machines, [&](Machine& each) { return each.held || version(each) == version(primary()); }) &&
+        std::ranges::all_of(machines, in_step)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+std::vector<std::string> Cluster::verify(Machine& machine, Stop how) {
+  stop(machine, how);
+  try {
+    return verify_directory(machine.environment(), machine.replica_options()).problems;
+  } catch (const Error& error) {
+    return {error.what()};
+  }
+}
+
+std::string Cluster::describe() {
+  std::string text;
+  for (Machine& machine : machines) {
+    if (machine.node() == nullptr) {
+      text += fmt::format(" [{} down]", machine.name);
+      continue;
+    }
+    const NodeStatus status = machine.status();
+    text += fmt::format(" [{} {} at {} from {} damage {} {}]", machine.name, state_name(status.state),
+                        status.version, status.source, status.damaged_ranges, status.state_reason);
+  }
+  return text;
+}
+
+void Cluster::note(const std::string& event, std::string_view subject) {
+  ++tally[event];
+  spdlog::debug("{:.4f} {}: {}", std::chrono::duration<double>(clock.now() - SimClock().now()).count(), event,
+                subject);
+}
+
+}  // namespace tidemark::sim

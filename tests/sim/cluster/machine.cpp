@@ -1,0 +1,86 @@
+#include "sim/cluster/machine.h"
+
+#include "replica/offline.h"
+
+namespace tidemark::sim {
+
+const Founding& Founding::of(Geometry geometry) {
+  static std::map<uint32_t, Founding> made;
+  if (!made.contains(geometry.page_size)) {
+    auto disk = std::make_unique<SimDisk>();
+    SimClock clock;
+    SeededRandom random(0);
+    init_database({*disk, clock, random}, {kDataDirectory, kStateDirectory}, geometry);
+    const PrimaryKey key = read_primary_key(*disk, kDataDirectory / kKeyFile);
+    made.emplace(geometry.page_size,
+                 Founding{std::move(disk), key, key.own_token(), key.issue("fleet", random)});
+  }
+  return made.at(geometry.page_size);
+}
+
+Machine::Machine(std::string name, const Settings& settings, SimScheduler& scheduler, SimNetwork& network,
+                 uint64_t seed, std::function<void(Machine&)> ran)
+    : name(std::move(name)),
+      disk(~seed),
+      settings_(settings),
+      scheduler_(scheduler),
+      network_(network),
+      random_(seed),
+      ran_(std::move(ran)) {}
+
+Machine::~Machine() {
+  if (node_) stop(Stop::kKill);
+}
+
+void Machine::boot() {
+  TIDEMARK_CHECK(!node_);
+  ++life_;
+  const Founding& founding = Founding::of(settings_.geometry);
+  process_.emplace(scheduler_, [this] { ran_(*this); });
+  attachment_ = network_.attach(name, is_primary ? founding.primary_token : founding.follower_token);
+  options.directory = kDataDirectory;
+  options.state_directory = kStateDirectory;
+  options.name = name;
+  options.store = settings_.store;
+  options.replica = settings_.replica;
+  options.fleet = settings_.fleet;
+  options.token = founding.follower_token.text();
+}
+
+void Machine::start() {
+  boot();
+  node_ = is_primary
+              ? open_primary(environment(), *process_, *attachment_, {options, settings_.sync_followers})
+              : open_follower(environment(), *process_, *attachment_, options);
+}
+
+void Machine::start_catching_up(std::vector<std::string> peers, Done<Version> done) {
+  boot();
+  node_ = catch_up_from_peers(environment(), *process_, *attachment_, options, std::move(peers),
+                              std::chrono::seconds(20), std::move(done));
+}
+
+void Machine::stop(Stop how) {
+  ++life_;
+  earlier_snapshots_ = snapshots_applied();
+  if (how != Stop::kClean) disk.halt();
+  if (how == Stop::kKill) network_.cut(name);
+  if (how == Stop::kPowerLoss) network_.power_off(name);
+  snapshots.clear();
+  download.reset();
+  upload.reset();
+  node_.reset();
+  if (process_) process_->kill();
+  witness_is_exact &= how != Stop::kPowerLoss && !failing && !full;
+  how == Stop::kPowerLoss ? disk.crash() : disk.restart();
+  disk.set_fault_hook({});
+  failing = false;
+}
+
+void Machine::flush(const Path& directory) {
+  if (!disk.exists(directory)) return;
+  for (const Path& file : disk.files(directory)) disk.open(file, Open::kRead)->sync();
+  disk.sync_directory(directory);
+}
+
+}  // namespace tidemark::sim

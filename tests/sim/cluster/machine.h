@@ -1,0 +1,99 @@
+// A simulated computer with one production node on it.
+#pragma once
+
+#include "node/open.h"
+#include "node/status.h"
+#include "sim/cluster/settings.h"
+#include "simnet/sim_network.h"
+#include "support/sim_disk.h"
+
+namespace tidemark::sim {
+
+inline const Path kDataDirectory = "/data";
+inline const Path kStateDirectory = "/state";
+
+// The database that every run begins with. Making keys and tokens is slow, so it is made once for each page
+// size.
+struct Founding {
+  static const Founding& of(Geometry geometry);
+
+  std::unique_ptr<SimDisk> disk;
+  PrimaryKey key;
+  Token primary_token;
+  Token follower_token;
+};
+
+enum class Stop : uint8_t { kClean, kKill, kPowerLoss };
+
+class Machine final : private Clock {
+ public:
+  // `ran` is called after each of the node's tasks.
+  Machine(std::string name, const Settings& settings, SimScheduler& scheduler, SimNetwork& network,
+          uint64_t seed, std::function<void(Machine&)> ran);
+  ~Machine() override;
+
+  // Throws what opening the node throws.
+  void start();
+  // Runs the node only to catch up for a promotion.
+  void start_catching_up(std::vector<std::string> peers, Done<Version> done);
+  void stop(Stop how);
+  void pause_for(Duration duration) { process_->pause_for(duration); }
+
+  // Null while it is stopped.
+  [[nodiscard]] Node* node() const { return node_.get(); }
+  [[nodiscard]] NodeStatus status() const { return node_->status(false); }
+  // Counts its starts and stops, so that a late callback can tell that its process is gone.
+  [[nodiscard]] uint64_t life() const { return life_; }
+  // By all of its processes so far.
+  [[nodiscard]] uint64_t snapshots_applied() const {
+    return earlier_snapshots_ + (node_ ? status().snapshots_applied : 0);
+  }
+  [[nodiscard]] std::string address() const { return name + ":7401"; }
+  Environment environment() { return {disk, *this, random_}; }
+  [[nodiscard]] ReplicaOptions replica_options() const {
+    return {kDataDirectory, kStateDirectory, settings_.store, settings_.replica};
+  }
+  // As when the kernel has had time to write everything out.
+  void flush(const Path& directory);
+
+  const std::string name;
+  SimDisk disk;
+  bool is_primary = false;
+  FollowerNodeOptions options;  // the directories, sizes and intervals come from the settings
+  Duration clock_error{};
+
+  // The faults that it is under, which excuse some errors.
+  bool failing = false;  // until it next stops
+  bool full = false;
+  bool damaged = false;
+  // Whether its witness has seen all that it has shown. A power loss can make it trail.
+  bool witness_is_exact = true;
+  // Whether it is being kept from starting by itself.
+  bool held = false;
+  bool audited = true;
+
+  // Released when it stops, as a client's would be.
+  std::vector<SnapshotPtr> snapshots;
+  std::unique_ptr<Download> download;
+  std::unique_ptr<Upload> upload;
+
+ private:
+  Instant now() override { return scheduler_.clock().now(); }
+  uint64_t unix_micros() override {
+    return scheduler_.clock().unix_micros() + clock_error / std::chrono::microseconds(1);
+  }
+  void boot();
+
+  const Settings& settings_;
+  SimScheduler& scheduler_;
+  SimNetwork& network_;
+  SeededRandom random_;
+  std::function<void(Machine&)> ran_;
+  uint64_t life_ = 0;
+  uint64_t earlier_snapshots_ = 0;
+  std::optional<SimProcess> process_;
+  std::unique_ptr<Network> attachment_;
+  std::unique_ptr<Node> node_;
+};
+
+}  // namespace tidemark::sim

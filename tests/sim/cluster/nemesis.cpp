@@ -1,0 +1,134 @@
+#include "sim/cluster/nemesis.h"
+
+#include "sim/cluster/operator.h"
+#include "sim/seeds.h"
+
+namespace tidemark::sim {
+
+using namespace std::chrono_literals;
+
+// Each run leaves out most kinds of fault, so that rare ones are not always masked by common ones.
+Nemesis::Plan Nemesis::draw_plan(uint64_t seed) {
+  SeededRandom random(~seed);
+  Plan plan{Settings::draw(random), {&Nemesis::stop}};
+  const double share = random.pick(std::array{0.1, 0.25, 0.5});
+  const auto add_some = [&](std::initializer_list<Fault> faults) {
+    for (const Fault fault : faults) {
+      if (random.chance(share)) plan.faults.push_back(fault);
+    }
+  };
+  add_some({&Nemesis::fill_disk, &Nemesis::damage_pages, &Nemesis::damage_any_file});
+  plan.settings.guarded_commits = plan.faults.size() > 1 || random.chance(0.2);
+  add_some({&Nemesis::crash_in_a_write, &Nemesis::crash_in_a_write, &Nemesis::crash_everything,
+            &Nemesis::pause, &Nemesis::jump_clock, &Nemesis::cut, &Nemesis::partition, &Nemesis::slow_link,
+            &Nemesis::garble, &Nemesis::fail_a_write, &Nemesis::load, &Nemesis::pin, &Nemesis::reconfigure,
+            &Nemesis::carry_a_delta, &Nemesis::use_an_old_disk, &Nemesis::use_an_old_disk, &Nemesis::wipe,
+            &Nemesis::restore_a_backup, &Nemesis::replace_primary});
+  return plan;
+}
+
+Nemesis::Nemesis(uint64_t seed) : Nemesis(seed, draw_plan(seed)) {}
+
+Nemesis::Nemesis(uint64_t seed, Plan plan)
+    : faults_(std::move(plan.faults)), cluster_(seed, std::move(plan.settings)) {}
+
+Tally Nemesis::run() {
+  if (random_.chance(0.8)) cluster_.writer.load(0.8);
+  const auto backup = take_backup(cluster_, cluster_.primary());
+  if (backup) backups_.push_back(*backup);
+  const Duration longest_gap = std::chrono::milliseconds(random_.between(100, 1500));
+  for (size_t left = random_.between(3, 16); left > 0; --left) {
+    cluster_.run_for(random_.between({}, longest_gap));
+    (this->*random_.pick(faults_))(random_.pick(cluster_.machines));
+  }
+  cluster_.run_for(random_.between({}, longest_gap));
+  settle();
+  for (Machine& machine : cluster_.machines) {
+    const uint64_t taken = machine.snapshots_applied();
+    expect(
+        snapshots_excused_ || cluster_.auditor.has_jumped() || taken <= records_[&machine].snapshots_excused,
+        "{} took {} snapshots, though its base was an ancestor", machine.name, taken);
+    if (!machine.is_primary) verify(machine);
+  }
+  verify(cluster_.primary());
+  cluster_.tally["simulated seconds"] = (cluster_.clock.now() - SimClock().now()) / 1s;
+  return std::move(cluster_.tally);
+}
+
+void Nemesis::take_down(Machine& machine) {
+  cluster_.stop(machine, draw_stop());
+  machine.disk.set_capacity(UINT64_MAX);
+  machine.full = false;
+}
+
+void Nemesis::bring_back(Machine& machine) { cluster_.restart(machine, Stop::kKill, draw_span() / 4); }
+
+void Nemesis::calm() {
+  cluster_.note("calm");
+  cluster_.network.heal();
+  for (Machine& machine : cluster_.machines) {
+    cluster_.network.set_conditions(machine.name, {});
+    machine.disk.set_capacity(UINT64_MAX);
+    machine.disk.set_fault_hook({});
+    if (machine.failing || !machine.options.source.empty() || machine.options.max_bytes_per_second != 0) {
+      machine.options.source.clear();
+      machine.options.max_bytes_per_second = 0;
+      cluster_.stop(machine, Stop::kKill);
+    }
+    cluster_.start(machine);
+  }
+}
+
+// What an operator must do for a primary that is fenced, or damaged past repair.
+void Nemesis::rescue_primary() {
+  Machine& primary = cluster_.primary();
+  take_down(primary);
+  if (!primary.damaged && restore(cluster_, primary, {})) return cluster_.start(primary);
+  // With no backup, it begins again from the empty database.
+  if (backups_.empty())
+    primary.disk.copy_tree(*Founding::of(cluster_.settings.geometry).disk, kDataDirectory, kDataDirectory);
+  expect(restore(cluster_, primary, backups_.empty() ? std::nullopt : std::optional(backups_.back())),
+         "a damaged primary cannot be restored from a backup");
+  cluster_.start(primary);
+}
+
+void Nemesis::settle() {
+  calm();
+  for (Machine& machine : cluster_.machines) {
+    if (!machine.damaged || machine.is_primary || machine.node() != nullptr) continue;
+    cluster_.note("followers too damaged to start", machine.name);
+    cluster_.stop(machine, Stop::kKill);
+    wipe_data(cluster_, machine);
+    cluster_.start(machine);
+  }
+  const auto commits_and_converges = [&](Duration limit) {
+    const StateId newest = cluster_.history.size();
+    cluster_.writer.resume();
+    return cluster_.run_until([&] { return cluster_.writer.acknowledged() >= newest; }, limit) &&
+           cluster_.converge(limit);
+  };
+  if (cluster_.primary().damaged) {
+    if (commits_and_converges(20s)) return;
+    cluster_.note("primaries damaged past repair", cluster_.describe());
+    rescue_primary();
+  }
+  const bool settled = commits_and_converges(2min);
+  expect(settled, "the fleet did not settle:{}", settled ? "" : cluster_.describe());
+}
+
+void Nemesis::verify(Machine& machine) {
+  std::vector<std::string> problems = cluster_.verify(machine, draw_stop());
+  // The cache can hide a bad page until the scrub comes by. A primary may have nobody to mend it from.
+  if (machine.damaged && machine.is_primary) return;
+  if (machine.damaged && !problems.empty()) {
+    cluster_.start(machine);
+    cluster_.run_for(30s);
+    problems = cluster_.verify(machine);
+    if (cluster_.primary().damaged) return;
+  }
+  expect(problems.empty(), "verify {}: {}", machine.name, fmt::join(problems, "; "));
+}
+
+Tally run_cluster_seed(uint64_t seed) { return Nemesis(seed).run(); }
+
+}  // namespace tidemark::sim

@@ -1,0 +1,77 @@
+// One seeded run: faults of some kinds, drawn at random, then calm, after which every node must be exact.
+#pragma once
+
+#include "sim/cluster/cluster.h"
+
+namespace tidemark::sim {
+
+class Nemesis {
+ public:
+  explicit Nemesis(uint64_t seed);
+  Tally run();
+
+ private:
+  using Fault = void (Nemesis::*)(Machine&);
+  struct Plan {
+    Settings settings;
+    std::vector<Fault> faults;
+  };
+  // What has been done to one machine.
+  struct Record {
+    std::unique_ptr<SimDisk> copy;  // of its whole disk, some time ago
+    bool copy_is_of_primary = false;
+    bool copy_is_damaged = false;
+    uint64_t snapshots_excused = 1;
+  };
+
+  static Plan draw_plan(uint64_t seed);
+  Nemesis(uint64_t seed, Plan plan);
+
+  // Processes and links.
+  void stop(Machine& machine);
+  void crash_in_a_write(Machine& machine);
+  void crash_everything(Machine& machine);
+  void pause(Machine& machine);
+  void jump_clock(Machine& machine);
+  void cut(Machine& machine);
+  void partition(Machine& machine);
+  void slow_link(Machine& machine);
+  void garble(Machine& machine);
+  // Disks.
+  void fail_a_write(Machine& machine);
+  void fill_disk(Machine& machine);
+  void damage_pages(Machine& machine);
+  void damage_any_file(Machine& machine);
+  // People.
+  void load(Machine& machine);
+  void pin(Machine& machine);
+  void reconfigure(Machine& machine);
+  void carry_a_delta(Machine& machine);
+  void use_an_old_disk(Machine& machine);
+  void wipe(Machine& machine);
+  void restore_a_backup(Machine& machine);
+  void replace_primary(Machine& machine);
+
+  // Stops the machine and ends the faults of its disk, so that it can be worked on.
+  void take_down(Machine& machine);
+  void bring_back(Machine& machine);
+  void rescue_primary();
+  void calm();
+  void settle();
+  void verify(Machine& machine);
+  Stop draw_stop() {
+    return random_.pick(std::array{Stop::kClean, Stop::kKill, Stop::kPowerLoss, Stop::kPowerLoss});
+  }
+  Duration draw_span() { return std::chrono::milliseconds(random_.skewed(1, 8000)); }
+
+  std::vector<Fault> faults_;
+  Cluster cluster_;
+  SeededRandom& random_ = cluster_.random;
+  std::map<const Machine*, Record> records_;
+  std::vector<std::string> backups_;
+  bool snapshots_excused_ = false;
+  // Whether every follower still holds all that it ever confirmed.
+  bool confirmations_hold_ = true;
+};
+
+}  // namespace tidemark::sim

@@ -1,0 +1,133 @@
+// The faults of processes, links and disks.
+#include "sim/cluster/nemesis.h"
+
+namespace tidemark::sim {
+
+using namespace std::chrono_literals;
+
+void Nemesis::stop(Machine& machine) { cluster_.restart(machine, draw_stop(), draw_span()); }
+
+void Nemesis::crash_in_a_write(Machine& machine) {
+  // Half the time, in one of the first writes after a start.
+  if (random_.chance(0.5)) cluster_.restart(machine, draw_stop(), draw_span() / 4);
+  machine.failing = true;
+  machine.disk.fault_after(random_.skewed(0, 100), DiskFault::kHalt);
+}
+
+void Nemesis::crash_everything(Machine& /*machine*/) {
+  for (Machine& each : cluster_.machines) cluster_.restart(each, Stop::kPowerLoss, draw_span() / 2);
+}
+
+void Nemesis::pause(Machine& machine) {
+  cluster_.note("pauses", machine.name);
+  machine.pause_for(draw_span());
+}
+
+void Nemesis::jump_clock(Machine& machine) {
+  cluster_.note("clock jumps", machine.name);
+  machine.clock_error = random_.between(-24h * 400, 24h * 400);
+}
+
+void Nemesis::cut(Machine& machine) {
+  for (size_t left = random_.skewed(1, 8); left > 0; --left) {
+    cluster_.note("cuts", machine.name);
+    cluster_.network.cut(machine.name);
+    cluster_.run_for(draw_span() / 16);
+  }
+}
+
+void Nemesis::partition(Machine& machine) {
+  const std::string other = random_.chance(0.6) ? "*" : random_.pick(cluster_.machines).name;
+  const Duration span = random_.chance(0.05) ? 25s : draw_span();
+  const uint64_t directions = random_.between(1, 4);
+  const auto block = [&](const std::string& from, const std::string& to) {
+    cluster_.note("blocked routes", from + " to " + to);
+    cluster_.network.block(from, to);
+    cluster_.scheduler.after(span, [=, this] { cluster_.network.unblock(from, to); });
+  };
+  if (directions != 1) block(machine.name, other);
+  if (directions != 2) block(other, machine.name);
+}
+
+void Nemesis::slow_link(Machine& machine) {
+  const LinkConditions conditions{random_.skewed(3000, 1'000'000),
+                                  std::chrono::milliseconds(random_.skewed(0, 300)),
+                                  std::chrono::milliseconds(random_.skewed(0, 100))};
+  cluster_.note("slow links", fmt::format("{} {} bytes/s", machine.name, conditions.bytes_per_second));
+  cluster_.network.set_conditions(machine.name, conditions);
+}
+
+void Nemesis::garble(Machine& machine) {
+  const bool corrupts = random_.chance(0.6);
+  cluster_.note(corrupts ? "senders that corrupt" : "senders that repeat", machine.name);
+  snapshots_excused_ = true;
+  confirmations_hold_ &= !corrupts;
+  const double chance = random_.pick(std::array{0.02, 0.2});
+  cluster_.network.set_conditions(
+      machine.name, {.duplicate_chance = corrupts ? 0 : chance, .corrupt_chance = corrupts ? chance : 0});
+  cluster_.scheduler.after(draw_span(),
+                           [this, &machine] { cluster_.network.set_conditions(machine.name, {}); });
+}
+
+void Nemesis::fail_a_write(Machine& machine) {
+  cluster_.note("failed writes and syncs", machine.name);
+  machine.failing = true;
+  machine.disk.fault_after(random_.skewed(0, 100), DiskFault::kError);
+  cluster_.scheduler.after(draw_span(), [this, &machine, life = machine.life()] {
+    if (machine.life() == life && !machine.held) stop(machine);
+  });
+}
+
+void Nemesis::fill_disk(Machine& machine) {
+  cluster_.note("full disks", machine.name);
+  machine.full = true;
+  machine.disk.set_capacity(machine.disk.bytes_in_use() +
+                            random_.skewed(0, 100 * cluster_.settings.geometry.page_size));
+  cluster_.scheduler.after(draw_span(), [this, &machine] {
+    cluster_.note("disks given room", machine.name);
+    machine.disk.set_capacity(UINT64_MAX);
+  });
+}
+
+void Nemesis::damage_pages(Machine& machine) {
+  const Path data = kDataDirectory / "data";
+  if (!machine.disk.exists(data)) return;
+  machine.damaged = true;
+  confirmations_hold_ = false;
+  snapshots_excused_ = true;
+  if (random_.chance(0.5)) {
+    cluster_.note("rotten pages", machine.name);
+    const uint64_t size = machine.disk.open(data, Open::kRead)->size();
+    for (size_t left = random_.skewed(1, 8); left > 0; --left)
+      machine.disk.rot(data, random_.below(size + 1));
+    return;
+  }
+  machine.disk.set_fault_hook(
+      [this, &machine, data, left = random_.skewed(1, 3)](const DiskOperation& operation) mutable {
+        if (left == 0 || operation.kind != DiskOperation::Kind::kWrite || operation.path != data.native() ||
+            random_.chance(0.7))
+          return DiskFault::kNone;
+        --left;
+        cluster_.note("lost or misdirected writes", machine.name);
+        cluster_.scheduler.after(draw_span() / 8, [&machine] { machine.disk.evict_cache(); });
+        return random_.chance(0.5) ? DiskFault::kLostWrite : DiskFault::kMisdirectedWrite;
+      });
+}
+
+// Rot at the end of a log looks like a torn write. Only the witness can tell, so it must not trail.
+void Nemesis::damage_any_file(Machine& machine) {
+  take_down(machine);
+  const std::vector<Path> files = machine.disk.files(kDataDirectory);
+  if (machine.witness_is_exact && !files.empty()) {
+    const Path file = random_.pick(files);
+    cluster_.note("rotten files", machine.name + " " + file.native());
+    machine.flush(kStateDirectory);
+    machine.damaged = snapshots_excused_ = true;
+    confirmations_hold_ = false;
+    const uint64_t size = machine.disk.open(file, Open::kRead)->size();
+    if (file.extension() != ".key") machine.disk.rot(file, random_.below(size + 1));
+  }
+  bring_back(machine);
+}
+
+}  // namespace tidemark::sim

@@ -1,0 +1,167 @@
+// What clients and operators do.
+#include "sim/cluster/nemesis.h"
+#include "sim/cluster/operator.h"
+
+namespace tidemark::sim {
+
+using namespace std::chrono_literals;
+
+void Nemesis::load(Machine& /*machine*/) { cluster_.writer.plan_load(0.5); }
+
+void Nemesis::pin(Machine& machine) {
+  if (!cluster_.view(machine)) return;
+  const Duration span = draw_span();
+  Version version = 0;
+  try {
+    version = machine.node()->pin(span)->version();
+  } catch (const Error& error) {
+    return expect(error.code() == Code::kNoSpace, "PIN failed: {}", error.what());
+  }
+  cluster_.scheduler.after(
+      random_.between({}, span - Duration(1)), [=, this, &machine, life = machine.life()] {
+        if (machine.life() != life) return;
+        try {
+          const SnapshotPtr pinned = machine.node()->pinned(version);
+          expect(pinned->version() == version, "AT {} read version {}", version, pinned->version());
+          cluster_.note("pins read", machine.name);
+          cluster_.audit(machine, *pinned, true);
+        } catch (const Error& error) {
+          const bool excused = cluster_.settings.replica.hold_budget_bytes != 0 ||
+                               cluster_.auditor.has_jumped() || snapshots_excused_;
+          expect(excused, "a pin of {} ended early: {}", machine.name, error.what());
+        }
+      });
+}
+
+void Nemesis::reconfigure(Machine& machine) {
+  if (machine.is_primary) return;
+  const Machine& source = random_.pick(cluster_.machines);
+  FollowerNodeOptions& options = machine.options;
+  options.source = &source != &machine && !source.options.fleet_listen.empty() ? source.address() : "";
+  options.pace = random_.chance(0.5) ? draw_span() / 4 : Duration();
+  options.max_bytes_per_second = random_.chance(0.3) ? random_.skewed(2000, 100'000) : 0;
+  cluster_.note("followers reconfigured",
+                fmt::format("{} source {} pace {} ms rate {}", machine.name, options.source,
+                            options.pace / 1ms, options.max_bytes_per_second));
+  stop(machine);
+}
+
+void Nemesis::carry_a_delta(Machine& machine) {
+  Machine& source = random_.pick(cluster_.machines);
+  if (machine.is_primary || &source == &machine) return;
+  if (random_.chance(0.7)) {
+    partition(machine);
+    cluster_.run_for(draw_span() / 8);
+  }
+  // A ticket from an empty follower asks for a snapshot, and one may come over the network as well.
+  records_[&machine].snapshots_excused += cluster_.version(machine) == 0 ? 1 : 0;
+  carry_delta(cluster_, source, machine);
+}
+
+void Nemesis::use_an_old_disk(Machine& machine) {
+  Record& record = records_[&machine];
+  if (!record.copy || record.copy_is_of_primary != machine.is_primary) {
+    if (cluster_.version(machine) == 0) return;
+    record.copy = std::make_unique<SimDisk>();
+    record.copy->copy_tree(machine.disk, "/", "/");
+    record.copy_is_of_primary = machine.is_primary;
+    record.copy_is_damaged = machine.damaged;
+    cluster_.run_for(draw_span() / 4);
+  }
+  take_down(machine);
+  // A primary whose witness trails is the one case that no node can see.
+  if (machine.is_primary && !machine.witness_is_exact) return bring_back(machine);
+  machine.damaged |= record.copy_is_damaged;
+  confirmations_hold_ = false;
+  replace_data(cluster_, machine, *record.copy);
+  if (!machine.is_primary && random_.chance(0.3)) {
+    cluster_.note("whole machines rolled back", machine.name);
+    machine.disk.copy_tree(*record.copy, "/", "/");
+    cluster_.auditor.forget(machine.name, 0);
+    cluster_.auditor.node_restored(machine.name);
+  }
+  if (!machine.is_primary) return bring_back(machine);
+  cluster_.start(machine);
+  cluster_.run_for(draw_span() / 4);
+  if (cluster_.version(machine) == 0) rescue_primary();
+}
+
+void Nemesis::wipe(Machine& machine) {
+  if (machine.is_primary) return;
+  take_down(machine);
+  ++records_[&machine].snapshots_excused;
+  confirmations_hold_ = false;
+  const uint64_t part = random_.below(3);
+  if (part == 0) wipe_data(cluster_, machine);
+  if (part == 1) wipe_machine(cluster_, machine);
+  if (part == 2) {
+    cluster_.note("lost witnesses", machine.name);
+    machine.disk.remove_tree(kStateDirectory);
+    cluster_.auditor.forget(machine.name, cluster_.auditor.newest_acknowledged());
+  }
+  bring_back(machine);
+}
+
+void Nemesis::restore_a_backup(Machine& machine) {
+  if (auto backup = take_backup(cluster_, random_.pick(cluster_.machines)))
+    backups_.push_back(std::move(*backup));
+  if (backups_.empty()) return;
+  cluster_.run_for(draw_span() / 8);
+  const bool in_place = cluster_.version(machine) != 0 && !machine.damaged && random_.chance(0.2);
+  const std::optional<std::string> backup = in_place ? std::nullopt : std::optional(random_.pick(backups_));
+  take_down(machine);
+  confirmations_hold_ = false;
+  if (backup && random_.chance(0.3)) {
+    machine.failing = true;
+    machine.disk.fault_after(random_.between(5, 60), DiskFault::kHalt);
+    if (!restore(cluster_, machine, backup)) cluster_.note("restores cut short", machine.name);
+    cluster_.stop(machine, Stop::kPowerLoss);
+    cluster_.run_for(10ms);
+  }
+  expect(restore(cluster_, machine, backup), "{} cannot be restored", machine.name);
+  bring_back(machine);
+}
+
+void Nemesis::replace_primary(Machine& machine) {
+  Machine& old = cluster_.primary();
+  if (machine.is_primary || cluster_.version(machine) == 0) return;
+  take_down(old);
+  const StateId acknowledged = cluster_.writer.acknowledged();
+  const bool kept_so_far = cluster_.auditor.keeps(acknowledged);
+  take_down(machine);
+
+  // With every follower in reach, nothing that waited for a follower may be lost.
+  const bool ask_peers = random_.chance(0.6);
+  std::vector<std::string> peers;
+  if (ask_peers) cluster_.network.heal();
+  for (Machine& peer : cluster_.machines) {
+    if (!ask_peers || &peer == &old || &peer == &machine) continue;
+    take_down(peer);
+    peer.options.fleet_listen = peer.address();
+    cluster_.network.set_conditions(peer.name, {});
+    cluster_.start(peer);
+    peers.push_back(peer.address());
+  }
+  if (ask_peers) cluster_.network.set_conditions(machine.name, {});
+  if (!promote(cluster_, machine, peers)) {
+    bring_back(machine);
+    return bring_back(old);
+  }
+
+  machine.options.fleet_listen = machine.address();
+  cluster_.start(machine);
+  if (ask_peers && cluster_.settings.sync_followers > 0 && confirmations_hold_ && kept_so_far) {
+    cluster_.note("promotions that must lose nothing");
+    cluster_.run_until([&] { return cluster_.version(machine) != 0; });
+    expect(cluster_.auditor.keeps(acknowledged),
+           "P1: the promotion lost commit {}, which a follower had confirmed", acknowledged);
+  }
+  confirmations_hold_ = false;
+  wipe_machine(cluster_, old);
+  for (Machine& each : cluster_.machines) {
+    each.options.primaries = {old.address(), machine.address()};
+    if (&each != &machine) stop(each);
+  }
+}
+
+}  // namespace tidemark::sim

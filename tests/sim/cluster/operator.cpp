@@ -1,0 +1,157 @@
+#include "sim/cluster/operator.h"
+
+#include "replica/offline.h"
+
+namespace tidemark::sim {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Runs the cluster until a call on the machine's node has its result. Nothing if it fails or the node stops.
+template <class T>
+std::optional<std::expected<T, Error>> await(Cluster& cluster, Machine& machine,
+                                             const std::function<void(Done<T>)>& call) {
+  const auto slot = std::make_shared<std::optional<std::expected<T, Error>>>();
+  const uint64_t life = machine.life();
+  call([slot](std::expected<T, Error> result) { slot->emplace(std::move(result)); });
+  const bool ended = cluster.run_until([&] { return *slot || machine.life() != life; });
+  expect(ended, "a call on {} never ended:{}", machine.name, cluster.describe());
+  if (machine.life() != life) return {};
+  if (**slot) return std::move(*slot);
+  cluster.note("calls refused", (*slot)->error().what());
+  return {};
+}
+
+std::optional<std::string> download(Cluster& cluster, Machine& from,
+                                    const std::function<void(Done<std::unique_ptr<Download>>)>& begin) {
+  if (from.node() == nullptr) return {};
+  // The machine owns it from the first moment, since the node may stop at any.
+  const auto begun = await<void>(cluster, from, [&](Done<void> done) {
+    begin([&from, life = from.life(), done = std::move(done)](auto result) mutable {
+      if (!result) return done(std::unexpected(result.error()));
+      if (from.life() == life) from.download = std::move(*result);
+      done({});
+    });
+  });
+  if (!begun) return {};
+  std::optional<std::string> file = "";
+  for (bool last = false; file && !last;) {
+    const auto piece =
+        await<Download::Piece>(cluster, from, [&](auto done) { from.download->next(std::move(done)); });
+    if (!piece) {
+      file.reset();
+    } else {
+      *file += (*piece)->bytes;
+      last = (*piece)->last;
+    }
+  }
+  from.download.reset();
+  return file;
+}
+
+void keep_witness(Cluster& cluster, Machine& machine) {
+  machine.flush(kStateDirectory);
+  if (!machine.witness_is_exact) cluster.auditor.forget(machine.name, 0);
+}
+
+}  // namespace
+
+std::optional<std::string> take_backup(Cluster& cluster, Machine& from) {
+  auto file = download(cluster, from, [&](auto done) { from.node()->backup(std::move(done)); });
+  if (file) cluster.note("backups", from.name);
+  return file;
+}
+
+std::optional<Version> carry_delta(Cluster& cluster, Machine& from, Machine& to) {
+  if (to.node() == nullptr) return {};
+  const std::string ticket = to.node()->ticket();
+  const auto file =
+      download(cluster, from, [&](auto done) { from.node()->make_delta(ticket, std::move(done)); });
+  if (!file || to.node() == nullptr) return {};
+  try {
+    to.upload = to.node()->apply_delta();
+  } catch (const Error& error) {
+    cluster.note("calls refused", error.what());
+    return {};
+  }
+  bool going = true;
+  for (size_t at = 0, size = 0; going && at < file->size(); at += size) {
+    size = cluster.random.between(1, file->size());
+    going = await<void>(cluster, to, [&](auto done) {
+              to.upload->write(file->substr(at, size), std::move(done));
+            }).has_value();
+  }
+  std::optional<std::expected<Version, Error>> reached;
+  if (going) reached = await<Version>(cluster, to, [&](auto done) { to.upload->finish(std::move(done)); });
+  to.upload.reset();
+  if (!reached) return {};
+  cluster.note("delta files applied", to.name);
+  return **reached;
+}
+
+bool restore(Cluster& cluster, Machine& machine, const std::optional<std::string>& backup) {
+  cluster.note(machine.is_primary ? "restores of a primary" : "restores of a follower", machine.name);
+  cluster.auditor.node_restored(machine.name);
+  if (machine.is_primary) machine.clock_error = {};
+  const Path file = "/usb/backup";
+  const bool done = cluster.excusing(machine, [&] {
+    if (backup) {
+      machine.disk.make_directory(file.parent_path());
+      replace_file(machine.disk, file, *backup);
+    }
+    const Restored restored = restore_directory(machine.environment(), machine.replica_options(),
+                                                backup ? std::optional(file) : std::nullopt);
+    if (restored.primary) cluster.auditor.history_jumped(restored.from, restored.version);
+  });
+  machine.disk.remove_tree(file.parent_path());
+  return done;
+}
+
+bool promote(Cluster& cluster, Machine& successor, const std::vector<std::string>& peers) {
+  if (!peers.empty()) {
+    const auto reached = std::make_shared<std::optional<bool>>();
+    if (!cluster.excusing(successor, [&] {
+          successor.start_catching_up(peers, [reached](auto result) { *reached = result.has_value(); });
+        }))
+      return false;
+    expect(cluster.run_until([&] { return reached->has_value(); }, 10min),
+           "catching up for a promotion never ended:{}", cluster.describe());
+    cluster.stop(successor, Stop::kClean);
+    if (!**reached) return false;
+  }
+  successor.clock_error = {};
+  Restored promoted;
+  try {
+    promoted = promote_directory(successor.environment(), successor.replica_options(),
+                                 Founding::of(cluster.settings.geometry).key);
+  } catch (const Error& error) {
+    cluster.note("promotions refused", error.what());
+    return false;
+  }
+  cluster.note("promotions", successor.name);
+  cluster.auditor.history_jumped(promoted.from, promoted.version);
+  successor.is_primary = true;
+  cluster.set_primary(successor);
+  return true;
+}
+
+void replace_data(Cluster& cluster, Machine& machine, const SimDisk& copy) {
+  cluster.note("old disks", machine.name);
+  keep_witness(cluster, machine);
+  machine.disk.copy_tree(copy, kDataDirectory, kDataDirectory);
+}
+
+void wipe_data(Cluster& cluster, Machine& machine) {
+  cluster.note("wiped directories", machine.name);
+  keep_witness(cluster, machine);
+  machine.disk.remove_tree(kDataDirectory);
+}
+
+void wipe_machine(Cluster& cluster, Machine& machine) {
+  cluster.note("wiped machines", machine.name);
+  machine.disk.remove_tree("/");
+  machine.is_primary = machine.damaged = false;
+  cluster.auditor.forget(machine.name, cluster.auditor.newest_acknowledged());
+}
+
+}  // namespace tidemark::sim

@@ -1,0 +1,24 @@
+// What people do to a fleet, on purpose or not. Each tells the auditor what that allows.
+// Calls that change a disk need the machine to be stopped.
+#pragma once
+
+#include "sim/cluster/cluster.h"
+
+namespace tidemark::sim {
+
+// These run the cluster until they end, and give nothing if a fault got in the way.
+std::optional<std::string> take_backup(Cluster& cluster, Machine& from);
+std::optional<Version> carry_delta(Cluster& cluster, Machine& from, Machine& to);
+
+// Without a backup, accepts what is in the directory. Returns whether it got through.
+bool restore(Cluster& cluster, Machine& machine, const std::optional<std::string>& backup);
+// The old primary must be stopped. The successor first catches up from the peers, if any are given.
+bool promote(Cluster& cluster, Machine& successor, const std::vector<std::string>& peers);
+
+// The data directory alone: its witness stays.
+void replace_data(Cluster& cluster, Machine& machine, const SimDisk& copy);
+void wipe_data(Cluster& cluster, Machine& machine);
+// It comes back as an empty follower.
+void wipe_machine(Cluster& cluster, Machine& machine);
+
+}  // namespace tidemark::sim

@@ -1,0 +1,50 @@
+#include "sim/cluster/settings.h"
+
+#include "sim/model/sizes.h"
+
+namespace tidemark::sim {
+
+Settings Settings::draw(SeededRandom& random) {
+  const auto millis = [&](uint64_t low, uint64_t high) {
+    return std::chrono::milliseconds(random.skewed(low, high));
+  };
+  Settings settings;
+  settings.geometry = draw_geometry(random);
+  settings.keys = random.between(10, random.chance(0.1) ? 1500 : 300);
+  settings.followers = random.between(1, 4);
+  settings.relays = random.between(0, settings.followers);
+  settings.sync_followers =
+      random.chance(0.2) ? random.between(1, std::min<size_t>(2, settings.followers)) : 0;
+  settings.commit_gap = millis(40, 400);
+  settings.timing = {std::chrono::microseconds(random.skewed(10, 3000)),
+                     random.pick(std::array{0.0, 0.002, 0.02}), millis(10, 400)};
+  settings.store = draw_store_options(random, settings.geometry);
+
+  ReplicaTuning& replica = settings.replica;
+  replica.note_interval = millis(200, 2000);
+  replica.scrub_bytes_per_second = 64 << 10;
+  replica.scrub_pause = millis(2000, 10'000);
+  replica.hold_budget_bytes = random.chance(0.2) ? random.skewed(8 << 10, 256 << 10) : 0;
+  replica.seal_interval = millis(20, 300);
+  replica.batch_bytes = random.skewed(100, 1 << 20);
+  replica.step_bytes = random.skewed(200, 1 << 20);
+  replica.step_pages = random.skewed(8, 16384);
+  replica.save_bytes = random.skewed(500, 1 << 16);
+
+  FleetTuning& fleet = settings.fleet;
+  fleet.step_bytes = random.skewed(500, 1 << 20);
+  fleet.ring_bytes = random.skewed(2000, 1 << 20);
+  fleet.ring_reach = millis(200, 4000);
+  fleet.chunk_bytes = random.skewed(500, 1 << 16);
+  fleet.piece_bytes = random.skewed(256, 1 << 16);
+  fleet.window_bytes = random.skewed(4096, 1 << 20);
+  fleet.spool_budget_bytes = random.chance(0.3) ? random.skewed(4096, 1 << 20) : 0;
+  fleet.spool_linger = millis(100, 15'000);
+  fleet.spool_keep = millis(1000, 60'000);
+  fleet.max_encoders = random.between(1, 4);
+  fleet.max_children = random.pick(std::array{1, 2, 8});
+  fleet.workers = random.between(1, 4);
+  return settings;
+}
+
+}  // namespace tidemark::sim

@@ -1,0 +1,28 @@
+#pragma once
+
+#include "node/open.h"
+#include "support/sim_scheduler.h"
+
+namespace tidemark::sim {
+
+// The shape of a simulated fleet. The defaults are production's, but for the page size.
+struct Settings {
+  // Everything small and odd, each seed in its own way.
+  static Settings draw(SeededRandom& random);
+
+  Geometry geometry{512};
+  size_t keys = 400;
+  size_t followers = 1;
+  size_t relays = 0;  // the first followers
+  unsigned sync_followers = 0;
+  Duration commit_gap = std::chrono::milliseconds(40);  // the longest between two calls
+  // Needed if a commit can fail while the next one succeeds: see History::draw_commit.
+  bool guarded_commits = true;
+  bool readers_keep_versions = true;
+  SimScheduler::Timing timing;
+  StoreOptions store;
+  ReplicaTuning replica;
+  FleetTuning fleet{.workers = 2};
+};
+
+}  // namespace tidemark::sim

@@ -1,0 +1,107 @@
+#include "sim/cluster/writer.h"
+
+#include "sim/cluster/cluster.h"
+
+namespace tidemark::sim {
+
+void Writer::resume() {
+  active_ = true;
+  if (!ticking_) tick();
+}
+
+bool Writer::idle() const { return calls_in_flight_ == 0 || connection_.second != connection_.first->life(); }
+
+void Writer::load(double share) {
+  const bool was_active = active_;
+  plan_load(share);
+  resume();
+  cluster_.run_until([&] { return planned_load_ == 0; });
+  active_ = was_active;
+  const StateId newest = cluster_.history.size() - 1;
+  const bool done = cluster_.run_until([&] { return acknowledged_ >= newest; });
+  expect(done, "a load was not acknowledged:{}", cluster_.describe());
+}
+
+void Writer::tick() {
+  ticking_ = active_;
+  if (!active_) return;
+  SeededRandom& random = cluster_.random;
+  cluster_.scheduler.after(random.between({}, cluster_.settings.commit_gap), [this] { tick(); });
+  if (!find_tip() || calls_in_flight_ >= 6) return;
+  if (planned_load_ > 0) {
+    tip_ =
+        cluster_.history.draw_load(*tip_, cluster_.settings.guarded_commits, std::exchange(planned_load_, 0));
+    return send({*tip_}, false);
+  }
+  if (!resendable_.empty() && random.chance(0.03)) return send({random.pick(resendable_)}, true);
+  for (size_t calls = random.skewed(1, 3); calls > 0; --calls) {
+    std::vector<StateId> ids(random.skewed(1, 5));
+    for (StateId& id : ids) {
+      id = cluster_.history.draw_commit(*tip_, cluster_.settings.guarded_commits);
+      if (!cluster_.history[id].conflicts) tip_ = id;
+    }
+    send(std::move(ids), false);
+  }
+}
+
+bool Writer::find_tip() {
+  Machine& primary = cluster_.primary();
+  if (const std::pair<const Machine*, uint64_t> now{&primary, primary.life()};
+      std::exchange(connection_, now) != now) {
+    tip_.reset();
+    calls_in_flight_ = 0;
+    // A restored or promoted primary remembers no ids.
+    std::erase_if(resendable_,
+                  [&](StateId id) { return cluster_.auditor.has_jumped() || !cluster_.auditor.keeps(id); });
+  }
+  if (tip_ || calls_in_flight_ > 0) return tip_.has_value();
+  const SnapshotPtr view = cluster_.view(primary);
+  if (!view || !cluster_.excusing(primary, [&] { tip_ = cluster_.history.identify(*view); })) return false;
+  cluster_.auditor.found(view->version(), *tip_);
+  // What survived without a reply is just what a client would send again.
+  if (!cluster_.auditor.has_jumped() && cluster_.history[*tip_].commit.id()) resendable_.push_back(*tip_);
+  return true;
+}
+
+void Writer::send(std::vector<StateId> ids, bool again) {
+  std::vector<Commit> commits;
+  for (const StateId id : ids) commits.push_back(cluster_.history[id].commit);
+  ++calls_in_flight_;
+  Machine& primary = cluster_.primary();
+  primary.node()->commit(
+      std::move(commits), [=, this, &primary, life = primary.life()](std::vector<CommitResult> results) {
+        if (primary.life() != life || primary.disk.halted()) return;
+        // Checked outside the node's own call stack.
+        cluster_.scheduler.after({}, [=, this, results = std::move(results)] {
+          --calls_in_flight_;
+          expect(results.size() == ids.size(), "{} commits got {} results", ids.size(), results.size());
+          for (size_t i = 0; i < ids.size(); ++i) take(ids[i], results[i], again);
+        });
+      });
+}
+
+void Writer::take(StateId id, const CommitResult& result, bool again) {
+  const History::Entry& entry = cluster_.history[id];
+  if (!result.error) {
+    cluster_.auditor.acknowledged(result.version, id);
+    ++cluster_.tally[again ? "commits resent" : "commits"];
+    if (again) return;
+    expect(result.erased == entry.erased, "commit {} erased {}, not {}", id, result.erased, entry.erased);
+    acknowledged_ = std::max(acknowledged_, id);
+    if (entry.commit.id()) resendable_.push_back(id);
+    return;
+  }
+  const Code code = result.error->code();
+  if (code == Code::kConflict) {
+    expect(!again, "a resent commit was run again");
+    expect(entry.conflicts || !tip_, "commit {} met a conflict, though its conditions hold", id);
+  } else if (code != Code::kFenced) {
+    cluster_.excusing(cluster_.primary(), [&] { throw Error(*result.error); });
+  }
+  if (again) return;
+  if (code == Code::kConflict || code == Code::kNoSpace || code == Code::kCorrupt)
+    cluster_.auditor.refused(id);
+  if (!entry.conflicts) tip_.reset();
+}
+
+}  // namespace tidemark::sim

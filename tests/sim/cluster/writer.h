@@ -1,0 +1,43 @@
+// The client that commits. It keeps several calls in flight, and resends some commits that have an id.
+#pragma once
+
+#include "sim/cluster/machine.h"
+#include "sim/model/history.h"
+
+namespace tidemark::sim {
+
+class Cluster;
+
+class Writer {
+ public:
+  explicit Writer(Cluster& cluster) : cluster_(cluster) {}
+
+  // Commits now and then, until it is paused.
+  void resume();
+  void pause() { active_ = false; }
+  // Makes the next commit one with new values for this share of the keys.
+  void plan_load(double share) { planned_load_ = share; }
+  // The same, and waits for it.
+  void load(double share);
+  [[nodiscard]] bool idle() const;
+  // The newest commit that was acknowledged.
+  [[nodiscard]] StateId acknowledged() const { return acknowledged_; }
+
+ private:
+  void tick();
+  bool find_tip();
+  void send(std::vector<StateId> ids, bool again);
+  void take(StateId id, const CommitResult& result, bool again);
+
+  Cluster& cluster_;
+  bool active_ = false;
+  bool ticking_ = false;
+  double planned_load_ = 0;
+  std::pair<const Machine*, uint64_t> connection_;  // with the machine's life
+  std::optional<StateId> tip_;                      // if every call in flight succeeds
+  size_t calls_in_flight_ = 0;
+  StateId acknowledged_ = 0;
+  std::vector<StateId> resendable_;
+};
+
+}  // namespace tidemark::sim

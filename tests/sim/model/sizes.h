@@ -1,0 +1,21 @@
+// Settings so small that a few hundred keys make a tall tree, a busy cache and many checkpoints.
+#pragma once
+
+#include "store/store.h"
+#include "support/seeded_random.h"
+
+namespace tidemark::sim {
+
+inline Geometry draw_geometry(SeededRandom& random) {
+  return {random.pick(std::array<uint32_t, 8>{512, 512, 512, 512, 512, 512, 1024, 4096})};
+}
+
+inline StoreOptions draw_store_options(SeededRandom& random, Geometry geometry) {
+  return {.cache_bytes = geometry.page_size * random.skewed(16, 2000),
+          .checkpoint_interval = std::chrono::milliseconds(random.skewed(100, 20'000)),
+          .checkpoint_log_bytes = random.skewed(4096, 1 << 20),
+          .log_segment_bytes = random.skewed(1024, 1 << 16),
+          .pages_per_checkpoint_step = random.skewed(1, 200)};
+}
+
+}  // namespace tidemark::sim

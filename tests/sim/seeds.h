@@ -1,0 +1,11 @@
+// A run is a pure function of its seed. Both throw Violation if a promise is broken.
+#pragma once
+
+#include "sim/model/expect.h"
+
+namespace tidemark::sim {
+
+Tally run_store_seed(uint64_t seed);
+Tally run_cluster_seed(uint64_t seed);
+
+}  // namespace tidemark::sim

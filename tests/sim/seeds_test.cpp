@@ -1,0 +1,26 @@
+#include "sim/seeds.h"
+
+#include "sim/scenario.h"
+
+namespace tidemark::sim {
+namespace {
+
+using Seeds = Scenario;
+
+TEST_F(Seeds, Store) {
+  for (uint64_t seed = 0; seed < 100; ++seed) EXPECT_NO_THROW(run_store_seed(seed)) << "seed " << seed;
+}
+
+TEST_F(Seeds, Cluster) {
+  for (uint64_t seed = 0; seed < 60; ++seed) EXPECT_NO_THROW(run_cluster_seed(seed)) << "seed " << seed;
+}
+
+TEST_F(Seeds, ARunDependsOnItsSeedAlone) {
+  for (uint64_t seed = 100; seed < 105; ++seed) {
+    EXPECT_EQ(run_store_seed(seed), run_store_seed(seed));
+    EXPECT_EQ(run_cluster_seed(seed), run_cluster_seed(seed));
+  }
+}
+
+}  // namespace
+}  // namespace tidemark::sim
