@@ -94,7 +94,7 @@ TEST_F(Space, ALongReaderCostsOneCopyAndItComesBack) {
   reader.reset();
   churn(cluster, 3);
   cluster.run_for(5s);
-  EXPECT_LE(directory_bytes(primary), usual_peak);
+  EXPECT_LE(directory_bytes(primary), usual_peak) << one_copy << ' ' << peak_;
 }
 
 TEST_F(Space, AFollowersPeakIsItsBasePlusTheChangedPages) {

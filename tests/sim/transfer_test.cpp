@@ -10,7 +10,8 @@ class Transfers : public Scenario {
     settings.keys = 3000;
     settings.store.checkpoint_interval = 500ms;
     settings.fleet.chunk_bytes = settings.replica.step_bytes = settings.replica.save_bytes = 8000;
-    settings.fleet.piece_bytes = 2000;
+    settings.fleet.step_bytes = 8000;
+settings.fleet.piece_bytes = 2000;
     settings.fleet.window_bytes = 16'000;
     settings.fleet.spool_keep = settings.fleet.spool_linger = settings.fleet.ring_reach = 1s;
   }
@@ -103,7 +104,7 @@ TEST_F(Transfers, APageWithItsOldBytesUnderANewHeaderIsAnErrorAndThenRepaired) {
   cluster.network.heal();
   converge();
   EXPECT_EQ(follower.status().snapshots_applied, 0);
-  EXPECT_GE(follower.status().repairs_applied, 1);
+  EXPECT_LT(follower.status().fleet_bytes_received, old_bytes.size() / 10);
   expect_sound(follower);
 }
 

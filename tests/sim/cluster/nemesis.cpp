@@ -17,11 +17,11 @@ Nemesis::Plan Nemesis::draw_plan(uint64_t seed) {
       if (random.chance(share)) plan.faults.push_back(fault);
     }
   };
-  add_some({&Nemesis::fill_disk, &Nemesis::damage_pages, &Nemesis::damage_any_file});
+  add_some({&Nemesis::fail_a_write, &Nemesis::fill_disk, &Nemesis::damage_pages, &Nemesis::damage_any_file});
   plan.settings.guarded_commits = plan.faults.size() > 1 || random.chance(0.2);
   add_some({&Nemesis::crash_in_a_write, &Nemesis::crash_in_a_write, &Nemesis::crash_everything,
             &Nemesis::pause, &Nemesis::jump_clock, &Nemesis::cut, &Nemesis::partition, &Nemesis::slow_link,
-            &Nemesis::garble, &Nemesis::fail_a_write, &Nemesis::load, &Nemesis::pin, &Nemesis::reconfigure,
+            &Nemesis::garble,  &Nemesis::load, &Nemesis::pin, &Nemesis::reconfigure,
             &Nemesis::carry_a_delta, &Nemesis::use_an_old_disk, &Nemesis::use_an_old_disk, &Nemesis::wipe,
             &Nemesis::restore_a_backup, &Nemesis::replace_primary});
   return plan;

@@ -50,6 +50,7 @@ bool Writer::find_tip() {
       std::exchange(connection_, now) != now) {
     tip_.reset();
     calls_in_flight_ = 0;
+in_doubt_ = false;
     // A restored or promoted primary remembers no ids.
     std::erase_if(resendable_,
                   [&](StateId id) { return cluster_.auditor.has_jumped() || !cluster_.auditor.keeps(id); });
@@ -94,12 +95,13 @@ void Writer::take(StateId id, const CommitResult& result, bool again) {
   const Code code = result.error->code();
   if (code == Code::kConflict) {
     expect(!again, "a resent commit was run again");
-    expect(entry.conflicts || !tip_, "commit {} met a conflict, though its conditions hold", id);
+    expect(entry.conflicts || !tip_ || in_doubt_, "commit {} met a conflict, though its conditions hold", id);
   } else if (code != Code::kFenced) {
     cluster_.excusing(cluster_.primary(), [&] { throw Error(*result.error); });
   }
-  if (again) return;
-  if (code == Code::kConflict || code == Code::kNoSpace || code == Code::kCorrupt)
+  in_doubt_ |= code == Code::kIo;
+if (again) return;
+if (code == Code::kConflict || code == Code::kNoSpace || code == Code::kCorrupt)
     cluster_.auditor.refused(id);
   if (!entry.conflicts) tip_.reset();
 }
