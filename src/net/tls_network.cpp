@@ -9,7 +9,7 @@
 #include <thread>
 
 #include "io/address.h"
-#include "net/connection.h"
+#include "net/tls_connection.h"
 #include "net/tls_context.h"
 
 namespace tidemark {
@@ -113,7 +113,7 @@ class Acceptor : public std::enable_shared_from_this<Acceptor> {
     }
     if (handshakes_.size() >= context_.options.max_handshakes)
       drop_oldest_handshake("too many handshakes at once");
-    const auto connection = std::make_shared<Connection>(
+    const auto connection = std::make_shared<TlsConnection>(
         std::move(socket), context_, std::make_shared<Mailbox>(executor_, address), places_);
     const uint64_t turn = turns_++;
     handshakes_.emplace(turn, connection);
@@ -164,7 +164,7 @@ class Acceptor : public std::enable_shared_from_this<Acceptor> {
   const Accepted accepted_;
   const std::shared_ptr<void> places_ = std::make_shared<char>();  // each open socket holds a copy
   std::mutex mutex_;                                               // guards all below
-  std::map<uint64_t, std::shared_ptr<Connection>> handshakes_;
+  std::map<uint64_t, std::shared_ptr<TlsConnection>> handshakes_;
   std::deque<std::unique_ptr<Link>> proven_;
   uint64_t turns_ = 0;
   Instant quiet_until_;
@@ -196,8 +196,8 @@ class TlsNetwork final : public Network {
   }
 
   std::unique_ptr<Link> dial(const std::string& address, Executor& executor) override {
-    const auto connection = std::make_shared<Connection>(Tcp::socket(threads_.next()), context_,
-                                                         std::make_shared<Mailbox>(executor, address));
+    const auto connection = std::make_shared<TlsConnection>(Tcp::socket(threads_.next()), context_,
+                                                            std::make_shared<Mailbox>(executor, address));
     auto link = connection->make_link();
     connection->dial(address);
     return link;

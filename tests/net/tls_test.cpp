@@ -8,8 +8,8 @@
 
 #include "history/certificate.h"
 #include "io/address.h"
-#include "net/connection.h"
 #include "net/network_rig.h"
+#include "net/tls_connection.h"
 #include "net/tls_context.h"
 
 namespace tidemark {

@@ -11,7 +11,7 @@ class Transfers : public Scenario {
     settings.store.checkpoint_interval = 500ms;
     settings.fleet.chunk_bytes = settings.replica.step_bytes = settings.replica.save_bytes = 8000;
     settings.fleet.step_bytes = 8000;
-settings.fleet.piece_bytes = 2000;
+    settings.fleet.piece_bytes = 2000;
     settings.fleet.window_bytes = 16'000;
     settings.fleet.spool_keep = settings.fleet.spool_linger = settings.fleet.ring_reach = 1s;
   }

@@ -21,9 +21,9 @@ Nemesis::Plan Nemesis::draw_plan(uint64_t seed) {
   plan.settings.guarded_commits = plan.faults.size() > 1 || random.chance(0.2);
   add_some({&Nemesis::crash_in_a_write, &Nemesis::crash_in_a_write, &Nemesis::crash_everything,
             &Nemesis::pause, &Nemesis::jump_clock, &Nemesis::cut, &Nemesis::partition, &Nemesis::slow_link,
-            &Nemesis::garble,  &Nemesis::load, &Nemesis::pin, &Nemesis::reconfigure,
-            &Nemesis::carry_a_delta, &Nemesis::use_an_old_disk, &Nemesis::use_an_old_disk, &Nemesis::wipe,
-            &Nemesis::restore_a_backup, &Nemesis::replace_primary});
+            &Nemesis::garble, &Nemesis::load, &Nemesis::pin, &Nemesis::reconfigure, &Nemesis::carry_a_delta,
+            &Nemesis::use_an_old_disk, &Nemesis::use_an_old_disk, &Nemesis::wipe, &Nemesis::restore_a_backup,
+            &Nemesis::replace_primary});
   return plan;
 }
 

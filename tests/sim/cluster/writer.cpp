@@ -50,7 +50,7 @@ bool Writer::find_tip() {
       std::exchange(connection_, now) != now) {
     tip_.reset();
     calls_in_flight_ = 0;
-in_doubt_ = false;
+    in_doubt_ = false;
     // A restored or promoted primary remembers no ids.
     std::erase_if(resendable_,
                   [&](StateId id) { return cluster_.auditor.has_jumped() || !cluster_.auditor.keeps(id); });
@@ -100,8 +100,8 @@ void Writer::take(StateId id, const CommitResult& result, bool again) {
     cluster_.excusing(cluster_.primary(), [&] { throw Error(*result.error); });
   }
   in_doubt_ |= code == Code::kIo;
-if (again) return;
-if (code == Code::kConflict || code == Code::kNoSpace || code == Code::kCorrupt)
+  if (again) return;
+  if (code == Code::kConflict || code == Code::kNoSpace || code == Code::kCorrupt)
     cluster_.auditor.refused(id);
   if (!entry.conflicts) tip_.reset();
 }

@@ -35,8 +35,8 @@ class Writer {
   double planned_load_ = 0;
   std::pair<const Machine*, uint64_t> connection_;  // with the machine's life
   std::optional<StateId> tip_;                      // if every call in flight succeeds
-  bool in_doubt_ = false;  // a commit failed in a way that lets it take effect later
- size_t calls_in_flight_ = 0;
+  bool in_doubt_ = false;                           // a commit failed in a way that lets it take effect later
+  size_t calls_in_flight_ = 0;
   StateId acknowledged_ = 0;
   std::vector<StateId> resendable_;
 };

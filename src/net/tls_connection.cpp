@@ -1,4 +1,4 @@
-#include "net/connection.h"
+#include "net/tls_connection.h"
 
 #include <netinet/tcp.h>
 
@@ -45,13 +45,13 @@ std::string address_of(const Tcp::endpoint& endpoint) {
 }
 
 template <class Work>
-void Connection::post(Work work) {
+void TlsConnection::post(Work work) {
   asio::post(deadline_.get_executor(),
              [self = shared_from_this(), work = std::move(work)]() mutable { work(*self); });
 }
 
 template <class Next>
-auto Connection::then(const char* action, Next next) {
+auto TlsConnection::then(const char* action, Next next) {
   return
       [self = shared_from_this(), action, next = std::move(next)](const ErrorCode& error, auto&&... result) {
         self->count_wire_bytes();
@@ -61,42 +61,42 @@ auto Connection::then(const char* action, Next next) {
       };
 }
 
-class Connection::UserEnd final : public MailboxLink {
+class TlsConnection::UserEnd final : public MailboxLink {
  public:
-  explicit UserEnd(std::shared_ptr<Connection> connection)
+  explicit UserEnd(std::shared_ptr<TlsConnection> connection)
       : MailboxLink(connection->mailbox_), connection_(std::move(connection)) {}
   ~UserEnd() override {
-    connection_->post([](Connection& connection) { connection.linger(); });
+    connection_->post([](TlsConnection& connection) { connection.linger(); });
   }
 
  private:
   void transmit(Message message) override {
-    connection_->post([message = std::move(message)](Connection& connection) mutable {
+    connection_->post([message = std::move(message)](TlsConnection& connection) mutable {
       if (connection.state_ == State::kClosed) return;
       connection.writer_.add(std::move(message));
       connection.write();
     });
   }
 
-  std::shared_ptr<Connection> connection_;
+  std::shared_ptr<TlsConnection> connection_;
 };
 
-Connection::Connection(Tcp::socket socket, ConnectionContext& context, std::shared_ptr<Mailbox> mailbox,
-                       std::shared_ptr<void> place)
+TlsConnection::TlsConnection(Tcp::socket socket, ConnectionContext& context, std::shared_ptr<Mailbox> mailbox,
+                             std::shared_ptr<void> place)
     : context_(context),
       stream_(std::move(socket), context.tls),
       deadline_(stream_.get_executor()),
       mailbox_(std::move(mailbox)),
       place_(std::move(place)) {}
 
-std::unique_ptr<Link> Connection::make_link() {
+std::unique_ptr<Link> TlsConnection::make_link() {
   // Called only while the user's end, and so this connection, exists.
-  mailbox_->set_on_room([this] { post([](Connection& self) { self.read(); }); });
+  mailbox_->set_on_room([this] { post([](TlsConnection& self) { self.read(); }); });
   return std::make_unique<UserEnd>(shared_from_this());
 }
 
-void Connection::dial(std::string address) {
-  post([address = std::move(address)](Connection& self) {
+void TlsConnection::dial(std::string address) {
+  post([address = std::move(address)](TlsConnection& self) {
     const TlsOptions& options = self.context_.options;
     self.close_after(options.handshake_timeout, Error(Code::kTimeout, "no answer in time"));
     try {
@@ -111,19 +111,19 @@ void Connection::dial(std::string address) {
   });
 }
 
-void Connection::accept(HandshakeDone done) {
-  post([done = std::move(done)](Connection& self) {
+void TlsConnection::accept(HandshakeDone done) {
+  post([done = std::move(done)](TlsConnection& self) {
     self.handshake_done_ = done;
     self.close_after(self.context_.options.handshake_timeout, Error(Code::kTimeout, "no handshake in time"));
     self.shake_hands(asio::ssl::stream_base::server);
   });
 }
 
-void Connection::abort(Error reason) {
-  post([reason = std::move(reason)](Connection& self) { self.close(reason); });
+void TlsConnection::abort(Error reason) {
+  post([reason = std::move(reason)](TlsConnection& self) { self.close(reason); });
 }
 
-void Connection::close_after(Duration limit, Error reason) {
+void TlsConnection::close_after(Duration limit, Error reason) {
   deadline_.expires_after(limit);
   deadline_.async_wait(
       [self = shared_from_this(), state = state_, reason = std::move(reason)](ErrorCode error) {
@@ -131,7 +131,7 @@ void Connection::close_after(Duration limit, Error reason) {
       });
 }
 
-void Connection::resolve(const std::string& address, std::function<void()> connected) {
+void TlsConnection::resolve(const std::string& address, std::function<void()> connected) {
   const Address parsed = Address::parse(address);
   const auto connect = [this, connected = std::move(connected)](const auto& endpoints) {
     asio::async_connect(stream_.next_layer(), endpoints,
@@ -147,7 +147,7 @@ void Connection::resolve(const std::string& address, std::function<void()> conne
       then("find the host", [resolver, connect](const auto& endpoints) { connect(endpoints); }));
 }
 
-void Connection::open_tunnel(const std::string& address) {
+void TlsConnection::open_tunnel(const std::string& address) {
   const auto check_reply = [this](size_t size) {
     const Bytes status = Bytes(incoming_).substr(0, incoming_.find('\r'));
     const Bytes code = status.substr(std::min(status.size(), status.find(' '))).substr(0, 4);
@@ -165,7 +165,7 @@ void Connection::open_tunnel(const std::string& address) {
       }));
 }
 
-void Connection::shake_hands(asio::ssl::stream_base::handshake_type role) {
+void TlsConnection::shake_hands(asio::ssl::stream_base::handshake_type role) {
   tune(stream_.next_layer());
   ErrorCode already_reset;
   std::string address = tunnel_address_;
@@ -183,7 +183,7 @@ void Connection::shake_hands(asio::ssl::stream_base::handshake_type role) {
                           }));
 }
 
-void Connection::read() {
+void TlsConnection::read() {
   if (state_ == State::kClosed || std::exchange(reading_, true)) return;
   stream_.async_read_some(asio::buffer(incoming_), then("read", [this](size_t size) {
                             reading_ = false;
@@ -199,7 +199,7 @@ void Connection::read() {
                           }));
 }
 
-void Connection::write() {
+void TlsConnection::write() {
   if (writing_ || state_ == State::kOpening || state_ == State::kClosed) return;
   outgoing_.clear();
   const size_t message_bytes = writer_.fill(outgoing_, kRecordBytes);
@@ -222,7 +222,7 @@ void Connection::write() {
 }
 
 // Closing a socket with unread bytes resets it, and the peer may then never see what was sent last.
-void Connection::linger() {
+void TlsConnection::linger() {
   const Error reason(Code::kIo, "closed at this end");
   if (state_ != State::kOpen) return close(reason);
   state_ = State::kLingering;
@@ -231,7 +231,7 @@ void Connection::linger() {
   read();
 }
 
-void Connection::close(const Error& reason) {
+void TlsConnection::close(const Error& reason) {
   if (std::exchange(state_, State::kClosed) == State::kClosed) return;
   ErrorCode ignored;
   std::ignore = stream_.next_layer().close(ignored);
@@ -243,7 +243,7 @@ void Connection::close(const Error& reason) {
   if (const auto done = std::exchange(handshake_done_, {})) done(reason);
 }
 
-void Connection::count_wire_bytes() {
+void TlsConnection::count_wire_bytes() {
   SSL* tls = stream_.native_handle();
   const WireBytes now{BIO_number_written(SSL_get_wbio(tls)), BIO_number_read(SSL_get_rbio(tls))};
   context_.bytes_sent += now.sent - wire_bytes_.sent;
@@ -252,7 +252,7 @@ void Connection::count_wire_bytes() {
   mailbox_->set_wire_bytes(now);
 }
 
-Error Connection::explain(const char* action, const ErrorCode& error) {
+Error TlsConnection::explain(const char* action, const ErrorCode& error) {
   if (error == asio::error::eof || error == asio::ssl::error::stream_truncated) {
     return {Code::kIo, "the peer closed the link"};
   }

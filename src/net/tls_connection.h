@@ -27,13 +27,13 @@ struct ConnectionContext {
 
 std::string address_of(const Tcp::endpoint& endpoint);
 
-class Connection : public std::enable_shared_from_this<Connection> {
+class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
  public:
   using HandshakeDone = std::function<void(const std::optional<Error>& failure)>;
 
   // `place` is held for as long as the socket is.
-  Connection(Tcp::socket socket, ConnectionContext& context, std::shared_ptr<Mailbox> mailbox,
-             std::shared_ptr<void> place = {});
+  TlsConnection(Tcp::socket socket, ConnectionContext& context, std::shared_ptr<Mailbox> mailbox,
+                std::shared_ptr<void> place = {});
 
   void dial(std::string address);
   void accept(HandshakeDone done);
