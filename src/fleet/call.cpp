@@ -2,8 +2,7 @@
 
 namespace tidemark {
 
-CallPtr Call::dial(const FleetContext& context, std::string address, Approach approach,
-                               Owner& owner) {
+CallPtr Call::dial(const FleetContext& context, std::string address, Approach approach, Owner& owner) {
   auto call = std::make_shared<Call>();
   call->owner = &owner;
   call->link = context.network.dial(address, context.loop);

@@ -18,7 +18,7 @@ struct Call {
   };
 
   static std::shared_ptr<Call> dial(const FleetContext& context, std::string address, Approach approach,
-                                          Owner& owner);
+                                    Owner& owner);
   void send(const Frame& frame) const { send_unless_stalled(*link, encode_frame(frame)); }
 
   Owner* owner = nullptr;

@@ -118,9 +118,8 @@ bool Feed::send_body(const Floors& floors, bool shareable) {
   if (!delta && !snapshot) return false;
 
   const bool recent = delta && is_recent(position_, target->position, context_.tuning);
-  
-  auto body = spools_.obtain(
-      {target, delta ? floors : Floors(), shareable, recent, held_});
+
+  auto body = spools_.obtain({target, delta ? floors : Floors(), shareable, recent, held_});
   if (!body) return false;
   spdlog::log(recent ? spdlog::level::debug : spdlog::level::info, "Sending {} version {} as {}", name_,
               body->target().version(),

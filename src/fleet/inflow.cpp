@@ -12,7 +12,7 @@ constexpr unsigned kBadBodiesBeforeSnapshot = 2;
 void ask_for_snapshot(Ask& ask) {
   std::optional<Partial> partial = std::move(ask.want->partial);
   if (partial && !partial->offer.base.none()) partial.reset();
-  ask.want = Want{.partial = std::move(partial)};
+  ask.want = Want{.floors = Floors(), .partial = std::move(partial)};
 }
 
 }  // namespace

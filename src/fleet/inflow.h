@@ -59,8 +59,8 @@ class Inflow {
   bool holding_ = false;
   bool fresh_ = false;
   unsigned failures_ = 0;
- unsigned bad_bodies_ = 0;
- uint64_t garbled_seen_ = 0;
+  unsigned bad_bodies_ = 0;
+  uint64_t garbled_seen_ = 0;
   Ack counts_;
   Ack acknowledged_;
   Instant last_progress_;

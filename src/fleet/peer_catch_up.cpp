@@ -18,14 +18,14 @@ PeerCatchUp::PeerCatchUp(const FleetContext& context, Follower& follower, std::v
       patience_(patience),
       done_(std::move(done)),
       inflow_(context, follower,
-                {.acknowledge = [this](const Ack& ack) { chosen_->send(ack); },
-                 .step_arrived = [](const LiveStep&) {},
-                 .failed =
-                     [this](const Outcome& outcome) {
-                       if (!chosen_) return;
-                       if (inflow_.failures_in_a_row() < kMaxFailures) return ask();
-                       drop(std::string(chosen_->address), outcome.reason);
-                     }}),
+              {.acknowledge = [this](const Ack& ack) { chosen_->send(ack); },
+               .step_arrived = [](const LiveStep&) {},
+               .failed =
+                   [this](const Outcome& outcome) {
+                     if (!chosen_) return;
+                     if (inflow_.failures_in_a_row() < kMaxFailures) return ask();
+                     drop(std::string(chosen_->address), outcome.reason);
+                   }}),
       deadline_(context.now() + patience) {
   context.loop.post([this, peers = std::move(peers)] {
     for (const std::string& address : peers) {
@@ -37,9 +37,9 @@ PeerCatchUp::PeerCatchUp(const FleetContext& context, Follower& follower, std::v
 
 void PeerCatchUp::opened(Call& call) {
   call.send(Hello{.run = context_.environment.random.next(),
-                        .member = {.row = {.name = context_.name, .state = NodeState::kCatchingUp},
-                                   .standing = follower_.standing()},
-                        .approach = Approach::kTied});
+                  .member = {.row = {.name = context_.name, .state = NodeState::kCatchingUp},
+                             .standing = follower_.standing()},
+                  .approach = Approach::kTied});
 }
 
 void PeerCatchUp::received(Call& call, Frame& frame, const Message& message) {
@@ -67,9 +67,7 @@ void PeerCatchUp::received(Call& call, Frame& frame, const Message& message) {
       frame);
 }
 
-void PeerCatchUp::closed(Call& call, const Error& error) {
-  drop(call.address, error.what());
-}
+void PeerCatchUp::closed(Call& call, const Error& error) { drop(call.address, error.what()); }
 
 void PeerCatchUp::drop(const std::string& address, std::string_view why) {
   spdlog::warn("Going on without peer {}: {}", address, why);

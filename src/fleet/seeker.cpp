@@ -135,8 +135,7 @@ void Seeker::greet(Hello hello) {
   hello_ = std::move(hello);
   greeted_ = context_.now();
   context_.loop.post_after(context_.tuning.silence_limit + 6 * round_trip_, [this, timer = timer_] {
-    if (timer == timer_)
-      closed(*CallPtr(greeting_), Error(Code::kTimeout, "it did not answer in time"));
+    if (timer == timer_) closed(*CallPtr(greeting_), Error(Code::kTimeout, "it did not answer in time"));
   });
 }
 
@@ -185,8 +184,7 @@ void Seeker::end_greeting(Duration delay) {
 
 void Seeker::closed(Call& call, const Error& error) {
   const bool greeting = greeting_.get() == &call;
-  if (!greeting && std::erase_if(dials_, [&](const auto& each) { return each.get() == &call; }) == 0)
-    return;
+  if (!greeting && std::erase_if(dials_, [&](const auto& each) { return each.get() == &call; }) == 0) return;
   if (std::ranges::find(addresses_, call.address) != addresses_.end()) {
     client_.unreachable(call.address, error, ++failures_ >= addresses_.size());
   } else if (greeting || call.approach == Approach::kRedirected) {

@@ -50,7 +50,8 @@ std::optional<double> Spools::extra_cost(const Entry& entry, const Need& need) c
   }
   const Version base = need.floors.lowest();
   const Version floor = body.floors().lowest();
-  if (floor > base || (floor == 0) != (base == 0) || body.target().version() <= std::max(base, need.held)) return std::nullopt;
+  if (floor > base || (floor == 0) != (base == 0) || body.target().version() <= std::max(base, need.held))
+    return std::nullopt;
   if (base == 0) {
     const bool current = body.encoding() || body.target().version() == newest.version() ||
                          context_.now() - body.started() <= 2 * context_.tuning.spool_linger;

@@ -25,13 +25,13 @@ Uplink::Uplink(const FleetContext& context, Follower& follower, UplinkOptions op
       revocations_(context),
       source_(context, revocations_, *this),
       inflow_(context, follower,
-                {.acknowledge =
-                     [this](Ack ack) {
-                       ack.round_trip_ms = to_millis(call_->round_trip);
-                       call_->send(ack);
-                     },
-                 .step_arrived = [this](LiveStep step) { source_.forward(std::move(step)); },
-                 .failed = [this](const Outcome& outcome) { transfer_failed(outcome); }}),
+              {.acknowledge =
+                   [this](Ack ack) {
+                     ack.round_trip_ms = to_millis(call_->round_trip);
+                     call_->send(ack);
+                   },
+               .step_arrived = [this](LiveStep step) { source_.forward(std::move(step)); },
+               .failed = [this](const Outcome& outcome) { transfer_failed(outcome); }}),
       seeker_(context, *this, options_.addresses, options_.tied),
       view_{
           .pace = options_.pace, .last_contact = context.now(), .trouble = "it has not reached a source yet"},
@@ -172,7 +172,8 @@ void Uplink::handle(const Answer& answer) {
     view_.divergence.clear();
     if (std::exchange(abandoned_, newest->position.point()) == newest->position.point()) return;
     ++bases_refused_;
-    spdlog::warn("A restore or promotion abandoned version {}, so this follower takes a snapshot", abandoned_.version);
+    spdlog::warn("A restore or promotion abandoned version {}, so this follower takes a snapshot",
+                 abandoned_.version);
   } else if (relation == Relation::kSuperseding) {
     drop_source("it is on a history that has been abandoned", true);
   } else {

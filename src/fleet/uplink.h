@@ -6,8 +6,8 @@
 
 #include "fleet/freshness.h"
 #include "fleet/holders.h"
-#include "fleet/link_view.h"
 #include "fleet/inflow.h"
+#include "fleet/link_view.h"
 #include "fleet/seeker.h"
 #include "fleet/source.h"
 
@@ -92,7 +92,7 @@ class Uplink final : private Seeker::Client, private Call::Owner, private Upstre
 
   LinkView view_;
   uint64_t bases_refused_ = 0;
- Point abandoned_;  // the last base counted for that reason
+  Point abandoned_;  // the last base counted for that reason
   mutable std::mutex mutex_;
   LinkView published_;  // guarded by mutex_
 };
