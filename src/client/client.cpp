@@ -116,7 +116,8 @@ void Client::parse_next() {
     try {
       size = parser_.parse(unread(), parsed_);
     } catch (const Error&) {
-      fail(Code::kCorrupt, "{} does not speak the client protocol: give a node's --listen address",
+      fail(Code::kIo,
+           "{} does not speak the client protocol. Is that its --listen address, and does it need TLS?",
            socket_.address());
     }
     input_begin_ += size;

@@ -1,5 +1,5 @@
 // A blocking, pipelining client for the Redis wire format (RESP2). One thread at a time uses it.
-// A broken, silent or garbled connection throws Error (kIo, kTimeout, kCorrupt); make a new client then.
+// A broken, silent or garbled connection throws Error (kIo or kTimeout); make a new client then.
 #pragma once
 
 #include <initializer_list>

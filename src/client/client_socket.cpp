@@ -76,7 +76,8 @@ void ClientSocket::finish_connecting(std::chrono::milliseconds timeout) {
 size_t ClientSocket::moved_or_zero(int result, size_t moved) {
   if (result == 1) return moved;
   if (BIO_should_retry(chain_.get())) return 0;
-  fail(Code::kIo, "lost the connection to {}: {}", address_, failure_reason());
+  fail(Code::kIo, "lost the connection to {}: {}{}", address_, failure_reason(),
+       has_answered_ ? "" : ". Is that its --listen address, and does it need TLS?");
 }
 
 size_t ClientSocket::write_some(Bytes bytes) {
@@ -88,6 +89,7 @@ size_t ClientSocket::write_some(Bytes bytes) {
 size_t ClientSocket::read_some(std::span<char> into) {
   size_t moved = 0;
   const int result = BIO_read_ex(chain_.get(), into.data(), into.size(), &moved);
+  has_answered_ |= moved > 0;
   return moved_or_zero(result, moved);
 }
 

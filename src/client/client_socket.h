@@ -44,6 +44,7 @@ class ClientSocket {
 
   std::string address_;
   std::unique_ptr<bio_st, FreeChain> chain_;
+  bool has_answered_ = false;
 };
 
 }  // namespace tidemark

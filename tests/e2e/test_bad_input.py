@@ -51,10 +51,28 @@ def test_a_running_node_keeps_its_directory_locked(lab, primary, follower):
 def test_a_directory_of_other_files_is_left_alone(lab, primary):
     follower = lab.follower(primary, start=False)
     follower.directory.mkdir()
-    for path in primary.directory.iterdir():
-        if path.is_file() and path.suffix not in (".key", ".token"):
-            (follower.directory / path.name).write_text("somebody's notes\n" * 5000)
+    (follower.directory / "data").write_text("somebody's notes\n" * 5000)
     assert str(follower.directory) in refusal_of(lab, follower)
+
+
+def crc32c(content):
+    crc = 0xFFFFFFFF
+    for byte in content:
+        crc ^= byte
+        for _ in range(8):
+            crc = crc >> 1 ^ 0x82F63B78 * (crc & 1)
+    return crc ^ 0xFFFFFFFF
+
+
+def test_an_unknown_format_is_refused(lab, primary, follower):
+    for node in (follower, primary):
+        node.stop()
+        for header in node.directory.glob("header.*"):
+            content = header.read_bytes()
+            content = content[:8] + (99).to_bytes(4, "little") + content[12:-4]
+            header.write_bytes(content + crc32c(content).to_bytes(4, "little"))
+        assert "format 99" in refusal_of(lab, node)
+        assert "format 99" in lab.run_on(node, "verify", expect=2).stderr
 
 
 def test_a_follower_leaves_a_primary_directory_alone(lab, primary):

@@ -76,7 +76,7 @@ def test_status_lists_the_fleet(lab, primary):
 def test_verify_finds_a_damaged_page(lab, primary):
     primary.put(records(200) | {b"marked": b"find this value in the file"})
     primary.stop()
-    data = max(primary.files_holding(b"find this value"), key=lambda path: path.stat().st_size)
+    data = primary.directory / "data"
     data.write_bytes(data.read_bytes().replace(b"find this value", b"find THAT value"))
     assert "damaged" in lab.run_on(primary, "verify", expect=3).stderr
 

@@ -118,9 +118,6 @@ class Node:
         states = Path(f"/proc/{self.process.pid}/task").glob("*/status")
         return all("(stopped)" in state.read_text() for state in states)
 
-    def files_holding(self, content):
-        return [path for path in self.directory.rglob("*") if path.is_file() and content in path.read_bytes()]
-
     def log(self):
         return self.log_path.read_text(errors="replace")
 
