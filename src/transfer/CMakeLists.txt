@@ -1,1 +1,1 @@
-tidemark_layer(transfer tidemark_store zstd)
+tidemark_layer(transfer tidemark_store Boost::headers zstd)

@@ -1,5 +1,7 @@
 #include "transfer/chunk_builder.h"
 
+#include "transfer/read_ahead.h"
+
 namespace tidemark {
 namespace {
 
@@ -27,12 +29,14 @@ ChunkBuilder::ChunkBuilder(Draft& draft, RebuildState& state, const ChunkParts& 
       geometry_(draft.pages().geometry()),
       state_(state),
       chunk_(chunk),
-      holdings_(draft, state.remnants) {}
+      holdings_(draft, std::span(state.remnants).first(chunk.header.exact_base ? 0 : state.remnants.size())) {
+}
 
 void ChunkBuilder::run() {
   if (state_.done || chunk_.header.index != state_.chunks) {
     fail(Code::kCorrupt, "chunk {} of a body arrived after {} chunks", chunk_.header.index, state_.chunks);
   }
+  read_ahead(chunk_, state_, holdings_);
   for (InstructionReader reader(chunk_); !reader.done();) execute(reader.next());
   finish();
 }
@@ -48,17 +52,27 @@ void ChunkBuilder::execute(const Instruction& instruction) {
     }
     case Op::kOpenLast:
       return open(top().range.high);
+    case Op::kOpenAsHeld:
+      return open(holdings_.page_at(open_parent().level - 1, state_.cursor).range.high);
     case Op::kClose:
       return close(newest_entry(top()));
     case Op::kCloseAged:
       return close(chunk_.header.target - instruction.number);
     case Op::kCopyPages:
-      return copy_pages(instruction.number);
+    case Op::kCopyCells:
+      return copy(instruction.number);
+    case Op::kCopyRest:
+      return copy(holdings_.entries_left(top().level, state_.cursor));
     case Op::kWritten:
       written_age_ = instruction.number;
       return;
     case Op::kLiteral:
       return add_cell(instruction.record.key, instruction.record.value, instruction.record.stamp);
+    case Op::kRestamp:
+    case Op::kReplace:
+    case Op::kPatchFields:
+    case Op::kPatchBytes:
+      return change_held_cell(instruction.op, instruction.record);
     case Op::kCount:
       break;
   }
@@ -105,12 +119,36 @@ void ChunkBuilder::close(Version birth) {
   state_.open.pop_back();
 }
 
-void ChunkBuilder::copy_pages(uint64_t count) {
-  while (count > 0) {
-    OpenPage& parent = open_parent();
-    count -= holdings_.copy_pages(parent.level - 1, count, state_.cursor, &parent);
-    require(ends_within(state_.cursor, parent.range), "copies a page that ends after its parent");
+void ChunkBuilder::copy(uint64_t count) {
+  OpenPage& page = top();
+  require(count > 0 && count <= geometry_.page_size, "copies an impossible number of entries");
+  if (page.level == 0) {
+    holdings_.copy_cells(count, state_.cursor, page);
+  } else {
+    holdings_.copy_pages(open_parent().level - 1, count, state_.cursor, &page);
   }
+  require(ends_within(state_.cursor, page.range), "copies entries from beyond a page's range");
+}
+
+void ChunkBuilder::change_held_cell(Op op, const Record& record) {
+  OpenPage& leaf = open_leaf();
+  Cell held = holdings_.next_cell(std::max<Bytes>(record.key, state_.cursor), leaf);
+  if (op == Op::kRestamp) {
+    require(record.stamp <= chunk_.header.target, "has an impossible stamp");
+    held.restamp(record.stamp);
+    leaf.cells.push_back(held);
+    move_past(state_.cursor, held.key);
+    return require(ends_within(state_.cursor, leaf.range), "has a key out of order");
+  }
+  const Bytes key = leaf.keep(held.key.str());
+  if (op == Op::kReplace) return add_cell(key, record.value, record.stamp);
+
+  std::string buffer;
+  const Bytes old_value = value_on_path(draft_.pages(), held, buffer);
+  std::string value = op == Op::kPatchFields ? field_patcher_.apply(old_value, record.value)
+                                             : apply_byte_patch(old_value, record.value);
+  const bool large = geometry_.is_large(key.size(), value.size());
+  add_cell(key, large ? Bytes(value) : leaf.keep(std::move(value)), record.stamp);
 }
 
 void ChunkBuilder::add_cell(Bytes key, Bytes value, Version stamp) {
@@ -130,7 +168,7 @@ void ChunkBuilder::add_cell(Bytes key, Bytes value, Version stamp) {
     cell.written = age == 0 ? 0 : stamp - age;
   }
   leaf.cells.push_back(cell);
-  state_.cursor.assign(key).push_back('\0');
+  move_past(state_.cursor, cell.key);
 }
 
 void ChunkBuilder::finish() {

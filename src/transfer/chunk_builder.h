@@ -3,6 +3,7 @@
 
 #include "transfer/holdings.h"
 #include "transfer/instruction.h"
+#include "transfer/patch.h"
 
 namespace tidemark {
 
@@ -17,7 +18,8 @@ class ChunkBuilder {
   void begin(const Instruction& instruction);
   void open(std::string high);
   void close(Version birth);
-  void copy_pages(uint64_t count);
+  void copy(uint64_t count);
+  void change_held_cell(Op op, const Record& record);
   void add_cell(Bytes key, Bytes value, Version stamp);
   void finish();
 
@@ -33,6 +35,7 @@ class ChunkBuilder {
   RebuildState& state_;
   const ChunkParts& chunk_;
   Holdings holdings_;
+  FieldPatcher field_patcher_;
   uint64_t pages_ = 0;
   uint64_t written_age_ = 0;  // from kWritten, for the next cell
   std::vector<Cells> spare_cells_;

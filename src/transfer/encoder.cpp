@@ -1,13 +1,13 @@
 #include "transfer/encoder.h"
 
 #include "transfer/changed_pages.h"
-#include "transfer/instruction.h"
+#include "transfer/leaf_encoder.h"
 
 namespace tidemark {
 namespace {
 
 // These leave room below the hard limits for the value or the page that crosses them.
-constexpr size_t kLargestByteLimit = size_t{4} << 20;
+constexpr size_t kLargestByteLimit = kMaxChunkItems / 2;
 constexpr size_t kLargestPageLimit = kMaxChunkPages / 4;
 
 Version newest_entry(const Page& page) {
@@ -22,8 +22,10 @@ Version newest_entry(const Page& page) {
 
 class Encoder::Walk {
  public:
-  Walk(SnapshotPtr target, Floors floors, ChunkLimits limits, std::optional<Subtree> root = {})
+  Walk(SnapshotPtr target, Floors floors, SnapshotPtr base, ChunkLimits limits,
+       std::optional<Subtree> root = {})
       : target_(std::move(target)),
+        base_(std::move(base)),
         limits_{std::min(limits.bytes, kLargestByteLimit), std::min(limits.pages, kLargestPageLimit)},
         root_(std::move(root)),
         walk_(target_->pages(), std::move(floors)) {}
@@ -35,7 +37,8 @@ class Encoder::Walk {
     for (bool first = true; !walk_.path().empty(); first = false) {
       if (!advance(first || !full())) break;
     }
-    ChunkHeader header{{pages_, walk_.path().empty()}, chunks_++, target_->version(), check()};
+    ChunkHeader header{
+        {pages_, walk_.path().empty()}, chunks_++, target_->version(), base_ != nullptr, check()};
     return {{header.pages, header.last}, out_.take(header)};
   }
 
@@ -57,6 +60,8 @@ class Encoder::Walk {
 
   void begin() {
     if (!root_) root_ = whole_tree(*target_);
+    if (base_) base_tree_.emplace(base_->pages(), std::vector{whole_tree(*base_)});
+    leaves_.emplace(target_->pages(), walk_.floors(), base_tree_ ? &*base_tree_ : nullptr, out_);
     out_.add({.op = Op::kBegin, .number = root_->level, .record = {0, root_->range.low, root_->range.high}});
     if (walk_.holds(*root_)) {
       out_.add({.op = Op::kCopyPages, .number = 1});
@@ -74,9 +79,9 @@ class Encoder::Walk {
       close(visit);
     } else if (visit.page->is_leaf()) {
       if (!has_room && visit.next > 0 && visit.page->ref_count() > 0) return false;
-      add_cells(visit);
+      pages_ += leaves_->encode(*visit.page, visit.subtree.range, visit.next);
     } else if (const size_t held = walk_.pass_held(); held > 0) {
-      out_.add({.op = Op::kCopyPages, .number = held});
+      copy_pages(visit, held);
     } else {
       if (!has_room) return false;
       open_child(visit);
@@ -84,10 +89,29 @@ class Encoder::Walk {
     return true;
   }
 
+  // Whether the base has a page at this level that holds `key` and ends at `high`.
+  bool base_page_ends_at(unsigned level, Bytes key, Bytes high) {
+    const Subtree* held = base_tree_ ? base_tree_->find(level, key) : nullptr;
+    return held != nullptr && held->range.high == high;
+  }
+
+  void copy_pages(const ChangedPages::Visit& visit, size_t count) {
+    const size_t first = visit.next - count;
+    const auto& [level, range, ref] = visit.subtree;
+    if (visit.next == visit.page->count() &&
+        base_page_ends_at(level, first == 0 ? range.low : visit.page->key(first).str(), range.high)) {
+      out_.add({Op::kCopyRest});
+    } else {
+      out_.add({.op = Op::kCopyPages, .number = count});
+    }
+  }
+
   void open_child(const ChangedPages::Visit& parent) {
     walk_.open_child();
-    const KeyRange& range = walk_.top().subtree.range;
-    if (parent.next == parent.page->count()) {
+    const auto& [level, range, ref] = walk_.top().subtree;
+    if (base_page_ends_at(level, range.low, range.high)) {
+      out_.add({Op::kOpenAsHeld});
+    } else if (parent.next == parent.page->count()) {
       out_.add({Op::kOpenLast});
     } else {
       out_.add({.op = Op::kOpen, .bound = Bound::of(range.high, range.low)});
@@ -103,23 +127,6 @@ class Encoder::Walk {
     }
     ++pages_;
     walk_.close();
-  }
-
-  // Stops after a large value, since a leaf's values together can be far larger than a chunk.
-  void add_cells(ChangedPages::Visit& leaf) {
-    while (leaf.next < leaf.page->count()) {
-      const Cell cell = leaf.page->cell(leaf.next++);
-      const Version written = cell.large() ? cell.ref.birth : cell.written;
-      if (written != 0 && written != cell.stamp)
-        out_.add({.op = Op::kWritten, .number = cell.stamp - written});
-      key_.assign(cell.key.head).append(cell.key.tail);
-      out_.add(
-          {.op = Op::kLiteral, .record = {cell.stamp, key_, value_on_path(target_->pages(), cell, value_)}});
-      if (cell.large()) {
-        pages_ += pages_of_value(cell.large_size, target_->pages().geometry());
-        return;
-      }
-    }
   }
 
   [[nodiscard]] size_t finished_children(const ChangedPages::Visit& visit) const {
@@ -138,23 +145,24 @@ class Encoder::Walk {
   }
 
   SnapshotPtr target_;
+  SnapshotPtr base_;  // may be null
   ChunkLimits limits_;
   std::optional<Subtree> root_;
   ChangedPages walk_;
   InstructionWriter out_;
+  std::optional<HeldTree> base_tree_;
+  std::optional<LeafEncoder> leaves_;
   uint64_t chunks_ = 0;
   uint64_t pages_ = 0;  // of the present chunk
-  std::string key_;
-  std::string value_;
 };
 
 Encoder::Encoder(std::unique_ptr<Walk> walk) : walk_(std::move(walk)) {}
 
 Encoder::Encoder(SnapshotPtr target, Floors floors, ChunkLimits limits)
-    : Encoder(std::make_unique<Walk>(std::move(target), std::move(floors), limits)) {}
+    : Encoder(std::make_unique<Walk>(std::move(target), std::move(floors), nullptr, limits)) {}
 
 Encoder::Encoder(SnapshotPtr target, SnapshotPtr base, ChunkLimits limits)
-    : Encoder(std::move(target), Floors(base->version()), limits) {}
+    : Encoder(std::make_unique<Walk>(std::move(target), Floors(base->version()), base, limits)) {}
 
 std::optional<Encoder> Encoder::for_damage(SnapshotPtr source, const Damage& damage, ChunkLimits limits) {
   const Subtree root = whole_tree(*source);
@@ -162,7 +170,7 @@ std::optional<Encoder> Encoder::for_damage(SnapshotPtr source, const Damage& dam
   for (unsigned level = root.level + 1; level-- > 0;) {
     const Subtree& found = *tree.find(level, damage.range.low);
     if (found.range == damage.range && hash_of(found.ref) == damage.hash) {
-      return Encoder(std::make_unique<Walk>(source, Floors(0), limits, found));
+      return Encoder(std::make_unique<Walk>(source, Floors(0), nullptr, limits, found));
     }
   }
   return std::nullopt;

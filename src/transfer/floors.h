@@ -9,6 +9,9 @@
 
 namespace tidemark {
 
+// Whether what dates from `version` is held where the floor is `floor`.
+inline bool is_held(Version version, Version floor) { return floor != 0 && version <= floor; }
+
 class Floors {
  public:
   explicit Floors(Version everywhere = 0) : steps_{{"", everywhere}} {}

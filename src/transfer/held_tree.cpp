@@ -10,8 +10,6 @@ namespace {
   throw LocalDamage(std::move(key), error.what());
 }
 
-void assign(std::string& out, const Key& key) { out.assign(key.head).append(key.tail); }
-
 }  // namespace
 
 PageHandle load_on_path(const PageSource& pages, const Ref& ref, Access access, Bytes key) {
@@ -64,6 +62,14 @@ const Subtree* HeldTree::find(unsigned level, Bytes key) {
     bottom_ = at - 1;
   }
   return &path_[level].subtree;
+}
+
+std::optional<Cell> HeldTree::cell(Bytes key) {
+  if (find(0, key) == nullptr) return std::nullopt;
+  const Page& leaf = *page(0);
+  const size_t index = leaf.lower_bound(key);
+  if (index == leaf.count() || leaf.key(index).compare(key) != 0) return std::nullopt;
+  return leaf.cell(index);
 }
 
 const PageHandle& HeldTree::page(unsigned level) {

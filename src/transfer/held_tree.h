@@ -8,6 +8,13 @@
 
 namespace tidemark {
 
+inline void assign(std::string& out, const Key& key) { out.assign(key.head).append(key.tail); }
+// Makes the cursor the lowest key after this one.
+inline void move_past(std::string& cursor, const Key& key) {
+  assign(cursor, key);
+  cursor.push_back('\0');
+}
+
 struct Subtree {
   unsigned level = 0;
   KeyRange range;
@@ -30,8 +37,13 @@ class HeldTree {
   // The page at `level` whose range holds `key`, without reading it; null if there is none.
   // Valid until the next find. Throws LocalDamage.
   const Subtree* find(unsigned level, Bytes key);
-  // Reads the page that the last find at this level returned. Throws LocalDamage.
+  // What the last find at this level returned.
+  [[nodiscard]] const Subtree& found(unsigned level) const { return path_[level].subtree; }
+  // Reads that page. Throws LocalDamage.
   const PageHandle& page(unsigned level);
+  // Valid until the next find. Throws LocalDamage.
+  std::optional<Cell> cell(Bytes key);
+  [[nodiscard]] const PageSource& pages() const { return pages_; }
 
  private:
   struct Step {

@@ -3,13 +3,17 @@
 namespace tidemark {
 namespace {
 
+[[noreturn]] void not_held(Bytes what) {
+  fail(Code::kCorrupt, "a body needs a {} that is not held here", what);
+}
+
 uint64_t copy_entries(const Subtree& from, const PageHandle& page, uint64_t limit, std::string& cursor,
                       OpenPage* parent) {
   const size_t first = page->child_for(cursor);
   if (first == 0 ? from.range.low != cursor : page->key(first).compare(cursor) != 0) return 0;
   const size_t end = first + std::min<uint64_t>(limit, page->count() - first);
   if (parent != nullptr) {
-    parent->viewed_pages.push_back(page);
+    parent->keep(page);
     for (size_t i = first; i < end; ++i) {
       parent->cells.push_back(
           {.key = i == 0 ? Key{parent->keep(cursor)} : page->key(i), .ref = page->ref(i)});
@@ -32,7 +36,69 @@ HeldTree& Holdings::tree(size_t index) {
   return trees_[index];
 }
 
-uint64_t Holdings::copy_pages(unsigned level, uint64_t limit, std::string& cursor, OpenPage* parent) {
+HeldTree* Holdings::tree_with(unsigned level, Bytes key) {
+  for (size_t index = 0; index <= remnant_count_; ++index) {
+    if (tree(index).find(level, key) != nullptr) return &tree(index);
+  }
+  return nullptr;
+}
+
+HeldTree& Holdings::require_tree_with(unsigned level, Bytes key) {
+  HeldTree* held = tree_with(level, key);
+  if (held == nullptr) not_held("page");
+  return *held;
+}
+
+const Subtree& Holdings::page_at(unsigned level, Bytes key) {
+  return require_tree_with(level, key).found(level);
+}
+
+void Holdings::prefetch(unsigned level, Bytes key) {
+  if (HeldTree* held = tree_with(level, key)) draft_.pages().prefetch(held->found(level).ref);
+}
+
+uint64_t Holdings::entries_left(unsigned level, Bytes cursor) {
+  const Page& page = *require_tree_with(level, cursor).page(level);
+  return page.count() - (level == 0 ? page.lower_bound(cursor) : page.child_for(cursor));
+}
+
+std::pair<const Page&, size_t> Holdings::find_cell(Bytes key, OpenPage& leaf) {
+  for (std::string beyond;; key = beyond) {
+    HeldTree& held = require_tree_with(0, key);
+    const PageHandle& page = held.page(0);
+    if (const size_t index = page->lower_bound(key); index < page->count()) {
+      leaf.keep(page);
+      return {*page, index};
+    }
+    beyond = held.found(0).range.high;
+    if (beyond.empty()) not_held("cell");
+  }
+}
+
+Cell Holdings::next_cell(Bytes key, OpenPage& leaf) {
+  const auto [page, index] = find_cell(key, leaf);
+  return page.cell(index);
+}
+
+void Holdings::copy_cells(uint64_t count, std::string& cursor, OpenPage& leaf) {
+  while (count > 0) {
+    const auto [page, first] = find_cell(cursor, leaf);
+    const size_t end = first + std::min<uint64_t>(count, page.count() - first);
+    for (size_t i = first; i < end; ++i) leaf.cells.push_back(page.cell(i));
+    move_past(cursor, leaf.cells.back().key);
+    count -= end - first;
+  }
+}
+
+void Holdings::copy_pages(unsigned level, uint64_t count, std::string& cursor, OpenPage* parent) {
+  if (count > draft_.pages().geometry().page_size / sizeof(Ref)) not_held("run of pages");
+  while (count > 0) {
+    count -= copy_some_pages(level, count, cursor, parent);
+    if (count > 0 && cursor.empty()) not_held("page");
+  }
+}
+
+uint64_t Holdings::copy_some_pages(unsigned level, uint64_t limit, std::string& cursor, OpenPage* parent) {
   for (size_t index = 0; index <= remnant_count_; ++index) {
     HeldTree& held = tree(index);
     if (const Subtree* above = held.find(level + 1, cursor)) {
@@ -44,7 +110,7 @@ uint64_t Holdings::copy_pages(unsigned level, uint64_t limit, std::string& curso
       return 1;
     }
   }
-  fail(Code::kCorrupt, "a body copies a page that is not held here");
+  not_held("page");
 }
 
 std::optional<Ref> Holdings::twin_page(unsigned level, const KeyRange& range, Version birth) {
@@ -61,13 +127,9 @@ std::optional<Ref> Holdings::twin_page(unsigned level, const KeyRange& range, Ve
 std::optional<Ref> Holdings::twin_value(Bytes key, Version birth) {
   if (birth > draft_.base().version()) return std::nullopt;
   try {
-    base().find(0, key);
-    const Page& leaf = *base().page(0);
-    const size_t index = leaf.lower_bound(key);
-    if (index == leaf.count()) return std::nullopt;
-    const Cell cell = leaf.cell(index);
-    if (!cell.large() || cell.ref.birth != birth || cell.key.compare(key) != 0) return std::nullopt;
-    return cell.ref;
+    const std::optional<Cell> cell = base().cell(key);
+    if (!cell || !cell->large() || cell->ref.birth != birth) return std::nullopt;
+    return cell->ref;
   } catch (const LocalDamage&) {
     return std::nullopt;
   }

@@ -1,4 +1,5 @@
 // The pages that a rebuild can copy from: those of abandoned bodies, newest first, and then the base's.
+// What a body names but is not held throws Error(kCorrupt); what is held but unreadable, LocalDamage.
 #pragma once
 
 #include "store/draft.h"
@@ -10,10 +11,18 @@ class Holdings {
  public:
   Holdings(const Draft& draft, std::span<const Remnant> remnants);
 
-  // Passes up to `limit` adjoining pages at `level`, from the one whose low bound is `cursor`, and moves the
-  // cursor to their end. Appends them to `parent`, unless it is null. Returns how many, at least one.
-  // Throws Error(kCorrupt) if there is no such page.
-  uint64_t copy_pages(unsigned level, uint64_t limit, std::string& cursor, OpenPage* parent);
+  // These pass `count` adjoining entries, from the cursor on, append them to the page, and move the cursor.
+  // For pages, the first must start exactly at the cursor, and `parent` may be null.
+  void copy_pages(unsigned level, uint64_t count, std::string& cursor, OpenPage* parent);
+  void copy_cells(uint64_t count, std::string& cursor, OpenPage& leaf);
+  // The entries from the cursor to the end of the held page at this level.
+  uint64_t entries_left(unsigned level, Bytes cursor);
+  // The first cell at or after `key`. It stays valid as long as `leaf` is open.
+  Cell next_cell(Bytes key, OpenPage& leaf);
+
+  // The page at `level` whose range holds `key`. Valid until the next call.
+  const Subtree& page_at(unsigned level, Bytes key);
+  void prefetch(unsigned level, Bytes key);
 
   // The base's page or large value in this position, if it can be reached and has this birth.
   std::optional<Ref> twin_page(unsigned level, const KeyRange& range, Version birth);
@@ -22,6 +31,11 @@ class Holdings {
  private:
   HeldTree& tree(size_t index);
   HeldTree& base() { return tree(remnant_count_); }
+  // The first tree that has a page at `level` around `key`, having found it.
+  HeldTree* tree_with(unsigned level, Bytes key);
+  HeldTree& require_tree_with(unsigned level, Bytes key);
+  uint64_t copy_some_pages(unsigned level, uint64_t limit, std::string& cursor, OpenPage* parent);
+  std::pair<const Page&, size_t> find_cell(Bytes key, OpenPage& leaf);
 
   const Draft& draft_;
   size_t remnant_count_;

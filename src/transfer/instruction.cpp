@@ -20,21 +20,38 @@ constexpr Operands operands_of(Op op) {
       return {.number = kNumbers};
     case Op::kCopyPages:
       return {.number = kPageCounts};
+    case Op::kCopyCells:
+      return {.number = kCellCounts};
     case Op::kLiteral:
+    case Op::kRestamp:
+    case Op::kReplace:
+    case Op::kPatchFields:
+    case Op::kPatchBytes:
       return {.record = true};
     default:
       return {};
   }
 }
 
+}  // namespace
+
+void put_header(std::string& out, const ChunkHeader& header) {
+  put_fixed(out, kBodyFormat);
+  put_varint(out, header.index << 2 | (header.exact_base ? 2 : 0) | (header.last ? 1 : 0));
+  put_varint(out, header.pages);
+  put_varint(out, header.target);
+  if (!header.last) put_fixed(out, header.check);
+}
+
 ChunkHeader read_header(ByteReader& reader) {
   const auto format = reader.fixed<uint8_t>();
   if (format != kBodyFormat) {
-    fail(Code::kCorrupt, "a raw chunk has format {}, and this release reads format {}", format, kBodyFormat);
+    fail(Code::kInvalid, "a chunk has format {}, and this release reads format {}", format, kBodyFormat);
   }
   ChunkHeader header;
   const uint64_t position = reader.varint();
-  header.index = position >> 1;
+  header.index = position >> 2;
+  header.exact_base = (position & 2) != 0;
   header.last = (position & 1) != 0;
   header.pages = reader.varint();
   header.target = reader.varint();
@@ -43,8 +60,6 @@ ChunkHeader read_header(ByteReader& reader) {
   if (header.target >= kVersionLimit) fail(Code::kCorrupt, "a chunk's target is not a version");
   return header;
 }
-
-}  // namespace
 
 Bound Bound::of(Bytes key, Bytes cursor) {
   const size_t shared = common_prefix(key, cursor);
@@ -82,11 +97,10 @@ ChunkParts ChunkParts::split(Bytes raw) {
 
 std::string ChunkParts::join() const {
   std::string raw;
-  put_fixed(raw, kBodyFormat);
-  put_varint(raw, header.index << 1 | (header.last ? 1 : 0));
-  put_varint(raw, header.pages);
-  put_varint(raw, header.target);
-  if (!header.last) put_fixed(raw, header.check);
+  size_t size = 0;
+  for (const Bytes section : sections) size += section.size();
+  raw.reserve(size + 64);
+  put_header(raw, header);
   for (const Bytes section : sections) put_sized(raw, section);
   return raw;
 }

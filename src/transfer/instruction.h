@@ -9,18 +9,28 @@
 
 namespace tidemark {
 
-constexpr uint8_t kBodyFormat = 1;
+constexpr uint8_t kBodyFormat = 2;
 constexpr uint64_t kMaxChunkPages = uint64_t{1} << 16;
+// No chunk has more instructions, nor more fields in its records.
+constexpr size_t kMaxChunkItems = size_t{1} << 22;
 
 enum class Op : uint8_t {
-  kBegin,      // number: the root's level; key, value: its low and high bound
-  kOpen,       // bound: the page's high bound
-  kOpenLast,   // the page ends where its parent does
-  kClose,      // the page's birth is its newest stamp, or its newest child's birth
-  kCloseAged,  // number: how long before the target the page was born
-  kCopyPages,  // number: how many
-  kWritten,    // number: how long before its stamp the next cell's value was written
-  kLiteral,    // record
+  kBegin,       // number: the root's level; record: its low bound as the key, its high bound as the value
+  kOpen,        // bound: the page's high bound
+  kOpenLast,    // the page ends where its parent does
+  kOpenAsHeld,  // the page ends where the held page at the cursor does
+  kClose,       // the page's birth is its newest stamp, or its newest child's birth
+  kCloseAged,   // number: how long before the target the page was born
+  kCopyPages,   // number: how many
+  kCopyCells,   // number: how many
+  kCopyRest,    // the entries up to the end of the held page at the cursor
+  kWritten,     // number: how long before its stamp the next cell's value was written
+  kLiteral,     // record
+  // These take the place of a held cell: that with the record's key or, if it is empty, the next.
+  kRestamp,      // record without a value
+  kReplace,      // record
+  kPatchFields,  // record, whose value is a patch
+  kPatchBytes,   // likewise
   kCount,
 };
 
@@ -52,8 +62,13 @@ struct Instruction {
 struct ChunkHeader : ChunkInfo {
   uint64_t index = 0;
   Version target = 0;
-  uint32_t check = 0;  // of the finished pages whose parents are still open; not in the last chunk
+  bool exact_base = false;  // whether it was encoded against the base itself
+  uint32_t check = 0;       // of the finished pages whose parents are still open; not in the last chunk
 };
+
+void put_header(std::string& out, const ChunkHeader& header);
+// Throws as unpack does.
+ChunkHeader read_header(ByteReader& reader);
 
 enum Section : uint8_t { kOps, kPageCounts, kCellCounts, kNumbers, kBounds, kRecords, kSections };
 
@@ -62,7 +77,6 @@ struct ChunkParts {
   ChunkHeader header;
   std::array<Bytes, kSections> sections;
 
-  // Throws as unpack does.
   static ChunkParts split(Bytes raw);
   [[nodiscard]] std::string join() const;
 };

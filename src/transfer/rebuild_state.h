@@ -18,6 +18,9 @@ struct OpenPage {
   std::forward_list<std::string> viewed_bytes;
 
   Bytes keep(std::string bytes) { return viewed_bytes.emplace_front(std::move(bytes)); }
+  void keep(const PageHandle& page) {
+    if (viewed_pages.empty() || viewed_pages.back().get() != page.get()) viewed_pages.push_back(page);
+  }
 };
 
 // The pages that an abandoned body finished: the start of the tree at version `target`.

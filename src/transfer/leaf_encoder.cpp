@@ -1,0 +1,76 @@
+#include "transfer/leaf_encoder.h"
+
+namespace tidemark {
+
+uint64_t LeafEncoder::encode(const Page& leaf, const KeyRange& range, size_t& next) {
+  const auto floor_at = [&](size_t index) {
+    return floors_.at(floors_.uniform() ? std::string() : leaf.key(index).str());
+  };
+  uint64_t value_pages = 0;
+  while (next < leaf.count() && value_pages == 0) {
+    const size_t first = next;
+    if (base_ != nullptr) first == 0 ? void(cursor_ = range.low) : move_past(cursor_, leaf.key(first - 1));
+    while (next < leaf.count() && is_held(leaf.stamp(next), floor_at(next))) ++next;
+    if (next > first) {
+      add_copies(next - first, next == leaf.count());
+    } else {
+      value_pages = add_changed(leaf.cell(first), floor_at(first));
+      ++next;
+    }
+  }
+  return value_pages;
+}
+
+std::pair<const Page&, size_t> LeafEncoder::base_position() {
+  base_->find(0, cursor_);
+  const Page& leaf = *base_->page(0);
+  return {leaf, leaf.lower_bound(cursor_)};
+}
+
+void LeafEncoder::add_copies(size_t count, bool ends_leaf) {
+  if (ends_leaf && base_ != nullptr) {
+    const auto [held, index] = base_position();
+    if (index + count == held.count()) return out_.add({Op::kCopyRest});
+  }
+  out_.add({.op = Op::kCopyCells, .number = count});
+}
+
+uint64_t LeafEncoder::add_changed(const Cell& cell, Version floor) {
+  assign(key_, cell.key);
+  Record record{cell.stamp, key_};
+  std::optional<Cell> old;
+  if (base_ != nullptr) {
+    const auto [held, index] = base_position();
+    const bool comes_next = index < held.count() && held.key(index).compare(key_) == 0;
+    old = comes_next ? held.cell(index) : base_->cell(key_);
+    if (comes_next) record.key = {};
+  }
+
+  const Version written = cell.large() ? cell.ref.birth : cell.written != 0 ? cell.written : cell.stamp;
+  if (is_held(written, floor)) {
+    out_.add({.op = Op::kRestamp, .record = record});
+    return 0;
+  }
+  if (written != cell.stamp) out_.add({.op = Op::kWritten, .number = cell.stamp - written});
+  record.value = value_on_path(pages_, cell, value_);
+  if (old) {
+    add_against(*old, record);
+  } else {
+    out_.add({.op = Op::kLiteral, .record = record});
+  }
+  return cell.large() ? pages_of_value(cell.large_size, pages_.geometry()) : 0;
+}
+
+void LeafEncoder::add_against(const Cell& old, Record record) {
+  const Bytes old_value = value_on_path(base_->pages(), old, old_value_);
+  Op op = Op::kReplace;
+  if (field_patcher_.make(old_value, record.value, patch_)) {
+    op = Op::kPatchFields;
+  } else if (make_byte_patch(old_value, record.value, patch_)) {
+    op = Op::kPatchBytes;
+  }
+  if (op != Op::kReplace) record.value = patch_;
+  out_.add({.op = op, .record = record});
+}
+
+}  // namespace tidemark

@@ -1,0 +1,40 @@
+// Turns a changed leaf into instructions: copies of the cells that the receiver holds, and the others.
+#pragma once
+
+#include "transfer/floors.h"
+#include "transfer/held_tree.h"
+#include "transfer/instruction.h"
+#include "transfer/patch.h"
+
+namespace tidemark {
+
+class LeafEncoder {
+ public:
+  // `base` is the receiver's tree, or null if the source does not have it.
+  LeafEncoder(const PageSource& pages, const Floors& floors, HeldTree* base, InstructionWriter& out)
+      : pages_(pages), floors_(floors), base_(base), out_(out) {}
+
+  // Encodes cells from `next` on, and advances it. Stops after a large value, since a leaf's values together
+  // can be far larger than a chunk. Returns the pages that the value counts for.
+  uint64_t encode(const Page& leaf, const KeyRange& range, size_t& next);
+
+ private:
+  void add_copies(size_t count, bool ends_leaf);
+  uint64_t add_changed(const Cell& cell, Version floor);
+  void add_against(const Cell& old, Record record);
+  // The base's leaf at the cursor, and the first cell there that the cursor has not passed.
+  std::pair<const Page&, size_t> base_position();
+
+  const PageSource& pages_;
+  const Floors& floors_;
+  HeldTree* base_;
+  InstructionWriter& out_;
+  FieldPatcher field_patcher_;
+  std::string cursor_;
+  std::string key_;
+  std::string value_;
+  std::string old_value_;
+  std::string patch_;
+};
+
+}  // namespace tidemark
