@@ -1,0 +1,75 @@
+#include "transfer/instruction.h"
+#include "transfer/pack/op_model.h"
+#include "transfer/pack/records.h"
+#include "transfer/pack/series.h"
+
+namespace tidemark {
+namespace {
+
+constexpr std::array kNumberSections{kPageCounts, kCellCounts, kNumbers};
+
+int zstd_level(Effort effort) { return effort == Effort::kFast ? 1 : effort == Effort::kNormal ? 3 : 15; }
+
+void put_varints(RangeEncoder& out, Bytes section) {
+  Numbers numbers;
+  for (ByteReader reader(section); !reader.done();) numbers.push_back(reader.varint());
+  out.put_number(numbers.size());
+  put_by_histogram(out, numbers);
+}
+
+std::string read_varints(RangeDecoder& in) {
+  std::string section;
+  for (const uint64_t number : read_by_histogram(in, in.number(kMaxChunkItems / 2)))
+    put_varint(section, number);
+  return section;
+}
+
+struct Attempt {
+  std::string packed;
+  size_t text_bytes = 0;
+};
+
+Attempt pack_parts(const ChunkParts& parts, Split split, Effort effort) {
+  PackedWriter out;
+  put_ops(out.numbers, parts.sections[kOps]);
+  for (const Section section : kNumberSections) put_varints(out.numbers, parts.sections[section]);
+  out.put_sized_text(parts.sections[kBounds]);
+  out.change_subject();
+  put_records(out, parts.sections[kRecords], split);
+
+  Attempt attempt{{}, out.text_size()};
+  put_header(attempt.packed, parts.header);
+  out.finish(attempt.packed, zstd_level(effort));
+  return attempt;
+}
+
+}  // namespace
+
+std::string pack(Bytes raw, Effort effort) {
+  const ChunkParts parts = ChunkParts::split(raw);
+  if (effort == Effort::kFast) return pack_parts(parts, Split::kKeysOnly, effort).packed;
+  Attempt columns = pack_parts(parts, Split::kIntoFields, effort);
+  // Columns lose to whole values where fields repeat together, as a customer's name and address do.
+  const bool sure =
+      columns.text_bytes > raw.size() / 2 || columns.packed.size() < estimate_compressed(raw) * 2 / 3;
+  if (sure) return std::move(columns.packed);
+  Attempt whole = pack_parts(parts, Split::kKeysOnly, effort);
+  return std::move(whole.packed.size() < columns.packed.size() ? whole.packed : columns.packed);
+}
+
+std::string unpack(Bytes packed) {
+  ByteReader reader(packed);
+  ChunkParts parts{read_header(reader)};
+  PackedReader in(reader, kMaxChunkBytes);
+  std::array<std::string, kSections> sections;
+  sections[kOps] = read_ops(in.numbers, kMaxChunkItems);
+  for (const Section section : kNumberSections) sections[section] = read_varints(in.numbers);
+  sections[kBounds] = in.sized_text();
+  read_records(in, sections[kRecords]);
+  std::ranges::copy(sections, parts.sections.begin());
+  std::string raw = parts.join();
+  if (raw.size() > kMaxChunkBytes) RangeDecoder::malformed();
+  return raw;
+}
+
+}  // namespace tidemark

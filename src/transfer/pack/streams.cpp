@@ -1,0 +1,64 @@
+#include "transfer/pack/streams.h"
+
+#include <zstd.h>
+
+#include <memory>
+
+namespace tidemark {
+namespace {
+
+constexpr size_t kSmallestBlock = 1024;  // below this, a block's tables cost more than they save
+constexpr size_t kEstimateBytes = size_t{64} << 10;
+constexpr int kWindowLog = 21;  // bounds the compressor's memory, whatever the size of a value
+
+size_t checked(size_t result) {
+  TIDEMARK_CHECK(ZSTD_isError(result) == 0);
+  return result;
+}
+
+}  // namespace
+
+void PackedWriter::change_subject() {
+  if (text_.size() >= (breaks_.empty() ? 0 : breaks_.back()) + kSmallestBlock)
+    breaks_.push_back(text_.size());
+}
+
+void PackedWriter::finish(std::string& out, int zstd_level) {
+  put_sized(out, numbers.finish());
+
+  const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(), ZSTD_freeCCtx);
+  checked(ZSTD_CCtx_setParameter(context.get(), ZSTD_c_compressionLevel, zstd_level));
+  checked(ZSTD_CCtx_setParameter(context.get(), ZSTD_c_windowLog, kWindowLog));
+  checked(ZSTD_CCtx_setPledgedSrcSize(context.get(), text_.size()));
+  const size_t start = out.size();
+  out.resize(start + ZSTD_compressBound(text_.size()) + 8 * (breaks_.size() + 1));
+  ZSTD_outBuffer output{out.data(), out.size(), start};
+  ZSTD_inBuffer input{text_.data(), 0, 0};
+  for (const size_t end : breaks_) {
+    input.size = end;
+    TIDEMARK_CHECK(ZSTD_compressStream2(context.get(), &output, &input, ZSTD_e_flush) == 0);
+  }
+  input.size = text_.size();
+  TIDEMARK_CHECK(ZSTD_compressStream2(context.get(), &output, &input, ZSTD_e_end) == 0);
+  out.resize(output.pos);
+  out.shrink_to_fit();
+}
+
+PackedReader::PackedReader(ByteReader packed, size_t most_text) : numbers(packed.sized()) {
+  const Bytes frame = packed.rest();
+  const auto size = ZSTD_getFrameContentSize(frame.data(), frame.size());
+  if (size > most_text) RangeDecoder::malformed();
+  text_.resize(size);
+  if (ZSTD_decompress(text_.data(), size, frame.data(), frame.size()) != size) RangeDecoder::malformed();
+  rest_ = ByteReader(text_);
+}
+
+size_t estimate_compressed(Bytes bytes) {
+  if (bytes.empty()) return 0;
+  const size_t size = std::min(bytes.size(), kEstimateBytes);
+  std::string out(ZSTD_compressBound(size), '\0');
+  const char* middle = bytes.data() + (bytes.size() - size) / 2;
+  return checked(ZSTD_compress(out.data(), out.size(), middle, size, 1)) * bytes.size() / size;
+}
+
+}  // namespace tidemark

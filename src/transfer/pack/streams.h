@@ -1,0 +1,48 @@
+// A packed chunk's two streams: numbers through the range coder, and text through zstd.
+#pragma once
+
+#include "transfer/pack/range_coder.h"
+
+namespace tidemark {
+
+class PackedWriter {
+ public:
+  RangeEncoder numbers;
+
+  void put_text(Bytes bytes) { text_.append(bytes); }
+  void put_sized_text(Bytes bytes) {
+    numbers.put_number(bytes.size());
+    put_text(bytes);
+  }
+  // Says that the text which follows is of another kind, and is best given statistics of its own.
+  void change_subject();
+  [[nodiscard]] size_t text_size() const { return text_.size(); }
+
+  void finish(std::string& out, int zstd_level);
+
+ private:
+  std::string text_;
+  std::vector<size_t> breaks_;
+};
+
+// Throws Error(kCorrupt).
+class PackedReader {
+ public:
+  PackedReader(ByteReader packed, size_t most_text);
+  PackedReader(const PackedReader&) = delete;
+
+  RangeDecoder numbers;
+
+  // The result lasts as long as the reader.
+  Bytes text(uint64_t size) { return rest_.take(size); }
+  Bytes sized_text() { return text(numbers.number()); }
+
+ private:
+  std::string text_;
+  ByteReader rest_{{}};
+};
+
+// The size to which zstd alone, at its quickest, would bring these bytes, judged from a part of them.
+size_t estimate_compressed(Bytes bytes);
+
+}  // namespace tidemark
