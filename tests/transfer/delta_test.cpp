@@ -60,6 +60,7 @@ TEST(Delta, ResumesAfterCrashesAndTowardNewerTargets) {
     History history(seed);
     TestStore follower;
     SnapshotPtr target = history.advance(100);
+    const SnapshotPtr held = target;
     const Version base = seed % 3 == 0 ? 0 : target->version();
     follower.stage_to(drain(Encoder(target, Floors(0))), *target);
     const auto resume = [&] {
@@ -69,7 +70,10 @@ TEST(Delta, ResumesAfterCrashesAndTowardNewerTargets) {
     for (uint64_t attempts = 1 + history.below(5); attempts-- > 0;) {
       rebuilder->abandon_body(target->version());
       if (history.below(5) != 0) target = history.advance(1U << history.below(7));
-      const Body body = drain(Encoder(target, rebuilder->floors(Floors(base)), history.small_chunks()));
+      // A shared body or a live step ignores what is staged, and must rebuild all the same.
+      const Floors floors = history.below(4) == 0 ? Floors(base) : rebuilder->floors(Floors(base));
+      const Body body = drain(history.below(8) == 0 ? Encoder(target, held, history.small_chunks())
+                                                    : Encoder(target, floors, history.small_chunks()));
       const size_t stop = attempts == 0 ? body.size() : history.below(body.size() + 1);
       follower->stage().save(rebuilder->save());
       while (rebuilder->chunks() < stop) {
@@ -122,6 +126,40 @@ TEST(Delta, ASnapshotSharesThePagesAlreadyHeld) {
   EXPECT_LE(follower->stage().staged_bytes(), 12 * kTinyPages.page_size);
   follower.finish_staging(root, *second);
   follower.expect_equal(*second);
+}
+
+TEST(Delta, AValueIsNotSentAgainWhenItsNeighbourIsDeleted) {
+  History history(1);
+  for (const size_t size : {150, 5000}) {
+    TestStore primary(Geometry{});
+    Commit load;
+    Commit purge;
+    for (int i = 0; i < 400; ++i) {
+      std::string value(size, '\0');
+      for (char& byte : value) byte = static_cast<char>(history.below(256));
+      load.put(fmt::format("{:05}", i), value);
+      if (i % 4 == 0) purge.erase(fmt::format("{:05}", i));
+    }
+    const Version base = primary.commit(load)->version();
+    EXPECT_LT(packed_size(drain(Encoder(primary.commit(purge), Floors(base)))), 1000U);
+  }
+}
+
+TEST(Delta, ASmallEditOfALargeValueIsSmall) {
+  History history(1);
+  std::string value(300'000, '\0');
+  for (char& byte : value) byte = static_cast<char>(history.below(256));
+  Commit first;
+  first.put("document", value);
+  Commit second;
+  second.put("document", value.insert(1000, "an insertion"));
+  const SnapshotPtr base = history.primary.commit(first);
+  const SnapshotPtr target = history.primary.commit(second);
+  const Body body = drain(Encoder(target, base));
+  EXPECT_LT(packed_size(body), 150U);
+  TestStore follower;
+  follower.stage_to(drain(Encoder(base, Floors(0))), *base);
+  EXPECT_TRUE(follower.rebuilds(body, *target));
 }
 
 TEST(Delta, ALeafOfLargeValuesSpansChunks) {
