@@ -23,6 +23,7 @@ class ChangedPages {
 
   [[nodiscard]] const Floors& floors() const { return floors_; }
   [[nodiscard]] bool holds(const Subtree& subtree) const;
+  [[nodiscard]] bool holds_child(const Subtree& parent, const Page& page, size_t index) const;
   // The open pages, from the root down.
   [[nodiscard]] std::span<const Visit> path() const { return {path_.data(), depth_}; }
   Visit& top() { return path_[depth_ - 1]; }
@@ -37,7 +38,6 @@ class ChangedPages {
  private:
   static constexpr size_t kParentsAhead = 16;
 
-  [[nodiscard]] bool holds_child(const Subtree& parent, const Page& page, size_t index) const;
   void prefetch_children(const Subtree& parent, const Page& page) const;
   void scout(Visit& visit) const;
 

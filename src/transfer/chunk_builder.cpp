@@ -45,15 +45,11 @@ void ChunkBuilder::execute(const Instruction& instruction) {
   switch (instruction.op) {
     case Op::kBegin:
       return begin(instruction);
-    case Op::kOpen: {
-      std::string high = instruction.bound.from(state_.cursor);
-      require(high > state_.cursor, "has bounds out of order");
-      return open(std::move(high));
-    }
+    case Op::kOpen:
     case Op::kOpenLast:
-      return open(top().range.high);
     case Op::kOpenAsHeld:
-      return open(holdings_.page_at(open_parent().level - 1, state_.cursor).range.high);
+    case Op::kOpenBefore:
+      return open(instruction);
     case Op::kClose:
       return close(newest_entry(top()));
     case Op::kCloseAged:
@@ -66,8 +62,11 @@ void ChunkBuilder::execute(const Instruction& instruction) {
     case Op::kWritten:
       written_age_ = instruction.number;
       return;
+    case Op::kKeyPrefix:
+      key_prefix_ = instruction.number;
+      return;
     case Op::kLiteral:
-      return add_cell(instruction.record.key, instruction.record.value, instruction.record.stamp);
+      return add_cell(whole_key(instruction.record.key), instruction.record.value, instruction.record.stamp);
     case Op::kRestamp:
     case Op::kReplace:
     case Op::kPatchFields:
@@ -88,8 +87,9 @@ void ChunkBuilder::begin(const Instruction& instruction) {
   state_.cursor = low;
 }
 
-void ChunkBuilder::open(std::string high) {
+void ChunkBuilder::open(const Instruction& instruction) {
   const OpenPage& parent = open_parent();
+  std::string high = holdings_.high_bound(instruction, parent.level - 1, state_.cursor, parent.range.high);
   require(ends_within(high, parent.range), "has a page that ends after its parent");
   OpenPage page{parent.level - 1, {state_.cursor, std::move(high)}};
   if (!spare_cells_.empty()) {
@@ -130,9 +130,14 @@ void ChunkBuilder::copy(uint64_t count) {
   require(ends_within(state_.cursor, page.range), "copies entries from beyond a page's range");
 }
 
+Bytes ChunkBuilder::whole_key(Bytes rest) {
+  if (key_prefix_ == 0) return rest;
+  return open_leaf().keep(Bound{std::exchange(key_prefix_, 0), rest}.from(state_.cursor));
+}
+
 void ChunkBuilder::change_held_cell(Op op, const Record& record) {
   OpenPage& leaf = open_leaf();
-  Cell held = holdings_.next_cell(std::max<Bytes>(record.key, state_.cursor), leaf);
+  Cell held = holdings_.next_cell(std::max<Bytes>(whole_key(record.key), state_.cursor), leaf);
   if (op == Op::kRestamp) {
     require(record.stamp <= chunk_.header.target, "has an impossible stamp");
     held.restamp(record.stamp);

@@ -16,9 +16,10 @@ class ChunkBuilder {
  private:
   void execute(const Instruction& instruction);
   void begin(const Instruction& instruction);
-  void open(std::string high);
+  void open(const Instruction& instruction);
   void close(Version birth);
   void copy(uint64_t count);
+  Bytes whole_key(Bytes rest);
   void change_held_cell(Op op, const Record& record);
   void add_cell(Bytes key, Bytes value, Version stamp);
   void finish();
@@ -38,6 +39,7 @@ class ChunkBuilder {
   FieldPatcher field_patcher_;
   uint64_t pages_ = 0;
   uint64_t written_age_ = 0;  // from kWritten, for the next cell
+  uint64_t key_prefix_ = 0;   // from kKeyPrefix, likewise
   std::vector<Cells> spare_cells_;
 };
 

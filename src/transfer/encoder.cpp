@@ -10,6 +10,9 @@ namespace {
 constexpr size_t kLargestByteLimit = kMaxChunkItems / 2;
 constexpr size_t kLargestPageLimit = kMaxChunkPages / 4;
 
+// A longer bound costs more than naming the held page that starts there.
+constexpr size_t kLongBound = 16;
+
 Version newest_entry(const Page& page) {
   Version newest = 0;
   for (size_t i = 0; i < page.count(); ++i) {
@@ -113,8 +116,12 @@ class Encoder::Walk {
       out_.add({Op::kOpenAsHeld});
     } else if (parent.next == parent.page->count()) {
       out_.add({Op::kOpenLast});
+    } else if (const Bound bound = Bound::of(range.high, range.low);
+               bound.rest.size() > kLongBound && walk_.floors().lowest(range.low, range.high) != 0 &&
+               walk_.holds_child(parent.subtree, *parent.page, parent.next)) {
+      out_.add({.op = Op::kOpenBefore, .number = hash_tag(parent.page->ref(parent.next))});
     } else {
-      out_.add({.op = Op::kOpen, .bound = Bound::of(range.high, range.low)});
+      out_.add({.op = Op::kOpen, .bound = bound});
     }
   }
 

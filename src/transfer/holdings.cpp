@@ -53,6 +53,25 @@ const Subtree& Holdings::page_at(unsigned level, Bytes key) {
   return require_tree_with(level, key).found(level);
 }
 
+std::string Holdings::start_of_tagged(uint64_t tag, unsigned level, Bytes after) {
+  for (std::string key = page_at(level, after).range.high; !key.empty();) {
+    const Subtree& held = page_at(level, key);
+    if (hash_tag(held.ref) == tag) return held.range.low;
+    key = held.range.high;
+  }
+  not_held("page");
+}
+
+std::string Holdings::high_bound(const Instruction& opening, unsigned level, Bytes cursor,
+                                 Bytes parent_high) {
+  if (opening.op == Op::kOpenLast) return std::string(parent_high);
+  if (opening.op == Op::kOpenAsHeld) return page_at(level, cursor).range.high;
+  std::string high =
+      opening.op == Op::kOpen ? opening.bound.from(cursor) : start_of_tagged(opening.number, level, cursor);
+  if (high <= cursor) fail(Code::kCorrupt, "a body has bounds out of order");
+  return high;
+}
+
 void Holdings::prefetch(unsigned level, Bytes key) {
   if (HeldTree* held = tree_with(level, key)) draft_.pages().prefetch(held->found(level).ref);
 }

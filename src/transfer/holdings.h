@@ -3,6 +3,7 @@
 #pragma once
 
 #include "store/draft.h"
+#include "transfer/instruction.h"
 #include "transfer/rebuild_state.h"
 
 namespace tidemark {
@@ -20,8 +21,9 @@ class Holdings {
   // The first cell at or after `key`. It stays valid as long as `leaf` is open.
   Cell next_cell(Bytes key, OpenPage& leaf);
 
-  // The page at `level` whose range holds `key`. Valid until the next call.
-  const Subtree& page_at(unsigned level, Bytes key);
+  // Where the page ends that one of the opening instructions begins at the cursor.
+  std::string high_bound(const Instruction& opening, unsigned level, Bytes cursor, Bytes parent_high);
+  // Starts reading the page at `level` whose range holds `key`.
   void prefetch(unsigned level, Bytes key);
 
   // The base's page or large value in this position, if it can be reached and has this birth.
@@ -34,6 +36,8 @@ class Holdings {
   // The first tree that has a page at `level` around `key`, having found it.
   HeldTree* tree_with(unsigned level, Bytes key);
   HeldTree& require_tree_with(unsigned level, Bytes key);
+  const Subtree& page_at(unsigned level, Bytes key);
+  std::string start_of_tagged(uint64_t tag, unsigned level, Bytes after);
   uint64_t copy_some_pages(unsigned level, uint64_t limit, std::string& cursor, OpenPage* parent);
   std::pair<const Page&, size_t> find_cell(Bytes key, OpenPage& leaf);
 

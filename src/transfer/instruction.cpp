@@ -17,7 +17,11 @@ constexpr Operands operands_of(Op op) {
       return {.bound = true};
     case Op::kCloseAged:
     case Op::kWritten:
+
+    case Op::kKeyPrefix:
       return {.number = kNumbers};
+    case Op::kOpenBefore:
+      return {.number = kHashTags};
     case Op::kCopyPages:
       return {.number = kPageCounts};
     case Op::kCopyCells:

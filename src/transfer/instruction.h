@@ -31,8 +31,13 @@ enum class Op : uint8_t {
   kReplace,      // record
   kPatchFields,  // record, whose value is a patch
   kPatchBytes,   // likewise
+  kOpenBefore,   // number: hash_tag() of the held page at whose low bound the page ends
+  kKeyPrefix,    // number: how many bytes of the cursor go in front of the next record's key
   kCount,
 };
+
+// Tells a held page from those few that precede it and have since been merged away.
+inline uint64_t hash_tag(const Ref& ref) { return load_fixed<uint64_t>(bytes_of(hash_of(ref)).data()) >> 8; }
 
 // A key as the bytes that it shares with the cursor, and the rest.
 struct Bound {
@@ -70,7 +75,7 @@ void put_header(std::string& out, const ChunkHeader& header);
 // Throws as unpack does.
 ChunkHeader read_header(ByteReader& reader);
 
-enum Section : uint8_t { kOps, kPageCounts, kCellCounts, kNumbers, kBounds, kRecords, kSections };
+enum Section : uint8_t { kOps, kPageCounts, kCellCounts, kNumbers, kHashTags, kBounds, kRecords, kSections };
 
 // Views of a raw chunk's parts.
 struct ChunkParts {

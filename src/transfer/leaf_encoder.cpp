@@ -9,7 +9,10 @@ uint64_t LeafEncoder::encode(const Page& leaf, const KeyRange& range, size_t& ne
   uint64_t value_pages = 0;
   while (next < leaf.count() && value_pages == 0) {
     const size_t first = next;
-    if (base_ != nullptr) first == 0 ? void(cursor_ = range.low) : move_past(cursor_, leaf.key(first - 1));
+    if (first == 0)
+      cursor_ = range.low;
+    else
+      move_past(cursor_, leaf.key(first - 1));
     while (next < leaf.count() && is_held(leaf.stamp(next), floor_at(next))) ++next;
     if (next > first) {
       add_copies(next - first, next == leaf.count());
@@ -46,6 +49,8 @@ uint64_t LeafEncoder::add_changed(const Cell& cell, Version floor) {
     if (comes_next) record.key = {};
   }
 
+  if (!record.key.empty()) record.key = without_known_prefix();
+
   const Version written = cell.large() ? cell.ref.birth : cell.written != 0 ? cell.written : cell.stamp;
   if (is_held(written, floor)) {
     out_.add({.op = Op::kRestamp, .record = record});
@@ -59,6 +64,18 @@ uint64_t LeafEncoder::add_changed(const Cell& cell, Version floor) {
     out_.add({.op = Op::kLiteral, .record = record});
   }
   return cell.large() ? pages_of_value(cell.large_size, pages_.geometry()) : 0;
+}
+
+// Packing finds what a key shares with the last one sent, but not what it shares with a held neighbour.
+Bytes LeafEncoder::without_known_prefix() {
+  constexpr size_t kLeastSaving = 24;
+  const Bound bound = Bound::of(key_, cursor_);
+  const bool worthwhile =
+      bound.shared >= kLeastSaving && bound.shared >= common_prefix(key_, last_sent_key_) + kLeastSaving;
+  last_sent_key_ = key_;
+  if (!worthwhile) return key_;
+  out_.add({.op = Op::kKeyPrefix, .number = bound.shared});
+  return bound.rest;
 }
 
 void LeafEncoder::add_against(const Cell& old, Record record) {

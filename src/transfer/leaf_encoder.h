@@ -21,6 +21,7 @@ class LeafEncoder {
  private:
   void add_copies(size_t count, bool ends_leaf);
   uint64_t add_changed(const Cell& cell, Version floor);
+  Bytes without_known_prefix();
   void add_against(const Cell& old, Record record);
   // The base's leaf at the cursor, and the first cell there that the cursor has not passed.
   std::pair<const Page&, size_t> base_position();
@@ -32,6 +33,7 @@ class LeafEncoder {
   FieldPatcher field_patcher_;
   std::string cursor_;
   std::string key_;
+  std::string last_sent_key_;
   std::string value_;
   std::string old_value_;
   std::string patch_;

@@ -23,12 +23,14 @@ class Scout {
       case Op::kOpen:
       case Op::kOpenLast:
       case Op::kOpenAsHeld:
+      case Op::kOpenBefore:
         return open(instruction);
       case Op::kClose:
       case Op::kCloseAged:
         if (level_ >= wanted_) cursor_ = highs_[level_];
         return ++level_ < highs_.size();
       case Op::kWritten:
+      case Op::kKeyPrefix:
       case Op::kLiteral:
         return true;
       default:
@@ -41,9 +43,7 @@ class Scout {
   bool open(const Instruction& instruction) {
     if (level_ == 0) return false;
     if (--level_ < wanted_) return true;
-    highs_[level_] = instruction.op == Op::kOpen       ? instruction.bound.from(cursor_)
-                     : instruction.op == Op::kOpenLast ? highs_[level_ + 1]
-                                                       : holdings_.page_at(level_, cursor_).range.high;
+    highs_[level_] = holdings_.high_bound(instruction, level_, cursor_, highs_[level_ + 1]);
     asked_ = false;
     return true;
   }

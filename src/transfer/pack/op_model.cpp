@@ -5,7 +5,7 @@
 namespace tidemark {
 namespace {
 
-constexpr size_t kSymbols = 16;
+constexpr size_t kSymbols = kOpSymbols;
 
 class Model {
  public:

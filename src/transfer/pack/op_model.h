@@ -5,7 +5,9 @@
 
 namespace tidemark {
 
-// Each byte is below 16.
+constexpr size_t kOpSymbols = 20;
+
+// Each byte is below kOpSymbols.
 void put_ops(RangeEncoder& out, Bytes ops);
 std::string read_ops(RangeDecoder& in, size_t most);
 

@@ -6,7 +6,9 @@
 namespace tidemark {
 namespace {
 
-constexpr std::array kNumberSections{kPageCounts, kCellCounts, kNumbers};
+static_assert(static_cast<size_t>(Op::kCount) <= kOpSymbols);
+
+constexpr std::array kNumberSections{kPageCounts, kCellCounts, kNumbers, kHashTags};
 
 int zstd_level(Effort effort) { return effort == Effort::kFast ? 1 : effort == Effort::kNormal ? 3 : 15; }
 
@@ -47,7 +49,7 @@ Attempt pack_parts(const ChunkParts& parts, Split split, Effort effort) {
 
 std::string pack(Bytes raw, Effort effort) {
   const ChunkParts parts = ChunkParts::split(raw);
-  if (effort == Effort::kFast) return pack_parts(parts, Split::kKeysOnly, effort).packed;
+
   Attempt columns = pack_parts(parts, Split::kIntoFields, effort);
   // Columns lose to whole values where fields repeat together, as a customer's name and address do.
   const bool sure =
