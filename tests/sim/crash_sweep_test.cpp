@@ -56,7 +56,7 @@ class NodeSweep : public Scenario {
   }
 
   // Crashes the machine at each change that `begin_work` leads to within a second, in a run of its own.
-  uint64_t sweep(size_t victim, const std::function<void(Cluster&)>& begin_work, uint64_t snapshots = 1) {
+  uint64_t sweep(size_t victim, const std::function<void(Cluster&)>& begin_work) {
     for (uint64_t changes = 0;; ++changes) {
       SCOPED_TRACE(fmt::format("a crash after {} changes", changes));
       Cluster& cluster = begin();
@@ -68,7 +68,7 @@ class NodeSweep : public Scenario {
       if (!cluster.run_until([&] { return machine.life() != life; }, 1s)) return changes;
       crash_through_recovery(cluster, machine);
       converge();
-      EXPECT_LE(cluster.follower().snapshots_applied(), snapshots);
+      EXPECT_EQ(cluster.follower().extra_snapshots(), 0);
       expect_sound(machine, Stop::kPowerLoss);
     }
   }
@@ -115,8 +115,7 @@ TEST_F(NodeSweep, OfASnapshot) {
                   cluster.stop(cluster.follower(), Stop::kClean);
                   wipe_data(cluster, cluster.follower());
                   cluster.start(cluster.follower());
-                },
-                2),
+                }),
             15);
 }
 

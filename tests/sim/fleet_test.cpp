@@ -28,7 +28,7 @@ TEST_F(Fleet, TwelveHundredFollowersStayExactThroughARelayOutageAndAReturningCro
   const NodeStatus primary = cluster.primary().node()->status(true);
   EXPECT_LE(primary.direct_followers, 2 * settings.fleet.max_children);
   EXPECT_EQ(primary.fleet.size(), settings.followers);
-  for (size_t i = 0; i < settings.followers; ++i) EXPECT_EQ(cluster.follower(i).snapshots_applied(), 1) << i;
+  for (size_t i = 0; i < settings.followers; ++i) EXPECT_EQ(cluster.follower(i).extra_snapshots(), 0) << i;
 }
 
 }  // namespace

@@ -154,7 +154,7 @@ TEST_F(Histories, APrimaryCrashCostsNoFollowerASnapshot) {
   }
   converge();
   EXPECT_GT(cluster.tally["checkpoints"], 10);
-  for (size_t i = 0; i < settings.followers; ++i) EXPECT_EQ(cluster.follower(i).snapshots_applied(), 1);
+  for (size_t i = 0; i < settings.followers; ++i) EXPECT_EQ(cluster.follower(i).extra_snapshots(), 0);
 }
 
 TEST_F(Histories, OldStepsDeliveredAgainChangeNothing) {
@@ -169,7 +169,7 @@ TEST_F(Histories, OldStepsDeliveredAgainChangeNothing) {
   converge();
   cluster.network.set_tamper({});
   EXPECT_GT(steps.size(), 10);
-  EXPECT_EQ(cluster.follower().snapshots_applied(), 1);
+  EXPECT_EQ(cluster.follower().extra_snapshots(), 0);
 }
 
 TEST_F(Histories, AWellFormedStepThatLeavesOutPagesIsNeverShown) {

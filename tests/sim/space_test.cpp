@@ -56,7 +56,7 @@ TEST_F(Space, FollowersThatAreAwayOrGoneCostThePrimaryNothing) {
     // A tenth never return.
     for (size_t i = followers / 10; i < followers; ++i) cluster.start(cluster.follower(i));
     converge();
-    for (size_t i = 0; i < followers; ++i) EXPECT_EQ(cluster.follower(i).snapshots_applied(), 1);
+    for (size_t i = 0; i < followers; ++i) EXPECT_EQ(cluster.follower(i).extra_snapshots(), 0);
     return peak;
   };
   const uint64_t alone = peak_with(0);
@@ -150,7 +150,7 @@ TEST_F(Space, AFollowerWithoutRoomSaysSoKeepsServingAndGoesOnOnceThereIs) {
   EXPECT_TRUE(cluster.audit(follower, *cluster.view(follower), true));
   follower.disk.set_capacity(UINT64_MAX);
   converge(10s);
-  EXPECT_EQ(follower.snapshots_applied(), 1);
+  EXPECT_EQ(follower.extra_snapshots(), 0);
 }
 
 }  // namespace

@@ -77,7 +77,7 @@ TEST_F(Transfers, AFollowerAwayPastEveryRetentionSaysHowStaleItIsAndReturnsByDel
   EXPECT_GE(follower.status().lag_ms, 600'000);
   cluster.network.heal();
   converge(15s);
-  EXPECT_EQ(follower.snapshots_applied(), 1);
+  EXPECT_EQ(follower.extra_snapshots(), 0);
 }
 
 TEST_F(Transfers, APageWithItsOldBytesUnderANewHeaderIsAnErrorAndThenRepaired) {

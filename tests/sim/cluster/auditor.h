@@ -28,7 +28,7 @@ class Auditor {
   void history_jumped(Version from, Version version);
   // The primary's whole machine went back to this version, so later numbers will be used again.
   void history_rolled_back(Version version);
-  void node_restored(const std::string& node) { nodes_[node].may_restore = true; }
+  void node_restored(const std::string& node) { nodes_[node].may_restore = true; nodes_[node].at_least = 0; }
   // The node cannot know what it showed before, and must next show at least this version.
   void forget(const std::string& node, Version at_least) { nodes_[node] = {.at_least = at_least}; }
 

@@ -34,6 +34,7 @@ Machine::~Machine() {
 
 void Machine::boot() {
   TIDEMARK_CHECK(!node_);
+began_with_copy_ = has_copy;
   ++life_;
   const Founding& founding = Founding::of(settings_.geometry);
   process_.emplace(scheduler_, [this] { ran_(*this); });
@@ -62,7 +63,7 @@ void Machine::start_catching_up(std::vector<std::string> peers, Done<Version> do
 
 void Machine::stop(Stop how) {
   ++life_;
-  earlier_snapshots_ = snapshots_applied();
+  earlier_snapshots_ = extra_snapshots();
   if (how != Stop::kClean) disk.halt();
   if (how == Stop::kKill) network_.cut(name);
   if (how == Stop::kPowerLoss) network_.power_off(name);
@@ -75,6 +76,11 @@ void Machine::stop(Stop how) {
   how == Stop::kPowerLoss ? disk.crash() : disk.restart();
   disk.set_fault_hook({});
   failing = false;
+}
+
+uint64_t Machine::extra_snapshots() const {
+  const uint64_t applied = node_ ? status().snapshots_applied : 0;
+  return earlier_snapshots_ + applied - (applied > 0 && !began_with_copy_ ? 1 : 0);
 }
 
 void Machine::flush(const Path& directory) {

@@ -44,10 +44,8 @@ class Machine final : private Clock {
   [[nodiscard]] NodeStatus status() const { return node_->status(false); }
   // Counts its starts and stops, so that a late callback can tell that its process is gone.
   [[nodiscard]] uint64_t life() const { return life_; }
-  // By all of its processes so far.
-  [[nodiscard]] uint64_t snapshots_applied() const {
-    return earlier_snapshots_ + (node_ ? status().snapshots_applied : 0);
-  }
+  // The snapshots that its processes have applied, apart from those that gave it its first copy.
+  [[nodiscard]] uint64_t extra_snapshots() const;
   [[nodiscard]] std::string address() const { return name + ":7401"; }
   Environment environment() { return {disk, *this, random_}; }
   [[nodiscard]] ReplicaOptions replica_options() const {
@@ -71,6 +69,8 @@ class Machine final : private Clock {
   // Whether it is being kept from starting by itself.
   bool held = false;
   bool audited = true;
+  // Whether it has shown a version since its data was last wiped.
+  bool has_copy = false;
 
   // Released when it stops, as a client's would be.
   std::vector<SnapshotPtr> snapshots;
@@ -91,6 +91,7 @@ class Machine final : private Clock {
   std::function<void(Machine&)> ran_;
   uint64_t life_ = 0;
   uint64_t earlier_snapshots_ = 0;
+  bool began_with_copy_ = false;
   std::optional<SimProcess> process_;
   std::unique_ptr<Network> attachment_;
   std::unique_ptr<Node> node_;

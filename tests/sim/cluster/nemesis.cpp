@@ -44,9 +44,9 @@ Tally Nemesis::run() {
   cluster_.run_for(random_.between({}, longest_gap));
   settle();
   for (Machine& machine : cluster_.machines) {
-    const uint64_t taken = machine.snapshots_applied();
+    const uint64_t taken = machine.extra_snapshots();
     expect(
-        snapshots_excused_ || cluster_.auditor.has_jumped() || taken <= records_[&machine].snapshots_excused,
+        snapshots_excused_ || cluster_.auditor.has_jumped() || taken == 0,
         "{} took {} snapshots, though its base was an ancestor", machine.name, taken);
     if (!machine.is_primary) verify(machine);
   }

@@ -21,7 +21,7 @@ class Nemesis {
     std::unique_ptr<SimDisk> copy;  // of its whole disk, some time ago
     bool copy_is_of_primary = false;
     bool copy_is_damaged = false;
-    uint64_t snapshots_excused = 1;
+    
   };
 
   static Plan draw_plan(uint64_t seed);

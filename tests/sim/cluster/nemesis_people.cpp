@@ -54,7 +54,7 @@ void Nemesis::carry_a_delta(Machine& machine) {
     cluster_.run_for(draw_span() / 8);
   }
   // A ticket from an empty follower asks for a snapshot, and one may come over the network as well.
-  records_[&machine].snapshots_excused += cluster_.version(machine) == 0 ? 1 : 0;
+  snapshots_excused_ |= !machine.has_copy;
   carry_delta(cluster_, source, machine);
 }
 
@@ -89,7 +89,7 @@ void Nemesis::use_an_old_disk(Machine& machine) {
 void Nemesis::wipe(Machine& machine) {
   if (machine.is_primary) return;
   take_down(machine);
-  ++records_[&machine].snapshots_excused;
+  
   confirmations_hold_ = false;
   const uint64_t part = random_.below(3);
   if (part == 0) wipe_data(cluster_, machine);

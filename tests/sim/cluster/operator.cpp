@@ -145,12 +145,13 @@ void wipe_data(Cluster& cluster, Machine& machine) {
   cluster.note("wiped directories", machine.name);
   keep_witness(cluster, machine);
   machine.disk.remove_tree(kDataDirectory);
+machine.has_copy = false;
 }
 
 void wipe_machine(Cluster& cluster, Machine& machine) {
   cluster.note("wiped machines", machine.name);
   machine.disk.remove_tree("/");
-  machine.is_primary = machine.damaged = false;
+  machine.is_primary = machine.has_copy = machine.damaged = false;
   cluster.auditor.forget(machine.name, cluster.auditor.newest_acknowledged());
 }
 
