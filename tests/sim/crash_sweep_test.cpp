@@ -109,13 +109,12 @@ TEST_F(NodeSweep, OfAStagedDelta) {
 
 TEST_F(NodeSweep, OfASnapshot) {
   settings.replica.step_bytes = 100;
-  EXPECT_GE(sweep(
-                1,
-                [](Cluster& cluster) {
-                  cluster.stop(cluster.follower(), Stop::kClean);
-                  wipe_data(cluster, cluster.follower());
-                  cluster.start(cluster.follower());
-                }),
+  EXPECT_GE(sweep(1,
+                  [](Cluster& cluster) {
+                    cluster.stop(cluster.follower(), Stop::kClean);
+                    wipe_data(cluster, cluster.follower());
+                    cluster.start(cluster.follower());
+                  }),
             15);
 }
 

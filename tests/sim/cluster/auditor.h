@@ -28,7 +28,12 @@ class Auditor {
   void history_jumped(Version from, Version version);
   // The primary's whole machine went back to this version, so later numbers will be used again.
   void history_rolled_back(Version version);
-  void node_restored(const std::string& node) { nodes_[node].may_restore = true; nodes_[node].at_least = 0; }
+  void node_restored(const std::string& node) {
+    nodes_[node].may_restore = true;
+    nodes_[node].at_least = 0;
+  }
+  // Followers' reports are not signed, so a garbled one can make the primary think that a follower went back.
+  void reports_garbled() { reports_garbled_ = true; }
   // The node cannot know what it showed before, and must next show at least this version.
   void forget(const std::string& node, Version at_least) { nodes_[node] = {.at_least = at_least}; }
 
@@ -63,6 +68,7 @@ class Auditor {
   std::set<StateId> refused_;
   std::map<std::string, Reader> nodes_;
   Version acknowledged_ = 0;
+  bool reports_garbled_ = false;
 };
 
 }  // namespace tidemark::sim

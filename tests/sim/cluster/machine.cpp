@@ -34,7 +34,7 @@ Machine::~Machine() {
 
 void Machine::boot() {
   TIDEMARK_CHECK(!node_);
-began_with_copy_ = has_copy;
+  began_with_copy_ = has_copy;
   ++life_;
   const Founding& founding = Founding::of(settings_.geometry);
   process_.emplace(scheduler_, [this] { ran_(*this); });

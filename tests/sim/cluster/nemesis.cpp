@@ -45,9 +45,8 @@ Tally Nemesis::run() {
   settle();
   for (Machine& machine : cluster_.machines) {
     const uint64_t taken = machine.extra_snapshots();
-    expect(
-        snapshots_excused_ || cluster_.auditor.has_jumped() || taken == 0,
-        "{} took {} snapshots, though its base was an ancestor", machine.name, taken);
+    expect(snapshots_excused_ || cluster_.auditor.has_jumped() || taken == 0,
+           "{} took {} snapshots, though its base was an ancestor", machine.name, taken);
     if (!machine.is_primary) verify(machine);
   }
   verify(cluster_.primary());

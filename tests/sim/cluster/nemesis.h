@@ -21,7 +21,6 @@ class Nemesis {
     std::unique_ptr<SimDisk> copy;  // of its whole disk, some time ago
     bool copy_is_of_primary = false;
     bool copy_is_damaged = false;
-    
   };
 
   static Plan draw_plan(uint64_t seed);

@@ -62,6 +62,7 @@ void Nemesis::garble(Machine& machine) {
   cluster_.note(corrupts ? "senders that corrupt" : "senders that repeat", machine.name);
   snapshots_excused_ = true;
   confirmations_hold_ &= !corrupts;
+  if (corrupts) cluster_.auditor.reports_garbled();
   const double chance = random_.pick(std::array{0.02, 0.2});
   cluster_.network.set_conditions(
       machine.name, {.duplicate_chance = corrupts ? 0 : chance, .corrupt_chance = corrupts ? chance : 0});

@@ -89,7 +89,7 @@ void Nemesis::use_an_old_disk(Machine& machine) {
 void Nemesis::wipe(Machine& machine) {
   if (machine.is_primary) return;
   take_down(machine);
-  
+
   confirmations_hold_ = false;
   const uint64_t part = random_.below(3);
   if (part == 0) wipe_data(cluster_, machine);

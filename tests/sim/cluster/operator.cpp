@@ -145,7 +145,7 @@ void wipe_data(Cluster& cluster, Machine& machine) {
   cluster.note("wiped directories", machine.name);
   keep_witness(cluster, machine);
   machine.disk.remove_tree(kDataDirectory);
-machine.has_copy = false;
+  machine.has_copy = false;
 }
 
 void wipe_machine(Cluster& cluster, Machine& machine) {
