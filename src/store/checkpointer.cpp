@@ -91,6 +91,8 @@ void Checkpointer::finish() {
   settling_ = true;
   parts_.log.trim(manifest_.log_start);
   parts_.ids.trim(manifest_.commit_ids);
+  // The room may be what the next write lacks.
+  if (parts_.health.out_of_space()) drop_spare_log();
 }
 
 // Adds to `dropped` the places that damage had hidden, once the whole tree can be walked again.
@@ -134,9 +136,12 @@ void Checkpointer::adopt_staged(const Target& target, const PlaceSet& places, co
   last_begun_ = parts_.environment.clock.now();
 }
 
-void Checkpointer::shrink_file() {
+void Checkpointer::drop_spare_log() { parts_.log.trim(manifest_.log_start); }
+
+void Checkpointer::shrink_files() {
   const bool idle = parts_.environment.clock.now() - last_begun_ >= 2 * parts_.options.checkpoint_interval;
-  parts_.file.shrink(idle ? 0 : last_pages_written_ + last_pages_written_ / 4);
+  if (idle) drop_spare_log();
+  parts_.file.shrink(idle ? 0 : 1 + last_pages_written_ + last_pages_written_ / 4);
 }
 
 std::vector<DroppedPage> Checkpointer::places_dropped() const {

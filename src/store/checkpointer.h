@@ -32,7 +32,8 @@ class Checkpointer {
   // Makes a staged tree the header's and the tip's. Nothing may be unsaved.
   void adopt_staged(const Target& target, const PlaceSet& places, const TreeChange& change);
   // Gives back the free space that the next checkpoint is unlikely to need.
-  void shrink_file();
+  void shrink_files();
+  void drop_spare_log();
 
   [[nodiscard]] const Manifest& manifest() const { return manifest_; }
   // The places that a running checkpoint has taken, and those that it is about to free.

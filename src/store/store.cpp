@@ -54,6 +54,7 @@ class Store::Impl {
     finish_running();
     if (checkpointer.has_work()) checkpointer.step();
     finish_running();
+    checkpointer.drop_spare_log();
   }
 
   SnapshotPtr publish() {
@@ -186,7 +187,7 @@ bool Store::maintain() {
       impl_->checkpointer.step();
       return true;
     }
-    if (!impl_->staging) impl_->checkpointer.shrink_file();
+    if (!impl_->staging) impl_->checkpointer.shrink_files();
   } catch (const Error&) {  // NOLINT(bugprone-empty-catch): Health has it, for stats() and the next change
   }
   return false;

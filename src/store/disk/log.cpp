@@ -11,10 +11,13 @@ namespace {
 
 constexpr size_t kAlignment = 8;
 constexpr size_t kMaxPayloadBytes = size_t{1} << 30;
-// A sync that overwrites is twice as fast as one that grows the file, so the file is grown ahead with zeros.
-constexpr uint64_t kGrowthBytes = uint64_t{256} << 10;
+// A sync that overwrites is twice as fast as one that grows the file, so old files are reused, and a new one
+// is grown ahead with zeros.
+constexpr uint64_t kGrowthBytes = uint64_t{64} << 10;
+// A write that ended inside a block which the kernel no longer caches would have to read that block first.
+constexpr size_t kBlockBytes = 4096;
 
-size_t aligned(size_t bytes) { return (bytes + kAlignment - 1) / kAlignment * kAlignment; }
+size_t aligned(size_t bytes, size_t unit = kAlignment) { return (bytes + unit - 1) / unit * unit; }
 
 }  // namespace
 
@@ -120,12 +123,18 @@ void Log::resume() {
 void Log::begin_segment() {
   sync();
   std::unique_ptr<File> file;
-  health_.attempt(Health::Writer::kLog, [&] { file = disk_.open(segment_path(stem_, end_), Open::kCreate); });
+  uint64_t bytes = 0;
+  health_.attempt(Health::Writer::kLog, [&] {
+    // A reused file's records cannot pass for new ones, because each checksum covers the record's offset.
+    if (const auto spare = take_spare()) disk_.rename(*spare, segment_path(stem_, end_));
+    file = disk_.open(segment_path(stem_, end_), Open::kCreate);
+    bytes = file->size();
+  });
   health_.insist([&] { disk_.sync_directory(stem_.parent_path()); });
   const std::scoped_lock lock(sync_mutex_, segments_mutex_);
   file_ = std::move(file);
   file_start_ = end_;
-  file_bytes_ = 0;
+  file_bytes_ = bytes;
   segments_.push_back(file_start_);
 }
 
@@ -136,8 +145,10 @@ void Log::append(Bytes payload) {
   header.checksum = checksum(header, end_);
   const size_t size = aligned(sizeof header + payload.size());
   const uint64_t growth = std::min(kGrowthBytes, segment_bytes_ / 4);
-  const bool grows = end_ - file_start_ + size > file_bytes_ && size < growth / 4;
-  record_.assign(bytes_of(header)).append(payload).resize(size + (grows ? growth : 0));
+  const uint64_t offset = end_ - file_start_;
+  const bool grows = offset + size > file_bytes_ && size < growth / 4;
+  record_.assign(bytes_of(header)).append(payload);
+  record_.resize(aligned(offset + size + (grows ? growth : 0), kBlockBytes) - offset);
   write_record();
   end_ += size;
   if (record_.capacity() > segment_bytes_) std::string().swap(record_);
@@ -168,15 +179,18 @@ void Log::sync() {
   synced_ = end;
 }
 
+std::optional<Path> Log::take_spare() {
+  const std::lock_guard lock(segments_mutex_);
+  if (segments_.size() < 2 || segments_[1] > needed_from_) return std::nullopt;
+  const Path path = segment_path(stem_, segments_.front());
+  segments_.pop_front();
+  return path;
+}
+
 void Log::trim(LogOffset start) {
-  std::unique_lock lock(segments_mutex_);
-  while (segments_.size() > 1 && segments_[1] <= start) {
-    const Path path = segment_path(stem_, segments_.front());
-    segments_.pop_front();
-    lock.unlock();
-    health_.insist([&] { disk_.remove(path); });
-    lock.lock();
-  }
+  while (const auto spare = take_spare()) health_.insist([&] { disk_.remove(*spare); });
+  const std::lock_guard lock(segments_mutex_);
+  needed_from_ = start;
 }
 
 }  // namespace tidemark

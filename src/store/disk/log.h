@@ -28,7 +28,8 @@ class Log {
   void append(Bytes payload);
   // Makes durable all that was appended before the call.
   void sync();
-  // Removes the files that hold nothing from `start` on.
+  // Nothing before `start` is needed any more. Such files are written over as the log grows, and those that
+  // are still unused at the next call are removed.
   void trim(LogOffset start);
 
   [[nodiscard]] LogOffset end() const { return end_; }
@@ -48,6 +49,7 @@ class Log {
   void replay_segment(Bytes rest, LogOffset stop, const std::function<void(Bytes)>& visit);
   void require_torn_tail(Bytes rest) const;
   void begin_segment();
+  std::optional<Path> take_spare();
   void write_record();
 
   Disk& disk_;
@@ -62,6 +64,7 @@ class Log {
   uint64_t file_bytes_ = 0;
   std::mutex segments_mutex_;
   std::deque<LogOffset> segments_;
+  LogOffset needed_from_ = 0;
   std::atomic<LogOffset> end_ = 0;
   std::atomic<LogOffset> synced_ = 0;
   std::string record_;

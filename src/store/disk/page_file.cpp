@@ -8,8 +8,9 @@ namespace {
 
 // Further damage is found again by the scrub, once this much has been repaired.
 constexpr size_t kMaxSuspects = 4096;
-// Shorter holes would cost the file system an extent each, and save little.
-constexpr uint64_t kShortestHole = 8;
+// Shorter holes cost the file system an extent each, and a busy store soon fills them again.
+constexpr uint64_t kShortestBusyHole = 8;
+constexpr size_t kHolesPerCall = 256;
 
 }  // namespace
 
@@ -109,13 +110,15 @@ PlaceSet PageFile::taken() const {
 
 void PageFile::shrink(uint64_t spare) {
   std::unique_lock lock(space_mutex_);
-  spare_after_shrink_ = std::min(spare_after_shrink_, spare_.size());
-  if (spare_.size() <= std::max(spare, spare_after_shrink_) + taken_.size() / 32 + kShortestHole) return;
+  const uint64_t shortest = spare == 0 ? 1 : kShortestBusyHole;
+  spare_after_shrink_ = spare == 0 ? 0 : std::min(spare_after_shrink_, spare_.size());
+  if (spare_.size() <= std::max(spare, spare_after_shrink_) + taken_.size() / 32 + shortest) return;
   const PlaceSet candidates = spare_;
   const Place end = taken_.end();
   lock.unlock();
 
   PlaceSet returned;
+  size_t holes = 0;
   health_.attempt(Health::Writer::kPages, [&] {
     if (end < places_in_file_) file_.truncate(end * geometry_.page_size);
     places_in_file_ = std::min<uint64_t>(places_in_file_, end);
@@ -124,7 +127,7 @@ void PageFile::shrink(uint64_t spare) {
     candidates.for_each_run([&](Place first, uint64_t count) {
       const uint64_t keep = first >= end ? 0 : std::min(count, spare - std::min(spare, kept));
       kept += keep;
-      if (first < end && count - keep < kShortestHole) return;
+      if (first < end && (count - keep < shortest || ++holes > kHolesPerCall)) return;
       if (first < end)
         file_.discard((first + keep) * geometry_.page_size, (count - keep) * geometry_.page_size);
       returned.insert(first + keep, count - keep);
@@ -132,7 +135,7 @@ void PageFile::shrink(uint64_t spare) {
   });
   lock.lock();
   spare_.erase(returned);
-  spare_after_shrink_ = spare_.size();
+  spare_after_shrink_ = holes > kHolesPerCall ? 0 : spare_.size();
 }
 
 void PageFile::write(Place first, Bytes images) {
