@@ -95,7 +95,9 @@ class StateCheck:
         writes = self._model.effect(commit.operations, max(previous, era))
         if (writes is None) != (commit.outcome == "conflict"):
             self._report.fail(commit.answered, "conditions", f"wrong outcome: {commit}")
-        if commit.outcome == "ok":
+        if commit.outcome == "inherited":
+            self._model.write(writes or {}, era)
+        elif commit.outcome == "ok":
             if commit.version <= previous:
                 self._report.fail(commit.answered, "P1", f"not after version {previous}: {commit}")
             self._model.write(writes or {}, commit.version)

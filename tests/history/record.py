@@ -39,7 +39,7 @@ class Commit(NamedTuple):
     node: str
     head: int
     operations: list[Operation]
-    outcome: str  # "ok", "conflict", or "unknown" if the run ended first.
+    outcome: str  # "ok", "conflict", "inherited" if found done after a jump, or "unknown".
     version: int
     eras: list[int]  # The start of each era on which it was sent, in order.
 

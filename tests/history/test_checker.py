@@ -124,6 +124,18 @@ def test_a_doctored_record_fails(tmp_path, case):
     assert promise in broken_promises(tmp_path, history)
 
 
+def test_a_commit_found_after_a_jump_holds_from_its_start(tmp_path):
+    history = sound_history()
+    history["writer-0"]["last"] = commit(12, 0, ("PUT", 2, 70), outcome="inherited", eras=(0, JUMP))
+    for node, restore_id in ("node-p", 7), ("node-f", 9):
+        history[node]["final"] = scan(
+            20, JUMP + 1, {0: 10, 1: 11, 2: 70, 4: 22, 5: 21, 6: 60}, restore_id, "FINAL"
+        )
+    assert broken_promises(tmp_path / "kept", history) == set()
+    history["node-f"]["restored"] = read(11.5, JUMP, {2: 0}, 9)
+    assert broken_promises(tmp_path / "lost", history) == {"P2"}
+
+
 def test_a_new_machine_must_be_current(tmp_path):
     history = sound_history()
     history["run"]["replace"] = Fault(7, "f", "replace")

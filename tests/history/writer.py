@@ -5,6 +5,7 @@ import time
 from collections import deque
 from multiprocessing.synchronize import Event as Flag
 
+from .keyspace import key_bytes
 from .record import Commit, Event, Race, Record, Refused, Resend, writer_stream
 from .resp import Connection, Refusal
 from .survey import Survey
@@ -61,6 +62,7 @@ class Writer:
             if era != self._era:
                 self._era = era
                 self._repeatable.clear()
+            self._drop_inherited(link, node)
             self._repeat_acknowledged(link)
             while self._wanted_era() == era and not give_up.is_set():
                 if not self._pending:
@@ -71,6 +73,17 @@ class Writer:
                 if self._random.random() < 0.02:
                     self._repeat_acknowledged(link)
                 self._flush()
+
+    def _drop_inherited(self, link: Connection, node: str) -> None:
+        """IDs are forgotten at a jump, so a commit is resent to a new era only if it is not there."""
+        for draft in [draft for draft in self._pending if draft.eras and self._era not in draft.eras]:
+            reply = link.call("READ", key_bytes(draft.head))
+            if isinstance(reply, Refusal):
+                raise ConnectionError("outcome unknown")
+            if reply[2] == [draft.head_value]:
+                draft.eras.append(self._era)
+                self._conclude(draft, node, "inherited", 0)
+                self._pending.remove(draft)
 
     def _wait_for_batch(self) -> int:
         time.sleep(max(0.0, self._due + 0.004 - time.monotonic()))
