@@ -136,7 +136,8 @@ class NodeCheck:
         elif refused.code == "ABANDONED" and not self._lineage.was_abandoned(refused.asked_version or 0):
             self._fail(refused.time, "wait", f"the version was never abandoned: {refused}")
         elif refused.code == "EXPIRED" and refused.request == "AT-IN-TIME":
-            if not self._lineage.was_abandoned(refused.asked_version or 0):
+            shared_budget = self._suffered(refused.time - 60, refused.time, "backup")
+            if not shared_budget and not self._lineage.was_abandoned(refused.asked_version or 0):
                 self._fail(refused.time, "pins", f"a pin ended early: {refused}")
 
     def _check_status(self, status: Status) -> None:

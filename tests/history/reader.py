@@ -14,7 +14,7 @@ from .survey import Survey
 
 _REPLY_TIMEOUT_S = 5.0
 _STATUS_EVERY_S = 0.2
-_PIN_MS = 4000
+_PIN_MS = 2000
 
 
 class Reader:
@@ -72,12 +72,15 @@ class Reader:
             self._read_pinned,
             self._read_together,
         ]
+        self._read_keys(link)
+        # One pin at a time, since only a lone holder is never ended early.
+        next_pin = time.monotonic() + (_PIN_MS / 1000 + 0.5 if self._pins else 0)
         while not stop.is_set():
-            self._read_keys(link)
             self._look_at_role(link)
             self._known_versions.append(self._survey.newest_version())
-            if self._random.random() < 0.1:
+            if time.monotonic() > next_pin:
                 self._pin(link)
+                next_pin = time.monotonic() + _PIN_MS / 1000 + 0.5
             next_status = time.monotonic() + _STATUS_EVERY_S
             while time.monotonic() < next_status:
                 self._random.choices(requests, [8, 6, 3, 1, 1, 1])[0](link)

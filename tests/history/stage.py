@@ -84,6 +84,7 @@ class Stage:
     def backup(self, node: Node, name: str) -> Path:
         path = self.fleet.root / name
         path.unlink(missing_ok=True)
+        self.note(node, "backup")
         self.fleet.run("backup", node.address, path)
         return path
 

@@ -1,0 +1,25 @@
+"""Every fault that needs no privilege, once each, on real processes under a light load."""
+
+import shutil
+
+import pytest
+from harness import BINARY
+from history import driver
+from history.checker import check
+
+UNPRIVILEGED = [name for name in driver.SCENARIOS if name != "full_disk"]
+
+
+@pytest.mark.parametrize(
+    "plan",
+    [
+        driver.Plan(UNPRIVILEGED, seed=1),
+        driver.Plan(["kill", "promote", "cut", "promote"], seed=2, sync_followers=1),
+    ],
+    ids=["asynchronous", "synchronous"],
+)
+def test_the_promises_hold_under_faults(tmp_path, plan):
+    report = check(driver.run(BINARY, tmp_path, plan))
+    assert not report.broken, f"{report}\nThe record and the nodes' logs are in {tmp_path}"
+    assert report.checked["values compared"] > 1000 and report.checked["version jumps"] >= 2
+    shutil.rmtree(tmp_path)
