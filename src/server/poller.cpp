@@ -1,80 +1,67 @@
 #include "server/poller.h"
 
-#include <boost/asio/io_context.hpp>
-#include <boost/asio/posix/stream_descriptor.hpp>
-#include <boost/asio/post.hpp>
-#include <unordered_map>
-#include <vector>
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
+
+#include <array>
+#include <span>
+
+#include "server/descriptor.h"
 
 namespace tidemark::server {
 
-namespace asio = boost::asio;
-
 struct Poller::State {
-  struct Entry {
-    asio::posix::stream_descriptor socket;
-    Watcher* watcher;
-    Interest wanted;
-    Interest armed;
-  };
+  Descriptor epoll{checked(epoll_create1(EPOLL_CLOEXEC), "create an event loop")};
+  Descriptor waker{checked(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "create an event loop")};
+  std::array<epoll_event, 256> events{};
+  size_t ready = 0;
 
-  asio::io_context io{1};
-  asio::executor_work_guard<asio::io_context::executor_type> guard{io.get_executor()};
-  std::unordered_map<int, std::shared_ptr<Entry>> entries;
-  std::vector<std::pair<std::shared_ptr<Entry>, Interest>> ready;
-
-  void arm(const std::shared_ptr<Entry>& entry) {
-    for (const bool reading : {true, false}) {
-      const auto side = reading ? &Interest::read : &Interest::write;
-      if (!(entry->wanted.*side) || std::exchange(entry->armed.*side, true)) continue;
-      const auto kind =
-          reading ? asio::posix::descriptor_base::wait_read : asio::posix::descriptor_base::wait_write;
-      entry->socket.async_wait(kind, [this, entry, side, reading](boost::system::error_code error) {
-        entry->armed.*side = false;
-        if (!error) ready.emplace_back(entry, Interest{reading, !reading});
-      });
-    }
+  void control(int operation, int fd, uint32_t mask, Watcher* watcher) const {
+    epoll_event event{.events = mask, .data = {.ptr = watcher}};
+    checked(epoll_ctl(epoll.get(), operation, fd, &event), "watch a socket");
   }
 };
 
-Poller::Poller() : state_(std::make_unique<State>()) {}
+namespace {
 
-Poller::~Poller() {
-  while (!state_->entries.empty()) remove(state_->entries.begin()->first);
+uint32_t mask_of(Interest interest) {
+  return (interest.read ? uint32_t{EPOLLIN} : 0) | (interest.write ? uint32_t{EPOLLOUT} : 0);
 }
+
+}  // namespace
+
+Poller::Poller() : state_(std::make_unique<State>()) {
+  // Edge-triggered, so every write wakes the loop and the counter never needs reading.
+  state_->control(EPOLL_CTL_ADD, state_->waker.get(), EPOLLIN | EPOLLET, nullptr);
+}
+
+Poller::~Poller() = default;
 
 void Poller::add(int fd, Watcher& watcher, Interest interest) {
-  state_->arm(state_->entries[fd] =
-                  std::make_shared<State::Entry>(State::Entry{{state_->io, fd}, &watcher, interest, {}}));
+  state_->control(EPOLL_CTL_ADD, fd, mask_of(interest), &watcher);
 }
 
-void Poller::change(int fd, Watcher& /*watcher*/, Interest interest) {
-  state_->entries.at(fd)->wanted = interest;
-  state_->arm(state_->entries.at(fd));
+void Poller::change(int fd, Watcher& watcher, Interest interest) {
+  state_->control(EPOLL_CTL_MOD, fd, mask_of(interest), &watcher);
 }
 
-void Poller::remove(int fd) {
-  const auto node = state_->entries.extract(fd);
-  if (!node) return;
-  node.mapped()->wanted = {};
-  node.mapped()->socket.release();
-}
+void Poller::remove(int fd) { epoll_ctl(state_->epoll.get(), EPOLL_CTL_DEL, fd, nullptr); }
 
 void Poller::wait(std::chrono::milliseconds timeout) {
-  if (timeout.count() > 0) state_->io.run_one_for(timeout);
-  state_->io.poll();
+  const int count = epoll_wait(state_->epoll.get(), state_->events.data(),
+                               static_cast<int>(state_->events.size()), static_cast<int>(timeout.count()));
+  TIDEMARK_CHECK(count >= 0 || errno == EINTR);
+  state_->ready = static_cast<size_t>(std::max(count, 0));
 }
 
 void Poller::dispatch() {
-  for (const auto& [entry, ready] : state_->ready) {
-    if (entry->socket.is_open()) entry->watcher->on_ready(ready, false);
-    state_->arm(entry);
+  for (const epoll_event& event : std::span(state_->events).first(state_->ready)) {
+    if (event.data.ptr == nullptr) continue;
+    const Interest ready{(event.events & EPOLLIN) != 0, (event.events & EPOLLOUT) != 0};
+    static_cast<Watcher*>(event.data.ptr)->on_ready(ready, (event.events & (EPOLLERR | EPOLLHUP)) != 0);
   }
-  state_->ready.clear();
 }
 
-void Poller::wake() {
-  asio::post(state_->io, [] {});
-}
+void Poller::wake() { eventfd_write(state_->waker.get(), 1); }
 
 }  // namespace tidemark::server
