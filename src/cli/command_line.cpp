@@ -6,7 +6,6 @@
 #include "cli/commands.h"
 #include "cli/config_file.h"
 #include "cli/exit_code.h"
-#include "cli/text.h"
 
 namespace tidemark::cli {
 namespace {
@@ -32,13 +31,20 @@ Option* add_quantity(App& app, const std::string& name, const std::map<std::stri
   return app.add_option_function<std::string>(name, parse, help);
 }
 
+std::string as_typed(Duration time) {
+  using namespace std::chrono_literals;
+  if (time % 1h == 0s) return fmt::format("{}h", time / 1h);
+  if (time % 1min == 0s) return fmt::format("{}m", time / 1min);
+  return time % 1s == 0s ? fmt::format("{}s", time / 1s) : fmt::format("{}ms", time / 1ms);
+}
+
 template <class T>
 Option* add_time(App& app, const std::string& name, T& time, const std::string& help) {
   const auto set = [&time](double nanoseconds) {
     time = std::chrono::ceil<T>(std::chrono::nanoseconds(std::llround(nanoseconds)));
   };
   return add_quantity(app, name, {{"ms", 1e6}, {"s", 1e9}, {"m", 60e9}, {"min", 60e9}, {"h", 3600e9}}, set,
-                      time == T{} ? help : fmt::format("{} (default {})", help, duration_text(time)),
+                      time == T{} ? help : fmt::format("{} (default {})", help, as_typed(time)),
                       "a time, such as 250ms, 10s, 5m or 1h")
       ->type_name("TIME");
 }
@@ -52,7 +58,8 @@ void add_rate(App& app, const std::string& name, uint64_t& bytes_per_second, con
     }
   }
   add_quantity(
-      app, name, units, [&](double rate) { bytes_per_second = std::ceil(rate); }, help,
+      app, name, units, [&](double rate) { bytes_per_second = std::ceil(rate); },
+      bytes_per_second == 0 ? help : fmt::format("{} (default {:.2g}MB)", help, bytes_per_second / 1e6),
       "a rate, such as 500kB or 10Mbit")
       ->type_name("RATE");
 }
@@ -169,7 +176,11 @@ void add_serving(App& app, Serving& serving, NodeOptions& node) {
 
   app.option_defaults()->group("Limits");
   add_megabytes(app, "--spool-mb", node.fleet.spool_budget_bytes, 1,
-                "Disk for spools, backups and pins (default a quarter of the data file, at least 256)");
+                "Disk for catch-up bodies (default a quarter of the data file, at least 64)");
+  add_megabytes(app, "--pin-mb", node.replica.hold_budget_bytes, 1,
+                "Room for the old pages of pins and backups (default the data's size, at least 256)");
+  add_rate(app, "--scrub-rate", node.replica.scrub_bytes_per_second,
+           "How fast to reread the disk for damage; 0 never does");
   add_count(app, "--max-children", node.fleet.max_children, 1,
             "Followers to feed before sending more to relays");
   add_count(app, "--max-connections", server.limits.max_connections, 1, "Clients at once");
@@ -198,6 +209,8 @@ void add_node_commands(App& root) {
     add_serving(app, command.serving, command.node);
     add_count(app, "--sync-followers", command.node.sync_followers, 0,
               "Acknowledge a commit once N followers have it");
+    add_time(app, "--seal-interval", command.node.replica.seal_interval,
+             "How often followers get a new version");
   }
   {
     auto [app, command] =

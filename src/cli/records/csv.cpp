@@ -134,8 +134,10 @@ class TableReader {
  public:
   explicit TableReader(const RecordSink& sink) : decoder_(sink) {}
 
+  [[nodiscard]] bool has_header() const { return !columns_.empty(); }
+
   void take(Row row) {
-    if (columns_.empty()) return take_header(row);
+    if (!has_header()) return take_header(row);
     if (row.size() != columns_.size()) {
       throw BadRecord(fmt::format(
           "the row has {} fields and the header {}{}", row.size(), columns_.size(),
@@ -180,6 +182,7 @@ void read_csv(InputFile& file, const RecordSink& sink) {
   try {
     for (; !block.empty(); block = file.next_block()) parser.feed(block);
     parser.finish();
+    if (!table.has_header()) throw BadRecord("the file is empty: it lacks even the header");
   } catch (const BadRecord& bad) {
     bad.throw_at(file, parser.line());
   }

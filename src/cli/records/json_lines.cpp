@@ -19,6 +19,8 @@ class LineParser {
     simdjson::dom::object object;
     if (const auto error = parser_.parse(line.data(), line.size(), false).get(object)) {
       if (error == simdjson::UTF8_ERROR) throw BadRecord("this is not UTF-8: save the file as UTF-8");
+      if (line.contains("}\r{")) throw BadRecord("lines end in CR alone: save the file with LF or CRLF");
+      if (line.starts_with('[')) throw BadRecord("this is a JSON array: turn it into lines with jq -c '.[]'");
       throw BadRecord(fmt::format("{} ({})", kExpectedShape, simdjson::error_message(error)));
     }
     Fields fields;
