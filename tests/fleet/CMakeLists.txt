@@ -1,0 +1,1 @@
+tidemark_test(fleet tidemark_node tidemark_sim_network)

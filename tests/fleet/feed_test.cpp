@@ -1,0 +1,241 @@
+// One source and its followers: steps, bodies, resumes, and slow links.
+#include "fleet/fleet_rig.h"
+#include "fleet/spools.h"
+
+namespace tidemark::fleet_test {
+namespace {
+
+TEST_F(Fleet, SeedsThenFollowsStepsWithinAHundredMilliseconds) {
+  load(2000);
+  Host& ship = join(add("ship"));
+  for (int i = 0; i < 20; ++i) {
+    const Version version = write(5);
+    ASSERT_TRUE(within(100ms, [&] { return ship.version() == version; }));
+  }
+  expect_all_exact();
+  EXPECT_EQ(ship.status().snapshots_applied, 1);
+  EXPECT_EQ(ship.status().transfers_refused, 0);
+  EXPECT_EQ(primary->status().bodies_encoded, 1);
+}
+
+TEST_F(Fleet, ReturnsByDeltaPromptlyAfterALongSilence) {
+  load(4000);
+  Host& ship = join(add("ship"));
+  network.isolate("ship");
+  write(200);
+  run_for(10min);
+  EXPECT_EQ(ship.state(), NodeState::kOffline);
+  EXPECT_GT(ship.status().lag_ms, 590'000);
+  EXPECT_EQ(row_of(ship).state, NodeState::kAbsent);
+  network.rejoin("ship");
+  EXPECT_TRUE(in_step(ship, 1s));
+  expect_all_exact();
+  EXPECT_EQ(ship.status().snapshots_applied, 1);
+}
+
+TEST_F(Fleet, APrimaryCrashCostsNoSnapshotAndRemembersAbsentFollowers) {
+  Host& ship = join(add("ship"));
+  Host& gone = join(add("gone"));
+  churn(3);
+  run_for(5s);
+  stop(gone);
+  run_for(3s);
+  lose_power(first);
+  run_for(5s);
+  start_primary(first);
+  EXPECT_TRUE(in_step(ship, 2s));
+  EXPECT_EQ(row_of(gone).state, NodeState::kAbsent);
+  EXPECT_GT(row_of(gone).version, 100);
+  expect_all_exact();
+  EXPECT_EQ(ship.status().snapshots_applied, 1);
+}
+
+TEST_F(Fleet, ASeedFillsALongLink) {
+  load(10'000);
+  network.set_conditions("ship", kSlowLink);
+  Host& ship = add("ship");
+  start(ship);
+  const Instant start = world.clock.now();
+  ASSERT_TRUE(in_step(ship, 60s));
+  EXPECT_GT(received(ship) / to_seconds(world.clock.now() - start), 0.9 * kSlowLink.bytes_per_second);
+}
+
+class Resume : public Fleet {
+ protected:
+  // The bytes that a seed takes when `interrupt` strikes every three seconds, over those of the data.
+  double cost_with(const std::function<void(Host&)>& interrupt) {
+    load(10'000);
+    churn(1);
+    network.set_conditions("ship", kSlowLink);
+    Host& ship = add("ship");
+    start(ship);
+    for (int round = 0; round < 20 && !within(3s, [&] { return ship.version() > 0; }); ++round)
+      interrupt(ship);
+    EXPECT_GT(ship.version(), 0);
+    const double cost = received(ship) / (10'000 * 110.0);
+    expect_all_exact();
+    EXPECT_EQ(ship.status().transfers_refused, 0);
+    return cost;
+  }
+};
+
+TEST_F(Resume, GoesOnInTheSameBodyAfterCuts) {
+  EXPECT_LT(cost_with([&](Host& ship) { network.cut(ship.name); }), 1.15);
+  EXPECT_LE(primary->status().bodies_encoded, 3);
+}
+
+TEST_F(Resume, GoesOnAfterPowerLoss) {
+  EXPECT_LT(cost_with([&](Host& ship) {
+              lose_power(ship);
+              start(ship);
+            }),
+            1.25);
+}
+
+TEST_F(Resume, GoesOnTowardANewerTargetWhenTheSourceRestarts) {
+  EXPECT_LT(cost_with([&](Host&) {
+              stop(first);
+              start_primary(first);
+            }),
+            1.4);
+}
+
+TEST_F(Resume, FinishesWithinAWindowOfSpoolWhenTheBudgetIsSpent) {
+  stop(first);
+  first.options.fleet.spool_budget_bytes = 1;
+  start_primary(first);
+  uint64_t most = 0;
+  EXPECT_LT(cost_with([&](Host& ship) {
+              most = std::max(most, first.disk.bytes_in_use("/db/spool"));
+              network.cut(ship.name);
+            }),
+            1.15);
+  EXPECT_GT(most, 0);
+  EXPECT_LT(most, 3 * first.options.fleet.window_bytes);
+}
+
+TEST_F(Fleet, ASpoolLetsGoOfItsVersionAtOnceAndGoesWhenItsFollowerStaysAway) {
+  load(10'000);
+  network.set_conditions("ship", kSlowLink);
+  Host& ship = add("ship");
+  start(ship);
+  run_for(2s);
+  EXPECT_EQ(ship.status().transfer.kind, TransferKind::kSnapshot);
+  EXPECT_GT(row_of(ship).transfer.bytes_total, row_of(ship).transfer.bytes_done);
+  lose_power(ship);
+  load(10'000);
+  run_for(9min);
+  EXPECT_EQ(primary->status().store.held_disk_bytes, 0);
+  EXPECT_GT(primary->status().spool_bytes, 1'000'000);
+  run_for(2min);
+  EXPECT_EQ(primary->status().spool_bytes, 0);
+  EXPECT_THAT(first.disk.files("/db/spool"), testing::IsEmpty());
+}
+
+TEST_F(Fleet, FollowersWithNearbyBasesShareABodyAndOthersDoNot) {
+  load(8000);
+  for (const char* name : {"a", "b", "c", "d", "late"}) join(add(name));
+  const auto commit = [&](int count) {
+    for (int i = 0; i < count; ++i) write(2, 8000);
+    run_for(200ms);
+  };
+  for (Host& host : hosts) {
+    if (host.name == "late") commit(500);
+    stop(host);
+    commit(10);
+  }
+  commit(500);
+  run_for(1min);
+  const uint64_t before = primary->status().bodies_encoded;
+  std::map<std::string, uint64_t> bytes;
+  for (Host& host : hosts) {
+    bytes[host.name] = received(host);
+    join(host);
+    bytes[host.name] = received(host) - bytes[host.name];
+  }
+  EXPECT_EQ(primary->status().bodies_encoded - before, 2);
+  EXPECT_LT(bytes["late"], 0.6 * bytes["d"]);
+  expect_all_exact();
+}
+
+TEST(CommitsBetween, LeavesOutAJump) {
+  const Lineage lineage = Lineage().with({1, 0, 1}).with({2, 100, 101}).with({3, 150, 1'000'000});
+  EXPECT_EQ(commits_between(lineage, 90, 120), 30);
+  EXPECT_EQ(commits_between(lineage, 140, 1'000'004), 15);
+  EXPECT_EQ(commits_between(lineage, 1'000'001, 1'000'004), 3);
+}
+
+TEST_F(Fleet, APaceGivesFewerStepsFromOneSharedLane) {
+  load(2000);
+  for (const char* name : {"a", "b"}) {
+    add(name).options.pace = 1s;
+    join(hosts.back());
+  }
+  churn(2);
+  run_for(3s);
+  const NodeStatus before = hosts[0].status();
+  const uint64_t bodies = primary->status().bodies_encoded;
+  run_for(20s);
+  EXPECT_THAT(hosts[0].status().deltas_applied - before.deltas_applied,
+              testing::AllOf(testing::Ge(18), testing::Le(20)));
+  EXPECT_EQ(hosts[0].state(), NodeState::kInStep);
+  EXPECT_EQ(primary->status().bodies_encoded, bodies);
+  expect_all_exact();
+}
+
+TEST_F(Fleet, APaceTooLongForALaneIsKeptWithBodies) {
+  add("ship").options.pace = 30s;
+  Host& ship = join(hosts.back());
+  churn(1);
+  run_for(95s);
+  EXPECT_EQ(ship.status().deltas_applied, 3);
+  expect_all_exact();
+}
+
+TEST_F(Fleet, AFollowerCappedBelowTheChurnKeepsToItsCapAndAdvances) {
+  load(2000);
+  add("ship").options.max_bytes_per_second = 20'000;
+  Host& ship = join(hosts.back());
+  churn(10);
+  for (int round = 0; round < 3; ++round) {
+    const uint64_t bytes = received(ship);
+    const Version version = ship.version();
+    run_for(20s);
+    EXPECT_LE(received(ship) - bytes, 20 * 20'000);
+    EXPECT_GT(ship.version(), version);
+  }
+  EXPECT_LT(ship.status().lag_ms, 30'000);
+  expect_all_exact();
+}
+
+TEST_F(Fleet, AChangeTooLargeForAStepTravelsAsADelta) {
+  Host& ship = join(add("ship"));
+  load(3000);
+  write();
+  expect_all_exact();
+  EXPECT_EQ(ship.status().snapshots_applied, 1);
+}
+
+TEST_F(Fleet, AFollowerWithoutRoomSaysSoAndGoesOnByItself) {
+  Host& ship = join(add("ship"));
+  ship.disk.set_capacity(ship.disk.bytes_in_use() + 100'000);
+  load(5000);
+  EXPECT_TRUE(within(5s, [&] { return row_of(ship).state == NodeState::kNoSpace; }));
+  const uint64_t bytes = received(ship);
+  run_for(30s);
+  EXPECT_LT(received(ship) - bytes, 200'000);
+  EXPECT_TRUE(ship.status().ready);
+  ship.disk.set_capacity(1 << 30);
+  expect_all_exact();
+}
+
+TEST_F(Fleet, APrimaryWithAFullDiskStillFeeds) {
+  load(5000);
+  run_for(30s);
+  first.disk.set_capacity(first.disk.bytes_in_use());
+  join(add("ship"));
+  expect_all_exact();
+}
+
+}  // namespace
+}  // namespace tidemark::fleet_test

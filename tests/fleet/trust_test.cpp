@@ -1,0 +1,240 @@
+// What crosses the fleet besides data: acknowledgements, vouchers, evidence, revocations and repairs.
+#include "fleet/fleet_rig.h"
+#include "replica/offline.h"
+
+namespace tidemark::fleet_test {
+namespace {
+
+// The primary feeds `relay`, which feeds `ship`.
+class Chain : public Fleet {
+ protected:
+  Chain() {
+    load(2000);
+    ship.options.source = relay.address();
+    join(relay);
+    join(ship);
+  }
+  static ReplicaOptions offline(const Host& host) {
+    return {host.options.directory, host.options.state_directory};
+  }
+  void roll_back_primary_after(const std::function<void()>& meanwhile) {
+    stop(first);
+    SimDisk old;
+    for (const char* path : {"/db", "/state"}) old.copy_tree(first.disk, path, path);
+    start_primary(first);
+    meanwhile();
+    stop(first);
+    for (const char* path : {"/db", "/state"}) first.disk.copy_tree(old, path, path);
+  }
+  // Damages the stored copies of the leaf that holds this key.
+  void rot_leaf(Host& host, int number) {
+    const std::string value = *host.node->view()->get(TestStore::key(number));
+    stop(host);
+    const std::string data = read_file(host.disk, "/db/data");
+    for (size_t at = data.find(value); at != std::string::npos; at = data.find(value, at + 1)) {
+      host.disk.rot("/db/data", at);
+    }
+    host.disk.evict_cache();
+  }
+  static bool readable(const Host& host, int number) {
+    return !code_thrown_by([&] { (void)host.node->view()->get(TestStore::key(number)); });
+  }
+
+  Host& relay = add_relay("relay");
+  Host& ship = add("ship");
+};
+
+TEST_F(Chain, AcknowledgementsWaitForFollowersBehindARelay) {
+  stop(first);
+  start_primary(first, 2);
+  ASSERT_TRUE(all_in_step());
+  const Instant start = world.clock.now();
+  for (int i = 0; i < 10; ++i) {
+    const Version version = write();
+    EXPECT_GE(ship.version(), version);
+  }
+  EXPECT_LT(world.clock.now() - start, 200ms);
+
+  network.isolate("ship");
+  bool acknowledged = false;
+  primary->node->commit({scatter(1, 1)}, [&](const auto& results) { acknowledged = !results[0].error; });
+  run_for(2s);
+  EXPECT_FALSE(acknowledged);
+  network.rejoin("ship");
+  EXPECT_TRUE(within(2s, [&] { return acknowledged; }));
+}
+
+TEST_F(Chain, ANewFollowerIsNotVouchedForByARelayAlone) {
+  stop(first);
+  add("new").options.source = relay.address();
+  Host& newcomer = hosts.back();
+  start(newcomer);
+  run_for(10s);
+  EXPECT_EQ(newcomer.version(), relay.version());
+  EXPECT_EQ(newcomer.state(), NodeState::kLoading);
+  start_primary(first);
+  EXPECT_TRUE(in_step(newcomer, 3s));
+}
+
+TEST_F(Chain, EvidenceFromBehindARelayFencesAPrimaryThatLostCommits) {
+  stop(relay);
+  stop(ship);
+  roll_back_primary_after([&] {
+    ship.options.source.clear();
+    write();
+    join(ship);
+    stop(ship);
+  });
+  const Version lost = 22;
+  start_primary(first);
+  for (int i = 0; i < 5; ++i) write();
+  join(relay);
+  ship.options.source = relay.address();
+  start(ship);
+  EXPECT_TRUE(within(3s, [&] { return first.state() == NodeState::kFenced; }));
+  run_for(3s);
+  EXPECT_EQ(ship.state(), NodeState::kDiverged);
+  EXPECT_EQ(ship.version(), lost);
+  EXPECT_THAT(relay.status().state_reason, testing::HasSubstr("fenced"));
+}
+
+TEST_F(Chain, AfterARestoreAbandonedFollowersTakeASnapshotAndSaySo) {
+  roll_back_primary_after([&] {
+    write(50);
+    ASSERT_TRUE(all_in_step());
+  });
+  restore_directory(first.environment, offline(first), std::nullopt);
+  start_primary(first);
+  write();
+  expect_all_exact();
+  for (const Host& host : hosts) {
+    EXPECT_EQ(host.status().snapshots_applied, 2) << host.name;
+    EXPECT_NE(host.status().restore_id, 0) << host.name;
+    EXPECT_EQ(host.status().transfers_refused, 1) << host.name;
+  }
+}
+
+TEST_F(Chain, APromotionFirstCatchesUpFromTheMostAdvancedPeer) {
+  Host& behind = join(add_relay("behind"));
+  Host& heir = join(add("heir"));
+  stop(heir);
+  write(100);
+  ASSERT_TRUE(all_in_step());
+  network.block("primary", "behind");
+  const Version last = write(500);
+  ASSERT_TRUE(in_step(relay));
+  lose_power(first);
+
+  heir.network = network.attach("heir", key->own_token());
+  heir.options.token = key->own_token().text();
+  const auto reached = await<std::expected<Version, Error>>([&](auto done) {
+    heir.node = catch_up_from_peers(heir.environment, *heir.process, *heir.network, heir.options,
+                                    {behind.address(), "primary:7", relay.address()}, 2s, done);
+  });
+  EXPECT_EQ(reached.value_or(0), last);
+  stop(heir);
+  promote_directory(heir.environment, offline(heir), *key);
+  start_primary(heir);
+  for (Host* host : {&relay, &behind}) {
+    stop(*host);
+    host->options.primaries = {"primary:7", "heir:7"};
+    start(*host);
+  }
+  write();
+  expect_all_exact();
+  EXPECT_EQ(relay.status().snapshots_applied + behind.status().snapshots_applied, 0);
+  EXPECT_EQ(ship.status().restore_id, 0);
+}
+
+TEST_F(Chain, ARevocationCutsALinkAtARelayAndHoldsThereWithoutThePrimary) {
+  ASSERT_TRUE(
+      (await<std::expected<void, Error>>([&](auto done) { primary->node->revoke_token("ship", done); })));
+  run_for(100ms);
+  const Version cut_at = ship.version();
+  write();
+  ASSERT_TRUE(in_step(relay));
+  EXPECT_FALSE((await<std::expected<std::string, Error>>(
+      [&](auto done) { primary->node->issue_token("ship", done); })));
+  stop(first);
+  stop(relay);
+  start(relay);
+  run_for(5s);
+  EXPECT_EQ(ship.version(), cut_at);
+  EXPECT_THAT(ship.status().state_reason, testing::HasSubstr("revoked"));
+}
+
+TEST_F(Chain, AFollowerMendsADamagedPageWithoutASnapshot) {
+  rot_leaf(ship, 700);
+  join(ship);
+  const uint64_t bytes = received(ship);
+  EXPECT_FALSE(readable(ship, 700));
+  EXPECT_TRUE(within(3s, [&] { return readable(ship, 700); }));
+  EXPECT_LT(received(ship) - bytes, 20'000);
+  expect_all_exact();
+}
+
+TEST_F(Chain, APrimaryIsMendedFromAFollower) {
+  rot_leaf(first, 700);
+  start_primary(first);
+  EXPECT_FALSE(readable(first, 700));
+  EXPECT_TRUE(within(5s, [&] { return readable(first, 700); }));
+  join(add("new"));
+  expect_all_exact();
+}
+
+TEST_F(Chain, OneBadBodyCostsADeltaAndTwoCostASnapshot) {
+  int to_spoil = 1;
+  const std::string other_root = [&] {
+    std::string chunk;
+    tamper<Step>([&](const auto&, const auto&, Step& step) { chunk = step.chunks[0]; });
+    write();
+    EXPECT_TRUE(all_in_step());
+    return chunk;
+  }();
+  network.set_tamper([&](const std::string&, const std::string& to, const Message& message) {
+    Frame frame = decode_frame(*message);
+    if (auto* step = std::get_if<Step>(&frame); step && to == "ship" && to_spoil-- > 0)
+      step->chunks = {other_root};
+    if (auto* piece = std::get_if<Piece>(&frame); piece && to == "ship" && to_spoil-- > 0) {
+      piece->bytes = other_root;
+    }
+    return std::vector{encode_frame(frame)};
+  });
+  write();
+  expect_all_exact();
+  EXPECT_EQ(ship.status().transfers_refused, 1);
+  EXPECT_EQ(ship.status().snapshots_applied, 1);
+
+  to_spoil = 2;
+  write();
+  expect_all_exact();
+  EXPECT_EQ(ship.status().transfers_refused, 3);
+  EXPECT_EQ(ship.status().snapshots_applied, 2);
+}
+
+TEST_F(Chain, GarbledAndRepeatedFramesCostTimeOnly) {
+  for (const char* name : {"primary", "relay", "ship"}) {
+    network.set_conditions(name, {.duplicate_chance = 0.02, .corrupt_chance = 0.02});
+  }
+  churn(3);
+  run_for(30s);
+  for (const char* name : {"primary", "relay", "ship"}) network.set_conditions(name, {});
+  expect_all_exact();
+  EXPECT_EQ(first.state(), NodeState::kServing);
+}
+
+TEST_F(Chain, AnotherProtocolVersionIsRefusedInWords) {
+  network.set_tamper([](const std::string& from, const std::string&, const Message& message) {
+    std::string bytes = *message;
+    if (from == "future" && std::holds_alternative<Hello>(decode_frame(bytes))) bytes[1] = kFleetProtocol + 1;
+    return std::vector{std::make_shared<const std::string>(bytes)};
+  });
+  start(add("future"));
+  run_for(1s);
+  EXPECT_THAT(hosts.back().status().state_reason, testing::HasSubstr("fleet protocols 2 and 1"));
+  write();
+  EXPECT_TRUE(in_step(ship));
+}
+
+}  // namespace
+}  // namespace tidemark::fleet_test
