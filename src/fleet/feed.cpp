@@ -114,12 +114,13 @@ bool Feed::send_body(const Floors& floors, bool shareable) {
   const bool repair = want_ && want_->damaged();
   const Relation relation = position_ ? relate(*position_, target->position) : Relation::kAbandoned;
   const bool delta = relation == Relation::kAncestor || (relation == Relation::kSame && repair);
-  const bool snapshot = relation == Relation::kAbandoned && target->position.version() >= held_;
+  const Version held = std::max(held_, position_ ? position_->version() : 0);
+  const bool snapshot = relation == Relation::kAbandoned && target->position.version() >= held;
   if (!delta && !snapshot) return false;
 
   const bool recent = delta && is_recent(position_, target->position, context_.tuning);
 
-  auto body = spools_.obtain({target, delta ? floors : Floors(), shareable, recent, held_});
+  auto body = spools_.obtain({target, delta ? floors : Floors(), shareable, recent, held});
   if (!body) return false;
   spdlog::log(recent ? spdlog::level::debug : spdlog::level::info, "Sending {} version {} as {}", name_,
               body->target().version(),

@@ -15,7 +15,7 @@ constexpr unsigned kRedirectsBeforeInsisting = 3;
 Seeker::Seeker(const FleetContext& context, Client& client, std::vector<std::string> addresses, bool tied)
     : context_(context), client_(client), addresses_(std::move(addresses)), tied_(tied) {}
 
-void Seeker::search(const std::string& last, Duration delay) {
+void Seeker::search(const std::string& last, bool silent, Duration delay) {
   if (std::exchange(mode_, Mode::kSearch) == Mode::kSearch) return;
   patient_ = false;
   began_ = context_.now();
@@ -23,10 +23,12 @@ void Seeker::search(const std::string& last, Duration delay) {
   const auto configured = std::ranges::find(addresses_, last);
   last_ = configured == addresses_.end() ? last : "";
   if (configured != addresses_.end()) turn_ = configured - addresses_.begin();
-  if (!last_.empty() && std::ranges::find(shunned_, last_, &Shunned::address) == shunned_.end()) {
-    leads_.push_back({last_, Approach::kRemembered});
-  }
+  if (remembers() && !silent) leads_.push_back({last_, Approach::kRemembered});
   if (!greeting_) dial_after(delay);
+}
+
+bool Seeker::remembers() const {
+  return !last_.empty() && std::ranges::find(shunned_, last_, &Shunned::address) == shunned_.end();
 }
 
 void Seeker::probe(const std::string& current, bool patient) {
@@ -82,7 +84,7 @@ std::optional<Seeker::Lead> Seeker::next_lead() {
   const bool long_search = context_.now() - began_ > 2 * context_.tuning.silence_limit;
   // While no primary answers, a relay that is cut off too is better than nothing.
   const size_t turn =
-      turn_++ % (addresses_.size() + (long_search && !last_.empty() && redirects_ == 0 ? 1 : 0));
+      turn_++ % (addresses_.size() + (long_search && remembers() && redirects_ == 0 ? 1 : 0));
   if (turn == addresses_.size()) return Lead{last_, Approach::kConfigured};
   const bool insist = long_search && redirects_ >= kRedirectsBeforeInsisting;
   return Lead{addresses_[turn], insist ? Approach::kInsisting : Approach::kConfigured};

@@ -27,8 +27,9 @@ class Seeker final : private Call::Owner {
   // A `tied` seeker has one address and is sent nowhere else.
   Seeker(const FleetContext& context, Client& client, std::vector<std::string> addresses, bool tied);
 
-  // Goes on until it has a source, or stop(). `last` is the address of the one that was lost.
-  void search(const std::string& last, Duration delay);
+  // Goes on until it has a source, or stop(). `last` is the address of the one that was lost, which is
+  // tried first unless it has gone `silent`.
+  void search(const std::string& last, bool silent, Duration delay = {});
   // One try for a source other than `current`. A patient one takes only a source that is in step.
   void probe(const std::string& current, bool patient);
   // One try at these relays.
@@ -63,6 +64,7 @@ class Seeker final : private Call::Owner {
   void end_greeting(Duration delay);
   void add_leads(const Redirect& redirect);
   void reset();
+[[nodiscard]] bool remembers() const;
 
   const FleetContext& context_;
   Client& client_;

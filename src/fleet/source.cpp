@@ -199,6 +199,8 @@ void Source::pump_all() {
   for (auto& [serial, child] : children_) {
     if (child.feed) child.feed->pump();
   }
+  counts_.bodies_encoded = spools_.bodies_begun();
+  counts_.spool_bytes = spools_.bytes();
 }
 
 void Source::sealed() {
@@ -250,8 +252,7 @@ void Source::tick() {
   sealed();
   pump_all();
   shed_one_child();
-  counts_.bodies_encoded = spools_.bodies_begun();
-  counts_.spool_bytes = spools_.bytes();
+  
 }
 
 }  // namespace tidemark

@@ -49,7 +49,7 @@ Uplink::Uplink(const FleetContext& context, Follower& follower, UplinkOptions op
   context.loop.post([this] {
     follower_.on_sealed([this](const SealedPtr&) { context_.loop.post([this] { sealed(); }); });
     sealed();
-    seeker_.search({}, {});
+    seeker_.search({}, false);
     context_.repeat(context_.tuning.tick, [this] { tick(); });
   });
 }
@@ -226,7 +226,7 @@ void Uplink::drop_source(const std::string& why, bool at_fault) {
   const FleetTuning& tuning = context_.tuning;
   const bool brief = context_.now() - lost->dialled < tuning.report_interval;
   const Duration pause = tuning.redial * std::clamp(inflow_.failures_in_a_row(), 1U, 10U);
-  seeker_.search(lost->address, brief ? context_.jittered(pause) : Duration());
+  seeker_.search(lost->address, false, brief ? context_.jittered(pause) : Duration());
   pulse_down(std::nullopt);
 }
 
@@ -286,7 +286,7 @@ void Uplink::watch_silence() {
   } else if (!paused_) {
     view_.source.clear();
     set_trouble(fmt::format("its source, {}, has gone silent", call_->address));
-    seeker_.search(call_->address, {});
+    seeker_.search(call_->address, true);
   }
 }
 

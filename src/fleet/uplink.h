@@ -61,7 +61,8 @@ class Uplink final : private Seeker::Client, private Call::Owner, private Upstre
   void pulse_down(const std::optional<Heartbeat>& heartbeat);
   [[nodiscard]] Member describe(const FollowerCondition& condition) const;
   [[nodiscard]] Question own_question() const;
-  // Also updates view().
+  void share_view();
+// Also shares the view.
   FollowerCondition publish();
 
   const FleetContext& context_;

@@ -8,23 +8,24 @@ LinkView Uplink::view() const {
   return published_;
 }
 
-FollowerCondition Uplink::publish() {
+void Uplink::share_view() {
   view_.current_at = freshness_.current_at();
   view_.transfer = inflow_.transfer();
   view_.refusals = bases_refused_ + inflow_.refusals();
-  {
-    const std::scoped_lock lock(mutex_);
-    published_ = view_;
-  }
-  return condition_of(view_, follower_.health(), context_);
+  const std::scoped_lock lock(mutex_);
+published_ = view_;
+}
+
+FollowerCondition Uplink::publish() {
+share_view();
+return condition_of(view_, follower_.health(), context_);
 }
 
 void Uplink::sealed() {
   if (const SealedPtr newest = follower_.newest()) freshness_.reach(newest->position, context_.now());
   if (above_.sync_followers > 0) take(Holder{context_.name, follower_.standing()});
   source_.sealed();
-  const std::scoped_lock lock(mutex_);
-  published_.current_at = freshness_.current_at();
+  share_view();
 }
 
 void Uplink::take(const Question& question) {

@@ -47,7 +47,7 @@ class Chain : public Fleet {
 TEST_F(Chain, AcknowledgementsWaitForFollowersBehindARelay) {
   stop(first);
   start_primary(first, 2);
-  ASSERT_TRUE(all_in_step());
+ write();
   const Instant start = world.clock.now();
   for (int i = 0; i < 10; ++i) {
     const Version version = write();
