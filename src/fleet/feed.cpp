@@ -84,7 +84,7 @@ bool Feed::send_first() {
     if (relation == Relation::kAhead) return false;
     if (relation == Relation::kSame || relation == Relation::kAncestor) {
       auto body = spools_.obtain({.target = target, .floors = partial->floors, .shareable = false});
-      if (!body) return false;
+      if (!body) return wait_for_body();
       spdlog::info("Resuming the transfer to {} toward version {}", name_, target->position.version());
       const Offer offer{body->target(), partial->offer.base, body->id(), true};
       start_body(std::move(body), {.offer = offer});
@@ -121,7 +121,7 @@ bool Feed::send_body(const Floors& floors, bool shareable) {
   const bool recent = delta && is_recent(position_, target->position, context_.tuning);
 
   auto body = spools_.obtain({target, delta ? floors : Floors(), shareable, recent, held});
-  if (!body) return false;
+  if (!body) return wait_for_body();
   spdlog::log(recent ? spdlog::level::debug : spdlog::level::info, "Sending {} version {} as {}", name_,
               body->target().version(),
               delta ? fmt::format("a delta from version {}", position_->version()) : "a snapshot");
@@ -153,7 +153,7 @@ bool Feed::send_piece() {
   const Body::Part* part = body.part(sending_->chunk);
   if (part == nullptr) {
     if (flow_.underfed()) body.hurry();
-    return false;
+ return wait_for_body();
   }
   const size_t size = std::min<uint64_t>(flow_.piece_bytes(), part->size - chunk_offset_);
   const bool ends_chunk = chunk_offset_ + size == part->size;
@@ -175,6 +175,14 @@ bool Feed::send_piece() {
 void Feed::send_data(Message frame) {
   flow_.count_sent(frame->size(), context_.now());
   link_.send(std::move(frame));
+}
+
+bool Feed::wait_for_body() {
+  if (const Instant now = context_.now(); now >= next_excuse_) {
+    next_excuse_ = now + context_.tuning.report_interval;
+    send_unless_stalled(link_, encode_frame(Waiting{}));
+  }
+  return false;
 }
 
 void Feed::leave_bodies() {

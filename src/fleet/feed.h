@@ -46,7 +46,9 @@ class Feed {
 
   void start_body(std::shared_ptr<Body> body, BodyStart start);
   void send_data(Message frame);
-  void leave_bodies();
+  // Returns false.
+bool wait_for_body();
+void leave_bodies();
   void lose_body();
 
   const FleetContext& context_;
@@ -67,6 +69,7 @@ class Feed {
   std::optional<Position> position_;
   Digest lineage_sent_{};
   Instant next_body_;
+Instant next_excuse_;
   Instant wake_asked_;
   std::optional<Cursor> sending_;
   uint64_t chunk_offset_ = 0;

@@ -48,6 +48,7 @@ auto fields(Is<Piece> auto& v) {
   return std::tie(v.ends_chunk, v.ends_body, v.permille, v.body_bytes, v.bytes);
 }
 auto fields(Is<BodyLost> auto& /*v*/) { return std::tie(); }
+auto fields(Is<Waiting> auto& /*v*/) { return std::tie(); }
 auto fields(Is<RepairRequest> auto& v) { return std::tie(v.serial, v.damage); }
 auto fields(Is<RepairReply> auto& v) { return std::tie(v.serial, v.chunk); }
 auto fields(Is<Revoked> auto& v) { return std::tie(v.list); }

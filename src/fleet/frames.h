@@ -168,6 +168,9 @@ struct Piece {
 // The source has lost the body that it was sending, and needs a new Ask.
 struct BodyLost {};
 
+// The source knows that the follower is behind, and is waiting for a body itself.
+struct Waiting {};
+
 struct RepairRequest {
   uint64_t serial = 0;
   Damage damage;
@@ -181,7 +184,7 @@ struct Revoked {
 // A frame's first byte is its place in this list, so new kinds go at the end.
 using Frame = std::variant<Hello, Refusal, Welcome, Redirect, Ask, Answer, Ack, Report, Ping, Holders,
                            Question, Voucher, Pulse, NewLineage, Step, BodyStart, Piece, BodyLost,
-                           RepairRequest, RepairReply, Revoked>;
+                           RepairRequest, RepairReply, Revoked, Waiting>;
 
 Message encode_frame(const Frame& frame);
 // Throws Error(kCorrupt), or Error(kInvalid) for an unknown version.

@@ -83,8 +83,7 @@ std::optional<Seeker::Lead> Seeker::next_lead() {
   if (tied_) return Lead{addresses_.front(), Approach::kTied};
   const bool long_search = context_.now() - began_ > 2 * context_.tuning.silence_limit;
   // While no primary answers, a relay that is cut off too is better than nothing.
-  const size_t turn =
-      turn_++ % (addresses_.size() + (long_search && remembers() && redirects_ == 0 ? 1 : 0));
+  const size_t turn = turn_++ % (addresses_.size() + (long_search && remembers() && redirects_ == 0 ? 1 : 0));
   if (turn == addresses_.size()) return Lead{last_, Approach::kConfigured};
   const bool insist = long_search && redirects_ >= kRedirectsBeforeInsisting;
   return Lead{addresses_[turn], insist ? Approach::kInsisting : Approach::kConfigured};

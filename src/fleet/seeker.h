@@ -64,7 +64,7 @@ class Seeker final : private Call::Owner {
   void end_greeting(Duration delay);
   void add_leads(const Redirect& redirect);
   void reset();
-[[nodiscard]] bool remembers() const;
+  [[nodiscard]] bool remembers() const;
 
   const FleetContext& context_;
   Client& client_;

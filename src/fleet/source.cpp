@@ -252,7 +252,6 @@ void Source::tick() {
   sealed();
   pump_all();
   shed_one_child();
-  
 }
 
 }  // namespace tidemark

@@ -170,16 +170,23 @@ void Uplink::handle(const Answer& answer) {
     fail(Code::kCorrupt, "its version is not signed");
   if (relation == Relation::kAbandoned) {
     view_.divergence.clear();
-    if (std::exchange(abandoned_, newest->position.point()) == newest->position.point()) return;
-    ++bases_refused_;
-    spdlog::warn("A restore or promotion abandoned version {}, so this follower takes a snapshot",
-                 abandoned_.version);
+    
   } else if (relation == Relation::kSuperseding) {
     drop_source("it is on a history that has been abandoned", true);
   } else {
     set_divergence(fmt::format("its version {} is not in the history of {}. {}", newest->position.version(),
                                call_->address, kDivergedAdvice));
   }
+}
+
+void Uplink::handle(BodyStart& start) {
+  const SealedPtr newest = follower_.newest();
+  if (newest && start.offer.base.none() && relate(newest->position, start.offer.target) == Relation::kAbandoned &&
+      std::exchange(abandoned_, newest->position.point()) != newest->position.point()) {
+    ++bases_refused_;
+    spdlog::warn("A restore or promotion abandoned version {}, so this follower takes a snapshot", abandoned_.version);
+  }
+  inflow_.take(start);
 }
 
 void Uplink::handle(Pulse& pulse) {
@@ -195,8 +202,11 @@ void Uplink::handle(Pulse& pulse) {
   } else {
     pulse.heartbeat.reset();
   }
+  const bool behind = pulse.heartbeat && pulse.heartbeat->newest.version > follower_.standing().held.version;
+  if (pulse.footing != Footing::kInStep || (pulse.heartbeat && !behind)) excused_ = now;
   const bool holders_wanted_anew = pulse.sync_followers != above_.sync_followers;
   above_ = std::move(pulse);
+last_pulse_above_ = now;
   view_.depth = above_.path.size() + 1;
   if (holders_wanted_anew) holders_.clear();
   if (above_.sync_followers > 0) take(Holder{context_.name, follower_.standing()});
@@ -265,8 +275,9 @@ void Uplink::tick() {
   const FollowerCondition condition = publish();
   if (call_) {
     inflow_.acknowledge();
-    watch_progress(condition);
     report(condition);
+    watch_own_health(condition);
+    watch_progress(condition);
   }
   if (context_.now() - last_pulse_down_ > 2 * context_.tuning.heartbeat) pulse_down(std::nullopt);
   source_.roster().forget_absent();
@@ -290,7 +301,7 @@ void Uplink::watch_silence() {
   }
 }
 
-void Uplink::watch_progress(const FollowerCondition& condition) {
+void Uplink::watch_own_health(const FollowerCondition& condition) {
   const Instant now = context_.now();
   const FleetTuning& tuning = context_.tuning;
   if (condition.state == NodeState::kNoSpace || condition.state == NodeState::kFailed) return;
@@ -300,10 +311,25 @@ void Uplink::watch_progress(const FollowerCondition& condition) {
     next_repair_ = now + tuning.report_interval;
     if (follower_.health().damaged_ranges > 0) {
       next_repair_ += 2 * tuning.silence_limit + 4 * call_->round_trip;
-      return ask_again();
+      ask_again();
     }
   }
+}
 
+void Uplink::watch_progress(const FollowerCondition& condition) {
+  const Instant now = context_.now();
+  const FleetTuning& tuning = context_.tuning;
+  if (condition.state == NodeState::kNoSpace || condition.state == NodeState::kFailed) {
+    excused_ = now;
+    return;
+  }
+  // Pulses get through and say that there is more, so the two ends disagree about what has been sent.
+  if (above_.heartbeat && view_.divergence.empty() &&
+      last_pulse_above_ - std::max(excused_, inflow_.last_progress()) > 2 * (tuning.in_step_lag + options_.pace)) {
+    return drop_source("it has newer versions and sends none", false);
+  }
+
+  const bool in_transfer = inflow_.transfer().kind != TransferKind::kNone;
   const bool no_data = now - inflow_.last_progress() > tuning.in_step_lag + options_.pace;
   const bool starved = condition.state != NodeState::kInStep && !call_->link->peer().is_primary &&
                        (no_data || (above_.footing != Footing::kInStep && !in_transfer));

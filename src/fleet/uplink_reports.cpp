@@ -13,12 +13,12 @@ void Uplink::share_view() {
   view_.transfer = inflow_.transfer();
   view_.refusals = bases_refused_ + inflow_.refusals();
   const std::scoped_lock lock(mutex_);
-published_ = view_;
+  published_ = view_;
 }
 
 FollowerCondition Uplink::publish() {
-share_view();
-return condition_of(view_, follower_.health(), context_);
+  share_view();
+  return condition_of(view_, follower_.health(), context_);
 }
 
 void Uplink::sealed() {

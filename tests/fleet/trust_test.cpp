@@ -47,7 +47,7 @@ class Chain : public Fleet {
 TEST_F(Chain, AcknowledgementsWaitForFollowersBehindARelay) {
   stop(first);
   start_primary(first, 2);
- write();
+  write();
   const Instant start = world.clock.now();
   for (int i = 0; i < 10; ++i) {
     const Version version = write();
@@ -221,6 +221,15 @@ TEST_F(Chain, GarbledAndRepeatedFramesCostTimeOnly) {
   for (const char* name : {"primary", "relay", "ship"}) network.set_conditions(name, {});
   expect_all_exact();
   EXPECT_EQ(first.state(), NodeState::kServing);
+}
+
+TEST_F(Chain, ALinkWhoseEndsDisagreeAboutWhatWasSentIsDialledAgain) {
+  tamper<Ack>([](const auto&, const auto&, Ack& ack) { ack.serial += 100; });
+  churn(3);
+  run_for(4s);
+  ASSERT_NE(ship.state(), NodeState::kInStep);
+  network.set_tamper(nullptr);
+  EXPECT_TRUE(all_in_step(15s));
 }
 
 TEST_F(Chain, AnotherProtocolVersionIsRefusedInWords) {
