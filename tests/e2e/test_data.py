@@ -4,6 +4,7 @@ import base64
 import csv
 import io
 import json
+import random
 import subprocess
 import time
 
@@ -89,6 +90,18 @@ def test_files_as_people_save_them_read_like_clean_ones(lab, primary):
         (lab.directory / name).write_bytes(content)
         lab.run("import", primary.address, name)
         assert primary.contents() == {b"a": b"1", b"b": b"x,y"}, name
+
+
+@pytest.mark.sanitized
+@pytest.mark.parametrize("line_end", ["\r\n", "\n"])
+def test_a_long_csv_file_is_cut_only_between_rows(lab, primary, line_end):
+    source = random.Random(1)
+    rows = {f"{number}": "".join(source.choices('a",\n', k=source.randrange(60))) for number in range(90_000)}
+    text = io.StringIO()
+    csv.writer(text, lineterminator=line_end).writerows([("key", "value"), *rows.items(), ("bad",)])
+    done = lab.run("import", primary.address, "-", "--format", "csv", input=text.getvalue(), expect=2)
+    assert f"line {text.getvalue().count(line_end[-1])}: the row has 1" in done.stderr
+    assert primary.contents() == {key.encode(): value.encode() for key, value in rows.items()}
 
 
 def test_json_that_is_not_a_string_is_stored_as_written(lab, primary):

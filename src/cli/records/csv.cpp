@@ -1,101 +1,16 @@
 #include <csv.h>
 
 #include <algorithm>
-#include <exception>
 #include <vector>
 
-#include "cli/records/record.h"
+#include "cli/records/csv_rows.h"
 
 namespace tidemark::cli {
 namespace {
 
-constexpr size_t kMaxColumns = 16'384;
 constexpr size_t kMaxHeaderBytes = size_t{64} << 10;
 
-using Row = std::span<const std::string>;
-
-// libcsv, giving whole rows and the line on which each begins. Rows with nothing in them are left out.
-class RowParser {
- public:
-  RowParser(char delimiter, bool trim, std::function<void(Row)> take) : take_(std::move(take)) {
-    csv_init(&parser_, CSV_STRICT | CSV_STRICT_FINI | CSV_REPALL_NL);
-    csv_set_delim(&parser_, delimiter);
-    csv_set_blk_size(&parser_, size_t{1} << 20);
-    if (trim) {
-      csv_set_space_func(&parser_, [](unsigned char byte) -> int { return byte == ' '; });
-    } else {
-      csv_set_space_func(&parser_, [](unsigned char) { return 0; });
-    }
-  }
-  RowParser(const RowParser&) = delete;
-  ~RowParser() { csv_free(&parser_); }
-
-  // Both throw BadRecord.
-  void feed(Bytes text) {
-    const size_t parsed = csv_parse(&parser_, text.data(), text.size(), on_cell, on_row, this);
-    if (failure_) std::rethrow_exception(failure_);
-    if (parsed < text.size()) {
-      throw BadRecord(
-          "a quote is out of place: put the whole field in quotes, and double the quotes inside it");
-    }
-    if (csv_get_buffer_size(&parser_) + row_bytes_ > kMaxRecordText) {
-      throw BadRecord("the row is too long: is a closing quote missing?");
-    }
-  }
-  void finish() {
-    if (csv_fini(&parser_, on_cell, on_row, this) != 0) throw BadRecord("a closing quote is missing");
-    if (failure_) std::rethrow_exception(failure_);
-  }
-  [[nodiscard]] uint64_t line() const { return line_; }
-
- private:
-  static void on_cell(void* bytes, size_t size, void* self) {
-    static_cast<RowParser*>(self)->guarded(
-        [&](RowParser& parser) { parser.add_cell({static_cast<char*>(bytes), size}); });
-  }
-  static void on_row(int terminator, void* self) {
-    static_cast<RowParser*>(self)->guarded([&](RowParser& parser) { parser.end_row(terminator); });
-  }
-  // Exceptions must not pass through C.
-  void guarded(const auto& step) {
-    try {
-      if (!failure_) step(*this);
-    } catch (...) {
-      failure_ = std::current_exception();
-    }
-  }
-
-  void add_cell(Bytes cell) {
-    if (count_ == kMaxColumns) throw BadRecord("the row has too many fields");
-    if (count_ == cells_.size()) cells_.emplace_back();
-    cells_[count_++] = cell;
-    row_bytes_ += cell.size();
-  }
-
-  void end_row(int terminator) {
-    const Row row(cells_.data(), count_);
-    const auto is_blank = [](Bytes cell) { return cell.find_first_not_of(" \t") == Bytes::npos; };
-    if (!std::ranges::all_of(row, is_blank)) take_(row);
-    for (const Bytes cell : row) {
-      for (size_t at = cell.find('\n'); at != Bytes::npos; at = cell.find('\n', at + 1)) ++line_;
-    }
-    const bool completes_crlf = row.empty() && terminator == '\n' && last_terminator_ == '\r';
-    if (!completes_crlf) ++line_;
-    last_terminator_ = terminator;
-    count_ = row_bytes_ = 0;
-  }
-
-  csv_parser parser_{};
-  std::function<void(Row)> take_;
-  std::vector<std::string> cells_;  // kept from row to row, for their memory
-  size_t count_ = 0;
-  size_t row_bytes_ = 0;
-  uint64_t line_ = 1;
-  int last_terminator_ = 0;
-  std::exception_ptr failure_;
-};
-
-bool is_header(Row row) {
+bool is_header(CsvRow row) {
   const auto has = [&](Field plain, Field encoded) {
     return std::ranges::any_of(row, [&](Bytes name) {
       const auto field = field_named(name);
@@ -105,27 +20,21 @@ bool is_header(Row row) {
   return has(kKey, kKeyBase64) && has(kValue, kValueBase64);
 }
 
-struct Dialect {
-  char delimiter = ',';
-  bool pads_fields = false;  // as in "key, value". Otherwise spaces are data.
-};
-
 // The header is the one row whose content is known, so it decides the dialect and no data is guessed at.
-Dialect find_dialect(Bytes start) {
+CsvDialect find_dialect(Bytes start) {
   for (const char delimiter : Bytes(",;\t|")) {
-    std::vector<std::string> header;
-    RowParser parser(delimiter, true, [&](Row row) {
-      if (header.empty() && is_header(row)) header.assign(row.begin(), row.end());
-    });
+    std::optional<std::string> first_name;
     try {
-      parser.feed(start);
-      parser.finish();
+      uint64_t line = 0;
+      CsvPiece(start, {delimiter, true}).visit(line, [&](CsvRow row) {
+        if (!first_name && is_header(row)) first_name = row.front();
+      });
     } catch (const BadRecord&) {
       // Only the header matters here.
     }
-    if (header.empty()) continue;
-    const Bytes from_header = start.substr(start.find(header.front()));
-    return {delimiter, from_header.substr(from_header.find(delimiter) + 1).starts_with(' ')};
+    if (!first_name) continue;
+    const size_t separator = start.find(delimiter, start.find(*first_name));
+    return {delimiter, start.substr(separator + 1).starts_with(' ')};
   }
   return {};
 }
@@ -136,7 +45,7 @@ class TableReader {
 
   [[nodiscard]] bool has_header() const { return !columns_.empty(); }
 
-  void take(Row row) {
+  void take(CsvRow row) {
     if (!has_header()) return take_header(row);
     if (row.size() != columns_.size()) {
       throw BadRecord(fmt::format(
@@ -156,7 +65,7 @@ class TableReader {
   }
 
  private:
-  void take_header(Row row) {
+  void take_header(CsvRow row) {
     if (row.front().starts_with("sep=")) return;  // Excel's hint
     if (!is_header(row))
       throw BadRecord("the first row must be a header that names the columns key and value");
@@ -175,17 +84,11 @@ class TableReader {
 };
 
 void read_csv(InputFile& file, const RecordSink& sink) {
-  Bytes block = first_text_block(file);
-  const Dialect dialect = find_dialect(block.substr(0, kMaxHeaderBytes));
+  const Bytes block = first_text_block(file);
   TableReader table(sink);
-  RowParser parser(dialect.delimiter, dialect.pads_fields, [&](Row row) { table.take(row); });
-  try {
-    for (; !block.empty(); block = file.next_block()) parser.feed(block);
-    parser.finish();
-    if (!table.has_header()) throw BadRecord("the file is empty: it lacks even the header");
-  } catch (const BadRecord& bad) {
-    bad.throw_at(file, parser.line());
-  }
+  read_csv_rows(file, block, find_dialect(block.substr(0, kMaxHeaderBytes)),
+                [&](CsvRow row) { table.take(row); });
+  if (!table.has_header()) BadRecord("the file is empty: it lacks even the header").throw_at(file, 1);
 }
 
 bool reads_as_formula(Bytes text) {
