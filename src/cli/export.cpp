@@ -1,4 +1,5 @@
 #include <condition_variable>
+#include <future>
 #include <mutex>
 #include <thread>
 
@@ -106,8 +107,10 @@ class Exporter {
   // `expected_bytes` estimates the keys and values, or is zero.
   void copy_records(OutputFile& file, double expected_bytes) {
     std::string text;
+    std::string written;
+    std::future<void> writing;
     double copied_bytes = 0;
-    Instant next_note = Instant::clock::now();
+    done_.bytes = file.size();
     request_next(clients_[0]);
     // The two connections take turns, so that the node reads one piece while the last is written out.
     for (size_t turn = 0, more = 1; more != 0; turn ^= 1) {
@@ -123,18 +126,25 @@ class Exporter {
         format_.append(text, words[index].text, words[index + 1].text);
         copied_bytes += words[index].text.size() + words[index + 1].text.size();
       }
-      file.write(text);
       done_.records += words.size() / 2;
-      done_.bytes = file.size();
-      progress_.update(file.size(),
+      done_.bytes += text.size();
+      if (writing.valid()) writing.get();
+      written.swap(text);
+      writing = std::async(std::launch::async, [&, note = done_, more] {
+        file.write(written);
+        if (more != 0) save_note_if_due(file, note);
+      });
+      progress_.update(done_.bytes,
                        expected_bytes > 0 ? std::optional(copied_bytes / expected_bytes) : std::nullopt);
-
-      if (more != 0 && file.is_regular() && Instant::clock::now() >= next_note) {
-        file.keep();
-        done_.save(note_path_);
-        next_note = Instant::clock::now() + kNoteInterval;
-      }
     }
+    writing.get();
+  }
+
+  void save_note_if_due(OutputFile& file, const ResumeNote& note) {
+    if (!file.is_regular() || Instant::clock::now() < next_note_) return;
+    file.keep();
+    note.save(note_path_);
+    next_note_ = Instant::clock::now() + kNoteInterval;
   }
 
   const ExportCommand& command_;
@@ -143,6 +153,7 @@ class Exporter {
   std::array<Client, 2> clients_;
   Path note_path_;
   ResumeNote done_;
+  Instant next_note_;
   std::string version_;
   Progress progress_{"Exporting"};
 };

@@ -15,6 +15,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr size_t kBlockBytes = size_t{1} << 20;
+constexpr size_t kWriteBackBytes = size_t{8} << 20;
 
 [[noreturn]] void fail_on_file(std::string_view action, const Path& path) {
   const int cause = errno;
@@ -86,7 +87,10 @@ OutputFile::~OutputFile() {
 
 void OutputFile::write(Bytes bytes) {
   if (std::fwrite(bytes.data(), 1, bytes.size(), stream_.get()) != bytes.size()) fail_on_file("write", path_);
+  const bool begins_block = (size_ + bytes.size()) / kWriteBackBytes > size_ / kWriteBackBytes;
   size_ += bytes.size();
+  // Otherwise the disk sits idle until the next sync, which then waits for all of it.
+  if (begins_block && is_regular()) sync_file_range(fileno(stream_.get()), 0, 0, SYNC_FILE_RANGE_WRITE);
 }
 
 void OutputFile::flush() {
