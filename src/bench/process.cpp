@@ -86,7 +86,7 @@ Usage Process::usage() const {
   timespec cpu{};
   if (clock_getcpuclockid(pid_, &clock) == 0) clock_gettime(clock, &cpu);
   return {.cpu_seconds = static_cast<double>(cpu.tv_sec) + static_cast<double>(cpu.tv_nsec) / 1e9,
-          .written_bytes = proc_field(pid_, "io", "write_bytes:"),
+          .written_bytes = proc_field(pid_, "io", "wchar:"),
           .peak_resident_bytes = proc_field(pid_, "status", "VmHWM:") * 1024,
           .threads = proc_field(pid_, "status", "Threads:")};
 }

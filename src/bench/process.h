@@ -12,7 +12,8 @@ namespace tidemark::bench {
 
 struct Usage {
   double cpu_seconds = 0;
-  double written_bytes = 0;  // sent to the disk
+  double written_bytes =
+      0;  // given to write calls; the kernel's count of disk writes rounds up to whole folios
   double peak_resident_bytes = 0;
   double threads = 0;
 };

@@ -101,11 +101,10 @@ void catch_up(Rig& rig) {
     depots.push_back(&rig.watch(*depot));
   }
   NodeUnderTest& ship = *rig.seed(1, "ship", Route::kLinkToPrimary).front();
-  ship.link->set_shape(parse_link_shape(options.link));
   Watcher& watcher = rig.watch(ship);
   ReadTimer reads(ship.endpoint, rig.ledger);
 
-  report.step("committing {:.0f} a second, with {} on a {} link", rig.rate(), ship.name(), options.link);
+  report.step("committing {:.0f} a second", rig.rate());
   rig.committer.start(rig.rate());
   rig.pass_time(kCalmSeconds);
   rig.committer.stop();
@@ -114,6 +113,7 @@ void catch_up(Rig& rig) {
 
   report.step("{} goes away ({})", ship.name(), options.away);
   leave(options, ship);
+  ship.link->set_shape(parse_link_shape(options.link));
   const double size_before = directory_bytes(ship.directory);
   const uint64_t first_missed = rig.committer.steps();
   auto yardstick = rig.yardstick(first_missed, first_missed + rig.commits_away());
@@ -121,7 +121,7 @@ void catch_up(Rig& rig) {
   commit_while_away(rig, depots);
   const Histogram idle_reads = reads.take_latencies();
 
-  report.step("{} comes back, with the primary at full load", ship.name());
+  report.step("{} comes back over a {} link, with the primary at full load", ship.name(), options.link);
   const Meter before = ship.meter();
   const PeakSize size(ship.directory);
   rig.committer.start(rig.rate());

@@ -1,0 +1,54 @@
+"""Each scenario, on a tiny database: it must end with its figures, and must fail when it should."""
+
+import pytest
+
+SMALL = ("--size-mb", 2, "--rate", 1000)
+
+
+def bench(lab, *words, expect=0):
+    output = lab.run("bench", *words, "--dir", lab.directory, expect=expect).stdout
+    figures = dict(pair.split("=") for pair in output.splitlines()[-1].split()[1:])
+    return figures, output
+
+
+@pytest.mark.parametrize("away", ["cut", "silence", "kill"])
+def test_a_follower_comes_back_by_delta(lab, away):
+    figures, _ = bench(lab, "catch-up", *SMALL, "--hold", 0, "--away", away)
+    assert (figures["in_step"], figures["snapshots"], figures["wrong"]) == ("1", "0", "0")
+    assert float(figures["yardstick_mb"]) > 0
+
+
+@pytest.mark.parametrize(
+    "words, figure",
+    [
+        (("seed", "--hold", 0, "--workload", "uniform"), "snapshot_mb"),
+        (("live", "--seconds", 1, "--workload", "churn"), "lag_p99_ms"),
+        (("commits", "--seconds", 0.5, "--clients", 8, "--workload", "long-keys"), "per_second"),
+        (("reads", "--seconds", 0.5, "--clients", 8, "--workload", "purge"), "per_second"),
+        (("load", "--shifts", 1, "--workload", "large-values"), "size_after_churn"),
+        (("fleet", "--followers", 3, "--returning", 1, "--seconds", 1, "--hold", 0, "--shifts", 0.3), "wrong"),
+    ],
+)
+def test_a_scenario_ends_with_its_figure(lab, words, figure):
+    figures, _ = bench(lab, *words, *SMALL)
+    assert figure in figures and figures["result"] == "ok"
+
+
+def test_a_follower_that_cannot_get_in_step_is_a_failure_with_a_figure(lab):
+    figures, _ = bench(lab, "catch-up", *SMALL, "--link", "0.01/100", "--give-up", 2, expect=1)
+    assert (figures["in_step"], figures["wrong"]) == ("0", "0")
+    assert float(figures["seconds"]) >= 2
+
+
+def test_a_wrong_answer_fails_the_run(lab, primary):
+    given = ("--primary", primary.address, *SMALL)
+    bench(lab, "load", *given, "--seed", 1)
+    figures, output = bench(lab, "load", *given, "--seed", 2, "--loaded", expect=1)
+    assert int(figures["wrong"]) > 0 and "primary answered" in output
+
+
+def test_a_primary_that_holds_data_is_left_alone(lab, primary):
+    primary.call("SET", "precious", "1")
+    _, output = bench(lab, "load", "--primary", primary.address, *SMALL, expect=1)
+    assert "holds data" in output
+    assert primary.call("RANGE", "", "")[2] == [b"precious", b"1"]
