@@ -110,6 +110,7 @@ void ChunkBuilder::close(Version birth) {
   count_pages(1);
   const auto twin = holdings_.twin_page(page.level, page.range, birth);
   const Ref ref = draft_.add_page(page.level, page.cells, birth, pointer_to(twin));
+  hash_of(ref);  // now, while the page is in the processor's cache
 
   OpenPage& parent = state_.open[state_.open.size() - 2];
   parent.cells.push_back({.key = {parent.keep(std::move(page.range.low))}, .ref = ref});
