@@ -195,6 +195,9 @@ void Body::store_part(uint64_t chunk, Part part) {
     if (stored.memory) space_.memory_bytes += stored.size;
     complete_ = stored.last;
   }
+  if (complete_) {
+    spdlog::debug("Encoded version {} from floor {}: {} bytes in {} ms", target_.version(), floors_.lowest(), ready_bytes_, to_millis(context_.now() - started_));
+  }
   advance();
   changed_();
 }

@@ -153,7 +153,7 @@ bool Feed::send_piece() {
   const Body::Part* part = body.part(sending_->chunk);
   if (part == nullptr) {
     if (flow_.underfed()) body.hurry();
- return wait_for_body();
+    return wait_for_body();
   }
   const size_t size = std::min<uint64_t>(flow_.piece_bytes(), part->size - chunk_offset_);
   const bool ends_chunk = chunk_offset_ + size == part->size;

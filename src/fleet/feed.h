@@ -47,8 +47,8 @@ class Feed {
   void start_body(std::shared_ptr<Body> body, BodyStart start);
   void send_data(Message frame);
   // Returns false.
-bool wait_for_body();
-void leave_bodies();
+  bool wait_for_body();
+  void leave_bodies();
   void lose_body();
 
   const FleetContext& context_;
@@ -69,7 +69,7 @@ void leave_bodies();
   std::optional<Position> position_;
   Digest lineage_sent_{};
   Instant next_body_;
-Instant next_excuse_;
+  Instant next_excuse_;
   Instant wake_asked_;
   std::optional<Cursor> sending_;
   uint64_t chunk_offset_ = 0;

@@ -1,5 +1,7 @@
 #include "fleet/inflow.h"
 
+#include <spdlog/spdlog.h>
+
 #include "transfer/chunk.h"
 
 namespace tidemark {
@@ -59,7 +61,7 @@ void Inflow::stop_taking() {
   body_.reset();
   chunk_ = {};
   transfer_ = {};
-  transfer_end_.reset();
+arrived_.clear();
 }
 
 void Inflow::take(const Answer& answer) {
@@ -96,7 +98,7 @@ void Inflow::take(BodyStart& start) {
                             : start.repair     ? TransferKind::kRepair
                                                : TransferKind::kDelta;
   transfer_ = {.kind = kind, .target = body_->target.version(), .bytes_done = start.bytes_before};
-  transfer_end_.reset();
+  transfer_began_ = context_.now();
 }
 
 void Inflow::take(Piece& piece, const Message& message) {
@@ -114,7 +116,7 @@ void Inflow::take(Piece& piece, const Message& message) {
   OfferPtr offer = body_;
   if (piece.ends_body) {
     body_.reset();
-    transfer_end_ = counts_.received;
+    arrived_.push_back({counts_.received, transfer_, transfer_began_, context_.now()});
   }
   intake_.add({std::move(offer), index_++, std::exchange(chunk_, {}), counts_.received});
 }
@@ -136,6 +138,17 @@ void Inflow::acknowledge(uint64_t least_bytes) {
   events_.acknowledge(counts_);
 }
 
+void Inflow::finish_body() {
+  const Arrived& body = arrived_.front();
+  const bool small = body.transfer.kind == TransferKind::kDelta && body.transfer.bytes_done < context_.tuning.ring_bytes;
+  spdlog::log(small ? spdlog::level::debug : spdlog::level::info,
+              "Reached version {} by a {} of {} bytes, which took {} ms to arrive and {} ms more to apply",
+              body.transfer.target, transfer_name(body.transfer.kind), body.transfer.bytes_done,
+              to_millis(body.ended - body.began), to_millis(context_.now() - body.ended));
+  arrived_.pop_front();
+  if (arrived_.empty() && !body_) transfer_ = {};
+}
+
 void Inflow::finished(const Outcome& outcome, uint64_t mark) {
   last_progress_ = context_.now();
   const Verdict verdict = outcome.verdict;
@@ -152,7 +165,7 @@ void Inflow::finished(const Outcome& outcome, uint64_t mark) {
   // Whatever was wrong, the body now under way was encoded after it.
   fresh_ = false;
   if (verdict == Verdict::kApplied) failures_ = bad_bodies_ = 0;
-  if (transfer_end_ == mark) transfer_ = {};
+  if (!arrived_.empty() && arrived_.front().mark == mark) finish_body();
   counts_.applied = std::max(counts_.applied, mark);
   acknowledge(std::min(context_.tuning.piece_bytes, context_.tuning.window_bytes / 4));
 }

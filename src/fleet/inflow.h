@@ -45,7 +45,16 @@ class Inflow {
   [[nodiscard]] uint64_t refusals() const { return intake_.garbled(); }
 
  private:
-  void count(size_t bytes);
+  // A body that has all come, and is still being applied.
+struct Arrived {
+  uint64_t mark = 0;  // of its last chunk
+  TransferProgress transfer;
+  Instant began;
+  Instant ended;
+};
+
+void count(size_t bytes);
+void finish_body();
   void finished(const Outcome& outcome, uint64_t mark);
 
   const FleetContext& context_;
@@ -70,7 +79,8 @@ class Inflow {
   uint64_t index_ = 0;
   std::string chunk_;
   TransferProgress transfer_;
-  std::optional<uint64_t> transfer_end_;  // its last chunk's mark
+  Instant transfer_began_;
+std::deque<Arrived> arrived_;
 };
 
 }  // namespace tidemark

@@ -12,6 +12,7 @@ namespace tidemark {
 namespace {
 
 constexpr size_t kLongestPath = 64;
+constexpr Duration kTroubleLogInterval = std::chrono::minutes(1);
 constexpr std::string_view kDivergedAdvice =
     "It keeps its data. Promote the most advanced follower, or restore the primary explicitly";
 
@@ -81,6 +82,8 @@ void Uplink::joined(CallPtr call, const Hello& hello, const Welcome& welcome) {
   next_report_ = view_.last_contact = context_.now();
   view_.source = call_->address;
   view_.trouble.clear();
+trouble_logged_.clear();
+next_trouble_log_ = {};
   holders_.clear();
   ++ask_token_;
   inflow_.expect(hello.ask);
@@ -93,7 +96,8 @@ void Uplink::vouched(const Voucher& voucher) {
 }
 
 void Uplink::refused(const Call& call, const Refusal& refusal) {
-  set_trouble(fmt::format("{} refused it: {}", call.address, plain_text(refusal.reason)));
+  if (std::exchange(last_refusal_, refusal.code) != refusal.code) next_trouble_log_ = {};
+set_trouble(fmt::format("{} refused it: {}", call.address, plain_text(refusal.reason)));
   if (!call.link->peer().is_primary) return;
   if (options_.addresses.size() == 1) follower_.give_up_asking();
   const SealedPtr newest = follower_.newest();
@@ -111,9 +115,13 @@ void Uplink::unreachable(const std::string& address, const Error& error, bool al
 }
 
 void Uplink::set_trouble(std::string trouble) {
-  // With several addresses the cause changes at every dial, so only some changes are logged.
-  const bool news = view_.trouble.empty() || options_.addresses.size() == 1 || trouble.contains("refused it");
-  if (news && trouble != view_.trouble) spdlog::warn("No source, and trying again: {}", trouble);
+  // The cause can change at every dial, for weeks.
+  const Instant now = context_.now();
+  if (trouble != trouble_logged_ && (view_.trouble.empty() || now >= next_trouble_log_)) {
+    spdlog::warn("No source, and trying again: {}", trouble);
+    trouble_logged_ = trouble;
+    next_trouble_log_ = now + kTroubleLogInterval;
+  }
   view_.trouble = std::move(trouble);
 }
 
@@ -170,7 +178,7 @@ void Uplink::handle(const Answer& answer) {
     fail(Code::kCorrupt, "its version is not signed");
   if (relation == Relation::kAbandoned) {
     view_.divergence.clear();
-    
+
   } else if (relation == Relation::kSuperseding) {
     drop_source("it is on a history that has been abandoned", true);
   } else {
@@ -181,10 +189,12 @@ void Uplink::handle(const Answer& answer) {
 
 void Uplink::handle(BodyStart& start) {
   const SealedPtr newest = follower_.newest();
-  if (newest && start.offer.base.none() && relate(newest->position, start.offer.target) == Relation::kAbandoned &&
+  if (newest && start.offer.base.none() &&
+      relate(newest->position, start.offer.target) == Relation::kAbandoned &&
       std::exchange(abandoned_, newest->position.point()) != newest->position.point()) {
     ++bases_refused_;
-    spdlog::warn("A restore or promotion abandoned version {}, so this follower takes a snapshot", abandoned_.version);
+    spdlog::warn("A restore or promotion abandoned version {}, so this follower takes a snapshot",
+                 abandoned_.version);
   }
   inflow_.take(start);
 }
@@ -206,7 +216,7 @@ void Uplink::handle(Pulse& pulse) {
   if (pulse.footing != Footing::kInStep || (pulse.heartbeat && !behind)) excused_ = now;
   const bool holders_wanted_anew = pulse.sync_followers != above_.sync_followers;
   above_ = std::move(pulse);
-last_pulse_above_ = now;
+  last_pulse_above_ = now;
   view_.depth = above_.path.size() + 1;
   if (holders_wanted_anew) holders_.clear();
   if (above_.sync_followers > 0) take(Holder{context_.name, follower_.standing()});
@@ -325,7 +335,8 @@ void Uplink::watch_progress(const FollowerCondition& condition) {
   }
   // Pulses get through and say that there is more, so the two ends disagree about what has been sent.
   if (above_.heartbeat && view_.divergence.empty() &&
-      last_pulse_above_ - std::max(excused_, inflow_.last_progress()) > 2 * (tuning.in_step_lag + options_.pace)) {
+      last_pulse_above_ - std::max(excused_, inflow_.last_progress()) >
+          2 * (tuning.in_step_lag + options_.pace)) {
     return drop_source("it has newer versions and sends none", false);
   }
 

@@ -44,15 +44,15 @@ class Uplink final : private Seeker::Client, private Call::Owner, private Upstre
   void handle(const Answer& answer);
   void handle(Pulse& pulse);
   void handle(const Refusal& refusal);
-void handle(BodyStart& start);
-void handle(const Waiting& /*waiting*/) { excused_ = context_.now(); }
+  void handle(BodyStart& start);
+  void handle(const Waiting& /*waiting*/) { excused_ = context_.now(); }
   void drop_source(const std::string& why, bool at_fault);
   void transfer_failed(const Outcome& outcome);
   void ask_again();
   void tick();
   void watch_silence();
   void watch_own_health(const FollowerCondition& condition);
-void watch_progress(const FollowerCondition& condition);
+  void watch_progress(const FollowerCondition& condition);
   void set_trouble(std::string trouble);
   void set_divergence(std::string divergence);
 
@@ -80,12 +80,12 @@ void watch_progress(const FollowerCondition& condition);
 
   CallPtr call_;
   Pulse above_;  // the source's last
-Instant last_pulse_above_;
+  Instant last_pulse_above_;
   bool paused_ = false;
   uint64_t wire_received_ = 0;
   uint64_t ask_token_ = 0;  // only the newest delayed Ask is sent
-  Instant excused_;  // when the source last had a reason to send nothing
-Instant next_repair_;
+  Instant excused_;         // when the source last had a reason to send nothing
+  Instant next_repair_;
   std::optional<Instant> next_probe_;
   Duration probe_interval_{};
   bool answering_repair_ = false;
@@ -97,6 +97,9 @@ Instant next_repair_;
   bool holders_due_ = false;
 
   LinkView view_;
+std::string trouble_logged_;
+Instant next_trouble_log_;
+std::optional<Code> last_refusal_;
   uint64_t bases_refused_ = 0;
   Point abandoned_;  // the last base counted for that reason
   mutable std::mutex mutex_;
