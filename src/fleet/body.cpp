@@ -196,7 +196,8 @@ void Body::store_part(uint64_t chunk, Part part) {
     complete_ = stored.last;
   }
   if (complete_) {
-    spdlog::debug("Encoded version {} from floor {}: {} bytes in {} ms", target_.version(), floors_.lowest(), ready_bytes_, to_millis(context_.now() - started_));
+    spdlog::debug("Encoded version {} from floor {}: {} bytes in {} ms", target_.version(), floors_.lowest(),
+                  ready_bytes_, to_millis(context_.now() - started_));
   }
   advance();
   changed_();

@@ -97,14 +97,17 @@ bool Feed::send_first() {
 }
 
 bool Feed::send_step() {
-  const LiveStep* step =
-      position_ && spacing_ == Duration::zero() ? lane_->step_from(position_->point()) : nullptr;
+  if (!position_ || spacing_ != Duration::zero()) return false;
+  // Seconds of steps take far longer to apply than one body does, and a long body has just left that gap.
+  const Duration reach = after_body_ ? context_.tuning.in_step_lag / 2 : context_.tuning.ring_reach;
+  const LiveStep* step = lane_->step_from(position_->point(), reach);
   if (step == nullptr) return false;
   const Digest& lineage = step->target.header.lineage_hash;
   if (std::exchange(lineage_sent_, lineage) != lineage)
     link_.send(encode_frame(NewLineage{*step->target.lineage}));
   send_data(step->frame);
   position_ = step->target;
+after_body_ = false;
   return true;
 }
 
@@ -136,6 +139,7 @@ void Feed::start_body(std::shared_ptr<Body> body, BodyStart start) {
   auto seat = body->take_seat(follower_, start.first_chunk);
   spools_.forget_absent(follower_);
   position_ = body->target();
+after_body_ = true;
   sending_ = {std::move(body), std::move(seat), start.first_chunk};
   chunk_offset_ = 0;
   link_.send(encode_frame(std::move(start)));

@@ -61,7 +61,7 @@ void Inflow::stop_taking() {
   body_.reset();
   chunk_ = {};
   transfer_ = {};
-arrived_.clear();
+  arrived_.clear();
 }
 
 void Inflow::take(const Answer& answer) {
@@ -140,7 +140,8 @@ void Inflow::acknowledge(uint64_t least_bytes) {
 
 void Inflow::finish_body() {
   const Arrived& body = arrived_.front();
-  const bool small = body.transfer.kind == TransferKind::kDelta && body.transfer.bytes_done < context_.tuning.ring_bytes;
+  const bool small =
+      body.transfer.kind == TransferKind::kDelta && body.transfer.bytes_done < context_.tuning.ring_bytes;
   spdlog::log(small ? spdlog::level::debug : spdlog::level::info,
               "Reached version {} by a {} of {} bytes, which took {} ms to arrive and {} ms more to apply",
               body.transfer.target, transfer_name(body.transfer.kind), body.transfer.bytes_done,

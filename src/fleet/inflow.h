@@ -46,15 +46,15 @@ class Inflow {
 
  private:
   // A body that has all come, and is still being applied.
-struct Arrived {
-  uint64_t mark = 0;  // of its last chunk
-  TransferProgress transfer;
-  Instant began;
-  Instant ended;
-};
+  struct Arrived {
+    uint64_t mark = 0;  // of its last chunk
+    TransferProgress transfer;
+    Instant began;
+    Instant ended;
+  };
 
-void count(size_t bytes);
-void finish_body();
+  void count(size_t bytes);
+  void finish_body();
   void finished(const Outcome& outcome, uint64_t mark);
 
   const FleetContext& context_;
@@ -80,7 +80,7 @@ void finish_body();
   std::string chunk_;
   TransferProgress transfer_;
   Instant transfer_began_;
-std::deque<Arrived> arrived_;
+  std::deque<Arrived> arrived_;
 };
 
 }  // namespace tidemark

@@ -10,9 +10,10 @@ namespace tidemark {
 Lane::Lane(const FleetContext& context, Duration pace, bool forwarding, std::function<void()> changed)
     : context_(context), pace_(pace), forwarding_(forwarding), changed_(std::move(changed)) {}
 
-const LiveStep* Lane::step_from(const Point& base) const {
+const LiveStep* Lane::step_from(const Point& base, Duration reach) const {
   const auto found = steps_.find(base.version);
-  return found != steps_.end() && found->second.step.base == base ? &found->second.step : nullptr;
+  if (found == steps_.end() || found->second.step.base != base) return nullptr;
+  return context_.now() - found->second.added <= reach + pace_ ? &found->second.step : nullptr;
 }
 
 void Lane::advance(const SealedPtr& newest, bool following) {

@@ -21,7 +21,8 @@ class Lane : public std::enable_shared_from_this<Lane> {
   Lane(const FleetContext& context, Duration pace, bool forwarding, std::function<void()> changed);
 
   [[nodiscard]] const SealedPtr& head() const { return head_; }
-  [[nodiscard]] const LiveStep* step_from(const Point& base) const;
+  // Null if there is none, or if it has been waiting for longer than `reach` and a pace.
+[[nodiscard]] const LiveStep* step_from(const Point& base, Duration reach) const;
 
   // Moves the head toward `newest`, if it is time. Steps are made only if someone is `following`.
   void advance(const SealedPtr& newest, bool following);

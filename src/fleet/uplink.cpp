@@ -82,8 +82,8 @@ void Uplink::joined(CallPtr call, const Hello& hello, const Welcome& welcome) {
   next_report_ = view_.last_contact = context_.now();
   view_.source = call_->address;
   view_.trouble.clear();
-trouble_logged_.clear();
-next_trouble_log_ = {};
+  trouble_logged_.clear();
+  next_trouble_log_ = {};
   holders_.clear();
   ++ask_token_;
   inflow_.expect(hello.ask);
@@ -97,7 +97,7 @@ void Uplink::vouched(const Voucher& voucher) {
 
 void Uplink::refused(const Call& call, const Refusal& refusal) {
   if (std::exchange(last_refusal_, refusal.code) != refusal.code) next_trouble_log_ = {};
-set_trouble(fmt::format("{} refused it: {}", call.address, plain_text(refusal.reason)));
+  set_trouble(fmt::format("{} refused it: {}", call.address, plain_text(refusal.reason)));
   if (!call.link->peer().is_primary) return;
   if (options_.addresses.size() == 1) follower_.give_up_asking();
   const SealedPtr newest = follower_.newest();

@@ -97,9 +97,9 @@ class Uplink final : private Seeker::Client, private Call::Owner, private Upstre
   bool holders_due_ = false;
 
   LinkView view_;
-std::string trouble_logged_;
-Instant next_trouble_log_;
-std::optional<Code> last_refusal_;
+  std::string trouble_logged_;
+  Instant next_trouble_log_;
+  std::optional<Code> last_refusal_;
   uint64_t bases_refused_ = 0;
   Point abandoned_;  // the last base counted for that reason
   mutable std::mutex mutex_;
