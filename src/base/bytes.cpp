@@ -1,12 +1,6 @@
 #include "base/bytes.h"
 
-#include <algorithm>
-
 namespace tidemark {
-
-size_t common_prefix(Bytes a, Bytes b) {
-  return static_cast<size_t>(std::ranges::mismatch(a, b).in1 - a.begin());
-}
 
 std::string to_hex(Bytes bytes) {
   const auto* first = reinterpret_cast<const uint8_t*>(bytes.data());

@@ -1,6 +1,7 @@
 // Little-endian encoding, and bounds-checked decoding, for every stored and sent format.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <bit>
 #include <cstdint>
@@ -85,7 +86,26 @@ class ByteReader {
   Bytes rest_;
 };
 
-size_t common_prefix(Bytes a, Bytes b);
+inline size_t common_prefix(Bytes a, Bytes b) {
+  const size_t limit = std::min(a.size(), b.size());
+  size_t length = 0;
+  for (; length + sizeof(uint64_t) <= limit; length += sizeof(uint64_t)) {
+    const uint64_t differing =
+        load_fixed<uint64_t>(a.data() + length) ^ load_fixed<uint64_t>(b.data() + length);
+    if (differing != 0) return length + std::countr_zero(differing) / 8;
+  }
+  while (length < limit && a[length] == b[length]) ++length;
+  return length;
+}
+
+// As a.compare(b), without a call: keys in a page mostly differ within their first bytes.
+inline int compare(Bytes a, Bytes b) {
+  const size_t shared = common_prefix(a, b);
+  if (shared == a.size() || shared == b.size())
+    return static_cast<int>(a.size() > shared) - static_cast<int>(b.size() > shared);
+  return static_cast<uint8_t>(a[shared]) - static_cast<uint8_t>(b[shared]);
+}
+
 std::string to_hex(Bytes bytes);
 
 }  // namespace tidemark

@@ -6,26 +6,8 @@
 
 namespace tidemark {
 
-Bytes Page::suffix(size_t index) const {
-  const char* start = cell_area() + cell_start(index);
-  if (!is_leaf()) return {start, cell_end(index) - cell_start(index)};
-  return {start + sizeof(uint64_t), load_fixed<uint64_t>(start) >> kStampBits};
-}
-
-Key Page::key(size_t index) const {
-  if (is_leaf()) return {prefix(), suffix(index)};
-  return index == 0 ? Key{} : Key{prefix(), suffix(index - 1)};
-}
-
 Version Page::stamp(size_t index) const {
   return load_fixed<uint64_t>(cell_area() + cell_start(index)) & (kVersionLimit - 1);
-}
-
-Ref Page::ref(size_t index) const {
-  // The store turns a pointer into a place while others read: it stores the hash first, then `where`.
-  Ref& stored = refs()[index];
-  const uint64_t where = std::atomic_ref(stored.where).load(std::memory_order_acquire);
-  return {stored.birth, (where & Ref::kInMemory) != 0 ? Digest{} : stored.hash, where};
 }
 
 Cell Page::leaf_cell(size_t index, size_t ref_index) const {
@@ -64,13 +46,14 @@ void Page::append_cells(Cells& out) const {
 size_t Page::keys_before(Bytes key, bool or_equal) const {
   const Bytes shared = prefix();
   size_t high = layout().keys;
-  if (const int order = key.substr(0, shared.size()).compare(shared); order != 0) return order < 0 ? 0 : high;
+  if (const int order = compare(key.substr(0, shared.size()), shared); order != 0)
+    return order < 0 ? 0 : high;
   key.remove_prefix(shared.size());
   const int limit = or_equal ? 1 : 0;
   size_t low = 0;
   while (low < high) {
     const size_t middle = (low + high) / 2;
-    if (suffix(middle).compare(key) < limit) {
+    if (compare(suffix(middle), key) < limit) {
       low = middle + 1;
     } else {
       high = middle;

@@ -95,6 +95,24 @@ class alignas(64) Page {
 
 static_assert(sizeof(Page) == 64 && sizeof(Ref) == 48);
 
+inline Bytes Page::suffix(size_t index) const {
+  const char* start = cell_area() + cell_start(index);
+  if (!is_leaf()) return {start, cell_end(index) - cell_start(index)};
+  return {start + sizeof(uint64_t), load_fixed<uint64_t>(start) >> kStampBits};
+}
+
+inline Key Page::key(size_t index) const {
+  if (is_leaf()) return {prefix(), suffix(index)};
+  return index == 0 ? Key{} : Key{prefix(), suffix(index - 1)};
+}
+
+inline Ref Page::ref(size_t index) const {
+  // The store turns a pointer into a place while others read: it stores the hash first, then `where`.
+  Ref& stored = refs()[index];
+  const uint64_t where = std::atomic_ref(stored.where).load(std::memory_order_acquire);
+  return {stored.birth, (where & Ref::kInMemory) != 0 ? Digest{} : stored.hash, where};
+}
+
 // Keeps a page in memory. A borrowed page is kept by the snapshot that it was reached from.
 class PageHandle {
  public:
