@@ -38,28 +38,68 @@ Pool& pool_for(uint32_t page_size) {
   return (*pools)[std::countr_zero(page_size)];
 }
 
+// A few frames at one thread's hand, so that it takes the pool's lock once for many pages.
+class Hand {
+ public:
+  Hand() = default;
+  Hand(const Hand&) = delete;
+  ~Hand() { put_back(count_); }
+
+  void* take(uint32_t page_size) {
+    switch_to(page_size);
+    if (count_ == 0) {
+      Pool& pool = pool_for(page_size);
+      const std::lock_guard lock(pool.mutex);
+      if (pool.free.size() < kBatch) pool.grow(sizeof(Page) + page_size);
+      std::copy(pool.free.end() - kBatch, pool.free.end(), frames_.begin());
+      pool.free.resize(pool.free.size() - kBatch);
+      count_ = kBatch;
+    }
+    return frames_[--count_];
+  }
+
+  void give_back(void* frame, uint32_t page_size) {
+    switch_to(page_size);
+    if (count_ == frames_.size()) put_back(kBatch);
+    frames_[count_++] = frame;
+  }
+
+ private:
+  static constexpr size_t kBatch = 16;
+
+  void switch_to(uint32_t page_size) {
+    if (page_size == page_size_) return;
+    put_back(count_);
+    page_size_ = page_size;
+  }
+  void put_back(size_t frames) {
+    if (frames == 0) return;
+    Pool& pool = pool_for(page_size_);
+    const std::lock_guard lock(pool.mutex);
+    count_ -= frames;
+    pool.free.insert(pool.free.end(), &frames_[count_], frames_.data() + count_ + frames);
+  }
+
+  uint32_t page_size_ = 0;
+  size_t count_ = 0;
+  std::array<void*, 2 * kBatch> frames_{};
+};
+
+thread_local Hand hand;
+
 }  // namespace
 
 Page* PagePool::take(uint32_t page_size) {
-  const size_t frame_size = sizeof(Page) + page_size;
-  if (!kPooled) return new (::operator new(frame_size, kAlignment)) Page(page_size);
-  Pool& pool = pool_for(page_size);
-  const std::lock_guard lock(pool.mutex);
-  if (pool.free.empty()) pool.grow(frame_size);
-  void* frame = pool.free.back();
-  pool.free.pop_back();
-  return new (frame) Page(page_size);
+  return new (kPooled ? hand.take(page_size) : ::operator new(sizeof(Page) + page_size, kAlignment))
+      Page(page_size);
 }
 
 void PagePool::give_back(const Page* page) {
-  void* frame = const_cast<Page*>(page);
-  if (!kPooled) {
-    ::operator delete(frame, kAlignment);
-    return;
+  if (kPooled) {
+    hand.give_back(const_cast<Page*>(page), page->size_);
+  } else {
+    ::operator delete(const_cast<Page*>(page), kAlignment);
   }
-  Pool& pool = pool_for(page->size_);
-  const std::lock_guard lock(pool.mutex);
-  pool.free.push_back(frame);
 }
 
 }  // namespace tidemark

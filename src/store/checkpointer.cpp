@@ -10,7 +10,8 @@ Checkpointer::Checkpointer(Parts parts, Manifest manifest)
       manifest_(std::move(manifest)),
       last_begun_(parts_.environment.clock.now()),
       log_start_(manifest_.log_start),
-      used_places_(manifest_.used.size()) {}
+      used_places_(manifest_.used.size()),
+      saved_version_(manifest_.label.version) {}
 
 uint64_t Checkpointer::unsaved_bytes() const {
   return parts_.tip.unsaved_pages() * parts_.file.geometry().page_size;
@@ -117,6 +118,7 @@ void Checkpointer::replace_manifest(Manifest next, const PlaceSet& added, std::v
   });
   log_start_ = manifest_.log_start;
   used_places_ = manifest_.used.size();
+  saved_version_ = manifest_.label.version;
   ++completed_;
 }
 

@@ -46,6 +46,7 @@ class Checkpointer {
   [[nodiscard]] uint64_t unsaved_bytes() const;
   [[nodiscard]] uint64_t log_bytes() const;
   [[nodiscard]] uint64_t used_places() const { return used_places_; }
+  [[nodiscard]] Version saved_version() const { return saved_version_; }
   [[nodiscard]] uint64_t completed() const { return completed_; }
 
  private:
@@ -77,6 +78,7 @@ class Checkpointer {
   std::atomic<bool> hurried_ = false;
   std::atomic<LogOffset> log_start_;
   std::atomic<uint64_t> used_places_;
+  std::atomic<Version> saved_version_;
   std::atomic<uint64_t> completed_ = 0;
 };
 

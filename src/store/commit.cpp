@@ -22,7 +22,7 @@ void Commit::add(const Operation& operation) {
     fail(Code::kInvalid, "the commit is over the limit of 64 MiB; split it");
   }
   payload_bytes_ += bytes;
-  has_conditions_ |= operation.kind == Kind::kRequire || operation.kind == Kind::kRequireAbsent;
+  ++counts_[static_cast<size_t>(operation.kind)];
   constexpr size_t kFraming = 8;
   if (encoded_.capacity() < encoded_.size() + bytes + kFraming)
     encoded_.reserve(encoded_.size() + bytes + kFraming);

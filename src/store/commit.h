@@ -37,13 +37,16 @@ class Commit {
 
   [[nodiscard]] const std::optional<CommitId>& id() const { return id_; }
   [[nodiscard]] Bytes encoded() const { return encoded_; }
-  [[nodiscard]] bool has_conditions() const { return has_conditions_; }
+  [[nodiscard]] size_t count(Operation::Kind kind) const { return counts_[static_cast<size_t>(kind)]; }
+  [[nodiscard]] bool has_conditions() const {
+    return count(Operation::Kind::kRequire) + count(Operation::Kind::kRequireAbsent) != 0;
+  }
 
  private:
   std::string encoded_;
   std::optional<CommitId> id_;
   size_t payload_bytes_ = 0;
-  bool has_conditions_ = false;
+  std::array<uint32_t, 5> counts_{};
 };
 
 // Takes the next operation from a reader over Commit::encoded().

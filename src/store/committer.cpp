@@ -4,9 +4,43 @@
 
 #include "store/conditions.h"
 #include "store/tree/inspector.h"
+#include "store/tree/parallel_edit.h"
 #include "store/tree/tree_builder.h"
 
 namespace tidemark {
+namespace {
+
+using Kind = Operation::Kind;
+
+void apply(TreeEditor& editor, Bytes operations, std::string& erased) {
+  for (ByteReader reader(operations); !reader.done();) {
+    const auto [kind, key, value] = read_operation(reader);
+    if (kind == Kind::kPut) editor.put(key, value);
+    if (kind == Kind::kErase) erased.push_back(editor.erase(key) ? '1' : '0');
+    if (kind == Kind::kEraseRange) editor.erase_range({std::string(key), std::string(value)});
+  }
+}
+
+void list_edits(const Commit& commit, Version version, std::string& erased, std::vector<KeyEdit>& edits) {
+  erased.resize(commit.count(Kind::kErase));
+  char* next_erased = erased.data();
+  for (ByteReader reader(commit.encoded()); !reader.done();) {
+    const auto [kind, key, value] = read_operation(reader);
+    edits.push_back({key, value, version, kind == Kind::kErase ? next_erased++ : nullptr});
+  }
+}
+
+// Conditions and ranges reach across lanes.
+bool suits_helpers(std::span<const Commit> commits, Helpers helpers) {
+  size_t edits = 0;
+  for (const Commit& commit : commits) {
+    if (commit.has_conditions() || commit.count(Kind::kEraseRange) != 0) return false;
+    edits += commit.count(Kind::kPut) + commit.count(Kind::kErase);
+  }
+  return helpers.count > 0 && edits >= 2 * helpers.edits_each;
+}
+
+}  // namespace
 
 void require_forward(const Label& from, const Label& to) {
   if (to.version < from.version || to.version >= kVersionLimit) {
@@ -14,41 +48,26 @@ void require_forward(const Label& from, const Label& to) {
   }
 }
 
-void Committer::apply(TreeEditor& editor, Bytes operations, std::string& erased) const {
-  for (ByteReader reader(operations); !reader.done();) {
-    const auto [kind, key, value] = read_operation(reader);
-    if (kind == Operation::Kind::kPut) {
-      if (const size_t limit = file_.geometry().max_key(); key.empty() || key.size() > limit) {
-        fail(Code::kInvalid, "a key has {} bytes; with this page size it must have 1 to {}", key.size(),
-             limit);
-      }
-      editor.put(key, value);
-    } else if (kind == Operation::Kind::kErase) {
-      erased.push_back(editor.erase(key) ? '1' : '0');
-    } else if (kind == Operation::Kind::kEraseRange) {
-      editor.erase_range({std::string(key), std::string(value)});
-    }
-  }
-}
-
-std::vector<CommitResult> Committer::commit(std::span<const Commit> commits, uint64_t time_ms) {
+std::vector<CommitResult> Committer::commit(std::span<const Commit> commits, uint64_t time_ms,
+                                            Helpers helpers) {
   std::vector<CommitResult> results(commits.size());
   std::vector<bool> refused(commits.size());
   const auto lock = tip_.lock();
-  while (!try_commit(commits, time_ms, results, refused)) {
-  }
+  if (!suits_helpers(commits, helpers) || !has_lanes(file_, tip_.snapshot()->root())) helpers = {};
+  while (!try_commit(commits, time_ms, results, refused, helpers)) helpers = {};
   return results;
 }
 
 // A commit that fails half way has altered pages that it shares with the others. It is marked as refused, and
-// the caller starts again without it.
+// the caller starts again without it. Work that helpers could not finish is started again without them.
 bool Committer::try_commit(std::span<const Commit> commits, uint64_t time_ms,
-                           std::vector<CommitResult>& results, std::vector<bool>& refused) {
+                           std::vector<CommitResult>& results, std::vector<bool>& refused, Helpers helpers) {
   TreeChange change(file_, tip_.next_generation());
   TreeEditor editor(file_, change, tip_.snapshot()->root());
   Label label = tip_.snapshot()->label();
   std::vector<CommitIds::Entry> new_ids;
   boost::unordered_flat_map<CommitId, Version> batch_ids;
+  std::vector<KeyEdit> shared_edits;
   std::string record;
   size_t bytes = 0;
   for (const Commit& commit : commits) bytes += commit.encoded().size() + sizeof(CommitId) + 8;
@@ -71,7 +90,11 @@ bool Committer::try_commit(std::span<const Commit> commits, uint64_t time_ms,
       result.error = check_conditions(commit, editor.reader());
       if (result.error) continue;
       editor.set_version(label.version + 1);
-      apply(editor, commit.encoded(), result.erased);
+      if (helpers.count > 0) {
+        list_edits(commit, label.version + 1, result.erased, shared_edits);
+      } else {
+        apply(editor, commit.encoded(), result.erased);
+      }
     } catch (const Error& error) {
       result = {.error = error};
       refused[i] = true;
@@ -86,6 +109,7 @@ bool Committer::try_commit(std::span<const Commit> commits, uint64_t time_ms,
     }
   }
   if (label.version == tip_.snapshot()->version()) return true;
+  if (!shared_edits.empty() && !edit_in_parallel(file_, change, editor, shared_edits, helpers)) return false;
   require_forward(tip_.snapshot()->label(), label);
   log_.append(record);
   label.commit_time_ms = time_ms;

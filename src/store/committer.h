@@ -15,7 +15,7 @@ class Committer {
   Committer(PageFile& file, Tip& tip, Log& log, CommitIds& ids)
       : file_(file), tip_(tip), log_(log), ids_(ids) {}
 
-  std::vector<CommitResult> commit(std::span<const Commit> commits, uint64_t time_ms);
+  std::vector<CommitResult> commit(std::span<const Commit> commits, uint64_t time_ms, Helpers helpers);
   void apply_step(Bytes payload, const Build& build);
   void relabel(const Label& label);
   void graft(const Damage& damage, const std::function<Ref(Draft&)>& build);
@@ -25,8 +25,8 @@ class Committer {
   enum class Record : uint8_t { kCommits = 1, kStep = 2, kLabel = 3 };
 
   bool try_commit(std::span<const Commit> commits, uint64_t time_ms, std::vector<CommitResult>& results,
-                  std::vector<bool>& refused);
-  void apply(TreeEditor& editor, Bytes operations, std::string& erased) const;
+                  std::vector<bool>& refused, Helpers helpers);
+
   void replay_commits(ByteReader& reader);
   void advance_by_draft(const Build& build, std::optional<Bytes> payload);
   void advance_label(const Label& label);

@@ -115,14 +115,15 @@ StoreStats Store::stats() const {
           .pages_written = impl_->file.pages_written(),
           .bad_page_reads = impl_->file.bad_reads(),
           .checkpoints = impl_->checkpointer.completed(),
+          .saved_version = impl_->checkpointer.saved_version(),
           .log_abandoned = impl_->log_abandoned,
           .out_of_space = impl_->health.out_of_space(),
           .failure = impl_->health.failure()};
 }
 
-std::vector<CommitResult> Store::commit(std::span<const Commit> commits) {
+std::vector<CommitResult> Store::commit(std::span<const Commit> commits, Helpers helpers) {
   discard_staging();
-  return impl_->committer.commit(commits, impl_->environment.clock.unix_micros() / 1000);
+  return impl_->committer.commit(commits, impl_->environment.clock.unix_micros() / 1000, helpers);
 }
 
 void Store::apply_step(Bytes payload, const std::function<Target(Draft&)>& build) {

@@ -8,7 +8,7 @@
 #include <span>
 #include <vector>
 
-#include "io/environment.h"
+#include "io/executor.h"
 #include "store/commit.h"
 #include "store/draft.h"
 
@@ -33,6 +33,14 @@ struct StoreOptions {
   std::function<void(const Snapshot&)> before_publish;
 };
 
+// Threads that may share the work of a large batch. The batch never waits for one to start, and its result is
+// the same with or without them.
+struct Helpers {
+  Executor* executor = nullptr;
+  size_t count = 0;
+  size_t edits_each = 24;  // fewer would not repay waking a thread
+};
+
 struct StoreStats {
   uint64_t file_bytes = 0;
   uint64_t used_bytes = 0;  // by the last checkpoint
@@ -45,6 +53,7 @@ struct StoreStats {
   uint64_t pages_written = 0;
   uint64_t bad_page_reads = 0;
   uint64_t checkpoints = 0;
+  Version saved_version = 0;  // where recovery would begin to replay
   bool log_abandoned = false;
   bool out_of_space = false;  // the last attempt to write found the disk full
   std::string failure;        // why writes have stopped, if they have
@@ -84,7 +93,7 @@ class Store {
   // Applies the commits in order, each with its own version, and writes them to the log as one record.
   // No result, not even a conflict, may be reported before a later sync() returns. If this throws, none
   // happened.
-  std::vector<CommitResult> commit(std::span<const Commit> commits);
+  std::vector<CommitResult> commit(std::span<const Commit> commits, Helpers helpers = {});
   // Moves the tip to a tree that `build` makes in memory, and logs `payload`, from which
   // StoreOptions::replay_step can make it again. If `build` throws, it leaves no trace.
   void apply_step(Bytes payload, const std::function<Target(Draft&)>& build);

@@ -84,6 +84,25 @@ TEST_P(RandomHistory, RootDependsOnTheCommitsAlone) {
   store.expect_sound();
 }
 
+TEST_P(RandomHistory, HelpersChangeNoResult) {
+  const auto threads = system_scheduler().make_executor("edit", 3);
+  TestStore helped(0, geometry);
+  for (int round = 0; round < 150; ++round) {
+    std::vector<Commit> batch;
+    for (uint64_t left = random.skewed(1, 12); left > 0; --left) batch.push_back(commits.next(model));
+    const auto expected = store->commit(batch);
+    const auto results = helped->commit(batch, {.executor = threads.get(), .count = 3, .edits_each = 1});
+    for (size_t i = 0; i < batch.size(); ++i) {
+      ASSERT_EQ(results[i].version, expected[i].version);
+      ASSERT_EQ(results[i].erased, expected[i].erased);
+    }
+    ASSERT_EQ(helped->sync()->root_hash(), store->sync()->root_hash());
+    ASSERT_EQ(helped->current()->root().birth, store->current()->root().birth);
+    helped->maintain();
+  }
+  helped.expect_sound();
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomHistory, testing::Range<uint64_t>(0, 24));
 
 double bytes_per_payload_byte(TestStore& store) {

@@ -36,6 +36,18 @@ void TreeChange::recycle() {
   just_dropped_.clear();
 }
 
+void TreeChange::absorb(TreeChange& part) {
+  const auto move_all = [](auto& from, auto& to) {
+    to.insert(to.end(), from.begin(), from.end());
+    from.clear();
+  };
+  part.recycle();
+  move_all(part.made_, made_);
+  move_all(part.spare_, spare_);
+  move_all(part.dropped_, dropped_);
+  leaked_ |= part.leaked_;
+}
+
 size_t TreeChange::adopt() {
   recycle();
   const size_t kept = made_.size() - spare_.size();

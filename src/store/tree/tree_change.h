@@ -40,6 +40,9 @@ class TreeChange {
   // Lets make_page() reuse the change's own dropped pages.
   void recycle();
 
+  // Takes over what another part of the same move has done.
+  void absorb(TreeChange& part);
+
   [[nodiscard]] Generation generation() const { return generation_; }
   [[nodiscard]] const std::vector<Page*>& made() const { return made_; }
   [[nodiscard]] const std::vector<DroppedPage>& dropped() const { return dropped_; }

@@ -54,6 +54,24 @@ void TreeEditor::descend(Bytes key) {
   path_.push_back({page, page->lower_bound(key)});
 }
 
+void TreeEditor::confine_to(const Ref& subtree) {
+  root_ = subtree;
+  confined_ = true;
+}
+
+void TreeEditor::attach(Bytes key, unsigned level, const Ref& subtree) {
+  Page* page = own(root_, {key, {}});
+  root_ = Ref::to_unsaved(page, std::max(root_.birth, subtree.birth));
+  while (page->level() > level + 1) {
+    const size_t index = page->child_for(key);
+    const Ref old = page->ref(index);
+    Page* child = own(old, {key, {}});
+    PageWriter(*page).set_ref(index, Ref::to_unsaved(child, std::max(old.birth, subtree.birth)));
+    page = child;
+  }
+  PageWriter(*page).set_ref(page->child_for(key), subtree);
+}
+
 Cells TreeEditor::cells_at(size_t depth) const {
   Cells cells;
   cells.reserve(path_[depth].page->count() + 2);
@@ -73,6 +91,10 @@ const Page* TreeEditor::sibling(size_t depth, bool right) {
 }
 
 void TreeEditor::put(Bytes key, Bytes value) {
+  if (key.empty() || key.size() > geometry_.max_key()) {
+    fail(Code::kInvalid, "a key has {} bytes; with this page size it must have 1 to {}", key.size(),
+         geometry_.max_key());
+  }
   Cell cell{.key = {key, {}}, .value = value, .stamp = version_};
   if (geometry_.is_large(key.size(), value.size())) {
     cell.large_size = static_cast<uint32_t>(std::exchange(cell.value, {}).size());
@@ -256,8 +278,12 @@ void TreeEditor::rewrite(size_t depth, Edit edit) {
 
 void TreeEditor::rewrite_root(Edit edit) {
   unsigned level = path_[0].page->level();
+  if (confined_) {
+    const size_t size = encoded_size(level, edit.cells);
+    if (size > geometry_.page_size || (edit.shrank && is_sparse(size, geometry_.page_size))) throw Escaped{};
+  }
   change_.drop(root_);
-  while (level > 0 && edit.cells.size() == 1) {
+  while (!confined_ && level > 0 && edit.cells.size() == 1) {
     const Ref child = edit.cells[0].ref;
     edit.cells.clear();
     load(child, {}).append_cells(edit.cells);

@@ -23,6 +23,12 @@ class TreeEditor {
   bool erase(Bytes key);
   void erase_range(const KeyRange& range);
 
+  // From now on edits this subtree of a larger tree, and throws Escaped if its top page would split or merge.
+  struct Escaped {};
+  void confine_to(const Ref& subtree);
+  // Puts such a subtree back, in place of the page of its level that holds `key`.
+  void attach(Bytes key, unsigned level, const Ref& subtree);
+
   [[nodiscard]] const Ref& root() const { return root_; }
   [[nodiscard]] TreeReader reader() const { return {file_, root_, Access::kKeep}; }
 
@@ -61,6 +67,7 @@ class TreeEditor {
   Geometry geometry_;
   Ref root_;
   Version version_ = 0;
+  bool confined_ = false;
   std::vector<Step> path_;
   std::string scratch_;
   std::vector<PageHandle> viewed_;  // pages whose cells the current operation is moving
