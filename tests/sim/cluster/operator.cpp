@@ -51,7 +51,10 @@ std::optional<std::string> download(Cluster& cluster, Machine& from,
 
 void keep_witness(Cluster& cluster, Machine& machine) {
   machine.flush(kStateDirectory);
-  if (!machine.witness_is_exact) cluster.auditor.forget(machine.name, 0);
+  if (machine.witness_is_exact) return;
+  cluster.auditor.forget(machine.name, 0);
+  // It reports a restore if it learns from the primary that it went back.
+  cluster.auditor.node_restored(machine.name);
 }
 
 }  // namespace
@@ -62,11 +65,13 @@ std::optional<std::string> take_backup(Cluster& cluster, Machine& from) {
   return file;
 }
 
+std::optional<std::string> make_delta_file(Cluster& cluster, Machine& from, const std::string& ticket) {
+  return download(cluster, from, [&](auto done) { from.node()->make_delta(ticket, std::move(done)); });
+}
+
 std::optional<Version> carry_delta(Cluster& cluster, Machine& from, Machine& to) {
   if (to.node() == nullptr) return {};
-  const std::string ticket = to.node()->ticket();
-  const auto file =
-      download(cluster, from, [&](auto done) { from.node()->make_delta(ticket, std::move(done)); });
+  const auto file = make_delta_file(cluster, from, to.node()->ticket());
   if (!file || to.node() == nullptr) return {};
   try {
     to.upload = to.node()->apply_delta();

@@ -1,0 +1,117 @@
+// What nodes read from disk. Each target puts the input in place of one file, and starts an engine there.
+#include "fuzz/targets/specimen.h"
+#include "replica/carried.h"
+#include "replica/offline.h"
+#include "replica/primary.h"
+#include "support/sim_environment.h"
+
+namespace tidemark::fuzz {
+namespace {
+
+using namespace std::chrono_literals;
+using sim::kDataDirectory;
+
+const ReplicaOptions kOptions{
+    kDataDirectory, sim::kStateDirectory, {.cache_bytes = 1 << 20, .log_segment_bytes = 16 << 10}};
+
+const sim::Founding& founding() { return sim::Founding::of(Specimen::get().geometry); }
+
+struct Copy : SimEnvironment {
+  explicit Copy(const SimDisk& of) { disk.copy_tree(of, "/", "/"); }
+
+  std::unique_ptr<Follower> open_follower() {
+    return Follower::open(*this, scheduler, kOptions, founding().key.public_key(), "fuzz");
+  }
+  std::unique_ptr<Replica> open() {
+    if (!disk.exists(kDataDirectory / kKeyFile)) return open_follower();
+    return Primary::open(*this, scheduler, kOptions);
+  }
+};
+
+// The last of the specimen's files that has this in its path.
+Target file_of(SimDisk Specimen::* machine, std::string_view name) {
+  const auto path = [=] {
+    const std::vector<Path> files = (Specimen::get().*machine).files();
+    const auto found = std::find_if(files.rbegin(), files.rend(),
+                                    [&](const Path& file) { return file.native().contains(name); });
+    TIDEMARK_CHECK(found != files.rend());
+    return *found;
+  };
+  const auto sample = [=] {
+    Copy copy(Specimen::get().*machine);
+    return Samples{read_file(copy.disk, path())};
+  };
+  const auto parse = [=](Bytes input) {
+    Copy copy(Specimen::get().*machine);
+    // Or else the sound copy would be used.
+    if (name == "header.1") copy.disk.remove(kDataDirectory / "header.0");
+    replace_file(copy.disk, path(), input);
+    std::unique_ptr<Replica> replica = copy.open();
+    copy.scheduler.run_for(1100ms);
+    replica->stop();
+    replica.reset();
+    verify_directory(copy, kOptions);
+  };
+  return {sample, parse};
+}
+
+void restore_backup(Bytes input) {
+  SimEnvironment world;
+  replace_file(world.disk, "/backup", input);
+  restore_directory(world, kOptions, "/backup");
+  TIDEMARK_CHECK(verify_directory(world, kOptions).problems.empty());
+}
+
+template <class T>
+T outcome_of(SimEnvironment& world, const std::function<void(Done<T>)>& call) {
+  std::optional<std::expected<T, Error>> result;
+  call([&](std::expected<T, Error> given) { result.emplace(std::move(given)); });
+  TIDEMARK_CHECK(world.scheduler.run_until([&] { return result.has_value(); }));
+  if (!*result) throw Error(result->error());
+  if constexpr (!std::is_void_v<T>) return std::move(**result);
+}
+
+void answer_ticket(Bytes input) {
+  Copy copy(Specimen::get().follower);
+  const auto follower = copy.open_follower();
+  follower->give_up_asking();
+  const auto workers = copy.scheduler.make_executor("workers", 1);
+  const auto download = outcome_of<std::unique_ptr<Download>>(
+      copy, [&](auto done) { start_delta_file(*follower, *workers, input, std::move(done)); });
+  outcome_of<Download::Piece>(copy, [&](auto done) { download->next(std::move(done)); });
+}
+
+void apply_delta_file(Bytes input) {
+  Copy copy(Specimen::get().staging);
+  const auto follower = copy.open_follower();
+  const auto workers = copy.scheduler.make_executor("workers", 1);
+  const auto upload = accept_delta_file(*follower, *workers, copy.disk, kDataDirectory);
+  outcome_of<void>(copy, [&](auto done) { upload->write(std::string(input), std::move(done)); });
+  outcome_of<Version>(copy, [&](auto done) { upload->finish(std::move(done)); });
+}
+
+auto sample(std::string Specimen::* file) {
+  return [=] { return Samples{Specimen::get().*file}; };
+}
+
+}  // namespace
+
+Targets file_targets() {
+  return {
+      {"pages", file_of(&Specimen::primary, "/data/data")},
+      {"header", file_of(&Specimen::primary, "header.1")},
+      {"log", file_of(&Specimen::primary, "/log.")},
+      {"ids", file_of(&Specimen::primary, "/ids.")},
+      {"notes", file_of(&Specimen::primary, "/data/follower")},
+      {"steps", file_of(&Specimen::follower, "/log.")},
+      {"witness", file_of(&Specimen::follower, ".witness")},
+      {"staging", file_of(&Specimen::staging, "/staging")},
+      {"backup", {sample(&Specimen::backup), restore_backup}},
+      {"ticket", {sample(&Specimen::ticket), answer_ticket}},
+      {"delta", {sample(&Specimen::delta_file), apply_delta_file}},
+      {"token", {[] { return Samples{founding().follower_token.text()}; }, Token::parse}},
+      {"key", {[] { return Samples{founding().key.text()}; }, PrimaryKey::parse}},
+  };
+}
+
+}  // namespace tidemark::fuzz

@@ -1,0 +1,106 @@
+// What nodes send each other.
+#include "fleet/frames.h"
+#include "fuzz/targets/specimen.h"
+#include "net/framing.h"
+#include "sim/model/history.h"
+#include "support/sim_environment.h"
+#include "transfer/encoder.h"
+#include "transfer/rebuilder.h"
+
+namespace tidemark::fuzz {
+namespace {
+
+void parse_frame(Bytes input) {
+  const Message again = encode_frame(decode_frame(input));
+  TIDEMARK_CHECK(*encode_frame(decode_frame(*again)) == *again);
+  if (const Frame frame = decode_frame(input); std::holds_alternative<Revoked>(frame)) {
+    Revocations().merge(std::get<Revoked>(frame).list,
+                        sim::Founding::of(Specimen::get().geometry).key.public_key());
+  }
+}
+
+void parse_stream(Bytes input) {
+  FrameReader reader;
+  while (reader.take(input)) {
+  }
+}
+
+// A store at a base, and bodies that lead from there to a later version.
+class Receiver {
+ public:
+  static Receiver& get() {
+    static Receiver receiver;
+    return receiver;
+  }
+
+  // The input is raw chunks, each after its size. Whatever tree they make must be safe to read.
+  void rebuild(Bytes input) {
+    struct Rebuilt {};
+    try {
+      store_->apply_step({}, [&](Draft& draft) -> tidemark::Target {
+        Rebuilder rebuilder(draft);
+        for (ByteReader reader(input); !rebuilder.done();) {
+          const Bytes chunk = reader.sized();
+          describe_chunk(chunk);
+          rebuilder.apply(chunk);
+        }
+        hash_of(rebuilder.root());
+        throw Rebuilt{};
+      });
+    } catch (const Rebuilt&) {
+    }
+  }
+
+  Samples bodies;
+  Samples packed;
+
+ private:
+  Receiver() {
+    constexpr Geometry kGeometry{512};
+    sim::History history(3, kGeometry, 60);
+    const auto open = [&](std::optional<Store>& store, const Path& directory) {
+      Store::create(world_, directory, kGeometry, {.version = 1});
+      store.emplace(world_, directory, StoreOptions());
+    };
+    std::optional<Store> source;
+    open(source, "/source");
+    open(store_, "/receiver");
+    sim::StateId state = history.draw_load(0, false, 1);
+    for (Store* each : {&*source, &*store_}) each->commit({&history[state].commit, 1});
+    store_->checkpoint();
+    const SnapshotPtr base = source->sync();
+    for (const double share : {0.02, 0.1, 0.5}) {
+      state = history.draw_commit(history.draw_load(state, false, share), false);
+      source->commit(std::array{history[history[state].parent].commit, history[state].commit});
+      const SnapshotPtr target = source->sync();
+      add(Encoder(target, base));
+      add(Encoder(target, Floors(base->version()), {.bytes = 400}));
+    }
+    add(Encoder(base, Floors()));
+  }
+
+  void add(Encoder encoder) {
+    std::string& body = bodies.emplace_back();
+    while (!encoder.done()) {
+      const std::string raw = encoder.next().raw;
+      put_sized(body, raw);
+      if (encoder.done()) packed.push_back(pack(raw));
+    }
+  }
+
+  SimEnvironment world_;
+  std::optional<Store> store_;
+};
+
+}  // namespace
+
+Targets fleet_targets() {
+  return {
+      {"frame", {[] { return Specimen::get().frames; }, parse_frame}},
+      {"stream", {[] { return Samples{std::string("\2\0\0\0ab\0\0\0\0\1", 11)}; }, parse_stream}},
+      {"body", {[] { return Receiver::get().bodies; }, [](Bytes input) { Receiver::get().rebuild(input); }}},
+      {"packed", {[] { return Receiver::get().packed; }, unpack}},
+  };
+}
+
+}  // namespace tidemark::fuzz

@@ -1,0 +1,60 @@
+#include "fuzz/targets/specimen.h"
+
+#include <spdlog/spdlog.h>
+
+#include "sim/cluster/operator.h"
+
+namespace tidemark::fuzz {
+namespace {
+
+using namespace std::chrono_literals;
+
+void collect(Specimen& specimen) {
+  spdlog::set_level(spdlog::level::off);
+  sim::Settings settings{.keys = 40, .followers = 2, .relays = 1, .sync_followers = 1};
+  settings.store.log_segment_bytes = 16 << 10;
+  settings.fleet.max_children = 1;
+  settings.fleet.chunk_bytes = settings.replica.save_bytes = settings.fleet.piece_bytes = 500;
+  settings.fleet.step_bytes = settings.replica.step_bytes = 1200;
+  sim::Cluster cluster(1, settings);
+  specimen.geometry = settings.geometry;
+  std::map<char, int> seen;
+  cluster.network.set_tamper([&](const auto&, const auto&, const Message& message) {
+    if (++seen[message->front()] <= 4) specimen.frames.push_back(*message);
+    return std::vector{message};
+  });
+  sim::Machine& ship = cluster.follower(1);
+  cluster.writer.load(1);
+  cluster.converge();
+  cluster.primary().node()->revoke_token("stolen", [](auto) {});
+  specimen.backup = take_backup(cluster, cluster.primary()).value();
+  specimen.ticket = ship.node()->ticket();
+
+  cluster.stop(ship, sim::Stop::kClean);
+  cluster.writer.load(1);
+  cluster.run_for(10s);
+  specimen.delta_file = make_delta_file(cluster, cluster.primary(), specimen.ticket).value();
+  cluster.network.set_conditions(ship.name, {.bytes_per_second = 2000});
+  cluster.start(ship);
+  TIDEMARK_CHECK(cluster.run_until([&] { return ship.disk.exists(sim::kDataDirectory / "staging"); }));
+  specimen.staging.copy_tree(ship.disk, "/", "/");
+
+  cluster.restart(cluster.primary(), sim::Stop::kClean, {});
+  cluster.converge();
+  cluster.writer.resume();
+  cluster.run_for(100ms);
+  cluster.converge();
+  specimen.primary.copy_tree(cluster.primary().disk, "/", "/");
+  specimen.follower.copy_tree(cluster.follower().disk, "/", "/");
+  cluster.network.set_tamper({});
+}
+
+}  // namespace
+
+const Specimen& Specimen::get() {
+  static Specimen specimen;
+  if (specimen.frames.empty()) collect(specimen);
+  return specimen;
+}
+
+}  // namespace tidemark::fuzz

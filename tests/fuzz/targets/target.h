@@ -1,0 +1,43 @@
+// A parser to fuzz. For any input it must return or throw Error: no abort, hang, or stray memory access.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/bytes.h"
+
+namespace tidemark::fuzz {
+
+using Samples = std::vector<std::string>;
+
+struct Target {
+  std::function<Samples()> samples;  // valid inputs to start from
+  std::function<void(Bytes)> parse;
+
+  // Returns whether the input was accepted.
+  bool run(Bytes input) const {
+    try {
+      parse(input);
+      return true;
+    } catch (const Error&) {
+      return false;
+    }
+  }
+};
+
+using Targets = std::map<std::string, Target>;
+
+Targets client_targets();
+Targets fleet_targets();
+Targets file_targets();
+
+inline Targets all_targets() {
+  Targets all = client_targets();
+  all.merge(fleet_targets());
+  all.merge(file_targets());
+  return all;
+}
+
+}  // namespace tidemark::fuzz
