@@ -27,12 +27,18 @@ class SimNetwork::Socket : public std::enable_shared_from_this<Socket> {
    public:
     explicit UserEnd(std::shared_ptr<Socket> socket)
         : MailboxLink(socket->mailbox_), socket_(std::move(socket)) {
-      socket_->mailbox_->set_on_room([this] { socket_->take_arrivals(); });
+      socket_->mailbox_->set_on_room([this] { at_once([&] { socket_->take_arrivals(); }); });
     }
-    ~UserEnd() override { socket_->release(); }
+    ~UserEnd() override {
+      at_once([&] { socket_->release(); });
+    }
 
    private:
-    void transmit(Message message) override { socket_->send(std::move(message)); }
+    void transmit(Message message) override {
+      at_once([&] { socket_->send(std::move(message)); });
+    }
+    void at_once(const std::function<void()>& work) { socket_->network_.scheduler_.without_preemption(work); }
+
     std::shared_ptr<Socket> socket_;
   };
 

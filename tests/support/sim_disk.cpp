@@ -58,10 +58,13 @@ class SimDisk::Handle final : public File {
   }
 
   void sync() override {
-    const auto [lock, fault] = begin(Kind::kSync);
+    auto [lock, fault] = begin(Kind::kSync);
     if (fault == DiskFault::kError) content().sync_partly(disk_.random_.chance(0.5) ? 0 : 0.5, disk_.random_);
     disk_.strike(fault, path_);
     content().sync();
+    lock.unlock();
+    // What is written from here on is not covered.
+    if (disk_.wait_) disk_.wait_(Kind::kSync);
   }
 
   uint64_t size() override {
@@ -335,6 +338,7 @@ void SimDisk::apply(const EntryChange& change, Entries& entries) {
 }
 
 DiskFault SimDisk::fault_for(const DiskOperation& operation) {
+  if (wait_) wait_(operation.kind);
   std::unique_lock lock(mutex_);
   require_running();
   if (operation.kind != Kind::kRead) {

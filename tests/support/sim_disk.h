@@ -69,6 +69,8 @@ class SimDisk final : public Disk {
 
   // Asked before each operation, with no lock held, so it may also call this disk or block.
   void set_fault_hook(std::function<DiskFault(const DiskOperation&)> hook);
+  // Called with no lock held before each operation, and again after a sync has taken effect. Set it first.
+  void set_wait(std::function<void(DiskOperation::Kind)> wait) { wait_ = std::move(wait); }
   // Strikes once, after `changes` more operations other than reads have passed.
   void fault_after(uint64_t changes, DiskFault fault);
   // Operations other than reads, so far.
@@ -114,6 +116,7 @@ class SimDisk final : public Disk {
   void change_entry(EntryChange change);
   [[nodiscard]] uint64_t room() const;
 
+  std::function<void(DiskOperation::Kind)> wait_;
   mutable std::recursive_mutex mutex_;  // guards all below, and every inode
   SeededRandom random_;
   Entries entries_;

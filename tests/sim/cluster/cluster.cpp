@@ -17,7 +17,7 @@ Cluster::Cluster(uint64_t seed, Settings chosen)
   scheduler.set_timing(settings.timing);
   for (size_t index = 0; index <= settings.followers; ++index) {
     Machine& machine = machines.emplace_back(fmt::format("m{}", index), settings, scheduler, network,
-                                             random.bits(), [this](Machine& ran) { ran_ = &ran; });
+                                             random.bits(), [this](Machine& ran) { ran_.push_back(&ran); });
     if (index <= settings.relays) machine.options.fleet_listen = machine.address();
     machine.options.primaries = {machines.front().address()};
   }
@@ -27,6 +27,10 @@ Cluster::Cluster(uint64_t seed, Settings chosen)
   for (Machine& machine : machines) start(machine);
   writer.resume();
   if (settings.readers_keep_versions) read_at_random();
+}
+
+Cluster::~Cluster() {
+  for (Machine& machine : machines) machine.stop(Stop::kKill);
 }
 
 void Cluster::run_for(Duration duration) {
@@ -43,12 +47,18 @@ bool Cluster::run_until(const std::function<bool()>& done, Duration limit) {
 }
 
 void Cluster::after_step() {
-  if (ran_ == nullptr) return;
-  Machine& machine = *std::exchange(ran_, nullptr);
-  if (!machine.disk.halted()) return observe(machine);
-  note("crashes inside a disk operation", machine.name);
-  restart(machine, random.chance(0.7) ? Stop::kPowerLoss : Stop::kKill,
-          std::chrono::milliseconds(random.skewed(1, 2000)));
+  while (!ran_.empty()) {
+    Machine& machine = *ran_.back();
+    ran_.pop_back();
+    if (machine.node() == nullptr) continue;
+    if (!machine.disk.halted()) {
+      observe(machine);
+      continue;
+    }
+    note("crashes inside a disk operation", machine.name);
+    restart(machine, random.chance(0.7) ? Stop::kPowerLoss : Stop::kKill,
+            std::chrono::milliseconds(random.skewed(1, 2000)));
+  }
 }
 
 void Cluster::observe(Machine& machine) {
@@ -140,6 +150,8 @@ void Cluster::start(Machine& machine) {
 void Cluster::stop(Machine& machine, Stop how) {
   constexpr std::array kEvents{"clean stops", "kills", "power losses"};
   note(kEvents[static_cast<size_t>(how)], machine.name);
+  // First, since asking for the status can let its tasks run on.
+  if (how != Stop::kClean) machine.disk.halt();
   if (machine.node() != nullptr) {
     const NodeStatus status = machine.status();
     tally["deltas applied"] += status.deltas_applied;

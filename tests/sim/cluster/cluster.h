@@ -13,6 +13,8 @@ class Cluster {
   // Starts every node, with a client that commits and readers on all of them.
   Cluster(uint64_t seed, Settings chosen);
 
+  ~Cluster();
+
   // A node whose disk halts meanwhile loses power or is killed, and soon starts again.
   void run_for(Duration duration);
   bool run_until(const std::function<bool()>& done, Duration limit = std::chrono::minutes(2));
@@ -70,7 +72,7 @@ class Cluster {
   void read_at_random();
 
   Machine* primary_ = nullptr;
-  Machine* ran_ = nullptr;
+  std::vector<Machine*> ran_;  // since they were last looked at
   std::map<const Machine*, Seen> seen_;
 };
 

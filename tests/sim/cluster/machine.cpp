@@ -26,7 +26,13 @@ Machine::Machine(std::string name, const Settings& settings, SimScheduler& sched
       scheduler_(scheduler),
       network_(network),
       random_(seed),
-      ran_(std::move(ran)) {}
+      ran_(std::move(ran)) {
+  disk.set_wait([this](DiskOperation::Kind kind) {
+    const bool syncs = kind == DiskOperation::Kind::kSync || kind == DiskOperation::Kind::kSyncDirectory;
+    if (syncs || random_.chance(settings_.slow_disk_chance))
+      scheduler_.sleep(random_.between({}, settings_.longest_sync / (syncs ? 2 : 20)));
+  });
+}
 
 Machine::~Machine() {
   if (node_) stop(Stop::kKill);
@@ -63,10 +69,10 @@ void Machine::start_catching_up(std::vector<std::string> peers, Done<Version> do
 
 void Machine::stop(Stop how) {
   ++life_;
-  earlier_snapshots_ = extra_snapshots();
   if (how != Stop::kClean) disk.halt();
   if (how == Stop::kKill) network_.cut(name);
   if (how == Stop::kPowerLoss) network_.power_off(name);
+  earlier_snapshots_ = extra_snapshots();
   snapshots.clear();
   download.reset();
   upload.reset();

@@ -18,6 +18,10 @@ Settings Settings::draw(SeededRandom& random) {
   settings.commit_gap = millis(40, 400);
   settings.timing = {std::chrono::microseconds(random.skewed(10, 3000)),
                      random.pick(std::array{0.0, 0.002, 0.02}), millis(10, 400)};
+  settings.timing.interleaves = true;
+  settings.timing.preempt_chance = random.pick(std::array{0.0, 0.003, 0.03});
+  settings.longest_sync = std::chrono::microseconds(random.skewed(100, 30'000));
+  settings.slow_disk_chance = random.pick(std::array{0.0, 0.05, 0.3});
   settings.store = draw_store_options(random, settings.geometry);
 
   ReplicaTuning& replica = settings.replica;

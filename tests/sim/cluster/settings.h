@@ -19,7 +19,9 @@ struct Settings {
   // Needed if a commit can fail while the next one succeeds: see History::draw_commit.
   bool guarded_commits = true;
   bool readers_keep_versions = true;
-  SimScheduler::Timing timing;
+  SimScheduler::Timing timing{.interleaves = true};
+  Duration longest_sync = std::chrono::milliseconds(1);
+  double slow_disk_chance = 0;  // that a read or write makes its task wait
   StoreOptions store;
   ReplicaTuning replica;
   FleetTuning fleet{.workers = 2};

@@ -1,0 +1,64 @@
+// The linker sends every lock that Tidemark takes through here. A task may lose its turn just before, and one
+// that finds the lock taken waits for the holder in simulated time.
+#include <pthread.h>
+
+#include <set>
+
+#include "page/page_pool.h"
+#include "support/sim_scheduler.h"
+
+extern "C" {
+int __real_pthread_mutex_lock(pthread_mutex_t* mutex);
+int __real_pthread_rwlock_rdlock(pthread_rwlock_t* lock);
+int __real_pthread_rwlock_wrlock(pthread_rwlock_t* lock);
+}
+
+namespace tidemark::sim {
+namespace {
+
+// Builds with AddressSanitizer have no page pool, so its locks must not affect what a seed does.
+class PoolLocks {
+ public:
+  bool contains(const void* lock) {
+    if (!std::exchange(learnt_, true)) {
+      learning_ = true;
+      for (uint32_t size = Geometry::kSmallestPage; size <= Geometry::kLargestPage; size *= 2)
+        PagePool::give_back(PagePool::take(size));
+      learning_ = false;
+    }
+    if (learning_) locks_.insert(lock);
+    return locks_.contains(lock);
+  }
+
+ private:
+  std::set<const void*> locks_;
+  bool learnt_ = false;
+  bool learning_ = false;
+};
+
+template <class Lock>
+int take(Lock* lock, int (*try_lock)(Lock*), int (*really_lock)(Lock*)) {
+  static auto& pool_locks = *new PoolLocks;
+  SimScheduler* scheduler = SimScheduler::interleaving();
+  if (scheduler == nullptr || pool_locks.contains(lock)) return really_lock(lock);
+  scheduler->maybe_preempt();
+  if (try_lock(lock) != 0) scheduler->wait_until([&] { return try_lock(lock) == 0; });
+  return 0;
+}
+
+}  // namespace
+}  // namespace tidemark::sim
+
+extern "C" int __wrap_pthread_mutex_lock(pthread_mutex_t* mutex) {
+  // Only the simulated disk has a recursive one, which keeps no fiber out.
+  if (mutex->__data.__kind == PTHREAD_MUTEX_RECURSIVE) return __real_pthread_mutex_lock(mutex);
+  return tidemark::sim::take(mutex, pthread_mutex_trylock, __real_pthread_mutex_lock);
+}
+
+extern "C" int __wrap_pthread_rwlock_rdlock(pthread_rwlock_t* lock) {
+  return tidemark::sim::take(lock, pthread_rwlock_tryrdlock, __real_pthread_rwlock_rdlock);
+}
+
+extern "C" int __wrap_pthread_rwlock_wrlock(pthread_rwlock_t* lock) {
+  return tidemark::sim::take(lock, pthread_rwlock_trywrlock, __real_pthread_rwlock_wrlock);
+}
