@@ -132,8 +132,11 @@ void catch_up(Rig& rig) {
   const Meter used = ship.meter() - before;
   const auto log_bytes = static_cast<double>(yardstick.get());
   report.figure("came back by", "{}", used.snapshots > 0 ? "snapshot" : "delta");
-  report.figure("yardstick", "{:.1f} MB as a compressed log; Tidemark sent {:.2f} times that",
-                log_bytes / kMb, arrival.bytes / log_bytes);
+  // To be in step, a log would also have had to carry most of what was committed on the way back.
+  const double later_commits = rig.rate() * std::max(0.0, arrival.seconds - LagRecord::kInStepLag);
+  const double log_bytes_in_all = log_bytes * (1 + later_commits / static_cast<double>(rig.commits_away()));
+  report.figure("yardstick", "{:.1f} MB as a compressed log, or {:.1f} MB with the commits made meanwhile",
+                log_bytes / kMb, log_bytes_in_all / kMb);
   report.figure("reads, idle", "{}", idle_reads.summary());
   report.figure("reads, catching up", "{}", arrival.meanwhile.reads.summary());
   report.figure("commits, before", "{}", calm_commits.summary());
@@ -141,6 +144,7 @@ void catch_up(Rig& rig) {
   report.figure("ship's directory", "{:.0f} MB before, {:.0f} MB at most", size_before / kMb,
                 size.bytes() / kMb);
   report.headline("yardstick_mb", log_bytes / kMb);
+  report.headline("of_yardstick", arrival.bytes / log_bytes_in_all, 3);
   report.headline("snapshots", used.snapshots, 0);
 }
 

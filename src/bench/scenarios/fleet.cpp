@@ -7,6 +7,8 @@ namespace {
 
 constexpr double kProbesPerSecond = 4000;  // over the whole fleet
 constexpr double kDepartureShare = 0.2;    // of the time away, over which departures are spread
+// Between phases, so that the next fault does not count against the last commits of the phase before.
+constexpr double kGapSeconds = LagRecord::kInStepLag;
 constexpr std::string_view kShips = "ship";
 constexpr std::string_view kVictims = "victim";
 
@@ -39,7 +41,6 @@ class FleetRun {
     } else {
       watch_phases();
     }
-    rig_.pass_time(LagRecord::kInStepLag);  // so that the last ticks can be seen
     for (const Phase& phase : phases_) report_phase(phase);
     report_.step("over the whole run");
     for (const auto& [group, watchers] : groups_) report_costs(group);
@@ -69,6 +70,7 @@ class FleetRun {
     body();
     phases_.push_back(
         {name, before.time, now(), rig_.committer.take_latencies(), rig_.primary().meter() - before});
+    rig_.pass_time(kGapSeconds);
   }
 
   void watch_phases() {
@@ -77,7 +79,7 @@ class FleetRun {
     starts.push_back(starts.back() + options_.seconds);
     rig_.pass_time(starts.front() - now());
     for (size_t index = 0; index + 1 < starts.size(); ++index) {
-      phase(options_.phases[index].first, [&] { rig_.pass_time(starts[index + 1] - now()); });
+      phase(options_.phases[index].first, [&] { rig_.pass_time(starts[index + 1] - kGapSeconds - now()); });
     }
   }
 
@@ -112,7 +114,7 @@ class FleetRun {
         ship->link->set_state(LinkState::kCut);
         sleep_for(away * kDepartureShare / static_cast<double>(ships.size()));
       }
-      rig_.pass_time(away);
+      rig_.pass_time(away - kGapSeconds);
     });
     std::vector<uint64_t> bytes;
     phase("return", [&] {
@@ -145,16 +147,17 @@ class FleetRun {
     Histogram lags;
     Histogram in_step;
     std::pair<double, std::string> worst;
+    bool fell_behind = false;
     for (const Watcher* watcher : watchers) {
       const Histogram own = watcher->lags(phase.from, phase.to);
       lags.merge(own);
+      fell_behind |= watcher->lags(phase.from - kGapSeconds, phase.to).max() > LagRecord::kInStepLag;
       worst = std::max(worst, {own.max(), watcher->name()});
       const auto since = watcher->in_step_since(phase.from, phase.to);
       if (since && *since <= phase.to) in_step.add(*since - phase.from);
     }
     report_.figure(group + " lag", "{}; worst on {}", lags.summary(), worst.second);
-    if (lags.max() <= LagRecord::kInStepLag && in_step.max() <= LagRecord::kInStepLag &&
-        in_step.count() == watchers.size()) {
+    if (!fell_behind) {
       report_.headline(fmt::format("{}.{}.lag_p99_ms", phase.name, group), lags.p99_ms(), 0);
       return;
     }
