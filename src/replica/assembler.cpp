@@ -167,8 +167,8 @@ Outcome Assembler::advance(Body& body) {
   } else {
     adopt_staged(body, restore_id);
   }
-  body_.reset();
-  tip_ = offer->target;
+  tip_step_pages_ = small ? body.pages : 0;
+body_.reset(); tip_ = offer->target;
   tip_signed_ = true;
   tip_came_whole_ = offer->base.none();
   restore_id_ = restore_id;

@@ -15,8 +15,7 @@ struct BodyHeader {
     put_fixed(out, key.bytes);
     return out;
   }
-  static BodyHeader decode(Bytes encoded) {
-    ByteReader reader(encoded);
+  static BodyHeader decode(ByteReader& reader) {
     BodyHeader header{.offer = Offer::decode(reader)};
     header.key.bytes = reader.fixed<decltype(header.key.bytes)>();
     return header;

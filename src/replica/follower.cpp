@@ -10,6 +10,7 @@
 #include "replica/follower_store.h"
 #include "replica/logged_step.h"
 #include "replica/offline.h"
+#include "replica/shortcut.h"
 #include "replica/show_gate.h"
 
 namespace tidemark {
@@ -22,7 +23,7 @@ class FollowerEngine final : public Follower, public Engine {
   FollowerEngine(Environment environment, Scheduler& scheduler, ReplicaOptions options, const PublicKey& key,
                  std::string name)
       : Engine(environment, scheduler, std::move(options), key),
-        name_(std::move(name)),
+        name_(std::move(name)), shortcuts_(environment.disk, this->options()),
         applier_(scheduler.make_executor("apply", 1)),
         retry_alarm_(environment.clock, *applier_, [this] { retry(); }) {
     recover_store();
@@ -182,7 +183,8 @@ class FollowerEngine final : public Follower, public Engine {
     switch (outcome.verdict) {
       case Verdict::kApplied:
         unsynced_ = true;
-        if (const auto& tip = assembler_->tip()) gate_->advance(*tip, assembler_->restore_id());
+        gate_->advance(*assembler_->tip(), assembler_->restore_id());
+shortcuts_.note_step(assembler_->tip()->version(), assembler_->tip_step_pages());
         ++(assembler_->tip_came_whole() ? snapshots_applied_ : deltas_applied_);
         break;
       case Verdict::kNoSpace:
@@ -285,7 +287,12 @@ class FollowerEngine final : public Follower, public Engine {
 
   void halt_role() override { applier_->stop(); }
 
-  void prepare_to_stop() override {
+  void review_role(const StoreStats& stats) override {
+ if (const SealedPtr held = newest()) shortcuts_.review(stats, database_key(), *held);
+}
+
+void prepare_to_stop() override {
+ environment().disk.remove(options().directory / kShortcutFile);
     if (assembler_) assembler_->save_progress();
   }
 
@@ -303,6 +310,7 @@ class FollowerEngine final : public Follower, public Engine {
   }
 
   const std::string name_;
+ShortcutWriter shortcuts_;
   std::unique_ptr<Executor> applier_;
   Alarm retry_alarm_;
   std::atomic<size_t> queued_ = 0;  // chunks

@@ -4,6 +4,7 @@
 
 #include "replica/annex.h"
 #include "replica/assembler.h"
+#include "replica/shortcut.h"
 
 namespace tidemark {
 namespace {
@@ -23,6 +24,20 @@ std::unique_ptr<Store> open_checked(Environment environment, const Path& directo
   return store;
 }
 
+std::unique_ptr<Store> open_by_shortcut(Environment environment, const Path& directory, StoreOptions options, const PublicKey& key) {
+  if (!environment.disk.exists(directory / kShortcutFile)) return nullptr;
+  const auto shortcut = std::make_shared<ShortcutReplay>(environment.disk, directory);
+  options.replay_step = std::bind_front(&ShortcutReplay::replay, shortcut);
+  try {
+    auto store = open_checked(environment, directory, options, key);
+    shortcut->require_covered();
+    return store;
+  } catch (const Error& error) {
+    spdlog::info("replaying the whole log: {}", error.what());
+    return nullptr;
+  }
+}
+
 }  // namespace
 
 std::unique_ptr<Store> open_follower_store(Environment environment, const Path& directory,
@@ -30,7 +45,8 @@ std::unique_ptr<Store> open_follower_store(Environment environment, const Path& 
                                            Witness& witness) {
   environment.disk.make_directory(directory);
   if (!Store::exists(environment.disk, directory)) Store::create(environment, directory, {}, {});
-  StoreOptions attempt = options;
+  if (auto store = open_by_shortcut(environment, directory, options, key)) return store;
+StoreOptions attempt = options;
   for (const bool abandon_log : {false, true}) {
     try {
       attempt.abandon_damaged_log = abandon_log;

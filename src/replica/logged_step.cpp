@@ -9,14 +9,18 @@ namespace {
 
 constexpr uint8_t kStepFormat = 1;
 
+std::pair<uint64_t, SignedHeader> read_restore_id_and_header(ByteReader& reader) {
+  expect_format(reader, kStepFormat, "a step in the log");
+  return {reader.varint(), SignedHeader::decode(reader)};
+}
+
 }  // namespace
 
 std::string encode_step(const PublicKey& key, const Position& target, bool new_lineage, uint64_t restore_id,
                         std::span<const std::string> chunks) {
   std::string out;
   put_fixed(out, kStepFormat);
-  put_varint(out, restore_id);
-  target.header.encode(out);
+  put_varint(out, restore_id); target.header.encode(out);
   put_fixed(out, new_lineage);
   if (new_lineage) {
     put_fixed(out, key.bytes);
@@ -28,9 +32,7 @@ std::string encode_step(const PublicKey& key, const Position& target, bool new_l
 
 Target build_step(Draft& draft, Bytes step) {
   ByteReader reader(step);
-  expect_format(reader, kStepFormat, "a step in the log");
-  const uint64_t restore_id = reader.varint();
-  const SignedHeader header = SignedHeader::decode(reader);
+  const auto [restore_id, header] = read_restore_id_and_header(reader);
   Annex annex;
   if (reader.fixed<uint8_t>() != 0) {
     annex.key.bytes = reader.fixed<decltype(annex.key.bytes)>();
@@ -44,6 +46,11 @@ Target build_step(Draft& draft, Bytes step) {
   while (!reader.done()) chunks.push_back(reader.sized());
   const Ref root = rebuild_whole(draft, chunks);
   return {root, label_for(annex.key, {header, annex.lineage}, restore_id)};
+}
+
+SignedHeader header_of_step(Bytes step) {
+ ByteReader reader(step);
+ return read_restore_id_and_header(reader).second;
 }
 
 StoreOptions with_step_replay(StoreOptions options) {

@@ -16,6 +16,8 @@ std::string encode_step(const PublicKey& key, const Position& target, bool new_l
 // only the last one need be.
 Target build_step(Draft& draft, Bytes step);
 
+SignedHeader header_of_step(Bytes step);
+
 // The options with which a node's store must be opened, whatever its role, since it may hold such steps.
 StoreOptions with_step_replay(StoreOptions options);
 
