@@ -33,8 +33,7 @@ std::unique_ptr<Store> open_by_shortcut(Environment environment, const Path& dir
     shortcut->require_covered();
     return store;
   } catch (const Error& error) {
-    spdlog::info("replaying the whole log: {}", error.what());
-    return nullptr;
+    spdlog::info("replaying the whole log: {}", error.what()); environment.disk.remove(directory / kShortcutFile); return nullptr;
   }
 }
 
