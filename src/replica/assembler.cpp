@@ -168,7 +168,8 @@ Outcome Assembler::advance(Body& body) {
     adopt_staged(body, restore_id);
   }
   tip_step_pages_ = small ? body.pages : 0;
-body_.reset(); tip_ = offer->target;
+  body_.reset();
+  tip_ = offer->target;
   tip_signed_ = true;
   tip_came_whole_ = offer->base.none();
   restore_id_ = restore_id;

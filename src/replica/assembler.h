@@ -28,8 +28,8 @@ class Assembler {
   [[nodiscard]] bool tip_signed() const { return tip_signed_; }
   [[nodiscard]] bool tip_came_whole() const { return tip_came_whole_; }
   // The pages that it rebuilt, if it came as a step in the log.
-[[nodiscard]] uint64_t tip_step_pages() const { return tip_step_pages_; }
-[[nodiscard]] uint64_t restore_id() const { return restore_id_; }
+  [[nodiscard]] uint64_t tip_step_pages() const { return tip_step_pages_; }
+  [[nodiscard]] uint64_t restore_id() const { return restore_id_; }
   // Changes the tip's, which ends any body.
   void set_restore_id(uint64_t restore_id);
 
@@ -69,7 +69,7 @@ class Assembler {
   bool tip_signed_ = false;
   bool tip_came_whole_ = false;
   uint64_t tip_step_pages_ = 0;
-uint64_t restore_id_ = 0;
+  uint64_t restore_id_ = 0;
   std::unique_ptr<Body> body_;
 };
 

@@ -23,7 +23,8 @@ std::unique_ptr<File> open_backup(Disk& disk, const Path& path) {
 BackupFile::BackupFile(Disk& disk, const Path& path, RestoreProgress progress)
     : file_(open_backup(disk, path)), size_(file_->size()), progress_(std::move(progress)) {
   BodyFileReader reader(source_from(*file_), BodyFileKind::kBackup);
-  ByteReader fields(reader.header()); header_ = BodyHeader::decode(fields);
+  ByteReader fields(reader.header());
+  header_ = BodyHeader::decode(fields);
   if (!position().authentic(key())) {
     fail(Code::kCorrupt, "the header of the backup {} is not signed by its database", path.string());
   }

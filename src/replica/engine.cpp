@@ -233,7 +233,9 @@ void Engine::keep_up() {
     reported_trouble_ = std::move(trouble);
   }
   measure_free_disk();
-  refresh_newest(); review_role(stats); scrub(now);
+  refresh_newest();
+  review_role(stats);
+  scrub(now);
   review_damage();
   const bool notes_due = now >= next_notes_;
   if (notes_due) next_notes_ = now + tuning().note_interval;

@@ -41,8 +41,8 @@ class Engine : public virtual Replica {
   virtual void prepare_to_stop() = 0;
   // The role's share of the periodic sync.
   virtual void save_notes() {}
-// The role's share of upkeep, at each idle interval.
-virtual void review_role(const StoreStats& /*stats*/) {}
+  // The role's share of upkeep, at each idle interval.
+  virtual void review_role(const StoreStats& /*stats*/) {}
   virtual void add_role_health(ReplicaHealth& health) = 0;
   static void report_no_space(ReplicaHealth& health, uint64_t needed_bytes);
 

@@ -23,7 +23,8 @@ class FollowerEngine final : public Follower, public Engine {
   FollowerEngine(Environment environment, Scheduler& scheduler, ReplicaOptions options, const PublicKey& key,
                  std::string name)
       : Engine(environment, scheduler, std::move(options), key),
-        name_(std::move(name)), shortcuts_(environment.disk, this->options()),
+        name_(std::move(name)),
+        shortcuts_(environment.disk, this->options()),
         applier_(scheduler.make_executor("apply", 1)),
         retry_alarm_(environment.clock, *applier_, [this] { retry(); }) {
     recover_store();
@@ -184,7 +185,7 @@ class FollowerEngine final : public Follower, public Engine {
       case Verdict::kApplied:
         unsynced_ = true;
         gate_->advance(*assembler_->tip(), assembler_->restore_id());
-shortcuts_.note_step(assembler_->tip()->version(), assembler_->tip_step_pages());
+        shortcuts_.note_step(assembler_->tip()->version(), assembler_->tip_step_pages());
         ++(assembler_->tip_came_whole() ? snapshots_applied_ : deltas_applied_);
         break;
       case Verdict::kNoSpace:
@@ -288,11 +289,11 @@ shortcuts_.note_step(assembler_->tip()->version(), assembler_->tip_step_pages())
   void halt_role() override { applier_->stop(); }
 
   void review_role(const StoreStats& stats) override {
- if (const SealedPtr held = newest()) shortcuts_.review(stats, database_key(), *held);
-}
+    if (const SealedPtr held = newest()) shortcuts_.review(stats, database_key(), *held);
+  }
 
-void prepare_to_stop() override {
- environment().disk.remove(options().directory / kShortcutFile);
+  void prepare_to_stop() override {
+    environment().disk.remove(options().directory / kShortcutFile);
     if (assembler_) assembler_->save_progress();
   }
 
@@ -310,7 +311,7 @@ void prepare_to_stop() override {
   }
 
   const std::string name_;
-ShortcutWriter shortcuts_;
+  ShortcutWriter shortcuts_;
   std::unique_ptr<Executor> applier_;
   Alarm retry_alarm_;
   std::atomic<size_t> queued_ = 0;  // chunks

@@ -24,7 +24,8 @@ std::unique_ptr<Store> open_checked(Environment environment, const Path& directo
   return store;
 }
 
-std::unique_ptr<Store> open_by_shortcut(Environment environment, const Path& directory, StoreOptions options, const PublicKey& key) {
+std::unique_ptr<Store> open_by_shortcut(Environment environment, const Path& directory, StoreOptions options,
+                                        const PublicKey& key) {
   if (!environment.disk.exists(directory / kShortcutFile)) return nullptr;
   const auto shortcut = std::make_shared<ShortcutReplay>(environment.disk, directory);
   options.replay_step = std::bind_front(&ShortcutReplay::replay, shortcut);
@@ -33,7 +34,9 @@ std::unique_ptr<Store> open_by_shortcut(Environment environment, const Path& dir
     shortcut->require_covered();
     return store;
   } catch (const Error& error) {
-    spdlog::info("replaying the whole log: {}", error.what()); environment.disk.remove(directory / kShortcutFile); return nullptr;
+    spdlog::info("replaying the whole log: {}", error.what());
+    environment.disk.remove(directory / kShortcutFile);
+    return nullptr;
   }
 }
 
@@ -45,7 +48,7 @@ std::unique_ptr<Store> open_follower_store(Environment environment, const Path& 
   environment.disk.make_directory(directory);
   if (!Store::exists(environment.disk, directory)) Store::create(environment, directory, {}, {});
   if (auto store = open_by_shortcut(environment, directory, options, key)) return store;
-StoreOptions attempt = options;
+  StoreOptions attempt = options;
   for (const bool abandon_log : {false, true}) {
     try {
       attempt.abandon_damaged_log = abandon_log;

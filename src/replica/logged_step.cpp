@@ -20,7 +20,8 @@ std::string encode_step(const PublicKey& key, const Position& target, bool new_l
                         std::span<const std::string> chunks) {
   std::string out;
   put_fixed(out, kStepFormat);
-  put_varint(out, restore_id); target.header.encode(out);
+  put_varint(out, restore_id);
+  target.header.encode(out);
   put_fixed(out, new_lineage);
   if (new_lineage) {
     put_fixed(out, key.bytes);
@@ -49,8 +50,8 @@ Target build_step(Draft& draft, Bytes step) {
 }
 
 SignedHeader header_of_step(Bytes step) {
- ByteReader reader(step);
- return read_restore_id_and_header(reader).second;
+  ByteReader reader(step);
+  return read_restore_id_and_header(reader).second;
 }
 
 StoreOptions with_step_replay(StoreOptions options) {

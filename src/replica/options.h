@@ -30,10 +30,10 @@ struct ReplicaTuning {
   Duration ask_patience = Millis(1000);  // how long a plain restart waits for the primary's voucher
   // A body within both limits, unpacked, goes through the log. A larger one is staged in the data file.
   size_t step_bytes = size_t{8} << 20;
-  size_t step_pages = 16384;            // and at most a quarter of the cache, or 4 MiB
+  size_t step_pages = 16384;  // and at most a quarter of the cache, or 4 MiB
   // A shortcut is saved once a restart would rebuild this many pages for steps, which takes about a second.
- uint64_t replay_pages = 80'000;
-size_t save_bytes = size_t{8} << 20;  // of a staged body, unpacked, between durable notes of its progress
+  uint64_t replay_pages = 80'000;
+  size_t save_bytes = size_t{8} << 20;  // of a staged body, unpacked, between durable notes of its progress
 };
 
 struct ReplicaOptions {

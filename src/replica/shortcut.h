@@ -1,7 +1,7 @@
 // Keeps a follower's restart short without more checkpoints. Replaying its log would rebuild the same hot
-// pages once for every step, so now and then it saves one body from its last checkpoint to its newest version.
-// Recovery applies that in place of the steps that it covers. The log alone is always enough: a shortcut that
-// is missing, stale or damaged costs only time.
+// pages once for every step, so now and then it saves one body from its last checkpoint to its newest
+// version. Recovery applies that in place of the steps that it covers. The log alone is always enough: a
+// shortcut that is missing, stale or damaged costs only time.
 #pragma once
 
 #include <deque>

@@ -71,7 +71,8 @@ class Import : public std::enable_shared_from_this<Import> {
     for (BodyFileReader check(source_from(file()), BodyFileKind::kDelta); check.next();) {
     }
     reader_ = std::make_unique<BodyFileReader>(source_from(file()), BodyFileKind::kDelta);
-    ByteReader fields(reader_->header()); offer_ = std::make_shared<const Offer>(BodyHeader::decode(fields).offer);
+    ByteReader fields(reader_->header());
+    offer_ = std::make_shared<const Offer>(BodyHeader::decode(fields).offer);
     turn_ = follower_.reserve_for_file();
     if (!turn_) fail(Code::kInvalid, "another delta file is being applied; wait for it to end");
   }
