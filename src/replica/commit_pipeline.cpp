@@ -8,6 +8,7 @@ namespace {
 // The caller's thread looks up no more than this; the keys of larger commits all go to the loaders.
 constexpr size_t kLargestProbeBytes = size_t{64} << 10;
 constexpr size_t kMostWaitingForFollowers = size_t{1} << 20;
+constexpr int kBatchesPerTask = 64;
 constexpr Duration kCheckpointPoll = std::chrono::milliseconds(1);
 
 Error outcome_unknown(Code code, std::string_view cause) {
@@ -23,12 +24,14 @@ CommitPipeline::CommitPipeline(Store& store, Scheduler& scheduler, const Replica
       tuning_(tuning),
       wait_for_followers_(wait_for_followers),
       hooks_(std::move(hooks)),
-      writers_(scheduler.make_executor("commit", 2)),
+      writers_(scheduler.make_executor("commit", 3)),
+      editors_(scheduler.make_executor("edit", std::max(tuning.edit_threads, 1U))),
       loaders_(scheduler.make_executor("load", tuning.loader_threads)) {}
 
 void CommitPipeline::stop() {
   loaders_->stop();
   writers_->stop();
+  editors_->stop();
 }
 
 void CommitPipeline::submit(std::vector<Commit> commits, CommitDone done) {
@@ -103,14 +106,21 @@ void CommitPipeline::summon(Lock& lock) {
 void CommitPipeline::work() {
   Lock lock(mutex_);
   summoned_ = false;
-  if (!can_sync() && can_write()) write_batch(lock);
-  if (can_sync()) sync_written(lock);
+  if (!can_sync()) keep_writing(lock);
+  if (can_sync()) return sync_written(lock);
   summon(lock);
+}
+
+// While commits keep arriving, the writer stays on its core, where the top of the tree is cached.
+void CommitPipeline::keep_writing(Lock& lock) {
+  for (int batches = 0; batches < kBatchesPerTask && can_write(); ++batches) {
+    write_batch(lock);
+  }
 }
 
 void CommitPipeline::write_batch(Lock& lock) {
   writing_ = true;
-  lock.unlock();
+  summon(lock);
   std::optional<Error> failure;
   if (store_.needs_checkpoint_first()) {
     const StoreStats stats = store_.stats();
@@ -147,46 +157,56 @@ void CommitPipeline::write_batch(Lock& lock) {
 
 void CommitPipeline::write(Entries& batch) {
   hooks_.before_write();
+  size_t count = 0;
+  for (const auto& entry : batch) count += entry->count;
   std::vector<Commit> commits;
+  commits.reserve(count);
   for (const auto& entry : batch) std::ranges::move(entry->commits, std::back_inserter(commits));
-  std::vector<CommitResult> results = store_.commit(commits);
+  std::vector<CommitResult> results = store_.commit(commits, {editors_.get(), tuning_.edit_threads});
   auto next = std::make_move_iterator(results.begin());
   for (const auto& entry : batch) {
     const auto first = std::exchange(next, next + static_cast<ptrdiff_t>(entry->count));
     entry->results.assign(first, next);
     entry->commits.clear();
   }
+  // To be freed by the thread that acknowledges them, which has more time.
+  batch.back()->commits = std::move(commits);
 }
 
 void CommitPipeline::sync_written(Lock& lock) {
   syncing_ = true;
   Entries group = std::exchange(written_, {});
   summon(lock);
+  Version durable = 0;
+  std::optional<Error> failure;
   try {
-    const Version durable = store_.sync()->version();
-    for (const auto& entry : group) entry->durable_at = durable;
-    if (!wait_for_followers_) end(std::exchange(group, {}));
-    hooks_.after_sync();
+    durable = store_.sync()->version();
   } catch (const Error& error) {
-    if (error.code() == Code::kNoSpace) {
-      hooks_.out_of_space();
-      // They are in the tip and will be durable once there is room, so they cannot be refused.
-      lock.lock();
-      written_.insert(written_.begin(), group.begin(), group.end());
-      resume_after(tuning_.retry_interval, syncing_);
-      return;
-    }
-    end(std::exchange(group, {}), outcome_unknown(error.code(), error.what()));
+    failure = outcome_unknown(error.code(), error.what());
   }
+
   lock.lock();
+  if (failure && failure->code() == Code::kNoSpace) {
+    // They are in the tip and will be durable once there is room, so they cannot be refused.
+    written_.insert(written_.begin(), group.begin(), group.end());
+    resume_after(tuning_.retry_interval, syncing_);
+    lock.unlock();
+    return hooks_.out_of_space();
+  }
   syncing_ = false;
-  if (group.empty()) return;
-  for (auto& entry : group) {
-    synced_commits_ += entry->count;
-    synced_.push_back(std::move(entry));
+  if (wait_for_followers_ && !failure) {
+    for (auto& entry : std::exchange(group, {})) {
+      entry->durable_at = durable;
+      entry->commits = std::vector<Commit>();
+      synced_commits_ += entry->count;
+      synced_.push_back(std::move(entry));
+    }
+    acknowledge_held(lock);
+    lock.lock();
   }
-  acknowledge_held(lock);
-  lock.lock();
+  summon(lock);
+  end(std::move(group), failure);
+  if (!failure) hooks_.after_sync();
 }
 
 void CommitPipeline::acknowledge_held(Lock& lock) {

@@ -1,7 +1,8 @@
 // Takes commits from any thread to their acknowledgement, in order:
 //   loading (leaves not in the cache, in parallel) -> written to the log -> synced -> held by followers
-// One batch is written while the one before is being synced. The thread that wrote a batch also syncs it if
-// no sync is running, so a lone commit changes threads only once. Thread-safe.
+// One batch is written while the one before is being synced, and the one before that acknowledged. A writer
+// with nothing more to write does the sync itself, so a lone commit changes threads only once. Callbacks of
+// different batches may run in any order. Thread-safe.
 #pragma once
 
 #include <deque>
@@ -51,8 +52,10 @@ class CommitPipeline {
   // Unlocks, and sees to it that a thread takes up whatever can be done.
   void summon(Lock& lock);
   void work();
+  void keep_writing(Lock& lock);
   void write_batch(Lock& lock);
   void write(Entries& batch);
+  // Unlocks.
   void sync_written(Lock& lock);
   // Unlocks, and acknowledges what no longer waits for followers.
   void acknowledge_held(Lock& lock);
@@ -65,6 +68,7 @@ class CommitPipeline {
   const bool wait_for_followers_;
   Hooks hooks_;
   std::unique_ptr<Executor> writers_;
+  std::unique_ptr<Executor> editors_;
   std::unique_ptr<Executor> loaders_;
 
   std::mutex mutex_;

@@ -1,8 +1,10 @@
 // The settings of a node's engine. The defaults suit production; a simulation shrinks them.
 #pragma once
 
+#include <algorithm>
 #include <chrono>
 #include <string>
+#include <thread>
 
 #include "store/store.h"
 
@@ -24,7 +26,9 @@ struct ReplicaTuning {
   Duration seal_interval = Millis(40);
   Duration urgent_seal_interval = Millis(2);  // while acknowledgements wait for followers
   size_t batch_bytes = size_t{4} << 20;       // a batch of commits ends once it has this much
-  unsigned loader_threads = 16;               // read the leaves that commits will need
+  // Help the writer with a large batch.
+  unsigned edit_threads = std::min(4U, std::thread::hardware_concurrency() / 4);
+  unsigned loader_threads = 16;  // read the leaves that commits will need
 
   // Follower
   Duration ask_patience = Millis(1000);  // how long a plain restart waits for the primary's voucher
