@@ -73,20 +73,20 @@ Bytes Page::value_bytes() const { return {image() + sizeof(Layout), image() + la
 
 const Digest& Page::hash() const {
   if (hashing_.load(std::memory_order_acquire) == Hashing::kDone) return hash_;
+  const size_t children = ref_count();
   // Most children only have their hash read, and these misses of the processor's cache can overlap.
-  for (size_t i = 0; i < ref_count(); ++i) __builtin_prefetch(ref(i).unsaved());
-  for (size_t i = 0; i < ref_count(); ++i) {
-    if (const Page* child = ref(i).unsaved()) static_cast<void>(child->hash());
+  for (size_t i = 0; i < children; ++i) __builtin_prefetch(Ref{.where = where(i)}.unsaved());
+  constexpr size_t kPointerBytes = sizeof(Version) + sizeof(Digest);
+  std::array<char, Geometry::kLargestPage / sizeof(Ref) * kPointerBytes>
+      pointers;  // NOLINT(*-member-init): filled next
+  for (size_t i = 0; i < children; ++i) {
+    const Page* child = Ref{.where = where(i)}.unsaved();
+    store_fixed(&pointers[i * kPointerBytes], refs()[i].birth);
+    store_fixed(&pointers[i * kPointerBytes + sizeof(Version)],
+                child != nullptr ? child->hash() : refs()[i].hash);
   }
-  // Filled only now, because hashing a child uses it too.
-  thread_local std::string pointers;
-  pointers.clear();
-  for (size_t i = 0; i < ref_count(); ++i) {
-    const Ref child = ref(i);
-    put_fixed(pointers, child.birth);
-    put_fixed(pointers, hash_of(child));
-  }
-  const Digest digest = sha256({{image() + sizeof(Layout::checksum), image() + layout().end}, pointers});
+  const Digest digest = sha256({{image() + sizeof(Layout::checksum), image() + layout().end},
+                                {pointers.data(), children * kPointerBytes}});
   if (auto expected = Hashing::kNotYet; hashing_.compare_exchange_strong(expected, Hashing::kStoring)) {
     hash_ = digest;
     hashing_.store(Hashing::kDone, std::memory_order_release);

@@ -28,6 +28,9 @@ class alignas(64) Page {
   // Every page that this one points to: children, large values, or parts of a large value.
   [[nodiscard]] size_t ref_count() const { return layout().refs; }
   [[nodiscard]] Ref ref(size_t index) const;
+  [[nodiscard]] uint64_t where(size_t index) const {
+    return std::atomic_ref(refs()[index].where).load(std::memory_order_acquire);
+  }
 
   // In a leaf, the first cell at or after `key`, or count().
   [[nodiscard]] size_t lower_bound(Bytes key) const;
@@ -108,9 +111,9 @@ inline Key Page::key(size_t index) const {
 
 inline Ref Page::ref(size_t index) const {
   // The store turns a pointer into a place while others read: it stores the hash first, then `where`.
-  Ref& stored = refs()[index];
-  const uint64_t where = std::atomic_ref(stored.where).load(std::memory_order_acquire);
-  return {stored.birth, (where & Ref::kInMemory) != 0 ? Digest{} : stored.hash, where};
+  const Ref& stored = refs()[index];
+  const uint64_t found = where(index);
+  return {stored.birth, (found & Ref::kInMemory) != 0 ? Digest{} : stored.hash, found};
 }
 
 // Keeps a page in memory. A borrowed page is kept by the snapshot that it was reached from.

@@ -32,7 +32,7 @@ bool PageImage::check(const Page& page, const Ref& ref) {
   if (page.layout().checksum != local_checksum({page.image(), page.size()}, ref.place())) return false;
   if (page.layout().end < sizeof(Page::Layout) || page.used_bytes() > page.size()) return false;
   for (size_t i = 0; i < page.ref_count(); ++i) {
-    if ((page.ref(i).where & Ref::kInMemory) != 0) return false;
+    if ((page.where(i) & Ref::kInMemory) != 0) return false;
   }
   return page.hash() == ref.hash;
 }

@@ -168,7 +168,7 @@ void PageWriter::settle(const Page& parent, size_t index, const Ref& saved) {
 bool PageWriter::same(const Page& a, const Page& b) {
   if (a.hash() != b.hash()) return false;
   for (size_t i = 0; i < a.ref_count(); ++i) {
-    if (a.ref(i).where != b.ref(i).where) return false;
+    if (a.where(i) != b.where(i)) return false;
   }
   return true;
 }

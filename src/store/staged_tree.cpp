@@ -2,6 +2,7 @@
 
 #include "page/page_pool.h"
 #include "store/disk/sealed_file.h"
+#include "store/tree/tree_diff.h"
 
 namespace tidemark {
 namespace {

@@ -196,7 +196,8 @@ bool Store::maintain() {
 
 bool Store::needs_checkpoint_first() const {
   const Checkpointer& checkpointer = impl_->checkpointer;
-  return checkpointer.unsaved_bytes() >= impl_->options.cache_bytes - impl_->options.cache_bytes / 8 ||
+  return impl_->tip.unevictable_pages() * geometry().page_size >=
+             impl_->options.cache_bytes - impl_->options.cache_bytes / 8 ||
          checkpointer.log_bytes() >= 4 * impl_->options.checkpoint_log_bytes;
 }
 

@@ -1,31 +1,14 @@
 #include "store/tree/tree_builder.h"
 
-#include <boost/unordered/unordered_flat_map.hpp>
 #include <boost/unordered/unordered_flat_set.hpp>
 
 #include "page/page_pool.h"
 #include "page/page_writer.h"
 #include "store/tree/large_value.h"
+#include "store/tree/tree_diff.h"
 
 namespace tidemark {
 namespace {
-
-// Neighbouring places share a word, so that the pages of a whole file take little memory.
-class PageSet {
- public:
-  bool insert(const Ref& ref) {
-    uint64_t& word = words_[ref.where / 64];
-    return (std::exchange(word, word | bit(ref)) & bit(ref)) == 0;
-  }
-  [[nodiscard]] bool contains(const Ref& ref) const {
-    const auto found = words_.find(ref.where / 64);
-    return found != words_.end() && (found->second & bit(ref)) != 0;
-  }
-
- private:
-  static uint64_t bit(const Ref& ref) { return uint64_t{1} << ref.where % 64; }
-  boost::unordered_flat_map<uint64_t, uint64_t> words_;
-};
 
 bool ascending(const Key& a, const Key& b) {
   if (a.head.data() == b.head.data() && a.head.size() == b.head.size()) return a.tail < b.tail;
@@ -105,19 +88,6 @@ void MemoryDraft::finish(const Ref& root) {
   drop_replaced(pages(), base_.root(), root, change_,
                 [&](const Ref& ref) { return made.erase(ref.unsaved()) != 0; });
   for (const Page* unused : made) change_.drop(Ref::to_unsaved(unused, 0));
-}
-
-void drop_replaced(const PageSource& pages, const Ref& old_root, const Ref& root, TreeChange& change,
-                   const std::function<bool(const Ref&)>& visit_if_new) {
-  PageSet reached;
-  const auto walk = [&](const auto& self, const Ref& ref) -> void {
-    if (!reached.insert(ref)) fail(Code::kCorrupt, "the new tree points to one page twice");
-    if (!visit_if_new(ref) || ref.childless()) return;
-    const PageHandle page = pages.load(ref, Access::kOnce);
-    for (size_t i = 0; i < page->ref_count(); ++i) self(self, page->ref(i));
-  };
-  walk(walk, root);
-  change.drop_tree(old_root, [&](const Ref& ref) { return reached.contains(ref); });
 }
 
 }  // namespace tidemark

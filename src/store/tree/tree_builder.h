@@ -47,9 +47,4 @@ class MemoryDraft final : public Draft {
   TreeBuilder builder_;
 };
 
-// Walks the new pages under `root`, for which `visit_if_new` returns true, and has `change` drop every page
-// under `old_root` that they do not point to. Throws kCorrupt if a page is pointed to twice.
-void drop_replaced(const PageSource& pages, const Ref& old_root, const Ref& root, TreeChange& change,
-                   const std::function<bool(const Ref&)>& visit_if_new);
-
 }  // namespace tidemark
