@@ -41,7 +41,8 @@ uint32_t Log::checksum(const RecordHeader& header, LogOffset offset) const {
 std::optional<Log::RecordHeader> Log::header_at(Bytes rest, LogOffset offset) const {
   if (rest.size() < sizeof(RecordHeader)) return std::nullopt;
   const auto header = load_fixed<RecordHeader>(rest.data());
-  if (header.tree_format == 0 || header.checksum != checksum(header, offset)) return std::nullopt;
+  if (header.tree_format == 0 || header.synced > offset || header.checksum != checksum(header, offset))
+    return std::nullopt;
   return header;
 }
 

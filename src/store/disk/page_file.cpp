@@ -75,8 +75,13 @@ bool PageFile::has_bad_copy(const Ref& ref, bool mend) {
   if (mend && !health_.failed()) {
     std::string image(geometry_.page_size, '\0');
     PageImage::write(first ? *first : *second, ref.place(), image);
-    write(ref.place() + (first ? 1 : 0), image);
-    sync();
+    try {
+      write(ref.place() + (first ? 1 : 0), image);
+      sync();
+    } catch (const Error&) {
+      // The good copy still serves, and Health has any failure that lasts.
+      health_.forget_full(Health::Writer::kPages);
+    }
   }
   return true;
 }
