@@ -107,7 +107,7 @@ bool Feed::send_step() {
     link_.send(encode_frame(NewLineage{*step->target.lineage}));
   send_data(step->frame);
   position_ = step->target;
-after_body_ = false;
+  after_body_ = false;
   return true;
 }
 
@@ -139,7 +139,7 @@ void Feed::start_body(std::shared_ptr<Body> body, BodyStart start) {
   auto seat = body->take_seat(follower_, start.first_chunk);
   spools_.forget_absent(follower_);
   position_ = body->target();
-after_body_ = true;
+  after_body_ = true;
   sending_ = {std::move(body), std::move(seat), start.first_chunk};
   chunk_offset_ = 0;
   link_.send(encode_frame(std::move(start)));

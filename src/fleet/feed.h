@@ -65,7 +65,7 @@ class Feed {
   bool active_ = false;
   std::optional<Want> want_;  // until the first transfer for it begins
   bool fresh_ = false;
-bool after_body_ = false;
+  bool after_body_ = false;
   Version held_ = 0;
   std::optional<Position> position_;
   Digest lineage_sent_{};

@@ -22,7 +22,7 @@ class Lane : public std::enable_shared_from_this<Lane> {
 
   [[nodiscard]] const SealedPtr& head() const { return head_; }
   // Null if there is none, or if it has been waiting for longer than `reach` and a pace.
-[[nodiscard]] const LiveStep* step_from(const Point& base, Duration reach) const;
+  [[nodiscard]] const LiveStep* step_from(const Point& base, Duration reach) const;
 
   // Moves the head toward `newest`, if it is time. Steps are made only if someone is `following`.
   void advance(const SealedPtr& newest, bool following);
