@@ -36,6 +36,10 @@ class Body::SpoolFile {
   } catch (const Error&) {
     return std::nullopt;
   }
+  bool used() {
+    const std::scoped_lock lock(mutex_);
+    return file_ != nullptr;
+  }
   // After an append has succeeded.
   File& file() { return *file_; }
 
@@ -62,8 +66,13 @@ Body::Body(const FleetContext& context, SpoolSpace& space, const Path& spool_dir
                                         spool_directory / fmt::format("{:016x}", id_))),
       last_seated_(started_) {}
 
-Body::~Body() {
+Body::~Body() { drop_spool(); }
+
+void Body::drop_spool() {
   while (!parts_.empty()) drop_first_part();
+  unordered_.clear();
+  // Removing a large file can take seconds.
+  if (file_ && file_->used()) context_.workers.post([file = std::move(file_)] {});
 }
 
 void Body::start() {
@@ -232,9 +241,7 @@ void Body::abandon(std::string_view why) {
   failed_ = true;
   encoder_.reset();
   hold_.reset();
-  while (!parts_.empty()) drop_first_part();
-  unordered_.clear();
-  file_.reset();
+  drop_spool();
   context_.loop.post([changed = changed_] { changed(); });
 }
 

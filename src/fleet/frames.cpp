@@ -7,6 +7,8 @@
 namespace tidemark {
 namespace {
 
+constexpr size_t kStalledBytes = size_t{1} << 20;
+
 // The fields of each record, in the order sent.
 template <class T, class U>
 concept Is = std::same_as<std::remove_const_t<T>, U>;
@@ -179,7 +181,7 @@ std::string plain_text(std::string_view words) {
 }
 
 void send_unless_stalled(Link& link, Message message) {
-  if (link.unsent_bytes() <= kMaxMessageBytes / 4) link.send(std::move(message));
+  if (link.unsent_bytes() <= kStalledBytes) link.send(std::move(message));
 }
 
 }  // namespace tidemark

@@ -4,6 +4,13 @@
 
 namespace tidemark {
 
+namespace {
+
+// One thread rebuilds, and it is slower than one that unpacks.
+constexpr size_t kMostUnpacking = 2;
+
+}  // namespace
+
 Intake::Intake(const FleetContext& context, Follower& follower,
                std::function<void(Outcome, uint64_t)> finished)
     : context_(context), follower_(follower), finished_(std::move(finished)) {}
@@ -41,7 +48,7 @@ void Intake::advance() {
     --started_;
     hand_over(std::move(item->arrival));
   }
-  while (started_ < queue_.size() && unpacking_ <= context_.tuning.workers &&
+  while (started_ < queue_.size() && unpacking_ < kMostUnpacking &&
          raw_bytes_ < context_.tuning.window_bytes) {
     unpack_item(queue_[started_++]);
   }
@@ -51,8 +58,8 @@ void Intake::advance() {
 
 void Intake::unpack_item(const std::shared_ptr<Item>& item) {
   ++unpacking_;
-  context_.offload(
-      item->arrival.live ? context_.steps : context_.workers,
+  const bool brief = item->arrival.bytes.size() <= context_.tuning.piece_bytes / 2;
+  context_.offload(!item->arrival.live ? context_.workers : brief ? context_.loop : context_.steps,
       [packed = std::exchange(item->arrival.bytes, {})] { return unpack(packed); },
       [this, item, generation = generation_](std::expected<std::string, Error> raw) {
         --unpacking_;

@@ -1,4 +1,4 @@
-// Packed chunks on their way from a link to the follower's engine: unpacked several at once, and handed over
+// Packed chunks on their way from a link to the follower's engine: unpacked ahead, and handed over
 // in order, with a bounded number of unpacked bytes waiting.
 #pragma once
 

@@ -29,7 +29,7 @@ Uplink::Uplink(const FleetContext& context, Follower& follower, UplinkOptions op
               {.acknowledge =
                    [this](Ack ack) {
                      ack.round_trip_ms = to_millis(call_->round_trip);
-                     call_->send(ack);
+                     call_->link->send(encode_frame(ack));
                    },
                .step_arrived = [this](LiveStep step) { source_.forward(std::move(step)); },
                .failed = [this](const Outcome& outcome) { transfer_failed(outcome); }}),
@@ -341,7 +341,8 @@ void Uplink::watch_progress(const FollowerCondition& condition) {
   }
 
   const bool in_transfer = inflow_.transfer().kind != TransferKind::kNone;
-  const bool no_data = now - inflow_.last_progress() > tuning.in_step_lag + options_.pace;
+  const Instant busy_until = std::min(excused_by_source_, inflow_.last_progress() + tuning.drop_limit / 2);
+  const bool no_data = now - std::max(inflow_.last_progress(), busy_until) > tuning.in_step_lag + options_.pace;
   const bool starved = condition.state != NodeState::kInStep && !call_->link->peer().is_primary &&
                        (no_data || (above_.footing != Footing::kInStep && !in_transfer));
   if (!starved) return next_probe_.reset();

@@ -45,7 +45,7 @@ class Uplink final : private Seeker::Client, private Call::Owner, private Upstre
   void handle(Pulse& pulse);
   void handle(const Refusal& refusal);
   void handle(BodyStart& start);
-  void handle(const Waiting& /*waiting*/) { excused_ = context_.now(); }
+  void handle(const Waiting& /*waiting*/) { excused_ = excused_by_source_ = context_.now(); }
   void drop_source(const std::string& why, bool at_fault);
   void transfer_failed(const Outcome& outcome);
   void ask_again();
@@ -85,7 +85,8 @@ class Uplink final : private Seeker::Client, private Call::Owner, private Upstre
   uint64_t wire_received_ = 0;
   uint64_t ask_token_ = 0;  // only the newest delayed Ask is sent
   Instant excused_;         // when the source last had a reason to send nothing
-  Instant next_repair_;
+  Instant excused_by_source_;
+Instant next_repair_;
   std::optional<Instant> next_probe_;
   Duration probe_interval_{};
   bool answering_repair_ = false;

@@ -8,11 +8,13 @@
 namespace tidemark {
 namespace {
 
-constexpr unsigned kMostDefaultWorkers = 8;
+// A follower's machine is mostly for its readers.
+constexpr unsigned kMostPrimaryWorkers = 8;
+constexpr unsigned kMostFollowerWorkers = 2;
 
-FleetTuning with_workers(FleetTuning tuning) {
+FleetTuning with_workers(FleetTuning tuning, unsigned most) {
   if (tuning.workers == 0)
-    tuning.workers = std::clamp(std::thread::hardware_concurrency(), 1U, kMostDefaultWorkers);
+    tuning.workers = std::clamp(std::thread::hardware_concurrency(), 1U, most);
   return tuning;
 }
 
@@ -28,7 +30,7 @@ ReplicaOptions replica_options(const NodeOptions& options) {
 ReplicaNode::ReplicaNode(Environment environment, Scheduler& scheduler, Network& network,
                          const NodeOptions& options, std::shared_ptr<Replica> replica, uint64_t id)
     : replica_(std::move(replica)),
-      tuning_(with_workers(options.fleet)),
+      tuning_(with_workers(options.fleet, id == 0 ? kMostPrimaryWorkers : kMostFollowerWorkers)),
       loop_(scheduler.make_executor("fleet", 1)),
       steps_(scheduler.make_executor("fleet-steps", 1)),
       workers_(scheduler.make_executor("fleet-work", tuning_.workers)),
