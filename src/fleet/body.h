@@ -91,7 +91,7 @@ class Body : public std::enable_shared_from_this<Body> {
   [[nodiscard]] bool stalled() const;
   void drop_passed_parts();
   void drop_first_part();
-void drop_spool();
+  void drop_spool();
   void pack_chunk(Chunk chunk, uint32_t permille);
   void store_part(uint64_t chunk, Part part);
 

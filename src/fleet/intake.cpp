@@ -59,7 +59,10 @@ void Intake::advance() {
 void Intake::unpack_item(const std::shared_ptr<Item>& item) {
   ++unpacking_;
   const bool brief = item->arrival.bytes.size() <= context_.tuning.piece_bytes / 2;
-  context_.offload(!item->arrival.live ? context_.workers : brief ? context_.loop : context_.steps,
+  context_.offload(
+      !item->arrival.live ? context_.workers
+      : brief             ? context_.loop
+                          : context_.steps,
       [packed = std::exchange(item->arrival.bytes, {})] { return unpack(packed); },
       [this, item, generation = generation_](std::expected<std::string, Error> raw) {
         --unpacking_;

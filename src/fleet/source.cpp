@@ -117,8 +117,7 @@ void Source::handle(Child& child, Ask& ask) {
   take_evidence(ask, question);
   handle(child, question);
   if (auto refusal = upstream_.refusal()) return close(child, std::move(*refusal));
-  if (child.link->unsent_bytes() > kMaxMessageBytes)
-    fail(Code::kIo, "the follower asks but does not read");
+  if (child.link->unsent_bytes() > kMaxMessageBytes) fail(Code::kIo, "the follower asks but does not read");
   const SealedPtr newest = context_.replica.newest();
   child.link->send(encode_frame(Answer{ask.serial, newest ? std::optional(newest->position) : std::nullopt}));
   child.feed->take(std::move(ask));

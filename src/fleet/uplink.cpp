@@ -342,7 +342,8 @@ void Uplink::watch_progress(const FollowerCondition& condition) {
 
   const bool in_transfer = inflow_.transfer().kind != TransferKind::kNone;
   const Instant busy_until = std::min(excused_by_source_, inflow_.last_progress() + tuning.drop_limit / 2);
-  const bool no_data = now - std::max(inflow_.last_progress(), busy_until) > tuning.in_step_lag + options_.pace;
+  const bool no_data =
+      now - std::max(inflow_.last_progress(), busy_until) > tuning.in_step_lag + options_.pace;
   const bool starved = condition.state != NodeState::kInStep && !call_->link->peer().is_primary &&
                        (no_data || (above_.footing != Footing::kInStep && !in_transfer));
   if (!starved) return next_probe_.reset();

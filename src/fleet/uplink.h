@@ -86,7 +86,7 @@ class Uplink final : private Seeker::Client, private Call::Owner, private Upstre
   uint64_t ask_token_ = 0;  // only the newest delayed Ask is sent
   Instant excused_;         // when the source last had a reason to send nothing
   Instant excused_by_source_;
-Instant next_repair_;
+  Instant next_repair_;
   std::optional<Instant> next_probe_;
   Duration probe_interval_{};
   bool answering_repair_ = false;

@@ -13,8 +13,7 @@ constexpr unsigned kMostPrimaryWorkers = 8;
 constexpr unsigned kMostFollowerWorkers = 2;
 
 FleetTuning with_workers(FleetTuning tuning, unsigned most) {
-  if (tuning.workers == 0)
-    tuning.workers = std::clamp(std::thread::hardware_concurrency(), 1U, most);
+  if (tuning.workers == 0) tuning.workers = std::clamp(std::thread::hardware_concurrency(), 1U, most);
   return tuning;
 }
 
