@@ -131,7 +131,9 @@ class NodeCheck:
         self._report.checked[f"refusals of reads: {refused.code}"] += 1
         if refused.code not in _CODES:
             self._fail(refused.time, "protocol", f"a sound request was refused: {refused}")
-        elif refused.code == "CORRUPT" and not self._suffered(-math.inf, refused.time, "damage"):
+        elif refused.code == "CORRUPT" and not self._suffered(
+            -math.inf, refused.time, "damage", "damage-files"
+        ):
             self._fail(refused.time, "damage", f"damage on a sound disk: {refused}")
         elif refused.code == "ABANDONED" and not self._lineage.was_abandoned(refused.asked_version or 0):
             self._fail(refused.time, "wait", f"the version was never abandoned: {refused}")
@@ -146,7 +148,7 @@ class NodeCheck:
         if status.snapshots_applied <= before:
             return
         self._report.checked["snapshots"] += 1
-        causes = ["wipe", "replace"]
+        causes = ["wipe", "replace", "damage-files"]
         if any(era.time < status.time for era in self._eras):
             causes += ["old-copy", "rollback", "restore"]  # The old data may be of a dead branch.
         shown = self._last.version if self._last else 0

@@ -56,10 +56,10 @@ class StateCheck:
         self._replay_writer()
         for head in self._keys[:: self._keyspace.keys_per_lane]:
             self._model.enter_era(head, self._lineage.starts[-1])
-        for node in self._record.setup().nodes:
-            for event in self._record.events(node_stream(node)):
+        for stream in [*map(node_stream, self._record.setup().nodes), "exports"]:
+            for event in self._record.events(stream):
                 if isinstance(event, Read):
-                    self._check_read(node, event)
+                    self._check_read(stream, event)
         for doubt in (doubt for lane in self._doubts.values() for doubt in lane):
             self._report.checked["commits of unknown outcome"] += 1
             if doubt.first_with <= doubt.last_without:

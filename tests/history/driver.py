@@ -6,7 +6,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
-from . import faults_disk, faults_primary, faults_runtime
+from . import carried_files, faults_disk, faults_primary, faults_runtime
 from .fleet import Fleet, Unexpected
 from .keyspace import Keyspace
 from .record import Finding, Record, Setup
@@ -25,15 +25,20 @@ _ALL: list[Scenario] = [
     faults_runtime.cut,
     faults_runtime.bad_link,
     faults_runtime.restart_offline,
+    faults_runtime.storm,
     faults_disk.wipe,
     faults_disk.old_copy,
     faults_disk.rollback,
     faults_disk.restore_follower,
     faults_disk.damage,
+    faults_disk.damage_files,
     faults_disk.full_disk,
     faults_primary.old_primary_disk,
     faults_primary.restore_primary,
     faults_primary.promote,
+    faults_primary.false_history,
+    carried_files.delta_file,
+    carried_files.export,
 ]
 SCENARIOS = {scenario.__name__: scenario for scenario in _ALL}
 

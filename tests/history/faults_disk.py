@@ -5,9 +5,11 @@ import os
 import shutil
 import subprocess
 import time
+from pathlib import Path
 
 from .fleet import Node, Unexpected
 from .recorder import served_version
+from .resp import Connection, Refusal
 from .stage import Stage, copy_directory
 
 _PAGE = 4096
@@ -73,17 +75,63 @@ def restore_follower(stage: Stage) -> None:
     _start_maybe_offline(stage, node, may_serve_offline=True)
 
 
-def damage(stage: Stage) -> None:
-    """Overwrites bytes in a stopped follower's pages. It must never serve them."""
-    node = stage.follower()
-    node.stop()
-    stage.note(node, "damage")
-    with (node.data / "data").open("r+b") as file:
-        pages = os.fstat(file.fileno()).st_size // _PAGE
-        for _ in range(10):
-            file.seek(stage.random.randrange(pages * _PAGE))
+def _rot(stage: Stage, path: Path, places: int) -> None:
+    with path.open("r+b") as file:
+        size = os.fstat(file.fileno()).st_size
+        for _ in range(places if size > 3 else 0):
+            file.seek(stage.random.randrange(size - 3))
             file.write(b"rot")
+
+
+def damage(stage: Stage) -> None:
+    """Overwrites bytes in a node's pages. It must never serve them, and must mend them unaided."""
+    node = stage.any_node()
+    with stage.outage(node is stage.fleet.primary):
+        node.stop()
+        if node is stage.fleet.primary:
+            _ship_last_commits(stage)
+        stage.note(node, "damage")
+        _rot(stage, node.data / "data", 10)
+        stage.fleet.start(node)
+        stage.expect("damage", f"{node.name} can read every key again", lambda: _reads_everything(node))
+
+
+def _ship_last_commits(stage: Stage) -> None:
+    """A primary can mend only those pages that some follower has."""
+    primary = stage.fleet.primary.hidden()
+    stage.fleet.start(primary, as_primary=True)
+    try:
+        stage.expect_serving(primary, "P1", "after a clean stop")
+        stage.expect_caught_up(*stage.fleet.followers, goal=served_version(primary.address))
+        primary.stop()
+    finally:
+        primary.kill()
+
+
+def _reads_everything(node: Node) -> bool:
+    with Connection(node.address, 30.0) as link:
+        reply = link.call("RANGE", "", "")
+        while not isinstance(reply, Refusal) and reply[3]:
+            reply = link.call("RANGE", reply[2][-2], "")
+    return not isinstance(reply, Refusal)
+
+
+def damage_files(stage: Stage) -> None:
+    """Damages, shortens or removes any one file of a killed follower: log, header or pages."""
+    node = stage.follower()
+    node.kill()
+    path = stage.random.choice(sorted(path for path in node.data.iterdir() if path.is_file()))
+    harm = stage.random.choice(["rot", "shorten", "remove"])
+    print(f"  {harm} {path}", flush=True)
+    stage.note(node, "damage-files")
+    if harm == "rot":
+        _rot(stage, path, 3)
+    elif harm == "shorten":
+        os.truncate(path, stage.random.randint(0, path.stat().st_size))
+    else:
+        path.unlink()
     stage.fleet.start(node)
+    stage.expect("damage", f"{node.name} can read every key again", lambda: _reads_everything(node))
 
 
 def full_disk(stage: Stage) -> None:

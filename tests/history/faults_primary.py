@@ -1,10 +1,14 @@
 """Faults that end a primary's history: an old disk, a restore, and promotion."""
 
 import time
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
 
 from .fleet import Node, Unexpected
+from .keyspace import key_bytes
 from .recorder import served_version
+from .resp import Connection, encode
 from .stage import Stage, copy_directory
 
 
@@ -74,7 +78,7 @@ def promote(stage: Stage) -> None:
         shown = max(served_version(peer.address) or 0 for peer in peers)
         stage.note(heir, "promote")
         addresses = ",".join(peer.fleet_address for peer in peers)
-        fleet.run("promote", *heir.directories, "--key-file", fleet.key, "--peers", addresses)
+        stage.run_maybe_twice("promote", *heir.directories, "--key-file", fleet.key, "--peers", addresses)
         fleet.primary = heir
         _expect_jump(stage, shown)
     if stage.random.random() < 0.6:
@@ -84,5 +88,52 @@ def promote(stage: Stage) -> None:
         stage.hold()
         with suppress(Unexpected):
             old.kill()
-    stage.erase(old, witness_too=True)
+    if stage.random.random() < 0.5:
+        (old.data / "primary.key").unlink()
+    else:
+        stage.erase(old, witness_too=stage.random.random() < 0.5)
     fleet.start(old)
+
+
+def false_history(stage: Stage) -> None:
+    """A primary's whole machine is rolled back and, cut off, reuses version numbers for other commits.
+
+    Only this scenario talks to it. No follower may take its data, and it must fence itself.
+    """
+    fleet, node = stage.fleet, stage.fleet.primary
+    with stage.outage():
+        old_copies = stage.age(node)
+        impostor = node.hidden()
+        with _swapped_in(node, *old_copies):
+            stage.note(node, "false-history")
+            stage.cut_off(node)
+            fleet.start(impostor, as_primary=True, sync_followers=0)
+            try:
+                stage.expect_serving(impostor, "restore", "while it cannot know of its rollback")
+                _write_past(impostor, stage.survey.newest_version() + stage.random.randint(-300, 2000))
+                fleet.network.heal(node.name)
+                stage.expect(
+                    "P4", "the false primary is fenced", lambda: impostor.info()["state"] == "fenced"
+                )
+            finally:
+                impostor.kill()
+        fleet.start(node)
+
+
+@contextmanager
+def _swapped_in(node: Node, data: Path, state: Path) -> Iterator[None]:
+    true_data, true_state = node.home / "true-data", node.home / "true-state"
+    for place, kept, stand_in in (node.data, true_data, data), (node.state, true_state, state):
+        copy_directory(place, kept)
+        copy_directory(stand_in, place)
+    yield
+    copy_directory(true_data, node.data)
+    copy_directory(true_state, node.state)
+
+
+def _write_past(node: Node, goal: int) -> None:
+    with Connection(node.address, 60.0) as link:
+        version = 0
+        while version < goal:
+            link.send(b"".join(encode(["COMMIT", "PUT", key_bytes(key), "false"]) for key in range(200)))
+            version = [link.receive() for _ in range(200)][-1]

@@ -87,6 +87,30 @@ def bad_link(stage: Stage) -> None:
     stage.fleet.network.heal(node.name)
 
 
+def storm(stage: Stage) -> None:
+    """Overlapping kills, cuts and wipes, with no time to recover in between."""
+    fleet, network = stage.fleet, stage.fleet.network
+    with stage.outage():
+        stage.note(fleet.primary, "storm")
+        for _ in range(25):
+            node, chance = stage.random.choice(fleet.nodes), stage.random.random()
+            if node.process is None:
+                fleet.start(node)
+            elif chance < 0.4:
+                node.kill()
+                if chance < 0.08 and node is not fleet.primary:
+                    stage.erase(node, witness_too=False)
+            elif chance < 0.7:
+                stage.random.choice([network.deaf, network.mute, network.garbled]).add(node.name)
+            else:
+                network.heal(node.name)
+            time.sleep(stage.random.random() ** 2 * 0.5)
+        for node in fleet.nodes:
+            network.heal(node.name)
+            if node.process is None:
+                fleet.start(node)
+
+
 def restart_offline(stage: Stage) -> None:
     node = stage.follower()
     stage.note(node, "restart-offline")

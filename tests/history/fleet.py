@@ -7,7 +7,7 @@ import signal
 import socket
 import subprocess
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 from .proxy import Network
@@ -57,6 +57,10 @@ class Node:
     @property
     def directories(self) -> list[str | Path]:
         return [self.data, "--state-dir", self.state]
+
+    def hidden(self) -> "Node":
+        """The same node at a client address that the recorder does not know."""
+        return replace(self, address=f"127.0.0.1:{_free_port()}")
 
     def info(self) -> dict[str, str]:
         with Connection(self.address, 5.0) as link:
@@ -124,12 +128,13 @@ class Fleet:
         for node in self.nodes:
             self.start(node)
 
-    def start(self, node: Node, as_primary: bool = False) -> None:
+    def start(self, node: Node, as_primary: bool = False, sync_followers: int | None = None) -> None:
         words: list[str | Path] = [*node.directories, "--listen", node.address, "--cache-mb", "32"]
         if node.relays:
-            words += ["--fleet-listen", f"127.0.0.1:{node.fleet_port}"]
+            words += ["--fleet-listen", f"127.0.0.1:{node.fleet_port}", "--max-children", "2"]
         if as_primary or node is self.primary:
-            words = ["primary", *words, "--sync-followers", str(self.sync_followers)]
+            quorum = self.sync_followers if sync_followers is None else sync_followers
+            words = ["primary", *words, "--sync-followers", str(quorum)]
         else:
             sources = ",".join(
                 other.fleet_address for other in self.nodes if other.relays and other is not node
@@ -145,16 +150,23 @@ class Fleet:
                 sources,
             ]
             words += ["--advertise", node.fleet_address] if node.relays else []
+            words += ["--pace", "300ms"] if node is self.nodes[-1] else []
         with (node.home / "log").open("ab") as log:
             node.process = subprocess.Popen([self.binary, *words], stdout=log, stderr=log)
 
     def run(self, *words: str | Path) -> str:
+        """Returns what the command said on stderr."""
         done = subprocess.run([self.binary, *words], capture_output=True, timeout=_COMMAND_TIMEOUT_S)
         if done.returncode:
             output = (done.stdout + done.stderr).decode(errors="replace")[-600:]
             command = " ".join(map(str, words))
             raise Unexpected("commands", f"tidemark {command} gave status {done.returncode}: {output}")
-        return done.stdout.decode()
+        return done.stderr.decode()
+
+    def interrupt(self, after_s: float, *words: str | Path) -> None:
+        """Runs a command, and kills it if it takes that long."""
+        with suppress(subprocess.TimeoutExpired):
+            subprocess.run([self.binary, *words], capture_output=True, timeout=after_s)
 
     def destroy(self) -> None:
         for node in self.nodes:

@@ -68,14 +68,21 @@ class Stage:
     def expect_serving(self, node: Node, promise: str, why: str) -> None:
         self.expect(promise, f"{node.name} serves {why}", lambda: served_version(node.address) is not None)
 
-    def expect_caught_up(self, *nodes: Node) -> None:
-        goal = self.survey.newest_version()
+    def expect_caught_up(self, *nodes: Node, goal: int | None = None) -> None:
+        least = goal or self.survey.newest_version()
         for node in nodes:
-            text = f"{node.name} reaches version {goal}"
-            self.expect("converge", text, lambda: (served_version(node.address) or -1) >= goal)
+            text = f"{node.name} reaches version {least}"
+            self.expect("converge", text, lambda: (served_version(node.address) or -1) >= least)
 
     def expect_up(self, node: Node) -> None:
         self.expect("protocol", f"{node.name} answers INFO", node.info)
+
+    def expect_refusal(self, promise: str, *words: str | Path) -> None:
+        try:
+            self.fleet.run(*words)
+        except Unexpected:
+            return
+        raise Unexpected(promise, f"not refused: {words}")
 
     def cut_off(self, node: Node) -> None:
         self.fleet.network.deaf.add(node.name)
@@ -91,7 +98,12 @@ class Stage:
     def restore(self, node: Node, backup: Path | None) -> None:
         self.note(node, "restore")
         source = ["--from", str(backup)] if backup else []
-        self.fleet.run("restore", *node.directories, *source)
+        self.run_maybe_twice("restore", *node.directories, *source)
+
+    def run_maybe_twice(self, *words: str | Path) -> None:
+        if self.random.random() < 0.4:
+            self.fleet.interrupt(self.random.random() ** 2 * 0.3, *words)
+        self.fleet.run(*words)
 
     def erase(self, node: Node, witness_too: bool) -> None:
         shutil.rmtree(node.data, ignore_errors=True)
