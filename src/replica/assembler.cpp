@@ -136,9 +136,11 @@ Outcome Assembler::guarded(const std::function<Outcome()>& work) {
     return work();
   } catch (const LocalDamage& damage) {
     store_.suspect(damage.key());
-    const bool in_base = std::ranges::any_of(
-        store_.damage(), [&](const Damage& known) { return known.range.contains(damage.key()); });
-    if (in_base && staging()) {
+    const std::vector<Damage> in_base = store_.damage();
+    const auto met = std::ranges::find_if(
+        in_base, [&](const Damage& known) { return known.range.contains(damage.key()); });
+    // Damage that the base does not have, or that a new body meets again, is in the staged pages.
+    if (met != in_base.end() && staging() && std::exchange(last_met_, met->range) != met->range) {
       body_->met_damage = true;
       body_->waiting.clear();
     } else {

@@ -71,6 +71,7 @@ class Assembler {
   uint64_t tip_step_pages_ = 0;
   uint64_t restore_id_ = 0;
   std::unique_ptr<Body> body_;
+  std::optional<KeyRange> last_met_;  // the damage that last stopped a staged body
 };
 
 // Throws kCorrupt unless the root is the one that the header names.

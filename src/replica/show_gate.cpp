@@ -8,7 +8,8 @@ ShowGate::ShowGate(Environment environment, Witness& witness, const DatabaseId& 
                    const std::optional<Position>& data, uint64_t data_restore_id)
     : environment_(environment), witness_(witness), nonce_(environment.random.next()) {
   std::optional<Testimony> testimony = witness.read(database);
-  if (!testimony || testimony->primary) {
+  const bool was_primary = testimony && testimony->primary;
+  if (!testimony || was_primary) {
     // A former primary has shown versions that no follower may have, so it too starts by asking.
     testimony = Testimony{.database = database,
                           .node_id = environment.random.next(),
@@ -23,7 +24,10 @@ ShowGate::ShowGate(Environment environment, Witness& witness, const DatabaseId& 
   promised_ = {testimony->shown, testimony->restore_id};
   needs_voucher_ = testimony->needs_voucher;
   asking_ = !testimony->just_restored;
-  replaced_ = !data || !data->includes(promised_.point);
+  const bool intact = data && data->includes(promised_.point);
+  uncertain_ = !intact || (needs_voucher_ && !was_primary);
+  // A power loss can come between a restore id reaching the store and its reaching the witness.
+  if (intact) promised_.restore_id = std::max(promised_.restore_id, data_restore_id);
 }
 
 void ShowGate::bear_witness(Witness& witness, const SignedHeader& header, const Lineage& lineage,
@@ -41,16 +45,23 @@ void ShowGate::bear_witness(Witness& witness, const SignedHeader& header, const 
   });
 }
 
+bool ShowGate::may_leave_history(const Position& target) const {
+  const Point& promised = promised_.point;
+  if (target.lineage->abandons(promised)) return true;
+  // Whatever it showed beyond a witness that trails may lie in the jump's gap.
+  return uncertain_ && !opened_at_ && !promised.none() && target.lineage->latest_jump() > promised.version;
+}
+
 uint64_t ShowGate::restore_id_for(const Position& target) {
-  return target.lineage->abandons(promised_.point) ? next_restore_id(promised_.restore_id, environment_)
-                                                   : promised_.restore_id;
+  return may_leave_history(target) ? next_restore_id(promised_.restore_id, environment_)
+                                   : promised_.restore_id;
 }
 
 void ShowGate::advance(const Position& tip, uint64_t restore_id) {
-  if (tip.lineage->abandons(promised_.point)) {
+  if (may_leave_history(tip)) {
     spdlog::warn(
-        "version {} was abandoned by a restore or promotion of the primary; moving to version {}, "
-        "reported as restore {}",
+        "the primary was restored or replaced, which abandons versions that this follower may have shown; "
+        "moving from version {} to version {}, reported as restore {}",
         promised_.point.version, tip.version(), restore_id);
   } else if (!tip.includes(promised_.point)) {
     return;
@@ -72,7 +83,7 @@ std::optional<std::string> ShowGate::try_open(const std::optional<Position>& cur
     nonce_ = environment_.random.next();
   }
   // Data that was replaced goes all the way if it can, since a power loss may have left the witness trailing.
-  if ((needs_voucher_ || replaced_) && vouched_current_ && !current->includes(*vouched_current_)) {
+  if ((needs_voucher_ || uncertain_) && vouched_current_ && !current->includes(*vouched_current_)) {
     return fmt::format("this follower is catching up to version {}", vouched_current_->version);
   }
   if (needs_voucher_) {
@@ -115,7 +126,7 @@ void ShowGate::heed_note(const Voucher& voucher, const std::optional<Position>& 
   }
   if (!opened_at_ && further && !abandoned) {
     next.point = noted.point;
-    replaced_ = true;
+    uncertain_ = true;
     witness_.update([&](Testimony& testimony) {
       testimony.shown = next.point;
       testimony.restore_id = next.restore_id;

@@ -43,6 +43,7 @@ class ShowGate {
     uint64_t restore_id = 0;
   };
 
+  [[nodiscard]] bool may_leave_history(const Position& target) const;
   void heed_note(const Voucher& voucher, const std::optional<Position>& tip);
 
   Environment environment_;
@@ -50,7 +51,7 @@ class ShowGate {
   uint64_t node_id_ = 0;
   Mark promised_;
   bool needs_voucher_ = false;
-  bool replaced_ = false;  // the data was behind the witness at the start
+  bool uncertain_ = false;  // neither the data nor the witness is sure to reach the last version shown
   bool asking_ = true;
   std::optional<uint64_t> nonce_;
   std::optional<Point> vouched_current_;

@@ -92,6 +92,25 @@ TEST_F(Restore, AnAbandonedFollowerReportsItEvenIfItWasWipedOrLosesPowerAtAnyWri
   }
 }
 
+TEST_F(Restore, AnAbandonedFollowerReportsItEvenIfItsWitnessTrailsOnTheCommonPart) {
+  ship_a.copy("/m/state", "/trailing");
+  ship(head, ship_a);
+  head.stop();
+  head.disk.remove("/m/db/followers");
+  restore(head, file);
+  start_primary(head);
+  ship(head, ship_a);
+  for (const bool wiped : {false, true}) {
+    ship_a.kill();
+    ship_a.copy("/trailing", "/m/state");
+    if (wiped) ship_a.disk.remove_tree("/m/db");
+    start_follower(ship_a);
+    ship(head, ship_a);
+    world.scheduler.run_for(2s);
+    EXPECT_NE(ship_a.shown().restore_id, 0) << wiped;
+  }
+}
+
 TEST_F(Restore, ABadOrForeignFileChangesNothing) {
   ship_b.stop();
   std::string flipped = file;
