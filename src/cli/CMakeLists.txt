@@ -7,5 +7,5 @@ file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
 add_executable(tidemark ${sources})
 target_compile_definitions(tidemark PRIVATE TIDEMARK_VERSION="${PROJECT_VERSION}")
 target_link_libraries(tidemark PRIVATE
-  tidemark_bench tidemark_client tidemark_server tidemark_net tidemark_node spdlog::spdlog
+  tidemark_bench tidemark_client tidemark_server tidemark_text tidemark_net tidemark_node spdlog::spdlog
   CLI11::CLI11 nlohmann_json::nlohmann_json simdjson::simdjson tomlplusplus::tomlplusplus csv)

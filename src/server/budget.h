@@ -16,11 +16,14 @@ class Budget {
   [[nodiscard]] size_t used() const { return used_.load(std::memory_order_relaxed); }
   [[nodiscard]] size_t limit() const { return limit_; }
   [[nodiscard]] bool spent() const { return used() >= limit_; }
+  // By Claim::require.
+  [[nodiscard]] uint64_t refusals() const { return refusals_; }
 
  private:
   friend class Claim;
   const size_t limit_;
   std::atomic<size_t> used_ = 0;
+  std::atomic<uint64_t> refusals_ = 0;
 };
 
 // What one buffer holds of a budget. Its first kAllowanceBytes are free.
@@ -52,7 +55,9 @@ class Claim {
   }
 
   void require(size_t bytes) {
-    if (!try_set(bytes)) throw refusal();
+    if (try_set(bytes)) return;
+    ++budget_->refusals_;
+    throw refusal();
   }
 
   [[nodiscard]] Error refusal() const {

@@ -11,7 +11,7 @@ using std::chrono::milliseconds;
 constexpr size_t kBacklogBytes = 256 * kKiB;
 // Of one connection's commits, so that a bulk load leaves room for others.
 constexpr size_t kOutstandingBytes = 8 * kMiB;
-// A busy connection keeps buffers up to this size between requests.
+// While memory is plentiful, buffers up to this size are kept between requests, until the next check().
 constexpr size_t kKeptBytes = 2 * kMiB;
 // Then the loop's other connections get their turn.
 constexpr unsigned kRequestsPerTurn = 512;
@@ -164,7 +164,7 @@ void Connection::settle() {
       }
     }
   }
-  release_spare_memory(context().budget.spent() ? kAllowanceBytes : kKeptBytes);
+  release_spare_memory(context().budget.used() > context().budget.limit() / 4 ? kAllowanceBytes : kKeptBytes);
 
   const bool reading = wants_input() && !short_of_memory_since_;
   if ((!input_.empty() && !starved_ && can_take()) || (reading && stream_.has_decrypted())) schedule();
@@ -250,38 +250,30 @@ void Connection::resume(const std::function<void()>& then) {
   });
 }
 
-bool Connection::try_read_on_loop(const std::function<void(Reader&)>& read) {
+std::optional<Lane> Connection::try_read_on_loop(const std::function<void(Reader&)>& read) {
   counters().add(Count::kReads);
   const size_t reply_start = output_.size();
+  Lane lane = Lane::kLoop;
   try {
-    Reader reader(context().budget, Reader::Place::kLoop);
+    Reader reader(context().budget, lane);
     read(reader);
-    return true;
+    return std::nullopt;
   } catch (const NotCached&) {
-    output_.resize(reply_start);
-    counters().add(Count::kPooledReads);
-    return false;
+    lane = Lane::kShort;
+  } catch (const TooLong&) {
+    lane = Lane::kLong;
   }
+  output_.resize(reply_start);
+  counters().add(Count::kPooledReads);
+  return lane;
 }
 
-void Connection::run_job(std::move_only_function<void(Reader&)> job, Done<void> then) {
-  // The reader comes back with the result, and keeps its memory claimed on the way.
-  using Claimed = std::unique_ptr<Reader>;
-  auto done =
-      resume_with<Claimed>([then = std::move(then)](const std::expected<Claimed, Error>& ran) mutable {
+void Connection::run_job(Lane lane, Job job, Done<void> then) {
+  post_job(
+      context(), lane, std::move(job),
+      resume_with<ReaderPtr>([then = std::move(then)](const std::expected<ReaderPtr, Error>& ran) mutable {
         then(ran ? std::expected<void, Error>() : std::unexpected(ran.error()));
-      });
-  context().pool->post([&budget = context().budget, job = std::move(job), done = std::move(done)]() mutable {
-    try {
-      auto reader = std::make_unique<Reader>(budget, Reader::Place::kPool);
-      job(*reader);
-      done(std::move(reader));
-    } catch (const Error& error) {
-      done(std::unexpected(error));
-    } catch (const std::bad_alloc&) {
-      done(std::unexpected(Error(Code::kNoSpace, "the server is out of memory; ask for less at once")));
-    }
-  });
+      }));
 }
 
 void Connection::wait_for_version(Version version, milliseconds timeout, Done<Label> then) {
@@ -321,7 +313,7 @@ void Connection::check() {
       refuse({Code::kTimeout, fmt::format("{} for {} ms; connect again", why, after.count())},
              Count::kTimedOut);
     };
-    if (still > kMemoryPatience / 4) release_spare_memory(kAllowanceBytes);
+    release_spare_memory(kAllowanceBytes);
 
     if (phase_ == Phase::kLingering) {
       if (still > kLinger || age > limits.stall_timeout) close();
@@ -330,14 +322,19 @@ void Connection::check() {
       counters().add(Count::kTimedOut);
       close();
     } else if (short_of_memory_since_) {
-      if (starved_ && loop_.now() - *short_of_memory_since_ > kMemoryPatience) {
+      // Memory that commits hold comes back by itself, so for that the client is only slowed down.
+      const bool draining = context().outstanding_commit_bytes > context().budget.limit() / 4;
+      if (starved_ &&
+          loop_.now() - *short_of_memory_since_ > (draining ? limits.stall_timeout : kMemoryPatience)) {
         refuse(input_.refusal(), Count::kRefusedForMemory);
       }
       schedule();
     } else if (!logged_in() && age > limits.stall_timeout) {
       time_out("the client gave no valid password", limits.stall_timeout);
     } else if (tasks_ > 0 || outstanding_bytes_ > 0 || scheduled_) {
-      note_progress();  // the server is the one that is busy
+      // The server is the one that is busy. But clients that gave up must not use up the connections.
+      if (!peer_ended_) note_progress();
+      if (peer_ended_ && still > limits.stall_timeout) close();
     } else if ((starved_ || in_request()) && still > limits.stall_timeout) {
       time_out("the request stalled", limits.stall_timeout);
     } else if (holds_resources() && still > kHolderPatience * limits.stall_timeout) {

@@ -6,8 +6,9 @@
 #include <string>
 
 #include "server/input_buffer.h"
+#include "server/jobs.h"
 #include "server/loop.h"
-#include "server/reader.h"
+
 #include "server/stream.h"
 
 namespace tidemark::server {
@@ -69,17 +70,18 @@ class Connection : public Watcher, public std::enable_shared_from_this<Connectio
     };
   }
 
-  // `work` must own what it uses, apart from the context.
+  // `work` must own what it uses, apart from the context. It may be run again in the next lane.
   template <class T>
-  void run_on_pool(std::move_only_function<T(Reader&)> work, Done<T> then) {
+  void run_on_pool(Lane lane, std::move_only_function<T(Reader&)> work, Done<T> then) {
     auto made = std::make_shared<std::optional<T>>();
-    run_job([made, work = std::move(work)](Reader& reader) mutable { *made = work(reader); },
-            [made, then = std::move(then)](const std::expected<void, Error>& ran) mutable {
-              then(ran ? std::expected<T, Error>(std::move(**made)) : std::unexpected(ran.error()));
-            });
+    run_job(
+        lane, [made, work = std::move(work)](Reader& reader) mutable { *made = work(reader); },
+        [made, then = std::move(then)](const std::expected<void, Error>& ran) mutable {
+          then(ran ? std::expected<T, Error>(std::move(**made)) : std::unexpected(ran.error()));
+        });
   }
-  // Returns false, with the output as it was, if the read is cold or long and so belongs on the pool.
-  bool try_read_on_loop(const std::function<void(Reader&)>& read);
+  // If the read is cold or long, leaves the output as it was and returns the lane to run it in.
+  std::optional<Lane> try_read_on_loop(const std::function<void(Reader&)>& read);
   void wait_for_version(Version version, std::chrono::milliseconds timeout, Done<Label> then);
 
  private:
@@ -97,7 +99,7 @@ class Connection : public Watcher, public std::enable_shared_from_this<Connectio
   void settle();
   void release_spare_memory(size_t kept_bytes);
   void resume(const std::function<void()>& then);
-  void run_job(std::move_only_function<void(Reader&)> job, Done<void> then);
+  void run_job(Lane lane, Job job, Done<void> then);
   void schedule();
   void close();
   void wait_until(Version version, Instant deadline, Done<Label> then);

@@ -21,8 +21,9 @@ struct Context {
   const std::string http_host;  // as the operator wrote it
   Budget budget;
   std::vector<Counters> counters;  // one for each event loop
-  // For work that may wait for the disk or take long, and so must stay off the event loops.
-  std::unique_ptr<Executor> pool;
+  // For what must stay off the event loops: work that may wait for the disk, and work that takes long.
+  std::unique_ptr<Executor> short_pool;
+  std::unique_ptr<Executor> long_pool;
   LagHistory lag_history;
   std::atomic<size_t> open_connections = 0;
   std::atomic<size_t> outstanding_commit_bytes = 0;

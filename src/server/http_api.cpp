@@ -6,10 +6,11 @@
 #include "server/http_connection.h"
 #include "server/http_guard.h"
 #include "server/json_commit.h"
-#include "server/json_text.h"
+
 #include "server/metrics.h"
 #include "server/numbers.h"
 #include "server/status_report.h"
+#include "text/encodings.h"
 
 namespace tidemark::server {
 namespace {
@@ -39,12 +40,9 @@ HttpResponse read_range(const Snapshot& snapshot, Reader& reader, const RangeQue
                      snapshot.label().restore_id);
   const bool more = reader.scan(snapshot, query, [&](Bytes key, Bytes value) {
     const size_t before = body.size();
-    body += body.back() == '[' ? "{" : ",{";
-    put_json_field(body, "key", key);
-    body += ',';
-    put_json_field(body, "value", value);
-    body += '}';
-    reader.charge(body.size() - before);
+    if (body.back() != '[') body += ',';
+    append_json_record(body, key, value);
+    reader.charge(body.size() - before - key.size() - value.size());
   });
   body += fmt::format("],\"more\":{}}}\n", more);
   return response;
@@ -94,14 +92,16 @@ void HttpConnection::route(const HttpHead& head, std::string body) {
   } else if (path == "/v1/pin") {
     post_pin(head);
   } else if (path == "/v1/status") {
-    respond_from_pool([&shared, with_fleet = HttpQuery(head.target, {"fleet"}).flag("fleet", true)](Reader&) {
-      return HttpResponse{.body = status_json(shared, with_fleet) + "\n"};
-    });
+    respond_from_pool(Lane::kShort,
+                      [&shared, with_fleet = HttpQuery(head.target, {"fleet"}).flag("fleet", true)](Reader&) {
+                        return HttpResponse{.body = status_json(shared, with_fleet) + "\n"};
+                      });
   } else if (path == "/v1/lag") {
     respond({.body = shared.lag_history.to_json() + "\n"});
   } else if (path == "/metrics") {
-    respond_from_pool(
-        [&shared](Reader&) { return HttpResponse{.content_type = kMetricsType, .body = metrics(shared)}; });
+    respond_from_pool(Lane::kShort, [&shared](Reader&) {
+      return HttpResponse{.content_type = kMetricsType, .body = metrics(shared)};
+    });
   } else if (path == "/healthz") {
     respond({.content_type = kTextType, .body = "ok\n"});
   } else if (path == "/readyz") {
@@ -163,8 +163,10 @@ void HttpConnection::read_when_ready(const HttpQuery& query, Read read) {
 }
 
 void HttpConnection::read_now(const SnapshotPtr& snapshot, Read read) {
-  if (try_read_on_loop([&](Reader& reader) { respond(read(*snapshot, reader)); })) return;
-  respond_from_pool([snapshot, read = std::move(read)](Reader& reader) { return read(*snapshot, reader); });
+  const auto lane = try_read_on_loop([&](Reader& reader) { respond(read(*snapshot, reader)); });
+  if (!lane) return;
+  respond_from_pool(*lane,
+                    [snapshot, read = std::move(read)](Reader& reader) { return read(*snapshot, reader); });
 }
 
 void HttpConnection::post_commit(std::string body) {
@@ -175,6 +177,7 @@ void HttpConnection::post_commit(std::string body) {
   Claim claim(context().budget);
   claim.set(body.size());
   run_on_pool<Commit>(
+      Lane::kLong,
       [body = std::move(body), claim = std::move(claim)](Reader& reader) {
         reader.charge(body.size());
         return parse_json_commit(body);

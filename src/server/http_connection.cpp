@@ -57,7 +57,6 @@ size_t HttpConnection::take_request(Bytes input) {
   } catch (const Error& error) {
     // With a body unread, the next request cannot be found.
     if (!incoming_->parser.is_done()) framing_.keep_alive = false;
-    if (error.code() == Code::kNoSpace) counters().add(Count::kRefusedForMemory);
     respond(error_response(error));
     incoming_.reset();
     return framing_.keep_alive ? size : input.size();
@@ -112,8 +111,9 @@ void HttpConnection::send_response(std::string bytes) {
   if (!framing_.keep_alive) close_after_replies();
 }
 
-void HttpConnection::respond_from_pool(std::move_only_function<HttpResponse(Reader&)> work) {
+void HttpConnection::respond_from_pool(Lane lane, std::move_only_function<HttpResponse(Reader&)> work) {
   run_on_pool<std::string>(
+      lane,
       [work = std::move(work), framing = framing_](Reader& reader) mutable {
         return work(reader).serialize(framing);
       },

@@ -4,8 +4,8 @@
 
 #include <boost/beast/core/string.hpp>
 
-#include "server/json_text.h"
 #include "server/listener.h"
+#include "text/encodings.h"
 
 namespace tidemark::server {
 namespace {
@@ -47,9 +47,11 @@ Rights rights_of(const HttpHead& head, const Passwords& passwords) {
   const Bytes scheme = header.substr(0, header.find(' '));
   const Bytes value = header.substr(std::min(header.size(), scheme.size() + 1));
   if (iequals(scheme, "Bearer")) return passwords.check(value);
-  const auto credentials = iequals(scheme, "Basic") ? from_base64(value) : std::nullopt;
-  if (!credentials || !credentials->contains(':')) return passwords.without_password();
-  return passwords.check(Bytes(*credentials).substr(credentials->find(':') + 1));
+  std::string credentials;
+  if (!iequals(scheme, "Basic") || !decode_base64(value, credentials) || !credentials.contains(':')) {
+    return passwords.without_password();
+  }
+  return passwords.check(Bytes(credentials).substr(credentials.find(':') + 1));
 }
 
 }  // namespace tidemark::server

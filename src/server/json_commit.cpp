@@ -1,10 +1,9 @@
 #include "server/json_commit.h"
 
-#include <array>
 #include <nlohmann/json.hpp>
 
-#include "server/json_text.h"
 #include "server/operation_syntax.h"
+#include "text/encodings.h"
 
 namespace tidemark::server {
 namespace {
@@ -78,9 +77,9 @@ class CommitBuilder : public nlohmann::json::json_sax_t {
   void add_field(std::string text) {
     constexpr Bytes kSuffix = "_base64";
     if (name_.ends_with(kSuffix)) {
-      auto bytes = from_base64(text);
-      if (!bytes) reject(fmt::format("'{}' is not padded base64", name_));
-      text = std::move(*bytes);
+      std::string bytes;
+      if (!decode_base64(text, bytes)) reject(fmt::format("'{}' is not padded base64", name_));
+      text = std::move(bytes);
       name_.resize(name_.size() - kSuffix.size());
     }
     if (fields_.size() == 3) reject("it has too many fields");

@@ -1,7 +1,6 @@
-// Users' bytes in JSON: as a string if they are UTF-8, else in base64.
+// Names and messages, which may hold any bytes, made fit for a reply that must be UTF-8.
 #pragma once
 
-#include <optional>
 #include <string>
 
 #include "base/bytes.h"
@@ -12,9 +11,5 @@ namespace tidemark::server {
 std::string json_string(Bytes text);
 // Likewise without quotes or escapes, and with a space for each control character.
 std::string printable_utf8(Bytes text);
-// Appends "name":"text", or "name_base64":"..." for bytes that are not UTF-8.
-void put_json_field(std::string& out, Bytes name, Bytes bytes);
-
-std::optional<std::string> from_base64(Bytes text);
 
 }  // namespace tidemark::server

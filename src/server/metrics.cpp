@@ -122,7 +122,8 @@ void add_clients(Exposition& out, const Context& context) {
                                       {"timeout", Count::kTimedOut},
                                       {"protocol", Count::kProtocolErrors},
                                       {"password", Count::kWrongPasswords}}) {
-    out.sample(label("reason", reason), context.total(count));
+    const uint64_t at_once = count == Count::kRefusedForMemory ? context.budget.refusals() : 0;
+    out.sample(label("reason", reason), context.total(count) + at_once);
   }
   out.counter("requests_total", context.total(Count::kRequests), "Requests taken.");
   out.counter("reads_total", context.total(Count::kReads), "Read requests taken.");

@@ -6,10 +6,12 @@ namespace tidemark::server {
 namespace {
 
 // A read past either takes more than about a quarter of a millisecond.
-constexpr size_t kLoopBytes = 512 * kKiB;
-constexpr size_t kLoopLookups = 256;
+constexpr size_t kShortBytes = 512 * kKiB;
+constexpr size_t kShortLookups = 256;
 // The framing of one key or value in a reply.
 constexpr size_t kFramingBytes = 16;
+// As it is read, and in the reply.
+constexpr size_t kCopiesOfLargeValue = 2;
 // A range of more keys is taken for a walk, whose pages will not be wanted again.
 constexpr uint64_t kHotRangeKeys = 256;
 
@@ -19,49 +21,59 @@ std::optional<std::string> Reader::get(const Snapshot& snapshot, Bytes key) {
   if (key.empty() || key.size() > kMaxKeyBytes) {
     fail(Code::kInvalid, "a key must be 1 to {} bytes long, not {}", kMaxKeyBytes, key.size());
   }
-  ++lookups_;
-  check_still_short();
-  auto value = snapshot.get(key, place_ == Place::kLoop ? Access::kCachedOnly : Access::kKeep);
+  count_lookup();
+  auto value = snapshot.get(key, lane_ == Lane::kLoop ? Access::kCachedOnly : Access::kKeep,
+                            [this](size_t size) { make_room(size, kCopiesOfLargeValue); });
   charge(kFramingBytes + (value ? value->size() : 0));
   return value;
 }
 
 bool Reader::scan(const Snapshot& snapshot, const RangeQuery& query,
                   const std::function<void(Bytes, Bytes)>& visit) {
-  ++lookups_;
-  const Access from_disk = query.limit <= kHotRangeKeys ? Access::kKeep : Access::kOnce;
+  struct Full {};
   uint64_t keys = 0;
   size_t bytes = 0;
   bool more = false;
+  const auto full = [&] { return keys == query.limit || bytes >= kMaxRangeBytes; };
+  const auto before_large = [&](size_t size) {
+    if (full()) throw Full();  // that there is another key is all that matters
+    make_room(size, kCopiesOfLargeValue);
+  };
   const auto visit_within_limits = [&](Bytes key, Bytes value) {
-    more = keys == query.limit || bytes >= kMaxRangeBytes;
+    more = full();
     if (more) return false;
     ++keys;
     bytes += key.size() + value.size();
-    check_still_short();
     charge(2 * kFramingBytes + key.size() + value.size());
     visit(key, value);
     return true;
   };
-  check_still_short();
-  snapshot.scan(query.range, query.direction, std::ref(visit_within_limits),
-                place_ == Place::kLoop ? Access::kCachedOnly : from_disk);
+
+  count_lookup();
+  const Access from_disk = query.limit <= kHotRangeKeys ? Access::kKeep : Access::kOnce;
+  try {
+    snapshot.scan(query.range, query.direction, std::ref(visit_within_limits),
+                  lane_ == Lane::kLoop ? Access::kCachedOnly : from_disk, std::ref(before_large));
+  } catch (const Full&) {
+    return true;
+  }
   return more;
 }
 
-void Reader::check_still_short() const {
-  if (place_ == Place::kLoop && (bytes_ > kLoopBytes || lookups_ > kLoopLookups)) throw NotCached();
+void Reader::count_lookup() {
+  if (++lookups_ > kShortLookups && lane_ != Lane::kLong) throw TooLong();
 }
 
-void Reader::charge(size_t bytes) {
-  bytes_ += bytes;
-  if (bytes_ > kMaxReplyBytes) {
+void Reader::make_room(size_t bytes, size_t copies) {
+  if (bytes_ + bytes > kShortBytes && lane_ != Lane::kLong) throw TooLong();
+  if (bytes_ + bytes > kMaxReplyBytes) {
     fail(Code::kInvalid, "the reply would be larger than the limit of {} MiB; ask for fewer keys at once",
          kMaxReplyBytes / kMiB);
   }
-  if (bytes_ <= std::max(claimed_, kAllowanceBytes)) return;
+  const size_t needed = bytes_ + copies * bytes;
+  if (needed <= claimed_) return;
   // Ahead of need, so that a range does not touch the shared count for every key.
-  claimed_ = bytes_ + 64 * kKiB;
+  claimed_ = needed + 64 * kKiB;
   claim_.require(claimed_);
 }
 

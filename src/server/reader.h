@@ -1,5 +1,5 @@
-// One attempt at a client's reads, within the limits on replies. Both protocols try on the event loop
-// first, where anything cold or long throws NotCached, and then again on the pool.
+// One attempt at a client's reads, within the limits on replies. A read is tried on the event loop first.
+// If it is cold it starts again on the pool for short reads, and if it is long, on the pool for long ones.
 #pragma once
 
 #include "server/budget.h"
@@ -13,26 +13,33 @@ struct RangeQuery {
   uint64_t limit = kDefaultRangeLimit;
 };
 
+enum class Lane : uint8_t { kLoop, kShort, kLong };
+
+// Thrown in every lane but the last, as NotCached is in the first.
+struct TooLong {};
+
 class Reader {
  public:
-  enum class Place : uint8_t { kLoop, kPool };
-
-  Reader(Budget& budget, Place place) : claim_(budget), place_(place) {}
+  Reader(Budget& budget, Lane lane) : claim_(budget), lane_(lane) {}
 
   std::optional<std::string> get(const Snapshot& snapshot, Bytes key);
   // Returns whether keys were left out.
   bool scan(const Snapshot& snapshot, const RangeQuery& query,
             const std::function<void(Bytes, Bytes)>& visit);
   // For memory that the reply takes beyond its keys and values.
-  void charge(size_t bytes);
+  void charge(size_t bytes) {
+    make_room(bytes, 1);
+    bytes_ += bytes;
+  }
 
  private:
-  void check_still_short() const;
+  void make_room(size_t bytes, size_t copies);
+  void count_lookup();
 
   Claim claim_;
-  Place place_;
+  Lane lane_;
   size_t bytes_ = 0;
-  size_t claimed_ = 0;
+  size_t claimed_ = kAllowanceBytes;
   size_t lookups_ = 0;
 };
 

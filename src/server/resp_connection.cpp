@@ -108,26 +108,28 @@ const SnapshotPtr& RespConnection::view() {
   return view_;
 }
 
-void RespConnection::reply_from_pool(std::move_only_function<std::string(Reader&)> work) {
-  run_on_pool<std::string>(
-      std::move(work), or_error<std::string>([this](std::string reply) { append_output(std::move(reply)); }));
+void RespConnection::reply_from_pool(Lane lane, std::move_only_function<std::string(Reader&)> work) {
+  run_on_pool<std::string>(lane, std::move(work), or_error<std::string>([this](std::string reply) {
+                             append_output(std::move(reply));
+                           }));
 }
 
 void RespConnection::read(Arguments request) {
   const SnapshotPtr pinned = pinned_for(context().node, request);
   const SnapshotPtr& snapshot = pinned ? pinned : view();
   const auto read = [&](Reader& reader) { answer_read(*snapshot, request, reader, protocol_, out()); };
-  if (try_read_on_loop(std::ref(read))) return;
+  const auto lane = try_read_on_loop(std::ref(read));
+  if (!lane) return;
 
   OwnedArguments owned(request);
   Claim claim(context().budget);
   claim.require(owned.memory());
-  reply_from_pool(
-      [snapshot, owned = std::move(owned), claim = std::move(claim), protocol = protocol_](Reader& reader) {
-        std::string reply;
-        answer_read(*snapshot, owned.get(), reader, protocol, reply);
-        return reply;
-      });
+  reply_from_pool(*lane, [snapshot, owned = std::move(owned), claim = std::move(claim),
+                          protocol = protocol_](Reader& reader) {
+    std::string reply;
+    answer_read(*snapshot, owned.get(), reader, protocol, reply);
+    return reply;
+  });
 }
 
 void RespConnection::pin(Arguments request) {
@@ -175,14 +177,15 @@ void RespConnection::exec(Arguments /*request*/) {
     return;
   }
   Node& node = context().node;
-  if (try_read_on_loop([&](Reader& reader) { transaction->answer(node, *view(), reader, protocol_, out()); }))
-    return;
-  reply_from_pool(
-      [&node, view = view(), transaction = std::move(transaction), protocol = protocol_](Reader& reader) {
-        std::string reply;
-        transaction->answer(node, *view, reader, protocol, reply);
-        return reply;
-      });
+  const auto lane =
+      try_read_on_loop([&](Reader& reader) { transaction->answer(node, *view(), reader, protocol_, out()); });
+  if (!lane) return;
+  reply_from_pool(*lane, [&node, view = view(), transaction = std::move(transaction),
+                          protocol = protocol_](Reader& reader) {
+    std::string reply;
+    transaction->answer(node, *view, reader, protocol, reply);
+    return reply;
+  });
 }
 
 void RespConnection::discard(Arguments /*request*/) {

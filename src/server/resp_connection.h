@@ -62,7 +62,7 @@ class RespConnection final : public Connection {
   void queue(const Command& command, Arguments request);
   void submit(Commit commit, WriteReply reply, std::unique_ptr<Transaction> transaction);
   const SnapshotPtr& view();
-  void reply_from_pool(std::move_only_function<std::string(Reader&)> work);
+  void reply_from_pool(Lane lane, std::move_only_function<std::string(Reader&)> work);
   void log_in(Bytes password);
   void start_download(const std::function<void(Done<std::unique_ptr<Download>>)>& start);
 

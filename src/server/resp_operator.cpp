@@ -21,7 +21,8 @@ void RespConnection::status(Arguments request) {
     return;
   }
   if (!is_word(request[1], "FLEET")) fail(Code::kInvalid, "syntax error; write STATUS [FLEET]");
-  reply_from_pool([&context = context()](Reader&) { return as_bulk(status_json(context, true)); });
+  reply_from_pool(Lane::kShort,
+                  [&context = context()](Reader&) { return as_bulk(status_json(context, true)); });
 }
 
 void RespConnection::start_download(const std::function<void(Done<std::unique_ptr<Download>>)>& start) {

@@ -13,17 +13,22 @@ namespace {
 
 using namespace server;  // NOLINT(google-build-using-namespace): this file only assembles that namespace
 
-constexpr unsigned kMostNetworkThreads = 16;
+constexpr unsigned kMostFollowerThreads = 16;
+// Each fsync ends by waking every loop in turn, and the writer needs a core too.
+constexpr unsigned kMostPrimaryThreads = 8;
 // They mostly wait for the disk, which needs many reads in flight.
-constexpr unsigned kPoolThreads = 32;
+constexpr unsigned kShortPoolThreads = 32;
+constexpr unsigned kLongPoolThreads = 8;
 // Past the limit on connections, this many more are kept for long enough to be told so.
 constexpr size_t kTurnedAwayAtOnce = 32;
 
-unsigned network_threads(const ServerOptions& options) {
+unsigned network_threads(Role role, const ServerOptions& options) {
   if (options.network_threads > 0) return options.network_threads;
   cpu_set_t cores;
   checked(sched_getaffinity(0, sizeof cores, &cores), "count the cores");
-  return std::min(static_cast<unsigned>(CPU_COUNT(&cores)), kMostNetworkThreads);
+  const auto count = static_cast<unsigned>(CPU_COUNT(&cores));
+  return role == Role::kPrimary ? std::clamp(count - 1, 1U, kMostPrimaryThreads)
+                                : std::min(count, kMostFollowerThreads);
 }
 
 // Clients must not use up the descriptors that the store and the fleet need.
@@ -59,8 +64,9 @@ class Server::Impl {
                  .passwords = {options.password, options.read_password},
                  .http_host = std::string(host_of(options.http)),
                  .budget = Budget(options.limits.max_buffered_bytes),
-                 .counters = std::vector<Counters>(network_threads(options)),
-                 .pool = system_scheduler().make_executor("reads", kPoolThreads)},
+                 .counters = std::vector<Counters>(network_threads(node.status(false).role, options)),
+                 .short_pool = system_scheduler().make_executor("cold reads", kShortPoolThreads),
+                 .long_pool = system_scheduler().make_executor("long reads", kLongPoolThreads)},
         tls_(load_tls(options)),
         resp_(options.listen, context_.passwords.required(),
               [this](Descriptor socket) { accept<RespConnection>(std::move(socket)); }) {
@@ -73,13 +79,14 @@ class Server::Impl {
     if (http_) first.poller().add(http_->fd(), *http_, {.read = true});
     first_ = &first;
     first.start();
-    if (http_) context_.pool->post([this] { sample_lag(); });
+    if (http_) context_.short_pool->post([this] { sample_lag(); });
   }
 
   ~Impl() {
     first_->stop();  // it is the only one that adds loops
     for (const auto& loop : loops_) loop->stop();
-    context_.pool->stop();
+    context_.short_pool->stop();
+    context_.long_pool->stop();
   }
 
   [[nodiscard]] std::string address() const { return resp_.address(); }
@@ -130,7 +137,7 @@ class Server::Impl {
     const auto now = std::chrono::system_clock::now().time_since_epoch();
     context_.lag_history.record(context_.node.status(true),
                                 static_cast<uint64_t>(now / std::chrono::milliseconds(1)));
-    context_.pool->post_after(LagHistory::kInterval, [this] { sample_lag(); });
+    context_.short_pool->post_after(LagHistory::kInterval, [this] { sample_lag(); });
   }
 
   Context context_;

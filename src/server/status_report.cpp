@@ -62,7 +62,7 @@ Json describe_clients(const Context& context) {
 
 Json describe(const Context& context, const NodeStatus& status) {
   return {{"status_format", kStatusFormat},
-          {"tidemark_version", software_version()},
+          {"software_version", software_version()},
           {"role", role_name(status.role)},
           {"name", status.name},
           {"state", state_name(status.state)},

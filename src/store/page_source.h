@@ -9,7 +9,7 @@ namespace tidemark {
 enum class Access : uint8_t {
   kKeep,        // keep the page cached
   kOnce,        // for long walks: use the cache, but do not push hot pages out of it
-  kCachedOnly,  // throw NotCached instead of reading the disk, or a value that takes long to copy
+  kCachedOnly,  // throw NotCached instead of reading the disk
   kFromDisk,    // read and check the stored copy, even if the page is cached
 };
 

@@ -11,12 +11,13 @@ Snapshot::~Snapshot() = default;
 
 const PageSource& Snapshot::pages() const { return file_; }
 
-std::optional<std::string> Snapshot::get(Bytes key, Access access) const {
-  return TreeReader(file_, root_, access).get(key);
+std::optional<std::string> Snapshot::get(Bytes key, Access access, const BeforeLarge& before_large) const {
+  return TreeReader(file_, root_, access).get(key, before_large);
 }
 
-void Snapshot::scan(const KeyRange& range, Direction direction, const Visitor& visit, Access access) const {
-  TreeReader(file_, root_, access).scan(range, direction, visit);
+void Snapshot::scan(const KeyRange& range, Direction direction, const Visitor& visit, Access access,
+                    const BeforeLarge& before_large) const {
+  TreeReader(file_, root_, access).scan(range, direction, visit, before_large);
 }
 
 bool Snapshot::warm(Bytes key, Access access) const {

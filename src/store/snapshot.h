@@ -24,6 +24,9 @@ enum class Direction : uint8_t { kForward, kBackward };
 // Returns whether to go on. The bytes are valid during the call.
 using Visitor = std::function<bool(Bytes key, Bytes value)>;
 
+// Called with the size of a value that has pages of its own, before it is read. It may throw.
+using BeforeLarge = std::function<void(size_t bytes)>;
+
 class PageFile;
 class Lease;
 
@@ -41,9 +44,10 @@ class Snapshot {
   // Valid for the Refs reached from root(), while this snapshot is held.
   [[nodiscard]] const PageSource& pages() const;
 
-  [[nodiscard]] std::optional<std::string> get(Bytes key, Access access = Access::kKeep) const;
-  void scan(const KeyRange& range, Direction direction, const Visitor& visit,
-            Access access = Access::kOnce) const;
+  [[nodiscard]] std::optional<std::string> get(Bytes key, Access access = Access::kKeep,
+                                               const BeforeLarge& before_large = {}) const;
+  void scan(const KeyRange& range, Direction direction, const Visitor& visit, Access access = Access::kOnce,
+            const BeforeLarge& before_large = {}) const;
   // Loads the leaf that holds `key`, so that a commit need not wait for it. Ignores damage.
   // With kCachedOnly, returns false if that would need the disk.
   bool warm(Bytes key, Access access) const;

@@ -80,50 +80,9 @@ void read_json_lines(InputFile& file, const RecordSink& sink) {
   }
 }
 
-// For each byte, the letter that follows a backslash in its place, or zero.
-constexpr auto kEscapes = [] {
-  std::array<char, 256> escapes{};
-  std::fill_n(escapes.begin(), 0x20, 'u');
-  escapes['"'] = '"';
-  escapes['\\'] = '\\';
-  escapes['\n'] = 'n';
-  escapes['\r'] = 'r';
-  escapes['\t'] = 't';
-  return escapes;
-}();
-
-void append_escaped(std::string& out, Bytes text) {
-  const size_t start = out.size();
-  out.resize_and_overwrite(start + 6 * text.size(), [&](char* buffer, size_t) {
-    char* end = buffer + start;
-    for (const char letter : text) {
-      const char escape = kEscapes[static_cast<uint8_t>(letter)];
-      if (escape == 'u') {
-        end = fmt::format_to(end, "\\u{:04x}", static_cast<int>(letter));
-        continue;
-      }
-      // No branch for quotes: JSON values are full of them, in no pattern that a processor can predict.
-      *end = '\\';
-      end += escape != 0;
-      *end++ = escape != 0 ? escape : letter;
-    }
-    return end - buffer;
-  });
-}
-
-void append_member(std::string& out, Field plain, Field encoded, Bytes bytes) {
-  const bool is_text = is_utf8(bytes);
-  out.append("\"").append(kFieldNames[is_text ? plain : encoded]).append("\":\"");
-  (is_text ? append_escaped : append_base64)(out, bytes);
-  out += '"';
-}
-
 void append_json_line(std::string& out, Bytes key, Bytes value) {
-  out += '{';
-  append_member(out, kKey, kKeyBase64, key);
-  out += ',';
-  append_member(out, kValue, kValueBase64, value);
-  out += "}\n";
+  append_json_record(out, key, value);
+  out += '\n';
 }
 
 }  // namespace

@@ -1,7 +1,5 @@
 #include "cli/records/record.h"
 
-#include <openssl/evp.h>
-#include <simdjson.h>
 #include <strings.h>
 
 #include <algorithm>
@@ -13,26 +11,8 @@ namespace {
 
 constexpr size_t kMaxIgnoredNames = 20;
 
-unsigned char* unsigned_bytes(char* bytes) { return reinterpret_cast<unsigned char*>(bytes); }
-const unsigned char* unsigned_bytes(Bytes bytes) {
-  return reinterpret_cast<const unsigned char*>(bytes.data());
-}
-
-// OpenSSL accepts padding in the wrong places, so the result counts only if it encodes to the same text.
-bool decode_base64(Bytes text, std::string& bytes, std::string& scratch) {
-  bytes.resize(text.size());
-  const int size =
-      EVP_DecodeBlock(unsigned_bytes(bytes.data()), unsigned_bytes(text), static_cast<int>(text.size()));
-  const int padding = text.ends_with("==") ? 2 : text.ends_with('=') ? 1 : 0;
-  if (size < padding) return false;
-  bytes.resize(size - padding);
-  scratch.clear();
-  append_base64(scratch, bytes);
-  return scratch == text;
-}
-
 // A CSV file has every column in every row, so an empty field gives way to its twin.
-Bytes decode(const Fields& fields, Field plain, Field encoded, std::string& buffer, std::string& scratch) {
+Bytes decode(const Fields& fields, Field plain, Field encoded, std::string& buffer) {
   if (!fields[plain] && !fields[encoded]) {
     throw BadRecord(fmt::format("there is no {} or {}", kFieldNames[plain], kFieldNames[encoded]));
   }
@@ -43,7 +23,7 @@ Bytes decode(const Fields& fields, Field plain, Field encoded, std::string& buff
     throw BadRecord(
         fmt::format("both {} and {} are given: keep one", kFieldNames[plain], kFieldNames[encoded]));
   }
-  if (!decode_base64(base64, buffer, scratch)) {
+  if (!decode_base64(base64, buffer)) {
     throw BadRecord(
         fmt::format("{} is not standard base64, with padding and no spaces", kFieldNames[encoded]));
   }
@@ -91,8 +71,8 @@ std::optional<Field> field_named(Bytes name) {
 }
 
 void RecordDecoder::deliver(const Fields& fields) {
-  const Bytes key = decode(fields, kKey, kKeyBase64, key_, scratch_);
-  sink_(key, decode(fields, kValue, kValueBase64, value_, scratch_));
+  const Bytes key = decode(fields, kKey, kKeyBase64, key_);
+  sink_(key, decode(fields, kValue, kValueBase64, value_));
 }
 
 void RecordDecoder::note_ignored_field(Bytes name) {
@@ -100,15 +80,6 @@ void RecordDecoder::note_ignored_field(Bytes name) {
   ignored_.emplace(name);
   fmt::print(stderr, "Ignoring the field '{}': only the key and the value are stored.\n",
              without_controls(name.substr(0, 80)));
-}
-
-bool is_utf8(Bytes bytes) { return simdjson::validate_utf8(bytes); }
-
-void append_base64(std::string& out, Bytes bytes) {
-  const size_t start = out.size();
-  out.resize(start + (bytes.size() + 2) / 3 * 4);
-  // Its closing zero lands on the string's own.
-  EVP_EncodeBlock(unsigned_bytes(out.data() + start), unsigned_bytes(bytes), static_cast<int>(bytes.size()));
 }
 
 }  // namespace tidemark::cli

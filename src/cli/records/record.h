@@ -8,6 +8,7 @@
 
 #include "cli/files.h"
 #include "page/geometry.h"
+#include "text/encodings.h"
 
 namespace tidemark::cli {
 
@@ -58,11 +59,7 @@ class RecordDecoder {
   const RecordSink& sink_;
   std::string key_;
   std::string value_;
-  std::string scratch_;
   std::set<std::string, std::less<>> ignored_;
 };
-
-bool is_utf8(Bytes bytes);
-void append_base64(std::string& out, Bytes bytes);
 
 }  // namespace tidemark::cli

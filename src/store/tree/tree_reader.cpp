@@ -11,9 +11,8 @@ PageHandle TreeReader::load(const Ref& ref, const Key& key) const {
   }
 }
 
-Bytes TreeReader::value(const Cell& cell, std::string& buffer) const {
-  constexpr size_t kLongestPromptValue = size_t{256} << 10;
-  if (access_ == Access::kCachedOnly && cell.large_size > kLongestPromptValue) throw NotCached{};
+Bytes TreeReader::value(const Cell& cell, std::string& buffer, const BeforeLarge& before_large) const {
+  if (cell.large() && before_large) before_large(cell.large_size);
   try {
     return file_.value(cell, buffer, access_);
   } catch (const Error&) {
@@ -33,13 +32,13 @@ bool TreeReader::contains(Bytes key) const {
   return leaf->holds(leaf->lower_bound(key), key);
 }
 
-std::optional<std::string> TreeReader::get(Bytes key) const {
+std::optional<std::string> TreeReader::get(Bytes key, const BeforeLarge& before_large) const {
   const PageHandle leaf = leaf_for(key);
   const size_t index = leaf->lower_bound(key);
   if (!leaf->holds(index, key)) return std::nullopt;
   const Cell cell = leaf->cell(index);
   std::string bytes(cell.value);
-  value(cell, bytes);
+  value(cell, bytes, before_large);
   return bytes;
 }
 
@@ -68,11 +67,12 @@ std::optional<std::string> TreeReader::first_key(const KeyRange& range) const {
   return found;
 }
 
-void TreeReader::scan(const KeyRange& range, Direction direction, const Visitor& visit) const {
+void TreeReader::scan(const KeyRange& range, Direction direction, const Visitor& visit,
+                      const BeforeLarge& before_large) const {
   std::string key;
   std::string buffer;
   static_cast<void>(walk(root_, {}, range, direction, [&](const Cell& cell) {
-    return visit(key.assign(cell.key.head).append(cell.key.tail), value(cell, buffer));
+    return visit(key.assign(cell.key.head).append(cell.key.tail), value(cell, buffer, before_large));
   }));
 }
 

@@ -1,0 +1,22 @@
+#include "server/jobs.h"
+
+namespace tidemark::server {
+
+void post_job(Context& context, Lane lane, Job job, Done<ReaderPtr> done) {
+  Executor& pool = lane == Lane::kLong ? *context.long_pool : *context.short_pool;
+  pool.post([&context, lane, job = std::move(job), done = std::move(done)]() mutable {
+    try {
+      auto reader = std::make_unique<Reader>(context.budget, lane);
+      job(*reader);
+      done(std::move(reader));
+    } catch (const TooLong&) {
+      post_job(context, Lane::kLong, std::move(job), std::move(done));
+    } catch (const Error& error) {
+      done(std::unexpected(error));
+    } catch (const std::bad_alloc&) {
+      done(std::unexpected(Error(Code::kNoSpace, "the server is out of memory; ask for less at once")));
+    }
+  });
+}
+
+}  // namespace tidemark::server

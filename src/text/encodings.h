@@ -1,0 +1,19 @@
+// Users' bytes as text, for the HTTP API and for import and export.
+#pragma once
+
+#include <string>
+
+#include "base/bytes.h"
+
+namespace tidemark {
+
+bool is_utf8(Bytes bytes);
+
+void append_base64(std::string& out, Bytes bytes);
+// Takes only the standard alphabet, with padding and no spaces. Returns whether `text` was that.
+[[nodiscard]] bool decode_base64(Bytes text, std::string& bytes);
+
+// Appends {"key":...,"value":...}, with key_base64 or value_base64 for bytes that are not UTF-8.
+void append_json_record(std::string& out, Bytes key, Bytes value);
+
+}  // namespace tidemark
