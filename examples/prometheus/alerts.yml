@@ -1,5 +1,5 @@
 # Example alert rules. Add this file to rule_files in prometheus.yml, and name the scrape job "tidemark".
-# Rules on tidemark_fleet_* need only the primary to be scraped, so they also cover ships out of reach.
+# Rules on the fleet's metrics need only the primary to be scraped, so they also cover ships out of reach.
 groups:
   - name: tidemark
     rules:

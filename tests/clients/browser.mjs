@@ -1,0 +1,114 @@
+// usage: browser.mjs CHROMIUM SCENARIO URL ...
+// With SCREENSHOTS set to a directory, it saves what it sees there.
+import assert from "node:assert/strict";
+import { chromium } from "playwright-core";
+import { hourOfLag, largeFleet } from "./large_fleet.mjs";
+
+const [executablePath, scenario, url, ...rest] = process.argv.slice(2);
+const browser = await chromium.launch({ executablePath, args: ["--disable-gpu", "--disable-quic"] });
+const page = await browser.newPage({ viewport: { width: 1440, height: 900 } });
+page.setDefaultTimeout(60_000);
+
+const problems = [];
+page.on("pageerror", (error) => problems.push(error.message));
+page.on("dialog", () => problems.push("a name ran as a script"));
+page.on("console", (message) => message.text().includes("Content Security") && problems.push(message.text()));
+
+const names = () => page.locator("tbody td:first-child").allTextContents();
+const paging = () => page.locator("#paging span").textContent();
+const screenshot = (name) =>
+  process.env.SCREENSHOTS && page.screenshot({ path: `${process.env.SCREENSHOTS}/${name}.png` });
+
+const scenarios = {
+  async realFleet(markupName) {
+    const hosts = new Set();
+    page.on("request", (request) => hosts.add(new URL(request.url()).host));
+    await page.goto(url);
+    await page.locator("#chart svg").waitFor();
+    assert.deepEqual(await names(), [markupName, "relay"]);
+    assert.equal(await page.locator("main img").count(), 0);
+    assert.equal(await page.locator("#tree li li bdi").textContent(), "relay");
+    assert.ok((await page.locator("#tree li li i").getAttribute("title")).startsWith(markupName));
+    assert.deepEqual([...hosts], [new URL(url).host]);
+    await screenshot("real");
+
+    await page.route("**/v1/status", (route) => route.abort());
+    await page.getByText("The node has not answered").waitFor();
+    assert.equal((await names()).length, 2);
+  },
+
+  async largeFleet() {
+    const status = await (await fetch(`${url}v1/status`)).json();
+    const fleet = largeFleet(status);
+    await page.route("**/v1/status", (route) => route.fulfill({ json: { ...status, fleet } }));
+    await page.route("**/v1/lag", (route) => route.fulfill({ json: hourOfLag() }));
+    await page.goto(url);
+    await page.locator("tbody").waitFor();
+    assert.equal(await page.locator("#tree i").count(), 1200);
+    assert.equal(await paging(), "1–100 of 1,200");
+    assert.deepEqual((await names()).slice(0, 2), [fleet[501].name, "ship-500"], "trouble comes first");
+    assert.equal(await page.locator("#chart path").count(), 3);
+    await screenshot("large");
+
+    await page.getByLabel("Next page").click();
+    assert.equal(await paging(), "101–200 of 1,200");
+    await page.getByRole("button", { name: "transferring" }).click();
+    assert.equal(
+      await page.locator("tbody progress").count(),
+      fleet.filter((row) => row.transfer.kind !== "none").length,
+    );
+    await page.getByLabel("Search").fill("SHIP-58");
+    assert.deepEqual(await names(), ["ship-58", "ship-580"]);
+    assert.match(await page.locator("tbody tr").first().textContent(), /40% delta, 1.5 GB of 3.7 GB/);
+    await page.getByRole("button", { name: "ship-58", exact: true }).click();
+    assert.equal(await page.locator("#chart path.one").count(), 1);
+    await screenshot("search");
+
+    fleet[58].transfer.permille = 990;
+    await page.getByText("99% delta").waitFor();
+    assert.equal(await page.evaluate(() => document.activeElement.textContent), "ship-58", "focus stays");
+
+    await page.reload();
+    await page.locator("#tree").getByRole("button", { name: "depot-leith-8" }).click();
+    const fed = fleet.filter((row) => row.source === "depot-leith-8" && row.state !== "absent");
+    assert.deepEqual(new Set(await names()), new Set(fed.map((row) => row.name)));
+
+    await page.emulateMedia({ colorScheme: "dark" });
+    await screenshot("dark");
+    await page.setViewportSize({ width: 400, height: 900 });
+    await page.waitForFunction(() => document.documentElement.scrollWidth <= innerWidth);
+    await screenshot("narrow");
+  },
+
+  async otherOrigin(httpAddress, respAddress) {
+    await page.goto(url);
+    const outcomes = await page.evaluate(
+      ([http, resp]) => {
+        const body = JSON.stringify({ operations: [{ op: "del", key: "secret" }] });
+        const attempts = [
+          fetch(`http://${http}/v1/keys/secret`),
+          fetch(`http://${http}/v1/status`),
+          fetch(`http://${http}/v1/commit`, {
+            method: "POST",
+            body,
+            headers: { "Content-Type": "application/json" },
+          }),
+          fetch(`http://${http}/v1/commit`, { method: "POST", body, mode: "no-cors" }),
+          fetch(`http://${resp}/`, { method: "POST", body: "\r\nDEL secret\r\n", mode: "no-cors" }),
+        ];
+        return Promise.all(
+          attempts.map((attempt) => attempt.then((response) => response.text()).catch(() => "")),
+        );
+      },
+      [httpAddress, respAddress],
+    );
+    assert.deepEqual(outcomes, ["", "", "", "", ""]);
+  },
+};
+
+try {
+  await scenarios[scenario](...rest);
+  assert.deepEqual(problems, []);
+} finally {
+  await browser.close();
+}

@@ -1,0 +1,92 @@
+"""Real clients with their default settings, and the examples."""
+
+import os
+import subprocess
+import sys
+
+import pytest
+import redis
+
+from harness import ROOT
+from harness.wire import encode
+
+EXAMPLES = ROOT / "examples" / "clients"
+
+
+def run(*words, expect=0, **options):
+    done = subprocess.run([str(word) for word in words], capture_output=True, timeout=120, **options)
+    assert done.returncode == expect, (done.stdout + done.stderr).decode()
+    return (done.stdout + done.stderr).decode()
+
+
+@pytest.fixture(params=[None, "s3cret"], ids=["open", "password"])
+def password(request):
+    return request.param
+
+
+@pytest.fixture
+def node(lab, password):
+    if not password:
+        return lab.primary()
+    (lab.directory / "password").write_text(password)
+    return lab.primary("--password-file", lab.directory / "password", client_options={"password": password})
+
+
+def test_redis_cli(node, password):
+    environment = {**os.environ, "REDISCLI_AUTH": password} if password else None
+
+    def cli(*words, **options):
+        return run("redis-cli", "-p", node.port, *words, env=environment, **options)
+
+    version = int(cli("COMMIT", "PUT", "a", "one two"))
+    assert cli("READ", "a") == f"{version}\n0\none two\n"
+    assert cli("-3", "--json", "READ", "absent", "a") == f'[{version},0,[null,"one two"]]\n'
+    assert "role:primary" in cli("INFO")
+    assert cli(input=b"MULTI\nSET b 2\nEXEC\n").split() == ["OK", "QUEUED", "OK"]
+
+    load = b"".join(encode("SET", f"key{number}", number) for number in range(20_000)) + b"SET inline 1\n"
+    assert "errors: 0, replies: 20001" in cli("--pipe", input=load)
+    assert len(node.contents()) == 20_003
+
+
+def test_redis_py(node, password):
+    client = redis.Redis(port=node.port, host="127.0.0.1", password=password, client_name="test")
+    assert client.ping() and client.set("a", b"\xff") and client.mset({"b": 2, "c": 3})
+    assert client.delete("c", "absent") == 1
+    version = client.info()["version"]
+    assert client.execute_command("READ", "a", "c") == [version, 0, [b"\xff", None]]
+    with pytest.raises(redis.ResponseError, match="READ"):
+        client.get("a")
+
+    writes = client.pipeline().set("d", 4).delete("a").execute_command("COMMIT", "IF", "d", 4)
+    assert writes.execute() == [True, 1, version + 1]
+    with pytest.raises(redis.ResponseError, match="CONFLICT"):
+        client.pipeline().set("e", 5).execute_command("COMMIT", "IFABSENT", "d").execute()
+    reads = client.pipeline().execute_command("READ", "e").execute_command("RANGE", "c", "")
+    assert reads.execute() == [[version + 1, 0, [None]], [version + 1, 0, [b"d", b"4"], 0]]
+
+    plain = client.pipeline(transaction=False)
+    for number in range(100):
+        plain.set("n", number).execute_command("READ", "n")
+    assert [int(read[2][0]) for read in plain.execute()[1::2]] == list(range(100))
+
+
+@pytest.mark.parametrize("library", ["node-redis", "ioredis"])
+def test_node_clients(node, password, library):
+    url = f"redis://:{password}@{node.address}" if password else f"redis://{node.address}"
+    run("node", ROOT / "tests" / "clients" / "node_clients.mjs", library, url)
+    assert node.read("done") == library.encode()
+
+
+def test_the_booking_example(primary):
+    book = [sys.executable, EXAMPLES / "book_shipment.py", primary.address, "MV-Tern/bay-12"]
+    assert run(*book, "TW-1") == run(*book, "TW-1") == f"{primary.version()}\n"
+    assert "taken" in run(*book, "TW-2", expect=1)
+    assert set(primary.contents()) == {b"slot/MV-Tern/bay-12", b"booking/TW-1"}
+
+
+def test_the_depot_example(lab, primary):
+    depot = lab.follower(primary, "--pace", "500ms")
+    for place in ["Leith", "Tromsø"]:
+        said = run("node", EXAMPLES / "depot_lookup.mjs", primary.address, depot.address, "TWFU1", place)
+        assert said.startswith(f"TWFU1 was last seen at {place} ")

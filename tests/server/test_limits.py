@@ -1,0 +1,132 @@
+"""Limits on connections, sizes, memory and time."""
+
+import contextlib
+import os
+import resource
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+from harness import wait_until
+from harness.wire import Wire, encode, fetch
+
+MIB = 1 << 20
+
+
+def connected(node):
+    return int(node.info()["clients_connected"])
+
+
+def peak_memory(node):
+    status = Path(f"/proc/{node.process.pid}/status").read_text()
+    return int(status.partition("VmHWM:")[2].split()[0]) << 10
+
+
+def test_the_largest_key_value_and_commit_are_taken(primary):
+    wire, key, value = Wire(primary.address), b"k" * 1024, os.urandom(16 * MIB)
+    assert wire.call("SET", key, value) == "OK"
+    assert wire.call("READ", key)[2] == [value]
+    full = [word for key in "abcd" for word in (key, value[1:])]
+    assert "64 MiB" in wire.call("MSET", *full, "e", "")
+    assert wire.call("MSET", *full) == "OK"
+    assert "fewer keys" in wire.call("READ", *"abcdabcda")
+
+
+@pytest.mark.sanitized
+def test_an_oversized_value_is_refused_before_it_is_sent(primary):
+    wire, request = Wire(primary.address), encode("SET", "a", b"x" * (16 * MIB + 1))
+    assert "too large" in wire.send(request[:100]).reply()
+    assert wire.send(request[100:]).call("READ", "a")[2] == [None]
+
+
+@pytest.mark.sanitized
+def test_connections_past_the_limit_are_told_so(lab):
+    node = lab.primary("--max-connections", 4, http=True)
+    wait_until(lambda: connected(node) == 1)
+    held = [Wire(node.address) for _ in range(3)]
+    assert [wire.call("PING") for wire in held] == ["PONG"] * 3
+    assert fetch(node, "/v1/status").status == 503
+    crowd = [Wire(node.address) for _ in range(100)]
+    assert all("max number of clients" in wire.reply() for wire in crowd)
+    for wire in held + crowd:
+        wire.close()
+    wait_until(lambda: connected(node) == 1)
+    assert Wire(node.address).call("PING") == "PONG"
+
+
+def test_clients_cannot_use_up_the_open_files(lab):
+    node = lab.primary(start=False)
+    node.start(preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_NOFILE, (200, 200)))
+    node.put({"a": "1"})
+    crowd = [Wire(node.address) for _ in range(300)]
+    assert "max number of clients" in crowd[-1].reply()
+    node.put({"b": b"x" * (16 * MIB)})  # needs a new log file
+
+
+@pytest.mark.sanitized
+def test_stalled_and_idle_peers_are_closed(lab):
+    node = lab.primary("--stall-timeout", "500ms", "--idle-timeout", "2s", http=True)
+    idle, stalled = Wire(node.address), Wire(node.address).send(b"*2\r\n$4\r\nREAD\r\n$5\r\nab")
+    waiting = Wire(node.address).send(encode("WAITVERSION", 1 << 40, 2500))
+    stalled_http = Wire(node.http_address).send(b"GET /healthz HTTP/1.1\r\nHo")
+    assert stalled.rest().startswith(b"-TIMEOUT the request stalled")
+    assert stalled_http.rest().startswith(b"HTTP/1.1 408")
+    assert idle.rest().startswith(b"-TIMEOUT the connection was idle")
+    assert "connection" not in waiting.reply() and waiting.call("PING") == "PONG"
+
+
+@pytest.mark.sanitized
+def test_a_trickle_does_not_keep_a_request_open(lab):
+    wire = Wire(lab.primary("--stall-timeout", "300ms").address).send(b"*1\r\n$100\r\n")
+    with contextlib.suppress(ConnectionError):
+        for _ in range(30):
+            time.sleep(0.05)
+            wire.send(b"x")
+    assert wire.reply().startswith("TIMEOUT")
+
+
+@pytest.mark.sanitized
+def test_a_peer_that_does_not_read_is_closed(lab):
+    node = lab.primary("--stall-timeout", "500ms")
+    node.put({"a": b"x" * 100_000})
+    deaf = Wire(node.address)
+    deaf.call("PING")
+    deaf.send(encode("READ", "a") * 2000)
+    wait_until(lambda: connected(node) == 1 and node.info()["clients_buffered_bytes"] == "0")
+
+
+def test_a_whole_pipeline_can_be_sent_before_any_reply_is_read(primary):
+    word = b"w" * 1000
+    wire = Wire(primary.address).send(encode("ECHO", word) * 40_000)
+    assert all(wire.reply() == word for _ in range(40_000))
+
+
+def test_greedy_clients_are_refused_within_the_memory_cap(lab):
+    node = lab.primary("--max-buffer-mb", 48, "--cache-mb", 32, "--network-threads", 4, http=True)
+    node.put({"small": "1", "large": b"x" * (2 * MIB)})
+    before = peak_memory(node)
+    unfinished = encode("SET", "a", b"x" * (15 * MIB))[:-10]
+    post = b"POST /v1/commit HTTP/1.1\r\nContent-Type: application/json\r\nContent-Length: 100000000\r\n\r\n"
+
+    deaf = [Wire(node.address).send(encode("READ", "large") * 100) for _ in range(200)]
+    with ThreadPoolExecutor(40) as pool:
+        hoarders = [pool.submit(Wire(node.address).send, unfinished) for _ in range(40)]
+        assert node.read("small") == b"1" and node.put({"small": "2"})
+    assert hoarders[-1].result().reply().startswith("NOSPACE")
+    assert Wire(node.http_address).send(post).rest().startswith(b"HTTP/1.1 507")
+    # Unchecked, they would hold 600 MiB of requests and 40 GB of replies.
+    assert peak_memory(node) - before < 200 * MIB
+
+    for wire in deaf + [hoarder.result() for hoarder in hoarders]:
+        wire.close()
+    wait_until(lambda: connected(node) == 1)
+    assert node.put({"a": b"x" * (15 * MIB)})
+
+
+def test_large_commits_wait_their_turn_for_memory(lab):
+    node = lab.primary("--max-buffer-mb", 16)
+    with ThreadPoolExecutor(12) as pool:
+        replies = pool.map(lambda key: Wire(node.address).call("SET", key, b"x" * (2 * MIB)), range(12))
+    assert list(replies) == ["OK"] * 12

@@ -1,0 +1,39 @@
+"""Metrics and alert rules, checked by Prometheus's own tool."""
+
+import re
+import subprocess
+
+from harness import ROOT, wait_until
+from harness.wire import fetch
+
+RULES = ROOT / "examples" / "prometheus" / "alerts.yml"
+ODD_NAME = 'ship "Ærø"\\ a=1,b'
+
+
+def promtool(*words, **options):
+    done = subprocess.run(["promtool", *words], capture_output=True, text=True, **options)
+    assert done.returncode == 0, done.stdout + done.stderr
+
+
+def test_metrics_pass_promtool_and_are_documented(lab):
+    primary = lab.primary(http=True)
+    follower = lab.follower(primary, name=ODD_NAME, http=True)
+    follower.wait_version(primary.put({"a": "1"}))
+    wait_until(lambda: fetch(primary, "/v1/status").json["fleet"])
+    assert fetch(primary, "/v1/status").json["fleet"][0]["name"] == ODD_NAME
+
+    texts = [fetch(node, "/metrics").body.decode() for node in (primary, follower)]
+    for text in texts:
+        promtool("check", "metrics", input=text)
+    assert 'tidemark_fleet_follower_lag_seconds{follower="ship \\"Ærø\\"\\\\ a=1,b"' in texts[0]
+    assert "\ntidemark_commit_duration_seconds_count 1\n" in texts[0]
+    assert f"\ntidemark_version {primary.version()}\n" in texts[1]
+
+    offered = set(re.findall(r"# TYPE (\w+)", texts[0]))
+    assert set(re.findall(r"tidemark_\w+", RULES.read_text())) <= offered
+    assert set(re.findall(r"`(tidemark_\w+)", (ROOT / "docs" / "monitoring.md").read_text())) == offered
+
+
+def test_alert_rules_fire_when_they_should():
+    promtool("check", "rules", RULES)
+    promtool("test", "rules", ROOT / "tests" / "server" / "alerts_test.yml")
