@@ -23,7 +23,8 @@ void download(const FileCommand& command, std::initializer_list<Bytes> request, 
     last = piece.at(2).integer != 0;
   }
   file.finish();
-  progress.finish(fmt::format("Wrote the {} of version {} to {}", what, version, command.file.string()));
+  progress.finish(fmt::format("Wrote the {} of version {} to {}", what, version, command.file.string()),
+                  file.size());
 }
 
 }  // namespace
@@ -53,7 +54,7 @@ void run_apply_delta(const FileCommand& command) {
   }
   for (; in_flight > 0; --in_flight) client.receive().throw_if_error();
   const int64_t version = client.call({"DELTA", "FINISH"}).integer;
-  progress.finish(fmt::format("The follower now serves version {}", version));
+  progress.finish(fmt::format("The follower now serves version {}", version), file.bytes_read());
 }
 
 }  // namespace tidemark::cli

@@ -343,6 +343,11 @@ void add_data_commands(App& root) {
     add_format(app, command.format);
     app.add_flag("--resume", command.resume, "Skip what an earlier import of this file committed");
     add_state_directory(app, command.state_directory, "Where to note how far it got");
+    app.add_flag("--no-sort{false}", command.sort,
+                 "Commit in file order: slower if the keys are out of order");
+    add_megabytes(app, "--sort-mb", command.sort_bytes, 1, "Memory for sorting");
+    add_path(app, "--temp-dir", "DIR", command.temp_directory,
+             "Where to sort the rest (default $TMPDIR, else /var/tmp)");
   }
   {
     auto [app, command] =

@@ -103,6 +103,9 @@ struct ImportCommand : FileCommand {
   std::string format;  // empty to go by the file's ending
   bool resume = false;
   Path state_directory;
+  bool sort = true;
+  uint64_t sort_bytes = uint64_t{128} << 20;
+  Path temp_directory;  // empty for the default
 };
 
 struct ExportCommand {

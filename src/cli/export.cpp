@@ -77,13 +77,13 @@ class Exporter {
                  is_whole ? std::stod(info["store_used_bytes"]) + std::stod(info["store_unsaved_bytes"]) : 0);
     file.finish();
     if (file.is_regular()) std::filesystem::remove(note_path_);
-    progress_.finish(fmt::format("Exported {} records of version {}", done_.records, version_));
+    progress_.finish(fmt::format("Exported {} records of version {}", done_.records, version_), file.size());
   }
 
  private:
   bool load_note() {
     if (command_.output == "-") fail(Code::kInvalid, "--resume needs --output");
-    const auto note = ResumeNote::load(note_path_);
+    const auto note = ExportNote::load(note_path_);
     if (!note) return false;
     if (note->job != done_.job) {
       fail(Code::kInvalid,
@@ -140,7 +140,7 @@ class Exporter {
     writing.get();
   }
 
-  void save_note_if_due(OutputFile& file, const ResumeNote& note) {
+  void save_note_if_due(OutputFile& file, const ExportNote& note) {
     if (!file.is_regular() || Instant::clock::now() < next_note_) return;
     file.keep();
     note.save(note_path_);
@@ -152,7 +152,7 @@ class Exporter {
   ClientOptions options_;
   std::array<Client, 2> clients_;
   Path note_path_;
-  ResumeNote done_;
+  ExportNote done_;
   Instant next_note_;
   std::string version_;
   Progress progress_{"Exporting"};

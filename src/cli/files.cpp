@@ -137,6 +137,11 @@ void write_whole_file(const Path& path, Bytes content) {
   file.finish();
 }
 
+Path temp_directory_or_default(const Path& given) {
+  const Path chosen = given.empty() ? from_environment("TMPDIR") : given;
+  return chosen.empty() ? "/var/tmp" : chosen;  // on a disk, unlike many a /tmp
+}
+
 Path state_directory_or_default(const Path& given) {
   if (!given.empty()) return given;
   // systemd joins several state directories with colons.

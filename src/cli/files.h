@@ -69,5 +69,6 @@ void write_whole_file(const Path& path, Bytes content);
 
 // `given`, or else the default from the environment.
 Path state_directory_or_default(const Path& given);
+Path temp_directory_or_default(const Path& given);
 
 }  // namespace tidemark::cli

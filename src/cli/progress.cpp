@@ -7,25 +7,33 @@
 #include "cli/text.h"
 
 namespace tidemark::cli {
+namespace {
 
 using namespace std::chrono_literals;
+
+std::string rate_text(uint64_t bytes, Duration time) {
+  return size_text(bytes / std::chrono::duration<double>(time).count()) + "/s";
+}
+
+}  // namespace
 
 Progress::Progress(std::string activity)
     : activity_(std::move(activity)),
       on_terminal_(isatty(STDERR_FILENO) == 1),
       start_(Instant::clock::now()),
+      pass_start_(start_),
       next_report_(start_ + 1s) {}
 
 void Progress::update(uint64_t bytes, std::optional<double> fraction) {
-  bytes_ = bytes;
   const Instant now = Instant::clock::now();
   if (now < next_report_) return;
   next_report_ = now + (on_terminal_ ? 250ms : 5s);
 
-  std::string line = fmt::format("{}: {}, {}", activity_, size_text(bytes_), rate_text(now));
+  std::string line =
+      fmt::format("{}: {}, {}", activity_, size_text(bytes), rate_text(bytes, now - pass_start_));
   if (fraction > 0.0) {
     const double done = std::min(*fraction, 0.99);
-    const auto left = std::chrono::duration_cast<Duration>((now - start_) * ((1 - done) / done));
+    const auto left = std::chrono::duration_cast<Duration>((now - pass_start_) * ((1 - done) / done));
     line += fmt::format(", {:.0f}%, about {} left", done * 100, duration_text(left));
   }
   erase_line();
@@ -33,15 +41,17 @@ void Progress::update(uint64_t bytes, std::optional<double> fraction) {
   line_is_open_ = on_terminal_;
 }
 
-void Progress::finish(std::string_view outcome) {
-  erase_line();
-  const Instant now = Instant::clock::now();
-  fmt::print(stderr, "{} ({} in {}, {})\n", outcome, size_text(bytes_), duration_text(now - start_),
-             rate_text(now));
+void Progress::restart(std::string activity) {
+  rename(std::move(activity));
+  pass_start_ = Instant::clock::now();
+  next_report_ = pass_start_ + 1s;
 }
 
-std::string Progress::rate_text(Instant now) const {
-  return size_text(bytes_ / std::chrono::duration<double>(now - start_).count()) + "/s";
+void Progress::finish(std::string_view outcome, uint64_t bytes) {
+  erase_line();
+  const Duration time = Instant::clock::now() - start_;
+  fmt::print(stderr, "{} ({} in {}, {})\n", outcome, size_text(bytes), duration_text(time),
+             rate_text(bytes, time));
 }
 
 void Progress::erase_line() {

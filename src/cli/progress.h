@@ -17,19 +17,21 @@ class Progress {
 
   // `fraction` is the part of the whole job that is done, if that is known.
   void update(uint64_t bytes, std::optional<double> fraction);
-  // Prints `outcome` with the totals.
-  void finish(std::string_view outcome);
+  void rename(std::string activity) { activity_ = std::move(activity); }
+  // For a second pass, whose bytes and fraction start from zero.
+  void restart(std::string activity);
+  // Prints `outcome` with the totals of all passes.
+  void finish(std::string_view outcome, uint64_t bytes);
 
  private:
-  [[nodiscard]] std::string rate_text(Instant now) const;
   void erase_line();
 
   std::string activity_;
   bool on_terminal_;
   bool line_is_open_ = false;
   Instant start_;
+  Instant pass_start_;
   Instant next_report_;
-  uint64_t bytes_ = 0;
 };
 
 }  // namespace tidemark::cli

@@ -1,46 +1,74 @@
 #include "cli/resume_note.h"
 
 #include "io/environment.h"
+#include "store/disk/sealed_file.h"
 
 namespace tidemark::cli {
 namespace {
 
-constexpr Bytes kMagic = "tidemark resume 1\n";
+constexpr Bytes kImportMagic = "TIDEIMP1";
+constexpr Bytes kExportMagic = "TIDEEXP1";
+
+std::optional<std::string> load_note(const Path& path, Bytes magic) {
+  Disk& disk = system_environment().disk;
+  auto content = read_sealed(disk, path, magic);
+  if (!content && disk.exists(path)) {
+    fail(Code::kInvalid, "{} is damaged or of an unknown format: run again without --resume", path.string());
+  }
+  return content;
+}
+
+void save_note(const Path& path, Bytes magic, Bytes content) {
+  Disk& disk = system_environment().disk;
+  disk.make_directory(path.parent_path());
+  replace_file(disk, path, seal_content(magic, content));
+}
 
 }  // namespace
 
-std::optional<ResumeNote> ResumeNote::load(const Path& path) {
-  Disk& disk = system_environment().disk;
-  if (!disk.exists(path)) return {};
-  const std::string content = read_file(disk, path);
-  const size_t body_at = kMagic.size() + sizeof(uint32_t);
-  if (!content.starts_with(kMagic) || content.size() < body_at ||
-      load_fixed<uint32_t>(&content[kMagic.size()]) != crc32c(Bytes(content).substr(body_at))) {
-    fail(Code::kInvalid, "{} is damaged or of an unknown format: run again without --resume", path.string());
-  }
-  ByteReader reader(Bytes(content).substr(body_at));
-  return ResumeNote{.job = std::string(reader.sized()),
+void RecordPrefix::extend(Bytes key, Bytes value) {
+  ++records;
+  checksum = crc32c(value, crc32c(key, static_cast<uint32_t>(checksum + key.size())));
+}
+
+std::optional<ImportNote> ImportNote::load(const Path& path) {
+  const auto content = load_note(path, kImportMagic);
+  if (!content) return {};
+  ByteReader reader(*content);
+  return ImportNote{.version = reader.varint(),
+                    .committed = reader.fixed<RecordPrefix>(),
+                    .sorted = reader.fixed<RecordPrefix>(),
+                    .last_sorted_key = std::string(reader.sized())};
+}
+
+void ImportNote::save(const Path& path) const {
+  std::string content;
+  put_varint(content, version);
+  put_fixed(content, committed);
+  put_fixed(content, sorted);
+  put_sized(content, last_sorted_key);
+  save_note(path, kImportMagic, content);
+}
+
+std::optional<ExportNote> ExportNote::load(const Path& path) {
+  const auto content = load_note(path, kExportMagic);
+  if (!content) return {};
+  ByteReader reader(*content);
+  return ExportNote{.job = std::string(reader.sized()),
                     .version = reader.varint(),
                     .records = reader.varint(),
-                    .checksum = reader.fixed<uint32_t>(),
                     .bytes = reader.varint(),
                     .next_key = std::string(reader.sized())};
 }
 
-void ResumeNote::save(const Path& path) const {
-  std::string body;
-  put_sized(body, job);
-  put_varint(body, version);
-  put_varint(body, records);
-  put_fixed(body, checksum);
-  put_varint(body, bytes);
-  put_sized(body, next_key);
-
-  std::string content(kMagic);
-  put_fixed(content, crc32c(body));
-  Disk& disk = system_environment().disk;
-  disk.make_directory(path.parent_path());
-  replace_file(disk, path, content + body);
+void ExportNote::save(const Path& path) const {
+  std::string content;
+  put_sized(content, job);
+  put_varint(content, version);
+  put_varint(content, records);
+  put_varint(content, bytes);
+  put_sized(content, next_key);
+  save_note(path, kExportMagic, content);
 }
 
 }  // namespace tidemark::cli

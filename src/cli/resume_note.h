@@ -1,4 +1,5 @@
 // How far an import or an export got, kept in a small file so that --resume can go on from there.
+// Loading throws kInvalid for a note that is damaged or of an unknown format.
 #pragma once
 
 #include <optional>
@@ -8,16 +9,34 @@
 
 namespace tidemark::cli {
 
-struct ResumeNote {
+// The first so many records of an input.
+struct RecordPrefix {
+  uint64_t records = 0;
+  uint64_t checksum = 0;
+
+  void extend(Bytes key, Bytes value);
+  bool operator==(const RecordPrefix&) const = default;
+};
+
+struct ImportNote {
+  Version version = 0;  // of the last commit
+  RecordPrefix committed;
+  // Of this longer prefix, the records with keys up to `last_sorted_key` are committed too.
+  RecordPrefix sorted;
+  std::string last_sorted_key;
+
+  static std::optional<ImportNote> load(const Path& path);
+  void save(const Path& path) const;
+};
+
+struct ExportNote {
   std::string job;  // whatever must be the same for the note to apply
   Version version = 0;
   uint64_t records = 0;
-  uint32_t checksum = 0;  // an import's, of its records so far
-  uint64_t bytes = 0;     // an export's, written so far
-  std::string next_key;   // an export's
+  uint64_t bytes = 0;
+  std::string next_key;
 
-  // Throws kInvalid for a note that is damaged or of an unknown format.
-  static std::optional<ResumeNote> load(const Path& path);
+  static std::optional<ExportNote> load(const Path& path);
   void save(const Path& path) const;
 };
 

@@ -182,6 +182,64 @@ def test_an_import_resumes_after_the_primary_is_killed(lab, primary):
     assert primary.contents() == expected
 
 
+def shuffled_with_repeats(count):
+    """Lines in random key order, some with large values, and what they add up to."""
+    source = random.Random(1)
+    rows = [
+        (b"%d" % source.randrange(count // 2), b"%d," % number * (20_000 if number % 999 == 0 else 20))
+        for number in range(count)
+    ]
+    return [as_lines({key: value}) for key, value in rows], dict(rows)
+
+
+@pytest.mark.sanitized
+@pytest.mark.parametrize("options", ["", "--sort-mb 1", "--no-sort"])
+def test_the_last_of_a_repeated_key_wins(lab, primary, options):
+    lines, expected = shuffled_with_repeats(20_000)
+    (lab.directory / "temp").mkdir()
+    lab.run("import", primary.address, "-", "--temp-dir", "temp", *options.split(), input="".join(lines))
+    assert primary.contents() == expected
+    assert not list((lab.directory / "temp").iterdir())
+
+
+def test_sorting_says_what_to_do_without_room(lab, primary):
+    lines, _ = shuffled_with_repeats(20_000)
+    done = lab.run(
+        "import",
+        primary.address,
+        "-",
+        "--sort-mb",
+        "1",
+        input="".join(lines),
+        file_size_limit=500_000,
+        expect=4,
+    )
+    assert "--no-sort" in done.stderr
+
+
+def test_a_sorted_import_resumes_after_the_primary_ran_out_of_room(lab, primary):
+    lines, expected = shuffled_with_repeats(100_000)
+    primary.limit_files_to(3_000_000)
+    assert (
+        "some of the others" in lab.run("import", primary.address, "-", input="".join(lines), expect=4).stderr
+    )
+    primary.limit_files_to(None)
+    primary.wait_state("serving")
+
+    changed = "".join(lines[:-1]) + as_lines({b"other": b"line"})
+    assert (
+        "no longer begins"
+        in lab.run("import", primary.address, "-", "--resume", input=changed, expect=2).stderr
+    )
+
+    first, second = sorted(expected)[:2]
+    primary.put({first: b"changed since"})
+    lab.run(
+        "import", primary.address, "-", "--resume", input="".join(lines) + as_lines({second: b"appended"})
+    )
+    assert primary.contents() == expected | {first: b"changed since", second: b"appended"}
+
+
 def test_an_import_does_not_resume_over_a_restore(lab, primary):
     lab.run("backup", primary.address, "empty.backup")
     lab.run("import", primary.address, "-", input=as_lines(records(10)))

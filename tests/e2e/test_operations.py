@@ -2,7 +2,6 @@
 
 import os
 import re
-import resource
 import shutil
 import subprocess
 
@@ -187,11 +186,6 @@ def test_revocation(lab, primary, steps):
 
 @procedure("A full disk")
 def test_a_full_disk(lab, primary, steps):
-    """A limit on file size stands in for the disk, since mounting one needs privileges."""
-
-    def limit_files_to(size):
-        resource.prlimit(primary.process.pid, resource.RLIMIT_FSIZE, (size, resource.RLIM_INFINITY))
-
     def commits(pairs):
         try:
             return primary.put(pairs)
@@ -199,14 +193,14 @@ def test_a_full_disk(lab, primary, steps):
             assert str(error).startswith("NOSPACE")
 
     primary.put({"before": "1"})
-    limit_files_to(100_000)
+    primary.limit_files_to(100_000)
     assert not commits(records(5000))
     primary.wait_state("no_space")
     assert primary.contents() == {b"before": b"1"}
 
     (lab.directory / "spare").touch()
     assert "no_space" in follow(lab, steps, {"primary": primary}, SPARE=lab.directory / "spare")
-    limit_files_to(resource.RLIM_INFINITY)
+    primary.limit_files_to(None)
     wait_until(lambda: commits({"after": "2"}))
     primary.kill()
     assert primary.start().contents() == {b"before": b"1", b"after": b"2"}

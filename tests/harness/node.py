@@ -1,5 +1,6 @@
 """One running primary or follower."""
 
+import resource
 import signal
 import socket
 import subprocess
@@ -113,6 +114,12 @@ class Node:
         self.process.kill()
         self.process.wait()
         self.process = None
+
+    def limit_files_to(self, size):
+        """Stands in for a full disk, since mounting one needs privileges. None lifts the limit."""
+        resource.prlimit(
+            self.process.pid, resource.RLIMIT_FSIZE, (size or resource.RLIM_INFINITY, resource.RLIM_INFINITY)
+        )
 
     def is_frozen(self):
         states = Path(f"/proc/{self.process.pid}/task").glob("*/status")

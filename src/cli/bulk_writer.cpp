@@ -1,0 +1,48 @@
+#include "cli/bulk_writer.h"
+
+namespace tidemark::cli {
+namespace {
+
+constexpr size_t kCommitBytes = size_t{256} << 10;
+constexpr size_t kBytesInFlight = size_t{32} << 20;
+
+}  // namespace
+
+bool BulkWriter::put(Bytes key, Bytes value) {
+  operations_.append("$3\r\nPUT\r\n");
+  resp::put_bulk(operations_, key);
+  resp::put_bulk(operations_, value);
+  ++operation_count_;
+  return operations_.size() >= kCommitBytes;
+}
+
+void BulkWriter::send(const ImportNote& reached) {
+  if (operation_count_ == 0) return;
+  std::string head;
+  resp::put_array(head, 1 + 3 * std::exchange(operation_count_, 0));
+  resp::put_bulk(head, "COMMIT");
+  client_.send_encoded(head);
+  client_.send_encoded(operations_);
+  sent_.push_back({reached, operations_.size()});
+  bytes_in_flight_ += operations_.size();
+  operations_.clear();
+  while (bytes_in_flight_ > kBytesInFlight || (!sent_.empty() && client_.wait_for_reply({}))) take_reply();
+}
+
+void BulkWriter::finish(const ImportNote& reached) {
+  send(reached);
+  while (!sent_.empty()) take_reply();
+  const Version version = done_.version;
+  done_ = reached;
+  done_.version = version;
+}
+
+void BulkWriter::take_reply() {
+  const Version version = client_.receive_in_place().integer;
+  done_ = std::move(sent_.front().reached);
+  done_.version = version;
+  bytes_in_flight_ -= sent_.front().bytes;
+  sent_.pop_front();
+}
+
+}  // namespace tidemark::cli

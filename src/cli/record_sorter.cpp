@@ -1,0 +1,160 @@
+#include "cli/record_sorter.h"
+
+#include <algorithm>
+#include <queue>
+
+#include "io/environment.h"
+
+namespace tidemark::cli {
+namespace {
+
+constexpr size_t kSpillThreads = 3;
+constexpr size_t kWriteBytes = size_t{1} << 20;
+constexpr size_t kReadBytes = size_t{64} << 10;
+
+// A record is its sizes, its key and its value.
+struct Sizes {
+  uint32_t key;
+  uint32_t value;
+
+  [[nodiscard]] size_t of_record() const { return sizeof(Sizes) + key + value; }
+};
+
+Bytes key_of(const char* record) { return {record + sizeof(Sizes), load_fixed<Sizes>(record).key}; }
+Bytes whole(const char* record) { return {record, load_fixed<Sizes>(record).of_record()}; }
+
+// The records in key order. Those of one key stay in the order in which they came.
+std::vector<const char*> sorted(Bytes records) {
+  std::vector<const char*> order;
+  for (; !records.empty(); records.remove_prefix(whole(records.data()).size()))
+    order.push_back(records.data());
+  std::ranges::stable_sort(order, {}, key_of);
+  return order;
+}
+
+}  // namespace
+
+// Reads a run. Only the key has to be in the buffer, so that many runs of large values take little memory.
+class RecordSorter::Cursor {
+ public:
+  Cursor(File& file, Run run) : file_(file), rest_(run) { fill(); }
+
+  [[nodiscard]] bool done() const { return rest_.begin == rest_.end; }
+  [[nodiscard]] Bytes key() const { return key_of(head()); }
+
+  void copy_value(std::string& value) const {
+    const auto sizes = load_fixed<Sizes>(head());
+    const size_t skipped = sizeof(Sizes) + sizes.key;
+    if (at_ + sizes.of_record() <= buffer_.size()) {
+      value.assign(head() + skipped, sizes.value);
+    } else {
+      value.resize(sizes.value);
+      file_.read(rest_.begin + skipped, value);
+    }
+  }
+
+  void advance() {
+    const size_t size = load_fixed<Sizes>(head()).of_record();
+    rest_.begin += size;
+    at_ += size;
+    const size_t needed = std::min<uint64_t>(sizeof(Sizes) + kMaxKeyBytes, rest_.end - rest_.begin);
+    if (at_ + needed > buffer_.size()) fill();
+  }
+
+ private:
+  [[nodiscard]] const char* head() const { return buffer_.data() + at_; }
+
+  void fill() {
+    buffer_.resize(std::min<uint64_t>(kReadBytes, rest_.end - rest_.begin));
+    file_.read(rest_.begin, buffer_);
+    file_.prefetch(rest_.begin + buffer_.size(), kReadBytes);
+    at_ = 0;
+  }
+
+  File& file_;
+  Run rest_;
+  std::string buffer_;
+  size_t at_ = 0;
+};
+
+RecordSorter::RecordSorter(Path temp_directory, size_t memory_bytes)
+    : temp_directory_(std::move(temp_directory)), run_bytes_(memory_bytes / (kSpillThreads + 1)) {}
+
+void RecordSorter::add(Bytes key, Bytes value) {
+  const Sizes sizes{static_cast<uint32_t>(key.size()), static_cast<uint32_t>(value.size())};
+  // Sorting takes two pointers for each record.
+  if (unsorted_.size() + sizes.of_record() + 2 * sizeof(char*) * unsorted_count_ > run_bytes_) spill();
+  unsorted_.reserve(run_bytes_);
+  put_fixed(unsorted_, sizes);
+  unsorted_.append(key).append(value);
+  ++unsorted_count_;
+  ++added_;
+}
+
+void RecordSorter::spill() {
+  if (unsorted_.empty()) return;
+  wait_for_spills(kSpillThreads - 1);
+  if (!file_) {
+    const Environment environment = system_environment();
+    const Path path = temp_directory_ / fmt::format("tidemark-sort-{:016x}", environment.random.next());
+    file_ = environment.disk.open(path, Open::kCreate);
+    environment.disk.remove(path);
+  }
+  const uint64_t begin = runs_.empty() ? 0 : runs_.back().end;
+  runs_.push_back({begin, begin + unsorted_.size()});
+  unsorted_count_ = 0;
+  spills_.push_back(std::async(
+      std::launch::async, [&file = *file_, at = begin, records = std::exchange(unsorted_, {})]() mutable {
+        std::string block;
+        for (const char* record : sorted(records)) {
+          if (block.append(whole(record)).size() < kWriteBytes) continue;
+          file.write(std::exchange(at, at + block.size()), block);
+          block.clear();
+        }
+        file.write(at, block);
+      }));
+}
+
+void RecordSorter::wait_for_spills(size_t left_running) {
+  for (; spills_.size() > left_running; spills_.pop_front()) spills_.front().get();
+}
+
+void RecordSorter::finish() {
+  if (file_) spill();
+  wait_for_spills(0);
+}
+
+void RecordSorter::drain(const RecordSink& sink) {
+  if (file_) return merge(sink);
+  const std::vector<const char*> order = sorted(unsorted_);
+  for (const char* record : order) {
+    const Bytes key = key_of(record);
+    const bool is_replaced = ++drained_ < order.size() && key_of(order[drained_]) == key;
+    if (!is_replaced) sink(key, whole(record).substr(sizeof(Sizes) + key.size()));
+  }
+}
+
+void RecordSorter::merge(const RecordSink& sink) {
+  std::vector<Cursor> cursors;
+  cursors.reserve(runs_.size());
+  const auto comes_later = [](const Cursor* a, const Cursor* b) {
+    return std::pair(a->key(), a) > std::pair(b->key(), b);
+  };
+  std::priority_queue<Cursor*, std::vector<Cursor*>, decltype(comes_later)> heads;
+  for (const Run& run : runs_) heads.push(&cursors.emplace_back(*file_, run));
+
+  std::string key;
+  std::string value;
+  while (!heads.empty()) {
+    Cursor& cursor = *heads.top();
+    heads.pop();
+    key = cursor.key();
+    cursor.copy_value(value);
+    cursor.advance();
+    if (!cursor.done()) heads.push(&cursor);
+    ++drained_;
+    if (heads.empty() || heads.top()->key() != key) sink(key, value);
+  }
+}
+
+}  // namespace tidemark::cli
