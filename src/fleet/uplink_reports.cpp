@@ -78,8 +78,9 @@ void Uplink::report(const FollowerCondition& condition) {
 
   next_report_ = now + context_.tuning.report_interval - context_.tuning.tick / 2;
   call_->send(Ping{to_millis(now.time_since_epoch())});
-  if (const Question question = own_question(); question.challenge || !question.evidence.empty())
-    take(question);
+  // The evidence is in the witness, which can be busy with the disk.
+  if (condition.state == NodeState::kInStep && !follower_.challenge()) return;
+  if (const Question question = own_question(); question.challenge || !question.evidence.empty()) take(question);
 }
 
 void Uplink::pulse_down(const std::optional<Heartbeat>& heartbeat) {
