@@ -9,6 +9,13 @@
 
 namespace tidemark {
 
+namespace {
+
+// The best effort is some thirty times slower, and the target is held meanwhile.
+constexpr uint64_t kMostBestChunks = 64;
+
+}  // namespace
+
 // Made on first use, never synced, and removed by its last user. Workers append while the loop reads.
 class Body::SpoolFile {
  public:
@@ -75,7 +82,8 @@ void Body::drop_spool() {
   if (file_ && file_->used()) context_.workers.post([file = std::move(file_)] {});
 }
 
-void Body::start() {
+void Body::start(Effort effort) {
+  effort_ = effort;
   hold_ = context_.replica.hold(target_.version(), [&loop = context_.loop, weak = weak_from_this()] {
     loop.post([weak] {
       const auto body = weak.lock();
@@ -172,11 +180,13 @@ void Body::pack_chunk(Chunk chunk, uint32_t permille) {
   }
   // Every link is idle at first, which says nothing about its speed.
   const bool hurried = std::exchange(hurried_, false) && encoded_ > 2 * uint64_t{context_.tuning.workers} + 2;
+  if (encoded_ == kMostBestChunks) effort_ = Effort::kNormal;
+  const Effort effort = !hurried ? effort_ : effort_ == Effort::kBest ? Effort::kNormal : Effort::kFast;
   const bool in_memory = encoded_ < 2 && space_.memory_bytes < context_.tuning.ring_bytes;
   context_.offload(
       context_.workers,
-      [chunk = std::move(chunk), permille, hurried, file = in_memory ? nullptr : file_] {
-        std::string packed = pack(chunk.raw, hurried ? Effort::kFast : Effort::kNormal);
+      [chunk = std::move(chunk), permille, effort, file = in_memory ? nullptr : file_] {
+        std::string packed = pack(chunk.raw, effort);
         Part part{.size = packed.size(), .permille = permille, .last = chunk.last};
         if (const auto offset = file ? file->append(packed) : std::nullopt) {
           part.offset = *offset;

@@ -54,7 +54,7 @@ class Body : public std::enable_shared_from_this<Body> {
   Body(const Body&) = delete;
   ~Body();
   // Throws kNoSpace if the target cannot be held.
-  void start();
+  void start(Effort effort);
 
   [[nodiscard]] uint64_t id() const { return id_; }
   [[nodiscard]] const Position& target() const { return target_; }
@@ -112,6 +112,7 @@ class Body : public std::enable_shared_from_this<Body> {
   uint64_t encoded_ = 0;  // chunks
   uint64_t ready_bytes_ = 0;
   uint64_t stored_bytes_ = 0;
+  Effort effort_ = Effort::kNormal;
   bool walking_ = false;
   bool hurried_ = false;
   bool disk_full_ = false;

@@ -123,7 +123,7 @@ bool Feed::send_body(const Floors& floors, bool shareable) {
 
   const bool recent = delta && is_recent(position_, target->position, context_.tuning);
 
-  auto body = spools_.obtain({target, delta ? floors : Floors(), shareable, recent, held});
+  auto body = spools_.obtain({target, delta ? floors : Floors(), shareable, recent, held, flow_.narrow()});
   if (!body) return wait_for_body();
   spdlog::log(recent ? spdlog::level::debug : spdlog::level::info, "Sending {} version {} as {}", name_,
               body->target().version(),

@@ -8,6 +8,8 @@ namespace {
 // What TLS, TCP, pulses and acknowledgements add, so that a cap holds on the wire.
 constexpr double kWireOverhead = 1.05;
 constexpr size_t kLeastPiece = 512;
+// One core packs at the best effort a few times faster than this.
+constexpr uint64_t kNarrowBytesPerSecond = 256 << 10;
 
 }  // namespace
 
@@ -44,6 +46,10 @@ void Flow::take(const Ack& ack, Instant now) {
     const double sample =
         static_cast<double>(received_ - sample_received_) / to_seconds(now - *sample_start_);
     bytes_per_second_ = std::max(sample, (3 * bytes_per_second_ + sample) / 4);
+    const auto unreceived = std::ranges::upper_bound(unapplied_, received_, {}, &Mark::end);
+    const bool queued =
+        unreceived != unapplied_.end() && now - unreceived->sent > round_trip_ + tuning_.in_step_lag;
+    congested_ = (congested_ || queued) && bytes_per_second_ <= kNarrowBytesPerSecond;
   }
   sample_start_ = now;
   sample_received_ = received_;
@@ -62,6 +68,10 @@ bool Flow::nearly_drained(Instant now) const {
 }
 
 bool Flow::underfed() const { return in_flight_within(round_trip_); }
+
+bool Flow::narrow() const {
+  return congested_ || (max_bytes_per_second_ != 0 && max_bytes_per_second_ <= kNarrowBytesPerSecond);
+}
 
 size_t Flow::piece_bytes() const {
   if (max_bytes_per_second_ == 0) return tuning_.piece_bytes;

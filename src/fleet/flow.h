@@ -28,6 +28,8 @@ class Flow {
   [[nodiscard]] bool nearly_drained(Instant now) const;
   // Whether the link could carry more than it has been given.
   [[nodiscard]] bool underfed() const;
+  // Whether the link, or the follower's cap, is so slow that the slowest packing saves time.
+  [[nodiscard]] bool narrow() const;
   // Under the follower's cap on bytes.
   [[nodiscard]] Instant next_send() const { return next_send_; }
   [[nodiscard]] size_t piece_bytes() const;
@@ -49,6 +51,7 @@ class Flow {
   std::deque<Mark> unapplied_;
   Instant next_send_;
   double bytes_per_second_ = 0;
+  bool congested_ = false;  // data has queued on a narrow link, and none has gone faster since
   std::optional<Instant> sample_start_;
   uint64_t sample_received_ = 0;
 };

@@ -19,6 +19,7 @@ class Spools {
     bool shareable = true;  // the floors are just the follower's base, or 0, and any stored body will do
     bool recent = false;    // the base is at most a minute or so old
     Version held = 0;       // no earlier target is of use
+    bool narrow = false;    // as in Flow
   };
 
   // Removes what an earlier run left. `changed` is called when a waiting follower may be able to go on.

@@ -80,7 +80,8 @@ void Uplink::report(const FollowerCondition& condition) {
   call_->send(Ping{to_millis(now.time_since_epoch())});
   // The evidence is in the witness, which can be busy with the disk.
   if (condition.state == NodeState::kInStep && !follower_.challenge()) return;
-  if (const Question question = own_question(); question.challenge || !question.evidence.empty()) take(question);
+  if (const Question question = own_question(); question.challenge || !question.evidence.empty())
+    take(question);
 }
 
 void Uplink::pulse_down(const std::optional<Heartbeat>& heartbeat) {
