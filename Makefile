@@ -89,6 +89,9 @@ build/prometheus:
 	  dpkg-deb --extract prometheus_*.deb prometheus && rm prometheus_*.deb
 
 test-asan: SANITIZERS = address,undefined
+# Their default exit code is 1, which some tests expect.
+test-asan: export ASAN_OPTIONS = exitcode=66
+test-asan: export UBSAN_OPTIONS = exitcode=66:print_stacktrace=1
 test-tsan: SANITIZERS = thread
 test-asan test-tsan: test-%: test-tools
 	$(call configure,build-$*,-DTIDEMARK_TESTS=ON -DTIDEMARK_SANITIZE=$(SANITIZERS))

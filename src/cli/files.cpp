@@ -86,6 +86,7 @@ OutputFile::~OutputFile() {
 }
 
 void OutputFile::write(Bytes bytes) {
+  if (bytes.empty()) return;
   if (std::fwrite(bytes.data(), 1, bytes.size(), stream_.get()) != bytes.size()) fail_on_file("write", path_);
   const bool begins_block = (size_ + bytes.size()) / kWriteBackBytes > size_ / kWriteBackBytes;
   size_ += bytes.size();
