@@ -5,11 +5,11 @@
 namespace tidemark {
 namespace {
 
-// The caller's thread looks up no more than this; the keys of larger commits all go to the loaders.
-constexpr size_t kLargestProbeBytes = size_t{64} << 10;
+constexpr size_t kMostProbes = 128;  // on the caller's thread
 constexpr size_t kMostWaitingForFollowers = size_t{1} << 20;
+constexpr size_t kLeastBatchEdits = 256;
 constexpr int kBatchesPerTask = 64;
-constexpr Duration kCheckpointPoll = std::chrono::milliseconds(1);
+constexpr Duration kPoll = std::chrono::milliseconds(1);
 
 Error outcome_unknown(Code code, std::string_view cause) {
   return {code,
@@ -18,15 +18,17 @@ Error outcome_unknown(Code code, std::string_view cause) {
 
 }  // namespace
 
-CommitPipeline::CommitPipeline(Store& store, Scheduler& scheduler, const ReplicaTuning& tuning,
+CommitPipeline::CommitPipeline(Store& store, Scheduler& scheduler, const ReplicaOptions& options,
                                bool wait_for_followers, Hooks hooks)
     : store_(store),
-      tuning_(tuning),
+      tuning_(options.tuning),
+      batch_edits_(
+          std::max<size_t>(kLeastBatchEdits, options.store.cache_bytes / store.geometry().page_size / 64)),
       wait_for_followers_(wait_for_followers),
       hooks_(std::move(hooks)),
       writers_(scheduler.make_executor("commit", 3)),
-      editors_(scheduler.make_executor("edit", std::max(tuning.edit_threads, 1U))),
-      loaders_(scheduler.make_executor("load", tuning.loader_threads)) {}
+      editors_(scheduler.make_executor("edit", std::max(tuning_.edit_threads, 1U))),
+      loaders_(scheduler.make_executor("load", tuning_.loader_threads)) {}
 
 void CommitPipeline::stop() {
   loaders_->stop();
@@ -37,7 +39,10 @@ void CommitPipeline::stop() {
 void CommitPipeline::submit(std::vector<Commit> commits, CommitDone done) {
   const auto entry = std::make_shared<Entry>(std::move(commits), std::move(done));
   entry->count = entry->commits.size();
-  for (const Commit& commit : entry->commits) entry->bytes += commit.encoded().size();
+  for (const Commit& commit : entry->commits) {
+    entry->bytes += commit.encoded().size();
+    entry->edits += commit.count(Operation::Kind::kPut) + commit.count(Operation::Kind::kErase);
+  }
   const std::vector<Bytes> cold = cold_keys(*entry);
   const size_t loads = entry->loads_left = std::min<size_t>(cold.size(), tuning_.loader_threads);
 
@@ -72,15 +77,23 @@ void CommitPipeline::close(const Error& why) {
 }
 
 std::vector<Bytes> CommitPipeline::cold_keys(const Entry& entry) const {
-  std::vector<Bytes> cold;
-  const SnapshotPtr current = store_.current();
+  std::vector<Bytes> keys;
+  keys.reserve(entry.edits);
   for (const Commit& commit : entry.commits) {
-    for (ByteReader reader(commit.encoded()); !reader.done();) {
-      const Bytes key = read_operation(reader).key;
-      if (entry.bytes > kLargestProbeBytes || !current->warm(key, Access::kCachedOnly)) cold.push_back(key);
-    }
+    for (ByteReader reader(commit.encoded()); !reader.done();) keys.push_back(read_operation(reader).key);
   }
-  return cold;
+  const auto cached = [current = store_.current()](Bytes key) {
+    return current->warm(key, Access::kCachedOnly);
+  };
+  if (keys.size() <= kMostProbes) {
+    std::erase_if(keys, std::cref(cached));
+    return keys;
+  }
+  // A sample decides for all: a sorted load finds its few leaves in memory, and an unsorted one does not.
+  for (size_t probe = 0; probe < kMostProbes; ++probe) {
+    if (!cached(keys[probe * keys.size() / kMostProbes])) return keys;
+  }
+  return {};
 }
 
 void CommitPipeline::load(const std::shared_ptr<Entry>& entry, std::vector<Bytes> keys) {
@@ -121,6 +134,10 @@ void CommitPipeline::keep_writing(Lock& lock) {
 void CommitPipeline::write_batch(Lock& lock) {
   writing_ = true;
   summon(lock);
+  if (hooks_.must_wait()) {
+    lock.lock();
+    return resume_after(kPoll, writing_);
+  }
   std::optional<Error> failure;
   if (store_.needs_checkpoint_first()) {
     const StoreStats stats = store_.stats();
@@ -129,19 +146,13 @@ void CommitPipeline::write_batch(Lock& lock) {
     } else if (stats.failure.empty()) {
       const bool helped = store_.maintain();
       lock.lock();
-      resume_after(helped ? Duration::zero() : kCheckpointPoll, writing_);
+      resume_after(helped ? Duration::zero() : kPoll, writing_);
       return;
     }
   }
 
   lock.lock();
-  Entries batch;
-  for (size_t bytes = 0;
-       bytes < tuning_.batch_bytes && !arrived_.empty() && arrived_.front()->loads_left == 0;
-       arrived_.pop_front()) {
-    bytes += arrived_.front()->bytes;
-    batch.push_back(std::move(arrived_.front()));
-  }
+  Entries batch = take_batch();
   lock.unlock();
   try {
     if (!failure && !batch.empty()) write(batch);
@@ -153,6 +164,20 @@ void CommitPipeline::write_batch(Lock& lock) {
   lock.lock();
   std::ranges::move(batch, std::back_inserter(written_));
   writing_ = false;
+}
+
+CommitPipeline::Entries CommitPipeline::take_batch() {
+  Entries batch;
+  size_t bytes = 0;
+  size_t edits = 0;
+  while (bytes < tuning_.batch_bytes && edits < batch_edits_ && !arrived_.empty() &&
+         arrived_.front()->loads_left == 0) {
+    bytes += arrived_.front()->bytes;
+    edits += arrived_.front()->edits;
+    batch.push_back(std::move(arrived_.front()));
+    arrived_.pop_front();
+  }
+  return batch;
 }
 
 void CommitPipeline::write(Entries& batch) {

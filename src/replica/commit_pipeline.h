@@ -15,12 +15,13 @@ namespace tidemark {
 class CommitPipeline {
  public:
   struct Hooks {
+    std::function<bool()> must_wait;
     std::function<void()> before_write;  // may throw, which fails the batch
     std::function<void()> after_sync;
     std::function<void()> out_of_space;
   };
 
-  CommitPipeline(Store& store, Scheduler& scheduler, const ReplicaTuning& tuning, bool wait_for_followers,
+  CommitPipeline(Store& store, Scheduler& scheduler, const ReplicaOptions& options, bool wait_for_followers,
                  Hooks hooks);
   void stop();
 
@@ -37,6 +38,7 @@ class CommitPipeline {
     CommitDone done;
     size_t count = 0;
     size_t bytes = 0;
+    size_t edits = 0;
     size_t loads_left = 0;
     std::vector<CommitResult> results;
     Version durable_at = 0;
@@ -54,6 +56,7 @@ class CommitPipeline {
   void work();
   void keep_writing(Lock& lock);
   void write_batch(Lock& lock);
+  Entries take_batch();
   void write(Entries& batch);
   // Unlocks.
   void sync_written(Lock& lock);
@@ -65,6 +68,7 @@ class CommitPipeline {
 
   Store& store_;
   const ReplicaTuning& tuning_;
+  const size_t batch_edits_;  // each may copy a leaf, and several batches' copies are alive at once
   const bool wait_for_followers_;
   Hooks hooks_;
   std::unique_ptr<Executor> writers_;

@@ -51,8 +51,9 @@ class PrimaryEngine final : public Primary, public Engine {
         seal_alarm_(environment.clock, *sealer_, [this] { seal(); }) {
     open_store();
     pipeline_ = std::make_unique<CommitPipeline>(
-        store(), scheduler, tuning(), sync_followers > 0,
+        store(), scheduler, this->options(), sync_followers > 0,
         CommitPipeline::Hooks{
+            .must_wait = [this] { return seal_is_behind(); },
             .before_write = [this] { log_epoch(); },
             .after_sync = [this] { synced(); },
             .out_of_space = [this] { refused_for_space_ = this->environment().clock.now(); }});
@@ -205,9 +206,23 @@ class PrimaryEngine final : public Primary, public Engine {
     if (const SealedPtr last = newest(); last && last->snapshot == snapshot) return;
     sealed_at_ = environment().clock.now();
     sealed_version_ = snapshot->version();
-    Position position = position_of(*snapshot, database_key(), lineage_);
-    position.header.sign(key_);
+    sealing_ = true;
+    Position position = sign(*snapshot);
+    sealing_ = false;
     set_newest(std::make_shared<const Sealed>(std::move(snapshot), std::move(position)));
+  }
+
+  [[nodiscard]] Position sign(const Snapshot& snapshot) const {
+    Position position = position_of(snapshot, database_key(), lineage_);
+    position.header.sign(key_);
+    return position;
+  }
+
+  // A long seal keeps every page that commits replace meanwhile, which makes the next one longer still.
+  bool seal_is_behind() {
+    if (!sealing_ || environment().clock.now() - sealed_at_.load() < tuning().seal_interval) return false;
+    const StoreStats stats = store().stats();
+    return stats.unsaved_bytes + stats.held_memory_bytes > options().store.cache_bytes;
   }
 
   // Whether this primary has that state, or dropped it on purpose.
@@ -232,9 +247,7 @@ class PrimaryEngine final : public Primary, public Engine {
   void prepare_to_stop() override {
     if (!showing()) return;
     const SnapshotPtr last = store().sync();
-    Position position = position_of(*last, database_key(), lineage_);
-    position.header.sign(key_);
-    store().relabel(label_for(database_key(), position, last->label().restore_id));
+    store().relabel(label_for(database_key(), sign(*last), last->label().restore_id));
     store().sync();
   }
 
@@ -259,6 +272,7 @@ class PrimaryEngine final : public Primary, public Engine {
 
   std::unique_ptr<Executor> sealer_;
   Alarm seal_alarm_;
+  std::atomic<bool> sealing_ = false;
   std::atomic<Instant> sealed_at_;
   std::atomic<Version> sealed_version_ = 0;
   std::atomic<Version> followers_hold_ = 0;
