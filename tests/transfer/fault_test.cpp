@@ -5,16 +5,16 @@
 namespace tidemark {
 namespace {
 
-// Spoils a page, or a large value, below the root.
+// Spoils a page, or part of a large value.
 void rot_somewhere(TestStore& store, History& history) {
   store->checkpoint();
   store.crash_and_reopen();
   Ref ref = store->current()->root();
-  do {
+  while (history.below(6) != 0) {
     const PageHandle page = store->current()->pages().load(ref, Access::kOnce);
     if (page->ref_count() == 0) break;
     ref = page->ref(history.below(page->ref_count()));
-  } while (history.below(4) != 0);
+  }
   store.rot(ref);
 }
 

@@ -1,5 +1,7 @@
 // Measures the bytes, and the CPU time of each stage, of a snapshot, a catch-up and live steps.
 // It runs on one thread, between two stores in DIRECTORY, which it removes afterwards.
+#include <fcntl.h>
+#include <unistd.h>
 #include <zstd.h>
 
 #include <CLI/CLI.hpp>
@@ -23,16 +25,13 @@ struct Options {
   std::vector<unsigned> step_ms{50, 1000};
   unsigned live_seconds = 10;
   bool values_from_base = true;
+  bool cold = false;
 };
 
-double cpu_seconds() { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }
-
-template <class Work>
-auto timed(double& total, const Work& work) {
-  const double start = cpu_seconds();
-  auto result = work();
-  total += cpu_seconds() - start;
-  return result;
+double seconds_on(clockid_t clock) {
+  timespec now{};
+  clock_gettime(clock, &now);
+  return static_cast<double>(now.tv_sec) + static_cast<double>(now.tv_nsec) / 1e9;
 }
 
 // The commits' keys and values as one zstd -3 stream.
@@ -81,11 +80,34 @@ class Run {
     stage("snapshot", 0);
     const Version base = follower_->current()->version();
     run_commits(static_cast<double>(workload_->shift_commits()) * options_.shifts);
+    if (options_.cold) {
+      commit_group();
+      chill(primary_, "primary");
+      chill(follower_, "follower");
+    }
     stage("catch-up", base);
     for (const unsigned step_ms : options_.step_ms) follow(step_ms);
   }
 
  private:
+  template <class Work>
+  std::invoke_result_t<Work> timed(double& total, const Work& work) const {
+    const clockid_t clock = options_.cold ? CLOCK_MONOTONIC : CLOCK_PROCESS_CPUTIME_ID;
+    const double start = seconds_on(clock);
+    auto result = work();
+    total += seconds_on(clock) - start;
+    return result;
+  }
+
+  // Opens the store again, with its pages in neither its own cache nor the system's.
+  void chill(std::unique_ptr<Store>& store, const char* name) const {
+    store->checkpoint();
+    store.reset();
+    const int file = ::open((options_.directory / name / "data").c_str(), O_RDONLY);
+    TIDEMARK_CHECK(posix_fadvise(file, 0, 0, POSIX_FADV_DONTNEED) == 0 && close(file) == 0);
+    store = std::make_unique<Store>(system_environment(), options_.directory / name, StoreOptions{});
+  }
+
   std::unique_ptr<Store> open(const char* name) const {
     const Environment environment = system_environment();
     environment.disk.make_directory(options_.directory / name);
@@ -204,6 +226,7 @@ int main(int argc, char** argv) {
   app.add_option("--step-ms", options.step_ms);
   app.add_option("--live-seconds", options.live_seconds);
   app.add_flag("!--no-base", options.values_from_base, "Encode live steps by stamps alone");
+  app.add_flag("--cold", options.cold, "Read the catch-up's pages from the disk, and report elapsed time");
   CLI11_PARSE(app, argc, argv);
   tidemark::Run(options).measure();
   std::filesystem::remove_all(options.directory);
