@@ -14,7 +14,7 @@ namespace tidemark {
 
 // A chunk ends soon after it reaches either limit.
 struct ChunkLimits {
-  size_t bytes = size_t{1} << 20;  // raw; packing typically leaves a fifth
+  size_t bytes = size_t{1} << 20;  // before packing
   size_t pages = 4096;
 };
 
