@@ -192,7 +192,8 @@ bool Connection::can_take() const {
 
 bool Connection::wants_input() const {
   if (peer_ended_ || phase_ == Phase::kClosed) return false;
-  if (phase_ != Phase::kOpen || input_.empty() || starved_) return true;
+  // A little is always read ahead, to notice a peer that leaves while its requests wait.
+  if (phase_ != Phase::kOpen || input_.size() < kAllowanceBytes / 2 || starved_) return true;
   // Many clients send a whole pipeline before they read a reply, and would block for good.
   return backlogged() && input_.size() < kMaxRequestBytes && logged_in();
 }

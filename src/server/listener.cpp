@@ -33,11 +33,11 @@ Addresses resolve(const std::string& address) {
 }
 
 // Of a name with both kinds of address, IPv4 is the one that every client tries.
-const addrinfo& preferred(const addrinfo& first) {
-  for (const addrinfo* entry = &first; entry != nullptr; entry = entry->ai_next) {
+const addrinfo& preferred(const Addresses& addresses) {
+  for (const addrinfo* entry = addresses.get(); entry != nullptr; entry = entry->ai_next) {
     if (entry->ai_family == AF_INET) return *entry;
   }
-  return first;
+  return *addresses;
 }
 
 bool is_loopback(const addrinfo& entry) {
@@ -77,7 +77,7 @@ std::string_view host_of(std::string_view address) {
 Listener::Listener(const std::string& address, bool has_password, std::function<void(Descriptor)> accepted)
     : spare_(open_spare()), accepted_(std::move(accepted)) {
   const Addresses addresses = resolve(address);
-  const addrinfo& entry = preferred(*addresses);
+  const addrinfo& entry = preferred(addresses);
   if (!has_password && !is_loopback(entry)) {
     fail(Code::kInvalid, "{} is beyond loopback, so it needs a password; pass --password-file", address);
   }
@@ -89,6 +89,8 @@ Listener::Listener(const std::string& address, bool has_password, std::function<
   set_option(fd(), IPPROTO_TCP, TCP_NODELAY, 1);
   set_option(fd(), SOL_SOCKET, SO_KEEPALIVE, 1);
   set_option(fd(), IPPROTO_TCP, TCP_KEEPIDLE, 300);
+  // Otherwise the kernel holds megabytes, outside the budget, for each peer that does not read.
+  set_option(fd(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, 256 * kKiB);
   checked(bind(fd(), entry.ai_addr, entry.ai_addrlen), action);
   checked(listen(fd(), SOMAXCONN), action);
   address_ = bound_address(fd());

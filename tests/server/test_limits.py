@@ -130,3 +130,13 @@ def test_large_commits_wait_their_turn_for_memory(lab):
     with ThreadPoolExecutor(12) as pool:
         replies = pool.map(lambda key: Wire(node.address).call("SET", key, b"x" * (2 * MIB)), range(12))
     assert list(replies) == ["OK"] * 12
+
+
+@pytest.mark.sanitized
+def test_clients_that_gave_up_waiting_free_their_connections(lab):
+    node = lab.primary("--sync-followers", 1, "--stall-timeout", "500ms")
+    for request in [encode("WAITVERSION", 1 << 40, 600_000), encode("SET", "a", "1")]:
+        wire = Wire(node.address)
+        wire.call("PING")
+        wire.send(request + encode("READ", "a")).close()
+    wait_until(lambda: connected(node) == 1)

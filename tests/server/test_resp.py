@@ -173,3 +173,24 @@ def test_a_loading_follower_still_answers_info(lab, primary):
         last_contact_ms free_disk_bytes transfer_permille deltas_applied snapshots_applied transfers_refused
         fleet_bytes_received fleet_bytes_sent"""
     assert set(promised.split()) <= set(info)
+
+
+def test_bad_operator_requests_end_in_an_error(primary, follower):
+    for node in (primary, follower):
+        wire = Wire(node.address)
+        for request in [["DELTA", "MAKE", "junk"], ["TOKEN", "ISSUE", b"\xff"], ["TOKEN", "REVOKE", ""]]:
+            assert isinstance(wire.call(*request), Refusal), request
+        wire.send(encode("DELTA", "BEGIN") + encode("DELTA", "WRITE", "junk") + encode("DELTA", "FINISH"))
+        assert isinstance([wire.reply() for _ in range(3)][-1], Refusal)
+        assert wire.call("PING") == "PONG"
+
+
+def test_a_backup_can_be_abandoned_at_any_point(primary):
+    primary.put({str(number): b"x" * 100_000 for number in range(50)})
+    for pieces in range(4):
+        Wire(primary.address).send(encode("BACKUP") + encode("NEXT") * pieces).close()
+    wire = Wire(primary.address)
+    assert wire.call("BACKUP") == primary.version()
+    while not wire.call("NEXT")[2]:
+        pass
+    assert wire.call("NEXT").startswith("ERR")
