@@ -1,5 +1,6 @@
 #include "sim/cluster/nemesis.h"
 
+#include "replica/offline.h"
 #include "sim/cluster/operator.h"
 #include "sim/seeds.h"
 
@@ -17,12 +18,14 @@ Nemesis::Plan Nemesis::draw_plan(uint64_t seed) {
       if (random.chance(share)) plan.faults.push_back(fault);
     }
   };
-  add_some({&Nemesis::fail_a_write, &Nemesis::fill_disk, &Nemesis::damage_pages, &Nemesis::damage_any_file});
+  add_some({&Nemesis::fail_a_write, &Nemesis::fill_disk, &Nemesis::damage_pages, &Nemesis::fail_reads,
+            &Nemesis::damage_any_file});
   plan.settings.guarded_commits = plan.faults.size() > 1 || random.chance(0.2);
   add_some({&Nemesis::crash_in_a_write, &Nemesis::crash_in_a_write, &Nemesis::crash_everything,
             &Nemesis::pause, &Nemesis::jump_clock, &Nemesis::cut, &Nemesis::partition, &Nemesis::slow_link,
-            &Nemesis::garble, &Nemesis::load, &Nemesis::pin, &Nemesis::reconfigure, &Nemesis::carry_a_delta,
-            &Nemesis::use_an_old_disk, &Nemesis::use_an_old_disk, &Nemesis::wipe, &Nemesis::restore_a_backup,
+            &Nemesis::garble, &Nemesis::load, &Nemesis::pin, &Nemesis::wait_for_version,
+            &Nemesis::reconfigure, &Nemesis::carry_a_delta, &Nemesis::use_an_old_disk,
+            &Nemesis::use_an_old_disk, &Nemesis::wipe, &Nemesis::restore_a_backup,
             &Nemesis::replace_primary});
   return plan;
 }
@@ -39,7 +42,9 @@ Tally Nemesis::run() {
   const Duration longest_gap = std::chrono::milliseconds(random_.between(100, 1500));
   for (size_t left = random_.between(3, 16); left > 0; --left) {
     cluster_.run_for(random_.between({}, longest_gap));
-    (this->*random_.pick(faults_))(random_.pick(cluster_.machines));
+    Machine& machine = random_.pick(cluster_.machines);
+    (this->*random_.pick(faults_))(machine);
+    if (random_.chance(0.2)) verify_a_copy(random_.pick(cluster_.machines));
   }
   cluster_.run_for(random_.between({}, longest_gap));
   settle();
@@ -113,6 +118,16 @@ void Nemesis::settle() {
   }
   const bool settled = commits_and_converges(2min);
   expect(settled, "the fleet did not settle:{}", settled ? "" : cluster_.describe());
+}
+
+// Whatever a node is in the middle of, its tree must be sound and each place used or free exactly once.
+void Nemesis::verify_a_copy(Machine& machine) {
+  if (!machine.has_copy || machine.damaged) return;
+  SimDisk disk;
+  disk.copy_tree(machine.disk, "/", "/");
+  const auto problems = verify_directory({disk, cluster_.clock, random_}, machine.replica_options()).problems;
+  cluster_.note("directories verified in mid-run", machine.name);
+  expect(problems.empty(), "verify {}: {}", machine.name, fmt::join(problems, "; "));
 }
 
 void Nemesis::verify(Machine& machine) {

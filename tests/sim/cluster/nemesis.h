@@ -40,10 +40,12 @@ class Nemesis {
   void fail_a_write(Machine& machine);
   void fill_disk(Machine& machine);
   void damage_pages(Machine& machine);
+  void fail_reads(Machine& machine);
   void damage_any_file(Machine& machine);
   // People.
   void load(Machine& machine);
   void pin(Machine& machine);
+  void wait_for_version(Machine& machine);
   void reconfigure(Machine& machine);
   void carry_a_delta(Machine& machine);
   void use_an_old_disk(Machine& machine);
@@ -54,7 +56,9 @@ class Nemesis {
   // Stops the machine and ends the faults of its disk, so that it can be worked on.
   void take_down(Machine& machine);
   void bring_back(Machine& machine);
+  void retire(Machine& old, const Machine& successor);
   void rescue_primary();
+  void verify_a_copy(Machine& machine);
   void calm();
   void settle();
   void verify(Machine& machine);

@@ -115,6 +115,18 @@ void Nemesis::damage_pages(Machine& machine) {
       });
 }
 
+void Nemesis::fail_reads(Machine& machine) {
+  cluster_.note("spells of failed reads", machine.name);
+  machine.failing = machine.damaged = snapshots_excused_ = true;
+  confirmations_hold_ = false;
+  machine.disk.set_fault_hook([this, end = cluster_.clock.now() + draw_span(),
+                               chance = random_.pick(std::array{0.01, 0.2})](const DiskOperation& operation) {
+    const bool fails =
+        operation.kind == DiskOperation::Kind::kRead && cluster_.clock.now() < end && random_.chance(chance);
+    return fails ? DiskFault::kError : DiskFault::kNone;
+  });
+}
+
 // Rot at the end of a log looks like a torn write. Only the witness can tell, so it must not trail.
 void Nemesis::damage_any_file(Machine& machine) {
   take_down(machine);

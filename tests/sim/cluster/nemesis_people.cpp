@@ -33,6 +33,22 @@ void Nemesis::pin(Machine& machine) {
       });
 }
 
+void Nemesis::wait_for_version(Machine& machine) {
+  if (machine.node() == nullptr) return;
+  const Version wanted = cluster_.auditor.newest_acknowledged();
+  machine.node()->wait_version(
+      wanted, draw_span(), [=, this, &machine, life = machine.life()](std::expected<Label, Error> result) {
+        cluster_.scheduler.after({}, [=, this, &machine] {
+          if (!result || machine.life() != life || machine.disk.halted()) return;
+          cluster_.note("versions waited for", machine.name);
+          const Version now = cluster_.version(machine);
+          expect(result->version >= wanted && (now == 0 || now >= result->version),
+                 "WAITVERSION {} ended at {}, and {} then read {}", wanted, result->version, machine.name,
+                 now);
+        });
+      });
+}
+
 void Nemesis::reconfigure(Machine& machine) {
   if (machine.is_primary) return;
   const Machine& source = random_.pick(cluster_.machines);
@@ -157,11 +173,23 @@ void Nemesis::replace_primary(Machine& machine) {
            "P1: the promotion lost commit {}, which a follower had confirmed", acknowledged);
   }
   confirmations_hold_ = false;
-  wipe_machine(cluster_, old);
+  retire(old, machine);
+}
+
+// The old primary may first come back, unaware, and offer its history to followers that know both addresses.
+void Nemesis::retire(Machine& old, const Machine& successor) {
   for (Machine& each : cluster_.machines) {
-    each.options.primaries = {old.address(), machine.address()};
-    if (&each != &machine) stop(each);
+    each.options.primaries = {old.address(), successor.address()};
+    if (!each.is_primary) stop(each);
   }
+  if (!old.damaged && random_.chance(0.5)) {
+    cluster_.note("old primaries that came back", old.name);
+    cluster_.start(old);
+    cluster_.run_for(draw_span());
+    take_down(old);
+  }
+  wipe_machine(cluster_, old);
+  bring_back(old);
 }
 
 }  // namespace tidemark::sim
