@@ -1,16 +1,21 @@
 #include "io/executor.h"
 
+#include <malloc.h>
 #include <pthread.h>
 
+#include <algorithm>
 #include <condition_variable>
 #include <deque>
+#include <list>
 #include <map>
 #include <mutex>
+#include <optional>
 #include <thread>
-#include <vector>
 
 namespace tidemark {
 namespace {
+
+constexpr Duration kIdleLife = std::chrono::seconds(5);
 
 class ThreadPool final : public Executor {
  public:
@@ -51,6 +56,7 @@ class ThreadPool final : public Executor {
     }
     wake_.notify_all();
     threads_.clear();
+    retired_ = {};
   }
 
  private:
@@ -73,16 +79,31 @@ class ThreadPool final : public Executor {
   void work() {
     name_this_thread(name_);
     std::unique_lock lock(mutex_);
+    std::optional<Instant> retire_at;
     while (!stopped_) {
       take_due_timers();
       if (!ready_.empty()) {
         run_next(lock);
-      } else if (timers_.empty()) {
-        wake_.wait(lock);
-      } else {
-        wake_.wait_until(lock, Instant(timers_.begin()->first));
+        retire_at.reset();
+        continue;
       }
+      const Instant now = std::chrono::steady_clock::now();
+      const bool watches_timers = !timers_.empty() && idle_ == 1;
+      if (retire_at && now >= *retire_at && !watches_timers) return retire(lock);
+      if (!retire_at || now >= *retire_at) retire_at = now + kIdleLife;
+      wake_.wait_until(lock, timers_.empty() ? *retire_at : std::min(*retire_at, timers_.begin()->first));
     }
+  }
+
+  // A follower needs its workers for a snapshot, and then perhaps not for days.
+  void retire(std::unique_lock<std::mutex>& lock) {
+    const auto self = std::ranges::find(threads_, std::this_thread::get_id(), &std::jthread::get_id);
+    const std::jthread earlier = std::exchange(retired_, std::move(*self));
+    threads_.erase(self);
+    --idle_;
+    const bool was_last = threads_.empty();
+    lock.unlock();
+    if (was_last) ::malloc_trim(0);
   }
 
   void take_due_timers() {
@@ -113,8 +134,9 @@ class ThreadPool final : public Executor {
   std::condition_variable wake_;
   std::deque<Task> ready_;
   std::multimap<Instant, Task> timers_;
-  std::vector<std::jthread> threads_;  // fixed once stopped
-  size_t idle_ = 0;                    // threads that are not running a task
+  std::list<std::jthread> threads_;  // fixed once stopped
+  std::jthread retired_;             // the last to end, which joins the one before it
+  size_t idle_ = 0;                  // threads that are not running a task
   bool stopped_ = false;
 };
 

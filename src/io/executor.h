@@ -24,7 +24,7 @@ class Executor {
 class Scheduler {
  public:
   virtual ~Scheduler() = default;
-  // With one thread, tasks run one at a time in the order posted. Threads start when first needed.
+  // With one thread, tasks run one at a time in the order posted. Threads exist only while needed.
   virtual std::unique_ptr<Executor> make_executor(std::string_view name, unsigned threads) = 0;
 };
 

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include <latch>
+#include <thread>
 
 #include "support/sim_environment.h"
 
@@ -40,6 +41,22 @@ TEST(SystemExecutor, StopDropsWhatIsWaitingAndWhatComesLater) {
   executor->stop();
   executor->post([held] {});
   EXPECT_EQ(held.use_count(), 1);
+}
+
+TEST(SystemExecutor, IdleThreadsEndAndOthersStartWhenNeeded) {
+  const auto threads = [] { return system_environment().disk.list("/proc/self/task").size(); };
+  std::latch all_running(4);
+  std::latch timer_ran(1);
+  const auto executor = system_scheduler().make_executor("test", 3);
+  executor->post_after(1h, [] {});
+  for (int i = 0; i < 3; ++i) executor->post([&] { all_running.arrive_and_wait(); });
+  all_running.arrive_and_wait();
+  const size_t busy = threads();
+  for (int i = 0; i < 600 && threads() > busy - 2; ++i) std::this_thread::sleep_for(100ms);
+  EXPECT_EQ(threads(), busy - 2);  // one stays for the timer
+  executor->post([&] { timer_ran.wait(); });
+  executor->post_after(1ms, [&] { timer_ran.count_down(); });
+  timer_ran.wait();
 }
 
 std::string interleaving(uint64_t seed) {

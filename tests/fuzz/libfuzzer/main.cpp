@@ -4,6 +4,9 @@
 #include "fuzz/targets/target.h"
 #include "io/environment.h"
 
+// The installed fmt library has this under the name that g++ gives it, and clang looks for another.
+template void fmt::detail::vformat_to(buffer<char>&, string_view, format_args, locale_ref);
+
 namespace {
 
 tidemark::fuzz::Target chosen;

@@ -72,7 +72,7 @@ void Auditor::primary_serves(Version version, bool first) const {
          needed);
 }
 
-void Auditor::history_jumped(Version from, Version version) {
+void Auditor::history_jumped(std::optional<Version> from, Version version) {
   expect(states_.empty() || version > states_.rbegin()->first, "the jump to {} is not ahead of all versions",
          version);
   branches_[version] = {version, 0, from};

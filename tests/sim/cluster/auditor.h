@@ -25,7 +25,7 @@ class Auditor {
   // What operators did.
 
   // A restore or promotion made `version` out of the content of `from`.
-  void history_jumped(Version from, Version version);
+  void history_jumped(std::optional<Version> from, Version version);
   // The primary's whole machine went back to this version, so later numbers will be used again.
   void history_rolled_back(Version version);
   void node_restored(const std::string& node) {

@@ -69,6 +69,7 @@ void Nemesis::bring_back(Machine& machine) { cluster_.restart(machine, Stop::kKi
 
 void Nemesis::calm() {
   cluster_.note("calm");
+  calm_ = true;
   cluster_.network.heal();
   for (Machine& machine : cluster_.machines) {
     cluster_.network.set_conditions(machine.name, {});

@@ -72,6 +72,7 @@ class Nemesis {
   SeededRandom& random_ = cluster_.random;
   std::map<const Machine*, Record> records_;
   std::vector<std::string> backups_;
+  bool calm_ = false;
   bool snapshots_excused_ = false;
   // Whether every follower still holds all that it ever confirmed.
   bool confirmations_hold_ = true;

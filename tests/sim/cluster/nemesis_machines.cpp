@@ -71,12 +71,24 @@ void Nemesis::garble(Machine& machine) {
 }
 
 void Nemesis::fail_a_write(Machine& machine) {
-  cluster_.note("failed writes and syncs", machine.name);
   machine.failing = true;
-  machine.disk.fault_after(random_.skewed(0, 100), DiskFault::kError);
-  cluster_.scheduler.after(draw_span(), [this, &machine, life = machine.life()] {
-    if (machine.life() == life && !machine.held) stop(machine);
-  });
+  const auto kind = random_.chance(0.6) ? std::optional(DiskOperation::Kind::kSync) : std::nullopt;
+  machine.disk.set_fault_hook(
+      [=, this, &machine, left = random_.skewed(1, 50)](const DiskOperation& operation) mutable {
+        const bool counts = kind ? operation.kind == kind : operation.kind != DiskOperation::Kind::kRead;
+        if (!counts || left == 0 || --left > 0) return DiskFault::kNone;
+        cluster_.note("failed writes and syncs", operation.path);
+        // A restart trusts the page cache if anything does, and only a power loss after it shows that.
+        const Duration noticed = draw_span() / 4;
+        const auto later = [&](Duration delay, uint64_t lives, Stop how) {
+          cluster_.scheduler.after(delay, [=, this, &machine, life = machine.life() + lives] {
+            if (machine.life() == life && !machine.held && !calm_) cluster_.restart(machine, how, 1ms);
+          });
+        };
+        later(noticed, 0, draw_stop());
+        if (random_.chance(0.7)) later(noticed + draw_span() / 8 + 2ms, 2, Stop::kPowerLoss);
+        return DiskFault::kError;
+      });
 }
 
 void Nemesis::fill_disk(Machine& machine) {

@@ -96,6 +96,7 @@ void Nemesis::use_an_old_disk(Machine& machine) {
     cluster_.auditor.forget(machine.name, 0);
     cluster_.auditor.node_restored(machine.name);
   }
+  if (random_.chance(0.5)) partition(machine);
   if (!machine.is_primary) return bring_back(machine);
   cluster_.start(machine);
   cluster_.run_for(draw_span() / 4);
@@ -127,7 +128,8 @@ void Nemesis::restore_a_backup(Machine& machine) {
   const std::optional<std::string> backup = in_place ? std::nullopt : std::optional(random_.pick(backups_));
   take_down(machine);
   confirmations_hold_ = false;
-  if (backup && random_.chance(0.3)) {
+  // With its headers gone, a data file whose mark is damaged is rightly taken for a stranger's.
+  if (backup && !machine.damaged && random_.chance(0.3)) {
     machine.failing = true;
     machine.disk.fault_after(random_.between(5, 60), DiskFault::kHalt);
     if (!restore(cluster_, machine, backup)) cluster_.note("restores cut short", machine.name);

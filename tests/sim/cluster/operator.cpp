@@ -106,7 +106,9 @@ bool restore(Cluster& cluster, Machine& machine, const std::optional<std::string
     }
     const Restored restored = restore_directory(machine.environment(), machine.replica_options(),
                                                 backup ? std::optional(file) : std::nullopt);
-    if (restored.primary) cluster.auditor.history_jumped(restored.from, restored.version);
+    // A copy of a running directory can hold commits that were never durable, under numbers since used again.
+    if (restored.primary)
+      cluster.auditor.history_jumped(backup ? std::optional(restored.from) : std::nullopt, restored.version);
   });
   machine.disk.remove_tree(file.parent_path());
   return done;
