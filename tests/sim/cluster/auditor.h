@@ -38,6 +38,7 @@ class Auditor {
   void forget(const std::string& node, Version at_least) { nodes_[node] = {.at_least = at_least}; }
 
   [[nodiscard]] Version newest_acknowledged() const { return acknowledged_; }
+  [[nodiscard]] bool trusts_reports() const { return !reports_garbled_; }
   [[nodiscard]] bool has_jumped() const { return branches_.size() > 1; }
   // Of the newest history: whether it is past this commit.
   [[nodiscard]] bool keeps(StateId state) const {

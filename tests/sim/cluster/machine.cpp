@@ -73,6 +73,7 @@ void Machine::stop(Stop how) {
   if (how == Stop::kKill) network_.cut(name);
   if (how == Stop::kPowerLoss) network_.power_off(name);
   earlier_snapshots_ = extra_snapshots();
+  earlier_version_ = newest_held();
   snapshots.clear();
   download.reset();
   upload.reset();

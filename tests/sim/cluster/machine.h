@@ -46,6 +46,10 @@ class Machine final : private Clock {
   [[nodiscard]] uint64_t life() const { return life_; }
   // The snapshots that its processes have applied, apart from those that gave it its first copy.
   [[nodiscard]] uint64_t extra_snapshots() const;
+  // Shown or not, by any of its processes.
+  [[nodiscard]] Version newest_held() const {
+    return std::max(earlier_version_, node_ ? status().version : 0);
+  }
   [[nodiscard]] std::string address() const { return name + ":7401"; }
   Environment environment() { return {disk, *this, random_}; }
   [[nodiscard]] ReplicaOptions replica_options() const {
@@ -91,6 +95,7 @@ class Machine final : private Clock {
   std::function<void(Machine&)> ran_;
   uint64_t life_ = 0;
   uint64_t earlier_snapshots_ = 0;
+  Version earlier_version_ = 0;
   bool began_with_copy_ = false;
   std::optional<SimProcess> process_;
   std::unique_ptr<Network> attachment_;

@@ -81,10 +81,20 @@ void Writer::send(std::vector<StateId> ids, bool again) {
       });
 }
 
+void Writer::check_confirmed(Version version) {
+  if (cluster_.settings.sync_followers == 0 || !cluster_.auditor.trusts_reports()) return;
+  const auto holders = std::ranges::count_if(cluster_.machines, [&](const Machine& each) {
+    return !each.is_primary && each.newest_held() >= version;
+  });
+  expect(holders >= cluster_.settings.sync_followers,
+         "P1: version {} was acknowledged when {} followers had it", version, holders);
+}
+
 void Writer::take(StateId id, const CommitResult& result, bool again) {
   const History::Entry& entry = cluster_.history[id];
   if (!result.error) {
     cluster_.auditor.acknowledged(result.version, id);
+    check_confirmed(result.version);
     ++cluster_.tally[again ? "commits resent" : "commits"];
     if (again) return;
     expect(result.erased == entry.erased, "commit {} erased {}, not {}", id, result.erased, entry.erased);

@@ -26,6 +26,7 @@ class Writer {
  private:
   void tick();
   bool find_tip();
+  void check_confirmed(Version version);
   void send(std::vector<StateId> ids, bool again);
   void take(StateId id, const CommitResult& result, bool again);
 
