@@ -3,7 +3,7 @@ file(GLOB sources CONFIGURE_DEPENDS model/*.cpp store/*.cpp cluster/*.cpp)
 add_library(tidemark_sim OBJECT ${sources})
 target_link_libraries(tidemark_sim PUBLIC tidemark_node tidemark_sim_network)
 target_link_options(tidemark_sim PUBLIC
-  LINKER:--wrap=pthread_mutex_lock,--wrap=pthread_rwlock_rdlock,--wrap=pthread_rwlock_wrlock)
+  LINKER:--wrap=pthread_mutex_lock,--wrap=pthread_rwlock_rdlock,--wrap=pthread_rwlock_wrlock,--wrap=sched_yield)
 
 add_executable(simulate runner/main.cpp)
 target_link_libraries(simulate PRIVATE tidemark_sim)

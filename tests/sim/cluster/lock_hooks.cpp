@@ -8,6 +8,7 @@
 #include "support/sim_scheduler.h"
 
 extern "C" {
+int __real_sched_yield();
 int __real_pthread_mutex_lock(pthread_mutex_t* mutex);
 int __real_pthread_rwlock_rdlock(pthread_rwlock_t* lock);
 int __real_pthread_rwlock_wrlock(pthread_rwlock_t* lock);
@@ -61,4 +62,13 @@ extern "C" int __wrap_pthread_rwlock_rdlock(pthread_rwlock_t* lock) {
 
 extern "C" int __wrap_pthread_rwlock_wrlock(pthread_rwlock_t* lock) {
   return tidemark::sim::take(lock, pthread_rwlock_trywrlock, __real_pthread_rwlock_wrlock);
+}
+
+// A task that spins is waiting for another to get further.
+extern "C" int __wrap_sched_yield() {
+  tidemark::SimScheduler* scheduler = tidemark::SimScheduler::interleaving();
+  if (scheduler == nullptr) return __real_sched_yield();
+  bool waited = false;
+  scheduler->wait_until([&] { return std::exchange(waited, true); });
+  return 0;
 }
