@@ -9,6 +9,11 @@ namespace {
 
 constexpr unsigned kMaxFailures = 3;
 
+bool is_ahead(const Position& peer, const SealedPtr& own) {
+  const Relation relation = own ? relate(own->position, peer) : Relation::kAncestor;
+  return relation == Relation::kAncestor || relation == Relation::kAbandoned;
+}
+
 }  // namespace
 
 PeerCatchUp::PeerCatchUp(const FleetContext& context, Follower& follower, std::vector<std::string> peers,
@@ -75,7 +80,8 @@ void PeerCatchUp::drop(const std::string& address, std::string_view why) {
     inflow_.stop_taking();
     chosen_.reset();
   }
-  peers_.erase(address);
+  const auto peer = peers_.extract(address);
+  if (peer && peer.mapped().position) lost_.emplace(peer.key(), *peer.mapped().position);
 }
 
 void PeerCatchUp::tick() {
@@ -99,8 +105,7 @@ void PeerCatchUp::choose() {
   const SealedPtr newest = follower_.newest();
   const Peer* best = nullptr;
   for (const auto& [address, peer] : peers_) {
-    const Relation relation = newest ? relate(newest->position, *peer.position) : Relation::kAncestor;
-    if (relation != Relation::kAncestor && relation != Relation::kAbandoned) continue;
+    if (!is_ahead(*peer.position, newest)) continue;
     if (best == nullptr || peer.position->version() > best->position->version()) best = &peer;
   }
   if (best != nullptr) {
@@ -110,10 +115,17 @@ void PeerCatchUp::choose() {
   inflow_.stop_taking();
   chosen_.reset();
   peers_.clear();
-  auto done = std::exchange(done_, nullptr);
-  if (answers_ == 0)
-    return done(std::unexpected(Error(Code::kTimeout, "none of the peers could be reached")));
-  done(newest ? newest->position.version() : 0);
+  std::exchange(done_, nullptr)(result());
+}
+
+std::expected<Version, Error> PeerCatchUp::result() const {
+  if (answers_ == 0) return std::unexpected(Error(Code::kTimeout, "none of the peers could be reached"));
+  const SealedPtr newest = follower_.newest();
+  for (const auto& [address, position] : lost_) {
+    if (!is_ahead(position, newest)) continue;
+    return std::unexpected(Error(Code::kIo, fmt::format("peer {} has version {}, but catching up from it failed; try again, or leave it out to abandon those commits", address, position.version())));
+  }
+  return newest ? newest->position.version() : 0;
 }
 
 void PeerCatchUp::ask() {

@@ -1,5 +1,5 @@
 // Before a promotion: asks each peer where it stands, then follows the most advanced until level with it.
-// If that one fails, the next is tried.
+// If that one fails, the next is tried, and it is an error to end behind any peer that answered.
 #pragma once
 
 #include <map>
@@ -28,6 +28,7 @@ class PeerCatchUp final : private Call::Owner {
   void tick();
   void ask();
   void choose();
+[[nodiscard]] std::expected<Version, Error> result() const;
 
   const FleetContext& context_;
   Follower& follower_;
@@ -38,6 +39,7 @@ class PeerCatchUp final : private Call::Owner {
   Instant deadline_;
   CallPtr chosen_;
   size_t answers_ = 0;
+std::map<std::string, Position> lost_;  // peers that answered and then failed
 };
 
 }  // namespace tidemark

@@ -8,12 +8,12 @@
 namespace tidemark {
 namespace {
 
-// A follower's machine is mostly for its readers.
+// Half the cores are left for commits and reads, and a follower's machine is mostly for its readers.
 constexpr unsigned kMostPrimaryWorkers = 8;
 constexpr unsigned kMostFollowerWorkers = 2;
 
 FleetTuning with_workers(FleetTuning tuning, unsigned most) {
-  if (tuning.workers == 0) tuning.workers = std::clamp(std::thread::hardware_concurrency(), 1U, most);
+  if (tuning.workers == 0) tuning.workers = std::clamp(std::thread::hardware_concurrency() / 2, 1U, most);
   return tuning;
 }
 
