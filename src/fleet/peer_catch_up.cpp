@@ -123,7 +123,10 @@ std::expected<Version, Error> PeerCatchUp::result() const {
   const SealedPtr newest = follower_.newest();
   for (const auto& [address, position] : lost_) {
     if (!is_ahead(position, newest)) continue;
-    return std::unexpected(Error(Code::kIo, fmt::format("peer {} has version {}, but catching up from it failed; try again, or leave it out to abandon those commits", address, position.version())));
+    return std::unexpected(
+        Error(Code::kIo, fmt::format("peer {} has version {}, but catching up from it failed; try again, or "
+                                     "leave it out to abandon those commits",
+                                     address, position.version())));
   }
   return newest ? newest->position.version() : 0;
 }

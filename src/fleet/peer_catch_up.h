@@ -28,7 +28,7 @@ class PeerCatchUp final : private Call::Owner {
   void tick();
   void ask();
   void choose();
-[[nodiscard]] std::expected<Version, Error> result() const;
+  [[nodiscard]] std::expected<Version, Error> result() const;
 
   const FleetContext& context_;
   Follower& follower_;
@@ -39,7 +39,7 @@ class PeerCatchUp final : private Call::Owner {
   Instant deadline_;
   CallPtr chosen_;
   size_t answers_ = 0;
-std::map<std::string, Position> lost_;  // peers that answered and then failed
+  std::map<std::string, Position> lost_;  // peers that answered and then failed
 };
 
 }  // namespace tidemark

@@ -356,7 +356,8 @@ void Uplink::watch_progress(const FollowerCondition& condition) {
   if (now < *next_probe_) return;
   probe_interval_ = std::min(2 * probe_interval_, tuning.drop_limit);
   next_probe_ = now + context_.jittered(probe_interval_);
-  const bool patient = above_.footing == Footing::kCatchingUp && now - inflow_.last_progress() < tuning.spool_keep;
+  const bool patient =
+      above_.footing == Footing::kCatchingUp && now - inflow_.last_progress() < tuning.spool_keep;
   if (!patient) seeker_.shun(call_->address);
   seeker_.probe(call_->address, patient);
 }

@@ -127,14 +127,16 @@ TEST_F(Chain, APromotionFirstCatchesUpFromTheMostAdvancedPeer) {
 
   heir.options.token = key->own_token().text();
   const auto catch_up = [&] {
-  stop(heir);
-  heir.network = network.attach("heir", key->own_token());
-  return await<std::expected<Version, Error>>([&](auto done) {
-    heir.node = catch_up_from_peers(heir.environment, *heir.process, *heir.network, heir.options,
-                                    {behind.address(), "primary:7", relay.address()}, 2s, done);
-  });
+    stop(heir);
+    heir.network = network.attach("heir", key->own_token());
+    return await<std::expected<Version, Error>>([&](auto done) {
+      heir.node = catch_up_from_peers(heir.environment, *heir.process, *heir.network, heir.options,
+                                      {behind.address(), "primary:7", relay.address()}, 2s, done);
+    });
   };
-  tamper<Piece>([](const std::string& from, const auto&, Piece& piece) { if (from == "relay") piece.bytes = "junk"; });
+  tamper<Piece>([](const std::string& from, const auto&, Piece& piece) {
+    if (from == "relay") piece.bytes = "junk";
+  });
   EXPECT_FALSE(catch_up()) << "it must not settle for the peer that is behind";
   network.set_tamper(nullptr);
   EXPECT_EQ(catch_up().value_or(0), last);
