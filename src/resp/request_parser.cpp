@@ -85,6 +85,8 @@ size_t RequestParser::parse_array(Bytes input, const RequestLimits& limits) {
          *count);
   }
   arguments_left_ = static_cast<size_t>(std::max<int64_t>(*count, 0));
+  // No more than the bytes at hand can hold, whatever the count says.
+  arguments_.reserve(std::min(arguments_left_, input.size() / Bytes("$0\r\n\r\n").size()));
   if (!take_arguments(input, limits, true)) {
     release();
     return 0;

@@ -23,9 +23,8 @@ inline std::string shown(Bytes word) { return printable(word.substr(0, 32)); }
 // A copy, for a request that outlives the connection's input.
 class OwnedArguments {
  public:
-  explicit OwnedArguments(Arguments arguments) {
-    for (const Bytes argument : arguments) size_ += argument.size();
-    bytes_ = std::make_unique_for_overwrite<char[]>(size_);
+  explicit OwnedArguments(Arguments arguments)
+      : bytes_(std::make_unique_for_overwrite<char[]>(bytes_in(arguments))) {
     arguments_.reserve(arguments.size());
     char* next = bytes_.get();
     for (const Bytes argument : arguments) {
@@ -34,11 +33,16 @@ class OwnedArguments {
     }
   }
 
+  static size_t memory_for(Arguments arguments) { return bytes_in(arguments) + arguments.size_bytes(); }
   [[nodiscard]] Arguments get() const { return arguments_; }
-  [[nodiscard]] size_t memory() const { return sizeof *this + size_ + arguments_.size() * sizeof(Bytes); }
 
  private:
-  size_t size_ = 0;
+  static size_t bytes_in(Arguments arguments) {
+    size_t size = 0;
+    for (const Bytes argument : arguments) size += argument.size();
+    return size;
+  }
+
   std::unique_ptr<char[]> bytes_;
   std::vector<Bytes> arguments_;
 };

@@ -121,10 +121,9 @@ void RespConnection::read(Arguments request) {
   const auto lane = try_read_on_loop(std::ref(read));
   if (!lane) return;
 
-  OwnedArguments owned(request);
   Claim claim(context().budget);
-  claim.require(owned.memory());
-  reply_from_pool(*lane, [snapshot, owned = std::move(owned), claim = std::move(claim),
+  claim.require(OwnedArguments::memory_for(request));
+  reply_from_pool(*lane, [snapshot, owned = OwnedArguments(request), claim = std::move(claim),
                           protocol = protocol_](Reader& reader) {
     std::string reply;
     answer_read(*snapshot, owned.get(), reader, protocol, reply);

@@ -6,32 +6,31 @@ void Transaction::queue_write(Arguments request) {
   if (spoiled_) return;
   writes_ = true;
   refuse_mix();
-  queue(add_write(commit_, request), 0);
+  steps_.emplace_back(add_write(commit_, request));
+  make_room(0);
 }
 
 void Transaction::queue_read(Arguments request) {
   if (spoiled_) return;
   reads_ = true;
   refuse_mix();
-  OwnedArguments owned(request);
-  const size_t bytes = owned.memory();
-  queue(std::move(owned), bytes);
+  make_room(OwnedArguments::memory_for(request));
+  steps_.emplace_back(OwnedArguments(request));
 }
 
 void Transaction::queue_reply(std::string reply) {
   if (spoiled_) return;
-  const size_t bytes = reply.size();
-  queue(std::move(reply), bytes);
+  make_room(reply.size());
+  steps_.emplace_back(std::move(reply));
 }
 
-void Transaction::queue(Step step, size_t bytes) {
-  step_bytes_ += sizeof step + bytes;
+void Transaction::make_room(size_t bytes) {
+  step_bytes_ += sizeof(Step) + bytes;
   if (step_bytes_ > kMaxRequestBytes) {
     fail(Code::kInvalid, "the transaction is larger than the limit of {} MiB; split it",
          kMaxRequestBytes / kMiB);
   }
   claim_.require(memory());
-  steps_.push_back(std::move(step));
 }
 
 void Transaction::refuse_mix() const {

@@ -33,7 +33,8 @@ class Transaction {
  private:
   using Step = std::variant<WriteReply, OwnedArguments, std::string>;
 
-  void queue(Step step, size_t bytes);
+  // For one more step, and what it owns.
+  void make_room(size_t bytes);
   void refuse_mix() const;
   [[nodiscard]] size_t memory() const { return step_bytes_ + commit_.encoded().size(); }
 

@@ -121,7 +121,7 @@ class Server::Impl {
       auto loop = std::make_unique<Loop>(context_, context_.counters[loops_.size()]);
       loop->start();
       return *loops_.emplace_back(std::move(loop));
-    } catch (const std::runtime_error&) {
+    } catch (const std::exception&) {
       return least;  // the process may have no more threads or descriptors
     }
   }
