@@ -106,7 +106,7 @@ hundred at times:
 ## Not built
 
 - **Patches in a catch-up.** The source has no base, so a changed shipment resends fields that never change, about
-  200 of its 270 bits. A cell could record how much of its value has stood since which version. From the cost of
+  210 of its 256 bits. A cell could record how much of its value has stood since which version. From the cost of
   each column that would save about 15% of a shift, or 0.4 s, for a change of the tree format and ten more bytes in
   every rewritten cell.
 - **Compression context carried from step to step.** Table descriptions are about a tenth of a 50 ms step, and the
