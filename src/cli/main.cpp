@@ -1,3 +1,4 @@
+#include <malloc.h>
 #include <spdlog/sinks/stdout_color_sinks.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
@@ -16,6 +17,10 @@ void prepare_process() {
   // Both then come back as errors from the write itself.
   std::ignore = std::signal(SIGPIPE, SIG_IGN);
   std::ignore = std::signal(SIGXFSZ, SIG_IGN);
+
+  // glibc would raise both after the first large value, and every thread's arena would then keep tens of MB.
+  mallopt(M_MMAP_THRESHOLD, 2 << 20);
+  mallopt(M_TRIM_THRESHOLD, 8 << 20);
 
   rlimit open_files{};
   getrlimit(RLIMIT_NOFILE, &open_files);
