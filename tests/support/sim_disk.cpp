@@ -106,6 +106,10 @@ class SimDisk::Handle final : public File {
     if (!writable_ && kind != Kind::kRead && kind != Kind::kSync) {
       fail(Code::kIo, "{} is open only for reading", path_);
     }
+    if ((kind == Kind::kWrite || kind == Kind::kResize) &&
+        (offset > disk_.largest_file_ || size > disk_.largest_file_ - offset)) {
+      fail(Code::kNoSpace, "cannot write {}: File too large", path_);
+    }
     const DiskFault fault = disk_.fault_for({kind, path_, offset, size});
     return {std::unique_lock(disk_.mutex_), fault};
   }

@@ -83,6 +83,8 @@ class SimDisk final : public Disk {
   void rot(const Path& file, uint64_t offset);
   // Writes that need more than this in all throw kNoSpace, having done the part that fits.
   void set_capacity(uint64_t bytes);
+  // Likewise for a file's size. Holes take memory here, so there is always a limit.
+  void set_largest_file(uint64_t bytes) { largest_file_ = bytes; }
   // Allocated by the files under a directory, with those that are removed but still open.
   [[nodiscard]] uint64_t bytes_in_use(const Path& directory = "/") const;
   // Every file under a directory, as full paths.
@@ -127,6 +129,7 @@ class SimDisk final : public Disk {
   std::shared_ptr<std::function<DiskFault(const DiskOperation&)>> hook_;
   std::optional<std::pair<uint64_t, DiskFault>> planned_fault_;
   std::optional<uint64_t> capacity_;
+  uint64_t largest_file_ = uint64_t{4} << 30;
   uint64_t changes_ = 0;
   uint64_t bytes_written_ = 0;
   bool halted_ = false;

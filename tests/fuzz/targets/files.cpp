@@ -17,7 +17,10 @@ const ReplicaOptions kOptions{
 const sim::Founding& founding() { return sim::Founding::of(Specimen::get().geometry); }
 
 struct Copy : SimEnvironment {
-  explicit Copy(const SimDisk& of) { disk.copy_tree(of, "/", "/"); }
+  explicit Copy(const SimDisk& of) {
+    disk.copy_tree(of, "/", "/");
+    disk.set_largest_file(16 << 20);
+  }
 
   std::unique_ptr<Follower> open_follower() {
     return Follower::open(*this, scheduler, kOptions, founding().key.public_key(), "fuzz");

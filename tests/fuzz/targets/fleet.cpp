@@ -25,6 +25,33 @@ void parse_stream(Bytes input) {
   }
 }
 
+// A running node, and a peer with a token that sends it the input's frames, each after its size.
+void converse(Bytes input, bool with_primary) {
+  using namespace std::chrono_literals;
+  const sim::Settings settings;
+  const sim::Founding& founding = sim::Founding::of(settings.geometry);
+  SimEnvironment world;
+  SimNetwork network(world.scheduler, 1);
+  sim::Machine machine("node", settings, world.scheduler, network, 1, [](sim::Machine&) {});
+  machine.is_primary = with_primary;
+  machine.options.fleet_listen = machine.address();
+  machine.options.primaries = {"peer:1"};
+  if (with_primary) machine.disk.copy_tree(Specimen::get().primary, "/", "/");
+
+  const auto executor = world.scheduler.make_executor("peer", 1);
+  const auto peer = network.attach("peer", with_primary ? founding.follower_token : founding.primary_token);
+  std::unique_ptr<Link> link;
+  const auto listener = peer->listen("peer:1", *executor, [&](auto accepted) { link = std::move(accepted); });
+  machine.start();
+  if (with_primary) link = peer->dial(machine.address(), *executor);
+  world.scheduler.run_for(10ms);
+  for (ByteReader reader(input); !reader.done(); world.scheduler.run_for(30ms)) {
+    link->send(std::make_shared<const std::string>(reader.sized()));
+  }
+  world.scheduler.run_for(1s);
+  std::ignore = machine.node()->status(true);
+}
+
 // A store at a base, and bodies that lead from there to a later version.
 class Receiver {
  public:
@@ -97,6 +124,10 @@ class Receiver {
 Targets fleet_targets() {
   return {
       {"frame", {[] { return Specimen::get().frames; }, parse_frame}},
+      {"source",
+       {[] { return Samples{Specimen::get().upward}; }, [](Bytes input) { converse(input, true); }}},
+      {"uplink",
+       {[] { return Samples{Specimen::get().downward}; }, [](Bytes input) { converse(input, false); }}},
       {"stream", {[] { return Samples{std::string("\2\0\0\0ab\0\0\0\0\1", 11)}; }, parse_stream}},
       {"body", {[] { return Receiver::get().bodies; }, [](Bytes input) { Receiver::get().rebuild(input); }}},
       {"packed", {[] { return Receiver::get().packed; }, unpack}},

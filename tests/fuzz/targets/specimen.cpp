@@ -19,12 +19,18 @@ void collect(Specimen& specimen) {
   sim::Cluster cluster(1, settings);
   specimen.geometry = settings.geometry;
   std::map<char, int> seen;
-  cluster.network.set_tamper([&](const auto&, const auto&, const Message& message) {
+  const std::string fed = cluster.follower().name;
+  cluster.network.set_tamper([&](const auto& from, const auto& to, const Message& message) {
+    if (specimen.backup.empty() && from == fed && to == "m0") put_sized(specimen.upward, *message);
+    if (specimen.backup.empty() && from == "m0" && to == fed) put_sized(specimen.downward, *message);
     if (++seen[message->front()] <= 4) specimen.frames.push_back(*message);
     return std::vector{message};
   });
   sim::Machine& ship = cluster.follower(1);
-  cluster.writer.load(1);
+  cluster.stop(ship, sim::Stop::kClean);
+  cluster.writer.load(0.1);
+  cluster.run_for(200ms);
+  cluster.start(ship);
   cluster.converge();
   cluster.primary().node()->revoke_token("stolen", [](auto) {});
   specimen.backup = take_backup(cluster, cluster.primary()).value();

@@ -11,6 +11,9 @@ struct Specimen {
 
   Geometry geometry;
   Samples frames;  // a few of each kind
+  // The first frames of a link from an empty follower to the primary and back, each after its size.
+  std::string upward;
+  std::string downward;
   std::string backup;
   std::string ticket;
   std::string delta_file;
