@@ -1,0 +1,51 @@
+# The witness, and who decides the restore id
+
+**Problem.** While a restore id stays the same, a node's versions must never decrease or change history,
+whatever is copied over its directory and whenever the power fails. None of this is a matter of speed, so the
+options were judged by counter-examples, from reasoning, from the tests in `tests/replica` and from simulation.
+
+## Which epoch a header names
+
+| Option | Result |
+|---|---|
+| The epoch that is running, with the whole lineage | Rejected on paper. A primary that restarts and commits nothing signs its old version under a new epoch. If a follower that missed this is promoted, the others hold a header that its lineage lacks, and take a snapshot and report a restore for a state that it has. |
+| The epoch that made the version, with the lineage up to it (60ba4fc) | Chosen. A state has one header for ever. An epoch is logged with its first commit, so a crash loop does not grow the lineage, and a primary starts on a full disk. |
+
+## Writing the witness without a sync
+
+It is written before every version is shown, so it cannot be a file replaced atomically. Two alternating slots
+are not enough: with no sync between writes both are dirty at once, one power loss can tear both, and a primary
+without a witness refuses to serve. So there are three, and writes stay in one slot until a background sync
+moves them on. After a failed sync they move back, so that the last durable slot is not overwritten.
+`Witness.TrailsButSurvivesPowerLossAndFailedSyncs` tries 300 random histories.
+
+The sync was first every 2 s. It is now every 0.5 s (2db5207), which is 2 syncs a second beside a follower's 25.
+
+## The restore id
+
+| Option | What broke it |
+|---|---|
+| The data decides | On paper: show version 300 under id 0, restore, then copy in an old directory at version 200. It is past the witness, and brings id 0 back. |
+| The witness decides (60ba4fc) | Simulation. A follower shows an abandoned version, makes the new branch durable under a new id, and loses power before the witness is written. The witness trails to before the fork, so the data seems to include it, and was relabelled with the old id: another history, unreported. |
+| The larger of the two, with ids that only grow (e7e45f2) | Chosen. |
+
+My wrong guess was that a trailing witness can only make a node accept data that is a little old. It can also
+hide a fork, and a site's power failure followed by a promotion is exactly when the fork lies in that last half
+second. The same hole was open with the data wiped, where no larger id exists to be found. So a follower that is
+unsure of its past takes a new id whenever it crosses a jump. That can report a restore that was not needed,
+which costs a client one fresh read.
+
+Random ids were the first idea, since a clock can be wrong. But the primary's note of a follower must not be
+overwritten by the report of that follower rolled back to before a restore, so ids need an order. An id is the
+larger of the last id and the time in microseconds, plus a random 24 bits.
+
+A follower's reports move its note only after it has had its voucher. Otherwise a rolled-back follower that
+catches up quickly would overwrite the evidence, and a sound one would be accused by its own reports.
+
+## What the tests found in the first version
+
+- A version learnt from the primary's note was written to the witness without a sync, so a power loss brought
+  back the rolled-back state (fixed in 4fe3563).
+- A disk error while an empty follower remade its store for another page size escaped from a task (4fe3563).
+- From simulation: a staged page lost by the disk, at a key that was also damaged in the base, made every resumed
+  body fail in the same place for ever. The same damage met twice now drops the staged pages (e7e45f2).

@@ -1,0 +1,76 @@
+// The engines on real threads, for the sanitizers.
+#include <future>
+#include <thread>
+
+#include "replica/rig.h"
+
+namespace tidemark {
+namespace {
+
+template <class Result, class Call>
+Result block_on(const Call& call) {
+  const auto promise = std::make_shared<std::promise<Result>>();
+  call([promise](Result result) { promise->set_value(std::move(result)); });
+  return promise->get_future().get();
+}
+
+TEST(Threads, EveryAcknowledgedCommitIsOnTheFollowerWhileOthersReadPinAndCheckpoint) {
+  constexpr int kWriters = 4;
+  constexpr int kCommits = 150;
+  SimDisk disk;
+  const Environment environment{disk, system_environment().clock, system_environment().random};
+  ReplicaOptions options{"/primary", "/state"};
+  options.store.cache_bytes = 128 << 10;
+  options.store.checkpoint_interval = 20ms;
+  options.tuning = {.upkeep_interval = 2ms,
+                    .idle_upkeep_interval = 5ms,
+                    .note_interval = 10ms,
+                    .seal_interval = 2ms,
+                    .edit_threads = 2,
+                    .step_bytes = 8 << 10,
+                    .replay_pages = 10};
+  init_database(environment, options, {512});
+  const auto primary = Primary::open(environment, system_scheduler(), options, 1);
+  options.directory = "/follower";
+  const auto follower =
+      Follower::open(environment, system_scheduler(), options, primary->database_key(), "a");
+  follower->take_voucher(primary->vouch(follower->challenge().value()).value());
+
+  Point base;
+  const auto ship = [&](const SealedPtr& target) {
+    const auto offer = std::make_shared<const Offer>(target->position, base);
+    uint64_t index = 0;
+    for (Encoder encoder(target->snapshot, Floors(base.version)); !encoder.done();) {
+      follower->receive(offer, index++, encoder.next().raw,
+                        [&](const Outcome&) { primary->hear("a", follower->standing()); });
+    }
+    base = target->position.point();
+  };
+  ship(primary->newest());
+  primary->on_sealed(ship);
+  ASSERT_TRUE(
+      (block_on<std::expected<Label, Error>>([&](auto done) { follower->wait_version(1, 1h, done); })));
+
+  std::vector<std::jthread> writers;
+  for (int writer = 0; writer < kWriters; ++writer) {
+    writers.emplace_back([&, writer] {
+      for (int i = 0; i < kCommits; ++i) {
+        Commit commit = put(std::to_string(writer), std::to_string(i));
+        for (int k = 0; k < i; ++k) commit.put(TestStore::key(k * 37 + writer), std::string(i % 90, 'x'));
+        const auto results =
+            block_on<std::vector<CommitResult>>([&](auto done) { primary->commit({commit}, done); });
+        ASSERT_FALSE(results[0].error);
+        EXPECT_EQ(follower->view()->get(std::to_string(writer)), std::to_string(i));
+        EXPECT_GE(primary->pin(1ms)->version(), results[0].version);
+        EXPECT_TRUE(follower->health().ready && primary->health().ready && primary->heartbeat());
+      }
+    });
+  }
+  writers.clear();
+  primary->stop();
+  follower->stop();
+  EXPECT_EQ(follower->view()->root_hash(), primary->view()->root_hash());
+}
+
+}  // namespace
+}  // namespace tidemark
