@@ -4,7 +4,7 @@
 #include <fmt/format.h>
 
 #include <cstdint>
-#include <stdexcept>
+#include <exception>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -29,12 +29,15 @@ enum class Code : uint8_t {
 // The word that begins an error reply, such as CORRUPT.
 std::string_view code_name(Code code);
 
-class Error : public std::runtime_error {
+// Not a runtime_error, whose copies share their text in a way that ThreadSanitizer takes for a race.
+class Error : public std::exception {
  public:
-  Error(Code code, const std::string& message) : std::runtime_error(message), code_(code) {}
+  Error(Code code, std::string message) : message_(std::move(message)), code_(code) {}
+  [[nodiscard]] const char* what() const noexcept override { return message_.c_str(); }
   [[nodiscard]] Code code() const { return code_; }
 
  private:
+  std::string message_;
   Code code_;
 };
 

@@ -39,8 +39,8 @@ class CommitIds {
   struct ByNumber {
     using is_transparent = void;
     const CommitIds* owner;
-    [[nodiscard]] const CommitId& id(uint32_t number) const { return owner->entry(number).id; }
-    [[nodiscard]] static const CommitId& id(const CommitId& itself) { return itself; }
+    [[nodiscard]] CommitId id(uint32_t number) const { return owner->entry(number).id; }
+    [[nodiscard]] static CommitId id(const CommitId& itself) { return itself; }
     size_t operator()(const auto& key) const { return id(key)[0]; }
     bool operator()(const auto& a, const auto& b) const { return id(a) == id(b); }
   };

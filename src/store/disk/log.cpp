@@ -25,7 +25,7 @@ Log::Log(Disk& disk, Health& health, Path stem, uint32_t salt, uint64_t segment_
     : disk_(disk), health_(health), stem_(std::move(stem)), salt_(salt), segment_bytes_(segment_bytes) {
   for (const std::string& name : disk_.list(stem_.parent_path())) {
     LogOffset start = 0;
-    std::from_chars(name.data() + name.rfind('.') + 1, name.data() + name.size(), start, 16);
+    std::from_chars(name.data() + (name.rfind('.') + 1), name.data() + name.size(), start, 16);
     if (segment_path(stem_, start).filename() == name) segments_.push_back(start);
   }
 }
@@ -183,7 +183,7 @@ void Log::sync() {
 std::optional<Path> Log::take_spare() {
   const std::lock_guard lock(segments_mutex_);
   if (segments_.size() < 2 || segments_[1] > needed_from_) return std::nullopt;
-  const Path path = segment_path(stem_, segments_.front());
+  Path path = segment_path(stem_, segments_.front());
   segments_.pop_front();
   return path;
 }
