@@ -146,7 +146,7 @@ void add_access(App& app, Remote& remote) {
   app.add_flag("--tls", remote.tls, "Use TLS, trusting the system's authorities");
   add_path(app, "--tls-ca,--tls-cert", "FILE", remote.tls_ca,
            "Use TLS, trusting this authority or certificate");
-  add_time(app, "--timeout", remote.timeout, "The longest that the node may stay silent");
+  add_time(app, "--timeout", remote.timeout, "The longest that the node may stay silent; 0 for no limit");
 }
 
 void add_remote(App& app, Remote& remote) {

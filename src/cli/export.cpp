@@ -82,7 +82,6 @@ class Exporter {
 
  private:
   bool load_note() {
-    if (command_.output == "-") fail(Code::kInvalid, "--resume needs --output");
     const auto note = ExportNote::load(note_path_);
     if (!note) return false;
     if (note->job != done_.job) {
@@ -160,6 +159,10 @@ class Exporter {
 
 }  // namespace
 
-void run_export(const ExportCommand& command) { Exporter(command).run(); }
+void run_export(const ExportCommand& command) {
+  if (command.pin < std::chrono::seconds(1)) fail(Code::kInvalid, "--pin must be at least 1s");
+  if (command.resume && command.output == "-") fail(Code::kInvalid, "--resume needs --output");
+  Exporter(command).run();
+}
 
 }  // namespace tidemark::cli

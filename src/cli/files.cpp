@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <cerrno>
@@ -75,6 +76,7 @@ OutputFile::OutputFile(const Path& path, std::optional<uint64_t> resume_at)
   if (flock(descriptor, LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) {
     fail(Code::kInvalid, "another command is writing {}", path_.string());
   }
+  fchmod(descriptor, 0600);  // in case it was there already; a USB disk may have no modes
   if (fs::file_size(partial_) < size_) {
     fail(Code::kInvalid, "{} is missing or cut short: run again without --resume", partial_.string());
   }

@@ -10,6 +10,7 @@ namespace tidemark::cli {
 namespace {
 
 constexpr Duration kNoteInterval = std::chrono::seconds(1);
+constexpr auto kSortAdvice = "cannot sort the input, so give --temp-dir or --no-sort";
 
 void check_sizes(Bytes key, Bytes value) {
   if (key.empty() || key.size() > kMaxKeyBytes) {
@@ -17,6 +18,14 @@ void check_sizes(Bytes key, Bytes value) {
   }
   if (value.size() > kMaxValueBytes) {
     throw BadRecord(fmt::format("the value has {} bytes, and may have {}", value.size(), kMaxValueBytes));
+  }
+}
+
+void with_advice(std::string_view advice, const auto& action) {
+  try {
+    action();
+  } catch (const Error& error) {
+    fail(error.code(), "{}: {}", advice, error.what());
   }
 }
 
@@ -66,7 +75,7 @@ class Importer {
   }
 
   void save_note() {
-    done_.save(note_path_);
+    with_advice("cannot note the progress, so give another --state-dir", [&] { done_.save(note_path_); });
     next_note_ = Instant::clock::now() + kNoteInterval;
   }
 
@@ -105,7 +114,7 @@ class Importer {
         last_key_ = key;
         if (writer_.put(key, value)) send({.committed = read_});
       } else if (!was_sorted || key > earlier_.last_sorted_key) {
-        with_advice([&] { sorter_->add(key, value); });
+        with_advice(kSortAdvice, [&] { sorter_->add(key, value); });
       }
     }
     if (file_.bytes_read() != reported_bytes_)
@@ -121,7 +130,7 @@ class Importer {
   }
 
   void commit_sorted() {
-    with_advice([&] { sorter_->finish(); });
+    with_advice(kSortAdvice, [&] { sorter_->finish(); });
     progress_.restart("Importing in key order");
     uint64_t bytes = 0;
     sorter_->drain([&](Bytes key, Bytes value) {
@@ -135,14 +144,6 @@ class Importer {
   void send(const ImportNote& reached) {
     writer_.send(reached);
     if (Instant::clock::now() >= next_note_) save_note();
-  }
-
-  static void with_advice(const auto& sort) {
-    try {
-      sort();
-    } catch (const Error& error) {
-      fail(error.code(), "cannot sort the input, so give --temp-dir or --no-sort: {}", error.what());
-    }
   }
 
   [[noreturn]] void fail_changed_input() const {

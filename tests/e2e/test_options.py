@@ -47,6 +47,8 @@ def test_version_and_exit_codes(lab):
         ("init db --page-size 5000", "power of two"),
         ("init db --state-dir db/state", "inside"),
         ("status nowhere", "host:port"),
+        ("export 127.0.0.1:1 --resume", "--output"),
+        ("export 127.0.0.1:1 --pin 0", "--pin"),
         ("export 127.0.0.1:1 --format xml", "--format"),
     ],
 )
