@@ -20,6 +20,8 @@ class File {
   virtual ~File() = default;
   // Fills `into`, except at the end of the file. Returns the bytes read.
   virtual size_t read(uint64_t offset, std::span<char> into) = 0;
+  // Fills `into` only if that needs no wait for the device. False, for whatever reason, means use read().
+  virtual bool read_if_in_memory(uint64_t /*offset*/, std::span<char> /*into*/) { return false; }
   // Writes all of it. After a failure any part may have been written.
   virtual void write(uint64_t offset, Bytes bytes) = 0;
   // Makes the content and size durable. After a failure, earlier writes may be readable yet never reach

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -53,6 +54,11 @@ class PosixFile final : public File {
       done += static_cast<size_t>(count);
     }
     return done;
+  }
+
+  bool read_if_in_memory(uint64_t offset, std::span<char> into) override {
+    const iovec buffer{into.data(), into.size()};
+    return ::preadv2(fd_, &buffer, 1, to_offset(offset), RWF_NOWAIT) == std::ssize(into);
   }
 
   void write(uint64_t offset, Bytes bytes) override {

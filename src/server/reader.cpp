@@ -5,9 +5,9 @@
 namespace tidemark::server {
 namespace {
 
-// A read past either takes more than about a quarter of a millisecond.
+// Within both, a read holds its thread for about a millisecond at most.
 constexpr size_t kShortBytes = 512 * kKiB;
-constexpr size_t kShortLookups = 256;
+constexpr size_t kShortLookups = 128;
 // The framing of one key or value in a reply.
 constexpr size_t kFramingBytes = 16;
 // As it is read, and in the reply.
@@ -22,8 +22,7 @@ std::optional<std::string> Reader::get(const Snapshot& snapshot, Bytes key) {
     fail(Code::kInvalid, "a key must be 1 to {} bytes long, not {}", kMaxKeyBytes, key.size());
   }
   count_lookup();
-  auto value = snapshot.get(key, lane_ == Lane::kLoop ? Access::kCachedOnly : Access::kKeep,
-                            [this](size_t size) { make_room(size, kCopiesOfLargeValue); });
+  auto value = snapshot.get(key, access(true), [this](size_t size) { make_room(size, kCopiesOfLargeValue); });
   charge(kFramingBytes + (value ? value->size() : 0));
   return value;
 }
@@ -50,14 +49,18 @@ bool Reader::scan(const Snapshot& snapshot, const RangeQuery& query,
   };
 
   count_lookup();
-  const Access from_disk = query.limit <= kHotRangeKeys ? Access::kKeep : Access::kOnce;
   try {
     snapshot.scan(query.range, query.direction, std::ref(visit_within_limits),
-                  lane_ == Lane::kLoop ? Access::kCachedOnly : from_disk, std::ref(before_large));
+                  access(query.limit <= kHotRangeKeys), std::ref(before_large));
   } catch (const Full&) {
     return true;
   }
   return more;
+}
+
+Access Reader::access(bool keep) const {
+  if (lane_ == Lane::kLoop) return keep ? Access::kKeepIfPrompt : Access::kCachedOnly;
+  return keep ? Access::kKeep : Access::kOnce;
 }
 
 void Reader::count_lookup() {

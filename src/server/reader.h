@@ -35,6 +35,7 @@ class Reader {
  private:
   void make_room(size_t bytes, size_t copies);
   void count_lookup();
+  [[nodiscard]] Access access(bool keep) const;
 
   Claim claim_;
   Lane lane_;

@@ -79,7 +79,7 @@ class Server::Impl {
     if (http_) first.poller().add(http_->fd(), *http_, {.read = true});
     first_ = &first;
     first.start();
-    if (http_) context_.short_pool->post([this] { sample_lag(); });
+    if (http_) context_.long_pool->post([this] { sample_lag(); });
   }
 
   ~Impl() {
@@ -137,7 +137,7 @@ class Server::Impl {
     const auto now = std::chrono::system_clock::now().time_since_epoch();
     context_.lag_history.record(context_.node.status(true),
                                 static_cast<uint64_t>(now / std::chrono::milliseconds(1)));
-    context_.short_pool->post_after(LagHistory::kInterval, [this] { sample_lag(); });
+    context_.long_pool->post_after(LagHistory::kInterval, [this] { sample_lag(); });
   }
 
   Context context_;

@@ -194,3 +194,13 @@ def test_a_backup_can_be_abandoned_at_any_point(primary):
     while not wire.call("NEXT")[2]:
         pass
     assert wire.call("NEXT").startswith("ERR")
+
+
+def test_reads_of_pages_outside_the_cache(lab):
+    node = lab.primary("--cache-mb", 1)
+    pairs = {b"%05d" % number: b"%d" % number * 200 for number in range(5000)}
+    node.put(pairs)
+    node.stop()
+    wire = Wire(node.start().address).send(b"".join(encode("READ", key) for key in pairs))
+    assert [wire.reply()[2][0] for _ in pairs] == list(pairs.values())
+    assert node.contents() == pairs

@@ -40,6 +40,19 @@ PageHandle PageFile::read_copy(const Ref& ref, unsigned copy) const {
   return {};
 }
 
+// Damage is left for the read that follows NotCached to count and report.
+PageHandle PageFile::load_promptly(const Ref& ref) const {
+  Page* page = PagePool::take(geometry_.page_size);
+  PageHandle handle = PageHandle::adopt(page);
+  if (!file_.read_if_in_memory(ref.place() * page->size(), PageImage::buffer(*page)) ||
+      !PageImage::check(*page, ref)) {
+    throw NotCached{};
+  }
+  pages_read_.fetch_add(1, std::memory_order_relaxed);
+  cache_.insert(ref.place(), handle);
+  return handle;
+}
+
 PageHandle PageFile::load(const Ref& ref, Access access) const {
   if (const Page* page = ref.unsaved()) return PageHandle::borrow(page);
   if (access != Access::kFromDisk) {
@@ -51,6 +64,7 @@ PageHandle PageFile::load(const Ref& ref, Access access) const {
     }
   }
   if (access == Access::kCachedOnly) throw NotCached{};
+  if (access == Access::kKeepIfPrompt) return load_promptly(ref);
   for (unsigned copy = 0; copy < ref.copies(); ++copy) {
     PageHandle page = read_copy(ref, copy);
     if (!page) continue;

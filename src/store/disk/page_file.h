@@ -48,6 +48,7 @@ class PageFile final : public PageSource {
 
  private:
   [[nodiscard]] PageHandle read_copy(const Ref& ref, unsigned copy) const;
+  [[nodiscard]] PageHandle load_promptly(const Ref& ref) const;
 
   File& file_;
   Health& health_;
