@@ -34,10 +34,17 @@ def _parse() -> argparse.Namespace:
     run.add_argument("--binary", type=Path, default=Path("build/tidemark"))
     run.add_argument("--relays", type=int, default=2)
     run.add_argument("--followers", type=int, default=2)
-    run.add_argument("--faults", nargs="*", choices=driver.SCENARIOS, help="default: all that can run")
+    run.add_argument(
+        "--faults",
+        nargs="*",
+        choices=driver.SCENARIOS,
+        help="default: all, but full_disk and failed_disk only with --disk-mb",
+    )
     run.add_argument("--hold", type=float, default=2, help="seconds that a typical fault lasts")
     run.add_argument("--gap", type=float, default=0.5, help="seconds between faults")
-    run.add_argument("--disk-mb", type=int, default=0, help="mount a tmpfs per node; run under unshare -rm")
+    run.add_argument(
+        "--disk-mb", type=int, default=0, help="mount a tmpfs per node; needs root and unshare -m"
+    )
     record = commands.add_parser("record", parents=[load], help="load and record a fresh fleet elsewhere")
     record.add_argument("nodes", nargs="+", metavar="NAME=ADDR", help="the primary first")
     record.add_argument("--password-file", default="")
@@ -54,7 +61,7 @@ def _keyspace(options: argparse.Namespace) -> Keyspace:
 
 
 def _run(options: argparse.Namespace) -> Record:
-    possible = [name for name in driver.SCENARIOS if options.disk_mb or name != "full_disk"]
+    possible = list(driver.SCENARIOS) if options.disk_mb else driver.UNPRIVILEGED
     plan = driver.Plan(
         faults=possible if options.faults is None else options.faults,
         seconds=options.seconds,

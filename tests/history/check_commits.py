@@ -2,6 +2,7 @@
 
 import bisect
 import heapq
+import math
 from array import array
 from collections import defaultdict
 
@@ -27,6 +28,11 @@ class Frontier:
     def at(self, era: int, time: float) -> int:
         index = bisect.bisect_left(self._times[era], time)
         return self._versions[era][index - 1] if index else era
+
+    def outdated_at(self, era: int, version: int) -> float:
+        """When a later version of that era was first acknowledged."""
+        index = bisect.bisect_right(self._versions[era], version)
+        return self._times[era][index] if index < len(self._times[era]) else math.inf
 
 
 def check_unique(writers: list[Acknowledgements], report: Report) -> None:

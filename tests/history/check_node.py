@@ -11,6 +11,8 @@ _CODES = {"READONLY", "LOADING", "TIMEOUT", "EXPIRED", "ABANDONED", "CORRUPT", "
 _JAVASCRIPT_LIMIT = 2**53
 # A primary vouches for its newest sealed version, which trails its newest commit.
 _VOUCH_SLACK_S = 2.0
+# Lag leaves out the least delay of the link, and the time that the primary takes to seal.
+_LAG_SLACK_S = 3.0
 
 
 class NodeCheck:
@@ -143,6 +145,12 @@ class NodeCheck:
                 self._fail(refused.time, "pins", f"a pin ended early: {refused}")
 
     def _check_status(self, status: Status) -> None:
+        if status.state == "in_step":
+            age_s = status.time - self._frontier.outdated_at(
+                self._lineage.era_of(status.version), status.version
+            )
+            if age_s > status.lag_ms / 1000 + _LAG_SLACK_S:
+                self._fail(status.time, "lag", f"outdated for {age_s:.1f} s: {status}")
         before = self.status.snapshots_applied if self.status else 0
         self.status = status
         if status.snapshots_applied <= before:

@@ -89,7 +89,7 @@ class StateCheck:
             if doubted not in (era, settled_on):
                 before = math.inf if settled_on is None else settled_on
                 self._doubts[commit.head].append(Doubt(commit, doubted, previous, before))
-        if era is None:
+        if era is None or commit.outcome == "no space":
             return
         self._model.enter_era(commit.head, era)
         writes = self._model.effect(commit.operations, max(previous, era))

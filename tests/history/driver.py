@@ -26,6 +26,7 @@ _ALL: list[Scenario] = [
     faults_runtime.bad_link,
     faults_runtime.restart_offline,
     faults_runtime.storm,
+    faults_runtime.revoke,
     faults_disk.wipe,
     faults_disk.old_copy,
     faults_disk.rollback,
@@ -33,6 +34,7 @@ _ALL: list[Scenario] = [
     faults_disk.damage,
     faults_disk.damage_files,
     faults_disk.full_disk,
+    faults_disk.failed_disk,
     faults_primary.old_primary_disk,
     faults_primary.restore_primary,
     faults_primary.promote,
@@ -41,6 +43,7 @@ _ALL: list[Scenario] = [
     carried_files.export,
 ]
 SCENARIOS = {scenario.__name__: scenario for scenario in _ALL}
+UNPRIVILEGED = [name for name in SCENARIOS if name not in ("full_disk", "failed_disk")]
 
 
 @dataclass
@@ -67,7 +70,8 @@ def run(binary: Path, root: Path, plan: Plan) -> Record:
     record = Record(root / "record")
     addresses = {node.name: node.address for node in fleet.nodes}
     rates = plan.commits_per_s, plan.reads_per_s
-    record.begin(Setup(addresses, plan.keyspace, plan.seed, *rates, plan.sync_followers, plan.patience_s))
+    setup = Setup(addresses, plan.keyspace, plan.seed, *rates, plan.sync_followers, plan.patience_s)
+    record.begin(setup._replace(http={node.name: node.http_address for node in fleet.nodes}))
     recorder = Recorder(record)  # It forks, so it comes before any thread.
     done = threading.Event()
     try:

@@ -162,5 +162,25 @@ def _fill(descriptor: int) -> None:
                 raise
 
 
+def failed_disk(stage: Stage) -> None:
+    """Has strace fail a node's syncs or writes with EIO. It must go on serving reads."""
+    node = stage.any_node()
+    calls = stage.random.choice(["fsync,fdatasync", "pwrite64,pwritev,pwritev2"])
+    assert node.process
+    with stage.outage(node is stage.fleet.primary):
+        stage.note(node, "failed-disk")
+        inject = ["-e", f"trace={calls}", "-e", f"inject={calls}:error=EIO"]
+        command = ["strace", "-qq", "-f", "-o", os.devnull, *inject, "-p", str(node.process.pid)]
+        with subprocess.Popen(command) as tracer:
+            try:
+                stage.expect("space", f"{node.name} says so", lambda: node.info()["state"] == "failed")
+            finally:
+                tracer.terminate()
+        stage.hold()
+        stage.expect_serving(node, "space", "reads after its disk failed")
+        node.kill()
+        stage.fleet.start(node)
+
+
 def mount_small_disk(node: Node, megabytes: int) -> None:
     subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={megabytes}m", "tmpfs", node.disk], check=True)

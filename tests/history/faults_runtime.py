@@ -3,6 +3,8 @@
 import signal
 import time
 
+from .fleet import Unexpected
+from .recorder import served_version
 from .stage import Stage
 
 
@@ -109,6 +111,33 @@ def storm(stage: Stage) -> None:
             network.heal(node.name)
             if node.process is None:
                 fleet.start(node)
+
+
+def revoke(stage: Stage) -> None:
+    """A follower whose token is revoked gets nothing more, from any source."""
+    fleet, node = stage.fleet, stage.follower()
+    name = f"stolen-{stage.random.getrandbits(32)}"
+    stage.note(node, "revoke")
+    fleet.run("token", "issue", name, "--address", fleet.primary.address, "--output", fleet.token(name))
+    node.kill()
+    node.token_name = name
+    fleet.start(node)
+    stage.expect_commits("after a restart")
+    stage.expect_caught_up(*fleet.nodes)
+    fleet.run("token", "revoke", name, "--address", fleet.primary.address)
+    stage.expect("tokens", f"{node.name} is shut out", lambda: node.info()["state"] == "offline")
+    stage.expect_commits("after a revocation")
+    stage.expect_caught_up(*(other for other in fleet.nodes if other is not node))
+    secret_from = stage.survey.newest_version()
+    node.kill()
+    fleet.start(node)
+    stage.hold()
+    stage.expect_serving(node, "P5", "what it has")
+    if (served_version(node.address) or 0) > secret_from:
+        raise Unexpected("tokens", f"{node.name} got new versions with a revoked token")
+    node.kill()
+    node.token_name = "join"
+    fleet.start(node)
 
 
 def restart_offline(stage: Stage) -> None:

@@ -37,9 +37,11 @@ class Node:
     name: str
     home: Path
     address: str
+    http_address: str
     fleet_port: int
     relays: bool
     fleet_address: str = ""
+    token_name: str = "join"
     process: subprocess.Popen[bytes] | None = None
 
     @property
@@ -60,7 +62,7 @@ class Node:
 
     def hidden(self) -> "Node":
         """The same node at a client address that the recorder does not know."""
-        return replace(self, address=f"127.0.0.1:{_free_port()}")
+        return replace(self, address=f"127.0.0.1:{_free_port()}", http_address="")
 
     def info(self) -> dict[str, str]:
         with Connection(self.address, 5.0) as link:
@@ -102,15 +104,16 @@ class Node:
 class Fleet:
     def __init__(self, binary: Path, root: Path, relays: int, followers: int, sync_followers: int) -> None:
         self.binary, self.root, self.sync_followers = binary, root, sync_followers
-        self.key, self.token = root / "primary.key", root / "join.token"
+        self.key = root / "primary.key"
         self.network = Network(lambda name: next((n.name for n in self.nodes if n.owns(name)), None))
         self.nodes: list[Node] = []
         ports: set[int] = set()
-        while len(ports) < 2 * (1 + relays + followers):
+        while len(ports) < 3 * (1 + relays + followers):
             ports.add(_free_port())
         for index in range(1 + relays + followers):
             name = f"n{index}"
-            node = Node(name, root / name, f"127.0.0.1:{ports.pop()}", ports.pop(), index <= relays)
+            address, http_address = (f"127.0.0.1:{ports.pop()}" for _ in range(2))
+            node = Node(name, root / name, address, http_address, ports.pop(), index <= relays)
             node.disk.mkdir(parents=True)
             self.nodes.append(node)
         self.primary = self.nodes[0]
@@ -119,17 +122,21 @@ class Fleet:
     def followers(self) -> list[Node]:
         return [node for node in self.nodes if node is not self.primary]
 
+    def token(self, name: str) -> Path:
+        return self.root / f"{name}.token"
+
     def create(self) -> None:
         for node in self.nodes:
             node.fleet_address = self.network.front(node.name, node.fleet_port) if node.relays else ""
         self.run("init", *self.primary.directories)
         shutil.copy(self.primary.data / "primary.key", self.key)
-        shutil.copy(self.primary.data / "join.token", self.token)
+        shutil.copy(self.primary.data / "join.token", self.token("join"))
         for node in self.nodes:
             self.start(node)
 
     def start(self, node: Node, as_primary: bool = False, sync_followers: int | None = None) -> None:
         words: list[str | Path] = [*node.directories, "--listen", node.address, "--cache-mb", "32"]
+        words += ["--http", node.http_address] if node.http_address else []
         if node.relays:
             words += ["--fleet-listen", f"127.0.0.1:{node.fleet_port}", "--max-children", "2"]
         if as_primary or node is self.primary:
@@ -145,7 +152,7 @@ class Fleet:
                 "--name",
                 node.name,
                 "--token-file",
-                self.token,
+                self.token(node.token_name),
                 "--primary",
                 sources,
             ]

@@ -4,15 +4,18 @@ import random
 import time
 from collections import deque
 from collections.abc import Callable
+from contextlib import closing, suppress
+from http.client import HTTPConnection, HTTPException
 from multiprocessing.synchronize import Event as Flag
 from typing import Any
+from urllib.parse import quote
 
 from .keyspace import PROBE_KEY, digest, key_bytes, key_number
 from .record import Event, Finding, Read, Record, Refused, Span, Status, node_stream
 from .resp import Connection, Refusal, Word, encode
 from .survey import Survey
 
-_REPLY_TIMEOUT_S = 5.0
+_REPLY_TIMEOUT_S = 2.0
 _STATUS_EVERY_S = 0.2
 _PIN_MS = 2000
 
@@ -47,10 +50,10 @@ class Reader:
         self.note_status(link)
 
     def note_status(self, link: Connection) -> dict[str, str]:
-        info = link.info()
+        asked, info = time.monotonic(), link.info()
         self._note(
             Status(
-                time.monotonic(),
+                asked,
                 info["role"],
                 info["state"],
                 int(info["version"]),
@@ -71,6 +74,7 @@ class Reader:
             self._wait_for_version,
             self._read_pinned,
             self._read_together,
+            self._read_over_http,
         ]
         self._read_keys(link)
         # One pin at a time, since only a lone holder is never ended early.
@@ -83,7 +87,7 @@ class Reader:
                 next_pin = time.monotonic() + _PIN_MS / 1000 + 0.5
             next_status = time.monotonic() + _STATUS_EVERY_S
             while time.monotonic() < next_status:
-                self._random.choices(requests, [8, 6, 3, 1, 1, 1])[0](link)
+                self._random.choices(requests, [8, 6, 3, 1, 1, 1, 1])[0](link)
                 time.sleep(1 / self._setup.reads_per_s)
 
     def _look_at_role(self, link: Connection) -> None:
@@ -116,6 +120,17 @@ class Reader:
         # Both are held to the first one's version.
         joined = [*replies[0][:2], replies[0][2] + replies[1][2]]
         self._note_values(sent, "MULTI", None, groups[0] + groups[1], joined)
+
+    def _read_over_http(self, _: Connection) -> None:
+        if address := self._setup.http.get(self._node):
+            key, sent = self._random.randrange(self._keyspace.size), time.monotonic()
+            with closing(HTTPConnection(address, timeout=_REPLY_TIMEOUT_S)) as link, suppress(HTTPException):
+                link.request("GET", "/v1/keys/" + quote(key_bytes(key), safe=""))
+                response = link.getresponse()
+                if response.status in (200, 404):
+                    place = [int(response.headers[f"Tidemark-{name}"]) for name in ("Version", "Restore-Id")]
+                    value = response.read() if response.status == 200 else None
+                    self._note_values(sent, "HTTP", None, [key], [*place, [value]])
 
     def _note_values(
         self, sent: float, request: str, at: int | None, keys: list[int], reply: list[Any]

@@ -26,6 +26,7 @@ class Setup(NamedTuple):
     sync_followers: int
     stall_limit_s: float
     password_file: str = ""
+    http: dict[str, str] = {}  # Name to HTTP address, for nodes that have one and need no password.
 
     def connect(self, node: str, timeout_s: float) -> Connection:
         return Connection(self.nodes[node], timeout_s, self.password_file)
@@ -39,7 +40,7 @@ class Commit(NamedTuple):
     node: str
     head: int
     operations: list[Operation]
-    outcome: str  # "ok", "conflict", "inherited" if found done after a jump, or "unknown".
+    outcome: str  # "ok", "conflict", "no space", "inherited" if found done after a jump, or "unknown".
     version: int
     eras: list[int]  # The start of each era on which it was sent, in order.
 
@@ -92,7 +93,7 @@ class Refused(NamedTuple):
 
 
 class Status(NamedTuple):
-    time: float
+    time: float  # When it was asked for.
     role: str
     state: str
     version: int

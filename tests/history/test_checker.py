@@ -107,6 +107,18 @@ DOCTORED = {
     "damage from nowhere": ("damage", "node-f", "abandoned", Refused(11.8, "READ", "CORRUPT", "")),
     "a scan out of order": ("protocol", "node-f", "scan", scan(2.4, 2, {1: 11, 0: 10, 4: 20, 5: 21})),
     "a false more": ("protocol", "node-f", "page", scan(2.6, 2, {5: 21}, span=Span(5, 8, 1, False, True))),
+    "a refused commit that shows": (
+        "P2",
+        "writer-0",
+        "fourth",
+        commit(4, 0, ("PUT", 0, 40), outcome="no space"),
+    ),
+    "a hidden lag": (
+        "lag",
+        "node-f",
+        "pinned",
+        status(9, "follower", 2, snapshots=1)._replace(state="in_step"),
+    ),
     "a follower left behind": ("converge", "node-f", "final", read(20, JUMP + 1, {4: 22}, 9)),
 }
 

@@ -7,13 +7,11 @@ from harness import BINARY
 from history import driver
 from history.checker import check
 
-UNPRIVILEGED = [name for name in driver.SCENARIOS if name != "full_disk"]
-
 
 @pytest.mark.parametrize(
     "plan",
     [
-        driver.Plan(UNPRIVILEGED, seed=1),
+        driver.Plan(driver.UNPRIVILEGED, seed=1),
         driver.Plan(["kill", "promote", "cut", "promote"], seed=2, sync_followers=1),
     ],
     ids=["asynchronous", "synchronous"],

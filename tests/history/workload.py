@@ -16,6 +16,8 @@ class Draft:
     head_value: bytes
     operations: list[Operation]
     request: bytes
+    replies: int  # The last one holds the outcome.
+    sends: int = 0
     sent: float = 0.0
     eras: list[int] = field(default_factory=list)
 
@@ -65,6 +67,7 @@ class Workload:
         if conditional:
             with_value("IF", head, self.head_values[head] if chance() < 0.9 else b"never")
         with_value("PUT", head, name)
+        middle = len(words)
         for _ in range(1 + int(chance() ** 3 * 6)):
             key, kind = head + 1 + int(chance() * width), chance()
             if kind < 0.84:
@@ -77,7 +80,10 @@ class Workload:
                 operations.append(("DELRANGE", key, end))
         if conditional and chance() < 0.2:
             key_only("IFABSENT", head + 1 + int(chance() * width))
-        return Draft(head, name, operations, encode(words))
+        if chance() < 0.03:
+            parts: list[list[Word]] = [["MULTI"], words[:middle], ["COMMIT", *words[middle:]], ["EXEC"]]
+            return Draft(head, name, operations, b"".join(map(encode, parts)), len(parts))
+        return Draft(head, name, operations, encode(words), 1)
 
     def _value(self, key: int, stamp: bytes) -> bytes:
         """Mostly the key's usual bytes with a small edit, which is what value encoding feeds on."""

@@ -11,10 +11,16 @@ from .resp import Connection, Refusal
 from .survey import Survey
 from .workload import Draft, Workload
 
-_REPLY_TIMEOUT_S = 8.0
+_REPLY_TIMEOUT_S = 3.0
 _LARGEST_BATCH = 400
 _REPEAT_WITHIN_S = 10.0
 _LINGER_S = 8.0
+
+
+def _outcome(link: Connection, draft: Draft) -> int | Refusal:
+    reply = [link.receive() for _ in range(draft.replies)][-1]
+    outcome: int | Refusal = reply[0] if isinstance(reply, list) else reply
+    return outcome
 
 
 class Writer:
@@ -97,26 +103,30 @@ class Writer:
         """Sends the pending commits. The last is followed by its rival and by a copy of itself."""
         batch = list(self._pending)
         for draft in batch:
+            draft.sends += 1
             draft.sent = draft.sent or time.monotonic()
             if self._era not in draft.eras:
                 draft.eras.append(self._era)
         rival = self._workload.rival_of(batch[-1]) if self._random.random() < 0.2 else None
         extras = [rival, batch[-1].request] if rival else []
+        batch[-1].sends += bool(rival)
         link.send(b"".join([draft.request for draft in batch] + extras))
         if self._random.random() < 0.001:
             raise ConnectionError("the replies are dropped on purpose")
         for draft in batch:
-            reply = link.receive()
+            reply = _outcome(link, draft)
             if isinstance(reply, int):
                 self._conclude(draft, node, "ok", reply)
             elif reply.code == "CONFLICT":
                 self._conclude(draft, node, "conflict", 0)
+            elif reply.code == "NOSPACE" and draft.sends == 1:
+                self._conclude(draft, node, "no space", 0)
             else:
                 self._events.append(Refused(time.monotonic(), "COMMIT", *reply))
                 raise ConnectionError("outcome unknown")
             self._pending.popleft()
         if rival:
-            rival_reply, copy_reply = link.receive(), link.receive()
+            rival_reply, copy_reply = link.receive(), _outcome(link, batch[-1])
             if isinstance(reply, int):
                 self._note_resend(reply, copy_reply)
                 if isinstance(rival_reply, int):
@@ -127,7 +137,7 @@ class Writer:
             draft, version = self._random.choice(self._repeatable)
             if time.monotonic() < draft.sent + _REPEAT_WITHIN_S:
                 link.send(draft.request)
-                self._note_resend(version, link.receive())
+                self._note_resend(version, _outcome(link, draft))
 
     def _note_resend(self, version: int, reply: int | Refusal) -> None:
         answer: int | str = reply.code if isinstance(reply, Refusal) else reply
