@@ -48,8 +48,15 @@ bool TreeReader::walk(const Ref& ref, const Key& low, const KeyRange& range, Dir
   const bool leaf = page->is_leaf();
   const size_t first = leaf ? page->lower_bound(range.low) : page->child_for(range.low);
   const size_t end = range.high.empty() ? page->count() : page->lower_bound(range.high) + (leaf ? 0 : 1);
-  for (size_t step = 0; first + step < end; ++step) {
-    const size_t i = direction == Direction::kForward ? first + step : end - 1 - step;
+  const auto index = [&](size_t step) {
+    return direction == Direction::kForward ? first + step : end - 1 - step;
+  };
+  const bool reads_ahead = access_ == Access::kOnce && page->level() == 1;
+  for (size_t step = 0, asked = 1; first + step < end; ++step) {
+    // The window grows with the walk, so one that stops early has read little in vain.
+    for (; reads_ahead && first + asked < end && asked <= 4 * step; ++asked)
+      file_.prefetch(page->ref(index(asked)));
+    const size_t i = index(step);
     if (!(leaf ? visit(page->cell(i))
                : walk(page->ref(i), i == 0 ? low : page->key(i), range, direction, visit))) {
       return false;
