@@ -47,6 +47,7 @@ void Assembler::resume_staging() {
     if (const auto refusal = refusal_of(*body->offer)) fail(Code::kInvalid, "{}", refusal->reason);
     body->rebuilder = std::make_unique<Rebuilder>(staging, reader.rest());
     body->chunks = body->rebuilder->chunks();
+    body->all_pages = staging.staged_bytes() / store_.geometry().page_size;
     body_ = std::move(body);
   } catch (const Error& error) {
     spdlog::info("dropped a transfer that cannot be resumed: {}", error.what());
@@ -64,7 +65,10 @@ Outcome Assembler::take(const OfferPtr& offer, uint64_t index, std::string chunk
     }
     const ChunkInfo info = describe_chunk(chunk);
     body_->complete = info.last;
-    body_->pages += std::min<uint64_t>(info.pages, UINT32_MAX);
+    body_->permille = info.permille;
+    const uint64_t pages = std::min<uint64_t>(info.pages, UINT32_MAX);
+    body_->pages += pages;
+    body_->all_pages += pages;
     body_->bytes += chunk.size();
     body_->waiting.push_back(std::move(chunk));
     ++body_->chunks;
@@ -121,6 +125,7 @@ std::optional<Outcome> Assembler::begin(const OfferPtr& offer) {
     }
     kept = std::move(body_->rebuilder);
   }
+  const uint64_t kept_pages = kept ? body_->all_pages : 0;
   if (kept) {
     kept->abandon_body(body_->offer->target.version());
   } else {
@@ -128,6 +133,7 @@ std::optional<Outcome> Assembler::begin(const OfferPtr& offer) {
   }
   body_ = std::make_unique<Body>(offer);
   body_->rebuilder = std::move(kept);
+  body_->all_pages = kept_pages;
   return std::nullopt;
 }
 
@@ -268,6 +274,11 @@ void Assembler::set_restore_id(uint64_t restore_id) {
   restore_id_ = restore_id;
 }
 
-uint64_t Assembler::needed_bytes() const { return body_ ? body_->pages * store_.geometry().page_size : 0; }
+uint64_t Assembler::needed_bytes() const {
+  if (!body_) return 0;
+  const uint64_t page_size = store_.geometry().page_size;
+  const uint64_t rest = body_->all_pages * (1000 - body_->permille) / std::max(body_->permille, 1U);
+  return (body_->pages + rest) * page_size;
+}
 
 }  // namespace tidemark

@@ -34,7 +34,7 @@ class Assembler {
   void set_restore_id(uint64_t restore_id);
 
   [[nodiscard]] bool staging() const { return body_ && body_->rebuilder; }
-  // The least that the body needs to go on.
+  // An estimate of the room that the rest of the body needs.
   [[nodiscard]] uint64_t needed_bytes() const;
   void save_progress();
 
@@ -45,6 +45,8 @@ class Assembler {
     std::vector<std::string> waiting;  // taken, and not yet rebuilt
     uint64_t bytes = 0;                // taken since progress was last saved
     uint64_t pages = 0;                // likewise
+    uint64_t all_pages = 0;
+    uint32_t permille = 0;
     bool complete = false;
     bool met_damage = false;
     std::unique_ptr<Rebuilder> rebuilder;  // if it is staged

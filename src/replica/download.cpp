@@ -91,8 +91,7 @@ class Export : public std::enable_shared_from_this<Export> {
     try {
       const Chunk chunk = encoder->next();
       Lock lock(mutex_);
-      const auto permille = static_cast<uint32_t>(chunk.last ? 1000 : 1000 * encoder->progress());
-      Slot& slot = slots_.emplace_back(std::nullopt, permille, chunk.last);
+      Slot& slot = slots_.emplace_back(std::nullopt, chunk.permille, chunk.last);
       if (chunk.last || failure_) {
         encoder.reset();
         hold_.reset();

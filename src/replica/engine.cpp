@@ -110,7 +110,7 @@ ReplicaHealth Engine::health() {
 void Engine::report_no_space(ReplicaHealth& health, uint64_t needed_bytes) {
   health.condition = ReplicaHealth::Condition::kNoSpace;
   health.needed_disk_bytes = needed_bytes;
-  health.reason = fmt::format("the disk is full; free at least {} MiB, and this node goes on by itself",
+  health.reason = fmt::format("the disk is full; free about {} MiB, and this node goes on by itself",
                               1 + (needed_bytes >> 20));
 }
 

@@ -18,6 +18,7 @@ struct ChunkInfo {
   // receiver can decide from it whether a body fits in memory.
   uint64_t pages = 0;
   bool last = false;
+  uint32_t permille = 1000;  // an estimate of the part of the body that is done after it
 };
 
 struct Chunk : ChunkInfo {

@@ -40,9 +40,9 @@ class Encoder::Walk {
     for (bool first = true; !walk_.path().empty(); first = false) {
       if (!advance(first || !full())) break;
     }
-    ChunkHeader header{
-        {pages_, walk_.path().empty()}, chunks_++, target_->version(), base_ != nullptr, check()};
-    return {{header.pages, header.last}, out_.take(header)};
+    const ChunkInfo info{pages_, walk_.path().empty(), static_cast<uint32_t>(1000 * progress())};
+    const ChunkHeader header{info, chunks_++, target_->version(), base_ != nullptr, check()};
+    return {info, out_.take(header)};
   }
 
   [[nodiscard]] bool done() const { return chunks_ > 0 && walk_.path().empty(); }

@@ -44,7 +44,9 @@ void put_header(std::string& out, const ChunkHeader& header) {
   put_varint(out, header.index << 2 | (header.exact_base ? 2 : 0) | (header.last ? 1 : 0));
   put_varint(out, header.pages);
   put_varint(out, header.target);
-  if (!header.last) put_fixed(out, header.check);
+  if (header.last) return;
+  put_fixed(out, header.check);
+  put_varint(out, header.permille);
 }
 
 ChunkHeader read_header(ByteReader& reader) {
@@ -59,7 +61,9 @@ ChunkHeader read_header(ByteReader& reader) {
   header.last = (position & 1) != 0;
   header.pages = reader.varint();
   header.target = reader.varint();
-  if (!header.last) header.check = reader.fixed<uint32_t>();
+  if (header.last) return header;
+  header.check = reader.fixed<uint32_t>();
+  header.permille = std::min<uint64_t>(reader.varint(), 1000);
   if (header.pages > kMaxChunkPages) fail(Code::kCorrupt, "a chunk claims {} pages", header.pages);
   if (header.target >= kVersionLimit) fail(Code::kCorrupt, "a chunk's target is not a version");
   return header;
@@ -87,8 +91,7 @@ Record read_record(ByteReader& reader) { return {reader.varint(), reader.sized()
 
 ChunkInfo describe_chunk(Bytes raw) {
   ByteReader reader(raw);
-  const ChunkHeader header = read_header(reader);
-  return {header.pages, header.last};
+  return read_header(reader);
 }
 
 ChunkParts ChunkParts::split(Bytes raw) {

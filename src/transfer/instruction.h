@@ -9,7 +9,7 @@
 
 namespace tidemark {
 
-constexpr uint8_t kBodyFormat = 2;
+constexpr uint8_t kBodyFormat = 3;
 constexpr uint64_t kMaxChunkPages = uint64_t{1} << 16;
 // No chunk has more instructions, nor more fields in its records.
 constexpr size_t kMaxChunkItems = size_t{1} << 22;

@@ -196,6 +196,19 @@ TEST_F(FollowerTest, ServesItsBaseOnAFullDiskAndGoesOnByItself) {
   expect_sound(ship_a);
 }
 
+TEST_F(FollowerTest, ReportsTheRoomThatTheWholeBodyNeeds) {
+  write(30'000);
+  start_follower(ship_b);
+  ship_b.disk.set_capacity(500 << 10);
+  ASSERT_EQ(ship(head, ship_b), Verdict::kNoSpace);
+  const auto reported = static_cast<double>(ship_b.node().health().needed_disk_bytes);
+  ship_b.disk.set_capacity(1 << 30);
+  world.scheduler.run_for(1s);
+  ASSERT_EQ(ship(head, ship_b), Verdict::kApplied);
+  const auto missing = static_cast<double>(ship_b.disk.bytes_in_use() - (500 << 10));
+  EXPECT_NEAR(reported / missing, 1, 0.5);
+}
+
 TEST_F(FollowerTest, ShowsNothingThatItsWitnessCouldNotRecord) {
   for (const int keys : {1, 2000}) {
     const Version before = ship_a.shown().version;
