@@ -32,6 +32,7 @@ void Feed::take(Ask ask) {
   leave_bodies();
   flow_.restart();
   serial_ = ask.serial;
+  asked_ = context_.now();
   active_ = ask.want.has_value();
   want_ = std::move(ask.want);
   fresh_ = ask.fresh;
@@ -51,6 +52,14 @@ void Feed::take(const Ack& ack) {
     passed.body->pass(passed.seat, passed.chunk);
   }
   pump();
+}
+
+// The version that the follower has part of may never come here, and an earlier one is better than none.
+void Feed::source_cut_off() {
+  if (!want_ || !want_->base || !want_->partial || !lane_->head()) return;
+  if (context_.now() - asked_ < context_.tuning.ring_reach) return;
+  if (relate(want_->partial->offer.target, lane_->head()->position) == Relation::kAhead)
+    want_->partial.reset();
 }
 
 void Feed::pump() {

@@ -21,6 +21,8 @@ class Feed {
 
   void take(Ask ask);
   void take(const Ack& ack);
+  // Tells it that this source has no way to newer versions.
+  void source_cut_off();
   // Sends what can be sent now. Call it when the link has drained, or the lane or a body has changed.
   void pump();
 
@@ -69,6 +71,7 @@ class Feed {
   Version held_ = 0;
   std::optional<Position> position_;
   Digest lineage_sent_{};
+  Instant asked_;
   Instant next_body_;
   Instant next_excuse_;
   Instant wake_asked_;

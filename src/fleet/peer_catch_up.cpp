@@ -133,8 +133,12 @@ std::expected<Version, Error> PeerCatchUp::result() const {
 
 void PeerCatchUp::ask() {
   deadline_ = context_.now() + patience_;
-  inflow_.prepare_ask([this, call = chosen_](const Ask& ask) {
+  inflow_.prepare_ask([this, call = chosen_](Ask ask) {
     if (call != chosen_) return;
+    // The rest of a body that only the lost primary had will never come.
+    const Position& peer = *peers_.at(call->address).position;
+    if (ask.want && ask.want->partial && !peer.includes(ask.want->partial->offer.target.point()))
+      ask.want->partial.reset();
     chosen_->send(ask);
     inflow_.expect(ask);
   });

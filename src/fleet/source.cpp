@@ -240,6 +240,7 @@ void Source::tick() {
   const auto refusal = children_.empty() ? std::nullopt : upstream_.refusal();
   for (auto& [serial, child] : children_) {
     if (refusal && child.feed) close(child, *refusal);
+    if (child.feed && pulse_.footing == Footing::kCutOff) child.feed->source_cut_off();
     if (now - child.heard <= context_.tuning.drop_limit) continue;
     if (child.feed) spdlog::info("Follower {} has gone silent", printable(child.member.row.name));
     close(child);

@@ -154,6 +154,40 @@ TEST_F(Chain, APromotionFirstCatchesUpFromTheMostAdvancedPeer) {
   EXPECT_EQ(ship.status().restore_id, 0);
 }
 
+// The heir has part of a version that no node but the dead primary had, and `relay` is between the two.
+class HalfFed : public Chain {
+ protected:
+  HalfFed() {
+    stop(join(heir));
+    write(100);
+    EXPECT_TRUE(all_in_step());
+    network.block("primary", "relay");
+    load(5000);
+    network.set_conditions("heir", kSlowLink);
+    start(heir);
+    EXPECT_TRUE(within(5s, [&] { return heir.status().transfer.bytes_done > 200'000; }));
+    lose_power(first);
+    stop(heir);
+  }
+
+  Host& heir = add("heir");
+};
+
+TEST_F(HalfFed, AFollowerTakesWhatARelayHas) {
+  heir.options.source = relay.address();
+  start(heir);
+  EXPECT_TRUE(within(10s, [&] { return heir.version() == relay.version(); }));
+}
+
+TEST_F(HalfFed, APromotionTakesWhatAPeerHas) {
+  heir.network = network.attach("heir", Token::parse(heir.options.token));
+  const auto reached = await<std::expected<Version, Error>>([&](auto done) {
+    heir.node = catch_up_from_peers(heir.environment, *heir.process, *heir.network, heir.options,
+                                    {relay.address()}, 2s, done);
+  });
+  EXPECT_EQ(reached.value_or(0), relay.version());
+}
+
 TEST_F(Chain, ARevocationCutsALinkAtARelayAndHoldsThereWithoutThePrimary) {
   ASSERT_TRUE(
       (await<std::expected<void, Error>>([&](auto done) { primary->node->revoke_token("ship", done); })));
