@@ -1,3 +1,7 @@
+if(TIDEMARK_SANITIZE MATCHES thread)
+  return()  # all of this runs on one thread
+endif()
+
 file(GLOB sources CONFIGURE_DEPENDS targets/*.cpp)
 add_library(tidemark_fuzz_targets OBJECT ${sources})
 target_link_libraries(tidemark_fuzz_targets PUBLIC tidemark_sim tidemark_server tidemark_resp)

@@ -1,3 +1,7 @@
+if(TIDEMARK_SANITIZE MATCHES thread)
+  return()  # all of this runs on one thread
+endif()
+
 # An object library, so that its signatures are linked in place of the real ones.
 file(GLOB sources CONFIGURE_DEPENDS model/*.cpp store/*.cpp cluster/*.cpp)
 add_library(tidemark_sim OBJECT ${sources})

@@ -5,13 +5,10 @@
 
 #include <vector>
 
-// Null unless that sanitizer is linked in.
+// Null unless AddressSanitizer is linked in.
 extern "C" {
 [[gnu::weak]] void __sanitizer_start_switch_fiber(void** saved, const void* stack, size_t bytes);
 [[gnu::weak]] void __sanitizer_finish_switch_fiber(void* saved, const void** old_stack, size_t* old_bytes);
-[[gnu::weak]] void* __tsan_get_current_fiber();
-[[gnu::weak]] void* __tsan_create_fiber(unsigned flags);
-[[gnu::weak]] void __tsan_switch_to_fiber(void* fiber, unsigned flags);
 }
 
 namespace tidemark {
@@ -38,7 +35,6 @@ Fiber::Fiber() {
   ::makecontext(&context_, reinterpret_cast<void (*)()>(&serve), 1, this);
   // AddressSanitizer would otherwise forget, at each switch, what it knows of this stack.
   context_.uc_stack = {};
-  if (__tsan_create_fiber != nullptr) own_thread_ = __tsan_create_fiber(0);
 }
 
 Fiber::Ptr Fiber::make(Task task) {
@@ -60,10 +56,6 @@ bool Fiber::resume() {
   swap_exceptions();
   void* saved = nullptr;
   if (__sanitizer_start_switch_fiber != nullptr) __sanitizer_start_switch_fiber(&saved, stack_, kStackBytes);
-  if (own_thread_ != nullptr) {
-    caller_thread_ = __tsan_get_current_fiber();
-    __tsan_switch_to_fiber(own_thread_, 0);
-  }
   ::swapcontext(&caller_, &context_);
   if (__sanitizer_finish_switch_fiber != nullptr) __sanitizer_finish_switch_fiber(saved, nullptr, nullptr);
   swap_exceptions();
@@ -74,7 +66,6 @@ void Fiber::yield() {
   void* saved = nullptr;
   if (__sanitizer_start_switch_fiber != nullptr)
     __sanitizer_start_switch_fiber(&saved, caller_stack_, caller_stack_bytes_);
-  if (own_thread_ != nullptr) __tsan_switch_to_fiber(caller_thread_, 0);
   ::swapcontext(&context_, &caller_);
   arrive(saved);
 }

@@ -40,12 +40,10 @@ class Fiber {
   Exceptions exceptions_;
   Task task_;
   bool ended_ = false;
-  // For the sanitizers.
+  // For AddressSanitizer.
   const void* stack_ = nullptr;
   const void* caller_stack_ = nullptr;
   size_t caller_stack_bytes_ = 0;
-  void* own_thread_ = nullptr;
-  void* caller_thread_ = nullptr;
 };
 
 }  // namespace tidemark

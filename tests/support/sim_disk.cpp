@@ -43,15 +43,24 @@ class SimDisk::Handle final : public File {
     return offset >= bytes.size() ? 0 : bytes.copy(into.data(), into.size(), offset);
   }
 
+  // About half of the file counts as being in memory.
+  bool read_if_in_memory(uint64_t offset, std::span<char> into) override {
+    const std::scoped_lock lock(disk_.mutex_);
+    if (disk_.halted_ || !inode_ || std::popcount(offset) % 2 == 0) return false;
+    const Bytes bytes = content().cached();
+    return offset < bytes.size() && bytes.copy(into.data(), into.size(), offset) == into.size();
+  }
+
   void write(uint64_t offset, Bytes bytes) override {
     const auto [lock, fault] = begin(Kind::kWrite, offset, bytes.size());
     const uint64_t fits = content().part_that_fits(offset, bytes.size(), disk_.room());
-    const bool fails = fault == DiskFault::kError || fault == DiskFault::kHalt;
+    const bool fails = fault == DiskFault::kError || fault == DiskFault::kHalt || fault == DiskFault::kFull;
     const Bytes done = bytes.substr(0, fails ? disk_.random_.between(0, fits) : fits);
     content().write(offset, done);
     disk_.bytes_written_ += done.size();
     disk_.strike(fault, path_);
-    if (fits < bytes.size()) fail(Code::kNoSpace, "cannot write {}: No space left on device", path_);
+    if (fits < bytes.size() || fault == DiskFault::kFull)
+      fail(Code::kNoSpace, "cannot write {}: No space left on device", path_);
     if (done.empty()) return;
     if (fault == DiskFault::kLostWrite) content().lose_last_write();
     if (fault == DiskFault::kMisdirectedWrite) content().misdirect_last_write(disk_.random_);

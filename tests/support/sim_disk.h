@@ -39,6 +39,8 @@ enum class DiskFault : uint8_t {
   kError,
   // Throws kIo, as does every later call, until crash() or restart(). A write has done any part.
   kHalt,
+  // A write does any part and throws kNoSpace, even over old bytes, as on a copy-on-write file system.
+  kFull,
   // These two affect only writes, report success, and show after evict_cache() or crash().
   kLostWrite,
   kMisdirectedWrite,

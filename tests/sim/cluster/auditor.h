@@ -37,6 +37,8 @@ class Auditor {
   // The node cannot know what it showed before, and must next show at least this version.
   void forget(const std::string& node, Version at_least) { nodes_[node] = {.at_least = at_least}; }
 
+  void forget_floor(const std::string& node) { nodes_[node].at_least = 0; }
+
   [[nodiscard]] Version newest_acknowledged() const { return acknowledged_; }
   [[nodiscard]] bool trusts_reports() const { return !reports_garbled_; }
   [[nodiscard]] bool has_jumped() const { return branches_.size() > 1; }

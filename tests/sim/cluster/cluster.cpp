@@ -153,7 +153,7 @@ void Cluster::stop(Machine& machine, Stop how) {
   // First, since asking for the status can let its tasks run on.
   if (how != Stop::kClean) machine.disk.halt();
   if (machine.node() != nullptr) {
-    const NodeStatus status = machine.status();
+    const NodeStatus status = machine.node()->status(true);
     tally["deltas applied"] += status.deltas_applied;
     tally["snapshots applied"] += status.snapshots_applied;
     tally["repairs applied"] += status.repairs_applied;

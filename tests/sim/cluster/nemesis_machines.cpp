@@ -94,6 +94,13 @@ void Nemesis::fail_a_write(Machine& machine) {
 void Nemesis::fill_disk(Machine& machine) {
   cluster_.note("full disks", machine.name);
   machine.full = true;
+  if (random_.chance(0.3)) {
+    const Instant end = cluster_.clock.now() + draw_span();
+    return machine.disk.set_fault_hook(
+        [this, end, chance = random_.pick(std::array{0.1, 0.5, 1.0})](const DiskOperation&) {
+          return cluster_.clock.now() < end && random_.chance(chance) ? DiskFault::kFull : DiskFault::kNone;
+        });
+  }
   machine.disk.set_capacity(machine.disk.bytes_in_use() +
                             random_.skewed(0, 100 * cluster_.settings.geometry.page_size));
   cluster_.scheduler.after(draw_span(), [this, &machine] {
@@ -143,7 +150,7 @@ void Nemesis::fail_reads(Machine& machine) {
 void Nemesis::damage_any_file(Machine& machine) {
   take_down(machine);
   const std::vector<Path> files = machine.disk.files(kDataDirectory);
-  if (machine.witness_is_exact && !files.empty()) {
+  for (size_t left = random_.between(1, 3); left > 0 && machine.witness_is_exact && !files.empty(); --left) {
     const Path file = random_.pick(files);
     cluster_.note("rotten files", machine.name + " " + file.native());
     machine.flush(kStateDirectory);

@@ -85,10 +85,11 @@ void Nemesis::use_an_old_disk(Machine& machine) {
     cluster_.run_for(draw_span() / 4);
   }
   take_down(machine);
-  // A primary whose witness trails is the one case that no node can see.
-  if (machine.is_primary && !machine.witness_is_exact) return bring_back(machine);
+
   machine.damaged |= record.copy_is_damaged;
   confirmations_hold_ = false;
+  if (machine.is_primary && (!machine.witness_is_exact || random_.chance(0.2)))
+    return fool_the_primary(*record.copy);
   replace_data(cluster_, machine, *record.copy);
   if (!machine.is_primary && random_.chance(0.3)) {
     cluster_.note("whole machines rolled back", machine.name);
@@ -101,6 +102,27 @@ void Nemesis::use_an_old_disk(Machine& machine) {
   cluster_.start(machine);
   cluster_.run_for(draw_span() / 4);
   if (cluster_.version(machine) == 0) rescue_primary();
+}
+
+// Its witness goes back too, so only a follower can tell. Commits wait: they would take numbers that are in
+// use.
+void Nemesis::fool_the_primary(const SimDisk& copy) {
+  Machine& primary = cluster_.primary();
+  cluster_.note("primaries rolled back with their witness", primary.name);
+  primary.disk.copy_tree(copy, "/", "/");
+  primary.audited = false;
+  cluster_.writer.pause();
+  // It may vouch for an old version as current.
+  for (const Machine& each : cluster_.machines) cluster_.auditor.forget_floor(each.name);
+  cluster_.start(primary);
+  cluster_.run_for(draw_span());
+  if (primary.node() != nullptr && primary.status().state == NodeState::kFenced)
+    cluster_.note("primaries fenced by a follower");
+  take_down(primary);
+  cluster_.auditor.forget(primary.name, 0);
+  primary.audited = true;
+  rescue_primary();
+  cluster_.writer.resume();
 }
 
 void Nemesis::wipe(Machine& machine) {

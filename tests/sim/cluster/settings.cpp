@@ -10,7 +10,7 @@ Settings Settings::draw(SeededRandom& random) {
   };
   Settings settings;
   settings.geometry = draw_geometry(random);
-  settings.keys = random.between(10, random.chance(0.1) ? 1500 : 300);
+  settings.keys = random.between(10, random.chance(0.1) ? random.pick(std::array{1500, 1500, 8000}) : 300);
   settings.followers = random.between(1, 4);
   settings.relays = random.between(0, settings.followers);
   settings.sync_followers =

@@ -18,6 +18,14 @@ std::vector<std::string> draw_keys(SeededRandom& random, size_t count, size_t lo
   return {keys.begin(), keys.end()};
 }
 
+std::optional<std::string> get_as_a_server_does(const Snapshot& snapshot, Bytes key) {
+  try {
+    return snapshot.get(key, Access::kKeepIfPrompt);
+  } catch (const NotCached&) {
+    return snapshot.get(key);
+  }
+}
+
 }  // namespace
 
 History::History(uint64_t seed, Geometry geometry, size_t keys)
@@ -136,7 +144,7 @@ void History::check_some(const Snapshot& snapshot, StateId id) {
   for (int i = 0; i < 2; ++i) {
     const size_t key = draw_key();
     const std::string* wanted = entries_[id].values[key];
-    const std::optional<std::string> found = snapshot.get(keys_[key]);
+    const std::optional<std::string> found = get_as_a_server_does(snapshot, keys_[key]);
     expect(wanted == nullptr ? !found : found == *wanted, "P2: version {} reads key {} unlike commit {}",
            snapshot.version(), key, id);
   }

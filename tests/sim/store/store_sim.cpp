@@ -27,7 +27,8 @@ StoreSim::StoreSim(uint64_t seed)
       commit();
       if (random_.chance(0.5)) sync();
     }
-    return DiskFault::kNone;
+    // Recovery must write its log's end again, so it cannot run on such a disk.
+    return store_ && full_ && overwrites_fail_ && random_.chance(0.3) ? DiskFault::kFull : DiskFault::kNone;
   });
   recover();
 }
@@ -121,9 +122,14 @@ void StoreSim::accept(StateId id, const CommitResult& result) {
 }
 
 void StoreSim::resend() {
-  const auto step = line_.lower_bound(random_.between(1, line_.rbegin()->first));
+  const Version tip = line_.rbegin()->first;
+  const auto step = line_.lower_bound(tip - random_.skewed(0, tip - 1));
   const Commit& commit = history_[step->second.state].commit;
   if (!commit.id() || std::prev(step)->second.state == step->second.state) return;
+  size_t later_ids = 0;
+  for (StateId id = line_.rbegin()->second.state; id != step->second.state; id = history_[id].parent)
+    later_ids += history_[id].commit.id() ? 1 : 0;
+  if (later_ids >= id_window_) return;
   attempt([&] {
     const CommitResult result = store_->commit({&commit, 1}).front();
     if (result.error) throw Error(*result.error);
@@ -201,6 +207,7 @@ void StoreSim::disturb() {
   if (draw < 2) {
     spdlog::debug("the disk fills");
     full_ = true;
+    overwrites_fail_ = random_.chance(0.3);
     disk().set_capacity(disk().bytes_in_use() + random_.skewed(0, 40 * geometry_.page_size));
     work(random_.between(5, 40));
     if (random_.chance(0.3)) reopen(random_.chance(0.5));
@@ -243,8 +250,9 @@ void StoreSim::stop(bool power_loss) {
 }
 
 bool StoreSim::recover() {
-  if (!attempt([&] { store_.emplace(world_, kDirectory, draw_store_options(random_, geometry_)); }))
-    return false;
+  StoreOptions options = draw_store_options(random_, geometry_);
+  options.commit_id_window = id_window_;
+  if (!attempt([&] { store_.emplace(world_, kDirectory, options); })) return false;
   const SnapshotPtr found = store_->current();
   spdlog::debug("recovered {}", found->version());
   expect(found->version() >= durable_, "P1: version {} was shown, and recovery gave {}", durable_,

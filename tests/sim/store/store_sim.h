@@ -51,12 +51,14 @@ class StoreSim {
   SeededRandom& random_ = world_.random;
   Geometry geometry_;
   History history_;
+  size_t id_window_ = random_.skewed(1, 1000);
   Tally tally_;
   std::map<Version, Step> line_;   // up to the tip
   Version durable_ = 1;            // shown or acknowledged
   std::vector<StateId> in_doubt_;  // in a call that failed with an I/O error
   bool faulty_ = false;            // a write or sync has failed, or is going to
   bool full_ = false;
+  bool overwrites_fail_ = false;  // while it is full
   bool damaged_ = false;
   bool maintaining_ = false;
   std::optional<Store> store_;
