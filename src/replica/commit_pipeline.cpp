@@ -82,16 +82,14 @@ std::vector<Bytes> CommitPipeline::cold_keys(const Entry& entry) const {
   for (const Commit& commit : entry.commits) {
     for (ByteReader reader(commit.encoded()); !reader.done();) keys.push_back(read_operation(reader).key);
   }
-  const auto cached = [current = store_.current()](Bytes key) {
-    return current->warm(key, Access::kCachedOnly);
-  };
+  const SnapshotPtr current = store_.current();
   if (keys.size() <= kMostProbes) {
-    std::erase_if(keys, std::cref(cached));
+    std::erase_if(keys, [&](Bytes key) { return current->warm(key, Access::kKeepIfPrompt); });
     return keys;
   }
   // A sample decides for all: a sorted load finds its few leaves in memory, and an unsorted one does not.
   for (size_t probe = 0; probe < kMostProbes; ++probe) {
-    if (!cached(keys[probe * keys.size() / kMostProbes])) return keys;
+    if (!current->warm(keys[probe * keys.size() / kMostProbes], Access::kCachedOnly)) return keys;
   }
   return {};
 }
