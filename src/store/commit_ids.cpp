@@ -2,12 +2,16 @@
 
 namespace tidemark {
 
-CommitIds::CommitIds(Log& log, LogSpan saved, size_t window) : log_(log), window_(window) {
-  log_.replay(saved.start, saved.end, [&](Bytes payload) {
-    records_.push_back({log_.end(), payload.size() / sizeof(Entry)});
-    saved_entries_ += records_.back().entries;
-    for (ByteReader reader(payload); !reader.done();) remember(reader.fixed<Entry>());
-  });
+CommitIds::CommitIds(Log& log, LogSpan saved, size_t window, bool may_forget) : log_(log), window_(window) {
+  try {
+    log_.replay(saved.start, saved.end, [&](Bytes payload) {
+      records_.push_back({log_.end(), payload.size() / sizeof(Entry)});
+      saved_entries_ += records_.back().entries;
+      for (ByteReader reader(payload); !reader.done();) remember(reader.fixed<Entry>());
+    });
+  } catch (const Error& error) {
+    if (error.code() != Code::kCorrupt || !may_forget) throw;
+  }
   log_.resume();
   unsaved_ = 0;
 }

@@ -22,7 +22,8 @@ class CommitIds {
     bool cleared = false;
   };
 
-  CommitIds(Log& log, LogSpan saved, size_t window);
+  // Throws kCorrupt if some are damaged, unless it may forget those and the ones saved after them.
+  CommitIds(Log& log, LogSpan saved, size_t window, bool may_forget);
 
   [[nodiscard]] std::optional<Version> find(const CommitId& id) const;
   void remember(const Entry& entry);

@@ -5,6 +5,7 @@
 #include "store/conditions.h"
 #include "store/tree/inspector.h"
 #include "store/tree/parallel_edit.h"
+#include "store/tree/subtree_record.h"
 #include "store/tree/tree_builder.h"
 
 namespace tidemark {
@@ -137,27 +138,43 @@ void Committer::replay_commits(ByteReader& reader) {
   tip_.advance(change, editor.root(), label);
 }
 
-void Committer::advance_by_draft(const Build& build, std::optional<Bytes> payload) {
+void Committer::replay_graft(ByteReader& reader) {
+  const Damage damage{.range = {std::string(reader.sized()), std::string(reader.sized())},
+                      .hash = reader.fixed<Digest>()};
+  advance_by_draft([&](Draft& draft) {
+    return Target{graft_subtree(draft, damage, read_subtree(reader, draft)), draft.base().label()};
+  });
+}
+
+void Committer::advance_by_draft(const Build& build, const std::string& record) {
   TreeChange change(file_, tip_.next_generation());
   MemoryDraft draft(*tip_.snapshot(), change);
   const Target target = build(draft);
   require_forward(tip_.snapshot()->label(), target.label);
   draft.finish(target.root);
-  if (payload) log_.append(std::string(bytes_of(Record::kStep)).append(*payload));
+  if (!record.empty()) log_.append(record);
   tip_.advance(change, target.root, target.label);
 }
 
 void Committer::apply_step(Bytes payload, const Build& build) {
   const auto lock = tip_.lock();
-  advance_by_draft(build, payload);
+  advance_by_draft(build, std::string(bytes_of(Record::kStep)).append(payload));
   ids_.clear();
 }
 
 void Committer::graft(const Damage& damage, const std::function<Ref(Draft&)>& build) {
   const auto lock = tip_.lock();
-  advance_by_draft(
-      [&](Draft& draft) { return Target{graft_subtree(draft, damage, build(draft)), draft.base().label()}; },
-      std::nullopt);
+  std::string record(bytes_of(Record::kGraft));
+  put_sized(record, damage.range.low);
+  put_sized(record, damage.range.high);
+  put_fixed(record, damage.hash);
+  const auto build_and_record = [&](Draft& draft) {
+    const Ref replacement = build(draft);
+    const Ref root = graft_subtree(draft, damage, replacement);
+    write_subtree(record, draft.pages(), replacement);
+    return Target{root, draft.base().label()};
+  };
+  advance_by_draft(build_and_record, record);
 }
 
 void Committer::advance_label(const Label& label) {
@@ -184,7 +201,7 @@ void Committer::replay(Bytes record, const StoreOptions& options) {
     case Record::kStep:
       if (!options.replay_step)
         fail(Code::kInvalid, "the log holds a follower's steps; open it as a follower");
-      advance_by_draft([&](Draft& draft) { return options.replay_step(draft, reader.rest()); }, std::nullopt);
+      advance_by_draft([&](Draft& draft) { return options.replay_step(draft, reader.rest()); });
       ids_.clear();
       break;
     case Record::kLabel: {
@@ -193,6 +210,9 @@ void Committer::replay(Bytes record, const StoreOptions& options) {
       advance_label(label);
       break;
     }
+    case Record::kGraft:
+      replay_graft(reader);
+      break;
     default:
       fail(Code::kCorrupt, "the log holds a record of an unknown kind");
   }

@@ -22,13 +22,15 @@ class Committer {
   void replay(Bytes record, const StoreOptions& options);
 
  private:
-  enum class Record : uint8_t { kCommits = 1, kStep = 2, kLabel = 3 };
+  enum class Record : uint8_t { kCommits = 1, kStep = 2, kLabel = 3, kGraft = 4 };
 
   bool try_commit(std::span<const Commit> commits, uint64_t time_ms, std::vector<CommitResult>& results,
                   std::vector<bool>& refused, Helpers helpers);
 
   void replay_commits(ByteReader& reader);
-  void advance_by_draft(const Build& build, std::optional<Bytes> payload);
+  void replay_graft(ByteReader& reader);
+  // Logs `record` as it is after `build`, unless it is empty.
+  void advance_by_draft(const Build& build, const std::string& record = {});
   void advance_label(const Label& label);
 
   PageFile& file_;

@@ -95,7 +95,13 @@ void Store::create(Environment environment, const Path& directory, Geometry geom
 void Store::destroy(Disk& disk, const Path& directory) {
   if (!disk.exists(directory)) return;
   const auto data = lock_data(disk, directory, Open::kCreate);
-  if (!exists(disk, directory)) require_ours(*data, directory);
+  if (!exists(disk, directory)) {
+    require_ours(*data, directory);
+  } else if (data->size() >= kDataMagic.size()) {
+    // Once the headers are gone, only the mark says whose file this is.
+    data->write(0, kDataMagic);
+    data->sync();
+  }
   remove_all_but_data(disk, directory);
   disk.remove(directory / kDataFile);
   disk.sync_directory(directory);

@@ -22,7 +22,7 @@ class Store::Impl {
         tip(file, opened.root, opened.label),
         log(outside.disk, health, path / kLogStem, opened.log_salt, options.log_segment_bytes),
         id_log(outside.disk, health, path / kCommitIdsStem, ~opened.log_salt, options.log_segment_bytes),
-        ids(id_log, opened.commit_ids, options.commit_id_window),
+        ids(id_log, opened.commit_ids, options.commit_id_window, options.abandon_damaged_log),
         committer(file, tip, log, ids),
         checkpointer({outside, path, options, health, file, tip, log, ids}, std::move(opened)) {}
 

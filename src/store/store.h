@@ -27,6 +27,7 @@ struct StoreOptions {
   std::function<Target(Draft& draft, Bytes payload)> replay_step;
   // Whether to open at the last good version when the log is damaged or cannot be replayed, instead of
   // throwing kCorrupt. Versions that were shown may then be missing: see StoreStats::log_abandoned.
+  // Likewise, damaged commit ids are then forgotten.
   bool abandon_damaged_log = false;
   // Called with each durable snapshot just before it becomes current, one call at a time. If it throws, the
   // snapshot does not become current until a later sync().
@@ -127,7 +128,7 @@ class Store {
   // What has been noted and is still damaged, in key order.
   std::vector<Damage> damage();
   // Puts the subtree that `build` makes in the damaged page's place, if it has that page's hash, else throws
-  // kCorrupt. The version stays the same. It is current after sync(), and durable after the next checkpoint.
+  // kCorrupt. The version stays the same. It is durable and current after sync().
   void graft(const Damage& damage, const std::function<Ref(Draft&)>& build);
 
   // Checks every page, the tree's structure, and that each place is used or free exactly once.

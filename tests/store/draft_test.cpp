@@ -128,6 +128,24 @@ TEST_F(Drafts, ADamagedPageIsAnErrorForItsKeysAloneUntilItIsGrafted) {
   }
 }
 
+TEST_F(Drafts, ACommitToAGraftedPageSurvivesACrashBeforeTheNextCheckpoint) {
+  Commit mixed = put(TestStore::key(1), std::string(5000, 'x'));
+  mixed.erase(TestStore::key(2));
+  source.commit(mixed);
+  for (const int level : {0, 1}) {
+    const int depth = damage_copy_at_level(level);
+    copy->suspect(TestStore::key(0));
+    copy->graft(copy->damage().at(0), [&](Draft& draft) {
+      return copy_tree(source->current()->pages(), ref_at_depth(*source->current(), depth), draft);
+    });
+    for (TestStore* store : {&source, &copy}) store->commit(put(TestStore::key(0), "acknowledged"));
+    copy.crash();
+    EXPECT_EQ(copy->current()->get(TestStore::key(0)), "acknowledged");
+    copy->checkpoint();
+    expect_copy();
+  }
+}
+
 TEST_F(Drafts, TheScrubFindsDamageThatNoReadHasMet) {
   damage_copy_at_level(0);
   EXPECT_TRUE(copy->damage().empty());

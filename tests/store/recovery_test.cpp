@@ -71,6 +71,59 @@ TEST(Recovery, EitherHeaderIsEnoughAndMendsTheOther) {
   EXPECT_EQ(code_thrown_by([&] { store.crash(); }), Code::kCorrupt);
 }
 
+TEST(Recovery, AHeaderThatCannotBeReadIsMendedButTwoAreNotTakenForDamage) {
+  TestStore store;
+  store.commit(put("a", "1"));
+  store->checkpoint();
+  const auto fail_reads_of = [&](const std::string& part) {
+    store.world.disk.set_fault_hook([part](const DiskOperation& operation) {
+      const bool bad = operation.kind == DiskOperation::Kind::kRead && operation.path.contains(part);
+      return bad ? DiskFault::kError : DiskFault::kNone;
+    });
+  };
+  for (const char* header : {"header.0", "header.1"}) {
+    fail_reads_of(header);
+    store.open();
+    EXPECT_EQ(store->current()->get("a"), "1");
+  }
+  // A follower would throw away damaged data, and this may pass.
+  fail_reads_of("header");
+  EXPECT_EQ(code_thrown_by([&] { store.open(); }), Code::kIo);
+}
+
+TEST(Recovery, AbandoningDamagedCommitIdsKeepsEveryCommit) {
+  TestStore store;
+  const auto commit_with_id = [&](int number) {
+    Commit commit = put(TestStore::key(number), "value");
+    commit.set_id(std::to_string(number));
+    return store.commit(commit).version;
+  };
+  commit_with_id(0);
+  store->checkpoint();
+  const Version logged = commit_with_id(1);
+  store.world.disk.rot("/db/ids.0000000000000000", 30);
+  EXPECT_EQ(code_thrown_by([&] { store.crash(); }), Code::kCorrupt);
+  store.options.abandon_damaged_log = true;
+  store.open();
+  EXPECT_EQ(contents(*store->current()).size(), 2);
+  store->checkpoint();
+  store.options.abandon_damaged_log = false;
+  store.crash();
+  EXPECT_EQ(commit_with_id(1), logged);
+}
+
+TEST(Directory, OneWhoseMarkIsDamagedCanBeRemovedAgainAfterACrash) {
+  for (uint64_t changes = 0;; ++changes) {
+    SimEnvironment world(changes);
+    Store::create(world, "/db", {}, {});
+    world.disk.rot("/db/data", 1);
+    world.disk.fault_after(changes, DiskFault::kHalt);
+    if (!code_thrown_by([&] { Store::destroy(world.disk, "/db"); })) break;
+    world.disk.crash();
+    Store::destroy(world.disk, "/db");
+  }
+}
+
 TEST(Directory, RefusesOneThatIsLockedForeignOrOfAnUnknownFormat) {
   TestStore store;
   SimEnvironment& world = store.world;

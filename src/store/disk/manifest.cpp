@@ -70,8 +70,16 @@ bool has_manifest(Disk& disk, const Path& directory) {
 Manifest recover_manifest(Disk& disk, Health& health, const Path& directory) {
   std::optional<Manifest> newest;
   size_t agreeing = 0;
+  std::optional<Error> unreadable;
   for (const char* name : kCopies) {
-    const auto content = read_sealed(disk, directory / name, kMagic);
+    std::optional<std::string> content;
+    try {
+      content = read_sealed(disk, directory / name, kMagic);
+    } catch (const Error& error) {
+      // A bad sector more often fails a read than gives wrong bytes.
+      if (error.code() != Code::kIo) throw;
+      unreadable = error;
+    }
     if (!content) continue;
     Manifest copy = decode(*content);
     if (newest && copy.sequence == newest->sequence) ++agreeing;
@@ -79,6 +87,7 @@ Manifest recover_manifest(Disk& disk, Health& health, const Path& directory) {
     newest = std::move(copy);
     agreeing = 1;
   }
+  if (!newest && unreadable) throw Error(*unreadable);
   if (!newest) {
     fail(Code::kCorrupt,
          "both headers in {} are damaged; restore it from a backup, or empty it if it is a follower's",
