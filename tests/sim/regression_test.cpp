@@ -1,0 +1,67 @@
+// Failures that seeded runs found, set up directly, since what a seed does changes with the code.
+#include "sim/scenario.h"
+
+namespace tidemark::sim {
+namespace {
+
+using Regression = Scenario;
+
+const Path kData = kDataDirectory / "data";
+
+// The error once left the scrub's task, which ended the process.
+TEST_F(Regression, ATwinPageThatCannotBeMendedCostsNoReads) {
+  settings.keys = 3000;
+  for (const DiskFault fault : {DiskFault::kError, DiskFault::kFull}) {
+    Cluster& cluster = begin();
+    Machine& follower = cluster.follower();
+    restart_cleanly(follower);
+    converge();
+    const Ref root = cluster.view(follower)->root();
+    ASSERT_EQ(root.copies(), 2);
+    follower.failing = follower.full = true;
+    follower.disk.rot(kData, (root.place() + 1) * settings.geometry.page_size + 20);
+    int attempts = 0;
+    follower.disk.set_fault_hook([&](const DiskOperation& operation) {
+      if (operation.kind != DiskOperation::Kind::kWrite || operation.path != kData.native())
+        return DiskFault::kNone;
+      ++attempts;
+      return fault;
+    });
+    cluster.run_for(1min);
+    follower.disk.set_fault_hook({});
+    EXPECT_GT(attempts, 0);
+    EXPECT_TRUE(cluster.audit(follower, *cluster.view(follower), true));
+  }
+}
+
+// Damage at one key, in both trees, was taken to be the base's alone, so every resumed body met it again.
+TEST_F(Regression, DamageInBothTheBaseAndTheStagedPagesIsMended) {
+  settings.keys = 2000;
+  settings.fleet.chunk_bytes = settings.fleet.step_bytes = settings.fleet.piece_bytes = 2000;
+  settings.replica.step_bytes = settings.replica.save_bytes = 2000;
+  Cluster& cluster = begin();
+  Machine& follower = cluster.follower();
+  cluster.stop(follower, Stop::kClean);
+  const uint64_t base = directory_bytes(follower);
+  cluster.writer.load(0.8);
+  cluster.network.set_conditions(follower.name, {.bytes_per_second = 10'000});
+  cluster.start(follower);
+  ASSERT_TRUE(cluster.run_until([&] { return directory_bytes(follower) > 1.5 * base; }));
+
+  cluster.stop(follower, Stop::kClean);
+  cluster.restart(cluster.primary(), Stop::kKill, {});
+  cluster.writer.load(0.3);
+  follower.damaged = true;
+  const uint64_t page = settings.geometry.page_size;
+  const uint64_t size = follower.disk.open(kData, Open::kRead)->size();
+  for (uint64_t offset = page; offset < size; offset += page) {
+    if (cluster.random.chance(0.3)) follower.disk.rot(kData, offset + 20);
+  }
+  cluster.network.set_conditions(follower.name, {});
+  cluster.start(follower);
+  converge(10min);
+  EXPECT_EQ(cluster.version(follower), cluster.version(cluster.primary()));
+}
+
+}  // namespace
+}  // namespace tidemark::sim
