@@ -106,19 +106,25 @@ void Log::resume() {
       disk_.remove(segment_path(stem_, segments_.back()));
       disk_.sync_directory(stem_.parent_path());
     }
-    if (segments_.empty()) return;
-    file_ = disk_.open(segment_path(stem_, segments_.back()), Open::kExisting);
-    file_start_ = segments_.back();
-    file_bytes_ = end_ - file_start_;
-    // After a failed sync the kernel can show bytes that it will never write, unless they are written again.
-    const uint64_t proven = std::max<LogOffset>(synced_, file_start_) - file_start_;
-    std::string unproven(file_bytes_ - proven, '\0');
-    file_->read(proven, unproven);
-    if (!unproven.empty()) file_->write(proven, unproven);
+  });
+  if (!segments_.empty()) resume_last_segment();
+  synced_ = end_.load();
+}
+
+void Log::resume_last_segment() {
+  file_ = disk_.open(segment_path(stem_, segments_.back()), Open::kExisting);
+  file_start_ = segments_.back();
+  file_bytes_ = end_ - file_start_;
+  // After a failed sync the kernel can show bytes that it will never write, unless they are written again.
+  // On a copy-on-write file system that needs room.
+  const uint64_t proven = std::max<LogOffset>(synced_, file_start_) - file_start_;
+  std::string unproven(file_bytes_ - proven, '\0');
+  file_->read(proven, unproven);
+  if (!unproven.empty()) health_.attempt(Health::Writer::kLog, [&] { file_->write(proven, unproven); });
+  health_.insist([&] {
     file_->truncate(file_bytes_);
     file_->sync();
   });
-  synced_ = end_.load();
 }
 
 void Log::begin_segment() {

@@ -48,6 +48,7 @@ class Log {
   [[nodiscard]] std::optional<RecordHeader> header_at(Bytes rest, LogOffset offset) const;
   void replay_segment(Bytes rest, LogOffset stop, const std::function<void(Bytes)>& visit);
   void require_torn_tail(Bytes rest) const;
+  void resume_last_segment();
   void begin_segment();
   std::optional<Path> take_spare();
   void write_record();

@@ -27,8 +27,7 @@ StoreSim::StoreSim(uint64_t seed)
       commit();
       if (random_.chance(0.5)) sync();
     }
-    // Recovery must write its log's end again, so it cannot run on such a disk.
-    return store_ && full_ && overwrites_fail_ && random_.chance(0.3) ? DiskFault::kFull : DiskFault::kNone;
+    return full_ && overwrites_fail_ && random_.chance(0.3) ? DiskFault::kFull : DiskFault::kNone;
   });
   recover();
 }
