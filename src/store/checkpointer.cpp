@@ -22,10 +22,32 @@ uint64_t Checkpointer::log_bytes() const {
   return parts_.log.end() - start;
 }
 
+// Pages in memory that old snapshots keep come out of the same cache. Some room always stays, so that a pin
+// can make checkpoints frequent but cannot stop changes.
+uint64_t Checkpointer::unsaved_limit() const {
+  const uint64_t eighth = parts_.options.cache_bytes / 8;
+  const uint64_t held = parts_.tip.lifetimes().held_pages() * parts_.file.geometry().page_size;
+  return 7 * eighth - std::min(held, 6 * eighth);
+}
+
+bool Checkpointer::overdue() const {
+  return unsaved_bytes() >= unsaved_limit() || log_bytes() >= 4 * parts_.options.checkpoint_log_bytes;
+}
+
+// A sync of the log waits for the pages that are ahead of it in the disk's queue, so steps are short unless
+// changes are about to be held up.
+size_t Checkpointer::pages_this_step() const {
+  const size_t most = parts_.options.pages_per_checkpoint_step;
+  const bool log_is_busy = parts_.log.end() != run_->log_end;
+  const bool pressed =
+      unsaved_bytes() >= unsaved_limit() / 8 * 7 || log_bytes() >= 2 * parts_.options.checkpoint_log_bytes;
+  return log_is_busy && !pressed ? std::max<size_t>(most / 16, 1) : most;
+}
+
 bool Checkpointer::due() const {
   const StoreOptions& options = parts_.options;
   return running() ||
-         (has_work() && (hurried_ || unsaved_bytes() >= options.cache_bytes / 2 ||
+         (has_work() && (hurried_ || unsaved_bytes() >= unsaved_limit() / 7 * 4 ||
                          log_bytes() >= options.checkpoint_log_bytes ||
                          parts_.environment.clock.now() - last_begun_ >= options.checkpoint_interval));
 }
@@ -34,7 +56,7 @@ void Checkpointer::step() {
   parts_.health.require_sound();
   if (settling_) {
     const auto lock = parts_.tip.lock();
-    settling_ = !parts_.tip.settle(parts_.options.pages_per_checkpoint_step);
+    settling_ = !parts_.tip.settle(parts_.options.pages_per_checkpoint_step / 2 + 1);
   } else if (!run_) {
     begin();
   } else if (!run_->stack.empty()) {
@@ -55,7 +77,7 @@ void Checkpointer::begin() {
 
 void Checkpointer::write_pages() {
   std::vector<Visit>& stack = run_->stack;
-  for (size_t written = 0; !stack.empty() && written < parts_.options.pages_per_checkpoint_step;) {
+  for (size_t left = pages_this_step(); !stack.empty() && left > 0;) {
     const Page* page = stack.back().page;
     if (stack.back().next_ref < page->ref_count()) {
       if (const Page* child = page->ref(stack.back().next_ref++).unsaved()) stack.push_back({child, 0});
@@ -64,9 +86,9 @@ void Checkpointer::write_pages() {
     if (page->saved_where == 0) page->saved_where = run_->sink.add(*page);
     static_cast<void>(page->hash());
     stack.pop_back();
-    ++written;
+    --left;
   }
-  // Syncing as it goes keeps the disk's queue short, so that the log's syncs do not wait behind it.
+
   run_->sink.flush();
   parts_.file.sync();
 }

@@ -43,6 +43,7 @@ class Checkpointer {
 
   // These may be called from any thread.
   void hurry() { hurried_ = true; }
+  [[nodiscard]] bool overdue() const;
   [[nodiscard]] uint64_t unsaved_bytes() const;
   [[nodiscard]] uint64_t log_bytes() const;
   [[nodiscard]] uint64_t used_places() const { return used_places_; }
@@ -63,6 +64,8 @@ class Checkpointer {
     std::vector<Visit> stack;
   };
 
+  [[nodiscard]] uint64_t unsaved_limit() const;
+  [[nodiscard]] size_t pages_this_step() const;
   void begin();
   void write_pages();
   void finish();

@@ -194,12 +194,7 @@ bool Store::maintain() {
   return false;
 }
 
-bool Store::needs_checkpoint_first() const {
-  const Checkpointer& checkpointer = impl_->checkpointer;
-  return impl_->tip.unevictable_pages() * geometry().page_size >=
-             impl_->options.cache_bytes - impl_->options.cache_bytes / 8 ||
-         checkpointer.log_bytes() >= 4 * impl_->options.checkpoint_log_bytes;
-}
+bool Store::needs_checkpoint_first() const { return impl_->checkpointer.overdue(); }
 
 void Store::checkpoint() {
   const std::lock_guard lock(impl_->checkpoint_mutex);

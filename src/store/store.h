@@ -20,7 +20,7 @@ struct StoreOptions {
   Duration checkpoint_interval = std::chrono::seconds(20);
   uint64_t checkpoint_log_bytes = uint64_t{128} << 20;
   uint64_t log_segment_bytes = uint64_t{8} << 20;
-  size_t pages_per_checkpoint_step = 512;
+  size_t pages_per_checkpoint_step = 1024;
   size_t commit_id_window = 1'000'000;
 
   // Rebuilds a logged step during recovery, from the payload that apply_step was given.

@@ -49,7 +49,7 @@ void Tip::advance(TreeChange& change, const Ref& root, const Label& label) {
     --unsaved;
   }
   unsaved_pages_ = unsaved;
-  kept_for_checkpoint_ = dropped_while_saving_.size();
+
   leaked_ |= change.leaked();
   ++changes_;
   move_to(root, label);
@@ -79,7 +79,7 @@ void Tip::end_checkpoint(const Capture& capture) {
     dropped_.push_back({dropped.birth, dropped.ref().unsaved()->saved_where});
   }
   being_saved_ = 0;
-  kept_for_checkpoint_ = 0;
+
   lifetimes_.retire_places(capture.dropped, capture.generation);
 }
 

@@ -57,8 +57,7 @@ class Tip {
   [[nodiscard]] SnapshotPtr current() const;
   void publish(State state);
   [[nodiscard]] uint64_t unsaved_pages() const { return unsaved_pages_; }
-  // With those that only a running checkpoint still needs.
-  [[nodiscard]] uint64_t unevictable_pages() const { return unsaved_pages_ + kept_for_checkpoint_; }
+
   // Counts the moves of the tip that a checkpoint would have to save.
   [[nodiscard]] uint64_t changes() const { return changes_; }
 
@@ -75,7 +74,6 @@ class Tip {
   SnapshotPtr snapshot_;
   std::atomic<uint64_t> changes_ = 0;
   std::atomic<uint64_t> unsaved_pages_ = 0;
-  std::atomic<uint64_t> kept_for_checkpoint_ = 0;
 
   std::vector<DroppedPage> dropped_;
   bool leaked_ = false;
