@@ -18,7 +18,7 @@ PYTHON_FILES = $(call files,'*.py')
 TYPED_PYTHON_FILES = $(filter-out tests/%,$(PYTHON_FILES))
 JS_FILES = $(call files,'*.js' '*.mjs')
 SHELL_FILES = $(shell git grep --untracked -lE '^\#!.*\b(ba)?sh$$' -- ':!*.md' ':!*.py')
-NODE_MODULES = $(patsubst %package-lock.json,%node_modules,$(call files,'*package-lock.json'))
+NODE_MODULES = $(patsubst %package-lock.json,%node_modules/.package-lock.json,$(call files,'*package-lock.json'))
 
 # $(call configure,DIRECTORY,OPTIONS)
 configure = cmake -S . -B $(1) -G Ninja --log-level=WARNING $(2)
@@ -109,6 +109,6 @@ test-tools:
 .PHONY: node-modules
 node-modules: $(NODE_MODULES)
 
-$(NODE_MODULES): %node_modules: %package-lock.json
+# npm writes this file last, so an install that failed is tried again.
+$(NODE_MODULES): %node_modules/.package-lock.json: %package-lock.json
 	cd ./$* && npm ci --no-audit --no-fund --ignore-scripts
-	touch $@
