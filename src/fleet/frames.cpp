@@ -115,6 +115,14 @@ void complete(Member& member) {
   row.restore_id = member.standing.restore_id;
 }
 
+// Its addresses come back in hellos, which must fit a message.
+void check(const Redirect& redirect) {
+  if (std::ranges::any_of(redirect.addresses,
+                          [](const auto& each) { return each.size() > kMaxLabelBytes; })) {
+    fail(Code::kCorrupt, "a relay's address is longer than {} bytes", kMaxLabelBytes);
+  }
+}
+
 template <class T>
 void get(ByteReader& reader, T& value) {
   if constexpr (Number<T>) {
@@ -133,6 +141,7 @@ void get(ByteReader& reader, T& value) {
   } else {
     std::apply([&](auto&... field) { (get(reader, field), ...); }, fields(value));
     if constexpr (Is<T, Member>) complete(value);
+    if constexpr (Is<T, Redirect>) check(value);
   }
 }
 

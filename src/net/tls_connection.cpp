@@ -141,10 +141,9 @@ void TlsConnection::resolve(const std::string& address, std::function<void()> co
   const auto host = asio::ip::make_address(parsed.host, not_numeric);
   // The resolver would start a thread.
   if (!not_numeric) return connect(std::array{Tcp::endpoint(host, parsed.port)});
-  const auto resolver = std::make_shared<Tcp::resolver>(stream_.get_executor());
-  resolver->async_resolve(
-      parsed.host, std::to_string(parsed.port), Tcp::resolver::numeric_service,
-      then("find the host", [resolver, connect](const auto& endpoints) { connect(endpoints); }));
+  resolver_.emplace(stream_.get_executor())
+      .async_resolve(parsed.host, std::to_string(parsed.port), Tcp::resolver::numeric_service,
+                     then("find the host", connect));
 }
 
 void TlsConnection::open_tunnel(const std::string& address) {
@@ -236,6 +235,8 @@ void TlsConnection::close(const Error& reason) {
   ErrorCode ignored;
   std::ignore = stream_.next_layer().close(ignored);
   deadline_.cancel();
+  // Look-ups run one at a time, so with no name server in reach those of abandoned dials would pile up.
+  resolver_.reset();
   place_.reset();
   writer_ = {};
   reader_ = {};

@@ -69,6 +69,7 @@ class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
   ConnectionContext& context_;
   asio::ssl::stream<Tcp::socket> stream_;
   asio::steady_timer deadline_;
+  std::optional<Tcp::resolver> resolver_;
   std::shared_ptr<Mailbox> mailbox_;
   std::shared_ptr<void> place_;
   HandshakeDone handshake_done_;

@@ -1,6 +1,7 @@
 #include "net/tls_network.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/resource.h>
 
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/post.hpp>
@@ -212,12 +213,21 @@ class TlsNetwork final : public Network {
   IoThreads threads_;
 };
 
+// A store that cannot open its next log file stops writing, so anyone who can connect must not get them all.
+TlsOptions fit_to_open_file_limit(TlsOptions options) {
+  rlimit files{};
+  TIDEMARK_CHECK(getrlimit(RLIMIT_NOFILE, &files) == 0);
+  options.max_accepted_links = std::min<size_t>(options.max_accepted_links, files.rlim_cur / 4);
+  options.max_handshakes = std::clamp<size_t>(files.rlim_cur / 8, 1, options.max_handshakes);
+  return options;
+}
+
 }  // namespace
 
 std::unique_ptr<Network> make_tls_network(const Token& token, const TlsOptions& options) {
   TIDEMARK_CHECK(options.threads > 0 && options.max_handshakes > 0);
   if (!options.proxy.empty()) Address::parse(options.proxy);
-  return std::make_unique<TlsNetwork>(token, options);
+  return std::make_unique<TlsNetwork>(token, fit_to_open_file_limit(options));
 }
 
 }  // namespace tidemark

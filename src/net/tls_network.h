@@ -11,6 +11,7 @@ struct TlsOptions {
   unsigned threads = 1;  // for sockets and encryption; a link stays on one of them
   // For resolving, connecting and the handshake together.
   Duration handshake_timeout = std::chrono::seconds(10);
+  // These two are held to a quarter and an eighth of the open-file limit.
   size_t max_accepted_links = 2048;
   // Beyond this many unfinished handshakes, a newcomer takes the place of the oldest.
   size_t max_handshakes = 1024;

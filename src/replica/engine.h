@@ -71,6 +71,7 @@ class Engine : public virtual Replica {
   // Mends the tip, and makes that current. A checkpoint follows at once.
   std::expected<void, Error> graft(const Damage& damage, const std::vector<std::string>& chunks);
   void review_damage();
+  void count_repairs(uint64_t ranges) { repairs_ += ranges; }
 
  private:
   void keep_up();

@@ -262,6 +262,7 @@ class FollowerEngine final : public Follower, public Engine {
       gate_->advance(*tip, restore_id);
     }
     const bool changed = unsynced_;
+    const size_t damaged = damage().size();
     SnapshotPtr current = changed ? store().sync() : store().current();
     unsynced_ = false;
 
@@ -283,7 +284,9 @@ class FollowerEngine final : public Follower, public Engine {
     if (tip && assembler_->tip_signed()) set_newest(std::make_shared<const Sealed>(std::move(current), *tip));
     if (!changed) return;
     note_publish();
-    if (!damage().empty()) review_damage();
+    if (damaged == 0) return;
+    review_damage();
+    count_repairs(damaged - std::min(damaged, damage().size()));
   }
 
   void halt_role() override { applier_->stop(); }

@@ -64,7 +64,7 @@ class Site {
 
   // The same as before if the data has all that this node ever showed.
   [[nodiscard]] uint64_t restore_id_to_keep(const Lineage& lineage) const {
-    if (!testimony_) return last_restore_id_;
+    if (!testimony_ || testimony_->needs_voucher) return new_restore_id();
     const Point& shown = testimony_->shown;
     return shown.version <= version() && lineage.contains(shown) ? testimony_->restore_id : new_restore_id();
   }

@@ -38,7 +38,7 @@ ServerLimits fit_to_process(ServerLimits limits) {
   }
   rlimit files{};
   checked(getrlimit(RLIMIT_NOFILE, &files), "read the open-file limit");
-  const size_t for_clients = files.rlim_cur - std::min<size_t>(files.rlim_cur / 2, 2048);
+  const size_t for_clients = files.rlim_cur - std::min<size_t>(files.rlim_cur / 2, 4096);
   if (for_clients < limits.max_connections) {
     spdlog::info("the open-file limit of {} allows {} client connections; raise it for more", files.rlim_cur,
                  for_clients);

@@ -274,6 +274,23 @@ TEST_F(Chain, ALinkWhoseEndsDisagreeAboutWhatWasSentIsDialledAgain) {
   EXPECT_TRUE(all_in_step(15s));
 }
 
+TEST_F(Chain, HugeAddressesFromARelayDoNotStopItsFollower) {
+  Host& roamer = add("roamer");
+  roamer.options.primaries = {relay.address(), first.address()};
+  join(roamer);
+  char letter = 'a';
+  network.set_tamper([&](const std::string& from, const std::string& to, const Message& message) {
+    if (from != "relay" || to != "roamer" || letter > 'c') return std::vector{message};
+    return std::vector{encode_frame(Redirect{{std::string(kMaxMessageBytes / 2, letter++)}})};
+  });
+  run_for(2s);
+  network.set_tamper(nullptr);
+  stop(ship);
+  stop(relay);
+  write();
+  EXPECT_TRUE(in_step(roamer));
+}
+
 TEST_F(Chain, AnotherProtocolVersionIsRefusedInWords) {
   network.set_tamper([](const std::string& from, const std::string&, const Message& message) {
     std::string bytes = *message;

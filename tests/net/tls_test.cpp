@@ -1,6 +1,7 @@
 // What only real sockets can show. Every peer here is the test's own, on loopback.
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <sys/resource.h>
 
 #include <boost/asio/read.hpp>
 #include <boost/asio/read_until.hpp>
@@ -28,6 +29,24 @@ void read_to_end(auto& stream) {
   std::string bytes;
   boost::system::error_code end;
   asio::read(stream, asio::dynamic_buffer(bytes), end);
+}
+
+TEST(Tls, IdleStrangersCannotUseUpTheDescriptorsThatTheStoreNeeds) {
+  rlimit usual{};
+  getrlimit(RLIMIT_NOFILE, &usual);
+  const rlimit low{128, usual.rlim_max};
+  setrlimit(RLIMIT_NOFILE, &low);
+  NetworkRig rig(true);
+  setrlimit(RLIMIT_NOFILE, &usual);
+  asio::io_context io;
+  std::deque<Tcp::socket> strangers;
+  for (int count = 0; count < 64; ++count) strangers.push_back(connect_to(io, rig.listener->address()));
+  rig.connect();
+  const auto is_held = [](Tcp::socket& socket) {
+    char byte = 0;
+    return ::recv(socket.native_handle(), &byte, 1, MSG_DONTWAIT) < 0 && errno == EAGAIN;
+  };
+  EXPECT_TRUE(rig.run_until([&] { return std::ranges::count_if(strangers, is_held) <= 16; }, 5s));
 }
 
 TEST(Tls, ATokenCannotMintTokensOrPoseAsThePrimary) {

@@ -190,6 +190,18 @@ TEST_F(Restore, PromotingDataThatIsBehindItsWitnessIsARestore) {
   EXPECT_NE(promote_directory(ship_b.environment, ship_b.options, *key).restore_id, 0);
 }
 
+TEST_F(Restore, PromotingDataThatNoWitnessVouchesForIsARestore) {
+  for (Machine* machine : {&ship_a, &ship_b}) {
+    machine->stop();
+    machine->disk.remove_tree("/m/state");
+  }
+  // A start makes a witness, which knows no more than the data does.
+  start_follower(ship_b);
+  ship_b.stop();
+  for (Machine* machine : {&ship_a, &ship_b})
+    EXPECT_NE(promote_directory(machine->environment, machine->options, *key).restore_id, 0);
+}
+
 TEST_F(Restore, ACopyOfAStoppedPrimaryFollowsByDelta) {
   Machine copy(world, "copy");
   head.stop();

@@ -104,6 +104,7 @@ TEST_F(Transfers, APageWithItsOldBytesUnderANewHeaderIsAnErrorAndThenRepaired) {
   cluster.network.heal();
   converge();
   EXPECT_EQ(follower.status().snapshots_applied, 0);
+  EXPECT_GE(follower.status().repairs_applied, 1);
   EXPECT_LT(follower.status().fleet_bytes_received, old_bytes.size() / 10);
   expect_sound(follower);
 }

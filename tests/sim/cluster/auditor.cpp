@@ -23,7 +23,7 @@ void Auditor::shown(const std::string& node, const Label& label, std::optional<S
 }
 
 void Auditor::check_restore(const std::string& node, Reader& reader, const Label& label) const {
-  expect(std::exchange(reader.may_restore, false) || has_jumped() || reports_garbled_,
+  expect(std::exchange(reader.may_restore, false) || has_jumped(),
          "P3: {} reports a restore that nobody made", node);
   expect(!reader.restore_ids.contains(label.restore_id), "P3: {} has the restore id {} a second time", node,
          label.restore_id);

@@ -32,15 +32,12 @@ class Auditor {
     nodes_[node].may_restore = true;
     nodes_[node].at_least = 0;
   }
-  // Followers' reports are not signed, so a garbled one can make the primary think that a follower went back.
-  void reports_garbled() { reports_garbled_ = true; }
   // The node cannot know what it showed before, and must next show at least this version.
   void forget(const std::string& node, Version at_least) { nodes_[node] = {.at_least = at_least}; }
 
   void forget_floor(const std::string& node) { nodes_[node].at_least = 0; }
 
   [[nodiscard]] Version newest_acknowledged() const { return acknowledged_; }
-  [[nodiscard]] bool trusts_reports() const { return !reports_garbled_; }
   [[nodiscard]] bool has_jumped() const { return branches_.size() > 1; }
   // Of the newest history: whether it is past this commit.
   [[nodiscard]] bool keeps(StateId state) const {
@@ -71,7 +68,6 @@ class Auditor {
   std::set<StateId> refused_;
   std::map<std::string, Reader> nodes_;
   Version acknowledged_ = 0;
-  bool reports_garbled_ = false;
 };
 
 }  // namespace tidemark::sim

@@ -75,6 +75,8 @@ class Machine final : private Clock {
   bool audited = true;
   // Whether it has shown a version since its data was last wiped.
   bool has_copy = false;
+  // Whether its data was ever replaced by a copy taken while it ran.
+  bool had_old_disk = false;
 
   // Released when it stops, as a client's would be.
   std::vector<SnapshotPtr> snapshots;

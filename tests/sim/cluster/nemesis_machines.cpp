@@ -61,8 +61,6 @@ void Nemesis::garble(Machine& machine) {
   const bool corrupts = random_.chance(0.6);
   cluster_.note(corrupts ? "senders that corrupt" : "senders that repeat", machine.name);
   snapshots_excused_ = true;
-  confirmations_hold_ &= !corrupts;
-  if (corrupts) cluster_.auditor.reports_garbled();
   const double chance = random_.pick(std::array{0.02, 0.2});
   cluster_.network.set_conditions(
       machine.name, {.duplicate_chance = corrupts ? 0 : chance, .corrupt_chance = corrupts ? chance : 0});

@@ -87,6 +87,7 @@ void Nemesis::use_an_old_disk(Machine& machine) {
   take_down(machine);
 
   machine.damaged |= record.copy_is_damaged;
+  machine.had_old_disk = true;
   confirmations_hold_ = false;
   if (machine.is_primary && (!machine.witness_is_exact || random_.chance(0.2)))
     return fool_the_primary(*record.copy);
@@ -150,8 +151,7 @@ void Nemesis::restore_a_backup(Machine& machine) {
   const std::optional<std::string> backup = in_place ? std::nullopt : std::optional(random_.pick(backups_));
   take_down(machine);
   confirmations_hold_ = false;
-  // With its headers gone, a data file whose mark is damaged is rightly taken for a stranger's.
-  if (backup && !machine.damaged && random_.chance(0.3)) {
+  if (backup && random_.chance(0.3)) {
     machine.failing = true;
     machine.disk.fault_after(random_.between(5, 60), DiskFault::kHalt);
     if (!restore(cluster_, machine, backup)) cluster_.note("restores cut short", machine.name);

@@ -107,8 +107,9 @@ bool restore(Cluster& cluster, Machine& machine, const std::optional<std::string
     const Restored restored = restore_directory(machine.environment(), machine.replica_options(),
                                                 backup ? std::optional(file) : std::nullopt);
     // A copy of a running directory can hold commits that were never durable, under numbers since used again.
+    const bool known = backup || !machine.had_old_disk;
     if (restored.primary)
-      cluster.auditor.history_jumped(backup ? std::optional(restored.from) : std::nullopt, restored.version);
+      cluster.auditor.history_jumped(known ? std::optional(restored.from) : std::nullopt, restored.version);
   });
   machine.disk.remove_tree(file.parent_path());
   return done;

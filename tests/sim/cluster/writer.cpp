@@ -82,7 +82,7 @@ void Writer::send(std::vector<StateId> ids, bool again) {
 }
 
 void Writer::check_confirmed(Version version) {
-  if (cluster_.settings.sync_followers == 0 || !cluster_.auditor.trusts_reports()) return;
+  if (cluster_.settings.sync_followers == 0) return;
   const auto holders = std::ranges::count_if(cluster_.machines, [&](const Machine& each) {
     return !each.is_primary && each.newest_held() >= version;
   });
