@@ -152,9 +152,10 @@ void Body::evict_seats(bool waiting) {
 
 bool Body::stalled() const { return cramped() && stored_bytes_ >= context_.tuning.window_bytes; }
 
-void Body::advance() {
+void Body::advance(bool tick) {
   if (cramped()) drop_passed_parts();
   const uint64_t unready = encoded_ - first_ - parts_.size();
+  if (space_.yielding && !tick) return;
   if (!encoder_ || walking_ || stalled() || unready > context_.tuning.workers) return;
   walking_ = true;
   context_.offload(

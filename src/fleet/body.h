@@ -16,11 +16,12 @@
 
 namespace tidemark {
 
-// What all of a node's bodies take up.
+// What all of a node's bodies share.
 struct SpoolSpace {
   uint64_t budget = 0;
   uint64_t bytes = 0;
   uint64_t memory_bytes = 0;  // the part of `bytes` that is in no file
+  bool yielding = false;      // a relay needs its processor for live steps: one chunk a tick
 
   [[nodiscard]] bool spent() const { return bytes >= budget; }
 };
@@ -81,7 +82,7 @@ class Body : public std::enable_shared_from_this<Body> {
   // Ends the seats that have been away too long, and those that are too slow if others are `waiting`.
   void evict_seats(bool waiting);
 
-  void advance();
+  void advance(bool tick = false);
   void abandon(std::string_view why);
 
  private:

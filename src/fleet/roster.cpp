@@ -99,6 +99,7 @@ bool Roster::can_feed(const Entry& relay, const Applicant& applicant, Instant no
 
 std::vector<std::string> Roster::choose_relays(const Applicant& applicant) {
   const Instant now = context_.now();
+  const SealedPtr newest = context_.replica.newest();
   const std::scoped_lock lock(mutex_);
   const auto known = entries_.find(applicant.id);
   const uint64_t last_source = applicant.resumes && known != entries_.end() ? known->second.member.parent : 0;
@@ -107,6 +108,9 @@ std::vector<std::string> Roster::choose_relays(const Applicant& applicant) {
   std::vector<std::pair<Rank, Entry*>> ranked;
   for (auto& [id, entry] : entries_) {
     if (!can_feed(entry, applicant, now)) continue;
+    // It would lead the applicant down a branch that ends in a snapshot.
+    const Point& held = entry.member.standing.held;
+    if (newest && !held.none() && newest->position.lineage->abandons(held)) continue;
     std::erase_if(entry.promises,
                   [&](Instant made) { return now - made > 3 * context_.tuning.report_interval; });
     const Member& member = entry.member;

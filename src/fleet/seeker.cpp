@@ -131,7 +131,9 @@ void Seeker::greet(Hello hello) {
   hello.member.round_trip_ms = to_millis(round_trip_);
   for (const Shunned& each : shunned_) hello.avoid.push_back(each.address);
   // The primary may not know yet that the last source is dead. It is still wanted if it has half of a body.
-  if (!last_.empty() && !(hello.ask.want && hello.ask.want->partial)) hello.avoid.push_back(last_);
+  const bool just_lost = context_.now() - began_ < 2 * context_.tuning.silence_limit;
+  if (!last_.empty() && just_lost && !(hello.ask.want && hello.ask.want->partial))
+    hello.avoid.push_back(last_);
   greeting_->send(hello);
   hello_ = std::move(hello);
   greeted_ = context_.now();

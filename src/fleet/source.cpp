@@ -208,6 +208,10 @@ void Source::sealed() {
   // A lane's other owners are the feeds that follow it.
   live_->advance(newest, live_.use_count() > 1);
   for (auto& [pace, lane] : paced_) lane->advance(newest, lane.use_count() > 1);
+  // A forwarded step that this node has long had and not applied means that bodies are starving its readers.
+  const Point applied = newest ? newest->position.point() : Point();
+  spools_.set_yielding(live_->step_from(applied, context_.tuning.ring_reach) != nullptr &&
+                       live_->step_from(applied, context_.tuning.heartbeat) == nullptr);
 }
 
 void Source::forward(LiveStep step) {

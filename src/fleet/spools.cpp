@@ -132,6 +132,11 @@ void Spools::tick() {
   set_budget();
   for (const Entry& entry : entries_) entry.body->evict_seats(waiting);
   drop_unused(space_.spent());
+  for (const Entry& entry : entries_) entry.body->advance(true);
+}
+
+void Spools::set_yielding(bool yielding) {
+  if (!std::exchange(space_.yielding, yielding) || yielding) return;
   for (const Entry& entry : entries_) entry.body->advance();
 }
 

@@ -32,6 +32,7 @@ class Spools {
   // The follower has moved on from whatever was kept for it.
   void forget_absent(uint64_t follower);
   void tick();
+  void set_yielding(bool yielding);
 
   [[nodiscard]] uint64_t bytes() const { return space_.bytes; }
   [[nodiscard]] uint64_t bodies_begun() const { return bodies_begun_; }
