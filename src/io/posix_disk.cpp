@@ -10,6 +10,8 @@
 #include <cerrno>
 #include <system_error>
 
+#include "io/prefetcher.h"
+
 namespace tidemark {
 namespace {
 
@@ -42,7 +44,10 @@ class PosixFile final : public File {
     if (fd_ < 0) fail_to("open", path_);
   }
   PosixFile(const PosixFile&) = delete;
-  ~PosixFile() override { ::close(fd_); }
+  ~PosixFile() override {
+    prefetcher_.stop();
+    ::close(fd_);
+  }
 
   size_t read(uint64_t offset, std::span<char> into) override {
     size_t done = 0;
@@ -95,7 +100,7 @@ class PosixFile final : public File {
 
   void prefetch(uint64_t offset, uint64_t size) override {
     // A size of zero would mean the rest of the file.
-    if (size != 0) ::posix_fadvise(fd_, to_offset(offset), to_offset(size), POSIX_FADV_WILLNEED);
+    if (size != 0) prefetcher_.add(offset, size);
   }
 
   bool try_lock() override {
@@ -115,6 +120,7 @@ class PosixFile final : public File {
 
   Path path_;
   int fd_;
+  Prefetcher prefetcher_{fd_};
 };
 
 class PosixDisk final : public Disk {
