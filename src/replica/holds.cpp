@@ -34,7 +34,9 @@ SnapshotPtr Holds::pinned(Version version, Duration renewal) {
 
 std::shared_ptr<void> Holds::hold(Version version, Task let_go) {
   const std::lock_guard lock(mutex_);
-  require_room();
+  // A pin can last a week, and followers must not wait for that.
+  std::erase_if(holds_, [](const auto& hold) { return hold.second.expired(); });
+  if (!holds_.empty()) require_room();
   auto token = std::make_shared<Task>(std::move(let_go));
   holds_.emplace(version, token);
   return token;

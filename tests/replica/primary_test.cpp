@@ -142,6 +142,26 @@ TEST_F(PrimaryTest, KeepsAPinForItsTime) {
   EXPECT_EQ(head.node().health().store.held_disk_bytes, 0);
 }
 
+TEST_F(PrimaryTest, PinsAloneNeverKeepATransferWaiting) {
+  const auto cost_of_a_pin = [&] {
+    write(1000);
+    world.scheduler.run_for(30s);
+    head.node().pin(24h);
+    write(1000);
+    world.scheduler.run_for(30s);
+    return head.node().health().store.held_disk_bytes;
+  };
+  head.options.tuning.hold_budget_bytes = cost_of_a_pin() * 8 / 7;
+  head.stop();
+  start_primary(head);
+  cost_of_a_pin();
+  ASSERT_EQ(code_thrown_by([&] { head.node().pin(1s); }), Code::kNoSpace);
+  for (int turn = 0; turn < 2; ++turn) {
+    const auto transfer = head.node().hold(head.shown().version, [] {});
+    EXPECT_EQ(code_thrown_by([&] { head.node().hold(head.shown().version, [] {}); }), Code::kNoSpace);
+  }
+}
+
 TEST_F(PrimaryTest, KeepsPinsAndBackupsWithinTheBudget) {
   head.stop();
   head.options.tuning.hold_budget_bytes = 200 << 10;
