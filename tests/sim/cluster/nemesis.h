@@ -21,6 +21,8 @@ class Nemesis {
     std::unique_ptr<SimDisk> copy;  // of its whole disk, some time ago
     bool copy_is_of_primary = false;
     bool copy_is_damaged = false;
+    bool copy_is_durable =
+        false;  // or else its last versions may since have been lost, and their numbers reused
   };
 
   static Plan draw_plan(uint64_t seed);

@@ -78,6 +78,8 @@ void Nemesis::use_an_old_disk(Machine& machine) {
   Record& record = records_[&machine];
   if (!record.copy || record.copy_is_of_primary != machine.is_primary) {
     if (cluster_.version(machine) == 0) return;
+    record.copy_is_durable = !machine.failing && !machine.full && random_.chance(0.6);
+    if (record.copy_is_durable) machine.flush(kDataDirectory);
     record.copy = std::make_unique<SimDisk>();
     record.copy->copy_tree(machine.disk, "/", "/");
     record.copy_is_of_primary = machine.is_primary;
@@ -85,12 +87,15 @@ void Nemesis::use_an_old_disk(Machine& machine) {
     cluster_.run_for(draw_span() / 4);
   }
   take_down(machine);
-
+  // A primary that cannot see that it went back would show them, which is the one case that no system can
+  // catch.
+  if (machine.is_primary && !machine.witness_is_exact && !record.copy_is_durable) return bring_back(machine);
   machine.damaged |= record.copy_is_damaged;
   machine.had_old_disk = true;
   confirmations_hold_ = false;
-  if (machine.is_primary && (!machine.witness_is_exact || random_.chance(0.2)))
+  if (machine.is_primary && record.copy_is_durable && (!machine.witness_is_exact || random_.chance(0.3))) {
     return fool_the_primary(*record.copy);
+  }
   replace_data(cluster_, machine, *record.copy);
   if (!machine.is_primary && random_.chance(0.3)) {
     cluster_.note("whole machines rolled back", machine.name);
