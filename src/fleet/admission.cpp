@@ -30,6 +30,7 @@ bool Source::makes_good_relay(const Member& member) const {
 }
 
 std::optional<Redirect> Source::turn_away(const Hello& hello) {
+  if (hello.approach == Approach::kPromoting) return std::nullopt;
   if (std::ranges::find(pulse_.path, hello.member.row.id) != pulse_.path.end()) return Redirect{};
   const std::optional<Want>& want = hello.ask.want;
   const bool resumes = want && want->partial;
@@ -67,7 +68,7 @@ void Source::admit(Child& child, Hello& hello) {
   spdlog::info("Follower {} joined from {} at version {}", printable(hello.member.row.name),
                child.link->peer_address(), hello.member.row.version);
   child.run = hello.run;
-  child.tied = hello.approach == Approach::kTied;
+  child.tied = hello.approach >= Approach::kTied;
   child.avoid = std::move(hello.avoid);
   note(child, hello.member);
 
@@ -76,6 +77,10 @@ void Source::admit(Child& child, Hello& hello) {
   if (context_.now() - pulsed_ > 2 * context_.tuning.heartbeat) pulse.heartbeat.reset();
   child.link->send(encode_frame(pulse));
   revocations_.send_to(*child.link);
+  if (hello.approach == Approach::kPromoting) {
+    if (auto furthest = roster_.furthest(hello.member.row.id))
+      child.link->send(encode_frame(Report{{*furthest}}));
+  }
 
   const Duration pace = from_millis(hello.pace_ms);
   const auto lane = lane_for(pace);

@@ -64,7 +64,7 @@ constexpr auto kLargest<NodeState> = NodeState::kAbsent;
 template <>
 constexpr auto kLargest<TransferKind> = TransferKind::kRepair;
 template <>
-constexpr auto kLargest<Approach> = Approach::kTied;
+constexpr auto kLargest<Approach> = Approach::kPromoting;
 template <>
 constexpr auto kLargest<Footing> = Footing::kCutOff;
 

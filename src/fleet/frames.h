@@ -58,6 +58,7 @@ enum class Approach : uint8_t {
   kRedirected,
   kInsisting,  // no relay that it was sent to would have it
   kTied,       // the follower will go nowhere else
+  kPromoting,  // it is about to become the primary, and is sent a Report of the furthest follower
 };
 
 struct Hello {

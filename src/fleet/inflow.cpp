@@ -168,7 +168,9 @@ void Inflow::finished(const Outcome& outcome, uint64_t mark) {
   if (verdict == Verdict::kApplied) failures_ = bad_bodies_ = 0;
   if (!arrived_.empty() && arrived_.front().mark == mark) finish_body();
   counts_.applied = std::max(counts_.applied, mark);
-  acknowledge(std::min(context_.tuning.piece_bytes, context_.tuning.window_bytes / 4));
+  // In the middle of a body, a source that is short of spool space may be waiting for just this.
+  const bool drained = body_ && counts_.applied == counts_.received;
+  acknowledge(drained ? 1 : std::min(context_.tuning.piece_bytes, context_.tuning.window_bytes / 4));
 }
 
 }  // namespace tidemark

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/printable.h"
+
 namespace tidemark {
 namespace {
 
@@ -34,7 +36,7 @@ PeerCatchUp::PeerCatchUp(const FleetContext& context, Follower& follower, std::v
       deadline_(context.now() + patience) {
   context.loop.post([this, peers = std::move(peers)] {
     for (const std::string& address : peers) {
-      peers_[address].call = Call::dial(context_, address, Approach::kTied, *this);
+      peers_[address].call = Call::dial(context_, address, Approach::kPromoting, *this);
     }
     context_.repeat(context_.tuning.tick, [this] { tick(); });
   });
@@ -44,7 +46,7 @@ void PeerCatchUp::opened(Call& call) {
   call.send(Hello{.run = context_.environment.random.next(),
                   .member = {.row = {.name = context_.name, .state = NodeState::kCatchingUp},
                              .standing = follower_.standing()},
-                  .approach = Approach::kTied});
+                  .approach = Approach::kPromoting});
 }
 
 void PeerCatchUp::received(Call& call, Frame& frame, const Message& message) {
@@ -57,6 +59,11 @@ void PeerCatchUp::received(Call& call, Frame& frame, const Message& message) {
       fail(Code::kCorrupt, "its version is not signed");
     spdlog::info("Peer {} is at version {}", call.address, answer->position->version());
     peers_[call.address].position = answer->position;
+  }
+  if (const auto* report = std::get_if<Report>(&frame); report != nullptr && !peers_[call.address].position) {
+    if (report->members.size() != 1 || furthest_.size() == kMaxListItems)
+      fail(Code::kCorrupt, "its report is out of place");
+    furthest_.push_back(report->members.front());
   }
   if (&call != chosen_.get()) return;
   std::visit(
@@ -128,7 +135,16 @@ std::expected<Version, Error> PeerCatchUp::result() const {
                                      "leave it out to abandon those commits",
                                      address, position.version())));
   }
-  return newest ? newest->position.version() : 0;
+  const Version reached = newest ? newest->position.version() : 0;
+  const auto ahead =
+      std::ranges::max_element(furthest_, {}, [](const Member& member) { return member.row.version; });
+  if (ahead == furthest_.end() || ahead->row.version <= reached) return reached;
+  return std::unexpected(
+      Error(Code::kConflict,
+            fmt::format(
+                "follower {} has version {}, and the peers only {}; promote that follower, or start it with "
+                "--fleet-listen and add it to --peers, or leave out --peers to abandon those commits",
+                printable(ahead->row.name), ahead->row.version, reached)));
 }
 
 void PeerCatchUp::ask() {

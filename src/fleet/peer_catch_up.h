@@ -1,5 +1,6 @@
 // Before a promotion: asks each peer where it stands, then follows the most advanced until level with it.
-// If that one fails, the next is tried, and it is an error to end behind any peer that answered.
+// If that one fails, the next is tried, and it is an error to end behind any peer that answered, or behind a
+// follower that one of them feeds.
 #pragma once
 
 #include <map>
@@ -40,6 +41,7 @@ class PeerCatchUp final : private Call::Owner {
   CallPtr chosen_;
   size_t answers_ = 0;
   std::map<std::string, Position> lost_;  // peers that answered and then failed
+  std::vector<Member> furthest_;          // followers that peers know of, which may not be peers themselves
 };
 
 }  // namespace tidemark

@@ -4,6 +4,8 @@
 
 #include <set>
 
+#include "base/printable.h"
+
 namespace tidemark {
 
 Root::Root(const FleetContext& context, Primary& primary, const std::string& address, unsigned sync_followers)
@@ -38,6 +40,13 @@ void Root::take(const Question& question) {
 }
 
 void Root::take(const Member& member) {
+  if (sync_followers_ > 0 && member.row.relay.empty() &&
+      !std::exchange(warned_of_unreachable_holder_, true)) {
+    spdlog::warn(
+        "Follower {} counts toward --sync-followers but has no --fleet-listen, so promote --peers cannot "
+        "fetch from it. If this primary is lost, promote the follower with the highest version",
+        printable(member.row.name));
+  }
   if (member.row.state != NodeState::kAbsent) primary_.hear(member.row.name, member.standing);
 }
 

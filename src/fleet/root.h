@@ -32,6 +32,7 @@ class Root final : private Upstream {
   Source source_;
   Mender mender_;
   std::optional<Position> last_position_;
+  bool warned_of_unreachable_holder_ = false;
 };
 
 }  // namespace tidemark

@@ -134,6 +134,16 @@ std::vector<std::string> Roster::choose_relays(const Applicant& applicant) {
   return addresses;
 }
 
+std::optional<Member> Roster::furthest(uint64_t except) const {
+  std::optional<Member> found;
+  for (const auto& [id, entry] : entries_) {
+    if (id == except || (found && entry.member.row.version <= found->row.version)) continue;
+    Member member = aged(entry, context_.now());
+    if (member.row.state != NodeState::kAbsent) found = std::move(member);
+  }
+  return found;
+}
+
 std::vector<FollowerRow> Roster::rows() const {
   const Instant now = context_.now();
   const std::scoped_lock lock(mutex_);

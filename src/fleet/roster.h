@@ -39,6 +39,8 @@ class Roster {
   // A few addresses, best first. The best is counted as having one more follower until its report can say so.
   std::vector<std::string> choose_relays(const Applicant& applicant);
 
+  // The follower with the highest version that is not absent, other than that one.
+  [[nodiscard]] std::optional<Member> furthest(uint64_t except) const;
   [[nodiscard]] std::vector<FollowerRow> rows() const;
 
  private:

@@ -154,6 +154,30 @@ TEST_F(Chain, APromotionFirstCatchesUpFromTheMostAdvancedPeer) {
   EXPECT_EQ(ship.status().restore_id, 0);
 }
 
+TEST_F(Chain, APromotionIsRefusedWhileAFollowerThatIsNoPeerIsAhead) {
+  Host& heir = join(add("heir"));
+  stop(heir);
+  network.block("primary", "relay");
+  stop(ship);
+  ship.options.source.clear();
+  start(ship);
+  write();
+  ASSERT_TRUE(in_step(ship));
+  lose_power(first);
+  stop(ship);
+  ship.options.source = relay.address();
+  start(ship);
+  run_for(1s);
+
+  heir.network = network.attach("heir", Token::parse(heir.options.token));
+  const auto reached = await<std::expected<Version, Error>>([&](auto done) {
+    heir.node = catch_up_from_peers(heir.environment, *heir.process, *heir.network, heir.options,
+                                    {relay.address()}, 2s, done);
+  });
+  ASSERT_FALSE(reached);
+  EXPECT_THAT(reached.error().what(), testing::HasSubstr("follower \"ship\" has version"));
+}
+
 // The heir has part of a version that no node but the dead primary had, and `relay` is between the two.
 class HalfFed : public Chain {
  protected:
