@@ -185,7 +185,8 @@ void CommitPipeline::write(Entries& batch) {
   std::vector<Commit> commits;
   commits.reserve(count);
   for (const auto& entry : batch) std::ranges::move(entry->commits, std::back_inserter(commits));
-  std::vector<CommitResult> results = store_.commit(commits, {editors_.get(), tuning_.edit_threads});
+  std::vector<CommitResult> results =
+      store_.commit(commits, {editors_.get(), tuning_.edit_threads, tuning_.edits_per_thread});
   auto next = std::make_move_iterator(results.begin());
   for (const auto& entry : batch) {
     const auto first = std::exchange(next, next + static_cast<ptrdiff_t>(entry->count));

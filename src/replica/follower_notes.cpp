@@ -104,7 +104,15 @@ std::optional<Version> FollowerNotes::count(std::string_view name, uint64_t foll
   if (quorum_ == 0) return std::nullopt;
   const std::lock_guard lock(mutex_);
   if (held <= quorum_held_) return std::nullopt;
-  std::erase_if(leaders_, [&](const Holder& holder) { return holder.follower_id == follower_id; });
+  const auto same = [&](const Holder& holder) {
+    return holder.follower_id == follower_id ||
+           (holder.name == name && std::min(holder.held, held) <= last_newcomer_at_);
+  };
+  if (std::ranges::any_of(leaders_,
+                          [&](const Holder& holder) { return same(holder) && holder.held >= held; })) {
+    return std::nullopt;
+  }
+  std::erase_if(leaders_, same);
   leaders_.insert(std::ranges::upper_bound(leaders_, held, std::greater(), &Holder::held),
                   {follower_id, std::string(name), held});
   if (leaders_.size() < quorum_) return std::nullopt;
@@ -113,8 +121,9 @@ std::optional<Version> FollowerNotes::count(std::string_view name, uint64_t foll
   return quorum_held_ = leaders_.back().held;
 }
 
-void FollowerNotes::discount(const Challenge& challenge) {
+void FollowerNotes::discount(const Challenge& challenge, Version current) {
   const std::lock_guard lock(mutex_);
+  if (!notes_.contains(challenge.follower_id)) last_newcomer_at_ = current;
   std::erase_if(leaders_, [&](const Holder& holder) {
     return holder.follower_id == challenge.follower_id || holder.name == challenge.name;
   });

@@ -26,7 +26,7 @@ class FollowerNotes {
   // Returns the newest version that a quorum has held, if this report raises it.
   std::optional<Version> count(std::string_view name, uint64_t follower_id, Version held);
   // For a follower that has restarted, perhaps empty and with a new id: what it held no longer counts.
-  void discount(const Challenge& challenge);
+  void discount(const Challenge& challenge, Version current);
 
  private:
   struct Holder {
@@ -45,6 +45,8 @@ class FollowerNotes {
   bool changed_ = false;
   std::vector<Holder> leaders_;  // the furthest `quorum_` of them, in descending order
   Version quorum_held_ = 0;
+  // Up to this version, two ids with one name may be one follower, before and after it lost its witness.
+  Version last_newcomer_at_ = 0;
 };
 
 }  // namespace tidemark

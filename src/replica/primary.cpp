@@ -15,6 +15,9 @@ namespace {
 constexpr std::string_view kRemedy =
     "promote a follower with `tidemark promote`, or accept this data with `tidemark restore`";
 
+// Leaves room below 2^53 for the ids that follow one that a follower reports.
+constexpr uint64_t kHighestRestoreId = kVersionLimit - kVersionLimit / 4;
+
 std::string lost_commits(Version proven) {
   return fmt::format(
       "a follower holds version {}, which this primary lacks, so it has lost commits or was "
@@ -107,8 +110,9 @@ class PrimaryEngine final : public Primary, public Engine {
 
   std::optional<Voucher> vouch(const Challenge& challenge) override {
     if (!showing()) return std::nullopt;
-    notes_.discount(challenge);
+
     Voucher voucher{.nonce = challenge.nonce, .current = lineage_.point_at(store().current()->version())};
+    notes_.discount(challenge, voucher.current.version);
     if (const auto note = notes_.find(challenge); note && explains(note->shown)) {
       voucher.noted_id = note->follower_id;
       voucher.noted = note->shown;
@@ -134,9 +138,8 @@ class PrimaryEngine final : public Primary, public Engine {
   }
 
   void hear(std::string_view name, const Standing& standing) override {
-    if (!showing() || standing.held.none() || !explains(standing.held)) return;
-    if (standing.vouched && standing.restore_id < kVersionLimit - kVersionLimit / 4)
-      notes_.note(name, standing);
+    if (!showing() || !standing.vouched || standing.held.none() || !explains(standing.held)) return;
+    if (standing.restore_id < kHighestRestoreId) notes_.note(name, standing);
     if (!lineage_.contains(standing.held)) return;
     if (const auto held = notes_.count(name, standing.follower_id, standing.held.version)) {
       followers_hold_ = *held;

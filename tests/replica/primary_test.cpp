@@ -119,6 +119,37 @@ TEST_F(PrimaryTest, HoldsAcknowledgementsUntilEnoughFollowersHaveTheCommit) {
   EXPECT_EQ(acknowledged, 2);
 }
 
+TEST_F(PrimaryTest, CountsAFollowerThatLostItsWitnessOnceAndLiveNamesakesTwice) {
+  join(ship_a);
+  head.stop();
+  start_primary(head, 2);
+  int acknowledged = 0;
+  const auto commit_and_ship = [&] {
+    head.primary->commit({put("a", "b")}, [&](auto) { ++acknowledged; });
+    world.scheduler.run_for(1s);
+    ship(head, ship_a);
+    vouch(head, ship_a);
+  };
+  commit_and_ship();
+  const Standing before = ship_a.follower->standing();
+  ship_a.kill();
+  ship_a.disk.remove_tree("/m/state");
+  start_follower(ship_a);
+  head.primary->hear("a", ship_a.follower->standing());
+  vouch(head, ship_a);
+  head.primary->hear("a", before);
+  commit_and_ship();
+  head.primary->hear("a", before);
+  EXPECT_EQ(acknowledged, 0);
+
+  ship_b.name = "a";
+  join(ship_b);
+  commit_and_ship();
+  ship(head, ship_b);
+  vouch(head, ship_b);
+  EXPECT_EQ(acknowledged, 3);
+}
+
 TEST_F(PrimaryTest, WaitsForAVersionOrTimesOut) {
   const Version version = write();
   EXPECT_EQ(wait_version(head, version, 0s)->version, version);
