@@ -47,5 +47,10 @@ catches up quickly would overwrite the evidence, and a sound one would be accuse
 - A version learnt from the primary's note was written to the witness without a sync, so a power loss brought
   back the rolled-back state (fixed in 4fe3563).
 - A disk error while an empty follower remade its store for another page size escaped from a task (4fe3563).
+- From simulation: a write that failed half way tore the live slot, and the next sync moved on past it. Three of
+  those destroyed the witness. A slot in doubt is now written again first.
+- From simulation: a follower that lost its witness was counted under its old id and its new one, so
+  `--sync-followers 2` acknowledged a commit with one copy. Counting by name would stall followers that share a
+  name, so namesakes count as one only up to the version at which a new id last appeared.
 - From simulation: a staged page lost by the disk, at a key that was also damaged in the base, made every resumed
   body fail in the same place for ever. The same damage met twice now drops the staged pages (e7e45f2).

@@ -21,7 +21,7 @@ Lineage::Lineage(std::vector<Epoch> epochs) : epochs_(std::move(epochs)) {
 
 Lineage Lineage::with(const Epoch& epoch) const {
   std::vector<Epoch> epochs = up_to(epoch.after).epochs_;
-  TIDEMARK_CHECK(can_follow(epochs, epoch));
+  if (!can_follow(epochs, epoch)) fail(Code::kCorrupt, "no epoch can follow version {}", epoch.after);
   epochs.push_back(epoch);
   return Lineage(std::move(epochs));
 }

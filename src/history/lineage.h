@@ -34,6 +34,7 @@ class Lineage {
   Lineage() = default;
 
   // With one more epoch. Any that made no version up to `epoch.after` is left out.
+  // Throws Error(kCorrupt) if it does not fit.
   [[nodiscard]] Lineage with(const Epoch& epoch) const;
   // The epochs that made the versions up to this one. A signed header names these, so that it depends on
   // its state alone.

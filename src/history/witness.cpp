@@ -131,7 +131,9 @@ void Witness::update(const std::function<bool(Testimony&)>& change) {
 void Witness::sync() {
   const std::lock_guard syncing(syncing_);
   std::unique_lock lock(mutex_);
-  if (!std::exchange(unsynced_, false) || !testimony_) return;
+  if (live_ == Live::kSynced || !testimony_) return;
+  if (live_ == Live::kInDoubt) write(*testimony_);
+  live_ = Live::kSynced;
   const size_t written = std::exchange(live_slot_, (live_slot_ + 1) % kSlots);
   lock.unlock();
   try {
@@ -140,24 +142,26 @@ void Witness::sync() {
     // That slot may never reach the disk, so the one before it must stay as it is.
     lock.lock();
     live_slot_ = written;
-    write(*testimony_);
+    live_ = Live::kInDoubt;
     throw;
   }
 }
 
 void Witness::write(const Testimony& testimony) {
+  live_ = Live::kInDoubt;
   file_->write(live_slot_ * kSlotSpacing, encode_slot(++sequence_, testimony));
-  unsynced_ = true;
+  live_ = Live::kWritten;
 }
 
 void Witness::write_durably(const Testimony& testimony) {
   // Twice, so that one bad sector cannot bring back an old restore id or lift a fence.
   for (int copy = 0; copy < 2; ++copy) {
     write(testimony);
+    live_ = Live::kInDoubt;
     file_->sync();
     live_slot_ = (live_slot_ + 1) % kSlots;
   }
-  unsynced_ = false;
+  live_ = Live::kSynced;
   testimony_ = testimony;
 }
 

@@ -75,10 +75,21 @@ TEST(Witness, TrailsButSurvivesPowerLossAndFailedSyncs) {
       Witness witness(world.disk, "/state", "/db");
       witness.save({.shown = {1, written}});
       for (uint64_t left = world.random.below(30); left > 0; --left) {
-        witness.update([&](Testimony& testimony) { return (testimony.shown.version = ++written) > 0; });
+        const auto advance = [&](Testimony& testimony) {
+          return (testimony.shown.version = written + 1) > 0;
+        };
+        witness.update(advance);
+        ++written;
+        if (world.random.chance(0.7)) {
+          world.disk.fault_after(0, DiskFault::kError);
+          EXPECT_EQ(code_thrown_by([&] { witness.update(advance); }), Code::kIo);
+        }
         if (!world.random.chance(0.4)) continue;
-        if (world.random.chance(0.3)) world.disk.fault_after(0, DiskFault::kError);
+        world.disk.set_fault_hook([fails = world.random.chance(0.3)](const DiskOperation& operation) {
+          return fails && operation.kind == DiskOperation::Kind::kSync ? DiskFault::kError : DiskFault::kNone;
+        });
         if (!code_thrown_by([&] { witness.sync(); })) synced = written;
+        world.disk.set_fault_hook({});
       }
     }
     world.disk.crash();
