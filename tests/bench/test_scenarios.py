@@ -26,7 +26,7 @@ def test_a_follower_comes_back_by_delta(lab, away):
         (("commits", "--seconds", 0.5, "--clients", 8, "--workload", "long-keys"), "per_second"),
         (("reads", "--seconds", 0.5, "--clients", 8, "--workload", "purge"), "per_second"),
         (("load", "--shifts", 1, "--workload", "large-values"), "size_after_churn"),
-        (("fleet", "--followers", 3, "--returning", 1, "--seconds", 1, "--hold", 0, "--shifts", 0.3), "wrong"),
+        (("fleet", "--followers=3", "--returning=1", "--seconds=1", "--hold=0"), "ship.snapshots"),
     ],
 )
 def test_a_scenario_ends_with_its_figure(lab, words, figure):
