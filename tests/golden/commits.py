@@ -1,0 +1,43 @@
+"""The commits that the golden files hold. Changing them invalidates the files of every release."""
+
+import hashlib
+from pathlib import Path
+
+FILES = Path(__file__).parent
+
+
+def key(number):
+    return b"shipment/%05d" % number
+
+
+def document(number, edit):
+    digest = hashlib.sha256(b"%d/%d" % (number, edit)).hexdigest()
+    return b'{"id":%d,"edit":%d,"seal":"%s"}' % (number, edit, digest[: 8 + number % 40].encode())
+
+
+def stage(number):
+    """Commits as lists of operations. Each stage splits, shares, merges and drops pages."""
+    first = number * 300
+    yield [("PUT", key(n), document(n, number)) for n in range(first, first + 300, 2)]
+    yield [("PUT", key(first + n * 37 % 150 * 2 + 1), document(n, number)) for n in range(150)]
+    yield [("DEL", key(n)) for n in range(first + 20, first + 120) if n % 9]
+    yield [("DELRANGE", key(first + 150), key(first + 260))]
+    yield [("PUT", key(n), document(n, number + 1)) for n in range(0, first, 31)] + [("DEL", b"absent")]
+    yield [("PUT", b"large/\xff%d" % number, b"".join(document(n, 0) for n in range(150)))]
+
+
+def contents_after(stages):
+    pairs = {}
+    for operation, *words in (op for n in range(stages) for commit in stage(n) for op in commit):
+        if operation == "PUT":
+            pairs[words[0]] = words[1]
+        elif operation == "DEL":
+            pairs.pop(words[0], None)
+        else:
+            pairs = {k: v for k, v in pairs.items() if not words[0] <= k < words[1]}
+    return pairs
+
+
+def witness_of(node):
+    name = hashlib.sha256(bytes(node.directory.resolve()) + b"/").hexdigest()[:32]
+    return node.state_dir / f"{name}.witness"

@@ -1,0 +1,69 @@
+"""Data stored by any release opens, whole, in this one."""
+
+import json
+import shutil
+
+import pytest
+
+from golden.commits import FILES, contents_after, witness_of
+from harness import free_address
+
+pytestmark = pytest.mark.parametrize(
+    "release", sorted(path.parent for path in FILES.glob("*/expected.json")), ids=lambda path: path.name
+)
+
+
+def lay_out(node, release):
+    shutil.rmtree(node.directory, ignore_errors=True)
+    shutil.copytree(release / node.role, node.directory)
+    node.state_dir.mkdir(exist_ok=True)
+    shutil.copy(release / f"{node.role}.witness", witness_of(node))
+    return node
+
+
+def expect_final_state(node, release):
+    expected = json.loads((release / "expected.json").read_text())
+    node.wait_version(expected["version"])
+    assert node.version() == expected["version"]
+    assert node.info()["root_hash"] == expected["root_hash"]
+    assert node.contents() == contents_after(3)
+
+
+@pytest.fixture
+def old_primary(lab, release):
+    return lay_out(lab.primary(start=False), release)
+
+
+def test_a_primary_replays_its_log_to_the_same_root_and_remembers_its_ids(lab, old_primary, release):
+    lab.run_on(old_primary, "verify")
+    expect_final_state(old_primary.start(), release)
+    assert old_primary.call("COMMIT", "ID", "0/0", "PUT", "again", "1") == 2
+    assert old_primary.call("COMMIT", "ID", "2/5", "PUT", "again", "1") == old_primary.version()
+    assert old_primary.read("again") is None
+
+
+def test_a_follower_serves_on_its_witness_alone_and_goes_on_by_delta(lab, old_primary, release):
+    follower = lay_out(lab.follower(old_primary, name="follower", start=False), release)
+    lab.run_on(follower, "verify")
+    expect_final_state(follower.start(), release)
+    follower.wait_version(old_primary.start().put({"new": "1"}))
+    assert follower.info()["snapshots_applied"] == "0"
+    assert follower.call("VERSION")[1] == 0
+
+
+def test_a_backup_restores_and_a_delta_file_applies_to_it(lab, old_primary, release):
+    follower = lab.follower(old_primary, start=False)
+    lab.run_on(follower, "restore", "--from", release / "backup")
+    follower.start().wait_version(1)
+    assert follower.contents() == contents_after(1)
+    lab.run("delta", "apply", follower.address, release / "delta")
+    expect_final_state(follower, release)
+
+
+def test_a_ticket_still_gets_a_delta(lab, old_primary, release):
+    lab.run("delta", "make", old_primary.start().address, release / "ticket", "delta")
+    follower = lab.follower(old_primary, source=free_address(), start=False)
+    lab.run_on(follower, "restore", "--from", release / "backup")
+    follower.start().wait_version(1)
+    lab.run("delta", "apply", follower.address, "delta")
+    expect_final_state(follower, release)

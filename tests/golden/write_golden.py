@@ -1,0 +1,59 @@
+"""Writes the golden files of a new release: PYTHONPATH=tests python3 -m golden.write_golden VERSION
+
+Files of earlier releases are never written again. The key and token in them are made here, for nothing else.
+"""
+
+import json
+import shutil
+import sys
+import tempfile
+from pathlib import Path
+
+from golden.commits import FILES, stage, witness_of
+from harness import Lab
+
+
+def commit_stage(primary, number):
+    for index, commit in enumerate(stage(number)):
+        version = primary.call("COMMIT", "ID", f"{number}/{index}", *(word for op in commit for word in op))
+    return version
+
+
+def write(lab, out):
+    primary = lab.primary()
+    commit_stage(primary, 0)
+    lab.run("backup", primary.address, out / "backup")
+    behind = lab.follower(primary)
+    behind.wait_version(primary.version())
+    lab.run("delta", "ticket", behind.address, out / "ticket")
+    behind.stop()
+
+    # A clean stop leaves a checkpoint and saved commit IDs. What follows it stays in the logs.
+    primary.stop()
+    primary.start()
+    follower = lab.follower(primary, name="follower")
+    follower.wait_version(primary.version())
+    follower.stop()
+    follower.start().wait_state("in_step")
+    for number in (1, 2):
+        version = commit_stage(primary, number)
+        follower.wait_version(version)
+    lab.run("delta", "make", primary.address, out / "ticket", out / "delta")
+    (out / "expected.json").write_text(
+        json.dumps({"version": version, "root_hash": follower.info()["root_hash"]}) + "\n"
+    )
+    for node in (follower, primary):
+        node.kill()
+        shutil.copytree(node.directory, out / node.role)
+        shutil.copy(witness_of(node), out / f"{node.role}.witness")
+
+
+if __name__ == "__main__":
+    release = (FILES / sys.argv[1]).resolve()
+    release.mkdir()
+    with tempfile.TemporaryDirectory() as scratch:
+        lab = Lab(Path(scratch))
+        try:
+            write(lab, release)
+        finally:
+            lab.close()
