@@ -77,7 +77,10 @@ TEST_F(Ordering, AColdReadHoldsUpOnlyItsOwnConnection) {
     return DiskFault::kNone;
   });
 
-  client.send({"READ", TestStore::key(4000)});
+  // Many leaves, since the simulated system has some of them in memory.
+  std::vector<std::string> words{"READ"};
+  for (int number = 1000; number < 5000; number += 50) words.push_back(TestStore::key(number));
+  client.send(std::vector<Bytes>(words.begin(), words.end()));
   client.send({"PING"});
   client.flush();
   reading.wait();
