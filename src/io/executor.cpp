@@ -9,8 +9,8 @@
 #include <list>
 #include <map>
 #include <mutex>
-#include <optional>
 #include <thread>
+#include <vector>
 
 namespace tidemark {
 namespace {
@@ -39,7 +39,7 @@ class ThreadPool final : public Executor {
     const auto added = timers_.emplace(due, std::move(task));
     if (added != timers_.begin()) return;
     // Every waiting thread has the old deadline, and any one of them may take a long task before the new.
-    if (max_threads_ > 1) wake_.notify_all();
+    if (max_threads_ > 1) wake_all();
     wake_one(lock);
   }
 
@@ -53,22 +53,34 @@ class ThreadPool final : public Executor {
       stopped_ = true;
       ready.swap(ready_);
       timers.swap(timers_);
+      wake_all();
     }
-    wake_.notify_all();
     threads_.clear();
     retired_ = {};
   }
 
  private:
+  // One for each thread. Signalling a shared one makes glibc wait until earlier waiters have run, which held
+  // a busy pool to one task for each wake-up latency.
+  using Wake = std::shared_ptr<std::condition_variable>;
+
   void wake_one(std::unique_lock<std::mutex>& lock) {
     const bool short_handed = idle_ == 0 || ready_.size() > idle_;
     if (short_handed && threads_.size() < max_threads_) {
       add_thread();
       return;
     }
-    const bool any_idle = idle_ > 0;
+    const size_t already_woken = idle_ - sleepers_.size();
+    if (sleepers_.empty() || already_woken >= std::max<size_t>(ready_.size(), 1)) return;
+    // The latest to sleep has the warmest cache, and threads that are not needed are left to retire.
+    const Wake wake = std::move(sleepers_.back());
+    sleepers_.pop_back();
     lock.unlock();
-    if (any_idle) wake_.notify_one();
+    wake->notify_one();
+  }
+
+  void wake_all() {
+    for (const Wake& wake : std::exchange(sleepers_, {})) wake->notify_one();
   }
 
   void add_thread() {
@@ -78,20 +90,24 @@ class ThreadPool final : public Executor {
 
   void work() {
     name_this_thread(name_);
+    const Wake wake = std::make_shared<std::condition_variable>();
     std::unique_lock lock(mutex_);
-    std::optional<Instant> retire_at;
+    Instant retire_at = Instant::max();  // while it has work
     while (!stopped_) {
       take_due_timers();
       if (!ready_.empty()) {
         run_next(lock);
-        retire_at.reset();
+        retire_at = Instant::max();
         continue;
       }
       const Instant now = std::chrono::steady_clock::now();
       const bool watches_timers = !timers_.empty() && idle_ == 1;
-      if (retire_at && now >= *retire_at && !watches_timers) return retire(lock);
-      if (!retire_at || now >= *retire_at) retire_at = now + kIdleLife;
-      wake_.wait_until(lock, timers_.empty() ? *retire_at : std::min(*retire_at, timers_.begin()->first));
+      if (now >= retire_at && !watches_timers) return retire(lock);
+      if (retire_at == Instant::max() || now >= retire_at) retire_at = now + kIdleLife;
+      sleepers_.push_back(wake);
+      wake->wait_until(lock,
+                       Instant(timers_.empty() ? retire_at : std::min(retire_at, timers_.begin()->first)));
+      std::erase(sleepers_, wake);
     }
   }
 
@@ -130,8 +146,8 @@ class ThreadPool final : public Executor {
   const std::string name_;
   const size_t max_threads_;
   std::mutex stop_mutex_;
-  std::mutex mutex_;  // guards all below
-  std::condition_variable wake_;
+  std::mutex mutex_;            // guards all below
+  std::vector<Wake> sleepers_;  // idle, and not yet woken
   std::deque<Task> ready_;
   std::multimap<Instant, Task> timers_;
   std::list<std::jthread> threads_;  // fixed once stopped
