@@ -50,6 +50,31 @@ TEST(Recovery, TellsDamageInTheLogFromATornTail) {
   EXPECT_LT(store->current()->version(), 11);
 }
 
+TEST(Recovery, ABadSectorInTheLogIsDamageUnlessACheckpointHasPassedIt) {
+  TestStore store;
+  for (int i = 0; i < 10; ++i) {
+    store.commit(put(TestStore::key(i), std::string(1000, 'v')));
+    if (i == 4) store->checkpoint();
+  }
+  const auto spoil_sector = [&](uint64_t at) {
+    store.world.disk.set_fault_hook([at](const DiskOperation& operation) {
+      const bool bad = operation.kind == DiskOperation::Kind::kRead && operation.path == kFirstLog &&
+                       operation.offset <= at && at < operation.offset + operation.size;
+      return bad ? DiskFault::kError : DiskFault::kNone;
+    });
+  };
+  spoil_sector(100);
+  store.open();
+  EXPECT_EQ(store->current()->version(), 11);
+
+  // No readable record proves that this part was synced, and yet it is no torn tail.
+  spoil_sector(9000);
+  EXPECT_EQ(code_thrown_by([&] { store.open(); }), Code::kCorrupt);
+  store.options.abandon_damaged_log = true;
+  store.open();
+  EXPECT_EQ(store->current()->version(), 8);
+}
+
 TEST(Recovery, RefusesAMissingLog) {
   TestStore store;
   store.commit(put("a", "1"));

@@ -19,6 +19,32 @@ constexpr size_t kBlockBytes = 4096;
 
 size_t aligned(size_t bytes, size_t unit = kAlignment) { return (bytes + unit - 1) / unit * unit; }
 
+struct Salvaged {
+  std::string content;            // with zeros for the blocks that cannot be read
+  uint64_t unreadable_until = 0;  // where the last of those ends
+};
+
+Salvaged salvage(File& file) {
+  Salvaged found{std::string(file.size(), '\0')};
+  const auto try_read = [&](size_t offset, size_t size) {
+    const std::span part = std::span(found.content).subspan(offset, size);
+    try {
+      file.read(offset, part);
+      return true;
+    } catch (const Error&) {
+      std::ranges::fill(part, '\0');
+      return false;
+    }
+  };
+  const size_t size = found.content.size();
+  if (try_read(0, size)) return found;
+  for (size_t offset = 0; offset < size; offset += kBlockBytes) {
+    const size_t block = std::min(kBlockBytes, size - offset);
+    if (!try_read(offset, block)) found.unreadable_until = offset + block;
+  }
+  return found;
+}
+
 }  // namespace
 
 Log::Log(Disk& disk, Health& health, Path stem, uint32_t salt, uint64_t segment_bytes)
@@ -52,19 +78,23 @@ void Log::replay(LogOffset start, std::optional<LogOffset> stop, const std::func
   auto segment = std::ranges::upper_bound(segments_, start);
   if (segment == segments_.begin()) fail(Code::kCorrupt, "a file of {}.* is missing", stem_.string());
   for (--segment; end_ != stop; ++segment) {
-    const std::string content = read_file(disk_, segment_path(stem_, *segment));
-    const auto rest = [&] {
-      return Bytes(content).substr(std::min<uint64_t>(end_ - *segment, content.size()));
-    };
+    const Path path = segment_path(stem_, *segment);
+    const Salvaged file = salvage(*disk_.open(path, Open::kRead));
+    const Bytes content = file.content;
+    const auto rest = [&] { return content.substr(std::min<uint64_t>(end_ - *segment, content.size())); };
     replay_segment(rest(), stop.value_or(UINT64_MAX), visit);
     const bool last = segment + 1 == segments_.end();
     if (last && !stop) {
+      if (*segment + file.unreadable_until > end_) {
+        fail(Code::kCorrupt, "{} cannot be read up to byte {}; check the disk", path.string(),
+             file.unreadable_until);
+      }
       require_torn_tail(rest());
       return;
     }
     if (end_ != stop && (last || segment[1] != end_)) {
-      fail(Code::kCorrupt, "{} is damaged at byte {}, or the file after it is missing",
-           segment_path(stem_, *segment).string(), end_ - *segment);
+      fail(Code::kCorrupt, "{} is damaged at byte {}, or the file after it is missing", path.string(),
+           end_ - *segment);
     }
   }
 }
