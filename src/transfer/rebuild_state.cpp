@@ -1,5 +1,7 @@
 #include "transfer/rebuild_state.h"
 
+#include <algorithm>
+
 namespace tidemark {
 namespace {
 
@@ -91,6 +93,15 @@ RebuildState RebuildState::load(Bytes saved) {
     if (remnant.subtrees.empty()) fail(Code::kCorrupt, "a saved transfer is malformed");
   }
   return state;
+}
+
+bool RebuildState::can_be_resumed() const {
+  const auto stored = [](const auto& part) { return part.ref.unsaved() == nullptr; };
+  return (!done || (!open.empty() && !open.front().cells.empty())) &&
+         std::ranges::all_of(open,
+                             [&](const OpenPage& page) { return std::ranges::all_of(page.cells, stored); }) &&
+         std::ranges::all_of(remnants,
+                             [&](const Remnant& each) { return std::ranges::all_of(each.subtrees, stored); });
 }
 
 void RebuildState::abandon(Version target) {

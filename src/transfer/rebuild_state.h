@@ -43,6 +43,8 @@ struct RebuildState {
   [[nodiscard]] std::string save() const;
   // The result views `saved`. Throws Error(kCorrupt), or Error(kInvalid) for an unknown format.
   static RebuildState load(Bytes saved);
+  // Whether it names only stored pages, and has a root if it is done.
+  [[nodiscard]] bool can_be_resumed() const;
 
   // Turns the finished pages into a remnant.
   void abandon(Version target);

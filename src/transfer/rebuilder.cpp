@@ -9,7 +9,11 @@ namespace tidemark {
 // Between chunks the state is kept only in its saved form, so a chunk that fails changes nothing.
 class Rebuilder::Impl {
  public:
-  Impl(Draft& into, Bytes note) : draft(into) { keep(RebuildState::load(note)); }
+  Impl(Draft& into, Bytes note) : draft(into) {
+    const RebuildState state = RebuildState::load(note);
+    if (!state.can_be_resumed()) fail(Code::kCorrupt, "a saved transfer is malformed");
+    keep(state);
+  }
 
   void keep(const RebuildState& state) {
     chunks = state.chunks;

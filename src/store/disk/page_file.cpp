@@ -118,6 +118,8 @@ void PageFile::take_all(const PlaceSet& places) {
 void PageFile::release(Place first, uint64_t count) {
   for (Place place = first; place < first + count; ++place) cache_.erase(place);
   const std::lock_guard lock(space_mutex_);
+  // A place comes from a page's pointer, which only a checksum covers.
+  if (!taken_.contains(first)) return;
   taken_.erase(first, count);
   spare_.insert(first, count);
 }
