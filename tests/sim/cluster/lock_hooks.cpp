@@ -18,30 +18,24 @@ namespace tidemark::sim {
 namespace {
 
 // Builds with AddressSanitizer have no page pool, so its locks must not affect what a seed does.
-class PoolLocks {
- public:
-  bool contains(const void* lock) {
-    if (!std::exchange(learnt_, true)) {
-      learning_ = true;
-      for (uint32_t size = Geometry::kSmallestPage; size <= Geometry::kLargestPage; size *= 2)
-        PagePool::give_back(PagePool::take(size));
-      learning_ = false;
-    }
-    if (learning_) locks_.insert(lock);
-    return locks_.contains(lock);
-  }
+std::set<const void*>* pool_locks = nullptr;  // never destroyed
+bool learning = false;
 
- private:
-  std::set<const void*> locks_;
-  bool learnt_ = false;
-  bool learning_ = false;
-};
+// Before main, since a lock's own hook cannot call into the pool.
+[[gnu::constructor]] void learn_pool_locks() {
+  pool_locks = new std::set<const void*>;
+  learning = true;
+  for (uint32_t size = Geometry::kSmallestPage; size <= Geometry::kLargestPage; size *= 2) {
+    PagePool::give_back(PagePool::take(size));
+  }
+  learning = false;
+}
 
 template <class Lock>
 int take(Lock* lock, int (*try_lock)(Lock*), int (*really_lock)(Lock*)) {
-  static auto& pool_locks = *new PoolLocks;
+  if (learning) pool_locks->insert(lock);
   SimScheduler* scheduler = SimScheduler::interleaving();
-  if (scheduler == nullptr || pool_locks.contains(lock)) return really_lock(lock);
+  if (scheduler == nullptr || pool_locks->contains(lock)) return really_lock(lock);
   scheduler->maybe_preempt();
   if (try_lock(lock) != 0) scheduler->wait_until([&] { return try_lock(lock) == 0; });
   return 0;

@@ -35,6 +35,7 @@ Settings Settings::draw(SeededRandom& random) {
   replica.step_pages = random.skewed(8, 16384);
   replica.replay_pages = random.skewed(1, 2000);
   replica.edit_threads = random.below(4);
+  replica.edits_per_thread = random.skewed(2, 96);
   replica.save_bytes = random.skewed(500, 1 << 16);
 
   FleetTuning& fleet = settings.fleet;
