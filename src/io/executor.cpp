@@ -105,6 +105,7 @@ class ThreadPool final : public Executor {
       if (now >= retire_at && !watches_timers) return retire(lock);
       if (retire_at == Instant::max() || now >= retire_at) retire_at = now + kIdleLife;
       sleepers_.push_back(wake);
+      // A copy: the wait keeps a reference, and another thread may take that timer meanwhile.
       wake->wait_until(lock,
                        Instant(timers_.empty() ? retire_at : std::min(retire_at, timers_.begin()->first)));
       std::erase(sleepers_, wake);
