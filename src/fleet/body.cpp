@@ -82,14 +82,15 @@ void Body::drop_spool() {
   if (file_ && file_->used()) context_.workers.post([file = std::move(file_)] {});
 }
 
-void Body::start(Effort effort) {
+void Body::start(Effort effort, bool brief) {
   effort_ = effort;
-  hold_ = context_.replica.hold(target_.version(), [&loop = context_.loop, weak = weak_from_this()] {
+  const auto let_go = [&loop = context_.loop, weak = weak_from_this()] {
     loop.post([weak] {
       const auto body = weak.lock();
       if (body && body->encoder_) body->abandon("its version holds too many old pages");
     });
-  });
+  };
+  hold_ = context_.replica.hold(target_.version(), let_go, brief);
   advance();
 }
 

@@ -54,8 +54,8 @@ class Body : public std::enable_shared_from_this<Body> {
        Floors floors, std::function<void()> changed);
   Body(const Body&) = delete;
   ~Body();
-  // Throws kNoSpace if the target cannot be held.
-  void start(Effort effort);
+  // Throws kNoSpace if the target cannot be held. `brief` is as in Replica::hold.
+  void start(Effort effort, bool brief);
 
   [[nodiscard]] uint64_t id() const { return id_; }
   [[nodiscard]] const Position& target() const { return target_; }

@@ -99,7 +99,7 @@ std::shared_ptr<Body> Spools::begin(const Need& need) {
   try {
     auto body =
         std::make_shared<Body>(context_, space_, directory_, need.target, std::move(floors), changed_);
-    body->start(need.narrow ? Effort::kBest : Effort::kNormal);
+    body->start(need.narrow ? Effort::kBest : Effort::kNormal, need.recent);
     entries_.push_back({body, need.shareable, need.recent});
     ++bodies_begun_;
     return body;

@@ -26,13 +26,14 @@ class Export : public std::enable_shared_from_this<Export> {
                 BodyHeader{replica.database_key(), {target.position, base}}.encode()) {}
 
   void start(Version version) {
-    hold_ = replica_.hold(version, [weak = weak_from_this()] {
+    const auto let_go = [weak = weak_from_this()] {
       const auto self = weak.lock();
       if (!self) return;
       self->abort(Error(Code::kExpired,
                         "this version was kept too long, at a cost beyond the budget for old "
                         "versions; try again over a faster link"));
-    });
+    };
+    hold_ = replica_.hold(version, let_go, false);
   }
 
   void next(Done<Download::Piece> done) {

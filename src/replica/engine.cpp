@@ -124,8 +124,8 @@ void Engine::on_sealed(std::function<void(SealedPtr)> listener) {
   listener_ = std::move(listener);
 }
 
-std::shared_ptr<void> Engine::hold(Version version, Task let_go) {
-  return holds_.hold(version, std::move(let_go));
+std::shared_ptr<void> Engine::hold(Version version, Task let_go, bool brief) {
+  return holds_.hold(version, std::move(let_go), brief);
 }
 
 void Engine::suspect(std::string key) {

@@ -12,6 +12,8 @@ constexpr uint64_t kLeastMemoryBudget = uint64_t{64} << 20;
 constexpr size_t kMostPins = 16384;
 // Newcomers are refused first, so that holds already promised are rarely broken.
 constexpr double kRefuseAbove = 0.75;
+// For this long a brief hold is no company, so that it does not end a lone holder.
+constexpr Duration kBrief = std::chrono::seconds(5);
 
 }  // namespace
 
@@ -32,13 +34,13 @@ SnapshotPtr Holds::pinned(Version version, Duration renewal) {
   return found->second.snapshot;
 }
 
-std::shared_ptr<void> Holds::hold(Version version, Task let_go) {
+std::shared_ptr<void> Holds::hold(Version version, Task let_go, bool brief) {
   const std::lock_guard lock(mutex_);
   // A pin can last a week, and followers must not wait for that.
-  std::erase_if(holds_, [](const auto& hold) { return hold.second.expired(); });
-  if (!holds_.empty()) require_room();
+  std::erase_if(holds_, [](const auto& hold) { return hold.second.let_go.expired(); });
+  if (!brief && !holds_.empty()) require_room();
   auto token = std::make_shared<Task>(std::move(let_go));
-  holds_.emplace(version, token);
+  holds_.emplace(version, Hold{token, clock_.now() + (brief ? kBrief : Duration())});
   return token;
 }
 
@@ -47,8 +49,9 @@ void Holds::review(const StoreStats& stats) {
   {
     const std::lock_guard lock(mutex_);
     std::erase_if(pins_, [now = clock_.now()](const auto& pin) { return pin.second.expiry <= now; });
-    std::erase_if(holds_, [](const auto& hold) { return hold.second.expired(); });
-    const size_t holders = pins_.size() + holds_.size();
+    std::erase_if(holds_, [](const auto& hold) { return hold.second.let_go.expired(); });
+    const auto counts = [now = clock_.now()](const auto& hold) { return hold.second.counts_from <= now; };
+    const size_t holders = pins_.size() + std::ranges::count_if(holds_, counts);
     const double share = holders == 0 ? 0 : spent(stats, holders);
     refusing_ = share > kRefuseAbove;
     if (share <= 1) return;
@@ -58,7 +61,7 @@ void Holds::review(const StoreStats& stats) {
     for (size_t left = count; left > 0; --left) {
       if (holds_.empty() || (!pins_.empty() && pins_.begin()->first <= holds_.begin()->first)) {
         pins_.erase(pins_.begin());
-      } else if (auto let_go = holds_.extract(holds_.begin()).mapped().lock()) {
+      } else if (auto let_go = holds_.extract(holds_.begin()).mapped().let_go.lock()) {
         evicted.push_back(std::move(let_go));
       }
     }

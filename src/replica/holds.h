@@ -16,7 +16,7 @@ class Holds {
   // These three are as in Replica.
   void pin(const SnapshotPtr& snapshot, Duration ttl);
   SnapshotPtr pinned(Version version, Duration renewal = {});
-  std::shared_ptr<void> hold(Version version, Task let_go);
+  std::shared_ptr<void> hold(Version version, Task let_go, bool brief);
 
   // Drops the pins that have run out, and the oldest holds while the budget is overrun.
   void review(const StoreStats& stats);
@@ -27,6 +27,11 @@ class Holds {
     Instant expiry;
   };
 
+  struct Hold {
+    std::weak_ptr<Task> let_go;
+    Instant counts_from;
+  };
+
   void require_room() const;
   // The part of the budget in use, of disk or of memory, whichever is more.
   [[nodiscard]] double spent(const StoreStats& stats, size_t holders) const;
@@ -35,7 +40,7 @@ class Holds {
   const ReplicaOptions& options_;
   std::mutex mutex_;
   std::map<Version, Pin> pins_;
-  std::multimap<Version, std::weak_ptr<Task>> holds_;
+  std::multimap<Version, Hold> holds_;
   bool refusing_ = false;
 };
 

@@ -37,7 +37,13 @@ StagedTree::StagedTree(Home home, SnapshotPtr base, PlaceSet places, std::string
 
 std::unique_ptr<StagedTree> StagedTree::resume(const Home& home, const SnapshotPtr& base) {
   if (!home.disk.exists(home.path)) return nullptr;
-  if (const auto content = read_sealed(home.disk, home.path, kMagic)) {
+  std::optional<std::string> content;
+  try {
+    content = read_sealed(home.disk, home.path, kMagic);
+  } catch (const Error& error) {
+    if (error.code() != Code::kIo) throw;
+  }
+  if (content) {
     ByteReader reader(*content);
     if (reader.take(sizeof(Ref)) == bytes_of(base->root())) {
       PlaceSet places = PlaceSet::read(reader);

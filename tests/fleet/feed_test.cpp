@@ -33,6 +33,31 @@ TEST_F(Fleet, ReturnsByDeltaPromptlyAfterALongSilence) {
   EXPECT_EQ(ship.status().snapshots_applied, 1);
 }
 
+TEST_F(Fleet, AFollowerJustOutOfStepDoesNotWaitForALongBackup) {
+  const auto stall_a_backup = [&] {
+    load(2000);
+    run_for(30s);
+    auto backup =
+        await<std::expected<std::unique_ptr<Download>, Error>>([&](auto done) { first.node->backup(done); });
+    load(2000);
+    run_for(30s);
+    return backup;
+  };
+  auto backup = stall_a_backup();
+  first.options.replica.hold_budget_bytes = first.status().store.held_disk_bytes * 8 / 7;
+  backup->reset();
+  stop(first);
+  start_primary(first);
+  Host& ship = join(add("ship"));
+  backup = stall_a_backup();
+  ASSERT_EQ(code_thrown_by([&] { first.node->pin(1s); }), Code::kNoSpace);
+  stop(ship);
+  write();
+  run_for(6s);
+  start(ship);
+  EXPECT_TRUE(in_step(ship, 2s));
+}
+
 TEST_F(Fleet, APrimaryCrashCostsNoSnapshotAndRemembersAbsentFollowers) {
   Host& ship = join(add("ship"));
   Host& gone = join(add("gone"));

@@ -1,3 +1,4 @@
+#include "replica/holds.h"
 #include "replica/rig.h"
 
 namespace tidemark {
@@ -188,9 +189,23 @@ TEST_F(PrimaryTest, PinsAloneNeverKeepATransferWaiting) {
   cost_of_a_pin();
   ASSERT_EQ(code_thrown_by([&] { head.node().pin(1s); }), Code::kNoSpace);
   for (int turn = 0; turn < 2; ++turn) {
-    const auto transfer = head.node().hold(head.shown().version, [] {});
-    EXPECT_EQ(code_thrown_by([&] { head.node().hold(head.shown().version, [] {}); }), Code::kNoSpace);
+    const auto transfer = head.node().hold(head.shown().version, [] {}, false);
+    EXPECT_EQ(code_thrown_by([&] { head.node().hold(head.shown().version, [] {}, false); }), Code::kNoSpace);
   }
+}
+
+TEST_F(PrimaryTest, ABriefHoldEndsALoneHolderOnlyIfItLasts) {
+  Holds holds(world.clock, head.options);
+  bool ended = false;
+  const auto lone = holds.hold(1, [&] { ended = true; }, false);
+  const StoreStats overrun{.held_memory_bytes = 2 * head.options.store.cache_bytes + (uint64_t{128} << 20)};
+  holds.review(overrun);
+  const auto brief = holds.hold(2, [] {}, true);
+  holds.review(overrun);
+  EXPECT_FALSE(ended);
+  world.scheduler.run_for(6s);
+  holds.review(overrun);
+  EXPECT_TRUE(ended);
 }
 
 TEST_F(PrimaryTest, KeepsPinsAndBackupsWithinTheBudget) {

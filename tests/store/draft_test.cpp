@@ -146,6 +146,18 @@ TEST_F(Drafts, ACommitToAGraftedPageSurvivesACrashBeforeTheNextCheckpoint) {
   }
 }
 
+TEST_F(Drafts, AStagedTreeWhoseNoteCannotBeReadIsDropped) {
+  copy_source(copy->stage());
+  copy->stage().save("progress");
+  copy.world.disk.set_fault_hook([](const DiskOperation& operation) {
+    const bool bad = operation.kind == DiskOperation::Kind::kRead && operation.path == "/db/staging";
+    return bad ? DiskFault::kError : DiskFault::kNone;
+  });
+  copy.open();
+  EXPECT_FALSE(copy->has_staging());
+  copy.expect_sound();
+}
+
 TEST_F(Drafts, TheScrubFindsDamageThatNoReadHasMet) {
   damage_copy_at_level(0);
   EXPECT_TRUE(copy->damage().empty());
