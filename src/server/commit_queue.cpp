@@ -11,10 +11,6 @@ namespace {
 constexpr size_t kBytesPerCommit = 256;
 // Enough to keep the log busy while it syncs; more would only make everyone's commits queue for longer.
 constexpr size_t kOutstandingBytes = 16 * kMiB;
-constexpr std::chrono::microseconds kBackToBack{200};
-constexpr std::chrono::microseconds kLongestPoll{500};
-// With fewer, the machine has no core to spare.
-constexpr size_t kLeastLoopsToPoll = 3;
 
 }  // namespace
 
@@ -29,14 +25,6 @@ size_t CommitQueue::add(Commit commit, std::shared_ptr<Connection> owner) {
 bool CommitQueue::crowded() const {
   return bytes_ + context_.outstanding_commit_bytes.load(std::memory_order_relaxed) >= kOutstandingBytes ||
          context_.budget.spent();
-}
-
-bool CommitQueue::worth_polling(Instant now) const {
-  if (submitted_.size() != 1 || context_.counters.size() < kLeastLoopsToPoll) return false;
-  const Batch& batch = submitted_.front();
-  return batch.owners.size() == 1 && batch.submitted - last_answered_ < kBackToBack &&
-         last_wait_ < kLongestPoll && now - batch.submitted < kLongestPoll &&
-         context_.outstanding_commit_bytes.load(std::memory_order_relaxed) == batch.bytes;
 }
 
 void CommitQueue::submit() {
@@ -74,9 +62,8 @@ void CommitQueue::hand_out_results() {
 }
 
 void CommitQueue::count(const Batch& batch) {
-  last_answered_ = std::chrono::steady_clock::now();
-  last_wait_ = last_answered_ - batch.submitted;
-  const auto micros = static_cast<uint64_t>(last_wait_ / std::chrono::microseconds(1));
+  const auto micros = static_cast<uint64_t>((std::chrono::steady_clock::now() - batch.submitted) /
+                                            std::chrono::microseconds(1));
   const auto bucket = std::ranges::lower_bound(kCommitLatencyMicros, micros) - kCommitLatencyMicros.begin();
   counters_.add(latency_bucket(static_cast<size_t>(bucket)), batch.owners.size());
   counters_.add(Count::kCommitMicros, micros * batch.owners.size());

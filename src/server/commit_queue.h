@@ -22,9 +22,6 @@ class CommitQueue {
   void submit();
   // Whether the server has so much outstanding that a connection should wait for its own results first.
   [[nodiscard]] bool crowded() const;
-  // Whether the loop should poll instead of sleep: one client commits back to back, alone, on a disk so fast
-  // that waking a thread is a large part of its wait.
-  [[nodiscard]] bool worth_polling(Instant now) const;
 
  private:
   struct Owner {
@@ -49,8 +46,6 @@ class CommitQueue {
   std::vector<Owner> owners_;
   size_t bytes_ = 0;
   std::deque<Batch> submitted_;
-  Instant last_answered_;
-  Duration last_wait_{};
 };
 
 }  // namespace tidemark::server

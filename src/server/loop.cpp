@@ -58,8 +58,7 @@ void Loop::check_soon() { next_check_ = std::min(next_check_, now_ + millisecond
 void Loop::run() {
   std::vector<Task> tasks;
   while (true) {
-    const bool sleeps = scheduled_.empty() && !commits_.worth_polling(now_) && mailbox_->try_sleep();
-    poller_->wait(sleeps ? time_to_next_check() : milliseconds(0));
+    poller_->wait(scheduled_.empty() && mailbox_->try_sleep() ? time_to_next_check() : milliseconds(0));
     now_ = std::chrono::steady_clock::now();
     if (!mailbox_->collect(tasks)) return;
     for (Task& task : tasks) task();
