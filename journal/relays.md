@@ -28,6 +28,20 @@ in 13 s. The primary sent 0.2 Mbit/s. 300 ships were back in step in 3.7 s at wo
 in 4.3 million. Lag was 0.7 to 1.5 s at p99 for depots, and ships took up to 21 s to stay in step after 70 relays were
 killed. A thousand processes were syncing one disk, and the primary's own commits took 0.5 s, so those times say little.
 
+## One relay on one core
+
+Fourteen ships returned at once to a relay held to one core, which other work also used (300 MB, 15,000 commits/s, three
+shifts away, one run each). Two bodies served them all.
+
+| | Commit | Relay's own lag, p99 | Slowest ship in step | Primary sent |
+|---|---|---:|---:|---:|
+| Encoding at full speed | ea1e6c9 | 1.38 s | 6.6 s | 33.4 Mbit/s |
+| One chunk a tick while its steps are late | cf328cb | 0.79 s | 5.6 s, of the 13 with a figure | 1.7 Mbit/s |
+
+In the first run five ships went to the primary, because they still avoided the relay that they had lost two minutes
+before. A lower thread priority was the other way to protect the steps. I ruled it out because threads inherit it, and
+the pools start their threads from whichever thread posts.
+
 ## Choices, made on paper
 
 | Question | Chosen | Instead of |
@@ -46,6 +60,10 @@ killed. A thousand processes were syncing one disk, and the primary's own commit
   Silence had a timeout, and a lack of progress did not (50ed114). The simulator found it.
 - A follower with half of a body waited for a source to reach that body's version, which only a dead primary had. That
   also blocked a promotion (ea1e6c9). The simulator found this too.
+- After a restore, a relay went on offering its last seconds of steps, which led a follower on the common part down the
+  abandoned branch and cost it a snapshot. The history checker found it.
+- With `--sync-followers 1`, the only holder of some acknowledged commits did not relay, so `promote --peers` could not
+  fetch them, and it then took a snapshot. The promotion is now refused (03a3161). The history checker found this too.
 - A promotion whose best peer failed part way went on from the second best, with only a warning (db3021a).
 - A follower with eight unpacking threads had 19 threads and 53 to 80 MB after a seed of 20 MB, though one thread
   rebuilds. It has two now (9f9f972).

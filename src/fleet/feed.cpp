@@ -83,13 +83,15 @@ bool Feed::send_next() {
 // The first transfer after an Ask must fit whatever the follower has staged or lost.
 bool Feed::send_first() {
   if (const std::optional<Partial>& partial = want_->partial) {
-    if (auto body = fresh_ ? nullptr : spools_.resumable(*partial)) {
+    const SealedPtr& target = lane_->head();
+    if (!target) return false;
+    const Relation relation = relate(partial->offer.target, target->position);
+    if (auto body = fresh_ || relation == Relation::kAbandoned ? nullptr : spools_.resumable(*partial)) {
       spdlog::info("Resuming the transfer to {} at chunk {}", name_, partial->chunks);
       start_body(std::move(body), {.offer = partial->offer, .first_chunk = partial->chunks});
       return true;
     }
-    const SealedPtr& target = lane_->head();
-    const Relation relation = target ? relate(partial->offer.target, target->position) : Relation::kAhead;
+
     if (relation == Relation::kAhead) return false;
     if (relation == Relation::kSame || relation == Relation::kAncestor) {
       auto body = spools_.obtain({.target = target, .floors = partial->floors, .shareable = false});

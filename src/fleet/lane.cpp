@@ -18,6 +18,11 @@ const LiveStep* Lane::step_from(const Point& base, Duration reach) const {
 
 void Lane::advance(const SealedPtr& newest, bool following) {
   const Instant now = context_.now();
+  // Steps down an abandoned branch would cost a follower on the common part a snapshot.
+  if (head_ &&
+      (!newest || newest->position.lineage->latest_jump() != head_->position.lineage->latest_jump())) {
+    forget_steps();
+  }
   newest_ = newest;
   if (following) last_followed_ = now;
   trim();

@@ -204,7 +204,8 @@ void Source::pump_all() {
 
 void Source::sealed() {
   if (!listening_) return;
-  const SealedPtr newest = context_.replica.newest();
+  SealedPtr newest = context_.replica.newest();
+  if (newest && newest->position.point() == withheld_) newest.reset();
   // A lane's other owners are the feeds that follow it.
   live_->advance(newest, live_.use_count() > 1);
   for (auto& [pace, lane] : paced_) lane->advance(newest, lane.use_count() > 1);
@@ -212,6 +213,11 @@ void Source::sealed() {
   const Point applied = newest ? newest->position.point() : Point();
   spools_.set_yielding(live_->step_from(applied, context_.tuning.ring_reach) != nullptr &&
                        live_->step_from(applied, context_.tuning.heartbeat) == nullptr);
+}
+
+void Source::withhold(const Point& abandoned) {
+  withheld_ = abandoned;
+  sealed();
 }
 
 void Source::forward(LiveStep step) {

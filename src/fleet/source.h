@@ -44,6 +44,8 @@ class Source {
   // For a relay's steps, as they arrive. Its followers check them for themselves.
   void forward(LiveStep step);
   void forget_forwarded() { live_->forget_steps(); }
+  // A restore or promotion has dropped this relay's version, so it feeds nothing until it has another.
+  void withhold(const Point& abandoned);
   void broadcast(const Pulse& pulse);
   void deliver(const Voucher& voucher);
   // Sends it to one follower, another for each `turn`. False if there is none.
@@ -103,6 +105,7 @@ class Source {
   Spools spools_;
   std::shared_ptr<Lane> live_;
   std::map<Duration, std::shared_ptr<Lane>> paced_;
+  Point withheld_;
   Pulse pulse_;
   Instant pulsed_;
   std::map<uint64_t, Child> children_;  // by serial

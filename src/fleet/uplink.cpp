@@ -191,8 +191,10 @@ void Uplink::handle(BodyStart& start) {
   const SealedPtr newest = follower_.newest();
   if (newest && start.offer.base.none() &&
       relate(newest->position, start.offer.target) == Relation::kAbandoned &&
-      std::exchange(abandoned_, newest->position.point()) != newest->position.point()) {
+      abandoned_ != newest->position.point() && start.offer.target.authentic(follower_.database_key())) {
+    abandoned_ = newest->position.point();
     ++bases_refused_;
+    source_.withhold(abandoned_);
     spdlog::warn("A restore or promotion abandoned version {}, so this follower takes a snapshot",
                  abandoned_.version);
   }

@@ -114,6 +114,41 @@ TEST_F(Chain, AfterARestoreAbandonedFollowersTakeASnapshotAndSaySo) {
   }
 }
 
+class Restored : public Chain {
+ protected:
+  // The ship is stopped on the common part, and the relay holds recent steps of the branch that is dropped.
+  Restored() {
+    stop(ship);
+    roll_back_primary_after([&] {
+      EXPECT_TRUE(within(1s, [&] { return primary->status().direct_followers == 1; }));
+      for (int i = 0; i < 5; ++i) {
+        write();
+        EXPECT_TRUE(in_step(relay));
+      }
+    });
+    restore_directory(first.environment, offline(first), std::nullopt);
+  }
+  void expect_ship_goes_on_by_delta() {
+    start(ship);
+    expect_all_exact();
+    EXPECT_EQ(ship.status().snapshots_applied, 0);
+    EXPECT_EQ(ship.status().restore_id, 0);
+  }
+};
+
+TEST_F(Restored, ARelayOnTheNewBranchFeedsNoStepOfTheOld) {
+  start_primary(first);
+  ASSERT_TRUE(in_step(relay));
+  expect_ship_goes_on_by_delta();
+}
+
+TEST_F(Restored, ARelayThatIsLeavingTheOldBranchFeedsNoneOfIt) {
+  network.set_conditions("relay", kSlowLink);
+  start_primary(first);
+  ASSERT_TRUE(within(3s, [&] { return relay.status().transfer.kind == TransferKind::kSnapshot; }));
+  expect_ship_goes_on_by_delta();
+}
+
 TEST_F(Chain, APromotionFirstCatchesUpFromTheMostAdvancedPeer) {
   Host& behind = join(add_relay("behind"));
   Host& heir = join(add("heir"));
