@@ -13,6 +13,8 @@ _JAVASCRIPT_LIMIT = 2**53
 _VOUCH_SLACK_S = 2.0
 # Lag leaves out the least delay of the link, and the time that the primary takes to seal.
 _LAG_SLACK_S = 3.0
+# A snapshot may be counted a moment after its version shows.
+_COUNTER_SLACK_S = 5.0
 
 
 class NodeCheck:
@@ -26,8 +28,8 @@ class NodeCheck:
             self._eras_led.add(0)
         self._last: Read | None = None
         self._restore_ids: set[int] = set()
-        self._restored = self._snapshot_time = -math.inf
-        self._snapshot_due = True
+        self._restored = self._snapshot_time = self._jumped = -math.inf
+        self._era = 0
         self.status: Status | None = None
         self.final_read: Read | None = None
 
@@ -101,7 +103,7 @@ class NodeCheck:
         if onward and read.restore_id == last.restore_id and not replaced:
             return
         step = f"({last.version}, {last.restore_id}) to ({read.version}, {read.restore_id})"
-        self._snapshot_due |= self._lineage.was_abandoned(last.version) and self._snapshot_time < last.sent
+        jumped = self._lineage.era_of(read.version) > self._lineage.era_of(last.version)
         if replaced:
             # A new machine knows nothing of the old one's restore ids, but has to be current.
             self._restore_ids = {read.restore_id}
@@ -109,7 +111,7 @@ class NodeCheck:
         elif read.restore_id == last.restore_id:
             self._fail(read.answered, "P3", f"stepped back or sideways, unreported: {step}")
         else:
-            self._check_restore(read, step, onward)
+            self._check_restore(read, step, jumped)
 
     def _check_current(self, read: Read, replaced: float) -> None:
         era = max([0] + [era.start for era in self._eras if era.time < replaced - _VOUCH_SLACK_S])
@@ -117,14 +119,13 @@ class NodeCheck:
         if read.version < current:
             self._fail(read.answered, "P6", f"a new machine answered at {read.version}, not {current}")
 
-    def _check_restore(self, read: Read, step: str, onward: bool) -> None:
+    def _check_restore(self, read: Read, step: str, jumped: bool) -> None:
+        """Any jump excuses one: the node may have gone down the old branch unseen."""
         self._report.checked["restores reported"] += 1
-        assert self._last
         asked = self._suffered(self._restored, read.answered, "restore", "rollback", "promote")
-        dropped = not onward and self._lineage.was_abandoned(self._last.version)
         if read.restore_id in self._restore_ids:
             self._fail(read.answered, "P3", f"a restore id came back: {step}")
-        elif not asked and not dropped:
+        elif not asked and not jumped:
             self._fail(read.answered, "P3", f"a restore that nobody asked for: {step}")
         self._restore_ids.add(read.restore_id)
         self._restored = read.answered
@@ -153,15 +154,18 @@ class NodeCheck:
                 self._fail(status.time, "lag", f"outdated for {age_s:.1f} s: {status}")
         before = self.status.snapshots_applied if self.status else 0
         self.status = status
-        if status.snapshots_applied <= before:
-            return
+        if self._lineage.era_of(status.version) > self._era:
+            self._era, self._jumped = self._lineage.era_of(status.version), status.time
+        if status.snapshots_applied > before:
+            self._check_snapshot(status)
+
+    def _check_snapshot(self, status: Status) -> None:
         self._report.checked["snapshots"] += 1
         causes = ["wipe", "replace", "damage-files"]
         if any(era.time < status.time for era in self._eras):
             causes += ["old-copy", "rollback", "restore"]  # The old data may be of a dead branch.
-        shown = self._last.version if self._last else 0
-        due = self._snapshot_due or self._lineage.was_abandoned(shown)
-        if not due and not self._suffered(self._snapshot_time, status.time, *causes):
-            self._fail(status.time, "P4", f"a snapshot although its base {shown} was sound")
-        self._snapshot_due = False
+        first = self._snapshot_time == -math.inf
+        jumping = status.time < self._jumped + _COUNTER_SLACK_S or self._lineage.was_abandoned(status.version)
+        if not (first or jumping or self._suffered(self._snapshot_time, status.time, *causes)):
+            self._fail(status.time, "P4", f"a snapshot although its base was sound: {status}")
         self._snapshot_time = status.time

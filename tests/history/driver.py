@@ -38,6 +38,7 @@ _ALL: list[Scenario] = [
     faults_primary.old_primary_disk,
     faults_primary.restore_primary,
     faults_primary.promote,
+    faults_primary.handover,
     faults_primary.false_history,
     carried_files.delta_file,
     carried_files.export,

@@ -89,23 +89,11 @@ def damage(stage: Stage) -> None:
     with stage.outage(node is stage.fleet.primary):
         node.stop()
         if node is stage.fleet.primary:
-            _ship_last_commits(stage)
+            stage.ship_last_commits()  # It can mend only those pages that some follower has.
         stage.note(node, "damage")
         _rot(stage, node.data / "data", 10)
         stage.fleet.start(node)
         stage.expect("damage", f"{node.name} can read every key again", lambda: _reads_everything(node))
-
-
-def _ship_last_commits(stage: Stage) -> None:
-    """A primary can mend only those pages that some follower has."""
-    primary = stage.fleet.primary.hidden()
-    stage.fleet.start(primary, as_primary=True)
-    try:
-        stage.expect_serving(primary, "P1", "after a clean stop")
-        stage.expect_caught_up(*stage.fleet.followers, goal=served_version(primary.address))
-        primary.stop()
-    finally:
-        primary.kill()
 
 
 def _reads_everything(node: Node) -> bool:

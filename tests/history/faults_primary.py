@@ -53,6 +53,7 @@ def old_primary_disk(stage: Stage) -> None:
 def restore_primary(stage: Stage) -> None:
     """Restores the primary from a backup. One follower stays behind on the common part."""
     node, laggard = stage.fleet.primary, stage.follower()
+    restore_id = laggard.info()["restore_id"]
     laggard.kill()
     stage.expect_caught_up(node)
     before = served_version(node.address) or 0
@@ -63,7 +64,23 @@ def restore_primary(stage: Stage) -> None:
         node.kill()
         stage.restore(node, backup)
         _expect_jump(stage, before, after)
+    # Until then, a relay could still lead it down the abandoned branch.
+    stage.expect_caught_up(*(other for other in stage.fleet.nodes if other is not laggard))
     stage.fleet.start(laggard)
+    stage.expect_caught_up(laggard)
+    info = laggard.info()
+    if (info["restore_id"], info["snapshots_applied"]) != (restore_id, "0"):
+        raise Unexpected("P4", f"{laggard.name} was on the common part, but did not go on by delta")
+
+
+def _is_known(follower: Node, relays: list[Node]) -> bool:
+    version = served_version(follower.address)
+    return any(relay.versions_below().get(follower.name) == version for relay in relays)
+
+
+def _promote(stage: Stage, heir: Node, peers: list[Node]) -> None:
+    addresses = ",".join(peer.fleet_address for peer in peers)
+    stage.run_maybe_twice("promote", *heir.directories, "--key-file", stage.fleet.key, "--peers", addresses)
 
 
 def promote(stage: Stage) -> None:
@@ -76,9 +93,22 @@ def promote(stage: Stage) -> None:
         stage.hold()
         old.kill()
         shown = max(served_version(peer.address) or 0 for peer in peers)
+        leaves = [node for node in fleet.followers if not node.relays]
+        for leaf in leaves if fleet.sync_followers else ():
+            stage.expect("converge", f"a relay hears of {leaf.name}", lambda: _is_known(leaf, peers))
         stage.note(heir, "promote")
-        addresses = ",".join(peer.fleet_address for peer in peers)
-        stage.run_maybe_twice("promote", *heir.directories, "--key-file", fleet.key, "--peers", addresses)
+        try:
+            _promote(stage, heir, peers)
+        except Unexpected as refusal:
+            if not any(leaf.name in str(refusal).split(" gave status")[1] for leaf in leaves):
+                raise
+            for leaf in leaves:  # One is ahead of every relay: let the heir reach it, as the refusal says.
+                leaf.kill()
+                leaf.relays = True
+                fleet.start(leaf)
+                leaf.relays = False
+                stage.expect_serving(leaf, "P5", "after a plain restart, with the primary down")
+            _promote(stage, heir, peers + leaves)
         fleet.primary = heir
         _expect_jump(stage, shown)
     if stage.random.random() < 0.6:
@@ -93,6 +123,32 @@ def promote(stage: Stage) -> None:
     else:
         stage.erase(old, witness_too=stage.random.random() < 0.5)
     fleet.start(old)
+
+
+def handover(stage: Stage) -> None:
+    """A promotion with every node in step costs none of them a snapshot or its restore id."""
+    fleet = stage.fleet
+    old, heir = fleet.primary, stage.relay()
+
+    def marks() -> list[tuple[str, str]]:
+        infos = [node.info() for node in fleet.nodes if node not in (old, heir)]
+        return [(info["restore_id"], info["snapshots_applied"]) for info in infos]
+
+    with stage.outage():
+        old.stop()
+        stage.ship_last_commits()
+        before, last = marks(), served_version(heir.address) or 0
+        heir.stop()
+        stage.note(heir, "promote")
+        fleet.run("promote", *heir.directories, "--key-file", fleet.key)
+        fleet.primary = heir
+        _expect_jump(stage, last, last)
+    (old.data / "primary.key").unlink()
+    fleet.start(old)
+    stage.expect_commits("after a handover")
+    stage.expect_caught_up(*fleet.nodes)
+    if marks() != before or old.info()["snapshots_applied"] != "0":
+        raise Unexpected("P4", f"restore ids and snapshots went from {before} to {marks()}")
 
 
 def false_history(stage: Stage) -> None:

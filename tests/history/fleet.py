@@ -1,5 +1,6 @@
 """A primary, relays and followers as real processes on this machine, joined by proxies."""
 
+import json
 import os
 import random
 import shutil
@@ -68,6 +69,11 @@ class Node:
         with Connection(self.address, 5.0) as link:
             return link.info()
 
+    def versions_below(self) -> dict[str, int]:
+        with Connection(self.address, 5.0) as link:
+            rows = json.loads(link.call("STATUS", "FLEET"))["fleet"]
+        return {row["name"]: row["version"] for row in rows if row["state"] != "absent"}
+
     def send_signal(self, number: signal.Signals) -> None:
         assert self.process
         self.process.send_signal(number)
@@ -127,7 +133,7 @@ class Fleet:
 
     def create(self) -> None:
         for node in self.nodes:
-            node.fleet_address = self.network.front(node.name, node.fleet_port) if node.relays else ""
+            node.fleet_address = self.network.front(node.name, node.fleet_port)
         self.run("init", *self.primary.directories)
         shutil.copy(self.primary.data / "primary.key", self.key)
         shutil.copy(self.primary.data / "join.token", self.token("join"))

@@ -26,7 +26,7 @@ class Reader:
         self._setup = record.setup()
         self._keyspace = self._setup.keyspace
         self._random = random.Random(f"{self._setup.seed}/{node}")
-        self._pins: deque[int] = deque(maxlen=2)
+        self._pins: deque[int] = deque(maxlen=3)
         self._pinned_until: dict[int, float] = {}
         self._known_versions: deque[int] = deque([0], maxlen=300)
 
@@ -77,18 +77,21 @@ class Reader:
             self._read_over_http,
         ]
         self._read_keys(link)
-        # One pin at a time, since only a lone holder is never ended early.
         next_pin = time.monotonic() + (_PIN_MS / 1000 + 0.5 if self._pins else 0)
         while not stop.is_set():
             self._look_at_role(link)
             self._known_versions.append(self._survey.newest_version())
             if time.monotonic() > next_pin:
                 self._pin(link)
-                next_pin = time.monotonic() + _PIN_MS / 1000 + 0.5
+                next_pin = time.monotonic() + (0.7 if self._feeds_others(link) else _PIN_MS / 1000 + 0.5)
             next_status = time.monotonic() + _STATUS_EVERY_S
             while time.monotonic() < next_status:
                 self._random.choices(requests, [8, 6, 3, 1, 1, 1, 1])[0](link)
                 time.sleep(1 / self._setup.reads_per_s)
+
+    def _feeds_others(self, link: Connection) -> bool:
+        """Only a lone holder is promised its time. A source has others anyway, so its pins overlap."""
+        return link.info()["bodies_encoded"] != "0"
 
     def _look_at_role(self, link: Connection) -> None:
         if self.note_status(link)["role"] == "primary":
@@ -194,7 +197,7 @@ class Reader:
         if not isinstance(reply, Refusal):
             return sent, reply
         now = time.monotonic()
-        early = pin is not None and now < self._pinned_until.get(pin, 0)
+        early = pin is not None and now < self._pinned_until.get(pin, 0) and not self._feeds_others(link)
         self._note(Refused(now, "AT-IN-TIME" if early else request, *reply, asked))
         return sent, None
 

@@ -111,6 +111,17 @@ class Stage:
             shutil.rmtree(node.state, ignore_errors=True)
         self.note(node, "replace" if witness_too else "wipe")
 
+    def ship_last_commits(self) -> None:
+        """Runs the stopped primary out of the writers' sight until every follower has all of it."""
+        primary = self.fleet.primary.hidden()
+        self.fleet.start(primary, as_primary=True)
+        try:
+            self.expect_serving(primary, "P1", "after a clean stop")
+            self.expect_caught_up(*self.fleet.followers, goal=served_version(primary.address))
+            primary.stop()
+        finally:
+            primary.kill()
+
     def age(self, node: Node) -> tuple[Path, Path]:
         """Copies a node's data and witness, lets it move on, and leaves it killed."""
         copies = node.home / "old-data", node.home / "old-state"
