@@ -6,7 +6,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
-from . import carried_files, faults_disk, faults_primary, faults_runtime
+from . import bulk, carried_files, faults_disk, faults_primary, faults_runtime
 from .fleet import Fleet, Unexpected
 from .keyspace import Keyspace
 from .record import Finding, Record, Setup
@@ -28,6 +28,7 @@ _ALL: list[Scenario] = [
     faults_runtime.storm,
     faults_runtime.revoke,
     faults_disk.wipe,
+    faults_disk.lost_witness,
     faults_disk.old_copy,
     faults_disk.rollback,
     faults_disk.restore_follower,
@@ -39,9 +40,11 @@ _ALL: list[Scenario] = [
     faults_primary.restore_primary,
     faults_primary.promote,
     faults_primary.handover,
+    faults_primary.split_brain,
     faults_primary.false_history,
     carried_files.delta_file,
     carried_files.export,
+    bulk.bulk,
 ]
 SCENARIOS = {scenario.__name__: scenario for scenario in _ALL}
 UNPRIVILEGED = [name for name in SCENARIOS if name not in ("full_disk", "failed_disk")]

@@ -42,6 +42,14 @@ def wipe(stage: Stage) -> None:
     _start_maybe_offline(stage, node)
 
 
+def lost_witness(stage: Stage) -> None:
+    node = stage.follower()
+    node.kill()
+    shutil.rmtree(node.state)
+    stage.note(node, "replace")
+    _start_maybe_offline(stage, node)
+
+
 def old_copy(stage: Stage) -> None:
     """Puts back an earlier copy of a follower's directory. It may or may not be declared a restore."""
     node = stage.follower()

@@ -125,6 +125,28 @@ def promote(stage: Stage) -> None:
     fleet.start(old)
 
 
+def split_brain(stage: Stage) -> None:
+    """Promotes a relay while the primary still runs, and lets followers wander between the two."""
+    fleet = stage.fleet
+    if fleet.sync_followers:
+        return  # The old primary's last acknowledged commits are abandoned on purpose.
+    old, heir = fleet.primary, stage.relay()
+    with stage.outage():
+        heir.kill()
+        stage.note(heir, "promote")
+        fleet.run("promote", *heir.directories, "--key-file", fleet.key)
+        fleet.primary = heir
+        _expect_jump(stage, 0)
+    for _ in range(4):
+        stage.hold()
+        node = stage.random.choice([node for node in fleet.followers if node is not old])
+        node.kill()
+        fleet.start(node)
+    old.kill()
+    (old.data / "primary.key").unlink()
+    fleet.start(old)
+
+
 def handover(stage: Stage) -> None:
     """A promotion with every node in step costs none of them a snapshot or its restore id."""
     fleet = stage.fleet
