@@ -1,7 +1,7 @@
 # Fleet links and tokens
 
 Both ends of a link must prove that they belong to one database, a relay must be able to check that without the
-primary, and a ship's clock cannot be trusted. The design asks for OpenSSL's own mechanisms. Built in c0292db.
+primary, and a ship's clock cannot be trusted. Links use only OpenSSL's own mechanisms (c0292db).
 
 | Question | Chosen | Not chosen, and why |
 |---|---|---|
