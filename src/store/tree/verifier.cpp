@@ -52,8 +52,10 @@ class Verifier {
     if (ref.birth > newest) complain(range, "was born after its parent");
     const Page* unsaved = ref.unsaved();
     census.unsaved_pages += unsaved != nullptr ? 1 : 0;
+    // A pointer past the file's end is reported by the load, and must not size the census.
+    const bool in_reach = unsaved != nullptr || ref.place() < file_.size_bytes() / file_.geometry().page_size;
     if (const Ref saved{.where = unsaved != nullptr ? unsaved->saved_where.load() : ref.where};
-        saved.where != 0) {
+        in_reach && saved.where != 0) {
       if (census.places.contains(saved.place()) ||
           census.places.contains(saved.place() + saved.copies() - 1)) {
         complain(range, "shares its place with another");
