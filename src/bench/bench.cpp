@@ -193,6 +193,7 @@ int run(int argc, const char* const* argv) {
   try {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {
+    if (argc == 1) std::cerr << app.help();
     return app.exit(error) == 0 ? 0 : 2;
   }
   return std::ranges::find_if(scenarios, &Scenario::chosen)->run();

@@ -197,7 +197,9 @@ void add_node_commands(App& root) {
     auto [app, command] =
         add_command(root, "init", run_init, "Create a database", "tidemark init /srv/freight");
     add_local(app, command.local);
-    add_count(app, "--page-size", command.page_size, 4096, "Bytes in a page: 4096, 8192 or 16384");
+    app.add_option("--page-size", command.page_size, "Bytes in a page (default 4096)")
+        ->check(CLI::IsMember({4096, 8192, 16384}))
+        ->type_name("N");
   }
   {
     auto [app, command] = add_command(root, "primary", run_primary, "Take commits and feed followers",

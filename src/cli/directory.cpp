@@ -43,9 +43,6 @@ Version catch_up(const PromoteCommand& command, const PrimaryKey& key) {
 }  // namespace
 
 void run_init(const InitCommand& command) {
-  if (!std::has_single_bit(command.page_size) || command.page_size > Geometry::kLargestPage) {
-    fail(Code::kInvalid, "--page-size must be a power of two, up to {}", Geometry::kLargestPage);
-  }
   const Path& directory = command.local.directory;
   const DatabaseId id =
       init_database(system_environment(), replica_options(command.local), {command.page_size});

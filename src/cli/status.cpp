@@ -77,12 +77,13 @@ void print_node(const Json& node) {
 
 void print_fleet(const Json& fleet) {
   std::map<std::string, unsigned> counts;
-  Table table{{"FOLLOWER", "STATE", "VERSION", "LAG", "LAST CONTACT", "SOURCE", "RECEIVED", "TRANSFER"}};
+  Table table{
+      {"FOLLOWER", "STATE", "VERSION", "LAG", "LAST CONTACT", "SOURCE", "TOKEN", "RECEIVED", "TRANSFER"}};
   for (const Json& row : fleet) {
     ++counts[text_of(row.at("state"))];
     table.push_back({text_of(row.at("name")), text_of(row.at("state")), text_of(row.at("version")),
                      time_of(row.at("lag_ms")), time_of(row.at("last_contact_ms")) + " ago",
-                     text_of(row.at("source")), size_of(row.at("bytes_received")),
+                     text_of(row.at("source")), text_of(row.at("token")), size_of(row.at("bytes_received")),
                      transfer_of(row.at("transfer"))});
   }
   fmt::print("\n");

@@ -1,3 +1,6 @@
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
 #include "cli/connect.h"
 #include "cli/files.h"
 
@@ -10,10 +13,23 @@ void run_issue_token(const TokenCommand& command) {
 }
 
 void run_revoke_token(const TokenCommand& command) {
-  connect(command.remote).call({"TOKEN", "REVOKE", command.name});
+  Client client = connect(command.remote);
+  client.call({"TOKEN", "REVOKE", command.name});
   fmt::print(stderr,
              "Revoked every token named {}, for good. Each relay enforces this once it hears of it.\n",
              command.name);
+
+  // The primary keeps no list of the tokens that it issued, so only this can show a mistyped name.
+  const auto status = nlohmann::json::parse(client.call({"STATUS", "FLEET"}).text);
+  const auto holders = std::ranges::count_if(
+      status.at("fleet"), [&](const auto& row) { return row.at("token") == command.name; });
+  if (holders > 0) {
+    fmt::print(stderr, "Known followers that held it: {}.\n", holders);
+  } else {
+    fmt::print(stderr,
+               "Warning: no known follower holds it. Check the name against the TOKEN column of 'tidemark "
+               "status'.\n");
+  }
 }
 
 }  // namespace tidemark::cli

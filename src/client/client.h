@@ -53,8 +53,6 @@ class Client {
   // Whether a reply has begun to arrive within `limit`, which may be zero.
   bool wait_for_reply(std::chrono::nanoseconds limit);
 
-  void set_timeout(std::chrono::milliseconds timeout) { timeout_ = timeout; }
-
  private:
   [[nodiscard]] Bytes unread() const { return {input_.data() + input_begin_, input_end_ - input_begin_}; }
   bool take_in();

@@ -44,7 +44,7 @@ def follow(lab, steps, machines, **variables):
             else:
                 done = subprocess.run(["bash", "-uc", line], env=environment, capture_output=True, text=True)
                 assert done.returncode == 0, f"{line}\n{done.stderr}"
-                printed += done.stdout
+                printed += done.stdout + done.stderr
     return printed
 
 
@@ -174,8 +174,10 @@ def test_revocation(lab, primary, steps):
     ]
     for node in stolen:
         node.wait_state("in_step")
+    wait_until(lambda: lab.run("status", primary.address).stdout.count("aurora") == 2)
+    assert "no known follower" in lab.run("token", "revoke", "auroar", primary.address).stderr
 
-    follow(lab, steps, {"primary": primary})
+    assert "held it: 2" in follow(lab, steps, {"primary": primary})
     for node in stolen:
         node.wait_state("offline")
     version = primary.put({"new": "secret"})

@@ -20,10 +20,10 @@ def test_each_command_has_an_example_and_is_in_the_manual(lab, command):
     assert f"`{command} " in (ROOT / "docs" / "commands.md").read_text()
 
 
-@pytest.mark.parametrize("role", ["primary", "follower"])
-def test_the_manual_lists_every_server_option(lab, role):
-    manual = (ROOT / "docs" / "commands.md").read_text()
-    options = set(re.findall(r"--[a-z-]+", lab.run(role, "--help").stdout))
+@pytest.mark.parametrize("command", COMMANDS)
+def test_the_manual_lists_every_option(lab, command):
+    manual = "".join((ROOT / "docs" / page).read_text() for page in ("commands.md", "data.md"))
+    options = set(re.findall(r"--[a-z-]+", lab.run(*command.split(), "--help").stdout))
     assert [option for option in options if option not in manual] == []
 
 
@@ -44,7 +44,7 @@ def test_version_and_exit_codes(lab):
         ("follower db --primary a:1 --token-file t --pace -1s", "250ms"),
         ("follower db --primary a:1 --token-file t --max-rate fast", "10Mbit"),
         ("follower db --primary a:1 --token-file missing.token", "missing.token"),
-        ("init db --page-size 5000", "power of two"),
+        ("init db --page-size 5000", "4096,8192,16384"),
         ("init db --state-dir db/state", "inside"),
         ("status nowhere", "host:port"),
         ("export 127.0.0.1:1 --resume", "--output"),
