@@ -26,6 +26,7 @@ class FollowerEngine final : public Follower, public Engine {
         name_(std::move(name)),
         shortcuts_(environment.disk, this->options()),
         applier_(scheduler.make_executor("apply", 1)),
+        stagers_(scheduler.make_executor("stage", 3)),
         retry_alarm_(environment.clock, *applier_, [this] { retry(); }) {
     recover_store();
     gate_ = std::make_unique<ShowGate>(environment, witness(), database_id_of(key), assembler_->tip(),
@@ -121,6 +122,7 @@ class FollowerEngine final : public Follower, public Engine {
  private:
   StoreOptions store_options() {
     StoreOptions settings = with_step_replay(options().store);
+    settings.spare_threads = stagers_.get();
     settings.before_publish = [this](const Snapshot& snapshot) {
       const auto annex = Annex::of(snapshot.label());
       if (!gate_ || !annex || !annex->header) return;
@@ -289,7 +291,10 @@ class FollowerEngine final : public Follower, public Engine {
     count_repairs(damaged - std::min(damaged, damage().size()));
   }
 
-  void halt_role() override { applier_->stop(); }
+  void halt_role() override {
+    applier_->stop();
+    stagers_->stop();
+  }
 
   void review_role(const StoreStats& stats) override {
     if (const SealedPtr held = newest()) shortcuts_.review(stats, database_key(), *held);
@@ -316,6 +321,7 @@ class FollowerEngine final : public Follower, public Engine {
   const std::string name_;
   ShortcutWriter shortcuts_;
   std::unique_ptr<Executor> applier_;
+  std::unique_ptr<Executor> stagers_;
   Alarm retry_alarm_;
   std::atomic<size_t> queued_ = 0;  // chunks
   std::atomic<uint64_t> deltas_applied_ = 0;

@@ -70,8 +70,7 @@ void Checkpointer::begin() {
   hurried_ = false;
   last_begun_ = parts_.environment.clock.now();
   const auto lock = parts_.tip.lock();
-  run_ = std::make_unique<Run>(parts_.tip.begin_checkpoint(), parts_.ids.capture(), parts_.log.end(),
-                               parts_.tip.changes(), PageSink(parts_.file), std::vector<Visit>());
+  run_ = std::make_unique<Run>(parts_);
   if (const Page* root = run_->tree.snapshot->root().unsaved()) run_->stack.push_back({root, 0});
 }
 

@@ -56,6 +56,13 @@ class Checkpointer {
     size_t next_ref;
   };
   struct Run {
+    explicit Run(Parts& parts)
+        : tree(parts.tip.begin_checkpoint()),
+          ids(parts.ids.capture()),
+          log_end(parts.log.end()),
+          changes(parts.tip.changes()),
+          sink(parts.file) {}
+
     Tip::Capture tree;
     CommitIds::Capture ids;
     LogOffset log_end;

@@ -22,13 +22,18 @@ void remove_note(const StagedTree::Home& home) {
 StagedTree::StagedTree(Home home, SnapshotPtr base, PlaceSet places, std::string progress)
     : home_(std::move(home)),
       base_(std::move(base)),
-      sink_(home_.file, std::move(places)),
+      sink_(home_.file, std::move(places), home_.spare_threads),
+      feeder_(home_.file, home_.spare_threads),
       builder_(*this,
                [this](const auto& fill, Version birth) {
                  Page* page = PagePool::take(geometry().page_size);
                  const PageHandle owner = PageHandle::adopt(page);
                  fill(*page);
-                 return Ref{birth, page->hash(), sink_.add(*page)};
+                 const Ref ref{birth, page->hash(), sink_.add(*page)};
+                 // Finishing walks every new page that has pointers.
+                 if (page->ref_count() > 0 && page->level() != Page::kValueLevel)
+                   home_.file.cache().insert(ref.place(), owner);
+                 return ref;
                }),
       progress_(std::move(progress)) {
   TIDEMARK_CHECK(base_->root().unsaved() == nullptr);
@@ -55,8 +60,14 @@ std::unique_ptr<StagedTree> StagedTree::resume(const Home& home, const SnapshotP
 }
 
 PageHandle StagedTree::load(const Ref& ref, Access access) const {
-  if (ref.unsaved() == nullptr && sink_.is_pending(ref.place())) sink_.flush();
-  return home_.file.load(ref, access);
+  if (ref.unsaved() == nullptr && sink_.may_be_pending(ref.place())) sink_.flush();
+  PageHandle page = access == Access::kOnce && ref.childless() ? feeder_.take(ref) : PageHandle();
+  return page ? page : home_.file.load(ref, access);
+}
+
+void StagedTree::prefetch(const Ref& ref) const {
+  home_.file.prefetch(ref);
+  if (ref.childless() && !places().contains(ref.place())) feeder_.announce(ref);
 }
 
 void StagedTree::save(Bytes progress) {
@@ -84,6 +95,8 @@ PlaceSet StagedTree::complete(const Ref& root, TreeChange& change) {
 }
 
 void StagedTree::remove(const PlaceSet& kept) {
+  sink_.abandon();
+  feeder_.stop();
   remove_note(home_);
   PlaceSet unused = places();
   unused.erase(kept);

@@ -2,6 +2,7 @@
 // none; the file `staging` lists the ones to keep for a resume.
 #pragma once
 
+#include "store/disk/page_feeder.h"
 #include "store/disk/page_sink.h"
 #include "store/tree/tree_builder.h"
 
@@ -14,6 +15,7 @@ class StagedTree final : public Staging, private PageSource {
     Health& health;
     PageFile& file;
     Path path;
+    Executor* spare_threads;
   };
 
   // The base must be saved, and must stay the tip's tree.
@@ -44,12 +46,13 @@ class StagedTree final : public Staging, private PageSource {
 
  private:
   [[nodiscard]] PageHandle load(const Ref& ref, Access access) const override;
-  void prefetch(const Ref& ref) const override { home_.file.prefetch(ref); }
+  void prefetch(const Ref& ref) const override;
   [[nodiscard]] Geometry geometry() const override { return home_.file.geometry(); }
 
   Home home_;
   SnapshotPtr base_;
   mutable PageSink sink_;
+  mutable PageFeeder feeder_;
   TreeBuilder builder_;
   std::string progress_;
 };

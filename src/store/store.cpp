@@ -39,7 +39,7 @@ class Store::Impl {
   }
 
   [[nodiscard]] StagedTree::Home staging_home() {
-    return {environment.disk, health, file, directory / kStagingFile};
+    return {environment.disk, health, file, directory / kStagingFile, options.spare_threads};
   }
   void set_staging(std::unique_ptr<StagedTree> tree) {
     staging = std::move(tree);

@@ -23,6 +23,9 @@ struct StoreOptions {
   size_t pages_per_checkpoint_step = 1024;
   size_t commit_id_window = 1'000'000;
 
+  // Up to three of its threads read and write beside a Staging. Nothing waits for one to start.
+  Executor* spare_threads = nullptr;
+
   // Rebuilds a logged step during recovery, from the payload that apply_step was given.
   std::function<Target(Draft& draft, Bytes payload)> replay_step;
   // Whether to open at the last good version when the log is damaged or cannot be replayed, instead of
