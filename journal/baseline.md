@@ -28,7 +28,7 @@ The follower **never got in step**. In 120 s it took 743 MB, all that the link c
 yardstick of 148.7 MB, and its lag was 5.5 s at the median. It did advance, by deltas, and none of 152,603
 checked answers was wrong.
 
-The model had predicted this: whole pages need 50 to 78 Mbit/s just to keep up. A larger step repeats fewer
+An earlier estimate had predicted this: whole pages need 50 to 78 Mbit/s just to keep up. A larger step repeats fewer
 hot pages, so the lag settles at the step size at which the stream fits the link, which is more than the 2 s
 that count as in step. On a 100 MB database the same code did stay in step on that link, with 0.9 s of lag,
 because a small tree has few pages to change. A small run would have hidden the problem.

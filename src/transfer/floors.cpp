@@ -32,8 +32,6 @@ Version Floors::lowest(Bytes low, Bytes high) const {
   return floor;
 }
 
-Version Floors::highest() const { return std::ranges::max_element(steps_, {}, &Step::floor)->floor; }
-
 std::vector<KeyRange> Floors::ranges_at(Version floor) const {
   std::vector<KeyRange> ranges;
   for (size_t i = 0; i < steps_.size(); ++i) {

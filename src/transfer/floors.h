@@ -21,7 +21,6 @@ class Floors {
 
   [[nodiscard]] Version at(Bytes key) const;
   [[nodiscard]] Version lowest(Bytes low = {}, Bytes high = {}) const;
-  [[nodiscard]] Version highest() const;
   [[nodiscard]] bool uniform() const { return steps_.size() == 1; }
   [[nodiscard]] std::vector<KeyRange> ranges_at(Version floor) const;
 

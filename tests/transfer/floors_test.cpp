@@ -15,7 +15,6 @@ TEST(Floors, LaterRangesOverrideEarlierOnes) {
   EXPECT_EQ(floors.lowest("a", "f"), 20U);
   EXPECT_EQ(floors.lowest("a", "g"), 0U);
   EXPECT_EQ(floors.lowest("p", ""), 10U);
-  EXPECT_EQ(floors.highest(), 20U);
   floors.set({"", "p"}, 10);
   EXPECT_EQ(floors, Floors(10));
 }
