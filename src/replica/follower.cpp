@@ -9,7 +9,7 @@
 #include "replica/engine.h"
 #include "replica/follower_store.h"
 #include "replica/logged_step.h"
-#include "replica/offline.h"
+#include "replica/node_files.h"
 #include "replica/shortcut.h"
 #include "replica/show_gate.h"
 

@@ -6,22 +6,6 @@
 
 namespace tidemark {
 
-void require_database(Disk& disk, const Path& directory) {
-  if (!disk.exists(directory) || !Store::exists(disk, directory)) {
-    fail(Code::kInvalid, "{} holds no database; check the path, or make one with `tidemark init`",
-         directory.string());
-  }
-}
-
-PrimaryKey read_primary_key(Disk& disk, const Path& file) {
-  if (!disk.exists(file)) fail(Code::kInvalid, "the key file {} is missing", file.string());
-  try {
-    return PrimaryKey::parse(read_file(disk, file));
-  } catch (const Error& error) {
-    fail(error.code(), "{}: {}", file.string(), error.what());
-  }
-}
-
 DatabaseId init_database(Environment environment, const ReplicaOptions& options, Geometry geometry) {
   Disk& disk = environment.disk;
   const Path& directory = options.directory;

@@ -5,17 +5,10 @@
 #include <optional>
 
 #include "history/position.h"
+#include "replica/node_files.h"
 #include "replica/options.h"
 
 namespace tidemark {
-
-constexpr std::string_view kKeyFile = "primary.key";
-constexpr std::string_view kFirstTokenFile = "join.token";
-
-// Throws kInvalid unless the directory holds a store.
-void require_database(Disk& disk, const Path& directory);
-// Throws kInvalid if the file is missing or holds no key.
-PrimaryKey read_primary_key(Disk& disk, const Path& file);
 
 // Makes an empty database at version 1, its key, its first token and its witness.
 DatabaseId init_database(Environment environment, const ReplicaOptions& options, Geometry geometry = {});

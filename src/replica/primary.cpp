@@ -7,7 +7,7 @@
 #include "replica/engine.h"
 #include "replica/follower_notes.h"
 #include "replica/logged_step.h"
-#include "replica/offline.h"
+#include "replica/node_files.h"
 
 namespace tidemark {
 namespace {

@@ -1,0 +1,17 @@
+// What a node's directory holds beside its store.
+#pragma once
+
+#include "history/credentials.h"
+#include "io/disk.h"
+
+namespace tidemark {
+
+constexpr std::string_view kKeyFile = "primary.key";
+constexpr std::string_view kFirstTokenFile = "join.token";
+
+// Throws kInvalid unless the directory holds a store.
+void require_database(Disk& disk, const Path& directory);
+// Throws kInvalid if the file is missing or holds no key.
+PrimaryKey read_primary_key(Disk& disk, const Path& file);
+
+}  // namespace tidemark
