@@ -68,6 +68,11 @@ void CommitPipeline::release(Version held) {
   acknowledge_held(lock);
 }
 
+size_t CommitPipeline::unacknowledged() {
+  const Lock lock(mutex_);
+  return synced_commits_;
+}
+
 void CommitPipeline::close(const Error& why) {
   Lock lock(mutex_);
   closed_ = why;

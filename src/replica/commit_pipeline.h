@@ -28,6 +28,8 @@ class CommitPipeline {
   void submit(std::vector<Commit> commits, CommitDone done);
   // Enough followers hold this version.
   void release(Version held);
+  // Commits that are durable here and wait for followers.
+  [[nodiscard]] size_t unacknowledged();
   // Ends every commit that is not yet written, or waits for followers, and all later ones, with this error.
   void close(const Error& why);
 

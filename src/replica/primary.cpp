@@ -18,6 +18,9 @@ constexpr std::string_view kRemedy =
 // Leaves room below 2^53 for the ids that follow one that a follower reports.
 constexpr uint64_t kHighestRestoreId = kVersionLimit - kVersionLimit / 4;
 
+// A longer wait for followers shows in the status.
+constexpr Duration kUsualFollowerWait = std::chrono::seconds(2);
+
 std::string lost_commits(Version proven) {
   return fmt::format(
       "a follower holds version {}, which this primary lacks, so it has lost commits or was "
@@ -143,6 +146,7 @@ class PrimaryEngine final : public Primary, public Engine {
     if (!lineage_.contains(standing.held)) return;
     if (const auto held = notes_.count(name, standing.follower_id, standing.held.version)) {
       followers_hold_ = *held;
+      waiting_since_ = environment().clock.now();
       pipeline_->release(*held);
       if (store().current()->version() > sealed_version_) plan_seal();
     }
@@ -208,6 +212,7 @@ class PrimaryEngine final : public Primary, public Engine {
     SnapshotPtr snapshot = store().current();
     if (const SealedPtr last = newest(); last && last->snapshot == snapshot) return;
     sealed_at_ = environment().clock.now();
+    if (followers_hold_ >= sealed_version_) waiting_since_ = sealed_at_.load();
     sealed_version_ = snapshot->version();
     sealing_ = true;
     Position position = sign(*snapshot);
@@ -257,6 +262,14 @@ class PrimaryEngine final : public Primary, public Engine {
   void save_notes() override { notes_.save(); }
 
   void add_role_health(ReplicaHealth& health) override {
+    if (const size_t waiting = pipeline_->unacknowledged();
+        waiting > 0 && health.reason.empty() &&
+        environment().clock.now() > waiting_since_.load() + kUsualFollowerWait) {
+      health.reason = fmt::format(
+          "{} commits are unacknowledged, since too few followers have them; bring a follower back, or "
+          "restart with --sync-followers below {}",
+          waiting, sync_followers_);
+    }
     // The store learns of room only by writing, and an idle primary writes nothing.
     const uint64_t needed = health.store.unsaved_bytes + options().store.log_segment_bytes;
     const bool lately = environment().clock.now() < refused_for_space_.load() + tuning().note_interval;
@@ -279,6 +292,7 @@ class PrimaryEngine final : public Primary, public Engine {
   std::atomic<Instant> sealed_at_;
   std::atomic<Version> sealed_version_ = 0;
   std::atomic<Version> followers_hold_ = 0;
+  std::atomic<Instant> waiting_since_;  // for followers to hold more
 };
 
 }  // namespace

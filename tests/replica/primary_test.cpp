@@ -120,6 +120,23 @@ TEST_F(PrimaryTest, HoldsAcknowledgementsUntilEnoughFollowersHaveTheCommit) {
   EXPECT_EQ(acknowledged, 2);
 }
 
+TEST_F(PrimaryTest, SaysWhenCommitsHaveWaitedLongForFollowers) {
+  join(ship_a);
+  head.stop();
+  start_primary(head, 1);
+  for (int round = 0; round < 2; ++round) {
+    head.primary->commit({put("a", "b")}, [](auto) {});
+    world.scheduler.run_for(1s);
+    EXPECT_EQ(head.node().health().reason, "");
+    world.scheduler.run_for(2s);
+    EXPECT_THAT(head.node().health().reason, testing::HasSubstr("1 commits are unacknowledged"));
+    ship(head, ship_a);
+    vouch(head, ship_a);
+    world.scheduler.run_for(10s);
+    EXPECT_EQ(head.node().health().reason, "");
+  }
+}
+
 TEST_F(PrimaryTest, CountsAFollowerThatLostItsWitnessOnceAndLiveNamesakesTwice) {
   join(ship_a);
   head.stop();
