@@ -67,6 +67,7 @@ lint-scripts: test-tools
 	$(if $(TYPED_PYTHON_FILES),$(PYTHON) -m mypy $(TYPED_PYTHON_FILES))
 	shellcheck $(SHELL_FILES)
 	tools/check-names
+	tools/check-layers
 	@node_modules/.bin/eslint --max-warnings 0 $(JS_FILES)
 
 tidy: test-build
