@@ -10,7 +10,8 @@
 #include <array>
 #include <memory>
 
-#include "server/numbers.h"
+#include "io/address.h"
+#include "server/protocol_limits.h"
 
 namespace tidemark::server {
 namespace {
@@ -18,15 +19,11 @@ namespace {
 using Addresses = std::unique_ptr<addrinfo, decltype(&freeaddrinfo)>;
 
 Addresses resolve(const std::string& address) {
-  const size_t colon = address.rfind(':');
-  const std::string host(host_of(address));
-  const std::string port = colon == std::string::npos ? "" : address.substr(colon + 1);
-  if (host.empty() || to_number(port).value_or(UINT64_MAX) > UINT16_MAX) {
-    fail(Code::kInvalid, "'{}' is not an address; write host:port, such as 127.0.0.1:7400", address);
-  }
+  const Address parsed = Address::parse(address);
+  const std::string port = std::to_string(parsed.port);
   const addrinfo hints{.ai_flags = AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
   addrinfo* found = nullptr;
-  if (const int error = getaddrinfo(host.c_str(), port.c_str(), &hints, &found); error != 0) {
+  if (const int error = getaddrinfo(parsed.host.c_str(), port.c_str(), &hints, &found); error != 0) {
     fail(Code::kInvalid, "cannot resolve '{}': {}", address, gai_strerror(error));
   }
   return {found, freeaddrinfo};
