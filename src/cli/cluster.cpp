@@ -4,7 +4,7 @@
 #include "bench/process.h"
 #include "cli/local.h"
 #include "client/client_socket.h"
-#include "replica/offline.h"
+#include "replica/offline/offline.h"
 
 namespace tidemark::cli {
 namespace {

@@ -6,7 +6,7 @@
 #include "cli/text.h"
 #include "net/tls_network.h"
 #include "node/status.h"
-#include "replica/offline.h"
+#include "replica/offline/offline.h"
 
 namespace tidemark::cli {
 namespace {

@@ -8,7 +8,7 @@
 #include "cli/files.h"
 #include "cli/local.h"
 #include "net/tls_network.h"
-#include "replica/offline.h"
+#include "replica/offline/offline.h"
 
 namespace tidemark::cli {
 namespace {

@@ -1,5 +1,5 @@
-#include "fleet/peer_catch_up.h"
-#include "fleet/uplink.h"
+#include "fleet/uplink/peer_catch_up.h"
+#include "fleet/uplink/uplink.h"
 #include "node/replica_node.h"
 
 namespace tidemark {

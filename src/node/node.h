@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "io/environment.h"
-#include "replica/carried.h"
+#include "replica/carried/carried.h"
 #include "store/commit.h"
 #include "store/snapshot.h"
 

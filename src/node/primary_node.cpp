@@ -1,4 +1,4 @@
-#include "fleet/root.h"
+#include "fleet/source/root.h"
 #include "node/replica_node.h"
 
 namespace tidemark {

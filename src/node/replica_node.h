@@ -3,7 +3,7 @@
 #pragma once
 
 #include "fleet/context.h"
-#include "fleet/source.h"
+#include "fleet/source/source.h"
 #include "node/open.h"
 #include "node/status.h"
 

@@ -4,9 +4,9 @@
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
-#include "server/http_connection.h"
+#include "server/http/http_connection.h"
 #include "server/listener.h"
-#include "server/resp_connection.h"
+#include "server/resp/resp_connection.h"
 
 namespace tidemark {
 namespace {

@@ -1,6 +1,6 @@
 // One source and its followers: steps, bodies, resumes, and slow links.
 #include "fleet/fleet_rig.h"
-#include "fleet/spools.h"
+#include "fleet/source/spools.h"
 
 namespace tidemark::fleet_test {
 namespace {

@@ -3,7 +3,7 @@
 #include <spdlog/cfg/env.h>
 #include <spdlog/spdlog.h>
 
-#include "replica/offline.h"
+#include "replica/offline/offline.h"
 
 namespace tidemark::fleet_test {
 

@@ -1,4 +1,4 @@
-#include "fleet/flow.h"
+#include "fleet/source/flow.h"
 
 #include <gtest/gtest.h>
 

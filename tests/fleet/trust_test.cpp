@@ -1,6 +1,6 @@
 // What crosses the fleet besides data: acknowledgements, vouchers, evidence, revocations and repairs.
 #include "fleet/fleet_rig.h"
-#include "replica/offline.h"
+#include "replica/offline/offline.h"
 
 namespace tidemark::fleet_test {
 namespace {

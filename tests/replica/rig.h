@@ -1,9 +1,9 @@
 // Primaries and followers on simulated machines, with the test itself in the place of the network.
 #pragma once
 
-#include "replica/carried.h"
-#include "replica/offline.h"
-#include "replica/primary.h"
+#include "replica/carried/carried.h"
+#include "replica/offline/offline.h"
+#include "replica/primary/primary.h"
 #include "store/store_fixture.h"
 #include "transfer/encoder.h"
 

@@ -1,6 +1,6 @@
 // Stale bases, restores and forks.
 #include "fleet/frames.h"
-#include "replica/offline.h"
+#include "replica/offline/offline.h"
 #include "sim/scenario.h"
 #include "transfer/encoder.h"
 

@@ -2,8 +2,8 @@
 #include "fuzz/targets/target.h"
 #include "resp/reply_parser.h"
 #include "resp/request_parser.h"
-#include "server/http_message.h"
-#include "server/json_commit.h"
+#include "server/http/http_message.h"
+#include "server/http/json_commit.h"
 
 namespace tidemark::fuzz {
 namespace {

@@ -1,8 +1,8 @@
 // What nodes read from disk. Each target puts the input in place of one file, and starts an engine there.
 #include "fuzz/targets/specimen.h"
-#include "replica/carried.h"
-#include "replica/offline.h"
-#include "replica/primary.h"
+#include "replica/carried/carried.h"
+#include "replica/offline/offline.h"
+#include "replica/primary/primary.h"
 #include "support/sim_environment.h"
 
 namespace tidemark::fuzz {

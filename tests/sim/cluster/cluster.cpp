@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "replica/offline.h"
+#include "replica/offline/offline.h"
 
 namespace tidemark::sim {
 

@@ -1,6 +1,6 @@
 #include "sim/cluster/machine.h"
 
-#include "replica/offline.h"
+#include "replica/offline/offline.h"
 
 namespace tidemark::sim {
 

@@ -1,6 +1,6 @@
 #include "sim/cluster/nemesis.h"
 
-#include "replica/offline.h"
+#include "replica/offline/offline.h"
 #include "sim/cluster/operator.h"
 #include "sim/seeds.h"
 

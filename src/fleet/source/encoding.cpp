@@ -1,0 +1,27 @@
+#include "fleet/source/encoding.h"
+
+#include "fleet/frames.h"
+
+namespace tidemark {
+
+Chunk next_chunk(Encoder& encoder, Replica& replica) {
+  try {
+    return encoder.next();
+  } catch (const LocalDamage& damage) {
+    replica.suspect(damage.key());
+    throw;
+  }
+}
+
+std::optional<std::vector<std::string>> pack_whole(Encoder& encoder, Replica& replica, size_t max_raw_bytes) {
+  std::vector<std::string> chunks;
+  for (size_t bytes = 0; !encoder.done();) {
+    chunks.push_back(next_chunk(encoder, replica).raw);
+    bytes += chunks.back().size();
+    if (bytes > max_raw_bytes || chunks.size() > kMaxListItems) return std::nullopt;
+  }
+  for (std::string& chunk : chunks) chunk = pack(chunk);
+  return chunks;
+}
+
+}  // namespace tidemark

@@ -1,0 +1,217 @@
+#include "fleet/source/feed.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/printable.h"
+
+namespace tidemark {
+namespace {
+
+bool is_recent(const std::optional<Position>& base, const Position& target, const FleetTuning& tuning) {
+  return base &&
+         target.header.commit_time_ms <= base->header.commit_time_ms + to_millis(4 * tuning.spool_linger);
+}
+
+}  // namespace
+
+Feed::Feed(const FleetContext& context, Link& link, Spools& spools, std::shared_ptr<Lane> lane,
+           Duration spacing, const Hello& hello, std::function<void(Instant)> wake)
+    : context_(context),
+      link_(link),
+      spools_(spools),
+      lane_(std::move(lane)),
+      spacing_(spacing),
+      follower_(hello.member.row.id),
+      name_(printable(hello.member.row.name)),
+      wake_(std::move(wake)),
+      flow_(context.tuning, hello.max_bytes_per_second, from_millis(hello.member.round_trip_ms)) {}
+
+Feed::~Feed() { leave_bodies(); }
+
+void Feed::take(Ask ask) {
+  leave_bodies();
+  flow_.restart();
+  serial_ = ask.serial;
+  asked_ = context_.now();
+  active_ = ask.want.has_value();
+  want_ = std::move(ask.want);
+  fresh_ = ask.fresh;
+  held_ = ask.held;
+  position_ = want_ ? want_->base : std::nullopt;
+  lineage_sent_ = {};
+  if (want_ && !want_->partial) spools_.forget_absent(follower_);
+  pump();
+}
+
+void Feed::take(const Ack& ack) {
+  if (ack.serial != serial_) return;
+  flow_.take(ack, context_.now());
+  while (!unapplied_.empty() && unapplied_.front().end <= flow_.applied()) {
+    const SentChunk passed = std::move(unapplied_.front());
+    unapplied_.pop_front();
+    passed.body->pass(passed.seat, passed.chunk);
+  }
+  pump();
+}
+
+// The version that the follower has part of may never come here, and an earlier one is better than none.
+void Feed::source_cut_off() {
+  if (!want_ || !want_->base || !want_->partial || !lane_->head()) return;
+  if (context_.now() - asked_ < context_.tuning.ring_reach) return;
+  if (relate(want_->partial->offer.target, lane_->head()->position) == Relation::kAhead)
+    want_->partial.reset();
+}
+
+void Feed::pump() {
+  const size_t low_water = 2 * context_.tuning.piece_bytes;
+  while (active_) {
+    if (link_.unsent_bytes() > 2 * low_water) return link_.notify_when_drained(low_water);
+    if (const Instant allowed = flow_.next_send(); allowed > context_.now()) {
+      if (std::exchange(wake_asked_, allowed) != allowed) wake_(allowed);
+      return;
+    }
+    if (!(sending_ ? send_piece() : send_next())) return;
+  }
+}
+
+bool Feed::send_next() {
+  if (!flow_.nearly_drained(context_.now())) return false;
+  if (want_) return send_first();
+  return send_step() || send_body(Floors(position_ ? position_->version() : 0), true);
+}
+
+// The first transfer after an Ask must fit whatever the follower has staged or lost.
+bool Feed::send_first() {
+  if (const std::optional<Partial>& partial = want_->partial) {
+    const SealedPtr& target = lane_->head();
+    if (!target) return false;
+    const Relation relation = relate(partial->offer.target, target->position);
+    if (auto body = fresh_ || relation == Relation::kAbandoned ? nullptr : spools_.resumable(*partial)) {
+      spdlog::info("Resuming the transfer to {} at chunk {}", name_, partial->chunks);
+      start_body(std::move(body), {.offer = partial->offer, .first_chunk = partial->chunks});
+      return true;
+    }
+
+    if (relation == Relation::kAhead) return false;
+    if (relation == Relation::kSame || relation == Relation::kAncestor) {
+      auto body = spools_.obtain({.target = target, .floors = partial->floors, .shareable = false});
+      if (!body) return wait_for_body();
+      spdlog::info("Resuming the transfer to {} toward version {}", name_, target->position.version());
+      const Offer offer{body->target(), partial->offer.base, body->id(), true};
+      start_body(std::move(body), {.offer = offer});
+      return true;
+    }
+  }
+  if (want_->damaged() || fresh_) return send_body(want_->base ? want_->floors : Floors(), false);
+  want_.reset();
+  return true;
+}
+
+bool Feed::send_step() {
+  if (!position_ || spacing_ != Duration::zero()) return false;
+  // Seconds of steps take far longer to apply than one body does, and a long body has just left that gap.
+  const Duration reach = after_body_ ? context_.tuning.in_step_lag / 2 : context_.tuning.ring_reach;
+  const LiveStep* step = lane_->step_from(position_->point(), reach);
+  if (step == nullptr) return false;
+  const Digest& lineage = step->target.header.lineage_hash;
+  if (std::exchange(lineage_sent_, lineage) != lineage)
+    link_.send(encode_frame(NewLineage{*step->target.lineage}));
+  send_data(step->frame);
+  position_ = step->target;
+  after_body_ = false;
+  return true;
+}
+
+bool Feed::send_body(const Floors& floors, bool shareable) {
+  const SealedPtr target = lane_->head();
+  if (!target || context_.now() < next_body_) return false;
+  const bool repair = want_ && want_->damaged();
+  const Relation relation = position_ ? relate(*position_, target->position) : Relation::kAbandoned;
+  const bool delta = relation == Relation::kAncestor || (relation == Relation::kSame && repair);
+  const Version held = std::max(held_, position_ ? position_->version() : 0);
+  const bool snapshot = relation == Relation::kAbandoned && target->position.version() >= held;
+  if (!delta && !snapshot) return false;
+
+  const bool recent = delta && is_recent(position_, target->position, context_.tuning);
+
+  auto body = spools_.obtain({target, delta ? floors : Floors(), shareable, recent, held, flow_.narrow()});
+  if (!body) return wait_for_body();
+  spdlog::log(recent ? spdlog::level::debug : spdlog::level::info, "Sending {} version {} as {}", name_,
+              body->target().version(),
+              delta ? fmt::format("a delta from version {}", position_->version()) : "a snapshot");
+  const Offer offer{body->target(), delta ? position_->point() : Point{}, body->id()};
+  start_body(std::move(body), {.offer = offer, .repair = repair && delta});
+  next_body_ = context_.now() + spacing_;
+  return true;
+}
+
+void Feed::start_body(std::shared_ptr<Body> body, BodyStart start) {
+  if (const Body::Part* part = body->part(start.first_chunk)) start.bytes_before = part->bytes_before;
+  auto seat = body->take_seat(follower_, start.first_chunk);
+  spools_.forget_absent(follower_);
+  position_ = body->target();
+  after_body_ = true;
+  sending_ = {std::move(body), std::move(seat), start.first_chunk};
+  chunk_offset_ = 0;
+  link_.send(encode_frame(std::move(start)));
+  want_.reset();
+}
+
+bool Feed::send_piece() {
+  Body& body = *sending_->body;
+  if (body.failed() || sending_->seat->evicted) {
+    lose_body();
+    return false;
+  }
+  // A chunk that has begun is sent whole, since only whole chunks are applied.
+  if (chunk_offset_ == 0 && !flow_.window_open()) return false;
+  const Body::Part* part = body.part(sending_->chunk);
+  if (part == nullptr) {
+    if (flow_.underfed()) body.hurry();
+    return wait_for_body();
+  }
+  const size_t size = std::min<uint64_t>(flow_.piece_bytes(), part->size - chunk_offset_);
+  const bool ends_chunk = chunk_offset_ + size == part->size;
+  try {
+    send_data(encode_frame(Piece{ends_chunk, ends_chunk && part->last, part->permille, body.total_bytes(),
+                                 body.read(*part, chunk_offset_, size)}));
+  } catch (const Error& error) {
+    body.abandon(error.what());
+    return false;
+  }
+  chunk_offset_ = ends_chunk ? 0 : chunk_offset_ + size;
+  if (!ends_chunk) return true;
+  unapplied_.push_back({*sending_, flow_.sent()});
+  ++sending_->chunk;
+  if (part->last) sending_.reset();
+  return true;
+}
+
+void Feed::send_data(Message frame) {
+  flow_.count_sent(frame->size(), context_.now());
+  link_.send(std::move(frame));
+}
+
+bool Feed::wait_for_body() {
+  if (const Instant now = context_.now(); now >= next_excuse_) {
+    next_excuse_ = now + context_.tuning.report_interval;
+    send_unless_stalled(link_, encode_frame(Waiting{}));
+  }
+  return false;
+}
+
+void Feed::leave_bodies() {
+  const Instant now = context_.now();
+  for (const SentChunk& sent : unapplied_) sent.seat->left = now;
+  if (sending_) sending_->seat->left = now;
+  unapplied_.clear();
+  sending_.reset();
+}
+
+void Feed::lose_body() {
+  leave_bodies();
+  active_ = false;
+  link_.send(encode_frame(BodyLost{}));
+}
+
+}  // namespace tidemark

@@ -1,0 +1,83 @@
+// The data that a source sends to one follower. It keeps track of where the follower will stand once all that
+// was sent has been applied, and goes on from there: by the lane's next step if there is one, else by a body.
+#pragma once
+
+#include <deque>
+
+#include "fleet/source/flow.h"
+#include "fleet/source/lane.h"
+#include "fleet/source/spools.h"
+
+namespace tidemark {
+
+class Feed {
+ public:
+  // `spacing` is the least time between bodies, for a pace that has no lane of its own.
+  // `wake` has pump() called at the given time.
+  Feed(const FleetContext& context, Link& link, Spools& spools, std::shared_ptr<Lane> lane, Duration spacing,
+       const Hello& hello, std::function<void(Instant)> wake);
+  Feed(const Feed&) = delete;
+  ~Feed();
+
+  void take(Ask ask);
+  void take(const Ack& ack);
+  // Tells it that this source has no way to newer versions.
+  void source_cut_off();
+  // Sends what can be sent now. Call it when the link has drained, or the lane or a body has changed.
+  void pump();
+
+  // Whether it is following steps, so that it loses nothing by moving to another source.
+  [[nodiscard]] bool live() const { return active_ && !want_ && !sending_ && unapplied_.empty(); }
+
+ private:
+  struct Cursor {
+    std::shared_ptr<Body> body;
+    Body::SeatPtr seat;
+    uint64_t chunk = 0;
+  };
+  struct SentChunk : Cursor {
+    uint64_t end = 0;  // in the flow's count
+  };
+
+  // Each returns whether it sent anything.
+  bool send_next();
+  bool send_first();
+  bool send_step();
+  bool send_body(const Floors& floors, bool shareable);
+  bool send_piece();
+
+  void start_body(std::shared_ptr<Body> body, BodyStart start);
+  void send_data(Message frame);
+  // Returns false.
+  bool wait_for_body();
+  void leave_bodies();
+  void lose_body();
+
+  const FleetContext& context_;
+  Link& link_;
+  Spools& spools_;
+  const std::shared_ptr<Lane> lane_;
+  const Duration spacing_;
+  const uint64_t follower_;
+  const std::string name_;
+  const std::function<void(Instant)> wake_;
+  Flow flow_;
+
+  uint64_t serial_ = 0;
+  bool active_ = false;
+  std::optional<Want> want_;  // until the first transfer for it begins
+  bool fresh_ = false;
+  bool after_body_ = false;
+  Version held_ = 0;
+  std::optional<Position> position_;
+  Digest lineage_sent_{};
+  Instant asked_;
+  Instant next_body_;
+  Instant next_excuse_;
+  Instant wake_asked_;
+  std::optional<Cursor> sending_;
+  uint64_t chunk_offset_ = 0;
+  std::deque<SentChunk> unapplied_;
+};
+
+}  // namespace tidemark

@@ -1,0 +1,81 @@
+#include "fleet/source/flow.h"
+
+#include <algorithm>
+
+namespace tidemark {
+namespace {
+
+// What TLS, TCP, pulses and acknowledgements add, so that a cap holds on the wire.
+constexpr double kWireOverhead = 1.05;
+constexpr size_t kLeastPiece = 512;
+// One core packs at the best effort a few times faster than this.
+constexpr uint64_t kNarrowBytesPerSecond = 256 << 10;
+
+}  // namespace
+
+Flow::Flow(const FleetTuning& tuning, uint64_t max_bytes_per_second, Duration round_trip)
+    : tuning_(tuning), max_bytes_per_second_(max_bytes_per_second), round_trip_(round_trip) {}
+
+void Flow::restart() {
+  sent_ = received_ = applied_ = 0;
+  unapplied_.clear();
+  sample_start_.reset();
+}
+
+void Flow::count_sent(size_t bytes, Instant now) {
+  sent_ += bytes;
+  unapplied_.push_back({sent_, now});
+  if (max_bytes_per_second_ == 0) return;
+  const std::chrono::duration<double> time(static_cast<double>(bytes) * kWireOverhead /
+                                           static_cast<double>(max_bytes_per_second_));
+  next_send_ = std::max(next_send_, now - tuning_.tick) + std::chrono::duration_cast<Duration>(time);
+}
+
+void Flow::take(const Ack& ack, Instant now) {
+  if (ack.received > sent_ || ack.applied > ack.received || ack.received < received_ ||
+      ack.applied < applied_) {
+    fail(Code::kCorrupt, "an acknowledgement does not match what was sent");
+  }
+  received_ = ack.received;
+  applied_ = ack.applied;
+  round_trip_ = from_millis(ack.round_trip_ms);
+  while (!unapplied_.empty() && unapplied_.front().end <= applied_) unapplied_.pop_front();
+
+  if (sample_start_ && now - *sample_start_ < tuning_.tick) return;
+  if (sample_start_) {
+    const double sample =
+        static_cast<double>(received_ - sample_received_) / to_seconds(now - *sample_start_);
+    bytes_per_second_ = std::max(sample, (3 * bytes_per_second_ + sample) / 4);
+    const auto unreceived = std::ranges::upper_bound(unapplied_, received_, {}, &Mark::end);
+    const bool queued =
+        unreceived != unapplied_.end() && now - unreceived->sent > round_trip_ + tuning_.in_step_lag;
+    congested_ = (congested_ || queued) && bytes_per_second_ <= kNarrowBytesPerSecond;
+  }
+  sample_start_ = now;
+  sample_received_ = received_;
+}
+
+bool Flow::in_flight_within(Duration time) const {
+  return static_cast<double>(sent_ - received_) <=
+         bytes_per_second_ * to_seconds(time) + 2.0 * static_cast<double>(tuning_.piece_bytes);
+}
+
+bool Flow::nearly_drained(Instant now) const {
+  // A follower that applies slowly is better served by one larger step later than by a queue of small ones.
+  const bool keeps_up =
+      unapplied_.empty() || now - unapplied_.front().sent < round_trip_ + tuning_.in_step_lag;
+  return keeps_up && window_open() && in_flight_within(round_trip_ + tuning_.tick + tuning_.encode_lead);
+}
+
+bool Flow::underfed() const { return in_flight_within(round_trip_); }
+
+bool Flow::narrow() const {
+  return congested_ || (max_bytes_per_second_ != 0 && max_bytes_per_second_ <= kNarrowBytesPerSecond);
+}
+
+size_t Flow::piece_bytes() const {
+  if (max_bytes_per_second_ == 0) return tuning_.piece_bytes;
+  return std::min<uint64_t>(tuning_.piece_bytes, std::max<uint64_t>(kLeastPiece, max_bytes_per_second_ / 10));
+}
+
+}  // namespace tidemark

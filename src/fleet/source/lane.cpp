@@ -1,0 +1,94 @@
+#include "fleet/source/lane.h"
+
+#include <spdlog/spdlog.h>
+
+#include "fleet/frames.h"
+#include "fleet/source/encoding.h"
+
+namespace tidemark {
+
+Lane::Lane(const FleetContext& context, Duration pace, bool forwarding, std::function<void()> changed)
+    : context_(context), pace_(pace), forwarding_(forwarding), changed_(std::move(changed)) {}
+
+const LiveStep* Lane::step_from(const Point& base, Duration reach) const {
+  const auto found = steps_.find(base.version);
+  if (found == steps_.end() || found->second.step.base != base) return nullptr;
+  return context_.now() - found->second.added <= reach + pace_ ? &found->second.step : nullptr;
+}
+
+void Lane::advance(const SealedPtr& newest, bool following) {
+  const Instant now = context_.now();
+  // Steps down an abandoned branch would cost a follower on the common part a snapshot.
+  if (head_ &&
+      (!newest || newest->position.lineage->latest_jump() != head_->position.lineage->latest_jump())) {
+    forget_steps();
+  }
+  newest_ = newest;
+  if (following) last_followed_ = now;
+  trim();
+  if (encoding_ || head_ == newest_) return;
+
+  // The chain goes on for a while without followers, for one that is reconnecting.
+  const bool wanted = !forwarding_ && last_followed_ && now - *last_followed_ <= context_.tuning.ring_reach;
+  const bool chains = head_ && newest_ && newest_->position.version() > head_->position.version() &&
+                      newest_->position.includes(head_->position.point());
+  if (wanted && chains) {
+    if (now >= due_) encode_step();
+    return;
+  }
+  head_ = newest_;
+  due_ = now + pace_;
+  changed_();
+}
+
+void Lane::encode_step() {
+  encoding_ = true;
+  due_ = context_.now() + pace_;
+  context_.offload(
+      pace_ == Duration::zero() ? context_.steps : context_.workers,
+      [&context = context_, base = head_, target = newest_]() -> Message {
+        Encoder encoder(target->snapshot, base->snapshot, {.bytes = context.tuning.chunk_bytes});
+        auto chunks = pack_whole(encoder, context.replica, context.tuning.step_bytes);
+        if (!chunks) return nullptr;
+        return encode_frame(Step{base->position.point(), target->position.header, std::move(*chunks)});
+      },
+      [weak = weak_from_this(), target = newest_](std::expected<Message, Error> frame) {
+        const auto lane = weak.lock();
+        if (!lane) return;
+        const Point base = lane->head_->position.point();
+        lane->encoding_ = false;
+        lane->head_ = target;
+        if (!frame) spdlog::warn("Could not encode a step for followers: {}", frame.error().what());
+        // Without a step the chain has a gap, which followers cross with a body.
+        if (frame && *frame) {
+          lane->add({base, target->position, std::move(*frame)});
+        } else {
+          lane->changed_();
+        }
+        lane->advance(SealedPtr(lane->newest_), false);
+      });
+}
+
+void Lane::add(LiveStep step) {
+  Entry& entry = steps_[step.base.version];
+  if (entry.step.frame) bytes_ -= entry.step.frame->size();
+  bytes_ += step.frame->size();
+  entry = {std::move(step), context_.now()};
+  changed_();
+  trim();
+}
+
+void Lane::forget_steps() {
+  steps_.clear();
+  bytes_ = 0;
+}
+
+void Lane::trim() {
+  const Instant oldest = context_.now() - context_.tuning.ring_reach - pace_;
+  while (!steps_.empty() && (bytes_ > context_.tuning.ring_bytes || steps_.begin()->second.added < oldest)) {
+    bytes_ -= steps_.begin()->second.step.frame->size();
+    steps_.erase(steps_.begin());
+  }
+}
+
+}  // namespace tidemark

@@ -1,0 +1,49 @@
+#include "fleet/source/revocation_file.h"
+
+#include <spdlog/spdlog.h>
+
+#include "fleet/frames.h"
+
+namespace tidemark {
+
+RevocationFile::RevocationFile(const FleetContext& context)
+    : context_(context), path_(context.directory / "revocations") {
+  Disk& disk = context.environment.disk;
+  try {
+    if (disk.exists(path_) && list_.merge(read_file(disk, path_), context.replica.database_key())) {
+      frame_ = encode_frame(Revoked{list_.encode()});
+    }
+  } catch (const Error& error) {
+    spdlog::error("{} cannot be used, so revoked tokens are accepted until a peer sends the list: {}",
+                  path_.string(), error.what());
+  }
+}
+
+void RevocationFile::revoke(std::string_view name, const PrimaryKey& key) {
+  list_.revoke(name, key);
+  publish();
+  save();
+}
+
+void RevocationFile::merge(Bytes list) {
+  if (!list_.merge(list, context_.replica.database_key())) return;
+  publish();
+  try {
+    save();
+  } catch (const Error& error) {
+    spdlog::warn("Newly revoked tokens are refused, but the list could not be saved: {}", error.what());
+  }
+}
+
+void RevocationFile::send_to(Link& link) const {
+  if (frame_) link.send(frame_);
+}
+
+void RevocationFile::publish() {
+  frame_ = encode_frame(Revoked{list_.encode()});
+  for (const auto& listener : listeners_) context_.loop.post(listener);
+}
+
+void RevocationFile::save() { replace_file(context_.environment.disk, path_, list_.encode()); }
+
+}  // namespace tidemark

@@ -1,0 +1,38 @@
+// The top of the relay tree: the primary's part in the fleet.
+#pragma once
+
+#include "fleet/source/repair.h"
+#include "replica/primary/primary.h"
+
+namespace tidemark {
+
+class Root final : private Upstream {
+ public:
+  Root(const FleetContext& context, Primary& primary, const std::string& address, unsigned sync_followers);
+
+  // As RevocationFile::revoke.
+  void revoke(std::string_view name) { revocations_.revoke(name, primary_.key()); }
+  [[nodiscard]] bool revoked(const Identity& identity) const { return revocations_.covers(identity); }
+  [[nodiscard]] Source& source() { return source_; }
+  // Every follower that the primary has known, across restarts. From any thread.
+  [[nodiscard]] std::vector<FollowerRow> rows();
+
+ private:
+  void take(const Question& question) override;
+  void take(const Holder& holder) override { primary_.hear(holder.name, holder.standing); }
+  void take(const Member& member) override;
+  void take(RepairReply reply) override { mender_.take(std::move(reply)); }
+  std::optional<Refusal> refusal() override;
+  void beat();
+
+  const FleetContext& context_;
+  Primary& primary_;
+  const unsigned sync_followers_;
+  RevocationFile revocations_;
+  Source source_;
+  Mender mender_;
+  std::optional<Position> last_position_;
+  bool warned_of_unreachable_holder_ = false;
+};
+
+}  // namespace tidemark

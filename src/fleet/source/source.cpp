@@ -1,0 +1,267 @@
+#include "fleet/source/source.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/printable.h"
+
+namespace tidemark {
+namespace {
+
+constexpr size_t kMaxRoutes = 16384;
+constexpr size_t kMaxEvidence = 4;
+
+Refusal revoked(const Identity& identity) {
+  return {Code::kNoAuth, fmt::format("the token {} has been revoked; ask for a new one", identity.name)};
+}
+
+// A relay that listens on every interface is reached at the address that it called from.
+std::string reachable(const std::string& advertised, const std::string& caller) {
+  const size_t colon = advertised.rfind(':');
+  if (colon == std::string::npos) return advertised;
+  const std::string host = advertised.substr(0, colon);
+  if (!host.empty() && host != "0.0.0.0" && host != "[::]") return advertised;
+  return caller.substr(0, caller.rfind(':')) + advertised.substr(colon);
+}
+
+}  // namespace
+
+Source::Source(const FleetContext& context, RevocationFile& revocations, Upstream& upstream)
+    : context_(context),
+      revocations_(revocations),
+      upstream_(upstream),
+      roster_(context),
+      spools_(context, [this] { pump_all(); }),
+      live_(std::make_shared<Lane>(context, Duration::zero(), context.id != 0, [this] { pump_all(); })) {
+  revocations.on_growth([this] { refuse_revoked(); });
+}
+
+std::string Source::listen(const std::string& address) {
+  listening_ = true;
+  listener_ = context_.network.listen(address, context_.loop,
+                                      [this](std::unique_ptr<Link> link) { accept(std::move(link)); });
+  return listener_->address();
+}
+
+void Source::accept(std::unique_ptr<Link> link) {
+  const uint64_t serial = next_serial_++;
+  Child& child = children_[serial] = {.serial = serial, .link = std::move(link), .heard = context_.now()};
+  child.link->start({
+      .received =
+          [this, serial](const Message& message) {
+            if (Child* sender = find(serial)) receive(*sender, message);
+          },
+      .drained =
+          [this, serial] {
+            if (Child* drained = find(serial); drained != nullptr && drained->feed) drained->feed->pump();
+          },
+      .closed =
+          [this, serial](const Error& error) {
+            Child* gone = find(serial);
+            if (gone == nullptr) return;
+            if (gone->feed)
+              spdlog::info("Follower {} left: {}", printable(gone->member.row.name), error.what());
+            close(*gone);
+          },
+  });
+}
+
+Source::Child* Source::find(uint64_t serial) {
+  const auto found = children_.find(serial);
+  return found == children_.end() || found->second.closing ? nullptr : &found->second;
+}
+
+void Source::receive(Child& child, const Message& message) try {
+  child.heard = context_.now();
+  if (revocations_.covers(child.link->peer())) return close(child, revoked(child.link->peer()));
+  Frame frame = decode_frame(*message);
+  if (std::holds_alternative<Hello>(frame) == (child.feed != nullptr)) {
+    fail(Code::kCorrupt, "a link must begin with exactly one hello");
+  }
+  std::visit(
+      [&]<class T>(T& record) {
+        if constexpr (requires { this->handle(child, record); }) {
+          handle(child, record);
+        } else if constexpr (std::same_as<T, Ack>) {
+          child.feed->take(record);
+        } else if constexpr (std::same_as<T, Ping>) {
+          send_unless_stalled(*child.link, message);
+        } else if constexpr (std::same_as<T, Holders>) {
+          for (const Holder& holder : record.holders) upstream_.take(holder);
+        } else if constexpr (std::same_as<T, RepairReply>) {
+          upstream_.take(std::move(record));
+        } else if constexpr (std::same_as<T, Revoked>) {
+          revocations_.merge(record.list);
+        } else {
+          fail(Code::kCorrupt, "a follower sent a frame that only a source sends");
+        }
+      },
+      frame);
+} catch (const Error& error) {
+  spdlog::warn("Closed the fleet link from {}: {}", child.link->peer_address(), error.what());
+  close(child, Refusal{error.code(), error.what()});
+}
+
+void Source::handle(Child& child, Hello& hello) {
+  take_evidence(hello.ask, hello.question);
+  handle(child, hello.question);
+  if (auto refusal = upstream_.refusal()) return close(child, std::move(*refusal));
+  for (auto& [serial, other] : children_) {
+    if (other.feed && other.run == hello.run && other.member.row.id == hello.member.row.id) close(other);
+  }
+  if (auto redirect = turn_away(hello)) return close(child, std::move(*redirect));
+  admit(child, hello);
+}
+
+void Source::handle(Child& child, Ask& ask) {
+  Question question;
+  take_evidence(ask, question);
+  handle(child, question);
+  if (auto refusal = upstream_.refusal()) return close(child, std::move(*refusal));
+  if (child.link->unsent_bytes() > kMaxMessageBytes) fail(Code::kIo, "the follower asks but does not read");
+  const SealedPtr newest = context_.replica.newest();
+  child.link->send(encode_frame(Answer{ask.serial, newest ? std::optional(newest->position) : std::nullopt}));
+  child.feed->take(std::move(ask));
+}
+
+// Proves the follower's base. One that this node's history lacks is for the primary to judge.
+void Source::take_evidence(const Ask& ask, Question& question) const {
+  if (!ask.want || !ask.want->base) return;
+  const Position& base = *ask.want->base;
+  if (!base.authentic(context_.replica.database_key())) {
+    fail(Code::kCorrupt, "the follower's base is not signed by this database's key");
+  }
+  const SealedPtr newest = context_.replica.newest();
+  if (!newest || !newest->position.includes(base.point())) question.evidence.push_back(base.header);
+}
+
+void Source::handle(Child& child, Question& question) {
+  if (question.evidence.size() > kMaxEvidence) fail(Code::kCorrupt, "a follower sent too many headers");
+  if (question.challenge && routes_.size() < kMaxRoutes) {
+    routes_[question.challenge->nonce] = {child.serial, context_.now()};
+  }
+  if (question.challenge || !question.evidence.empty()) upstream_.take(question);
+}
+
+void Source::deliver(const Voucher& voucher) {
+  const auto route = routes_.extract(voucher.nonce);
+  if (Child* child = route ? find(route.mapped().child) : nullptr) {
+    send_unless_stalled(*child->link, encode_frame(voucher));
+  }
+}
+
+void Source::handle(Child& child, Report& report) {
+  for (Member& member : report.members) {
+    if (member.row.id == child.member.row.id) {
+      note(child, std::move(member));
+    } else if (roster_.update(member)) {
+      upstream_.take(member);
+    }
+  }
+}
+
+// What a source knows of its own follower better than that follower does.
+void Source::note(Child& child, Member member) {
+  member.parent = context_.id;
+  member.round_trip_ms = to_millis(from_millis(member.round_trip_ms)) + pulse_.round_trip_ms;
+  member.row.token = child.link->peer().name;
+  member.row.source = context_.name;
+  member.row.depth = pulse_.path.size() + 1;
+  member.row.relay = reachable(member.row.relay, child.link->peer_address()).substr(0, kMaxLabelBytes);
+  member.row.last_contact_ms = 0;
+  child.member = std::move(member);
+  if (roster_.update(child.member)) upstream_.take(child.member);
+}
+
+// The child is removed later, since a caller may be using it.
+void Source::close(Child& child, const std::optional<Frame>& farewell) {
+  if (std::exchange(child.closing, true)) return;
+  if (farewell) child.link->send(encode_frame(*farewell));
+  if (child.feed) {
+    roster_.mark_absent(child.member.row.id);
+    child.feed.reset();
+    --counts_.followers;
+  }
+  context_.loop.post([this, serial = child.serial] { children_.erase(serial); });
+}
+
+void Source::refuse_revoked() {
+  for (auto& [serial, child] : children_) {
+    if (!child.feed) continue;
+    revocations_.send_to(*child.link);
+    if (!revocations_.covers(child.link->peer())) continue;
+    spdlog::info("Cut off follower {}, whose token has been revoked", printable(child.member.row.name));
+    close(child, revoked(child.link->peer()));
+  }
+}
+
+void Source::pump_all() {
+  for (auto& [serial, child] : children_) {
+    if (child.feed) child.feed->pump();
+  }
+  counts_.bodies_encoded = spools_.bodies_begun();
+  counts_.spool_bytes = spools_.bytes();
+}
+
+void Source::sealed() {
+  if (!listening_) return;
+  SealedPtr newest = context_.replica.newest();
+  if (newest && newest->position.point() == withheld_) newest.reset();
+  // A lane's other owners are the feeds that follow it.
+  live_->advance(newest, live_.use_count() > 1);
+  for (auto& [pace, lane] : paced_) lane->advance(newest, lane.use_count() > 1);
+  // A forwarded step that this node has long had and not applied means that bodies are starving its readers.
+  const Point applied = newest ? newest->position.point() : Point();
+  spools_.set_yielding(live_->step_from(applied, context_.tuning.ring_reach) != nullptr &&
+                       live_->step_from(applied, context_.tuning.heartbeat) == nullptr);
+}
+
+void Source::withhold(const Point& abandoned) {
+  withheld_ = abandoned;
+  sealed();
+}
+
+void Source::forward(LiveStep step) {
+  if (listening_) live_->add(std::move(step));
+}
+
+void Source::broadcast(const Pulse& pulse) {
+  pulse_ = pulse;
+  pulsed_ = context_.now();
+  if (children_.empty()) return;
+  const Message message = encode_frame(pulse);
+  for (auto& [serial, child] : children_) {
+    if (child.feed) send_unless_stalled(*child.link, message);
+  }
+}
+
+bool Source::send_to_one(const Frame& frame, uint64_t turn) {
+  std::vector<Link*> links;
+  for (auto& [serial, child] : children_) {
+    if (counts_toward_load(child)) links.push_back(child.link.get());
+  }
+  if (links.empty()) return false;
+  send_unless_stalled(*links[turn % links.size()], encode_frame(frame));
+  return true;
+}
+
+void Source::tick() {
+  if (!listening_) return;
+  const Instant now = context_.now();
+  const auto refusal = children_.empty() ? std::nullopt : upstream_.refusal();
+  for (auto& [serial, child] : children_) {
+    if (refusal && child.feed) close(child, *refusal);
+    if (child.feed && pulse_.footing == Footing::kCutOff) child.feed->source_cut_off();
+    if (now - child.heard <= context_.tuning.drop_limit) continue;
+    if (child.feed) spdlog::info("Follower {} has gone silent", printable(child.member.row.name));
+    close(child);
+  }
+  std::erase_if(routes_,
+                [&](const auto& route) { return now - route.second.asked > context_.tuning.drop_limit; });
+  std::erase_if(paced_, [](const auto& lane) { return lane.second.use_count() == 1; });
+  spools_.tick();
+  sealed();
+  pump_all();
+  shed_one_child();
+}
+
+}  // namespace tidemark

@@ -1,0 +1,119 @@
+// The part of a node that feeds followers: it admits them or sends them further down the tree, hands each a
+// Feed, and passes what they say to whatever is above. The same on a primary and on a relay.
+#pragma once
+
+#include <atomic>
+#include <map>
+
+#include "fleet/source/feed.h"
+#include "fleet/source/revocation_file.h"
+#include "fleet/source/roster.h"
+
+namespace tidemark {
+
+// What is above a source: the primary's engine, or a relay's link to its own source.
+class Upstream {
+ public:
+  virtual ~Upstream() = default;
+  // Any voucher comes back through Source::deliver.
+  virtual void take(const Question& question) = 0;
+  virtual void take(const Holder& holder) = 0;
+  // After the roster has taken it.
+  virtual void take(const Member& /*member*/) {}
+  virtual void take(RepairReply /*reply*/) {}
+  // If set, no follower is fed.
+  virtual std::optional<Refusal> refusal() { return std::nullopt; }
+};
+
+class Source {
+ public:
+  struct Counts {
+    std::atomic<uint64_t> followers;
+    std::atomic<uint64_t> bodies_encoded;
+    std::atomic<uint64_t> spool_bytes;
+  };
+
+  Source(const FleetContext& context, RevocationFile& revocations, Upstream& upstream);
+
+  // From any thread, before anything else runs. Returns the address with its port. Throws Error if it cannot.
+  std::string listen(const std::string& address);
+
+  void tick();
+  // The node has a new version.
+  void sealed();
+  // For a relay's steps, as they arrive. Its followers check them for themselves.
+  void forward(LiveStep step);
+  void forget_forwarded() { live_->forget_steps(); }
+  // A restore or promotion has dropped this relay's version, so it feeds nothing until it has another.
+  void withhold(const Point& abandoned);
+  void broadcast(const Pulse& pulse);
+  void deliver(const Voucher& voucher);
+  // Sends it to one follower, another for each `turn`. False if there is none.
+  bool send_to_one(const Frame& frame, uint64_t turn);
+
+  // The followers that it feeds and has heard from lately.
+  [[nodiscard]] unsigned load() const;
+  [[nodiscard]] unsigned bodies() const { return spools_.encoding(); }
+  // Both may be read from any thread.
+  [[nodiscard]] Roster& roster() { return roster_; }
+  [[nodiscard]] const Counts& counts() const { return counts_; }
+
+ private:
+  struct Child {
+    uint64_t serial = 0;
+    std::unique_ptr<Link> link;
+    Instant heard;
+    bool closing = false;
+    // Once admitted.
+    std::unique_ptr<Feed> feed;
+    uint64_t run = 0;
+    Member member;
+    bool tied = false;
+    std::vector<std::string> avoid;
+    std::optional<Instant> told_to_move;
+  };
+  struct Route {
+    uint64_t child = 0;
+    Instant asked;
+  };
+
+  void accept(std::unique_ptr<Link> link);
+  Child* find(uint64_t serial);
+  void receive(Child& child, const Message& message);
+  void handle(Child& child, Hello& hello);
+  void handle(Child& child, Ask& ask);
+  void handle(Child& child, Report& report);
+  void handle(Child& child, Question& question);
+  void take_evidence(const Ask& ask, Question& question) const;
+  void note(Child& child, Member member);
+  void close(Child& child, const std::optional<Frame>& farewell = std::nullopt);
+  void refuse_revoked();
+  void pump_all();
+
+  // In admission.cpp.
+  [[nodiscard]] std::optional<Redirect> turn_away(const Hello& hello);
+  void admit(Child& child, Hello& hello);
+  std::shared_ptr<Lane> lane_for(Duration pace);
+  [[nodiscard]] bool counts_toward_load(const Child& child) const;
+  [[nodiscard]] bool makes_good_relay(const Member& member) const;
+  void shed_one_child();
+
+  const FleetContext& context_;
+  RevocationFile& revocations_;
+  Upstream& upstream_;
+  Roster roster_;
+  Spools spools_;
+  std::shared_ptr<Lane> live_;
+  std::map<Duration, std::shared_ptr<Lane>> paced_;
+  Point withheld_;
+  Pulse pulse_;
+  Instant pulsed_;
+  std::map<uint64_t, Child> children_;  // by serial
+  std::map<uint64_t, Route> routes_;    // by nonce
+  uint64_t next_serial_ = 0;
+  Counts counts_{};
+  bool listening_ = false;
+  std::unique_ptr<Listener> listener_;
+};
+
+}  // namespace tidemark

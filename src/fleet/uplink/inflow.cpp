@@ -1,0 +1,176 @@
+#include "fleet/uplink/inflow.h"
+
+#include <spdlog/spdlog.h>
+
+#include "transfer/chunk.h"
+
+namespace tidemark {
+
+namespace {
+
+// The second was encoded afresh, and by another source if there is one, so the fault is likely the base's.
+constexpr unsigned kBadBodiesBeforeSnapshot = 2;
+
+void ask_for_snapshot(Ask& ask) {
+  std::optional<Partial> partial = std::move(ask.want->partial);
+  if (partial && !partial->offer.base.none()) partial.reset();
+  ask.want = Want{.floors = Floors(), .partial = std::move(partial)};
+}
+
+}  // namespace
+
+Inflow::Inflow(const FleetContext& context, Follower& follower, Events events)
+    : context_(context),
+      follower_(follower),
+      events_(std::move(events)),
+      intake_(context, follower, [this](const Outcome& outcome, uint64_t mark) { finished(outcome, mark); }) {
+}
+
+void Inflow::prepare_ask(std::move_only_function<void(Ask)> done) {
+  intake_.when_idle([this, done = std::move(done)]() mutable {
+    follower_.want([this, done = std::move(done)](Want want) mutable {
+      context_.loop.post([this, done = std::move(done), want = std::move(want)]() mutable {
+        const ReplicaHealth health = follower_.health();
+        const SealedPtr newest = follower_.newest();
+        Ask ask{.serial = ++last_serial_, .held = newest ? newest->position.version() : 0, .fresh = fresh_};
+        if (health.condition != ReplicaHealth::Condition::kNoSpace &&
+            health.condition != ReplicaHealth::Condition::kFailed) {
+          ask.want = std::move(want);
+        }
+        if (ask.want && bad_bodies_ >= kBadBodiesBeforeSnapshot) ask_for_snapshot(ask);
+        done(std::move(ask));
+      });
+    });
+  });
+}
+
+void Inflow::expect(const Ask& ask) {
+  stop_taking();
+  intake_.clear();
+  expected_ = ask.serial;
+  holding_ = !ask.want;
+  counts_ = acknowledged_ = {.serial = ask.serial};
+  last_progress_ = context_.now();
+}
+
+void Inflow::stop_taking() {
+  taking_ = false;
+  holding_ = false;
+  expected_.reset();
+  lineage_.reset();
+  body_.reset();
+  chunk_ = {};
+  transfer_ = {};
+  arrived_.clear();
+}
+
+void Inflow::take(const Answer& answer) {
+  if (expected_ != answer.serial) return;
+  expected_.reset();
+  taking_ = true;
+}
+
+void Inflow::take(NewLineage& lineage) {
+  if (taking_) lineage_ = std::make_shared<const Lineage>(std::move(lineage.lineage));
+}
+
+void Inflow::take(Step& step, const Message& message) {
+  if (!taking_) return;
+  if (!lineage_ || body_ || step.chunks.empty() || step.base.none())
+    fail(Code::kCorrupt, "a step is out of place");
+  const Position target{step.target, lineage_};
+  events_.step_arrived({step.base, target, message});
+  const uint64_t before = counts_.received;
+  count(message->size());
+  const auto offer = std::make_shared<const Offer>(Offer{target, step.base});
+  for (size_t i = 0; i < step.chunks.size(); ++i) {
+    const bool last = i + 1 == step.chunks.size();
+    intake_.add({offer, i, std::move(step.chunks[i]), last ? counts_.received : before, true});
+  }
+}
+
+void Inflow::take(BodyStart& start) {
+  if (!taking_) return;
+  if (body_) fail(Code::kCorrupt, "a body begins inside another");
+  body_ = std::make_shared<const Offer>(std::move(start.offer));
+  index_ = start.first_chunk;
+  const TransferKind kind = body_->base.none() ? TransferKind::kSnapshot
+                            : start.repair     ? TransferKind::kRepair
+                                               : TransferKind::kDelta;
+  transfer_ = {.kind = kind, .target = body_->target.version(), .bytes_done = start.bytes_before};
+  transfer_began_ = context_.now();
+}
+
+void Inflow::take(Piece& piece, const Message& message) {
+  if (!taking_) return;
+  if (!body_ || chunk_.size() + piece.bytes.size() > kMaxChunkBytes)
+    fail(Code::kCorrupt, "a piece is out of place");
+  count(message->size());
+  chunk_ += piece.bytes;
+  transfer_.bytes_done += piece.bytes.size();
+  transfer_.bytes_total = piece.body_bytes;
+  const uint64_t permille =
+      piece.body_bytes == 0 ? piece.permille : transfer_.bytes_done * 1000 / piece.body_bytes;
+  transfer_.permille = std::min<uint64_t>(permille, 1000);
+  if (!piece.ends_chunk) return;
+  OfferPtr offer = body_;
+  if (piece.ends_body) {
+    body_.reset();
+    arrived_.push_back({counts_.received, transfer_, transfer_began_, context_.now()});
+  }
+  intake_.add({std::move(offer), index_++, std::exchange(chunk_, {}), counts_.received});
+}
+
+void Inflow::count(size_t bytes) {
+  counts_.received += bytes;
+  if (counts_.received - counts_.applied > context_.tuning.window_bytes + 2 * kMaxChunkBytes) {
+    fail(Code::kCorrupt, "it sent more than the window allows");
+  }
+  last_progress_ = context_.now();
+  acknowledge(context_.tuning.piece_bytes);
+}
+
+void Inflow::acknowledge(uint64_t least_bytes) {
+  const uint64_t owed =
+      std::max(counts_.received - acknowledged_.received, counts_.applied - acknowledged_.applied);
+  if (!taking_ || owed < least_bytes) return;
+  acknowledged_ = counts_;
+  events_.acknowledge(counts_);
+}
+
+void Inflow::finish_body() {
+  const Arrived& body = arrived_.front();
+  const bool small =
+      body.transfer.kind == TransferKind::kDelta && body.transfer.bytes_done < context_.tuning.ring_bytes;
+  spdlog::log(small ? spdlog::level::debug : spdlog::level::info,
+              "Reached version {} by a {} of {} bytes, which took {} ms to arrive and {} ms more to apply",
+              body.transfer.target, transfer_name(body.transfer.kind), body.transfer.bytes_done,
+              to_millis(body.ended - body.began), to_millis(context_.now() - body.ended));
+  arrived_.pop_front();
+  if (arrived_.empty() && !body_) transfer_ = {};
+}
+
+void Inflow::finished(const Outcome& outcome, uint64_t mark) {
+  last_progress_ = context_.now();
+  const Verdict verdict = outcome.verdict;
+  if (verdict != Verdict::kTaken && verdict != Verdict::kApplied && verdict != Verdict::kDuplicate) {
+    fresh_ = fresh_ || verdict == Verdict::kBadBody;
+    // A chunk that cannot even be unpacked says nothing about the base.
+    const bool garbled = std::exchange(garbled_seen_, intake_.garbled()) != intake_.garbled();
+    if (verdict == Verdict::kBadBody && !garbled) ++bad_bodies_;
+    ++failures_;
+    stop_taking();
+    intake_.clear();
+    return events_.failed(outcome);
+  }
+  // Whatever was wrong, the body now under way was encoded after it.
+  fresh_ = false;
+  if (verdict == Verdict::kApplied) failures_ = bad_bodies_ = 0;
+  if (!arrived_.empty() && arrived_.front().mark == mark) finish_body();
+  counts_.applied = std::max(counts_.applied, mark);
+  // In the middle of a body, a source that is short of spool space may be waiting for just this.
+  const bool drained = body_ && counts_.applied == counts_.received;
+  acknowledge(drained ? 1 : std::min(context_.tuning.piece_bytes, context_.tuning.window_bytes / 4));
+}
+
+}  // namespace tidemark

@@ -1,0 +1,86 @@
+// The data that a follower takes from its source, in answer to one Ask after another: the counterpart of
+// Feed.
+#pragma once
+
+#include "fleet/frames.h"
+#include "fleet/source/lane.h"
+#include "fleet/uplink/intake.h"
+
+namespace tidemark {
+
+class Inflow {
+ public:
+  struct Events {
+    std::function<void(Ack)> acknowledge;
+    std::function<void(LiveStep)> step_arrived;
+    // Nothing more is taken until the next expect().
+    std::function<void(const Outcome&)> failed;
+  };
+
+  Inflow(const FleetContext& context, Follower& follower, Events events);
+
+  // Gives what to ask for, once all that has arrived has been applied. No data may be taken meanwhile.
+  void prepare_ask(std::move_only_function<void(Ask)> done);
+  // That Ask has been sent. Data that comes before its Answer is dropped.
+  void expect(const Ask& ask);
+  void stop_taking();
+
+  // Each throws Error(kCorrupt) for a frame that is out of place.
+  void take(const Answer& answer);
+  void take(NewLineage& lineage);
+  void take(Step& step, const Message& message);
+  void take(BodyStart& start);
+  void take(Piece& piece, const Message& message);
+  // Sends an acknowledgement if at least this many bytes lack one.
+  void acknowledge(uint64_t least_bytes = 1);
+
+  [[nodiscard]] bool taking() const { return taking_; }
+  // The last Ask had no want, because the follower cannot write.
+  [[nodiscard]] bool holding() const { return holding_; }
+  [[nodiscard]] const TransferProgress& transfer() const { return transfer_; }
+  // When data last arrived or was being applied.
+  [[nodiscard]] Instant last_progress() const { return intake_.idle() ? last_progress_ : context_.now(); }
+  [[nodiscard]] unsigned failures_in_a_row() const { return failures_; }
+  // Refusals that the engine does not see.
+  [[nodiscard]] uint64_t refusals() const { return intake_.garbled(); }
+
+ private:
+  // A body that has all come, and is still being applied.
+  struct Arrived {
+    uint64_t mark = 0;  // of its last chunk
+    TransferProgress transfer;
+    Instant began;
+    Instant ended;
+  };
+
+  void count(size_t bytes);
+  void finish_body();
+  void finished(const Outcome& outcome, uint64_t mark);
+
+  const FleetContext& context_;
+  Follower& follower_;
+  const Events events_;
+  Intake intake_;
+
+  uint64_t last_serial_ = 0;
+  std::optional<uint64_t> expected_;
+  bool taking_ = false;
+  bool holding_ = false;
+  bool fresh_ = false;
+  unsigned failures_ = 0;
+  unsigned bad_bodies_ = 0;
+  uint64_t garbled_seen_ = 0;
+  Ack counts_;
+  Ack acknowledged_;
+  Instant last_progress_;
+
+  LineagePtr lineage_;
+  OfferPtr body_;
+  uint64_t index_ = 0;
+  std::string chunk_;
+  TransferProgress transfer_;
+  Instant transfer_began_;
+  std::deque<Arrived> arrived_;
+};
+
+}  // namespace tidemark

@@ -1,0 +1,96 @@
+#include "fleet/uplink/intake.h"
+
+#include "transfer/chunk.h"
+
+namespace tidemark {
+
+namespace {
+
+// One thread rebuilds, and it is slower than one that unpacks.
+constexpr size_t kMostUnpacking = 2;
+
+}  // namespace
+
+Intake::Intake(const FleetContext& context, Follower& follower,
+               std::function<void(Outcome, uint64_t)> finished)
+    : context_(context), follower_(follower), finished_(std::move(finished)) {}
+
+void Intake::add(Arrival arrival) {
+  queue_.push_back(std::make_shared<Item>(Item{std::move(arrival)}));
+  advance();
+}
+
+void Intake::clear() {
+  for (const auto& item : queue_) {
+    if (item->unpacked) raw_bytes_ -= item->arrival.bytes.size();
+  }
+  queue_.clear();
+  started_ = 0;
+  ++generation_;
+  advance();
+}
+
+void Intake::when_idle(Task task) {
+  waiting_.push_back(std::move(task));
+  advance();
+}
+
+void Intake::advance() {
+  while (!queue_.empty() && queue_.front()->unpacked) {
+    const std::shared_ptr<Item> item = queue_.front();
+    if (item->error) {
+      if (handed_over_ > 0) return;
+      ++garbled_;
+      clear();
+      return finished_({Verdict::kBadBody, item->error->what()}, item->arrival.mark);
+    }
+    queue_.pop_front();
+    --started_;
+    hand_over(std::move(item->arrival));
+  }
+  while (started_ < queue_.size() && unpacking_ < kMostUnpacking &&
+         raw_bytes_ < context_.tuning.window_bytes) {
+    unpack_item(queue_[started_++]);
+  }
+  if (!idle()) return;
+  for (Task& task : std::exchange(waiting_, {})) context_.loop.post(std::move(task));
+}
+
+void Intake::unpack_item(const std::shared_ptr<Item>& item) {
+  ++unpacking_;
+  const bool brief = item->arrival.bytes.size() <= context_.tuning.piece_bytes / 2;
+  context_.offload(
+      !item->arrival.live ? context_.workers
+      : brief             ? context_.loop
+                          : context_.steps,
+      [packed = std::exchange(item->arrival.bytes, {})] { return unpack(packed); },
+      [this, item, generation = generation_](std::expected<std::string, Error> raw) {
+        --unpacking_;
+        if (generation == generation_) {
+          item->unpacked = true;
+          if (raw) {
+            raw_bytes_ += raw->size();
+            item->arrival.bytes = std::move(*raw);
+          } else {
+            item->error = raw.error();
+          }
+        }
+        advance();
+      });
+}
+
+void Intake::hand_over(Arrival arrival) {
+  ++handed_over_;
+  auto done = [this, size = arrival.bytes.size(), mark = arrival.mark,
+               generation = generation_](Outcome outcome) {
+    context_.loop.post([=, this, outcome = std::move(outcome)]() mutable {
+      --handed_over_;
+      raw_bytes_ -= size;
+      if (generation == generation_) finished_(std::move(outcome), mark);
+      advance();
+    });
+  };
+  follower_.receive(std::move(arrival.offer), arrival.index, std::move(arrival.bytes), std::move(done));
+}
+
+}  // namespace tidemark

@@ -1,0 +1,205 @@
+#include "fleet/uplink/seeker.h"
+
+#include <algorithm>
+
+namespace tidemark {
+namespace {
+
+constexpr size_t kMaxDials = 6;
+constexpr size_t kMaxShunned = 16;
+constexpr size_t kMaxLeads = 8;
+constexpr unsigned kRedirectsBeforeInsisting = 3;
+
+}  // namespace
+
+Seeker::Seeker(const FleetContext& context, Client& client, std::vector<std::string> addresses, bool tied)
+    : context_(context), client_(client), addresses_(std::move(addresses)), tied_(tied) {}
+
+void Seeker::search(const std::string& last, bool silent, Duration delay) {
+  if (std::exchange(mode_, Mode::kSearch) == Mode::kSearch) return;
+  patient_ = false;
+  began_ = context_.now();
+  failures_ = redirects_ = 0;
+  const auto configured = std::ranges::find(addresses_, last);
+  last_ = configured == addresses_.end() ? last : "";
+  if (configured != addresses_.end()) turn_ = configured - addresses_.begin();
+  if (remembers() && !silent) leads_.push_back({last_, Approach::kRemembered});
+  if (!greeting_) dial_after(delay);
+}
+
+bool Seeker::remembers() const {
+  return !last_.empty() && std::ranges::find(shunned_, last_, &Shunned::address) == shunned_.end();
+}
+
+void Seeker::probe(const std::string& current, bool patient) {
+  if (mode_ != Mode::kIdle || tied_) return;
+  mode_ = Mode::kOnce;
+  patient_ = patient;
+  for (const std::string& address : addresses_) {
+    if (address != current) leads_.push_back({address, Approach::kConfigured});
+  }
+  dial_after({});
+}
+
+void Seeker::follow(const Redirect& advice) {
+  if (mode_ != Mode::kIdle || tied_) return;
+  mode_ = Mode::kOnce;
+  patient_ = true;
+  add_leads(advice);
+  dial_after({});
+}
+
+void Seeker::stop() {
+  if (!greeting_) reset();
+}
+
+void Seeker::reset() {
+  mode_ = Mode::kIdle;
+  leads_.clear();
+  dials_.clear();
+  last_.clear();
+  ++timer_;
+}
+
+void Seeker::shun(const std::string& address) {
+  std::erase_if(shunned_, [&](const Shunned& each) { return each.address == address; });
+  if (shunned_.size() == kMaxShunned) shunned_.pop_front();
+  shunned_.push_back({address, context_.now() + context_.tuning.drop_limit});
+}
+
+void Seeker::dial_after(Duration delay) {
+  context_.loop.post_after(delay, [this, timer = ++timer_] {
+    if (timer == timer_) dial();
+  });
+}
+
+std::optional<Seeker::Lead> Seeker::next_lead() {
+  if (!leads_.empty()) {
+    Lead lead = std::move(leads_.front());
+    leads_.pop_front();
+    return lead;
+  }
+  if (mode_ != Mode::kSearch) return std::nullopt;
+  if (tied_) return Lead{addresses_.front(), Approach::kTied};
+  const bool long_search = context_.now() - began_ > 2 * context_.tuning.silence_limit;
+  // While no primary answers, a relay that is cut off too is better than nothing.
+  const size_t turn = turn_++ % (addresses_.size() + (long_search && remembers() && redirects_ == 0 ? 1 : 0));
+  if (turn == addresses_.size()) return Lead{last_, Approach::kConfigured};
+  const bool insist = long_search && redirects_ >= kRedirectsBeforeInsisting;
+  return Lead{addresses_[turn], insist ? Approach::kInsisting : Approach::kConfigured};
+}
+
+void Seeker::dial() {
+  const Instant now = context_.now();
+  std::erase_if(shunned_, [&](const Shunned& each) { return each.until < now; });
+  auto lead = next_lead();
+  if (!lead) {
+    if (dials_.empty()) reset();
+    return;
+  }
+  // The oldest dial is kept, in case the link is just very slow.
+  if (dials_.size() == kMaxDials) dials_.erase(dials_.begin() + 1);
+  dials_.push_back(Call::dial(context_, std::move(lead->address), lead->approach, *this));
+
+  const Duration redial = context_.tuning.redial;
+  if (lead->approach == Approach::kRemembered) return dial_after(redial / 4);
+  const Duration handshake = lead->approach == Approach::kRedirected ? 3 * round_trip_ : round_trip_;
+  dial_after(context_.jittered(std::max(2 * redial, std::min(handshake, 2 * context_.tuning.silence_limit))));
+}
+
+void Seeker::opened(Call& call) {
+  if (!client_.trusts(call.link->peer())) {
+    return closed(call, Error(Code::kNoAuth, "its token has been revoked"));
+  }
+  for (CallPtr& other : dials_) {
+    if (other.get() == &call) {
+      greeting_ = other;
+    } else if (other->approach == Approach::kRedirected && other->dialled < call.dialled) {
+      shun(other->address);
+    }
+  }
+  dials_.clear();
+  round_trip_ = call.round_trip;
+  client_.prepare_hello([this, timer = ++timer_](Hello hello) {
+    if (timer == timer_) greet(std::move(hello));
+  });
+}
+
+void Seeker::greet(Hello hello) {
+  hello.approach = greeting_->approach;
+  hello.patient = patient_;
+  hello.member.round_trip_ms = to_millis(round_trip_);
+  for (const Shunned& each : shunned_) hello.avoid.push_back(each.address);
+  // The primary may not know yet that the last source is dead. It is still wanted if it has half of a body.
+  const bool just_lost = context_.now() - began_ < 2 * context_.tuning.silence_limit;
+  if (!last_.empty() && just_lost && !(hello.ask.want && hello.ask.want->partial))
+    hello.avoid.push_back(last_);
+  greeting_->send(hello);
+  hello_ = std::move(hello);
+  greeted_ = context_.now();
+  context_.loop.post_after(context_.tuning.silence_limit + 6 * round_trip_, [this, timer = timer_] {
+    if (timer == timer_) closed(*CallPtr(greeting_), Error(Code::kTimeout, "it did not answer in time"));
+  });
+}
+
+void Seeker::received(Call& call, Frame& frame, const Message& /*message*/) {
+  if (const auto* refusal = std::get_if<Refusal>(&frame)) {
+    client_.refused(call, *refusal);
+    shun(call.address);
+    return end_greeting(leads_.empty() ? context_.tuning.report_interval / std::ssize(addresses_)
+                                       : Duration());
+  }
+  if (!hello_) fail(Code::kCorrupt, "it spoke before it was asked");
+  if (const auto* voucher = std::get_if<Voucher>(&frame)) return client_.vouched(*voucher);
+  if (const auto* redirect = std::get_if<Redirect>(&frame)) return redirected(*redirect);
+  const auto* welcome = std::get_if<Welcome>(&frame);
+  if (welcome == nullptr) fail(Code::kCorrupt, "it did not answer the hello");
+
+  call.round_trip = std::min(call.round_trip, context_.now() - greeted_);
+  const Hello hello = *std::exchange(hello_, std::nullopt);
+  reset();
+  client_.joined(std::exchange(greeting_, nullptr), hello, *welcome);
+}
+
+void Seeker::redirected(const Redirect& redirect) {
+  const bool configured = greeting_->approach == Approach::kConfigured;
+  if (configured && !redirect.addresses.empty()) ++redirects_;
+  if (greeting_->approach == Approach::kRedirected && redirect.addresses.empty()) shun(greeting_->address);
+  const bool promising =
+      greeting_->approach == Approach::kRemembered || !leads_.empty() || !redirect.addresses.empty();
+  if (!tied_) add_leads(redirect);
+  end_greeting(promising ? Duration() : context_.jittered(context_.tuning.redial));
+}
+
+void Seeker::add_leads(const Redirect& redirect) {
+  for (size_t i = std::min(redirect.addresses.size(), kMaxLeads); i-- > 0;) {
+    leads_.push_front({redirect.addresses[i], Approach::kRedirected});
+  }
+  if (leads_.size() > kMaxLeads) leads_.resize(kMaxLeads);
+}
+
+void Seeker::end_greeting(Duration delay) {
+  greeting_.reset();
+  hello_.reset();
+  client_.carry_on();
+  dial_after(delay);
+}
+
+void Seeker::closed(Call& call, const Error& error) {
+  const bool greeting = greeting_.get() == &call;
+  if (!greeting && std::erase_if(dials_, [&](const auto& each) { return each.get() == &call; }) == 0) return;
+  if (std::ranges::find(addresses_, call.address) != addresses_.end()) {
+    client_.unreachable(call.address, error, ++failures_ >= addresses_.size());
+  } else if (greeting || call.approach == Approach::kRedirected) {
+    shun(call.address);
+  }
+  const Duration pause =
+      error.code() == Code::kNoAuth ? context_.tuning.report_interval : context_.tuning.redial;
+  const bool first_round = call.approach == Approach::kRemembered || failures_ < addresses_.size();
+  const Duration delay =
+      !leads_.empty() || (first_round && !greeting) ? Duration() : context_.jittered(pause);
+  if (greeting) return end_greeting(delay);
+  if (dials_.empty()) dial_after(delay);
+}
+
+}  // namespace tidemark

@@ -1,0 +1,91 @@
+// Finds a follower a source: it dials, says hello, and follows redirects until one welcomes it.
+// Dials overlap, so that a link that comes back is used at once however long the last dial hangs.
+#pragma once
+
+#include <deque>
+
+#include "fleet/uplink/call.h"
+
+namespace tidemark {
+
+class Seeker final : private Call::Owner {
+ public:
+  class Client {
+   public:
+    virtual ~Client() = default;
+    // Stops taking data, so that what the hello asks for stays true until joined() or carry_on().
+    virtual void prepare_hello(std::move_only_function<void(Hello)> done) = 0;
+    virtual void carry_on() = 0;
+    virtual void joined(CallPtr call, const Hello& hello, const Welcome& welcome) = 0;
+    virtual void vouched(const Voucher& voucher) = 0;
+    virtual void refused(const Call& call, const Refusal& refusal) = 0;
+    // A configured address did not work. `all` is set once each has been tried.
+    virtual void unreachable(const std::string& address, const Error& error, bool all) = 0;
+    [[nodiscard]] virtual bool trusts(const Identity& peer) const = 0;
+  };
+
+  // A `tied` seeker has one address and is sent nowhere else.
+  Seeker(const FleetContext& context, Client& client, std::vector<std::string> addresses, bool tied);
+
+  // Goes on until it has a source, or stop(). `last` is the address of the one that was lost, which is
+  // tried first unless it has gone `silent`.
+  void search(const std::string& last, bool silent, Duration delay = {});
+  // One try for a source other than `current`. A patient one takes only a source that is in step.
+  void probe(const std::string& current, bool patient);
+  // One try at these relays.
+  void follow(const Redirect& advice);
+  // Does nothing once a hello is on its way.
+  void stop();
+  // Keeps away from that relay for a while.
+  void shun(const std::string& address);
+
+  [[nodiscard]] bool searching() const { return mode_ == Mode::kSearch; }
+
+ private:
+  enum class Mode : uint8_t { kIdle, kOnce, kSearch };
+  struct Lead {
+    std::string address;
+    Approach approach = Approach::kConfigured;
+  };
+  struct Shunned {
+    std::string address;
+    Instant until;
+  };
+
+  void opened(Call& call) override;
+  void received(Call& call, Frame& frame, const Message& message) override;
+  void closed(Call& call, const Error& error) override;
+
+  void dial_after(Duration delay);
+  void dial();
+  std::optional<Lead> next_lead();
+  void greet(Hello hello);
+  void redirected(const Redirect& redirect);
+  void end_greeting(Duration delay);
+  void add_leads(const Redirect& redirect);
+  void reset();
+  [[nodiscard]] bool remembers() const;
+
+  const FleetContext& context_;
+  Client& client_;
+  const std::vector<std::string> addresses_;
+  const bool tied_;
+
+  Mode mode_ = Mode::kIdle;
+  bool patient_ = false;
+  Instant began_;
+  std::string last_;
+  std::deque<Lead> leads_;
+  size_t turn_ = 0;
+  size_t failures_ = 0;
+  unsigned redirects_ = 0;  // by configured addresses, in this search
+  std::deque<Shunned> shunned_;
+  std::vector<CallPtr> dials_;
+  CallPtr greeting_;
+  std::optional<Hello> hello_;  // as sent on greeting_
+  Instant greeted_;
+  Duration round_trip_{};
+  uint64_t timer_ = 0;  // only the newest timer counts
+};
+
+}  // namespace tidemark

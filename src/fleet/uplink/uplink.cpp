@@ -1,0 +1,367 @@
+#include "fleet/uplink/uplink.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/printable.h"
+
+#include <algorithm>
+
+#include "fleet/source/repair.h"
+
+namespace tidemark {
+namespace {
+
+constexpr size_t kLongestPath = 64;
+constexpr Duration kTroubleLogInterval = std::chrono::minutes(1);
+constexpr std::string_view kDivergedAdvice =
+    "It keeps its data. Promote the most advanced follower, or restore the primary explicitly";
+
+}  // namespace
+
+Uplink::Uplink(const FleetContext& context, Follower& follower, UplinkOptions options)
+    : context_(context),
+      follower_(follower),
+      options_(std::move(options)),
+      run_(context.environment.random.next()),
+      revocations_(context),
+      source_(context, revocations_, *this),
+      inflow_(context, follower,
+              {.acknowledge =
+                   [this](Ack ack) {
+                     ack.round_trip_ms = to_millis(call_->round_trip);
+                     call_->link->send(encode_frame(ack));
+                   },
+               .step_arrived = [this](LiveStep step) { source_.forward(std::move(step)); },
+               .failed = [this](const Outcome& outcome) { transfer_failed(outcome); }}),
+      seeker_(context, *this, options_.addresses, options_.tied),
+      view_{
+          .pace = options_.pace, .last_contact = context.now(), .trouble = "it has not reached a source yet"},
+      published_(view_) {
+  revocations_.on_growth([this] {
+    if (!call_) return;
+    if (!trusts(call_->link->peer())) return drop_source("its token has been revoked", true);
+    revocations_.send_to(*call_->link);
+  });
+  if (!options_.listen.empty()) {
+    const std::string address = source_.listen(options_.listen);
+    if (options_.advertise.empty()) options_.advertise = address;
+    spdlog::info("Relaying on {}", address);
+  }
+  context.loop.post([this] {
+    follower_.on_sealed([this](const SealedPtr&) { context_.loop.post([this] { sealed(); }); });
+    sealed();
+    seeker_.search({}, false);
+    context_.repeat(context_.tuning.tick, [this] { tick(); });
+  });
+}
+
+void Uplink::prepare_hello(std::move_only_function<void(Hello)> done) {
+  if (call_ && !std::exchange(paused_, true)) call_->link->pause_reading();
+  inflow_.prepare_ask([this, done = std::move(done)](Ask ask) mutable {
+    done({.run = run_,
+          .member = describe(publish()),
+          .pace_ms = to_millis(options_.pace),
+          .max_bytes_per_second = options_.max_bytes_per_second,
+          .ask = std::move(ask),
+          .question = own_question()});
+  });
+}
+
+void Uplink::carry_on() {
+  if (std::exchange(paused_, false) && call_) call_->link->resume_reading();
+}
+
+void Uplink::joined(CallPtr call, const Hello& hello, const Welcome& welcome) {
+  spdlog::info("Following {} at {}", printable(welcome.name), call->address);
+  call_ = std::move(call);
+  call_->owner = this;
+  paused_ = false;
+  above_ = {};
+  wire_received_ = 0;
+  next_probe_.reset();
+  next_report_ = view_.last_contact = context_.now();
+  view_.source = call_->address;
+  view_.trouble.clear();
+  trouble_logged_.clear();
+  next_trouble_log_ = {};
+  holders_.clear();
+  ++ask_token_;
+  inflow_.expect(hello.ask);
+  revocations_.send_to(*call_->link);
+}
+
+void Uplink::vouched(const Voucher& voucher) {
+  follower_.take_voucher(voucher);
+  source_.deliver(voucher);
+}
+
+void Uplink::refused(const Call& call, const Refusal& refusal) {
+  if (std::exchange(last_refusal_, refusal.code) != refusal.code) next_trouble_log_ = {};
+  set_trouble(fmt::format("{} refused it: {}", call.address, plain_text(refusal.reason)));
+  if (!call.link->peer().is_primary) return;
+  if (options_.addresses.size() == 1) follower_.give_up_asking();
+  const SealedPtr newest = follower_.newest();
+  if (!refusal.position || !newest) return;
+  if (const Relation relation = relate(newest->position, *refusal.position);
+      relation == Relation::kAhead || relation == Relation::kForked) {
+    set_divergence(fmt::format("it holds version {}, which the primary at {} has lost. {}",
+                               newest->position.version(), call.address, kDivergedAdvice));
+  }
+}
+
+void Uplink::unreachable(const std::string& address, const Error& error, bool all) {
+  if (!call_) set_trouble(fmt::format("{} cannot be reached: {}", address, error.what()));
+  if (all) follower_.give_up_asking();
+}
+
+void Uplink::set_trouble(std::string trouble) {
+  // The cause can change at every dial, for weeks.
+  const Instant now = context_.now();
+  if (trouble != trouble_logged_ && (view_.trouble.empty() || now >= next_trouble_log_)) {
+    spdlog::warn("No source, and trying again: {}", trouble);
+    trouble_logged_ = trouble;
+    next_trouble_log_ = now + kTroubleLogInterval;
+  }
+  view_.trouble = std::move(trouble);
+}
+
+void Uplink::set_divergence(std::string divergence) {
+  if (view_.divergence.empty()) {
+    spdlog::error("This follower has diverged: {}", divergence);
+    ++bases_refused_;
+  }
+  view_.divergence = std::move(divergence);
+}
+
+void Uplink::received(Call& call, Frame& frame, const Message& message) {
+  view_.last_contact = context_.now();
+  std::visit(
+      [&]<class T>(T& record) {
+        if constexpr (requires { this->handle(record); }) {
+          handle(record);
+        } else if constexpr (requires { this->inflow_.take(record, message); }) {
+          inflow_.take(record, message);
+        } else if constexpr (requires { this->inflow_.take(record); }) {
+          inflow_.take(record);
+        } else if constexpr (std::same_as<T, BodyLost>) {
+          if (inflow_.taking()) ask_again();
+        } else if constexpr (std::same_as<T, Voucher>) {
+          vouched(record);
+        } else if constexpr (std::same_as<T, Redirect>) {
+          seeker_.follow(record);
+        } else if constexpr (std::same_as<T, Revoked>) {
+          revocations_.merge(record.list);
+        } else if constexpr (std::same_as<T, Ping>) {
+          const Duration taken = context_.now().time_since_epoch() - from_millis(record.stamp);
+          call.round_trip = std::clamp(taken, Duration::zero(), call.round_trip);
+        } else if constexpr (std::same_as<T, RepairRequest>) {
+          if (!call.link->peer().is_primary || std::exchange(answering_repair_, true)) return;
+          answer_repair(context_, std::move(record), [this](RepairReply reply) {
+            if (reply.chunk.empty()) answering_repair_ = false;
+            if (call_) call_->link->send(encode_frame(std::move(reply)));
+          });
+        } else {
+          fail(Code::kCorrupt, "it sent a frame that is out of place");
+        }
+      },
+      frame);
+}
+
+void Uplink::handle(const Answer& answer) {
+  inflow_.take(answer);
+  const SealedPtr newest = follower_.newest();
+  if (!answer.position || !newest) return;
+  const Relation relation = relate(newest->position, *answer.position);
+  if (relation == Relation::kSame || relation == Relation::kAncestor) view_.divergence.clear();
+  if (relation == Relation::kSame || relation == Relation::kAncestor || relation == Relation::kAhead) return;
+  if (!answer.position->authentic(follower_.database_key()))
+    fail(Code::kCorrupt, "its version is not signed");
+  if (relation == Relation::kAbandoned) {
+    view_.divergence.clear();
+
+  } else if (relation == Relation::kSuperseding) {
+    drop_source("it is on a history that has been abandoned", true);
+  } else {
+    set_divergence(fmt::format("its version {} is not in the history of {}. {}", newest->position.version(),
+                               call_->address, kDivergedAdvice));
+  }
+}
+
+void Uplink::handle(BodyStart& start) {
+  const SealedPtr newest = follower_.newest();
+  if (newest && start.offer.base.none() &&
+      relate(newest->position, start.offer.target) == Relation::kAbandoned &&
+      abandoned_ != newest->position.point() && start.offer.target.authentic(follower_.database_key())) {
+    abandoned_ = newest->position.point();
+    ++bases_refused_;
+    source_.withhold(abandoned_);
+    spdlog::warn("A restore or promotion abandoned version {}, so this follower takes a snapshot",
+                 abandoned_.version);
+  }
+  inflow_.take(start);
+}
+
+void Uplink::handle(Pulse& pulse) {
+  if (pulse.path.size() >= kLongestPath || std::ranges::find(pulse.path, context_.id) != pulse.path.end()) {
+    return drop_source("it is fed by this node", true);
+  }
+  if (pulse.heartbeat && !pulse.heartbeat->signed_by(follower_.database_key())) {
+    fail(Code::kCorrupt, "a heartbeat is not signed by the primary");
+  }
+  const Instant now = context_.now();
+  if (pulse.heartbeat && freshness_.take(*pulse.heartbeat, now)) {
+    view_.hears_primary_until = now + context_.tuning.silence_limit + 4 * call_->round_trip;
+  } else {
+    pulse.heartbeat.reset();
+  }
+  const bool behind = pulse.heartbeat && pulse.heartbeat->newest.version > follower_.standing().held.version;
+  if (pulse.footing != Footing::kInStep || (pulse.heartbeat && !behind)) excused_ = now;
+  const bool holders_wanted_anew = pulse.sync_followers != above_.sync_followers;
+  above_ = std::move(pulse);
+  last_pulse_above_ = now;
+  view_.depth = above_.path.size() + 1;
+  if (holders_wanted_anew) holders_.clear();
+  if (above_.sync_followers > 0) take(Holder{context_.name, follower_.standing()});
+  pulse_down(above_.heartbeat);
+}
+
+void Uplink::handle(const Refusal& refusal) {
+  const CallPtr call = call_;
+  drop_source("it ended the link", false);
+  refused(*call, refusal);
+}
+
+void Uplink::closed(Call& call, const Error& error) {
+  if (&call == call_.get()) drop_source(error.what(), error.code() == Code::kCorrupt);
+}
+
+void Uplink::drop_source(const std::string& why, bool at_fault) {
+  const CallPtr lost = std::exchange(call_, nullptr);
+  view_.source.clear();
+  view_.trouble = fmt::format("it lost its source, {}: {}", lost->address, why);
+  spdlog::warn("Lost the source {}, and looking for one: {}", lost->address, why);
+  paused_ = false;
+  ++ask_token_;
+  inflow_.stop_taking();
+  if (at_fault) seeker_.shun(lost->address);
+  // A link that fails as soon as it opens must not be redialled in a tight loop.
+  const FleetTuning& tuning = context_.tuning;
+  const bool brief = context_.now() - lost->dialled < tuning.report_interval;
+  const Duration pause = tuning.redial * std::clamp(inflow_.failures_in_a_row(), 1U, 10U);
+  seeker_.search(lost->address, false, brief ? context_.jittered(pause) : Duration());
+  pulse_down(std::nullopt);
+}
+
+void Uplink::transfer_failed(const Outcome& outcome) {
+  const Verdict verdict = outcome.verdict;
+  const bool source_at_fault =
+      verdict == Verdict::kBadBody || verdict == Verdict::kBadHeader || verdict == Verdict::kOtherDatabase;
+  if (source_at_fault) source_.forget_forwarded();
+  if (verdict == Verdict::kDiverged) set_divergence(outcome.reason);
+  if (!call_) return;
+  const bool relay = !call_->link->peer().is_primary;
+  if ((source_at_fault && relay && !options_.tied) || verdict == Verdict::kStaleBranch) {
+    return drop_source(outcome.reason, true);
+  }
+  if (source_at_fault) spdlog::warn("Asking {} again: {}", call_->address, outcome.reason);
+  ask_again();
+}
+
+void Uplink::ask_again() {
+  // The first try is at once, unless the source has only just been asked.
+  const unsigned failures = std::min(inflow_.failures_in_a_row(), 10U);
+  const Duration delay = context_.tuning.redial * (failures == 0 ? 1 : failures - 1);
+  inflow_.stop_taking();
+  context_.loop.post_after(delay, [this, token = ++ask_token_] {
+    if (token != ask_token_) return;
+    inflow_.prepare_ask([this, token](const Ask& ask) {
+      if (token != ask_token_) return;
+      call_->link->send(encode_frame(ask));
+      inflow_.expect(ask);
+    });
+  });
+}
+
+void Uplink::tick() {
+  if (call_) watch_silence();
+  const FollowerCondition condition = publish();
+  if (call_) {
+    inflow_.acknowledge();
+    report(condition);
+    watch_own_health(condition);
+    watch_progress(condition);
+  }
+  if (context_.now() - last_pulse_down_ > 2 * context_.tuning.heartbeat) pulse_down(std::nullopt);
+  source_.roster().forget_absent();
+  source_.tick();
+}
+
+// A silent link is kept while another is sought, since it may come back with its data still in flight.
+void Uplink::watch_silence() {
+  const Instant now = context_.now();
+  const uint64_t received = call_->link->wire_bytes().received;
+  if (std::exchange(wire_received_, received) != received) view_.last_contact = now;
+  const Duration silence = now - view_.last_contact;
+  if (silence > context_.tuning.drop_limit) return drop_source("it has gone silent", false);
+  if (silence <= context_.tuning.silence_limit + 4 * call_->round_trip) {
+    if (seeker_.searching()) seeker_.stop();
+    view_.source = call_->address;
+  } else if (!paused_) {
+    view_.source.clear();
+    set_trouble(fmt::format("its source, {}, has gone silent", call_->address));
+    seeker_.search(call_->address, true);
+  }
+}
+
+void Uplink::watch_own_health(const FollowerCondition& condition) {
+  const Instant now = context_.now();
+  const FleetTuning& tuning = context_.tuning;
+  if (condition.state == NodeState::kNoSpace || condition.state == NodeState::kFailed) return;
+  if (inflow_.holding()) return ask_again();
+  const bool in_transfer = inflow_.transfer().kind != TransferKind::kNone;
+  if (inflow_.taking() && !in_transfer && now >= next_repair_) {
+    next_repair_ = now + tuning.report_interval;
+    if (follower_.health().damaged_ranges > 0) {
+      next_repair_ += 2 * tuning.silence_limit + 4 * call_->round_trip;
+      ask_again();
+    }
+  }
+}
+
+void Uplink::watch_progress(const FollowerCondition& condition) {
+  const Instant now = context_.now();
+  const FleetTuning& tuning = context_.tuning;
+  if (condition.state == NodeState::kNoSpace || condition.state == NodeState::kFailed) {
+    excused_ = now;
+    return;
+  }
+  // Pulses get through and say that there is more, so the two ends disagree about what has been sent.
+  if (above_.heartbeat && view_.divergence.empty() &&
+      last_pulse_above_ - std::max(excused_, inflow_.last_progress()) >
+          2 * (tuning.in_step_lag + options_.pace)) {
+    return drop_source("it has newer versions and sends none", false);
+  }
+
+  const bool in_transfer = inflow_.transfer().kind != TransferKind::kNone;
+  const Instant busy_until = std::min(excused_by_source_, inflow_.last_progress() + tuning.drop_limit / 2);
+  const bool no_data =
+      now - std::max(inflow_.last_progress(), busy_until) > tuning.in_step_lag + options_.pace;
+  const bool starved = condition.state != NodeState::kInStep && !call_->link->peer().is_primary &&
+                       (no_data || (above_.footing != Footing::kInStep && !in_transfer));
+  if (!starved) return next_probe_.reset();
+  // A relay that has lost its own source gets time to find one, so that its subtree stays whole.
+  if (!next_probe_) {
+    probe_interval_ = tuning.silence_limit;
+    next_probe_ =
+        now + context_.jittered(above_.footing == Footing::kInStep ? tuning.redial : probe_interval_);
+  }
+  if (now < *next_probe_) return;
+  probe_interval_ = std::min(2 * probe_interval_, tuning.drop_limit);
+  next_probe_ = now + context_.jittered(probe_interval_);
+  const bool patient =
+      above_.footing == Footing::kCatchingUp && now - inflow_.last_progress() < tuning.spool_keep;
+  if (!patient) seeker_.shun(call_->address);
+  seeker_.probe(call_->address, patient);
+}
+
+}  // namespace tidemark

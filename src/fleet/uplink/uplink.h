@@ -1,0 +1,110 @@
+// A follower's part in the fleet: it keeps one source, leaves it when it fails, reports upward, and is the
+// Upstream of the followers that this node feeds in turn.
+#pragma once
+
+#include <mutex>
+
+#include "fleet/holders.h"
+#include "fleet/source/source.h"
+#include "fleet/uplink/freshness.h"
+#include "fleet/uplink/inflow.h"
+#include "fleet/uplink/link_view.h"
+#include "fleet/uplink/seeker.h"
+
+namespace tidemark {
+
+struct UplinkOptions {
+  std::vector<std::string> addresses;
+  bool tied = false;  // to its one address
+  std::string listen;
+  std::string advertise;
+  Duration pace{};
+  uint64_t max_bytes_per_second = 0;
+};
+
+class Uplink final : private Seeker::Client, private Call::Owner, private Upstream {
+ public:
+  Uplink(const FleetContext& context, Follower& follower, UplinkOptions options);
+
+  // Both from any thread.
+  [[nodiscard]] LinkView view() const;
+  [[nodiscard]] Source& source() { return source_; }
+
+ private:
+  // The link, in uplink.cpp.
+  void prepare_hello(std::move_only_function<void(Hello)> done) override;
+  void carry_on() override;
+  void joined(CallPtr call, const Hello& hello, const Welcome& welcome) override;
+  void vouched(const Voucher& voucher) override;
+  void refused(const Call& call, const Refusal& refusal) override;
+  void unreachable(const std::string& address, const Error& error, bool all) override;
+  [[nodiscard]] bool trusts(const Identity& peer) const override { return !revocations_.covers(peer); }
+  void received(Call& call, Frame& frame, const Message& message) override;
+  void closed(Call& call, const Error& error) override;
+  void handle(const Answer& answer);
+  void handle(Pulse& pulse);
+  void handle(const Refusal& refusal);
+  void handle(BodyStart& start);
+  void handle(const Waiting& /*waiting*/) { excused_ = excused_by_source_ = context_.now(); }
+  void drop_source(const std::string& why, bool at_fault);
+  void transfer_failed(const Outcome& outcome);
+  void ask_again();
+  void tick();
+  void watch_silence();
+  void watch_own_health(const FollowerCondition& condition);
+  void watch_progress(const FollowerCondition& condition);
+  void set_trouble(std::string trouble);
+  void set_divergence(std::string divergence);
+
+  // What it tells others, in uplink_reports.cpp.
+  void take(const Question& question) override;
+  void take(const Holder& holder) override;
+  void sealed();
+  void report(const FollowerCondition& condition);
+  void pulse_down(const std::optional<Heartbeat>& heartbeat);
+  [[nodiscard]] Member describe(const FollowerCondition& condition) const;
+  [[nodiscard]] Question own_question() const;
+  void share_view();
+  // Also shares the view.
+  FollowerCondition publish();
+
+  const FleetContext& context_;
+  Follower& follower_;
+  UplinkOptions options_;
+  const uint64_t run_;
+  RevocationFile revocations_;
+  Source source_;
+  Inflow inflow_;
+  Seeker seeker_;
+  Freshness freshness_;
+
+  CallPtr call_;
+  Pulse above_;  // the source's last
+  Instant last_pulse_above_;
+  bool paused_ = false;
+  uint64_t wire_received_ = 0;
+  uint64_t ask_token_ = 0;  // only the newest delayed Ask is sent
+  Instant excused_;         // when the source last had a reason to send nothing
+  Instant excused_by_source_;
+  Instant next_repair_;
+  std::optional<Instant> next_probe_;
+  Duration probe_interval_{};
+  bool answering_repair_ = false;
+
+  Instant next_report_;
+  Instant last_pulse_down_;
+  std::tuple<NodeState, unsigned, unsigned> reported_{};  // state, children and bodies
+  TopHolders holders_;
+  bool holders_due_ = false;
+
+  LinkView view_;
+  std::string trouble_logged_;
+  Instant next_trouble_log_;
+  std::optional<Code> last_refusal_;
+  uint64_t bases_refused_ = 0;
+  Point abandoned_;  // the last base counted for that reason
+  mutable std::mutex mutex_;
+  LinkView published_;  // guarded by mutex_
+};
+
+}  // namespace tidemark

@@ -1,0 +1,105 @@
+// What an Uplink tells others: its source, its own followers, and whoever asks for its status.
+#include "fleet/uplink/uplink.h"
+
+namespace tidemark {
+
+LinkView Uplink::view() const {
+  const std::scoped_lock lock(mutex_);
+  return published_;
+}
+
+void Uplink::share_view() {
+  view_.current_at = freshness_.current_at();
+  view_.transfer = inflow_.transfer();
+  view_.refusals = bases_refused_ + inflow_.refusals();
+  const std::scoped_lock lock(mutex_);
+  published_ = view_;
+}
+
+FollowerCondition Uplink::publish() {
+  share_view();
+  return condition_of(view_, follower_.health(), context_);
+}
+
+void Uplink::sealed() {
+  if (const SealedPtr newest = follower_.newest()) freshness_.reach(newest->position, context_.now());
+  if (above_.sync_followers > 0) take(Holder{context_.name, follower_.standing()});
+  source_.sealed();
+  share_view();
+}
+
+void Uplink::take(const Question& question) {
+  if (call_) call_->send(question);
+}
+
+void Uplink::take(const Holder& holder) {
+  const size_t wanted = std::min<size_t>(above_.sync_followers, kMaxListItems);
+  if (holder.name.size() > kMaxLabelBytes || !holders_.offer(holder, wanted)) return;
+  if (std::exchange(holders_due_, true)) return;
+  context_.loop.post([this] {
+    holders_due_ = false;
+    if (call_) call_->send(Holders{holders_.list()});
+  });
+}
+
+Question Uplink::own_question() const {
+  Question question{.challenge = follower_.challenge()};
+  if (const auto evidence = follower_.evidence()) question.evidence.push_back(*evidence);
+  return question;
+}
+
+Member Uplink::describe(const FollowerCondition& condition) const {
+  const WireBytes bytes = context_.network.wire_bytes();
+  // A follower that holds itself back would hold back whoever was sent to it.
+  const bool offers =
+      !options_.listen.empty() && options_.pace == Duration::zero() && options_.max_bytes_per_second == 0;
+  return {.row = {.name = context_.name,
+                  .relay = options_.listen.empty() ? "" : options_.advertise,
+                  .state = condition.state,
+                  .lag_ms = condition.lag_ms,
+                  .bytes_received = bytes.received,
+                  .bytes_sent = bytes.sent,
+                  .transfer = view_.transfer},
+          .standing = follower_.standing(),
+          .capacity = offers ? context_.tuning.max_children : 0,
+          .children = source_.load(),
+          .bodies = source_.bodies(),
+          .round_trip_ms = call_ ? to_millis(call_->round_trip) : 0};
+}
+
+void Uplink::report(const FollowerCondition& condition) {
+  const Instant now = context_.now();
+  Report report{source_.roster().take_changes()};
+  const std::tuple summary(condition.state, source_.load(), source_.bodies());
+  const bool due = now >= next_report_;
+  if (std::exchange(reported_, summary) != summary || due) report.members.push_back(describe(condition));
+  if (!report.members.empty()) call_->send(report);
+  if (!due) return;
+
+  next_report_ = now + context_.tuning.report_interval - context_.tuning.tick / 2;
+  call_->send(Ping{to_millis(now.time_since_epoch())});
+  // The evidence is in the witness, which can be busy with the disk.
+  if (condition.state == NodeState::kInStep && !follower_.challenge()) return;
+  if (const Question question = own_question(); question.challenge || !question.evidence.empty())
+    take(question);
+}
+
+void Uplink::pulse_down(const std::optional<Heartbeat>& heartbeat) {
+  last_pulse_down_ = context_.now();
+  const NodeState state = publish().state;
+  const bool fed = !view_.source.empty() && (last_pulse_down_ <= view_.hears_primary_until ||
+                                             view_.transfer.kind != TransferKind::kNone);
+  const bool advancing = state == NodeState::kCatchingUp || state == NodeState::kLoading;
+  Pulse pulse = above_;
+  pulse.heartbeat = heartbeat;
+  // A relay without a source has no ancestors, so any node outside its subtree may become its follower.
+  if (!call_) pulse.path.clear();
+  pulse.path.push_back(context_.id);
+  pulse.footing = state == NodeState::kInStep ? Footing::kInStep
+                  : fed && advancing          ? Footing::kCatchingUp
+                                              : Footing::kCutOff;
+  if (call_) pulse.round_trip_ms += to_millis(call_->round_trip);
+  source_.broadcast(pulse);
+}
+
+}  // namespace tidemark

@@ -1,0 +1,43 @@
+// Backups, tickets and delta files of a running node: bodies that people carry.
+// `workers` runs the reading and packing. Stop it, and drop each Download and Upload, before the replica.
+#pragma once
+
+#include "replica/follower/follower.h"
+
+namespace tidemark {
+
+// A backup or a delta file on its way out. Dropping it lets go of the version that it holds.
+class Download {
+ public:
+  struct Piece {
+    std::string bytes;      // about a megabyte at most, unless one value is larger
+    uint32_t permille = 0;  // an estimate of the part done
+    bool last = false;
+  };
+
+  virtual ~Download() = default;
+  [[nodiscard]] virtual Version version() const = 0;
+  // One call at a time.
+  virtual void next(Done<Piece> done) = 0;
+};
+
+// A delta file on its way in. Dropping it before finish() leaves the old version. One call at a time.
+class Upload {
+ public:
+  virtual ~Upload() = default;
+  // Takes the file in order, cut anywhere.
+  virtual void write(std::string bytes, Done<void> done) = 0;
+  // Ends with the version now held.
+  virtual void finish(Done<Version> done) = 0;
+};
+
+void start_backup(Replica& replica, Executor& workers, Done<std::unique_ptr<Download>> done);
+std::string make_ticket(Follower& follower);
+// A snapshot, if the ticket's base was abandoned or it has none.
+void start_delta_file(Replica& replica, Executor& workers, Bytes ticket,
+                      Done<std::unique_ptr<Download>> done);
+// The file is kept in `directory`, the follower's own, until it is applied.
+std::unique_ptr<Upload> accept_delta_file(Follower& follower, Executor& workers, Disk& disk,
+                                          const Path& directory);
+
+}  // namespace tidemark

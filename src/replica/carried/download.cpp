@@ -1,0 +1,216 @@
+// Backups, tickets and delta files on their way out.
+#include <deque>
+#include <mutex>
+
+#include "replica/body_header.h"
+#include "replica/carried/carried.h"
+#include "transfer/body_file.h"
+#include "transfer/encoder.h"
+
+namespace tidemark {
+namespace {
+
+constexpr Bytes kTicketMagic = "TDMKTCKT";
+constexpr size_t kChunksAhead = 8;
+
+// Encodes a few chunks ahead of its reader, and packs them side by side.
+class Export : public std::enable_shared_from_this<Export> {
+ public:
+  Export(Replica& replica, Executor& workers, const Sealed& target, BodyFileKind kind, const Point& base,
+         Floors floors)
+      : replica_(replica),
+        workers_(workers),
+        effort_(kind == BodyFileKind::kBackup ? Effort::kFast : Effort::kBest),
+        encoder_(std::make_unique<Encoder>(target.snapshot, std::move(floors))),
+        writer_([this](Bytes bytes) { unsent_.append(bytes); }, kind,
+                BodyHeader{replica.database_key(), {target.position, base}}.encode()) {}
+
+  void start(Version version) {
+    const auto let_go = [weak = weak_from_this()] {
+      const auto self = weak.lock();
+      if (!self) return;
+      self->abort(Error(Code::kExpired,
+                        "this version was kept too long, at a cost beyond the budget for old "
+                        "versions; try again over a faster link"));
+    };
+    hold_ = replica_.hold(version, let_go, false);
+  }
+
+  void next(Done<Download::Piece> done) {
+    Lock lock(mutex_);
+    reader_ = std::move(done);
+    go_on(lock);
+  }
+
+  void abort(const Error& why) {
+    Lock lock(mutex_);
+    if (!failure_) failure_ = why;
+    encoder_.reset();
+    hold_.reset();
+    go_on(lock);
+  }
+
+ private:
+  using Lock = std::unique_lock<std::mutex>;
+  struct Slot {
+    std::optional<std::string> packed;
+    uint32_t permille = 0;
+    bool last = false;
+  };
+
+  // Unlocks.
+  void go_on(Lock& lock) {
+    std::optional<std::expected<Download::Piece, Error>> answer;
+    if (reader_ && failure_) {
+      answer = std::unexpected(*failure_);
+    } else if (reader_ && !slots_.empty() && slots_.front().packed) {
+      answer = take_piece();
+    }
+    if (encoder_ && slots_.size() < kChunksAhead) {
+      workers_.post([self = shared_from_this(), encoder = std::move(encoder_)]() mutable {
+        self->encode(std::move(encoder));
+      });
+    }
+    if (!answer) return lock.unlock();
+    auto reader = std::exchange(reader_, nullptr);
+    lock.unlock();
+    reader(std::move(*answer));
+  }
+
+  Download::Piece take_piece() {
+    const Slot slot = std::move(slots_.front());
+    slots_.pop_front();
+    writer_.append(slot.packed.value_or(""));
+    if (slot.last) {
+      writer_.finish();
+      failure_.emplace(Code::kInvalid, "the file has already been sent to its end");
+    }
+    return {std::exchange(unsent_, {}), slot.permille, slot.last};
+  }
+
+  void encode(std::unique_ptr<Encoder> encoder) {
+    try {
+      const Chunk chunk = encoder->next();
+      Lock lock(mutex_);
+      Slot& slot = slots_.emplace_back(std::nullopt, chunk.permille, chunk.last);
+      if (chunk.last || failure_) {
+        encoder.reset();
+        hold_.reset();
+      }
+      encoder_ = std::move(encoder);
+      go_on(lock);
+
+      std::string packed = pack(chunk.raw, effort_);
+      lock.lock();
+      slot.packed = std::move(packed);
+      go_on(lock);
+    } catch (const LocalDamage& damage) {
+      replica_.suspect(damage.key());
+      abort(damage);
+    } catch (const Error& error) {
+      abort(error);
+    }
+  }
+
+  Replica& replica_;
+  Executor& workers_;
+  const Effort effort_;
+  std::mutex mutex_;
+  std::shared_ptr<void> hold_;
+  std::unique_ptr<Encoder> encoder_;  // null while a worker has it, and at the end
+  std::deque<Slot> slots_;
+  std::string unsent_;
+  BodyFileWriter writer_;
+  Done<Download::Piece> reader_;
+  std::optional<Error> failure_;
+};
+
+class ExportDownload final : public Download {
+ public:
+  ExportDownload(std::shared_ptr<Export> source, Version version)
+      : source_(std::move(source)), version_(version) {
+    source_->start(version);
+  }
+  ~ExportDownload() override { source_->abort(Error(Code::kInvalid, "the download was dropped")); }
+
+  [[nodiscard]] Version version() const override { return version_; }
+  void next(Done<Piece> done) override { source_->next(std::move(done)); }
+
+ private:
+  std::shared_ptr<Export> source_;
+  Version version_;
+};
+
+Want read_ticket(Bytes ticket, const PublicKey& key) {
+  if (!ticket.starts_with(kTicketMagic)) fail(Code::kInvalid, "this file is not a Tidemark ticket");
+  ByteReader reader(ticket.substr(kTicketMagic.size()));
+  const auto checksum = reader.fixed<uint32_t>();
+  if (checksum != crc32c(reader.rest())) fail(Code::kCorrupt, "the ticket is damaged; copy it again");
+  if (reader.fixed<DatabaseId>() != database_id_of(key)) {
+    fail(Code::kInvalid, "the ticket is from a follower of another database");
+  }
+  Want want = Want::decode(reader);
+  if (want.base && !want.base->authentic(key)) fail(Code::kInvalid, "the ticket's base is not signed");
+  return want;
+}
+
+// Whether a delta will do, as opposed to a snapshot.
+bool proves_base(const Want& want, const Position& target) {
+  if (!want.base) return false;
+  const auto refuse = [&](std::string_view why) {
+    fail(Code::kInvalid, "the ticket is for version {}, and this node has version {}, {}",
+         want.base->version(), target.version(), why);
+  };
+  const Relation relation = relate(*want.base, target);
+  if (relation == Relation::kAhead || relation == Relation::kSuperseding)
+    refuse("so use a node that is ahead");
+  if (relation == Relation::kForked) refuse("of another history");
+  return relation != Relation::kAbandoned;
+}
+
+void start_export(Replica& replica, Executor& workers, BodyFileKind kind, std::string ticket,
+                  Done<std::unique_ptr<Download>> done) {
+  replica.seal_current([&replica, &workers, kind, ticket = std::move(ticket),
+                        done = std::move(done)](std::expected<SealedPtr, Error> sealed) mutable {
+    if (!sealed) return done(std::unexpected(sealed.error()));
+    const Sealed& target = **sealed;
+    std::unique_ptr<Download> download;
+    try {
+      Want want;
+      if (kind == BodyFileKind::kDelta) want = read_ticket(ticket, replica.database_key());
+      if (!proves_base(want, target.position)) want = Want();
+      const Point base = want.base ? want.base->point() : Point();
+      download = std::make_unique<ExportDownload>(
+          std::make_shared<Export>(replica, workers, target, kind, base, want.floors),
+          target.position.version());
+    } catch (const Error& error) {
+      return done(std::unexpected(error));
+    }
+    done(std::move(download));
+  });
+}
+
+}  // namespace
+
+void start_backup(Replica& replica, Executor& workers, Done<std::unique_ptr<Download>> done) {
+  start_export(replica, workers, BodyFileKind::kBackup, {}, std::move(done));
+}
+
+void start_delta_file(Replica& replica, Executor& workers, Bytes ticket,
+                      Done<std::unique_ptr<Download>> done) {
+  start_export(replica, workers, BodyFileKind::kDelta, std::string(ticket), std::move(done));
+}
+
+std::string make_ticket(Follower& follower) {
+  Want want;
+  if (const SealedPtr held = follower.newest()) {
+    want.base = held->position;
+    want.floors = Floors(held->position.version());
+    for (const Damage& damage : follower.damage()) want.floors.set(damage.range, 0);
+  }
+  std::string content(bytes_of(database_id_of(follower.database_key())));
+  want.encode(content);
+  return std::string(kTicketMagic).append(bytes_of(crc32c(content))).append(content);
+}
+
+}  // namespace tidemark

@@ -1,0 +1,82 @@
+// Turns offers and their chunks into the store's tip, or refuses them and leaves no trace.
+// A small body becomes a step in the log, which the caller syncs. A large one is staged in the data file,
+// and can be resumed after a crash. One thread at a time uses an assembler.
+#pragma once
+
+#include "replica/follower/follower.h"
+#include "transfer/rebuilder.h"
+
+namespace tidemark {
+
+class Assembler {
+ public:
+  // Gives the restore id for a target's label.
+  using RestoreIds = std::function<uint64_t(const Position&)>;
+
+  // Takes up a staged body, if the store has one.
+  Assembler(Store& store, const PublicKey& key, const ReplicaOptions& options, RestoreIds restore_ids);
+
+  // kApplied means that the target is the tip. After kNoSpace the chunk is kept: call retry().
+  Outcome take(const OfferPtr& offer, uint64_t index, std::string chunk);
+  Outcome retry();
+  // Why the offer cannot be taken, or nothing.
+  [[nodiscard]] std::optional<Outcome> refusal_of(const Offer& offer) const;
+  [[nodiscard]] Want want() const;
+
+  [[nodiscard]] const std::optional<Position>& tip() const { return tip_; }
+  // False only for data that a primary left when it crashed.
+  [[nodiscard]] bool tip_signed() const { return tip_signed_; }
+  [[nodiscard]] bool tip_came_whole() const { return tip_came_whole_; }
+  // The pages that it rebuilt, if it came as a step in the log.
+  [[nodiscard]] uint64_t tip_step_pages() const { return tip_step_pages_; }
+  [[nodiscard]] uint64_t restore_id() const { return restore_id_; }
+  // Changes the tip's, which ends any body.
+  void set_restore_id(uint64_t restore_id);
+
+  [[nodiscard]] bool staging() const { return body_ && body_->rebuilder; }
+  // An estimate of the room that the rest of the body needs.
+  [[nodiscard]] uint64_t needed_bytes() const;
+  void save_progress();
+
+ private:
+  struct Body {
+    OfferPtr offer;
+    uint64_t chunks = 0;               // taken
+    std::vector<std::string> waiting;  // taken, and not yet rebuilt
+    uint64_t bytes = 0;                // taken since progress was last saved
+    uint64_t pages = 0;                // likewise
+    uint64_t all_pages = 0;
+    uint32_t permille = 0;
+    bool complete = false;
+    bool met_damage = false;
+    std::unique_ptr<Rebuilder> rebuilder;  // if it is staged
+  };
+
+  void resume_staging();
+  std::optional<Outcome> begin(const OfferPtr& offer);
+  Outcome guarded(const std::function<Outcome()>& work);
+  Outcome advance(Body& body);
+  void log_step(const Body& body, uint64_t restore_id);
+  void adopt_staged(const Body& body, uint64_t restore_id);
+  // Returns whether the body is whole.
+  bool stage(Body& body);
+  void drop_body();
+  [[nodiscard]] Floors floors() const;
+
+  Store& store_;
+  const PublicKey& key_;
+  const ReplicaOptions& options_;
+  RestoreIds restore_ids_;
+  std::optional<Position> tip_;
+  bool tip_signed_ = false;
+  bool tip_came_whole_ = false;
+  uint64_t tip_step_pages_ = 0;
+  uint64_t restore_id_ = 0;
+  std::unique_ptr<Body> body_;
+  std::optional<KeyRange> last_met_;  // the damage that last stopped a staged body
+};
+
+// Throws kCorrupt unless the root is the one that the header names.
+void require_signed_root(const Ref& root, const SignedHeader& header);
+
+}  // namespace tidemark

@@ -1,0 +1,76 @@
+#include "replica/follower/follower_store.h"
+
+#include <spdlog/spdlog.h>
+
+#include "replica/annex.h"
+#include "replica/follower/assembler.h"
+#include "replica/follower/shortcut.h"
+
+namespace tidemark {
+namespace {
+
+std::unique_ptr<Store> open_checked(Environment environment, const Path& directory,
+                                    const StoreOptions& options, const PublicKey& key) {
+  auto store = std::make_unique<Store>(environment, directory, options);
+  const SnapshotPtr current = store->current();
+  const auto annex = Annex::of(current->label());
+  if (annex && annex->key != key) {
+    fail(Code::kInvalid,
+         "{} holds database {}, but the token is for database {}; use the right token or another directory",
+         directory.string(), to_hex(bytes_of(database_id_of(annex->key))),
+         to_hex(bytes_of(database_id_of(key))));
+  }
+  if (annex && annex->header) require_signed_root(current->root(), *annex->header);
+  return store;
+}
+
+std::unique_ptr<Store> open_by_shortcut(Environment environment, const Path& directory, StoreOptions options,
+                                        const PublicKey& key) {
+  if (!environment.disk.exists(directory / kShortcutFile)) return nullptr;
+  const auto shortcut = std::make_shared<ShortcutReplay>(environment.disk, directory);
+  options.replay_step = std::bind_front(&ShortcutReplay::replay, shortcut);
+  try {
+    auto store = open_checked(environment, directory, options, key);
+    shortcut->require_covered();
+    return store;
+  } catch (const Error& error) {
+    spdlog::info("replaying the whole log: {}", error.what());
+    environment.disk.remove(directory / kShortcutFile);
+    return nullptr;
+  }
+}
+
+}  // namespace
+
+std::unique_ptr<Store> open_follower_store(Environment environment, const Path& directory,
+                                           const StoreOptions& options, const PublicKey& key,
+                                           Witness& witness) {
+  environment.disk.make_directory(directory);
+  if (!Store::exists(environment.disk, directory)) Store::create(environment, directory, {}, {});
+  if (auto store = open_by_shortcut(environment, directory, options, key)) return store;
+  StoreOptions attempt = options;
+  for (const bool abandon_log : {false, true}) {
+    try {
+      attempt.abandon_damaged_log = abandon_log;
+      return open_checked(environment, directory, attempt, key);
+    } catch (const Error& error) {
+      if (error.code() != Code::kCorrupt) throw;
+      const auto testimony = witness.read(database_id_of(key));
+      // Data that is not known to be a copy of this database is not this node's to throw away.
+      if (abandon_log && (!testimony || testimony->primary)) throw;
+      spdlog::error("{} is damaged: {}; {}; check the disk", directory.string(), error.what(),
+                    abandon_log ? "starting again from a snapshot" : "going back to the last sound version");
+      if (testimony) witness.update([](Testimony& next) { return next.needs_voucher = true; });
+    }
+  }
+  return make_empty_store(environment, directory, options, {});
+}
+
+std::unique_ptr<Store> make_empty_store(Environment environment, const Path& directory,
+                                        const StoreOptions& options, Geometry geometry) {
+  Store::destroy(environment.disk, directory);
+  Store::create(environment, directory, geometry, {});
+  return std::make_unique<Store>(environment, directory, options);
+}
+
+}  // namespace tidemark

@@ -1,0 +1,146 @@
+#include "replica/follower/show_gate.h"
+
+#include <spdlog/spdlog.h>
+
+namespace tidemark {
+
+ShowGate::ShowGate(Environment environment, Witness& witness, const DatabaseId& database,
+                   const std::optional<Position>& data, uint64_t data_restore_id)
+    : environment_(environment), witness_(witness), nonce_(environment.random.next()) {
+  std::optional<Testimony> testimony = witness.read(database);
+  const bool was_primary = testimony && testimony->primary;
+  if (!testimony || was_primary) {
+    // A former primary has shown versions that no follower may have, so it too starts by asking.
+    testimony = Testimony{.database = database,
+                          .node_id = environment.random.next(),
+                          .shown = testimony ? testimony->shown
+                                   : data    ? data->point()
+                                             : Point(),
+                          .restore_id = testimony ? testimony->restore_id : data_restore_id,
+                          .needs_voucher = true};
+    witness.save(*testimony);
+  }
+  node_id_ = testimony->node_id;
+  promised_ = {testimony->shown, testimony->restore_id};
+  needs_voucher_ = testimony->needs_voucher;
+  asking_ = !testimony->just_restored;
+  const bool intact = data && data->includes(promised_.point);
+  uncertain_ = !intact || (needs_voucher_ && !was_primary);
+  // A power loss can come between a restore id reaching the store and its reaching the witness.
+  if (intact) promised_.restore_id = std::max(promised_.restore_id, data_restore_id);
+}
+
+void ShowGate::bear_witness(Witness& witness, const SignedHeader& header, const Lineage& lineage,
+                            uint64_t restore_id) {
+  witness.update([&](Testimony& testimony) {
+    const Point& shown = testimony.shown;
+    const bool follows = shown.version <= header.point.version && lineage.contains(shown);
+    const bool replaces = lineage.abandons(shown) && restore_id > testimony.restore_id;
+    if (!replaces && !(follows && restore_id >= testimony.restore_id)) return false;
+    testimony.shown = header.point;
+    testimony.restore_id = restore_id;
+    testimony.header = header;
+    testimony.just_restored = false;
+    return true;
+  });
+}
+
+bool ShowGate::may_leave_history(const Position& target) const {
+  const Point& promised = promised_.point;
+  if (target.lineage->abandons(promised)) return true;
+  // Whatever it showed beyond a witness that trails may lie in the jump's gap.
+  return uncertain_ && !opened_at_ && !promised.none() && target.lineage->latest_jump() > promised.version;
+}
+
+uint64_t ShowGate::restore_id_for(const Position& target) {
+  return may_leave_history(target) ? next_restore_id(promised_.restore_id, environment_)
+                                   : promised_.restore_id;
+}
+
+void ShowGate::advance(const Position& tip, uint64_t restore_id) {
+  if (may_leave_history(tip)) {
+    spdlog::warn(
+        "the primary was restored or replaced, which abandons versions that this follower may have shown; "
+        "moving from version {} to version {}, reported as restore {}",
+        promised_.point.version, tip.version(), restore_id);
+  } else if (!tip.includes(promised_.point)) {
+    return;
+  }
+  promised_ = {tip.point(), restore_id};
+}
+
+std::optional<std::string> ShowGate::try_open(const std::optional<Position>& current) {
+  if (opened_at_) return std::nullopt;
+  if (!current) return "this follower has no data yet, and is waiting for a snapshot";
+  if (!current->includes(promised_.point)) {
+    return fmt::format(
+        "this follower's data, at version {}, lacks version {}, which it has shown before; let "
+        "it catch up, or accept the data with `tidemark restore`",
+        current->version(), promised_.point.version);
+  }
+  if (vouched_current_ && current->lineage->abandons(*vouched_current_)) {
+    vouched_current_.reset();
+    nonce_ = environment_.random.next();
+  }
+  // Data that was replaced goes all the way if it can, since a power loss may have left the witness trailing.
+  if ((needs_voucher_ || uncertain_) && vouched_current_ && !current->includes(*vouched_current_)) {
+    return fmt::format("this follower is catching up to version {}", vouched_current_->version);
+  }
+  if (needs_voucher_) {
+    if (!vouched_current_) {
+      return "this follower cannot tell whether its data is old, and is waiting to hear from the primary; "
+             "with no link, accept the data with `tidemark restore`";
+    }
+    witness_.update([](Testimony& testimony) { return std::exchange(testimony.needs_voucher, false); });
+    needs_voucher_ = false;
+  } else if (asking_) {
+    return "this follower has just started, and is asking the primary how far it had got";
+  }
+  opened_at_ = promised_;
+  return std::nullopt;
+}
+
+void ShowGate::take_voucher(const Voucher& voucher, const std::optional<Position>& tip) {
+  // A primary that was replaced knows nothing of what is current.
+  if (voucher.nonce != nonce_ || (tip && tip->lineage->abandons(voucher.current))) return;
+  if (!voucher.noted.none()) heed_note(voucher, tip);
+  vouched_current_ = voucher.current;
+  nonce_.reset();
+  asking_ = false;
+}
+
+void ShowGate::heed_note(const Voucher& voucher, const std::optional<Position>& tip) {
+  const bool own = voucher.noted_id == node_id_;
+  const Mark noted{voucher.noted, voucher.noted_restore_id};
+  const Mark known = opened_at_.value_or(promised_);
+  // A namesake's note is most likely this node's own, from before it lost its witness.
+  if ((!own && !needs_voucher_) || noted.restore_id < promised_.restore_id) return;
+  const bool further = noted.point.version > known.point.version;
+  const bool restored_since = noted.restore_id > promised_.restore_id;
+  const bool abandoned = tip && tip->lineage->abandons(noted.point);
+  if (!further && !restored_since && !abandoned) return;
+
+  Mark next{promised_.point, std::max(promised_.restore_id, noted.restore_id)};
+  if (opened_at_ || abandoned || (own && restored_since)) {
+    next.restore_id = next_restore_id(next.restore_id, environment_);
+  }
+  if (!opened_at_ && further && !abandoned) {
+    next.point = noted.point;
+    uncertain_ = true;
+    witness_.update([&](Testimony& testimony) {
+      testimony.shown = next.point;
+      testimony.restore_id = next.restore_id;
+      return true;
+    });
+    witness_.sync();
+  }
+  if (own) {
+    spdlog::warn("this machine was rolled back: it had shown version {}, and started at {}; {}",
+                 noted.point.version, known.point.version,
+                 opened_at_ ? fmt::format("reporting that as restore {}", next.restore_id)
+                            : "catching up before answering");
+  }
+  promised_ = next;
+}
+
+}  // namespace tidemark

@@ -1,0 +1,28 @@
+// Reading a backup into a stopped node's directory.
+#pragma once
+
+#include "replica/body_header.h"
+#include "replica/offline/offline.h"
+
+namespace tidemark {
+
+class BackupFile {
+ public:
+  // Checks the signature and reads the whole file once, so that a bad one is found before anything changes.
+  BackupFile(Disk& disk, const Path& path, RestoreProgress progress);
+
+  [[nodiscard]] const PublicKey& key() const { return header_.key; }
+  [[nodiscard]] const Position& position() const { return header_.offer.target; }
+  // Stages the tree in an empty store, and returns its root, checked against the signed one.
+  Ref stage_into(Store& store);
+
+ private:
+  void report(uint64_t bytes_done) const;
+
+  std::unique_ptr<File> file_;
+  uint64_t size_;
+  RestoreProgress progress_;
+  BodyHeader header_;
+};
+
+}  // namespace tidemark

@@ -1,0 +1,60 @@
+#include "replica/offline/offline.h"
+
+#include "history/witness.h"
+#include "replica/annex.h"
+#include "replica/logged_step.h"
+
+namespace tidemark {
+
+DatabaseId init_database(Environment environment, const ReplicaOptions& options, Geometry geometry) {
+  Disk& disk = environment.disk;
+  const Path& directory = options.directory;
+  if (disk.exists(directory) && Store::exists(disk, directory)) {
+    fail(Code::kInvalid, "{} already holds a database; choose another directory", directory.string());
+  }
+  if (disk.exists(directory / kKeyFile)) {
+    fail(Code::kInvalid,
+         "{} already holds a database's {}; use `tidemark restore --from`, or another directory",
+         directory.string(), kKeyFile);
+  }
+  Witness witness(disk, options.state_directory, directory);
+  const PrimaryKey key = PrimaryKey::generate(environment.random);
+  const DatabaseId database = database_id_of(key.public_key());
+  const auto lineage = std::make_shared<const Lineage>(Lineage().with({environment.random.next(), 0, 1}));
+
+  disk.make_directory(directory);
+  Store::create(environment, directory, geometry,
+                {.version = 1,
+                 .commit_time_ms = environment.clock.unix_micros() / 1000,
+                 .annex = Annex{key.public_key(), lineage}.encode()});
+  replace_file(disk, directory / kKeyFile, key.text());
+  replace_file(disk, directory / kFirstTokenFile, key.issue("join", environment.random).text());
+  witness.save({.database = database, .shown = lineage->point_at(1), .primary = true});
+  return database;
+}
+
+DirectoryReport verify_directory(Environment environment, const ReplicaOptions& options,
+                                 const RestoreProgress& progress) {
+  require_database(environment.disk, options.directory);
+  Store store(environment, options.directory, with_step_replay(options.store));
+  const SnapshotPtr current = store.current();
+  const uint64_t page_size = store.geometry().page_size;
+  const StoreStats stats = store.stats();
+  const auto on_pages = [&, total = stats.used_bytes + stats.unsaved_bytes](uint64_t pages) {
+    if (progress) progress(std::min(pages * page_size, total), total);
+  };
+  DirectoryReport report{store.verify(on_pages), current->version(), current->root_hash()};
+  // A store that the library made has no history to check.
+  const auto annex = current->label().annex->empty() ? std::nullopt : Annex::of(current->label());
+  if (annex && annex->header) {
+    if (!Position{*annex->header, annex->lineage}.authentic(annex->key)) {
+      report.problems.emplace_back("the header is not signed by the database's key");
+    }
+    if (annex->header->root_hash != report.root_hash) {
+      report.problems.emplace_back("the root hash is not the one that the primary signed");
+    }
+  }
+  return report;
+}
+
+}  // namespace tidemark

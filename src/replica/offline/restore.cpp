@@ -1,0 +1,192 @@
+// Restores and promotions. Each changes the store first and the witness last, so one that is interrupted
+// leaves a node that refuses to serve, or loads, and can be run again.
+#include <algorithm>
+
+#include "history/witness.h"
+#include "replica/annex.h"
+#include "replica/follower/follower_store.h"
+#include "replica/logged_step.h"
+#include "replica/offline/backup_file.h"
+#include "replica/offline/offline.h"
+
+namespace tidemark {
+namespace {
+
+// A stopped node's directory, and what is known of its past.
+class Site {
+ public:
+  Site(Environment environment, const ReplicaOptions& options)
+      : environment_(environment),
+        options_(options),
+        witness_(environment.disk, options.state_directory, options.directory) {}
+
+  // Takes the data as far as it is sound. Returns its history, if it has any version.
+  std::optional<Annex> open() {
+    StoreOptions settings = with_step_replay(options_.store);
+    settings.abandon_damaged_log = true;
+    store_ = std::make_unique<Store>(environment_, options_.directory, settings);
+    const Label label = store_->current()->label();
+    last_restore_id_ = label.restore_id;
+    highest_ = label.version;
+    return Annex::of(label);
+  }
+
+  // Takes in the witness, once it is clear which database this is.
+  void identify(const PublicKey& key) {
+    key_ = key;
+    testimony_ = witness_.read(database_id_of(key));
+    if (!testimony_) return;
+    last_restore_id_ = std::max(last_restore_id_, testimony_->restore_id);
+    highest_ = std::max({highest_, testimony_->shown.version, testimony_->fenced_by});
+  }
+
+  // Throws unless the clock is ahead of every version known, so that no number will name two states.
+  [[nodiscard]] Epoch plan_jump(Version from) const {
+    const Version known = std::max(highest_, from);
+    const Version now = environment_.clock.unix_micros();
+    if (now <= known + 1 || now >= kVersionLimit) {
+      fail(Code::kInvalid,
+           "the new version would be the time in microseconds, {}, which must be above version {} and below "
+           "2^53; set this machine's clock, then try again",
+           now, known);
+    }
+    return {environment_.random.next(), from, now};
+  }
+
+  [[nodiscard]] Label jumped(const Lineage& lineage, const Epoch& jump, uint64_t restore_id) const {
+    return {.version = jump.first,
+            .commit_time_ms = jump.first / 1000,
+            .restore_id = restore_id,
+            .annex = Annex{key_, std::make_shared<const Lineage>(lineage.with(jump))}.encode()};
+  }
+
+  [[nodiscard]] uint64_t new_restore_id() const { return next_restore_id(last_restore_id_, environment_); }
+
+  // The same as before if the data has all that this node ever showed.
+  [[nodiscard]] uint64_t restore_id_to_keep(const Lineage& lineage) const {
+    if (!testimony_ || testimony_->needs_voucher) return new_restore_id();
+    const Point& shown = testimony_->shown;
+    return shown.version <= version() && lineage.contains(shown) ? testimony_->restore_id : new_restore_id();
+  }
+
+  void relabel(const Label& label) {
+    if (store_->has_staging()) store_->discard_staging();
+    store_->relabel(label);
+    store_->sync();
+    store_->checkpoint();
+  }
+
+  void fill(BackupFile& backup, const Label& label) {
+    store_.reset();
+    environment_.disk.make_directory(options_.directory);
+    store_ = make_empty_store(environment_, options_.directory, with_step_replay(options_.store),
+                              {backup.position().header.page_size});
+    store_->finish_staging({backup.stage_into(*store_), label});
+  }
+
+  Restored testify(bool primary, Version from) {
+    const Label label = store_->current()->label();
+    const Annex annex = Annex::of(label).value_or(Annex());
+    witness_.save({.database = database_id_of(key_),
+                   .node_id = testimony_ ? testimony_->node_id : environment_.random.next(),
+                   .shown = annex.lineage->point_at(label.version),
+                   .restore_id = label.restore_id,
+                   .header = annex.header,
+                   .primary = primary,
+                   .just_restored = true});
+    return {primary, from, label.version, label.restore_id};
+  }
+
+  [[nodiscard]] Label label() const { return store_->current()->label(); }
+  [[nodiscard]] Version version() const { return label().version; }
+
+ private:
+  Environment environment_;
+  const ReplicaOptions& options_;
+  Witness witness_;
+  std::unique_ptr<Store> store_;
+  PublicKey key_;
+  std::optional<Testimony> testimony_;
+  uint64_t last_restore_id_ = 0;
+  Version highest_ = 0;
+};
+
+void require_same_database(const PublicKey& one, std::string_view one_name, const PublicKey& other,
+                           std::string_view other_name) {
+  if (one == other) return;
+  fail(Code::kInvalid, "{} is of database {}, and {} of database {}; nothing was changed", one_name,
+       to_hex(bytes_of(database_id_of(one))), other_name, to_hex(bytes_of(database_id_of(other))));
+}
+
+// Whether the directory is a primary's.
+bool holds_key_of(const PublicKey& key, Disk& disk, const Path& directory) {
+  const Path file = directory / kKeyFile;
+  if (!disk.exists(file)) return false;
+  require_same_database(read_primary_key(disk, file).public_key(), file.string(), key, "the data");
+  return true;
+}
+
+Annex open_with_data(Site& site, const Path& directory) {
+  auto annex = site.open();
+  if (!annex) fail(Code::kInvalid, "{} holds no version yet; restore it from a backup", directory.string());
+  site.identify(annex->key);
+  return std::move(*annex);
+}
+
+Restored restore_in_place(Environment environment, const ReplicaOptions& options) {
+  require_database(environment.disk, options.directory);
+  Site site(environment, options);
+  const Annex annex = open_with_data(site, options.directory);
+  const bool primary = holds_key_of(annex.key, environment.disk, options.directory);
+  Label label = site.label();
+  const Version from = label.version;
+  label.restore_id = site.new_restore_id();
+  site.relabel(primary ? site.jumped(*annex.lineage, site.plan_jump(from), label.restore_id) : label);
+  return site.testify(primary, from);
+}
+
+Restored restore_from(Environment environment, const ReplicaOptions& options, BackupFile& backup) {
+  const Position& position = backup.position();
+  const bool primary = holds_key_of(backup.key(), environment.disk, options.directory);
+  Site site(environment, options);
+  if (environment.disk.exists(options.directory) && Store::exists(environment.disk, options.directory)) {
+    std::optional<Annex> old;
+    try {
+      old = site.open();
+    } catch (const Error& error) {
+      // Damage is a good reason for a restore.
+      if (error.code() != Code::kCorrupt) throw;
+    }
+    if (old) require_same_database(old->key, options.directory.string(), backup.key(), "the backup");
+  }
+  site.identify(backup.key());
+  const uint64_t restore_id = site.new_restore_id();
+  site.fill(backup, primary ? site.jumped(*position.lineage, site.plan_jump(position.version()), restore_id)
+                            : label_for(backup.key(), position, restore_id));
+  return site.testify(primary, position.version());
+}
+
+}  // namespace
+
+Restored restore_directory(Environment environment, const ReplicaOptions& options,
+                           const std::optional<Path>& backup, const RestoreProgress& progress) {
+  if (!backup) return restore_in_place(environment, options);
+  BackupFile file(environment.disk, *backup, progress);
+  return restore_from(environment, options, file);
+}
+
+Restored promote_directory(Environment environment, const ReplicaOptions& options, const PrimaryKey& key) {
+  require_database(environment.disk, options.directory);
+  Site site(environment, options);
+  const Annex annex = open_with_data(site, options.directory);
+  require_same_database(key.public_key(), "the key", annex.key, options.directory.string());
+  const Version from = site.version();
+  const Label label =
+      site.jumped(*annex.lineage, site.plan_jump(from), site.restore_id_to_keep(*annex.lineage));
+  // The key comes first, so that no follower can start on a version that no primary has signed.
+  replace_file(environment.disk, options.directory / kKeyFile, key.text());
+  site.relabel(label);
+  return site.testify(true, from);
+}
+
+}  // namespace tidemark

@@ -1,0 +1,269 @@
+#include "replica/primary/commit_pipeline.h"
+
+#include <algorithm>
+
+namespace tidemark {
+namespace {
+
+constexpr size_t kMostProbes = 128;  // on the caller's thread
+constexpr size_t kMostWaitingForFollowers = size_t{1} << 20;
+constexpr size_t kLeastBatchEdits = 256;
+constexpr int kBatchesPerTask = 64;
+constexpr Duration kPoll = std::chrono::milliseconds(1);
+
+Error outcome_unknown(Code code, std::string_view cause) {
+  return {code,
+          fmt::format("{}; this commit may or may not survive, so send it again with the same ID", cause)};
+}
+
+}  // namespace
+
+CommitPipeline::CommitPipeline(Store& store, Scheduler& scheduler, const ReplicaOptions& options,
+                               bool wait_for_followers, Hooks hooks)
+    : store_(store),
+      tuning_(options.tuning),
+      batch_edits_(
+          std::max<size_t>(kLeastBatchEdits, options.store.cache_bytes / store.geometry().page_size / 64)),
+      wait_for_followers_(wait_for_followers),
+      hooks_(std::move(hooks)),
+      writers_(scheduler.make_executor("commit", 3)),
+      editors_(scheduler.make_executor("edit", std::max(tuning_.edit_threads, 1U))),
+      loaders_(scheduler.make_executor("load", tuning_.loader_threads)) {}
+
+void CommitPipeline::stop() {
+  loaders_->stop();
+  writers_->stop();
+  editors_->stop();
+}
+
+void CommitPipeline::submit(std::vector<Commit> commits, CommitDone done) {
+  const auto entry = std::make_shared<Entry>(std::move(commits), std::move(done));
+  entry->count = entry->commits.size();
+  for (const Commit& commit : entry->commits) {
+    entry->bytes += commit.encoded().size();
+    entry->edits += commit.count(Operation::Kind::kPut) + commit.count(Operation::Kind::kErase);
+  }
+  const std::vector<Bytes> cold = cold_keys(*entry);
+  const size_t loads = entry->loads_left = std::min<size_t>(cold.size(), tuning_.loader_threads);
+
+  Lock lock(mutex_);
+  if (closed_ || synced_commits_ >= kMostWaitingForFollowers) {
+    const Error why = closed_.value_or(
+        Error(Code::kTimeout, "too many commits are waiting for --sync-followers; bring followers back"));
+    lock.unlock();
+    end({entry}, why);
+    return;
+  }
+  arrived_.push_back(entry);
+  summon(lock);
+  for (size_t part = 0; part < loads; ++part) {
+    const auto bound = [&](size_t index) { return cold.data() + cold.size() * index / loads; };
+    load(entry, {bound(part), bound(part + 1)});
+  }
+}
+
+void CommitPipeline::release(Version held) {
+  Lock lock(mutex_);
+  held_ = held;
+  acknowledge_held(lock);
+}
+
+size_t CommitPipeline::unacknowledged() {
+  const Lock lock(mutex_);
+  return synced_commits_;
+}
+
+void CommitPipeline::close(const Error& why) {
+  Lock lock(mutex_);
+  closed_ = why;
+  Entries unwritten = std::exchange(arrived_, {});
+  acknowledge_held(lock);
+  end(std::move(unwritten), why);
+}
+
+std::vector<Bytes> CommitPipeline::cold_keys(const Entry& entry) const {
+  std::vector<Bytes> keys;
+  keys.reserve(entry.edits);
+  for (const Commit& commit : entry.commits) {
+    for (ByteReader reader(commit.encoded()); !reader.done();) keys.push_back(read_operation(reader).key);
+  }
+  const SnapshotPtr current = store_.current();
+  if (keys.size() <= kMostProbes) {
+    std::erase_if(keys, [&](Bytes key) { return current->warm(key, Access::kKeepIfPrompt); });
+    return keys;
+  }
+  // A sample decides for all: a sorted load finds its few leaves in memory, and an unsorted one does not.
+  for (size_t probe = 0; probe < kMostProbes; ++probe) {
+    if (!current->warm(keys[probe * keys.size() / kMostProbes], Access::kCachedOnly)) return keys;
+  }
+  return {};
+}
+
+void CommitPipeline::load(const std::shared_ptr<Entry>& entry, std::vector<Bytes> keys) {
+  loaders_->post([this, entry, keys = std::move(keys)] {
+    const SnapshotPtr current = store_.current();
+    for (const Bytes key : keys) current->warm(key, Access::kKeep);
+    Lock lock(mutex_);
+    --entry->loads_left;
+    summon(lock);
+  });
+}
+
+bool CommitPipeline::can_write() const {
+  return !writing_ && !arrived_.empty() && arrived_.front()->loads_left == 0;
+}
+
+void CommitPipeline::summon(Lock& lock) {
+  const bool needed = (can_write() || can_sync()) && !std::exchange(summoned_, true);
+  lock.unlock();
+  if (needed) writers_->post([this] { work(); });
+}
+
+void CommitPipeline::work() {
+  Lock lock(mutex_);
+  summoned_ = false;
+  if (!can_sync()) keep_writing(lock);
+  if (can_sync()) return sync_written(lock);
+  summon(lock);
+}
+
+// While commits keep arriving, the writer stays on its core, where the top of the tree is cached.
+void CommitPipeline::keep_writing(Lock& lock) {
+  for (int batches = 0; batches < kBatchesPerTask && can_write(); ++batches) {
+    write_batch(lock);
+  }
+}
+
+void CommitPipeline::write_batch(Lock& lock) {
+  writing_ = true;
+  summon(lock);
+  if (hooks_.must_wait()) {
+    lock.lock();
+    return resume_after(kPoll, writing_);
+  }
+  std::optional<Error> failure;
+  if (store_.needs_checkpoint_first()) {
+    const StoreStats stats = store_.stats();
+    if (stats.out_of_space) {
+      failure.emplace(Code::kNoSpace, "the disk is full; free some room, then send the commit again");
+    } else if (stats.failure.empty()) {
+      const bool helped = store_.maintain();
+      lock.lock();
+      resume_after(helped ? Duration::zero() : kPoll, writing_);
+      return;
+    }
+  }
+
+  lock.lock();
+  Entries batch = take_batch();
+  lock.unlock();
+  try {
+    if (!failure && !batch.empty()) write(batch);
+  } catch (const Error& error) {
+    failure = error;
+  }
+  if (failure && failure->code() == Code::kNoSpace) hooks_.out_of_space();
+  if (failure) end(std::exchange(batch, {}), failure);
+  lock.lock();
+  std::ranges::move(batch, std::back_inserter(written_));
+  writing_ = false;
+}
+
+CommitPipeline::Entries CommitPipeline::take_batch() {
+  Entries batch;
+  size_t bytes = 0;
+  size_t edits = 0;
+  while (bytes < tuning_.batch_bytes && edits < batch_edits_ && !arrived_.empty() &&
+         arrived_.front()->loads_left == 0) {
+    bytes += arrived_.front()->bytes;
+    edits += arrived_.front()->edits;
+    batch.push_back(std::move(arrived_.front()));
+    arrived_.pop_front();
+  }
+  return batch;
+}
+
+void CommitPipeline::write(Entries& batch) {
+  hooks_.before_write();
+  size_t count = 0;
+  for (const auto& entry : batch) count += entry->count;
+  std::vector<Commit> commits;
+  commits.reserve(count);
+  for (const auto& entry : batch) std::ranges::move(entry->commits, std::back_inserter(commits));
+  std::vector<CommitResult> results =
+      store_.commit(commits, {editors_.get(), tuning_.edit_threads, tuning_.edits_per_thread});
+  auto next = std::make_move_iterator(results.begin());
+  for (const auto& entry : batch) {
+    const auto first = std::exchange(next, next + static_cast<ptrdiff_t>(entry->count));
+    entry->results.assign(first, next);
+    entry->commits.clear();
+  }
+  // To be freed by the thread that acknowledges them, which has more time.
+  batch.back()->commits = std::move(commits);
+}
+
+void CommitPipeline::sync_written(Lock& lock) {
+  syncing_ = true;
+  Entries group = std::exchange(written_, {});
+  summon(lock);
+  Version durable = 0;
+  std::optional<Error> failure;
+  try {
+    durable = store_.sync()->version();
+  } catch (const Error& error) {
+    failure = outcome_unknown(error.code(), error.what());
+  }
+
+  lock.lock();
+  if (failure && failure->code() == Code::kNoSpace) {
+    // They are in the tip and will be durable once there is room, so they cannot be refused.
+    written_.insert(written_.begin(), group.begin(), group.end());
+    resume_after(tuning_.retry_interval, syncing_);
+    lock.unlock();
+    return hooks_.out_of_space();
+  }
+  syncing_ = false;
+  if (wait_for_followers_ && !failure) {
+    for (auto& entry : std::exchange(group, {})) {
+      entry->durable_at = durable;
+      entry->commits = std::vector<Commit>();
+      synced_commits_ += entry->count;
+      synced_.push_back(std::move(entry));
+    }
+    acknowledge_held(lock);
+    lock.lock();
+  }
+  summon(lock);
+  end(std::move(group), failure);
+  if (!failure) hooks_.after_sync();
+}
+
+void CommitPipeline::acknowledge_held(Lock& lock) {
+  Entries held;
+  for (; !synced_.empty() && synced_.front()->durable_at <= held_; synced_.pop_front()) {
+    synced_commits_ -= synced_.front()->count;
+    held.push_back(std::move(synced_.front()));
+  }
+  const std::optional<Error> closed = closed_;
+  Entries stranded = closed ? std::exchange(synced_, {}) : Entries();
+  lock.unlock();
+  end(std::move(held));
+  if (closed) end(std::move(stranded), outcome_unknown(closed->code(), closed->what()));
+}
+
+void CommitPipeline::resume_after(Duration delay, bool& flag) {
+  writers_->post_after(delay, [this, &flag] {
+    Lock lock(mutex_);
+    flag = false;
+    summon(lock);
+  });
+}
+
+void CommitPipeline::end(Entries entries, const std::optional<Error>& error) {
+  for (const auto& entry : entries) {
+    if (error) entry->results.assign(entry->count, CommitResult{.error = error});
+    entry->done(std::move(entry->results));
+  }
+}
+
+}  // namespace tidemark

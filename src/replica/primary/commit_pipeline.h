@@ -1,0 +1,92 @@
+// Takes commits from any thread to their acknowledgement, in order:
+//   loading (leaves not in the cache, in parallel) -> written to the log -> synced -> held by followers
+// One batch is written while the one before is being synced, and the one before that acknowledged. A writer
+// with nothing more to write does the sync itself, so a lone commit changes threads only once. Callbacks of
+// different batches may run in any order. Thread-safe.
+#pragma once
+
+#include <deque>
+#include <mutex>
+
+#include "replica/primary/primary.h"
+
+namespace tidemark {
+
+class CommitPipeline {
+ public:
+  struct Hooks {
+    std::function<bool()> must_wait;
+    std::function<void()> before_write;  // may throw, which fails the batch
+    std::function<void()> after_sync;
+    std::function<void()> out_of_space;
+  };
+
+  CommitPipeline(Store& store, Scheduler& scheduler, const ReplicaOptions& options, bool wait_for_followers,
+                 Hooks hooks);
+  void stop();
+
+  void submit(std::vector<Commit> commits, CommitDone done);
+  // Enough followers hold this version.
+  void release(Version held);
+  // Commits that are durable here and wait for followers.
+  [[nodiscard]] size_t unacknowledged();
+  // Ends every commit that is not yet written, or waits for followers, and all later ones, with this error.
+  void close(const Error& why);
+
+ private:
+  // The commits of one submit().
+  struct Entry {
+    std::vector<Commit> commits;
+    CommitDone done;
+    size_t count = 0;
+    size_t bytes = 0;
+    size_t edits = 0;
+    size_t loads_left = 0;
+    std::vector<CommitResult> results;
+    Version durable_at = 0;
+  };
+  using Entries = std::deque<std::shared_ptr<Entry>>;
+  using Lock = std::unique_lock<std::mutex>;
+
+  [[nodiscard]] std::vector<Bytes> cold_keys(const Entry& entry) const;
+  void load(const std::shared_ptr<Entry>& entry, std::vector<Bytes> keys);
+
+  [[nodiscard]] bool can_write() const;
+  [[nodiscard]] bool can_sync() const { return !syncing_ && !written_.empty(); }
+  // Unlocks, and sees to it that a thread takes up whatever can be done.
+  void summon(Lock& lock);
+  void work();
+  void keep_writing(Lock& lock);
+  void write_batch(Lock& lock);
+  Entries take_batch();
+  void write(Entries& batch);
+  // Unlocks.
+  void sync_written(Lock& lock);
+  // Unlocks, and acknowledges what no longer waits for followers.
+  void acknowledge_held(Lock& lock);
+  // Clears `flag`, and goes on, after a while.
+  void resume_after(Duration delay, bool& flag);
+  static void end(Entries entries, const std::optional<Error>& error = {});
+
+  Store& store_;
+  const ReplicaTuning& tuning_;
+  const size_t batch_edits_;  // each may copy a leaf, and several batches' copies are alive at once
+  const bool wait_for_followers_;
+  Hooks hooks_;
+  std::unique_ptr<Executor> writers_;
+  std::unique_ptr<Executor> editors_;
+  std::unique_ptr<Executor> loaders_;
+
+  std::mutex mutex_;
+  Entries arrived_;
+  Entries written_;
+  Entries synced_;  // waiting for followers
+  size_t synced_commits_ = 0;
+  Version held_ = 0;
+  bool summoned_ = false;
+  bool writing_ = false;
+  bool syncing_ = false;
+  std::optional<Error> closed_;
+};
+
+}  // namespace tidemark

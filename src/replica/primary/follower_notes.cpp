@@ -1,0 +1,132 @@
+#include "replica/primary/follower_notes.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "history/format.h"
+
+namespace tidemark {
+namespace {
+
+constexpr uint8_t kNotesFormat = 1;
+constexpr size_t kMostNotes = 16384;
+constexpr size_t kLongestName = 256;
+
+}  // namespace
+
+FollowerNotes::FollowerNotes(Environment environment, const Path& directory, unsigned quorum)
+    : environment_(environment), path_(directory / kFile), quorum_(quorum) {
+  try {
+    if (environment.disk.exists(path_)) load();
+  } catch (const Error& error) {
+    if (error.code() == Code::kInvalid) throw;
+    spdlog::warn("forgot how far each follower got, because {} cannot be read: {}", path_.string(),
+                 error.what());
+  }
+}
+
+void FollowerNotes::note(std::string_view name, const Standing& standing) {
+  const std::lock_guard lock(mutex_);
+  if (notes_.size() >= kMostNotes && !notes_.contains(standing.follower_id)) {
+    notes_.erase(std::ranges::min_element(notes_, {}, [](const auto& note) { return note.second.unix_ms; }));
+  }
+  FollowerNote& note = notes_[standing.follower_id];
+  note.follower_id = standing.follower_id;
+  note.name = name.substr(0, kLongestName);
+  note.unix_ms = environment_.clock.unix_micros() / 1000;
+  if (std::tie(standing.restore_id, standing.held.version) <= std::tie(note.restore_id, note.shown.version)) {
+    return;
+  }
+  note.shown = standing.held;
+  note.restore_id = standing.restore_id;
+  changed_ = true;
+}
+
+std::optional<FollowerNote> FollowerNotes::find(const Challenge& challenge) {
+  const std::lock_guard lock(mutex_);
+  if (const auto own = notes_.find(challenge.follower_id); own != notes_.end()) return own->second;
+  std::optional<FollowerNote> furthest;
+  for (const auto& [id, note] : notes_) {
+    if (note.name == challenge.name && (!furthest || note.shown.version > furthest->shown.version)) {
+      furthest = note;
+    }
+  }
+  return furthest;
+}
+
+std::vector<FollowerNote> FollowerNotes::all() {
+  const std::lock_guard lock(mutex_);
+  std::vector<FollowerNote> all;
+  all.reserve(notes_.size());
+  for (const auto& [id, note] : notes_) all.push_back(note);
+  return all;
+}
+
+void FollowerNotes::save() {
+  if (const std::lock_guard lock(mutex_); !std::exchange(changed_, false)) return;
+  std::string out;
+  put_fixed(out, kNotesFormat);
+  for (const FollowerNote& note : all()) {
+    put_fixed(out, note.follower_id);
+    put_sized(out, note.name);
+    put_fixed(out, note.shown);
+    put_varint(out, note.restore_id);
+    put_varint(out, note.unix_ms);
+  }
+  try {
+    replace_file(environment_.disk, path_, std::string(bytes_of(crc32c(out))) + out);
+  } catch (const Error&) {
+    const std::lock_guard lock(mutex_);
+    changed_ = true;
+    throw;
+  }
+}
+
+void FollowerNotes::load() {
+  const std::string content = read_file(environment_.disk, path_);
+  ByteReader reader(content);
+  const auto checksum = reader.fixed<uint32_t>();
+  if (checksum != crc32c(reader.rest())) fail(Code::kCorrupt, "its checksum is wrong");
+  expect_format(reader, kNotesFormat, path_.string());
+  while (!reader.done()) {
+    const auto id = reader.fixed<uint64_t>();
+    FollowerNote& note = notes_[id];
+    note.follower_id = id;
+    note.name = reader.sized();
+    note.shown = reader.fixed<Point>();
+    note.restore_id = reader.varint();
+    note.unix_ms = reader.varint();
+  }
+}
+
+std::optional<Version> FollowerNotes::count(std::string_view name, uint64_t follower_id, Version held) {
+  if (quorum_ == 0) return std::nullopt;
+  const std::lock_guard lock(mutex_);
+  if (held <= quorum_held_) return std::nullopt;
+  const auto same = [&](const Holder& holder) {
+    return holder.follower_id == follower_id ||
+           (holder.name == name && std::min(holder.held, held) <= last_newcomer_at_);
+  };
+  if (std::ranges::any_of(leaders_,
+                          [&](const Holder& holder) { return same(holder) && holder.held >= held; })) {
+    return std::nullopt;
+  }
+  std::erase_if(leaders_, same);
+  leaders_.insert(std::ranges::upper_bound(leaders_, held, std::greater(), &Holder::held),
+                  {follower_id, std::string(name), held});
+  if (leaders_.size() < quorum_) return std::nullopt;
+  leaders_.resize(quorum_);
+  if (leaders_.back().held <= quorum_held_) return std::nullopt;
+  return quorum_held_ = leaders_.back().held;
+}
+
+void FollowerNotes::discount(const Challenge& challenge, Version current) {
+  const std::lock_guard lock(mutex_);
+  if (!notes_.contains(challenge.follower_id)) last_newcomer_at_ = current;
+  std::erase_if(leaders_, [&](const Holder& holder) {
+    return holder.follower_id == challenge.follower_id || holder.name == challenge.name;
+  });
+}
+
+}  // namespace tidemark

@@ -1,0 +1,52 @@
+// What a primary knows of its followers: how far each has shown, which is kept in a file, and what each
+// holds now, which is not. Thread-safe.
+#pragma once
+
+#include <map>
+#include <mutex>
+
+#include "replica/primary/primary.h"
+
+namespace tidemark {
+
+class FollowerNotes {
+ public:
+  static constexpr std::string_view kFile = "followers";
+
+  // Starts empty if the file is missing or damaged. `quorum` is the N of --sync-followers.
+  FollowerNotes(Environment environment, const Path& directory, unsigned quorum);
+
+  void note(std::string_view name, const Standing& standing);
+  // Its own note, or else the furthest with its name.
+  std::optional<FollowerNote> find(const Challenge& challenge);
+  std::vector<FollowerNote> all();
+  // If anything has changed. One call at a time.
+  void save();
+
+  // Returns the newest version that a quorum has held, if this report raises it.
+  std::optional<Version> count(std::string_view name, uint64_t follower_id, Version held);
+  // For a follower that has restarted, perhaps empty and with a new id: what it held no longer counts.
+  void discount(const Challenge& challenge, Version current);
+
+ private:
+  struct Holder {
+    uint64_t follower_id = 0;
+    std::string name;
+    Version held = 0;
+  };
+
+  void load();
+
+  Environment environment_;
+  Path path_;
+  unsigned quorum_;
+  std::mutex mutex_;
+  std::map<uint64_t, FollowerNote> notes_;
+  bool changed_ = false;
+  std::vector<Holder> leaders_;  // the furthest `quorum_` of them, in descending order
+  Version quorum_held_ = 0;
+  // Up to this version, two ids with one name may be one follower, before and after it lost its witness.
+  Version last_newcomer_at_ = 0;
+};
+
+}  // namespace tidemark

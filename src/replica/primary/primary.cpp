@@ -1,0 +1,313 @@
+#include "replica/primary/primary.h"
+
+#include <spdlog/spdlog.h>
+
+#include "replica/annex.h"
+#include "replica/engine.h"
+#include "replica/logged_step.h"
+#include "replica/node_files.h"
+#include "replica/primary/commit_pipeline.h"
+#include "replica/primary/follower_notes.h"
+
+namespace tidemark {
+namespace {
+
+constexpr std::string_view kRemedy =
+    "promote a follower with `tidemark promote`, or accept this data with `tidemark restore`";
+
+// Leaves room below 2^53 for the ids that follow one that a follower reports.
+constexpr uint64_t kHighestRestoreId = kVersionLimit - kVersionLimit / 4;
+
+// A longer wait for followers shows in the status.
+constexpr Duration kUsualFollowerWait = std::chrono::seconds(2);
+
+std::string lost_commits(Version proven) {
+  return fmt::format(
+      "a follower holds version {}, which this primary lacks, so it has lost commits or was "
+      "replaced",
+      proven);
+}
+
+// Why the data may not be served, or nothing.
+std::optional<std::string> objection(const std::optional<Testimony>& testimony, const Position& data,
+                                     const Path& witness) {
+  if (!testimony) {
+    return fmt::format("its witness {} is missing, so its data may be an old copy; check --state-dir",
+                       witness.string());
+  }
+  if (!testimony->primary) return "its directory was last used by a follower";
+  if (testimony->fenced_by != 0) return lost_commits(testimony->fenced_by);
+  if (!data.includes(testimony->shown)) {
+    return fmt::format("its data, at version {}, lacks version {}, which it has shown before", data.version(),
+                       testimony->shown.version);
+  }
+  return std::nullopt;
+}
+
+class PrimaryEngine final : public Primary, public Engine {
+ public:
+  PrimaryEngine(Environment environment, Scheduler& scheduler, ReplicaOptions options, const PrimaryKey& key,
+                unsigned sync_followers)
+      : Engine(environment, scheduler, std::move(options), key.public_key()),
+        key_(key),
+        sync_followers_(sync_followers),
+        started_(environment.clock.now()),
+        notes_(environment, this->options().directory, sync_followers),
+        sealer_(scheduler.make_executor("seal", 1)),
+        seal_alarm_(environment.clock, *sealer_, [this] { seal(); }) {
+    open_store();
+    pipeline_ = std::make_unique<CommitPipeline>(
+        store(), scheduler, this->options(), sync_followers > 0,
+        CommitPipeline::Hooks{
+            .must_wait = [this] { return seal_is_behind(); },
+            .before_write = [this] { log_epoch(); },
+            .after_sync = [this] { synced(); },
+            .out_of_space = [this] { refused_for_space_ = this->environment().clock.now(); }});
+
+    const SnapshotPtr data = store().current();
+    const auto testimony = witness().read(database_id_of(database_key()));
+    if (const auto why =
+            objection(testimony, position_of(*data, database_key(), lineage_), witness().path())) {
+      fence(*why);
+    } else {
+      bear_witness(*data);
+      show();
+      seal();
+    }
+    start_upkeep();
+  }
+  ~PrimaryEngine() override { halt(); }
+
+  void commit(std::vector<Commit> commits, CommitDone done) override {
+    pipeline_->submit(std::move(commits), std::move(done));
+  }
+
+  [[nodiscard]] const PrimaryKey& key() const override { return key_; }
+
+  void seal_current(Done<SealedPtr> done) override {
+    sealer_->post([this, done = std::move(done)]() mutable {
+      seal();
+      SealedPtr sealed = newest();
+      if (!sealed) return done(std::unexpected(refusal()));
+      done(std::move(sealed));
+    });
+  }
+
+  void repair(Damage damage, std::vector<std::string> chunks, Done<void> done) override {
+    upkeep_executor().post([this, damage = std::move(damage), chunks = std::move(chunks),
+                            done = std::move(done)]() mutable { done(graft(damage, chunks)); });
+  }
+
+  std::optional<Heartbeat> heartbeat() override {
+    const SealedPtr sealed = newest();
+    if (!sealed) return std::nullopt;
+    Clock& clock = environment().clock;
+    Heartbeat beat{
+        .newest = sealed->position.point(),
+        .run = lineage_.epochs().back().id,
+        .uptime_ms = static_cast<uint64_t>((clock.now() - started_) / std::chrono::milliseconds(1)),
+        .unix_ms = clock.unix_micros() / 1000};
+    beat.sign(key_);
+    return beat;
+  }
+
+  std::optional<Voucher> vouch(const Challenge& challenge) override {
+    if (!showing()) return std::nullopt;
+
+    Voucher voucher{.nonce = challenge.nonce, .current = lineage_.point_at(store().current()->version())};
+    notes_.discount(challenge, voucher.current.version);
+    if (const auto note = notes_.find(challenge); note && explains(note->shown)) {
+      voucher.noted_id = note->follower_id;
+      voucher.noted = note->shown;
+      voucher.noted_restore_id = note->restore_id;
+    }
+    voucher.sign(key_);
+    return voucher;
+  }
+
+  bool confront(const SignedHeader& header) override {
+    if (!showing()) return true;
+    if (explains(header.point) || !header.signed_by(database_key())) return false;
+    fence(lost_commits(header.point.version));
+    try {
+      witness().update([&](Testimony& testimony) {
+        testimony.fenced_by = std::max(testimony.fenced_by, header.point.version);
+        return true;
+      });
+    } catch (const Error& error) {
+      spdlog::error("the fence will not survive a restart, so do not restart this primary: {}", error.what());
+    }
+    return true;
+  }
+
+  void hear(std::string_view name, const Standing& standing) override {
+    if (!showing() || !standing.vouched || standing.held.none() || !explains(standing.held)) return;
+    if (standing.restore_id < kHighestRestoreId) notes_.note(name, standing);
+    if (!lineage_.contains(standing.held)) return;
+    if (const auto held = notes_.count(name, standing.follower_id, standing.held.version)) {
+      followers_hold_ = *held;
+      waiting_since_ = environment().clock.now();
+      pipeline_->release(*held);
+      if (store().current()->version() > sealed_version_) plan_seal();
+    }
+  }
+
+  std::vector<FollowerNote> notes() override { return notes_.all(); }
+
+ private:
+  void open_store() {
+    StoreOptions settings = with_step_replay(options().store);
+    settings.before_publish = [this](const Snapshot& snapshot) {
+      if (showing()) bear_witness(snapshot);
+    };
+    try {
+      replace_store([&] { return std::make_unique<Store>(environment(), options().directory, settings); });
+    } catch (const Error& error) {
+      if (error.code() != Code::kCorrupt) throw;
+      fail(Code::kCorrupt, "{}; {}", error.what(), kRemedy);
+    }
+
+    const Label label = store().current()->label();
+    const auto annex = Annex::of(label);
+    const std::string directory = options().directory.string();
+    if (!annex) fail(Code::kInvalid, "{} holds no version; run `tidemark restore --from` again", directory);
+    if (annex->key != database_key()) {
+      fail(Code::kInvalid, "{}/{} is the key of another database; put the right one there", directory,
+           kKeyFile);
+    }
+    lineage_ = annex->lineage->with({environment().random.next(), label.version, label.version + 1});
+  }
+
+  // Left to the first commit, so that a primary starts on a full disk too.
+  void log_epoch() {
+    if (epoch_logged_) return;
+    Label label = store().current()->label();
+    label.annex = Annex{database_key(), std::make_shared<const Lineage>(lineage_)}.encode();
+    store().relabel(label);
+    epoch_logged_ = true;
+  }
+
+  void bear_witness(const Snapshot& snapshot) {
+    witness().update([&](Testimony& testimony) {
+      if (snapshot.version() <= testimony.shown.version) return false;
+      testimony.shown = lineage_.point_at(snapshot.version());
+      return true;
+    });
+  }
+
+  void synced() {
+    note_publish();
+    plan_seal();
+  }
+
+  // While acknowledgements wait for followers, a seal follows as soon as they have taken the one before.
+  void plan_seal() {
+    const bool awaited = sync_followers_ > 0 && followers_hold_ >= sealed_version_;
+    seal_alarm_.ring_by(sealed_at_.load() +
+                        (awaited ? tuning().urgent_seal_interval : tuning().seal_interval));
+  }
+
+  void seal() {
+    if (!showing()) return;
+    SnapshotPtr snapshot = store().current();
+    if (const SealedPtr last = newest(); last && last->snapshot == snapshot) return;
+    sealed_at_ = environment().clock.now();
+    if (followers_hold_ >= sealed_version_) waiting_since_ = sealed_at_.load();
+    sealed_version_ = snapshot->version();
+    sealing_ = true;
+    Position position = sign(*snapshot);
+    sealing_ = false;
+    set_newest(std::make_shared<const Sealed>(std::move(snapshot), std::move(position)));
+  }
+
+  [[nodiscard]] Position sign(const Snapshot& snapshot) const {
+    Position position = position_of(snapshot, database_key(), lineage_);
+    position.header.sign(key_);
+    return position;
+  }
+
+  // A long seal keeps every page that commits replace meanwhile, which makes the next one longer still.
+  bool seal_is_behind() {
+    if (!sealing_ || environment().clock.now() - sealed_at_.load() < tuning().seal_interval) return false;
+    const StoreStats stats = store().stats();
+    return stats.unsaved_bytes + stats.held_memory_bytes > options().store.cache_bytes;
+  }
+
+  // Whether this primary has that state, or dropped it on purpose.
+  bool explains(const Point& point) {
+    return (point.version <= store().current()->version() && lineage_.contains(point)) ||
+           lineage_.abandons(point);
+  }
+
+  void fence(std::string_view cause) {
+    const Error why(Code::kFenced, fmt::format("this primary serves nothing: {}; {}", cause, kRemedy));
+    spdlog::error("{}", why.what());
+    pipeline_->close(why);
+    withhold(why);
+  }
+
+  void halt_role() override {
+    pipeline_->stop();
+    sealer_->stop();
+  }
+
+  // Leaves a signed header with the data, so that a copy of the directory can follow by delta.
+  void prepare_to_stop() override {
+    if (!showing()) return;
+    const SnapshotPtr last = store().sync();
+    store().relabel(label_for(database_key(), sign(*last), last->label().restore_id));
+    store().sync();
+  }
+
+  void save_notes() override { notes_.save(); }
+
+  void add_role_health(ReplicaHealth& health) override {
+    if (const size_t waiting = pipeline_->unacknowledged();
+        waiting > 0 && health.reason.empty() &&
+        environment().clock.now() > waiting_since_.load() + kUsualFollowerWait) {
+      health.reason = fmt::format(
+          "{} commits are unacknowledged, since too few followers have them; bring a follower back, or "
+          "restart with --sync-followers below {}",
+          waiting, sync_followers_);
+    }
+    // The store learns of room only by writing, and an idle primary writes nothing.
+    const uint64_t needed = health.store.unsaved_bytes + options().store.log_segment_bytes;
+    const bool lately = environment().clock.now() < refused_for_space_.load() + tuning().note_interval;
+    if (health.store.out_of_space && (lately || health.free_disk_bytes < needed))
+      report_no_space(health, needed);
+  }
+
+  const PrimaryKey key_;
+  const unsigned sync_followers_;
+  const Instant started_;
+  Lineage lineage_;  // ends with this run's epoch, and never changes after the constructor
+  FollowerNotes notes_;
+  std::unique_ptr<CommitPipeline> pipeline_;
+  std::atomic<Instant> refused_for_space_;
+  bool epoch_logged_ = false;  // for the pipeline's writer alone
+
+  std::unique_ptr<Executor> sealer_;
+  Alarm seal_alarm_;
+  std::atomic<bool> sealing_ = false;
+  std::atomic<Instant> sealed_at_;
+  std::atomic<Version> sealed_version_ = 0;
+  std::atomic<Version> followers_hold_ = 0;
+  std::atomic<Instant> waiting_since_;  // for followers to hold more
+};
+
+}  // namespace
+
+std::unique_ptr<Primary> Primary::open(Environment environment, Scheduler& scheduler, ReplicaOptions options,
+                                       unsigned sync_followers) {
+  require_database(environment.disk, options.directory);
+  const Path key_file = options.directory / kKeyFile;
+  if (!environment.disk.exists(key_file)) {
+    fail(Code::kInvalid,
+         "{} is missing: put the key back, or use `tidemark promote` on a follower's directory",
+         key_file.string());
+  }
+  const PrimaryKey key = read_primary_key(environment.disk, key_file);
+  return std::make_unique<PrimaryEngine>(environment, scheduler, std::move(options), key, sync_followers);
+}
+
+}  // namespace tidemark

@@ -1,0 +1,215 @@
+// What each HTTP path does. docs/http.md describes them.
+#include <boost/beast/core/string.hpp>
+
+#include "node/status.h"
+#include "server/http/fleet_page.h"
+#include "server/http/http_connection.h"
+#include "server/http/http_guard.h"
+#include "server/http/json_commit.h"
+
+#include "server/http/metrics.h"
+#include "server/numbers.h"
+#include "server/status_report.h"
+#include "text/encodings.h"
+
+namespace tidemark::server {
+namespace {
+
+constexpr Bytes kKeysPath = "/v1/keys/";
+constexpr std::chrono::milliseconds kDefaultWait{5000};
+// A longer body takes more than about a quarter of a millisecond to parse.
+constexpr size_t kLoopBodyBytes = 32 * kKiB;
+
+HttpResponse read_key(const Snapshot& snapshot, Reader& reader, Bytes key) {
+  HttpResponse response{.content_type = "application/octet-stream"};
+  if (auto value = reader.get(snapshot, key)) {
+    response.body = std::move(*value);
+  } else {
+    response =
+        error_response(HttpError(HttpStatus::kNotFound, Code::kInvalid, "this version has no such key"));
+  }
+  response.add_label(snapshot.label());
+  return response;
+}
+
+HttpResponse read_range(const Snapshot& snapshot, Reader& reader, const RangeQuery& query) {
+  HttpResponse response;
+  response.add_label(snapshot.label());
+  std::string& body = response.body;
+  body = fmt::format(R"({{"version":{},"restore_id":{},"records":[)", snapshot.version(),
+                     snapshot.label().restore_id);
+  const bool more = reader.scan(snapshot, query, [&](Bytes key, Bytes value) {
+    const size_t before = body.size();
+    if (body.back() != '[') body += ',';
+    append_json_record(body, key, value);
+    reader.charge(body.size() - before - key.size() - value.size());
+  });
+  body += fmt::format("],\"more\":{}}}\n", more);
+  return response;
+}
+
+}  // namespace
+
+void HttpConnection::authorize(const HttpHead& head) {
+  const Bytes path = head.path();
+  const bool posts = path == "/v1/commit" || path == "/v1/pin";
+  // Probes carry no password and any Host, and learn only the node's state.
+  if (path != "/healthz" && path != "/readyz") {
+    refuse_other_origins(head, context());
+    const Rights rights = rights_of(head, context().passwords);
+    if (rights == Rights::kNone) {
+      if (!head.authorization.empty()) counters().add(Count::kWrongPasswords);
+      fail(Code::kNoAuth, "give the password, as Basic credentials with any user name or as a Bearer token");
+    }
+    logged_in_ = true;
+    if (path == "/v1/commit" && rights != Rights::kFull) {
+      fail(Code::kReadOnly, "a commit needs the full password, and this request gave the read-only one");
+    }
+  }
+  if (head.method != (posts ? "POST" : "GET")) {
+    throw HttpError(
+        HttpStatus::kMethodNotAllowed, Code::kInvalid,
+        posts ? "this path takes only POST" : "this path takes only GET; write with POST /v1/commit",
+        posts ? "Allow: POST\r\n" : "Allow: GET, HEAD\r\n");
+  }
+  // No form can send this type, and no script of another origin may without asking first.
+  if (path == "/v1/commit" &&
+      !boost::beast::iequals(Bytes(head.content_type).substr(0, head.content_type.find_first_of("; ")),
+                             kJsonType)) {
+    throw HttpError(HttpStatus::kUnsupportedMediaType, Code::kInvalid, "send Content-Type: application/json");
+  }
+}
+
+void HttpConnection::route(const HttpHead& head, std::string body) {
+  const Bytes path = head.path();
+  Context& shared = context();
+  if (path.starts_with(kKeysPath)) {
+    get_key(head);
+  } else if (path == "/v1/range") {
+    get_range(head);
+  } else if (path == "/v1/commit") {
+    post_commit(std::move(body));
+  } else if (path == "/v1/pin") {
+    post_pin(head);
+  } else if (path == "/v1/status") {
+    respond_from_pool(Lane::kShort,
+                      [&shared, with_fleet = HttpQuery(head.target, {"fleet"}).flag("fleet", true)](Reader&) {
+                        return HttpResponse{.body = status_json(shared, with_fleet) + "\n"};
+                      });
+  } else if (path == "/v1/lag") {
+    respond({.body = shared.lag_history.to_json() + "\n"});
+  } else if (path == "/metrics") {
+    respond_from_pool(Lane::kShort, [&shared](Reader&) {
+      return HttpResponse{.content_type = kMetricsType, .body = metrics(shared)};
+    });
+  } else if (path == "/healthz") {
+    respond({.content_type = kTextType, .body = "ok\n"});
+  } else if (path == "/readyz") {
+    get_readiness();
+  } else if (const auto file = fleet_page_file(path)) {
+    respond(*file);
+  } else {
+    throw HttpError(HttpStatus::kNotFound, Code::kInvalid,
+                    "no such path; the API has /v1/keys/KEY, /v1/range, /v1/commit, /v1/pin and /v1/status");
+  }
+}
+
+void HttpConnection::get_readiness() {
+  const NodeStatus status = context().node.status(false);
+  respond({.status = status.ready ? HttpStatus::kOk : HttpStatus::kUnavailable,
+           .content_type = kTextType,
+           .body = fmt::format("{}\n", state_name(status.state))});
+}
+
+void HttpConnection::get_key(const HttpHead& head) {
+  read_when_ready(HttpQuery(head.target, {"at", "min_version", "timeout_ms"}),
+                  [key = percent_decode(head.path().substr(kKeysPath.size()), false)](
+                      const Snapshot& snapshot, Reader& reader) { return read_key(snapshot, reader, key); });
+}
+
+void HttpConnection::get_range(const HttpHead& head) {
+  const HttpQuery query(head.target, {"start", "end", "limit", "rev", "at", "min_version", "timeout_ms"});
+  RangeQuery range{
+      .range = {std::string(query.get("start").value_or("")), std::string(query.get("end").value_or(""))},
+      .direction = query.flag("rev", false) ? Direction::kBackward : Direction::kForward};
+  if (const auto limit = query.get("limit")) range.limit = require_number(*limit, "limit");
+  read_when_ready(query, [range = std::move(range)](const Snapshot& snapshot, Reader& reader) {
+    return read_range(snapshot, reader, range);
+  });
+}
+
+void HttpConnection::read_when_ready(const HttpQuery& query, Read read) {
+  const auto at = query.get("at");
+  const auto least = query.get("min_version");
+  if (at && least) fail(Code::kInvalid, "give either at or min_version");
+  if (!least) {
+    Node& node = context().node;
+    read_now(at ? node.pinned(require_number(*at, "at")) : node.view(), std::move(read));
+    return;
+  }
+  const auto timeout = query.get("timeout_ms");
+  wait_for_version(require_number(*least, "min_version"),
+                   timeout ? require_milliseconds(*timeout, "timeout_ms") : kDefaultWait,
+                   [this, read = std::move(read)](const std::expected<Label, Error>& reached) {
+                     or_error([&] {
+                       if (!reached) throw Error(reached.error());
+                       const SnapshotPtr view = context().node.view();
+                       if (view->label().restore_id != reached->restore_id) {
+                         fail(Code::kLoading, "the node was restored just now; ask again");
+                       }
+                       read_now(view, read);
+                     });
+                   });
+}
+
+void HttpConnection::read_now(const SnapshotPtr& snapshot, Read read) {
+  const auto lane = try_read_on_loop([&](Reader& reader) { respond(read(*snapshot, reader)); });
+  if (!lane) return;
+  respond_from_pool(*lane,
+                    [snapshot, read = std::move(read)](Reader& reader) { return read(*snapshot, reader); });
+}
+
+void HttpConnection::post_commit(std::string body) {
+  if (body.size() <= kLoopBodyBytes) {
+    commit(parse_json_commit(body));
+    return;
+  }
+  Claim claim(context().budget);
+  claim.set(body.size());
+  run_on_pool<Commit>(
+      Lane::kLong,
+      [body = std::move(body), claim = std::move(claim)](Reader& reader) {
+        reader.charge(body.size());
+        return parse_json_commit(body);
+      },
+      [this](std::expected<Commit, Error> parsed) {
+        if (parsed) {
+          commit(std::move(*parsed));
+        } else {
+          respond(error_response(parsed.error()));
+        }
+      });
+}
+
+void HttpConnection::reply_to_commit(const CommitResult& result) {
+  if (result.error) {
+    respond(error_response(*result.error));
+    return;
+  }
+  HttpResponse response{.body = fmt::format("{{\"version\":{}}}\n", result.version)};
+  response.add_version(result.version);
+  respond(response);
+}
+
+void HttpConnection::post_pin(const HttpHead& head) {
+  const HttpQuery query(head.target, {"ttl_ms"});
+  const auto ttl = query.get("ttl_ms");
+  const Label label =
+      context().node.pin(ttl ? require_milliseconds(*ttl, "ttl_ms", 1) : kDefaultPin)->label();
+  HttpResponse response{.body = fmt::format("{{\"version\":{},\"restore_id\":{},\"commit_time_ms\":{}}}\n",
+                                            label.version, label.restore_id, label.commit_time_ms)};
+  response.add_label(label);
+  respond(response);
+}
+
+}  // namespace tidemark::server

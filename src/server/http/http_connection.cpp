@@ -1,0 +1,134 @@
+#include "server/http/http_connection.h"
+
+#include <boost/beast/http/parser.hpp>
+#include <boost/beast/http/string_body.hpp>
+
+namespace tidemark::server {
+namespace {
+
+namespace http = boost::beast::http;
+
+// Room for two percent-encoded keys of the largest size, and a browser's cookies.
+constexpr uint32_t kMaxHeadBytes = 32 * kKiB;
+
+HttpError parse_failure(const boost::system::error_code& error) {
+  if (error == http::error::header_limit) {
+    return {HttpStatus::kHeadersTooLarge, Code::kInvalid,
+            fmt::format("the request's head is larger than the limit of {} bytes", kMaxHeadBytes)};
+  }
+  if (error == http::error::body_limit) {
+    return {HttpStatus::kPayloadTooLarge, Code::kInvalid,
+            fmt::format("the request's body is larger than the limit of {} bytes", kMaxRequestBytes)};
+  }
+  return {HttpStatus::kBadRequest, Code::kInvalid, "the request is not valid HTTP/1.1: " + error.message()};
+}
+
+}  // namespace
+
+struct HttpConnection::Incoming {
+  explicit Incoming(Budget& budget) : claim(budget) {
+    parser.header_limit(kMaxHeadBytes);
+    parser.body_limit(kMaxRequestBytes);
+  }
+
+  http::request_parser<http::string_body> parser;
+  HttpHead head;
+  Claim claim;  // for the body
+};
+
+HttpConnection::HttpConnection(Loop& loop, Stream stream) : Connection(loop, std::move(stream)) {}
+
+HttpConnection::~HttpConnection() = default;
+
+size_t HttpConnection::take_request(Bytes input) {
+  if (wait_for_commits()) return 0;
+  if (!incoming_) {
+    // Some clients end a body with a line end that its length leaves out.
+    if (input.starts_with("\r\n")) return 2;
+    incoming_ = std::make_unique<Incoming>(context().budget);
+    framing_ = {};
+  }
+  size_t size = 0;
+  try {
+    const bool had_head = incoming_->parser.is_header_done();
+    size = parse(input);
+    if (!had_head && incoming_->parser.is_header_done()) accept_head();
+    if (incoming_->parser.chunked()) incoming_->claim.require(incoming_->parser.get().body().capacity());
+  } catch (const Error& error) {
+    // With a body unread, the next request cannot be found.
+    if (!incoming_->parser.is_done()) framing_.keep_alive = false;
+    respond(error_response(error));
+    incoming_.reset();
+    return framing_.keep_alive ? size : input.size();
+  }
+  if (incoming_->parser.is_done()) {
+    const std::unique_ptr<Incoming> request = std::move(incoming_);
+    or_error([&] { route(request->head, std::move(request->parser.get().body())); });
+  }
+  return size;
+}
+
+// Takes the head, or a piece of the body.
+size_t HttpConnection::parse(Bytes input) {
+  boost::system::error_code error;
+  const size_t size = incoming_->parser.put(boost::asio::buffer(input), error);
+  // Beast bounds the head, but not the line that begins a chunk or the trailer.
+  if (error == http::error::need_more && input.size() - size > kMaxHeadBytes)
+    error = http::error::header_limit;
+  if (error && error != http::error::need_more) {
+    counters().add(Count::kProtocolErrors);
+    throw parse_failure(error);
+  }
+  return size;
+}
+
+// Everything that can be refused without the body is refused before it is read.
+void HttpConnection::accept_head() {
+  auto& parser = incoming_->parser;
+  const auto& message = parser.get();
+  counters().add(Count::kRequests);
+  framing_ = {.keep_alive = parser.keep_alive(), .head_only = message.method() == http::verb::head};
+  incoming_->head = {.method = framing_.head_only ? "GET" : std::string(message.method_string()),
+                     .target = std::string(message.target()),
+                     .host = std::string(message[http::field::host]),
+                     .origin = std::string(message[http::field::origin]),
+                     .fetch_site = std::string(message["Sec-Fetch-Site"]),
+                     .authorization = std::string(message[http::field::authorization]),
+                     .content_type = std::string(message[http::field::content_type])};
+  authorize(incoming_->head);
+  if (parser.is_done()) return;
+  if (incoming_->head.method != "POST") fail(Code::kInvalid, "only a POST may have a body");
+  incoming_->claim.require(parser.content_length().value_or(0));
+  if (boost::beast::iequals(message[http::field::expect], "100-continue")) {
+    output() += "HTTP/1.1 100 Continue\r\n\r\n";
+  }
+}
+
+void HttpConnection::respond(const HttpResponse& response) { send_response(response.serialize(framing_)); }
+
+void HttpConnection::send_response(std::string bytes) {
+  append_output(std::move(bytes));
+  if (!framing_.keep_alive) close_after_replies();
+}
+
+void HttpConnection::respond_from_pool(Lane lane, std::move_only_function<HttpResponse(Reader&)> work) {
+  run_on_pool<std::string>(
+      lane,
+      [work = std::move(work), framing = framing_](Reader& reader) mutable {
+        return work(reader).serialize(framing);
+      },
+      [this](std::expected<std::string, Error> bytes) {
+        send_response(bytes ? std::move(*bytes) : error_response(bytes.error()).serialize(framing_));
+      });
+}
+
+void HttpConnection::reply_with_refusal(const Error& error, Count reason) {
+  HttpResponse response = error_response(error);
+  if (reason == Count::kRefusedAtConnectionLimit) response.status = HttpStatus::kUnavailable;
+  if (reason == Count::kTimedOut) response.status = HttpStatus::kRequestTimeout;
+  // An idle client would take it for the answer to its next request.
+  if (reason != Count::kTimedOut || in_request()) append_output(response.serialize({}));
+  incoming_.reset();
+}
+
+}  // namespace tidemark::server

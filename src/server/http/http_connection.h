@@ -1,0 +1,58 @@
+// A client that speaks HTTP/1.1, one request at a time. Beast parses; the bytes come from Connection.
+#pragma once
+
+#include "server/connection.h"
+#include "server/http/http_message.h"
+
+namespace tidemark::server {
+
+class HttpConnection final : public Connection {
+ public:
+  static constexpr Bytes kServerFull =
+      "HTTP/1.1 503 Service Unavailable\r\nConnection: close\r\n\r\nmax number of clients reached\n";
+
+  HttpConnection(Loop& loop, Stream stream);
+  ~HttpConnection() override;
+
+ private:
+  struct Incoming;
+  using Read = std::function<HttpResponse(const Snapshot&, Reader&)>;
+
+  size_t take_request(Bytes input) override;
+  [[nodiscard]] bool in_request() const override { return incoming_ != nullptr; }
+  [[nodiscard]] bool logged_in() const override { return logged_in_; }
+  void reply_to_commit(const CommitResult& result) override;
+  void reply_with_refusal(const Error& error, Count reason) override;
+
+  // In http_connection.cpp.
+  size_t parse(Bytes input);
+  void accept_head();
+  void respond(const HttpResponse& response);
+  void send_response(std::string bytes);
+  void respond_from_pool(Lane lane, std::move_only_function<HttpResponse(Reader&)> work);
+  template <class Work>
+  void or_error(const Work& work) {
+    try {
+      work();
+    } catch (const Error& error) {
+      respond(error_response(error));
+    }
+  }
+
+  // In http_api.cpp.
+  void authorize(const HttpHead& head);
+  void route(const HttpHead& head, std::string body);
+  void get_key(const HttpHead& head);
+  void get_range(const HttpHead& head);
+  void post_commit(std::string body);
+  void post_pin(const HttpHead& head);
+  void get_readiness();
+  void read_when_ready(const HttpQuery& query, Read read);
+  void read_now(const SnapshotPtr& snapshot, Read read);
+
+  std::unique_ptr<Incoming> incoming_;
+  HttpFraming framing_;  // of the request being answered
+  bool logged_in_ = false;
+};
+
+}  // namespace tidemark::server

@@ -1,0 +1,16 @@
+// Decides from its head whether an HTTP request may go on.
+#pragma once
+
+#include "server/context.h"
+#include "server/http/http_message.h"
+
+namespace tidemark::server {
+
+// Throws HttpError for a request that a web page of another origin made, directly or by rebinding its DNS
+// name to this address.
+void refuse_other_origins(const HttpHead& head, const Context& context);
+
+// From a Bearer token, or from the password of Basic credentials with any user name.
+Rights rights_of(const HttpHead& head, const Passwords& passwords);
+
+}  // namespace tidemark::server

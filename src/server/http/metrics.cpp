@@ -1,0 +1,186 @@
+#include "server/http/metrics.h"
+
+#include <algorithm>
+
+#include "node/status.h"
+#include "server/json_text.h"
+#include "server/status_report.h"
+
+namespace tidemark::server {
+namespace {
+
+double seconds(uint64_t milliseconds) { return static_cast<double>(milliseconds) / 1e3; }
+
+std::string label(Bytes name, Bytes value) {
+  std::string text = fmt::format("{}=\"", name);
+  for (const char c : printable_utf8(value)) {
+    if (c == '\\' || c == '"') text.push_back('\\');
+    text.push_back(c);
+  }
+  return text + '"';
+}
+
+class Exposition {
+ public:
+  void family(Bytes name, Bytes type, Bytes help) {
+    name_ = name;
+    fmt::format_to(std::back_inserter(text_), "# HELP tidemark_{0} {1}\n# TYPE tidemark_{0} {2}\n", name,
+                   help, type);
+  }
+  // Of the last family.
+  void sample(Bytes labels, auto value, Bytes suffix = "") {
+    const std::string braced = labels.empty() ? "" : fmt::format("{{{}}}", labels);
+    fmt::format_to(std::back_inserter(text_), "tidemark_{}{}{} {}\n", name_, suffix, braced, value);
+  }
+  void gauge(Bytes name, auto value, Bytes help) {
+    family(name, "gauge", help);
+    sample("", value);
+  }
+  void counter(Bytes name, uint64_t value, Bytes help) {
+    family(name, "counter", help);
+    sample("", value);
+  }
+  void by_state(const auto& value_of) {
+    for (uint8_t number = 0; number <= static_cast<uint8_t>(NodeState::kAbsent); ++number) {
+      const auto state = static_cast<NodeState>(number);
+      sample(label("state", state_name(state)), value_of(state));
+    }
+  }
+  std::string take() { return std::move(text_); }
+
+ private:
+  std::string text_;
+  Bytes name_;
+};
+
+void add_node(Exposition& out, const NodeStatus& node) {
+  out.family("info", "gauge", "Always 1; the labels describe the node.");
+  out.sample(
+      fmt::format("{},{},{},{}", label("role", role_name(node.role)), label("name", node.name),
+                  label("database_id", node.database_id), label("software_version", software_version())),
+      1);
+  out.family("state", "gauge", "1 for the state that the node is in, else 0.");
+  out.by_state([&](NodeState state) { return state == node.state ? 1 : 0; });
+  out.gauge("ready", node.ready ? 1 : 0, "1 if the node answers reads.");
+  out.gauge("version", node.version, "The version that reads see.");
+  out.gauge("sealed_version", node.sealed_version, "The newest version with a signed root.");
+  out.gauge("restore_id", node.restore_id, "Changes at each restore.");
+  out.gauge("commit_timestamp_seconds", seconds(node.commit_time_ms), "When that version was committed.");
+  out.gauge("lag_seconds", seconds(node.lag_ms), "How long ago this version was known to be the newest.");
+  out.gauge("last_contact_seconds", seconds(node.last_contact_ms), "Since a follower heard from a source.");
+  out.gauge("relay_depth", node.depth, "Hops from the primary.");
+}
+
+void add_transfers(Exposition& out, const NodeStatus& node) {
+  out.counter("deltas_applied_total", node.deltas_applied, "Deltas applied, live steps included.");
+  out.counter("snapshots_applied_total", node.snapshots_applied, "Snapshots applied.");
+  out.counter("repairs_applied_total", node.repairs_applied, "Repairs of damaged ranges applied.");
+  out.counter("transfers_refused_total", node.transfers_refused,
+              "Transfers refused for a wrong base or root.");
+  out.counter("bodies_encoded_total", node.bodies_encoded, "Catch-up deltas and snapshots made for others.");
+  out.counter("fleet_received_bytes_total", node.fleet_bytes_received, "Bytes received on fleet links.");
+  out.counter("fleet_sent_bytes_total", node.fleet_bytes_sent, "Bytes sent on fleet links.");
+  out.gauge("direct_followers", node.direct_followers, "Followers that this node feeds.");
+  out.gauge("transfer_received_bytes", node.transfer.bytes_done, "Bytes received of the running transfer.");
+  out.gauge("transfer_progress_ratio", node.transfer.permille / 1e3,
+            "The part done of the running transfer.");
+}
+
+void add_store(Exposition& out, const NodeStatus& node) {
+  const StoreStats& store = node.store;
+  out.gauge("disk_free_bytes", node.free_disk_bytes, "Free space on the data directory's disk.");
+  out.gauge("disk_needed_bytes", node.needed_disk_bytes,
+            "In state no_space, an estimate of what is missing.");
+  out.gauge("data_file_bytes", store.file_bytes, "The size of the data file.");
+  out.gauge("data_used_bytes", store.used_bytes, "The part of the data file that the last checkpoint uses.");
+  out.gauge("log_bytes", store.log_bytes, "The size of the log.");
+  out.gauge("spool_bytes", node.spool_bytes, "Disk taken by transfers that wait for slow links.");
+  out.gauge("held_disk_bytes", store.held_disk_bytes, "Disk kept only for old versions in use.");
+  out.gauge("held_memory_bytes", store.held_memory_bytes, "Memory kept only for old versions in use.");
+  out.gauge("cached_bytes", store.cached_bytes, "Pages in the cache.");
+  out.gauge("unsaved_bytes", store.unsaved_bytes, "Pages that wait for a checkpoint.");
+  out.gauge("damaged_ranges", node.damaged_ranges, "Key ranges that cannot be read until they are repaired.");
+  out.counter("bad_page_reads_total", store.bad_page_reads, "Pages read from disk that failed their check.");
+  out.counter("pages_read_total", store.pages_read, "Pages read from disk.");
+  out.counter("pages_written_total", store.pages_written, "Pages written to disk.");
+  out.counter("checkpoints_total", store.checkpoints, "Checkpoints finished.");
+}
+
+void add_clients(Exposition& out, const Context& context) {
+  out.gauge("client_connections", context.open_connections.load(), "Open RESP and HTTP connections.");
+  out.gauge("client_connections_limit", context.limits.max_connections, "The most connections allowed.");
+  out.gauge("client_buffered_bytes", context.budget.used(), "Requests and replies in memory.");
+  out.gauge("client_buffered_limit_bytes", context.budget.limit(),
+            "The limit on requests and replies in memory.");
+  out.counter("client_accepted_total", context.total(Count::kConnections), "Connections accepted.");
+  out.counter("client_received_bytes_total", context.total(Count::kBytesReceived),
+              "Bytes received from clients.");
+  out.counter("client_sent_bytes_total", context.total(Count::kBytesSent), "Bytes sent to clients.");
+  out.family("client_refusals_total", "counter", "Clients or requests refused, by reason.");
+  for (const auto& [reason, count] : {std::pair{"connection_limit", Count::kRefusedAtConnectionLimit},
+                                      {"memory", Count::kRefusedForMemory},
+                                      {"timeout", Count::kTimedOut},
+                                      {"protocol", Count::kProtocolErrors},
+                                      {"password", Count::kWrongPasswords}}) {
+    const uint64_t at_once = count == Count::kRefusedForMemory ? context.budget.refusals() : 0;
+    out.sample(label("reason", reason), context.total(count) + at_once);
+  }
+  out.counter("requests_total", context.total(Count::kRequests), "Requests taken.");
+  out.counter("reads_total", context.total(Count::kReads), "Read requests taken.");
+  out.counter("pooled_reads_total", context.total(Count::kPooledReads), "Reads that were cold or long.");
+  out.counter("commits_total", context.total(Count::kCommits), "Commits answered, failed ones included.");
+  out.counter("failed_commits_total", context.total(Count::kFailedCommits), "Commits that got an error.");
+
+  out.family("commit_duration_seconds", "histogram", "From taking a commit to having its result.");
+  uint64_t commits = 0;
+  for (size_t i = 0; i <= kCommitLatencyMicros.size(); ++i) {
+    commits += context.total(latency_bucket(i));
+    const bool bounded = i < kCommitLatencyMicros.size();
+    const std::string bound =
+        bounded ? fmt::to_string(static_cast<double>(kCommitLatencyMicros[i]) / 1e6) : "+Inf";
+    out.sample(label("le", bound), commits, "_bucket");
+  }
+  out.sample("", static_cast<double>(context.total(Count::kCommitMicros)) / 1e6, "_sum");
+  out.sample("", commits, "_count");
+}
+
+void add_fleet(Exposition& out, const std::vector<FollowerRow>& fleet) {
+  out.family("fleet_followers", "gauge", "Followers known to this node, by state.");
+  out.by_state([&](NodeState state) { return std::ranges::count(fleet, state, &FollowerRow::state); });
+  const auto per_follower = [&](Bytes name, Bytes help, const auto& value_of) {
+    out.family(name, "gauge", help);
+    for (const FollowerRow& row : fleet) {
+      // Names need not be unique, and two equal series would fail the whole scrape.
+      out.sample(fmt::format(R"({},id="{:016x}")", label("follower", row.name), row.id), value_of(row));
+    }
+  };
+  per_follower("fleet_follower_lag_seconds", "A follower's lag, which grows while it is absent.",
+               [](const FollowerRow& row) { return seconds(row.lag_ms); });
+  per_follower("fleet_follower_last_contact_seconds", "Since a follower was last heard from.",
+               [](const FollowerRow& row) { return seconds(row.last_contact_ms); });
+  out.family("fleet_follower_trouble", "gauge", "1 for a follower that needs an operator, with its state.");
+  for (const FollowerRow& row : fleet) {
+    if (row.state != NodeState::kNoSpace && row.state != NodeState::kDiverged &&
+        row.state != NodeState::kFailed)
+      continue;
+    out.sample(fmt::format(R"({},id="{:016x}",{})", label("follower", row.name), row.id,
+                           label("state", state_name(row.state))),
+               1);
+  }
+}
+
+}  // namespace
+
+std::string metrics(Context& context) {
+  const NodeStatus node = context.node.status(true);
+  Exposition out;
+  add_node(out, node);
+  add_transfers(out, node);
+  add_store(out, node);
+  add_clients(out, context);
+  // A relay's rows reach the primary too, and would raise every alert once for each hop.
+  if (node.role == Role::kPrimary) add_fleet(out, node.fleet);
+  return out.take();
+}
+
+}  // namespace tidemark::server

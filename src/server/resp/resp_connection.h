@@ -1,0 +1,122 @@
+// A client that speaks RESP. Writes are submitted without waiting for earlier ones, so a pipeline shares
+// fsyncs. Any request that looks at the node first waits for the connection's own commits.
+// resp_connection.cpp holds the data path, resp_commands.cpp the table of commands and the handshake, and
+// resp_operator.cpp what operators' tools ask for.
+#pragma once
+
+#include <deque>
+
+#include "resp/request_parser.h"
+#include "server/connection.h"
+#include "server/resp/resp_transaction.h"
+
+namespace tidemark::server {
+
+class RespConnection final : public Connection {
+ public:
+  static constexpr Bytes kServerFull = "-ERR max number of clients reached\r\n";
+
+  RespConnection(Loop& loop, Stream stream);
+
+ private:
+  struct Command {
+    // What it does, which decides what it waits for and whether MULTI can queue it.
+    enum class Kind : uint8_t {
+      kWrite,
+      kRead,
+      kConstant,  // its reply depends on nothing else
+      kSession,   // runs at once, in a transaction too
+      kOther,
+    };
+    Bytes name;
+    Bytes usage;
+    size_t least_arguments;
+    size_t most_arguments;
+    Rights needs;
+    Kind kind;
+    void (RespConnection::*run)(Arguments);
+  };
+
+  struct PendingCommit {
+    WriteReply reply;
+    std::unique_ptr<Transaction> transaction;
+    size_t deferred_before;  // how much of deferred_ comes before its reply
+  };
+
+  size_t take_request(Bytes input) override;
+  void end_round() override { view_.reset(); }
+  [[nodiscard]] size_t expected_bytes() const override { return parser_.expected_bytes(); }
+  [[nodiscard]] bool in_request() const override { return parser_.skipping(); }
+  [[nodiscard]] bool holds_resources() const override;
+  [[nodiscard]] bool logged_in() const override { return rights_ != Rights::kNone; }
+  void reply_to_commit(const CommitResult& result) override;
+  void reply_with_refusal(const Error& error, Count /*reason*/) override { reply_with_error(error); }
+
+  // Where the next reply goes: behind those of outstanding commits.
+  std::string& out() { return pending_.empty() ? output() : deferred_; }
+  void reply_with_error(const Error& error);
+  size_t parse(Bytes input);
+  // Returns false if the request must wait for the connection's commits.
+  bool handle(Arguments request);
+  [[nodiscard]] const Command& find_command(Arguments request) const;
+  void queue(const Command& command, Arguments request);
+  void submit(Commit commit, WriteReply reply, std::unique_ptr<Transaction> transaction);
+  const SnapshotPtr& view();
+  void reply_from_pool(Lane lane, std::move_only_function<std::string(Reader&)> work);
+  void log_in(Bytes password);
+  void start_download(const std::function<void(Done<std::unique_ptr<Download>>)>& start);
+
+  // Passes the value to `reply`, or replies with the error.
+  template <class T, class Reply>
+  Done<T> or_error(Reply reply) {
+    return [this, reply = std::move(reply)](std::expected<T, Error> result) mutable {
+      if (!result) {
+        reply_with_error(result.error());
+      } else if constexpr (std::is_void_v<T>) {
+        reply();
+      } else {
+        reply(std::move(*result));
+      }
+    };
+  }
+
+  void write(Arguments request);
+  void read(Arguments request);
+  void pin(Arguments request);
+  void wait_version(Arguments request);
+  void multi(Arguments request);
+  void exec(Arguments request);
+  void discard(Arguments request);
+
+  void hello(Arguments request);
+  void auth(Arguments request);
+  void ping(Arguments request);
+  void select(Arguments request);
+  void quit(Arguments request);
+  void client(Arguments request);
+  void describe_nothing(Arguments request);
+  void refuse_unversioned_read(Arguments request);
+  void refuse_watch(Arguments request);
+  void refuse_http(Arguments request);
+
+  void info(Arguments request);
+  void status(Arguments request);
+  void backup(Arguments request);
+  void next(Arguments request);
+  void ticket(Arguments request);
+  void delta(Arguments request);
+  void token(Arguments request);
+
+  resp::RequestParser parser_;
+  resp::Protocol protocol_ = resp::Protocol::kResp2;
+  Rights rights_;
+  unsigned wrong_passwords_ = 0;
+  SnapshotPtr view_;  // for one round of requests
+  std::deque<PendingCommit> pending_;
+  std::string deferred_;  // replies that are ready but come after a pending commit's
+  std::unique_ptr<Transaction> transaction_;
+  std::unique_ptr<Download> download_;
+  std::unique_ptr<Upload> upload_;
+};
+
+}  // namespace tidemark::server

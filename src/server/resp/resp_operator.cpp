@@ -1,0 +1,104 @@
+// The RESP commands behind the operator's tools: status, backups, delta files and tokens.
+#include "server/resp/resp_connection.h"
+#include "server/status_report.h"
+
+namespace tidemark::server {
+namespace {
+
+std::string as_bulk(Bytes bytes) {
+  std::string reply;
+  resp::put_bulk(reply, bytes);
+  return reply;
+}
+
+}  // namespace
+
+void RespConnection::info(Arguments /*request*/) { resp::put_bulk(out(), status_lines(context())); }
+
+void RespConnection::status(Arguments request) {
+  if (request.size() == 1) {
+    resp::put_bulk(out(), status_json(context(), false));
+    return;
+  }
+  if (!is_word(request[1], "FLEET")) fail(Code::kInvalid, "syntax error; write STATUS [FLEET]");
+  reply_from_pool(Lane::kShort,
+                  [&context = context()](Reader&) { return as_bulk(status_json(context, true)); });
+}
+
+void RespConnection::start_download(const std::function<void(Done<std::unique_ptr<Download>>)>& start) {
+  using Started = std::unique_ptr<Download>;
+  download_.reset();
+  start(resume_with<Started>(or_error<Started>([this](Started download) {
+    download_ = std::move(download);
+    resp::put_integer(out(), download_->version());
+  })));
+}
+
+void RespConnection::backup(Arguments /*request*/) {
+  start_download([&](auto done) { context().node.backup(std::move(done)); });
+}
+
+void RespConnection::next(Arguments /*request*/) {
+  if (!download_) fail(Code::kInvalid, "nothing is being downloaded; send BACKUP or DELTA MAKE first");
+  download_->next(resume_with<Download::Piece>([this](const std::expected<Download::Piece, Error>& piece) {
+    if (!piece || piece->last) download_.reset();
+    if (!piece) {
+      reply_with_error(piece.error());
+      return;
+    }
+    resp::put_array(out(), 3);
+    resp::put_bulk(out(), piece->bytes);
+    resp::put_integer(out(), piece->permille);
+    resp::put_integer(out(), piece->last ? 1 : 0);
+  }));
+}
+
+void RespConnection::ticket(Arguments /*request*/) { resp::put_bulk(out(), context().node.ticket()); }
+
+void RespConnection::delta(Arguments request) {
+  const auto asks = [&](Bytes word, size_t operands) {
+    return is_word(request[1], word) && request.size() == 2 + operands;
+  };
+  if (asks("MAKE", 1)) {
+    start_download([&](auto done) { context().node.make_delta(std::string(request[2]), std::move(done)); });
+  } else if (asks("BEGIN", 0)) {
+    upload_.reset();
+    upload_ = context().node.apply_delta();
+    resp::put_status(out(), "OK");
+  } else if (!asks("WRITE", 1) && !asks("FINISH", 0)) {
+    fail(Code::kInvalid,
+         "syntax error; write DELTA MAKE ticket, DELTA BEGIN, DELTA WRITE bytes or DELTA FINISH");
+  } else if (!upload_) {
+    fail(Code::kInvalid, "no delta is being applied; send DELTA BEGIN first");
+  } else if (asks("WRITE", 1)) {
+    upload_->write(std::string(request[2]),
+                   resume_with<void>([this](const std::expected<void, Error>& written) {
+                     if (written) {
+                       resp::put_status(out(), "OK");
+                     } else {
+                       upload_.reset();
+                       reply_with_error(written.error());
+                     }
+                   }));
+  } else {
+    upload_->finish(resume_with<Version>([this](std::expected<Version, Error> version) {
+      upload_.reset();
+      or_error<Version>([this](Version served) { resp::put_integer(out(), served); })(std::move(version));
+    }));
+  }
+}
+
+void RespConnection::token(Arguments request) {
+  std::string name(request[2]);
+  if (is_word(request[1], "ISSUE")) {
+    auto reply = or_error<std::string>([this](const std::string& token) { resp::put_bulk(out(), token); });
+    context().node.issue_token(std::move(name), resume_with<std::string>(std::move(reply)));
+  } else if (is_word(request[1], "REVOKE")) {
+    auto reply = or_error<void>([this] { resp::put_status(out(), "OK"); });
+    context().node.revoke_token(std::move(name), resume_with<void>(std::move(reply)));
+  } else {
+    fail(Code::kInvalid, "syntax error; write TOKEN ISSUE name or TOKEN REVOKE name");
+  }
+}
+
+}  // namespace tidemark::server

@@ -1,0 +1,93 @@
+#include "server/resp/resp_reads.h"
+
+#include "server/numbers.h"
+
+namespace tidemark::server {
+namespace {
+
+void put_head(std::string& out, size_t elements, const Label& label) {
+  resp::put_array(out, elements);
+  resp::put_integer(out, label.version);
+  resp::put_integer(out, label.restore_id);
+}
+
+void answer_keys(const Snapshot& snapshot, Arguments keys, Reader& reader, resp::Protocol protocol,
+                 std::string& out) {
+  if (keys.empty()) fail(Code::kInvalid, "wrong number of arguments; write READ key [key ...]");
+  put_head(out, 3, snapshot.label());
+  resp::put_array(out, keys.size());
+  for (const Bytes key : keys) {
+    if (const auto value = reader.get(snapshot, key)) {
+      resp::put_bulk(out, *value);
+    } else {
+      resp::put_nil(out, protocol);
+    }
+  }
+}
+
+RangeQuery parse_range(Arguments words) {
+  constexpr std::string_view kUsage = "write RANGE start end [LIMIT n] [REV]";
+  if (words.size() < 2) fail(Code::kInvalid, "wrong number of arguments; {}", kUsage);
+  RangeQuery query{.range = {std::string(words[0]), std::string(words[1])}};
+  for (size_t i = 2; i < words.size(); ++i) {
+    if (is_word(words[i], "REV")) {
+      query.direction = Direction::kBackward;
+    } else if (is_word(words[i], "LIMIT") && i + 1 < words.size()) {
+      query.limit = require_number(words[++i], "LIMIT");
+    } else {
+      fail(Code::kInvalid, "syntax error at {}; {}", shown(words[i]), kUsage);
+    }
+  }
+  return query;
+}
+
+void answer_range(const Snapshot& snapshot, const RangeQuery& query, Reader& reader, std::string& out) {
+  put_head(out, 4, snapshot.label());
+  const size_t list_start = out.size();
+  size_t elements = 0;
+  const bool more = reader.scan(snapshot, query, [&](Bytes key, Bytes value) {
+    resp::put_bulk(out, key);
+    resp::put_bulk(out, value);
+    elements += 2;
+  });
+  std::string list_head;
+  resp::put_array(list_head, elements);
+  out.insert(list_start, list_head);
+  resp::put_integer(out, more ? 1 : 0);
+}
+
+}  // namespace
+
+SnapshotPtr pinned_for(Node& node, Arguments request) {
+  if (!is_word(request[0], "AT")) return nullptr;
+  const Version version = require_number(request[1], "the version");
+  if (is_word(request[2], "PIN") && request.size() <= 4)
+    return node.renew_pin(version, pin_ttl(request.subspan(2)));
+  if (!is_word(request[2], "READ") && !is_word(request[2], "RANGE")) {
+    fail(Code::kInvalid, "write AT version READ ..., AT version RANGE ... or AT version PIN [ttl_ms]");
+  }
+  return node.pinned(version);
+}
+
+Duration pin_ttl(Arguments request) {
+  return request.size() > 1 ? require_milliseconds(request[1], "ttl_ms", 1) : kDefaultPin;
+}
+
+void answer_read(const Snapshot& snapshot, Arguments request, Reader& reader, resp::Protocol protocol,
+                 std::string& out) {
+  if (is_word(request[0], "AT")) request = request.subspan(2);
+  if (is_word(request[0], "READ")) {
+    answer_keys(snapshot, request.subspan(1), reader, protocol, out);
+  } else if (is_word(request[0], "RANGE")) {
+    answer_range(snapshot, parse_range(request.subspan(1)), reader, out);
+  } else {
+    put_label(out, snapshot.label());
+  }
+}
+
+void put_label(std::string& out, const Label& label) {
+  put_head(out, 3, label);
+  resp::put_integer(out, label.commit_time_ms);
+}
+
+}  // namespace tidemark::server

@@ -1,0 +1,72 @@
+#include "server/resp/resp_writes.h"
+
+#include "resp/writer.h"
+#include "server/operation_syntax.h"
+
+namespace tidemark::server {
+namespace {
+
+constexpr Bytes kUsage =
+    "write COMMIT [ID token] and then any of PUT key value, DEL key, DELRANGE start end, IF key value and "
+    "IFABSENT key";
+
+WriteReply add_operations(Commit& commit, Arguments words) {
+  if (words.size() >= 2 && is_word(words[0], "ID")) {
+    if (commit.id()) {
+      fail(Code::kInvalid,
+           "a transaction is one commit, so it takes one ID; pipeline commits without MULTI to give each its "
+           "own");
+    }
+    commit.set_id(words[1]);
+    words = words.subspan(2);
+  }
+  if (words.empty()) fail(Code::kInvalid, "the commit has no operation; {}", kUsage);
+  WriteReply reply{WriteReply::Kind::kVersion};
+  while (!words.empty()) {
+    const OperationSyntax* syntax = find_operation(words[0]);
+    if (syntax == nullptr) fail(Code::kInvalid, "unknown operation {}; {}", shown(words[0]), kUsage);
+    if (words.size() <= syntax->operands())
+      fail(Code::kInvalid, "{} lacks an argument; {}", syntax->word, kUsage);
+    commit.add({syntax->kind, words[1], syntax->operands() == 2 ? words[2] : Bytes()});
+    if (syntax->kind == Operation::Kind::kErase) ++reply.erases;
+    words = words.subspan(1 + syntax->operands());
+  }
+  return reply;
+}
+
+}  // namespace
+
+WriteReply add_write(Commit& commit, Arguments request) {
+  const Arguments words = request.subspan(1);
+  if (is_word(request[0], "COMMIT")) return add_operations(commit, words);
+  if (is_word(request[0], "DEL")) {
+    for (const Bytes key : words) commit.erase(key);
+    return {WriteReply::Kind::kErasedCount, static_cast<uint32_t>(words.size())};
+  }
+  if (is_word(request[0], "SET") && words.size() != 2) {
+    fail(Code::kInvalid,
+         "SET takes no options and keys do not expire; for a condition use COMMIT with IF or IFABSENT");
+  }
+  if (words.size() % 2 != 0)
+    fail(Code::kInvalid, "wrong number of arguments; write MSET key value [key value ...]");
+  for (size_t i = 0; i < words.size(); i += 2) commit.put(words[i], words[i + 1]);
+  return {WriteReply::Kind::kOk};
+}
+
+void put_write_reply(std::string& out, WriteReply reply, Version version, Bytes& erased) {
+  const Bytes own = erased.substr(0, reply.erases);
+  erased.remove_prefix(own.size());
+  switch (reply.kind) {
+    case WriteReply::Kind::kVersion:
+      resp::put_integer(out, version);
+      break;
+    case WriteReply::Kind::kOk:
+      resp::put_status(out, "OK");
+      break;
+    case WriteReply::Kind::kErasedCount:
+      resp::put_integer(out, static_cast<uint64_t>(std::ranges::count(own, '1')));
+      break;
+  }
+}
+
+}  // namespace tidemark::server
