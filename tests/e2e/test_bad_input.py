@@ -101,6 +101,13 @@ def test_a_follower_of_another_database_keeps_its_data(lab, primary, follower):
     assert follower.contents() == {b"a": b"b"}
 
 
+@pytest.mark.parametrize("address", ["[::1", "127.0.0.1", "127.0.0.1:65536"])
+def test_a_malformed_listening_address_is_refused(lab, address):
+    node = lab.primary(start=False)
+    node.address = address
+    assert "not an address" in lab.run(*node.command()[1:], expect=2, timeout=60).stderr
+
+
 def test_a_taken_address_is_an_error(lab, primary):
     other = lab.primary(name="other", start=False)
     other.address = primary.address
