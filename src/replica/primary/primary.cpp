@@ -261,15 +261,28 @@ class PrimaryEngine final : public Primary, public Engine {
 
   void save_notes() override { notes_.save(); }
 
-  void add_role_health(ReplicaHealth& health) override {
-    if (const size_t waiting = pipeline_->unacknowledged();
-        waiting > 0 && health.reason.empty() &&
-        environment().clock.now() > waiting_since_.load() + kUsualFollowerWait) {
-      health.reason = fmt::format(
-          "{} commits are unacknowledged, since too few followers have them; bring a follower back, or "
-          "restart with --sync-followers below {}",
-          waiting, sync_followers_);
+  // Why acknowledgements have waited unusually long, or nothing.
+  std::string hold_up() {
+    const size_t waiting = pipeline_->unacknowledged();
+    if (waiting == 0 || environment().clock.now() <= waiting_since_.load() + kUsualFollowerWait) return {};
+    return fmt::format(
+        "{} commits are unacknowledged, since too few followers have them; bring a follower back, or "
+        "restart with --sync-followers below {}",
+        waiting, sync_followers_);
+  }
+
+  void review_role(const StoreStats& /*stats*/) override {
+    const std::string why = hold_up();
+    if (std::exchange(held_up_, !why.empty()) == !why.empty()) return;
+    if (held_up_) {
+      spdlog::warn("{}", why);
+    } else {
+      spdlog::info("commits are being acknowledged again");
     }
+  }
+
+  void add_role_health(ReplicaHealth& health) override {
+    if (health.reason.empty()) health.reason = hold_up();
     // The store learns of room only by writing, and an idle primary writes nothing.
     const uint64_t needed = health.store.unsaved_bytes + options().store.log_segment_bytes;
     const bool lately = environment().clock.now() < refused_for_space_.load() + tuning().note_interval;
@@ -284,6 +297,7 @@ class PrimaryEngine final : public Primary, public Engine {
   FollowerNotes notes_;
   std::unique_ptr<CommitPipeline> pipeline_;
   std::atomic<Instant> refused_for_space_;
+  bool held_up_ = false;       // for upkeep alone
   bool epoch_logged_ = false;  // for the pipeline's writer alone
 
   std::unique_ptr<Executor> sealer_;
