@@ -23,12 +23,32 @@ struct Sizes {
 Bytes key_of(const char* record) { return {record + sizeof(Sizes), load_fixed<Sizes>(record).key}; }
 Bytes whole(const char* record) { return {record, load_fixed<Sizes>(record).of_record()}; }
 
+// Holds the start of the key, so that most comparisons need not fetch the record from memory.
+struct Entry {
+  explicit Entry(const char* record) : record(record) {
+    key_of(record).copy(reinterpret_cast<char*>(head.data()), sizeof head);
+    for (uint64_t& word : head) word = std::byteswap(word);
+  }
+
+  bool operator<(const Entry& other) const {
+    for (size_t index = 0; index < head.size(); ++index) {
+      if (head[index] != other.head[index]) return head[index] < other.head[index];
+    }
+    return std::pair(key_of(record), record) < std::pair(key_of(other.record), other.record);
+  }
+
+  std::array<uint64_t, 3> head{};
+  const char* record;
+};
+
 // The records in key order. Those of one key stay in the order in which they came.
-std::vector<const char*> sorted(Bytes records) {
-  std::vector<const char*> order;
-  for (; !records.empty(); records.remove_prefix(whole(records.data()).size()))
-    order.push_back(records.data());
-  std::ranges::stable_sort(order, {}, key_of);
+std::vector<Entry> sorted(Bytes records, size_t count) {
+  std::vector<Entry> order;
+  order.reserve(count);
+  for (; !records.empty(); records.remove_prefix(whole(records.data()).size())) {
+    order.emplace_back(records.data());
+  }
+  std::sort(order.begin(), order.end());
   return order;
 }
 
@@ -82,8 +102,7 @@ RecordSorter::RecordSorter(Path temp_directory, size_t memory_bytes)
 
 void RecordSorter::add(Bytes key, Bytes value) {
   const Sizes sizes{static_cast<uint32_t>(key.size()), static_cast<uint32_t>(value.size())};
-  // Sorting takes two pointers for each record.
-  if (unsorted_.size() + sizes.of_record() + 2 * sizeof(char*) * unsorted_count_ > run_bytes_) spill();
+  if (unsorted_.size() + sizes.of_record() + sizeof(Entry) * unsorted_count_ > run_bytes_) spill();
   unsorted_.reserve(run_bytes_);
   put_fixed(unsorted_, sizes);
   unsorted_.append(key).append(value);
@@ -102,12 +121,12 @@ void RecordSorter::spill() {
   }
   const uint64_t begin = runs_.empty() ? 0 : runs_.back().end;
   runs_.push_back({begin, begin + unsorted_.size()});
-  unsorted_count_ = 0;
-  spills_.push_back(std::async(
-      std::launch::async, [&file = *file_, at = begin, records = std::exchange(unsorted_, {})]() mutable {
+  spills_.push_back(
+      std::async(std::launch::async, [&file = *file_, at = begin, count = std::exchange(unsorted_count_, 0),
+                                      records = std::exchange(unsorted_, {})]() mutable {
         std::string block;
-        for (const char* record : sorted(records)) {
-          if (block.append(whole(record)).size() < kWriteBytes) continue;
+        for (const Entry& entry : sorted(records, count)) {
+          if (block.append(whole(entry.record)).size() < kWriteBytes) continue;
           file.write(std::exchange(at, at + block.size()), block);
           block.clear();
         }
@@ -126,11 +145,11 @@ void RecordSorter::finish() {
 
 void RecordSorter::drain(const RecordSink& sink) {
   if (file_) return merge(sink);
-  const std::vector<const char*> order = sorted(unsorted_);
-  for (const char* record : order) {
-    const Bytes key = key_of(record);
-    const bool is_replaced = ++drained_ < order.size() && key_of(order[drained_]) == key;
-    if (!is_replaced) sink(key, whole(record).substr(sizeof(Sizes) + key.size()));
+  const std::vector<Entry> order = sorted(unsorted_, unsorted_count_);
+  for (const Entry& entry : order) {
+    const Bytes key = key_of(entry.record);
+    const bool is_replaced = ++drained_ < order.size() && key_of(order[drained_].record) == key;
+    if (!is_replaced) sink(key, whole(entry.record).substr(sizeof(Sizes) + key.size()));
   }
 }
 

@@ -186,7 +186,10 @@ def shuffled_with_repeats(count):
     """Lines in random key order, some with large values, and what they add up to."""
     source = random.Random(1)
     rows = [
-        (b"%d" % source.randrange(count // 2), b"%d," % number * (20_000 if number % 999 == 0 else 20))
+        (
+            b"%0*d" % (source.choice([1, 26]), source.randrange(count // 4)),
+            b"%d," % number * (20_000 if number % 999 == 0 else 20),
+        )
         for number in range(count)
     ]
     return [as_lines({key: value}) for key, value in rows], dict(rows)
