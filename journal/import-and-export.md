@@ -21,6 +21,19 @@ Chosen: stream while keys ascend, and sort from the first key that does not. An 
 file, and nobody has to know whether a file is sorted. The price is temporary disk as large as the data, and two
 passes that cannot overlap. `--no-sort` stays for those who lack the room.
 
+The first sort compared keys through pointers, and a third of the client's time went to those cache misses. Three
+alternating runs on the shuffled file, at a load average near 80:
+
+| Sort | MB/s | Client's CPU seconds |
+|---|---|---|
+| Pointers to records (fbff207) | 95, 101, 111 | 7.6, 7.8, 7.3 |
+| 24 bytes of the key beside each pointer (64997c8) | 102, 109, 121 | 3.7, 4.0, 3.5 |
+
+The rate barely followed, because the primary sets the pace of the second pass. Sorted input ran at 144, 147 and
+164 MB/s at a load average near 100, while the client alone parses over 400. So import misses 200 MB/s on this
+busy machine, and has not been timed on a quiet one. Shuffled input cannot reach it until the primary takes about
+400 MB/s, since its two passes add up.
+
 Not built: sorting each batch by itself. A batch that fits in memory touches each leaf of a 200 GB tree at most
 once, so it would help only small databases.
 
