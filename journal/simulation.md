@@ -1,0 +1,110 @@
+# Simulating the whole fleet
+
+The promises must hold under faults that real processes meet too rarely to test. So the production nodes run on one
+thread, over simulated disks and links, from a seed. [docs/testing.md](../docs/testing.md) has what it does today.
+
+## Knowing the right answer
+
+After a crash a client does not know which of its commits took effect, and a restore makes the history branch. I
+considered three ways to say what a version must hold.
+
+| Way | Verdict |
+|---|---|
+| Predict each commit's version | Ties the model to how versions are given out, and fails at the first commit in doubt. |
+| Search the possible outcomes, as a linearizability checker does | Too slow to do after every task. |
+| Each commit writes its own number under one key, and the model keeps a tree of contents | Chosen. A snapshot names its own content, in one read. |
+
+The tree is right only if no commit fails while its successor succeeds. Where a fault can cause that, each commit carries
+a condition on the marker. Other runs send plain commits.
+
+## Whole tasks, or tasks that interleave
+
+| Version | How it runs | Result |
+|---|---|---|
+| 597f8d6 | Each task runs to its end, and only their order varies. | 12,000 seeds at daef47f found one kind of bug, a stall. |
+| 0f82609 | Each task is a fiber. It waits at disk calls, and can lose its turn at any lock. | The next 15,000 seeds found three more, one of them a broken promise. |
+
+So few failures in new code made me distrust the first version. It could not see a version shown during its own sync, or
+crash with two operations under way. The linker now sends `pthread_mutex_lock`, the rwlock calls and `sched_yield` to the
+scheduler, so production code needs no hooks. Running other tasks inside a disk call, with no fibers, was simpler, but
+deadlocks at the first lock that is held. I did not check whether those three bugs need interleaving; the last planted
+bug below does.
+
+A seed takes 0.1 to 0.2 s of one core on a busy machine. The profile is flat: two fifths is Tidemark and the model, and the rest is allocation,
+copying, OpenSSL and zstd. A hash stands in for Ed25519.
+
+## Bugs that it found
+
+| Found by | Bug | Fixed in |
+|---|---|---|
+| Store seed 2 | A failed condition on a binary key ended the process: fmt 9's debug format aborts on bytes that are not UTF-8. | d779837 |
+| Snapshot crash sweep | A torn first write left a data file that the next start refused as a stranger's. | 0f752b9 |
+| Long-reader scenario | The file stayed at 1.95 times its live pages, because free places lay in runs too short to give back. | 73c1864 |
+| Seeds 2512, 3975 | One corrupted frame left a follower waiting for ever on a live link. | 50ed114 |
+| Seed 4029 | A follower changed history unreported, when a power loss left its witness on the common part. | e7e45f2 |
+| Seed 3558 | Damage at one key in both the base and the staged pages made every resumed transfer fail. | e7e45f2 |
+| Seed 7474 | A failed write while mending a twin page ended the process. | 8631394 |
+| Seed 26386 | A promotion lost acknowledged commits. The successor held part of a version that only the dead primary had, so its peer sent nothing. | db3021a, ea1e6c9 |
+| Seed 100865 | A full copy-on-write disk at start-up was reported as a failing one. | 75e6040 |
+| Seed 112725 | `--sync-followers 2` acknowledged with one copy: a follower that had lost its witness counted under two ids. | 2e7bd70 |
+| Seed 142587 | Writes that failed part way could destroy all three slots of the witness. | 5b32d64 |
+| Fuzzing | A log record, a header, a page or a staging note with a sound checksum and impossible numbers ended the process. | 8631394, 5b32d64, 153c586, 749a597 |
+
+A seed's number holds only for the commit at which it ran.
+
+About as many failures were the model's. It forgot that a restore lifts the need to catch up, that a commit can take
+effect after an I/O error, that a first snapshot lost in a crash must be taken again, and that a copy of a running
+directory can hold a version that was never durable.
+
+## Planted bugs
+
+Each was planted alone in a scratch copy, and seeds ran from 0. The table gives the first seed that failed. "None" means
+none of 2,000, and a dash means that the store run does not contain that code.
+
+| Bug | Cluster, at 0f82609 | Cluster, at e1e7a14 | Store, at e1e7a14 | How it showed |
+|---|---:|---:|---:|---|
+| The log is not synced | 0 | 0 | 0 | Damage with no cause |
+| Pages are not synced before the header | 0 | 0 | 0 | Damage with no cause |
+| A place is freed one version early | 1 | 2 | 3 | Damage with no cause |
+| The swap comes before the sync | 22 | 20 | 0 | A version went back |
+| Neither base nor root is checked | 216 | 134 | - | A wrong scan |
+| A follower ignores its witness | 128 | 125 | - | A version went back |
+| A primary ignores its witness | 11 | 3 | - | A version went back |
+| A new log file's directory is not synced | 8 | 14 | 3 | A fenced primary |
+| A failed sync is tried again | 1,632 | 56 | 8 | A version went back |
+| Recovery trusts the page cache | 1,783 | 191 | 66 | A version went back |
+| A page's hash is not checked on load | 101 | 23 | 33 | A wrong scan |
+| A merge leaves no stamp | 12 | 2 | none | A needless snapshot |
+| Staging is noted before its pages are synced | 312 | 41 | - | Damage with no cause |
+| Acknowledgements do not wait for followers | 245 | 2 | - | Too few copies |
+| An abandoned version is not reported | 3 | 1 | - | History changed unreported |
+| A sync claims records appended while it ran | 21 | 143 | none | Damage with no cause |
+
+All 16 were caught both times, but three of them only once or twice in 2,000 seeds at first. So failed writes now aim at
+syncs and are followed by a restart and then a power loss, and each acknowledgement is checked against what followers
+hold. The 60 cluster seeds of the quick set would catch 12 of the 16, so a change to the protocol needs a few thousand.
+
+Line coverage of the store, transfer, history, replica, fleet and node code was 95% after 3,000 cluster seeds. The gaps
+led to new faults in e1e7a14, among them overwrites that find the disk full, which found seeds 100865 and 142587.
+
+## Long runs
+
+The cluster runs used 16 processes at low priority, on 32 busy cores. Each run of 100,000 had about 42 million commits,
+620,000 power losses and 16,000 promotions, and checked about 12 million reads.
+
+| Kind | Commit | Seeds | Time | Failures |
+|---|---|---|---:|---|
+| Store | Before 597f8d6 | 10,000 to 109,999 | 167 s, on 5 processes | None |
+| Cluster | ea72d2b | 3,000 to 42,999 | 689 s, on 10 processes | Seed 26386 |
+| Cluster | e1e7a14 | 100,000 to 199,999 | 1,042 s | 40: 35 like seed 100865, 3 like 112725, seed 142587, and one of the model's |
+| Cluster | 326aa3b | 200,000 to 299,999 | 1,019 s | One, the model's: it rotted the mark of a data file that had no header yet, and expected the node to overwrite that file |
+
+## Fuzzing
+
+A checksum stops nearly every changed input at the door. Repairing each format's checksum in a custom mutator would mean
+knowing each format twice, so the fuzz programs are linked with a CRC that always holds.
+
+Each of the 23 targets ran for three or four minutes under AddressSanitizer and UBSan. Those that parse bytes alone made
+0.2 to 2 million runs, and those that start a store or a node 15,000 to 114,000, which is shallow. Nothing that a client
+or a peer can send failed. Every failure was in a node's own files, behind a checksum, and those targets ran clean after
+the fixes.
