@@ -52,6 +52,21 @@ std::optional<std::pair<uint64_t, Testimony>> decode_slot(Bytes slot, const Path
   return {{sequence, testimony}};
 }
 
+// Returns the slot that cannot be read, if any. Two could hide both copies of a fence, so they throw.
+std::optional<size_t> read_slots(File& file, std::span<char> slots) {
+  std::optional<size_t> unreadable;
+  for (size_t slot = 0; slot < kSlots; ++slot) {
+    const std::span block = slots.subspan(slot * kSlotSpacing, kSlotSpacing);
+    try {
+      file.read(slot * kSlotSpacing, block);
+    } catch (const Error&) {
+      if (std::exchange(unreadable, slot)) throw;
+      std::ranges::fill(block, '\0');
+    }
+  }
+  return unreadable;
+}
+
 Path witness_path(Disk& disk, const Path& state_directory, const Path& directory) {
   const std::string data = (disk.canonical(directory) / "").string();
   const Path state = disk.canonical(state_directory) / "";
@@ -82,7 +97,8 @@ Witness::Witness(Disk& disk, const Path& state_directory, const Path& directory)
          directory.string());
   }
   std::string slots(kSlots * kSlotSpacing, '\0');
-  if (const size_t size = file_->read(0, slots); size < slots.size()) {
+  const std::optional<size_t> unreadable = read_slots(*file_, slots);
+  if (const uint64_t size = file_->size(); size < slots.size()) {
     // Takes its room now, so that a full disk cannot stop a write later.
     file_->write(size, Bytes(slots).substr(size));
   }
@@ -91,6 +107,12 @@ Witness::Witness(Disk& disk, const Path& state_directory, const Path& directory)
     if (!found || found->first <= sequence_) continue;
     std::tie(sequence_, testimony_) = *found;
     live_slot_ = (slot + 1) % kSlots;
+  }
+  if (unreadable) {
+    // The whole block, because the kernel would have to read it to change a part.
+    std::string block = testimony_ ? encode_slot(sequence_, *testimony_) : "";
+    block.resize(kSlotSpacing);
+    file_->write(*unreadable * kSlotSpacing, block);
   }
   file_->sync();
   disk.sync_directory(state_directory);

@@ -99,6 +99,42 @@ TEST(Witness, TrailsButSurvivesPowerLossAndFailedSyncs) {
   }
 }
 
+// As under a page cache, a bad block fails reads and partial writes until all of it is written.
+void spoil_blocks(SimDisk& disk, std::set<uint64_t>& bad) {
+  disk.set_fault_hook([&bad](const DiskOperation& operation) {
+    for (const uint64_t block : std::set(bad)) {
+      const uint64_t end = operation.offset + operation.size;
+      if (operation.offset >= 4096 * (block + 1) || end <= 4096 * block) continue;
+      const bool whole = operation.offset <= 4096 * block && end >= 4096 * (block + 1);
+      if (operation.kind != DiskOperation::Kind::kWrite || !whole) return DiskFault::kError;
+      bad.erase(block);
+    }
+    return DiskFault::kNone;
+  });
+}
+
+TEST(Witness, KeepsItsFenceThroughOneUnreadableSlotAndRefusesTwo) {
+  for (uint64_t block = 0; block < 3; ++block) {
+    std::set<uint64_t> bad;
+    SimEnvironment world;
+    spoil_blocks(world.disk, bad);
+    const auto open = [&] { return Witness(world.disk, "/state", "/db"); };
+    open().save({.shown = {1, 5}});
+    open().save({.shown = {1, 6}, .fenced_by = 9});
+
+    bad = {block, (block + 1) % 3};
+    EXPECT_EQ(code_thrown_by(open), Code::kIo);
+    bad = {block};
+    EXPECT_EQ(open().read({}).value().fenced_by, 9);
+    bad.insert((block + 1) % 3);
+    EXPECT_EQ(open().read({}).value().fenced_by, 9);
+    bad.insert((block + 2) % 3);
+    EXPECT_EQ(open().read({}).value().fenced_by, 9);
+    for (const Version version : {7, 8}) open().save({.shown = {1, version}});
+    EXPECT_EQ(open().read({}).value().shown.version, 8);
+  }
+}
+
 TEST(Witness, BelongsToOnePathAndOneProcess) {
   SimEnvironment world;
   Witness witness(world.disk, "/state", "/db");
