@@ -13,12 +13,21 @@ namespace {
 
 using Kind = Operation::Kind;
 
-void apply(TreeEditor& editor, Bytes operations, std::string& erased) {
-  for (ByteReader reader(operations); !reader.done();) {
-    const auto [kind, key, value] = read_operation(reader);
-    if (kind == Kind::kPut) editor.put(key, value);
-    if (kind == Kind::kErase) erased.push_back(editor.erase(key) ? '1' : '0');
-    if (kind == Kind::kEraseRange) editor.erase_range({std::string(key), std::string(value)});
+void apply(TreeEditor& editor, const Operation& operation, std::string& erased) {
+  const auto& [kind, key, value] = operation;
+  if (kind == Kind::kPut) editor.put(key, value);
+  if (kind == Kind::kErase) erased.push_back(editor.erase(key) ? '1' : '0');
+  if (kind == Kind::kEraseRange) editor.erase_range({std::string(key), std::string(value)});
+}
+
+void apply_within(size_t most_pages, const TreeChange& change, TreeEditor& editor, const Commit& commit,
+                  std::string& erased) {
+  const size_t made_before = change.made().size();
+  for (ByteReader reader(commit.encoded()); !reader.done();) {
+    apply(editor, read_operation(reader), erased);
+    if (change.made().size() - made_before > most_pages) {
+      fail(Code::kInvalid, "the commit changes more than {} pages, which is the limit; split it", most_pages);
+    }
   }
 }
 
@@ -31,12 +40,15 @@ void list_edits(const Commit& commit, Version version, std::string& erased, std:
   }
 }
 
-// Conditions and ranges reach across lanes.
-bool suits_helpers(std::span<const Commit> commits, Helpers helpers) {
+// Conditions and ranges reach across lanes. Lanes count no pages, so they get no commit near the limit.
+bool suits_helpers(std::span<const Commit> commits, Helpers helpers, size_t most_pages) {
+  constexpr size_t kPagesPerEdit = 4;  // a leaf, its sibling or other half, and their parents
   size_t edits = 0;
   for (const Commit& commit : commits) {
     if (commit.has_conditions() || commit.count(Kind::kEraseRange) != 0) return false;
-    edits += commit.count(Kind::kPut) + commit.count(Kind::kErase);
+    const size_t own_edits = commit.count(Kind::kPut) + commit.count(Kind::kErase);
+    if (own_edits * kPagesPerEdit > most_pages) return false;
+    edits += own_edits;
   }
   return helpers.count > 0 && edits >= 2 * helpers.edits_each;
 }
@@ -54,7 +66,8 @@ std::vector<CommitResult> Committer::commit(std::span<const Commit> commits, uin
   std::vector<CommitResult> results(commits.size());
   std::vector<bool> refused(commits.size());
   const auto lock = tip_.lock();
-  if (!suits_helpers(commits, helpers) || !has_lanes(file_, tip_.snapshot()->root())) helpers = {};
+  if (!suits_helpers(commits, helpers, most_pages_) || !has_lanes(file_, tip_.snapshot()->root()))
+    helpers = {};
   while (!try_commit(commits, time_ms, results, refused, helpers)) helpers = {};
   return results;
 }
@@ -94,7 +107,7 @@ bool Committer::try_commit(std::span<const Commit> commits, uint64_t time_ms,
       if (helpers.count > 0) {
         list_edits(commit, label.version + 1, result.erased, shared_edits);
       } else {
-        apply(editor, commit.encoded(), result.erased);
+        apply_within(most_pages_, change, editor, commit, result.erased);
       }
     } catch (const Error& error) {
       result = {.error = error};
@@ -132,7 +145,9 @@ void Committer::replay_commits(ByteReader& reader) {
   for (std::string erased; !reader.done(); erased.clear()) {
     editor.set_version(++label.version);
     if (ByteReader id(reader.sized()); !id.done()) new_ids.push_back({id.fixed<CommitId>(), label.version});
-    apply(editor, reader.sized(), erased);
+    // No limit on pages here: the commit may have been acknowledged under a larger cache.
+    for (ByteReader operations(reader.sized()); !operations.done();)
+      apply(editor, read_operation(operations), erased);
   }
   for (const auto& entry : new_ids) ids_.remember(entry);
   tip_.advance(change, editor.root(), label);

@@ -12,8 +12,8 @@ class Committer {
  public:
   using Build = std::function<Target(Draft&)>;
 
-  Committer(PageFile& file, Tip& tip, Log& log, CommitIds& ids)
-      : file_(file), tip_(tip), log_(log), ids_(ids) {}
+  Committer(PageFile& file, Tip& tip, Log& log, CommitIds& ids, size_t most_pages)
+      : file_(file), tip_(tip), log_(log), ids_(ids), most_pages_(most_pages) {}
 
   std::vector<CommitResult> commit(std::span<const Commit> commits, uint64_t time_ms, Helpers helpers);
   void apply_step(Bytes payload, const Build& build);
@@ -37,6 +37,7 @@ class Committer {
   Tip& tip_;
   Log& log_;
   CommitIds& ids_;
+  size_t most_pages_;  // that one commit may make
 };
 
 // Throws kInvalid unless a store at `from` may move to `to`.

@@ -23,7 +23,7 @@ class Store::Impl {
         log(outside.disk, health, path / kLogStem, opened.log_salt, options.log_segment_bytes),
         id_log(outside.disk, health, path / kCommitIdsStem, ~opened.log_salt, options.log_segment_bytes),
         ids(id_log, opened.commit_ids, options.commit_id_window, options.abandon_damaged_log),
-        committer(file, tip, log, ids),
+        committer(file, tip, log, ids, options.most_commit_pages(opened.geometry)),
         checkpointer({outside, path, options, health, file, tip, log, ids}, std::move(opened)) {}
 
   void recover() {

@@ -22,6 +22,13 @@ struct StoreOptions {
   uint64_t log_segment_bytes = uint64_t{8} << 20;
   size_t pages_per_checkpoint_step = 1024;
   size_t commit_id_window = 1'000'000;
+  // One commit may make this many bytes of pages, or a cache full if that is more. Ascending new keys,
+  // however small, and values of any size need less than eight times their own bytes.
+  size_t commit_page_bytes = 8 * kMaxCommitBytes;
+
+  [[nodiscard]] size_t most_commit_pages(Geometry geometry) const {
+    return std::max(cache_bytes, commit_page_bytes) / geometry.page_size;
+  }
 
   // Up to three of its threads read and write beside a Staging. Nothing waits for one to start.
   Executor* spare_threads = nullptr;

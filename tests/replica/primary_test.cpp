@@ -19,6 +19,24 @@ TEST_F(PrimaryTest, KeepsTheOrderOfCommitsThatWaitForColdLeaves) {
   for (int i = 0; i < 200; ++i) EXPECT_EQ(versions[i], 3 + i);
 }
 
+TEST_F(PrimaryTest, RefusesTooWideACommitWithoutReadingAllItsLeaves) {
+  const Version version = write(100'000);
+  head.stop();
+  head.options.store.commit_page_bytes = head.options.store.cache_bytes = 64 << 10;
+  start_primary(head);
+  Commit wide;
+  for (int i = 0; i < 100'000; i += 5) wide.put(TestStore::key(i), "new");
+  uint64_t bytes_read = 0;
+  head.disk.set_fault_hook([&](const DiskOperation& operation) {
+    if (operation.kind == DiskOperation::Kind::kRead) bytes_read += operation.size;
+    return DiskFault::kNone;
+  });
+  EXPECT_EQ(commit(head, wide).error.value().code(), Code::kInvalid);
+  head.disk.set_fault_hook({});
+  EXPECT_LT(bytes_read, 8 * head.options.store.cache_bytes);
+  EXPECT_EQ(write(), version + 1);
+}
+
 TEST_F(PrimaryTest, LosesNoAcknowledgedCommitAndNoFollowerAtAnyPowerLoss) {
   write(300);
   join(ship_a);

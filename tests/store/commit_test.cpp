@@ -91,5 +91,62 @@ TEST(CommitId, RemembersExactlyTheWindowInBoundedSpace) {
   EXPECT_LT(store.world.disk.bytes_in_use(), 64 << 10);
 }
 
+Commit scattered(int keys, int stride, Bytes value) {
+  Commit commit;
+  for (int i = 0; i < keys; i += stride) commit.put(TestStore::key(i), value);
+  return commit;
+}
+
+TEST(Commit, ThatMakesTooManyPagesIsRefusedAloneButIsReplayed) {
+  TestStore store;
+  store.fill(40'000, std::string(40, 'v'));
+  store->checkpoint();
+  store.options.commit_page_bytes = 0;
+  store.open();
+  const auto threads = store.world.scheduler.make_executor("edit", 2);
+  const std::vector<Commit> batch{put("a", "1"), scattered(40'000, 10, "wide"), put("b", "2")};
+  for (const Helpers helpers : {Helpers{}, Helpers{threads.get(), 2}}) {
+    const uint64_t read_before = store->stats().pages_read;
+    const auto results = store->commit(batch, helpers);
+    EXPECT_EQ(results[1].error.value().code(), Code::kInvalid);
+    EXPECT_THAT(results[1].error.value().what(), testing::HasSubstr("split it"));
+    EXPECT_EQ(results[2].version, results[0].version + 1);
+    EXPECT_LT(store->stats().pages_read - read_before, 1000);
+    EXPECT_EQ(store->sync()->get(TestStore::key(0)), std::string(40, 'v'));
+  }
+  threads->stop();
+  // The limit is on each commit, not on the batch.
+  std::vector<Commit> parts(40);
+  for (int i = 0; i < 400; ++i) parts[i / 10].put(TestStore::key(100 * i), "split");
+  for (const CommitResult& result : store->commit(parts)) EXPECT_FALSE(result.error);
+
+  store.options.commit_page_bytes = 64 << 20;
+  store.open();
+  EXPECT_FALSE(store.commit(batch[1]).error);
+  store.options.commit_page_bytes = 0;
+  store.crash();
+  EXPECT_EQ(store->current()->get(TestStore::key(39'990)), "wide");
+  store.expect_sound();
+}
+
+// At a 256th of the real sizes, with the widest stamps.
+TEST(Commit, OfAscendingKeysFitsThePageLimitWhateverTheSizes) {
+  for (const size_t key_size : {3, 1024}) {
+    for (const size_t value_size : {0, 340, 1010, 1370, 2030, 4100, 100'000}) {
+      TestStore store(1, {4096});
+      store.options.commit_page_bytes /= 256;
+      store.open();
+      store->relabel({.version = kVersionLimit / 2});
+      Commit commit;
+      for (uint32_t i = 0; i < kMaxCommitBytes / 256 / (key_size + value_size); ++i) {
+        std::string key(bytes_of(std::byteswap(i)).substr(1));
+        key.resize(key_size, 'k');
+        commit.put(key, std::string(value_size, 'v'));
+      }
+      EXPECT_FALSE(store.commit(commit).error) << key_size << " " << value_size;
+    }
+  }
+}
+
 }  // namespace
 }  // namespace tidemark

@@ -24,6 +24,7 @@ CommitPipeline::CommitPipeline(Store& store, Scheduler& scheduler, const Replica
       tuning_(options.tuning),
       batch_edits_(
           std::max<size_t>(kLeastBatchEdits, options.store.cache_bytes / store.geometry().page_size / 64)),
+      most_loads_(options.store.most_commit_pages(store.geometry())),
       wait_for_followers_(wait_for_followers),
       hooks_(std::move(hooks)),
       writers_(scheduler.make_executor("commit", 3)),
@@ -86,6 +87,11 @@ std::vector<Bytes> CommitPipeline::cold_keys(const Entry& entry) const {
   keys.reserve(entry.edits);
   for (const Commit& commit : entry.commits) {
     for (ByteReader reader(commit.encoded()); !reader.done();) keys.push_back(read_operation(reader).key);
+  }
+  if (keys.size() > most_loads_) {
+    // Either they share leaves, and a spread of them finds most, or their leaves do not fit in the cache.
+    for (size_t i = 0; i < most_loads_; ++i) keys[i] = keys[i * keys.size() / most_loads_];
+    keys.resize(most_loads_);
   }
   const SnapshotPtr current = store_.current();
   if (keys.size() <= kMostProbes) {

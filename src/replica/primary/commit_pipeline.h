@@ -71,6 +71,7 @@ class CommitPipeline {
   Store& store_;
   const ReplicaTuning& tuning_;
   const size_t batch_edits_;  // each may copy a leaf, and several batches' copies are alive at once
+  const size_t most_loads_;   // for one entry
   const bool wait_for_followers_;
   Hooks hooks_;
   std::unique_ptr<Executor> writers_;
