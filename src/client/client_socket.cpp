@@ -57,7 +57,12 @@ void ClientSocket::start_tls(const ClientOptions& options) {
   BIO* filter = BIO_new_ssl(context.get(), /*client=*/1);
   SSL* session = nullptr;
   BIO_get_ssl(filter, &session);
-  SSL_set1_host(session, host.c_str());
+  // An IP address must not be sent as a server name.
+  if (X509_VERIFY_PARAM_set1_ip_asc(SSL_get0_param(session), host.c_str()) != 1) {
+    TIDEMARK_CHECK(SSL_set1_host(session, host.c_str()) == 1 &&
+                   SSL_set_tlsext_host_name(session, host.c_str()) == 1);
+  }
+  ERR_clear_error();
   chain_.reset(BIO_push(filter, chain_.release()));
   finish_connecting(options.timeout);
 }

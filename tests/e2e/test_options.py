@@ -1,7 +1,10 @@
 """Help, option files, passwords and TLS."""
 
 import re
+import socket
+import ssl
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -135,3 +138,15 @@ def test_commands_check_the_certificate(lab):
     ):
         assert "certificate" in lab.run("status", address, *options, expect=1).stderr
     assert "TLS" in lab.run("status", primary.address, expect=None).stderr
+
+
+@pytest.mark.parametrize("host, announced", [("localhost", "localhost"), ("127.0.0.1", None)])
+def test_commands_name_the_host_to_a_tls_front_end(lab, host, announced):
+    names = []
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.sni_callback = lambda _socket, name, _context: names.append(name)
+    with socket.create_server(("127.0.0.1", 0)) as listener, ThreadPoolExecutor() as pool:
+        listener.settimeout(60)
+        pool.submit(lambda: context.wrap_socket(listener.accept()[0], server_side=True))
+        lab.run("status", f"{host}:{listener.getsockname()[1]}", "--tls", expect=1)
+    assert names == [announced]
