@@ -150,7 +150,8 @@ void TlsConnection::open_tunnel(const std::string& address) {
   const auto check_reply = [this](size_t size) {
     const Bytes status = Bytes(incoming_).substr(0, incoming_.find('\r'));
     const Bytes code = status.substr(std::min(status.size(), status.find(' '))).substr(0, 4);
-    if (status.starts_with("HTTP/1.") && code == " 200" && size == incoming_.size()) {
+    if (status.starts_with("HTTP/1.") && code.size() == 4 && code.starts_with(" 2") &&
+        size == incoming_.size()) {
       return shake_hands(asio::ssl::stream_base::client);
     }
     close(Error(Code::kIo,

@@ -145,12 +145,14 @@ TEST(Tls, DialsThroughAProxy) {
   ASSERT_TRUE(rig.run_until([&] { return refused.closed.has_value(); }));
   EXPECT_THAT(refused.closed->what(), testing::HasSubstr("403 Forbidden"));
 
-  const Watched near(network->dial("shore:7401", rig.executor()));
-  asio::ssl::context tls(make_tls_context(rig.key.own_token()).release());
-  asio::ssl::stream<Tcp::socket> stream(answer("HTTP/1.0 200 OK\r\nVia: test\r\n\r\n"), tls);
-  stream.handshake(asio::ssl::stream_base::server);
-  ASSERT_TRUE(rig.run_until([&] { return near.opened; }));
-  EXPECT_EQ(near.link->peer_address(), "shore:7401");
+  for (const Bytes reply : {"HTTP/1.0 200 OK\r\nVia: test\r\n\r\n", "HTTP/1.1 204 No Content\r\n\r\n"}) {
+    const Watched near(network->dial("shore:7401", rig.executor()));
+    asio::ssl::context tls(make_tls_context(rig.key.own_token()).release());
+    asio::ssl::stream<Tcp::socket> stream(answer(reply), tls);
+    stream.handshake(asio::ssl::stream_base::server);
+    ASSERT_TRUE(rig.run_until([&] { return near.opened; }));
+    EXPECT_EQ(near.link->peer_address(), "shore:7401");
+  }
 }
 
 TEST(Address, ParsesHostAndPort) {
