@@ -107,6 +107,14 @@ def test_pipelined_chunked_and_head_requests(node, piece):
     assert responses[3].endswith(b"\r\n\r\n") and responses[4].endswith(b"written")
 
 
+@pytest.mark.parametrize("coding", [b"gzip", b"chunked, gzip", b"gzip, chunked"])
+def test_a_body_in_an_unknown_coding_is_not_taken_for_a_request(node, coding):
+    head = b"POST /v1/pin HTTP/1.1\r\nTransfer-Encoding: %s\r\n\r\n" % coding
+    responses = Wire(node.http_address).send(head + b"GET /healthz HTTP/1.0\r\n\r\n").rest()
+    assert responses.startswith(b"HTTP/1.1 400") and responses.count(b"HTTP/1.1 ") == 1
+    assert b"Transfer-Encoding" in responses
+
+
 def test_other_origins_can_neither_read_nor_commit(node):
     node.put({"a": "1"})
     body = {"operations": [put("a", "2")]}

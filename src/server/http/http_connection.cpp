@@ -87,6 +87,13 @@ void HttpConnection::accept_head() {
   auto& parser = incoming_->parser;
   const auto& message = parser.get();
   counters().add(Count::kRequests);
+  // Beast ignores other codings, and would take the body for the next request.
+  if (const size_t codings = message.count(http::field::transfer_encoding);
+      codings > 1 ||
+      (codings == 1 && !boost::beast::iequals(message[http::field::transfer_encoding], "chunked"))) {
+    framing_.keep_alive = false;
+    fail(Code::kInvalid, "the only Transfer-Encoding that is understood is chunked");
+  }
   framing_ = {.keep_alive = parser.keep_alive(), .head_only = message.method() == http::verb::head};
   incoming_->head = {.method = framing_.head_only ? "GET" : std::string(message.method_string()),
                      .target = std::string(message.target()),
