@@ -97,9 +97,11 @@ void OutputFile::write(Bytes bytes) {
 }
 
 void OutputFile::flush() {
-  if (std::fflush(stream_.get()) != 0 || (is_regular() && fdatasync(fileno(stream_.get())) != 0)) {
-    fail_on_file("write", path_);
-  }
+  if (std::fflush(stream_.get()) != 0) fail_on_file("write", path_);
+  // Standard output may be a file too, and only a sync reports a write that failed late.
+  if (fdatasync(fileno(stream_.get())) == 0) return;
+  const bool has_no_sync = errno == EINVAL || errno == EROFS;  // a pipe or a terminal
+  if (is_regular() || !has_no_sync) fail_on_file("write", path_);
 }
 
 void OutputFile::keep() {

@@ -275,3 +275,13 @@ def test_an_export_resumes_at_its_own_version(lab, primary):
     rows = parse((lab.directory / "all.csv").read_bytes(), "csv")
     assert len(rows) == len(expected) and decoded(rows) == expected
     assert not list(lab.directory.glob("all.csv.*"))
+
+
+@pytest.mark.parametrize("words", [["backup", "-"], ["export"]])
+def test_a_late_write_error_on_redirected_output_is_reported(lab, primary, words):
+    primary.put({"a": "1"})
+    failing_sync = ["strace", "-f", "-o", "/dev/null", "-e", "inject=fdatasync:error=EIO"]
+    with open(lab.directory / "output", "wb") as output:
+        command = [*failing_sync, BINARY, words[0], primary.address, *words[1:]]
+        done = subprocess.run(command, stdout=output, stderr=subprocess.PIPE, text=True, timeout=60)
+    assert done.returncode != 0 and "cannot write standard output" in done.stderr
