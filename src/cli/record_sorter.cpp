@@ -131,6 +131,8 @@ void RecordSorter::spill() {
           block.clear();
         }
         file.write(at, block);
+        // Runs have no checksum, and a write that failed late would otherwise be read back as zeros.
+        file.sync();
       }));
 }
 

@@ -285,3 +285,11 @@ def test_a_late_write_error_on_redirected_output_is_reported(lab, primary, words
         command = [*failing_sync, BINARY, words[0], primary.address, *words[1:]]
         done = subprocess.run(command, stdout=output, stderr=subprocess.PIPE, text=True, timeout=60)
     assert done.returncode != 0 and "cannot write standard output" in done.stderr
+
+
+def test_sorted_runs_are_synced_so_that_write_errors_show(lab, primary):
+    lines, _ = shuffled_with_repeats(20_000)
+    trace = lab.directory / "trace"
+    command = ["strace", "-fy", "-o", trace, "-e", "trace=fdatasync", BINARY, "import", primary.address, "-"]
+    subprocess.run([*command, "--sort-mb", "1"], input="".join(lines), text=True, check=True, timeout=60)
+    assert "tidemark-sort" in trace.read_text()
