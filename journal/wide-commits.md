@@ -1,0 +1,25 @@
+# A limit on the pages of one commit
+
+A commit is applied in memory as a whole, and a key in a cold leaf costs a copy of that leaf. So 64 MiB of small
+scattered keys could need tens of GB, whatever `--cache-mb` said.
+
+| Option | Verdict |
+|---|---|
+| Limit the number of keys | It would refuse dense loads, which are cheap. |
+| Write pages out during the commit | Not built: an abandoned commit would then have to take back places on disk. |
+| Count the pages made, and refuse past a bound | Chosen. A commit that fails half way was already dropped from its batch cleanly. |
+
+The bound is eight times the largest commit, or the cache if that is more. The test covers ascending keys of 3 and
+1,024 bytes with values of 0 to 100,000 bytes, at a 256th of the real size. Replay has no bound, because the cache may
+be smaller after a restart. Loaders fetch no more leaves than the bound, or they would read every leaf before the
+refusal. Threads that share a batch count no pages, so a commit of more than a quarter as many keys does not use them.
+
+One run each on a busy machine, with a cache of 64 MiB and a commit of 350,000 keys, each in another leaf:
+
+| | Result | Time | Peak resident memory |
+|---|---|---:|---:|
+| Before | Committed | 2.4 s | 1,597 MB |
+| After | Refused | 2.5 s | 634 MB |
+
+Not bounded: commits that one network thread hands over together form one batch, and each has the bound to itself. A
+range deletion also keeps 16 bytes for each page that it drops.
