@@ -26,6 +26,7 @@ class NodeCheck:
         self._eras_led = {era.start for era in self._eras if era.node == node}
         if node == next(iter(record.setup().nodes)):
             self._eras_led.add(0)
+        self._logs_read = record.setup().logs_read
         self._last: Read | None = None
         self._restore_ids: set[int] = set()
         self._restored = self._snapshot_time = self._jumped = -math.inf
@@ -140,10 +141,16 @@ class NodeCheck:
             self._fail(refused.time, "damage", f"damage on a sound disk: {refused}")
         elif refused.code == "ABANDONED" and not self._lineage.was_abandoned(refused.asked_version or 0):
             self._fail(refused.time, "wait", f"the version was never abandoned: {refused}")
-        elif refused.code == "EXPIRED" and refused.request == "AT-IN-TIME":
-            shared_budget = self._suffered(refused.time - 60, refused.time, "backup")
-            if not shared_budget and not self._lineage.was_abandoned(refused.asked_version or 0):
+        elif refused.code == "EXPIRED" and refused.request.startswith("AT-IN-TIME"):
+            if not self._over_budget(refused) and not self._lineage.was_abandoned(refused.asked_version or 0):
                 self._fail(refused.time, "pins", f"a pin ended early: {refused}")
+
+    def _over_budget(self, refused: Refused) -> bool:
+        shared = refused.request.endswith("SHARED") or self._suffered(
+            refused.time - 60, refused.time, "backup"
+        )
+        logged = self._suffered(refused.time - 3, refused.time + 1, "pin-budget")
+        return bool(shared and (logged or not self._logs_read))
 
     def _check_status(self, status: Status) -> None:
         if status.state == "in_step":

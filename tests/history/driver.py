@@ -1,15 +1,17 @@
 """A whole run on one machine: start a fleet, record its clients, and inflict seeded faults."""
 
+import re
 import threading
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
+from datetime import datetime
 from pathlib import Path
 
 from . import bulk, carried_files, faults_disk, faults_primary, faults_runtime
 from .fleet import Fleet, Unexpected
 from .keyspace import Keyspace
-from .record import Finding, Record, Setup
+from .record import Fault, Finding, Record, Setup
 from .recorder import Recorder
 from .stage import Stage
 from .usage import sample_usage
@@ -75,7 +77,7 @@ def run(binary: Path, root: Path, plan: Plan) -> Record:
     addresses = {node.name: node.address for node in fleet.nodes}
     rates = plan.commits_per_s, plan.reads_per_s
     setup = Setup(addresses, plan.keyspace, plan.seed, *rates, plan.sync_followers, plan.patience_s)
-    record.begin(setup._replace(http={node.name: node.http_address for node in fleet.nodes}))
+    record.begin(setup._replace(http={node.name: node.http_address for node in fleet.nodes}, logs_read=True))
     recorder = Recorder(record)  # It forks, so it comes before any thread.
     done = threading.Event()
     try:
@@ -92,7 +94,17 @@ def run(binary: Path, root: Path, plan: Plan) -> Record:
         done.set()
         fleet.destroy()
         recorder.stop()
+    _note_ended_pins(fleet, record)
     return record
+
+
+def _note_ended_pins(fleet: Fleet, record: Record) -> None:
+    boot = time.time() - time.monotonic()
+    for log in fleet.root.glob("*/log"):
+        for stamp in re.findall(r"^(\S+) .*over the budget; ended", log.read_text(errors="replace"), re.M):
+            record.append(
+                "run", Fault(datetime.fromisoformat(stamp).timestamp() - boot, log.parent.name, "pin-budget")
+            )
 
 
 def _inflict(stage: Stage, plan: Plan) -> None:

@@ -197,8 +197,9 @@ class Reader:
         if not isinstance(reply, Refusal):
             return sent, reply
         now = time.monotonic()
-        early = pin is not None and now < self._pinned_until.get(pin, 0) and not self._feeds_others(link)
-        self._note(Refused(now, "AT-IN-TIME" if early else request, *reply, asked))
+        if pin is not None and now < self._pinned_until.get(pin, 0):
+            request = "AT-IN-TIME-SHARED" if self._feeds_others(link) else "AT-IN-TIME"
+        self._note(Refused(now, request, *reply, asked))
         return sent, None
 
     def _note(self, event: Event) -> None:

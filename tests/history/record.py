@@ -27,6 +27,7 @@ class Setup(NamedTuple):
     stall_limit_s: float
     password_file: str = ""
     http: dict[str, str] = {}  # Name to HTTP address, for nodes that have one and need no password.
+    logs_read: bool = False  # Whether each logged end of pins is in the record, as the fault "pin-budget".
 
     def connect(self, node: str, timeout_s: float) -> Connection:
         return Connection(self.nodes[node], timeout_s, self.password_file)

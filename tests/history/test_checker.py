@@ -64,7 +64,9 @@ def sound_history():
 
 def broken_promises(directory, history, sync_followers=0, stall_limit_s=30):
     record = Record(directory / "record")
-    record.begin(Setup({"p": "", "f": ""}, Keyspace(1, 2, 4), 1, 0, 0, sync_followers, stall_limit_s))
+    record.begin(
+        Setup({"p": "", "f": ""}, Keyspace(1, 2, 4), 1, 0, 0, sync_followers, stall_limit_s, logs_read=True)
+    )
     for stream, events in history.items():
         record.append(stream, *events.values())
     return set(check(record).broken)
@@ -160,6 +162,14 @@ def test_only_an_asynchronous_promotion_may_drop_commits(tmp_path, sync_follower
     history = sound_history()
     history["run"]["cause"] = Fault(9, "p", "promote")
     assert broken_promises(tmp_path, history, sync_followers) == broken
+
+
+def test_a_source_may_end_a_pin_early_only_over_budget(tmp_path):
+    history = sound_history()
+    history["node-f"]["pinned"] = Refused(4.6, "AT-IN-TIME-SHARED", "EXPIRED", "", 2)
+    assert broken_promises(tmp_path / "silent", history) == {"pins"}
+    history["run"]["logged"] = Fault(4.5, "f", "pin-budget")
+    assert broken_promises(tmp_path / "logged", history) == set()
 
 
 def test_a_stall_is_excused_only_by_an_outage(tmp_path):

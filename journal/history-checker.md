@@ -1,0 +1,39 @@
+# Checking histories from outside
+
+**Problem.** Every read must be compared with the exact state of the version that it reports, at 15,000 commits a second,
+across restores and promotions, when some commits never get a reply. The checker may not share code or assumptions with
+the store, so it was written from the manuals.
+
+## The design (30e6536)
+
+| Question | Options | Choice |
+|---|---|---|
+| Commits of unknown outcome | Search over orders, as linearizability checkers do; or make the doubt small | Keys are split into lanes with one commit in flight each. A lost reply leaves two states for one lane, so nothing is searched. Races are probed apart, by a rival commit whose condition the one before it breaks. |
+| Branches of history | A state for each branch; or one list of changes for each key | One list. Jumps never reuse a number, so a jump is just a change back to the value at the fork. |
+| Where a branch forks | Parse what `promote` prints; or ask | A binary search with `WAITVERSION`. Every later read tests the answer. |
+| Cutting links | Firewall rules; or a proxy | A proxy, which needs no privilege. Relays redirect followers, so it tells callers apart by their socket's owner. |
+
+Only the chosen options were built. Four Python writers held 15,000 commits a second: 301,646 answered in 20 s. On
+separate machines a record of 3.0 million commits, with 13.6 million values to compare, was checked in under a minute.
+
+## What it found
+
+| Finding | How it showed | Fix |
+|---|---|---|
+| With `--sync-followers 1`, a promotion lost 278 versions up to an acknowledged one. Their only holder had no `--fleet-listen`, so `--peers` could not reach it, and it was then sent a snapshot. | Once, in a mixed run of 48 scenarios. Three earlier synchronous runs with promotions had passed. | `promote` refuses if a peer feeds a follower that is further ahead |
+| A relay that had moved to a new branch still sent its kept steps of the abandoned one. A follower on the common part served them, then needed a snapshot. | Within seconds, once a scenario demanded a delta of that follower (197c258) | e6fb67e |
+| A thread pool waited on a deadline that another thread freed. | Two nodes within 5 s under AddressSanitizer; never without it | The deadline is copied |
+
+No run has shown a read that differed from its version, or a step backward without a new restore id.
+
+## Wrong guesses
+
+- **Commit IDs would survive a promotion.** They do not, so a blind resend could apply twice. Writers now read the lane
+  first, and the limit is in the manual.
+- **A follower's last read says whether a jump abandoned it.** It can go down the old branch between two reads, or while
+  it still answers `LOADING`. The record alone therefore excuses a snapshot at any jump, and two scenarios set up the cases
+  in which none is allowed. That stricter scenario is what exposed the relay's stale steps.
+- **A lone pin is never ended.** Catch-up bodies are holders too. With 3 million keys and a 32 MB cache, six reads of
+  pins on sources failed early. Such an end is now excused only where the node logged that it was over its budget.
+- **The first scenarios exercised relays.** With five nodes and the default of eight children, the primary fed everyone.
+  The driver now passes `--max-children 2`.
