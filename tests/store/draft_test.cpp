@@ -1,3 +1,6 @@
+#include <semaphore>
+#include <thread>
+
 #include "store_fixture.h"
 
 namespace tidemark {
@@ -171,6 +174,103 @@ TEST_F(Drafts, AnUpperPageIsReadFromItsTwinAndMendedByTheScrub) {
   EXPECT_EQ(copy->current()->get(TestStore::key(0)), "value");
   EXPECT_FALSE(copy->verify().problems.empty());
   copy->scrub(1);
+  expect_copy();
+}
+
+class DraftsWithThreads : public Drafts {
+ protected:
+  DraftsWithThreads() {
+    source.fill(kKeys, std::string(100, 'v'));
+    copy.options.spare_threads = threads.get();
+    copy.open();
+  }
+  ~DraftsWithThreads() override {
+    threads->stop();
+    copy.world.disk.set_fault_hook({});
+  }
+  // Returns once a spare thread has met the fault.
+  void stage_until_a_spare_thread_meets(DiskOperation::Kind kind, std::function<DiskFault()> fault) {
+    Staging& staging = copy->stage();
+    copy.world.disk.set_fault_hook(
+        [=, this, owner = std::this_thread::get_id()](const DiskOperation& operation) {
+          const bool strikes =
+              operation.kind == kind && std::this_thread::get_id() != owner && !met.exchange(true);
+          return strikes ? fault() : DiskFault::kNone;
+        });
+    // Enough to ask for the operation, and too few for the owner to have to write.
+    const int pages = kind == DiskOperation::Kind::kSync ? 1100 : 800;
+    for (int i = 0; i < pages; ++i) staging.add_page(0, Cells{{.key = {"a", ""}}}, 2);
+    while (!met) std::this_thread::yield();
+  }
+
+  static constexpr int kKeys = 12'000;
+  std::unique_ptr<Executor> threads = system_scheduler().make_executor("stage", 3);
+  std::atomic<bool> met = false;
+};
+
+TEST_F(DraftsWithThreads, AFinishedTreeIsDurable) {
+  copy->finish_staging(copy_source(copy->stage()));
+  copy.world.disk.crash(0);
+  copy.open();
+  expect_copy();
+}
+
+TEST_F(DraftsWithThreads, PagesReadAheadAreTheOnesAskedFor) {
+  copy->finish_staging(copy_source(copy->stage()));
+  copy.open();
+  const Staging& staging = copy->stage();
+  std::vector<Ref> refs{staging.base().root()};
+  for (size_t i = 0; !refs[i].childless() || refs.size() < 2000; ++i) {
+    const PageHandle page = staging.pages().load(refs[i], Access::kOnce);
+    for (size_t child = 0; child < page->ref_count(); ++child) refs.push_back(page->ref(child));
+  }
+  for (const Ref& ref : refs) staging.pages().prefetch(ref);
+  for (size_t i = 0; i < refs.size() - 600; i += 1 + i % 3)
+    ASSERT_EQ(staging.pages().load(refs[i], Access::kOnce)->hash(), refs[i].hash);
+  copy->discard_staging();
+  expect_copy();
+}
+
+TEST_F(DraftsWithThreads, AFullDiskShowsNothingAndLosesNoQueuedPage) {
+  Staging& staging = copy->stage();
+  copy.world.disk.set_capacity(copy.world.disk.bytes_in_use() + (200 << 10));
+  std::vector<Ref> added;
+  const auto add_pages = [&] {
+    for (int i = 0; i < 3000; ++i)
+      added.push_back(staging.add_page(0, Cells{{.key = {TestStore::key(i), ""}}}, 2));
+  };
+  EXPECT_EQ(code_thrown_by(add_pages), Code::kNoSpace);
+  EXPECT_EQ(code_thrown_by([&] { staging.save("progress"); }), Code::kNoSpace);
+  EXPECT_EQ(code_thrown_by([&] { copy->finish_staging({added[0], {.version = 2}}); }), Code::kNoSpace);
+  EXPECT_EQ(copy->sync()->version(), 1);
+
+  copy.world.disk.set_capacity(UINT64_MAX);
+  for (const Ref& ref : added) ASSERT_EQ(staging.pages().load(ref, Access::kFromDisk)->hash(), ref.hash);
+  copy->finish_staging(copy_source(staging));
+  EXPECT_FALSE(copy->stats().out_of_space);
+  copy.crash();
+  expect_copy();
+}
+
+TEST_F(DraftsWithThreads, ASyncThatFailsOnASpareThreadFailsTheFinish) {
+  stage_until_a_spare_thread_meets(DiskOperation::Kind::kSync, [] { return DiskFault::kError; });
+  EXPECT_EQ(code_thrown_by([&] { copy->finish_staging(copy_source(copy->stage())); }), Code::kIo);
+  EXPECT_EQ(copy->current()->version(), 1);
+}
+
+TEST_F(DraftsWithThreads, NoQueuedWriteLandsAfterADiscard) {
+  std::binary_semaphore discarded(0);
+  stage_until_a_spare_thread_meets(DiskOperation::Kind::kWrite, [&] {
+    EXPECT_FALSE(discarded.try_acquire_for(std::chrono::milliseconds(100)));
+    return DiskFault::kNone;
+  });
+  copy->discard_staging();
+  const uint64_t written = copy->stats().pages_written;
+  discarded.release();
+  threads->stop();
+  EXPECT_EQ(copy->stats().pages_written, written);
+  copy->finish_staging(copy_source(copy->stage()));
+  copy.crash();
   expect_copy();
 }
 
