@@ -54,7 +54,8 @@ A seed's number holds only for the commit at which it ran.
 
 About as many failures were the model's. It forgot that a restore lifts the need to catch up, that a commit can take
 effect after an I/O error, that a first snapshot lost in a crash must be taken again, and that a copy of a running
-directory can hold a version that was never durable.
+directory can hold a version that was never durable. The excuse for that last one was at first too wide: it covered any
+machine that had ever had an old disk. It now covers only a primary's unsynced copy, until the next restore.
 
 ## Planted bugs
 

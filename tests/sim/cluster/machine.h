@@ -75,8 +75,8 @@ class Machine final : private Clock {
   bool audited = true;
   // Whether it has shown a version since its data was last wiped.
   bool has_copy = false;
-  // Whether its data was ever replaced by a copy taken while it ran.
-  bool had_old_disk = false;
+  // Whether its data is from a copy of a running primary that had not synced it.
+  bool may_hold_lost_commits = false;
 
   // Released when it stops, as a client's would be.
   std::vector<SnapshotPtr> snapshots;

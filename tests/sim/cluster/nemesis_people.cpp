@@ -91,7 +91,7 @@ void Nemesis::use_an_old_disk(Machine& machine) {
   // catch.
   if (machine.is_primary && !machine.witness_is_exact && !record.copy_is_durable) return bring_back(machine);
   machine.damaged |= record.copy_is_damaged;
-  machine.had_old_disk = true;
+  machine.may_hold_lost_commits |= machine.is_primary && !record.copy_is_durable;
   confirmations_hold_ = false;
   if (machine.is_primary && record.copy_is_durable && (!machine.witness_is_exact || random_.chance(0.3))) {
     return fool_the_primary(*record.copy);

@@ -107,9 +107,10 @@ bool restore(Cluster& cluster, Machine& machine, const std::optional<std::string
     const Restored restored = restore_directory(machine.environment(), machine.replica_options(),
                                                 backup ? std::optional(file) : std::nullopt);
     // A copy of a running directory can hold commits that were never durable, under numbers since used again.
-    const bool known = backup || !machine.had_old_disk;
+    const bool known = backup || !machine.may_hold_lost_commits;
     if (restored.primary)
       cluster.auditor.history_jumped(known ? std::optional(restored.from) : std::nullopt, restored.version);
+    machine.may_hold_lost_commits = false;
   });
   machine.disk.remove_tree(file.parent_path());
   return done;
