@@ -21,5 +21,8 @@ One run each on a busy machine, with a cache of 64 MiB and a commit of 350,000 k
 | Before | Committed | 2.4 s | 1,597 MB |
 | After | Refused | 2.5 s | 634 MB |
 
-Not bounded: commits that one network thread hands over together form one batch, and each has the bound to itself. A
-range deletion also keeps 16 bytes for each page that it drops.
+Commits that one network thread hands over together used to form one batch, in which each had the bound to itself. The
+pipeline now splits such a call wherever its keys pass a quarter of the bound, so a checkpoint can come between the
+parts. Splitting at the batch's much lower cap on edits would also have changed the path of ordinary loads.
+
+Not bounded: a range deletion keeps 16 bytes for each page that it drops.

@@ -42,7 +42,6 @@ void list_edits(const Commit& commit, Version version, std::string& erased, std:
 
 // Conditions and ranges reach across lanes. Lanes count no pages, so they get no commit near the limit.
 bool suits_helpers(std::span<const Commit> commits, Helpers helpers, size_t most_pages) {
-  constexpr size_t kPagesPerEdit = 4;  // a leaf, its sibling or other half, and their parents
   size_t edits = 0;
   for (const Commit& commit : commits) {
     if (commit.has_conditions() || commit.count(Kind::kEraseRange) != 0) return false;

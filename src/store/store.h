@@ -14,6 +14,9 @@
 
 namespace tidemark {
 
+// What one edit may copy: a leaf, its sibling or other half, and their parents.
+constexpr size_t kPagesPerEdit = 4;
+
 struct StoreOptions {
   size_t cache_bytes = size_t{512} << 20;  // covers cached and unsaved pages
   // A checkpoint is due after this long, after this much log, or when half the cache is unsaved.

@@ -1,4 +1,5 @@
 #include "replica/holds.h"
+#include "replica/primary/commit_pipeline.h"
 #include "replica/rig.h"
 
 namespace tidemark {
@@ -35,6 +36,35 @@ TEST_F(PrimaryTest, RefusesTooWideACommitWithoutReadingAllItsLeaves) {
   head.disk.set_fault_hook({});
   EXPECT_LT(bytes_read, 8 * head.options.store.cache_bytes);
   EXPECT_EQ(write(), version + 1);
+}
+
+TEST(CommitPipeline, DoesNotHoldThePagesOfAllTheWideCommitsOfOneCall) {
+  constexpr int kCommits = 20;
+  constexpr int kKeys = 60'000;
+  TestStore store;
+  store.fill(kKeys, std::string(100, 'v'));
+  store->checkpoint();
+  store.options.commit_page_bytes = 512 << 10;
+  store.open();
+  ReplicaOptions options;
+  options.store = store.options;
+  uint64_t peak = 0;
+  const auto sample = [&] { peak = std::max(peak, store->stats().unsaved_bytes); };
+  CommitPipeline pipeline(*store.operator->(), store.world.scheduler, options, false,
+                          {[&] { return sample(), false; }, sample, sample, [] {}});
+  std::vector<Commit> commits(kCommits);
+  for (int i = 0; i < kKeys; i += 10)
+    commits[i / 10 % kCommits].put(TestStore::key(i), std::string(100, 'w'));
+  commits[7].put(TestStore::key(1), std::string(1 << 20, 'x'));
+  std::vector<std::vector<CommitResult>> answers;
+  pipeline.submit(std::move(commits), [&](auto results) { answers.push_back(std::move(results)); });
+  store.world.scheduler.run_for(10s);
+  pipeline.stop();
+
+  ASSERT_THAT(answers, testing::ElementsAre(testing::SizeIs(kCommits)));
+  EXPECT_EQ(answers[0][7].error.value().code(), Code::kInvalid);
+  for (int i = 0; i < kCommits; ++i) EXPECT_EQ(answers[0][i].version, i == 7 ? 0 : 3 + i - (i > 7 ? 1 : 0));
+  EXPECT_LT(peak, store.options.commit_page_bytes + store.options.cache_bytes);
 }
 
 TEST_F(PrimaryTest, LosesNoAcknowledgedCommitAndNoFollowerAtAnyPowerLoss) {

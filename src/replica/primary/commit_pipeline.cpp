@@ -1,6 +1,7 @@
 #include "replica/primary/commit_pipeline.h"
 
 #include <algorithm>
+#include <atomic>
 
 namespace tidemark {
 namespace {
@@ -15,6 +16,23 @@ Error outcome_unknown(Code code, std::string_view cause) {
   return {code,
           fmt::format("{}; this commit may or may not survive, so send it again with the same ID", cause)};
 }
+
+size_t edits_in(const Commit& commit) {
+  return commit.count(Operation::Kind::kPut) + commit.count(Operation::Kind::kErase) +
+         commit.count(Operation::Kind::kEraseRange);
+}
+
+// The results of a call that became several entries.
+struct Gathering {
+  CommitDone done;
+  std::vector<CommitResult> results;
+  std::atomic<size_t> missing;
+
+  void add(size_t first, std::vector<CommitResult> part) {
+    std::ranges::move(part, results.data() + first);
+    if (missing.fetch_sub(part.size()) == part.size()) done(std::move(results));
+  }
+};
 
 }  // namespace
 
@@ -37,12 +55,33 @@ void CommitPipeline::stop() {
   editors_->stop();
 }
 
+// An entry is written whole, so one with several wide commits would hold the pages of them all in memory.
 void CommitPipeline::submit(std::vector<Commit> commits, CommitDone done) {
+  const auto end_of_entry = [&](size_t first) {
+    size_t next = first;
+    for (size_t edits = 0; next < commits.size(); ++next) {
+      edits += edits_in(commits[next]);
+      if (next > first && edits * kPagesPerEdit > most_loads_) break;
+    }
+    return next;
+  };
+  if (end_of_entry(0) == commits.size()) return enqueue(std::move(commits), std::move(done));
+
+  const auto gathering =
+      std::make_shared<Gathering>(std::move(done), std::vector<CommitResult>(commits.size()), commits.size());
+  for (size_t first = 0, next = 0; first < commits.size(); first = next) {
+    next = end_of_entry(first);
+    enqueue({std::make_move_iterator(commits.data() + first), std::make_move_iterator(commits.data() + next)},
+            [gathering, first](std::vector<CommitResult> part) { gathering->add(first, std::move(part)); });
+  }
+}
+
+void CommitPipeline::enqueue(std::vector<Commit> commits, CommitDone done) {
   const auto entry = std::make_shared<Entry>(std::move(commits), std::move(done));
   entry->count = entry->commits.size();
   for (const Commit& commit : entry->commits) {
     entry->bytes += commit.encoded().size();
-    entry->edits += commit.count(Operation::Kind::kPut) + commit.count(Operation::Kind::kErase);
+    entry->edits += edits_in(commit);
   }
   const std::vector<Bytes> cold = cold_keys(*entry);
   const size_t loads = entry->loads_left = std::min<size_t>(cold.size(), tuning_.loader_threads);

@@ -34,7 +34,7 @@ class CommitPipeline {
   void close(const Error& why);
 
  private:
-  // The commits of one submit().
+  // The commits of one submit(), or a part of them if they are wide.
   struct Entry {
     std::vector<Commit> commits;
     CommitDone done;
@@ -48,6 +48,7 @@ class CommitPipeline {
   using Entries = std::deque<std::shared_ptr<Entry>>;
   using Lock = std::unique_lock<std::mutex>;
 
+  void enqueue(std::vector<Commit> commits, CommitDone done);
   [[nodiscard]] std::vector<Bytes> cold_keys(const Entry& entry) const;
   void load(const std::shared_ptr<Entry>& entry, std::vector<Bytes> keys);
 
