@@ -260,8 +260,11 @@ TEST_F(DraftsWithThreads, ASyncThatFailsOnASpareThreadFailsTheFinish) {
 
 TEST_F(DraftsWithThreads, NoQueuedWriteLandsAfterADiscard) {
   std::binary_semaphore discarded(0);
+  copy->stage().save("progress");
   stage_until_a_spare_thread_meets(DiskOperation::Kind::kWrite, [&] {
     EXPECT_FALSE(discarded.try_acquire_for(std::chrono::milliseconds(100)));
+    // The places are released just after the note is removed.
+    EXPECT_TRUE(copy.world.disk.exists("/db/staging"));
     return DiskFault::kNone;
   });
   copy->discard_staging();
