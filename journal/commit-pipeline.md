@@ -36,7 +36,7 @@ On a busy machine one binary gave 34,000 to 89,000, so nothing was tuned there.
 - **Reading a leaf on the caller's thread when the operating system has it** gained 4 to 7%. Commits keep their
   order, so one hop to a loader holds up all those behind it.
 
-Not tried: threads that spin instead of sleeping, which would shorten every turn at the price of idle cores.
+Threads that spin instead of sleeping were tried only on a busy machine: see [one-writer.md](one-writer.md).
 
 ## Memory under an unsorted load
 
