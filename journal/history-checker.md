@@ -20,11 +20,26 @@ separate machines a record of 3.0 million commits, with 13.6 million values to c
 
 | Finding | How it showed | Fix |
 |---|---|---|
-| With `--sync-followers 1`, a promotion lost 278 versions up to an acknowledged one. Their only holder had no `--fleet-listen`, so `--peers` could not reach it, and it was then sent a snapshot. | Once, in a mixed run of 48 scenarios. Three earlier synchronous runs with promotions had passed. | `promote` refuses if a peer feeds a follower that is further ahead |
+| With `--sync-followers 1`, a promotion lost 278 versions up to an acknowledged one. Their only holder had no `--fleet-listen`, so `--peers` could not reach it, and it was then sent a snapshot. | Once, in a mixed run of 48 scenarios. Three earlier synchronous runs with promotions had passed. | `promote` refuses if a peer feeds a follower that is further ahead (03a3161) |
 | A relay that had moved to a new branch still sent its kept steps of the abandoned one. A follower on the common part served them, then needed a snapshot. | Within seconds, once a scenario demanded a delta of that follower (197c258) | e6fb67e |
 | A thread pool waited on a deadline that another thread freed. | Two nodes within 5 s under AddressSanitizer; never without it | The deadline is copied |
 
 No run has shown a read that differed from its version, or a step backward without a new restore id.
+
+## An hour's soak
+
+At 276cb55, 2,500 commits a second for 61 minutes, with a 32 MB cache, pauses and bad links, and no restart: 8.7 million
+commits and no breach. These are medians over each ten minutes.
+
+| Node | Disk, MB | Memory, MB |
+|---|---|---|
+| Primary | 87, 97, 98, 98, 96, 97 | 138, 170, 165, 209, 218, 221 |
+| First relay | 69, 71, 70, 71, 69, 70 | 74, 91, 106, 122, 131, 136 |
+| Second relay | 69, 71, 71, 71, 69, 69 | 79, 92, 100, 125, 119, 146 |
+| Follower | 68, 70, 70, 70, 70, 69 | 68, 91, 92, 112, 113, 113 |
+
+Disk and lag were level. Memory on the primary and the relays was still rising at the end, and the cause was not found.
+Threads start on demand, and their number and descriptors rose too, so memory kept for each thread is one guess.
 
 ## Wrong guesses
 
@@ -35,5 +50,6 @@ No run has shown a read that differed from its version, or a step backward witho
   in which none is allowed. That stricter scenario is what exposed the relay's stale steps.
 - **A lone pin is never ended.** Catch-up bodies are holders too. With 3 million keys and a 32 MB cache, six reads of
   pins on sources failed early. Such an end is now excused only where the node logged that it was over its budget.
+- **An export is never refused.** The readers' own pins can spend the budget, and the manual then says to try again.
 - **The first scenarios exercised relays.** With five nodes and the default of eight children, the primary fed everyone.
   The driver now passes `--max-children 2`.

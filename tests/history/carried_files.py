@@ -26,8 +26,7 @@ def delta_file(stage: Stage) -> None:
     base, goal = served_version(node.address), stage.survey.newest_version()
     fleet.run("delta", "ticket", node.address, ticket)
     stage.hold()
-    stage.note(fleet.primary, "backup")
-    fleet.run("delta", "make", fleet.primary.address, ticket, delta)
+    stage.run_holder(fleet.primary, "delta", "make", fleet.primary.address, ticket, delta)
     content = bytearray(delta.read_bytes())
     content[stage.random.randrange(len(content))] ^= 1
     spoiled.write_bytes(content)
@@ -47,9 +46,8 @@ def delta_file(stage: Stage) -> None:
 def export(stage: Stage) -> None:
     """An export under load goes into the record as one scan of every key."""
     node, path = stage.any_node(), stage.fleet.root / "export.jsonl"
-    stage.note(node, "backup")
     began = time.monotonic()
-    output = stage.fleet.run("export", node.address, "--output", path, "--pin", "10s")
+    output = stage.run_holder(node, "export", node.address, "--output", path, "--pin", "10s")
     version = int(re.findall(r"version (\d[\d,]*)", output)[-1].replace(",", ""))
     with path.open() as file:
         pairs = [(_field(row, "key"), digest(_field(row, "value"))) for row in map(json.loads, file)]

@@ -91,9 +91,20 @@ class Stage:
     def backup(self, node: Node, name: str) -> Path:
         path = self.fleet.root / name
         path.unlink(missing_ok=True)
-        self.note(node, "backup")
-        self.fleet.run("backup", node.address, path)
+        self.run_holder(node, "backup", node.address, path)
         return path
+
+    def run_holder(self, node: Node, *words: str | Path) -> str:
+        """Runs a command that keeps a version. The readers' pins may have spent the budget for a while."""
+        deadline = time.monotonic() + self._patience_s
+        while True:
+            self.note(node, "backup")
+            try:
+                return self.fleet.run(*words)
+            except Unexpected as failure:
+                if "budget for old versions is spent" not in str(failure) or time.monotonic() > deadline:
+                    raise
+            time.sleep(0.5)
 
     def restore(self, node: Node, backup: Path | None) -> None:
         self.note(node, "restore")
