@@ -35,3 +35,10 @@ map, 6 MB at 200 GB, be part of the header. It costs three syncs a checkpoint.
 In the tree, IDs would survive a promotion. But each would dirty a random leaf and put 16 incompressible bytes on every
 ship's link: about 2 Mbit/s at 15,000 commits/s, more than the whole live stream. They are kept in a log of their own
 on the primary, and a promotion forgets them.
+
+## Checkpoints against the log's latency
+
+At a steady 15,000 commits/s the p99 was 5.6 ms against a target of 2, about the time that syncing one 2 MB checkpoint
+step takes. Steps were cut to 256 KiB while the log is busy (162a0a6). Over ten minutes on an idle machine the p99 is now
+4.2 ms, though the two runs were not alike: the first had a follower on the same disk. So the step size was not the
+whole cause, and the rest has not been found.
