@@ -99,6 +99,12 @@ The cluster runs used 16 processes at low priority, on 32 busy cores. Each run o
 | Cluster | ea72d2b | 3,000 to 42,999 | 689 s, on 10 processes | Seed 26386 |
 | Cluster | e1e7a14 | 100,000 to 199,999 | 1,042 s | 40: 35 like seed 100865, 3 like 112725, seed 142587, and one of the model's |
 | Cluster | 326aa3b | 200,000 to 299,999 | 1,019 s | One, the model's: it rotted the mark of a data file that had no header yet, and expected the node to overwrite that file |
+| Store | 2e14c83 | 200,000 to 299,999 | 70 s, on 12 processes | None |
+| Cluster | dbaf9f0 | 400,000 to 499,999 | 642 s, on 18 processes | Seed 483077 did not settle within two minutes |
+
+Seed 483077 gave no wrong answer. It drew 512-byte chunks, 6,661 keys, and stalls of up to 370 ms on 2% of the waits for
+a thread. Stalls go on after the other faults end, so its deltas moved at about 9 KB/s. With a longer limit it ends exact
+after 199 simulated seconds, and with the stalls ended too, after 10. Neither change is made, so the seed still fails.
 
 ## Fuzzing
 
