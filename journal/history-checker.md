@@ -53,3 +53,9 @@ Threads start on demand, and their number and descriptors rose too, so memory ke
 - **An export is never refused.** The readers' own pins can spend the budget, and the manual then says to try again.
 - **The first scenarios exercised relays.** With five nodes and the default of eight children, the primary fed everyone.
   The driver now passes `--max-children 2`.
+
+## Lag after a frozen primary
+
+In a 14-minute soak at dbaf9f0, a follower said `in_step` with a lag of 22 ms while it lacked commits acknowledged 3.2 s
+earlier. The primary had been frozen between those replies and its next seal, and its first heartbeat afterwards named the
+last sealed version as the newest. A heartbeat now names the newest durable version, read after the clock.

@@ -7,7 +7,7 @@
 
 namespace tidemark {
 
-// "This was my newest sealed version at this moment." Relays forward it as it is.
+// "This was my newest durable version at this moment." Relays forward it as it is.
 struct Heartbeat {
   Point newest;
   uint64_t run = 0;        // random for each start of a primary

@@ -34,6 +34,14 @@ TEST_F(StartUp, AFollowerAtItsWitnessAsksBrieflyAndThenServesWithNoLink) {
   EXPECT_EQ(ship_a.shown().restore_id, 0);
 }
 
+// A primary that is frozen between a reply and the next seal must not call the older version current.
+TEST_F(StartUp, AHeartbeatNamesEveryAcknowledgedCommit) {
+  for (int i = 0; i < 5; ++i) {
+    const Version acknowledged = commit(head, put("a", "b")).version;
+    EXPECT_EQ(head.primary->heartbeat()->newest.version, acknowledged);
+  }
+}
+
 TEST_F(StartUp, AFollowerThatMerelyLagsServesAsSoonAsItIsVouchedFor) {
   const Version next = write();
   start_follower(ship_a);

@@ -99,14 +99,15 @@ class PrimaryEngine final : public Primary, public Engine {
   }
 
   std::optional<Heartbeat> heartbeat() override {
-    const SealedPtr sealed = newest();
-    if (!sealed) return std::nullopt;
+    if (!newest()) return std::nullopt;
     Clock& clock = environment().clock;
     Heartbeat beat{
-        .newest = sealed->position.point(),
+
         .run = lineage_.epochs().back().id,
         .uptime_ms = static_cast<uint64_t>((clock.now() - started_) / std::chrono::milliseconds(1)),
         .unix_ms = clock.unix_micros() / 1000};
+    // Read after the clock, and sealed or not, so that no pause can make a follower think itself current.
+    beat.newest = lineage_.point_at(store().current()->version());
     beat.sign(key_);
     return beat;
   }
