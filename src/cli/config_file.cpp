@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "cli/files.h"
+#include "cli/shell/files.h"
 
 namespace tidemark::cli {
 namespace {

@@ -8,7 +8,7 @@
 #include "bench/bench.h"
 #include "cli/command_line.h"
 #include "cli/exit_code.h"
-#include "cli/text.h"
+#include "cli/shell/text.h"
 
 namespace tidemark::cli {
 namespace {

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "cli/text.h"
+#include "cli/shell/text.h"
 
 namespace tidemark::cli {
 namespace {

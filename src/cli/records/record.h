@@ -6,7 +6,7 @@
 #include <optional>
 #include <set>
 
-#include "cli/files.h"
+#include "cli/shell/files.h"
 #include "page/geometry.h"
 #include "text/encodings.h"
 

@@ -5,8 +5,8 @@
 
 #include <thread>
 
-#include "cli/files.h"
-#include "cli/local.h"
+#include "cli/node/local.h"
+#include "cli/shell/files.h"
 #include "net/tls_network.h"
 #include "replica/offline/offline.h"
 

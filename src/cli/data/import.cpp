@@ -1,10 +1,10 @@
 // Records are committed as they are read for as long as their keys ascend. From the first that does not, the
 // rest are sorted first, because a tree takes ascending keys several times faster and leaves its pages full.
 // Repeating a stretch of the work gives the same result, so the resume note may trail what was committed.
-#include "cli/bulk_writer.h"
-#include "cli/connect.h"
-#include "cli/progress.h"
-#include "cli/record_sorter.h"
+#include "cli/data/bulk_writer.h"
+#include "cli/data/record_sorter.h"
+#include "cli/remote/connect.h"
+#include "cli/shell/progress.h"
 
 namespace tidemark::cli {
 namespace {

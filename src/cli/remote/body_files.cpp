@@ -1,7 +1,7 @@
 // Backups and delta files, to and from a running node.
-#include "cli/connect.h"
-#include "cli/files.h"
-#include "cli/progress.h"
+#include "cli/remote/connect.h"
+#include "cli/shell/files.h"
+#include "cli/shell/progress.h"
 
 namespace tidemark::cli {
 namespace {

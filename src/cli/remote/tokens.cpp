@@ -1,8 +1,8 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
-#include "cli/connect.h"
-#include "cli/files.h"
+#include "cli/remote/connect.h"
+#include "cli/shell/files.h"
 
 namespace tidemark::cli {
 

@@ -2,7 +2,7 @@
 #include <list>
 
 #include "bench/process.h"
-#include "cli/local.h"
+#include "cli/node/local.h"
 #include "client/client_socket.h"
 #include "replica/offline/offline.h"
 

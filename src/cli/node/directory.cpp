@@ -1,9 +1,9 @@
 // The commands that work on a stopped node's directory.
 #include <future>
 
-#include "cli/local.h"
-#include "cli/progress.h"
-#include "cli/text.h"
+#include "cli/node/local.h"
+#include "cli/shell/progress.h"
+#include "cli/shell/text.h"
 #include "net/tls_network.h"
 #include "node/status.h"
 #include "replica/offline/offline.h"

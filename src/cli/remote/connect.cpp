@@ -1,6 +1,6 @@
-#include "cli/connect.h"
+#include "cli/remote/connect.h"
 
-#include "cli/files.h"
+#include "cli/shell/files.h"
 
 namespace tidemark::cli {
 

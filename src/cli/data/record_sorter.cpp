@@ -1,4 +1,4 @@
-#include "cli/record_sorter.h"
+#include "cli/data/record_sorter.h"
 
 #include <algorithm>
 #include <queue>

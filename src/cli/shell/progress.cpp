@@ -1,10 +1,10 @@
-#include "cli/progress.h"
+#include "cli/shell/progress.h"
 
 #include <unistd.h>
 
 #include <algorithm>
 
-#include "cli/text.h"
+#include "cli/shell/text.h"
 
 namespace tidemark::cli {
 namespace {

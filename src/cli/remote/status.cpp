@@ -2,8 +2,8 @@
 #include <map>
 #include <nlohmann/json.hpp>
 
-#include "cli/connect.h"
-#include "cli/text.h"
+#include "cli/remote/connect.h"
+#include "cli/shell/text.h"
 
 namespace tidemark::cli {
 namespace {

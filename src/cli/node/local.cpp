@@ -1,10 +1,10 @@
-#include "cli/local.h"
+#include "cli/node/local.h"
 
 #include <unistd.h>
 
 #include <array>
 
-#include "cli/files.h"
+#include "cli/shell/files.h"
 
 namespace tidemark::cli {
 

@@ -3,10 +3,10 @@
 #include <mutex>
 #include <thread>
 
-#include "cli/connect.h"
-#include "cli/progress.h"
+#include "cli/data/resume_note.h"
 #include "cli/records/record.h"
-#include "cli/resume_note.h"
+#include "cli/remote/connect.h"
+#include "cli/shell/progress.h"
 
 namespace tidemark::cli {
 namespace {

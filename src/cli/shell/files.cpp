@@ -1,4 +1,4 @@
-#include "cli/files.h"
+#include "cli/shell/files.h"
 
 #include <fcntl.h>
 #include <sys/file.h>

@@ -1,4 +1,4 @@
-#include "cli/text.h"
+#include "cli/shell/text.h"
 
 namespace tidemark::cli {
 

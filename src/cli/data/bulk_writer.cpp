@@ -1,4 +1,4 @@
-#include "cli/bulk_writer.h"
+#include "cli/data/bulk_writer.h"
 
 namespace tidemark::cli {
 namespace {

@@ -1,4 +1,4 @@
-#include "cli/resume_note.h"
+#include "cli/data/resume_note.h"
 
 #include "io/environment.h"
 #include "store/disk/sealed_file.h"

@@ -3,7 +3,7 @@
 
 #include <deque>
 
-#include "cli/resume_note.h"
+#include "cli/data/resume_note.h"
 #include "client/client.h"
 
 namespace tidemark::cli {
