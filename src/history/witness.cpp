@@ -2,21 +2,17 @@
 
 #include <algorithm>
 
-#include "history/format.h"
-
 namespace tidemark {
 namespace {
 
-constexpr Bytes kMagic = "TDMKWITN";
-constexpr uint8_t kWitnessFormat = 1;
+constexpr Envelope kEnvelope{"TIDEWITN"};
 constexpr size_t kSlots = 3;
 constexpr size_t kSlotSpacing = 4096;
-constexpr size_t kRecordBytes = 508;  // with its checksum, one sector
+constexpr size_t kRecordBytes = 512;  // one sector
 
 std::string encode_slot(uint64_t sequence, const Testimony& testimony) {
-  std::string out(kMagic);
-  out.reserve(kRecordBytes + sizeof(uint32_t));
-  put_fixed(out, kWitnessFormat);
+  std::string out;
+  out.reserve(kRecordBytes);
   put_fixed(out, sequence);
   put_fixed(out, testimony.database);
   put_fixed(out, testimony.node_id);
@@ -28,16 +24,16 @@ std::string encode_slot(uint64_t sequence, const Testimony& testimony) {
     put_fixed(out, flag);
   }
   if (testimony.header) testimony.header->encode(out);
-  out.resize(kRecordBytes);
-  put_fixed(out, crc32c(out));
-  return out;
+  TIDEMARK_CHECK(out.size() <= kRecordBytes - kEnvelope.overhead());
+  out.resize(kRecordBytes - kEnvelope.overhead());
+  return kEnvelope.wrap(out);
 }
 
 std::optional<std::pair<uint64_t, Testimony>> decode_slot(Bytes slot, const Path& path) {
-  const Bytes record = slot.substr(0, kRecordBytes);
-  if (!record.starts_with(kMagic) || crc32c(record) != load_fixed<uint32_t>(&slot[kRecordBytes])) return {};
-  ByteReader reader(record.substr(kMagic.size()));
-  expect_format(reader, kWitnessFormat, fmt::format("the witness {}", path.string()));
+  const auto record =
+      kEnvelope.unwrap(slot.substr(0, kRecordBytes), fmt::format("the witness {}", path.string()));
+  if (!record) return {};
+  ByteReader reader(*record);
   const auto sequence = reader.fixed<uint64_t>();
   Testimony testimony;
   testimony.database = reader.fixed<DatabaseId>();

@@ -19,4 +19,10 @@ void replace_file(Disk& disk, const Path& path, Bytes content) {
   disk.sync_directory(disk.canonical(path).parent_path());
 }
 
+std::optional<std::string> read_wrapped(Disk& disk, const Path& path, const Envelope& envelope) {
+  if (!disk.exists(path)) return std::nullopt;
+  const std::string file = read_file(disk, path);
+  return std::optional<std::string>(envelope.unwrap(file, path.native()));
+}
+
 }  // namespace tidemark

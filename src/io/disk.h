@@ -9,7 +9,7 @@
 #include <string>
 #include <vector>
 
-#include "base/bytes.h"
+#include "base/envelope.h"
 
 namespace tidemark {
 
@@ -61,5 +61,7 @@ class Disk {
 std::string read_file(Disk& disk, const Path& path);
 // Atomic and durable: after a crash the file has its old content or the new.
 void replace_file(Disk& disk, const Path& path, Bytes content);
+// Nothing if the file is missing or damaged. Throws as Envelope::unwrap does.
+std::optional<std::string> read_wrapped(Disk& disk, const Path& path, const Envelope& envelope);
 
 }  // namespace tidemark

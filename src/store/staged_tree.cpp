@@ -1,13 +1,12 @@
 #include "store/staged_tree.h"
 
 #include "page/page_pool.h"
-#include "store/disk/sealed_file.h"
 #include "store/tree/tree_diff.h"
 
 namespace tidemark {
 namespace {
 
-constexpr Bytes kMagic = "TIDESTAG";
+constexpr Envelope kEnvelope{"TIDESTAG"};
 
 // Durably, because the places that the file lists are about to be reused.
 void remove_note(const StagedTree::Home& home) {
@@ -44,7 +43,7 @@ std::unique_ptr<StagedTree> StagedTree::resume(const Home& home, const SnapshotP
   if (!home.disk.exists(home.path)) return nullptr;
   std::optional<std::string> content;
   try {
-    content = read_sealed(home.disk, home.path, kMagic);
+    content = read_wrapped(home.disk, home.path, kEnvelope);
   } catch (const Error& error) {
     if (error.code() != Code::kIo) throw;
   }
@@ -77,7 +76,7 @@ void StagedTree::save(Bytes progress) {
   places().write(content);
   content.append(progress);
   home_.health.attempt(Health::Writer::kPages,
-                       [&] { replace_file(home_.disk, home_.path, seal_content(kMagic, content)); });
+                       [&] { replace_file(home_.disk, home_.path, kEnvelope.wrap(content)); });
   progress_ = std::string(progress);
 }
 

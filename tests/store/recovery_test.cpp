@@ -1,4 +1,3 @@
-#include "store/disk/sealed_file.h"
 #include "store_fixture.h"
 
 namespace tidemark {
@@ -161,10 +160,7 @@ TEST(Directory, RefusesOneThatIsLockedForeignOrOfAnUnknownFormat) {
   EXPECT_EQ(code_thrown_by([&] { Store::create(world, "/other", {}, {}); }), Code::kInvalid);
   EXPECT_EQ(read_file(world.disk, "/other/data"), "somebody's file");
 
-  std::string header = "TIDEHEAD";
-  put_fixed(header, kStoreFormat + 1);
-  put_fixed(header, crc32c(header));
-  replace_file(world.disk, "/db/header.1", header);
+  replace_file(world.disk, "/db/header.1", Envelope{"TIDEHEAD", 2}.wrap(""));
   EXPECT_EQ(code_thrown_by([&] { store.open(); }), Code::kInvalid);
 }
 

@@ -1,27 +1,27 @@
 #include "cli/data/resume_note.h"
 
+#include "base/hash.h"
 #include "io/environment.h"
-#include "store/disk/sealed_file.h"
 
 namespace tidemark::cli {
 namespace {
 
-constexpr Bytes kImportMagic = "TIDEIMP1";
-constexpr Bytes kExportMagic = "TIDEEXP1";
+constexpr Envelope kImportEnvelope{"TIDEIMPT"};
+constexpr Envelope kExportEnvelope{"TIDEEXPT"};
 
-std::optional<std::string> load_note(const Path& path, Bytes magic) {
+std::optional<std::string> load_note(const Path& path, const Envelope& envelope) {
   Disk& disk = system_environment().disk;
-  auto content = read_sealed(disk, path, magic);
+  auto content = read_wrapped(disk, path, envelope);
   if (!content && disk.exists(path)) {
-    fail(Code::kInvalid, "{} is damaged or of an unknown format: run again without --resume", path.string());
+    fail(Code::kInvalid, "{} is damaged: run again without --resume", path.string());
   }
   return content;
 }
 
-void save_note(const Path& path, Bytes magic, Bytes content) {
+void save_note(const Path& path, const Envelope& envelope, Bytes content) {
   Disk& disk = system_environment().disk;
   disk.make_directory(path.parent_path());
-  replace_file(disk, path, seal_content(magic, content));
+  replace_file(disk, path, envelope.wrap(content));
 }
 
 }  // namespace
@@ -32,7 +32,7 @@ void RecordPrefix::extend(Bytes key, Bytes value) {
 }
 
 std::optional<ImportNote> ImportNote::load(const Path& path) {
-  const auto content = load_note(path, kImportMagic);
+  const auto content = load_note(path, kImportEnvelope);
   if (!content) return {};
   ByteReader reader(*content);
   return ImportNote{.version = reader.varint(),
@@ -47,11 +47,11 @@ void ImportNote::save(const Path& path) const {
   put_fixed(content, committed);
   put_fixed(content, sorted);
   put_sized(content, last_sorted_key);
-  save_note(path, kImportMagic, content);
+  save_note(path, kImportEnvelope, content);
 }
 
 std::optional<ExportNote> ExportNote::load(const Path& path) {
-  const auto content = load_note(path, kExportMagic);
+  const auto content = load_note(path, kExportEnvelope);
   if (!content) return {};
   ByteReader reader(*content);
   return ExportNote{.job = std::string(reader.sized()),
@@ -68,7 +68,7 @@ void ExportNote::save(const Path& path) const {
   put_varint(content, records);
   put_varint(content, bytes);
   put_sized(content, next_key);
-  save_note(path, kExportMagic, content);
+  save_note(path, kExportEnvelope, content);
 }
 
 }  // namespace tidemark::cli

@@ -10,7 +10,7 @@
 namespace tidemark {
 namespace {
 
-constexpr Bytes kTicketMagic = "TDMKTCKT";
+constexpr Envelope kTicketEnvelope{"TIDETCKT"};
 constexpr size_t kChunksAhead = 8;
 
 // Encodes a few chunks ahead of its reader, and packs them side by side.
@@ -142,10 +142,10 @@ class ExportDownload final : public Download {
 };
 
 Want read_ticket(Bytes ticket, const PublicKey& key) {
-  if (!ticket.starts_with(kTicketMagic)) fail(Code::kInvalid, "this file is not a Tidemark ticket");
-  ByteReader reader(ticket.substr(kTicketMagic.size()));
-  const auto checksum = reader.fixed<uint32_t>();
-  if (checksum != crc32c(reader.rest())) fail(Code::kCorrupt, "the ticket is damaged; copy it again");
+  if (!ticket.starts_with(kTicketEnvelope.magic)) fail(Code::kInvalid, "this file is not a Tidemark ticket");
+  const auto content = kTicketEnvelope.unwrap(ticket, "the ticket");
+  if (!content) fail(Code::kCorrupt, "the ticket is damaged; copy it again");
+  ByteReader reader(*content);
   if (reader.fixed<DatabaseId>() != database_id_of(key)) {
     fail(Code::kInvalid, "the ticket is from a follower of another database");
   }
@@ -210,7 +210,7 @@ std::string make_ticket(Follower& follower) {
   }
   std::string content(bytes_of(database_id_of(follower.database_key())));
   want.encode(content);
-  return std::string(kTicketMagic).append(bytes_of(crc32c(content))).append(content);
+  return kTicketEnvelope.wrap(content);
 }
 
 }  // namespace tidemark

@@ -4,12 +4,10 @@
 
 #include <algorithm>
 
-#include "history/format.h"
-
 namespace tidemark {
 namespace {
 
-constexpr uint8_t kNotesFormat = 1;
+constexpr Envelope kEnvelope{"TIDEFOLL"};
 constexpr size_t kMostNotes = 16384;
 constexpr size_t kLongestName = 256;
 
@@ -66,7 +64,6 @@ std::vector<FollowerNote> FollowerNotes::all() {
 void FollowerNotes::save() {
   if (const std::lock_guard lock(mutex_); !std::exchange(changed_, false)) return;
   std::string out;
-  put_fixed(out, kNotesFormat);
   for (const FollowerNote& note : all()) {
     put_fixed(out, note.follower_id);
     put_sized(out, note.name);
@@ -75,7 +72,7 @@ void FollowerNotes::save() {
     put_varint(out, note.unix_ms);
   }
   try {
-    replace_file(environment_.disk, path_, std::string(bytes_of(crc32c(out))) + out);
+    replace_file(environment_.disk, path_, kEnvelope.wrap(out));
   } catch (const Error&) {
     const std::lock_guard lock(mutex_);
     changed_ = true;
@@ -84,12 +81,9 @@ void FollowerNotes::save() {
 }
 
 void FollowerNotes::load() {
-  const std::string content = read_file(environment_.disk, path_);
-  ByteReader reader(content);
-  const auto checksum = reader.fixed<uint32_t>();
-  if (checksum != crc32c(reader.rest())) fail(Code::kCorrupt, "its checksum is wrong");
-  expect_format(reader, kNotesFormat, path_.string());
-  while (!reader.done()) {
+  const auto content = read_wrapped(environment_.disk, path_, kEnvelope);
+  if (!content) fail(Code::kCorrupt, "it is damaged");
+  for (ByteReader reader(*content); !reader.done();) {
     const auto id = reader.fixed<uint64_t>();
     FollowerNote& note = notes_[id];
     note.follower_id = id;

@@ -1,11 +1,9 @@
 #include "store/disk/manifest.h"
 
-#include "store/disk/sealed_file.h"
-
 namespace tidemark {
 namespace {
 
-constexpr Bytes kMagic = "TIDEHEAD";
+constexpr Envelope kEnvelope{"TIDEHEAD"};
 constexpr std::array kCopies{"header.0", "header.1"};
 
 std::string encode(const Manifest& manifest) {
@@ -20,7 +18,7 @@ std::string encode(const Manifest& manifest) {
   put_fixed(out, manifest.commit_ids);
   put_fixed(out, static_cast<uint8_t>(manifest.leaked));
   manifest.used.write(out);
-  return seal_content(kMagic, out);
+  return kEnvelope.wrap(out);
 }
 
 Manifest decode(Bytes content) {
@@ -74,7 +72,7 @@ Manifest recover_manifest(Disk& disk, Health& health, const Path& directory) {
   for (const char* name : kCopies) {
     std::optional<std::string> content;
     try {
-      content = read_sealed(disk, directory / name, kMagic);
+      content = read_wrapped(disk, directory / name, kEnvelope);
     } catch (const Error& error) {
       // A bad sector more often fails a read than gives wrong bytes.
       if (error.code() != Code::kIo) throw;
