@@ -1,5 +1,6 @@
 #include "page/page_pool.h"
 #include "page/page_writer.h"
+#include "store/tree/page_split.h"
 #include "store_fixture.h"
 
 namespace tidemark {
@@ -129,6 +130,27 @@ TEST(Tree, DescendingKeysAfterAFullLeafDoNotGetAPageEach) {
   EXPECT_LT(bytes_per_payload_byte(store), 1.6);
 }
 
+TEST(Tree, RandomKeysLeavePagesMostlyFull) {
+  TestStore store(1, Geometry{});
+  SeededRandom random(1);
+  Commit commit;
+  for (int i = 0; i < 20'000; ++i) commit.put(fmt::format("{:016x}", random.next()), std::string(112, 'v'));
+  store.commit(commit);
+  EXPECT_LT(bytes_per_payload_byte(store), 1.32);
+}
+
+TEST(Tree, PoolingPagesWithLongPrefixesOfTheirOwnMakesNoExtraPages) {
+  std::vector<std::string> keys;
+  for (const char family : {'a', 'b', 'c'}) {
+    for (int i = 100; i < 200; ++i) keys.push_back(std::string(900, family) + std::to_string(i));
+  }
+  Cells cells;
+  for (const std::string& key : keys) cells.push_back({.key = {key, {}}, .value = "value", .stamp = 1});
+  const auto pieces = split_cells(0, cells, 4096, std::nullopt);
+  ASSERT_EQ(pieces.size(), 3);
+  for (const auto piece : pieces) EXPECT_EQ(piece.size(), 100);
+}
+
 TEST(Tree, DeletesMergePages) {
   TestStore store(1, Geometry{});
   store.fill(20'000, std::string(100, 'v'));
@@ -137,7 +159,7 @@ TEST(Tree, DeletesMergePages) {
     if (i % 20 != 0) most.erase(TestStore::key(i));
   }
   store.commit(most);
-  EXPECT_LT(bytes_per_payload_byte(store), 3.0);
+  EXPECT_LT(bytes_per_payload_byte(store), 2.0);
 }
 
 TEST(Tree, RangeDeleteDoesNotReadTheLeavesThatItDrops) {

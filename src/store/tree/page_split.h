@@ -8,8 +8,8 @@
 
 namespace tidemark {
 
-// Pieces that each fit a page; one, if all the cells do. `run_end` is the newest cell of a run of ascending
-// keys, behind which the page is left full.
+// The fewest pieces that each fit a page, as even as can be. `run_end` is the newest cell of a run of
+// ascending keys, behind which the page is left full.
 std::vector<std::span<const Cell>> split_cells(unsigned level, std::span<const Cell> cells, size_t page_size,
                                                std::optional<size_t> run_end);
 

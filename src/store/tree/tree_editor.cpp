@@ -7,9 +7,7 @@
 namespace tidemark {
 namespace {
 
-bool is_sparse(size_t used, size_t page_size) { return used < page_size / 3; }
-// Sharing cells with a sibling that has room keeps pages fuller than splitting does.
-bool can_share(size_t used_by_both, size_t page_size) { return used_by_both <= 2 * page_size * 7 / 8; }
+bool is_sparse(size_t used, size_t page_size) { return used < page_size / 2; }
 
 }  // namespace
 
@@ -204,20 +202,18 @@ bool TreeEditor::erase_subtrees_before(Bytes end) {
   return false;
 }
 
-// Whether the page's cells are pooled with its right sibling's, its left sibling's, or neither's.
-std::optional<bool> TreeEditor::choose_partner(size_t depth, const Edit& edit, size_t size) {
-  const bool sparse = edit.shrank && is_sparse(size, geometry_.page_size);
-  if (!sparse && (size <= geometry_.page_size || edit.run_end)) return std::nullopt;
+// The siblings whose cells are pooled with the page's: one if that is enough, since each is then rewritten.
+TreeEditor::Partners TreeEditor::choose_partners(size_t depth, const Edit& edit, size_t size) {
+  const size_t page_size = geometry_.page_size;
+  const bool sparse = edit.shrank && is_sparse(size, page_size);
+  if (!sparse && (size <= page_size || edit.run_end)) return {};
+  const size_t room = sparse ? page_size : 2 * page_size * 15 / 16;
   // Deletes tend to sweep upwards, so the page on the left is the one that has thinned out.
-  if (const Page* left = sparse ? sibling(depth, false) : nullptr;
-      left != nullptr && size + left->used_bytes() <= geometry_.page_size)
-    return false;
-  for (const bool right : {true, false}) {
+  for (const bool right : {!sparse, sparse}) {
     const Page* other = sibling(depth, right);
-    if (other != nullptr && (sparse || can_share(size + other->used_bytes(), geometry_.page_size)))
-      return right;
+    if (other != nullptr && size + other->used_bytes() <= room) return {.left = !right, .right = right};
   }
-  return std::nullopt;
+  return {.left = sibling(depth, false) != nullptr, .right = sibling(depth, true) != nullptr};
 }
 
 void TreeEditor::join(size_t depth, bool right, Cells& cells) {
@@ -255,10 +251,11 @@ void TreeEditor::rewrite(size_t depth, Edit edit) {
   }
   const unsigned level = path_[depth].page->level();
   const auto [parent, index] = path_[depth - 1];
-  const std::optional<bool> partner = choose_partner(depth, edit, encoded_size(level, edit.cells));
-  if (partner) join(depth, *partner, edit.cells);
-  const size_t first = partner == false ? index - 1 : index;
-  const size_t replaced = partner ? 2 : 1;
+  const auto [left, right] = choose_partners(depth, edit, encoded_size(level, edit.cells));
+  if (right) join(depth, true, edit.cells);
+  if (left) join(depth, false, edit.cells);
+  const size_t first = left ? index - 1 : index;
+  const size_t replaced = (right ? index + 2 : index + 1) - first;
   for (size_t i = first; i < first + replaced; ++i) change_.drop(parent->ref(i));
 
   Cells entries = make_pages(level, edit);

@@ -43,6 +43,11 @@ class TreeEditor {
     std::optional<size_t> run_end;
   };
 
+  struct Partners {
+    bool left = false;
+    bool right = false;
+  };
+
   void descend(Bytes key);
   Page* own(const Ref& ref, const Key& key);
   const Page& load(const Ref& ref, const Key& key);
@@ -58,7 +63,7 @@ class TreeEditor {
 
   void rewrite(size_t depth, Edit edit);
   void rewrite_root(Edit edit);
-  std::optional<bool> choose_partner(size_t depth, const Edit& edit, size_t size);
+  Partners choose_partners(size_t depth, const Edit& edit, size_t size);
   void join(size_t depth, bool right, Cells& cells);
   Cells make_pages(unsigned level, const Edit& edit);
 
