@@ -12,6 +12,7 @@ from .checker import check
 from .keyspace import Keyspace
 from .record import Fault, Record, Setup
 from .recorder import Recorder
+from .usage import summarise_usage
 
 _KEYS_PER_LANE = 32
 
@@ -53,6 +54,9 @@ def _parse() -> argparse.Namespace:
     note.add_argument("node")
     note.add_argument("kind", help="outage, healed, wipe, replace, old-copy, restore, promote, damage, ...")
     commands.add_parser("check", help="check a finished record").add_argument("directory", type=Path)
+    usage = commands.add_parser("usage", help="sum up the memory, disk and lag of a run")
+    usage.add_argument("directory", type=Path)
+    usage.add_argument("--period", type=int, default=600, help="seconds for each median")
     return parser.parse_args()
 
 
@@ -96,6 +100,9 @@ def main() -> int:
     options = _parse()
     if options.command == "note":
         Record(options.directory).append("run", Fault(time.monotonic(), options.node, options.kind))
+        return 0
+    if options.command == "usage":
+        print(summarise_usage(options.directory / "usage.csv", options.period))
         return 0
     if options.command == "check":
         record = Record(options.directory)

@@ -15,7 +15,7 @@ def bulk(stage: Stage) -> None:
 
     def put(values: dict[bytes, bytes]) -> None:
         content.update(values)
-        change([word for key, value in values.items() for word in (b"PUT", key, value)])
+        change(_puts(values))
 
     def purge(start: bytes, end: bytes) -> None:
         for key in [key for key in content if start <= key < end]:
@@ -25,15 +25,9 @@ def bulk(stage: Stage) -> None:
     def change(operations: list[Word]) -> None:
         away = stage.follower()
         away.kill()
-        with Connection(stage.fleet.primary.address, 120.0) as link:
-            version = link.call("COMMIT", *operations)
-        if isinstance(version, Refusal):
-            raise Unexpected("protocol", f"a large commit was refused: {version}")
+        version = _commit(stage, operations)
         stage.fleet.start(away)
-        stage.expect_caught_up(*stage.fleet.nodes, goal=version)
-        for node in stage.fleet.nodes:
-            if _read_range(node) != content:
-                raise Unexpected("P2", f"{node.name} differs after the large commit {version}")
+        _expect_everywhere(stage, version, content)
 
     stage.note(stage.fleet.primary, "bulk")
     huge = draw.randbytes(_LARGEST_VALUE)
@@ -42,6 +36,53 @@ def bulk(stage: Stage) -> None:
     put({b"y01huge": huge[:cut] + b"!" + huge[cut + draw.choice([1, 4000]) :]})
     purge(b"y%06d" % draw.randrange(10_000), b"y%06d" % draw.randrange(10_000, 20_000))
     purge(_START, _END)
+
+
+def mid_apply(stage: Stage) -> None:
+    """Kills a follower at several points of a delta too large for its log. None may leave a trace."""
+    fleet, node, draw = stage.fleet, stage.follower(), stage.random
+    content = {b"y%06d" % n: draw.randbytes(draw.randrange(2000)) for n in range(30_000)}
+    stage.note(node, "mid-apply")
+    node.kill()
+    version = _commit(stage, _puts(content))
+
+    def has_got(permille: int) -> bool:
+        info = node.info()
+        return int(info["transfer_permille"]) >= permille or int(info["version"]) >= version
+
+    for permille in sorted(draw.sample(range(100, 1000), 2)):
+        fleet.network.heal(node.name)
+        fleet.network.bytes_per_s[node.name] = 20_000_000
+        node.kill()
+        fleet.start(node)
+        stage.expect("converge", f"{node.name} gets on with its delta", lambda: has_got(permille))
+        node.kill()
+        fleet.run("verify", *node.directories)
+        shown = stage.restart_offline(node)
+        if _read_range(node) != (content if shown >= version else {}):
+            raise Unexpected("P2", f"{node.name} shows part of commit {version} at version {shown}")
+    fleet.network.heal(node.name)
+    _expect_everywhere(stage, version, content)
+    _expect_everywhere(stage, _commit(stage, ["DELRANGE", _START, _END]), {})
+
+
+def _puts(values: dict[bytes, bytes]) -> list[Word]:
+    return [word for key, value in values.items() for word in (b"PUT", key, value)]
+
+
+def _commit(stage: Stage, operations: list[Word]) -> int:
+    with Connection(stage.fleet.primary.address, 120.0) as link:
+        version = link.call("COMMIT", *operations)
+    if isinstance(version, Refusal):
+        raise Unexpected("protocol", f"a large commit was refused: {version}")
+    return int(version)
+
+
+def _expect_everywhere(stage: Stage, version: int, content: dict[bytes, bytes]) -> None:
+    stage.expect_caught_up(*stage.fleet.nodes, goal=version)
+    for node in stage.fleet.nodes:
+        if _read_range(node) != content:
+            raise Unexpected("P2", f"{node.name} differs after the large commit {version}")
 
 
 def _read_range(node: Node) -> dict[bytes, bytes]:

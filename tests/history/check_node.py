@@ -22,7 +22,8 @@ class NodeCheck:
         self._record, self._node, self._frontier, self._report = record, node, frontier, report
         self._eras = record.eras()
         self._lineage = Lineage(self._eras)
-        self._faults = [fault for fault in record.faults() if fault.node == node]
+        self._all_faults = record.faults()
+        self._faults = [fault for fault in self._all_faults if fault.node == node]
         self._eras_led = {era.start for era in self._eras if era.node == node}
         if node == next(iter(record.setup().nodes)):
             self._eras_led.add(0)
@@ -139,11 +140,19 @@ class NodeCheck:
             -math.inf, refused.time, "damage", "damage-files"
         ):
             self._fail(refused.time, "damage", f"damage on a sound disk: {refused}")
+        elif refused.code == "FENCED" and not self._may_be_fenced(refused.time):
+            self._fail(refused.time, "P6", f"fenced with a sound disk and no successor: {refused}")
+        elif refused.code == "NOSPACE" and "PIN" not in refused.request:
+            self._fail(refused.time, "space", f"a small read was refused: {refused}")
         elif refused.code == "ABANDONED" and not self._lineage.was_abandoned(refused.asked_version or 0):
             self._fail(refused.time, "wait", f"the version was never abandoned: {refused}")
         elif refused.code == "EXPIRED" and refused.request.startswith("AT-IN-TIME"):
             if not self._over_budget(refused) and not self._lineage.was_abandoned(refused.asked_version or 0):
                 self._fail(refused.time, "pins", f"a pin ended early: {refused}")
+
+    def _may_be_fenced(self, time: float) -> bool:
+        replaced = any(f.kind == "promote" and f.time < time for f in self._all_faults)
+        return replaced or bool(self._suffered(-math.inf, time, "old-copy", "rollback", "wipe", "replace"))
 
     def _over_budget(self, refused: Refused) -> bool:
         shared = refused.request.endswith("SHARED") or self._suffered(

@@ -8,8 +8,17 @@ from dataclasses import dataclass, field
 from .keyspace import ABSENT
 from .lineage import Lineage
 from .model import Model
-from .record import Commit, Race, Read, Record, Refused, Resend, Span, node_stream, writer_stream
+from .record import Commit, Finding, Race, Read, Record, Refused, Resend, Span, node_stream, writer_stream
 from .report import Report
+
+# The faults that can explain each refusal of a sound commit, and for how long.
+_CAUSES = {
+    "NOSPACE": (("full-disk",), 120.0),
+    "ERR": (("failed-disk",), 120.0),
+    "CORRUPT": (("damage",), math.inf),
+    "FENCED": (("promote",), math.inf),
+    "READONLY": (("promote",), math.inf),
+}
 
 
 @dataclass
@@ -49,6 +58,8 @@ class StateCheck:
         self._model = Model(self._keyspace, self._lineage)
         self._lane_versions: dict[int, int] = defaultdict(int)
         self._doubts: dict[int, list[Doubt]] = defaultdict(list)
+        self._faults = record.faults()
+        self._own_reads: list[Read] = []
         self._report = Report()
         self._acknowledged = Acknowledgements()
 
@@ -60,6 +71,11 @@ class StateCheck:
             for event in self._record.events(stream):
                 if isinstance(event, Read):
                     self._check_read(stream, event)
+        for read in self._own_reads:
+            self._report.checked[f"reads: {read.request}"] += 1
+            if read.version < (read.asked_version or 0):
+                self._report.fail(read.answered, "order", f"a read overtook the commits before it: {read}")
+            self._check_read("the primary", read)
         for doubt in (doubt for lane in self._doubts.values() for doubt in lane):
             self._report.checked["commits of unknown outcome"] += 1
             if doubt.first_with <= doubt.last_without:
@@ -78,7 +94,17 @@ class StateCheck:
             elif isinstance(event, Race):
                 self._report.fail(event.time, "conditions", f"both rivals won: {event}")
             elif isinstance(event, Refused):
-                self._report.checked[f"refusals of commits: {event.code}"] += 1
+                self._check_refusal(event)
+            elif isinstance(event, Read):
+                self._own_reads.append(event)
+            elif isinstance(event, Finding):
+                self._report.fail(*event)
+
+    def _check_refusal(self, refused: Refused) -> None:
+        self._report.checked[f"refusals of commits: {refused.code}"] += 1
+        kinds, within_s = _CAUSES.get(refused.code, ((), 0.0))
+        if not any(f.kind in kinds and 0 < refused.time - f.time < within_s for f in self._faults):
+            self._report.fail(refused.time, "protocol", f"a sound commit was refused: {refused}")
 
     def _replay(self, commit: Commit) -> None:
         self._report.checked[f"commits: {commit.outcome}"] += 1

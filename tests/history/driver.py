@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from datetime import datetime
 from pathlib import Path
 
-from . import bulk, carried_files, faults_disk, faults_primary, faults_runtime
+from . import bulk, carried_files, contention, faults_disk, faults_primary, faults_relays, faults_runtime
 from .fleet import Fleet, Unexpected
 from .keyspace import Keyspace
 from .record import Fault, Finding, Record, Setup
@@ -29,6 +29,9 @@ _ALL: list[Scenario] = [
     faults_runtime.restart_offline,
     faults_runtime.storm,
     faults_runtime.revoke,
+    faults_relays.lost_relay,
+    faults_relays.relays_alone,
+    faults_relays.tied_source,
     faults_disk.wipe,
     faults_disk.lost_witness,
     faults_disk.old_copy,
@@ -44,9 +47,13 @@ _ALL: list[Scenario] = [
     faults_primary.handover,
     faults_primary.split_brain,
     faults_primary.false_history,
+    faults_primary.wrong_branch,
     carried_files.delta_file,
+    carried_files.wrong_base,
     carried_files.export,
     bulk.bulk,
+    bulk.mid_apply,
+    contention.contention,
 ]
 SCENARIOS = {scenario.__name__: scenario for scenario in _ALL}
 UNPRIVILEGED = [name for name in SCENARIOS if name not in ("full_disk", "failed_disk")]

@@ -73,6 +73,30 @@ def restore_primary(stage: Stage) -> None:
         raise Unexpected("P4", f"{laggard.name} was on the common part, but did not go on by delta")
 
 
+def wrong_branch(stage: Stage) -> None:
+    """An abandoned follower is given a delta whose range of version numbers includes its own."""
+    primary, node = stage.fleet.primary, stage.follower()
+    ticket = stage.ticket(node)
+    stage.expect_commits("with every node up")
+    backup = stage.backup(primary, "primary.backup")
+    after = served_version(primary.address) or 0
+    stage.expect_caught_up(node, goal=after + 1)
+    stage.note(node, "wrong-branch")
+    stage.restart_offline(node)
+    restore_id = node.info()["restore_id"]
+    with stage.outage():
+        primary.kill()
+        stage.restore(primary, backup)
+        _expect_jump(stage, 0, after)
+    stage.expect_commits("after a restore")
+    stage.expect_delta_refused(node, stage.delta(ticket))
+    stage.fleet.network.heal(node.name)
+    stage.expect_caught_up(node)
+    stage.expect("P4", f"{node.name} takes a snapshot", lambda: node.info()["snapshots_applied"] != "0")
+    if node.info()["restore_id"] == restore_id:
+        raise Unexpected("P3", f"{node.name} changed branch under restore id {restore_id}")
+
+
 def _is_known(follower: Node, relays: list[Node]) -> bool:
     version = served_version(follower.address)
     return any(relay.versions_below().get(follower.name) == version for relay in relays)

@@ -2,9 +2,12 @@
 
 import signal
 import time
+from contextlib import suppress
 
 from .fleet import Unexpected
+from .keyspace import PROBE_KEY
 from .recorder import served_version
+from .resp import Connection
 from .stage import Stage
 
 
@@ -59,7 +62,11 @@ def pause_followers(stage: Stage) -> None:
             stage.note(node, "pause")
             node.send_signal(signal.SIGSTOP)
         stage.hold()
-        if not stage.fleet.sync_followers:
+        if stage.fleet.sync_followers:
+            with suppress(TimeoutError), Connection(stage.fleet.primary.address, 1.0) as link:
+                if isinstance(link.call("COMMIT", "PUT", PROBE_KEY, "unheld"), int):
+                    raise Unexpected("sync", "a commit was acknowledged with every follower frozen")
+        else:
             stage.expect_commits("with every follower frozen")
         for node in stage.fleet.followers:
             node.send_signal(signal.SIGCONT)
@@ -143,8 +150,5 @@ def revoke(stage: Stage) -> None:
 def restart_offline(stage: Stage) -> None:
     node = stage.follower()
     stage.note(node, "restart-offline")
-    stage.cut_off(node)
-    node.kill()
-    stage.fleet.start(node)
-    stage.expect_serving(node, "P5", "after a plain restart with no link")
+    stage.restart_offline(node)
     stage.fleet.network.heal(node.name)

@@ -7,9 +7,11 @@ import shutil
 import signal
 import socket
 import subprocess
+from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import dataclass, replace
 from pathlib import Path
+from typing import Any
 
 from .proxy import Network
 from .resp import Connection
@@ -69,10 +71,17 @@ class Node:
         with Connection(self.address, 5.0) as link:
             return link.info()
 
-    def versions_below(self) -> dict[str, int]:
+    def status(self) -> dict[str, Any]:
         with Connection(self.address, 5.0) as link:
-            rows = json.loads(link.call("STATUS", "FLEET"))["fleet"]
-        return {row["name"]: row["version"] for row in rows if row["state"] != "absent"}
+            return dict(json.loads(link.call("STATUS", "FLEET")))
+
+    def versions_below(self) -> dict[str, int]:
+        return {row["name"]: row["version"] for row in self.status()["fleet"] if row["state"] != "absent"}
+
+    def sends_a_body(self) -> bool:
+        status = self.status()
+        fed = [row for row in status["fleet"] if row["source"] == status["name"] and row["state"] != "absent"]
+        return any(row["transfer"]["kind"] != "none" for row in fed)
 
     def send_signal(self, number: signal.Signals) -> None:
         assert self.process
@@ -140,7 +149,13 @@ class Fleet:
         for node in self.nodes:
             self.start(node)
 
-    def start(self, node: Node, as_primary: bool = False, sync_followers: int | None = None) -> None:
+    def start(
+        self,
+        node: Node,
+        as_primary: bool = False,
+        sync_followers: int | None = None,
+        options: Sequence[str] = (),
+    ) -> None:
         words: list[str | Path] = [*node.directories, "--listen", node.address, "--cache-mb", "32"]
         words += ["--http", node.http_address] if node.http_address else []
         if node.relays:
@@ -165,7 +180,7 @@ class Fleet:
             words += ["--advertise", node.fleet_address] if node.relays else []
             words += ["--pace", "300ms"] if node is self.nodes[-1] else []
         with (node.home / "log").open("ab") as log:
-            node.process = subprocess.Popen([self.binary, *words], stdout=log, stderr=log)
+            node.process = subprocess.Popen([self.binary, *words, *options], stdout=log, stderr=log)
 
     def run(self, *words: str | Path) -> str:
         """Returns what the command said on stderr."""

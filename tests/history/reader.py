@@ -1,15 +1,14 @@
-"""One node's reading client. It has one request in flight, so its replies are totally ordered."""
+"""One node's reading client. It uses one of its connections at a time, so its replies are totally ordered."""
 
 import random
 import time
 from collections import deque
 from collections.abc import Callable
-from contextlib import closing, suppress
-from http.client import HTTPConnection, HTTPException
+from contextlib import ExitStack
 from multiprocessing.synchronize import Event as Flag
 from typing import Any
-from urllib.parse import quote
 
+from .http_reads import get_key, get_range
 from .keyspace import PROBE_KEY, digest, key_bytes, key_number
 from .record import Event, Finding, Read, Record, Refused, Span, Status, node_stream
 from .resp import Connection, Refusal, Word, encode
@@ -18,6 +17,12 @@ from .survey import Survey
 _REPLY_TIMEOUT_S = 2.0
 _STATUS_EVERY_S = 0.2
 _PIN_MS = 2000
+_CONNECTIONS = 4  # So that different threads of the server answer.
+
+
+def _range_words(span: Span) -> list[Word]:
+    start = key_bytes(span.start) if span.start else b""
+    return ["RANGE", start, key_bytes(span.end), "LIMIT", span.limit, *["REV"] * span.reverse]
 
 
 class Reader:
@@ -29,13 +34,19 @@ class Reader:
         self._pins: deque[int] = deque(maxlen=3)
         self._pinned_until: dict[int, float] = {}
         self._known_versions: deque[int] = deque([0], maxlen=300)
+        self._has_served = False
 
     def run(self, stop: Flag) -> None:
         while not stop.is_set():
             try:
-                with self._setup.connect(self._node, _REPLY_TIMEOUT_S) as link:
+                with ExitStack() as stack:
+                    links = [
+                        stack.enter_context(self._setup.connect(self._node, _REPLY_TIMEOUT_S))
+                        for _ in range(_CONNECTIONS)
+                    ]
                     self._pinned_until.clear()  # The node may have restarted.
-                    self._read_until(link, stop)
+                    self._has_served = False
+                    self._read_until(links, stop)
             except OSError:
                 # Short, because the first answers after a restart are the likeliest to be wrong.
                 time.sleep(0.01)
@@ -66,7 +77,8 @@ class Reader:
         )
         return info
 
-    def _read_until(self, link: Connection, stop: Flag) -> None:
+    def _read_until(self, links: list[Connection], stop: Flag) -> None:
+        link = links[0]
         requests: list[Callable[[Connection], object]] = [
             self._read_keys,
             self._read_range,
@@ -74,6 +86,7 @@ class Reader:
             self._wait_for_version,
             self._read_pinned,
             self._read_together,
+            self._read_pipelined,
             self._read_over_http,
         ]
         self._read_keys(link)
@@ -86,7 +99,7 @@ class Reader:
                 next_pin = time.monotonic() + (0.7 if self._feeds_others(link) else _PIN_MS / 1000 + 0.5)
             next_status = time.monotonic() + _STATUS_EVERY_S
             while time.monotonic() < next_status:
-                self._random.choices(requests, [8, 6, 3, 1, 1, 1, 1])[0](link)
+                self._random.choices(requests, [8, 6, 3, 1, 1, 1, 1, 1])[0](self._random.choice(links))
                 time.sleep(1 / self._setup.reads_per_s)
 
     def _feeds_others(self, link: Connection) -> bool:
@@ -124,16 +137,32 @@ class Reader:
         joined = [*replies[0][:2], replies[0][2] + replies[1][2]]
         self._note_values(sent, "MULTI", None, groups[0] + groups[1], joined)
 
+    def _read_pipelined(self, link: Connection) -> None:
+        """Long reads among short ones, which a server might be tempted to run out of order."""
+        groups = [self._draw_keys()[: self._random.choice([1, 1, 28])] for _ in range(8)]
+        span, place = self._draw_span(), self._random.randrange(len(groups))
+        requests = [encode(["READ", *map(key_bytes, keys)]) for keys in groups]
+        requests.insert(place, encode(_range_words(span)))
+        sent = time.monotonic()
+        link.send(b"".join(requests))
+        for keys in [*groups[:place], None, *groups[place:]]:
+            if reply := self._accept(link, "pipelined", None, link.receive()):
+                if keys:
+                    self._note_values(sent, "pipelined", None, keys, reply)
+                else:
+                    self._note_scan(sent, "pipelined", None, span, reply)
+
     def _read_over_http(self, _: Connection) -> None:
         if address := self._setup.http.get(self._node):
-            key, sent = self._random.randrange(self._keyspace.size), time.monotonic()
-            with closing(HTTPConnection(address, timeout=_REPLY_TIMEOUT_S)) as link, suppress(HTTPException):
-                link.request("GET", "/v1/keys/" + quote(key_bytes(key), safe=""))
-                response = link.getresponse()
-                if response.status in (200, 404):
-                    place = [int(response.headers[f"Tidemark-{name}"]) for name in ("Version", "Restore-Id")]
-                    value = response.read() if response.status == 200 else None
-                    self._note_values(sent, "HTTP", None, [key], [*place, [value]])
+            least = self._random.choice([None, self._random.choice(self._known_versions)])
+            wait = {"min_version": least, "timeout_ms": 30} if least else {}
+            key, span = self._random.randrange(self._keyspace.size), self._draw_span()
+            sent = time.monotonic()
+            if reply := get_key(address, key, wait):
+                self._note_values(sent, "HTTP", least, [key], reply)
+            sent = time.monotonic()
+            if reply := get_range(address, span, wait):
+                self._note_scan(sent, "HTTP", least, span, reply)
 
     def _note_values(
         self, sent: float, request: str, at: int | None, keys: list[int], reply: list[Any]
@@ -141,18 +170,19 @@ class Reader:
         digests = [digest(value) for value in reply[2]]
         self._note(Read(sent, time.monotonic(), request, reply[0], reply[1], at, keys, digests))
 
-    def _read_range(self, link: Connection, at: int | None = None) -> None:
+    def _draw_span(self) -> Span:
         start = self._random.randrange(self._keyspace.size)
         end = min(self._keyspace.size, start + self._random.randint(1, 150))
-        span = Span(start, end, self._random.choice([1, 20, 1000]), self._random.random() < 0.4, False)
-        self._scan(link, span, "RANGE" if at is None else "AT", at)
+        return Span(start, end, self._random.choice([1, 20, 1000]), self._random.random() < 0.4, False)
+
+    def _read_range(self, link: Connection, at: int | None = None) -> None:
+        self._scan(link, self._draw_span(), "RANGE" if at is None else "AT", at)
 
     def _scan(self, link: Connection, span: Span, request: str, at: int | None = None) -> Read | None:
-        start = key_bytes(span.start) if span.start else b""
-        words: list[Word] = ["RANGE", start, key_bytes(span.end), "LIMIT", span.limit]
-        sent, reply = self._ask(link, request, at, [*words, "REV"] if span.reverse else words)
-        if not reply:
-            return None
+        sent, reply = self._ask(link, request, at, _range_words(span))
+        return self._note_scan(sent, request, at, span, reply) if reply else None
+
+    def _note_scan(self, sent: float, request: str, at: int | None, span: Span, reply: list[Any]) -> Read:
         version, restore_id, pairs, more = reply
         keys, digests = list(map(key_number, pairs[::2])), list(map(digest, pairs[1::2]))
         span = span._replace(more=bool(more))
@@ -169,9 +199,15 @@ class Reader:
         self._ask_version(link, "WAITVERSION", version, [version, 30])
 
     def _pin(self, link: Connection) -> None:
-        if read := self._ask_version(link, "PIN", None, [_PIN_MS]):
+        """Half of the pins are short, and then extended."""
+        ttl_ms = self._random.choice([_PIN_MS, _PIN_MS // 4])
+        if read := self._ask_version(link, "PIN", None, [ttl_ms]):
             self._pins.append(read.version)
-            self._pinned_until[read.version] = read.sent + _PIN_MS / 1000
+            self._pinned_until[read.version] = read.sent + ttl_ms / 1000
+            if ttl_ms < _PIN_MS:
+                sent, reply = self._ask(link, "AT", read.version, ["PIN", _PIN_MS])
+                if reply:
+                    self._pinned_until[read.version] = sent + _PIN_MS / 1000
 
     def _read_pinned(self, link: Connection) -> None:
         if self._pins:
@@ -194,13 +230,21 @@ class Reader:
         pin = asked if request == "AT" else None
         sent = time.monotonic()
         reply = link.call(*words) if pin is None else link.call("AT", pin, *words)
+        return sent, self._accept(link, request, asked, reply)
+
+    def _accept(
+        self, link: Connection, request: str, asked: int | None, reply: list[Any] | Refusal
+    ) -> list[Any] | None:
         if not isinstance(reply, Refusal):
-            return sent, reply
+            self._has_served = True
+            return reply
         now = time.monotonic()
-        if pin is not None and now < self._pinned_until.get(pin, 0):
+        if reply.code == "LOADING" and self._has_served:
+            self._note(Finding(now, "P5", f"{self._node} stopped serving without a restart: {reply}"))
+        if request == "AT" and now < self._pinned_until.get(asked or 0, 0):
             request = "AT-IN-TIME-SHARED" if self._feeds_others(link) else "AT-IN-TIME"
         self._note(Refused(now, request, *reply, asked))
-        return sent, None
+        return None
 
     def _note(self, event: Event) -> None:
         self._record.append(node_stream(self._node), event)

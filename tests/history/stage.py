@@ -88,6 +88,32 @@ class Stage:
         self.fleet.network.deaf.add(node.name)
         self.fleet.network.mute.add(node.name)
 
+    def restart_offline(self, node: Node) -> int:
+        """Returns the version that the follower is left at."""
+        self.cut_off(node)
+        node.kill()
+        self.fleet.start(node)
+        self.expect_serving(node, "P5", "after a plain restart with no link")
+        return served_version(node.address) or 0
+
+    def expect_delta_refused(self, node: Node, delta: Path) -> None:
+        base = served_version(node.address)
+        self.expect_refusal("P4", "delta", "apply", node.address, delta)
+        if served_version(node.address) != base:
+            raise Unexpected("P4", f"a refused delta moved {node.name} from version {base}")
+
+    def ticket(self, node: Node) -> Path:
+        path = self.fleet.root / "ticket"
+        path.unlink(missing_ok=True)
+        self.fleet.run("delta", "ticket", node.address, path)
+        return path
+
+    def delta(self, ticket: Path) -> Path:
+        path, primary = self.fleet.root / "delta", self.fleet.primary
+        path.unlink(missing_ok=True)
+        self.run_holder(primary, "delta", "make", primary.address, ticket, path)
+        return path
+
     def backup(self, node: Node, name: str) -> Path:
         path = self.fleet.root / name
         path.unlink(missing_ok=True)
@@ -95,15 +121,24 @@ class Stage:
         return path
 
     def run_holder(self, node: Node, *words: str | Path) -> str:
-        """Runs a command that keeps a version. The readers' pins may have spent the budget for a while."""
+        """Runs a command that keeps a version. The readers' pins may have spent the budget for a while.
+
+        That can turn away an export, which is one more pin. A backup or a delta file may always run
+        beside pins, so only a transfer that the node was making at the time excuses its refusal.
+        """
         deadline = time.monotonic() + self._patience_s
         while True:
             self.note(node, "backup")
+            bodies, was_sending = node.info()["bodies_encoded"], node.sends_a_body()
             try:
                 return self.fleet.run(*words)
             except Unexpected as failure:
                 if "budget for old versions is spent" not in str(failure) or time.monotonic() > deadline:
                     raise
+                transferred = was_sending or node.info()["bodies_encoded"] != bodies
+                if words[0] != "export" and not transferred:
+                    raise
+                self.note(node, f"{words[0]} refused by the budget")
             time.sleep(0.5)
 
     def restore(self, node: Node, backup: Path | None) -> None:

@@ -2,6 +2,8 @@
 
 import pytest
 from history.checker import check
+from history.contention import Conflict, Observed, check_serial
+from history.fleet import Unexpected
 from history.keyspace import Keyspace
 from history.record import Commit, Era, Fault, Race, Read, Record, Refused, Resend, Setup, Span, Status
 
@@ -121,6 +123,10 @@ DOCTORED = {
         "pinned",
         status(9, "follower", 2, snapshots=1)._replace(state="in_step"),
     ),
+    "a read before its commit": ("order", "writer-0", "resend", read(3.5, 2, {0: 10}, asked=3)),
+    "a stale read after a commit": ("P2", "writer-0", "resend", read(3.5, 3, {0: 10}, asked=3)),
+    "no space on an empty disk": ("protocol", "writer-0", "resend", Refused(3.5, "COMMIT", "NOSPACE", "")),
+    "a fence without cause": ("P6", "node-p", "fresh", Refused(3.6, "READ", "FENCED", "")),
     "a follower left behind": ("converge", "node-f", "final", read(20, JUMP + 1, {4: 22}, 9)),
 }
 
@@ -177,3 +183,20 @@ def test_a_stall_is_excused_only_by_an_outage(tmp_path):
     assert broken_promises(tmp_path / "stall", history, stall_limit_s=5) == {"P7"}
     history["run"] |= {"down": Fault(5, "p", "outage"), "up": Fault(10, "p", "healed")}
     assert broken_promises(tmp_path / "outage", history, stall_limit_s=5) == set()
+
+
+@pytest.mark.parametrize(
+    "commits, conflicts, views",
+    [
+        ([(7, [("IFABSENT", "a")])], [], []),
+        ([(5, [("PUT", "b", "2")])], [], []),
+        ([], [Conflict([("IF", "a", "1")], 5, 8)], []),
+        ([], [], [(8, {})]),
+    ],
+    ids=["an ignored condition", "one version twice", "a false conflict", "an early view"],
+)
+def test_contended_commits_must_fit_one_order(commits, conflicts, views):
+    sound = [(5, [("PUT", "a", "1")]), (9, [("IF", "a", "1"), ("DELRANGE", "a", "b")])]
+    assert check_serial(Observed(sound, [Conflict([("IF", "a", "1")], 5, 9)], [(8, {"a": "1"})])) == {}
+    with pytest.raises(Unexpected):
+        check_serial(Observed(sound + commits, conflicts, views))

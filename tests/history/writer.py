@@ -5,9 +5,9 @@ import time
 from collections import deque
 from multiprocessing.synchronize import Event as Flag
 
-from .keyspace import key_bytes
-from .record import Commit, Event, Race, Record, Refused, Resend, writer_stream
-from .resp import Connection, Refusal
+from .keyspace import digest, key_bytes
+from .record import Commit, Event, Finding, Race, Read, Record, Refused, Resend, writer_stream
+from .resp import Connection, Refusal, encode
 from .survey import Survey
 from .workload import Draft, Workload
 
@@ -100,7 +100,7 @@ class Writer:
         return count
 
     def _exchange(self, link: Connection, node: str) -> None:
-        """Sends the pending commits. The last is followed by its rival and by a copy of itself."""
+        """Sends the pending commits. Some batches end with a rival and a copy of the last, or with a read."""
         batch = list(self._pending)
         for draft in batch:
             draft.sends += 1
@@ -110,16 +110,25 @@ class Writer:
         rival = self._workload.rival_of(batch[-1]) if self._random.random() < 0.2 else None
         extras = [rival, batch[-1].request] if rival else []
         batch[-1].sends += bool(rival)
+        heads = [draft.head for draft in batch[-4:]] if self._random.random() < 0.1 else []
+        extras += [encode(["READ", *map(key_bytes, heads)])] if heads else []
+        newest = self._survey.newest_version()
+        floor = newest if self._survey.era_of(newest) == self._era else 0
         link.send(b"".join([draft.request for draft in batch] + extras))
         if self._random.random() < 0.001:
             raise ConnectionError("the replies are dropped on purpose")
         for draft in batch:
             reply = _outcome(link, draft)
             if isinstance(reply, int):
+                if draft.sends == 1 and reply <= floor:
+                    text = f"a commit that came after version {floor} got version {reply}"
+                    self._events.append(Finding(time.monotonic(), "order", text))
+                floor = max(floor, reply)
                 self._conclude(draft, node, "ok", reply)
             elif reply.code == "CONFLICT":
                 self._conclude(draft, node, "conflict", 0)
             elif reply.code == "NOSPACE" and draft.sends == 1:
+                self._events.append(Refused(time.monotonic(), "COMMIT", *reply))
                 self._conclude(draft, node, "no space", 0)
             else:
                 self._events.append(Refused(time.monotonic(), "COMMIT", *reply))
@@ -131,6 +140,9 @@ class Writer:
                 self._note_resend(reply, copy_reply)
                 if isinstance(rival_reply, int):
                     self._events.append(Race(time.monotonic(), reply, rival_reply))
+        if heads and not isinstance(read := link.receive(), Refusal):
+            now, digests = time.monotonic(), list(map(digest, read[2]))
+            self._events.append(Read(now, now, "READ after commits", read[0], read[1], floor, heads, digests))
 
     def _repeat_acknowledged(self, link: Connection) -> None:
         if self._repeatable:
