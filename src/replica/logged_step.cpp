@@ -31,7 +31,7 @@ std::string encode_step(const PublicKey& key, const Position& target, bool new_l
   return out;
 }
 
-Target build_step(Draft& draft, Bytes step) {
+Target build_step(Draft& draft, Bytes step, SpareThreads threads) {
   ByteReader reader(step);
   const auto [restore_id, header] = read_restore_id_and_header(reader);
   Annex annex;
@@ -45,7 +45,7 @@ Target build_step(Draft& draft, Bytes step) {
   }
   std::vector<Bytes> chunks;
   while (!reader.done()) chunks.push_back(reader.sized());
-  const Ref root = rebuild_whole(draft, chunks);
+  const Ref root = rebuild_whole(draft, chunks, threads);
   return {root, label_for(annex.key, {header, annex.lineage}, restore_id)};
 }
 
@@ -55,13 +55,15 @@ SignedHeader header_of_step(Bytes step) {
 }
 
 StoreOptions with_step_replay(StoreOptions options) {
-  options.replay_step = build_step;
+  options.replay_step = [threads = options.spare_threads](Draft& draft, Bytes step) {
+    return build_step(draft, step, threads);
+  };
   return options;
 }
 
-Ref rebuild_whole(Draft& draft, std::span<const Bytes> chunks) {
+Ref rebuild_whole(Draft& draft, std::span<const Bytes> chunks, SpareThreads threads) {
   Rebuilder rebuilder(draft);
-  for (const Bytes chunk : chunks) rebuilder.apply(chunk);
+  for (const Bytes chunk : chunks) rebuilder.apply(chunk, threads);
   if (!rebuilder.done()) fail(Code::kCorrupt, "a body ends before its root");
   return rebuilder.root();
 }

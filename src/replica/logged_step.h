@@ -12,9 +12,9 @@ namespace tidemark {
 std::string encode_step(const PublicKey& key, const Position& target, bool new_lineage, uint64_t restore_id,
                         std::span<const std::string> chunks);
 
-// Builds the step's tree. It hashes nothing: a root is checked before its step is logged, and after recovery
-// only the last one need be.
-Target build_step(Draft& draft, Bytes step);
+// Builds the step's tree. It compares no hash: a root is checked before its step is logged, and after
+// recovery only the last one need be.
+Target build_step(Draft& draft, Bytes step, SpareThreads threads = {});
 
 SignedHeader header_of_step(Bytes step);
 
@@ -22,6 +22,6 @@ SignedHeader header_of_step(Bytes step);
 StoreOptions with_step_replay(StoreOptions options);
 
 // Applies every chunk of a body, and returns its root. Throws as Rebuilder::apply.
-Ref rebuild_whole(Draft& draft, std::span<const Bytes> chunks);
+Ref rebuild_whole(Draft& draft, std::span<const Bytes> chunks, SpareThreads threads = {});
 
 }  // namespace tidemark

@@ -1,5 +1,5 @@
 // A tree that is being built, bottom-up, beside the store's newest version. No reader sees any of it until
-// the store adopts its root. One thread at a time uses a draft.
+// the store adopts its root. Several threads may add and load pages at once.
 #pragma once
 
 #include <span>
@@ -14,7 +14,7 @@ struct Target {
 };
 
 // New pages may point to the draft's own pages and to the base's, each from one parent. A Ref taken from the
-// base keeps its birth. The store works out which pages the finished tree leaves unused.
+// base keeps its birth and its key range. The store works out which pages the finished tree leaves unused.
 class Draft {
  public:
   virtual ~Draft() = default;

@@ -7,6 +7,7 @@ namespace tidemark {
 namespace {
 
 constexpr Envelope kEnvelope{"TIDESTAG"};
+constexpr size_t kPagesPerMerge = 1024;
 
 // Durably, because the places that the file lists are about to be reused.
 void remove_note(const StagedTree::Home& home) {
@@ -21,14 +22,16 @@ void remove_note(const StagedTree::Home& home) {
 StagedTree::StagedTree(Home home, SnapshotPtr base, PlaceSet places, std::string progress)
     : home_(std::move(home)),
       base_(std::move(base)),
-      sink_(home_.file, std::move(places), home_.spare_threads),
-      feeder_(home_.file, home_.spare_threads),
+      sink_(home_.file, std::move(places), home_.spare_threads.executor),
       builder_(*this,
                [this](const auto& fill, Version birth) {
                  Page* page = PagePool::take(geometry().page_size);
                  const PageHandle owner = PageHandle::adopt(page);
                  fill(*page);
-                 const Ref ref{birth, page->hash(), sink_.add(*page)};
+                 Ref ref{birth, page->hash()};
+                 std::unique_lock lock(sink_mutex_);
+                 ref.where = sink_.add(*page);
+                 lock.unlock();
                  // Finishing walks every new page that has pointers.
                  if (page->ref_count() > 0 && page->level() != Page::kValueLevel)
                    home_.file.cache().insert(ref.place(), owner);
@@ -59,15 +62,12 @@ std::unique_ptr<StagedTree> StagedTree::resume(const Home& home, const SnapshotP
 }
 
 PageHandle StagedTree::load(const Ref& ref, Access access) const {
-  if (ref.unsaved() == nullptr && sink_.may_be_pending(ref.place())) sink_.flush();
-  PageHandle page = access == Access::kOnce && ref.childless() ? feeder_.take(ref) : PageHandle();
-  return page ? page : home_.file.load(ref, access);
+  if (const std::lock_guard lock(sink_mutex_); ref.unsaved() == nullptr && sink_.may_be_pending(ref.place()))
+    sink_.flush();
+  return home_.file.load(ref, access);
 }
 
-void StagedTree::prefetch(const Ref& ref) const {
-  home_.file.prefetch(ref);
-  if (ref.childless() && !places().contains(ref.place())) feeder_.announce(ref);
-}
+void StagedTree::prefetch(const Ref& ref) const { home_.file.prefetch(ref); }
 
 void StagedTree::save(Bytes progress) {
   sink_.flush();
@@ -84,18 +84,41 @@ PlaceSet StagedTree::complete(const Ref& root, TreeChange& change) {
   sink_.flush();
   home_.file.sync();
   PlaceSet kept;
-  drop_replaced(home_.file, base_->root(), root, change, [&](const Ref& ref) {
-    TIDEMARK_CHECK(ref.unsaved() == nullptr);
-    if (!places().contains(ref.place())) return false;
-    kept.insert(ref.place(), ref.copies());
-    return true;
+  std::mutex mutex;
+  // Runs a walk that drops pages and visits the new ones. The sets are locked once for many pages.
+  const auto account = [&](const auto& walk) {
+    TreeChange part(home_.file, change.generation());
+    std::vector<Ref> reached;
+    const auto merge = [&] {
+      const std::lock_guard lock(mutex);
+      for (const Ref& ref : reached) kept.insert(ref.place(), ref.copies());
+      reached.clear();
+    };
+    walk(part, [&](const Ref& ref) {
+      TIDEMARK_CHECK(ref.unsaved() == nullptr);
+      if (!places().contains(ref.place())) return false;
+      if (reached.size() == kPagesPerMerge) merge();
+      reached.push_back(ref);
+      return true;
+    });
+    merge();
+    const std::lock_guard lock(mutex);
+    change.absorb(part);
+  };
+  std::vector<Stretch> stretches;
+  account([&](TreeChange& part, const auto& visit) {
+    stretches = drop_replaced_top(home_.file, base_->root(), root, part, visit);
+  });
+  home_.spare_threads.share(stretches.size(), [&](size_t index) {
+    account([&](TreeChange& part, const auto& visit) {
+      drop_replaced(home_.file, stretches[index], part, visit);
+    });
   });
   return kept;
 }
 
 void StagedTree::remove(const PlaceSet& kept) {
   sink_.abandon();
-  feeder_.stop();
   remove_note(home_);
   PlaceSet unused = places();
   unused.erase(kept);

@@ -2,7 +2,7 @@
 // none; the file `staging` lists the ones to keep for a resume.
 #pragma once
 
-#include "store/disk/page_feeder.h"
+#include "io/spare_threads.h"
 #include "store/disk/page_sink.h"
 #include "store/tree/tree_builder.h"
 
@@ -15,7 +15,7 @@ class StagedTree final : public Staging, private PageSource {
     Health& health;
     PageFile& file;
     Path path;
-    Executor* spare_threads;
+    SpareThreads spare_threads;
   };
 
   // The base must be saved, and must stay the tip's tree.
@@ -51,8 +51,8 @@ class StagedTree final : public Staging, private PageSource {
 
   Home home_;
   SnapshotPtr base_;
+  mutable std::mutex sink_mutex_;  // while pages are added and loaded
   mutable PageSink sink_;
-  mutable PageFeeder feeder_;
   TreeBuilder builder_;
   std::string progress_;
 };

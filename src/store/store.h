@@ -8,7 +8,7 @@
 #include <span>
 #include <vector>
 
-#include "io/executor.h"
+#include "io/spare_threads.h"
 #include "store/commit.h"
 #include "store/draft.h"
 
@@ -33,8 +33,8 @@ struct StoreOptions {
     return std::max(cache_bytes, commit_page_bytes) / geometry.page_size;
   }
 
-  // Up to three of its threads read and write beside a Staging. Nothing waits for one to start.
-  Executor* spare_threads = nullptr;
+  // They help to finish a Staging, and two more of the executor's threads write behind it.
+  SpareThreads spare_threads;
 
   // Rebuilds a logged step during recovery, from the payload that apply_step was given.
   std::function<Target(Draft& draft, Bytes payload)> replay_step;

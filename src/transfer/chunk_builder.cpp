@@ -1,9 +1,14 @@
 #include "transfer/chunk_builder.h"
 
-#include "transfer/read_ahead.h"
+#include <ranges>
+
+#include "transfer/scout.h"
 
 namespace tidemark {
 namespace {
+
+// Several for each thread, since their costs differ.
+constexpr size_t kBoughsEach = 4;
 
 void require(bool condition, Bytes problem) {
   if (!condition) fail(Code::kCorrupt, "a body {}", problem);
@@ -24,20 +29,63 @@ const Ref* pointer_to(const std::optional<Ref>& ref) { return ref ? &*ref : null
 
 }  // namespace
 
-ChunkBuilder::ChunkBuilder(Draft& draft, RebuildState& state, const ChunkParts& chunk)
-    : draft_(draft),
-      geometry_(draft.pages().geometry()),
+ChunkBuilder::ChunkBuilder(Job& job, RebuildState& state)
+    : draft_(job.draft),
+      geometry_(draft_.pages().geometry()),
       state_(state),
-      chunk_(chunk),
-      holdings_(draft, std::span(state.remnants).first(chunk.header.exact_base ? 0 : state.remnants.size())) {
+      chunk_(job.chunk),
+      holdings_(draft_, job.remnants),
+      pages_(job.pages) {}
+
+void ChunkBuilder::run(Draft& draft, RebuildState& state, const ChunkParts& chunk, SpareThreads threads) {
+  if (state.done || chunk.header.index != state.chunks) {
+    fail(Code::kCorrupt, "chunk {} of a body arrived after {} chunks", chunk.header.index, state.chunks);
+  }
+  Job job{draft, chunk, std::span(state.remnants).first(chunk.header.exact_base ? 0 : state.remnants.size())};
+  ChunkBuilder trunk(job, state);
+  read_ahead(InstructionReader(chunk), state, trunk.holdings_, 1);
+  std::vector<Bough> boughs;
+  if (threads.count == 0) {
+    read_ahead(InstructionReader(chunk), state, trunk.holdings_, 0);
+  } else {
+    boughs = find_boughs(chunk, state, trunk.holdings_, trunk.geometry_, kBoughsEach * (threads.count + 1));
+    threads.share(boughs.size(), [&](size_t index) {
+      RebuildState own;
+      ChunkBuilder(job, own).build_bough(boughs[index]);
+    });
+  }
+  trunk.build_trunk(boughs);
 }
 
-void ChunkBuilder::run() {
-  if (state_.done || chunk_.header.index != state_.chunks) {
-    fail(Code::kCorrupt, "chunk {} of a body arrived after {} chunks", chunk_.header.index, state_.chunks);
+void ChunkBuilder::build_bough(Bough& bough) {
+  for (const Branch& branch : bough) {
+    begin_branch(branch.subtree);
+    read_ahead(branch.inside, state_, holdings_, 0);
   }
-  read_ahead(chunk_, state_, holdings_);
-  for (InstructionReader reader(chunk_); !reader.done();) execute(reader.next());
+  for (Branch& branch : bough) {
+    begin_branch(branch.subtree);
+    for (InstructionReader reader = branch.inside; !reader.done();) execute(reader.next());
+    branch.subtree.ref = state_.open.front().cells.at(0).ref;
+  }
+}
+
+// As if the branch were the root of a body.
+void ChunkBuilder::begin_branch(const Subtree& subtree) {
+  state_.open.clear();
+  begin({.op = Op::kBegin, .number = subtree.level, .record = {0, subtree.range.low, subtree.range.high}});
+  open({Op::kOpenLast});
+}
+
+void ChunkBuilder::build_trunk(std::span<const Bough> boughs) {
+  InstructionReader reader(chunk_);
+  for (const Branch& branch : boughs | std::views::join) {
+    while (reader.left() > branch.inside.left() + branch.after.left()) execute(reader.next());
+    require(top().level == branch.subtree.level && top().range == branch.subtree.range,
+            "has bounds out of order");
+    attach(branch.subtree.ref);
+    reader = branch.after;
+  }
+  while (!reader.done()) execute(reader.next());
   finish();
 }
 
@@ -111,7 +159,11 @@ void ChunkBuilder::close(Version birth) {
   const auto twin = holdings_.twin_page(page.level, page.range, birth);
   const Ref ref = draft_.add_page(page.level, page.cells, birth, pointer_to(twin));
   hash_of(ref);  // now, while the page is in the processor's cache
+  attach(ref);
+}
 
+void ChunkBuilder::attach(const Ref& ref) {
+  OpenPage& page = state_.open.back();
   OpenPage& parent = state_.open[state_.open.size() - 2];
   parent.cells.push_back({.key = {parent.keep(std::move(page.range.low))}, .ref = ref});
   state_.cursor = std::move(page.range.high);
@@ -217,8 +269,7 @@ bool ChunkBuilder::filled(const OpenPage& parent) const {
 }
 
 void ChunkBuilder::count_pages(uint64_t pages) {
-  pages_ += pages;
-  require(pages_ <= chunk_.header.pages, "makes more pages than it claims");
+  require((pages_ += pages) <= chunk_.header.pages, "makes more pages than it claims");
 }
 
 }  // namespace tidemark

@@ -32,7 +32,8 @@ Holdings::Holdings(const Draft& draft, std::span<const Remnant> remnants)
 }
 
 HeldTree& Holdings::tree(size_t index) {
-  if (index == trees_.size()) trees_.emplace_back(draft_.pages(), std::vector{whole_tree(draft_.base())});
+  if (index == trees_.size())
+    trees_.emplace_back(draft_.base().pages(), std::vector{whole_tree(draft_.base())});
   return trees_[index];
 }
 
@@ -73,7 +74,7 @@ std::string Holdings::high_bound(const Instruction& opening, unsigned level, Byt
 }
 
 void Holdings::prefetch(unsigned level, Bytes key) {
-  if (HeldTree* held = tree_with(level, key)) draft_.pages().prefetch(held->found(level).ref);
+  if (HeldTree* held = tree_with(level, key)) held->pages().prefetch(held->found(level).ref);
 }
 
 uint64_t Holdings::entries_left(unsigned level, Bytes cursor) {

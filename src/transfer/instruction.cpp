@@ -17,7 +17,6 @@ constexpr Operands operands_of(Op op) {
       return {.bound = true};
     case Op::kCloseAged:
     case Op::kWritten:
-
     case Op::kKeyPrefix:
       return {.number = kNumbers};
     case Op::kOpenBefore:
@@ -138,7 +137,14 @@ std::string InstructionWriter::take(const ChunkHeader& header) {
 }
 
 InstructionReader::InstructionReader(const ChunkParts& parts)
-    : sections_(parts.sections.begin(), parts.sections.end()) {}
+    : sections_(
+          std::apply([](auto... section) { return std::array{ByteReader(section)...}; }, parts.sections)) {}
+
+InstructionReader InstructionReader::first(size_t count) const {
+  InstructionReader part = *this;
+  part.sections_[kOps] = ByteReader(part.sections_[kOps].take(count));
+  return part;
+}
 
 Instruction InstructionReader::next() {
   Instruction instruction{static_cast<Op>(sections_[kOps].fixed<uint8_t>())};

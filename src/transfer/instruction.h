@@ -36,6 +36,11 @@ enum class Op : uint8_t {
   kCount,
 };
 
+inline bool opens_page(Op op) {
+  return op == Op::kOpen || op == Op::kOpenLast || op == Op::kOpenAsHeld || op == Op::kOpenBefore;
+}
+inline bool closes_page(Op op) { return op == Op::kClose || op == Op::kCloseAged; }
+
 // Tells a held page from those few that precede it and have since been merged away.
 inline uint64_t hash_tag(const Ref& ref) { return load_fixed<uint64_t>(bytes_of(hash_of(ref)).data()) >> 8; }
 
@@ -101,11 +106,14 @@ class InstructionWriter {
 class InstructionReader {
  public:
   explicit InstructionReader(const ChunkParts& parts);
-  [[nodiscard]] bool done() const { return sections_[kOps].done(); }
+  [[nodiscard]] size_t left() const { return sections_[kOps].rest().size(); }
+  [[nodiscard]] bool done() const { return left() == 0; }
   Instruction next();
+  // A reader of only the next `count` instructions.
+  [[nodiscard]] InstructionReader first(size_t count) const;
 
  private:
-  std::vector<ByteReader> sections_;
+  std::array<ByteReader, kSections> sections_;
 };
 
 // What a large value counts for in ChunkInfo::pages.

@@ -30,10 +30,10 @@ class Rebuilder::Impl {
 Rebuilder::Rebuilder(Draft& draft, Bytes saved) : impl_(std::make_unique<Impl>(draft, saved)) {}
 Rebuilder::~Rebuilder() = default;
 
-void Rebuilder::apply(Bytes raw) {
+void Rebuilder::apply(Bytes raw, SpareThreads threads) {
   const ChunkParts chunk = ChunkParts::split(raw);
   RebuildState state = RebuildState::load(impl_->saved);
-  ChunkBuilder(impl_->draft, state, chunk).run();
+  ChunkBuilder::run(impl_->draft, state, chunk, threads);
   impl_->keep(state);
 }
 

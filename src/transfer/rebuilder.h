@@ -4,6 +4,7 @@
 
 #include <memory>
 
+#include "io/spare_threads.h"
 #include "store/draft.h"
 #include "transfer/chunk.h"
 #include "transfer/floors.h"
@@ -20,7 +21,7 @@ class Rebuilder {
   //   LocalDamage      a page held here is bad; ask again with floor 0 on Store::damage()
   //   Error(kCorrupt)  the chunk is malformed, out of order, or does not fit what is held here
   //   other Errors     come from the draft, such as kNoSpace
-  void apply(Bytes raw);
+  void apply(Bytes raw, SpareThreads threads = {});
 
   // The number of chunks applied, which is the index of the next.
   [[nodiscard]] uint64_t chunks() const;

@@ -181,7 +181,7 @@ class DraftsWithThreads : public Drafts {
  protected:
   DraftsWithThreads() {
     source.fill(kKeys, std::string(100, 'v'));
-    copy.options.spare_threads = threads.get();
+    copy.options.spare_threads = {threads.get(), 1};
     copy.open();
   }
   ~DraftsWithThreads() override {
@@ -212,22 +212,6 @@ TEST_F(DraftsWithThreads, AFinishedTreeIsDurable) {
   copy->finish_staging(copy_source(copy->stage()));
   copy.world.disk.crash(0);
   copy.open();
-  expect_copy();
-}
-
-TEST_F(DraftsWithThreads, PagesReadAheadAreTheOnesAskedFor) {
-  copy->finish_staging(copy_source(copy->stage()));
-  copy.open();
-  const Staging& staging = copy->stage();
-  std::vector<Ref> refs{staging.base().root()};
-  for (size_t i = 0; !refs[i].childless() || refs.size() < 2000; ++i) {
-    const PageHandle page = staging.pages().load(refs[i], Access::kOnce);
-    for (size_t child = 0; child < page->ref_count(); ++child) refs.push_back(page->ref(child));
-  }
-  for (const Ref& ref : refs) staging.pages().prefetch(ref);
-  for (size_t i = 0; i < refs.size() - 600; i += 1 + i % 3)
-    ASSERT_EQ(staging.pages().load(refs[i], Access::kOnce)->hash(), refs[i].hash);
-  copy->discard_staging();
   expect_copy();
 }
 

@@ -77,7 +77,7 @@ TEST(Delta, ResumesAfterCrashesAndTowardNewerTargets) {
       const size_t stop = attempts == 0 ? body.size() : history.below(body.size() + 1);
       follower->stage().save(rebuilder->save());
       while (rebuilder->chunks() < stop) {
-        rebuilder->apply(body[rebuilder->chunks()]);
+        rebuilder->apply(body[rebuilder->chunks()], next_threads());
         if (history.below(3) == 0) follower->stage().save(rebuilder->save());
         if (history.below(20) != 0) continue;
         rebuilder.reset();

@@ -111,7 +111,7 @@ TEST(FullDisk, AChunkCanBeRepeated) {
   follower.disk().set_capacity(follower.disk().bytes_in_use());
   while (!rebuilder.done()) {
     try {
-      rebuilder.apply(body[rebuilder.chunks()]);
+      rebuilder.apply(body[rebuilder.chunks()], next_threads());
     } catch (const Error& error) {
       ASSERT_EQ(error.code(), Code::kNoSpace);
       ++refusals;

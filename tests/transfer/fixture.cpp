@@ -25,9 +25,15 @@ size_t packed_size(const Body& body) {
   return total;
 }
 
+SpareThreads next_threads() {
+  static const auto executor = system_scheduler().make_executor("spare", 3);
+  static size_t calls = 0;
+  return {executor.get(), std::array<size_t, 5>{0, 1, 3, 0, 1}[calls++ % 5]};
+}
+
 Ref rebuild(Draft& draft, const Body& body) {
   Rebuilder rebuilder(draft);
-  for (const std::string& raw : body) rebuilder.apply(raw);
+  for (const std::string& raw : body) rebuilder.apply(raw, next_threads());
   return rebuilder.root();
 }
 

@@ -19,6 +19,8 @@ using Body = std::vector<std::string>;  // raw chunks
 // Passes every chunk through pack and unpack.
 Body drain(Encoder encoder);
 size_t packed_size(const Body& body);
+// Alternates between none and some real ones, so that every test rebuilds in both ways.
+SpareThreads next_threads();
 Ref rebuild(Draft& draft, const Body& body);
 std::map<std::string, std::string> contents(const Snapshot& snapshot);
 

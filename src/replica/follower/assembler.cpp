@@ -26,9 +26,9 @@ void require_signed_root(const Ref& root, const SignedHeader& header) {
   }
 }
 
-Assembler::Assembler(Store& store, const PublicKey& key, const ReplicaOptions& options,
+Assembler::Assembler(Store& store, const PublicKey& key, const ReplicaOptions& options, SpareThreads threads,
                      RestoreIds restore_ids)
-    : store_(store), key_(key), options_(options), restore_ids_(std::move(restore_ids)) {
+    : store_(store), key_(key), options_(options), threads_(threads), restore_ids_(std::move(restore_ids)) {
   const SnapshotPtr current = store.current();
   restore_id_ = current->label().restore_id;
   if (const auto annex = Annex::of(current->label())) {
@@ -189,7 +189,8 @@ void Assembler::log_step(const Body& body, uint64_t restore_id) {
   const bool new_lineage = !tip_signed_ || !tip_ || tip_->header.lineage_hash != target.header.lineage_hash;
   const std::string step = encode_step(key_, target, new_lineage, restore_id, body.waiting);
   store_.apply_step(step, [&](Draft& draft) {
-    Target built = build_step(draft, step);
+    Target built =
+        build_step(draft, step, body.pages >= options_.tuning.shared_step_pages ? threads_ : SpareThreads());
     require_signed_root(built.root, target.header);
     return built;
   });
@@ -209,7 +210,7 @@ void Assembler::adopt_staged(const Body& body, uint64_t restore_id) {
 bool Assembler::stage(Body& body) {
   if (!body.rebuilder) body.rebuilder = std::make_unique<Rebuilder>(store_.stage());
   for (; !body.waiting.empty(); body.waiting.erase(body.waiting.begin())) {
-    body.rebuilder->apply(body.waiting.front());
+    body.rebuilder->apply(body.waiting.front(), threads_);
   }
   if (body.complete) {
     if (!body.rebuilder->done()) fail(Code::kCorrupt, "a body ends before its root");

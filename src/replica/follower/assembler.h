@@ -14,7 +14,8 @@ class Assembler {
   using RestoreIds = std::function<uint64_t(const Position&)>;
 
   // Takes up a staged body, if the store has one.
-  Assembler(Store& store, const PublicKey& key, const ReplicaOptions& options, RestoreIds restore_ids);
+  Assembler(Store& store, const PublicKey& key, const ReplicaOptions& options, SpareThreads threads,
+            RestoreIds restore_ids);
 
   // kApplied means that the target is the tip. After kNoSpace the chunk is kept: call retry().
   Outcome take(const OfferPtr& offer, uint64_t index, std::string chunk);
@@ -66,6 +67,7 @@ class Assembler {
   Store& store_;
   const PublicKey& key_;
   const ReplicaOptions& options_;
+  SpareThreads threads_;
   RestoreIds restore_ids_;
   std::optional<Position> tip_;
   bool tip_signed_ = false;

@@ -17,6 +17,7 @@ namespace tidemark {
 namespace {
 
 constexpr size_t kMostStepsPerSync = 16;
+constexpr unsigned kWritingThreads = 2;
 
 class FollowerEngine final : public Follower, public Engine {
  public:
@@ -26,7 +27,7 @@ class FollowerEngine final : public Follower, public Engine {
         name_(std::move(name)),
         shortcuts_(environment.disk, this->options()),
         applier_(scheduler.make_executor("apply", 1)),
-        stagers_(scheduler.make_executor("stage", 3)),
+        stagers_(scheduler.make_executor("stage", tuning().rebuild_threads + kWritingThreads)),
         retry_alarm_(environment.clock, *applier_, [this] { retry(); }) {
     recover_store();
     gate_ = std::make_unique<ShowGate>(environment, witness(), database_id_of(key), assembler_->tip(),
@@ -120,22 +121,24 @@ class FollowerEngine final : public Follower, public Engine {
   }
 
  private:
+  SpareThreads spare_threads() { return {stagers_.get(), tuning().rebuild_threads}; }
+
   StoreOptions store_options() {
-    StoreOptions settings = with_step_replay(options().store);
-    settings.spare_threads = stagers_.get();
+    StoreOptions settings = options().store;
+    settings.spare_threads = spare_threads();
     settings.before_publish = [this](const Snapshot& snapshot) {
       const auto annex = Annex::of(snapshot.label());
       if (!gate_ || !annex || !annex->header) return;
       ShowGate::bear_witness(witness(), *annex->header, *annex->lineage, snapshot.label().restore_id);
     };
-    return settings;
+    return with_step_replay(settings);
   }
 
   void open_store(const std::function<std::unique_ptr<Store>()>& open) {
     assembler_.reset();
     replace_store(open);
     assembler_ =
-        std::make_unique<Assembler>(store(), database_key(), options(),
+        std::make_unique<Assembler>(store(), database_key(), options(), spare_threads(),
                                     [this](const Position& target) { return gate_->restore_id_for(target); });
   }
 

@@ -27,7 +27,7 @@ std::unique_ptr<Store> open_checked(Environment environment, const Path& directo
 std::unique_ptr<Store> open_by_shortcut(Environment environment, const Path& directory, StoreOptions options,
                                         const PublicKey& key) {
   if (!environment.disk.exists(directory / kShortcutFile)) return nullptr;
-  const auto shortcut = std::make_shared<ShortcutReplay>(environment.disk, directory);
+  const auto shortcut = std::make_shared<ShortcutReplay>(environment.disk, directory, options.spare_threads);
   options.replay_step = std::bind_front(&ShortcutReplay::replay, shortcut);
   try {
     auto store = open_checked(environment, directory, options, key);

@@ -60,7 +60,7 @@ void ShortcutWriter::write(Version floor, const PublicKey& key, const Sealed& ne
 Target ShortcutReplay::replay(Draft& draft, Bytes step) {
   std::optional<Target> reached;
   if (!std::exchange(tried_, true)) reached = take(draft);
-  if (!skipping_to_) return build_step(draft, step);
+  if (!skipping_to_) return build_step(draft, step, threads_);
   if (header_of_step(step) == skipping_to_) skipping_to_.reset();
   return reached.value_or(Target{draft.base().root(), draft.base().label()});
 }
@@ -73,7 +73,7 @@ std::optional<Target> ShortcutReplay::take(Draft& draft) {
   const Version base = draft.base().version();
   if (base < offer.base.version || base >= offer.target.version()) return std::nullopt;
   Rebuilder rebuilder(draft);
-  while (const auto packed = reader.next()) rebuilder.apply(unpack(*packed));
+  while (const auto packed = reader.next()) rebuilder.apply(unpack(*packed), threads_);
   if (!rebuilder.done()) fail(Code::kCorrupt, "the shortcut ends before its root");
   skipping_to_ = offer.target.header;
   return Target{rebuilder.root(), label_for(key, offer.target, fields.fixed<uint64_t>())};

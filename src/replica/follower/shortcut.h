@@ -36,7 +36,8 @@ class ShortcutWriter {
 
 class ShortcutReplay {
  public:
-  ShortcutReplay(Disk& disk, const Path& directory) : disk_(disk), path_(directory / kShortcutFile) {}
+  ShortcutReplay(Disk& disk, const Path& directory, SpareThreads threads)
+      : disk_(disk), path_(directory / kShortcutFile), threads_(threads) {}
 
   // For StoreOptions::replay_step. If anything throws, open the store again without the shortcut.
   Target replay(Draft& draft, Bytes step);
@@ -48,6 +49,7 @@ class ShortcutReplay {
 
   Disk& disk_;
   Path path_;
+  SpareThreads threads_;
   bool tried_ = false;
   std::optional<SignedHeader> skipping_to_;
 };

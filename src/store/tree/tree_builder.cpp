@@ -75,8 +75,10 @@ Ref TreeBuilder::add_value(Bytes value, Version birth, const Ref* held) {
 }
 
 MemoryDraft::MemoryDraft(const Snapshot& base, TreeChange& change)
-    : base_(base), change_(change), builder_(base.pages(), [&change](const auto& fill, Version birth) {
-        Page* page = change.make_page();
+    : base_(base), change_(change), builder_(base.pages(), [this](const auto& fill, Version birth) {
+        std::unique_lock lock(change_mutex_);
+        Page* page = change_.make_page();
+        lock.unlock();
         fill(*page);
         return Ref::to_unsaved(page, birth);
       }) {}
@@ -85,7 +87,7 @@ void MemoryDraft::finish(const Ref& root) {
   boost::unordered_flat_set<const Page*> made(change_.made().begin(), change_.made().end());
   // Looking a page up is cheaper than reading its maker, which would miss the processor's cache for every
   // child.
-  drop_replaced(pages(), base_.root(), root, change_,
+  drop_replaced(pages(), {{base_.root()}, {root}}, change_,
                 [&](const Ref& ref) { return made.erase(ref.unsaved()) != 0; });
   for (const Page* unused : made) change_.drop(Ref::to_unsaved(unused, 0));
 }

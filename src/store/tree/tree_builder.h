@@ -3,6 +3,7 @@
 #pragma once
 
 #include <functional>
+#include <mutex>
 
 #include "store/draft.h"
 #include "store/tree/tree_change.h"
@@ -44,6 +45,7 @@ class MemoryDraft final : public Draft {
  private:
   const Snapshot& base_;
   TreeChange& change_;
+  std::mutex change_mutex_;
   TreeBuilder builder_;
 };
 

@@ -2,6 +2,7 @@
 
 #include <bitset>
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <deque>
 
 namespace tidemark {
 namespace {
@@ -23,6 +24,18 @@ class PageSet {
   boost::unordered_flat_map<uint64_t, uint64_t> words_;
 };
 
+PageHandle try_load(const PageSource& pages, const Ref& ref) {
+  try {
+    return ref.childless() ? PageHandle() : pages.load(ref, Access::kOnce);
+  } catch (const Error&) {
+    return {};
+  }
+}
+
+bool is_above(const Page& page, unsigned level) {
+  return page.level() > level && page.level() != Page::kValueLevel;
+}
+
 // A new interior page has most of its predecessor's children at the same positions. Walking the two side by
 // side settles those without a look-up; the others are looked up in the set of all that the new pages point
 // to.
@@ -31,13 +44,14 @@ class TreeDiff {
   TreeDiff(const PageSource& pages, TreeChange& change, const std::function<bool(const Ref&)>& visit_if_new)
       : pages_(pages), change_(change), visit_if_new_(visit_if_new) {}
 
-  // `old` is a guess at the page that `ref` replaces. A wrong one costs only time.
+  // `old` is a guess at the page that `ref` replaces. A wrong one costs only time, but none is given twice.
   void note_new(const Ref& ref, const Ref* old) {
     if (!reached_.insert(ref)) fail(Code::kCorrupt, "the new tree points to one page twice");
     if (!visit_if_new_(ref) || ref.childless()) return;
     const PageHandle page = pages_.load(ref, Access::kOnce);
-    const PageHandle before = old != nullptr && page->ref_count() > 0 ? try_load(*old) : PageHandle();
+    const PageHandle before = old != nullptr && page->ref_count() > 0 ? try_load(pages_, *old) : PageHandle();
     const size_t paired = before ? std::min(page->ref_count(), before->ref_count()) : 0;
+    if (ref.unsaved() == nullptr && is_above(*page, 1)) prefetch_changed(*page, before.get(), paired);
     Positions same;
     for (size_t i = 0; i < page->ref_count(); ++i) {
       if (i < paired && page->where(i) == before->where(i)) {
@@ -70,11 +84,12 @@ class TreeDiff {
  private:
   using Positions = std::bitset<Geometry::kLargestPage / sizeof(Ref)>;
 
-  [[nodiscard]] PageHandle try_load(const Ref& old) const {
-    try {
-      return old.childless() ? PageHandle() : pages_.load(old, Access::kOnce);
-    } catch (const Error&) {
-      return {};
+  // The interior pages of a large staged tree have left the cache by now.
+  void prefetch_changed(const Page& page, const Page* before, size_t paired) const {
+    for (size_t i = 0; i < paired; ++i) {
+      if (page.ref(i).birth == before->ref(i).birth) continue;
+      pages_.prefetch(page.ref(i));
+      pages_.prefetch(before->ref(i));
     }
   }
 
@@ -85,13 +100,55 @@ class TreeDiff {
   boost::unordered_flat_map<uint64_t, Positions> children_kept_;  // by the old parent's Ref::where
 };
 
+// Cuts two pages over the same keys at the bounds that both have.
+std::vector<Stretch> cut(const Page& before, const Page& page) {
+  std::vector<Stretch> stretches;
+  for (size_t old = 0, now = 0; old < before.count() || now < page.count();) {
+    const int order = old == before.count() ? 1
+                      : now == page.count() ? -1
+                                            : before.key(old).compare(page.key(now).str());
+    if (order == 0) stretches.emplace_back();
+    if (order <= 0) stretches.back().old_roots.push_back(before.ref(old++));
+    if (order >= 0) stretches.back().new_roots.push_back(page.ref(now++));
+  }
+  return stretches;
+}
+
 }  // namespace
 
-void drop_replaced(const PageSource& pages, const Ref& old_root, const Ref& root, TreeChange& change,
+void drop_replaced(const PageSource& pages, const Stretch& stretch, TreeChange& change,
                    const std::function<bool(const Ref&)>& visit_if_new) {
   TreeDiff diff(pages, change, visit_if_new);
-  diff.note_new(root, &old_root);
-  diff.drop_old(old_root);
+  const auto& [old_roots, new_roots] = stretch;
+  for (size_t i = 0; i < new_roots.size(); ++i)
+    diff.note_new(new_roots[i], i < old_roots.size() ? &old_roots[i] : nullptr);
+  for (const Ref& root : old_roots) diff.drop_old(root);
+}
+
+std::vector<Stretch> drop_replaced_top(const PageSource& pages, const Ref& old_root, const Ref& root,
+                                       TreeChange& change,
+                                       const std::function<bool(const Ref&)>& visit_if_new) {
+  // A page of this level has thousands of leaves below it.
+  constexpr unsigned kStretchLevel = 2;
+  std::vector<Stretch> rest;
+  for (std::deque<Stretch> uncut{{{old_root}, {root}}}; !uncut.empty(); uncut.pop_front()) {
+    const auto& [old_roots, new_roots] = uncut.front();
+    const bool pair = old_roots.size() == 1 && new_roots.size() == 1;
+    if (pair && old_roots[0].where == new_roots[0].where) continue;
+    const PageHandle page = pair ? try_load(pages, new_roots[0]) : PageHandle();
+    const PageHandle before =
+        page && is_above(*page, kStretchLevel) ? try_load(pages, old_roots[0]) : PageHandle();
+    if (!before || before->level() != page->level() || !visit_if_new(new_roots[0])) {
+      rest.push_back(std::move(uncut.front()));
+      continue;
+    }
+    change.drop(old_roots[0]);
+    for (Stretch& below : cut(*before, *page)) {
+      if (below.new_roots[0].where != below.old_roots[0].where) pages.prefetch(below.new_roots[0]);
+      uncut.push_back(std::move(below));
+    }
+  }
+  return rest;
 }
 
 }  // namespace tidemark

@@ -51,6 +51,8 @@ Settings Settings::draw(SeededRandom& random) {
   fleet.max_encoders = random.between(1, 4);
   fleet.max_children = random.pick(std::array{1, 2, 8});
   fleet.workers = random.between(1, 4);
+  replica.rebuild_threads = random.below(4);
+  replica.shared_step_pages = random.skewed(1, 100);
   return settings;
 }
 

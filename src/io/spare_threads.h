@@ -1,0 +1,20 @@
+// Threads that may share a piece of work with its owner. The owner never waits for one to start, so the work
+// is done, and has the same result, whether they are busy, stopped or absent.
+#pragma once
+
+#include <functional>
+
+#include "io/executor.h"
+
+namespace tidemark {
+
+struct SpareThreads {
+  Executor* executor = nullptr;
+  size_t count = 0;  // how many may join in at once
+
+  // Calls `job` with each index below `jobs`, in rising order but several at once, and returns when all have
+  // ended. Once one throws no more are begun, and the exception of the lowest index is thrown here.
+  void share(size_t jobs, const std::function<void(size_t)>& job) const;
+};
+
+}  // namespace tidemark

@@ -1,0 +1,40 @@
+// Follows the bounds of a chunk's pages down to one level, without building them. That reads held pages only
+// above the level.
+#pragma once
+
+#include "transfer/holdings.h"
+#include "transfer/instruction.h"
+
+namespace tidemark {
+
+class Scout {
+ public:
+  Scout(const RebuildState& state, Holdings& holdings, unsigned wanted);
+
+  // Returns whether the instruction is the first to copy from a held page of the wanted level, which is then
+  // the one at the cursor. Throws as a rebuild does.
+  bool follow(const Instruction& instruction);
+  // Of the page that is open.
+  [[nodiscard]] unsigned level() const { return level_; }
+  [[nodiscard]] const std::string& high() const { return highs_[level_]; }
+  // It stays at the low bound of a page of the wanted level until that closes.
+  [[nodiscard]] const std::string& cursor() const { return cursor_; }
+
+ private:
+  void open(const Instruction& instruction);
+  bool use_held(const Instruction& instruction);
+
+  Holdings& holdings_;
+  unsigned wanted_;
+  unsigned level_ = 0;
+  std::string cursor_;
+  std::array<std::string, kMaxLevel + 2> highs_;
+  bool used_held_ = false;
+};
+
+// Asks the disk for the held pages of one level that the instructions will copy from, so that their reads
+// overlap. It leaves any fault in the instructions, or in those pages, for the rebuild to find.
+void read_ahead(InstructionReader instructions, const RebuildState& state, Holdings& holdings,
+                unsigned level);
+
+}  // namespace tidemark
