@@ -91,8 +91,7 @@ class Link::Relay : public std::enable_shared_from_this<Relay> {
   Relay(const std::string& listen, std::string target)
       : strand_(asio::make_strand(threads())),
         acceptor_(strand_, resolve(strand_, listen)),
-        address_(
-            fmt::format("{}:{}", listen.substr(0, listen.rfind(':')), acceptor_.local_endpoint().port())),
+        address_(Address{Address::parse(listen).host, acceptor_.local_endpoint().port()}.text()),
         drop_timer_(strand_),
         target_(std::move(target)) {
     acceptor_.set_option(tcp::socket::receive_buffer_size(kSocketBufferBytes));

@@ -18,7 +18,7 @@ size_t LagRecord::ticks_before(double time) const {
 Histogram LagRecord::lags(double from, double to, double present) const {
   Histogram lags;
   for (size_t index = ticks_before(from); index < ticks_before(std::min(to, present)); ++index) {
-    lags.add((index < seen_.size() ? seen_[index] : present) - tick(index));
+    lags.add(lag(index, present));
   }
   return lags;
 }
@@ -32,6 +32,13 @@ std::optional<double> LagRecord::in_step_since(double from, double to, double pr
     if (seen_[index] - tick(index) > kInStepLag) since = seen_[index];
   }
   return since;
+}
+
+std::optional<double> LagRecord::first_late(double from, double to, double present) const {
+  for (size_t index = ticks_before(from); index < ticks_before(std::min(to, present)); ++index) {
+    if (lag(index, present) > kInStepLag) return tick(index);
+  }
+  return std::nullopt;
 }
 
 Watcher::Watcher(Endpoint follower, const Timeline& timeline, Ledger& ledger, double interval)
@@ -52,6 +59,11 @@ std::optional<double> Watcher::in_step_since(double from, double to) const {
   return record_.in_step_since(from, to, now());
 }
 
+LagRecord Watcher::record() const {
+  const std::lock_guard lock(mutex_);
+  return record_;
+}
+
 void Watcher::run(const std::stop_token& stop) {
   follower_.options.timeout = std::chrono::seconds(5);
   while (!stop.stop_requested()) {
@@ -61,7 +73,8 @@ void Watcher::run(const std::stop_token& stop) {
         answers_.read_some(client, kKeysPerRead, random_);
       }
     } catch (const Error&) {
-      sleep_for(kRetryInterval);  // the follower is stopped or still loading, which shows as lag
+      // The follower is stopped or still loading, which shows as lag.
+      sleep_for(std::max(kRetryInterval, record_.interval()));
     }
   }
 }

@@ -83,6 +83,12 @@ TEST(LagRecord, InStepStartsAfterTheLastLateTick) {
   EXPECT_EQ(record_of({3.5, 3.5, 3.5, 3.5, 6.5, 6.5, 6.5}).in_step_since(2, 7, 7), 6.5);
 }
 
+TEST(LagRecord, TheFirstLateTickMayNotHaveBeenSeenYet) {
+  EXPECT_EQ(record_of({0.1, 1.1, 4.5, 4.5}).first_late(0, 4, 5), 2);
+  EXPECT_EQ(record_of({0.1}).first_late(0, 4, 4), 1);
+  EXPECT_EQ(record_of({0.1}).first_late(0, 2, 2), std::nullopt);
+}
+
 TEST(LagRecord, AFollowerThatIsBehindIsNotInStep) {
   EXPECT_EQ(record_of({0.1}).in_step_since(2, 2.5, 2.5), std::nullopt);
   EXPECT_EQ(record_of({0.1, 1.1, 2.1}).in_step_since(2, 6, 6), std::nullopt);

@@ -5,7 +5,7 @@
 namespace tidemark::bench {
 namespace {
 
-constexpr double kProbesPerSecond = 4000;  // over the whole fleet
+constexpr double kProbesPerSecond = 2000;  // over the whole fleet
 constexpr double kDepartureShare = 0.2;    // of the time away, over which departures are spread
 // Between phases, so that the next fault does not count against the last commits of the phase before.
 constexpr double kGapSeconds = LagRecord::kInStepLag;
@@ -28,8 +28,6 @@ class FleetRun {
     rig_.load();
     if (options_.phases.empty()) start_followers();
     const std::vector<NodeUnderTest*> followers = rig_.deployment.followers();
-    rig_.await_caught_up(followers);
-    for (const NodeUnderTest* follower : followers) meters_[follower] = follower->meter();
     rig_.committer.start(rig_.rate());
     const double interval = std::max(0.02, static_cast<double>(followers.size()) / kProbesPerSecond);
     for (const NodeUnderTest* follower : followers) {
@@ -60,6 +58,7 @@ class FleetRun {
     for (NodeUnderTest* ship : rig_.seed(options_.returning, std::string(kShips), Route::kLinkToAnywhere)) {
       ship->link->set_shape(parse_link_shape(options_.link));
     }
+    for (const NodeUnderTest* follower : rig_.deployment.followers()) meters_[follower] = follower->meter();
   }
 
   template <class Body>
@@ -77,6 +76,7 @@ class FleetRun {
     std::vector<double> starts;
     for (const auto& [name, time] : options_.phases) starts.push_back(from_unix_time(std::stod(time)));
     starts.push_back(starts.back() + options_.seconds);
+    if (starts.front() < now()) report_.problem("the first phase began before the load had ended");
     rig_.pass_time(starts.front() - now());
     for (size_t index = 0; index + 1 < starts.size(); ++index) {
       phase(options_.phases[index].first, [&] { rig_.pass_time(starts[index + 1] - kGapSeconds - now()); });
@@ -137,34 +137,52 @@ class FleetRun {
   void report_phase(const Phase& phase) {
     report_.step("during {} ({:.0f} s)", phase.name, phase.to - phase.from);
     report_.figure("commits", "{}", phase.commits.summary());
-    report_.figure("primary", "{:.2f} cores, {:.1f} Mbit/s sent", phase.primary.cores(),
-                   mbit_per_second(phase.primary.fleet_bytes_sent, phase.primary.time));
     report_.headline(phase.name + ".commit_p99_ms", phase.commits.p99_ms());
-    for (const auto& [group, watchers] : groups_) report_group(phase, group, watchers);
+    if (rig_.primary().process) report_.figure("primary's cores", "{:.2f}", phase.primary.cores());
+    // A primary that was restarted meanwhile counts from zero.
+    if (phase.primary.fleet_bytes_sent >= 0) {
+      report_.figure("primary sent", "{:.1f} Mbit/s",
+                     mbit_per_second(phase.primary.fleet_bytes_sent, phase.primary.time));
+    }
+    Histogram lags;
+    for (const auto& [group, watchers] : groups_) lags.merge(report_group(phase, group, watchers));
+    report_.figure("whole fleet's lag", "{}", lags.summary());
   }
 
-  void report_group(const Phase& phase, const std::string& group, const std::vector<Watcher*>& watchers) {
+  // Returns the group's lags.
+  Histogram report_group(const Phase& phase, const std::string& group,
+                         const std::vector<Watcher*>& watchers) {
     Histogram lags;
+    Histogram longest_lags;
     Histogram in_step;
+    Histogram out_of_step;
     std::pair<double, std::string> worst;
     bool fell_behind = false;
     for (const Watcher* watcher : watchers) {
-      const Histogram own = watcher->lags(phase.from, phase.to);
+      const LagRecord record = watcher->record();
+      const Histogram own = record.lags(phase.from, phase.to, now());
       lags.merge(own);
-      fell_behind |= watcher->lags(phase.from - kGapSeconds, phase.to).max() > LagRecord::kInStepLag;
+      longest_lags.add(own.max());
       worst = std::max(worst, {own.max(), watcher->name()});
-      const auto since = watcher->in_step_since(phase.from, phase.to);
-      if (since && *since <= phase.to) in_step.add(*since - phase.from);
+      fell_behind |= record.first_late(phase.from - kGapSeconds, phase.to, now()).has_value();
+      const auto since = record.in_step_since(phase.from, phase.to, now());
+      if (!since || *since > phase.to) continue;
+      in_step.add(*since - phase.from);
+      if (const auto late = record.first_late(phase.from, phase.to, now())) out_of_step.add(*since - *late);
     }
-    report_.figure(group + " lag", "{}; worst on {}", lags.summary(), worst.second);
+    report_.figure(group + " lag", "{}", lags.summary());
+    report_.figure("  each one's longest", "{}; worst on {}", longest_lags.summary(), worst.second);
     if (!fell_behind) {
       report_.headline(fmt::format("{}.{}.lag_p99_ms", phase.name, group), lags.p99_ms(), 0);
-      return;
+      return lags;
     }
-    report_.figure(group + " in step after", "{} of {}: {}", in_step.count(), watchers.size(),
-                   in_step.summary());
-    if (in_step.count() < watchers.size()) return;
-    report_.headline(fmt::format("{}.{}.in_step_s", phase.name, group), in_step.max());
+    report_.figure("  in step after", "{} of {}: {}", in_step.count(), watchers.size(), in_step.summary());
+    // For a fault that comes at an unknown time within the phase.
+    report_.figure("  out of step for", "{}", out_of_step.summary());
+    if (in_step.count() == watchers.size()) {
+      report_.headline(fmt::format("{}.{}.in_step_s", phase.name, group), in_step.max());
+    }
+    return lags;
   }
 
   void report_costs(const std::string& group) {
