@@ -57,6 +57,7 @@ class PrimaryNode final : public ReplicaNode {
     const ReplicaHealth health = primary_.health();
     NodeStatus status = common_status(health, &root_.source());
     status.state = primary_state(health.condition);
+    status.awaiting_followers = health.awaiting_followers;
     if (with_fleet) status.fleet = by_name(root_.rows());
     return status;
   }

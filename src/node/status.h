@@ -43,6 +43,8 @@ struct NodeStatus {
   uint64_t fleet_bytes_received = 0;
   uint64_t fleet_bytes_sent = 0;
 
+  bool awaiting_followers = false;  // commits are stalled, since fewer than --sync-followers have them
+
   uint64_t direct_followers = 0;  // fed by this node
   uint64_t bodies_encoded = 0;    // catch-up deltas and snapshots that this node made
   uint64_t spool_bytes = 0;

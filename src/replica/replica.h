@@ -36,7 +36,8 @@ struct ReplicaHealth {
   StoreStats store;
   uint64_t damaged_ranges = 0;
   uint64_t free_disk_bytes = 0;
-  uint64_t needed_disk_bytes = 0;  // with kNoSpace, an estimate
+  uint64_t needed_disk_bytes = 0;   // with kNoSpace, an estimate
+  bool awaiting_followers = false;  // acknowledgements have waited unusually long for them
   // Since the start.
   uint64_t deltas_applied = 0;
   uint64_t snapshots_applied = 0;

@@ -60,8 +60,10 @@ TEST_F(Chain, AcknowledgementsWaitForFollowersBehindARelay) {
   primary->node->commit({scatter(1, 1)}, [&](const auto& results) { acknowledged = !results[0].error; });
   run_for(2s);
   EXPECT_FALSE(acknowledged);
+  EXPECT_TRUE(within(1s, [&] { return primary->status().awaiting_followers; }));
   network.rejoin("ship");
   EXPECT_TRUE(within(2s, [&] { return acknowledged; }));
+  EXPECT_FALSE(primary->status().awaiting_followers);
 }
 
 TEST_F(Chain, ANewFollowerIsNotVouchedForByARelayAlone) {

@@ -283,7 +283,9 @@ class PrimaryEngine final : public Primary, public Engine {
   }
 
   void add_role_health(ReplicaHealth& health) override {
-    if (health.reason.empty()) health.reason = hold_up();
+    const std::string why = hold_up();
+    health.awaiting_followers = !why.empty();
+    if (health.reason.empty()) health.reason = why;
     // The store learns of room only by writing, and an idle primary writes nothing.
     const uint64_t needed = health.store.unsaved_bytes + options().store.log_segment_bytes;
     const bool lately = environment().clock.now() < refused_for_space_.load() + tuning().note_interval;
