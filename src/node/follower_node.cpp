@@ -1,5 +1,6 @@
 #include "fleet/uplink/peer_catch_up.h"
 #include "fleet/uplink/uplink.h"
+#include "io/address.h"
 #include "node/replica_node.h"
 
 namespace tidemark {
@@ -104,6 +105,7 @@ std::unique_ptr<Node> open_follower(Environment environment, Scheduler& schedule
     fail(Code::kInvalid, "a follower needs the fleet address of its primary");
   }
   if (options.advertise.size() > kMaxLabelBytes) fail(Code::kInvalid, "the advertised address is too long");
+  if (!options.advertise.empty()) options.advertise = Address::parse(options.advertise).text();
   if (options.name.empty()) options.name = options.directory.filename().string();
   return std::make_unique<FollowerNode>(environment, scheduler, network, options);
 }

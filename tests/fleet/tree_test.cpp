@@ -139,6 +139,56 @@ TEST_F(Tree, TwoRelaysThatNameEachOtherFormNoCycle) {
   expect_all_exact();
 }
 
+class RelaysAlone : public Tree {
+ protected:
+  RelaysAlone() {
+    for (Host& host : hosts) host.options.primaries = {"primary:7", "behind:7", "ahead:7"};
+    for (Host& host : hosts) join(host);
+  }
+
+  Host& behind = add_relay("behind");
+  Host& ahead = add_relay("ahead");
+  Host& leaf = add("leaf");
+};
+
+TEST_F(RelaysAlone, TheOneBehindFollowsTheOneAheadAndNobodyHops) {
+  stop(behind);
+  const Version version = write(50);
+  ASSERT_TRUE(all_in_step());
+  stop(first);
+  run_for(1s);
+  // It can be dialled for a while before it can dial.
+  behind.options.primaries = {"primary:7", "primary:7", "primary:7", "primary:7", "primary:7", "ahead:7"};
+  start(behind);
+  EXPECT_TRUE(within(5s, [&] { return behind.version() == version; }));
+  run_for(5s);
+  const std::string source = leaf.status().source;
+  EXPECT_FALSE(source.empty());
+  EXPECT_FALSE(within(60s, [&] { return leaf.status().source != source; }));
+}
+
+TEST_F(RelaysAlone, ARelayLetsGoOfAFollowerThatIsAheadOfIt) {
+  stop(behind);
+  const Version version = write(50);
+  ASSERT_TRUE(all_in_step());
+  // The pulses get through and the data does not, so it is catching up when the primary stops.
+  network.set_tamper([](const std::string& from, const std::string& to, const Message& message) {
+    const Frame frame = decode_frame(*message);
+    const bool data = std::holds_alternative<Step>(frame) || std::holds_alternative<BodyStart>(frame) ||
+                      std::holds_alternative<Piece>(frame);
+    return from == "primary" && to == "behind" && data ? std::vector<Message>() : std::vector{message};
+  });
+  stop(ahead);
+  ahead.options.primaries = {"behind:7"};
+  start(behind);
+  run_for(500ms);
+  start(ahead);
+  ASSERT_TRUE(within(2s, [&] { return ahead.status().source == behind.address(); }));
+  stop(leaf);
+  stop(first);
+  EXPECT_TRUE(within(20s, [&] { return behind.version() == version; }));
+}
+
 TEST_F(Tree, PlainFollowersGiveUpTheirPlacesToRelays) {
   for (int i = 0; i < 6; ++i) join(add(fmt::format("plain{}", i)));
   EXPECT_EQ(primary->status().direct_followers, 6);

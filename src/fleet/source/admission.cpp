@@ -29,6 +29,11 @@ bool Source::makes_good_relay(const Member& member) const {
   return member.capacity > 0 && !much_slower(member.round_trip_ms, pulse_.round_trip_ms);
 }
 
+Version Source::version() const {
+  const SealedPtr newest = context_.replica.newest();
+  return newest ? newest->position.version() : 0;
+}
+
 std::optional<Redirect> Source::turn_away(const Hello& hello) {
   if (hello.approach == Approach::kPromoting) return std::nullopt;
   if (std::ranges::find(pulse_.path, hello.member.row.id) != pulse_.path.end()) return Redirect{};
@@ -41,6 +46,11 @@ std::optional<Redirect> Source::turn_away(const Hello& hello) {
   if ((needs_in_step && pulse_.footing != Footing::kInStep) ||
       (hello.approach == Approach::kRedirected && pulse_.footing == Footing::kCutOff)) {
     return Redirect{};
+  }
+  if (pulse_.footing == Footing::kCutOff) {
+    // It is no use to one that is ahead, and no better than the source that a level one has already.
+    const FollowerRow& row = hello.member.row;
+    if (row.version > version() || (row.version == version() && !row.source.empty())) return Redirect{};
   }
   if (load() < context_.tuning.max_children) return std::nullopt;
 
@@ -131,6 +141,16 @@ void Source::shed_one_child() {
   if (redirect.addresses.empty()) return;
   chosen->told_to_move = now;
   chosen->link->send(encode_frame(redirect));
+}
+
+// A relay may not follow its own follower, so one that is cut off lets go of those that it could learn from.
+void Source::shed_children_ahead() {
+  if (pulse_.footing != Footing::kCutOff || context_.now() - last_fed_ < context_.tuning.drop_limit / 2)
+    return;
+  const Version held = version();
+  for (auto& [serial, child] : children_) {
+    if (child.feed && !child.tied && child.member.row.version > held) close(child);
+  }
 }
 
 }  // namespace tidemark

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/printable.h"
+#include "io/address.h"
 
 namespace tidemark {
 namespace {
@@ -16,11 +17,10 @@ Refusal revoked(const Identity& identity) {
 
 // A relay that listens on every interface is reached at the address that it called from.
 std::string reachable(const std::string& advertised, const std::string& caller) {
-  const size_t colon = advertised.rfind(':');
-  if (colon == std::string::npos) return advertised;
-  const std::string host = advertised.substr(0, colon);
-  if (!host.empty() && host != "0.0.0.0" && host != "[::]") return advertised;
-  return caller.substr(0, caller.rfind(':')) + advertised.substr(colon);
+  if (advertised.empty()) return advertised;
+  const Address address = Address::parse(advertised);
+  if (address.host != "0.0.0.0" && address.host != "::") return advertised;
+  return Address{Address::parse(caller).host, address.port}.text();
 }
 
 }  // namespace
@@ -227,6 +227,7 @@ void Source::forward(LiveStep step) {
 void Source::broadcast(const Pulse& pulse) {
   pulse_ = pulse;
   pulsed_ = context_.now();
+  if (pulse.footing != Footing::kCutOff) last_fed_ = pulsed_;
   if (children_.empty()) return;
   const Message message = encode_frame(pulse);
   for (auto& [serial, child] : children_) {
@@ -262,6 +263,7 @@ void Source::tick() {
   sealed();
   pump_all();
   shed_one_child();
+  shed_children_ahead();
 }
 
 }  // namespace tidemark

@@ -96,7 +96,9 @@ class Source {
   std::shared_ptr<Lane> lane_for(Duration pace);
   [[nodiscard]] bool counts_toward_load(const Child& child) const;
   [[nodiscard]] bool makes_good_relay(const Member& member) const;
+  [[nodiscard]] Version version() const;
   void shed_one_child();
+  void shed_children_ahead();
 
   const FleetContext& context_;
   RevocationFile& revocations_;
@@ -108,6 +110,7 @@ class Source {
   Point withheld_;
   Pulse pulse_;
   Instant pulsed_;
+  Instant last_fed_;                    // when this node was last not cut off
   std::map<uint64_t, Child> children_;  // by serial
   std::map<uint64_t, Route> routes_;    // by nonce
   uint64_t next_serial_ = 0;

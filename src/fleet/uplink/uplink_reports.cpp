@@ -54,6 +54,7 @@ Member Uplink::describe(const FollowerCondition& condition) const {
   const bool offers =
       !options_.listen.empty() && options_.pace == Duration::zero() && options_.max_bytes_per_second == 0;
   return {.row = {.name = context_.name,
+                  .source = view_.source,
                   .relay = options_.listen.empty() ? "" : options_.advertise,
                   .state = condition.state,
                   .lag_ms = condition.lag_ms,
