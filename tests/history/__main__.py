@@ -39,12 +39,12 @@ def _parse() -> argparse.Namespace:
         "--faults",
         nargs="*",
         choices=driver.SCENARIOS,
-        help="default: all, but full_disk and failed_disk only with --disk-mb",
+        help="default: all, but faults of power, file systems and clocks only with --disk-mb",
     )
     run.add_argument("--hold", type=float, default=2, help="seconds that a typical fault lasts")
     run.add_argument("--gap", type=float, default=0.5, help="seconds between faults")
     run.add_argument(
-        "--disk-mb", type=int, default=0, help="mount a tmpfs per node; needs root and unshare -m"
+        "--disk-mb", type=int, default=0, help="mount a file system for each node; needs root and unshare -m"
     )
     record = commands.add_parser("record", parents=[load], help="load and record a fresh fleet elsewhere")
     record.add_argument("nodes", nargs="+", metavar="NAME=ADDR", help="the primary first")

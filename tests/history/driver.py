@@ -1,14 +1,22 @@
 """A whole run on one machine: start a fleet, record its clients, and inflict seeded faults."""
 
-import re
 import threading
 import time
 from collections.abc import Callable
+from contextlib import ExitStack
 from dataclasses import dataclass
-from datetime import datetime
 from pathlib import Path
 
-from . import bulk, carried_files, contention, faults_disk, faults_primary, faults_relays, faults_runtime
+from . import (
+    bulk,
+    carried_files,
+    contention,
+    faults_disk,
+    faults_machine,
+    faults_primary,
+    faults_relays,
+    faults_runtime,
+)
 from .fleet import Fleet, Unexpected
 from .keyspace import Keyspace
 from .record import Fault, Finding, Record, Setup
@@ -18,7 +26,7 @@ from .usage import sample_usage
 
 Scenario = Callable[[Stage], None]
 
-_ALL: list[Scenario] = [
+_UNPRIVILEGED: list[Scenario] = [
     faults_runtime.kill,
     faults_runtime.kill_all,
     faults_runtime.stop,
@@ -39,8 +47,6 @@ _ALL: list[Scenario] = [
     faults_disk.restore_follower,
     faults_disk.damage,
     faults_disk.damage_files,
-    faults_disk.full_disk,
-    faults_disk.failed_disk,
     faults_primary.old_primary_disk,
     faults_primary.restore_primary,
     faults_primary.promote,
@@ -55,8 +61,16 @@ _ALL: list[Scenario] = [
     bulk.mid_apply,
     contention.contention,
 ]
-SCENARIOS = {scenario.__name__: scenario for scenario in _ALL}
-UNPRIVILEGED = [name for name in SCENARIOS if name not in ("full_disk", "failed_disk")]
+_PRIVILEGED: list[Scenario] = [
+    faults_machine.power_loss,
+    faults_machine.blackout,
+    faults_machine.full_disk,
+    faults_machine.failed_disk,
+    faults_machine.slow_disk,
+    faults_machine.clock_jump,
+]
+SCENARIOS = {scenario.__name__: scenario for scenario in _UNPRIVILEGED + _PRIVILEGED}
+UNPRIVILEGED = [scenario.__name__ for scenario in _UNPRIVILEGED]
 
 
 @dataclass
@@ -79,7 +93,7 @@ class Plan:
 def run(binary: Path, root: Path, plan: Plan) -> Record:
     fleet = Fleet(binary, root, plan.relays, plan.followers, plan.sync_followers)
     for node in fleet.nodes if plan.disk_mb else ():
-        faults_disk.mount_small_disk(node, plan.disk_mb)
+        faults_machine.make_disk(node, plan.disk_mb)
     record = Record(root / "record")
     addresses = {node.name: node.address for node in fleet.nodes}
     rates = plan.commits_per_s, plan.reads_per_s
@@ -90,6 +104,7 @@ def run(binary: Path, root: Path, plan: Plan) -> Record:
     try:
         fleet.create()
         threading.Thread(target=sample_usage, args=(fleet, root / "usage.csv", done), daemon=True).start()
+        threading.Thread(target=_note_ended_pins, args=(fleet, record, done), daemon=True).start()
         _inflict(Stage(fleet, record, recorder.survey, plan.hold_s), plan)
         recorder.finish(plan.patience_s)
         for node in fleet.nodes:
@@ -101,17 +116,17 @@ def run(binary: Path, root: Path, plan: Plan) -> Record:
         done.set()
         fleet.destroy()
         recorder.stop()
-    _note_ended_pins(fleet, record)
     return record
 
 
-def _note_ended_pins(fleet: Fleet, record: Record) -> None:
-    boot = time.time() - time.monotonic()
-    for log in fleet.root.glob("*/log"):
-        for stamp in re.findall(r"^(\S+) .*over the budget; ended", log.read_text(errors="replace"), re.M):
-            record.append(
-                "run", Fault(datetime.fromisoformat(stamp).timestamp() - boot, log.parent.name, "pin-budget")
-            )
+def _note_ended_pins(fleet: Fleet, record: Record, done: threading.Event) -> None:
+    """Goes by when a line appears, since a node's clock may be wrong."""
+    with ExitStack() as stack:
+        logs = {n.name: stack.enter_context((n.home / "log").open(errors="replace")) for n in fleet.nodes}
+        while not done.wait(0.1):
+            for name, log in logs.items():
+                if "over the budget; ended" in log.read():
+                    record.append("run", Fault(time.monotonic(), name, "pin-budget"))
 
 
 def _inflict(stage: Stage, plan: Plan) -> None:

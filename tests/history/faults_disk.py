@@ -1,9 +1,7 @@
-"""Faults of one node's disk: empty, old, restored, damaged and full."""
+"""Faults of one node's disk: empty, old, restored and damaged."""
 
-import errno
 import os
 import shutil
-import subprocess
 import time
 from pathlib import Path
 
@@ -11,8 +9,6 @@ from .fleet import Node, Unexpected
 from .recorder import served_version
 from .resp import Connection, Refusal
 from .stage import Stage, copy_directory
-
-_PAGE = 4096
 
 
 def _start_maybe_offline(stage: Stage, node: Node, may_serve_offline: bool = False) -> None:
@@ -128,55 +124,3 @@ def damage_files(stage: Stage) -> None:
         path.unlink()
     stage.fleet.start(node)
     stage.expect("damage", f"{node.name} can read every key again", lambda: _reads_everything(node))
-
-
-def full_disk(stage: Stage) -> None:
-    """Needs each node's disk to be a small filesystem of its own (--disk-mb)."""
-    node = stage.any_node()
-    ballast = node.disk / "ballast"
-    with stage.outage(node is stage.fleet.primary):
-        stage.note(node, "full-disk")
-        with ballast.open("wb", buffering=0) as file:
-            for _ in range(40):  # Again and again, to take what the node frees.
-                _fill(file.fileno())
-                time.sleep(0.1)
-        stage.hold()
-        stage.expect_serving(node, "space", "reads on a full disk")
-        if stage.random.random() < 0.3:
-            node.kill()
-            stage.fleet.start(node)
-            stage.expect_serving(node, "space", "reads after a restart on a full disk")
-        ballast.unlink()
-
-
-def _fill(descriptor: int) -> None:
-    while room := os.fstatvfs(descriptor).f_bavail:
-        try:
-            os.posix_fallocate(descriptor, os.fstat(descriptor).st_size, max(1, room // 2) * _PAGE)
-        except OSError as error:
-            if error.errno != errno.ENOSPC:
-                raise
-
-
-def failed_disk(stage: Stage) -> None:
-    """Has strace fail a node's syncs or writes with EIO. It must go on serving reads."""
-    node = stage.any_node()
-    calls = stage.random.choice(["fsync,fdatasync", "pwrite64,pwritev,pwritev2"])
-    assert node.process
-    with stage.outage(node is stage.fleet.primary):
-        stage.note(node, "failed-disk")
-        inject = ["-e", f"trace={calls}", "-e", f"inject={calls}:error=EIO"]
-        command = ["strace", "-qq", "-f", "-o", os.devnull, *inject, "-p", str(node.process.pid)]
-        with subprocess.Popen(command) as tracer:
-            try:
-                stage.expect("space", f"{node.name} says so", lambda: node.info()["state"] == "failed")
-            finally:
-                tracer.terminate()
-        stage.hold()
-        stage.expect_serving(node, "space", "reads after its disk failed")
-        node.kill()
-        stage.fleet.start(node)
-
-
-def mount_small_disk(node: Node, megabytes: int) -> None:
-    subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={megabytes}m", "tmpfs", node.disk], check=True)

@@ -43,6 +43,7 @@ class Node:
     http_address: str
     fleet_port: int
     relays: bool
+    witness_on_disk: bool
     fleet_address: str = ""
     token_name: str = "join"
     process: subprocess.Popen[bytes] | None = None
@@ -57,7 +58,8 @@ class Node:
 
     @property
     def state(self) -> Path:
-        return self.home / "state"
+        """Some witnesses share the data's disk, and so its power losses. The others stay exact."""
+        return (self.disk if self.witness_on_disk else self.home) / "state"
 
     @property
     def directories(self) -> list[str | Path]:
@@ -128,7 +130,9 @@ class Fleet:
         for index in range(1 + relays + followers):
             name = f"n{index}"
             address, http_address = (f"127.0.0.1:{ports.pop()}" for _ in range(2))
-            node = Node(name, root / name, address, http_address, ports.pop(), index <= relays)
+            node = Node(
+                name, root / name, address, http_address, ports.pop(), index <= relays, index % 2 == 0
+            )
             node.disk.mkdir(parents=True)
             self.nodes.append(node)
         self.primary = self.nodes[0]
@@ -155,6 +159,7 @@ class Fleet:
         as_primary: bool = False,
         sync_followers: int | None = None,
         options: Sequence[str] = (),
+        environment: dict[str, str] = {},
     ) -> None:
         words: list[str | Path] = [*node.directories, "--listen", node.address, "--cache-mb", "32"]
         words += ["--http", node.http_address] if node.http_address else []
@@ -180,7 +185,9 @@ class Fleet:
             words += ["--advertise", node.fleet_address] if node.relays else []
             words += ["--pace", "300ms"] if node is self.nodes[-1] else []
         with (node.home / "log").open("ab") as log:
-            node.process = subprocess.Popen([self.binary, *words, *options], stdout=log, stderr=log)
+            node.process = subprocess.Popen(
+                [self.binary, *words, *options], stdout=log, stderr=log, env=os.environ | environment
+            )
 
     def run(self, *words: str | Path) -> str:
         """Returns what the command said on stderr."""

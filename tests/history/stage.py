@@ -17,6 +17,8 @@ from .survey import Survey
 def copy_directory(source: Path, target: Path) -> None:
     shutil.rmtree(target, ignore_errors=True)
     subprocess.run(["cp", "-a", "--sparse=always", source, target], check=True)
+    # A later power loss may take only what the node itself left unsynced.
+    subprocess.run(["sync", *target.rglob("*"), target, target.parent], check=True)
 
 
 class Stage:
