@@ -104,7 +104,35 @@ The cluster runs used 16 processes at low priority, on 32 busy cores. Each run o
 
 Seed 483077 gave no wrong answer. It drew 512-byte chunks, 6,661 keys, and stalls of up to 370 ms on 2% of the waits for
 a thread. Stalls go on after the other faults end, so its deltas moved at about 9 KB/s. With a longer limit it ends exact
-after 199 simulated seconds, and with the stalls ended too, after 10. Neither change is made, so the seed still fails.
+after 199 simulated seconds, and with the stalls ended too, after 10.
+
+## When stalls end
+
+In seed 483077 the source was the slow part: it took 83 and 88 s to encode two bodies of 860 KB, at four hand-offs between
+threads for each chunk. The simulator charges every task a wait, 5 ms on average in that seed. A real hand-off takes
+microseconds, and a real chunk is hundreds of times larger.
+
+| Way | Verdict |
+|---|---|
+| Pack on the loop, which halves the hand-offs | Tried in a scratch copy: 164 s, still over the limit, and it would block the real loop. |
+| Encode many chunks in one hand-off | It would never run with real chunks, and would take the small windows out of the simulation. |
+| Raise the limit, or end stalls with the other faults | Lets through a fleet that hangs or starts over under stalls. |
+| **End stalls after one minute, only if some follower has gained ground in every ten seconds of it** | Kept, with the same two minutes. |
+
+So the check was wrong: it kept a fault going that has no bound on its cost, and asked for a fixed time. A run that hangs,
+or repeats a transfer, still meets the stalls to the end. Any change to the code changes what the seed does, so
+`LongStalls` sets up both cases directly.
+
+## Two excuses made narrow
+
+| Check | Was excused | Is excused |
+|---|---|---|
+| A conflict whose conditions hold | After any I/O error, until a restart | If the primary shows a commit that had failed with an I/O error, and the refused one does not build on it |
+| A pin that ends early | In any run with a small budget, a restore, or a fault that allows a snapshot | If that node's old versions were seen to hold more disk than the budget while the pin lived |
+
+With no excuse for conflicts, 10 of 5,860 seeds failed. The two that I traced to their cause had a failed write to the
+witness, after which the commit in doubt took effect. Restores and snapshots turned out never to end a pin. A planted bug
+that ends pins at half the budget fails seed 364.
 
 ## Fuzzing
 

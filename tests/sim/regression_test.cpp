@@ -63,5 +63,34 @@ TEST_F(Regression, DamageInBothTheBaseAndTheStagedPagesIsMended) {
   EXPECT_EQ(cluster.version(follower), cluster.version(cluster.primary()));
 }
 
+class LongStalls : public Scenario {
+ protected:
+  // Starts a follower that lacks a megabyte, which must come in 512-byte chunks.
+  Cluster& fall_behind() {
+    settings.keys = 8000;
+    settings.fleet.chunk_bytes = settings.fleet.piece_bytes = settings.fleet.step_bytes = 512;
+    Cluster& cluster = begin();
+    cluster.stop(cluster.follower(), Stop::kClean);
+    cluster.writer.load(1);
+    cluster.scheduler.set_timing({3ms, 0.15, 400ms, true});
+    cluster.start(cluster.follower());
+    return cluster;
+  }
+  static constexpr auto kEnded = "transfers that outlasted the stalls";
+};
+
+TEST_F(LongStalls, ATransferGainsGroundUnderThemAndEndsWithThem) {
+  Cluster& cluster = fall_behind();
+  EXPECT_TRUE(cluster.converge_under_stalls(2min));
+  EXPECT_EQ(cluster.tally[kEnded], 1);
+}
+
+TEST_F(LongStalls, AreNoExcuseForAFleetThatStandsStill) {
+  Cluster& cluster = fall_behind();
+  cluster.scheduler.after(15s, [&] { cluster.follower().pause_for(30s); });
+  EXPECT_FALSE(cluster.converge_under_stalls(2min));
+  EXPECT_EQ(cluster.tally[kEnded], 0);
+}
+
 }  // namespace
 }  // namespace tidemark::sim

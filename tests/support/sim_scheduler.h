@@ -31,6 +31,7 @@ class SimScheduler final : public Scheduler {
 
   std::unique_ptr<Executor> make_executor(std::string_view name, unsigned threads) override;
   void set_timing(const Timing& timing);
+  void end_stalls() { timing_.stall_chance = 0; }
   [[nodiscard]] SimClock& clock() const { return clock_; }
 
   // An event of the world itself, at an exact time. Events of one time run in the order added.

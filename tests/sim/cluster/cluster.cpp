@@ -8,6 +8,19 @@ namespace tidemark::sim {
 
 using namespace std::chrono_literals;
 
+namespace {
+
+void raise_held_peaks(Machine& machine) {
+  std::erase_if(machine.held_peaks, [](const auto& peak) { return peak.expired(); });
+  if (machine.held_peaks.empty()) return;
+  const uint64_t held = machine.status().store.held_disk_bytes;
+  for (const auto& weak : machine.held_peaks) {
+    if (const auto peak = weak.lock()) *peak = std::max(*peak, held);
+  }
+}
+
+}  // namespace
+
 Cluster::Cluster(uint64_t seed, Settings chosen)
     : settings(std::move(chosen)),
       random(seed),
@@ -53,6 +66,7 @@ void Cluster::after_step() {
     if (machine.node() == nullptr) continue;
     if (!machine.disk.halted()) {
       observe(machine);
+      raise_held_peaks(machine);
       continue;
     }
     note("crashes inside a disk operation", machine.name);
@@ -189,6 +203,33 @@ bool Cluster::converge(Duration limit) {
         std::ranges::all_of(machines, in_step)) {
       return true;
     }
+  }
+  return false;
+}
+
+// Stalls are a fault too, and with tiny chunks they slow a transfer to a few KB/s, so that no fixed limit
+// suits every size. They end only for a fleet that has gained ground in every ten seconds of half the limit.
+// One that hangs under them, or keeps starting over, meets them to the end.
+bool Cluster::converge_under_stalls(Duration limit) {
+  constexpr Duration kSlice = 10s;
+  std::map<const Machine*, std::pair<Version, uint64_t>> furthest;
+  bool steady = true;
+  for (Duration spent{}; spent < limit; spent += kSlice) {
+    if (steady && spent >= limit / 2) {
+      note("transfers that outlasted the stalls");
+      scheduler.end_stalls();
+      return converge(limit - spent);
+    }
+    if (converge(std::min(kSlice, limit - spent))) return true;
+    bool gained = false;
+    for (Machine& machine : machines) {
+      if (machine.node() == nullptr || machine.is_primary) continue;
+      const NodeStatus status = machine.status();
+      const std::pair reached(status.version, status.transfer.bytes_done);
+      gained |= reached > furthest[&machine];
+      furthest[&machine] = std::max(furthest[&machine], reached);
+    }
+    steady &= gained;
   }
   return false;
 }

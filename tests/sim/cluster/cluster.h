@@ -27,6 +27,7 @@ class Cluster {
 
   // Ends the commits, and waits until every node that is not held shows all of the primary's last version.
   bool converge(Duration limit = std::chrono::minutes(2));
+  bool converge_under_stalls(Duration limit);
   // Stops a node and returns what is wrong with its directory.
   std::vector<std::string> verify(Machine& machine, Stop how = Stop::kClean);
   // Every node's state, for a failure's message.

@@ -78,6 +78,9 @@ class Machine final : private Clock {
   // Whether its data is from a copy of a running primary that had not synced it.
   bool may_hold_lost_commits = false;
 
+  // For each pin that is watched, the most disk that old versions have held since it was taken.
+  std::vector<std::weak_ptr<uint64_t>> held_peaks;
+
   // Released when it stops, as a client's would be.
   std::vector<SnapshotPtr> snapshots;
   std::unique_ptr<Download> download;

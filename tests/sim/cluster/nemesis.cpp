@@ -106,18 +106,17 @@ void Nemesis::settle() {
     wipe_data(cluster_, machine);
     cluster_.start(machine);
   }
-  const auto commits_and_converges = [&](Duration limit) {
+  const auto commits = [&](Duration limit) {
     const StateId newest = cluster_.history.size();
     cluster_.writer.resume();
-    return cluster_.run_until([&] { return cluster_.writer.acknowledged() >= newest; }, limit) &&
-           cluster_.converge(limit);
+    return cluster_.run_until([&] { return cluster_.writer.acknowledged() >= newest; }, limit);
   };
   if (cluster_.primary().damaged) {
-    if (commits_and_converges(20s)) return;
+    if (commits(20s) && cluster_.converge(20s)) return;
     cluster_.note("primaries damaged past repair", cluster_.describe());
     rescue_primary();
   }
-  const bool settled = commits_and_converges(2min);
+  const bool settled = commits(2min) && cluster_.converge_under_stalls(2min);
   expect(settled, "the fleet did not settle:{}", settled ? "" : cluster_.describe());
 }
 

@@ -11,26 +11,31 @@ void Nemesis::load(Machine& /*machine*/) { cluster_.writer.plan_load(0.5); }
 void Nemesis::pin(Machine& machine) {
   if (!cluster_.view(machine)) return;
   const Duration span = draw_span();
+  // No run comes near the default budget.
+  const uint64_t budget = cluster_.settings.replica.hold_budget_bytes;
   Version version = 0;
   try {
     version = machine.node()->pin(span)->version();
   } catch (const Error& error) {
-    return expect(error.code() == Code::kNoSpace, "PIN failed: {}", error.what());
+    return expect(error.code() == Code::kNoSpace && budget != 0, "PIN failed: {}", error.what());
   }
-  cluster_.scheduler.after(
-      random_.between({}, span - Duration(1)), [=, this, &machine, life = machine.life()] {
-        if (machine.life() != life) return;
-        try {
-          const SnapshotPtr pinned = machine.node()->pinned(version);
-          expect(pinned->version() == version, "AT {} read version {}", version, pinned->version());
-          cluster_.note("pins read", machine.name);
-          cluster_.audit(machine, *pinned, true);
-        } catch (const Error& error) {
-          const bool excused = cluster_.settings.replica.hold_budget_bytes != 0 ||
-                               cluster_.auditor.has_jumped() || snapshots_excused_;
-          expect(excused, "a pin of {} ended early: {}", machine.name, error.what());
-        }
-      });
+  const auto peak = std::make_shared<uint64_t>(machine.status().store.held_disk_bytes);
+  if (budget != 0) machine.held_peaks.push_back(peak);
+  cluster_.scheduler.after(random_.between({}, span - Duration(1)), [=, this, &machine,
+                                                                     life = machine.life()] {
+    if (machine.life() != life) return;
+    try {
+      const SnapshotPtr pinned = machine.node()->pinned(version);
+      expect(pinned->version() == version, "AT {} read version {}", version, pinned->version());
+      cluster_.note("pins read", machine.name);
+      cluster_.audit(machine, *pinned, true);
+    } catch (const Error& error) {
+      if (error.code() == Code::kFenced && !cluster_.view(machine)) return;
+      expect(error.code() == Code::kExpired && budget != 0 && *peak > budget,
+             "a pin of {} ended early, with at most {} bytes held: {}", machine.name, *peak, error.what());
+      cluster_.note("pins ended by the budget", machine.name);
+    }
+  });
 }
 
 void Nemesis::wait_for_version(Machine& machine) {

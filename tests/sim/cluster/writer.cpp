@@ -50,7 +50,7 @@ bool Writer::find_tip() {
       std::exchange(connection_, now) != now) {
     tip_.reset();
     calls_in_flight_ = 0;
-    in_doubt_ = false;
+    in_doubt_.clear();
     // A restored or promoted primary remembers no ids.
     std::erase_if(resendable_,
                   [&](StateId id) { return cluster_.auditor.has_jumped() || !cluster_.auditor.keeps(id); });
@@ -90,6 +90,17 @@ void Writer::check_confirmed(Version version) {
          "P1: version {} was acknowledged when {} followers had it", version, holders);
 }
 
+// Whether a commit in doubt, which this one did not build on, has taken effect after all.
+bool Writer::overtaken(StateId id) {
+  History& history = cluster_.history;
+  std::optional<StateId> shown;  // unknown if the primary has stopped since it replied
+  if (const SnapshotPtr view = cluster_.view(cluster_.primary()))
+    cluster_.excusing(cluster_.primary(), [&] { shown = history.identify(*view); });
+  return std::ranges::any_of(in_doubt_, [&](StateId doubtful) {
+    return !history.leads_to(doubtful, id) && (!shown || history.leads_to(doubtful, *shown));
+  });
+}
+
 void Writer::take(StateId id, const CommitResult& result, bool again) {
   const History::Entry& entry = cluster_.history[id];
   if (!result.error) {
@@ -105,12 +116,13 @@ void Writer::take(StateId id, const CommitResult& result, bool again) {
   const Code code = result.error->code();
   if (code == Code::kConflict) {
     expect(!again, "a resent commit was run again");
-    expect(entry.conflicts || !tip_ || in_doubt_, "commit {} met a conflict, though its conditions hold", id);
+    expect(entry.conflicts || !tip_ || overtaken(id), "commit {} met a conflict, though its conditions hold",
+           id);
   } else if (code != Code::kFenced) {
     cluster_.excusing(cluster_.primary(), [&] { throw Error(*result.error); });
   }
-  in_doubt_ |= code == Code::kIo;
   if (again) return;
+  if (code == Code::kIo) in_doubt_.push_back(id);
   if (code == Code::kConflict || code == Code::kNoSpace || code == Code::kCorrupt)
     cluster_.auditor.refused(id);
   if (!entry.conflicts) tip_.reset();

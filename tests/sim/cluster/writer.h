@@ -28,6 +28,7 @@ class Writer {
   bool find_tip();
   void check_confirmed(Version version);
   void send(std::vector<StateId> ids, bool again);
+  bool overtaken(StateId id);
   void take(StateId id, const CommitResult& result, bool again);
 
   Cluster& cluster_;
@@ -36,7 +37,7 @@ class Writer {
   double planned_load_ = 0;
   std::pair<const Machine*, uint64_t> connection_;  // with the machine's life
   std::optional<StateId> tip_;                      // if every call in flight succeeds
-  bool in_doubt_ = false;                           // a commit failed in a way that lets it take effect later
+  std::vector<StateId> in_doubt_;                   // failed in a way that lets them take effect later
   size_t calls_in_flight_ = 0;
   StateId acknowledged_ = 0;
   std::vector<StateId> resendable_;
