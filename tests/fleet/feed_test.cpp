@@ -37,8 +37,8 @@ TEST_F(Fleet, AFollowerJustOutOfStepDoesNotWaitForALongBackup) {
   const auto stall_a_backup = [&] {
     load(2000);
     run_for(30s);
-    auto backup =
-        await<std::expected<std::unique_ptr<Download>, Error>>([&](auto done) { first.node->backup(done); });
+    auto backup = world.await<std::expected<std::unique_ptr<Download>, Error>>(
+        [&](auto done) { first.node->backup(done); });
     load(2000);
     run_for(30s);
     return backup;

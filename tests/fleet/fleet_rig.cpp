@@ -94,7 +94,7 @@ Commit Fleet::scatter(unsigned keys, unsigned among) {
 }
 
 Version Fleet::write(unsigned keys, unsigned among) {
-  const auto results = await<std::vector<CommitResult>>(
+  const auto results = world.await<std::vector<CommitResult>>(
       [&](auto done) { primary->node->commit({scatter(keys, among)}, done); });
   EXPECT_FALSE(results[0].error);
   return results[0].version;
@@ -105,7 +105,7 @@ void Fleet::load(unsigned keys) {
   for (unsigned i = 0; i < keys; ++i) {
     commits[i / 100].put(TestStore::key(static_cast<int>(i)), world.random.bytes(100));
   }
-  await<std::vector<CommitResult>>([&](auto done) { primary->node->commit(std::move(commits), done); });
+  world.await<std::vector<CommitResult>>([&](auto done) { primary->node->commit(std::move(commits), done); });
   run_for(100ms);
 }
 

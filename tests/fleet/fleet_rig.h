@@ -46,13 +46,6 @@ class Fleet : public testing::Test {
   void stop(Host& host);
   void lose_power(Host& host);
 
-  template <class Result, class Call>
-  Result await(const Call& call) {
-    std::optional<Result> result;
-    call([&result](Result given) { result.emplace(std::move(given)); });
-    TIDEMARK_CHECK(world.scheduler.run_until([&] { return result.has_value(); }));
-    return std::move(*result);
-  }
   // Gives `keys` of the first `among` keys 100 random bytes each, in one commit.
   Commit scatter(unsigned keys, unsigned among);
   Version write(unsigned keys = 1, unsigned among = 2000);

@@ -166,7 +166,7 @@ TEST_F(Chain, APromotionFirstCatchesUpFromTheMostAdvancedPeer) {
   const auto catch_up = [&] {
     stop(heir);
     heir.network = network.attach("heir", key->own_token());
-    return await<std::expected<Version, Error>>([&](auto done) {
+    return world.await<std::expected<Version, Error>>([&](auto done) {
       heir.node = catch_up_from_peers(heir.environment, *heir.process, *heir.network, heir.options,
                                       {behind.address(), "primary:7", relay.address()}, 2s, done);
     });
@@ -207,7 +207,7 @@ TEST_F(Chain, APromotionIsRefusedWhileAFollowerThatIsNoPeerIsAhead) {
   run_for(1s);
 
   heir.network = network.attach("heir", Token::parse(heir.options.token));
-  const auto reached = await<std::expected<Version, Error>>([&](auto done) {
+  const auto reached = world.await<std::expected<Version, Error>>([&](auto done) {
     heir.node = catch_up_from_peers(heir.environment, *heir.process, *heir.network, heir.options,
                                     {relay.address()}, 2s, done);
   });
@@ -242,7 +242,7 @@ TEST_F(HalfFed, AFollowerTakesWhatARelayHas) {
 
 TEST_F(HalfFed, APromotionTakesWhatAPeerHas) {
   heir.network = network.attach("heir", Token::parse(heir.options.token));
-  const auto reached = await<std::expected<Version, Error>>([&](auto done) {
+  const auto reached = world.await<std::expected<Version, Error>>([&](auto done) {
     heir.node = catch_up_from_peers(heir.environment, *heir.process, *heir.network, heir.options,
                                     {relay.address()}, 2s, done);
   });
@@ -250,13 +250,13 @@ TEST_F(HalfFed, APromotionTakesWhatAPeerHas) {
 }
 
 TEST_F(Chain, ARevocationCutsALinkAtARelayAndHoldsThereWithoutThePrimary) {
-  ASSERT_TRUE(
-      (await<std::expected<void, Error>>([&](auto done) { primary->node->revoke_token("ship", done); })));
+  ASSERT_TRUE((world.await<std::expected<void, Error>>(
+      [&](auto done) { primary->node->revoke_token("ship", done); })));
   run_for(100ms);
   const Version cut_at = ship.version();
   write();
   ASSERT_TRUE(in_step(relay));
-  EXPECT_FALSE((await<std::expected<std::string, Error>>(
+  EXPECT_FALSE((world.await<std::expected<std::string, Error>>(
       [&](auto done) { primary->node->issue_token("ship", done); })));
   stop(first);
   stop(relay);

@@ -6,7 +6,7 @@ import shutil
 import pytest
 
 from golden.commits import FILES, contents_after, witness_of
-from harness import free_address
+from harness import free_address, wait_until
 
 pytestmark = pytest.mark.parametrize(
     "release", sorted(path.parent for path in FILES.glob("*/expected.json")), ids=lambda path: path.name
@@ -67,3 +67,10 @@ def test_a_ticket_still_gets_a_delta(lab, old_primary, release):
     follower.start().wait_version(1)
     lab.run("delta", "apply", follower.address, "delta")
     expect_final_state(follower, release)
+
+
+def test_a_primary_remembers_its_followers_and_what_it_revoked(lab, old_primary, release):
+    assert "behind" in lab.run("status", old_primary.start().address).stdout
+    refused = lab.follower(old_primary, token_file=release / "revoked.token")
+    wait_until(lambda: "revoked" in refused.log())
+    assert refused.info()["snapshots_applied"] == "0"

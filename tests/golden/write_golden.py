@@ -1,16 +1,19 @@
 """Writes the golden files of a new release: PYTHONPATH=tests python3 -m golden.write_golden VERSION
 
+It needs build/tidemark and build/replica_test.
 Files of earlier releases are never written again. The key and token in them are made here, for nothing else.
 """
 
 import json
+import os
 import shutil
+import subprocess
 import sys
 import tempfile
 from pathlib import Path
 
 from golden.commits import FILES, stage, witness_of
-from harness import Lab
+from harness import BINARY, Lab, wait_until
 
 
 def commit_stage(primary, number):
@@ -23,10 +26,13 @@ def write(lab, out):
     primary = lab.primary()
     commit_stage(primary, 0)
     lab.run("backup", primary.address, out / "backup")
-    behind = lab.follower(primary)
+    behind = lab.follower(primary, name="behind")
     behind.wait_version(primary.version())
     lab.run("delta", "ticket", behind.address, out / "ticket")
+    wait_until((primary.directory / "followers").exists)
     behind.stop()
+    lab.run("token", "issue", "revoked", "--output", out / "revoked.token", primary.address)
+    primary.call("TOKEN", "REVOKE", "revoked")
 
     # A clean stop leaves a checkpoint and saved commit IDs. What follows it stays in the logs.
     primary.stop()
@@ -46,6 +52,11 @@ def write(lab, out):
         node.kill()
         shutil.copytree(node.directory, out / node.role)
         shutil.copy(witness_of(node), out / f"{node.role}.witness")
+    subprocess.run(
+        [BINARY.with_name("replica_test"), "--gtest_also_run_disabled_tests", "--gtest_filter=Golden.*Write"],
+        env={**os.environ, "TIDEMARK_GOLDEN_OUT": str(out / "interrupted")},
+        check=True,
+    )
 
 
 if __name__ == "__main__":

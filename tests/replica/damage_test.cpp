@@ -9,31 +9,6 @@ class DamageTest : public Rig {
     write(2000);
     join(ship_a);
   }
-
-  // Stops the node, and spoils the stored leaf of this key.
-  static void rot_leaf(Machine& machine, int key) {
-    machine.stop();
-    Place place = 0;
-    {
-      Store store(machine.environment, machine.options.directory, {});
-      const SnapshotPtr snapshot = store.current();
-      Ref ref = snapshot->root();
-      for (PageHandle page; !(page = snapshot->pages().load(ref, Access::kKeep))->is_leaf();) {
-        ref = page->ref(page->child_for(TestStore::key(key)));
-      }
-      place = ref.place();
-    }
-    machine.disk.rot(machine.options.directory / "data", place * 512 + 40);
-  }
-
-  std::expected<void, Error> repair(Machine& machine, Machine& from) {
-    const Damage damage = machine.node().damage().at(0);
-    std::vector<std::string> chunks;
-    for (auto encoder = Encoder::for_damage(sealed(from)->snapshot, damage); !encoder.value().done();) {
-      chunks.push_back(encoder->next().raw);
-    }
-    return await<std::expected<void, Error>>([&](auto done) { machine.node().repair(damage, chunks, done); });
-  }
 };
 
 TEST_F(DamageTest, TheScrubFindsItAndAPrimaryIsRepairedFromAFollower) {

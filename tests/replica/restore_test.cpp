@@ -216,17 +216,16 @@ TEST_F(Restore, ACopyOfAStoppedPrimaryFollowsByDelta) {
 class DeltaFile : public Restore {
  protected:
   std::string make(Machine& source, const std::string& ticket) {
-    return drain(await<std::expected<std::unique_ptr<Download>, Error>>(
+    return drain(world.await<std::expected<std::unique_ptr<Download>, Error>>(
         [&](auto done) { start_delta_file(source.node(), *workers, ticket, done); }));
   }
   std::expected<Version, Error> apply(Machine& to, const std::string& delta) {
     const auto upload = accept_delta_file(*to.follower, *workers, to.disk, to.options.directory);
     for (size_t at = 0; at < delta.size(); at += 1000) {
-      await<std::expected<void, Error>>([&](auto done) {
-        upload->write(delta.substr(at, 1000), done);
-      }).value();
+      world.await<std::expected<void, Error>>([&](auto done) { upload->write(delta.substr(at, 1000), done); })
+          .value();
     }
-    return await<std::expected<Version, Error>>([&](auto done) { upload->finish(done); });
+    return world.await<std::expected<Version, Error>>([&](auto done) { upload->finish(done); });
   }
 };
 

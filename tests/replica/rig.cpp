@@ -52,7 +52,8 @@ void Rig::join(Machine& machine) {
 }
 
 CommitResult Rig::commit(Machine& machine, const Commit& commit) {
-  return await<std::vector<CommitResult>>([&](auto done) { machine.primary->commit({commit}, done); })[0];
+  return world.await<std::vector<CommitResult>>(
+      [&](auto done) { machine.primary->commit({commit}, done); })[0];
 }
 
 Version Rig::write(int keys) {
@@ -65,18 +66,18 @@ Version Rig::write(int keys) {
 }
 
 std::expected<Label, Error> Rig::wait_version(Machine& machine, Version version, Duration timeout) {
-  return await<std::expected<Label, Error>>(
+  return world.await<std::expected<Label, Error>>(
       [&](auto done) { machine.node().wait_version(version, timeout, done); });
 }
 
 SealedPtr Rig::sealed(Machine& machine) {
   if (machine.follower) return machine.follower->newest();
-  return await<std::expected<SealedPtr, Error>>([&](auto done) { machine.primary->seal_current(done); })
+  return world.await<std::expected<SealedPtr, Error>>([&](auto done) { machine.primary->seal_current(done); })
       .value();
 }
 
 Want Rig::want(Machine& machine) {
-  return await<Want>([&](auto done) { machine.follower->want(done); });
+  return world.await<Want>([&](auto done) { machine.follower->want(done); });
 }
 
 Body Rig::body_for(const Want& want, Machine& source) {
@@ -100,8 +101,8 @@ Body Rig::body_for(const Want& want, Machine& source) {
 
 Verdict Rig::send(Machine& to, const Body& body, size_t first, size_t end) {
   for (size_t index = first; index < std::min(end, body.chunks.size()); ++index) {
-    const auto outcome =
-        await<Outcome>([&](auto done) { to.follower->receive(body.offer, index, body.chunks[index], done); });
+    const auto outcome = world.await<Outcome>(
+        [&](auto done) { to.follower->receive(body.offer, index, body.chunks[index], done); });
     if (outcome.verdict != Verdict::kTaken) return outcome.verdict;
   }
   return Verdict::kTaken;
@@ -120,7 +121,7 @@ std::string Rig::drain(std::expected<std::unique_ptr<Download>, Error> download)
   std::string file;
   for (bool last = false; !last;) {
     const auto piece =
-        await<std::expected<Download::Piece, Error>>([&](auto done) { (*download)->next(done); });
+        world.await<std::expected<Download::Piece, Error>>([&](auto done) { (*download)->next(done); });
     if (!piece) throw piece.error();
     file += piece->bytes;
     last = piece->last;
@@ -129,7 +130,7 @@ std::string Rig::drain(std::expected<std::unique_ptr<Download>, Error> download)
 }
 
 std::string Rig::backup(Machine& machine) {
-  return drain(await<std::expected<std::unique_ptr<Download>, Error>>(
+  return drain(world.await<std::expected<std::unique_ptr<Download>, Error>>(
       [&](auto done) { start_backup(machine.node(), *workers, done); }));
 }
 
@@ -144,6 +145,31 @@ Restored Rig::promote(Machine& machine) {
   const Restored promoted = promote_directory(machine.environment, machine.options, *key);
   start_primary(machine);
   return promoted;
+}
+
+void Rig::rot_leaf(Machine& machine, int key) {
+  machine.stop();
+  Place place = 0;
+  {
+    Store store(machine.environment, machine.options.directory, {});
+    const SnapshotPtr snapshot = store.current();
+    Ref ref = snapshot->root();
+    for (PageHandle page; !(page = snapshot->pages().load(ref, Access::kKeep))->is_leaf();) {
+      ref = page->ref(page->child_for(TestStore::key(key)));
+    }
+    place = ref.place();
+  }
+  machine.disk.rot(machine.options.directory / "data", place * 512 + 40);
+}
+
+std::expected<void, Error> Rig::repair(Machine& machine, Machine& from) {
+  const Damage damage = machine.node().damage().at(0);
+  std::vector<std::string> chunks;
+  for (auto encoder = Encoder::for_damage(sealed(from)->snapshot, damage); !encoder.value().done();) {
+    chunks.push_back(encoder->next().raw);
+  }
+  return world.await<std::expected<void, Error>>(
+      [&](auto done) { machine.node().repair(damage, chunks, done); });
 }
 
 void Rig::expect_sound(Machine& machine) {

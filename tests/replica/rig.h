@@ -50,14 +50,6 @@ class Rig : public testing::Test {
   // Starts it, and brings it in step with `head`.
   void join(Machine& machine);
 
-  // Runs the simulation until `call` has given its callback a result.
-  template <class Result, class Call>
-  Result await(const Call& call) {
-    std::optional<Result> result;
-    call([&result](Result given) { result.emplace(std::move(given)); });
-    TIDEMARK_CHECK(world.scheduler.run_until([&] { return result.has_value(); }));
-    return std::move(*result);
-  }
   CommitResult commit(Machine& machine, const Commit& commit);
   // Each call gives the first `keys` keys a new value, in one commit on `head`.
   Version write(int keys = 1);
@@ -77,6 +69,9 @@ class Rig : public testing::Test {
   std::string backup(Machine& machine);
   Restored restore(Machine& machine, const std::optional<std::string>& backup = {});
   Restored promote(Machine& machine);
+  // Stops the node, and spoils the stored leaf of this key.
+  static void rot_leaf(Machine& machine, int key);
+  std::expected<void, Error> repair(Machine& machine, Machine& from);
   static void expect_sound(Machine& machine);
 
   SimEnvironment world;

@@ -15,6 +15,15 @@ struct SimEnvironment {
   // NOLINTNEXTLINE(google-explicit-constructor): it stands in for one
   operator Environment() { return {disk, clock, random}; }
 
+  // Runs the simulation until `call` has given its callback a result.
+  template <class Result, class Call>
+  Result await(const Call& call) {
+    std::optional<Result> result;
+    call([&result](Result given) { result.emplace(std::move(given)); });
+    TIDEMARK_CHECK(scheduler.run_until([&] { return result.has_value(); }));
+    return std::move(*result);
+  }
+
   SeededRandom random;
   SimDisk disk;
   SimClock clock;
