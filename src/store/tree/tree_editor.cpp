@@ -1,5 +1,7 @@
 #include "store/tree/tree_editor.h"
 
+#include <ranges>
+
 #include "page/page_writer.h"
 #include "store/tree/large_value.h"
 #include "store/tree/page_split.h"
@@ -37,6 +39,7 @@ Ref TreeEditor::make(unsigned level, std::span<const Cell> cells) {
 }
 
 void TreeEditor::descend(Bytes key) {
+  put_in_place_.reset();
   path_.clear();
   viewed_.clear();
   change_.recycle();
@@ -52,12 +55,27 @@ void TreeEditor::descend(Bytes key) {
   path_.push_back({page, page->lower_bound(key)});
 }
 
+// Does what descend() would, if the key belongs just after the last one put. Sorted loads mostly do.
+bool TreeEditor::step_right(Bytes key) {
+  if (std::exchange(put_in_place_, std::nullopt) != version_) return false;
+  if (path_.back().page->key(path_.back().index).compare(key) >= 0) return false;
+  for (const auto [page, index] : std::views::reverse(path_)) {
+    if (index + 1 == page->count()) continue;
+    if (page->key(index + 1).compare(key) <= 0) return false;
+    break;
+  }
+  ++path_.back().index;
+  return true;
+}
+
 void TreeEditor::confine_to(const Ref& subtree) {
+  put_in_place_.reset();
   root_ = subtree;
   confined_ = true;
 }
 
 void TreeEditor::attach(Bytes key, unsigned level, const Ref& subtree) {
+  put_in_place_.reset();
   Page* page = own(root_, {key, {}});
   root_ = Ref::to_unsaved(page, std::max(root_.birth, subtree.birth));
   while (page->level() > level + 1) {
@@ -102,7 +120,7 @@ void TreeEditor::put(Bytes key, Bytes value) {
       return born_now(page);
     });
   }
-  descend(key);
+  if (!step_right(key)) descend(key);
   const size_t depth = path_.size() - 1;
   const auto [leaf, index] = path_.back();
   const bool replace = leaf->holds(index, key);
@@ -110,6 +128,8 @@ void TreeEditor::put(Bytes key, Bytes value) {
   if (PageWriter(*leaf).try_put(index, replace, cell)) {
     if (depth > 0 && leaf->used_bytes() < used && is_sparse(leaf->used_bytes(), leaf->size())) {
       rewrite(depth, {cells_at(depth), true});
+    } else {
+      put_in_place_ = version_;
     }
     return;
   }

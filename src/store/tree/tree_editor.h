@@ -49,6 +49,7 @@ class TreeEditor {
   };
 
   void descend(Bytes key);
+  bool step_right(Bytes key);
   Page* own(const Ref& ref, const Key& key);
   const Page& load(const Ref& ref, const Key& key);
   Ref make(unsigned level, std::span<const Cell> cells);
@@ -74,6 +75,7 @@ class TreeEditor {
   Version version_ = 0;
   bool confined_ = false;
   std::vector<Step> path_;
+  std::optional<Version> put_in_place_;  // set while the path still leads to the cell that this version put
   std::string scratch_;
   std::vector<PageHandle> viewed_;  // pages whose cells the current operation is moving
 };
