@@ -74,12 +74,13 @@ class TableReader {
       if (field && std::ranges::count(columns_, field) > 0) {
         throw BadRecord(fmt::format("two columns are named {}", kFieldNames[*field]));
       }
-      if (!field && !name.empty()) decoder_.note_ignored_field(name);
+      if (!field && !name.empty()) ignored_.report(name);
       columns_.push_back(field);
     }
   }
 
   RecordDecoder decoder_;
+  IgnoredFields ignored_;
   std::vector<std::optional<Field>> columns_;
 };
 

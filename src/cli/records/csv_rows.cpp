@@ -3,15 +3,13 @@
 #include <csv.h>
 
 #include <algorithm>
-#include <deque>
-#include <future>
+
+#include "cli/records/pieces.h"
 
 namespace tidemark::cli {
 namespace {
 
 constexpr size_t kMaxColumns = 16'384;
-// libcsv goes a byte at a time, and on one thread is slower than the primary.
-constexpr size_t kPiecesAhead = 4;
 
 // Eight bytes at a time: the top bit of a byte of `matches` flips for each quote in that position.
 bool has_odd_quotes(Bytes text) {
@@ -101,13 +99,9 @@ void CsvPiece::visit(uint64_t& line, const CsvRowSink& take) const {
 }
 
 void read_csv_rows(InputFile& file, Bytes first_block, CsvDialect dialect, const CsvRowSink& take) {
-  std::deque<std::future<CsvPiece>> pieces;
   uint64_t line = 1;
-  const auto parse = [&](std::string text, size_t pieces_left_ahead) {
-    pieces.push_back(std::async(std::launch::async,
-                                [text = std::move(text), dialect] { return CsvPiece(text, dialect); }));
-    for (; pieces.size() > pieces_left_ahead; pieces.pop_front()) pieces.front().get().visit(line, take);
-  };
+  PiecesAhead<CsvPiece> pieces([dialect](const std::string& text) { return CsvPiece(text, dialect); },
+                               [&](const CsvPiece& piece) { piece.visit(line, take); });
   try {
     std::string unfinished;
     bool in_quotes = false;
@@ -115,10 +109,10 @@ void read_csv_rows(InputFile& file, Bytes first_block, CsvDialect dialect, const
          block = file.next_block()) {
       in_quotes ^= has_odd_quotes(block);
       const size_t end = end_of_last_row(block, in_quotes);
-      if (end > 0) parse(std::move(std::exchange(unfinished, {}).append(block, 0, end)), kPiecesAhead);
+      if (end > 0) pieces.add(std::move(std::exchange(unfinished, {}).append(block, 0, end)));
       unfinished.append(block.substr(end));
     }
-    parse(std::move(unfinished), 0);
+    pieces.add_last(std::move(unfinished));
   } catch (const BadRecord& bad) {
     bad.throw_at(file, line);
   }

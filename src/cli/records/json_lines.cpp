@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cli/records/pieces.h"
 #include "cli/records/record.h"
 
 namespace tidemark::cli {
@@ -11,7 +12,7 @@ constexpr auto kExpectedShape = R"(each line must be one object, such as {"key":
 
 class LineParser {
  public:
-  explicit LineParser(const RecordSink& sink) : decoder_(sink) {}
+  LineParser(const RecordSink& sink, IgnoredFields& ignored) : decoder_(sink), ignored_(ignored) {}
 
   // The parser reads up to SIMDJSON_PADDING bytes past the line.
   void parse(Bytes line) {
@@ -33,7 +34,7 @@ class LineParser {
         else if (!value.is_null())
           fields[*field] = as_written(line, position);
       } else {
-        decoder_.note_ignored_field(name);
+        ignored_.add(name);
       }
       ++position;
     }
@@ -53,28 +54,74 @@ class LineParser {
   }
 
   RecordDecoder decoder_;
+  IgnoredFields& ignored_;
   simdjson::dom::parser parser_;
   simdjson::ondemand::parser lazy_parser_;
 };
 
-void read_json_lines(InputFile& file, const RecordSink& sink) {
-  LineParser parser(sink);
-  uint64_t line = 1;
-  try {
-    std::string text;  // from the start of the unfinished line
-    for (Bytes block = first_text_block(file);; block = file.next_block()) {
-      const size_t searched = text.size();
-      text.append(block.empty() ? "\n" : block).append(simdjson::SIMDJSON_PADDING, ' ');
-      size_t begin = 0;
-      for (size_t end = text.find('\n', searched); end != Bytes::npos; end = text.find('\n', begin), ++line) {
+// The records of some whole lines, up to the first bad one.
+class JsonPiece {
+ public:
+  explicit JsonPiece(std::string text) {
+    const size_t size = text.size();
+    text.append(simdjson::SIMDJSON_PADDING, ' ');
+    records_.reserve(size);
+    const RecordSink keep = [this](Bytes key, Bytes value) {
+      put_fixed(records_, line_count_);
+      put_sized(records_, key);
+      put_sized(records_, value);
+    };
+    LineParser parser(keep, ignored_);
+    try {
+      for (size_t begin = 0; begin < size; ++line_count_) {
+        const size_t end = std::min(text.find('\n', begin), size);
+        if (end - begin > kMaxRecordText)
+          throw BadRecord(fmt::format("the line is too long: {}", kExpectedShape));
         parser.parse(Bytes(text).substr(begin, end - begin));
         begin = end + 1;
       }
-      if (block.empty()) return;
-      text.erase(0, begin).resize(text.size() - simdjson::SIMDJSON_PADDING);
-      if (text.size() > kMaxRecordText)
-        throw BadRecord(fmt::format("the line is too long: {}", kExpectedShape));
+    } catch (const BadRecord& bad) {
+      fault_ = bad.what();
     }
+  }
+
+  // Advances `line` to each record in turn, and then past the piece. Throws BadRecord.
+  void visit(uint64_t& line, const RecordSink& sink, IgnoredFields& ignored) const {
+    for (const std::string& name : ignored_.names()) ignored.report(name);
+    const uint64_t first_line = line;
+    for (ByteReader reader(records_); !reader.done();) {
+      line = first_line + reader.fixed<uint32_t>();
+      const Bytes key = reader.sized();
+      sink(key, reader.sized());
+    }
+    line = first_line + line_count_;
+    if (!fault_.empty()) throw BadRecord(fault_);
+  }
+
+ private:
+  std::string records_;
+  uint32_t line_count_ = 0;
+  IgnoredFields ignored_;
+  std::string fault_;
+};
+
+void read_json_lines(InputFile& file, const RecordSink& sink) {
+  uint64_t line = 1;
+  IgnoredFields ignored;
+  PiecesAhead<JsonPiece> pieces([](std::string text) { return JsonPiece(std::move(text)); },
+                                [&](const JsonPiece& piece) { piece.visit(line, sink, ignored); });
+  try {
+    std::string unfinished;
+    for (Bytes block = first_text_block(file); !block.empty() && unfinished.size() <= kMaxRecordText;
+         block = file.next_block()) {
+      const size_t end = block.rfind('\n') + 1;
+      if (end > 0) {
+        unfinished.reserve(unfinished.size() + end + simdjson::SIMDJSON_PADDING);
+        pieces.add(std::move(std::exchange(unfinished, {}).append(block, 0, end)));
+      }
+      unfinished.append(block.substr(end));
+    }
+    pieces.add_last(std::move(unfinished));
   } catch (const BadRecord& bad) {
     bad.throw_at(file, line);
   }

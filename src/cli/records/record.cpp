@@ -75,9 +75,14 @@ void RecordDecoder::deliver(const Fields& fields) {
   sink_(key, decode(fields, kValue, kValueBase64, value_));
 }
 
-void RecordDecoder::note_ignored_field(Bytes name) {
-  if (ignored_.size() >= kMaxIgnoredNames || ignored_.contains(name)) return;
-  ignored_.emplace(name);
+bool IgnoredFields::add(Bytes name) {
+  if (names_.size() >= kMaxIgnoredNames || std::ranges::find(names_, name) != names_.end()) return false;
+  names_.emplace_back(name);
+  return true;
+}
+
+void IgnoredFields::report(Bytes name) {
+  if (!add(name)) return;
   fmt::print(stderr, "Ignoring the field '{}': only the key and the value are stored.\n",
              without_controls(name.substr(0, 80)));
 }

@@ -4,7 +4,7 @@
 #include <array>
 #include <functional>
 #include <optional>
-#include <set>
+#include <vector>
 
 #include "cli/shell/files.h"
 #include "page/geometry.h"
@@ -52,14 +52,24 @@ class RecordDecoder {
   explicit RecordDecoder(const RecordSink& sink) : sink_(sink) {}
   // Throws BadRecord.
   void deliver(const Fields& fields);
-  // Tells the user, once for each name.
-  void note_ignored_field(Bytes name);
 
  private:
   const RecordSink& sink_;
   std::string key_;
   std::string value_;
-  std::set<std::string, std::less<>> ignored_;
+};
+
+// The first few names of fields that are not stored.
+class IgnoredFields {
+ public:
+  // Returns whether the name is new, and was kept.
+  bool add(Bytes name);
+  // Tells the user, once for each name.
+  void report(Bytes name);
+  [[nodiscard]] const std::vector<std::string>& names() const { return names_; }
+
+ private:
+  std::vector<std::string> names_;
 };
 
 }  // namespace tidemark::cli

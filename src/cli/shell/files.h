@@ -1,6 +1,7 @@
 // The files that a user names on the command line. They may be pipes, and "-" is standard input or output.
 #pragma once
 
+#include <atomic>
 #include <cstdio>
 #include <memory>
 #include <optional>
@@ -21,7 +22,7 @@ class InputFile {
 
   // The next megabyte, valid until the next call. It is shorter only at the end, and then empty.
   Bytes next_block();
-  // The part read so far, if the size is known.
+  // The part read so far, if the size is known. These three may be called from any thread.
   [[nodiscard]] std::optional<double> fraction() const;
   [[nodiscard]] uint64_t bytes_read() const { return bytes_read_; }
   [[nodiscard]] const std::string& name() const { return name_; }
@@ -31,7 +32,7 @@ class InputFile {
   std::unique_ptr<std::FILE, CloseStream> stream_;
   std::string block_;
   uint64_t size_ = 0;
-  uint64_t bytes_read_ = 0;
+  std::atomic<uint64_t> bytes_read_ = 0;
 };
 
 // A regular file grows as PATH.partial, readable by its owner alone, and takes its name only once it is whole
