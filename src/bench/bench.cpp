@@ -159,6 +159,7 @@ void add_scenarios(CLI::App& app, std::deque<Scenario>& all) {
   add("load", "Bulk load, and the disk space that it takes", bulk_load, {.shifts = 0})
       .with("--shifts", &Options::shifts, "Churn to follow it; a week is 28")
       .with_given_nodes();
+  add("import", "Import of an unsorted and a sorted file, and export", import_and_export, {});
   add("requests", "Ranges, conditions, large values, restarts, backup, restore, verify and a purge",
       other_requests, {})
       .with_seconds();

@@ -25,6 +25,7 @@ def test_a_follower_comes_back_by_delta(lab, away):
         (("live", "--seconds", 1, "--workload", "churn"), "lag_p99_ms"),
         (("commits", "--seconds", 0.5, "--clients", 8, "--workload", "long-keys"), "per_second"),
         (("reads", "--seconds", 0.5, "--clients", 8, "--workload", "purge"), "per_second"),
+        (("import", "--workload", "uniform"), "unsorted_mb_s"),
         (("load", "--shifts", 1, "--workload", "large-values"), "size_after_churn"),
         (("fleet", "--followers=3", "--returning=1", "--seconds=1", "--hold=0"), "ship.snapshots"),
     ],

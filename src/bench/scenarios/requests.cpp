@@ -37,6 +37,9 @@ void report_space(Rig& rig, const std::string& moment) {
   rig.report.figure("directory after " + moment, "{:.0f} MB, {:.2f} times the {:.0f} MB of keys and values",
                     size / kMb, size / live, live / kMb);
   rig.report.headline("size_after_" + moment, size / live);
+  const auto data = static_cast<double>(std::filesystem::file_size(rig.primary().directory / "data"));
+  rig.report.figure("data file after " + moment, "{:.0f} MB long, {:.2f} times", data / kMb, data / live);
+  rig.report.headline("file_after_" + moment, data / live);
 }
 
 // Times `request`, which is given a count, for about a second.

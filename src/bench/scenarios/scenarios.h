@@ -11,6 +11,7 @@ void live_lag(Rig& rig);
 void commit_rate(Rig& rig);
 void point_reads(Rig& rig);
 void bulk_load(Rig& rig);
+void import_and_export(Rig& rig);
 void other_requests(Rig& rig);
 void fleet(Rig& rig);
 
