@@ -2,6 +2,8 @@
 
 #include <malloc.h>
 #include <pthread.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <condition_variable>
@@ -19,7 +21,8 @@ constexpr Duration kIdleLife = std::chrono::seconds(5);
 
 class ThreadPool final : public Executor {
  public:
-  ThreadPool(std::string_view name, unsigned threads) : name_(name), max_threads_(threads) {
+  ThreadPool(std::string_view name, unsigned threads, Turns turns)
+      : name_(name), max_threads_(threads), turns_(turns) {
     TIDEMARK_CHECK(threads > 0);
   }
   ~ThreadPool() override { stop(); }
@@ -90,6 +93,7 @@ class ThreadPool final : public Executor {
 
   void work() {
     name_this_thread(name_);
+    ask_for_turns(turns_);
     const Wake wake = std::make_shared<std::condition_variable>();
     std::unique_lock lock(mutex_);
     Instant retire_at = Instant::max();  // while it has work
@@ -146,6 +150,7 @@ class ThreadPool final : public Executor {
 
   const std::string name_;
   const size_t max_threads_;
+  const Turns turns_;
   std::mutex stop_mutex_;
   std::mutex mutex_;            // guards all below
   std::vector<Wake> sleepers_;  // idle, and not yet woken
@@ -157,10 +162,25 @@ class ThreadPool final : public Executor {
   bool stopped_ = false;
 };
 
+// The first version of struct sched_attr, whose kernel header clashes with <sched.h>.
+struct SchedulingAttributes {
+  uint32_t size;
+  uint32_t policy;
+  uint64_t flags;
+  int32_t nice;
+  uint32_t priority;
+  uint64_t runtime_ns;
+  uint64_t deadline_ns;
+  uint64_t period_ns;
+};
+
 class SystemScheduler final : public Scheduler {
  public:
   std::unique_ptr<Executor> make_executor(std::string_view name, unsigned threads) override {
-    return std::make_unique<ThreadPool>(name, threads);
+    return std::make_unique<ThreadPool>(name, threads, Turns::kPatient);
+  }
+  std::unique_ptr<Executor> make_prompt_executor(std::string_view name, unsigned threads) override {
+    return std::make_unique<ThreadPool>(name, threads, Turns::kPrompt);
   }
 };
 
@@ -174,6 +194,17 @@ Scheduler& system_scheduler() {
 void name_this_thread(std::string_view name) {
   constexpr size_t kLongestName = 15;
   ::pthread_setname_np(::pthread_self(), std::string(name.substr(0, kLongestName)).c_str());
+}
+
+void ask_for_turns(Turns turns) {
+  constexpr uint64_t kPromptNs = 200'000;
+  constexpr uint64_t kPatientNs = 8'000'000;
+  // Read first, to keep the policy and niceness that the operator chose.
+  SchedulingAttributes attributes{};
+  if (::syscall(SYS_sched_getattr, 0, &attributes, sizeof attributes, 0) != 0) return;
+  if (attributes.policy != SCHED_OTHER) return;
+  attributes.runtime_ns = turns == Turns::kPrompt ? kPromptNs : kPatientNs;
+  ::syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
 
 }  // namespace tidemark

@@ -26,11 +26,20 @@ class Scheduler {
   virtual ~Scheduler() = default;
   // With one thread, tasks run one at a time in the order posted. Threads exist only while needed.
   virtual std::unique_ptr<Executor> make_executor(std::string_view name, unsigned threads) = 0;
+  // For short tasks that a client is waiting for: see Turns::kPrompt.
+  virtual std::unique_ptr<Executor> make_prompt_executor(std::string_view name, unsigned threads) {
+    return make_executor(name, threads);
+  }
 };
 
 Scheduler& system_scheduler();
 
 // As top and debuggers show it.
 void name_this_thread(std::string_view name);
+
+// A thread that wakes on a busy core can wait 4 ms for the other's turn to end. From Linux 6.12, one that
+// asks for shorter turns goes first. Its share of the processor stays the same.
+enum class Turns : uint8_t { kPrompt, kPatient };
+void ask_for_turns(Turns turns);
 
 }  // namespace tidemark

@@ -45,9 +45,9 @@ CommitPipeline::CommitPipeline(Store& store, Scheduler& scheduler, const Replica
       most_loads_(options.store.most_commit_pages(store.geometry())),
       wait_for_followers_(wait_for_followers),
       hooks_(std::move(hooks)),
-      writers_(scheduler.make_executor("commit", 3)),
-      editors_(scheduler.make_executor("edit", std::max(tuning_.edit_threads, 1U))),
-      loaders_(scheduler.make_executor("load", tuning_.loader_threads)) {}
+      writers_(scheduler.make_prompt_executor("commit", 3)),
+      editors_(scheduler.make_prompt_executor("edit", std::max(tuning_.edit_threads, 1U))),
+      loaders_(scheduler.make_prompt_executor("load", tuning_.loader_threads)) {}
 
 void CommitPipeline::stop() {
   loaders_->stop();
