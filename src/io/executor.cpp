@@ -62,6 +62,8 @@ class ThreadPool final : public Executor {
     retired_ = {};
   }
 
+  void give_way() override { std::this_thread::yield(); }
+
  private:
   // One for each thread. Signalling a shared one makes glibc wait until earlier waiters have run, which held
   // a busy pool to one task for each wake-up latency.

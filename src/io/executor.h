@@ -19,6 +19,8 @@ class Executor {
   // As the destructor, but the executor stays valid and drops what is posted later. Stop all of a node's
   // executors before destroying anything that their tasks use. Never call it from the executor's own task.
   virtual void stop() = 0;
+  // From within a long task: lets a thread that is waiting for this core run first.
+  virtual void give_way() {}
 };
 
 class Scheduler {

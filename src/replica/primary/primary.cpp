@@ -233,8 +233,7 @@ class PrimaryEngine final : public Primary, public Engine {
     for (size_t i = 0; page->level() > 1 && i < page->count(); ++i)
       hash_in_pieces(page->ref(i), since, hurry_at);
     static_cast<void>(page->hash());
-    if (++pieces_hashed_ % kPiecesPerTurn == 0 && environment().clock.now() < hurry_at)
-      std::this_thread::yield();
+    if (++pieces_hashed_ % kPiecesPerTurn == 0 && environment().clock.now() < hurry_at) sealer_->give_way();
   }
 
   [[nodiscard]] Position sign(const Snapshot& snapshot) const {
