@@ -1,7 +1,8 @@
 // A tree that is being built, bottom-up, beside the store's newest version. No reader sees any of it until
-// the store adopts its root. Several threads may add and load pages at once.
+// the store adopts its root. One thread at a time adds pages, except through build_part.
 #pragma once
 
+#include <functional>
 #include <span>
 
 #include "store/snapshot.h"
@@ -28,6 +29,9 @@ class Draft {
                        const Ref* held = nullptr) = 0;
   // The pages of a value for which Geometry::is_large holds. `held` is as above.
   virtual Ref add_value(Bytes value, Version birth, const Ref* held = nullptr) = 0;
+  // Gives `build` a draft of its own, whose pages join this one's if it returns. Several threads may call this
+  // at once.
+  virtual void build_part(const std::function<void(Draft&)>& build) = 0;
 };
 
 // A draft whose pages go straight into free places of the data file, so that it can be of any size.

@@ -23,23 +23,46 @@ StagedTree::StagedTree(Home home, SnapshotPtr base, PlaceSet places, std::string
     : home_(std::move(home)),
       base_(std::move(base)),
       sink_(home_.file, std::move(places), home_.spare_threads.executor),
-      builder_(*this,
-               [this](const auto& fill, Version birth) {
-                 Page* page = PagePool::take(geometry().page_size);
-                 const PageHandle owner = PageHandle::adopt(page);
-                 fill(*page);
-                 Ref ref{birth, page->hash()};
-                 std::unique_lock lock(sink_mutex_);
-                 ref.where = sink_.add(*page);
-                 lock.unlock();
-                 // Finishing walks every new page that has pointers.
-                 if (page->ref_count() > 0 && page->level() != Page::kValueLevel)
-                   home_.file.cache().insert(ref.place(), owner);
-                 return ref;
-               }),
+      builder_(make_builder(nullptr)),
       progress_(std::move(progress)) {
   TIDEMARK_CHECK(base_->root().unsaved() == nullptr);
   home_.file.take_all(sink_.places());
+}
+
+TreeBuilder StagedTree::make_builder(PageSink::Pen* pen) {
+  return {*this, [this, pen](const auto& fill, Version birth) {
+    Page* page = PagePool::take(geometry().page_size);
+    const PageHandle owner = PageHandle::adopt(page);
+    fill(*page);
+    const Ref ref{birth, page->hash(), pen != nullptr ? sink_.add(*page, *pen) : sink_.add(*page)};
+    // Finishing walks every new page that has pointers.
+    if (page->ref_count() > 0 && page->level() != Page::kValueLevel) home_.file.cache().insert(ref.place(), owner);
+    return ref;
+  }};
+}
+
+class StagedTree::Part final : public Draft {
+ public:
+  Part(StagedTree& tree, PageSink::Pen& pen) : tree_(tree), builder_(tree.make_builder(&pen)) {}
+
+  [[nodiscard]] const Snapshot& base() const override { return tree_.base(); }
+  [[nodiscard]] const PageSource& pages() const override { return tree_.pages(); }
+  Ref add_page(unsigned level, std::span<const Cell> cells, Version birth, const Ref* held) override {
+    return builder_.add_page(level, cells, birth, held);
+  }
+  Ref add_value(Bytes value, Version birth, const Ref* held) override { return builder_.add_value(value, birth, held); }
+  void build_part(const std::function<void(Draft&)>& build) override { tree_.build_part(build); }
+
+ private:
+  StagedTree& tree_;
+  TreeBuilder builder_;
+};
+
+void StagedTree::build_part(const std::function<void(Draft&)>& build) {
+  sink_.lend_pen([&](PageSink::Pen& pen) {
+    Part part(*this, pen);
+    build(part);
+  });
 }
 
 std::unique_ptr<StagedTree> StagedTree::resume(const Home& home, const SnapshotPtr& base) {
@@ -62,7 +85,7 @@ std::unique_ptr<StagedTree> StagedTree::resume(const Home& home, const SnapshotP
 }
 
 PageHandle StagedTree::load(const Ref& ref, Access access) const {
-  if (const std::lock_guard lock(sink_mutex_); ref.unsaved() == nullptr && sink_.may_be_pending(ref.place()))
+  if (ref.unsaved() == nullptr && sink_.may_be_pending(ref.place()))
     sink_.flush();
   return home_.file.load(ref, access);
 }

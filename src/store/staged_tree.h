@@ -32,6 +32,7 @@ class StagedTree final : public Staging, private PageSource {
   Ref add_value(Bytes value, Version birth, const Ref* held = nullptr) override {
     return builder_.add_value(value, birth, held);
   }
+  void build_part(const std::function<void(Draft&)>& build) override;
   void save(Bytes progress) override;
   [[nodiscard]] Bytes progress() const override { return progress_; }
   [[nodiscard]] uint64_t staged_bytes() const override { return places().size() * geometry().page_size; }
@@ -45,13 +46,16 @@ class StagedTree final : public Staging, private PageSource {
   void remove(const PlaceSet& kept);
 
  private:
+  class Part;
+
+  // Without a pen, the sink uses its own.
+  TreeBuilder make_builder(PageSink::Pen* pen);
   [[nodiscard]] PageHandle load(const Ref& ref, Access access) const override;
   void prefetch(const Ref& ref) const override;
   [[nodiscard]] Geometry geometry() const override { return home_.file.geometry(); }
 
   Home home_;
   SnapshotPtr base_;
-  mutable std::mutex sink_mutex_;  // while pages are added and loaded
   mutable PageSink sink_;
   TreeBuilder builder_;
   std::string progress_;

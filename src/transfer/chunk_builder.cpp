@@ -29,8 +29,8 @@ const Ref* pointer_to(const std::optional<Ref>& ref) { return ref ? &*ref : null
 
 }  // namespace
 
-ChunkBuilder::ChunkBuilder(Job& job, RebuildState& state)
-    : draft_(job.draft),
+ChunkBuilder::ChunkBuilder(Draft& draft, Job& job, RebuildState& state)
+    : draft_(draft),
       geometry_(draft_.pages().geometry()),
       state_(state),
       chunk_(job.chunk),
@@ -41,8 +41,8 @@ void ChunkBuilder::run(Draft& draft, RebuildState& state, const ChunkParts& chun
   if (state.done || chunk.header.index != state.chunks) {
     fail(Code::kCorrupt, "chunk {} of a body arrived after {} chunks", chunk.header.index, state.chunks);
   }
-  Job job{draft, chunk, std::span(state.remnants).first(chunk.header.exact_base ? 0 : state.remnants.size())};
-  ChunkBuilder trunk(job, state);
+  Job job{chunk, std::span(state.remnants).first(chunk.header.exact_base ? 0 : state.remnants.size())};
+  ChunkBuilder trunk(draft, job, state);
   read_ahead(InstructionReader(chunk), state, trunk.holdings_, 1);
   std::vector<Bough> boughs;
   if (threads.count == 0) {
@@ -51,7 +51,7 @@ void ChunkBuilder::run(Draft& draft, RebuildState& state, const ChunkParts& chun
     boughs = find_boughs(chunk, state, trunk.holdings_, trunk.geometry_, kBoughsEach * (threads.count + 1));
     threads.share(boughs.size(), [&](size_t index) {
       RebuildState own;
-      ChunkBuilder(job, own).build_bough(boughs[index]);
+      draft.build_part([&](Draft& part) { ChunkBuilder(part, job, own).build_bough(boughs[index]); });
     });
   }
   trunk.build_trunk(boughs);

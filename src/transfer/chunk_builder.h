@@ -17,13 +17,12 @@ class ChunkBuilder {
  private:
   // What the threads that build one chunk share.
   struct Job {
-    Draft& draft;
     const ChunkParts& chunk;
     std::span<const Remnant> remnants;
     std::atomic<uint64_t> pages = 0;
   };
 
-  ChunkBuilder(Job& job, RebuildState& state);
+  ChunkBuilder(Draft& draft, Job& job, RebuildState& state);
   void build_bough(Bough& bough);
   void begin_branch(const Subtree& subtree);
   void build_trunk(std::span<const Bough> boughs);

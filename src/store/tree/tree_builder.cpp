@@ -75,13 +75,19 @@ Ref TreeBuilder::add_value(Bytes value, Version birth, const Ref* held) {
 }
 
 MemoryDraft::MemoryDraft(const Snapshot& base, TreeChange& change)
-    : base_(base), change_(change), builder_(base.pages(), [this](const auto& fill, Version birth) {
-        std::unique_lock lock(change_mutex_);
-        Page* page = change_.make_page();
-        lock.unlock();
+    : base_(base), change_(change), builder_(base.pages(), [&change](const auto& fill, Version birth) {
+        Page* page = change.make_page();
         fill(*page);
         return Ref::to_unsaved(page, birth);
       }) {}
+
+void MemoryDraft::build_part(const std::function<void(Draft&)>& build) {
+  TreeChange share(pages(), change_.generation());
+  MemoryDraft part(base_, share);
+  build(part);
+  const std::lock_guard lock(parts_mutex_);
+  change_.absorb(share);
+}
 
 void MemoryDraft::finish(const Ref& root) {
   boost::unordered_flat_set<const Page*> made(change_.made().begin(), change_.made().end());

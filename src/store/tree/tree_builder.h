@@ -39,13 +39,14 @@ class MemoryDraft final : public Draft {
   Ref add_value(Bytes value, Version birth, const Ref* held = nullptr) override {
     return builder_.add_value(value, birth, held);
   }
+  void build_part(const std::function<void(Draft&)>& build) override;
   // Drops the pages, of the base and of the draft, that `root` does not reach.
   void finish(const Ref& root);
 
  private:
   const Snapshot& base_;
   TreeChange& change_;
-  std::mutex change_mutex_;
+  std::mutex parts_mutex_;
   TreeBuilder builder_;
 };
 
