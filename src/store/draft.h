@@ -29,8 +29,8 @@ class Draft {
                        const Ref* held = nullptr) = 0;
   // The pages of a value for which Geometry::is_large holds. `held` is as above.
   virtual Ref add_value(Bytes value, Version birth, const Ref* held = nullptr) = 0;
-  // Gives `build` a draft of its own, whose pages join this one's if it returns. Several threads may call this
-  // at once.
+  // Gives `build` a draft of its own, whose pages join this one's if it returns. Several threads may call
+  // this at once.
   virtual void build_part(const std::function<void(Draft&)>& build) = 0;
 };
 

@@ -31,14 +31,15 @@ StagedTree::StagedTree(Home home, SnapshotPtr base, PlaceSet places, std::string
 
 TreeBuilder StagedTree::make_builder(PageSink::Pen* pen) {
   return {*this, [this, pen](const auto& fill, Version birth) {
-    Page* page = PagePool::take(geometry().page_size);
-    const PageHandle owner = PageHandle::adopt(page);
-    fill(*page);
-    const Ref ref{birth, page->hash(), pen != nullptr ? sink_.add(*page, *pen) : sink_.add(*page)};
-    // Finishing walks every new page that has pointers.
-    if (page->ref_count() > 0 && page->level() != Page::kValueLevel) home_.file.cache().insert(ref.place(), owner);
-    return ref;
-  }};
+            Page* page = PagePool::take(geometry().page_size);
+            const PageHandle owner = PageHandle::adopt(page);
+            fill(*page);
+            const Ref ref{birth, page->hash(), pen != nullptr ? sink_.add(*page, *pen) : sink_.add(*page)};
+            // Finishing walks every new page that has pointers.
+            if (page->ref_count() > 0 && page->level() != Page::kValueLevel)
+              home_.file.cache().insert(ref.place(), owner);
+            return ref;
+          }};
 }
 
 class StagedTree::Part final : public Draft {
@@ -50,7 +51,9 @@ class StagedTree::Part final : public Draft {
   Ref add_page(unsigned level, std::span<const Cell> cells, Version birth, const Ref* held) override {
     return builder_.add_page(level, cells, birth, held);
   }
-  Ref add_value(Bytes value, Version birth, const Ref* held) override { return builder_.add_value(value, birth, held); }
+  Ref add_value(Bytes value, Version birth, const Ref* held) override {
+    return builder_.add_value(value, birth, held);
+  }
   void build_part(const std::function<void(Draft&)>& build) override { tree_.build_part(build); }
 
  private:
@@ -85,8 +88,7 @@ std::unique_ptr<StagedTree> StagedTree::resume(const Home& home, const SnapshotP
 }
 
 PageHandle StagedTree::load(const Ref& ref, Access access) const {
-  if (ref.unsaved() == nullptr && sink_.may_be_pending(ref.place()))
-    sink_.flush();
+  if (ref.unsaved() == nullptr && sink_.may_be_pending(ref.place())) sink_.flush();
   return home_.file.load(ref, access);
 }
 

@@ -33,8 +33,9 @@ class Encoder::Walk {
         root_(std::move(root)),
         walk_(target_->pages(), std::move(floors)) {}
 
-  Chunk next() {
+  Chunk next(SpareThreads threads) {
     TIDEMARK_CHECK(!done());
+    threads_ = threads;
     pages_ = 0;
     if (chunks_ == 0) begin();
     for (bool first = true; !walk_.path().empty(); first = false) {
@@ -66,7 +67,7 @@ class Encoder::Walk {
     if (base_) base_tree_.emplace(base_->pages(), std::vector{whole_tree(*base_)});
     leaves_.emplace(target_->pages(), walk_.floors(), base_tree_ ? &*base_tree_ : nullptr, out_);
     out_.add({.op = Op::kBegin, .number = root_->level, .record = {0, root_->range.low, root_->range.high}});
-    if (walk_.holds(*root_)) {
+    if (is_held(*root_, walk_.floors())) {
       out_.add({.op = Op::kCopyPages, .number = 1});
     } else {
       out_.add({Op::kOpenLast});
@@ -110,7 +111,7 @@ class Encoder::Walk {
   }
 
   void open_child(const ChangedPages::Visit& parent) {
-    walk_.open_child();
+    walk_.open_child(threads_);
     const auto& [level, range, ref] = walk_.top().subtree;
     if (base_page_ends_at(level, range.low, range.high)) {
       out_.add({Op::kOpenAsHeld});
@@ -118,7 +119,7 @@ class Encoder::Walk {
       out_.add({Op::kOpenLast});
     } else if (const Bound bound = Bound::of(range.high, range.low);
                bound.rest.size() > kLongBound && walk_.floors().lowest(range.low, range.high) != 0 &&
-               walk_.holds_child(parent.subtree, *parent.page, parent.next)) {
+               next_changed(walk_.floors(), parent.subtree, *parent.page, parent.next) > parent.next) {
       out_.add({.op = Op::kOpenBefore, .number = hash_tag(parent.page->ref(parent.next))});
     } else {
       out_.add({.op = Op::kOpen, .bound = bound});
@@ -159,6 +160,7 @@ class Encoder::Walk {
   InstructionWriter out_;
   std::optional<HeldTree> base_tree_;
   std::optional<LeafEncoder> leaves_;
+  SpareThreads threads_;
   uint64_t chunks_ = 0;
   uint64_t pages_ = 0;  // of the present chunk
 };
@@ -187,7 +189,7 @@ Encoder::Encoder(Encoder&& other) noexcept = default;
 Encoder& Encoder::operator=(Encoder&& other) noexcept = default;
 Encoder::~Encoder() = default;
 
-Chunk Encoder::next() { return walk_->next(); }
+Chunk Encoder::next(SpareThreads threads) { return walk_->next(threads); }
 bool Encoder::done() const { return walk_->done(); }
 double Encoder::progress() const { return walk_->progress(); }
 

@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 
+#include "io/spare_threads.h"
 #include "store/store.h"
 #include "transfer/chunk.h"
 #include "transfer/floors.h"
@@ -33,7 +34,8 @@ class Encoder {
   ~Encoder();
 
   // Every body has at least one chunk. After an Error, such as LocalDamage, the encoder is spent.
-  Chunk next();
+  // The threads read pages, and do not change the chunk.
+  Chunk next(SpareThreads threads = {});
   [[nodiscard]] bool done() const;
   // An estimate, from 0 to 1, of how much of the tree has been passed.
   [[nodiscard]] double progress() const;

@@ -10,14 +10,13 @@ namespace {
   throw LocalDamage(std::move(key), error.what());
 }
 
-// Nearly all of the page is about to be read, in an order that the processor cannot foresee.
+}  // namespace
+
 void warm(const Page& page) {
   const char* const start = reinterpret_cast<const char*>(&page);
   const size_t size = sizeof(Page) + page.size();
   for (size_t offset = 0; offset < size; offset += 64) __builtin_prefetch(start + offset);
 }
-
-}  // namespace
 
 PageHandle load_on_path(const PageSource& pages, const Ref& ref, Access access, Bytes key) {
   try {

@@ -21,6 +21,9 @@ struct Subtree {
   Ref ref;
 };
 
+// For a page that is about to be read nearly whole, in an order that the processor cannot foresee.
+void warm(const Page& page);
+
 // These throw LocalDamage, naming `key`, in place of Error(kCorrupt).
 PageHandle load_on_path(const PageSource& pages, const Ref& ref, Access access, Bytes key);
 Bytes value_on_path(const PageSource& pages, const Cell& cell, std::string& buffer);

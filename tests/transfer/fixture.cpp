@@ -10,7 +10,7 @@ constexpr const char* kDirectory = "/store";
 Body drain(Encoder encoder) {
   Body body;
   while (!encoder.done()) {
-    const Chunk chunk = encoder.next();
+    const Chunk chunk = encoder.next(next_threads());
     EXPECT_EQ(chunk.last, encoder.done());
     EXPECT_EQ(describe_chunk(chunk.raw).pages, chunk.pages);
     body.push_back(unpack(pack(chunk.raw)));

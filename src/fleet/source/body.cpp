@@ -159,10 +159,12 @@ void Body::advance(bool tick) {
   if (space_.yielding && !tick) return;
   if (!encoder_ || walking_ || stalled() || unready > context_.tuning.workers) return;
   walking_ = true;
+  // The other half are left to pack.
+  const SpareThreads threads{&context_.workers, space_.yielding ? 0 : context_.tuning.workers / 2};
   context_.offload(
       context_.workers,
-      [&replica = context_.replica, encoder = encoder_] {
-        Chunk chunk = next_chunk(*encoder, replica);
+      [&replica = context_.replica, encoder = encoder_, threads] {
+        Chunk chunk = next_chunk(*encoder, replica, threads);
         return std::pair(std::move(chunk), static_cast<uint32_t>(encoder->progress() * 1000));
       },
       [weak = weak_from_this()](std::expected<std::pair<Chunk, uint32_t>, Error> walked) {

@@ -4,9 +4,9 @@
 
 namespace tidemark {
 
-Chunk next_chunk(Encoder& encoder, Replica& replica) {
+Chunk next_chunk(Encoder& encoder, Replica& replica, SpareThreads threads) {
   try {
-    return encoder.next();
+    return encoder.next(threads);
   } catch (const LocalDamage& damage) {
     replica.suspect(damage.key());
     throw;

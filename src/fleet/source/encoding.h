@@ -10,7 +10,7 @@
 
 namespace tidemark {
 
-Chunk next_chunk(Encoder& encoder, Replica& replica);
+Chunk next_chunk(Encoder& encoder, Replica& replica, SpareThreads threads = {});
 
 // The whole body, packed. Nothing if it is over `max_raw_bytes`.
 std::optional<std::vector<std::string>> pack_whole(Encoder& encoder, Replica& replica, size_t max_raw_bytes);

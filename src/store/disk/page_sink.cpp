@@ -33,7 +33,8 @@ uint64_t PageSink::add(const Page& page, Pen& pen) {
   const bool twin = page.level() >= 2 && page.level() != Page::kValueLevel;
   const unsigned copies = twin ? 2 : 1;
   const Place place = take_place(pen, copies);
-  if (runs.empty() || place != runs.back().first + runs.back().bytes / page.size()) runs.push_back({place, 0});
+  if (runs.empty() || place != runs.back().first + runs.back().bytes / page.size())
+    runs.push_back({place, 0});
   for (unsigned copy = 0; copy < copies; ++copy) {
     images.resize(images.size() + page.size());
     PageImage::write(page, place, std::span(images).last(page.size()));
@@ -71,7 +72,8 @@ void PageSink::lend_pen(const std::function<void(Pen&)>& use) {
     const std::lock_guard again(places_mutex_);
     pen->lent_ = false;
   };
-  const std::unique_ptr<Pen, decltype(give_back)> pen(idle != pens_.end() ? &*idle : &pens_.emplace_back(), give_back);
+  const std::unique_ptr<Pen, decltype(give_back)> pen(idle != pens_.end() ? &*idle : &pens_.emplace_back(),
+                                                      give_back);
   pen->lent_ = true;
   lock.unlock();
   use(*pen);
@@ -79,7 +81,8 @@ void PageSink::lend_pen(const std::function<void(Pen&)>& use) {
 
 bool PageSink::may_be_pending(Place place) const {
   const std::lock_guard lock(places_mutex_);
-  return places_.contains(place) && (place >= flushed_to_ || std::ranges::count(reserved_at_flush_, place) > 0);
+  return places_.contains(place) &&
+         (place >= flushed_to_ || std::ranges::count(reserved_at_flush_, place) > 0);
 }
 
 void PageSink::close_batch(Pen& pen) {

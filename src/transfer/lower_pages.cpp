@@ -1,0 +1,126 @@
+#include "transfer/lower_pages.h"
+
+namespace tidemark {
+namespace {
+
+// Enough to repay waking a thread, and to keep a disk busy where each parent has one changed leaf.
+constexpr size_t kParentsAtOnce = 128;
+constexpr size_t kLeavesAtOnce = 512;
+constexpr size_t kPagesPerJob = 16;
+
+void in_groups(SpareThreads threads, size_t count, const std::function<void(size_t)>& each) {
+  threads.share((count + kPagesPerJob - 1) / kPagesPerJob, [&](size_t job) {
+    for (size_t i = job * kPagesPerJob; i < std::min(count, (job + 1) * kPagesPerJob); ++i) each(i);
+  });
+}
+
+}  // namespace
+
+size_t next_changed(const Floors& floors, const Subtree& parent, const Page& page, size_t index) {
+  if (floors.uniform()) {
+    const Version floor = floors.at({});
+    while (index < page.count() && is_held(page.ref(index).birth, floor)) ++index;
+    return index;
+  }
+  for (Subtree child; index < page.count(); ++index) {
+    enter_child(parent, page, index, child);
+    if (!is_held(child, floors)) break;
+  }
+  return index;
+}
+
+void prefetch_changed(const PageSource& pages, const Floors& floors, const Subtree& parent,
+                      const Page& page) {
+  for (size_t i = 0; i < page.ref_count(); ++i) {
+    if (page.is_leaf()) {
+      if (!is_held(page.ref(i).birth, floors.lowest(parent.range.low, parent.range.high)))
+        pages.prefetch(page.ref(i));
+    } else if (i = next_changed(floors, parent, page, i); i < page.count()) {
+      pages.prefetch(page.ref(i));
+    }
+  }
+}
+
+LowerPages::LowerPages(const PageSource& pages, const Floors& floors, const Subtree& root)
+    : pages_(pages), floors_(floors) {
+  descend(root);
+}
+
+void LowerPages::descend(const Subtree& subtree) {
+  path_.push_back({subtree, load_on_path(pages_, subtree.ref, Access::kOnce, subtree.range.low)});
+  prefetch_changed(pages_, floors_, subtree, *path_.back().page);
+}
+
+void LowerPages::find_families() {
+  while (!path_.empty() && families_.size() < parents_read_ + 2 * kParentsAtOnce) {
+    auto& [subtree, page, next] = path_.back();
+    next = next_changed(floors_, subtree, *page, next);
+    if (next == page->count()) {
+      path_.pop_back();
+      continue;
+    }
+    Subtree child;
+    enter_child(subtree, *page, next++, child);
+    if (child.level == 1) {
+      families_.push_back({std::move(child)});
+    } else {
+      descend(child);
+    }
+  }
+}
+
+void LowerPages::read_parents(SpareThreads threads) {
+  find_families();
+  const size_t count = std::min(kParentsAtOnce, families_.size() - parents_read_);
+  in_groups(threads, count, [&](size_t index) {
+    auto& [subtree, parent, leaves] = families_[parents_read_ + index];
+    parent = load_on_path(pages_, subtree.ref, Access::kOnce, subtree.range.low);
+    for (size_t i = 0; (i = next_changed(floors_, subtree, *parent, i)) < parent->count(); ++i) {
+      leaves.push_back(parent->ref(i));
+    }
+  });
+  parents_read_ += count;
+}
+
+PageHandle LowerPages::next_parent(SpareThreads threads) {
+  if (std::exchange(begun_, true)) {
+    leaves_ahead_ -= families_.front().leaves.size();
+    families_.pop_front();
+    --parents_read_;
+    --prefetched_;
+  }
+  leaves_taken_ = 0;
+  if (parents_read_ <= kParentsAtOnce) read_parents(threads);
+  for (; prefetched_ < parents_read_ && leaves_ahead_ < 4 * kLeavesAtOnce; ++prefetched_) {
+    for (const Ref& leaf : families_[prefetched_].leaves) pages_.prefetch(leaf);
+    leaves_ahead_ += families_[prefetched_].leaves.size();
+  }
+  return families_.front().parent;
+}
+
+void LowerPages::read_leaves(SpareThreads threads) {
+  std::vector<const Ref*> refs;
+  for (size_t i = 0; i < std::min(parents_read_, kParentsAtOnce) && refs.size() < kLeavesAtOnce; ++i) {
+    for (const Ref& leaf : std::span(families_[i].leaves).subspan(i == 0 ? leaves_taken_ : 0))
+      refs.push_back(&leaf);
+  }
+  leaves_.resize(refs.size());
+  in_groups(threads, refs.size(), [&](size_t index) {
+    try {
+      leaves_[index] = pages_.load(*refs[index], Access::kOnce);
+    } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the walk meets it again, and knows the key
+    }
+  });
+}
+
+PageHandle LowerPages::next_leaf(SpareThreads threads) {
+  if (leaves_.empty() && threads.count > 0) read_leaves(threads);
+  ++leaves_taken_;
+  if (leaves_.empty()) return {};
+  PageHandle leaf = std::move(leaves_.front());
+  leaves_.pop_front();
+  if (!leaves_.empty() && leaves_.front()) warm(*leaves_.front());
+  return leaf;
+}
+
+}  // namespace tidemark

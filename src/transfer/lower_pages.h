@@ -1,0 +1,62 @@
+// Reads the changed leaves of a tree and their parents ahead of a walk, in its order. They are nearly all of
+// its pages, and reading and checking them is most of its work, which spare threads can share.
+#pragma once
+
+#include <deque>
+
+#include "io/spare_threads.h"
+#include "transfer/floors.h"
+#include "transfer/held_tree.h"
+
+namespace tidemark {
+
+inline bool is_held(const Subtree& subtree, const Floors& floors) {
+  return is_held(subtree.ref.birth, floors.lowest(subtree.range.low, subtree.range.high));
+}
+// The first child of an interior page, from `index` on, that is not held; or else the count.
+size_t next_changed(const Floors& floors, const Subtree& parent, const Page& page, size_t index);
+// Starts reading the children, or the large values, that are not held.
+void prefetch_changed(const PageSource& pages, const Floors& floors, const Subtree& parent, const Page& page);
+
+// Throws LocalDamage.
+class LowerPages {
+ public:
+  // The root is at level 2 or above.
+  LowerPages(const PageSource& pages, const Floors& floors, const Subtree& root);
+
+  // Call it once for each changed page of level 1...
+  PageHandle next_parent(SpareThreads threads);
+  // ...and then this for each of its changed leaves. Null if the caller should read the leaf itself.
+  PageHandle next_leaf(SpareThreads threads);
+
+ private:
+  struct Upper {
+    Subtree subtree;
+    PageHandle page;
+    size_t next = 0;
+  };
+  struct Family {
+    Subtree subtree;
+    PageHandle parent;
+    std::vector<Ref> leaves;
+  };
+
+  void descend(const Subtree& subtree);
+  void find_families();
+  void read_parents(SpareThreads threads);
+  void read_leaves(SpareThreads threads);
+
+  const PageSource& pages_;
+  const Floors& floors_;
+  std::vector<Upper> path_;
+  // Each waits here twice for the disk: first for its parent, and then for its leaves.
+  std::deque<Family> families_;
+  size_t parents_read_ = 0;  // of the first families
+  size_t prefetched_ = 0;    // likewise, those whose leaves have been asked for...
+  size_t leaves_ahead_ = 0;  // ...which are this many
+  bool begun_ = false;       // the first family's parent has been taken
+  size_t leaves_taken_ = 0;  // of the first family
+  std::deque<PageHandle> leaves_;
+};
+
+}  // namespace tidemark
