@@ -77,6 +77,14 @@ Reply Client::receive() {
 
 const resp::Reply& Client::receive_in_place() {
   parse_next();
+  return parsed_or_throw();
+}
+
+const resp::Reply* Client::try_receive_in_place() {
+  return parse() || (take_in() && parse()) ? &parsed_or_throw() : nullptr;
+}
+
+const resp::Reply& Client::parsed_or_throw() const {
   if (parsed_.type == resp::Reply::Type::kError) copy_of(parsed_).throw_if_error();
   return parsed_;
 }
@@ -94,7 +102,7 @@ bool Client::wait_for_reply(std::chrono::nanoseconds limit) {
 bool Client::take_in() {
   if (input_begin_ == input_end_) input_begin_ = input_end_ = 0;
   if (input_.size() - input_end_ < kLeastReadBytes) {
-    if (input_begin_ > 0) std::ranges::copy(unread(), input_.begin());
+    if (input_begin_ > 0) std::memmove(input_.data(), unread().data(), unread().size());
     input_end_ -= std::exchange(input_begin_, 0);
     input_.resize(std::max(input_.size(), 2 * (input_end_ + kLeastReadBytes)));
   }
@@ -109,19 +117,21 @@ void Client::wait_or_time_out(bool to_write) {
   }
 }
 
+bool Client::parse() {
+  try {
+    const size_t size = parser_.parse(unread(), parsed_);
+    input_begin_ += size;
+    return size > 0;
+  } catch (const Error&) {
+    fail(Code::kIo,
+         "{} does not speak the client protocol. Is that its --listen address, and does it need TLS?",
+         socket_.address());
+  }
+}
+
 void Client::parse_next() {
   flush();
-  while (true) {
-    size_t size = 0;
-    try {
-      size = parser_.parse(unread(), parsed_);
-    } catch (const Error&) {
-      fail(Code::kIo,
-           "{} does not speak the client protocol. Is that its --listen address, and does it need TLS?",
-           socket_.address());
-    }
-    input_begin_ += size;
-    if (size > 0) return;
+  while (!parse()) {
     while (!take_in()) wait_or_time_out(false);
   }
 }

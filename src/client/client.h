@@ -50,6 +50,9 @@ class Client {
   Reply receive();
   // As receive(), without copying: the reply is valid until the next call. An error reply is thrown.
   const resp::Reply& receive_in_place();
+  // For a caller that watches descriptor() itself: reads once, and gives null if the reply is not all there.
+  const resp::Reply* try_receive_in_place();
+  [[nodiscard]] int descriptor() const { return socket_.descriptor(); }
   // Whether a reply has begun to arrive within `limit`, which may be zero.
   bool wait_for_reply(std::chrono::nanoseconds limit);
 
@@ -57,7 +60,9 @@ class Client {
   [[nodiscard]] Bytes unread() const { return {input_.data() + input_begin_, input_end_ - input_begin_}; }
   bool take_in();
   void wait_or_time_out(bool to_write);
+  bool parse();
   void parse_next();
+  [[nodiscard]] const resp::Reply& parsed_or_throw() const;
 
   ClientSocket socket_;
   std::chrono::milliseconds timeout_;

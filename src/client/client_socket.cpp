@@ -98,9 +98,10 @@ size_t ClientSocket::read_some(std::span<char> into) {
   return moved_or_zero(result, moved);
 }
 
+int ClientSocket::descriptor() const { return static_cast<int>(BIO_get_fd(chain_.get(), nullptr)); }
+
 bool ClientSocket::wait(bool to_write, std::chrono::nanoseconds limit) {
-  pollfd socket{.fd = static_cast<int>(BIO_get_fd(chain_.get(), nullptr)),
-                .events = static_cast<short>(to_write ? POLLIN | POLLOUT : POLLIN)};
+  pollfd socket{.fd = descriptor(), .events = static_cast<short>(to_write ? POLLIN | POLLOUT : POLLIN)};
   const auto seconds = std::chrono::floor<std::chrono::seconds>(limit);
   const timespec time{.tv_sec = seconds.count(), .tv_nsec = (limit - seconds).count()};
   int ready = 0;

@@ -32,6 +32,7 @@ class ClientSocket {
   bool wait(bool to_write, std::chrono::nanoseconds limit);
 
   [[nodiscard]] const std::string& address() const { return address_; }
+  [[nodiscard]] int descriptor() const;
 
  private:
   struct FreeChain {
