@@ -156,6 +156,9 @@ void add_scenarios(CLI::App& app, std::deque<Scenario>& all) {
       {.sampled_keys = 800, .seconds = 10})
       .with_clients()
       .with_given_nodes();
+  add("neighbours", "What scans, pipelines, large values and cold reads cost readers of hot keys", neighbours,
+      {.sampled_keys = 800, .seconds = 3, .clients = 16, .threads = 2})
+      .with_clients();
   add("load", "Bulk load, and the disk space that it takes", bulk_load, {.shifts = 0})
       .with("--shifts", &Options::shifts, "Churn to follow it; a week is 28")
       .with_given_nodes();

@@ -1,38 +1,16 @@
 // Bulk load and the space that it takes, and the requests and commands that no other scenario times.
+#include "bench/scan.h"
 #include "bench/scenarios/scenarios.h"
 
 namespace tidemark::bench {
 namespace {
 
 constexpr double kRestartLimit = 600;
-
-struct Scanned {
-  double keys = 0;
-  double bytes = 0;
-};
-
-Scanned scan(Client& client, bool reverse) {
-  Scanned scanned;
-  std::string start;
-  std::string end;
-  for (bool more = true; more;) {
-    std::vector<Bytes> words{"RANGE", start, end, "LIMIT", "10000"};
-    if (reverse) words.emplace_back("REV");
-    const Reply reply = client.call(words);
-    const std::vector<Reply>& records = reply.at(2).elements;
-    for (const Reply& word : records) scanned.bytes += static_cast<double>(word.text.size());
-    scanned.keys += static_cast<double>(records.size()) / 2;
-    more = reply.at(3).integer != 0;
-    if (!more) break;
-    const std::string& last = reply.at(2).at(records.size() - 2).text;
-    (reverse ? end : start) = reverse ? last : last + '\0';
-  }
-  return scanned;
-}
+constexpr unsigned kScanLimit = 10'000;
 
 void report_space(Rig& rig, const std::string& moment) {
   Client client = rig.primary().endpoint.connect();
-  const double live = scan(client, false).bytes;
+  const double live = Scan(kScanLimit, false).finish(client).bytes();
   const double size = directory_bytes(rig.primary().directory);
   rig.report.figure("directory after " + moment, "{:.0f} MB, {:.2f} times the {:.0f} MB of keys and values",
                     size / kMb, size / live, live / kMb);
@@ -52,11 +30,11 @@ void time_request(Report& report, std::string_view label, Request request) {
 
 void time_reads(Rig& rig, Client& client) {
   for (const bool reverse : {false, true}) {
-    Scanned all;
-    const double seconds = timed([&] { all = scan(client, reverse); });
+    Scan all(kScanLimit, reverse);
+    const double seconds = timed([&] { all.finish(client); });
     rig.report.figure(reverse ? "RANGE REV of everything" : "RANGE of everything",
-                      "{:.0f} keys a second, {:.0f} MB/s", all.keys / seconds, all.bytes / kMb / seconds);
-    rig.report.headline(reverse ? "reverse_scan_mb_s" : "scan_mb_s", all.bytes / kMb / seconds, 0);
+                      "{:.0f} keys a second, {:.0f} MB/s", all.keys() / seconds, all.bytes() / kMb / seconds);
+    rig.report.headline(reverse ? "reverse_scan_mb_s" : "scan_mb_s", all.bytes() / kMb / seconds, 0);
   }
   workload::SplitMix random{rig.options.trace.seed};
   const auto some_key = [&] { return rig.ledger.pick(random).value().bytes; };
@@ -84,11 +62,13 @@ void time_commits(Rig& rig, Client& client) {
     std::string value;
     while (value.size() < mebibytes << 20) put_fixed(value, random.next());
     time_request(rig.report, fmt::format("PUT of {} MiB", mebibytes), [&](uint64_t) {
-      std::ranges::rotate(value, value.begin() + 1);
+      // Every page of it changes.
+      for (size_t at = 0; at < value.size(); at += 256) ++value[at];
       client.call({"COMMIT", "PUT", "~large", value});
     });
     time_request(rig.report, fmt::format("READ of {} MiB", mebibytes), [&](uint64_t) {
-      if (client.call({"READ", "~large"}).at(2).at(0).text != value) {
+      client.send({"READ", "~large"});
+      if (client.receive_in_place().elements.at(2).elements.at(0).text != value) {
         rig.ledger.submit_violation("a large value came back changed");
       }
     });

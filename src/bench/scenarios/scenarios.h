@@ -10,6 +10,7 @@ void seed_over_link(Rig& rig);
 void live_lag(Rig& rig);
 void commit_rate(Rig& rig);
 void point_reads(Rig& rig);
+void neighbours(Rig& rig);
 void bulk_load(Rig& rig);
 void import_and_export(Rig& rig);
 void other_requests(Rig& rig);

@@ -3,8 +3,8 @@
 #include <unistd.h>
 
 #include "bench/crowd.h"
+#include "bench/point_reads.h"
 #include "bench/scenarios/scenarios.h"
-#include "resp/writer.h"
 
 namespace tidemark::bench {
 namespace {
@@ -29,32 +29,6 @@ class Committing final : public Conversation {
   Feed::Commit commit_;
 };
 
-class Reading final : public Conversation {
- public:
-  Reading(const std::string& node, Ledger& ledger, std::span<const Ledger::Key> keys, uint64_t seed)
-      : answers_(node, ledger), keys_(keys), random_{seed} {}
-
-  Bytes next_request() override {
-    key_ = keys_[random_.below(keys_.size())];
-    request_.clear();
-    resp::put_request(request_, {"READ", key_.bytes});
-    return request_;
-  }
-  void hear(const resp::Reply& reply) override {
-    const resp::Reply& value = reply.elements.at(2).elements.at(0);
-    answers_.add_version(reply.elements[0].integer, reply.elements[1].integer);
-    answers_.add_value(key_.id,
-                       value.type == resp::Reply::Type::kNil ? std::nullopt : std::optional(value.text));
-  }
-
- private:
-  AnswerLog answers_;
-  std::span<const Ledger::Key> keys_;
-  workload::SplitMix random_;
-  Ledger::Key key_;
-  std::string request_;
-};
-
 void measure(Rig& rig, const NodeUnderTest& node, std::string_view what,
              const std::function<std::unique_ptr<Conversation>(unsigned)>& make) {
   const Options& options = rig.options;
@@ -65,10 +39,12 @@ void measure(Rig& rig, const NodeUnderTest& node, std::string_view what,
   const Histogram latencies = run_crowd(node.endpoint, plan, make);
   const double per_second = static_cast<double>(latencies.count()) / options.seconds;
   rig.report.figure(what, "{:.0f} a second; {}", per_second, latencies.summary());
-  rig.report.figure(node.name(), "{:.2f} cores", (node.meter() - before).cores());
+  const double cores = (node.meter() - before).cores();
+  rig.report.figure(node.name(), "{:.2f} cores", cores);
   rig.report.headline("per_second", per_second, 0);
   rig.report.headline("p50_ms", latencies.quantile(0.5) * 1e3, 3);
   rig.report.headline("p99_ms", latencies.p99_ms(), 3);
+  rig.report.headline("cores", cores, 1);
 }
 
 // The least that a lone client could wait: a sync of space already written, and a round trip.
@@ -116,10 +92,12 @@ void point_reads(Rig& rig) {
   const double start = now();
   workload::SplitMix seeds{rig.options.trace.seed};
   measure(rig, follower, "point reads", [&](unsigned) {
-    return std::make_unique<Reading>(follower.name(), rig.ledger, keys, seeds.next());
+    return std::make_unique<PointReads>(follower.name(), rig.ledger, keys, seeds.next());
   });
   rig.report.figure("keys drawn from", "{}, spread over the database", keys.size());
-  rig.report.figure("lag meanwhile", "{}", watcher.lags(start, now()).summary());
+  const Histogram lags = watcher.lags(start, now());
+  rig.report.figure("lag meanwhile", "{}", lags.summary());
+  rig.report.headline("lag_p99_ms", lags.p99_ms(), 0);
 }
 
 }  // namespace tidemark::bench

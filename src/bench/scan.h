@@ -1,0 +1,31 @@
+// Pages through a node's keys with RANGE, as an application would.
+#pragma once
+
+#include "client/client.h"
+
+namespace tidemark::bench {
+
+class Scan {
+ public:
+  Scan(unsigned limit, bool reverse) : limit_(std::to_string(limit)), reverse_(reverse) {}
+
+  // Makes one request. After the last, returns false and starts again.
+  bool step(Client& client);
+  Scan& finish(Client& client) {
+    while (step(client)) {
+    }
+    return *this;
+  }
+
+  [[nodiscard]] double keys() const { return static_cast<double>(keys_); }
+  [[nodiscard]] double bytes() const { return static_cast<double>(bytes_); }
+
+ private:
+  std::string limit_;
+  bool reverse_;
+  std::string bound_;
+  size_t keys_ = 0;
+  size_t bytes_ = 0;
+};
+
+}  // namespace tidemark::bench
