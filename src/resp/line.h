@@ -9,20 +9,35 @@
 
 namespace tidemark::resp {
 
+// Out of line, so that the callers' loops stay small.
+[[noreturn, gnu::cold, gnu::noinline]] inline void refuse_number_line(char type) {
+  fail(Code::kInvalid, "Protocol error: expected a number and CRLF after '{}'", type);
+}
+
+[[gnu::cold, gnu::noinline]] inline bool fits_int64(Bytes digits) {
+  int64_t number = 0;
+  return std::from_chars(digits.begin(), digits.end(), number).ec == std::errc();
+}
+
 // For a line that holds a number and starts at `at`: returns the number and moves `at` past the line, or
 // returns nothing if the line is not all there.
-inline std::optional<int64_t> take_number_line(Bytes input, size_t& at) {
+[[gnu::always_inline]] inline std::optional<int64_t> take_number_line(Bytes input, size_t& at) {
   constexpr size_t kLongestNumber = 20;
-  size_t end = at + 1;
-  while (end < input.size() && input[end] != '\r' && end - at <= kLongestNumber) ++end;
+  constexpr size_t kSafeDigits = 18;
+  const bool negative = at + 1 < input.size() && input[at + 1] == '-';
+  const size_t first = at + (negative ? 2 : 1);
+  size_t end = first;
+  uint64_t number = 0;
+  for (; end < input.size() && end - at <= kLongestNumber && input[end] >= '0' && input[end] <= '9'; ++end) {
+    number = 10 * number + static_cast<uint64_t>(input[end] - '0');
+  }
   if (end + 1 >= input.size()) return std::nullopt;
-  int64_t number = 0;
-  const auto [stop, error] = std::from_chars(&input[at + 1], &input[end], number);
-  if (error != std::errc() || stop != &input[end] || input[end] != '\r' || input[end + 1] != '\n') {
-    fail(Code::kInvalid, "Protocol error: expected a number and CRLF after '{}'", input[at]);
+  if (end == first || input[end] != '\r' || input[end + 1] != '\n' ||
+      (end - first > kSafeDigits && !fits_int64(input.substr(at + 1, end - at - 1)))) {
+    refuse_number_line(input[at]);
   }
   at = end + 2;
-  return number;
+  return static_cast<int64_t>(negative ? 0 - number : number);
 }
 
 // The body of a bulk string that starts at `at`, under the same rule.

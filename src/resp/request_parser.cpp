@@ -48,7 +48,7 @@ void take_word(Bytes& rest, std::string& out) {
   if (quote != 0) fail(Code::kInvalid, "Protocol error: unbalanced quotes in the request");
 }
 
-std::optional<size_t> take_argument_size(Bytes input, size_t& at) {
+[[gnu::always_inline]] inline std::optional<size_t> take_argument_size(Bytes input, size_t& at) {
   if (at == input.size()) return std::nullopt;
   if (input[at] != '$') fail(Code::kInvalid, "Protocol error: each argument must begin with '$'");
   const auto size = take_number_line(input, at);

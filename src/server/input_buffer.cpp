@@ -30,7 +30,7 @@ void InputBuffer::assign(Bytes bytes) {
     claim_.set(bytes.size());
     move_to(bytes.size());
   }
-  std::ranges::copy(bytes, data_.get());
+  bytes.copy(data_.get(), bytes.size());
   end_ = bytes.size();
 }
 
@@ -47,7 +47,7 @@ void InputBuffer::release() {
 
 void InputBuffer::move_to(size_t capacity) {
   auto moved = std::make_unique_for_overwrite<char[]>(capacity);
-  std::ranges::copy(bytes(), moved.get());
+  bytes().copy(moved.get(), size());
   data_ = std::move(moved);
   capacity_ = capacity;
   end_ -= std::exchange(begin_, 0);

@@ -29,7 +29,7 @@ class OwnedArguments {
     char* next = bytes_.get();
     for (const Bytes argument : arguments) {
       arguments_.emplace_back(next, argument.size());
-      next = std::ranges::copy(argument, next).out;
+      next += argument.copy(next, argument.size());
     }
   }
 
