@@ -13,8 +13,9 @@ constexpr size_t kBacklogBytes = 256 * kKiB;
 constexpr size_t kOutstandingBytes = 8 * kMiB;
 // While memory is plentiful, buffers up to this size are kept between requests, until the next check().
 constexpr size_t kKeptBytes = 2 * kMiB;
-// Then the loop's other connections get their turn.
+// After either, the loop's other connections get their turn.
 constexpr unsigned kRequestsPerTurn = 512;
+constexpr size_t kLookupsPerTurn = 128;
 // A peer that moves less than this within the stall timeout has stalled.
 constexpr size_t kProgressBytes = 16 * kKiB;
 constexpr milliseconds kMemoryPatience{2000};
@@ -120,7 +121,9 @@ Bytes Connection::receive() {
 
 size_t Connection::take_requests(Bytes input) {
   size_t taken = 0;
-  for (unsigned i = 0; i < kRequestsPerTurn && taken < input.size() && can_take(); ++i) {
+  turn_lookups_ = 0;
+  for (unsigned i = 0;
+       i < kRequestsPerTurn && turn_lookups_ < kLookupsPerTurn && taken < input.size() && can_take(); ++i) {
     const size_t size = take_request(input.substr(taken));
     if (size == 0) {
       starved_ = !awaits_commits_;
@@ -258,6 +261,7 @@ std::optional<Lane> Connection::try_read_on_loop(const std::function<void(Reader
   try {
     Reader reader(context().budget, lane);
     read(reader);
+    turn_lookups_ += reader.lookups();
     return std::nullopt;
   } catch (const NotCached&) {
     lane = Lane::kShort;

@@ -122,6 +122,7 @@ class Connection : public Watcher, public std::enable_shared_from_this<Connectio
   Phase phase_ = Phase::kOpen;
   Interest interest_{.read = true};
   size_t outstanding_bytes_ = 0;  // of commits
+  size_t turn_lookups_ = 0;
   unsigned tasks_ = 0;
   bool awaits_commits_ = false;
   bool starved_ = false;  // the input holds only part of a request

@@ -5,14 +5,13 @@
 namespace tidemark::server {
 namespace {
 
-// Within both, a read holds its thread for about a millisecond at most.
-constexpr size_t kShortBytes = 512 * kKiB;
-constexpr size_t kShortLookups = 128;
+// A range that asks for more than the default is seldom short, and what it reads before moving is wasted.
+constexpr size_t kWalkTrialBytes = 16 * kKiB;
 // The framing of one key or value in a reply.
 constexpr size_t kFramingBytes = 16;
 // As it is read, and in the reply.
 constexpr size_t kCopiesOfLargeValue = 2;
-// A range of more keys is taken for a walk, whose pages will not be wanted again.
+// A range of more keys is taken for a walk: it reads ahead, and its pages will not be wanted again.
 constexpr uint64_t kHotRangeKeys = 256;
 
 }  // namespace
@@ -22,7 +21,8 @@ std::optional<std::string> Reader::get(const Snapshot& snapshot, Bytes key) {
     fail(Code::kInvalid, "a key must be 1 to {} bytes long, not {}", kMaxKeyBytes, key.size());
   }
   count_lookup();
-  auto value = snapshot.get(key, access(true), [this](size_t size) { make_room(size, kCopiesOfLargeValue); });
+  auto value =
+      snapshot.get(key, access(false), [this](size_t size) { make_room(size, kCopiesOfLargeValue); });
   charge(kFramingBytes + (value ? value->size() : 0));
   return value;
 }
@@ -49,18 +49,19 @@ bool Reader::scan(const Snapshot& snapshot, const RangeQuery& query,
   };
 
   count_lookup();
+  if (query.limit > kDefaultRangeLimit) short_bytes_ = kWalkTrialBytes;
   try {
     snapshot.scan(query.range, query.direction, std::ref(visit_within_limits),
-                  access(query.limit <= kHotRangeKeys), std::ref(before_large));
+                  access(query.limit > kHotRangeKeys), std::ref(before_large));
   } catch (const Full&) {
     return true;
   }
   return more;
 }
 
-Access Reader::access(bool keep) const {
-  if (lane_ == Lane::kLoop) return keep ? Access::kKeepIfPrompt : Access::kCachedOnly;
-  return keep ? Access::kKeep : Access::kOnce;
+Access Reader::access(bool walk) const {
+  if (lane_ == Lane::kLoop) return Access::kOfferIfPrompt;
+  return walk ? Access::kOnce : Access::kOffer;
 }
 
 void Reader::count_lookup() {
@@ -68,7 +69,7 @@ void Reader::count_lookup() {
 }
 
 void Reader::make_room(size_t bytes, size_t copies) {
-  if (bytes_ + bytes > kShortBytes && lane_ != Lane::kLong) throw TooLong();
+  if (bytes_ + bytes > short_bytes_ && lane_ != Lane::kLong) throw TooLong();
   if (bytes_ + bytes > kMaxReplyBytes) {
     fail(Code::kInvalid, "the reply would be larger than the limit of {} MiB; ask for fewer keys at once",
          kMaxReplyBytes / kMiB);

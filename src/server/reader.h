@@ -31,17 +31,23 @@ class Reader {
     make_room(bytes, 1);
     bytes_ += bytes;
   }
+  [[nodiscard]] size_t lookups() const { return lookups_; }
 
  private:
+  // With kShortLookups, a read holds its thread for about a millisecond at most.
+  static constexpr size_t kShortBytes = 512 * kKiB;
+  static constexpr size_t kShortLookups = 128;
+
   void make_room(size_t bytes, size_t copies);
   void count_lookup();
-  [[nodiscard]] Access access(bool keep) const;
+  [[nodiscard]] Access access(bool walk) const;
 
   Claim claim_;
   Lane lane_;
   size_t bytes_ = 0;
   size_t claimed_ = kAllowanceBytes;
   size_t lookups_ = 0;
+  size_t short_bytes_ = kShortBytes;
 };
 
 }  // namespace tidemark::server

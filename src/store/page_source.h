@@ -7,12 +7,18 @@
 namespace tidemark {
 
 enum class Access : uint8_t {
-  kKeep,          // keep the page cached
-  kOnce,          // for long walks: use the cache, but do not push hot pages out of it
-  kCachedOnly,    // throw NotCached instead of reading the disk
-  kKeepIfPrompt,  // as kKeep if the operating system has the page in memory, else as kCachedOnly
-  kFromDisk,      // read and check the stored copy, even if the page is cached
+  kKeep,           // keep the page cached
+  kOnce,           // for long walks: use the cache, but do not push hot pages out of it
+  kCachedOnly,     // throw NotCached instead of reading the disk
+  kKeepIfPrompt,   // as kKeep if the operating system has the page in memory, else as kCachedOnly
+  kOffer,          // for clients: a full cache takes a leaf only when it is asked for a second time
+  kOfferIfPrompt,  // as kOffer if the operating system has the page in memory, else as kCachedOnly
+  kFromDisk,       // read and check the stored copy, even if the page is cached
 };
+
+constexpr bool waits_for_disk(Access access) {
+  return access != Access::kCachedOnly && access != Access::kKeepIfPrompt && access != Access::kOfferIfPrompt;
+}
 
 struct NotCached {};
 

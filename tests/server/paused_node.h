@@ -41,7 +41,11 @@ class PausedNode final : public Node {
     calls_.push_back({std::move(commits), std::move(done)});
     changed_.notify_all();
   }
-  SnapshotPtr view() override { return store->current(); }
+  SnapshotPtr view() override {
+    ++views_;
+    return store->current();
+  }
+  [[nodiscard]] size_t views() const { return views_; }
   NodeStatus status(bool /*with_fleet*/) override { return {}; }
 
   SnapshotPtr pin(Duration /*ttl*/) override { unused(); }
@@ -67,6 +71,7 @@ class PausedNode final : public Node {
   std::condition_variable changed_;
   std::vector<Call> calls_;
   size_t waiting_ = 0;
+  std::atomic<size_t> views_ = 0;
 };
 
 }  // namespace tidemark

@@ -3,6 +3,14 @@
 #include <algorithm>
 
 namespace tidemark {
+namespace {
+
+// Two offers of a page are one visit, unless about this many other pages were refused between them.
+constexpr size_t kVisitPages = 256;
+// Or unless there are more offers than a leaf has keys.
+constexpr uint16_t kVisitOffers = 512;
+
+}  // namespace
 
 PageCache::PageCache(size_t capacity_pages)
     : capacity_(capacity_pages), shards_(std::clamp<size_t>(capacity_pages / 512, 1, 128)) {
@@ -19,6 +27,34 @@ PageHandle PageCache::find(Place place) {
 void PageCache::insert(Place place, PageHandle page) {
   Shard& shard = shard_of(place);
   const std::lock_guard lock(shard.mutex);
+  add(shard, place, std::move(page));
+}
+
+void PageCache::offer(Place place, const PageHandle& page) {
+  Shard& shard = shard_of(place);
+  const std::lock_guard lock(shard.mutex);
+  if (shard.slots.size() < shard_limit_ || wanted_again(shard, place)) add(shard, place, page);
+}
+
+bool PageCache::wanted_again(Shard& shard, Place place) {
+  shard.refusals.resize(capacity_ / shards_.size() / 4 + 1);
+  Refusal& last = shard.refusals[spread(place) % shard.refusals.size()];
+  const auto since = static_cast<uint16_t>(shard.refused - last.number);
+  if (last.place != static_cast<uint32_t>(place)) {
+    ++shard.refused;
+    // A recent refusal stays, or two hot pages that share its slot would keep each other out for good.
+    if (last.place == 0 || since >= std::min<size_t>(shard.refusals.size(), INT16_MAX)) {
+      last = {.place = static_cast<uint32_t>(place), .number = shard.refused};
+    }
+    return false;
+  }
+  const bool same_visit = since <= std::min(kVisitPages / shards_.size(), shard.refusals.size() / 4);
+  if (same_visit && ++last.repeats < kVisitOffers) return false;
+  last = {};
+  return true;
+}
+
+void PageCache::add(Shard& shard, Place place, PageHandle page) {
   if (shard.index.contains(place)) return;
   shrink(shard, shard_limit_ - 1);
   shard.index.emplace(place, static_cast<uint32_t>(shard.slots.size()));

@@ -15,6 +15,9 @@ class PageCache {
 
   PageHandle find(Place place);
   void insert(Place place, PageHandle page);
+  // Inserts the page if there is room, or if it was also offered a while ago. A pass over many pages thus
+  // evicts nothing, however many requests it takes for each.
+  void offer(Place place, const PageHandle& page);
   void erase(Place place);
   // Leaves this much of the capacity to pages that cannot be evicted.
   void reserve(size_t pages);
@@ -25,21 +28,33 @@ class PageCache {
     Place place;
     PageHandle page;
   };
+  // A page that was offered and not taken. Place 0 is no page.
+  struct Refusal {
+    uint32_t place = 0;   // its low bits
+    uint16_t number = 0;  // of the shard's refusals
+    uint16_t repeats = 0;
+  };
   struct alignas(64) Shard {
     std::mutex mutex;
     boost::unordered_flat_map<Place, uint32_t> index;
     std::vector<Slot> slots;
     size_t hand = 0;
+    std::vector<Refusal> refusals;  // by a hash of the place
+    uint16_t refused = 0;
   };
 
-  Shard& shard_of(Place place) { return shards_[(place * 0x9e3779b97f4a7c15 >> 32) % shards_.size()]; }
+  static uint32_t spread(Place place) { return static_cast<uint32_t>(place * 0x9e3779b97f4a7c15 >> 32); }
+  Shard& shard_of(Place place) { return shards_[spread(place) * shards_.size() >> 32]; }
+  bool wanted_again(Shard& shard, Place place);
+  void add(Shard& shard, Place place, PageHandle page);
   void remove(Shard& shard, size_t slot);
   void shrink(Shard& shard, size_t pages);
 
   size_t capacity_;
   std::vector<Shard> shards_;
-  std::atomic<size_t> shard_limit_;
-  std::atomic<size_t> size_ = 0;
+  // Apart from the above, which every lookup reads.
+  alignas(64) std::atomic<size_t> shard_limit_;
+  alignas(64) std::atomic<size_t> size_ = 0;
 };
 
 }  // namespace tidemark

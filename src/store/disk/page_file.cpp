@@ -41,7 +41,7 @@ PageHandle PageFile::read_copy(const Ref& ref, unsigned copy) const {
 }
 
 // Damage is left for the read that follows NotCached to count and report.
-PageHandle PageFile::load_promptly(const Ref& ref) const {
+PageHandle PageFile::read_promptly(const Ref& ref) const {
   Page* page = PagePool::take(geometry_.page_size);
   PageHandle handle = PageHandle::adopt(page);
   if (!file_.read_if_in_memory(ref.place() * page->size(), PageImage::buffer(*page)) ||
@@ -49,8 +49,15 @@ PageHandle PageFile::load_promptly(const Ref& ref) const {
     throw NotCached{};
   }
   pages_read_.fetch_add(1, std::memory_order_relaxed);
-  cache_.insert(ref.place(), handle);
   return handle;
+}
+
+PageHandle PageFile::read_any_copy(const Ref& ref) const {
+  for (unsigned copy = 0; copy < ref.copies(); ++copy) {
+    if (PageHandle page = read_copy(ref, copy)) return page;
+  }
+  fail(Code::kCorrupt,
+       "page {} of the data file is damaged; read from another node until it has been repaired", ref.place());
 }
 
 PageHandle PageFile::load(const Ref& ref, Access access) const {
@@ -64,16 +71,15 @@ PageHandle PageFile::load(const Ref& ref, Access access) const {
     }
   }
   if (access == Access::kCachedOnly) throw NotCached{};
-  if (access == Access::kKeepIfPrompt) return load_promptly(ref);
-  for (unsigned copy = 0; copy < ref.copies(); ++copy) {
-    PageHandle page = read_copy(ref, copy);
-    if (!page) continue;
-    const bool interior = !page->is_leaf() && page->level() != Page::kValueLevel;
-    if (access == Access::kKeep || (access == Access::kOnce && interior)) cache_.insert(ref.place(), page);
-    return page;
+  PageHandle page = waits_for_disk(access) ? read_any_copy(ref) : read_promptly(ref);
+  if (access == Access::kFromDisk) return page;
+  const bool interior = !page->is_leaf() && page->level() != Page::kValueLevel;
+  if (interior || access == Access::kKeep || access == Access::kKeepIfPrompt) {
+    cache_.insert(ref.place(), page);
+  } else if (access != Access::kOnce) {
+    cache_.offer(ref.place(), page);
   }
-  fail(Code::kCorrupt,
-       "page {} of the data file is damaged; read from another node until it has been repaired", ref.place());
+  return page;
 }
 
 void PageFile::prefetch(const Ref& ref) const {

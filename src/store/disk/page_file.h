@@ -48,7 +48,8 @@ class PageFile final : public PageSource {
 
  private:
   [[nodiscard]] PageHandle read_copy(const Ref& ref, unsigned copy) const;
-  [[nodiscard]] PageHandle load_promptly(const Ref& ref) const;
+  [[nodiscard]] PageHandle read_promptly(const Ref& ref) const;
+  [[nodiscard]] PageHandle read_any_copy(const Ref& ref) const;
 
   File& file_;
   Health& health_;
@@ -65,7 +66,7 @@ class PageFile final : public PageSource {
   std::set<std::string> suspects_;
 
   std::atomic<uint64_t> places_in_file_;
-  mutable std::atomic<uint64_t> pages_read_ = 0;
+  alignas(64) mutable std::atomic<uint64_t> pages_read_ = 0;
   mutable std::atomic<uint64_t> bad_reads_ = 0;
   std::atomic<uint64_t> pages_written_ = 0;
 };

@@ -21,7 +21,7 @@ Ref build_large_value(Bytes value, Geometry geometry, const ValuePageMaker& make
 
 void append_large_value(const PageSource& pages, const Ref& root, Access access, std::string& out) {
   const PageHandle page = pages.load(root, access);
-  if (access != Access::kCachedOnly && access != Access::kKeepIfPrompt) {
+  if (waits_for_disk(access)) {
     for (size_t i = 1; i < page->ref_count(); ++i) pages.prefetch(page->ref(i));
   }
   for (size_t i = 0; i < page->ref_count(); ++i) append_large_value(pages, page->ref(i), access, out);

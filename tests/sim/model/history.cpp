@@ -20,9 +20,9 @@ std::vector<std::string> draw_keys(SeededRandom& random, size_t count, size_t lo
 
 std::optional<std::string> get_as_a_server_does(const Snapshot& snapshot, Bytes key) {
   try {
-    return snapshot.get(key, Access::kKeepIfPrompt);
+    return snapshot.get(key, Access::kOfferIfPrompt);
   } catch (const NotCached&) {
-    return snapshot.get(key);
+    return snapshot.get(key, Access::kOffer);
   }
 }
 
