@@ -233,6 +233,17 @@ TEST_F(Fleet, AFollowerCappedBelowTheChurnKeepsToItsCapAndAdvances) {
   expect_all_exact();
 }
 
+TEST_F(Fleet, OneLargeStepDoesNotBreakACap) {
+  add("ship").options.max_bytes_per_second = 2000;
+  Host& ship = join(hosts.back());
+  run_for(5s);
+  const uint64_t bytes = received(ship);
+  write(100);
+  run_for(1s);
+  EXPECT_LT(received(ship) - bytes, 2 * 2000);
+  expect_all_exact();
+}
+
 TEST_F(Fleet, AChangeTooLargeForAStepTravelsAsADelta) {
   Host& ship = join(add("ship"));
   load(3000);

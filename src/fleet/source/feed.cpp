@@ -7,6 +7,8 @@
 namespace tidemark {
 namespace {
 
+constexpr std::chrono::seconds kLongestBurst(1);
+
 bool is_recent(const std::optional<Position>& base, const Position& target, const FleetTuning& tuning) {
   return base &&
          target.header.commit_time_ms <= base->header.commit_time_ms + to_millis(4 * tuning.spool_linger);
@@ -113,6 +115,8 @@ bool Feed::send_step() {
   const Duration reach = after_body_ ? context_.tuning.in_step_lag / 2 : context_.tuning.ring_reach;
   const LiveStep* step = lane_->step_from(position_->point(), reach);
   if (step == nullptr) return false;
+  // A step goes out whole, and a body in pieces.
+  if (!flow_.cap_allows(step->frame->size(), std::max<Duration>(lane_->pace(), kLongestBurst))) return false;
   const Digest& lineage = step->target.header.lineage_hash;
   if (std::exchange(lineage_sent_, lineage) != lineage)
     link_.send(encode_frame(NewLineage{*step->target.lineage}));

@@ -73,6 +73,11 @@ bool Flow::narrow() const {
   return congested_ || (max_bytes_per_second_ != 0 && max_bytes_per_second_ <= kNarrowBytesPerSecond);
 }
 
+bool Flow::cap_allows(size_t bytes, Duration time) const {
+  return max_bytes_per_second_ == 0 ||
+         static_cast<double>(bytes) <= static_cast<double>(max_bytes_per_second_) * to_seconds(time);
+}
+
 size_t Flow::piece_bytes() const {
   if (max_bytes_per_second_ == 0) return tuning_.piece_bytes;
   return std::min<uint64_t>(tuning_.piece_bytes, std::max<uint64_t>(kLeastPiece, max_bytes_per_second_ / 10));

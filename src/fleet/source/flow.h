@@ -33,6 +33,7 @@ class Flow {
   // Under the follower's cap on bytes.
   [[nodiscard]] Instant next_send() const { return next_send_; }
   [[nodiscard]] size_t piece_bytes() const;
+  [[nodiscard]] bool cap_allows(size_t bytes, Duration time) const;
 
  private:
   struct Mark {

@@ -21,6 +21,7 @@ class Lane : public std::enable_shared_from_this<Lane> {
   Lane(const FleetContext& context, Duration pace, bool forwarding, std::function<void()> changed);
 
   [[nodiscard]] const SealedPtr& head() const { return head_; }
+  [[nodiscard]] Duration pace() const { return pace_; }
   // Null if there is none, or if it has been waiting for longer than `reach` and a pace.
   [[nodiscard]] const LiveStep* step_from(const Point& base, Duration reach) const;
 
