@@ -65,15 +65,15 @@ TEST_F(Regression, DamageInBothTheBaseAndTheStagedPagesIsMended) {
 
 class LongStalls : public Scenario {
  protected:
-  // Starts a follower that lacks a megabyte, which must come in 512-byte chunks.
+  // Starts followers that lack a megabyte, which must come in 512-byte chunks.
   Cluster& fall_behind() {
     settings.keys = 8000;
     settings.fleet.chunk_bytes = settings.fleet.piece_bytes = settings.fleet.step_bytes = 512;
     Cluster& cluster = begin();
-    cluster.stop(cluster.follower(), Stop::kClean);
+    for (size_t i = 0; i < settings.followers; ++i) cluster.stop(cluster.follower(i), Stop::kClean);
     cluster.writer.load(1);
     cluster.scheduler.set_timing({3ms, 0.15, 400ms, true});
-    cluster.start(cluster.follower());
+    for (size_t i = 0; i < settings.followers; ++i) cluster.start(cluster.follower(i));
     return cluster;
   }
   static constexpr auto kEnded = "transfers that outlasted the stalls";
@@ -85,7 +85,8 @@ TEST_F(LongStalls, ATransferGainsGroundUnderThemAndEndsWithThem) {
   EXPECT_EQ(cluster.tally[kEnded], 1);
 }
 
-TEST_F(LongStalls, AreNoExcuseForAFleetThatStandsStill) {
+TEST_F(LongStalls, AreNoExcuseForAFollowerThatStandsStillWhileAnotherGains) {
+  settings.followers = 2;
   Cluster& cluster = fall_behind();
   cluster.scheduler.after(15s, [&] { cluster.follower().pause_for(30s); });
   EXPECT_FALSE(cluster.converge_under_stalls(2min));

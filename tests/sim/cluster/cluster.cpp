@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <set>
+
 #include "replica/offline/offline.h"
 
 namespace tidemark::sim {
@@ -208,11 +210,12 @@ bool Cluster::converge(Duration limit) {
 }
 
 // Stalls are a fault too, and with tiny chunks they slow a transfer to a few KB/s, so that no fixed limit
-// suits every size. They end only for a fleet that has gained ground in every ten seconds of half the limit.
+// suits every size. They end only if each follower has gained ground in every ten seconds of half the limit.
 // One that hangs under them, or keeps starting over, meets them to the end.
 bool Cluster::converge_under_stalls(Duration limit) {
   constexpr Duration kSlice = 10s;
-  std::map<const Machine*, std::pair<Version, uint64_t>> furthest;
+  Furthest furthest;
+  each_gained(furthest);
   bool steady = true;
   for (Duration spent{}; spent < limit; spent += kSlice) {
     if (steady && spent >= limit / 2) {
@@ -221,17 +224,32 @@ bool Cluster::converge_under_stalls(Duration limit) {
       return converge(limit - spent);
     }
     if (converge(std::min(kSlice, limit - spent))) return true;
-    bool gained = false;
-    for (Machine& machine : machines) {
-      if (machine.node() == nullptr || machine.is_primary) continue;
-      const NodeStatus status = machine.status();
-      const std::pair reached(status.version, status.transfer.bytes_done);
-      gained |= reached > furthest[&machine];
-      furthest[&machine] = std::max(furthest[&machine], reached);
-    }
-    steady &= gained;
+    steady &= each_gained(furthest);
   }
   return false;
+}
+
+// A follower that is in step need not gain, nor one that is waiting for a relay that gains.
+bool Cluster::each_gained(Furthest& furthest) {
+  std::set<std::string> gaining;
+  std::map<std::string, std::string> waiting_for;
+  for (Machine& machine : machines) {
+    if (machine.held || machine.is_primary) continue;
+    const NodeStatus status = machine.node() != nullptr ? machine.status() : NodeStatus();
+    const std::pair reached(status.version, status.transfer.bytes_done);
+    if (reached > furthest[&machine]) {
+      furthest[&machine] = reached;
+      gaining.insert(machine.address());
+    } else if (version(machine) != version(primary())) {
+      waiting_for[machine.address()] = status.source;
+    }
+  }
+  const auto served = [&](const auto& waiter) {
+    return gaining.contains(waiter.second) && gaining.insert(waiter.first).second;
+  };
+  while (std::erase_if(waiting_for, served) > 0) {
+  }
+  return waiting_for.empty();
 }
 
 std::vector<std::string> Cluster::verify(Machine& machine, Stop how) {

@@ -68,6 +68,10 @@ class Cluster {
     bool operator==(const Seen&) const = default;
   };
 
+  // The version, and the bytes of a transfer beyond it.
+  using Furthest = std::map<const Machine*, std::pair<Version, uint64_t>>;
+
+  bool each_gained(Furthest& furthest);
   void after_step();
   void observe(Machine& machine);
   void read_at_random();
