@@ -15,6 +15,7 @@ std::string signed_bytes(const SignedHeader& header) {
   put_fixed(out, header.point);
   put_fixed(out, header.commit_time_ms);
   put_fixed(out, header.page_size);
+  put_fixed(out, header.most_pages);
   put_fixed(out, header.root_hash);
   put_fixed(out, header.lineage_hash);
   return out;
@@ -43,6 +44,7 @@ SignedHeader SignedHeader::decode(ByteReader& reader) {
           .point = reader.fixed<Point>(),
           .commit_time_ms = reader.fixed<uint64_t>(),
           .page_size = reader.fixed<uint32_t>(),
+          .most_pages = reader.fixed<uint64_t>(),
           .root_hash = reader.fixed<Digest>(),
           .lineage_hash = reader.fixed<Digest>(),
           .signature = reader.fixed<Signature>()};

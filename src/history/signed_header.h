@@ -17,6 +17,7 @@ struct SignedHeader {
   Point point;
   uint64_t commit_time_ms = 0;
   uint32_t page_size = 0;
+  uint64_t most_pages = 0;  // in the tree, so that a source cannot send pages without end
   Digest root_hash{};
   Digest lineage_hash{};  // of Lineage::up_to(version)
   Signature signature{};

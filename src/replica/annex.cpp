@@ -48,6 +48,7 @@ Position position_of(const Snapshot& snapshot, const PublicKey& key, const Linea
                             .point = own->point_at(snapshot.version()),
                             .commit_time_ms = snapshot.label().commit_time_ms,
                             .page_size = snapshot.pages().geometry().page_size,
+                            .most_pages = snapshot.most_pages(),
                             .root_hash = snapshot.root_hash(),
                             .lineage_hash = own->hash()};
   return {header, std::move(own)};

@@ -4,8 +4,9 @@
 
 namespace tidemark {
 
-Snapshot::Snapshot(PageFile& file, const Ref& root, Label label, std::shared_ptr<Lease> lease)
-    : file_(file), root_(root), label_(std::move(label)), lease_(std::move(lease)) {}
+Snapshot::Snapshot(PageFile& file, const Ref& root, Label label, uint64_t most_pages,
+                   std::shared_ptr<Lease> lease)
+    : file_(file), root_(root), label_(std::move(label)), most_pages_(most_pages), lease_(std::move(lease)) {}
 
 Snapshot::~Snapshot() = default;
 

@@ -32,7 +32,7 @@ class Lease;
 
 class Snapshot {
  public:
-  Snapshot(PageFile& file, const Ref& root, Label label, std::shared_ptr<Lease> lease);
+  Snapshot(PageFile& file, const Ref& root, Label label, uint64_t most_pages, std::shared_ptr<Lease> lease);
   Snapshot(const Snapshot&) = delete;
   ~Snapshot();
 
@@ -41,6 +41,8 @@ class Snapshot {
   [[nodiscard]] const Ref& root() const { return root_; }
   // The first call hashes the pages that are new since the last version hashed.
   [[nodiscard]] Digest root_hash() const { return hash_of(root_); }
+  // Its tree has no more pages than this, those of large values included.
+  [[nodiscard]] uint64_t most_pages() const { return most_pages_; }
   // Valid for the Refs reached from root(), while this snapshot is held.
   [[nodiscard]] const PageSource& pages() const;
 
@@ -56,6 +58,7 @@ class Snapshot {
   PageFile& file_;
   Ref root_;
   Label label_;
+  uint64_t most_pages_;
   std::shared_ptr<Lease> lease_;
 };
 

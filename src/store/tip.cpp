@@ -24,8 +24,8 @@ Tip::~Tip() { free_unsaved(snapshot_->root()); }
 
 void Tip::move_to(const Ref& root, const Label& label) {
   ++generation_;
-  snapshot_ =
-      std::make_shared<const Snapshot>(file_, root, label, lifetimes_.lease(generation_, label.version));
+  snapshot_ = std::make_shared<const Snapshot>(file_, root, label, file_.taken_count() + unsaved_pages_,
+                                               lifetimes_.lease(generation_, label.version));
   State next{snapshot_, generation_, changes_};
   const std::lock_guard lock(state_mutex_);
   std::swap(state_, next);

@@ -56,6 +56,27 @@ TEST_F(FollowerTest, SharesOneSyncAmongQueuedStepsAndTellsOutcomesOnlyOnceTheyAr
   EXPECT_EQ(published, 1);
 }
 
+TEST_F(FollowerTest, StagesNoMorePagesThanWereSignedFor) {
+  start_follower(ship_b);
+  const Body honest = body_for(want(ship_b), head);
+  const uint64_t signed_bytes = honest.offer->target.header.most_pages * 512;
+  write(20'000);
+  const Body junk{honest.offer, body_for(want(ship_b), head).chunks};
+  const auto staged_bytes = [&] { return ship_b.disk.open("/m/db/data", Open::kRead)->size(); };
+
+  EXPECT_EQ(send(ship_b, junk, 0, junk.chunks.size() - 1), Verdict::kBadBody);
+  EXPECT_LE(staged_bytes(), 1.1 * signed_bytes);
+
+  // Nor by starting one body after another, each on the parts of the last.
+  const Body further = changed(junk, [](Offer& offer) { offer.builds_on_partial = true; });
+  Verdict verdict = send(ship_b, junk, 0, honest.chunks.size() / 2);
+  for (int bodies = 0; bodies < 20 && verdict == Verdict::kTaken; ++bodies)
+    verdict = send(ship_b, further, 0, honest.chunks.size() / 2);
+  EXPECT_EQ(verdict, Verdict::kWrongBase);
+  EXPECT_LE(staged_bytes(), 3.3 * signed_bytes);
+  EXPECT_EQ(send(ship_b, honest), Verdict::kApplied);
+}
+
 TEST_F(FollowerTest, RefusesWhatIsNotProvenAndStaysAsItWas) {
   for (const int keys : {1, 2000}) {
     const Model before = ship_a.data();

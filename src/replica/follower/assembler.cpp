@@ -11,6 +11,8 @@ namespace tidemark {
 namespace {
 
 constexpr uint64_t kLeastStepMemory = uint64_t{4} << 20;
+// Each abandoned body leaves pages behind, and a source could abandon one after another.
+constexpr uint64_t kMostPartialTrees = 2;
 
 bool same_body(const Offer& a, const Offer& b) {
   return a.target.header == b.target.header && a.base == b.base && a.body_id == b.body_id &&
@@ -47,7 +49,7 @@ void Assembler::resume_staging() {
     if (const auto refusal = refusal_of(*body->offer)) fail(Code::kInvalid, "{}", refusal->reason);
     body->rebuilder = std::make_unique<Rebuilder>(staging, reader.rest());
     body->chunks = body->rebuilder->chunks();
-    body->all_pages = staging.staged_bytes() / store_.geometry().page_size;
+    body->all_pages = body->earlier_pages = staging.staged_bytes() / store_.geometry().page_size;
     body_ = std::move(body);
   } catch (const Error& error) {
     spdlog::info("dropped a transfer that cannot be resumed: {}", error.what());
@@ -69,6 +71,9 @@ Outcome Assembler::take(const OfferPtr& offer, uint64_t index, std::string chunk
     const uint64_t pages = std::min<uint64_t>(info.pages, UINT32_MAX);
     body_->pages += pages;
     body_->all_pages += pages;
+    if (body_->all_pages - body_->earlier_pages > offer->target.header.most_pages) {
+      fail(Code::kCorrupt, "it has more pages than were signed for version {}", offer->target.version());
+    }
     body_->bytes += chunk.size();
     body_->waiting.push_back(std::move(chunk));
     ++body_->chunks;
@@ -123,6 +128,10 @@ std::optional<Outcome> Assembler::begin(const OfferPtr& offer) {
         !offer->target.includes(body_->offer->target.point())) {
       return Outcome{Verdict::kWrongBase, "it builds on a part that this follower does not have"};
     }
+    if (body_->all_pages > kMostPartialTrees * offer->target.header.most_pages) {
+      drop_body();
+      return Outcome{Verdict::kWrongBase, "it builds on parts that have outgrown the database"};
+    }
     kept = std::move(body_->rebuilder);
   }
   const uint64_t kept_pages = kept ? body_->all_pages : 0;
@@ -133,7 +142,7 @@ std::optional<Outcome> Assembler::begin(const OfferPtr& offer) {
   }
   body_ = std::make_unique<Body>(offer);
   body_->rebuilder = std::move(kept);
-  body_->all_pages = kept_pages;
+  body_->all_pages = body_->earlier_pages = kept_pages;
   return std::nullopt;
 }
 

@@ -47,6 +47,7 @@ class Assembler {
     uint64_t bytes = 0;                // taken since progress was last saved
     uint64_t pages = 0;                // likewise
     uint64_t all_pages = 0;
+    uint64_t earlier_pages = 0;  // of those, from abandoned bodies or before a restart
     uint32_t permille = 0;
     bool complete = false;
     bool met_damage = false;

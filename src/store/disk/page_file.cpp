@@ -135,6 +135,11 @@ PlaceSet PageFile::taken() const {
   return taken_;
 }
 
+uint64_t PageFile::taken_count() const {
+  const std::lock_guard lock(space_mutex_);
+  return taken_.size();
+}
+
 void PageFile::shrink(uint64_t spare) {
   std::unique_lock lock(space_mutex_);
   const uint64_t shortest = spare == 0 ? 1 : kShortestBusyHole;

@@ -29,6 +29,7 @@ class PageFile final : public PageSource {
   void take_all(const PlaceSet& places);
   void release(Place first, uint64_t count);
   [[nodiscard]] PlaceSet taken() const;
+  [[nodiscard]] uint64_t taken_count() const;
   // Gives some free space back to the file system if there is much more than `spare` places of it.
   // Nothing may be taken meanwhile.
   void shrink(uint64_t spare);
