@@ -18,9 +18,10 @@ void prepare_process() {
   std::ignore = std::signal(SIGPIPE, SIG_IGN);
   std::ignore = std::signal(SIGXFSZ, SIG_IGN);
 
-  // glibc would raise both after the first large value, and every thread's arena would then keep tens of MB.
+  // Each thread's arena keeps this much free at its top, for good, and in time every arena sees a peak. Left
+  // alone, glibc would raise both to tens of MB after the first large value.
   mallopt(M_MMAP_THRESHOLD, 2 << 20);
-  mallopt(M_TRIM_THRESHOLD, 8 << 20);
+  mallopt(M_TRIM_THRESHOLD, 512 << 10);
 
   rlimit open_files{};
   getrlimit(RLIMIT_NOFILE, &open_files);
