@@ -21,8 +21,8 @@ struct Testimony {
   std::optional<SignedHeader> header;  // the newest that a follower has shown
   bool primary = false;
   bool needs_voucher = false;  // `shown` may be far too low, so only the primary can say what is safe
-  bool just_restored = false;
-  Version fenced_by = 0;  // a version that a follower proved and this primary lacks
+  bool just_restored = false;  // until a follower next starts, or a primary commits
+  Version fenced_by = 0;       // a version that a follower proved and this primary lacks
 };
 
 // A restore id that the node never had, and above the one given, so that the later of two can be told.

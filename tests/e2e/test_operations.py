@@ -148,6 +148,25 @@ def test_promotion(lab, primary, steps):
     assert depot.info()["snapshots_applied"] == snapshots
 
 
+def test_a_promotion_with_peers_can_be_run_again_until_the_first_commit(lab, primary):
+    standby, depot = lab.follower(primary, relay=True), lab.follower(primary, relay=True)
+    version = primary.put({"kept": "1"})
+    for node in (standby, depot):
+        node.wait_version(version)
+    primary.kill()
+    standby.stop()
+    words = ("promote", "--key-file", primary.key_file, "--peers", depot.fleet_address)
+
+    shutil.copy(primary.key_file, standby.directory)  # as when it is killed after its first write
+    for _ in range(2):
+        assert "not asked again" in lab.run_on(standby, *words).stdout
+    standby.start_as("primary").put({"new": "1"})
+    assert standby.read("kept") == b"1"
+    standby.stop()
+    for node in (standby, primary):
+        assert "has been a primary's" in lab.run_on(node, *words, expect=2).stderr
+
+
 @procedure("A primary restored from a backup")
 def test_restoring_the_primary(lab, primary, follower, steps):
     primary.put({"good": "1"})

@@ -94,8 +94,16 @@ void run_promote(const PromoteCommand& command) {
     fail(Code::kInvalid, "{} holds no database: name a follower's directory",
          command.local.directory.string());
   }
-  if (!command.peers.empty()) fmt::print("Caught up with the peers at version {}.\n", catch_up(command, key));
-  const Restored promoted = promote_directory(environment, replica_options(command.local), key);
+  const ReplicaOptions options = replica_options(command.local);
+  if (!command.peers.empty()) {
+    if (promotion_began(environment, options, key.public_key())) {
+      fmt::print(
+          "An earlier promotion or restore has chosen the version, so the peers are not asked again.\n");
+    } else {
+      fmt::print("Caught up with the peers at version {}.\n", catch_up(command, key));
+    }
+  }
+  const Restored promoted = promote_directory(environment, options, key);
   fmt::print(
       "Promoted {} at version {}. It goes on from version {}; later commits of the old primary are "
       "abandoned.\n"

@@ -35,6 +35,10 @@ struct Restored {
 Restored restore_directory(Environment environment, const ReplicaOptions& options,
                            const std::optional<Path>& backup, const RestoreProgress& progress = {});
 
+// Whether a promotion has put the key in the directory, and no commit has followed.
+// Throws kInvalid if one has.
+bool promotion_began(Environment environment, const ReplicaOptions& options, const PublicKey& key);
+
 // Makes a follower's directory the primary's, with a copy of the key. Its restore id stays.
 Restored promote_directory(Environment environment, const ReplicaOptions& options, const PrimaryKey& key);
 

@@ -175,6 +175,18 @@ Restored restore_directory(Environment environment, const ReplicaOptions& option
   return restore_from(environment, options, file);
 }
 
+bool promotion_began(Environment environment, const ReplicaOptions& options, const PublicKey& key) {
+  if (!holds_key_of(key, environment.disk, options.directory)) return false;
+  const auto testimony =
+      Witness(environment.disk, options.state_directory, options.directory).read(database_id_of(key));
+  if (testimony && (!testimony->primary || testimony->just_restored)) return true;
+  fail(Code::kInvalid,
+       "{} has been a primary's. Start it with 'tidemark primary'; or, to catch it up with peers first, move "
+       "{} out "
+       "of it and promote it again",
+       options.directory.string(), kKeyFile);
+}
+
 Restored promote_directory(Environment environment, const ReplicaOptions& options, const PrimaryKey& key) {
   require_database(environment.disk, options.directory);
   Site site(environment, options);

@@ -195,6 +195,7 @@ class PrimaryEngine final : public Primary, public Engine {
     witness().update([&](Testimony& testimony) {
       if (snapshot.version() <= testimony.shown.version) return false;
       testimony.shown = lineage_.point_at(snapshot.version());
+      testimony.just_restored = false;
       return true;
     });
   }
