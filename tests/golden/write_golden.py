@@ -53,7 +53,11 @@ def write(lab, out):
         shutil.copytree(node.directory, out / node.role)
         shutil.copy(witness_of(node), out / f"{node.role}.witness")
     subprocess.run(
-        [BINARY.with_name("replica_test"), "--gtest_also_run_disabled_tests", "--gtest_filter=Golden.*Write"],
+        [
+            BINARY.with_name("replica_test"),
+            "--gtest_also_run_disabled_tests",
+            "--gtest_filter=Golden.*Write*",
+        ],
         env={**os.environ, "TIDEMARK_GOLDEN_OUT": str(out / "interrupted")},
         check=True,
     )

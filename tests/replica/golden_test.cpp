@@ -1,5 +1,6 @@
 // The stored formats that only an interruption leaves behind: a graft in the log, `staging` and `shortcut`.
-// Those of every release must still be put to use. tests/golden has the files, and tests the other formats.
+// Also a log that meets every rule of the tree's shape. Those of every release must still be put to use.
+// tests/golden has the files, and tests the other formats.
 #include <filesystem>
 #include <fstream>
 
@@ -93,6 +94,28 @@ TEST_F(Golden, DISABLED_Write) {
   save(head, Path(out) / "grafted");
   save(ship_a, Path(out) / "shortcut");
   save(ship_b, Path(out) / "staged");
+}
+
+TEST_F(Golden, DISABLED_WriteShapes) {
+  const char* out = std::getenv("TIDEMARK_GOLDEN_OUT");
+  ASSERT_NE(out, nullptr);
+  write(kKeys);
+  RandomCommits commits(1, {512});
+  Model model = head.data();
+  for (int i = 0; i < 400; ++i) commit(head, commits.next(model));
+  ASSERT_EQ(head.node().health().store.checkpoints, 0);
+  replace_file(head.disk, "/m/root", to_hex(bytes_of(head.node().view()->root_hash())));
+  save(head, Path(out) / "shapes");
+}
+
+// If this fails, the tree format has changed, and followers would no longer hold the pages that recovery
+// makes.
+TEST_F(Golden, ALogReplaysToTheSameRoot) {
+  for (const Path& release : releases()) {
+    lay_out(head, release / "shapes");
+    start_primary(head);
+    EXPECT_EQ(to_hex(bytes_of(head.node().view()->root_hash())), read_file(head.disk, "/m/root"));
+  }
 }
 
 TEST_F(Golden, AGraftInTheLogIsReplayed) {
