@@ -38,8 +38,7 @@ commits and no breach. These are medians over each ten minutes.
 | Second relay | 69, 71, 71, 71, 69, 69 | 79, 92, 100, 125, 119, 146 |
 | Follower | 68, 70, 70, 70, 70, 69 | 68, 91, 92, 112, 113, 113 |
 
-Disk and lag were level. Memory on the primary and the relays was still rising at the end, and the cause was not found.
-Threads start on demand, and their number and descriptors rose too, so memory kept for each thread is one guess.
+Disk and lag were level. Memory on the primary and the relays was still rising at the end: see [memory-over-hours.md](memory-over-hours.md).
 
 ## Wrong guesses
 
