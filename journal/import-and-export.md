@@ -30,9 +30,7 @@ alternating runs on the shuffled file, at a load average near 80:
 | 24 bytes of the key beside each pointer (64997c8) | 102, 109, 121 | 3.7, 4.0, 3.5 |
 
 The rate barely followed, because the primary sets the pace of the second pass. Sorted input ran at 144, 147 and
-164 MB/s at a load average near 100, while the client alone parses over 400. So import misses 200 MB/s on this
-busy machine, and has not been timed on a quiet one. Shuffled input cannot reach it until the primary takes about
-400 MB/s, since its two passes add up.
+164 MB/s at a load average near 100, while the client alone parses over 400.
 
 Not built: sorting each batch by itself. A batch that fits in memory touches each leaf of a 200 GB tree at most
 once, so it would help only small databases.
@@ -49,7 +47,21 @@ times the client alone.
 
 The file is cut at a line end that has an even number of quotes before it. That is sound only because parsing is
 strict: a stray quote, which would upset the count, is an error at that very place. Pieces also removed the need to
-carry exceptions through libcsv's callbacks. simdjson read 423 MB/s on one thread, and was left there.
+carry exceptions through libcsv's callbacks. simdjson read 423 MB/s on one thread, and was left there at first.
+
+## Both passes faster
+
+The two passes of an unsorted import add up, so each must run at well over 200 MB/s. `tidemark bench import --size-mb 1000`,
+three alternating runs on an idle machine, in MB/s of keys and values:
+
+| | `freight`, unsorted | Sorted | `uniform`, unsorted | Sorted |
+|---|---|---|---|---|
+| One JSON parser, a descent for each key (47305ea) | 109, 120, 120 | 217, 220, 241 | 127, 131, 129 | 219, 230, 245 |
+| JSON in pieces like CSV, and no descent for a key that follows the last (a7f875b) | 186, 186, 171 | 267, 279, 245 | 190, 194, 180 | 271, 275, 265 |
+
+The first version visited parsed pieces on the reading thread. The test that kills the primary in mid-import caught the
+flaw: while a pipe blocked, four megabytes of records sat uncommitted. CSV had always done that. Each piece is now visited
+by the thread that parsed it, after the piece before.
 
 ## Writing an export
 
