@@ -23,11 +23,14 @@ uint64_t Checkpointer::log_bytes() const {
 }
 
 // Pages in memory that old snapshots keep come out of the same cache. Some room always stays, so that a pin
-// can make checkpoints frequent but cannot stop changes.
+// can make checkpoints frequent but cannot stop changes. A snapshot can keep all that was unsaved when it was
+// taken, so in a large cache that is only half, and the other half does for the changes made meanwhile.
 uint64_t Checkpointer::unsaved_limit() const {
-  const uint64_t eighth = parts_.options.cache_bytes / 8;
+  const uint64_t cache = parts_.options.cache_bytes;
+  const uint64_t least = std::min(cache / 8, parts_.options.unsaved_bytes / 7);
+  const uint64_t shared = cache / 8 * 7;
   const uint64_t held = parts_.tip.lifetimes().held_pages() * parts_.file.geometry().page_size;
-  return 7 * eighth - std::min(held, 6 * eighth);
+  return std::min(shared - std::min(held, shared - least), std::max(parts_.options.unsaved_bytes, cache / 2));
 }
 
 bool Checkpointer::overdue() const {

@@ -19,7 +19,9 @@ constexpr size_t kPagesPerEdit = 4;
 
 struct StoreOptions {
   size_t cache_bytes = size_t{512} << 20;  // covers cached and unsaved pages
-  // A checkpoint is due after this long, after this much log, or when half the cache is unsaved.
+  // Changes wait when this much is unsaved, but at half the cache at least and seven eighths at most.
+  uint64_t unsaved_bytes = uint64_t{448} << 20;
+  // A checkpoint is due after this long, after this much log, or at four sevenths of that limit.
   Duration checkpoint_interval = std::chrono::seconds(20);
   uint64_t checkpoint_log_bytes = uint64_t{128} << 20;
   uint64_t log_segment_bytes = uint64_t{8} << 20;

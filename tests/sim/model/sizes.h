@@ -12,6 +12,7 @@ inline Geometry draw_geometry(SeededRandom& random) {
 
 inline StoreOptions draw_store_options(SeededRandom& random, Geometry geometry) {
   return {.cache_bytes = geometry.page_size * random.skewed(16, 2000),
+          .unsaved_bytes = uint64_t{geometry.page_size} * 448,
           .checkpoint_interval = std::chrono::milliseconds(random.skewed(100, 20'000)),
           .checkpoint_log_bytes = random.skewed(4096, 1 << 20),
           .log_segment_bytes = random.skewed(1024, 1 << 16),
