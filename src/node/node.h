@@ -37,6 +37,12 @@ class Node {
   // The caller bounds how much it has outstanding.
   virtual void commit(std::vector<Commit> commits,
                       std::move_only_function<void(std::vector<CommitResult>)> done) = 0;
+  // The same, for a thread that has nothing else to do and may wait for the disk. If no other commit is under
+  // way, it does the work itself. The node must not be stopped during the call.
+  virtual void commit_on_this_thread(std::vector<Commit> commits,
+                                     std::move_only_function<void(std::vector<CommitResult>)> done) {
+    commit(std::move(commits), std::move(done));
+  }
 
   // The whole of a sealed version, at or past every commit acknowledged so far, as a backup file.
   virtual void backup(Done<std::unique_ptr<Download>> done) = 0;

@@ -29,6 +29,9 @@ class PrimaryNode final : public ReplicaNode {
   void commit(std::vector<Commit> commits, CommitDone done) override {
     primary_.commit(std::move(commits), std::move(done));
   }
+  void commit_on_this_thread(std::vector<Commit> commits, CommitDone done) override {
+    primary_.commit_on_this_thread(std::move(commits), std::move(done));
+  }
 
   std::string ticket() override {
     fail(Code::kInvalid, "this is the primary; make the ticket on the follower");

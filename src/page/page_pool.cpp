@@ -55,6 +55,7 @@ class Hand {
       pool.free.resize(pool.free.size() - kBatch);
       count_ = kBatch;
     }
+    if (count_ > 1) __builtin_prefetch(frames_[count_ - 2], 1);
     return frames_[--count_];
   }
 

@@ -27,21 +27,21 @@ bool CommitQueue::crowded() const {
          context_.budget.spent();
 }
 
-void CommitQueue::submit() {
-  if (commits_.empty()) return;
+void CommitQueue::submit(bool may_wait) {
   const size_t count = commits_.size();
   Batch& batch = submitted_.emplace_back(std::exchange(owners_, {}), std::exchange(bytes_, 0),
                                          Claim(context_.budget), std::chrono::steady_clock::now());
   batch.claim.set(batch.bytes);
   context_.outstanding_commit_bytes.fetch_add(batch.bytes, std::memory_order_relaxed);
+  const auto commit = may_wait ? &Node::commit_on_this_thread : &Node::commit;
   // The inner task runs only while the loop does, so it may point into the queue.
-  context_.node.commit(std::exchange(commits_, {}),
-                       [this, &batch, mailbox = mailbox_](std::vector<CommitResult> results) {
-                         mailbox->post([this, &batch, results = std::move(results)]() mutable {
-                           batch.results = std::move(results);
-                           hand_out_results();
-                         });
-                       });
+  (context_.node.*commit)(std::exchange(commits_, {}),
+                          [this, &batch, mailbox = mailbox_](std::vector<CommitResult> results) {
+                            mailbox->post([this, &batch, results = std::move(results)]() mutable {
+                              batch.results = std::move(results);
+                              hand_out_results();
+                            });
+                          });
   commits_.reserve(count);
   owners_.reserve(count);
 }

@@ -19,7 +19,9 @@ class CommitQueue {
 
   // Returns the memory that the commit is taken to hold until Connection::finish_commit.
   size_t add(Commit commit, std::shared_ptr<Connection> owner);
-  void submit();
+  // With `may_wait`, this thread may write and sync them itself.
+  void submit(bool may_wait);
+  [[nodiscard]] bool empty() const { return commits_.empty(); }
   // Whether the server has so much outstanding that a connection should wait for its own results first.
   [[nodiscard]] bool crowded() const;
 

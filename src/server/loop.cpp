@@ -11,8 +11,8 @@ namespace tidemark::server {
 
 using std::chrono::milliseconds;
 
-Loop::Loop(Context& context, Counters& counters)
-    : context_(context), counters_(counters), commits_(context, counters, mailbox_) {}
+Loop::Loop(Context& context, Counters& counters, bool may_wait)
+    : context_(context), counters_(counters), may_wait_(may_wait), commits_(context, counters, mailbox_) {}
 
 Loop::~Loop() {
   stop();
@@ -38,8 +38,22 @@ void Loop::stop() {
   if (thread_.joinable()) thread_.join();
 }
 
-void Loop::adopt(std::shared_ptr<Connection> connection) {
+// Each side writes its own atomic before it reads the other's, so at least one of them backs off.
+bool Loop::make_room() {
   ++load_;
+  if (!waiting_) return true;
+  --load_;
+  return false;
+}
+
+void Loop::submit_commits() {
+  if (commits_.empty()) return;
+  waiting_ = may_wait_ && connections_.size() == 1;
+  commits_.submit(waiting_ && closed_.empty() && load_ == 1);
+  waiting_ = false;
+}
+
+void Loop::adopt(std::shared_ptr<Connection> connection) {
   ++context_.open_connections;
   mailbox_->post([this, connection = std::move(connection)] {
     connections_.emplace(connection.get(), connection);
@@ -65,10 +79,10 @@ void Loop::run() {
     for (Task& task : tasks) task();
     tasks.clear();
     poller_->dispatch();
-    commits_.submit();
+    if (connections_.size() > 1) submit_commits();  // a lone connection's replies go before any wait
     if (now_ >= next_check_) check_connections();
     serve_scheduled();
-    commits_.submit();
+    submit_commits();
     for (Connection* connection : closed_) connections_.erase(connection);
     closed_.clear();
   }

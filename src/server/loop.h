@@ -1,4 +1,5 @@
-// One network thread and the connections that it owns. Nothing that runs on it waits for a disk.
+// One network thread and the connections that it owns. It never waits for a disk, except to sync the
+// commits of its only connection, and takes no other connection meanwhile.
 // Each turn: take finished work, serve the ready connections, then submit their commits together.
 #pragma once
 
@@ -12,7 +13,7 @@ namespace tidemark::server {
 
 class Loop {
  public:
-  Loop(Context& context, Counters& counters);
+  Loop(Context& context, Counters& counters, bool may_wait);
   ~Loop();
 
   void start();
@@ -22,6 +23,8 @@ class Loop {
   // These may be called from any thread.
   [[nodiscard]] const std::shared_ptr<Mailbox>& mailbox() const { return mailbox_; }
   [[nodiscard]] size_t load() const { return load_.load(std::memory_order_relaxed); }
+  // Call before adopt(). False while the loop may be waiting for the disk.
+  bool make_room();
   void adopt(std::shared_ptr<Connection> connection);
 
   // The rest are for the loop's own thread, or for before it starts.
@@ -42,12 +45,14 @@ class Loop {
   static constexpr size_t kReadBufferBytes = 64 * kKiB;
 
   void run();
+  void submit_commits();
   void serve_scheduled();
   void check_connections();
   [[nodiscard]] std::chrono::milliseconds time_to_next_check() const;
 
   Context& context_;
   Counters& counters_;
+  const bool may_wait_;
   std::shared_ptr<Poller> poller_ = std::make_shared<Poller>();
   std::shared_ptr<Mailbox> mailbox_ = std::make_shared<Mailbox>(poller_);
   CommitQueue commits_;
@@ -57,6 +62,7 @@ class Loop {
   std::vector<std::shared_ptr<Connection>> serving_;
   std::vector<Connection*> closed_;  // in this turn, whose events may still name them
   std::atomic<size_t> load_ = 0;
+  std::atomic<bool> waiting_ = false;
   Instant now_;
   Instant next_check_;
   std::thread thread_;

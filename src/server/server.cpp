@@ -74,7 +74,7 @@ class Server::Impl {
       http_.emplace(options.http, context_.passwords.required(),
                     [this](Descriptor socket) { accept<HttpConnection>(std::move(socket)); });
     }
-    Loop& first = *loops_.emplace_back(std::make_unique<Loop>(context_, context_.counters[0]));
+    Loop& first = *loops_.emplace_back(std::make_unique<Loop>(context_, context_.counters[0], false));
     first.poller().add(resp_.fd(), resp_, {.read = true});
     if (http_) first.poller().add(http_->fd(), *http_, {.read = true});
     first_ = &first;
@@ -104,21 +104,27 @@ class Server::Impl {
       return;
     }
     try {
-      Loop& loop = least_loaded_loop();
-      auto connection = std::make_shared<Protocol>(loop, Stream(std::move(socket), tls_));
+      Loop* loop = &least_loaded_loop();
+      if (!loop->make_room()) (loop = first_)->make_room();
+      auto connection = std::make_shared<Protocol>(*loop, Stream(std::move(socket), tls_));
       if (open >= allowed) connection->turn_away();
-      loop.adopt(std::move(connection));
+      loop->adopt(std::move(connection));
     } catch (const std::exception& error) {
       spdlog::error("dropped a new client: {}", error.what());
     }
   }
 
   // Starts another loop rather than give a second connection to one, so threads follow the clients.
+  // The first also accepts, so it may not wait for a sync, and a primary fills it last.
   Loop& least_loaded_loop() {
-    Loop& least = **std::ranges::min_element(loops_, {}, &Loop::load);
-    if (least.load() == 0 || loops_.size() == context_.counters.size()) return least;
+    const auto load = [this](const auto& loop) {
+      return loop->load() + (takes_commits_ && loop.get() == first_ ? 1 : 0);
+    };
+    const auto found = std::ranges::min_element(loops_, {}, load);
+    Loop& least = **found;
+    if (load(*found) == 0 || loops_.size() == context_.counters.size()) return least;
     try {
-      auto loop = std::make_unique<Loop>(context_, context_.counters[loops_.size()]);
+      auto loop = std::make_unique<Loop>(context_, context_.counters[loops_.size()], true);
       loop->start();
       return *loops_.emplace_back(std::move(loop));
     } catch (const std::exception&) {
@@ -141,6 +147,7 @@ class Server::Impl {
   }
 
   Context context_;
+  const bool takes_commits_ = context_.node.status(false).role == Role::kPrimary;
   TlsContext tls_;
   Listener resp_;
   std::optional<Listener> http_;

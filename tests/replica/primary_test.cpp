@@ -67,6 +67,44 @@ TEST(CommitPipeline, DoesNotHoldThePagesOfAllTheWideCommitsOfOneCall) {
   EXPECT_LT(peak, store.options.commit_page_bytes + store.options.cache_bytes);
 }
 
+TEST(CommitPipeline, StaysWithinTheCacheUnderOverloadWhileTheFullestVersionIsHeld) {
+  constexpr int kKeys = 60'000;
+  constexpr int kCommits = 6000;
+  TestStore store;
+  store.fill(kKeys, std::string(100, 'v'));
+  store->checkpoint();
+  store.options.cache_bytes = 2 << 20;
+  store.options.unsaved_bytes = store.options.cache_bytes / 4;
+  store.options.checkpoint_log_bytes = 1 << 30;
+  store.open();
+  ReplicaOptions options;
+  options.store = store.options;
+  options.tuning.batch_bytes = 1000;
+  uint64_t peak = 0;
+  SnapshotPtr held;
+  // Nothing else maintains the store, so checkpoints are always as late as they can be.
+  const auto sample = [&] {
+    if (!held && store->needs_checkpoint_first()) held = store->sync();
+    const StoreStats stats = store->stats();
+    peak = std::max(peak, stats.cached_bytes + stats.unsaved_bytes + stats.held_memory_bytes);
+    return false;
+  };
+  CommitPipeline pipeline(*store.operator->(), store.world.scheduler, options, false,
+                          {sample, [] {}, [] {}, [] {}});
+  int acknowledged = 0;
+  for (int i = 0; i < kCommits; ++i) {
+    std::vector<Commit> commits(1);
+    commits[0].put(TestStore::key(i * 7919 % kKeys), std::string(100, 'w'));
+    pipeline.submit(std::move(commits), [&](auto results) { acknowledged += results[0].error ? 0 : 1; });
+  }
+  store.world.scheduler.run_for(60s);
+  pipeline.stop();
+
+  EXPECT_EQ(acknowledged, kCommits);
+  EXPECT_TRUE(held);
+  EXPECT_LE(peak, store.options.cache_bytes);
+}
+
 TEST_F(PrimaryTest, LosesNoAcknowledgedCommitAndNoFollowerAtAnyPowerLoss) {
   write(300);
   join(ship_a);

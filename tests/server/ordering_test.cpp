@@ -1,4 +1,5 @@
 // What a client may rely on while commits and disk reads are slow. The Python tests cover the rest.
+#include <deque>
 #include <future>
 #include <latch>
 
@@ -106,6 +107,29 @@ TEST_F(Ordering, AStuckNodeSlowsAPipelineDownAndLosesNoneOfIt) {
   EXPECT_EQ(last_version.get(), kCommits + 1);
 }
 
+TEST_F(Ordering, ManyFloodsOfTinyCommitsShareOneBoundAndLoseNothing) {
+  constexpr size_t kClients = 6;
+  constexpr size_t kEach = 20'000;
+  constexpr size_t kBound = (size_t{16} << 20) / 256;
+  std::vector<std::future<void>> floods;
+  floods.reserve(kClients);
+  for (size_t number = 0; number < kClients; ++number) {
+    floods.push_back(std::async(std::launch::async, [&] {
+      Client flooder(server->address());
+      for (size_t i = 0; i < kEach; ++i) flooder.send({"SET", "k", "v"});
+      for (size_t i = 0; i < kEach; ++i) flooder.receive().throw_if_error();
+    }));
+  }
+  node.wait_for_commits(kBound * 9 / 10);
+  for (int i = 0; i < 100; ++i) let_the_loop_run();
+  EXPECT_LE(node.waiting_commits(), kBound);
+  for (auto& flood : floods) {
+    while (flood.wait_for(1ms) != std::future_status::ready) node.finish_commits();
+    flood.get();
+  }
+  EXPECT_EQ(node.view()->version(), kClients * kEach + 1);
+}
+
 TEST_F(Ordering, ResultsAfterTheClientOrTheServerHasGoneAreHarmless) {
   {
     Client leaver(server->address());
@@ -123,6 +147,24 @@ TEST_F(Ordering, ResultsAfterTheClientOrTheServerHasGoneAreHarmless) {
   server.reset();
   node.finish_commits();
   EXPECT_THROW(client.receive(), Error);
+}
+
+TEST(LoneConnection, WaitsForTheDiskOnItsOwnThreadAndHoldsUpNobodyElse) {
+  PausedNode node;
+  const Server server(node, {.listen = "127.0.0.1:0", .network_threads = 2});
+  Client writer(server.address());
+  writer.send({"PING"});
+  writer.send({"SET", "key", "value"});
+  EXPECT_EQ(writer.receive().text, "PONG");
+  node.wait_for_commits(1);
+  while (node.threads_held == 0) std::this_thread::yield();
+
+  std::deque<Client> others;
+  for (int i = 0; i < 5; ++i) {
+    EXPECT_TRUE(others.emplace_back(server.address()).call({"READ", "key"}).at(2).at(0).is_nil());
+  }
+  node.finish_commits();
+  EXPECT_EQ(writer.receive().text, "OK");
 }
 
 TEST(Binding, AnAddressBeyondLoopbackNeedsAPassword) {

@@ -14,6 +14,8 @@ class PausedNode final : public Node {
  public:
   TestStore store{1, Geometry{}};
 
+  std::atomic<int> threads_held = 0;
+
   void wait_for_commits(size_t count) {
     std::unique_lock lock(mutex_);
     changed_.wait(lock, [&] { return waiting_ >= count; });
@@ -27,6 +29,7 @@ class PausedNode final : public Node {
     std::unique_lock lock(mutex_);
     std::vector<Call> calls = std::exchange(calls_, {});
     waiting_ = 0;
+    changed_.notify_all();
     lock.unlock();
     std::vector<std::vector<CommitResult>> results;
     for (const Call& call : calls) results.push_back(store->commit(call.commits));
@@ -47,6 +50,13 @@ class PausedNode final : public Node {
   }
   [[nodiscard]] size_t views() const { return views_; }
   NodeStatus status(bool /*with_fleet*/) override { return {}; }
+  void commit_on_this_thread(std::vector<Commit> commits,
+                             std::move_only_function<void(std::vector<CommitResult>)> done) override {
+    commit(std::move(commits), std::move(done));
+    std::unique_lock lock(mutex_);
+    ++threads_held;
+    changed_.wait(lock, [&] { return waiting_ == 0; });
+  }
 
   SnapshotPtr pin(Duration /*ttl*/) override { unused(); }
   SnapshotPtr pinned(Version /*version*/) override { unused(); }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <ranges>
 
 namespace tidemark {
 namespace {
@@ -9,6 +10,8 @@ namespace {
 constexpr size_t kMostProbes = 128;  // on the caller's thread
 constexpr size_t kMostWaitingForFollowers = size_t{1} << 20;
 constexpr size_t kLeastBatchEdits = 256;
+// Of a free caller. With more, it is better off reading the next commits while these are written.
+constexpr size_t kMostEditsOnCaller = 32;
 constexpr int kBatchesPerTask = 64;
 constexpr Duration kPoll = std::chrono::milliseconds(1);
 
@@ -56,7 +59,7 @@ void CommitPipeline::stop() {
 }
 
 // An entry is written whole, so one with several wide commits would hold the pages of them all in memory.
-void CommitPipeline::submit(std::vector<Commit> commits, CommitDone done) {
+void CommitPipeline::submit(std::vector<Commit> commits, CommitDone done, Caller caller) {
   const auto end_of_entry = [&](size_t first) {
     size_t next = first;
     for (size_t edits = 0; next < commits.size(); ++next) {
@@ -65,20 +68,23 @@ void CommitPipeline::submit(std::vector<Commit> commits, CommitDone done) {
     }
     return next;
   };
-  if (end_of_entry(0) == commits.size()) return enqueue(std::move(commits), std::move(done));
+  if (end_of_entry(0) == commits.size()) return enqueue(std::move(commits), std::move(done), caller);
 
   const auto gathering =
       std::make_shared<Gathering>(std::move(done), std::vector<CommitResult>(commits.size()), commits.size());
   for (size_t first = 0, next = 0; first < commits.size(); first = next) {
     next = end_of_entry(first);
-    enqueue({std::make_move_iterator(commits.data() + first), std::make_move_iterator(commits.data() + next)},
-            [gathering, first](std::vector<CommitResult> part) { gathering->add(first, std::move(part)); });
+    enqueue(
+        {std::make_move_iterator(commits.data() + first), std::make_move_iterator(commits.data() + next)},
+        [gathering, first](std::vector<CommitResult> part) { gathering->add(first, std::move(part)); },
+        Caller::kBusy);
   }
 }
 
-void CommitPipeline::enqueue(std::vector<Commit> commits, CommitDone done) {
+void CommitPipeline::enqueue(std::vector<Commit> commits, CommitDone done, Caller caller) {
   const auto entry = std::make_shared<Entry>(std::move(commits), std::move(done));
   entry->count = entry->commits.size();
+  entry->results.reserve(entry->count);  // here, so that the writer shares no allocator lock with callers
   for (const Commit& commit : entry->commits) {
     entry->bytes += commit.encoded().size();
     entry->edits += edits_in(commit);
@@ -94,7 +100,12 @@ void CommitPipeline::enqueue(std::vector<Commit> commits, CommitDone done) {
     end({entry}, why);
     return;
   }
+  const bool here = caller == Caller::kFree && loads == 0 && entry->edits <= kMostEditsOnCaller && idle();
   arrived_.push_back(entry);
+  if (here) {
+    write_batch(lock);
+    if (can_sync()) return sync_written(lock);
+  }
   summon(lock);
   for (size_t part = 0; part < loads; ++part) {
     const auto bound = [&](size_t index) { return cold.data() + cold.size() * index / loads; };
@@ -116,9 +127,9 @@ size_t CommitPipeline::unacknowledged() {
 void CommitPipeline::close(const Error& why) {
   Lock lock(mutex_);
   closed_ = why;
-  Entries unwritten = std::exchange(arrived_, {});
+  const Entries unwritten = take_all(arrived_);
   acknowledge_held(lock);
-  end(std::move(unwritten), why);
+  end(unwritten, why);
 }
 
 std::vector<Bytes> CommitPipeline::cold_keys(const Entry& entry) const {
@@ -216,6 +227,9 @@ void CommitPipeline::write_batch(Lock& lock) {
 
 CommitPipeline::Entries CommitPipeline::take_batch() {
   Entries batch;
+  batch.reserve(std::min(arrived_.size(), batch_edits_));
+  // These come from other cores, and the misses of the processor's cache can overlap.
+  for (const auto& entry : arrived_ | std::views::take(kMostProbes)) __builtin_prefetch(&entry->count);
   size_t bytes = 0;
   size_t edits = 0;
   while (bytes < tuning_.batch_bytes && edits < batch_edits_ && !arrived_.empty() &&
@@ -230,21 +244,22 @@ CommitPipeline::Entries CommitPipeline::take_batch() {
 
 void CommitPipeline::write(Entries& batch) {
   hooks_.before_write();
-  size_t count = 0;
-  for (const auto& entry : batch) count += entry->count;
-  std::vector<Commit> commits;
-  commits.reserve(count);
+  std::vector<Commit> commits = std::move(batch_commits_);
+  for (const auto& entry : batch) __builtin_prefetch(entry->commits.data());
   for (const auto& entry : batch) std::ranges::move(entry->commits, std::back_inserter(commits));
+  for (const Commit& commit : commits) __builtin_prefetch(commit.encoded().data());
   std::vector<CommitResult> results =
       store_.commit(commits, {editors_.get(), tuning_.edit_threads, tuning_.edits_per_thread});
-  auto next = std::make_move_iterator(results.begin());
+  size_t next = 0;
   for (const auto& entry : batch) {
-    const auto first = std::exchange(next, next + static_cast<ptrdiff_t>(entry->count));
-    entry->results.assign(first, next);
-    entry->commits.clear();
+    for (Commit& commit : entry->commits) {
+      commit =
+          std::move(commits[next]);  // to be freed by the thread that acknowledges it, which has more time
+      entry->results.push_back(std::move(results[next++]));
+    }
   }
-  // To be freed by the thread that acknowledges them, which has more time.
-  batch.back()->commits = std::move(commits);
+  commits.clear();
+  batch_commits_ = std::move(commits);
 }
 
 void CommitPipeline::sync_written(Lock& lock) {
@@ -279,7 +294,7 @@ void CommitPipeline::sync_written(Lock& lock) {
     lock.lock();
   }
   summon(lock);
-  end(std::move(group), failure);
+  end(group, failure);
   if (!failure) hooks_.after_sync();
 }
 
@@ -290,10 +305,10 @@ void CommitPipeline::acknowledge_held(Lock& lock) {
     held.push_back(std::move(synced_.front()));
   }
   const std::optional<Error> closed = closed_;
-  Entries stranded = closed ? std::exchange(synced_, {}) : Entries();
+  const Entries stranded = closed ? take_all(synced_) : Entries();
   lock.unlock();
-  end(std::move(held));
-  if (closed) end(std::move(stranded), outcome_unknown(closed->code(), closed->what()));
+  end(held);
+  if (closed) end(stranded, outcome_unknown(closed->code(), closed->what()));
 }
 
 void CommitPipeline::resume_after(Duration delay, bool& flag) {
@@ -304,7 +319,12 @@ void CommitPipeline::resume_after(Duration delay, bool& flag) {
   });
 }
 
-void CommitPipeline::end(Entries entries, const std::optional<Error>& error) {
+CommitPipeline::Entries CommitPipeline::take_all(Queue& queue) {
+  const Queue taken = std::exchange(queue, {});
+  return {taken.begin(), taken.end()};
+}
+
+void CommitPipeline::end(const Entries& entries, const std::optional<Error>& error) {
   for (const auto& entry : entries) {
     if (error) entry->results.assign(entry->count, CommitResult{.error = error});
     entry->done(std::move(entry->results));

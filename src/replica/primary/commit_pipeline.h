@@ -1,8 +1,8 @@
 // Takes commits from any thread to their acknowledgement, in order:
 //   loading (leaves not in the cache, in parallel) -> written to the log -> synced -> held by followers
 // One batch is written while the one before is being synced, and the one before that acknowledged. A writer
-// with nothing more to write does the sync itself, so a lone commit changes threads only once. Callbacks of
-// different batches may run in any order. Thread-safe.
+// with nothing more to write does the sync itself, and a free caller that finds the pipeline empty does both.
+// Callbacks of different batches may run in any order. Thread-safe.
 #pragma once
 
 #include <deque>
@@ -21,11 +21,13 @@ class CommitPipeline {
     std::function<void()> out_of_space;
   };
 
+  enum class Caller : uint8_t { kBusy, kFree /* to wait for the disk */ };
+
   CommitPipeline(Store& store, Scheduler& scheduler, const ReplicaOptions& options, bool wait_for_followers,
                  Hooks hooks);
   void stop();
 
-  void submit(std::vector<Commit> commits, CommitDone done);
+  void submit(std::vector<Commit> commits, CommitDone done, Caller caller = Caller::kBusy);
   // Enough followers hold this version.
   void release(Version held);
   // Commits that are durable here and wait for followers.
@@ -45,15 +47,19 @@ class CommitPipeline {
     std::vector<CommitResult> results;
     Version durable_at = 0;
   };
-  using Entries = std::deque<std::shared_ptr<Entry>>;
+  using Entries = std::vector<std::shared_ptr<Entry>>;
+  using Queue = std::deque<std::shared_ptr<Entry>>;
   using Lock = std::unique_lock<std::mutex>;
 
-  void enqueue(std::vector<Commit> commits, CommitDone done);
+  void enqueue(std::vector<Commit> commits, CommitDone done, Caller caller);
   [[nodiscard]] std::vector<Bytes> cold_keys(const Entry& entry) const;
   void load(const std::shared_ptr<Entry>& entry, std::vector<Bytes> keys);
 
   [[nodiscard]] bool can_write() const;
   [[nodiscard]] bool can_sync() const { return !syncing_ && !written_.empty(); }
+  [[nodiscard]] bool idle() const {
+    return !summoned_ && !writing_ && !syncing_ && arrived_.empty() && written_.empty();
+  }
   // Unlocks, and sees to it that a thread takes up whatever can be done.
   void summon(Lock& lock);
   void work();
@@ -67,7 +73,8 @@ class CommitPipeline {
   void acknowledge_held(Lock& lock);
   // Clears `flag`, and goes on, after a while.
   void resume_after(Duration delay, bool& flag);
-  static void end(Entries entries, const std::optional<Error>& error = {});
+  static Entries take_all(Queue& queue);
+  static void end(const Entries& entries, const std::optional<Error>& error = {});
 
   Store& store_;
   const ReplicaTuning& tuning_;
@@ -79,10 +86,12 @@ class CommitPipeline {
   std::unique_ptr<Executor> editors_;
   std::unique_ptr<Executor> loaders_;
 
+  std::vector<Commit> batch_commits_;  // for the writer alone
+
   std::mutex mutex_;
-  Entries arrived_;
+  Queue arrived_;
   Entries written_;
-  Entries synced_;  // waiting for followers
+  Queue synced_;  // waiting for followers
   size_t synced_commits_ = 0;
   Version held_ = 0;
   bool summoned_ = false;

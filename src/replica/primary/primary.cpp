@@ -84,6 +84,9 @@ class PrimaryEngine final : public Primary, public Engine {
   void commit(std::vector<Commit> commits, CommitDone done) override {
     pipeline_->submit(std::move(commits), std::move(done));
   }
+  void commit_on_this_thread(std::vector<Commit> commits, CommitDone done) override {
+    pipeline_->submit(std::move(commits), std::move(done), CommitPipeline::Caller::kFree);
+  }
 
   [[nodiscard]] const PrimaryKey& key() const override { return key_; }
 

@@ -28,6 +28,7 @@ class Primary : public virtual Replica {
 
   // As in Node.
   virtual void commit(std::vector<Commit> commits, CommitDone done) = 0;
+  virtual void commit_on_this_thread(std::vector<Commit> commits, CommitDone done) = 0;
 
   [[nodiscard]] virtual const PrimaryKey& key() const = 0;
   // Both give nothing while fenced.

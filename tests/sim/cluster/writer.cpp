@@ -69,7 +69,8 @@ void Writer::send(std::vector<StateId> ids, bool again) {
   for (const StateId id : ids) commits.push_back(cluster_.history[id].commit);
   ++calls_in_flight_;
   Machine& primary = cluster_.primary();
-  primary.node()->commit(
+  const auto commit = ids.size() == 1 ? &Node::commit_on_this_thread : &Node::commit;
+  ((*primary.node()).*commit)(
       std::move(commits), [=, this, &primary, life = primary.life()](std::vector<CommitResult> results) {
         if (primary.life() != life || primary.disk.halted()) return;
         // Checked outside the node's own call stack.
