@@ -2,6 +2,7 @@
 
 import base64
 import json
+import random
 
 import pytest
 
@@ -63,6 +64,17 @@ def test_commits(node):
     assert node.contents() == {b"b": b"", b"\xff\0": large}
 
 
+@pytest.mark.parametrize("ensure_ascii", [True, False])
+def test_json_strings_are_stored_as_their_utf8(node, ensure_ascii):
+    draw = random.Random(1)
+    letters = 'a"\\/\0\n\x7f\x80é\u07ff\u0800\ud7ff\ue000\uffff\U00010000🙂\U0010ffff'
+    values = {f"🙂{size}": "".join(draw.choices(letters, k=size)) for size in [*range(40), 5000, 100_000]}
+    body = json.dumps({"operations": [put(*pair) for pair in values.items()]}, ensure_ascii=ensure_ascii)
+    assert fetch(node, "/v1/commit", "POST", f" {body}\r\n".encode(), JSON).status == 200
+    assert fetch(node, "/v1/commit", "POST", body.encode("utf-8-sig"), JSON).status == 200
+    assert node.contents() == {key.encode(): value.encode() for key, value in values.items()}
+
+
 def test_bad_requests_change_nothing(node):
     good = put("a", "1")
     bad_operations = [
@@ -77,6 +89,10 @@ def test_bad_requests_change_nothing(node):
     ]
     bodies = [json.dumps({"operations": [good, bad]}) for bad in bad_operations]
     bodies += ["", "{}", "[" * 100_000, json.dumps({"operations": [good]}) + "x", b'{"id":"\xff"}']
+    bodies += [json.dumps({"operations": [good]})[:-1]]
+    halves_and_overlongs = [b"\\ud83d", b"\\ude42", b"\\ud83d\\u0041", b"\xed\xa0\xbd", b"\xc0\xaf", b"\n"]
+    template = b'{"operations":[{"op":"put","key":"a","value":"%s"}]}'
+    bodies += [template % (b"x" * pad + text) for text in halves_and_overlongs for pad in (0, 100)]
     for body in bodies:
         response = fetch(node, "/v1/commit", "POST", body, JSON)
         assert (response.status, response.json["error"]) == (400, "ERR"), body[:100]

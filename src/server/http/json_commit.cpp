@@ -1,6 +1,7 @@
 #include "server/http/json_commit.h"
 
-#include <nlohmann/json.hpp>
+#include <boost/json/basic_parser_impl.hpp>
+#include <boost/json/src.hpp>
 
 #include "server/operation_syntax.h"
 #include "text/encodings.h"
@@ -10,40 +11,59 @@ namespace {
 
 constexpr Bytes kUsage = R"(write {"id":"optional","operations":[{"op":"put","key":"k","value":"v"}]})";
 
-class CommitBuilder : public nlohmann::json::json_sax_t {
+// A handler for Boost.JSON's parser, which holds no more of the body than one string.
+class CommitBuilder {
  public:
+  using Status = boost::json::error_code;
+  using Text = boost::json::string_view;
+  // NOLINTBEGIN(readability-identifier-naming): the parser's names
+  static constexpr size_t max_array_size = SIZE_MAX;
+  static constexpr size_t max_object_size = SIZE_MAX;
+  static constexpr size_t max_string_size = SIZE_MAX;
+  static constexpr size_t max_key_size = SIZE_MAX;
+  // NOLINTEND(readability-identifier-naming)
+
   Commit take() {
     if (operations_ == 0) reject("the commit has no operation");
     return std::move(commit_);
   }
+  [[noreturn]] void reject(Bytes what) const {
+    const std::string where = depth_ >= kInList ? fmt::format("operation {}: ", operations_ + 1) : "";
+    fail(Code::kInvalid, "{}{}; {}", where, what, kUsage);
+  }
 
-  bool start_object(size_t /*size*/) override {
+  bool on_object_begin(Status& /*status*/) {
     if (depth_ != kOutside && depth_ != kInList) reject("an object is out of place");
     ++depth_;
     return true;
   }
-  bool end_object() override {
+  bool on_object_end(size_t /*size*/, Status& /*status*/) {
     if (depth_-- == kInOperation) add_operation();
     return true;
   }
-  bool start_array(size_t /*size*/) override {
+  bool on_array_begin(Status& /*status*/) {
     if (depth_ != kInCommit || name_ != "operations") reject("an array is out of place");
     ++depth_;
     return true;
   }
-  bool end_array() override {
+  bool on_array_end(size_t /*size*/, Status& /*status*/) {
     --depth_;
     return true;
   }
-  bool key(std::string& name) override {
-    name_ = name.substr(0, 32);
+  bool on_key_part(Text part, size_t size, Status& status) { return on_string_part(part, size, status); }
+  bool on_key(Text last, size_t /*size*/, Status& /*status*/) {
+    name_ = finish_text(last).substr(0, 32);
     return true;
   }
-  bool string(std::string& text) override {
+  bool on_string_part(Text part, size_t /*size*/, Status& /*status*/) {
+    text_.append(part);
+    return true;
+  }
+  bool on_string(Text last, size_t /*size*/, Status& /*status*/) {
     if (depth_ == kInOperation) {
-      add_field(std::move(text));
+      add_field(finish_text(last));
     } else if (depth_ == kInCommit && name_ == "id" && !commit_.id()) {
-      commit_.set_id(text);
+      commit_.set_id(finish_text(last));
     } else {
       reject(depth_ == kInCommit ? fmt::format("'{}' is unknown, repeated or not a list", name_)
                                  : "a string is out of place");
@@ -51,16 +71,17 @@ class CommitBuilder : public nlohmann::json::json_sax_t {
     return true;
   }
 
-  bool null() override { return (depth_ == kInCommit && name_ == "id") || not_a_string(); }
-  bool boolean(bool /*value*/) override { return not_a_string(); }
-  bool number_integer(number_integer_t /*value*/) override { return not_a_string(); }
-  bool number_unsigned(number_unsigned_t /*value*/) override { return not_a_string(); }
-  bool number_float(number_float_t /*value*/, const std::string& /*text*/) override { return not_a_string(); }
-  bool binary(binary_t& /*value*/) override { return not_a_string(); }
-  bool parse_error(size_t position, const std::string& /*token*/,
-                   const nlohmann::json::exception& /*error*/) override {
-    reject(fmt::format("the body is not valid JSON in UTF-8 at byte {}", position));
-  }
+  bool on_null(Status& /*status*/) { return (depth_ == kInCommit && name_ == "id") || not_a_string(); }
+  bool on_bool(bool /*value*/, Status& /*status*/) { return not_a_string(); }
+  bool on_number_part(Text /*text*/, Status& /*status*/) { return not_a_string(); }
+  bool on_int64(auto /*value*/, Text /*text*/, Status& /*status*/) { return not_a_string(); }
+  bool on_uint64(auto /*value*/, Text /*text*/, Status& /*status*/) { return not_a_string(); }
+  bool on_double(auto /*value*/, Text /*text*/, Status& /*status*/) { return not_a_string(); }
+  static bool on_document_begin(Status& /*status*/) { return true; }
+  static bool on_document_end(Status& /*status*/) { return true; }
+  // The parser's options allow no comments.
+  static bool on_comment_part(Text /*text*/, Status& /*status*/) { return true; }
+  static bool on_comment(Text /*text*/, Status& /*status*/) { return true; }
 
  private:
   static constexpr int kOutside = 0;
@@ -68,10 +89,7 @@ class CommitBuilder : public nlohmann::json::json_sax_t {
   static constexpr int kInList = 2;
   static constexpr int kInOperation = 3;
 
-  [[noreturn]] void reject(Bytes what) const {
-    const std::string where = depth_ >= kInList ? fmt::format("operation {}: ", operations_ + 1) : "";
-    fail(Code::kInvalid, "{}{}; {}", where, what, kUsage);
-  }
+  std::string finish_text(Text last) { return std::exchange(text_.append(last), {}); }
   [[noreturn]] bool not_a_string() const { reject("keys, values and ids must be strings"); }
 
   void add_field(std::string text) {
@@ -107,15 +125,22 @@ class CommitBuilder : public nlohmann::json::json_sax_t {
   int depth_ = kOutside;
   size_t operations_ = 0;
   std::string name_;
+  std::string text_;  // the parts so far of a key or string
   std::vector<std::pair<std::string, std::string>> fields_;
 };
 
 }  // namespace
 
 Commit parse_json_commit(Bytes body) {
-  CommitBuilder builder;
-  nlohmann::json::sax_parse(body, &builder);
-  return builder.take();
+  constexpr Bytes kByteOrderMark = "\xef\xbb\xbf";
+  size_t taken = body.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0;
+  boost::json::basic_parser<CommitBuilder> parser{boost::json::parse_options()};
+  boost::json::error_code error;
+  taken += parser.write_some(/*more=*/false, body.data() + taken, body.size() - taken, error);
+  if (error || taken < body.size()) {
+    parser.handler().reject(fmt::format("the body is not valid JSON in UTF-8 at byte {}", taken + 1));
+  }
+  return parser.handler().take();
 }
 
 }  // namespace tidemark::server
