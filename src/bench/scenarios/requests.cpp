@@ -20,14 +20,6 @@ void report_space(Rig& rig, const std::string& moment) {
   rig.report.headline("file_after_" + moment, data / live);
 }
 
-// Times `request`, which is given a count, for about a second.
-template <class Request>
-void time_request(Report& report, std::string_view label, Request request) {
-  Histogram latencies;
-  for (const double end = now() + 1; now() < end;) latencies.add(timed([&] { request(latencies.count()); }));
-  report.figure(label, "{}", latencies.summary());
-}
-
 void time_reads(Rig& rig, Client& client) {
   for (const bool reverse : {false, true}) {
     Scan all(kScanLimit, reverse);
@@ -113,7 +105,10 @@ void time_commands(Rig& rig, NodeUnderTest& follower) {
   primary.stop();
   time_once(rig.report, "verify", "verify_s",
             [&] { deployment.run_tool({"verify", primary.directory, deployment.state_option()}); });
+  const std::string http = free_address();
+  primary.command.insert(primary.command.end(), {"--http", http});
   time_restart(rig.report, primary, "stop");
+  time_http_requests(rig, http);
 }
 
 void time_purge(Rig& rig, const NodeUnderTest& follower) {

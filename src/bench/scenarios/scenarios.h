@@ -16,6 +16,17 @@ void import_and_export(Rig& rig);
 void other_requests(Rig& rig);
 void fleet(Rig& rig);
 
+// A part of other_requests.
+void time_http_requests(Rig& rig, const std::string& address);
+
+// Times `request`, which is given a count, for about a second.
+template <class Request>
+void time_request(Report& report, std::string_view label, Request request) {
+  Histogram latencies;
+  for (const double end = now() + 1; now() < end;) latencies.add(timed([&] { request(latencies.count()); }));
+  report.figure(label, "{}", latencies.summary());
+}
+
 // Runs a link by itself until SIGTERM or SIGINT.
 void serve_link(const Options& options, Report& report);
 
