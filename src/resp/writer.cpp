@@ -6,12 +6,18 @@
 namespace tidemark::resp {
 namespace {
 
+constexpr size_t kLongestNumberLine = 23;
+
+char* end_line(char* at) { return at + Bytes("\r\n").copy(at, 2); }
+
+char* write_number(char* at, char type, uint64_t value) {
+  *at = type;
+  return end_line(std::to_chars(at + 1, at + kLongestNumberLine - 2, value).ptr);
+}
+
 void put_number(std::string& out, char type, uint64_t value) {
-  std::array<char, 24> line{type};
-  char* end = std::to_chars(&line[1], &line[22], value).ptr;
-  *end++ = '\r';
-  *end++ = '\n';
-  out.append(line.data(), static_cast<size_t>(end - line.data()));
+  std::array<char, kLongestNumberLine> line{};
+  out.append(line.data(), write_number(line.data(), type, value) - line.data());
 }
 
 void put_line(std::string& out, Bytes text) {
@@ -34,10 +40,11 @@ void put_error(std::string& out, Bytes code, Bytes text) {
 void put_integer(std::string& out, uint64_t value) { put_number(out, ':', value); }
 
 void put_bulk(std::string& out, Bytes bytes) {
-  put_number(out, '$', bytes.size());
-  // Room for the line end too, or it would double a buffer that a large value has just filled.
-  if (const size_t needed = out.size() + bytes.size() + 2; needed > out.capacity()) out.reserve(needed);
-  out.append(bytes).append("\r\n");
+  const size_t start = out.size();
+  out.resize_and_overwrite(start + kLongestNumberLine + bytes.size() + 2, [&](char* buffer, size_t) {
+    char* body = write_number(buffer + start, '$', bytes.size());
+    return end_line(body + bytes.copy(body, bytes.size())) - buffer;
+  });
 }
 
 void put_nil(std::string& out, Protocol protocol) {

@@ -145,7 +145,7 @@ void Connection::send() {
   write_needs_read_ = stop == Stream::Stop::kNeedsRead;
   if (stop != Stream::Stop::kNone && stop != Stream::Stop::kNeedsWrite && !write_needs_read_) {
     close();
-  } else if (sent_ >= backlog()) {
+  } else if (sent_ >= backlog() && backlog() < kBacklogBytes) {
     output_.erase(0, std::exchange(sent_, 0));
   }
 }
@@ -208,6 +208,12 @@ void Connection::append_output(std::string bytes) {
     output_.append(bytes);
   }
   output_claim_.set(output_.capacity());
+}
+
+std::string Connection::take_spare_output() {
+  if (!output_.empty()) return {};
+  output_claim_.set(0);
+  return std::exchange(output_, {});
 }
 
 void Connection::close_after_replies() {

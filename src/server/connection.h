@@ -48,6 +48,8 @@ class Connection : public Watcher, public std::enable_shared_from_this<Connectio
   Counters& counters() { return loop_.counters(); }
   std::string& output() { return output_; }
   void append_output(std::string bytes);
+  // An empty buffer, with the memory of the last reply if that has been sent. The caller must claim it.
+  std::string take_spare_output();
 
   // Sends the replies owed, and takes no more requests.
   void close_after_replies();

@@ -7,6 +7,7 @@ namespace {
 
 // A range that asks for more than the default is seldom short, and what it reads before moving is wasted.
 constexpr size_t kWalkTrialBytes = 16 * kKiB;
+constexpr size_t kKeysAhead = 64;
 // The framing of one key or value in a reply.
 constexpr size_t kFramingBytes = 16;
 // As it is read, and in the reply.
@@ -25,6 +26,17 @@ std::optional<std::string> Reader::get(const Snapshot& snapshot, Bytes key) {
       snapshot.get(key, access(false), [this](size_t size) { make_room(size, kCopiesOfLargeValue); });
   charge(kFramingBytes + (value ? value->size() : 0));
   return value;
+}
+
+void Reader::get_each(const Snapshot& snapshot, std::span<const Bytes> keys,
+                      const std::function<void(const std::optional<std::string>&)>& visit) {
+  if (keys.size() > kShortLookups && lane_ != Lane::kLong) throw TooLong();
+  for (size_t index = 0, asked = 1; index < keys.size(); ++index) {
+    for (; lane_ != Lane::kLoop && asked < std::min(keys.size(), index + kKeysAhead); ++asked) {
+      snapshot.prefetch(keys[asked]);
+    }
+    visit(get(snapshot, keys[index]));
+  }
 }
 
 bool Reader::scan(const Snapshot& snapshot, const RangeQuery& query,

@@ -23,6 +23,9 @@ class Reader {
   Reader(Budget& budget, Lane lane) : claim_(budget), lane_(lane) {}
 
   std::optional<std::string> get(const Snapshot& snapshot, Bytes key);
+  // Visits the value of each key in order. Those on the disk are read side by side.
+  void get_each(const Snapshot& snapshot, std::span<const Bytes> keys,
+                const std::function<void(const std::optional<std::string>&)>& visit);
   // Returns whether keys were left out.
   bool scan(const Snapshot& snapshot, const RangeQuery& query,
             const std::function<void(Bytes, Bytes)>& visit);

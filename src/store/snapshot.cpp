@@ -21,6 +21,8 @@ void Snapshot::scan(const KeyRange& range, Direction direction, const Visitor& v
   TreeReader(file_, root_, access).scan(range, direction, visit, before_large);
 }
 
+void Snapshot::prefetch(Bytes key) const { TreeReader(file_, root_, Access::kKeep).prefetch(key); }
+
 bool Snapshot::warm(Bytes key, Access access) const {
   try {
     static_cast<void>(TreeReader(file_, root_, access).leaf_for(key));

@@ -50,6 +50,8 @@ class Snapshot {
                                                const BeforeLarge& before_large = {}) const;
   void scan(const KeyRange& range, Direction direction, const Visitor& visit, Access access = Access::kOnce,
             const BeforeLarge& before_large = {}) const;
+  // Starts reading the leaf that holds `key`. It waits only for the pages above it.
+  void prefetch(Bytes key) const;
   // Loads the leaf that holds `key`, so that a commit need not wait for it. Ignores damage.
   // With kCachedOnly, returns false if that would need the disk.
   bool warm(Bytes key, Access access) const;

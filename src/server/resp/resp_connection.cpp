@@ -122,10 +122,11 @@ void RespConnection::read(Arguments request) {
   if (!lane) return;
 
   Claim claim(context().budget);
-  claim.require(OwnedArguments::memory_for(request));
+  std::string spare = take_spare_output();
+  claim.require(OwnedArguments::memory_for(request) + spare.capacity());
   reply_from_pool(*lane, [snapshot, owned = OwnedArguments(request), claim = std::move(claim),
-                          protocol = protocol_](Reader& reader) {
-    std::string reply;
+                          spare = std::move(spare), protocol = protocol_](Reader& reader) mutable {
+    std::string reply = std::exchange(spare, {});
     answer_read(*snapshot, owned.get(), reader, protocol, reply);
     return reply;
   });

@@ -16,13 +16,13 @@ void answer_keys(const Snapshot& snapshot, Arguments keys, Reader& reader, resp:
   if (keys.empty()) fail(Code::kInvalid, "wrong number of arguments; write READ key [key ...]");
   put_head(out, 3, snapshot.label());
   resp::put_array(out, keys.size());
-  for (const Bytes key : keys) {
-    if (const auto value = reader.get(snapshot, key)) {
+  reader.get_each(snapshot, keys, [&](const std::optional<std::string>& value) {
+    if (value) {
       resp::put_bulk(out, *value);
     } else {
       resp::put_nil(out, protocol);
     }
-  }
+  });
 }
 
 RangeQuery parse_range(Arguments words) {

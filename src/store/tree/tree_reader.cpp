@@ -27,6 +27,12 @@ PageHandle TreeReader::leaf_for(Bytes key) const {
   return page;
 }
 
+void TreeReader::prefetch(Bytes key) const {
+  PageHandle page = load(root_, {key, {}});
+  while (page->level() > 1) page = load(page->ref(page->child_for(key)), {key, {}});
+  if (!page->is_leaf()) file_.prefetch(page->ref(page->child_for(key)));
+}
+
 bool TreeReader::contains(Bytes key) const {
   const PageHandle leaf = leaf_for(key);
   return leaf->holds(leaf->lower_bound(key), key);

@@ -11,6 +11,7 @@ class TreeReader {
   TreeReader(PageFile& file, const Ref& root, Access access) : file_(file), root_(root), access_(access) {}
 
   [[nodiscard]] PageHandle leaf_for(Bytes key) const;
+  void prefetch(Bytes key) const;
   [[nodiscard]] bool contains(Bytes key) const;
   [[nodiscard]] std::optional<std::string> get(Bytes key, const BeforeLarge& before_large = {}) const;
   [[nodiscard]] std::optional<std::string> first_key(const KeyRange& range) const;
