@@ -41,6 +41,25 @@ TEST_F(Transfers, OneThatStallsWhileItsPagesAreReusedEndsExact) {
   expect_sound(cluster.follower());
 }
 
+TEST_F(Scenario, AFollowerThatIsTooSlowForStepsStaysInStepByBodies) {
+  settings.commit_gap = 10ms;
+  Cluster& cluster = begin();
+  // Each version costs it more than twice the time between two.
+  cluster.follower().disk.set_fault_hook([&](const DiskOperation& operation) {
+    if (operation.kind == DiskOperation::Kind::kWrite && operation.path.contains("log"))
+      cluster.scheduler.sleep(100ms);
+    return DiskFault::kNone;
+  });
+  cluster.writer.resume();
+  cluster.run_for(10s);
+  for (int check = 0; check < 15; ++check) {
+    const Version committed = cluster.version(cluster.primary());
+    cluster.run_for(1900ms);
+    ASSERT_GE(cluster.version(cluster.follower()), committed) << "check " << check;
+  }
+  converge();
+}
+
 TEST_F(Transfers, OneWhoseTargetIsGoneGoesOnUnaided) {
   Cluster& cluster = begin();
   get_half_way(cluster);

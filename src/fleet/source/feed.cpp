@@ -52,6 +52,7 @@ void Feed::take(const Ack& ack) {
     const SentChunk passed = std::move(unapplied_.front());
     unapplied_.pop_front();
     passed.body->pass(passed.seat, passed.chunk);
+    body_applied_ = context_.now();
   }
   pump();
 }
@@ -77,9 +78,30 @@ void Feed::pump() {
 }
 
 bool Feed::send_next() {
+  const bool bodies_only = outrun();
   if (!flow_.nearly_drained(context_.now())) return false;
   if (want_) return send_first();
-  return send_step() || send_body(Floors(position_ ? position_->version() : 0), true);
+  if (bodies_only) {
+    // One body waits while another is applied, so each covers about the time that one takes.
+    if (!unapplied_.empty() && unapplied_.front().body != unapplied_.back().body) return false;
+    if (unapplied_.empty() && flow_.applied() < flow_.sent()) return false;
+  } else if (send_step()) {
+    return true;
+  }
+  return send_body(Floors(position_ ? position_->version() : 0), true);
+}
+
+// Every step rewrites the pages above its leaves, where one body for many steps writes each page once.
+bool Feed::outrun() {
+  const Instant now = context_.now();
+  const Duration lag = context_.tuning.in_step_lag;
+  const Duration spell = 5 * lag;
+  // Once outrun, it goes back to steps only after a quiet spell, and leaves them before it is out of step.
+  const bool suspect = outrun_at_ && now - *outrun_at_ < 3 * spell;
+  const bool on_steps = !after_body_ && unapplied_.empty();
+  if (suspect ? flow_.backlog({}, now) >= lag / 8 : on_steps && flow_.backlog(body_applied_, now) >= lag)
+    outrun_at_ = now;
+  return outrun_at_ && now - *outrun_at_ < spell;
 }
 
 // The first transfer after an Ask must fit whatever the follower has staged or lost.

@@ -46,6 +46,8 @@ class Feed {
   bool send_body(const Floors& floors, bool shareable);
   bool send_piece();
 
+  // Whether the follower applies steps more slowly than they are made, and so should get bodies for now.
+  bool outrun();
   void start_body(std::shared_ptr<Body> body, BodyStart start);
   void send_data(Message frame);
   // Returns false.
@@ -73,6 +75,8 @@ class Feed {
   Digest lineage_sent_{};
   Instant asked_;
   Instant next_body_;
+  Instant body_applied_;
+  std::optional<Instant> outrun_at_;
   Instant next_excuse_;
   Instant wake_asked_;
   std::optional<Cursor> sending_;

@@ -67,6 +67,11 @@ bool Flow::nearly_drained(Instant now) const {
   return keeps_up && window_open() && in_flight_within(round_trip_ + tuning_.tick + tuning_.encode_lead);
 }
 
+Duration Flow::backlog(Instant since, Instant now) const {
+  if (unapplied_.empty() || unapplied_.front().end > received_) return {};
+  return now - std::max(since, unapplied_.front().sent + round_trip_);
+}
+
 bool Flow::underfed() const { return in_flight_within(round_trip_); }
 
 bool Flow::narrow() const {

@@ -26,6 +26,8 @@ class Flow {
   [[nodiscard]] bool window_open() const { return sent_ - applied_ < tuning_.window_bytes; }
   // Whether what was sent is nearly through. Only then is the next target chosen, so that it is fresh.
   [[nodiscard]] bool nearly_drained(Instant now) const;
+  // How long the follower has left data unapplied that it has received, counted from no earlier than `since`.
+  [[nodiscard]] Duration backlog(Instant since, Instant now) const;
   // Whether the link could carry more than it has been given.
   [[nodiscard]] bool underfed() const;
   // Whether the link, or the follower's cap, is so slow that the slowest packing saves time.

@@ -17,6 +17,7 @@ namespace tidemark {
 namespace {
 
 constexpr size_t kMostStepsPerSync = 16;
+constexpr Duration kLongestUnsynced = std::chrono::milliseconds(100);
 constexpr unsigned kWritingThreads = 2;
 
 class FollowerEngine final : public Follower, public Engine {
@@ -47,9 +48,11 @@ class FollowerEngine final : public Follower, public Engine {
                Channel channel) override {
     ++queued_;
     applier_->post([=, this, chunk = std::move(chunk), done = std::move(done)]() mutable {
+      if (untold_.empty()) settle_by_ = environment().clock.now() + kLongestUnsynced;
       Outcome outcome = take(offer, index, std::move(chunk), channel);
       untold_.emplace_back(std::move(done), std::move(outcome));
-      if (--queued_ == 0 || !unsynced_ || untold_.size() >= kMostStepsPerSync) settle();
+      const bool due = untold_.size() >= kMostStepsPerSync || environment().clock.now() >= settle_by_;
+      if (--queued_ == 0 || !unsynced_ || due) settle();
     });
   }
 
@@ -335,6 +338,7 @@ class FollowerEngine final : public Follower, public Engine {
   std::unique_ptr<Assembler> assembler_;  // null if an empty store could not be made again
   std::unique_ptr<ShowGate> gate_;
   std::vector<std::pair<std::move_only_function<void(Outcome)>, Outcome>> untold_;
+  Instant settle_by_;
   bool unsynced_ = false;
   std::optional<Outcome> stall_;
   bool body_stalled_ = false;
