@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <atomic>
 #include <condition_variable>
 #include <deque>
 #include <list>
@@ -14,10 +15,15 @@
 #include <thread>
 #include <vector>
 
+#include "base/brief_mutex.h"
+
 namespace tidemark {
 namespace {
 
 constexpr Duration kIdleLife = std::chrono::seconds(5);
+constexpr Duration kAwake = std::chrono::microseconds(300);
+
+thread_local bool stays_awake = false;
 
 class ThreadPool final : public Executor {
  public:
@@ -28,16 +34,17 @@ class ThreadPool final : public Executor {
   ~ThreadPool() override { stop(); }
 
   void post(Task task) override {
-    std::unique_lock lock(mutex_);
+    std::unique_lock<std::mutex> lock(mutex_);
     if (stopped_) return;
     ready_.push_back(std::move(task));
+    posted_.fetch_add(1, std::memory_order_relaxed);
     wake_one(lock);
   }
 
   void post_after(Duration delay, Task task) override {
     constexpr Duration kNever = std::chrono::years(100);  // keeps the sum from overflowing
     const Instant due = std::chrono::steady_clock::now() + std::min(delay, kNever);
-    std::unique_lock lock(mutex_);
+    std::unique_lock<std::mutex> lock(mutex_);
     if (stopped_) return;
     const auto added = timers_.emplace(due, std::move(task));
     if (added != timers_.begin()) return;
@@ -63,6 +70,7 @@ class ThreadPool final : public Executor {
   }
 
   void give_way() override { std::this_thread::yield(); }
+  void stay_awake() override { stays_awake = true; }
 
  private:
   // One for each thread. Signalling a shared one makes glibc wait until earlier waiters have run, which held
@@ -97,13 +105,14 @@ class ThreadPool final : public Executor {
     name_this_thread(name_);
     ask_for_turns(turns_);
     const Wake wake = std::make_shared<std::condition_variable>();
-    std::unique_lock lock(mutex_);
+    std::unique_lock<std::mutex> lock(mutex_);
     Instant retire_at = Instant::max();  // while it has work
     while (!stopped_) {
       take_due_timers();
       if (!ready_.empty()) {
         run_next(lock);
         retire_at = Instant::max();
+        if (std::exchange(stays_awake, false)) look_out(lock);
         continue;
       }
       const Instant now = std::chrono::steady_clock::now();
@@ -115,6 +124,18 @@ class ThreadPool final : public Executor {
       wake->wait_until(lock,
                        Instant(timers_.empty() ? retire_at : std::min(retire_at, timers_.begin()->first)));
       std::erase(sleepers_, wake);
+    }
+  }
+
+  // Meanwhile it counts as a thread that has been woken already.
+  void look_out(std::unique_lock<std::mutex>& lock) {
+    const Instant until = std::chrono::steady_clock::now() + kAwake;
+    while (ready_.empty() && std::chrono::steady_clock::now() < until) {
+      const uint64_t seen = posted_.load(std::memory_order_relaxed);
+      lock.unlock();
+      while (posted_.load(std::memory_order_relaxed) == seen && std::chrono::steady_clock::now() < until)
+        give_way();
+      lock.lock();
     }
   }
 
@@ -154,7 +175,8 @@ class ThreadPool final : public Executor {
   const size_t max_threads_;
   const Turns turns_;
   std::mutex stop_mutex_;
-  std::mutex mutex_;            // guards all below
+  std::atomic<uint64_t> posted_ = 0;
+  BriefMutex mutex_;            // guards all below
   std::vector<Wake> sleepers_;  // idle, and not yet woken
   std::deque<Task> ready_;
   std::multimap<Instant, Task> timers_;

@@ -21,6 +21,9 @@ class Executor {
   virtual void stop() = 0;
   // From within a long task: lets a thread that is waiting for this core run first.
   virtual void give_way() {}
+  // From within a task, under heavy load only: its thread then looks out for another for a moment before it
+  // sleeps, which spends processor time to save a wake-up.
+  virtual void stay_awake() {}
 };
 
 class Scheduler {

@@ -7,6 +7,8 @@
 #include <new>
 #include <vector>
 
+#include "base/brief_mutex.h"
+
 namespace tidemark {
 namespace {
 
@@ -20,7 +22,7 @@ constexpr size_t kHugePage = size_t{2} << 20;
 constexpr std::align_val_t kAlignment{alignof(Page)};
 
 struct Pool {
-  std::mutex mutex;
+  BriefMutex mutex;
   std::vector<void*> free;
   size_t slabs = 0;
 

@@ -28,7 +28,7 @@ struct ReplicaTuning {
   size_t batch_bytes = size_t{4} << 20;       // a batch of commits ends once it has this much
   // Help the writer with a large batch.
   unsigned edit_threads = std::min(4U, std::thread::hardware_concurrency() / 4);
-  size_t edits_per_thread = 96;  // fewer do not repay waking one
+  size_t edits_per_thread = 10;  // under such a load they stay awake
   unsigned loader_threads = 16;  // read the leaves that commits will need
 
   // Follower

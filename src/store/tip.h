@@ -2,6 +2,7 @@
 // Hold lock() for every call, except where noted.
 #pragma once
 
+#include "base/brief_mutex.h"
 #include "store/lifetimes.h"
 #include "store/snapshot.h"
 
@@ -81,9 +82,9 @@ class Tip {
   std::vector<DroppedPage> dropped_while_saving_;  // their places are known when the checkpoint ends
   std::string settle_from_;
 
-  mutable std::mutex state_mutex_;  // held only to copy a pointer
+  mutable BriefMutex state_mutex_;  // held only to copy a pointer
   State state_;
-  mutable std::mutex published_mutex_;  // likewise
+  mutable BriefMutex published_mutex_;  // likewise
   State published_;
 };
 

@@ -12,6 +12,8 @@ constexpr size_t kMostWaitingForFollowers = size_t{1} << 20;
 constexpr size_t kLeastBatchEdits = 256;
 // Of a free caller. With more, it is better off reading the next commits while these are written.
 constexpr size_t kMostEditsOnCaller = 32;
+// So many commits in one sync show a load several times the usual.
+constexpr size_t kCrowdedSync = 24;
 constexpr int kBatchesPerTask = 64;
 constexpr Duration kPoll = std::chrono::milliseconds(1);
 
@@ -266,6 +268,9 @@ void CommitPipeline::sync_written(Lock& lock) {
   syncing_ = true;
   Entries group = std::exchange(written_, {});
   summon(lock);
+  size_t commits = 0;
+  for (const auto& entry : group) commits += entry->count;
+  if (commits >= kCrowdedSync) writers_->stay_awake();
   Version durable = 0;
   std::optional<Error> failure;
   try {

@@ -8,6 +8,7 @@
 #include <deque>
 #include <mutex>
 
+#include "base/brief_mutex.h"
 #include "replica/primary/primary.h"
 
 namespace tidemark {
@@ -88,7 +89,7 @@ class CommitPipeline {
 
   std::vector<Commit> batch_commits_;  // for the writer alone
 
-  std::mutex mutex_;
+  BriefMutex mutex_;
   Queue arrived_;
   Entries written_;
   Queue synced_;  // waiting for followers

@@ -106,8 +106,10 @@ bool edit_in_parallel(PageFile& file, TreeChange& change, TreeEditor& editor, st
   std::deque<TreeChange> shares;
   for (size_t i = 1; i <= helpers.count && i < crew->lanes().size() && i * helpers.edits_each < edits.size();
        ++i) {
-    helpers.executor->post([crew, file = &file, share = &shares.emplace_back(file, change.generation())] {
+    helpers.executor->post([crew, executor = helpers.executor, file = &file,
+                            share = &shares.emplace_back(file, change.generation())] {
       crew->work(file, share);
+      executor->stay_awake();
     });
   }
   crew->work(&file, &change);
