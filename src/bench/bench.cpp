@@ -46,6 +46,8 @@ class Scenario {
     return with_hold()
         .with("--shifts", &Options::shifts, "Time away; a week is 28")
         .with("--paced", &Options::paced, "Commit at full load meanwhile, not as fast as the primary can")
+        .with("--lead-in", &Options::lead_in_seconds,
+              "Do so only for this many seconds at the end, which then give the calm latency")
         .with("--followers", &Options::followers, "Other followers, which stay");
   }
   Scenario& with_clients() {

@@ -39,6 +39,7 @@ struct Options {
   double give_up_seconds = 120;
   double shifts = 1;
   bool paced = false;
+  double lead_in_seconds = 0;
   std::string away = "cut";
   unsigned clients = 256;
   unsigned threads = 4;

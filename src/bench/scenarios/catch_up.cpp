@@ -5,6 +5,8 @@ namespace tidemark::bench {
 namespace {
 
 constexpr double kCalmSeconds = 3;
+// Commits are slower during a checkpoint, so a fair sample spans the time from one to the next.
+constexpr double kCheckpointSeconds = 20;
 
 // A link's byte count over time, since when a follower got in step is only known later.
 class ByteHistory {
@@ -75,8 +77,16 @@ void leave(const Options& options, NodeUnderTest& ship) {
   }
 }
 
-void commit_while_away(Rig& rig, const std::vector<Watcher*>& depots) {
-  const uint64_t commits = rig.commits_away();
+// Returns the latencies of its last part.
+Histogram lead_in(Rig& rig, uint64_t commits) {
+  rig.committer.start(rig.rate(), commits);
+  rig.pass_time(std::max(0.0, static_cast<double>(commits) / rig.rate() - kCheckpointSeconds));
+  rig.committer.take_latencies();
+  rig.committer.finish();
+  return rig.committer.take_latencies();
+}
+
+void commit_while_away(Rig& rig, uint64_t commits, const std::vector<Watcher*>& depots) {
   const double start = now();
   rig.committer.take_latencies();
   rig.committer.start(rig.options.paced ? rig.rate() : Committer::kFlatOut, commits);
@@ -108,7 +118,7 @@ void catch_up(Rig& rig) {
   rig.committer.start(rig.rate());
   rig.pass_time(kCalmSeconds);
   rig.committer.stop();
-  const Histogram calm_commits = rig.committer.take_latencies();
+  Histogram calm_commits = rig.committer.take_latencies();
   rig.await_caught_up({&ship});
 
   report.step("{} goes away ({})", ship.name(), options.away);
@@ -118,7 +128,10 @@ void catch_up(Rig& rig) {
   const uint64_t first_missed = rig.committer.steps();
   auto yardstick = rig.yardstick(first_missed, first_missed + rig.commits_away());
   reads.take_latencies();
-  commit_while_away(rig, depots);
+  const auto last_commits =
+      std::min(static_cast<uint64_t>(options.lead_in_seconds * rig.rate()), rig.commits_away());
+  commit_while_away(rig, rig.commits_away() - last_commits, depots);
+  if (last_commits > 0) calm_commits = lead_in(rig, last_commits);
   const Histogram idle_reads = reads.take_latencies();
 
   report.step("{} comes back over a {} link, with the primary at full load", ship.name(), options.link);
