@@ -146,18 +146,21 @@ void Checkpointer::replace_manifest(Manifest next, const PlaceSet& added, std::v
   ++completed_;
 }
 
-void Checkpointer::adopt_staged(const Target& target, const PlaceSet& places, const TreeChange& change) {
+void Checkpointer::adopt_staged(const Target& target, const PlaceSet& places, PlacesByBirth dropped,
+                                bool leaked) {
   TIDEMARK_CHECK(!has_work());
   Manifest next = manifest_;
   next.label = target.label;
   next.root = target.root;
   next.commit_ids.start = next.commit_ids.end;
-  next.leaked |= change.leaked();
-  std::vector<DroppedPage> dropped = change.dropped();
-  replace_manifest(std::move(next), places, dropped);
+  next.leaked |= leaked;
+  for (const auto& group : dropped) next.used.erase(group.second);
+  std::vector<DroppedPage> lost;
+  replace_manifest(std::move(next), places, lost);
+  for (const DroppedPage& page : lost) dropped[0].insert(page.ref().place());
   const auto lock = parts_.tip.lock();
   parts_.ids.clear();
-  parts_.tip.advance_saved(target.root, target.label, dropped);
+  parts_.tip.advance_saved(target.root, target.label, std::move(dropped));
   saved_changes_ = parts_.tip.changes();
   last_begun_ = parts_.environment.clock.now();
 }

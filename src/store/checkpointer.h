@@ -30,7 +30,7 @@ class Checkpointer {
   // Begins a checkpoint, or goes on with one. Can be repeated after kNoSpace.
   void step();
   // Makes a staged tree the header's and the tip's. Nothing may be unsaved.
-  void adopt_staged(const Target& target, const PlaceSet& places, const TreeChange& change);
+  void adopt_staged(const Target& target, const PlaceSet& places, PlacesByBirth dropped, bool leaked);
   // Gives back the free space that the next checkpoint is unlikely to need.
   void shrink_files();
   void drop_spare_log();

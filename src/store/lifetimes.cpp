@@ -43,6 +43,33 @@ void Lifetimes::hand_over(Lease* holder, const std::vector<DroppedPage>& places)
   }
 }
 
+PlacesByBirth Lifetimes::birth_groups() const {
+  constexpr size_t kMostGroups = 6;
+  PlacesByBirth groups{{0, {}}};
+  for (auto lease = leases_.begin(); lease != leases_.end() && groups.size() < kMostGroups; ++lease) {
+    groups.try_emplace(lease->version_ + 1);
+  }
+  return groups;
+}
+
+void Lifetimes::retire_groups(PlacesByBirth groups) {
+  for (const auto& [birth, places] : groups) held_places_ += places.size();
+  hand_over(leases_.size() > 1 ? &*std::prev(leases_.end(), 2) : nullptr, std::move(groups));
+}
+
+void Lifetimes::hand_over(Lease* holder, PlacesByBirth groups) {
+  for (auto& [birth, places] : groups) {
+    if (holder == nullptr || birth > holder->version_) {
+      places.for_each_run([&](Place first, uint64_t count) { file_.release(first, count); });
+      held_places_ -= places.size();
+    } else if (const auto held = holder->groups_.find(birth); held != holder->groups_.end()) {
+      held->second.insert(places);
+    } else {
+      holder->groups_.emplace(birth, std::move(places));
+    }
+  }
+}
+
 void Lifetimes::collect() {
   std::vector<Position> released;
   {
@@ -62,13 +89,21 @@ void Lifetimes::collect() {
     }
     held_pages_ -= freed;
     hand_over(older, lease->places_);
+    hand_over(older, std::move(lease->groups_));
     leases_.erase(lease);
   }
 }
 
 std::vector<DroppedPage> Lifetimes::all_held_places() const {
   std::vector<DroppedPage> places;
-  for (const Lease& lease : leases_) places.insert(places.end(), lease.places_.begin(), lease.places_.end());
+  for (const Lease& lease : leases_) {
+    places.insert(places.end(), lease.places_.begin(), lease.places_.end());
+    for (const auto& group : lease.groups_) {
+      group.second.for_each_run([&](Place first, uint64_t count) {
+        for (Place place = first; place < first + count; ++place) places.push_back({group.first, place});
+      });
+    }
+  }
   return places;
 }
 

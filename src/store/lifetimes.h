@@ -4,12 +4,17 @@
 #pragma once
 
 #include <list>
+#include <map>
 #include <memory>
 
 #include "store/disk/page_file.h"
 #include "store/tree/tree_change.h"
 
 namespace tidemark {
+
+// Dropped places in groups, each under a version that is at or before the births of its pages. It takes a few
+// bits for each place of the file, where a list takes 16 bytes for each page dropped.
+using PlacesByBirth = std::map<Version, PlaceSet>;
 
 class Lease {
  public:
@@ -26,6 +31,7 @@ class Lease {
   Version version_;
   std::vector<DeadPage> pages_;
   std::vector<DroppedPage> places_;
+  PlacesByBirth groups_;
 };
 
 class Lifetimes {
@@ -39,6 +45,10 @@ class Lifetimes {
   void retire_memory(const Page* page);
   // For places that `generation` and later ones, and every header that recovery could choose, do not have.
   void retire_places(const std::vector<DroppedPage>& places, Generation generation);
+  // Empty groups, which part the births that the oldest snapshots can reach from those that they cannot.
+  [[nodiscard]] PlacesByBirth birth_groups() const;
+  // For places that the newest generation, and every header that recovery could choose, do not have.
+  void retire_groups(PlacesByBirth groups);
   void collect();
 
   [[nodiscard]] uint64_t held_pages() const { return held_pages_; }
@@ -48,6 +58,7 @@ class Lifetimes {
  private:
   using Position = std::list<Lease>::iterator;
   void hand_over(Lease* holder, const std::vector<DroppedPage>& places);
+  void hand_over(Lease* holder, PlacesByBirth groups);
 
   PageFile& file_;
   std::list<Lease> leases_;

@@ -105,18 +105,18 @@ void StagedTree::save(Bytes progress) {
   progress_ = std::string(progress);
 }
 
-PlaceSet StagedTree::complete(const Ref& root, TreeChange& change) {
+StagedTree::Completion StagedTree::complete(const Ref& root, PlacesByBirth groups) {
   sink_.flush();
   home_.file.sync();
-  PlaceSet kept;
+  Completion all{.dropped = std::move(groups)};
   std::mutex mutex;
   // Runs a walk that drops pages and visits the new ones. The sets are locked once for many pages.
   const auto account = [&](const auto& walk) {
-    TreeChange part(home_.file, change.generation());
+    TreeChange part(home_.file, 0);
     std::vector<Ref> reached;
     const auto merge = [&] {
       const std::lock_guard lock(mutex);
-      for (const Ref& ref : reached) kept.insert(ref.place(), ref.copies());
+      for (const Ref& ref : reached) all.kept.insert(ref.place(), ref.copies());
       reached.clear();
     };
     walk(part, [&](const Ref& ref) {
@@ -128,7 +128,12 @@ PlaceSet StagedTree::complete(const Ref& root, TreeChange& change) {
     });
     merge();
     const std::lock_guard lock(mutex);
-    change.absorb(part);
+    for (const DroppedPage& page : part.dropped()) {
+      // A place comes from a page's pointer, which only a checksum covers.
+      if (page.ref().place() >= home_.file.size_bytes() / geometry().page_size) continue;
+      std::prev(all.dropped.upper_bound(page.birth))->second.insert(page.ref().place(), page.ref().copies());
+    }
+    all.leaked |= part.leaked();
   };
   std::vector<Stretch> stretches;
   account([&](TreeChange& part, const auto& visit) {
@@ -139,7 +144,7 @@ PlaceSet StagedTree::complete(const Ref& root, TreeChange& change) {
       drop_replaced(home_.file, stretches[index], part, visit);
     });
   });
-  return kept;
+  return all;
 }
 
 void StagedTree::remove(const PlaceSet& kept) {

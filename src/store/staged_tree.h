@@ -4,6 +4,7 @@
 
 #include "io/spare_threads.h"
 #include "store/disk/page_sink.h"
+#include "store/lifetimes.h"
 #include "store/tree/tree_builder.h"
 
 namespace tidemark {
@@ -39,9 +40,13 @@ class StagedTree final : public Staging, private PageSource {
 
   void rebase(SnapshotPtr same_tree) { base_ = std::move(same_tree); }
   [[nodiscard]] const PlaceSet& places() const { return sink_.places(); }
-  // Makes the pages durable, has `change` drop those of the base that `root` replaces, and returns the staged
-  // places that `root` reaches.
-  PlaceSet complete(const Ref& root, TreeChange& change);
+  struct Completion {
+    PlaceSet kept;          // the staged places that the root reaches
+    PlacesByBirth dropped;  // the base's that it does not
+    bool leaked = false;    // as in TreeChange
+  };
+  // Makes the pages durable. `groups` is from Lifetimes::birth_groups.
+  Completion complete(const Ref& root, PlacesByBirth groups);
   // Forgets the tree on disk, and frees its places except `kept`.
   void remove(const PlaceSet& kept);
 

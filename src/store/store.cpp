@@ -160,9 +160,12 @@ SnapshotPtr Store::finish_staging(const Target& target) {
   if (impl_->staging) {
     require_forward(impl_->tip.state().snapshot->label(), target.label);
     impl_->save_tip();
-    TreeChange change(impl_->file, 0);
-    const PlaceSet kept = impl_->staging->complete(target.root, change);
-    impl_->checkpointer.adopt_staged(target, kept, change);
+    auto tip_lock = impl_->tip.lock();
+    impl_->tip.collect();
+    PlacesByBirth groups = impl_->tip.lifetimes().birth_groups();
+    tip_lock.unlock();
+    auto [kept, dropped, leaked] = impl_->staging->complete(target.root, std::move(groups));
+    impl_->checkpointer.adopt_staged(target, kept, std::move(dropped), leaked);
     const auto finished = std::move(impl_->staging);
     impl_->set_staging(nullptr);
     finished->remove(kept);

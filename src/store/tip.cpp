@@ -56,10 +56,10 @@ void Tip::advance(TreeChange& change, const Ref& root, const Label& label) {
   collect();
 }
 
-void Tip::advance_saved(const Ref& root, const Label& label, const std::vector<DroppedPage>& dropped) {
+void Tip::advance_saved(const Ref& root, const Label& label, PlacesByBirth dropped) {
   ++changes_;
   move_to(root, label);
-  lifetimes_.retire_places(dropped, generation_);
+  lifetimes_.retire_groups(std::move(dropped));
 }
 
 void Tip::collect() {

@@ -31,7 +31,7 @@ class Tip {
   [[nodiscard]] Generation next_generation() const { return generation_ + 1; }
   void advance(TreeChange& change, const Ref& root, const Label& label);
   // Moves to a tree that the durable header already names, and that drops these places.
-  void advance_saved(const Ref& root, const Label& label, const std::vector<DroppedPage>& dropped);
+  void advance_saved(const Ref& root, const Label& label, PlacesByBirth dropped);
 
   Capture begin_checkpoint();
   // Call when the header is durable. Frees the captured tree's dropped places once no snapshot needs them.

@@ -177,6 +177,27 @@ TEST_F(Drafts, AnUpperPageIsReadFromItsTwinAndMendedByTheScrub) {
   expect_copy();
 }
 
+TEST_F(Drafts, AnOldSnapshotHoldsItsOwnPagesAndNoneOfLaterStagedTrees) {
+  copy->finish_staging(copy_source(copy->stage()));
+  SnapshotPtr old = copy->current();
+  const auto before = contents(*old);
+  std::vector<uint64_t> held;
+  for (const char* value : {"other", "third", "again"}) {
+    source.commit(put(TestStore::key(7), std::string(5000, *value)));
+    source.fill(3000, value);
+    copy->finish_staging(copy_source(copy->stage()));
+    copy->maintain();
+    held.push_back(copy->stats().held_disk_bytes);
+  }
+  EXPECT_GT(held.front(), 0U);
+  EXPECT_EQ(held.back(), held.front());
+  EXPECT_EQ(contents(*old), before);
+  expect_copy();
+  old.reset();
+  copy->maintain();
+  EXPECT_EQ(copy->stats().held_disk_bytes, 0U);
+}
+
 class DraftsWithThreads : public Drafts {
  protected:
   DraftsWithThreads() {
