@@ -22,7 +22,7 @@ add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -include ${PRO
 if(TIDEMARK_SANITIZE)
   set(CMAKE_CXX_FLAGS_RELEASE "-O1 -g1")
   add_compile_options(-fsanitize=${TIDEMARK_SANITIZE} -fno-sanitize-recover=all -fno-omit-frame-pointer)
-  add_compile_options(-Wno-maybe-uninitialized)  # instrumentation sets it off falsely
+  add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized>)  # instrumentation sets it off falsely
   add_link_options(-fsanitize=${TIDEMARK_SANITIZE})
 endif()
 
