@@ -37,3 +37,11 @@ cure, but it leaves the tops of threads' arenas alone.
 
 The lower threshold held the least and needs no library. Its price is that a thread which frees more than 512 KiB at once must fault
 those pages in again.
+
+On an otherwise idle machine, three runs each, a1ead5b against 86d9e32. The medians are 1 to 3% worse, and the ranges overlap.
+
+| | 8 MiB | 512 KiB |
+|---|---|---|
+| Thousands of commits/s, 256 clients | 200, 184, 197 | 192, 190, 191 |
+| Catch-up at 500 MB, s | 1.80, 1.77, 1.70 | 1.81, 1.77, 1.84 |
+| Bulk load, MB/s | 203, 225, 207 | 204, 205, 204 |

@@ -117,7 +117,11 @@ microseconds, and a real chunk is hundreds of times larger.
 | Pack on the loop, which halves the hand-offs | Tried in a scratch copy: 164 s, still over the limit, and it would block the real loop. |
 | Encode many chunks in one hand-off | It would never run with real chunks, and would take the small windows out of the simulation. |
 | Raise the limit, or end stalls with the other faults | Lets through a fleet that hangs or starts over under stalls. |
-| **End stalls after one minute, only if each follower that is behind has gained ground in every ten seconds of it** | Kept, with the same two minutes. The first version (9ecb4cb) asked it of any one follower, which could have hidden another that hung. |
+| **End stalls after one minute, only if each follower that is behind has gained ground in every ten seconds of its second half** | Kept, with the same two minutes. The first version (9ecb4cb) asked it of any one follower, which could have hidden another that hung. |
+
+The second version (0f6a898) asked for gains from the start, and failed 5 of 200 runs with that seed's settings. Their spool budget is
+4 KB, and a body that is short of space waits 20 s for a follower that shared it and left. That wait is meant, so the first 30 s are
+not judged; then none of 1,000 failed.
 
 So the check was wrong: it kept a fault going that has no bound on its cost, and asked for a fixed time. A run that hangs,
 or repeats a transfer, still meets the stalls to the end. Any change to the code changes what the seed does, so

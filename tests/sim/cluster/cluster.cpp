@@ -210,12 +210,11 @@ bool Cluster::converge(Duration limit) {
 }
 
 // Stalls are a fault too, and with tiny chunks they slow a transfer to a few KB/s, so that no fixed limit
-// suits every size. They end only if each follower has gained ground in every ten seconds of half the limit.
-// One that hangs under them, or keeps starting over, meets them to the end.
+// suits every size. They end only if each follower has gained ground in every ten seconds up to half the
+// limit. One that hangs under them, or keeps starting over, meets them to the end.
 bool Cluster::converge_under_stalls(Duration limit) {
   constexpr Duration kSlice = 10s;
   Furthest furthest;
-  each_gained(furthest);
   bool steady = true;
   for (Duration spent{}; spent < limit; spent += kSlice) {
     if (steady && spent >= limit / 2) {
@@ -224,7 +223,8 @@ bool Cluster::converge_under_stalls(Duration limit) {
       return converge(limit - spent);
     }
     if (converge(std::min(kSlice, limit - spent))) return true;
-    steady &= each_gained(furthest);
+    // At first a follower may rightly wait for a link or a seat that the faults left behind to time out.
+    steady &= each_gained(furthest) || spent <= settings.fleet.drop_limit;
   }
   return false;
 }
