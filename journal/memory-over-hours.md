@@ -45,3 +45,6 @@ On an otherwise idle machine, three runs each, a1ead5b against 86d9e32. The medi
 | Thousands of commits/s, 256 clients | 200, 184, 197 | 192, 190, 191 |
 | Catch-up at 500 MB, s | 1.80, 1.77, 1.70 | 1.81, 1.77, 1.84 |
 | Bulk load, MB/s | 203, 225, 207 | 204, 205, 204 |
+
+Values of about a megabyte pay most. With one client on a busy machine, two runs each, they were read at 767 and 709 MB/s against
+1,176 and 1,361, and written at 987 and 930 against 1,108 and 1,549. At 100 kB there was no difference.

@@ -181,9 +181,8 @@ bool promotion_began(Environment environment, const ReplicaOptions& options, con
       Witness(environment.disk, options.state_directory, options.directory).read(database_id_of(key));
   if (testimony && (!testimony->primary || testimony->just_restored)) return true;
   fail(Code::kInvalid,
-       "{} has been a primary's. Start it with 'tidemark primary'; or, to catch it up with peers first, move "
-       "{} out "
-       "of it and promote it again",
+       "{} has been a primary's. Start it with 'tidemark primary'; or, to catch it up with peers first, "
+       "move {} out of it and promote it again",
        options.directory.string(), kKeyFile);
 }
 

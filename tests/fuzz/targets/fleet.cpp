@@ -60,28 +60,41 @@ class Receiver {
     return receiver;
   }
 
-  // The input is raw chunks, each after its size. Whatever tree they make must be safe to read.
+  // The input is raw chunks, each after its size. Whatever tree they make must be safe to read. A logged step
+  // is replayed with other threads than it was checked with, so sharing the work may change nothing.
   void rebuild(Bytes input) {
-    struct Rebuilt {};
-    try {
-      store_->apply_step({}, [&](Draft& draft) -> tidemark::Target {
-        Rebuilder rebuilder(draft);
-        for (ByteReader reader(input); !rebuilder.done();) {
-          const Bytes chunk = reader.sized();
-          describe_chunk(chunk);
-          rebuilder.apply(chunk);
-        }
-        hash_of(rebuilder.root());
-        throw Rebuilt{};
-      });
-    } catch (const Rebuilt&) {
-    }
+    const auto idle = world_.scheduler.make_executor("spare", 1);
+    const std::optional<Digest> root = root_from(input, {});
+    TIDEMARK_CHECK(root == root_from(input, {idle.get(), 2}));
+    if (!root) fail(Code::kCorrupt, "the body was refused");
   }
 
   Samples bodies;
   Samples packed;
 
  private:
+  // Nothing if the body is refused.
+  std::optional<Digest> root_from(Bytes input, SpareThreads threads) {
+    try {
+      store_->apply_step({}, [&](Draft& draft) -> tidemark::Target {
+        Rebuilder rebuilder(draft);
+        for (ByteReader reader(input); !rebuilder.done();) {
+          const Bytes chunk = reader.sized();
+          describe_chunk(chunk);
+          rebuilder.apply(chunk, threads);
+        }
+        throw Rebuilt{hash_of(rebuilder.root())};
+      });
+    } catch (const Rebuilt& rebuilt) {
+      return rebuilt.root;
+    } catch (const Error&) {  // NOLINT(bugprone-empty-catch)
+    }
+    return std::nullopt;
+  }
+  struct Rebuilt {
+    Digest root;
+  };
+
   Receiver() {
     constexpr Geometry kGeometry{512};
     sim::History history(3, kGeometry, 60);
