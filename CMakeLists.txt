@@ -22,7 +22,8 @@ add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -include ${PRO
 if(TIDEMARK_SANITIZE)
   set(CMAKE_CXX_FLAGS_RELEASE "-O1 -g1")
   add_compile_options(-fsanitize=${TIDEMARK_SANITIZE} -fno-sanitize-recover=all -fno-omit-frame-pointer)
-  add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized>)  # instrumentation sets it off falsely
+  # Instrumentation sets the first off falsely, and the second is about Asio's fences.
+  add_compile_options("$<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized;-Wno-tsan>")
   add_link_options(-fsanitize=${TIDEMARK_SANITIZE})
 endif()
 
