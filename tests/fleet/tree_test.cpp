@@ -222,6 +222,22 @@ TEST_F(Tree, AFollowerThatCanReachNoRelayIsFedByThePrimary) {
   EXPECT_EQ(walled.state(), NodeState::kInStep);
 }
 
+TEST_F(Tree, ASourceThatIsEncodingSendsTheNextShipToAnIdleRelay) {
+  load(2000);
+  Host& relay = join(add_relay("relay"));
+  Host& early = join(add("early"));
+  Host& late = join(add("late"));
+  stop(early);
+  stop(late);
+  for (int i = 0; i < 20; ++i) write(200);
+  run_for(30s);
+  start(early);
+  start(late);
+  EXPECT_TRUE(all_in_step(2s));
+  EXPECT_EQ(primary->status().direct_followers, 2);
+  EXPECT_EQ(relay.status().direct_followers, 1);
+}
+
 TEST_F(Tree, AReturningCrowdIsFedByRelays) {
   grow(12);
   for (int i = 0; i < 12; ++i) {

@@ -52,7 +52,12 @@ std::optional<Redirect> Source::turn_away(const Hello& hello) {
     const FollowerRow& row = hello.member.row;
     if (row.version > version() || (row.version == version() && !row.source.empty())) return Redirect{};
   }
-  if (load() < context_.tuning.max_children) return std::nullopt;
+  const bool has_room = load() < context_.tuning.max_children;
+  const bool needs_delta =
+      want && want->base && from_millis(hello.member.row.lag_ms) > context_.tuning.ring_reach;
+  // Part of a returning crowd comes straight back to its old relays, which may have one core each.
+  const bool busy = needs_delta && hello.approach != Approach::kRedirected && bodies() > 0;
+  if (has_room && !busy) return std::nullopt;
 
   Member member = hello.member;
   member.round_trip_ms = to_millis(from_millis(member.round_trip_ms)) + pulse_.round_trip_ms;
@@ -60,17 +65,18 @@ std::optional<Redirect> Source::turn_away(const Hello& hello) {
     return counts_toward_load(each.second) && makes_good_relay(each.second.member);
   });
   // The places near the top belong to relays. Once this one is in step, another follower is shed for it.
-  if (makes_good_relay(member) && good_relays < (context_.tuning.max_children + 1) / 2) return std::nullopt;
+  if (!busy && makes_good_relay(member) && good_relays < (context_.tuning.max_children + 1) / 2)
+    return std::nullopt;
 
   Redirect redirect{roster_.choose_relays({
       .id = member.row.id,
       .round_trip_ms = member.round_trip_ms,
       .avoid = hello.avoid,
-      .needs_delta = want && want->base && from_millis(member.row.lag_ms) > context_.tuning.ring_reach,
+      .needs_delta = needs_delta,
       .resumes = resumes,
-      .only_better = hello.patient,
+      .only_better = hello.patient || has_room,
   })};
-  if (redirect.addresses.empty() && !hello.patient) return std::nullopt;
+  if (redirect.addresses.empty() && (has_room || !hello.patient)) return std::nullopt;
   return redirect;
 }
 
