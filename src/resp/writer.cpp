@@ -47,6 +47,14 @@ void put_bulk(std::string& out, Bytes bytes) {
   });
 }
 
+void begin_bulk(std::string& out, size_t size) {
+  put_number(out, '$', size);
+  // Room for the line end too, or it would double a buffer that a large value has just filled.
+  if (const size_t needed = out.size() + size + 2; needed > out.capacity()) out.reserve(needed);
+}
+
+void end_bulk(std::string& out) { out.append("\r\n"); }
+
 void put_nil(std::string& out, Protocol protocol) {
   out.append(protocol == Protocol::kResp3 ? "_\r\n" : "$-1\r\n");
 }

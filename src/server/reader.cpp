@@ -10,32 +10,35 @@ constexpr size_t kWalkTrialBytes = 16 * kKiB;
 constexpr size_t kKeysAhead = 64;
 // The framing of one key or value in a reply.
 constexpr size_t kFramingBytes = 16;
-// As it is read, and in the reply.
+// In the reply, and in a buffer that it was read into or that the reply outgrew.
 constexpr size_t kCopiesOfLargeValue = 2;
 // A range of more keys is taken for a walk: it reads ahead, and its pages will not be wanted again.
 constexpr uint64_t kHotRangeKeys = 256;
 
 }  // namespace
 
-std::optional<std::string> Reader::get(const Snapshot& snapshot, Bytes key) {
+bool Reader::append_value(const Snapshot& snapshot, Bytes key, const BeforeValue& before, std::string& out) {
   if (key.empty() || key.size() > kMaxKeyBytes) {
     fail(Code::kInvalid, "a key must be 1 to {} bytes long, not {}", kMaxKeyBytes, key.size());
   }
   count_lookup();
-  auto value =
-      snapshot.get(key, access(false), [this](size_t size) { make_room(size, kCopiesOfLargeValue); });
-  charge(kFramingBytes + (value ? value->size() : 0));
-  return value;
+  charge(kFramingBytes);
+  const auto admit = [&](size_t size) {
+    make_room(size, kCopiesOfLargeValue);
+    bytes_ += size;
+    if (before) before(size);
+  };
+  return snapshot.append_value(key, access(false), std::ref(admit), out);
 }
 
-void Reader::get_each(const Snapshot& snapshot, std::span<const Bytes> keys,
-                      const std::function<void(const std::optional<std::string>&)>& visit) {
+void Reader::read_ahead_of(const Snapshot& snapshot, std::span<const Bytes> keys,
+                           const std::function<void(Bytes key)>& visit) const {
   if (keys.size() > kShortLookups && lane_ != Lane::kLong) throw TooLong();
   for (size_t index = 0, asked = 1; index < keys.size(); ++index) {
     for (; lane_ != Lane::kLoop && asked < std::min(keys.size(), index + kKeysAhead); ++asked) {
       snapshot.prefetch(keys[asked]);
     }
-    visit(get(snapshot, keys[index]));
+    visit(keys[index]);
   }
 }
 

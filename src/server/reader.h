@@ -22,10 +22,11 @@ class Reader {
  public:
   Reader(Budget& budget, Lane lane) : claim_(budget), lane_(lane) {}
 
-  std::optional<std::string> get(const Snapshot& snapshot, Bytes key);
-  // Visits the value of each key in order. Those on the disk are read side by side.
-  void get_each(const Snapshot& snapshot, std::span<const Bytes> keys,
-                const std::function<void(const std::optional<std::string>&)>& visit);
+  // As Snapshot::append_value.
+  bool append_value(const Snapshot& snapshot, Bytes key, const BeforeValue& before, std::string& out);
+  // Visits the keys in order, having started to read the leaves of those that come next.
+  void read_ahead_of(const Snapshot& snapshot, std::span<const Bytes> keys,
+                     const std::function<void(Bytes key)>& visit) const;
   // Returns whether keys were left out.
   bool scan(const Snapshot& snapshot, const RangeQuery& query,
             const std::function<void(Bytes, Bytes)>& visit);

@@ -12,8 +12,12 @@ Snapshot::~Snapshot() = default;
 
 const PageSource& Snapshot::pages() const { return file_; }
 
-std::optional<std::string> Snapshot::get(Bytes key, Access access, const BeforeLarge& before_large) const {
-  return TreeReader(file_, root_, access).get(key, before_large);
+std::optional<std::string> Snapshot::get(Bytes key, Access access) const {
+  return TreeReader(file_, root_, access).get(key);
+}
+
+bool Snapshot::append_value(Bytes key, Access access, const BeforeValue& before, std::string& out) const {
+  return TreeReader(file_, root_, access).append_value(key, before, out);
 }
 
 void Snapshot::scan(const KeyRange& range, Direction direction, const Visitor& visit, Access access,

@@ -24,8 +24,10 @@ enum class Direction : uint8_t { kForward, kBackward };
 // Returns whether to go on. The bytes are valid during the call.
 using Visitor = std::function<bool(Bytes key, Bytes value)>;
 
-// Called with the size of a value that has pages of its own, before it is read. It may throw.
-using BeforeLarge = std::function<void(size_t bytes)>;
+// Called with the size of a value before it is read. It may throw.
+using BeforeValue = std::function<void(size_t bytes)>;
+// The same, only for values that have pages of their own.
+using BeforeLarge = BeforeValue;
 
 class PageFile;
 class Lease;
@@ -46,8 +48,9 @@ class Snapshot {
   // Valid for the Refs reached from root(), while this snapshot is held.
   [[nodiscard]] const PageSource& pages() const;
 
-  [[nodiscard]] std::optional<std::string> get(Bytes key, Access access = Access::kKeep,
-                                               const BeforeLarge& before_large = {}) const;
+  [[nodiscard]] std::optional<std::string> get(Bytes key, Access access = Access::kKeep) const;
+  // Returns whether the key is there. If so, calls `before` with the size of its value, and then appends it.
+  bool append_value(Bytes key, Access access, const BeforeValue& before, std::string& out) const;
   void scan(const KeyRange& range, Direction direction, const Visitor& visit, Access access = Access::kOnce,
             const BeforeLarge& before_large = {}) const;
   // Starts reading the leaf that holds `key`. It waits only for the pages above it.

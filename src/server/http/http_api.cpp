@@ -22,9 +22,7 @@ constexpr size_t kLoopBodyBytes = 32 * kKiB;
 
 HttpResponse read_key(const Snapshot& snapshot, Reader& reader, Bytes key) {
   HttpResponse response{.content_type = "application/octet-stream"};
-  if (auto value = reader.get(snapshot, key)) {
-    response.body = std::move(*value);
-  } else {
+  if (!reader.append_value(snapshot, key, {}, response.body)) {
     response =
         error_response(HttpError(HttpStatus::kNotFound, Code::kInvalid, "this version has no such key"));
   }

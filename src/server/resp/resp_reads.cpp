@@ -16,13 +16,15 @@ void answer_keys(const Snapshot& snapshot, Arguments keys, Reader& reader, resp:
   if (keys.empty()) fail(Code::kInvalid, "wrong number of arguments; write READ key [key ...]");
   put_head(out, 3, snapshot.label());
   resp::put_array(out, keys.size());
-  reader.get_each(snapshot, keys, [&](const std::optional<std::string>& value) {
-    if (value) {
-      resp::put_bulk(out, *value);
+  const auto begin = [&](size_t size) { resp::begin_bulk(out, size); };
+  const auto answer = [&](Bytes key) {
+    if (reader.append_value(snapshot, key, begin, out)) {
+      resp::end_bulk(out);
     } else {
       resp::put_nil(out, protocol);
     }
-  });
+  };
+  reader.read_ahead_of(snapshot, keys, std::ref(answer));
 }
 
 RangeQuery parse_range(Arguments words) {

@@ -1,5 +1,7 @@
 #include "store/tree/tree_reader.h"
 
+#include "store/tree/large_value.h"
+
 namespace tidemark {
 
 PageHandle TreeReader::load(const Ref& ref, const Key& key) const {
@@ -11,10 +13,10 @@ PageHandle TreeReader::load(const Ref& ref, const Key& key) const {
   }
 }
 
-Bytes TreeReader::value(const Cell& cell, std::string& buffer, const BeforeLarge& before_large) const {
-  if (cell.large() && before_large) before_large(cell.large_size);
+void TreeReader::append_large(const Cell& cell, std::string& out) const {
+  if (const size_t needed = out.size() + cell.large_size; needed > out.capacity()) out.reserve(needed);
   try {
-    return file_.value(cell, buffer, access_);
+    append_large_value(file_, cell.ref, access_, out);
   } catch (const Error&) {
     file_.suspect(cell.key.str());
     throw;
@@ -38,14 +40,24 @@ bool TreeReader::contains(Bytes key) const {
   return leaf->holds(leaf->lower_bound(key), key);
 }
 
-std::optional<std::string> TreeReader::get(Bytes key, const BeforeLarge& before_large) const {
+std::optional<std::string> TreeReader::get(Bytes key) const {
+  std::string value;
+  if (!append_value(key, {}, value)) return std::nullopt;
+  return value;
+}
+
+bool TreeReader::append_value(Bytes key, const BeforeValue& before, std::string& out) const {
   const PageHandle leaf = leaf_for(key);
   const size_t index = leaf->lower_bound(key);
-  if (!leaf->holds(index, key)) return std::nullopt;
+  if (!leaf->holds(index, key)) return false;
   const Cell cell = leaf->cell(index);
-  std::string bytes(cell.value);
-  value(cell, bytes, before_large);
-  return bytes;
+  if (before) before(cell.large() ? cell.large_size : cell.value.size());
+  if (cell.large()) {
+    append_large(cell, out);
+  } else {
+    out.append(cell.value);
+  }
+  return true;
 }
 
 bool TreeReader::walk(const Ref& ref, const Key& low, const KeyRange& range, Direction direction,
@@ -85,7 +97,12 @@ void TreeReader::scan(const KeyRange& range, Direction direction, const Visitor&
   std::string key;
   std::string buffer;
   static_cast<void>(walk(root_, {}, range, direction, [&](const Cell& cell) {
-    return visit(key.assign(cell.key.head).append(cell.key.tail), value(cell, buffer, before_large));
+    key.assign(cell.key.head).append(cell.key.tail);
+    if (!cell.large()) return visit(key, cell.value);
+    if (before_large) before_large(cell.large_size);
+    buffer.clear();
+    append_large(cell, buffer);
+    return visit(key, buffer);
   }));
 }
 

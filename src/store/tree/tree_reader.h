@@ -13,7 +13,8 @@ class TreeReader {
   [[nodiscard]] PageHandle leaf_for(Bytes key) const;
   void prefetch(Bytes key) const;
   [[nodiscard]] bool contains(Bytes key) const;
-  [[nodiscard]] std::optional<std::string> get(Bytes key, const BeforeLarge& before_large = {}) const;
+  [[nodiscard]] std::optional<std::string> get(Bytes key) const;
+  bool append_value(Bytes key, const BeforeValue& before, std::string& out) const;
   [[nodiscard]] std::optional<std::string> first_key(const KeyRange& range) const;
   void scan(const KeyRange& range, Direction direction, const Visitor& visit,
             const BeforeLarge& before_large) const;
@@ -21,7 +22,7 @@ class TreeReader {
  private:
   using CellVisitor = std::function<bool(const Cell&)>;
   [[nodiscard]] PageHandle load(const Ref& ref, const Key& key) const;
-  Bytes value(const Cell& cell, std::string& buffer, const BeforeLarge& before_large) const;
+  void append_large(const Cell& cell, std::string& out) const;
   [[nodiscard]] bool walk(const Ref& ref, const Key& low, const KeyRange& range, Direction direction,
                           const CellVisitor& visit) const;
 
