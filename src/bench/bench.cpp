@@ -155,7 +155,7 @@ void add_scenarios(CLI::App& app, std::deque<Scenario>& all) {
       .with_clients()
       .with_given_nodes();
   add("reads", "Point reads on a follower that is applying the live stream", point_reads,
-      {.sampled_keys = 800, .seconds = 10})
+      {.sampled_keys = 800, .seconds = 10, .threads = std::thread::hardware_concurrency()})
       .with_clients()
       .with_given_nodes();
   add("neighbours", "What scans, pipelines, large values and cold reads cost readers of hot keys", neighbours,

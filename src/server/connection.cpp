@@ -15,7 +15,7 @@ constexpr size_t kOutstandingBytes = 8 * kMiB;
 constexpr size_t kKeptBytes = 2 * kMiB;
 // After either, the loop's other connections get their turn.
 constexpr unsigned kRequestsPerTurn = 512;
-constexpr size_t kLookupsPerTurn = 128;
+constexpr size_t kLookupsPerTurn = 64;
 // A peer that moves less than this within the stall timeout has stalled.
 constexpr size_t kProgressBytes = 16 * kKiB;
 constexpr milliseconds kMemoryPatience{2000};

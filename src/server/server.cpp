@@ -13,7 +13,7 @@ namespace {
 
 using namespace server;  // NOLINT(google-build-using-namespace): this file only assembles that namespace
 
-constexpr unsigned kMostFollowerThreads = 16;
+constexpr unsigned kMostFollowerThreads = 64;
 // Each fsync ends by waking every loop in turn, and the writer needs a core too.
 constexpr unsigned kMostPrimaryThreads = 8;
 // They mostly wait for the disk, which needs many reads in flight.
