@@ -3,7 +3,6 @@
 #include <sys/prctl.h>
 
 #include "bench/clock.h"
-#include "io/executor.h"
 
 namespace tidemark::bench {
 namespace {
@@ -64,7 +63,6 @@ Histogram Committer::take_latencies() {
 
 uint64_t Committer::run(double per_second, uint64_t commits) {
   prctl(PR_SET_TIMERSLACK, 1000);  // the default of 50 µs would count as the primary's latency
-  ask_for_turns(Turns::kPrompt);   // and so would a wait for a core
   const double start = last_progress_ = now();
   uint64_t sent = 0;
   uint64_t payload_bytes = 0;

@@ -2,8 +2,6 @@
 
 #include <malloc.h>
 #include <pthread.h>
-#include <sys/syscall.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <atomic>
@@ -12,10 +10,12 @@
 #include <list>
 #include <map>
 #include <mutex>
+#include <optional>
 #include <thread>
 #include <vector>
 
 #include "base/brief_mutex.h"
+#include "base/give_way.h"
 
 namespace tidemark {
 namespace {
@@ -27,8 +27,8 @@ thread_local bool stays_awake = false;
 
 class ThreadPool final : public Executor {
  public:
-  ThreadPool(std::string_view name, unsigned threads, Turns turns)
-      : name_(name), max_threads_(threads), turns_(turns) {
+  ThreadPool(std::string_view name, unsigned threads, bool background)
+      : name_(name), max_threads_(threads), background_(background) {
     TIDEMARK_CHECK(threads > 0);
   }
   ~ThreadPool() override { stop(); }
@@ -69,7 +69,6 @@ class ThreadPool final : public Executor {
     retired_ = {};
   }
 
-  void give_way() override { std::this_thread::yield(); }
   void stay_awake() override { stays_awake = true; }
 
  private:
@@ -103,7 +102,6 @@ class ThreadPool final : public Executor {
 
   void work() {
     name_this_thread(name_);
-    ask_for_turns(turns_);
     const Wake wake = std::make_shared<std::condition_variable>();
     std::unique_lock<std::mutex> lock(mutex_);
     Instant retire_at = Instant::max();  // while it has work
@@ -134,7 +132,7 @@ class ThreadPool final : public Executor {
       const uint64_t seen = posted_.load(std::memory_order_relaxed);
       lock.unlock();
       while (posted_.load(std::memory_order_relaxed) == seen && std::chrono::steady_clock::now() < until)
-        give_way();
+        std::this_thread::yield();
       lock.lock();
     }
   }
@@ -165,6 +163,8 @@ class ThreadPool final : public Executor {
     // Timers that fell due together need more hands, and someone must be left to watch the others.
     if (!ready_.empty() || (idle_ == 0 && !timers_.empty())) wake_one(lock);
     if (lock.owns_lock()) lock.unlock();
+    std::optional<BackgroundWork> marked;
+    if (background_) marked.emplace();
     task();
     task = nullptr;
     lock.lock();
@@ -173,7 +173,7 @@ class ThreadPool final : public Executor {
 
   const std::string name_;
   const size_t max_threads_;
-  const Turns turns_;
+  const bool background_;
   std::mutex stop_mutex_;
   std::atomic<uint64_t> posted_ = 0;
   BriefMutex mutex_;            // guards all below
@@ -186,25 +186,13 @@ class ThreadPool final : public Executor {
   bool stopped_ = false;
 };
 
-// The first version of struct sched_attr, whose kernel header clashes with <sched.h>.
-struct SchedulingAttributes {
-  uint32_t size;
-  uint32_t policy;
-  uint64_t flags;
-  int32_t nice;
-  uint32_t priority;
-  uint64_t runtime_ns;
-  uint64_t deadline_ns;
-  uint64_t period_ns;
-};
-
 class SystemScheduler final : public Scheduler {
  public:
   std::unique_ptr<Executor> make_executor(std::string_view name, unsigned threads) override {
-    return std::make_unique<ThreadPool>(name, threads, Turns::kPatient);
+    return std::make_unique<ThreadPool>(name, threads, true);
   }
   std::unique_ptr<Executor> make_prompt_executor(std::string_view name, unsigned threads) override {
-    return std::make_unique<ThreadPool>(name, threads, Turns::kPrompt);
+    return std::make_unique<ThreadPool>(name, threads, false);
   }
 };
 
@@ -218,17 +206,6 @@ Scheduler& system_scheduler() {
 void name_this_thread(std::string_view name) {
   constexpr size_t kLongestName = 15;
   ::pthread_setname_np(::pthread_self(), std::string(name.substr(0, kLongestName)).c_str());
-}
-
-void ask_for_turns(Turns turns) {
-  constexpr uint64_t kPromptNs = 200'000;
-  constexpr uint64_t kPatientNs = 8'000'000;
-  // Read first, to keep the policy and niceness that the operator chose.
-  SchedulingAttributes attributes{};
-  if (::syscall(SYS_sched_getattr, 0, &attributes, sizeof attributes, 0) != 0) return;
-  if (attributes.policy != SCHED_OTHER) return;
-  attributes.runtime_ns = turns == Turns::kPrompt ? kPromptNs : kPatientNs;
-  ::syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
 
 }  // namespace tidemark

@@ -19,8 +19,6 @@ class Executor {
   // As the destructor, but the executor stays valid and drops what is posted later. Stop all of a node's
   // executors before destroying anything that their tasks use. Never call it from the executor's own task.
   virtual void stop() = 0;
-  // From within a long task: lets a thread that is waiting for this core run first.
-  virtual void give_way() {}
   // From within a task, under heavy load only: its thread then looks out for another for a moment before it
   // sleeps, which spends processor time to save a wake-up.
   virtual void stay_awake() {}
@@ -31,7 +29,7 @@ class Scheduler {
   virtual ~Scheduler() = default;
   // With one thread, tasks run one at a time in the order posted. Threads exist only while needed.
   virtual std::unique_ptr<Executor> make_executor(std::string_view name, unsigned threads) = 0;
-  // For short tasks that a client is waiting for: see Turns::kPrompt.
+  // For tasks that a client is waiting for. Those of other executors give way: see base/give_way.h.
   virtual std::unique_ptr<Executor> make_prompt_executor(std::string_view name, unsigned threads) {
     return make_executor(name, threads);
   }
@@ -41,10 +39,5 @@ Scheduler& system_scheduler();
 
 // As top and debuggers show it.
 void name_this_thread(std::string_view name);
-
-// A thread that wakes on a busy core can wait 4 ms for the other's turn to end. From Linux 6.12, one that
-// asks for shorter turns goes first. Its share of the processor stays the same.
-enum class Turns : uint8_t { kPrompt, kPatient };
-void ask_for_turns(Turns turns);
 
 }  // namespace tidemark

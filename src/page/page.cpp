@@ -4,6 +4,8 @@
 
 #include "page/page_pool.h"
 
+#include "base/give_way.h"
+
 namespace tidemark {
 
 Version Page::stamp(size_t index) const {
@@ -73,6 +75,7 @@ Bytes Page::value_bytes() const { return {image() + sizeof(Layout), image() + la
 
 const Digest& Page::hash() const {
   if (hashing_.load(std::memory_order_acquire) == Hashing::kDone) return hash_;
+  give_way();
   const size_t children = ref_count();
   // Most children only have their hash read, and these misses of the processor's cache can overlap.
   for (size_t i = 0; i < children; ++i) __builtin_prefetch(Ref{.where = where(i)}.unsaved());

@@ -23,7 +23,6 @@ Loop::~Loop() {
 void Loop::start() {
   thread_ = std::thread([this] {
     pthread_setname_np(pthread_self(), "clients");
-    ask_for_turns(Turns::kPrompt);
     // OpenSSL writes with write(2), which would raise it when a peer has gone.
     sigset_t blocked;
     sigemptyset(&blocked);

@@ -1,5 +1,7 @@
 #include "transfer/changed_pages.h"
 
+#include "base/give_way.h"
+
 namespace tidemark {
 
 void ChangedPages::open_root(const Subtree& root) {
@@ -22,6 +24,7 @@ size_t ChangedPages::pass_held() {
 }
 
 void ChangedPages::open_child(SpareThreads threads) {
+  give_way();
   Visit& parent = top();
   auto& [subtree, page, next] = path_[depth_];
   enter_child(parent.subtree, *parent.page, parent.next, subtree);

@@ -21,9 +21,6 @@ constexpr uint64_t kHighestRestoreId = kVersionLimit - kVersionLimit / 4;
 // A longer wait for followers shows in the status.
 constexpr Duration kUsualFollowerWait = std::chrono::seconds(2);
 
-// A piece is an interior page and its new leaves, which take about 10 µs to hash.
-constexpr size_t kPiecesPerTurn = 8;
-
 std::string lost_commits(Version proven) {
   return fmt::format(
       "a follower holds version {}, which this primary lacks, so it has lost commits or was "
@@ -221,23 +218,11 @@ class PrimaryEngine final : public Primary, public Engine {
     if (const SealedPtr last = newest(); last && last->snapshot == snapshot) return;
     sealed_at_ = environment().clock.now();
     if (followers_hold_ >= sealed_version_) waiting_since_ = sealed_at_.load();
-    const Version sealed_before = sealed_version_.exchange(snapshot->version());
+    sealed_version_ = snapshot->version();
     sealing_ = true;
-    hash_in_pieces(snapshot->root(), sealed_before, sealed_at_.load() + tuning().seal_interval / 4);
     Position position = sign(*snapshot);
     sealing_ = false;
     set_newest(std::make_shared<const Sealed>(std::move(snapshot), std::move(position)));
-  }
-
-  // A thread of the commit path that wakes on this core would otherwise wait for the whole seal. Giving way
-  // stops at `hurry_at`, so that a busy machine cannot hold a seal up for long.
-  void hash_in_pieces(const Ref& ref, Version since, Instant hurry_at) {
-    const Page* page = ref.unsaved();
-    if (page == nullptr || ref.birth <= since) return;
-    for (size_t i = 0; page->level() > 1 && i < page->count(); ++i)
-      hash_in_pieces(page->ref(i), since, hurry_at);
-    static_cast<void>(page->hash());
-    if (++pieces_hashed_ % kPiecesPerTurn == 0 && environment().clock.now() < hurry_at) sealer_->give_way();
   }
 
   [[nodiscard]] Position sign(const Snapshot& snapshot) const {
@@ -324,7 +309,6 @@ class PrimaryEngine final : public Primary, public Engine {
 
   std::unique_ptr<Executor> sealer_;
   Alarm seal_alarm_;
-  size_t pieces_hashed_ = 0;  // for the sealer alone
   std::atomic<bool> sealing_ = false;
   std::atomic<Instant> sealed_at_;
   std::atomic<Version> sealed_version_ = 0;
