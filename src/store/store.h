@@ -14,8 +14,8 @@
 
 namespace tidemark {
 
-// What one edit may copy: a leaf, its sibling or other half, and their parents.
-constexpr size_t kPagesPerEdit = 4;
+// What one edit may make: four leaves out of three, and their parent.
+constexpr size_t kPagesPerEdit = 5;
 
 struct StoreOptions {
   size_t cache_bytes = size_t{512} << 20;  // covers cached and unsaved pages
