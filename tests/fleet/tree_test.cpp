@@ -117,6 +117,26 @@ TEST_F(Tree, KeepsItsShapeAndServesWhileThePrimaryIsDown) {
   expect_all_exact();
 }
 
+TEST_F(Tree, TheDeltaAfterAPrimaryCrashIsForwardedAndNoRelayEncodesAnother) {
+  grow(12);
+  const auto bodies_of_relays = [&] {
+    uint64_t bodies = 0;
+    for (const Host& host : hosts) bodies += host.status().bodies_encoded;
+    return bodies;
+  };
+  const uint64_t before = bodies_of_relays();
+  churn(0);
+  run_for(1s);
+  write();
+  write();  // too soon after the first to be sealed
+  lose_power(first);
+  start_primary(first);
+  EXPECT_TRUE(recovered_after(1s));
+  EXPECT_GT(primary->status().bodies_encoded, 0);
+  EXPECT_EQ(bodies_of_relays(), before);
+  expect_all_exact();
+}
+
 TEST_F(Tree, ARelayBringsAFollowerUpToDateWithoutThePrimary) {
   Host& relay = join(add_relay("relay"));
   add("ship").options.source = relay.address();

@@ -134,7 +134,9 @@ bool Feed::send_first() {
 bool Feed::send_step() {
   if (!position_ || spacing_ != Duration::zero()) return false;
   // Seconds of steps take far longer to apply than one body does, and a long body has just left that gap.
-  const Duration reach = after_body_ ? context_.tuning.in_step_lag / 2 : context_.tuning.ring_reach;
+  // But no body can cover the steps that this node has yet to apply.
+  const Duration reach =
+      after_body_ ? context_.tuning.in_step_lag / 2 + lane_->lateness() : context_.tuning.ring_reach;
   const LiveStep* step = lane_->step_from(position_->point(), reach);
   if (step == nullptr) return false;
   // A step goes out whole, and a body in pieces.

@@ -16,6 +16,11 @@ const LiveStep* Lane::step_from(const Point& base, Duration reach) const {
   return context_.now() - found->second.added <= reach + pace_ ? &found->second.step : nullptr;
 }
 
+Duration Lane::lateness() const {
+  if (!head_ || step_from(head_->position.point(), context_.tuning.ring_reach) == nullptr) return {};
+  return context_.now() - steps_.at(head_->position.version()).added;
+}
+
 void Lane::advance(const SealedPtr& newest, bool following) {
   const Instant now = context_.now();
   // Steps down an abandoned branch would cost a follower on the common part a snapshot.

@@ -24,6 +24,8 @@ class Lane : public std::enable_shared_from_this<Lane> {
   [[nodiscard]] Duration pace() const { return pace_; }
   // Null if there is none, or if it has been waiting for longer than `reach` and a pace.
   [[nodiscard]] const LiveStep* step_from(const Point& base, Duration reach) const;
+  // How long a relay has had the step after its head without applying it.
+  [[nodiscard]] Duration lateness() const;
 
   // Moves the head toward `newest`, if it is time. Steps are made only if someone is `following`.
   void advance(const SealedPtr& newest, bool following);

@@ -210,9 +210,7 @@ void Source::sealed() {
   live_->advance(newest, live_.use_count() > 1);
   for (auto& [pace, lane] : paced_) lane->advance(newest, lane.use_count() > 1);
   // A forwarded step that this node has long had and not applied means that bodies are starving its readers.
-  const Point applied = newest ? newest->position.point() : Point();
-  spools_.set_yielding(live_->step_from(applied, context_.tuning.ring_reach) != nullptr &&
-                       live_->step_from(applied, context_.tuning.heartbeat) == nullptr);
+  spools_.set_yielding(live_->lateness() > context_.tuning.heartbeat);
 }
 
 void Source::withhold(const Point& abandoned) {

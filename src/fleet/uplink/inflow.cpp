@@ -59,6 +59,7 @@ void Inflow::stop_taking() {
   expected_.reset();
   lineage_.reset();
   body_.reset();
+  as_step_.reset();
   chunk_ = {};
   transfer_ = {};
   arrived_.clear();
@@ -99,6 +100,9 @@ void Inflow::take(BodyStart& start) {
                                                : TransferKind::kDelta;
   transfer_ = {.kind = kind, .target = body_->target.version(), .bytes_done = start.bytes_before};
   transfer_began_ = context_.now();
+  if (kind == TransferKind::kDelta && index_ == 0 && !body_->builds_on_partial) {
+    as_step_ = {body_->base, body_->target.header};
+  }
 }
 
 void Inflow::take(Piece& piece, const Message& message) {
@@ -113,12 +117,23 @@ void Inflow::take(Piece& piece, const Message& message) {
       piece.body_bytes == 0 ? piece.permille : transfer_.bytes_done * 1000 / piece.body_bytes;
   transfer_.permille = std::min<uint64_t>(permille, 1000);
   if (!piece.ends_chunk) return;
+  keep_for_forwarding(piece.ends_body);
   OfferPtr offer = body_;
   if (piece.ends_body) {
     body_.reset();
     arrived_.push_back({counts_.received, transfer_, transfer_began_, context_.now()});
   }
   intake_.add({std::move(offer), index_++, std::exchange(chunk_, {}), counts_.received});
+}
+
+// The followers below are most often on the same base. Sent on as a step, a small delta reaches the whole
+// subtree at once, where each level would otherwise apply it and then encode its own.
+void Inflow::keep_for_forwarding(bool last) {
+  if (!as_step_) return;
+  if (transfer_.bytes_done > context_.tuning.step_bytes / 2 || index_ >= kMaxListItems)
+    return as_step_.reset();
+  as_step_->chunks.push_back(chunk_);
+  if (last) events_.step_arrived({body_->base, body_->target, encode_frame(*std::exchange(as_step_, {}))});
 }
 
 void Inflow::count(size_t bytes) {

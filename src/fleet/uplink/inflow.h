@@ -54,6 +54,7 @@ class Inflow {
   };
 
   void count(size_t bytes);
+  void keep_for_forwarding(bool last);
   void finish_body();
   void finished(const Outcome& outcome, uint64_t mark);
 
@@ -76,6 +77,7 @@ class Inflow {
 
   LineagePtr lineage_;
   OfferPtr body_;
+  std::optional<Step> as_step_;  // what has come of body_, while it could be forwarded
   uint64_t index_ = 0;
   std::string chunk_;
   TransferProgress transfer_;
