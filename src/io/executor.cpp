@@ -105,12 +105,15 @@ class ThreadPool final : public Executor {
     const Wake wake = std::make_shared<std::condition_variable>();
     std::unique_lock<std::mutex> lock(mutex_);
     Instant retire_at = Instant::max();  // while it has work
+    Instant idle_since;
     while (!stopped_) {
       take_due_timers();
       if (!ready_.empty()) {
+        const bool came_soon = std::chrono::steady_clock::now() < idle_since + kAwake;
         run_next(lock);
+        idle_since = std::chrono::steady_clock::now();
         retire_at = Instant::max();
-        if (std::exchange(stays_awake, false)) look_out(lock);
+        if (std::exchange(stays_awake, false) && came_soon) look_out(lock, idle_since + kAwake);
         continue;
       }
       const Instant now = std::chrono::steady_clock::now();
@@ -126,8 +129,7 @@ class ThreadPool final : public Executor {
   }
 
   // Meanwhile it counts as a thread that has been woken already.
-  void look_out(std::unique_lock<std::mutex>& lock) {
-    const Instant until = std::chrono::steady_clock::now() + kAwake;
+  void look_out(std::unique_lock<std::mutex>& lock, Instant until) {
     while (ready_.empty() && std::chrono::steady_clock::now() < until) {
       const uint64_t seen = posted_.load(std::memory_order_relaxed);
       lock.unlock();

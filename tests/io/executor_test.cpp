@@ -34,6 +34,23 @@ TEST(SystemExecutor, RunsTasksAndTimersSideBySide) {
   EXPECT_TRUE(all_running.try_wait());
 }
 
+TEST(SystemExecutor, ThreadsThatStayAwakeMissNoTaskAndNoTimer) {
+  const auto executor = system_scheduler().make_prompt_executor("test", 3);
+  std::atomic<int> ran = 0;
+  const auto task = [&] {
+    executor->stay_awake();
+    ++ran;
+    ran.notify_one();
+  };
+  for (int posted = 0; posted < 2000; ++posted) {
+    posted % 7 == 0 ? executor->post_after(50us, task) : executor->post(task);
+    ran.wait(posted);
+    if (posted % 5 == 0) std::this_thread::sleep_for(posted % 400 * 1us);
+  }
+  executor->stop();
+  EXPECT_EQ(ran, 2000);
+}
+
 TEST(SystemExecutor, StopDropsWhatIsWaitingAndWhatComesLater) {
   const auto held = std::make_shared<int>();
   const auto executor = system_scheduler().make_executor("test", 2);
