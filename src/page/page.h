@@ -123,7 +123,7 @@ class PageHandle {
   static PageHandle borrow(const Page* page) { return {page, false}; }
   static PageHandle adopt(const Page* page) { return {page, true}; }
   static PageHandle share(const Page* page) {
-    page->holders_.fetch_add(1, std::memory_order_relaxed);
+    hold(page);
     return adopt(page);
   }
   PageHandle(const PageHandle& other) : PageHandle(other.owned_ ? share(other.page_) : borrow(other.page_)) {}
@@ -138,6 +138,7 @@ class PageHandle {
     if (owned_) release(page_);
   }
 
+  static void hold(const Page* page) { page->holders_.fetch_add(1, std::memory_order_relaxed); }
   static void release(const Page* page);
   const Page& operator*() const { return *page_; }
   const Page* operator->() const { return page_; }

@@ -13,11 +13,11 @@ Snapshot::~Snapshot() = default;
 const PageSource& Snapshot::pages() const { return file_; }
 
 std::optional<std::string> Snapshot::get(Bytes key, Access access) const {
-  return TreeReader(file_, root_, access).get(key);
+  return TreeReader(file_, root_, access, &top_).get(key);
 }
 
 bool Snapshot::append_value(Bytes key, Access access, const BeforeValue& before, std::string& out) const {
-  return TreeReader(file_, root_, access).append_value(key, before, out);
+  return TreeReader(file_, root_, access, &top_).append_value(key, before, out);
 }
 
 void Snapshot::scan(const KeyRange& range, Direction direction, const Visitor& visit, Access access,

@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "store/page_source.h"
+#include "store/tree/top_pages.h"
 
 namespace tidemark {
 
@@ -65,6 +66,7 @@ class Snapshot {
   Label label_;
   uint64_t most_pages_;
   std::shared_ptr<Lease> lease_;
+  mutable TopPages top_;
 };
 
 using SnapshotPtr = std::shared_ptr<const Snapshot>;

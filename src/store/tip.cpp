@@ -129,16 +129,4 @@ Tip::State Tip::state() const {
   return state_;
 }
 
-Tip::State Tip::published() const {
-  const std::lock_guard lock(published_mutex_);
-  return published_;
-}
-
-SnapshotPtr Tip::current() const { return published().snapshot; }
-
-void Tip::publish(State state) {
-  const std::lock_guard lock(published_mutex_);
-  if (state.generation > published_.generation) std::swap(published_, state);
-}
-
 }  // namespace tidemark

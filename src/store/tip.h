@@ -3,6 +3,7 @@
 #pragma once
 
 #include "base/brief_mutex.h"
+#include "store/current_snapshot.h"
 #include "store/lifetimes.h"
 #include "store/snapshot.h"
 
@@ -48,15 +49,11 @@ class Tip {
   [[nodiscard]] const Lifetimes& lifetimes() const { return lifetimes_; }
 
   // These need no lock. A state of the tip is published once it is durable.
-  struct State {
-    SnapshotPtr snapshot;
-    Generation generation = 0;
-    uint64_t changes = 0;
-  };
+  using State = CurrentSnapshot::State;
   [[nodiscard]] State state() const;
-  [[nodiscard]] State published() const;
-  [[nodiscard]] SnapshotPtr current() const;
-  void publish(State state);
+  [[nodiscard]] State published() const { return published_.state(); }
+  [[nodiscard]] SnapshotPtr current() const { return published_.get(); }
+  void publish(State state) { published_.publish(std::move(state)); }
   [[nodiscard]] uint64_t unsaved_pages() const { return unsaved_pages_; }
 
   // Counts the moves of the tip that a checkpoint would have to save.
@@ -84,8 +81,7 @@ class Tip {
 
   mutable BriefMutex state_mutex_;  // held only to copy a pointer
   State state_;
-  mutable BriefMutex published_mutex_;  // likewise
-  State published_;
+  CurrentSnapshot published_;
 };
 
 }  // namespace tidemark

@@ -41,5 +41,30 @@ TEST(Threads, ReadersSealersAndCheckpointsSeeOnlyWholeVersions) {
   store.expect_sound();
 }
 
+TEST(Threads, NoThreadGetsAnOlderVersionThanAnotherHasSeen) {
+  TestStore store;
+  std::atomic<Version> seen = 0;
+  const auto read = [&](const std::stop_token& stop) {
+    for (; !stop.stop_requested(); std::this_thread::yield()) {
+      const Version least = seen;
+      const Version version = store->current()->version();
+      ASSERT_GE(version, least);
+      seen = version;
+    }
+  };
+  const std::array threads{std::jthread(read), std::jthread(read), std::jthread(read)};
+  for (int i = 0; i < 1000; ++i) seen = store.commit(put("key", "value")).version;
+}
+
+TEST(Threads, AThreadThatHasStoppedReadingHoldsNoOldVersion) {
+  TestStore store;
+  std::weak_ptr<const Snapshot> old;
+  store.commit(put("key", "old"));
+  std::jthread([&] { old = store->current(); }).join();
+  EXPECT_FALSE(old.expired());
+  store.commit(put("key", "new"));
+  EXPECT_TRUE(old.expired());
+}
+
 }  // namespace
 }  // namespace tidemark

@@ -23,8 +23,17 @@ void TreeReader::append_large(const Cell& cell, std::string& out) const {
   }
 }
 
+PageHandle TreeReader::load_top(size_t slot, const Ref& ref, Bytes key) const {
+  const auto from_file = [&] { return load(ref, {key, {}}); };
+  if (top_ == nullptr || ref.unsaved() != nullptr || access_ == Access::kFromDisk) return from_file();
+  return top_->find_or(slot, from_file);
+}
+
 PageHandle TreeReader::leaf_for(Bytes key) const {
-  PageHandle page = load(root_, {key, {}});
+  PageHandle page = load_top(TopPages::kRoot, root_, key);
+  if (page->is_leaf()) return page;
+  const size_t child = page->child_for(key);
+  page = load_top(TopPages::slot_of_child(child), page->ref(child), key);
   while (!page->is_leaf()) page = load(page->ref(page->child_for(key)), {key, {}});
   return page;
 }

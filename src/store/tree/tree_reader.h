@@ -8,7 +8,8 @@ namespace tidemark {
 
 class TreeReader {
  public:
-  TreeReader(PageFile& file, const Ref& root, Access access) : file_(file), root_(root), access_(access) {}
+  TreeReader(PageFile& file, const Ref& root, Access access, TopPages* top = nullptr)
+      : file_(file), root_(root), access_(access), top_(top) {}
 
   [[nodiscard]] PageHandle leaf_for(Bytes key) const;
   void prefetch(Bytes key) const;
@@ -22,6 +23,7 @@ class TreeReader {
  private:
   using CellVisitor = std::function<bool(const Cell&)>;
   [[nodiscard]] PageHandle load(const Ref& ref, const Key& key) const;
+  [[nodiscard]] PageHandle load_top(size_t slot, const Ref& ref, Bytes key) const;
   void append_large(const Cell& cell, std::string& out) const;
   [[nodiscard]] bool walk(const Ref& ref, const Key& low, const KeyRange& range, Direction direction,
                           const CellVisitor& visit) const;
@@ -29,6 +31,7 @@ class TreeReader {
   PageFile& file_;
   Ref root_;
   Access access_;
+  TopPages* top_;
 };
 
 }  // namespace tidemark
