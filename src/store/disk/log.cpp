@@ -209,10 +209,9 @@ void Log::write_record() {
 }
 
 void Log::sync() {
-  const LogOffset wanted = end_;
   const std::lock_guard lock(sync_mutex_);
-  if (wanted <= synced_) return;  // by the sync that this one waited for
   const LogOffset end = end_;
+  if (end == synced_) return;
   health_.insist([&] { file_->sync(); });
   synced_ = end;
 }
