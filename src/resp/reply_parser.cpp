@@ -9,7 +9,7 @@ constexpr int kMaxDepth = 8;
 constexpr int64_t kMaxLength = int64_t{1} << 32;
 
 // Takes one value without its elements, and leaves their number in `integer`. False if it is not all there.
-bool take_head(Bytes input, size_t& at, Reply& reply) {
+[[gnu::always_inline]] inline bool take_head(Bytes input, size_t& at, Reply& reply) {
   if (at == input.size()) return false;
   const char type = input[at];
   reply.integer = 0;
@@ -23,7 +23,8 @@ bool take_head(Bytes input, size_t& at, Reply& reply) {
     at = end + 2;
     return true;
   }
-  if (!Bytes(":$*%").contains(type)) fail(Code::kInvalid, "Protocol error: the reply is not RESP");
+  if (type != '$' && type != ':' && type != '*' && type != '%')
+    fail(Code::kInvalid, "Protocol error: the reply is not RESP");
   const auto number = take_number_line(input, at);
   if (!number) return false;
   if (type == ':') {

@@ -12,7 +12,8 @@ constexpr size_t kBacklogBytes = 256 * kKiB;
 // Of one connection's commits, so that a bulk load leaves room for others.
 constexpr size_t kOutstandingBytes = 8 * kMiB;
 // While memory is plentiful, buffers up to this size are kept between requests, until the next check().
-constexpr size_t kKeptBytes = 2 * kMiB;
+// It covers the largest value, since faulting in a fresh buffer costs more than filling it.
+constexpr size_t kKeptBytes = 20 * kMiB;
 // After either, the loop's other connections get their turn.
 constexpr unsigned kRequestsPerTurn = 512;
 constexpr size_t kLookupsPerTurn = 64;
