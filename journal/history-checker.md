@@ -23,8 +23,25 @@ separate machines a record of 3.0 million commits, with 13.6 million values to c
 | With `--sync-followers 1`, a promotion lost 278 versions up to an acknowledged one. Their only holder had no `--fleet-listen`, so `--peers` could not reach it, and it was then sent a snapshot. | Once, in a mixed run of 48 scenarios. Three earlier synchronous runs with promotions had passed. | `promote` refuses if a peer feeds a follower that is further ahead (03a3161) |
 | A relay that had moved to a new branch still sent its kept steps of the abandoned one. A follower on the common part served them, then needed a snapshot. | Within seconds, once a scenario demanded a delta of that follower (197c258) | e6fb67e |
 | A thread pool waited on a deadline that another thread freed. | Two nodes within 5 s under AddressSanitizer; never without it | The deadline is copied |
+| With the primary down, a relay attached itself to a relay that was behind it, which then could not follow it in turn and never caught up. Their followers changed source every 1.5 s. | In the first run of `relays_alone`. Until then, every scenario brought the primary back before it asked for progress. | 6d63b7c |
+| `promote --peers`, killed after it had placed the key, could not be run again, and its error gave the wrong advice. | Once, when a kill at a random time came late enough | 8ffcf1e |
+| A step ignored `--max-rate`: 148 kB came in 2.8 s under a cap of 10 kB/s. | Once in the first dozen or so runs of `tied_source` | 8bd0100 |
 
 No run has shown a read that differed from its version, or a step backward without a new restore id.
+
+## Power loss on one machine (0ce97c3)
+
+A killed process keeps the page cache, so syncs were tested only by the simulator and on separate machines, which were
+seldom to be had. Each node can now run on an ext4 image. A power loss kills the process, shuts the file system down with
+`EXT4_IOC_SHUTDOWN` and no flush, and mounts it again. A FUSE layer that holds back writes would also do, but is a new
+dependency and not the real file system; it was not built.
+
+To test the test, `fsync` and `fdatasync` were made to do nothing. On the primary, the first `blackout` gave 3,890 breaches of
+`P1`. On the followers, it left one that could not serve.
+
+The kill comes first, so that no node sees errors from a dead file system, and a sync that has begun therefore ends.
+`slow_disk` holds each sync back for 200 ms, so that most kills come between a write and its sync. Sectors are not torn
+or reordered; that is left to the simulator.
 
 ## An hour's soak
 
@@ -49,7 +66,9 @@ Disk and lag were level. Memory on the primary and the relays was still rising a
   in which none is allowed. That stricter scenario is what exposed the relay's stale steps.
 - **A lone pin is never ended.** Catch-up bodies are holders too. With 3 million keys and a 32 MB cache, six reads of
   pins on sources failed early. Such an end is now excused only where the node logged that it was over its budget.
-- **An export is never refused.** The readers' own pins can spend the budget, and the manual then says to try again.
+- **An export is never refused.** The readers' own pins can spend the budget, and the manual then says to try again. The
+  first retry (da92e09) also covered backups and delta files, which may always run beside pins. Those are now excused only
+  while the node is making a transfer.
 - **The first scenarios exercised relays.** With five nodes and the default of eight children, the primary fed everyone.
   The driver now passes `--max-children 2`.
 
