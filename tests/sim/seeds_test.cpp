@@ -15,8 +15,10 @@ TEST_F(Seeds, Cluster) {
   for (uint64_t seed = 0; seed < 60; ++seed) EXPECT_NO_THROW(run_cluster_seed(seed)) << "seed " << seed;
 }
 
-// Its settings give megabytes in 512-byte chunks, under long stalls.
-TEST_F(Seeds, ThatOnceFailed) { EXPECT_NO_THROW(run_cluster_seed(483077)); }
+TEST_F(Seeds, ThatOnceFailed) {
+  EXPECT_NO_THROW(run_cluster_seed(483077));  // megabytes in 512-byte chunks, under long stalls
+  EXPECT_NO_THROW(run_cluster_seed(316766));  // a crash inside a commit on the caller's thread
+}
 
 TEST_F(Seeds, ARunDependsOnItsSeedAlone) {
   for (uint64_t seed = 100; seed < 105; ++seed) {

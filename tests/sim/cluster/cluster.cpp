@@ -62,19 +62,23 @@ bool Cluster::run_until(const std::function<bool()>& done, Duration limit) {
 }
 
 void Cluster::after_step() {
+  // A commit on the writer's own thread uses the disk outside any task.
+  notice_crash(primary());
   while (!ran_.empty()) {
     Machine& machine = *ran_.back();
     ran_.pop_back();
+    notice_crash(machine);
     if (machine.node() == nullptr) continue;
-    if (!machine.disk.halted()) {
-      observe(machine);
-      raise_held_peaks(machine);
-      continue;
-    }
-    note("crashes inside a disk operation", machine.name);
-    restart(machine, random.chance(0.7) ? Stop::kPowerLoss : Stop::kKill,
-            std::chrono::milliseconds(random.skewed(1, 2000)));
+    observe(machine);
+    raise_held_peaks(machine);
   }
+}
+
+void Cluster::notice_crash(Machine& machine) {
+  if (machine.node() == nullptr || !machine.disk.halted()) return;
+  note("crashes inside a disk operation", machine.name);
+  restart(machine, random.chance(0.7) ? Stop::kPowerLoss : Stop::kKill,
+          std::chrono::milliseconds(random.skewed(1, 2000)));
 }
 
 void Cluster::observe(Machine& machine) {

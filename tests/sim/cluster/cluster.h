@@ -73,6 +73,7 @@ class Cluster {
 
   bool each_gained(Furthest& furthest);
   void after_step();
+  void notice_crash(Machine& machine);
   void observe(Machine& machine);
   void read_at_random();
 
