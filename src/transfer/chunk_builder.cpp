@@ -90,6 +90,9 @@ void ChunkBuilder::build_trunk(std::span<const Bough> boughs) {
 }
 
 void ChunkBuilder::execute(const Instruction& instruction) {
+  // Or a chunk could mean one thing in branches, and another when built whole.
+  if (opens_page(instruction.op) || closes_page(instruction.op))
+    require(written_age_ == 0 && key_prefix_ == 0, "begins a cell and does not give it");
   switch (instruction.op) {
     case Op::kBegin:
       return begin(instruction);

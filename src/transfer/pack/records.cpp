@@ -4,6 +4,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 
+#include "base/give_way.h"
 #include "transfer/fields.h"
 #include "transfer/instruction.h"
 #include "transfer/pack/column.h"
@@ -99,7 +100,10 @@ class Sorter {
  public:
   Sorter(Bytes bytes, Split split) {
     tables_.push_back({{kFieldMark}, {kFieldMark}});
-    for (ByteReader reader(bytes); !reader.done();) add(records_.emplace_back(read_record(reader)), split);
+    for (ByteReader reader(bytes); !reader.done();) {
+      give_way();
+      add(records_.emplace_back(read_record(reader)), split);
+    }
     dissolve_rare_tables();
   }
 
@@ -227,6 +231,7 @@ void read_records(PackedReader& in, std::string& out) {
   for (const size_t table_rows : rows) tables.emplace_back(in, table_rows, fields_left);
   std::string scratch;
   for (const uint64_t index : table_of) {
+    give_way();
     tables[index].append_next(out, scratch);
     if (out.size() > kMaxChunkBytes) RangeDecoder::malformed();
   }

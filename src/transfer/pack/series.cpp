@@ -4,6 +4,8 @@
 #include <cmath>
 #include <optional>
 
+#include "base/give_way.h"
+
 namespace tidemark {
 namespace {
 
@@ -96,6 +98,7 @@ void put_series(RangeEncoder& out, const Numbers& series, RelatedSeries related)
   if (series.empty()) return;
   out.put_number(series[0]);
   if (series.size() == 1) return;
+  give_way();
   const Guess guess = Chooser(series, related).best();
   out.put_number(guess.source);
   if (guess.source >= kFirstRelated) out.put_signed(guess.slope);
@@ -109,6 +112,7 @@ Numbers read_series(RangeDecoder& in, size_t count, RelatedSeries related) {
   Numbers series(count);
   series[0] = in.number();
   if (count == 1) return series;
+  give_way();
   Guess guess{in.number(kPrevious + related.size())};
   if (guess.source >= kFirstRelated) guess.slope = in.signed_number();
   const Numbers left = read_by_histogram(in, count - 1);
