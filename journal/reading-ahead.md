@@ -25,4 +25,4 @@ however few bytes describe it.
 
 That thread's profile is flat: no function of ours is over 4%, and writes and syncs are 11%. The remedy is to rebuild
 several key ranges at once, which needs chunks that do not depend on one another. That was not built, and the 20 GB run
-was not repeated.
+was not repeated. [parallel-rebuild.md](parallel-rebuild.md) has what was done in the end.

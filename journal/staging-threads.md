@@ -32,3 +32,6 @@ samples, so each share is rough):
 The median fell by a quarter, where the profile had suggested a half. The primary shared the follower's disk, and its
 commits got slower while the follower wrote faster. On a busy machine one run of each had the order reversed (2.99 s
 before, 3.55 s after). The 10 GB and 20 GB runs were not repeated.
+
+The rebuild itself was shared out later, with no new format, and the thread that read base pages went:
+[parallel-rebuild.md](parallel-rebuild.md).
