@@ -22,6 +22,7 @@ namespace {
 
 constexpr Duration kIdleLife = std::chrono::seconds(5);
 constexpr Duration kAwake = std::chrono::microseconds(300);
+constexpr unsigned kLeastCoresToSpin = 16;
 
 thread_local bool stays_awake = false;
 
@@ -69,7 +70,7 @@ class ThreadPool final : public Executor {
     retired_ = {};
   }
 
-  void stay_awake() override { stays_awake = true; }
+  void stay_awake() override { stays_awake = has_cores_to_spare_; }
 
  private:
   // One for each thread. Signalling a shared one makes glibc wait until earlier waiters have run, which held
@@ -176,6 +177,7 @@ class ThreadPool final : public Executor {
   const std::string name_;
   const size_t max_threads_;
   const bool background_;
+  const bool has_cores_to_spare_ = std::thread::hardware_concurrency() >= kLeastCoresToSpin;
   std::mutex stop_mutex_;
   std::atomic<uint64_t> posted_ = 0;
   BriefMutex mutex_;            // guards all below

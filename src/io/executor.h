@@ -19,8 +19,9 @@ class Executor {
   // As the destructor, but the executor stays valid and drops what is posted later. Stop all of a node's
   // executors before destroying anything that their tasks use. Never call it from the executor's own task.
   virtual void stop() = 0;
-  // From within a task, under heavy load only. If tasks are following closely on each other, its thread then
-  // looks out for the next for a moment before it sleeps, which spends processor time to save a wake-up.
+  // From within a task, under heavy load only. If tasks are following closely on each other and cores are
+  // plentiful, its thread then looks out for the next for a moment before it sleeps, which spends processor
+  // time to save a wake-up.
   virtual void stay_awake() {}
 };
 
