@@ -114,7 +114,7 @@ void Checkpointer::finish() {
   last_pages_written_ = run_->sink.places().size();
   run_.reset();
   settling_ = true;
-  parts_.log.trim(manifest_.log_start);
+  parts_.log.release(manifest_.log_start);
   parts_.ids.trim(manifest_.commit_ids);
   // The room may be what the next write lacks.
   if (parts_.health.out_of_space()) drop_spare_log();
@@ -170,6 +170,7 @@ void Checkpointer::drop_spare_log() { parts_.log.trim(manifest_.log_start); }
 void Checkpointer::shrink_files() {
   const bool idle = parts_.environment.clock.now() - last_begun_ >= 2 * parts_.options.checkpoint_interval;
   if (idle) drop_spare_log();
+  parts_.log.remove_a_surplus_file();
   parts_.file.shrink(idle ? 0 : 1 + last_pages_written_ + last_pages_written_ / 4);
 }
 

@@ -163,7 +163,7 @@ void Log::begin_segment() {
   uint64_t bytes = 0;
   health_.attempt(Health::Writer::kLog, [&] {
     // A reused file's records cannot pass for new ones, because each checksum covers the record's offset.
-    if (const auto spare = take_spare()) disk_.rename(*spare, segment_path(stem_, end_));
+    if (const auto spare = take_file_before(needed_from_)) disk_.rename(*spare, segment_path(stem_, end_));
     file = disk_.open(segment_path(stem_, end_), Open::kCreate);
     bytes = file->size();
   });
@@ -216,18 +216,30 @@ void Log::sync() {
   synced_ = end;
 }
 
-std::optional<Path> Log::take_spare() {
+// By reference, because the lock guards the limit too.
+std::optional<Path> Log::take_file_before(const LogOffset& limit) {
   const std::lock_guard lock(segments_mutex_);
-  if (segments_.size() < 2 || segments_[1] > needed_from_) return std::nullopt;
+  if (segments_.size() < 2 || segments_[1] > limit) return std::nullopt;
   Path path = segment_path(stem_, segments_.front());
   segments_.pop_front();
   return path;
 }
 
-void Log::trim(LogOffset start) {
-  while (const auto spare = take_spare()) health_.insist([&] { disk_.remove(*spare); });
+void Log::release(LogOffset start) {
   const std::lock_guard lock(segments_mutex_);
-  needed_from_ = start;
+  surplus_before_ = std::exchange(needed_from_, start);
+}
+
+bool Log::remove_a_surplus_file() {
+  const auto surplus = take_file_before(surplus_before_);
+  if (surplus) health_.insist([&] { disk_.remove(*surplus); });
+  return surplus.has_value();
+}
+
+void Log::trim(LogOffset start) {
+  release(start);
+  while (remove_a_surplus_file()) {
+  }
 }
 
 }  // namespace tidemark

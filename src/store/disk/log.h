@@ -29,7 +29,11 @@ class Log {
   // Makes durable all that was appended before the call.
   void sync();
   // Nothing before `start` is needed any more. Such files are written over as the log grows, and those that
-  // are still unused at the next call are removed.
+  // are still unused at the next call are surplus.
+  void release(LogOffset start);
+  // Returns whether there was one. Removing many at once holds up the log's syncs.
+  bool remove_a_surplus_file();
+  // As release(), and removes all that are surplus.
   void trim(LogOffset start);
 
   [[nodiscard]] LogOffset end() const { return end_; }
@@ -50,7 +54,7 @@ class Log {
   void require_torn_tail(Bytes rest) const;
   void resume_last_segment();
   void begin_segment();
-  std::optional<Path> take_spare();
+  std::optional<Path> take_file_before(const LogOffset& limit);
   void write_record();
 
   Disk& disk_;
@@ -66,6 +70,7 @@ class Log {
   std::mutex segments_mutex_;
   std::deque<LogOffset> segments_;
   LogOffset needed_from_ = 0;
+  LogOffset surplus_before_ = 0;
   std::atomic<LogOffset> end_ = 0;
   std::atomic<LogOffset> synced_ = 0;
   std::string record_;
