@@ -90,7 +90,8 @@ of `bench commits --clients 1`, whose floor ranged from 0.18 to 0.27 ms:
 | Poll | 0.369, 0.428, 0.361, 0.347, 0.334, 0.376 | 1.09 |
 
 It gained nothing, and on the busy machine it lost (0.60 to 0.69 ms against 0.47 to 0.53). Removed in c9d95f8. Writing
-and syncing on the loop itself would save both wake-ups, but would hold up that loop's readers; I did not build it.
+and syncing on the loop itself would save both wake-ups, but would hold up that loop's readers. A loop with no other
+connection now does: see [commit-latency.md](commit-latency.md).
 
 ## Where it ended
 

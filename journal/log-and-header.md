@@ -39,6 +39,6 @@ on the primary, and a promotion forgets them.
 ## Checkpoints against the log's latency
 
 At a steady 15,000 commits/s the p99 was 5.6 ms against a target of 2, about the time that syncing one 2 MB checkpoint
-step takes. Steps were cut to 256 KiB while the log is busy (162a0a6). Over ten minutes on an idle machine the p99 is now
+step takes. Steps were cut to 256 KiB while the log is busy (162a0a6). Over ten minutes on an idle machine the p99 was then
 4.2 ms, though the two runs were not alike: the first had a follower on the same disk. So the step size was not the
-whole cause, and the rest has not been found.
+cause. [commit-latency.md](commit-latency.md) has it.
