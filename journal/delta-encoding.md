@@ -85,7 +85,19 @@ cannot hold a 1,024-byte key and is half a filesystem block.
 | 200 ms | 1.34 | 17,500 | 0.10 | 0.27 |
 | 1 s | 1.09 | 10,900 | 0.06 | 0.18 |
 
-Every interval fits the link. The follower's half a core is what rules out steps much shorter than 50 ms.
+Every interval fits the link. On real processes, `tidemark bench live --seconds 25 --seed 52
+--primary-option=--seal-interval=TIME` at 09cf72f, one run each at a load average of 19:
+
+| Seal interval | Lag p50, ms | Lag p99, ms | Mbit/s | The follower's cores | The primary's cores |
+|---:|---:|---:|---:|---:|---:|
+| 10 ms | 14 | 23 | 2.85 | 0.58 | 0.89 |
+| 20 ms | 24 | 37 | 2.29 | 0.46 | 0.83 |
+| **40 ms** | 41 | 63 | 1.87 | 0.37 | 0.77 |
+| 100 ms | 78 | 135 | 1.55 | 0.34 | 0.73 |
+| 200 ms | 141 | 243 | 1.40 | 0.28 | 0.71 |
+
+The follower's half a core rules out 10 ms, and the lag of 100 ms rules out 100. Both 20 and 40 ms meet every target here,
+but 40 ms has used 0.51 of a core on a busier machine, so 20 ms leaves no room.
 
 A profile of live steps showed waits for memory in every function, and no one function to blame. Fetching all the
 lines of a held page at once, and hashing a new page as soon as it is made (f4f7df4), took rebuilding from 0.210 and
@@ -93,7 +105,7 @@ lines of a held page at once, and hashing a new page as soon as it is made (f4f7
 
 ## Reading ahead
 
-The encoder asks for the changed leaves of 16 parents at once. The rebuilder first skims a chunk's bounds, once for
+The encoder asked for the changed leaves of 16 parents at once ([parallel-rebuild.md](parallel-rebuild.md) widened that). The rebuilder first skims a chunk's bounds, once for
 the lowest interior level and once for the leaves, which is why a page's bound comes before its entries and never
 depends on a held cell. `freight`, 1,000 MB, `--cold`, f4e78e5, elapsed seconds with a load average of several
 hundred at times:
