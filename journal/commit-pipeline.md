@@ -1,7 +1,8 @@
 # The commit pipeline
 
 **Problem.** 256 clients that each wait for their reply should get 290,000 durable commits a second, and a lone
-client should be within 1.5 times a bare sync plus a round trip. **The first is missed:** 173,000 to 186,000.
+client should be within 1.5 times a bare sync plus a round trip. The first design gave 173,000 to 186,000.
+[Helpers that stay awake](#helpers-that-stay-awake) came next, and [commit-latency.md](commit-latency.md) has the lone client.
 
 Runs are `tidemark bench commits --seconds 6` on `freight`, at f79adc2, on an otherwise idle 32-core virtual
 machine that also ran the clients. Each variant is that commit with one line changed. Each figure is one run.
@@ -36,7 +37,43 @@ On a busy machine one binary gave 34,000 to 89,000, so nothing was tuned there.
 - **Reading a leaf on the caller's thread when the operating system has it** gained 4 to 7%. Commits keep their
   order, so one hop to a loader holds up all those behind it.
 
-Threads that spin instead of sleeping were tried only on a busy machine: see [one-writer.md](one-writer.md).
+## Helpers that stay awake
+
+The first finding above was half wrong. Timestamps in every stage showed the writer busy 95% of the time, at 5 µs a
+commit. It is the capacity that makes a round long: batches grow until they share enough pages to keep up. Over 40% of
+that time is copying three pages a commit, which one core cannot do faster. A batch of 40 commits has 14 lanes, the
+largest with 30% of the edits, but waking a helper costs about as much as its share.
+
+So a helper now gets as few as 10 edits, and spins for 0.3 ms afterwards, as does the thread that has just acknowledged a
+large sync (f4692d9). The writer also stopped sharing `malloc`'s locks with the network threads (9575f2f).
+
+| `commits --seconds 4 --threads 8`, idle machine, one run each | Commits/s | p99, ms | Cores |
+|---|---:|---:|---:|
+| Before (2c6dc8d) | 178,990 | 2.5 | 5.6 |
+| Helpers for 10 edits, asleep between batches (2ea6731, one line out) | 199,425 | 2.3 | 7.3 |
+| **The same, awake** (2ea6731) | 219,171 | 2.3 | 10.4 |
+| On 4 cores with 200 MB, asleep (b0d204b, one line out) | 104,038 | 5.2 | 2.2 |
+| On 4 cores, awake (b0d204b) | 98,196 | 5.8 | 2.3 |
+
+Spinning buys 10% for three cores, and loses where cores are few. So it needs 16 cores (c252ed5), and batches that come
+within 0.3 ms of each other (815e33e). At 15,000 commits/s batches are far too small for it.
+
+Two more designs:
+
+- **Network threads that poll** while commits are outstanding, on a lightly shared machine with a faster disk: 285,487
+  against 293,403 commits/s, for four more cores. Dropped before it was committed.
+- **Logging a batch before applying it,** so that the sync overlaps the writer. Not built. With helpers a batch takes
+  0.12 ms of a round of 0.8 to 1.1, which bounds the gain. And a record would have to be taken back when its batch met a
+  damaged page, or a crash just then would leave a log that cannot be replayed.
+
+What remains of a round on that lightly shared machine: 0.2 ms outside the pipeline, about 0.2 waiting for the writer and
+in it, 0.3 waiting for a sync and in one, and 0.1 in hand-offs.
+
+## Overload
+
+200 connections of `redis-benchmark -P 2000 -t set -d 200`, with random keys, keep 400,000 commits on offer. With
+`--cache-mb 64` at bb6cabd the primary took about 45,000 a second and refused none. Its memory was 133 MB after 3 s,
+and 140 to 142 from 12 s to the end at 30 s. The rest waits in the clients' sockets.
 
 ## Memory under an unsorted load
 

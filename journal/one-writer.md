@@ -26,7 +26,7 @@ pages splits or merges. A lane that would do that makes the batch start again on
 machine are in [commit-pipeline.md](commit-pipeline.md): they raise capacity, but not the rate of 256 waiting clients.
 
 Threads that spin for 200 µs before they sleep were built and run only on a busy machine, where the noise (32,000 to
-57,000 commits/s) hid any effect. They were not kept.
+57,000 commits/s) hid any effect. A later form was kept: see [commit-pipeline.md](commit-pipeline.md).
 
 Changing pages in place while no reader holds their version would avoid most copies. It was not built: a reader that
 arrived in between would wait for the writer, and a full disk could no longer undo a batch.
