@@ -43,7 +43,7 @@ void ReplicaNode::stop() {
   try {
     replica_->stop();
   } catch (const Error& error) {
-    spdlog::warn("The last checkpoint failed, so the next start will replay the log: {}", error.what());
+    spdlog::warn("the last checkpoint failed, so the next start will replay the log: {}", error.what());
   }
 }
 

@@ -81,7 +81,7 @@ std::optional<Redirect> Source::turn_away(const Hello& hello) {
 }
 
 void Source::admit(Child& child, Hello& hello) {
-  spdlog::info("Follower {} joined from {} at version {}", printable(hello.member.row.name),
+  spdlog::info("follower {} joined from {} at version {}", printable(hello.member.row.name),
                child.link->peer_address(), hello.member.row.version);
   child.run = hello.run;
   child.tied = hello.approach >= Approach::kTied;

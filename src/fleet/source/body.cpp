@@ -25,7 +25,7 @@ class Body::SpoolFile {
     try {
       if (file_) disk_.remove(path_);
     } catch (const Error& error) {
-      spdlog::warn("A spool file stays until the next start: {}", error.what());
+      spdlog::warn("a spool file stays until the next start: {}", error.what());
     }
   }
 
@@ -219,7 +219,7 @@ void Body::store_part(uint64_t chunk, Part part) {
     complete_ = stored.last;
   }
   if (complete_) {
-    spdlog::debug("Encoded version {} from floor {}: {} bytes in {} ms", target_.version(), floors_.lowest(),
+    spdlog::debug("encoded version {} from floor {}: {} bytes in {} ms", target_.version(), floors_.lowest(),
                   ready_bytes_, to_millis(context_.now() - started_));
   }
   advance();
@@ -233,7 +233,7 @@ void Body::drop_passed_parts() {
     try {
       if (const Part& part = parts_.front(); !part.memory) file_->file().discard(part.offset, part.size);
     } catch (const Error& error) {
-      spdlog::debug("Part of a spool stays on disk for now: {}", error.what());
+      spdlog::debug("part of a spool stays on disk for now: {}", error.what());
     }
     drop_first_part();
   }
@@ -250,7 +250,7 @@ void Body::drop_first_part() {
 
 void Body::abandon(std::string_view why) {
   if (failed_) return;
-  spdlog::warn("Gave up a transfer of version {}, and its followers will ask again: {}", target_.version(),
+  spdlog::warn("gave up a transfer of version {}, and its followers will ask again: {}", target_.version(),
                why);
   failed_ = true;
   encoder_.reset();

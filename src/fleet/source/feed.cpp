@@ -111,7 +111,7 @@ bool Feed::send_first() {
     if (!target) return false;
     const Relation relation = relate(partial->offer.target, target->position);
     if (auto body = fresh_ || relation == Relation::kAbandoned ? nullptr : spools_.resumable(*partial)) {
-      spdlog::info("Resuming the transfer to {} at chunk {}", name_, partial->chunks);
+      spdlog::info("resuming the transfer to {} at chunk {}", name_, partial->chunks);
       start_body(std::move(body), {.offer = partial->offer, .first_chunk = partial->chunks});
       return true;
     }
@@ -120,7 +120,7 @@ bool Feed::send_first() {
     if (relation == Relation::kSame || relation == Relation::kAncestor) {
       auto body = spools_.obtain({.target = target, .floors = partial->floors, .shareable = false});
       if (!body) return wait_for_body();
-      spdlog::info("Resuming the transfer to {} toward version {}", name_, target->position.version());
+      spdlog::info("resuming the transfer to {} toward version {}", name_, target->position.version());
       const Offer offer{body->target(), partial->offer.base, body->id(), true};
       start_body(std::move(body), {.offer = offer});
       return true;
@@ -164,7 +164,7 @@ bool Feed::send_body(const Floors& floors, bool shareable) {
 
   auto body = spools_.obtain({target, delta ? floors : Floors(), shareable, recent, held, flow_.narrow()});
   if (!body) return wait_for_body();
-  spdlog::log(recent ? spdlog::level::debug : spdlog::level::info, "Sending {} version {} as {}", name_,
+  spdlog::log(recent ? spdlog::level::debug : spdlog::level::info, "sending {} version {} as {}", name_,
               body->target().version(),
               delta ? fmt::format("a delta from version {}", position_->version()) : "a snapshot");
   const Offer offer{body->target(), delta ? position_->point() : Point{}, body->id()};

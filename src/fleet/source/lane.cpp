@@ -63,7 +63,7 @@ void Lane::encode_step() {
         const Point base = lane->head_->position.point();
         lane->encoding_ = false;
         lane->head_ = target;
-        if (!frame) spdlog::warn("Could not encode a step for followers: {}", frame.error().what());
+        if (!frame) spdlog::warn("could not encode a step for followers: {}", frame.error().what());
         // Without a step the chain has a gap, which followers cross with a body.
         if (frame && *frame) {
           lane->add({base, target->position, std::move(*frame)});

@@ -65,7 +65,7 @@ void Mender::graft() {
   const auto finish = [this](const std::expected<void, Error>& result) {
     grafting_ = false;
     if (result) return ask();
-    spdlog::warn("A follower's copy did not mend a damaged page: {}", result.error().what());
+    spdlog::warn("a follower's copy did not mend a damaged page: {}", result.error().what());
     give_up();
   };
   context_.offload(

@@ -31,7 +31,7 @@ void RevocationFile::merge(Bytes list) {
   try {
     save();
   } catch (const Error& error) {
-    spdlog::warn("Newly revoked tokens are refused, but the list could not be saved: {}", error.what());
+    spdlog::warn("newly revoked tokens are refused, but the list could not be saved: {}", error.what());
   }
 }
 

@@ -16,7 +16,7 @@ Root::Root(const FleetContext& context, Primary& primary, const std::string& add
       source_(context, revocations_, *this),
       mender_(context, source_) {
   if (address.empty()) return;
-  spdlog::info("Feeding followers on {}", source_.listen(address));
+  spdlog::info("feeding followers on {}", source_.listen(address));
   primary.on_sealed([this](const SealedPtr&) { context_.loop.post([this] { source_.sealed(); }); });
   context.repeat(context.tuning.heartbeat, [this] { beat(); });
   context.repeat(context.tuning.tick, [this] {
@@ -43,7 +43,7 @@ void Root::take(const Member& member) {
   if (sync_followers_ > 0 && member.row.relay.empty() &&
       !std::exchange(warned_of_unreachable_holder_, true)) {
     spdlog::warn(
-        "Follower {} counts toward --sync-followers but has no --fleet-listen, so promote --peers cannot "
+        "follower {} counts toward --sync-followers but has no --fleet-listen, so promote --peers cannot "
         "fetch from it. If this primary is lost, promote the follower with the highest version",
         printable(member.row.name));
   }

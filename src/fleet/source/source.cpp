@@ -59,7 +59,7 @@ void Source::accept(std::unique_ptr<Link> link) {
             Child* gone = find(serial);
             if (gone == nullptr) return;
             if (gone->feed)
-              spdlog::info("Follower {} left: {}", printable(gone->member.row.name), error.what());
+              spdlog::info("follower {} left: {}", printable(gone->member.row.name), error.what());
             close(*gone);
           },
   });
@@ -97,7 +97,7 @@ void Source::receive(Child& child, const Message& message) try {
       },
       frame);
 } catch (const Error& error) {
-  spdlog::warn("Closed the fleet link from {}: {}", child.link->peer_address(), error.what());
+  spdlog::warn("closed the fleet link from {}: {}", child.link->peer_address(), error.what());
   close(child, Refusal{error.code(), error.what()});
 }
 
@@ -189,7 +189,7 @@ void Source::refuse_revoked() {
     if (!child.feed) continue;
     revocations_.send_to(*child.link);
     if (!revocations_.covers(child.link->peer())) continue;
-    spdlog::info("Cut off follower {}, whose token has been revoked", printable(child.member.row.name));
+    spdlog::info("cut off follower {}, whose token has been revoked", printable(child.member.row.name));
     close(child, revoked(child.link->peer()));
   }
 }
@@ -251,7 +251,7 @@ void Source::tick() {
     if (refusal && child.feed) close(child, *refusal);
     if (child.feed && pulse_.footing == Footing::kCutOff) child.feed->source_cut_off();
     if (now - child.heard <= context_.tuning.drop_limit) continue;
-    if (child.feed) spdlog::info("Follower {} has gone silent", printable(child.member.row.name));
+    if (child.feed) spdlog::info("follower {} has gone silent", printable(child.member.row.name));
     close(child);
   }
   std::erase_if(routes_,

@@ -36,7 +36,7 @@ Spools::Spools(const FleetContext& context, std::function<void()> changed)
     if (!disk.exists(directory_)) return;
     for (const std::string& name : disk.list(directory_)) disk.remove(directory_ / name);
   } catch (const Error& error) {
-    spdlog::warn("Old spool files could not be removed: {}", error.what());
+    spdlog::warn("old spool files could not be removed: {}", error.what());
   }
 }
 
@@ -104,7 +104,7 @@ std::shared_ptr<Body> Spools::begin(const Need& need) {
     ++bodies_begun_;
     return body;
   } catch (const Error& error) {
-    spdlog::debug("A follower waits for its transfer: {}", error.what());
+    spdlog::debug("a follower waits for its transfer: {}", error.what());
     return nullptr;
   }
 }

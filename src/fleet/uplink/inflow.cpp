@@ -158,7 +158,7 @@ void Inflow::finish_body() {
   const bool small =
       body.transfer.kind == TransferKind::kDelta && body.transfer.bytes_done < context_.tuning.ring_bytes;
   spdlog::log(small ? spdlog::level::debug : spdlog::level::info,
-              "Reached version {} by a {} of {} bytes, which took {} ms to arrive and {} ms more to apply",
+              "reached version {} by a {} of {} bytes, which took {} ms to arrive and {} ms more to apply",
               body.transfer.target, transfer_name(body.transfer.kind), body.transfer.bytes_done,
               to_millis(body.ended - body.began), to_millis(context_.now() - body.ended));
   arrived_.pop_front();

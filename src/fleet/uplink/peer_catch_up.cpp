@@ -57,7 +57,7 @@ void PeerCatchUp::received(Call& call, Frame& frame, const Message& message) {
     if (!answer->position) fail(Code::kLoading, "it holds no data");
     if (!answer->position->authentic(follower_.database_key()))
       fail(Code::kCorrupt, "its version is not signed");
-    spdlog::info("Peer {} is at version {}", call.address, answer->position->version());
+    spdlog::info("peer {} is at version {}", call.address, answer->position->version());
     peers_[call.address].position = answer->position;
   }
   if (const auto* report = std::get_if<Report>(&frame); report != nullptr && !peers_[call.address].position) {
@@ -82,7 +82,7 @@ void PeerCatchUp::received(Call& call, Frame& frame, const Message& message) {
 void PeerCatchUp::closed(Call& call, const Error& error) { drop(call.address, error.what()); }
 
 void PeerCatchUp::drop(const std::string& address, std::string_view why) {
-  spdlog::warn("Going on without peer {}: {}", address, why);
+  spdlog::warn("going on without peer {}: {}", address, why);
   if (chosen_ && chosen_->address == address) {
     inflow_.stop_taking();
     chosen_.reset();

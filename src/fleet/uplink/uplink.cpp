@@ -45,7 +45,7 @@ Uplink::Uplink(const FleetContext& context, Follower& follower, UplinkOptions op
   if (!options_.listen.empty()) {
     const std::string address = source_.listen(options_.listen);
     if (options_.advertise.empty()) options_.advertise = address;
-    spdlog::info("Relaying on {}", address);
+    spdlog::info("relaying on {}", address);
   }
   context.loop.post([this] {
     follower_.on_sealed([this](const SealedPtr&) { context_.loop.post([this] { sealed(); }); });
@@ -72,7 +72,7 @@ void Uplink::carry_on() {
 }
 
 void Uplink::joined(CallPtr call, const Hello& hello, const Welcome& welcome) {
-  spdlog::info("Following {} at {}", printable(welcome.name), call->address);
+  spdlog::info("following {} at {}", printable(welcome.name), call->address);
   call_ = std::move(call);
   call_->owner = this;
   paused_ = false;
@@ -118,7 +118,7 @@ void Uplink::set_trouble(std::string trouble) {
   // The cause can change at every dial, for weeks.
   const Instant now = context_.now();
   if (trouble != trouble_logged_ && (view_.trouble.empty() || now >= next_trouble_log_)) {
-    spdlog::warn("No source, and trying again: {}", trouble);
+    spdlog::warn("no source, and trying again: {}", trouble);
     trouble_logged_ = trouble;
     next_trouble_log_ = now + kTroubleLogInterval;
   }
@@ -127,7 +127,7 @@ void Uplink::set_trouble(std::string trouble) {
 
 void Uplink::set_divergence(std::string divergence) {
   if (view_.divergence.empty()) {
-    spdlog::error("This follower has diverged: {}", divergence);
+    spdlog::error("this follower has diverged: {}", divergence);
     ++bases_refused_;
   }
   view_.divergence = std::move(divergence);
@@ -195,7 +195,7 @@ void Uplink::handle(BodyStart& start) {
     abandoned_ = newest->position.point();
     ++bases_refused_;
     source_.withhold(abandoned_);
-    spdlog::warn("A restore or promotion abandoned version {}, so this follower takes a snapshot",
+    spdlog::warn("a restore or promotion abandoned version {}, so this follower takes a snapshot",
                  abandoned_.version);
   }
   inflow_.take(start);
@@ -239,7 +239,7 @@ void Uplink::drop_source(const std::string& why, bool at_fault) {
   const CallPtr lost = std::exchange(call_, nullptr);
   view_.source.clear();
   view_.trouble = fmt::format("it lost its source, {}: {}", lost->address, why);
-  spdlog::warn("Lost the source {}, and looking for one: {}", lost->address, why);
+  spdlog::warn("lost the source {}, and looking for one: {}", lost->address, why);
   paused_ = false;
   ++ask_token_;
   inflow_.stop_taking();
@@ -263,7 +263,7 @@ void Uplink::transfer_failed(const Outcome& outcome) {
   if ((source_at_fault && relay && !options_.tied) || verdict == Verdict::kStaleBranch) {
     return drop_source(outcome.reason, true);
   }
-  if (source_at_fault) spdlog::warn("Asking {} again: {}", call_->address, outcome.reason);
+  if (source_at_fault) spdlog::warn("asking {} again: {}", call_->address, outcome.reason);
   ask_again();
 }
 
