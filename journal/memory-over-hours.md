@@ -48,3 +48,13 @@ On an otherwise idle machine, three runs each, a1ead5b against 86d9e32. The medi
 
 Values of about a megabyte pay most. With one client on a busy machine, two runs each, they were read at 767 and 709 MB/s against
 1,176 and 1,361, and written at 987 and 930 against 1,108 and 1,549. At 100 kB there was no difference.
+
+## Afterwards
+
+The soak again, for 50 minutes and 7.1 million commits, with the lower threshold. These are medians over each 500 s.
+
+| Node | Memory, MB |
+|---|---|
+| Primary | 87, 109, 112, 112, 113, 114 |
+| Relays | 60, 64, 66, 68, 69, 69 and 60, 62, 68, 68, 68, 69 |
+| Followers | 60, 61, 62, 64, 64, 64 and 61, 65, 67, 67, 67, 67 |

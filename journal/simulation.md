@@ -106,6 +106,9 @@ Seed 483077 gave no wrong answer. It drew 512-byte chunks, 6,661 keys, and stall
 a thread. Stalls go on after the other faults end, so its deltas moved at about 9 KB/s. With a longer limit it ends exact
 after 199 simulated seconds, and with the stalls ended too, after 10.
 
+Seed 316766, at 0086dd7, was the simulator's own fault. A primary crashed inside a commit on the caller's thread, crashes were looked
+for only after tasks, and the next fault met a halted disk (7d8b871).
+
 ## When stalls end
 
 In seed 483077 the source was the slow part: it took 83 and 88 s to encode two bodies of 860 KB, at four hand-offs between
