@@ -27,7 +27,8 @@ class FollowerEngine final : public Follower, public Engine {
       : Engine(environment, scheduler, std::move(options), key),
         name_(std::move(name)),
         shortcuts_(environment.disk, this->options()),
-        applier_(scheduler.make_executor("apply", 1)),
+        // If it gave way, readers that use every core would double the lag.
+        applier_(scheduler.make_prompt_executor("apply", 1)),
         stagers_(scheduler.make_executor("stage", tuning().rebuild_threads + kWritingThreads)),
         retry_alarm_(environment.clock, *applier_, [this] { retry(); }) {
     recover_store();
