@@ -72,8 +72,8 @@ in it, 0.3 waiting for a sync and in one, and 0.1 in hand-offs.
 ## Overload
 
 200 connections of `redis-benchmark -P 2000 -t set -d 200`, with random keys, keep 400,000 commits on offer. With
-`--cache-mb 64` at bb6cabd the primary took about 45,000 a second and refused none. Its memory was 133 MB after 3 s,
-and 140 to 142 from 12 s to the end at 30 s. The rest waits in the clients' sockets.
+`--cache-mb 64` at bb6cabd the primary took about 50,000 a second and refused none. Its memory was 136 MB after 3 s,
+and 143 to 145 from 12 s to the end at 30 s. The rest waits in the clients' sockets.
 
 ## Memory under an unsorted load
 
@@ -86,3 +86,20 @@ late seal makes the next one later. Loading 600 MB of `uniform` with a 512 MiB c
 | The writer also waits for a seal that is late while memory is over the cache (dc899f4) | 682 MB |
 
 Waiting whenever old snapshots hold too much was rejected, since a reader's pin could then stop commits.
+
+## Memory at 20 GB
+
+A primary with `--cache-mb 1400` (1,468 MB) had peaked at 2,127 MB in a catch-up at 20 GB. I guessed that the catch-up's
+snapshot kept seven eighths of the cache, with later changes on top, and limited a large cache to half unsaved (51d7a5d).
+Then I could not make the old code do it. At 47305ea, on a shared machine:
+
+| Attempt | Peak, MB |
+|---|---:|
+| A catch-up at 7,500 MB | 1,633 |
+| Two pins at 100,000 commits/s, 6,000 MB | 1,579 |
+| A pin of 1,006 MB of unsaved pages, under a load of random keys | 1,588 |
+| The same load with the limit, so that the pin had 736 MB | 1,587 |
+
+The 2,127 MB were measured at b7e2ee6, when the pages that a checkpoint or a snapshot kept were not counted against the
+cache at all. de16567 and 162a0a6 had since changed that, and the run had not been repeated. The limit stays for what it does
+do: beside that pin it left 500 MB for new changes instead of 270.
