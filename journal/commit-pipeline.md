@@ -100,6 +100,7 @@ Then I could not make the old code do it. At 47305ea, on a shared machine:
 | A pin of 1,006 MB of unsaved pages, under a load of random keys | 1,588 |
 | The same load with the limit, so that the pin had 736 MB | 1,587 |
 
-The 2,127 MB were measured at b7e2ee6, when the pages that a checkpoint or a snapshot kept were not counted against the
-cache at all. de16567 and 162a0a6 had since changed that, and the run had not been repeated. The limit stays for what it does
+The 2,127 MB were measured at b7e2ee6, when the pages that a checkpoint or a snapshot kept could evict clean pages but
+did not hold changes back, so they came on top of seven eighths of the cache. de16567 and 162a0a6 had since changed
+that, and the run had not been repeated. The limit stays for what it does
 do: beside that pin it left 500 MB for new changes instead of 270.
