@@ -352,6 +352,17 @@ TEST_F(Chain, HugeAddressesFromARelayDoNotStopItsFollower) {
   EXPECT_TRUE(in_step(roamer));
 }
 
+TEST_F(Chain, ARelayOnEveryInterfaceIsListedAtTheAddressThatItCalledFrom) {
+  Host& other = add_relay("other");
+  other.options.advertise = "0.0.0.0:7";
+  join(other);
+  EXPECT_EQ(row_of(other).relay, "other:7");
+
+  Host& mistyped = add_relay("mistyped");
+  mistyped.options.advertise = "no-port";
+  EXPECT_THROW(start(mistyped), Error);
+}
+
 TEST_F(Chain, AnotherProtocolVersionIsRefusedInWords) {
   network.set_tamper([](const std::string& from, const std::string&, const Message& message) {
     std::string bytes = *message;
