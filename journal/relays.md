@@ -6,9 +6,36 @@ Live steps are encoded once, so a follower costs the primary little processor ti
 At 1.8 Mbit/s each, 1,200 followers would need over 2 Gbit/s, and a returning crowd would have the primary encode its
 bodies beside the commits.
 
-## Measured
+## On separate machines
 
-Direct fan-out is the same code with `--max-children 2000`. One run each at 6699925, on one shared 32-core machine under
+Direct fan-out is the same code with `--max-children 2000` on the primary. These are single runs on the same 58 virtual
+machines at 7d8b871: `freight` at 1,000 MB, 15,000 commits/s, an 8-core primary and 57 one-core followers, 18 of them
+ships. The tree had `--max-children 3`, to make it as deep as 1,000 followers make the default one.
+
+| | Direct | Relays, five deep |
+|---|---:|---:|
+| The primary sends, steady | 103.7 Mbit/s | 5.4 Mbit/s |
+| Its cores, against no followers | 1.19 against 0.81 | 1.06 against 0.77 |
+| Commit p99, against no followers | 7.3 ms against 4.8 | 5.9 ms against 6.6 |
+| Lag p50 and p99, whole fleet | 60 ms, 169 ms | 62 ms, 141 ms |
+| Seeding all at once: the last is in step after | 22 s | 106 s |
+| The primary sends meanwhile, and its commit p99 | 852 Mbit/s over 48 s, 27 ms | 31 Mbit/s over 73 s, 6.3 ms |
+
+The primary's bytes are 1.82 Mbit/s for each follower that it feeds, in every run, so 1,200 direct followers would need
+2.2 Gbit/s. Five levels cost 2 ms of lag at the median, since a relay forwards a step before it applies it. I had expected
+direct fan-out to win on lag and lose on processor time; neither is clear of the noise at this size.
+
+Direct fan-out wins by far on a cold start. Each level of a tree has to finish loading before it can encode a snapshot for
+the next, which takes a one-core relay 10 to 50 s beside the live stream. Forwarding a snapshot as it arrives would remove
+that, and was not built: a fleet is seeded once.
+
+The relay column's steady figures are from the 53 s after the ships were back. The ships' return does not compare the two,
+because a primary that is encoding sends the next ship to an idle relay even when it has room. In the direct run 17 of 18
+went to relays. The table below compares it, from before that rule.
+
+## On one machine
+
+One run each at 6699925, on one shared 32-core machine under
 other load, so bytes are exact and times are rough:
 `tidemark bench fleet --followers N --returning 0.3N --size-mb 20 --rate 1500 --shifts 0.5`.
 
@@ -42,6 +69,38 @@ In the first run five ships went to the primary, because they still avoided the 
 before. A lower thread priority was the other way to protect the steps. I ruled it out because threads inherit it, and
 the pools start their threads from whichever thread posts.
 
+On separate one-core machines a follower takes 0.3 to 0.5 of its core, and a shift's delta at 1,000 MB takes 1.6 s to send
+if the relay has the rest. A relay that falls 250 ms behind slows to one chunk a tick, and then takes 8 s. That sets the
+slowest ship.
+
+| Single runs | Commit | Followers | Slowest ship in step | Longest lag of a relay |
+|---|---|---:|---:|---:|
+| Ships may go straight back to their old relay; two did, to the same one | 9575f2f | 18 | 9.3 s | 1.22 s |
+| A source that is encoding sends the next ship to an idle relay below it | 0086dd7 | 20 | 4.2 s | 0.45 s |
+| The same, but one ship got a relay whose core also carried the driver's traffic | 7d8b871 | 57 | 11.3 s | 1.92 s |
+| The same; two relays with no idle relay below them got two ships each | 399f863 | 134 | 14.5 s | 1.10 s |
+
+In the last run the slowest two ships' bases were 7% apart. One body would have served both, had the earlier base asked
+first or the first body reached a little further back, as a second one does. That costs every lone ship some bytes, and I did
+not try it. The aim is 15 s for 300 ships, and this run suggests that one-core relays would miss it. The plan was 150 and then
+999 followers, but no more machines were to be had.
+
+## After the primary restarts
+
+A killed primary comes back with commits that it had made durable and not yet sealed, so no step leads from its followers'
+version. Its own followers took a delta. Relays forwarded only steps, so each level applied the delta and then encoded
+another, while the clients' backlog of 7 s arrived. A relay that was over a second late also never returned a follower to
+steps, because a step's age counted from its arrival there.
+
+| Single runs | Commit | Depth | In step after the primary serves again, at worst |
+|---|---|---:|---:|
+| Each level encodes its own delta | 9575f2f | 2 | 6.1 s |
+| The same, but a follower that is behind on steps gets bodies | 0086dd7 | 2 | 1.1 s |
+| A delta of up to 2 MiB is forwarded as a step; lateness does not count against a step | 7d8b871 | 7 | 0.5 s, and 3.0 s for one of 57 |
+
+I wrote the forwarding (73c248d) from the first run, before the second was in, and the second shows that two levels did not
+need it. No deep tree was measured without it. In the simulator it takes the relays' bodies after a crash from three to none.
+
 ## Choices, made on paper
 
 | Question | Chosen | Instead of |
@@ -65,5 +124,9 @@ the pools start their threads from whichever thread posts.
 - With `--sync-followers 1`, the only holder of some acknowledged commits did not relay, so `promote --peers` could not
   fetch them, and it then took a snapshot. The promotion is now refused (03a3161). The history checker found this too.
 - A promotion whose best peer failed part way went on from the second best, with only a warning (db3021a).
+- With the primary down, a relay followed one that was behind it, which the rule against cycles then kept from catching
+  up, and other followers hopped between the two every 1.5 s (6d63b7c). The history checker found it.
+- The tree does not get shallower again. With three children each, losing three relays took it from five levels to seven.
+  That cost 3 ms of median lag, so I left it.
 - A follower with eight unpacking threads had 19 threads and 53 to 80 MB after a seed of 20 MB, though one thread
   rebuilds. It has two now (9f9f972).
