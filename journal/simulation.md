@@ -150,3 +150,7 @@ Each of the 23 targets ran for three or four minutes under AddressSanitizer and 
 0.2 to 2 million runs, and those that start a store or a node 15,000 to 114,000, which is shallow. Nothing that a client
 or a peer can send failed. Every failure was in a node's own files, behind a checksum, and those targets ran clean after
 the fixes.
+
+At 399f863 all 23 ran again for two minutes each, on a busy machine, with 12,000 to 1.5 million runs and no failure. `body` now rebuilds
+each input with and without spare threads, and requires one result. That comparison missed a real difference, a `kWritten` left pending
+across pages, which was found by reading the code.
