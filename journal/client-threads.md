@@ -108,3 +108,5 @@ Commits miss their target of 290,000. The loops are not what is full: the whole 
 gave nearly as much as 8. With 256 clients that each wait, the rate is 256 over the round trip, which would have to fall
 from 1.4 ms to 0.9. The round trip to a network thread alone is 0.3 ms under that load, as the reads show. By
 subtraction, the rest is spent behind `Node::commit`: loading leaves, in the one writer and in the fsync.
+
+[point-reads.md](point-reads.md) has the later work on reads, which raised a follower's limit from 16 loops to 64.

@@ -16,7 +16,8 @@ with `LIMIT 100` evicted everything: 20,001 hot keys then took 21,689 page reads
 | **Remember refused leaves, and admit one that returns later (707fcaa)** | Chosen. The others were ruled out on paper. |
 
 "Later" means after about 256 other refusals, or 512 offers of the same leaf. The table costs 2 bytes for each page of
-the cache. The same pass now costs 519 page reads, probably because interior pages are always admitted. A refused page is
+the cache. The same pass now costs 519, 0 and 0 page reads in three runs. I first blamed interior pages for the 519, but
+it matches one step of the background scrub, which the count includes. A refused page is
 also read into a frame that is still in the processor's cache, and evicts nothing.
 
 My first table let a new refusal overwrite any old one. Two hot pages that shared a slot then kept each other out for
