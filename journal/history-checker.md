@@ -43,6 +43,21 @@ The kill comes first, so that no node sees errors from a dead file system, and a
 `slow_disk` holds each sync back for 200 ms, so that most kills come between a write and its sync. Sectors are not torn
 or reordered; that is left to the simulator.
 
+## The release's check (399f863)
+
+No run found a breach, and none was repeated.
+
+| Run | Commits acknowledged | Values compared |
+|---|---:|---:|
+| Six machines for 7 minutes, asynchronous | 5.2 million | 11.0 million |
+| The same with `--sync-followers 1`, promoting after all six had lost power | 3.8 million | 17.0 million |
+| One machine: 13 runs and 667 scenarios, two of the runs under sanitizers | 15.2 million | 55.1 million |
+
+The six were a primary with four cores and five followers with one each, three or all of them relays. They were offered
+15,000 commits a second through power losses, pauses, one-way partitions, slow and full disks, clock jumps, wipes, old
+copies and backups, and a promotion. The longest waits for any acknowledgement were 13 and 18 s. In the end `verify` gave one
+root hash on all six. The simulator's seeds 500000 to 599999 passed too, as clusters and as stores.
+
 ## An hour's soak
 
 At 276cb55, 2,500 commits a second for 61 minutes, with a 32 MB cache, pauses and bad links, and no restart: 8.7 million
