@@ -63,3 +63,20 @@ for those, and errs toward keeping for any others.
 A step of `freight` is about 1,000 pages, and stays on one thread: sharing costs a third more processor time, and a follower
 has half a core. A profile of that thread (db7a9c6, 0.31 of the follower's 0.41 cores) had SHA-256 at 28%, and nothing else over
 7%. I found no saving worth its code.
+
+## At the release
+
+All at 399f863. The standard case was limited by the link before, and gains little. Alternately on a shared machine (load
+average 9 to 14, `--seed 82 --hold 2`):
+
+| Commit | In step after, s | MB | The follower's processor seconds, seeding included |
+|---|---|---|---|
+| 47305ea | 3.63, 3.72, 3.78 | 18.0 | 16, 18, 18 |
+| 399f863 | 3.44, 3.50, 3.49 | 18.2 | 22, 23, 24 |
+
+The follower now takes a third more processor time, as the threads did above, even where they gain nothing. `long-keys` went from 11.3 s
+to 1.8 s. A whole shift at 20 GB took 28.3 s for 174 MB, which is the link's own time. A tenth of one took 6.2 s
+for 31 MB, against the link's 5.0 s. On one disk with no lead-in, that run's commit p99 was 268 ms, which I did not trace.
+
+A first try at the whole shift, with the primary's default cache, had not finished loading and feeding after 640 s, and
+gave no figure. So no catch-up at 20 GB has been timed with little system memory since the 24 s of b7e2ee6.
