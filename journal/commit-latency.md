@@ -55,6 +55,20 @@ hung disk holds up no other client. Past seven connections, loops are shared and
 The benchmark's open loop is one connection, so it takes this path too. The rows above without it show what a pool of
 connections gets.
 
+## Where it ended
+
+Three runs each, alternately, on an idle machine: 5 s of `live` at 500 MB, and 2 s of a lone client.
+
+| | 47305ea | 399f863 |
+|---|---|---|
+| p99 at 15,000 commits/s, ms | 3.10, 2.78, 2.75 | 0.86, 0.80, 0.76 |
+| The primary's cores | 1.17, 1.16, 1.17 | 0.64, 0.67, 0.64 |
+| A lone client's median, ms | 0.361, 0.293, 0.314 | 0.260, 0.273, 0.245 |
+| The same, over that run's floor | 1.69, 1.77, 1.42 | 1.26, 1.53, 1.51 |
+
+The floor varies more than the client's wait does, so the lone client is at its target and not safely within it. Over
+ten minutes at 2,000 MB the p99 was 1.37 ms and the p99.9 8.0, which is no better than before.
+
 ## Left alone
 
 The end of a checkpoint frees its places and pages under the writer's lock: twice about 4 ms at 2,000 MB, and more for a

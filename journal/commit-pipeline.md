@@ -55,6 +55,8 @@ large sync (f4692d9). The writer also stopped sharing `malloc`'s locks with the 
 | On 4 cores with 200 MB, asleep (b0d204b, one line out) | 104,038 | 5.2 | 2.2 |
 | On 4 cores, awake (b0d204b) | 98,196 | 5.8 | 2.3 |
 
+At 399f863, three runs beside Valkey gave 231,081, 190,051 and 221,272, against its 102,952, 84,077 and 93,876.
+
 Spinning buys 10% for three cores, and loses where cores are few. So it needs 16 cores (c252ed5), and batches that come
 within 0.3 ms of each other (815e33e). At 15,000 commits/s batches are far too small for it.
 
@@ -104,3 +106,9 @@ The 2,127 MB were measured at b7e2ee6, when the pages that a checkpoint or a sna
 did not hold changes back, so they came on top of seven eighths of the cache. de16567 and 162a0a6 had since changed
 that, and the run had not been repeated. The limit stays for what it does
 do: beside that pin it left 500 MB for new changes instead of 270.
+
+At 399f863 the same catch-up peaked at 1,610 MB. **But commits stalled in it:** their p99 was 3.5 s, where the old run,
+which held nothing back, had 19 ms. This is one run and was not traced. Most likely the missed commits, sent flat out, left
+unsaved pages at their limit, the catch-up's snapshot then lowered that limit, and the writer waited for a whole checkpoint
+on a disk that the follower was using too. The limit of half the cache may make that wait more likely. Freeing pages as a
+checkpoint goes, and not only at its end, would turn such a stall into a slower rate. That is not built.
