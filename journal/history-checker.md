@@ -51,7 +51,7 @@ No run found a breach, and none was repeated.
 |---|---:|---:|
 | Six machines for 7 minutes, asynchronous | 5.2 million | 11.0 million |
 | The same with `--sync-followers 1`, promoting after all six had lost power | 3.8 million | 17.0 million |
-| One machine: 13 runs and 667 scenarios, two of the runs under sanitizers | 15.2 million | 55.1 million |
+| One machine: 14 runs and 723 scenarios, two of the runs under sanitizers | 15.7 million | 58.0 million |
 
 The six were a primary with four cores and five followers with one each, three or all of them relays. They were offered
 15,000 commits a second through power losses, pauses, one-way partitions, slow and full disks, clock jumps, wipes, old
@@ -71,6 +71,18 @@ commits and no breach. These are medians over each ten minutes.
 | Follower | 68, 70, 70, 70, 70, 69 | 68, 91, 92, 112, 113, 113 |
 
 Disk and lag were level. Memory on the primary and the relays was still rising at the end: see [memory-over-hours.md](memory-over-hours.md).
+
+At 399f863 the same soak ran at 5,000 commits a second: 17.6 million commits and no breach.
+
+| Node | Disk, MB | Memory, MB | Peak memory | Lag, ms |
+|---|---|---|---:|---|
+| Primary | 114, 121, 123, 119, 119, 120 | 112, 124, 124, 126, 126, 129 | 155 | |
+| First relay | 91, 90, 92, 92, 92, 93 | 65, 67, 67, 69, 72, 74 | 90 | 32 to 36 |
+| Second relay | 91, 90, 92, 92, 92, 92 | 74, 76, 78, 75, 77, 78 | 94 | 32 to 35 |
+| Follower, paced at 300 ms | 69, 71, 71, 71, 71, 71 | 71, 71, 71, 71, 71, 72 | 82 | 238 to 261 |
+
+Disk and lag are level, and so is memory on two nodes. After the first ten minutes, the primary still gained 5 MB and the
+first relay 7, against 51 and 45 before. An hour cannot tell whether that stops.
 
 ## Wrong guesses
 
