@@ -37,3 +37,9 @@ disk with no lead-in, it went from 2.67 to 4.32 ms. The two causes were not time
 
 With the follower on a machine of its own and a lead-in, the ratios were 1.39, 0.79 and 1.05 (docs/performance.md). The driver was
 2 ms from the primary there, which is in both figures. Taking it out of both gives 1.7, 0.7 and 1.06.
+
+## Still open: 20 GB with little memory
+
+With 4,700 MB for both nodes, one disk and a tenth of a shift, the p99 was 3.5 s straight after the flat-out feed, and 41 ms after
+a lead-in of 40 s (399f863, one run each). So the seconds need the peak. The guess is that the peak leaves the unsaved pages at their
+limit, and the writer then waits for a whole checkpoint on a disk that the follower is filling. Neither run was traced.
