@@ -100,19 +100,15 @@ void CsvPiece::visit(uint64_t& line, const CsvRowSink& take) const {
 
 void read_csv_rows(InputFile& file, Bytes first_block, CsvDialect dialect, const CsvRowSink& take) {
   uint64_t line = 1;
-  PiecesAhead<CsvPiece> pieces([dialect](const std::string& text) { return CsvPiece(text, dialect); },
-                               [&](const CsvPiece& piece) { piece.visit(line, take); });
+  const auto end_of_rows = [in_quotes = false](Bytes block) mutable {
+    in_quotes ^= has_odd_quotes(block);
+    return end_of_last_row(block, in_quotes);
+  };
   try {
-    std::string unfinished;
-    bool in_quotes = false;
-    for (Bytes block = first_block; !block.empty() && unfinished.size() <= kMaxRecordText;
-         block = file.next_block()) {
-      in_quotes ^= has_odd_quotes(block);
-      const size_t end = end_of_last_row(block, in_quotes);
-      if (end > 0) pieces.add(std::move(std::exchange(unfinished, {}).append(block, 0, end)));
-      unfinished.append(block.substr(end));
-    }
-    pieces.add_last(std::move(unfinished));
+    read_in_pieces(
+        file, first_block, end_of_rows,
+        [dialect](const std::string& text) { return CsvPiece(text, dialect); },
+        [&](const CsvPiece& piece) { piece.visit(line, take); });
   } catch (const BadRecord& bad) {
     bad.throw_at(file, line);
   }

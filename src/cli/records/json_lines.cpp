@@ -108,20 +108,11 @@ class JsonPiece {
 void read_json_lines(InputFile& file, const RecordSink& sink) {
   uint64_t line = 1;
   IgnoredFields ignored;
-  PiecesAhead<JsonPiece> pieces([](std::string text) { return JsonPiece(std::move(text)); },
-                                [&](const JsonPiece& piece) { piece.visit(line, sink, ignored); });
   try {
-    std::string unfinished;
-    for (Bytes block = first_text_block(file); !block.empty() && unfinished.size() <= kMaxRecordText;
-         block = file.next_block()) {
-      const size_t end = block.rfind('\n') + 1;
-      if (end > 0) {
-        unfinished.reserve(unfinished.size() + end + simdjson::SIMDJSON_PADDING);
-        pieces.add(std::move(std::exchange(unfinished, {}).append(block, 0, end)));
-      }
-      unfinished.append(block.substr(end));
-    }
-    pieces.add_last(std::move(unfinished));
+    read_in_pieces(
+        file, first_text_block(file), [](Bytes block) { return block.rfind('\n') + 1; },
+        [](std::string text) { return JsonPiece(std::move(text)); },
+        [&](const JsonPiece& piece) { piece.visit(line, sink, ignored); });
   } catch (const BadRecord& bad) {
     bad.throw_at(file, line);
   }

@@ -1,43 +1,42 @@
-// Parses pieces of a file side by side, and visits the results one at a time in the file's order. Both happen
-// on other threads, so that a pipe that blocks the reader holds no record back.
+// Cuts a file into pieces of whole records, parses them side by side, and visits the results one at a time in
+// the file's order. Both happen on other threads, so that a pipe that blocks the reader holds no record back.
 #pragma once
 
 #include <deque>
-#include <functional>
 #include <future>
-#include <string>
 #include <utility>
+
+#include "cli/records/record.h"
 
 namespace tidemark::cli {
 
-template <class Piece>
-class PiecesAhead {
- public:
-  PiecesAhead(std::function<Piece(std::string)> parse, std::function<void(const Piece&)> visit)
-      : parse_(std::move(parse)), visit_(std::move(visit)) {}
-
-  // Throws what an earlier visit threw. No visit follows that one.
-  void add(std::string text) { start(std::move(text), kAhead); }
-  // Returns once every piece has been visited.
-  void add_last(std::string text) { start(std::move(text), 0); }
-
- private:
-  static constexpr size_t kAhead = 4;
-
-  void start(std::string text, size_t left_ahead) {
-    const auto work = [this](std::string own_text, std::shared_future<void> before) {
-      const Piece piece = parse_(std::move(own_text));
-      if (before.valid()) std::exchange(before, {}).get();
-      visit_(piece);
-    };
-    visits_.push_back(std::async(std::launch::async, work, std::move(text),
-                                 visits_.empty() ? std::shared_future<void>() : visits_.back()));
-    for (; visits_.size() > left_ahead; visits_.pop_front()) visits_.front().get();
+// `end_of_records` is given each block in turn, and says where its last whole record ends, or zero. `parse`
+// turns a std::string into what `visit` takes. Throws what a visit threw, and no visit follows that one.
+void read_in_pieces(InputFile& file, Bytes first_block, auto end_of_records, const auto& parse,
+                    const auto& visit) {
+  constexpr size_t kAhead = 4;
+  // So that a parser can pad its text without moving it.
+  constexpr size_t kSpareBytes = 64;
+  const auto work = [&](std::string text, std::shared_future<void> before) {
+    const auto piece = parse(std::move(text));
+    if (before.valid()) std::exchange(before, {}).get();
+    visit(piece);
+  };
+  std::deque<std::shared_future<void>> visits;
+  std::string unfinished;
+  const auto end_piece = [&](Bytes tail, size_t left_ahead) {
+    unfinished.reserve(unfinished.size() + tail.size() + kSpareBytes);
+    visits.push_back(std::async(std::launch::async, work, std::exchange(unfinished.append(tail), {}),
+                                visits.empty() ? std::shared_future<void>() : visits.back()));
+    for (; visits.size() > left_ahead; visits.pop_front()) visits.front().get();
+  };
+  for (Bytes block = first_block; !block.empty() && unfinished.size() <= kMaxRecordText;
+       block = file.next_block()) {
+    const size_t end = end_of_records(block);
+    if (end > 0) end_piece(block.substr(0, end), kAhead);
+    unfinished.append(block.substr(end));
   }
-
-  std::function<Piece(std::string)> parse_;
-  std::function<void(const Piece&)> visit_;
-  std::deque<std::shared_future<void>> visits_;  // last, so that they end before the rest is destroyed
-};
+  end_piece({}, 0);
+}
 
 }  // namespace tidemark::cli
