@@ -7,6 +7,8 @@
 
 namespace tidemark {
 
+constexpr Bytes kByteOrderMark = "\xEF\xBB\xBF";
+
 bool is_utf8(Bytes bytes);
 
 void append_base64(std::string& out, Bytes bytes);

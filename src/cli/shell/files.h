@@ -7,10 +7,9 @@
 #include <optional>
 
 #include "io/disk.h"
+#include "text/encodings.h"
 
 namespace tidemark::cli {
-
-constexpr Bytes kByteOrderMark = "\xEF\xBB\xBF";
 
 struct CloseStream {
   void operator()(std::FILE* stream) const;

@@ -132,7 +132,6 @@ class CommitBuilder {
 }  // namespace
 
 Commit parse_json_commit(Bytes body) {
-  constexpr Bytes kByteOrderMark = "\xef\xbb\xbf";
   size_t taken = body.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0;
   boost::json::basic_parser<CommitBuilder> parser{boost::json::parse_options()};
   boost::json::error_code error;
