@@ -81,7 +81,7 @@ def test_verify_finds_a_damaged_page(lab, primary):
     assert "damaged" in lab.run_on(primary, "verify", expect=3).stderr
 
 
-def test_cluster_runs_its_nodes_until_it_is_stopped(lab):
+def test_a_trial_cluster_keeps_its_nodes_up_until_it_is_stopped(lab):
     for expected in (None, b"kept"):
         command = [BINARY, "cluster", lab.directory / "trial", "--followers", "2"]
         with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as cluster:

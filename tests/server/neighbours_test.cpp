@@ -1,7 +1,7 @@
 // What one client's heavy reads may cost the others.
-#include <latch>
 
 #include "client/client.h"
+#include "server/held_disk.h"
 #include "server/paused_node.h"
 #include "server/server.h"
 
@@ -64,20 +64,13 @@ TEST_F(Neighbours, NewHotPagesGetIntoAFullCache) {
 
 TEST_F(Neighbours, AScanThatWaitsForTheDiskHoldsUpNoHotRead) {
   make_hot(0);
-  std::latch reading(1);
-  std::latch may_go_on(1);
-  std::atomic<bool> first = true;
-  node.store.world.disk.set_fault_hook([&](const DiskOperation&) {
-    if (first.exchange(false)) reading.count_down();
-    may_go_on.wait();
-    return DiskFault::kNone;
-  });
+  HeldDisk disk(node.store);
   heavy.send({"RANGE", "", "", "LIMIT", std::to_string(kKeys)});
   heavy.flush();
-  reading.wait();
+  disk.await_operation();
   read(0);
   EXPECT_FALSE(heavy.wait_for_reply(0ns));
-  may_go_on.count_down();
+  disk.let_go();
   EXPECT_EQ(heavy.receive().at(2).elements.size(), 2 * kKeys);
 }
 

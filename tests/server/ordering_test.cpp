@@ -1,9 +1,9 @@
 // What a client may rely on while commits and disk reads are slow. The Python tests cover the rest.
 #include <deque>
 #include <future>
-#include <latch>
 
 #include "client/client.h"
+#include "server/held_disk.h"
 #include "server/paused_node.h"
 #include "server/server.h"
 
@@ -69,14 +69,7 @@ TEST_F(Ordering, AColdReadHoldsUpOnlyItsOwnConnection) {
   node.store->checkpoint();
   node.store.open();
   bystander.call({"READ", TestStore::key(1)});
-  std::latch reading(1);
-  std::latch may_go_on(1);
-  std::atomic<bool> first = true;
-  node.store.world.disk.set_fault_hook([&](const DiskOperation&) {
-    if (first.exchange(false)) reading.count_down();
-    may_go_on.wait();
-    return DiskFault::kNone;
-  });
+  HeldDisk disk(node.store);
 
   // Many leaves, since the simulated system has some of them in memory.
   std::vector<std::string> words{"READ"};
@@ -84,10 +77,10 @@ TEST_F(Ordering, AColdReadHoldsUpOnlyItsOwnConnection) {
   client.send(std::vector<Bytes>(words.begin(), words.end()));
   client.send({"PING"});
   client.flush();
-  reading.wait();
+  disk.await_operation();
   EXPECT_EQ(value_in(bystander.call({"READ", TestStore::key(1)})).size(), 100);
   EXPECT_FALSE(client.wait_for_reply(0ns));
-  may_go_on.count_down();
+  disk.let_go();
   EXPECT_EQ(value_in(client.receive()).size(), 100);
   EXPECT_EQ(client.receive().text, "PONG");
 }
