@@ -40,9 +40,17 @@ void Loop::stop() {
 // Each side writes its own atomic before it reads the other's, so at least one of them backs off.
 bool Loop::make_room() {
   ++load_;
-  if (!waiting_) return true;
+  if (waiting_) {
+    --load_;
+    return false;
+  }
+  ++context_.open_connections;
+  return true;
+}
+
+void Loop::give_room_back() {
   --load_;
-  return false;
+  --context_.open_connections;
 }
 
 void Loop::submit_commits() {
@@ -53,7 +61,6 @@ void Loop::submit_commits() {
 }
 
 void Loop::adopt(std::shared_ptr<Connection> connection) {
-  ++context_.open_connections;
   mailbox_->post([this, connection = std::move(connection)] {
     connections_.emplace(connection.get(), connection);
     counters_.add(Count::kConnections);
@@ -63,8 +70,7 @@ void Loop::adopt(std::shared_ptr<Connection> connection) {
 
 void Loop::forget(Connection& connection) {
   closed_.push_back(&connection);
-  --load_;
-  --context_.open_connections;
+  give_room_back();
 }
 
 void Loop::check_soon() { next_check_ = std::min(next_check_, now_ + milliseconds(10)); }

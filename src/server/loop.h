@@ -23,8 +23,9 @@ class Loop {
   // These may be called from any thread.
   [[nodiscard]] const std::shared_ptr<Mailbox>& mailbox() const { return mailbox_; }
   [[nodiscard]] size_t load() const { return load_.load(std::memory_order_relaxed); }
-  // Call before adopt(). False while the loop may be waiting for the disk.
+  // False while the loop may be waiting for the disk. Otherwise adopt() or give_room_back() must follow.
   bool make_room();
+  void give_room_back();
   void adopt(std::shared_ptr<Connection> connection);
 
   // The rest are for the loop's own thread, or for before it starts.

@@ -103,13 +103,14 @@ class Server::Impl {
       if (!tls_) Stream(std::move(socket), nullptr).write(Protocol::kServerFull);
       return;
     }
+    Loop* loop = &least_loaded_loop();
+    if (!loop->make_room()) (loop = first_)->make_room();
     try {
-      Loop* loop = &least_loaded_loop();
-      if (!loop->make_room()) (loop = first_)->make_room();
       auto connection = std::make_shared<Protocol>(*loop, Stream(std::move(socket), tls_));
       if (open >= allowed) connection->turn_away();
       loop->adopt(std::move(connection));
     } catch (const std::exception& error) {
+      loop->give_room_back();
       spdlog::error("dropped a new client: {}", error.what());
     }
   }
