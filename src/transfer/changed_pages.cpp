@@ -5,7 +5,7 @@
 namespace tidemark {
 
 void ChangedPages::open_root(const Subtree& root) {
-  path_ = std::vector<Visit>(root.level + 1);
+  path_ = std::vector<PageVisit>(root.level + 1);
   path_[0].subtree = root;
   path_[0].page = load_on_path(pages_, root.ref, Access::kOnce, root.range.low);
   depth_ = 1;
@@ -17,7 +17,7 @@ void ChangedPages::open_root(const Subtree& root) {
 }
 
 size_t ChangedPages::pass_held() {
-  Visit& visit = top();
+  PageVisit& visit = top();
   const size_t first = visit.next;
   visit.next = next_changed(floors_, visit.subtree, *visit.page, first);
   return visit.next - first;
@@ -25,7 +25,7 @@ size_t ChangedPages::pass_held() {
 
 void ChangedPages::open_child(SpareThreads threads) {
   give_way();
-  Visit& parent = top();
+  PageVisit& parent = top();
   auto& [subtree, page, next] = path_[depth_];
   enter_child(parent.subtree, *parent.page, parent.next, subtree);
   if (lower_ && subtree.level <= 1)

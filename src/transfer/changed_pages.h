@@ -7,19 +7,13 @@ namespace tidemark {
 
 class ChangedPages {
  public:
-  struct Visit {
-    Subtree subtree;
-    PageHandle page;
-    size_t next = 0;  // the first entry not yet passed
-  };
-
   ChangedPages(const PageSource& pages, Floors floors) : pages_(pages), floors_(std::move(floors)) {}
   ChangedPages(const ChangedPages&) = delete;
 
   [[nodiscard]] const Floors& floors() const { return floors_; }
   // The open pages, from the root down.
-  [[nodiscard]] std::span<const Visit> path() const { return {path_.data(), depth_}; }
-  Visit& top() { return path_[depth_ - 1]; }
+  [[nodiscard]] std::span<const PageVisit> path() const { return {path_.data(), depth_}; }
+  PageVisit& top() { return path_[depth_ - 1]; }
 
   void open_root(const Subtree& root);
   // Passes the held children that come next in the top page, and returns how many.
@@ -31,7 +25,7 @@ class ChangedPages {
  private:
   const PageSource& pages_;
   Floors floors_;
-  std::vector<Visit> path_;
+  std::vector<PageVisit> path_;
   size_t depth_ = 0;
   std::optional<LowerPages> lower_;  // if the root is above them
 };

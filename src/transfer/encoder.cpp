@@ -99,7 +99,7 @@ class Encoder::Walk {
     return held != nullptr && held->range.high == high;
   }
 
-  void copy_pages(const ChangedPages::Visit& visit, size_t count) {
+  void copy_pages(const PageVisit& visit, size_t count) {
     const size_t first = visit.next - count;
     const auto& [level, range, ref] = visit.subtree;
     if (visit.next == visit.page->count() &&
@@ -110,7 +110,7 @@ class Encoder::Walk {
     }
   }
 
-  void open_child(const ChangedPages::Visit& parent) {
+  void open_child(const PageVisit& parent) {
     walk_.open_child(threads_);
     const auto& [level, range, ref] = walk_.top().subtree;
     if (base_page_ends_at(level, range.low, range.high)) {
@@ -126,7 +126,7 @@ class Encoder::Walk {
     }
   }
 
-  void close(const ChangedPages::Visit& visit) {
+  void close(const PageVisit& visit) {
     const Version birth = visit.subtree.ref.birth;
     if (birth == newest_entry(*visit.page)) {
       out_.add({Op::kClose});
@@ -137,7 +137,7 @@ class Encoder::Walk {
     walk_.close();
   }
 
-  [[nodiscard]] size_t finished_children(const ChangedPages::Visit& visit) const {
+  [[nodiscard]] size_t finished_children(const PageVisit& visit) const {
     return &visit == &walk_.path().back() ? visit.next : visit.next - 1;
   }
 

@@ -10,6 +10,13 @@
 
 namespace tidemark {
 
+// An open page on a walk's path.
+struct PageVisit {
+  Subtree subtree;
+  PageHandle page;
+  size_t next = 0;  // the first entry not yet passed
+};
+
 inline bool is_held(const Subtree& subtree, const Floors& floors) {
   return is_held(subtree.ref.birth, floors.lowest(subtree.range.low, subtree.range.high));
 }
@@ -30,11 +37,6 @@ class LowerPages {
   PageHandle next_leaf(SpareThreads threads);
 
  private:
-  struct Upper {
-    Subtree subtree;
-    PageHandle page;
-    size_t next = 0;
-  };
   struct Family {
     Subtree subtree;
     PageHandle parent;
@@ -48,7 +50,7 @@ class LowerPages {
 
   const PageSource& pages_;
   const Floors& floors_;
-  std::vector<Upper> path_;
+  std::vector<PageVisit> path_;
   // Each waits here twice for the disk: first for its parent, and then for its leaves.
   std::deque<Family> families_;
   size_t parents_read_ = 0;  // of the first families
