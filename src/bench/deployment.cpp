@@ -4,6 +4,8 @@
 
 #include <fstream>
 
+#include "bench/free_address.h"
+
 namespace tidemark::bench {
 namespace {
 

@@ -1,9 +1,7 @@
 #include "bench/process.h"
 
 #include <fcntl.h>
-#include <netinet/in.h>
 #include <sys/prctl.h>
-#include <sys/stat.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -11,7 +9,6 @@
 #include <cstring>
 #include <deque>
 #include <fstream>
-#include <random>
 
 #include "base/error.h"
 
@@ -26,15 +23,6 @@ double proc_field(pid_t pid, std::string_view file, std::string_view name) {
     if (word == name && in >> value) break;
   }
   return value;
-}
-
-bool can_listen_on(uint16_t port) {
-  const int probe = socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0);
-  const sockaddr_in address{
-      .sin_family = AF_INET, .sin_port = htons(port), .sin_addr = {htonl(INADDR_LOOPBACK)}};
-  const bool bound = bind(probe, reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0;
-  close(probe);
-  return bound;
 }
 
 }  // namespace
@@ -89,28 +77,6 @@ Usage Process::usage() const {
           .written_bytes = proc_field(pid_, "io", "wchar:"),
           .peak_resident_bytes = proc_field(pid_, "status", "VmHWM:") * 1024,
           .threads = proc_field(pid_, "status", "Threads:")};
-}
-
-double directory_bytes(const std::filesystem::path& directory) {
-  double bytes = 0;
-  std::error_code vanished;
-  for (std::filesystem::recursive_directory_iterator entry(directory, vanished), end; entry != end;
-       entry.increment(vanished)) {
-    struct stat status{};
-    if (stat(entry->path().c_str(), &status) == 0) bytes += static_cast<double>(status.st_blocks) * 512;
-  }
-  return bytes;
-}
-
-std::string free_address() {
-  constexpr unsigned kFirstPort = 10'000;
-  constexpr unsigned kPorts = 22'000;
-  static unsigned next = std::random_device()() % kPorts;
-  for (unsigned tries = 0; tries < kPorts; ++tries) {
-    const auto port = static_cast<uint16_t>(kFirstPort + next++ % kPorts);
-    if (can_listen_on(port)) return fmt::format("127.0.0.1:{}", port);
-  }
-  fail(Code::kIo, "there is no free port on the loopback address");
 }
 
 std::string tail_of(const std::filesystem::path& file) {

@@ -12,8 +12,8 @@ namespace tidemark::bench {
 
 struct Usage {
   double cpu_seconds = 0;
-  double written_bytes =
-      0;  // given to write calls; the kernel's count of disk writes rounds up to whole folios
+  // Given to write calls. The kernel's count of disk writes rounds up to whole folios.
+  double written_bytes = 0;
   double peak_resident_bytes = 0;
   double threads = 0;
 };
@@ -38,11 +38,7 @@ class Process {
   std::optional<int> exit_code_;
 };
 
-// The disk space that a directory's files take up.
-double directory_bytes(const std::filesystem::path& directory);
-// A loopback address with a port that nothing listens on and that outgoing connections do not use.
-std::string free_address();
-// The last few lines of a file.
+// The last few lines of a process's log.
 std::string tail_of(const std::filesystem::path& file);
 
 }  // namespace tidemark::bench

@@ -28,6 +28,12 @@ void AnswerLog::read(Client& client, std::span<const Ledger::Key> keys) {
   }
 }
 
+void AnswerLog::read_all(Client& client, std::span<const Ledger::Key> keys, size_t per_request) {
+  for (size_t first = 0; first < keys.size(); first += per_request) {
+    read(client, keys.subspan(first, std::min(per_request, keys.size() - first)));
+  }
+}
+
 void AnswerLog::read_some(Client& client, size_t count, workload::SplitMix& random) {
   std::vector<Ledger::Key> keys;
   for (size_t index = 0; index < count; ++index) {

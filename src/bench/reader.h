@@ -22,6 +22,7 @@ class AnswerLog {
   void add_value(uint32_t key, std::optional<Bytes> value);
   // Sends one READ for these keys.
   void read(Client& client, std::span<const Ledger::Key> keys);
+  void read_all(Client& client, std::span<const Ledger::Key> keys, size_t per_request);
   void read_some(Client& client, size_t count, workload::SplitMix& random);
 
  private:

@@ -136,10 +136,7 @@ void Rig::compare_roots() {
       ledger.submit_violation(fmt::format("{} has the root {}, not {}", node.name(), own, root));
     same += own == root ? 1 : 0;
     Client client = node.endpoint.connect();
-    AnswerLog answers(node.name(), ledger);
-    for (size_t first = 0; first < keys.size(); first += 64) {
-      answers.read(client, std::span(keys).subspan(first, std::min<size_t>(64, keys.size() - first)));
-    }
+    AnswerLog(node.name(), ledger).read_all(client, keys, 64);
   }
   report.figure("root hash", "{:.16} at version {}, on {} of {} nodes", root, newest, same,
                 deployment.nodes().size());

@@ -3,7 +3,7 @@
 
 #include "bench/committer.h"
 #include "bench/deployment.h"
-#include "bench/peak_size.h"
+#include "bench/disk_space.h"
 #include "bench/report.h"
 #include "bench/watcher.h"
 

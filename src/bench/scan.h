@@ -7,6 +7,8 @@ namespace tidemark::bench {
 
 class Scan {
  public:
+  static constexpr unsigned kLargeLimit = 10'000;
+
   Scan(unsigned limit, bool reverse) : limit_(std::to_string(limit)), reverse_(reverse) {}
 
   // Makes one request. After the last, returns false and starts again.

@@ -57,7 +57,6 @@ class SimDisk::Handle final : public File {
     const bool fails = fault == DiskFault::kError || fault == DiskFault::kHalt || fault == DiskFault::kFull;
     const Bytes done = bytes.substr(0, fails ? disk_.random_.between(0, fits) : fits);
     content().write(offset, done);
-    disk_.bytes_written_ += done.size();
     disk_.strike(fault, path_);
     if (fits < bytes.size() || fault == DiskFault::kFull)
       fail(Code::kNoSpace, "cannot write {}: No space left on device", path_);
@@ -263,11 +262,6 @@ void SimDisk::fault_after(uint64_t changes, DiskFault fault) {
 uint64_t SimDisk::changes() const {
   const std::scoped_lock lock(mutex_);
   return changes_;
-}
-
-uint64_t SimDisk::bytes_written() const {
-  const std::scoped_lock lock(mutex_);
-  return bytes_written_;
 }
 
 void SimDisk::evict_cache() {

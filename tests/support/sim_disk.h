@@ -77,7 +77,6 @@ class SimDisk final : public Disk {
   void fault_after(uint64_t changes, DiskFault fault);
   // Operations other than reads, so far.
   [[nodiscard]] uint64_t changes() const;
-  [[nodiscard]] uint64_t bytes_written() const;
 
   // Reads now see what is really stored.
   void evict_cache();
@@ -133,7 +132,6 @@ class SimDisk final : public Disk {
   std::optional<uint64_t> capacity_;
   uint64_t largest_file_ = uint64_t{4} << 30;
   uint64_t changes_ = 0;
-  uint64_t bytes_written_ = 0;
   bool halted_ = false;
 };
 

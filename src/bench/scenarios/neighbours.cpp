@@ -88,10 +88,7 @@ class Neighbourhood {
   double pages_read_for_hot_keys(Client& client) {
     const auto pages_read = [&] { return std::stod(client.info().at("store_pages_read")); };
     const double before = pages_read();
-    AnswerLog answers(node_.name(), rig_.ledger);
-    for (size_t first = 0; first < hot_.size(); first += kKeysPerRead) {
-      answers.read(client, std::span(hot_).subspan(first, std::min(kKeysPerRead, hot_.size() - first)));
-    }
+    AnswerLog(node_.name(), rig_.ledger).read_all(client, hot_, kKeysPerRead);
     return pages_read() - before;
   }
 
@@ -109,12 +106,12 @@ void neighbours(Rig& rig) {
   rig.primary().endpoint.connect().call({"SET", kLargeKey, std::string(size_t{16} << 20, 'v')});
   Neighbourhood near(rig, *rig.seed(1, "follower", Route::kDirect).front());
   rig.report.step("reading hot keys before and after a scan of everything");
-  for (const unsigned limit : {10'000, 100}) near.measure_eviction(limit);
+  for (const unsigned limit : {Scan::kLargeLimit, 100U}) near.measure_eviction(limit);
 
   rig.report.step("reading hot keys beside {} heavy readers", rig.options.clients);
   near.measure_delay("alone", {});
   near.measure_delay("scans", [](uint64_t seed) {
-    return [scan = Scan(10'000, seed % 2 == 0)](Client& client) mutable { scan.step(client); };
+    return [scan = Scan(Scan::kLargeLimit, seed % 2 == 0)](Client& client) mutable { scan.step(client); };
   });
   near.measure_delay("pipelines", [&](uint64_t seed) { return near.wide_reads(seed, kPipelineDepth); });
   near.measure_delay("large", [](uint64_t) {

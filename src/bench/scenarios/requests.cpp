@@ -1,4 +1,5 @@
-// Bulk load and the space that it takes, and the requests and commands that no other scenario times.
+// The requests and commands that no other scenario times.
+#include "bench/free_address.h"
 #include "bench/scan.h"
 #include "bench/scenarios/scenarios.h"
 
@@ -6,23 +7,10 @@ namespace tidemark::bench {
 namespace {
 
 constexpr double kRestartLimit = 600;
-constexpr unsigned kScanLimit = 10'000;
-
-void report_space(Rig& rig, const std::string& moment) {
-  Client client = rig.primary().endpoint.connect();
-  const double live = Scan(kScanLimit, false).finish(client).bytes();
-  const double size = directory_bytes(rig.primary().directory);
-  rig.report.figure("directory after " + moment, "{:.0f} MB, {:.2f} times the {:.0f} MB of keys and values",
-                    size / kMb, size / live, live / kMb);
-  rig.report.headline("size_after_" + moment, size / live);
-  const auto data = static_cast<double>(std::filesystem::file_size(rig.primary().directory / "data"));
-  rig.report.figure("data file after " + moment, "{:.0f} MB long, {:.2f} times", data / kMb, data / live);
-  rig.report.headline("file_after_" + moment, data / live);
-}
 
 void time_reads(Rig& rig, Client& client) {
   for (const bool reverse : {false, true}) {
-    Scan all(kScanLimit, reverse);
+    Scan all(Scan::kLargeLimit, reverse);
     const double seconds = timed([&] { all.finish(client); });
     rig.report.figure(reverse ? "RANGE REV of everything" : "RANGE of everything",
                       "{:.0f} keys a second, {:.0f} MB/s", all.keys() / seconds, all.bytes() / kMb / seconds);
@@ -135,19 +123,6 @@ void time_purge(Rig& rig, const NodeUnderTest& follower) {
 }
 
 }  // namespace
-
-void bulk_load(Rig& rig) {
-  const double start = now();
-  const double bytes = rig.load();
-  rig.report.headline("mb_per_second", bytes / kMb / (now() - start), 0);
-  if (!rig.primary().process) return;
-  report_space(rig, "load");
-  if (rig.commits_away() == 0) return;
-  rig.report.step("churning: {} commits", rig.commits_away());
-  rig.committer.start(Committer::kFlatOut, rig.commits_away());
-  rig.committer.finish();
-  report_space(rig, "churn");
-}
 
 void other_requests(Rig& rig) {
   rig.load();

@@ -1,6 +1,7 @@
 // A primary and its followers as child processes, for trying things out on one machine.
 #include <list>
 
+#include "bench/free_address.h"
 #include "bench/process.h"
 #include "cli/node/local.h"
 #include "client/client_socket.h"

@@ -1,13 +1,16 @@
-// The most disk space that a directory took up, sampled in the background.
+// The disk space that a directory's files take up.
 #pragma once
 
 #include <atomic>
+#include <filesystem>
 
 #include "bench/clock.h"
-#include "bench/process.h"
 
 namespace tidemark::bench {
 
+double directory_bytes(const std::filesystem::path& directory);
+
+// The most so far, sampled in the background.
 class PeakSize {
  public:
   explicit PeakSize(const std::filesystem::path& directory)
