@@ -1,5 +1,4 @@
 find_package(CLI11 REQUIRED)
-find_package(nlohmann_json REQUIRED)
 find_package(simdjson REQUIRED)
 find_package(tomlplusplus REQUIRED)
 
@@ -8,4 +7,4 @@ add_executable(tidemark ${sources})
 target_compile_definitions(tidemark PRIVATE TIDEMARK_VERSION="${PROJECT_VERSION}")
 target_link_libraries(tidemark PRIVATE
   tidemark_bench tidemark_client tidemark_server tidemark_text tidemark_net tidemark_node spdlog::spdlog
-  CLI11::CLI11 nlohmann_json::nlohmann_json simdjson::simdjson tomlplusplus::tomlplusplus csv)
+  CLI11::CLI11 Boost::headers simdjson::simdjson tomlplusplus::tomlplusplus csv)

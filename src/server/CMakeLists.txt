@@ -1,7 +1,5 @@
-find_package(nlohmann_json 3.11 REQUIRED)
 tidemark_layer(server tidemark_resp tidemark_text tidemark_io tidemark_store)
-target_link_libraries(tidemark_server PRIVATE Boost::headers OpenSSL::SSL nlohmann_json::nlohmann_json
-                                              spdlog::spdlog)
+target_link_libraries(tidemark_server PRIVATE Boost::headers OpenSSL::SSL spdlog::spdlog)
 set_source_files_properties(status_report.cpp PROPERTIES COMPILE_DEFINITIONS
                                                          TIDEMARK_SOFTWARE_VERSION="${PROJECT_VERSION}")
 

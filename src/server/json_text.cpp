@@ -1,16 +1,18 @@
 #include "server/json_text.h"
 
 #include <algorithm>
-#include <nlohmann/json.hpp>
+#include <boost/json/serialize.hpp>
+
+#include "text/encodings.h"
 
 namespace tidemark::server {
 
 std::string json_string(Bytes text) {
-  return nlohmann::json(text).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+  return boost::json::serialize(boost::json::string_view(repaired_utf8(text)));
 }
 
 std::string printable_utf8(Bytes text) {
-  auto printable = nlohmann::json::parse(json_string(text)).get<std::string>();
+  std::string printable = repaired_utf8(text);
   std::ranges::replace_if(printable, [](unsigned char c) { return c < ' '; }, ' ');
   return printable;
 }

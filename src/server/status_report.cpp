@@ -1,14 +1,15 @@
 #include "server/status_report.h"
 
-#include <nlohmann/json.hpp>
+#include <boost/json/serialize.hpp>
 
 #include "node/status.h"
 #include "server/json_text.h"
+#include "text/encodings.h"
 
 namespace tidemark::server {
 namespace {
 
-using Json = nlohmann::ordered_json;
+using Json = boost::json::object;
 
 // Raised when a field is removed or changes its meaning.
 constexpr int kStatusFormat = 1;
@@ -95,13 +96,11 @@ Json describe(const Context& context, const NodeStatus& status) {
           {"clients", describe_clients(context)}};
 }
 
-std::string dump(const Json& json) { return json.dump(-1, ' ', false, Json::error_handler_t::replace); }
-
-std::string line_value(const Json& value) {
-  if (value.is_boolean()) return value.get<bool>() ? "1" : "0";
-  if (!value.is_string()) return dump(value);
+std::string line_value(const boost::json::value& value) {
+  if (value.is_bool()) return value.get_bool() ? "1" : "0";
+  if (!value.is_string()) return serialize(value);
   // Clients decode the reply as UTF-8, split it at line ends, and take "a=1,b=2" for a list of fields.
-  std::string text = printable_utf8(value.get<std::string>());
+  std::string text = printable_utf8(value.get_string());
   if (text.contains(',')) std::ranges::replace(text, '=', ' ');
   return text;
 }
@@ -114,22 +113,22 @@ std::string status_json(Context& context, bool with_fleet) {
   const NodeStatus status = context.node.status(with_fleet);
   Json json = describe(context, status);
   if (with_fleet) {
-    Json& fleet = json["fleet"] = Json::array();
+    boost::json::array& fleet = json["fleet"].emplace_array();
     for (const FollowerRow& row : status.fleet) fleet.push_back(describe(row));
   }
-  return dump(json);
+  return repaired_utf8(serialize(json));
 }
 
 std::string status_lines(Context& context) {
   const Json json = describe(context, context.node.status(false));
   std::string lines = "# Tidemark\r\n";
-  for (const auto& [name, value] : json.items()) {
+  for (const auto& [name, value] : json) {
     if (!value.is_object()) {
-      lines += fmt::format("{}:{}\r\n", name, line_value(value));
+      lines += fmt::format("{}:{}\r\n", Bytes(name), line_value(value));
       continue;
     }
-    for (const auto& [inner_name, inner_value] : value.items()) {
-      lines += fmt::format("{}_{}:{}\r\n", name, inner_name, line_value(inner_value));
+    for (const auto& [inner_name, inner_value] : value.get_object()) {
+      lines += fmt::format("{}_{}:{}\r\n", Bytes(name), Bytes(inner_name), line_value(inner_value));
     }
   }
   return lines;

@@ -52,9 +52,31 @@ void append_member(std::string& out, Bytes name, Bytes bytes) {
   out += '"';
 }
 
+// Whether some ending would make a character of these bytes. Every lead byte allows one of the two extremes.
+bool begins_character(Bytes start) {
+  for (const char filler : {'\x80', '\xBF'}) {
+    for (std::string whole(start); whole.size() <= 4; whole += filler) {
+      if (is_utf8(whole)) return true;
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
 bool is_utf8(Bytes bytes) { return simdjson::validate_utf8(bytes); }
+
+std::string repaired_utf8(Bytes bytes) {
+  if (is_utf8(bytes)) return std::string(bytes);
+  std::string repaired;
+  for (size_t size = 1; !bytes.empty(); bytes.remove_prefix(std::exchange(size, 1))) {
+    while (!is_utf8(bytes.substr(0, size)) && size < bytes.size() &&
+           begins_character(bytes.substr(0, size + 1)))
+      ++size;
+    repaired += is_utf8(bytes.substr(0, size)) ? bytes.substr(0, size) : "\uFFFD";
+  }
+  return repaired;
+}
 
 void append_base64(std::string& out, Bytes bytes) {
   const size_t start = out.size();

@@ -10,6 +10,8 @@ namespace tidemark {
 constexpr Bytes kByteOrderMark = "\xEF\xBB\xBF";
 
 bool is_utf8(Bytes bytes);
+// With U+FFFD for each stray byte, and for each character that is cut short.
+std::string repaired_utf8(Bytes bytes);
 
 void append_base64(std::string& out, Bytes bytes);
 // Takes only the standard alphabet, with padding and no spaces. Returns whether `text` was that.

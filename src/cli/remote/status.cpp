@@ -1,6 +1,7 @@
 #include <algorithm>
+#include <boost/json/parse.hpp>
+#include <boost/json/serialize.hpp>
 #include <map>
-#include <nlohmann/json.hpp>
 
 #include "cli/remote/connect.h"
 #include "cli/shell/text.h"
@@ -8,21 +9,21 @@
 namespace tidemark::cli {
 namespace {
 
-using Json = nlohmann::json;
+using Json = boost::json::value;
 using Table = std::vector<std::vector<std::string>>;
 
 std::string text_of(const Json& value) {
-  return value.is_string() ? without_controls(value.get<std::string>()) : value.dump();
+  return value.is_string() ? without_controls(value.get_string()) : serialize(value);
 }
-std::string size_of(const Json& bytes) { return size_text(bytes.get<double>()); }
+std::string size_of(const Json& bytes) { return size_text(bytes.to_number<double>()); }
 std::string time_of(const Json& millis) {
-  return duration_text(std::chrono::milliseconds(millis.get<int64_t>()));
+  return duration_text(std::chrono::milliseconds(millis.to_number<int64_t>()));
 }
 
 std::string transfer_of(const Json& transfer) {
   if (transfer.at("kind") == "none") return "";
-  return fmt::format("{}, {}%, {}", text_of(transfer.at("kind")), transfer.at("permille").get<int>() / 10,
-                     size_of(transfer.at("bytes_done")));
+  return fmt::format("{}, {}%, {}", text_of(transfer.at("kind")),
+                     transfer.at("permille").to_number<int>() / 10, size_of(transfer.at("bytes_done")));
 }
 
 size_t letter_count(Bytes utf8) {
@@ -75,7 +76,7 @@ void print_node(const Json& node) {
   print_table(table);
 }
 
-void print_fleet(const Json& fleet) {
+void print_fleet(const boost::json::array& fleet) {
   std::map<std::string, unsigned> counts;
   Table table{
       {"FOLLOWER", "STATE", "VERSION", "LAG", "LAST CONTACT", "SOURCE", "TOKEN", "RECEIVED", "TRANSFER"}};
@@ -101,9 +102,9 @@ void run_status(const StatusCommand& command) {
     fmt::print("{}\n", json);
     return;
   }
-  const Json node = Json::parse(json);
+  const Json node = boost::json::parse(json);
   print_node(node);
-  if (const Json fleet = node.value("fleet", Json::array()); !fleet.empty()) print_fleet(fleet);
+  if (const auto& fleet = node.at("fleet").as_array(); !fleet.empty()) print_fleet(fleet);
 }
 
 }  // namespace tidemark::cli

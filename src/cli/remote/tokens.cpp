@@ -1,5 +1,5 @@
 #include <algorithm>
-#include <nlohmann/json.hpp>
+#include <boost/json/parse.hpp>
 
 #include "cli/remote/connect.h"
 #include "cli/shell/files.h"
@@ -20,9 +20,10 @@ void run_revoke_token(const TokenCommand& command) {
              command.name);
 
   // The primary keeps no list of the tokens that it issued, so only this can show a mistyped name.
-  const auto status = nlohmann::json::parse(client.call({"STATUS", "FLEET"}).text);
-  const auto holders = std::ranges::count_if(
-      status.at("fleet"), [&](const auto& row) { return row.at("token") == command.name; });
+  const auto status = boost::json::parse(client.call({"STATUS", "FLEET"}).text);
+  const auto holders = std::ranges::count_if(status.at("fleet").as_array(), [&](const auto& row) {
+    return row.at("token").as_string() == command.name;
+  });
   if (holders > 0) {
     fmt::print(stderr, "Known followers that held it: {}.\n", holders);
   } else {

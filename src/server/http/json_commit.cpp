@@ -1,7 +1,6 @@
 #include "server/http/json_commit.h"
 
 #include <boost/json/basic_parser_impl.hpp>
-#include <boost/json/src.hpp>
 
 #include "server/operation_syntax.h"
 #include "text/encodings.h"

@@ -1,0 +1,2 @@
+// Boost.JSON's own code, which a program compiles once.
+#include <boost/json/src.hpp>

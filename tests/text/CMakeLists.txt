@@ -1,0 +1,1 @@
+tidemark_test(text tidemark_text)
