@@ -258,6 +258,49 @@ TEST_F(Tree, ASourceThatIsEncodingSendsTheNextShipToAnIdleRelay) {
   EXPECT_EQ(relay.status().direct_followers, 1);
 }
 
+// Three ships have long been cut off from the relay that they shared. Two more relays have come since.
+class Returning : public Tree {
+ protected:
+  void SetUp() override {
+    grow(1);
+    Host& one = join(add("one"));
+    Host& other = join(add("other"));
+    for (int i = 0; i < 3; ++i) ships.push_back(&join(add(fmt::format("ship{}", i))));
+    for (const Host* ship : ships) {
+      ASSERT_EQ(ship->status().source, hosts.front().address());
+      network.set_conditions(ship->name, kSlowLink);
+      network.isolate(ship->name);
+    }
+    stop(one);
+    stop(other);
+    run_for(45s);
+    join(add_relay("relay1"));
+    join(add_relay("relay2"));
+    run_for(5s);
+  }
+
+  std::vector<Host*> ships;
+};
+
+TEST_F(Returning, EachShipGetsARelayOfItsOwnThoughItsOldOneAnswersFirst) {
+  network.heal();
+  for (const Host* ship : ships) network.block(ship->name, first.name);
+  run_for(1s);
+  network.heal();
+  ASSERT_TRUE(all_in_step(10s));
+  std::set<std::string> sources;
+  for (const Host* ship : ships) sources.insert(ship->status().source);
+  EXPECT_EQ(sources.size(), ships.size());
+  expect_all_exact();
+}
+
+TEST_F(Returning, AShipThatCannotReachThePrimaryGoesBackToItsRelay) {
+  network.heal();
+  for (const Host* ship : ships) network.block(ship->name, first.name);
+  EXPECT_TRUE(all_in_step(10s));
+  expect_all_exact();
+}
+
 TEST_F(Tree, AReturningCrowdIsFedByRelays) {
   grow(12);
   for (int i = 0; i < 12; ++i) {

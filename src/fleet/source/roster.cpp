@@ -121,7 +121,7 @@ std::vector<std::string> Roster::choose_relays(const Applicant& applicant) {
     // A returning crowd is spread out, since a relay may have just one core to encode with.
     const uint64_t work = applicant.needs_delta && in_step ? member.bodies + entry.promises.size() : 0;
     const uint64_t distance = member.round_trip_ms / 50;
-    ranked.emplace_back(Rank{id != last_source, overload, !in_step, distance, work, member.row.depth, load},
+    ranked.emplace_back(Rank{id != last_source, overload, !in_step, work, distance, member.row.depth, load},
                         &entry);
   }
   std::ranges::stable_sort(ranked, {}, &decltype(ranked)::value_type::first);

@@ -20,6 +20,7 @@ void Seeker::search(const std::string& last, bool silent, Duration delay) {
   patient_ = false;
   began_ = context_.now();
   failures_ = redirects_ = 0;
+  last_resort_from_.reset();
   const auto configured = std::ranges::find(addresses_, last);
   last_ = configured == addresses_.end() ? last : "";
   if (configured != addresses_.end()) turn_ = configured - addresses_.begin();
@@ -29,6 +30,10 @@ void Seeker::search(const std::string& last, bool silent, Duration delay) {
 
 bool Seeker::remembers() const {
   return !last_.empty() && std::ranges::find(shunned_, last_, &Shunned::address) == shunned_.end();
+}
+
+bool Seeker::primary_has_head_start() const {
+  return last_resort_from_ && context_.now() < *last_resort_from_;
 }
 
 void Seeker::probe(const std::string& current, bool patient) {
@@ -83,7 +88,8 @@ std::optional<Seeker::Lead> Seeker::next_lead() {
   if (tied_) return Lead{addresses_.front(), Approach::kTied};
   const bool long_search = context_.now() - began_ > 2 * context_.tuning.silence_limit;
   // While no primary answers, a relay that is cut off too is better than nothing.
-  const size_t turn = turn_++ % (addresses_.size() + (long_search && remembers() && redirects_ == 0 ? 1 : 0));
+  const bool last_resort = long_search && remembers() && redirects_ == 0 && !primary_has_head_start();
+  const size_t turn = turn_++ % (addresses_.size() + (last_resort ? 1 : 0));
   if (turn == addresses_.size()) return Lead{last_, Approach::kConfigured};
   const bool insist = long_search && redirects_ >= kRedirectsBeforeInsisting;
   return Lead{addresses_[turn], insist ? Approach::kInsisting : Approach::kConfigured};
@@ -110,6 +116,12 @@ void Seeker::dial() {
 void Seeker::opened(Call& call) {
   if (!client_.trusts(call.link->peer())) {
     return closed(call, Error(Code::kNoAuth, "its token has been revoked"));
+  }
+  if (call.approach == Approach::kConfigured && call.address == last_ && !last_resort_from_) {
+    // The link is back, perhaps for a whole crowd, which only the primary can spread over idle relays.
+    last_resort_from_ = context_.now() + context_.tuning.silence_limit + 4 * call.round_trip;
+    std::erase_if(dials_, [&](const CallPtr& each) { return each->address == last_; });
+    return dial_after({});
   }
   for (CallPtr& other : dials_) {
     if (other.get() == &call) {

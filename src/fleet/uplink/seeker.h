@@ -65,6 +65,7 @@ class Seeker final : private Call::Owner {
   void add_leads(const Redirect& redirect);
   void reset();
   [[nodiscard]] bool remembers() const;
+  [[nodiscard]] bool primary_has_head_start() const;
 
   const FleetContext& context_;
   Client& client_;
@@ -75,6 +76,7 @@ class Seeker final : private Call::Owner {
   bool patient_ = false;
   Instant began_;
   std::string last_;
+  std::optional<Instant> last_resort_from_;  // when last_, which has answered a long search, may be used
   std::deque<Lead> leads_;
   size_t turn_ = 0;
   size_t failures_ = 0;
