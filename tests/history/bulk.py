@@ -25,9 +25,9 @@ def bulk(stage: Stage) -> None:
     def change(operations: list[Word]) -> None:
         away = stage.follower()
         away.kill()
-        version = _commit(stage, operations)
+        version = _commit(stage.fleet.primary, operations)
         stage.fleet.start(away)
-        _expect_everywhere(stage, version, content)
+        expect_everywhere(stage, version, content)
 
     stage.note(stage.fleet.primary, "bulk")
     huge = draw.randbytes(_LARGEST_VALUE)
@@ -44,7 +44,7 @@ def mid_apply(stage: Stage) -> None:
     content = {b"y%06d" % n: draw.randbytes(draw.randrange(2000)) for n in range(30_000)}
     stage.note(node, "mid-apply")
     node.kill()
-    version = _commit(stage, _puts(content))
+    version = commit_large(fleet.primary, content)
 
     def has_got(permille: int) -> bool:
         info = node.info()
@@ -62,23 +62,31 @@ def mid_apply(stage: Stage) -> None:
         if _read_range(node) != (content if shown >= version else {}):
             raise Unexpected("P2", f"{node.name} shows part of commit {version} at version {shown}")
     fleet.network.heal(node.name)
-    _expect_everywhere(stage, version, content)
-    _expect_everywhere(stage, _commit(stage, ["DELRANGE", _START, _END]), {})
+    expect_everywhere(stage, version, content)
+    purge_large(stage)
+
+
+def commit_large(primary: Node, values: dict[bytes, bytes]) -> int:
+    return _commit(primary, _puts(values))
+
+
+def purge_large(stage: Stage) -> None:
+    expect_everywhere(stage, _commit(stage.fleet.primary, ["DELRANGE", _START, _END]), {})
 
 
 def _puts(values: dict[bytes, bytes]) -> list[Word]:
     return [word for key, value in values.items() for word in (b"PUT", key, value)]
 
 
-def _commit(stage: Stage, operations: list[Word]) -> int:
-    with Connection(stage.fleet.primary.address, 120.0) as link:
+def _commit(primary: Node, operations: list[Word]) -> int:
+    with Connection(primary.address, 120.0) as link:
         version = link.call("COMMIT", *operations)
     if isinstance(version, Refusal):
         raise Unexpected("protocol", f"a large commit was refused: {version}")
     return int(version)
 
 
-def _expect_everywhere(stage: Stage, version: int, content: dict[bytes, bytes]) -> None:
+def expect_everywhere(stage: Stage, version: int, content: dict[bytes, bytes]) -> None:
     stage.expect_caught_up(*stage.fleet.nodes, goal=version)
     for node in stage.fleet.nodes:
         if _read_range(node) != content:

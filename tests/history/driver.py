@@ -11,7 +11,9 @@ from . import (
     bulk,
     carried_files,
     contention,
+    faults_clock,
     faults_disk,
+    faults_links,
     faults_machine,
     faults_primary,
     faults_relays,
@@ -40,6 +42,11 @@ _UNPRIVILEGED: list[Scenario] = [
     faults_relays.lost_relay,
     faults_relays.relays_alone,
     faults_relays.tied_source,
+    faults_relays.crowd,
+    faults_relays.tree,
+    faults_links.bad_proxy,
+    faults_links.pace,
+    faults_links.resume,
     faults_disk.wipe,
     faults_disk.lost_witness,
     faults_disk.old_copy,
@@ -67,7 +74,9 @@ _PRIVILEGED: list[Scenario] = [
     faults_machine.full_disk,
     faults_machine.failed_disk,
     faults_machine.slow_disk,
-    faults_machine.clock_jump,
+    faults_clock.clock_jump,
+    faults_clock.slow_clock,
+    faults_clock.earlier_jump,
 ]
 SCENARIOS = {scenario.__name__: scenario for scenario in _UNPRIVILEGED + _PRIVILEGED}
 UNPRIVILEGED = [scenario.__name__ for scenario in _UNPRIVILEGED]
@@ -135,6 +144,9 @@ def _inflict(stage: Stage, plan: Plan) -> None:
     while True:
         stage.expect_commits("with every node up")
         stage.expect_caught_up(*stage.fleet.nodes)
+        for node in stage.fleet.nodes:
+            if node.proxy and node.name in stage.fleet.network.direct_callers:
+                raise Unexpected("proxy", f"{node.name} dialled a source without its proxy")
         time.sleep(plan.gap_s)
         if time.monotonic() >= deadline and (plan.seconds or not waiting):
             return

@@ -1,11 +1,10 @@
-"""Faults below the process: power, the file system and the clock. They need root, strace and libfaketime."""
+"""Faults below the process: power and the file system. They need root and strace."""
 
 import errno
 import fcntl
 import os
 import struct
 import subprocess
-import sysconfig
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -16,7 +15,6 @@ from .stage import Stage
 
 _BLOCK = 4096
 _EXT4_IOC_SHUTDOWN, _WITHOUT_FLUSHING = 0x8004587D, 2
-_FAKETIME = f"/usr/lib/{sysconfig.get_config_var('MULTIARCH')}/faketime/libfaketimeMT.so.1"
 _SYNCS, _WRITES = "fsync,fdatasync", "pwrite64,pwritev,pwritev2"
 
 
@@ -148,35 +146,4 @@ def slow_disk(stage: Stage) -> None:
             stage.expect_serving(node, "space", "reads on a slow disk")
             stage.hold()
             _lose_power(stage, [node])
-        stage.fleet.start(node)
-
-
-def clock_jump(stage: Stage) -> None:
-    """A node's wall clock leaps by seconds or years, either way, while it runs and between its starts."""
-    node, offset = stage.any_node(), stage.fleet.root / "clock-offset"
-    faked = {
-        "LD_PRELOAD": _FAKETIME,
-        "FAKETIME_TIMESTAMP_FILE": str(offset),
-        "FAKETIME_CACHE_DURATION": "1",
-        "FAKETIME_DONT_FAKE_MONOTONIC": "1",
-        "FAKETIME_FORCE_MONOTONIC_FIX": "0",
-    }
-    os.stat(_FAKETIME)  # The loader would only warn.
-
-    def leap() -> None:
-        stage.note(node, "clock-jump")
-        draft = offset.with_suffix(".new")
-        draft.write_text(stage.random.choice("+-") + stage.random.choice(["5", "1h", "30d", "10y"]))
-        draft.replace(offset)
-
-    with stage.outage(node is stage.fleet.primary):
-        node.kill()
-        leap()
-        stage.fleet.start(node, environment=faked)
-        for _ in range(3):
-            leap()
-            time.sleep(1.5)
-            stage.expect_commits("after a clock jump")
-            stage.expect_caught_up(*stage.fleet.nodes)
-        node.kill()
         stage.fleet.start(node)

@@ -12,7 +12,7 @@ from .resp import Connection, encode
 from .stage import Stage, copy_directory
 
 
-def _expect_jump(stage: Stage, least_fork: int, most_fork: int | None = None) -> None:
+def expect_jump(stage: Stage, least_fork: int, most_fork: int | None = None) -> None:
     """Starts the primary, and checks where its new era branches off."""
     eras = len(stage.record.eras())
     stage.fleet.start(stage.fleet.primary)
@@ -33,6 +33,15 @@ def _expect_no_service(stage: Stage, node: Node, why: str) -> None:
         node.kill()
 
 
+def expect_fenced(stage: Stage, node: Node) -> None:
+    """It must stay so after a restart, with no follower to tell it again."""
+    stage.expect("P4", "the false primary is fenced", lambda: node.info()["state"] == "fenced")
+    stage.cut_off(node)
+    node.kill()
+    _expect_no_service(stage, node, "after it was fenced")
+    stage.fleet.network.heal(node.name)
+
+
 def old_primary_disk(stage: Stage) -> None:
     """An earlier copy of the primary serves nothing. Then the right disk returns, or a restore follows."""
     node = stage.fleet.primary
@@ -47,7 +56,7 @@ def old_primary_disk(stage: Stage) -> None:
             stage.fleet.start(node)
         else:
             stage.restore(node, None)
-            _expect_jump(stage, 0)
+            expect_jump(stage, 0)
 
 
 def restore_primary(stage: Stage) -> None:
@@ -63,7 +72,7 @@ def restore_primary(stage: Stage) -> None:
     with stage.outage():
         node.kill()
         stage.restore(node, backup)
-        _expect_jump(stage, before, after)
+        expect_jump(stage, before, after)
     # Until then, a relay could still lead it down the abandoned branch.
     stage.expect_caught_up(*(other for other in stage.fleet.nodes if other is not laggard))
     stage.fleet.start(laggard)
@@ -87,7 +96,7 @@ def wrong_branch(stage: Stage) -> None:
     with stage.outage():
         primary.kill()
         stage.restore(primary, backup)
-        _expect_jump(stage, 0, after)
+        expect_jump(stage, 0, after)
     stage.expect_commits("after a restore")
     stage.expect_delta_refused(node, stage.delta(ticket))
     stage.fleet.network.heal(node.name)
@@ -134,7 +143,7 @@ def promote(stage: Stage) -> None:
                 stage.expect_serving(leaf, "P5", "after a plain restart, with the primary down")
             _promote(stage, heir, peers + leaves)
         fleet.primary = heir
-        _expect_jump(stage, shown)
+        expect_jump(stage, shown)
     if stage.random.random() < 0.6:
         stage.note(old, "stale-primary")
         fleet.start(old, as_primary=True)
@@ -160,7 +169,7 @@ def split_brain(stage: Stage) -> None:
         stage.note(heir, "promote")
         fleet.run("promote", *heir.directories, "--key-file", fleet.key)
         fleet.primary = heir
-        _expect_jump(stage, 0)
+        expect_jump(stage, 0)
     for _ in range(4):
         stage.hold()
         node = stage.random.choice([node for node in fleet.followers if node is not old])
@@ -188,7 +197,7 @@ def handover(stage: Stage) -> None:
         stage.note(heir, "promote")
         fleet.run("promote", *heir.directories, "--key-file", fleet.key)
         fleet.primary = heir
-        _expect_jump(stage, last, last)
+        expect_jump(stage, last, last)
     (old.data / "primary.key").unlink()
     fleet.start(old)
     stage.expect_commits("after a handover")
@@ -205,18 +214,16 @@ def false_history(stage: Stage) -> None:
     fleet, node = stage.fleet, stage.fleet.primary
     with stage.outage():
         old_copies = stage.age(node)
-        impostor = node.hidden()
+        impostor = fleet.hidden(node)
         with _swapped_in(node, *old_copies):
             stage.note(node, "false-history")
             stage.cut_off(node)
             fleet.start(impostor, as_primary=True, sync_followers=0)
             try:
                 stage.expect_serving(impostor, "restore", "while it cannot know of its rollback")
-                _write_past(impostor, stage.survey.newest_version() + stage.random.randint(-300, 2000))
+                write_past(impostor, stage.survey.newest_version() + stage.random.randint(-300, 2000))
                 fleet.network.heal(node.name)
-                stage.expect(
-                    "P4", "the false primary is fenced", lambda: impostor.info()["state"] == "fenced"
-                )
+                expect_fenced(stage, impostor)
             finally:
                 impostor.kill()
         fleet.start(node)
@@ -233,7 +240,7 @@ def _swapped_in(node: Node, data: Path, state: Path) -> Iterator[None]:
     copy_directory(true_state, node.state)
 
 
-def _write_past(node: Node, goal: int) -> None:
+def write_past(node: Node, goal: int) -> None:
     with Connection(node.address, 60.0) as link:
         version = 0
         while version < goal:

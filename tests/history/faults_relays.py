@@ -3,7 +3,7 @@
 import signal
 import time
 
-from .fleet import Unexpected
+from .fleet import MAX_CHILDREN, Unexpected
 from .recorder import served_version
 from .stage import Stage
 
@@ -45,6 +45,54 @@ def relays_alone(stage: Stage) -> None:
         fleet.start(node)
         stage.expect_caught_up(node, goal=goal)
         fleet.start(fleet.primary)
+
+
+def crowd(stage: Stage) -> None:
+    """Followers leave one by one and return together, so that one body may serve several bases."""
+    fleet = stage.fleet
+    ships = stage.random.sample(fleet.followers, len(fleet.followers) - 1)
+    for node in ships:
+        stage.note(node, "crowd")
+        node.kill()
+        stage.expect_commits("with followers away")
+        time.sleep(stage.random.random() * 0.3)
+    time.sleep(5.0)  # Past the reach of steps.
+    for node in ships:
+        fleet.start(node)
+    stage.expect_caught_up(*ships)
+    for node in ships:
+        if node.info()["snapshots_applied"] != "0":
+            raise Unexpected("P4", f"an absence cost {node.name} a snapshot")
+
+
+def tree(stage: Stage) -> None:
+    """Every follower dials a restarted primary, which must send those that it has no room for to relays.
+
+    It must also still list one that has not come back.
+    """
+    fleet, primary = stage.fleet, stage.fleet.primary
+    away = stage.random.choice([node for node in fleet.followers if not node.relays])
+    stage.expect("status", f"the primary lists {away.name}", lambda: away.name in primary.versions_below())
+    stage.note(primary, "tree")
+    with stage.outage():
+        for node in fleet.followers:
+            node.kill()
+        primary.stop()
+        fleet.start(primary)
+        stage.expect_serving(primary, "P1", "after a clean stop")
+        if (away.name, "absent") not in [(row["name"], row["state"]) for row in primary.status()["fleet"]]:
+            raise Unexpected("status", f"the primary forgot {away.name} when it restarted")
+        for node in fleet.followers:
+            fleet.start(node)
+
+    def is_a_tree() -> bool:
+        infos = [node.info() for node in fleet.nodes]
+        depths = {node.fleet_address: int(info["depth"]) for node, info in zip(fleet.nodes, infos)}
+        rooted = all(int(info["depth"]) - 1 == depths.get(info["source"]) for info in infos if info["source"])
+        children = [int(info["direct_followers"]) for info in infos]
+        return rooted and sum(children) == len(fleet.followers) and max(children) <= MAX_CHILDREN
+
+    stage.expect("relays", f"a tree in which no source feeds more than {MAX_CHILDREN}", is_a_tree)
 
 
 def tied_source(stage: Stage) -> None:

@@ -2,7 +2,6 @@
 
 import json
 import os
-import random
 import shutil
 import signal
 import socket
@@ -16,6 +15,7 @@ from typing import Any
 from .proxy import Network
 from .resp import Connection
 
+MAX_CHILDREN = 2
 _COMMAND_TIMEOUT_S = 300
 
 
@@ -25,14 +25,6 @@ class Unexpected(Exception):
     def __init__(self, promise: str, text: str) -> None:
         super().__init__(text)
         self.promise = promise
-
-
-def _free_port() -> int:
-    """Below the ports that the kernel hands out, so that it stays free while its node is down."""
-    while True:
-        port = random.SystemRandom().randrange(10_000, 32_000)
-        with suppress(OSError), socket.create_server(("127.0.0.1", port)):
-            return port
 
 
 @dataclass
@@ -45,6 +37,7 @@ class Node:
     relays: bool
     witness_on_disk: bool
     fleet_address: str = ""
+    proxy: str = ""
     token_name: str = "join"
     process: subprocess.Popen[bytes] | None = None
 
@@ -64,10 +57,6 @@ class Node:
     @property
     def directories(self) -> list[str | Path]:
         return [self.data, "--state-dir", self.state]
-
-    def hidden(self) -> "Node":
-        """The same node at a client address that the recorder does not know."""
-        return replace(self, address=f"127.0.0.1:{_free_port()}", http_address="")
 
     def info(self) -> dict[str, str]:
         with Connection(self.address, 5.0) as link:
@@ -124,15 +113,11 @@ class Fleet:
         self.key = root / "primary.key"
         self.network = Network(lambda name: next((n.name for n in self.nodes if n.owns(name)), None))
         self.nodes: list[Node] = []
-        ports: set[int] = set()
-        while len(ports) < 3 * (1 + relays + followers):
-            ports.add(_free_port())
+        self._reserved: list[socket.socket] = []
         for index in range(1 + relays + followers):
-            name = f"n{index}"
-            address, http_address = (f"127.0.0.1:{ports.pop()}" for _ in range(2))
-            node = Node(
-                name, root / name, address, http_address, ports.pop(), index <= relays, index % 2 == 0
-            )
+            name, port = f"n{index}", self._reserve_port()
+            address, http_address = (f"127.0.0.1:{self._reserve_port()}" for _ in range(2))
+            node = Node(name, root / name, address, http_address, port, index <= relays, index % 2 == 0)
             node.disk.mkdir(parents=True)
             self.nodes.append(node)
         self.primary = self.nodes[0]
@@ -141,12 +126,26 @@ class Fleet:
     def followers(self) -> list[Node]:
         return [node for node in self.nodes if node is not self.primary]
 
+    def _reserve_port(self) -> int:
+        """A socket that is bound but does not listen keeps the port for a node, even while that is down."""
+        holder = socket.socket()
+        holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        holder.bind(("127.0.0.1", 0))
+        self._reserved.append(holder)
+        return int(holder.getsockname()[1])
+
+    def hidden(self, node: Node) -> Node:
+        """The same node at a client address that the recorder does not know."""
+        return replace(node, address=f"127.0.0.1:{self._reserve_port()}", http_address="")
+
     def token(self, name: str) -> Path:
         return self.root / f"{name}.token"
 
     def create(self) -> None:
         for node in self.nodes:
             node.fleet_address = self.network.front(node.name, node.fleet_port)
+        for node in self.nodes[1::2]:
+            node.proxy = self.network.http_proxy(node.name)
         self.run("init", *self.primary.directories)
         shutil.copy(self.primary.data / "primary.key", self.key)
         shutil.copy(self.primary.data / "join.token", self.token("join"))
@@ -158,13 +157,14 @@ class Fleet:
         node: Node,
         as_primary: bool = False,
         sync_followers: int | None = None,
+        pace: str = "",
         options: Sequence[str] = (),
         environment: dict[str, str] = {},
     ) -> None:
         words: list[str | Path] = [*node.directories, "--listen", node.address, "--cache-mb", "32"]
         words += ["--http", node.http_address] if node.http_address else []
         if node.relays:
-            words += ["--fleet-listen", f"127.0.0.1:{node.fleet_port}", "--max-children", "2"]
+            words += ["--fleet-listen", f"127.0.0.1:{node.fleet_port}", "--max-children", str(MAX_CHILDREN)]
         if as_primary or node is self.primary:
             quorum = self.sync_followers if sync_followers is None else sync_followers
             words = ["primary", *words, "--sync-followers", str(quorum)]
@@ -183,15 +183,21 @@ class Fleet:
                 sources,
             ]
             words += ["--advertise", node.fleet_address] if node.relays else []
-            words += ["--pace", "300ms"] if node is self.nodes[-1] else []
+            words += ["--proxy", node.proxy] if node.proxy else []
+            words += ["--pace", pace or "300ms"] if pace or node is self.nodes[-1] else []
         with (node.home / "log").open("ab") as log:
             node.process = subprocess.Popen(
                 [self.binary, *words, *options], stdout=log, stderr=log, env=os.environ | environment
             )
 
-    def run(self, *words: str | Path) -> str:
+    def run(self, *words: str | Path, environment: dict[str, str] = {}) -> str:
         """Returns what the command said on stderr."""
-        done = subprocess.run([self.binary, *words], capture_output=True, timeout=_COMMAND_TIMEOUT_S)
+        done = subprocess.run(
+            [self.binary, *words],
+            capture_output=True,
+            timeout=_COMMAND_TIMEOUT_S,
+            env=os.environ | environment,
+        )
         if done.returncode:
             output = (done.stdout + done.stderr).decode(errors="replace")[-600:]
             command = " ".join(map(str, words))
@@ -209,3 +215,5 @@ class Fleet:
                 node.kill()
             self.network.heal(node.name)
         self.network.close()
+        for holder in self._reserved:
+            holder.close()

@@ -79,9 +79,9 @@ class Stage:
     def expect_up(self, node: Node) -> None:
         self.expect("protocol", f"{node.name} answers INFO", node.info)
 
-    def expect_refusal(self, promise: str, *words: str | Path) -> None:
+    def expect_refusal(self, promise: str, *words: str | Path, environment: dict[str, str] = {}) -> None:
         try:
-            self.fleet.run(*words)
+            self.fleet.run(*words, environment=environment)
         except Unexpected:
             return
         raise Unexpected(promise, f"not refused: {words}")
@@ -159,16 +159,23 @@ class Stage:
             shutil.rmtree(node.state, ignore_errors=True)
         self.note(node, "replace" if witness_too else "wipe")
 
-    def ship_last_commits(self) -> None:
-        """Runs the stopped primary out of the writers' sight until every follower has all of it."""
-        primary = self.fleet.primary.hidden()
+    @contextmanager
+    def hidden_primary(self) -> Iterator[Node]:
+        """Runs the stopped primary out of the writers' sight, with every follower level with it."""
+        primary = self.fleet.hidden(self.fleet.primary)
         self.fleet.start(primary, as_primary=True)
         try:
             self.expect_serving(primary, "P1", "after a clean stop")
             self.expect_caught_up(*self.fleet.followers, goal=served_version(primary.address))
+            yield primary
+            self.expect_serving(primary, "P1", "after a restart")
             primary.stop()
         finally:
             primary.kill()
+
+    def ship_last_commits(self) -> None:
+        with self.hidden_primary():
+            pass
 
     def age(self, node: Node) -> tuple[Path, Path]:
         """Copies a node's data and witness, lets it move on, and leaves it killed."""

@@ -39,17 +39,26 @@ def sample_usage(fleet: Fleet, path: Path, stop: threading.Event) -> None:
                         table.writerow([int(time.monotonic() - began), node.name, process.pid, *sample])
 
 
+def _trends(samples: list[tuple[int, int]]) -> str:
+    """The least-squares slope in each quarter of the run, and in its second half."""
+    count = len(samples)
+    parts = [samples[count * n // 4 : count * (n + 1) // 4] for n in range(4)] + [samples[count // 2 :]]
+    fits = [statistics.linear_regression(*zip(*part)) for part in parts if len(part) > 1]
+    return "".join(f"{fit.slope * 3600:>+8.1f}" for fit in fits)
+
+
 def summarise_usage(path: Path, period_s: int) -> str:
-    """A line for each figure and node: its median in each period, then its peak."""
+    """A line for each figure and node: its median in each period, its peak, and its trends."""
     with path.open(newline="") as file:
         rows = list(csv.DictReader(file))
     lines = []
     for figure in _FIGURES:
         for node in sorted({row["node"] for row in rows}):
             periods: dict[int, list[int]] = defaultdict(list)
-            for row in rows:
-                if row["node"] == node:
-                    periods[int(row["seconds"]) // period_s].append(int(row[figure]))
+            samples = [(int(row["seconds"]), int(row[figure])) for row in rows if row["node"] == node]
+            for seconds, value in samples:
+                periods[seconds // period_s].append(value)
             medians = "".join(f"{statistics.median_low(values):>7}" for values in periods.values())
-            lines.append(f"{figure:<15}{node:<4}{medians}   peak {max(map(max, periods.values()))}")
+            peak = max(value for _, value in samples)
+            lines.append(f"{figure:<15}{node:<4}{medians}   peak {peak:<6} an hour:{_trends(samples)}")
     return "\n".join(lines)

@@ -1,0 +1,122 @@
+"""Faults of the wall clock. They need libfaketime."""
+
+import os
+import sysconfig
+import time
+
+from .faults_primary import expect_fenced, expect_jump, write_past
+from .fleet import Unexpected
+from .recorder import served_version
+from .stage import Stage
+
+_FAKETIME = f"/usr/lib/{sysconfig.get_config_var('MULTIARCH')}/faketime/libfaketimeMT.so.1"
+
+
+def _faked(**settings: str) -> dict[str, str]:
+    os.stat(_FAKETIME)  # The loader would only warn.
+    steady = {"FAKETIME_DONT_FAKE_MONOTONIC": "1", "FAKETIME_FORCE_MONOTONIC_FIX": "0"}
+    return {"LD_PRELOAD": _FAKETIME, **steady, **settings}
+
+
+def _stopped_at(microseconds: int) -> dict[str, str]:
+    seconds, rest = divmod(microseconds, 10**6)
+    return _faked(FAKETIME=time.strftime(f"%F %T.{rest:06}", time.gmtime(seconds)), TZ="UTC")
+
+
+def clock_jump(stage: Stage) -> None:
+    """A node's wall clock leaps by seconds or years, either way, while it runs and between its starts."""
+    node, offset = stage.any_node(), stage.fleet.root / "clock-offset"
+    faked = _faked(FAKETIME_TIMESTAMP_FILE=str(offset), FAKETIME_CACHE_DURATION="1")
+
+    def leap() -> None:
+        stage.note(node, "clock-jump")
+        draft = offset.with_suffix(".new")
+        draft.write_text(stage.random.choice("+-") + stage.random.choice(["5", "1h", "30d", "10y"]))
+        draft.replace(offset)
+
+    with stage.outage(node is stage.fleet.primary):
+        node.kill()
+        leap()
+        stage.fleet.start(node, environment=faked)
+        for _ in range(3):
+            leap()
+            time.sleep(1.5)
+            stage.expect_commits("after a clock jump")
+            stage.expect_caught_up(*stage.fleet.nodes)
+        node.kill()
+        stage.fleet.start(node)
+
+
+def slow_clock(stage: Stage) -> None:
+    """A promotion and a restore are tried with a clock that is behind the last jump.
+
+    Both must be refused and change nothing, although the backup itself is from before that jump.
+    """
+    fleet, primary, heir = stage.fleet, stage.fleet.primary, stage.follower()
+    backup = stage.backup(primary, "primary.backup")
+    slow = _stopped_at(_restore_in_place(stage) - 100_000)
+    stage.expect_commits("after a restore")
+    stage.expect_caught_up(*fleet.nodes)
+    stage.note(heir, "slow-clock")
+    heir.kill()
+    stage.expect_refusal("clock", "promote", *heir.directories, "--key-file", fleet.key, environment=slow)
+    stage.cut_off(heir)
+    fleet.start(heir)
+    stage.expect_serving(heir, "clock", "as before, after a refused promotion")
+    fleet.network.heal(heir.name)
+    with stage.outage():
+        primary.kill()
+        stage.expect_refusal("clock", "restore", *primary.directories, environment=slow)
+        stage.expect_refusal("clock", "restore", *primary.directories, "--from", backup, environment=slow)
+        fleet.start(primary)
+        stage.expect_serving(primary, "clock", "as before, after a refused restore")
+
+
+def earlier_jump(stage: Stage) -> None:
+    """A relay that missed a jump is promoted with a slow clock, so its later jump has the lower number.
+
+    Only this scenario talks to it. No follower may take its data, and it must fence itself. If its own
+    versions ran on past the other jump, nothing abandoned them, so it keeps them until it is restored.
+    """
+    fleet, heir = stage.fleet, stage.relay()
+    overlaps = stage.random.random() < 0.5
+    heir.kill()
+    time.sleep(1.0)  # The slow clock must still be ahead of every jump that the relay knows.
+    jump = _restore_in_place(stage)
+    stage.expect_commits("after a restore")
+    stage.expect_caught_up(*(node for node in fleet.nodes if node is not heir))
+    stage.note(heir, "promote")
+    slow = _stopped_at(jump - (1000 if overlaps else 500_000))
+    fleet.run("promote", *heir.directories, "--key-file", fleet.key, environment=slow)
+    impostor = fleet.hidden(heir)
+    with stage.outage():
+        stage.cut_off(heir)
+        fleet.start(impostor, as_primary=True, sync_followers=0)
+        try:
+            stage.expect_serving(impostor, "restore", "while it cannot know of the other jump")
+            if (served_version(impostor.address) or 0) >= jump:
+                raise Unexpected("clock", f"{heir.name} did not jump to the time on its clock")
+            write_past(impostor, stage.survey.newest_version() + 2000 if overlaps else 1)
+            fleet.primary.kill()
+            fleet.network.heal(heir.name)
+            expect_fenced(stage, impostor)
+        finally:
+            impostor.kill()
+        fleet.start(fleet.primary)
+    (heir.data / "primary.key").unlink()
+    fleet.start(heir)
+    if overlaps:
+        stage.expect("P4", f"{heir.name} has diverged", lambda: heir.info()["state"] == "diverged")
+        stage.hold()
+        heir.kill()
+        stage.restore(heir, stage.backup(fleet.primary, "follower.backup"))
+        fleet.start(heir)
+
+
+def _restore_in_place(stage: Stage) -> int:
+    """Returns the version that the primary jumped to."""
+    with stage.outage():
+        stage.fleet.primary.kill()
+        stage.restore(stage.fleet.primary, None)
+        expect_jump(stage, 0)
+    return stage.record.eras()[-1].start
