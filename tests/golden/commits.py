@@ -1,9 +1,6 @@
 """The commits that the golden files hold. Changing them invalidates the files of every release."""
 
 import hashlib
-from pathlib import Path
-
-FILES = Path(__file__).parent
 
 
 def key(number):
@@ -38,6 +35,16 @@ def contents_after(stages):
     return pairs
 
 
-def witness_of(node):
-    name = hashlib.sha256(bytes(node.directory.resolve()) + b"/").hexdigest()[:32]
-    return node.state_dir / f"{name}.witness"
+def exported():
+    """More keys than an export reads at once, since it writes its note between reads."""
+    return {b"x/%05d" % n: b"%d" % n for n in range(25_000)}
+
+
+def imported():
+    """In file order. Only the first keys ascend, so that the note has both its plain and its sorted part."""
+    return {b"y/%05d" % n: document(n, 0) for n in [*range(1, 100), 0, *range(30_000, 99, -1)]}
+
+
+def as_csv(pairs):
+    quoted = (b'"%s","%s",,\n' % (k, v.replace(b'"', b'""')) for k, v in pairs.items())
+    return b"key,value,key_base64,value_base64\n" + b"".join(quoted)

@@ -5,20 +5,13 @@ import shutil
 
 import pytest
 
-from golden.commits import FILES, contents_after, witness_of
+from golden.commits import as_csv, contents_after, exported, imported
+from golden.nodes import FILES, lay_out
 from harness import free_address, wait_until
 
 pytestmark = pytest.mark.parametrize(
     "release", sorted(path.parent for path in FILES.glob("*/expected.json")), ids=lambda path: path.name
 )
-
-
-def lay_out(node, release):
-    shutil.rmtree(node.directory, ignore_errors=True)
-    shutil.copytree(release / node.role, node.directory)
-    node.state_dir.mkdir(exist_ok=True)
-    shutil.copy(release / f"{node.role}.witness", witness_of(node))
-    return node
 
 
 def expect_final_state(node, release):
@@ -74,3 +67,35 @@ def test_a_primary_remembers_its_followers_and_what_it_revoked(lab, old_primary,
     refused = lab.follower(old_primary, token_file=release / "revoked.token")
     wait_until(lambda: "revoked" in refused.log())
     assert refused.info()["snapshots_applied"] == "0"
+
+
+@pytest.fixture
+def unfinished(lab, release):
+    shutil.copytree(release / "unfinished", lab.directory, dirs_exist_ok=True)
+    return json.loads((lab.directory / "reached.json").read_text())
+
+
+def test_an_export_goes_on_from_its_note(lab, old_primary, unfinished):
+    old_primary.start().put(exported())
+    whole = lab.run("export", old_primary.address, "--start", "x/", "--format", "csv", text=False).stdout
+    # Not the real beginning, so an export that started again would show.
+    (lab.directory / "x.csv.partial").write_bytes(b"#" * len(whole))
+    done = lab.run("export", old_primary.address, "--start", "x/", "--output", "x.csv", "--resume")
+    kept = len(b"".join(whole.splitlines(keepends=True)[: 1 + unfinished["exported"]]))
+    assert (lab.directory / "x.csv").read_bytes() == b"#" * kept + whole[kept:]
+    assert f"Exported {len(exported())} records" in done.stderr
+
+
+def test_an_import_goes_on_from_its_note(lab, old_primary, unfinished):
+    def resume(expect):
+        words = ["import", old_primary.address, "-", "--format", "csv", "--state-dir", ".", "--resume"]
+        return lab.run(*words, input=as_csv(imported()), text=False, expect=expect)
+
+    old_primary.start()
+    # The primary reaches the noted version without the records, so any that are sent again will show.
+    while old_primary.version() < unfinished["import_version"]:
+        assert b"no longer shows" in resume(expect=2).stderr
+        old_primary.call("COMMIT", "DEL", "absent")
+    resume(expect=0)
+    rest = dict(sorted(imported().items())[unfinished["imported"] :])
+    assert old_primary.contents() == contents_after(3) | rest

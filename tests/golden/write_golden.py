@@ -12,7 +12,8 @@ import sys
 import tempfile
 from pathlib import Path
 
-from golden.commits import FILES, stage, witness_of
+from golden.commits import as_csv, exported, imported, stage
+from golden.nodes import FILES, lay_out, witness_of
 from harness import BINARY, Lab, wait_until
 
 
@@ -63,6 +64,27 @@ def write(lab, out):
     )
 
 
+def write_unfinished(lab, release):
+    """A full disk stops an export and an import on a copy of the release's primary."""
+    out = release / "unfinished"
+    primary = lay_out(lab.primary(name="unfinished", start=False), release).start()
+    primary.put(exported())
+    lab.run(
+        "export", primary.address, "--start", "x/", "--output", "x.csv", file_size_limit=300_000, expect=4
+    )
+    primary.limit_files_to(2_000_000)
+    words = ["import", primary.address, "-", "--format", "csv", "--state-dir", out]
+    assert b"some of the others" in lab.run(*words, input=as_csv(imported()), text=False, expect=4).stderr
+    shutil.copy(lab.directory / "x.csv.resume", out)
+    reached = {
+        "exported": 10_000,  # one read's worth
+        "imported": len(primary.contents().keys() & imported().keys()),
+        "import_version": primary.version(),
+    }
+    (out / "reached.json").write_text(json.dumps(reached) + "\n")
+    primary.kill()
+
+
 if __name__ == "__main__":
     release = (FILES / sys.argv[1]).resolve()
     release.mkdir()
@@ -70,5 +92,6 @@ if __name__ == "__main__":
         lab = Lab(Path(scratch))
         try:
             write(lab, release)
+            write_unfinished(lab, release)
         finally:
             lab.close()
