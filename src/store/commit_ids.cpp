@@ -3,11 +3,14 @@
 namespace tidemark {
 
 CommitIds::CommitIds(Log& log, LogSpan saved, size_t window, bool may_forget) : log_(log), window_(window) {
+  index_.reserve(std::min<uint64_t>(window, (saved.end - saved.start) / sizeof(Entry)));
   try {
-    log_.replay(saved.start, saved.end, [&](Bytes payload) {
+    log_.replay(saved.start, saved.end, [&](std::span<const Bytes> payloads) {
+      const Bytes payload = payloads.front();
       records_.push_back({log_.end(), payload.size() / sizeof(Entry)});
       saved_entries_ += records_.back().entries;
       for (ByteReader reader(payload); !reader.done();) remember(reader.fixed<Entry>());
+      return size_t{1};
     });
   } catch (const Error& error) {
     if (error.code() != Code::kCorrupt || !may_forget) throw;

@@ -13,6 +13,9 @@ namespace {
 
 using Kind = Operation::Kind;
 
+// Bounds the memory that reading ahead takes for one huge commit.
+constexpr size_t kMostKeysAhead = 65'536;
+
 void apply(TreeEditor& editor, const Operation& operation, std::string& erased) {
   const auto& [kind, key, value] = operation;
   if (kind == Kind::kPut) editor.put(key, value);
@@ -51,6 +54,24 @@ bool suits_helpers(std::span<const Commit> commits, Helpers helpers, size_t most
   }
   return helpers.count > 0 && edits >= 2 * helpers.edits_each;
 }
+
+// Reads a record whose first byte says that it holds commits.
+struct LoggedCommits {
+  explicit LoggedCommits(Bytes record)
+      : reader(record.substr(1)), first(reader.fixed<Version>()), time_ms(reader.fixed<uint64_t>()) {}
+
+  void for_each(const auto& on_id, const auto& on_operation) {
+    while (!reader.done()) {
+      on_id(reader.sized());
+      for (ByteReader operations(reader.sized()); !operations.done();)
+        on_operation(read_operation(operations));
+    }
+  }
+
+  ByteReader reader;
+  Version first;
+  uint64_t time_ms;
+};
 
 }  // namespace
 
@@ -131,22 +152,53 @@ bool Committer::try_commit(std::span<const Commit> commits, uint64_t time_ms,
   return true;
 }
 
-void Committer::replay_commits(ByteReader& reader) {
+// One change for many records copies the pages that they share only once. Returns how many it took. If one of
+// them fails, none has happened, and they go singly so that the log can be cut at the right one.
+size_t Committer::replay_together(std::span<const Bytes> records) {
+  if (replay_singly_) return 0;
+  const auto holds_commits = [](Bytes record) { return record.starts_with(bytes_of(Record::kCommits)); };
+  records = {records.begin(), std::ranges::find_if_not(records, holds_commits)};
+  if (records.empty()) return 0;
+  try {
+    read_ahead(records);
+    replay_commits(records);
+    return records.size();
+  } catch (const Error&) {
+    replay_singly_ = true;
+    return 0;
+  }
+}
+
+// Or a start after a power loss would wait for each leaf in turn.
+void Committer::read_ahead(std::span<const Bytes> records) const {
+  std::vector<Bytes> keys;
+  const auto note_key = [&](const Operation& operation) {
+    if (keys.size() < kMostKeysAhead) keys.push_back(operation.key);
+  };
+  for (const Bytes record : records) LoggedCommits(record).for_each([](Bytes /*id*/) {}, note_key);
+  TreeReader(file_, tip_.snapshot()->root(), Access::kKeep).prefetch(keys);
+}
+
+void Committer::replay_commits(std::span<const Bytes> records) {
   TreeChange change(file_, tip_.next_generation());
   TreeEditor editor(file_, change, tip_.snapshot()->root());
   Label label = tip_.snapshot()->label();
-  if (const auto first = reader.fixed<Version>(); first != label.version + 1) {
-    fail(Code::kCorrupt, "the log goes on at version {}, but the data is at version {}", first,
-         label.version);
-  }
-  label.commit_time_ms = reader.fixed<uint64_t>();
   std::vector<CommitIds::Entry> new_ids;
-  for (std::string erased; !reader.done(); erased.clear()) {
+  std::string erased;
+  const auto begin_commit = [&](Bytes id) {
     editor.set_version(++label.version);
-    if (ByteReader id(reader.sized()); !id.done()) new_ids.push_back({id.fixed<CommitId>(), label.version});
+    if (!id.empty()) new_ids.push_back({ByteReader(id).fixed<CommitId>(), label.version});
+    erased.clear();
+  };
+  for (const Bytes record : records) {
+    LoggedCommits commits(record);
+    if (commits.first != label.version + 1) {
+      fail(Code::kCorrupt, "the log goes on at version {}, but the data is at version {}", commits.first,
+           label.version);
+    }
+    label.commit_time_ms = commits.time_ms;
     // No limit on pages here: the commit may have been acknowledged under a larger cache.
-    for (ByteReader operations(reader.sized()); !operations.done();)
-      apply(editor, read_operation(operations), erased);
+    commits.for_each(begin_commit, [&](const Operation& operation) { apply(editor, operation, erased); });
   }
   for (const auto& entry : new_ids) ids_.remember(entry);
   tip_.advance(change, editor.root(), label);
@@ -205,12 +257,20 @@ void Committer::relabel(const Label& label) {
   advance_label(label);
 }
 
-void Committer::replay(Bytes record, const StoreOptions& options) {
+size_t Committer::replay(std::span<const Bytes> records, const StoreOptions& options) {
   const auto lock = tip_.lock();
+  const size_t taken = replay_together(records);
+  if (taken == 0) replay_one(records.front(), options);
+  // Nobody reads yet, and an older snapshot would keep every page that the replay replaces.
+  tip_.publish(tip_.state());
+  return std::max<size_t>(taken, 1);
+}
+
+void Committer::replay_one(Bytes record, const StoreOptions& options) {
   ByteReader reader(record);
   switch (reader.fixed<Record>()) {
     case Record::kCommits:
-      replay_commits(reader);
+      replay_commits({&record, 1});
       break;
     case Record::kStep:
       if (!options.replay_step)
@@ -230,8 +290,6 @@ void Committer::replay(Bytes record, const StoreOptions& options) {
     default:
       fail(Code::kCorrupt, "the log holds a record of an unknown kind");
   }
-  // Nobody reads yet, and an older snapshot would keep every page that the replay replaces.
-  tip_.publish(tip_.state());
 }
 
 }  // namespace tidemark

@@ -19,7 +19,8 @@ class Committer {
   void apply_step(Bytes payload, const Build& build);
   void relabel(const Label& label);
   void graft(const Damage& damage, const std::function<Ref(Draft&)>& build);
-  void replay(Bytes record, const StoreOptions& options);
+  // As Log::Visit.
+  size_t replay(std::span<const Bytes> records, const StoreOptions& options);
 
  private:
   enum class Record : uint8_t { kCommits = 1, kStep = 2, kLabel = 3, kGraft = 4 };
@@ -27,7 +28,10 @@ class Committer {
   bool try_commit(std::span<const Commit> commits, uint64_t time_ms, std::vector<CommitResult>& results,
                   std::vector<bool>& refused, Helpers helpers);
 
-  void replay_commits(ByteReader& reader);
+  size_t replay_together(std::span<const Bytes> records);
+  void read_ahead(std::span<const Bytes> records) const;
+  void replay_commits(std::span<const Bytes> records);
+  void replay_one(Bytes record, const StoreOptions& options);
   void replay_graft(ByteReader& reader);
   // Logs `record` as it is after `build`, unless it is empty.
   void advance_by_draft(const Build& build, const std::string& record = {});
@@ -38,6 +42,7 @@ class Committer {
   Log& log_;
   CommitIds& ids_;
   size_t most_pages_;  // that one commit may make
+  bool replay_singly_ = false;
 };
 
 // Throws kInvalid unless a store at `from` may move to `to`.

@@ -29,7 +29,7 @@ class Store::Impl {
   void recover() {
     try {
       log.replay(checkpointer.manifest().log_start, std::nullopt,
-                 [&](Bytes record) { committer.replay(record, options); });
+                 [&](std::span<const Bytes> records) { return committer.replay(records, options); });
     } catch (const Error& error) {
       if (error.code() != Code::kCorrupt || !options.abandon_damaged_log) throw;
       log_abandoned = true;

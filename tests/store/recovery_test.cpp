@@ -74,6 +74,58 @@ TEST(Recovery, ABadSectorInTheLogIsDamageUnlessACheckpointHasPassedIt) {
   EXPECT_EQ(store->current()->version(), 8);
 }
 
+TEST(Recovery, AsksForEveryPageBelowTheRootBeforeWaitingForTheFirstLeaf) {
+  TestStore store;
+  store.fill(3000, "before");
+  store->checkpoint();
+  for (int i = 0; i < 3000; i += 100) store.commit(put(TestStore::key(i), "after!"));
+  const Digest root = store->current()->root_hash();
+  std::set<uint64_t> asked;
+  std::vector<size_t> asked_at_read;
+  size_t not_asked = 0;
+  store.world.disk.set_prefetch_hook([&](uint64_t offset) { asked.insert(offset); });
+  store.world.disk.set_fault_hook([&](const DiskOperation& operation) {
+    if (operation.kind == DiskOperation::Kind::kRead && operation.path == "/db/data" &&
+        operation.offset != 0) {
+      not_asked += asked.contains(operation.offset) ? 0 : 1;
+      asked_at_read.push_back(asked.size());
+    }
+    return DiskFault::kNone;
+  });
+  store.crash();
+  EXPECT_EQ(store->current()->root_hash(), root);
+  EXPECT_EQ(not_asked, 1);
+  EXPECT_THAT(asked_at_read, testing::Contains(asked.size()).Times(30));
+}
+
+TEST(Recovery, ADamagedLeafCutsTheLogAtTheFirstCommitThatNeedsIt) {
+  TestStore store;
+  store.fill(3000, "before");
+  store->checkpoint();
+  Ref last = store->current()->root();
+  while (!last.childless()) {
+    const PageHandle page = store->current()->pages().load(last, Access::kOnce);
+    last = page->ref(page->count() - 1);
+  }
+  for (int i = 0; i < 5; ++i) store.commit(put(TestStore::key(i), "after!"));
+  const Version sound = store->current()->version();
+  const Digest root = store->current()->root_hash();
+  store.commit(put(TestStore::key(2999), "after!"));
+  store.commit(put(TestStore::key(5), "after!"));
+  store.world.disk.rot("/db/data", last.place() * store->geometry().page_size + 40);
+  EXPECT_EQ(code_thrown_by([&] { store.crash(); }), Code::kCorrupt);
+  store.options.abandon_damaged_log = true;
+  store.open();
+  EXPECT_EQ(store->current()->version(), sound);
+  EXPECT_EQ(store->current()->root_hash(), root);
+  // The log now ends there too.
+  store.commit(put(TestStore::key(6), "later!"));
+  store.options.abandon_damaged_log = false;
+  store.crash();
+  EXPECT_EQ(store->current()->version(), sound + 1);
+  EXPECT_EQ(store->current()->get(TestStore::key(5)), "before");
+}
+
 TEST(Recovery, RefusesAMissingLog) {
   TestStore store;
   store.commit(put("a", "1"));

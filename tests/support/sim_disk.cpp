@@ -92,7 +92,9 @@ class SimDisk::Handle final : public File {
     content().discard(offset, size);
   }
 
-  void prefetch(uint64_t /*offset*/, uint64_t /*size*/) override {}
+  void prefetch(uint64_t offset, uint64_t /*size*/) override {
+    if (disk_.on_prefetch_) disk_.on_prefetch_(offset);
+  }
 
   bool try_lock() override {
     const std::scoped_lock lock(disk_.mutex_);

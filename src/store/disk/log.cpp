@@ -16,6 +16,8 @@ constexpr size_t kMaxPayloadBytes = size_t{1} << 30;
 constexpr uint64_t kGrowthBytes = uint64_t{64} << 10;
 // A write that ended inside a block which the kernel no longer caches would have to read that block first.
 constexpr size_t kBlockBytes = 4096;
+// A thousand keys or more, whose reads keep a disk busy. The pages that a run replaces stay until it ends.
+constexpr size_t kRunBytes = size_t{256} << 10;
 
 size_t aligned(size_t bytes, size_t unit = kAlignment) { return (bytes + unit - 1) / unit * unit; }
 
@@ -60,6 +62,8 @@ Path Log::segment_path(const Path& stem, LogOffset start) {
   return Path(stem) += fmt::format(".{:016x}", start);
 }
 
+size_t Log::RecordHeader::size() const { return aligned(sizeof(RecordHeader) + payload_bytes); }
+
 uint32_t Log::checksum(const RecordHeader& header, LogOffset offset) const {
   return crc32c(bytes_of(header).substr(sizeof header.checksum), crc32c(bytes_of(offset), salt_));
 }
@@ -72,7 +76,7 @@ std::optional<Log::RecordHeader> Log::header_at(Bytes rest, LogOffset offset) co
   return header;
 }
 
-void Log::replay(LogOffset start, std::optional<LogOffset> stop, const std::function<void(Bytes)>& visit) {
+void Log::replay(LogOffset start, std::optional<LogOffset> stop, const Visit& visit) {
   end_ = synced_ = start;
   if (start == stop) return;
   auto segment = std::ranges::upper_bound(segments_, start);
@@ -99,22 +103,38 @@ void Log::replay(LogOffset start, std::optional<LogOffset> stop, const std::func
   }
 }
 
-void Log::replay_segment(Bytes rest, LogOffset stop, const std::function<void(Bytes)>& visit) {
-  while (end_ < stop) {
-    const auto header = header_at(rest, end_);
-    if (!header) return;
-    const size_t size = aligned(sizeof(RecordHeader) + header->payload_bytes);
+Log::Run Log::next_run(Bytes rest, LogOffset stop) const {
+  Run run;
+  for (LogOffset offset = end_; offset < std::min(stop, end_ + kRunBytes);) {
+    const auto header = header_at(rest, offset);
+    if (!header) break;
     const Bytes payload = rest.substr(sizeof(RecordHeader), header->payload_bytes);
-    if (size > rest.size() || crc32c(payload) != header->payload_checksum) return;
+    if (header->size() > rest.size() || crc32c(payload) != header->payload_checksum) break;
     if (header->tree_format != kTreeFormat) {
+      if (offset != end_) break;  // the records before it come first
       fail(Code::kInvalid,
            "the log needs tree format {}, and this program has {}; use the release that wrote it",
            header->tree_format, kTreeFormat);
     }
-    visit(payload);
-    synced_ = std::max<LogOffset>(synced_, header->synced);
-    end_ += size;
-    rest.remove_prefix(size);
+    run.headers.push_back(*header);
+    run.payloads.push_back(payload);
+    offset += header->size();
+    rest.remove_prefix(header->size());
+  }
+  return run;
+}
+
+void Log::replay_segment(Bytes rest, LogOffset stop, const Visit& visit) {
+  for (Run run; !(run = next_run(rest, stop)).headers.empty();) {
+    for (size_t next = 0; next < run.headers.size();) {
+      const size_t taken = visit(std::span(run.payloads).subspan(next));
+      for (const RecordHeader& header : std::span(run.headers).subspan(next, taken)) {
+        synced_ = std::max<LogOffset>(synced_, header.synced);
+        end_ += header.size();
+        rest.remove_prefix(header.size());
+      }
+      next += taken;
+    }
   }
 }
 
@@ -180,7 +200,7 @@ void Log::append(Bytes payload) {
   if (!file_ || end_ - file_start_ >= segment_bytes_) begin_segment();
   RecordHeader header{0, kTreeFormat, crc32c(payload), static_cast<uint32_t>(payload.size()), synced_};
   header.checksum = checksum(header, end_);
-  const size_t size = aligned(sizeof header + payload.size());
+  const size_t size = header.size();
   const uint64_t growth = std::min(kGrowthBytes, segment_bytes_ / 4);
   const uint64_t offset = end_ - file_start_;
   const bool grows = offset + size > file_bytes_ && size < growth / 4;

@@ -18,9 +18,12 @@ class Log {
   // Its files are `stem`.<offset>. The salt keeps a user's bytes from ever passing for a record.
   Log(Disk& disk, Health& health, Path stem, uint32_t salt, uint64_t segment_bytes);
 
+  // Is given the next few records, and returns how many it took from the front: one at least, unless it
+  // throws.
+  using Visit = std::function<size_t(std::span<const Bytes>)>;
   // Visits the records from `start`, up to `stop` if given, and leaves end() after the last one that was
-  // visited without an exception. Throws kCorrupt if records that had been synced are missing.
-  void replay(LogOffset start, std::optional<LogOffset> stop, const std::function<void(Bytes)>& visit);
+  // taken. Throws kCorrupt if records that had been synced are missing.
+  void replay(LogOffset start, std::optional<LogOffset> stop, const Visit& visit);
   // Drops all that follows end(), and makes all before it durable. Call once, after replay().
   void resume();
 
@@ -46,11 +49,19 @@ class Log {
     uint32_t payload_checksum;
     uint32_t payload_bytes;
     LogOffset synced;  // how much of the log was durable when this was written
+
+    [[nodiscard]] size_t size() const;  // of the whole record
+  };
+  // Sound records that follow one another.
+  struct Run {
+    std::vector<RecordHeader> headers;
+    std::vector<Bytes> payloads;
   };
 
   [[nodiscard]] uint32_t checksum(const RecordHeader& header, LogOffset offset) const;
   [[nodiscard]] std::optional<RecordHeader> header_at(Bytes rest, LogOffset offset) const;
-  void replay_segment(Bytes rest, LogOffset stop, const std::function<void(Bytes)>& visit);
+  [[nodiscard]] Run next_run(Bytes rest, LogOffset stop) const;
+  void replay_segment(Bytes rest, LogOffset stop, const Visit& visit);
   void require_torn_tail(Bytes rest) const;
   void resume_last_segment();
   void begin_segment();

@@ -1,5 +1,7 @@
 #include "store/tree/tree_reader.h"
 
+#include <boost/unordered/unordered_flat_set.hpp>
+
 #include "store/tree/large_value.h"
 
 namespace tidemark {
@@ -42,6 +44,20 @@ void TreeReader::prefetch(Bytes key) const {
   PageHandle page = load(root_, {key, {}});
   while (page->level() > 1) page = load(page->ref(page->child_for(key)), {key, {}});
   if (!page->is_leaf()) file_.prefetch(page->ref(page->child_for(key)));
+}
+
+void TreeReader::prefetch(std::span<const Bytes> keys) const {
+  if (keys.empty()) return;
+  std::vector<Ref> reached(keys.size(), root_);
+  boost::unordered_flat_set<Place> asked;
+  for (unsigned level = load(root_, {})->level(); level > 0; --level) {
+    for (size_t i = 0; i < keys.size(); ++i) {
+      const PageHandle page = load(reached[i], {keys[i], {}});
+      if (page->level() != level) return;
+      const Ref& child = reached[i] = page->ref(page->child_for(keys[i]));
+      if (child.unsaved() == nullptr && asked.insert(child.place()).second) file_.prefetch(child);
+    }
+  }
 }
 
 bool TreeReader::contains(Bytes key) const {

@@ -13,6 +13,8 @@ class TreeReader {
 
   [[nodiscard]] PageHandle leaf_for(Bytes key) const;
   void prefetch(Bytes key) const;
+  // Goes down a level at a time, so that the reads of the pages above the leaves overlap too.
+  void prefetch(std::span<const Bytes> keys) const;
   [[nodiscard]] bool contains(Bytes key) const;
   [[nodiscard]] std::optional<std::string> get(Bytes key) const;
   bool append_value(Bytes key, const BeforeValue& before, std::string& out) const;
