@@ -1,5 +1,5 @@
 # Shared, so that its users need none of the libraries that the store is built with.
-add_library(tidemark_library SHARED database.cpp)
+add_library(tidemark_library SHARED commit_groups.cpp database.cpp)
 set_target_properties(tidemark_library PROPERTIES
   OUTPUT_NAME tidemark EXPORT_NAME tidemark
   VERSION ${PROJECT_VERSION} SOVERSION ${PROJECT_VERSION_MAJOR}.${PROJECT_VERSION_MINOR})

@@ -1,9 +1,7 @@
 #include "tidemark/database.h"
 
-#include <condition_variable>
-
 #include "io/executor.h"
-#include "store/store.h"
+#include "library/commit_groups.h"
 
 namespace tidemark {
 namespace {
@@ -131,54 +129,21 @@ class Database::Impl {
   }
 
   Version commit(const Commit& commit) {
-    if (store_->needs_checkpoint_first()) store_->checkpoint();
-    const CommitResult result = store_->commit({&commit, 1}).front();
-    if (result.error) {
-      store_->sync();  // the commit that it conflicts with must not be lost
-      throw Error(*result.error);
-    }
-    await_durable(result.version);
+    const CommitResult result = groups_.commit(commit);
+    if (result.error) throw Error(*result.error);
     return result.version;
   }
 
   [[nodiscard]] const std::shared_ptr<Store>& store() const { return store_; }
 
  private:
-  // One thread syncs for all that have committed by then.
-  void await_durable(Version version) {
-    const auto durable = [&] { return store_->current()->version() >= version; };
-    {
-      std::unique_lock lock(sync_mutex_);
-      synced_.wait(lock, [&] { return durable() || !syncing_; });
-      if (durable()) return;
-      syncing_ = true;
-    }
-    try {
-      store_->sync();
-    } catch (...) {
-      end_sync();
-      throw;
-    }
-    end_sync();
-  }
-
-  void end_sync() {
-    {
-      const std::lock_guard lock(sync_mutex_);
-      syncing_ = false;
-    }
-    synced_.notify_all();
-  }
-
   void maintain_after(Duration delay) {
     upkeep_->post_after(delay,
                         [this] { maintain_after(store_->maintain() ? Duration{} : kMaintenanceInterval); });
   }
 
   std::shared_ptr<Store> store_;
-  std::mutex sync_mutex_;
-  std::condition_variable synced_;
-  bool syncing_ = false;
+  CommitGroups groups_{*store_};
   std::unique_ptr<Executor> upkeep_;
 };
 

@@ -2,7 +2,9 @@
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <sys/resource.h>
 
+#include <csignal>
 #include <set>
 #include <thread>
 
@@ -27,6 +29,25 @@ std::vector<std::string> keys_of(const View& view, bool backward = false) {
   backward ? view.scan_backward("", "", collect) : view.scan("", "", collect);
   return keys;
 }
+
+// While it lives, this process's writes to files fail as on a full disk.
+class NoFileMayGrow {
+ public:
+  NoFileMayGrow() {
+    getrlimit(RLIMIT_FSIZE, &before_);
+    const rlimit none{0, before_.rlim_max};
+    setrlimit(RLIMIT_FSIZE, &none);
+  }
+  NoFileMayGrow(const NoFileMayGrow&) = delete;
+  ~NoFileMayGrow() {
+    setrlimit(RLIMIT_FSIZE, &before_);
+    static_cast<void>(std::signal(SIGXFSZ, handler_));
+  }
+
+ private:
+  rlimit before_{};
+  sighandler_t handler_ = std::signal(SIGXFSZ, SIG_IGN);
+};
 
 class DatabaseTest : public testing::Test {
  protected:
@@ -93,6 +114,52 @@ TEST_F(DatabaseTest, ThreadsCommitMoreThanTheCacheHolds) {
   }
   EXPECT_EQ(std::set(versions.begin(), versions.end()).size(), versions.size());
   EXPECT_EQ(keys_of(database.view()).size(), versions.size());
+}
+
+TEST_F(DatabaseTest, ThreadsThatShareASyncEachGetTheirOwnResult) {
+  constexpr size_t kThreads = 16;
+  constexpr size_t kClaims = 60;
+  // Each thread's version for each claim, or 0 if it lost.
+  std::vector versions(kClaims, std::vector<uint64_t>(kThreads));
+  {
+    Database database(directory_);
+    const auto claim_all = [&](size_t thread) {
+      const std::string padding(thread == 0 ? 300'000 : 1, 'p');  // too large for a group, or not
+      for (size_t claim = 0; claim < kClaims; ++claim) {
+        const std::string key = std::to_string(claim);
+        try {
+          versions[claim][thread] = database.commit(
+              Batch().require_absent(key).put(key, std::to_string(thread)).put("padding", padding));
+        } catch (const DatabaseError& error) {
+          EXPECT_EQ(error.kind(), Kind::kConflict);
+        }
+        EXPECT_EQ(database.view().get(key) == std::to_string(thread), versions[claim][thread] != 0);
+        EXPECT_NE(database.view().get(key), std::nullopt);
+      }
+    };
+    std::vector<std::jthread> threads;
+    for (size_t thread = 0; thread < kThreads; ++thread) threads.emplace_back(claim_all, thread);
+  }
+  for (size_t claim = 0; claim < kClaims; ++claim) {
+    EXPECT_THAT(versions[claim], testing::Contains(0).Times(kThreads - 1));
+    EXPECT_THAT(versions[claim], testing::Contains(claim + 2));
+  }
+}
+
+TEST_F(DatabaseTest, AFullDiskFailsEveryThreadsCommitUntilThereIsRoom) {
+  Database database(directory_);
+  const uint64_t version = database.commit(Batch().put("a", "1"));
+  {
+    const NoFileMayGrow full;
+    std::vector<std::jthread> threads;
+    for (int thread = 0; thread < 16; ++thread) {
+      threads.emplace_back([&] {
+        for (int round = 0; round < 20; ++round)
+          EXPECT_THAT([&] { database.commit(Batch().put("a", "2")); }, fails_with(Kind::kNoSpace));
+      });
+    }
+  }
+  EXPECT_EQ(database.commit(Batch().require("a", "1").put("a", "3")), version + 1);
 }
 
 }  // namespace

@@ -1,0 +1,55 @@
+#include "library/commit_groups.h"
+
+#include <future>
+
+namespace tidemark {
+namespace {
+
+// A group takes no more once it has this much. No checkpoint can free memory in the middle of one.
+constexpr size_t kGroupBytes = size_t{256} << 10;
+
+}  // namespace
+
+struct CommitGroups::Group {
+  std::vector<Commit> commits;
+  size_t bytes = 0;
+  std::promise<std::vector<CommitResult>> promise;
+  std::shared_future<std::vector<CommitResult>> results = promise.get_future().share();
+};
+
+CommitResult CommitGroups::commit(const Commit& commit) {
+  // One so large would gain little from company, and without a turn it is written while others are synced.
+  if (commit.encoded().size() >= kGroupBytes) return make_durable({&commit, 1}).front();
+  const auto [group, index] = join(commit);
+  if (index == 0) lead(*group);
+  return group->results.get()[index];
+}
+
+std::pair<std::shared_ptr<CommitGroups::Group>, size_t> CommitGroups::join(Commit commit) {
+  const std::lock_guard lock(open_mutex_);
+  if (!open_ || open_->bytes >= kGroupBytes) open_ = std::make_shared<Group>();
+  open_->bytes += open_->commits.emplace_back(std::move(commit)).encoded().size();
+  return {open_, open_->commits.size() - 1};
+}
+
+void CommitGroups::lead(Group& group) try {
+  std::unique_lock turn(turn_mutex_);
+  {
+    const std::lock_guard lock(open_mutex_);
+    if (open_.get() == &group) open_.reset();
+  }
+  std::vector<CommitResult> results = make_durable(group.commits);
+  turn.unlock();
+  group.promise.set_value(std::move(results));
+} catch (...) {
+  group.promise.set_exception(std::current_exception());
+}
+
+std::vector<CommitResult> CommitGroups::make_durable(std::span<const Commit> commits) {
+  if (store_.needs_checkpoint_first()) store_.checkpoint();
+  std::vector<CommitResult> results = store_.commit(commits);
+  store_.sync();
+  return results;
+}
+
+}  // namespace tidemark

@@ -1,0 +1,32 @@
+// Makes commits from many threads durable together, with no thread of its own. The first caller of a group
+// writes and syncs for all who have joined by its turn, and the others sleep until that is done.
+#pragma once
+
+#include <mutex>
+
+#include "store/store.h"
+
+namespace tidemark {
+
+class CommitGroups {
+ public:
+  explicit CommitGroups(Store& store) : store_(store) {}
+
+  // Returns once the result is durable, a conflict included. What the store throws, the whole group throws.
+  CommitResult commit(const Commit& commit);
+
+ private:
+  struct Group;
+
+  // Returns the group, and the commit's index in it.
+  std::pair<std::shared_ptr<Group>, size_t> join(Commit commit);
+  void lead(Group& group);
+  std::vector<CommitResult> make_durable(std::span<const Commit> commits);
+
+  Store& store_;
+  std::mutex turn_mutex_;  // held to write and sync, while the next group fills
+  std::mutex open_mutex_;  // guards open_, and the commits of the group that it names
+  std::shared_ptr<Group> open_;
+};
+
+}  // namespace tidemark
