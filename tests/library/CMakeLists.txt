@@ -1,1 +1,4 @@
 tidemark_test(library tidemark_library tidemark_test_support)
+
+add_executable(library_measure EXCLUDE_FROM_ALL measure/commits.cpp)
+target_link_libraries(library_measure PRIVATE tidemark_library)
