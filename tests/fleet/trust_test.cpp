@@ -116,6 +116,58 @@ TEST_F(Chain, AfterARestoreAbandonedFollowersTakeASnapshotAndSaySo) {
   }
 }
 
+// `twin` has the disk of a primary that was killed after commits that no other node saw, so it has no signed
+// header for them. The primary was then rolled back, and went further.
+class Forked : public Chain {
+ protected:
+  Forked() {
+    stop(relay);
+    stop(ship);
+    roll_back_primary_after([&] {
+      write();
+      for (const char* path : {"/db", "/state"}) twin.disk.copy_tree(first.disk, path, path);
+    });
+    twin.disk.remove(twin.options.directory / kKeyFile);
+    twin.options.source = relay.address();
+    start_primary(first);
+    for (int i = 0; i < 5; ++i) write();
+    join(relay);
+  }
+  void restore_primary() {
+    stop(first);
+    restore_directory(first.environment, offline(first), std::nullopt);
+    start_primary(first);
+    write();
+    ASSERT_TRUE(in_step(relay));
+  }
+
+  Host& twin = add("twin");
+};
+
+TEST_F(Forked, AFormerPrimaryTakesNoMoreSnapshotsUntilARestoreAbandonsItsVersion) {
+  start(twin);
+  ASSERT_TRUE(within(5s, [&] { return twin.state() == NodeState::kDiverged; }));
+  run_for(5s);
+  const uint64_t before = received(twin);
+  run_for(30s);
+  EXPECT_LT(received(twin) - before, 100'000) << "one snapshot is twice that";
+  EXPECT_EQ(twin.state(), NodeState::kDiverged);
+  EXPECT_EQ(twin.status().transfers_refused, 2);
+
+  restore_primary();
+  EXPECT_TRUE(in_step(twin, 5s));
+  expect_all_exact();
+}
+
+TEST_F(Forked, ASnapshotFromBeforeARestoreIsNotSharedAfterIt) {
+  add("new").options.source = relay.address();
+  join(hosts.back());
+  restore_primary();
+  start(twin);
+  EXPECT_TRUE(in_step(twin, 3s));
+  EXPECT_EQ(twin.status().transfers_refused, 0);
+}
+
 class Restored : public Chain {
  protected:
   // The ship is stopped on the common part, and the relay holds recent steps of the branch that is dropped.

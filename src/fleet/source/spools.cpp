@@ -53,6 +53,8 @@ std::optional<double> Spools::extra_cost(const Entry& entry, const Need& need) c
   if (floor > base || (floor == 0) != (base == 0) || body.target().version() <= std::max(base, need.held))
     return std::nullopt;
   if (base == 0) {
+    // Only a version past the jump shows a follower that its own was abandoned.
+    if (body.target().version() < newest.lineage->latest_jump()) return std::nullopt;
     const bool current = body.encoding() || body.target().version() == newest.version() ||
                          context_.now() - body.started() <= 2 * context_.tuning.spool_linger;
     return current ? 0 : 1;

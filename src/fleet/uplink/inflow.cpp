@@ -37,6 +37,10 @@ void Inflow::prepare_ask(std::move_only_function<void(Ask)> done) {
             health.condition != ReplicaHealth::Condition::kFailed) {
           ask.want = std::move(want);
         }
+        if (ask.want && !ask.want->base && forked()) {
+          ask.want.reset();
+          ++failures_;
+        }
         if (ask.want && bad_bodies_ >= kBadBodiesBeforeSnapshot) ask_for_snapshot(ask);
         done(std::move(ask));
       });
@@ -69,6 +73,7 @@ void Inflow::take(const Answer& answer) {
   if (expected_ != answer.serial) return;
   expected_.reset();
   taking_ = true;
+  if (answer.position) source_history_ = answer.position->header.lineage_hash;
 }
 
 void Inflow::take(NewLineage& lineage) {
@@ -173,6 +178,7 @@ void Inflow::finished(const Outcome& outcome, uint64_t mark) {
     // A chunk that cannot even be unpacked says nothing about the base.
     const bool garbled = std::exchange(garbled_seen_, intake_.garbled()) != intake_.garbled();
     if (verdict == Verdict::kBadBody && !garbled) ++bad_bodies_;
+    if (verdict == Verdict::kDiverged) forked_history_ = source_history_;
     ++failures_;
     stop_taking();
     intake_.clear();

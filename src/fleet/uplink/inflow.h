@@ -35,8 +35,11 @@ class Inflow {
   void acknowledge(uint64_t least_bytes = 1);
 
   [[nodiscard]] bool taking() const { return taking_; }
-  // The last Ask had no want, because the follower cannot write.
+  // The last Ask had no want, because the follower cannot write or cannot use what it would get.
   [[nodiscard]] bool holding() const { return holding_; }
+  // A body has shown that the source's history forks from this one. With no base to judge by, the source
+  // would send snapshots for ever, so none is asked for until that history changes.
+  [[nodiscard]] bool forked() const { return forked_history_ == source_history_; }
   [[nodiscard]] const TransferProgress& transfer() const { return transfer_; }
   // When data last arrived or was being applied.
   [[nodiscard]] Instant last_progress() const { return intake_.idle() ? last_progress_ : context_.now(); }
@@ -71,6 +74,8 @@ class Inflow {
   unsigned failures_ = 0;
   unsigned bad_bodies_ = 0;
   uint64_t garbled_seen_ = 0;
+  Digest source_history_{};  // its lineage's hash
+  std::optional<Digest> forked_history_;
   Ack counts_;
   Ack acknowledged_;
   Instant last_progress_;

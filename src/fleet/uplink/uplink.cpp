@@ -170,6 +170,7 @@ void Uplink::received(Call& call, Frame& frame, const Message& message) {
 void Uplink::handle(const Answer& answer) {
   inflow_.take(answer);
   const SealedPtr newest = follower_.newest();
+  if (!newest && !inflow_.forked()) view_.divergence.clear();
   if (!answer.position || !newest) return;
   const Relation relation = relate(newest->position, *answer.position);
   if (relation == Relation::kSame || relation == Relation::kAncestor) view_.divergence.clear();
@@ -178,7 +179,6 @@ void Uplink::handle(const Answer& answer) {
     fail(Code::kCorrupt, "its version is not signed");
   if (relation == Relation::kAbandoned) {
     view_.divergence.clear();
-
   } else if (relation == Relation::kSuperseding) {
     drop_source("it is on a history that has been abandoned", true);
   } else {
