@@ -22,7 +22,8 @@ CommitResult CommitGroups::commit(const Commit& commit) {
   if (commit.encoded().size() >= kGroupBytes) return make_durable({&commit, 1}).front();
   const auto [group, index] = join(commit);
   if (index == 0) lead(*group);
-  return group->results.get()[index];
+  const auto results = group->results;  // the standard wants a copy for each thread
+  return results.get()[index];
 }
 
 std::pair<std::shared_ptr<CommitGroups::Group>, size_t> CommitGroups::join(Commit commit) {
