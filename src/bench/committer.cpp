@@ -56,11 +56,6 @@ bool Committer::running() const {
   return run_.valid() && run_.wait_for(std::chrono::seconds(0)) != std::future_status::ready;
 }
 
-Histogram Committer::take_latencies() {
-  const std::lock_guard lock(mutex_);
-  return std::exchange(latencies_, {});
-}
-
 uint64_t Committer::run(double per_second, uint64_t commits) {
   prctl(PR_SET_TIMERSLACK, 1000);  // the default of 50 µs would count as the primary's latency
   const double start = last_progress_ = now();
@@ -116,10 +111,7 @@ void Committer::receive_acknowledgement() {
   last_progress_ = now();
   ledger_.acknowledge(oldest.commit.ticket, version);
   timeline_.acknowledge(version, last_progress_);
-  {
-    const std::lock_guard lock(mutex_);
-    latencies_.add(last_progress_ - oldest.due);
-  }
+  latencies_.add(last_progress_ - oldest.due);
   ++steps_;
   in_flight_bytes_ -= oldest.commit.request.size();
   in_flight_.pop_front();

@@ -36,7 +36,7 @@ class Committer {
   // Steps acknowledged since the load.
   [[nodiscard]] uint64_t steps() const { return steps_; }
   // Those recorded since the last call.
-  Histogram take_latencies();
+  Histogram take_latencies() { return latencies_.take(); }
 
  private:
   struct InFlight {
@@ -59,8 +59,7 @@ class Committer {
   size_t in_flight_bytes_ = 0;
   double last_progress_ = 0;
 
-  std::mutex mutex_;
-  Histogram latencies_;  // guarded by mutex_
+  SharedHistogram latencies_;
   std::atomic<uint64_t> steps_ = 0;
   std::atomic<bool> stopping_ = false;
   std::future<uint64_t> run_;  // last, so that its thread ends before the rest is destroyed

@@ -1,7 +1,5 @@
 #include "bench/feed.h"
 
-#include <zstd.h>
-
 namespace tidemark::bench {
 namespace {
 
@@ -59,30 +57,6 @@ std::optional<Feed::Commit> FeedCursor::next() {
   Feed::Commit commit = std::move(block_.front());
   block_.pop_front();
   return commit;
-}
-
-uint64_t yardstick_bytes(workload::Workload& fresh, uint64_t first, uint64_t last) {
-  const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> stream(ZSTD_createCCtx(), ZSTD_freeCCtx);
-  ZSTD_CCtx_setParameter(stream.get(), ZSTD_c_compressionLevel, 3);
-  std::string discarded(ZSTD_CStreamOutSize(), '\0');
-  uint64_t total = 0;
-  const auto compress = [&](Bytes bytes, ZSTD_EndDirective directive) {
-    ZSTD_inBuffer in{bytes.data(), bytes.size(), 0};
-    for (bool more = true; more;) {
-      ZSTD_outBuffer out{discarded.data(), discarded.size(), 0};
-      const size_t unflushed = ZSTD_compressStream2(stream.get(), &out, &in, directive);
-      TIDEMARK_CHECK(ZSTD_isError(unflushed) == 0);
-      total += out.pos;
-      more = directive == ZSTD_e_end ? unflushed > 0 : in.pos < in.size;
-    }
-  };
-  workload::Batch batch;
-  for (uint64_t step = 0; step < last; ++step) {
-    fresh.step(batch);
-    if (step >= first) compress(batch.payload(), ZSTD_e_continue);
-  }
-  compress({}, ZSTD_e_end);
-  return total;
 }
 
 }  // namespace tidemark::bench

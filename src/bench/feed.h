@@ -54,7 +54,4 @@ class FeedCursor {
   Feed::Block block_;
 };
 
-// The keys and values of steps [first, last) as one zstd -3 stream: the least that shipping a log can send.
-uint64_t yardstick_bytes(workload::Workload& fresh, uint64_t first, uint64_t last);
-
 }  // namespace tidemark::bench

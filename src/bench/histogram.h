@@ -2,7 +2,9 @@
 #pragma once
 
 #include <cstdint>
+#include <mutex>
 #include <string>
+#include <utility>
 #include <vector>
 
 namespace tidemark::bench {
@@ -23,6 +25,23 @@ class Histogram {
   std::vector<uint64_t> buckets_;
   uint64_t count_ = 0;
   double max_ = 0;
+};
+
+// One thread adds, and another takes what has been added since it last did.
+class SharedHistogram {
+ public:
+  void add(double seconds) {
+    const std::lock_guard lock(mutex_);
+    histogram_.add(seconds);
+  }
+  Histogram take() {
+    const std::lock_guard lock(mutex_);
+    return std::exchange(histogram_, {});
+  }
+
+ private:
+  std::mutex mutex_;
+  Histogram histogram_;
 };
 
 }  // namespace tidemark::bench

@@ -47,19 +47,12 @@ ReadTimer::ReadTimer(Endpoint node, Ledger& ledger)
       answers_(node_.name, ledger),
       thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
-Histogram ReadTimer::take_latencies() {
-  const std::lock_guard lock(mutex_);
-  return std::exchange(latencies_, {});
-}
-
 void ReadTimer::run(const std::stop_token& stop) {
   workload::SplitMix random{1};
   while (!stop.stop_requested()) {
     try {
       for (Client client = node_.connect(); !stop.stop_requested(); sleep_for(1e-3)) {
-        const double latency = timed([&] { answers_.read_some(client, 1, random); });
-        const std::lock_guard lock(mutex_);
-        latencies_.add(latency);
+        latencies_.add(timed([&] { answers_.read_some(client, 1, random); }));
       }
     } catch (const Error&) {
       sleep_for(0.05);  // the node is stopped or still loading

@@ -38,15 +38,14 @@ class ReadTimer {
  public:
   ReadTimer(Endpoint node, Ledger& ledger);
   // Those recorded since the last call.
-  Histogram take_latencies();
+  Histogram take_latencies() { return latencies_.take(); }
 
  private:
   void run(const std::stop_token& stop);
 
   Endpoint node_;
   AnswerLog answers_;
-  std::mutex mutex_;
-  Histogram latencies_;
+  SharedHistogram latencies_;
   std::jthread thread_;
 };
 

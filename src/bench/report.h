@@ -11,6 +11,7 @@
 namespace tidemark::bench {
 
 constexpr double kMb = 1e6;
+constexpr double mbit_per_second(double bytes, double seconds) { return bytes * 8 / 1e6 / seconds; }
 
 class Report {
  public:

@@ -2,6 +2,8 @@
 
 #include <unistd.h>
 
+#include "workload/yardstick.h"
+
 namespace tidemark::bench {
 namespace {
 

@@ -1,1 +1,1 @@
-tidemark_layer(workload tidemark_base tidemark_resp)
+tidemark_layer(workload tidemark_base tidemark_resp zstd)

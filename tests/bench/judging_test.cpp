@@ -1,7 +1,8 @@
 // The benchmark's verdicts are only worth something if it can tell wrong from right, and late from in step.
 #include <gtest/gtest.h>
 
-#include "bench/watcher.h"
+#include "bench/lag_record.h"
+#include "bench/reader.h"
 
 namespace tidemark::bench {
 namespace {

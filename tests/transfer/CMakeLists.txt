@@ -1,4 +1,4 @@
 tidemark_test(transfer tidemark_transfer tidemark_test_support tidemark_workload)
 
 add_executable(transfer_measure EXCLUDE_FROM_ALL measure/main.cpp)
-target_link_libraries(transfer_measure PRIVATE tidemark_transfer tidemark_workload)
+target_link_libraries(transfer_measure PRIVATE tidemark_transfer tidemark_test_support tidemark_workload)

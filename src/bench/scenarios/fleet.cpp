@@ -1,5 +1,6 @@
 // Many followers, each with a reader, through a series of phases. With its own processes the benchmark
 // causes each phase; with given ones it is told when each begins, and only watches.
+#include "bench/scenarios/fleet_phase.h"
 #include "bench/scenarios/scenarios.h"
 
 namespace tidemark::bench {
@@ -7,18 +8,8 @@ namespace {
 
 constexpr double kProbesPerSecond = 2000;  // over the whole fleet
 constexpr double kDepartureShare = 0.2;    // of the time away, over which departures are spread
-// Between phases, so that the next fault does not count against the last commits of the phase before.
-constexpr double kGapSeconds = LagRecord::kInStepLag;
 constexpr std::string_view kShips = "ship";
 constexpr std::string_view kVictims = "victim";
-
-struct Phase {
-  std::string name;
-  double from = 0;
-  double to = 0;
-  Histogram commits;
-  Meter primary;
-};
 
 class FleetRun {
  public:
@@ -39,7 +30,7 @@ class FleetRun {
     } else {
       watch_phases();
     }
-    for (const Phase& phase : phases_) report_phase(phase);
+    for (const Phase& phase : phases_) report_phase(rig_, phase, groups_);
     report_.step("over the whole run");
     for (const auto& [group, watchers] : groups_) report_costs(group);
   }
@@ -134,57 +125,6 @@ class FleetRun {
                    static_cast<double>(most) / kMb);
   }
 
-  void report_phase(const Phase& phase) {
-    report_.step("during {} ({:.0f} s)", phase.name, phase.to - phase.from);
-    report_.figure("commits", "{}", phase.commits.summary());
-    report_.headline(phase.name + ".commit_p99_ms", phase.commits.p99_ms());
-    if (rig_.primary().process) report_.figure("primary's cores", "{:.2f}", phase.primary.cores());
-    // A primary that was restarted meanwhile counts from zero.
-    if (phase.primary.fleet_bytes_sent >= 0) {
-      report_.figure("primary sent", "{:.1f} Mbit/s",
-                     mbit_per_second(phase.primary.fleet_bytes_sent, phase.primary.time));
-    }
-    Histogram lags;
-    for (const auto& [group, watchers] : groups_) lags.merge(report_group(phase, group, watchers));
-    report_.figure("whole fleet's lag", "{}", lags.summary());
-  }
-
-  // Returns the group's lags.
-  Histogram report_group(const Phase& phase, const std::string& group,
-                         const std::vector<Watcher*>& watchers) {
-    Histogram lags;
-    Histogram longest_lags;
-    Histogram in_step;
-    Histogram out_of_step;
-    std::pair<double, std::string> worst;
-    bool fell_behind = false;
-    for (const Watcher* watcher : watchers) {
-      const LagRecord record = watcher->record();
-      const Histogram own = record.lags(phase.from, phase.to, now());
-      lags.merge(own);
-      longest_lags.add(own.max());
-      worst = std::max(worst, {own.max(), watcher->name()});
-      fell_behind |= record.first_late(phase.from - kGapSeconds, phase.to, now()).has_value();
-      const auto since = record.in_step_since(phase.from, phase.to, now());
-      if (!since || *since > phase.to) continue;
-      in_step.add(*since - phase.from);
-      if (const auto late = record.first_late(phase.from, phase.to, now())) out_of_step.add(*since - *late);
-    }
-    report_.figure(group + " lag", "{}", lags.summary());
-    report_.figure("  each one's longest", "{}; worst on {}", longest_lags.summary(), worst.second);
-    if (!fell_behind) {
-      report_.headline(fmt::format("{}.{}.lag_p99_ms", phase.name, group), lags.p99_ms(), 0);
-      return lags;
-    }
-    report_.figure("  in step after", "{} of {}: {}", in_step.count(), watchers.size(), in_step.summary());
-    // For a fault that comes at an unknown time within the phase.
-    report_.figure("  out of step for", "{}", out_of_step.summary());
-    if (in_step.count() == watchers.size()) {
-      report_.headline(fmt::format("{}.{}.in_step_s", phase.name, group), in_step.max());
-    }
-    return lags;
-  }
-
   void report_costs(const std::string& group) {
     double snapshots = 0;
     double most_cores = 0;
@@ -211,7 +151,7 @@ class FleetRun {
   Rig& rig_;
   const Options& options_;
   Report& report_;
-  std::map<std::string, std::vector<Watcher*>> groups_;
+  WatchersByGroup groups_;
   std::map<const NodeUnderTest*, Meter> meters_;
   std::vector<Phase> phases_;
 };

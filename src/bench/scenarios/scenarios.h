@@ -30,6 +30,4 @@ void time_request(Report& report, std::string_view label, Request request) {
 // Runs a link by itself until SIGTERM or SIGINT.
 void serve_link(const Options& options, Report& report);
 
-constexpr double mbit_per_second(double bytes, double seconds) { return bytes * 8 / 1e6 / seconds; }
-
 }  // namespace tidemark::bench

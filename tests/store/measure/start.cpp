@@ -1,11 +1,9 @@
 // Measures how long a store takes to open after a crash, with its files in the system's cache and without.
 // It makes the crashed store in DIRECTORY unless one is there, and leaves it for the next run.
-#include <fcntl.h>
-#include <unistd.h>
-
 #include <CLI/CLI.hpp>
 
 #include "store/store.h"
+#include "support/measuring.h"
 #include "workload/workload.h"
 
 namespace tidemark {
@@ -31,13 +29,7 @@ void make_crashed_store(const Options& options) {
   std::vector<Commit> group;
   uint64_t commits = 0;
   const auto queue = [&](size_t group_size) {
-    Commit& commit = group.emplace_back();
-    commit.set_id(std::to_string(++commits));
-    for (size_t i = 0; i < batch.size(); ++i) {
-      using enum Operation::Kind;
-      const auto [action, key, value] = batch[i];
-      commit.add({std::array{kPut, kErase, kEraseRange}.at(static_cast<size_t>(action)), key, value});
-    }
+    group.emplace_back(commit_of(batch)).set_id(std::to_string(++commits));
     if (group.size() >= group_size) store.commit(std::exchange(group, {}));
     if (store.needs_checkpoint_first() && group_size != kSteadyBatch) store.checkpoint();
   };
@@ -52,13 +44,6 @@ void make_crashed_store(const Options& options) {
   store.checkpoint();
   run(options.logged_commits, kSteadyBatch);
   store.sync();
-}
-
-void evict(const Path& directory) {
-  for (const auto& entry : std::filesystem::directory_iterator(directory)) {
-    const int file = ::open(entry.path().c_str(), O_RDONLY);
-    TIDEMARK_CHECK(posix_fadvise(file, 0, 0, POSIX_FADV_DONTNEED) == 0 && close(file) == 0);
-  }
 }
 
 void time_start(Bytes name, const Path& directory) {

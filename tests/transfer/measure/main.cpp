@@ -1,15 +1,12 @@
 // Measures the bytes, and the CPU time of each stage, of a snapshot, a catch-up and live steps.
 // It runs on one thread, between two stores in DIRECTORY, which it removes afterwards.
-#include <fcntl.h>
-#include <unistd.h>
-#include <zstd.h>
-
 #include <CLI/CLI.hpp>
 #include <ctime>
 
+#include "support/measuring.h"
 #include "transfer/encoder.h"
 #include "transfer/rebuilder.h"
-#include "workload/workload.h"
+#include "workload/yardstick.h"
 
 namespace tidemark {
 namespace {
@@ -33,29 +30,6 @@ double seconds_on(clockid_t clock) {
   clock_gettime(clock, &now);
   return static_cast<double>(now.tv_sec) + static_cast<double>(now.tv_nsec) / 1e9;
 }
-
-// The commits' keys and values as one zstd -3 stream.
-class Yardstick {
- public:
-  void add(Bytes bytes, ZSTD_EndDirective directive = ZSTD_e_continue) {
-    ZSTD_inBuffer input{bytes.data(), bytes.size(), 0};
-    for (bool more = true; more;) {
-      ZSTD_outBuffer output{buffer_.data(), buffer_.size(), 0};
-      const size_t left = ZSTD_compressStream2(context_.get(), &output, &input, directive);
-      more = input.pos < input.size || (directive != ZSTD_e_continue && left != 0);
-      bytes_ += output.pos;
-    }
-  }
-  uint64_t take() {
-    add({}, ZSTD_e_flush);
-    return std::exchange(bytes_, 0);
-  }
-
- private:
-  std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context_{ZSTD_createCCtx(), ZSTD_freeCCtx};
-  std::string buffer_ = std::string(ZSTD_CStreamOutSize(), '\0');
-  uint64_t bytes_ = 0;
-};
 
 struct Cost {
   uint64_t pages = 0;
@@ -103,8 +77,7 @@ class Run {
   void chill(std::unique_ptr<Store>& store, const char* name) const {
     store->checkpoint();
     store.reset();
-    const int file = ::open((options_.directory / name / "data").c_str(), O_RDONLY);
-    TIDEMARK_CHECK(posix_fadvise(file, 0, 0, POSIX_FADV_DONTNEED) == 0 && close(file) == 0);
+    evict(options_.directory / name);
     store = std::make_unique<Store>(system_environment(), options_.directory / name, StoreOptions{});
   }
 
@@ -116,13 +89,8 @@ class Run {
   }
 
   void queue_batch() {
-    Commit& commit = group_.emplace_back();
-    for (size_t i = 0; i < batch_.size(); ++i) {
-      using enum Operation::Kind;
-      const auto [action, key, value] = batch_[i];
-      commit.add({std::array{kPut, kErase, kEraseRange}.at(static_cast<size_t>(action)), key, value});
-    }
-    yardstick_.add(batch_.payload());
+    group_.push_back(commit_of(batch_));
+    yardstick_.add(batch_);
     group_bytes_ += batch_.payload().size();
     if (group_bytes_ > 2'000'000) commit_group();
   }
@@ -206,7 +174,7 @@ class Run {
   std::vector<Commit> group_;
   size_t group_bytes_ = 0;
   double owed_commits_ = 0;
-  Yardstick yardstick_;
+  workload::Yardstick yardstick_;
 };
 
 }  // namespace
