@@ -48,10 +48,9 @@ TEST_F(DamageTest, ABodyThatMeetsDamageIsAskedForAgainWithoutASnapshot) {
   Commit sparse;
   for (int i = 0; i < 2000; i += 3) sparse.put(TestStore::key(i), std::string(40, 'x'));
   commit(head, sparse);
-  if (ship(head, ship_a) == Verdict::kLocalDamage) {
-    EXPECT_TRUE(want(ship_a).damaged());
-    EXPECT_EQ(ship(head, ship_a), Verdict::kApplied);
-  }
+  ASSERT_EQ(ship(head, ship_a), Verdict::kLocalDamage);
+  EXPECT_TRUE(want(ship_a).damaged());
+  EXPECT_EQ(ship(head, ship_a), Verdict::kApplied);
   vouch(head, ship_a);
   EXPECT_EQ(ship_a.data(), head.data());
   EXPECT_EQ(ship_a.node().health().snapshots_applied, 0);
