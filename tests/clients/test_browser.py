@@ -1,18 +1,17 @@
 """The fleet page and the rules on origins, in headless Chromium. browser.mjs has the steps."""
 
 import shutil
-import subprocess
 
-from harness import ROOT, wait_until
+from harness import ROOT, run_program, wait_until
 from harness.wire import fetch
 
 MARKUP_NAME = "<img src=x onerror=alert(1)>"
 
 
 def browse(scenario, *words):
-    command = ["node", ROOT / "tests" / "clients" / "browser.mjs", shutil.which("chromium"), scenario, *words]
-    done = subprocess.run(command, capture_output=True, text=True, timeout=240)
-    assert done.returncode == 0, done.stdout + done.stderr
+    run_program(
+        "node", ROOT / "tests" / "clients" / "browser.mjs", shutil.which("chromium"), scenario, *words
+    )
 
 
 def test_a_real_fleet_behind_a_password(lab):

@@ -1,22 +1,15 @@
 """Real clients with their default settings, and the examples."""
 
 import os
-import subprocess
 import sys
 
 import pytest
 import redis
 
-from harness import ROOT
+from harness import ROOT, run_program
 from harness.wire import encode
 
 EXAMPLES = ROOT / "examples" / "clients"
-
-
-def run(*words, expect=0, **options):
-    done = subprocess.run([str(word) for word in words], capture_output=True, timeout=120, **options)
-    assert done.returncode == expect, (done.stdout + done.stderr).decode()
-    return (done.stdout + done.stderr).decode()
 
 
 @pytest.fixture(params=[None, "s3cret"], ids=["open", "password"])
@@ -36,7 +29,7 @@ def test_redis_cli(node, password):
     environment = {**os.environ, "REDISCLI_AUTH": password} if password else None
 
     def cli(*words, **options):
-        return run("redis-cli", "-p", node.port, *words, env=environment, **options)
+        return run_program("redis-cli", "-p", node.port, *words, env=environment, **options)
 
     version = int(cli("COMMIT", "PUT", "a", "one two"))
     assert cli("READ", "a") == f"{version}\n0\none two\n"
@@ -74,19 +67,21 @@ def test_redis_py(node, password):
 @pytest.mark.parametrize("library", ["node-redis", "ioredis"])
 def test_node_clients(node, password, library):
     url = f"redis://:{password}@{node.address}" if password else f"redis://{node.address}"
-    run("node", ROOT / "tests" / "clients" / "node_clients.mjs", library, url)
+    run_program("node", ROOT / "tests" / "clients" / "node_clients.mjs", library, url)
     assert node.read("done") == library.encode()
 
 
 def test_the_booking_example(primary):
     book = [sys.executable, EXAMPLES / "book_shipment.py", primary.address, "MV-Tern/bay-12"]
-    assert run(*book, "TW-1") == run(*book, "TW-1") == f"{primary.version()}\n"
-    assert "taken" in run(*book, "TW-2", expect=1)
+    assert run_program(*book, "TW-1") == run_program(*book, "TW-1") == f"{primary.version()}\n"
+    assert "taken" in run_program(*book, "TW-2", expect=1)
     assert set(primary.contents()) == {b"slot/MV-Tern/bay-12", b"booking/TW-1"}
 
 
 def test_the_depot_example(lab, primary):
     depot = lab.follower(primary, "--pace", "500ms")
     for place in ["Leith", "Tromsø"]:
-        said = run("node", EXAMPLES / "depot_lookup.mjs", primary.address, depot.address, "TWFU1", place)
+        said = run_program(
+            "node", EXAMPLES / "depot_lookup.mjs", primary.address, depot.address, "TWFU1", place
+        )
         assert said.startswith(f"TWFU1 was last seen at {place} ")

@@ -15,10 +15,10 @@ def files_in(directory):
     return {path: path.read_bytes() for path in directory.rglob("*") if path.is_file()}
 
 
-def refusal_of(lab, node, expect=2):
+def refusal_of(lab, node):
     """What a node says as it refuses to start. Its files must stay as they are."""
     before = files_in(node.directory)
-    message = lab.run(*node.command()[1:], expect=expect, timeout=60).stderr
+    message = lab.refusal_to_start(node)
     assert files_in(node.directory) == before
     return message
 
@@ -105,19 +105,19 @@ def test_a_follower_of_another_database_keeps_its_data(lab, primary, follower):
 def test_a_malformed_listening_address_is_refused(lab, address):
     node = lab.primary(start=False)
     node.address = address
-    assert "not an address" in lab.run(*node.command()[1:], expect=2, timeout=60).stderr
+    assert "not an address" in lab.refusal_to_start(node)
 
 
 def test_a_taken_address_is_an_error(lab, primary):
     other = lab.primary(name="other", start=False)
     other.address = primary.address
-    assert primary.address in lab.run(*other.command()[1:], expect=1, timeout=60).stderr
+    assert primary.address in lab.refusal_to_start(other, expect=1)
 
 
 def test_an_open_address_needs_a_password(lab):
     node = lab.primary(start=False)
     node.address = f"0.0.0.0:{node.port}"
-    assert "password" in lab.run(*node.command()[1:], expect=2, timeout=60).stderr
+    assert "password" in lab.refusal_to_start(node)
 
 
 @pytest.mark.sanitized

@@ -8,53 +8,47 @@ import subprocess
 
 import pytest
 
-from harness import BINARY, ROOT, free_address
+from harness import BINARY, ROOT, free_address, run_program
 
 BUILD = BINARY.parent
-
-
-def run(*words, expect=0, **options):
-    done = subprocess.run([str(word) for word in words], capture_output=True, text=True, **options)
-    assert done.returncode == expect, done.stdout + done.stderr
-    return done.stdout + done.stderr
 
 
 @pytest.fixture(scope="module")
 def booking(tmp_path_factory):
     scratch = tmp_path_factory.mktemp("example")
-    run("cmake", "--install", BUILD, "--prefix", scratch / "prefix")
+    run_program("cmake", "--install", BUILD, "--prefix", scratch / "prefix")
     shutil.copytree(ROOT / "examples" / "library", scratch / "source")
-    run("cmake", "-S", scratch / "source", "-B", scratch, f"-DCMAKE_PREFIX_PATH={scratch / 'prefix'}")
-    run("cmake", "--build", scratch)
+    run_program("cmake", "-S", scratch / "source", "-B", scratch, f"-DCMAKE_PREFIX_PATH={scratch / 'prefix'}")
+    run_program("cmake", "--build", scratch)
     return scratch / "booking"
 
 
 @pytest.fixture(scope="module")
 def package(tmp_path_factory):
     scratch = tmp_path_factory.mktemp("package")
-    run("cpack", "--config", BUILD / "CPackConfig.cmake", "-B", scratch)
+    run_program("cpack", "--config", BUILD / "CPackConfig.cmake", "-B", scratch)
     (deb,) = scratch.glob("tidemark_*.deb")
-    run("dpkg-deb", "--raw-extract", deb, scratch / "root")
+    run_program("dpkg-deb", "--raw-extract", deb, scratch / "root")
     return scratch / "root"
 
 
 def test_the_library_example_builds_against_an_install(booking, tmp_path):
-    run(booking, tmp_path / "db", "7", "Acme")
-    assert "taken" in run(booking, tmp_path / "db", "7", "Borealis", expect=1)
-    assert run(booking, tmp_path / "db", "8", "Borealis").endswith("slot/7 Acme\nslot/8 Borealis\n")
+    run_program(booking, tmp_path / "db", "7", "Acme")
+    assert "taken" in run_program(booking, tmp_path / "db", "7", "Borealis", expect=1)
+    assert run_program(booking, tmp_path / "db", "8", "Borealis").endswith("slot/7 Acme\nslot/8 Borealis\n")
 
 
 def test_the_library_and_nodes_refuse_each_other_s_directories(booking, lab, primary, follower):
     follower.wait_version(primary.put({"a": "b"}))
     for node in (follower, primary):
         node.kill()
-        assert "a primary or a follower" in run(booking, node.directory, "7", "Acme", expect=1)
+        assert "a primary or a follower" in run_program(booking, node.directory, "7", "Acme", expect=1)
         assert "is sound" in lab.run_on(node, "verify").stdout
 
     node = lab.follower(primary, start=False)
-    run(booking, node.directory, "7", "Acme")
-    lab.run(*node.command()[1:], expect=2, timeout=60)
-    assert "slot/7 Acme" in run(booking, node.directory, "8", "Borealis")
+    run_program(booking, node.directory, "7", "Acme")
+    lab.refusal_to_start(node)
+    assert "slot/7 Acme" in run_program(booking, node.directory, "8", "Borealis")
 
 
 def test_the_package_names_its_dependencies_and_configuration(package):
@@ -94,14 +88,14 @@ def test_the_units_commands_run_a_fleet(package, lab):
                 }
                 processes.append(subprocess.Popen(unit["ExecStart"].split(), env=environment, cwd="/"))
                 assert systemd.recv(100) == b"READY=1"
-            version = run(
+            version = run_program(
                 "redis-cli", "-u", f"redis://{moves['127.0.0.1:7379']}", "COMMIT", "PUT", "a", "b"
             ).strip()
-            read = run(
+            read = run_program(
                 "redis-cli",
                 "-u",
                 f"redis://{moves['127.0.0.1:7381']}",
-                input=f"WAITVERSION {version} 30000\nREAD a\n",
+                input=f"WAITVERSION {version} 30000\nREAD a\n".encode(),
             )
             assert read.split()[-1] == "b"
         finally:
@@ -111,6 +105,6 @@ def test_the_units_commands_run_a_fleet(package, lab):
 
 
 def test_the_packaged_program_runs_the_main_job(package, tmp_path):
-    assert "in step" in run(
+    assert "in step" in run_program(
         package / "usr/bin/tidemark", "bench", "demo", cwd=tmp_path, env=os.environ | {"TMPDIR": tmp_path}
     )

@@ -1,11 +1,6 @@
-"""Help, option files, passwords and TLS."""
+"""Help, usage errors and option files."""
 
 import re
-import socket
-import ssl
-import subprocess
-from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import pytest
 
@@ -85,68 +80,3 @@ def test_a_bad_option_file_names_the_line(lab, line, cause):
     (lab.directory / "bad.toml").write_text(f"dir = 'db'\n{line}\n")
     message = lab.run("primary", "--config", "bad.toml", expect=2).stderr
     assert "bad.toml, line 2" in message and cause in message
-
-
-def test_passwords_stay_out_of_the_process_list_and_the_log(lab):
-    for name, content in {
-        "full": "\ufefffull secret\r\n",
-        "read": "read secret\n",
-        "wrong": "guess",
-        "empty": "\n",
-    }.items():
-        (lab.directory / name).write_text(content)
-    primary = lab.primary(
-        "--password-file",
-        lab.directory / "full",
-        "--read-password-file",
-        lab.directory / "read",
-        "--log-level",
-        "debug",
-        client_options={"password": "full secret"},
-    )
-    primary.put({"a": "b"})
-    lab.run("status", primary.address, expect=5)
-    lab.run("status", primary.address, "--password-file", "wrong", expect=5)
-    lab.run("status", primary.address, "--password-file", "empty", expect=2)
-    shown = lab.run("status", primary.address, "--json", "--password-file", "read").stdout
-    assert '"b"' in lab.run("export", primary.address, "--password-file", "read").stdout
-    assert lab.run(
-        "token", "issue", "x", primary.address, "--password-file", "read", expect=None
-    ).returncode in (5, 6)
-    assert "secret" not in shown + primary.log() + Path(f"/proc/{primary.process.pid}/cmdline").read_text()
-
-
-@pytest.mark.sanitized
-def test_commands_check_the_certificate(lab):
-    for name in ("node", "other"):
-        subprocess.run(
-            f"openssl req -x509 -newkey ed25519 -nodes -subj /CN={name} -addext subjectAltName=IP:127.0.0.1 "
-            f"-keyout {name}.key -out {name}.crt".split(),
-            cwd=lab.directory,
-            check=True,
-            capture_output=True,
-        )
-    primary = lab.primary("--tls-cert", lab.directory / "node.crt", "--tls-key", lab.directory / "node.key")
-    lines = "".join(f'{{"key":"{number:05}","value":"{"v" * 1000}"}}\n' for number in range(5000))
-    lab.run("import", primary.address, "-", "--tls-ca", "node.crt", input=lines)
-    assert lab.run("export", primary.address, "--tls-ca", "node.crt").stdout == lines
-
-    for address, *options in (
-        (primary.address, "--tls-ca", "other.crt"),
-        (primary.address, "--tls"),
-        (f"localhost:{primary.port}", "--tls-ca", "node.crt"),
-    ):
-        assert "certificate" in lab.run("status", address, *options, expect=1).stderr
-    assert "TLS" in lab.run("status", primary.address, expect=None).stderr
-
-
-@pytest.mark.parametrize("host, announced", [("localhost", "localhost"), ("127.0.0.1", None)])
-def test_commands_name_the_host_to_a_tls_front_end(lab, host, announced):
-    names = []
-    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
-    context.sni_callback = lambda _socket, name, _context: names.append(name)
-    with socket.create_server(("127.0.0.1", 0)) as listener, ThreadPoolExecutor() as pool:
-        listener.settimeout(60)
-        pool.submit(lambda: context.wrap_socket(listener.accept()[0], server_side=True))
-        lab.run("status", f"{host}:{listener.getsockname()[1]}", "--tls", expect=1)
-    assert names == [announced]

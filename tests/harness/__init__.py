@@ -2,6 +2,7 @@
 
 from .lab import BINARY, ROOT, Lab
 from .node import Node, free_address, wait_until
+from .programs import run_program
 from .records import records
 
-__all__ = ["BINARY", "ROOT", "Lab", "Node", "free_address", "records", "wait_until"]
+__all__ = ["BINARY", "ROOT", "Lab", "Node", "free_address", "records", "run_program", "wait_until"]

@@ -5,6 +5,7 @@ import subprocess
 from pathlib import Path
 
 from .node import Node, free_address, release_addresses
+from .programs import run_program
 
 ROOT = Path(__file__).resolve().parents[2]
 BINARY = Path(os.environ.get("TIDEMARK_BINARY", ROOT / "build" / "tidemark")).resolve()
@@ -29,6 +30,19 @@ class Lab:
     def run_on(self, node, command, *words, **run_options):
         """Runs a command, such as verify, on a stopped node's directory."""
         return self.run(command, node.directory, "--state-dir", node.state_dir, *words, **run_options)
+
+    def refusal_to_start(self, node, expect=2):
+        """What a node says as it exits instead of serving."""
+        return self.run(*node.command()[1:], expect=expect, timeout=60).stderr
+
+    def certificate(self, name):
+        """Makes NAME.crt, self-signed for 127.0.0.1, and NAME.key, and returns both paths."""
+        cert, key = self.directory / f"{name}.crt", self.directory / f"{name}.key"
+        make = (
+            f"openssl req -x509 -newkey ed25519 -nodes -subj /CN={name} -addext subjectAltName=IP:127.0.0.1"
+        )
+        run_program(*make.split(), "-out", cert, "-keyout", key)
+        return cert, key
 
     def primary(self, *options, name="primary", http=False, start=True, client_options=None):
         """Creates a database and serves it. `client_options` are redis-py's, such as a password."""

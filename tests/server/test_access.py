@@ -3,11 +3,11 @@
 import base64
 import os
 import ssl
-import subprocess
 from pathlib import Path
 
 import pytest
 
+from harness import run_program
 from harness.wire import Wire, encode, fetch
 
 pytestmark = pytest.mark.sanitized
@@ -91,9 +91,7 @@ def test_no_password_is_shown(guarded):
 
 
 def test_tls(lab):
-    cert, key = lab.directory / "cert.pem", lab.directory / "key.pem"
-    make = "openssl req -x509 -newkey ed25519 -nodes -subj /CN=test -addext subjectAltName=IP:127.0.0.1"
-    subprocess.run([*make.split(), "-out", cert, "-keyout", key], check=True, capture_output=True)
+    cert, key = lab.certificate("node")
     node = lab.primary("--tls-cert", cert, "--tls-key", key, "--stall-timeout", "3s", http=True)
     tls = ssl.create_default_context(cafile=cert)
     silent = Wire(node.address)
@@ -103,8 +101,7 @@ def test_tls(lab):
     assert [wire.reply() for _ in range(5001)] == ["OK"] + ["PONG"] * 5000
     assert wire.reply()[2] == [value]
     assert fetch(node, "/v1/keys/a", tls=tls).body == value
-    command = ["redis-cli", "-p", str(node.port), "--tls", "--cacert", cert, "PING"]
-    assert subprocess.run(command, capture_output=True).stdout == b"PONG\n"
+    assert run_program("redis-cli", "-p", node.port, "--tls", "--cacert", cert, "PING") == "PONG\n"
 
     assert "TLS" in Wire(node.address).call("SET", "a", "plain")
     assert "TLS" in fetch(node, "/v1/keys/a").json["message"]

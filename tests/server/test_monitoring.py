@@ -1,18 +1,12 @@
 """Metrics and alert rules, checked by Prometheus's own tool."""
 
 import re
-import subprocess
 
-from harness import ROOT, wait_until
+from harness import ROOT, run_program, wait_until
 from harness.wire import fetch
 
 RULES = ROOT / "examples" / "prometheus" / "alerts.yml"
 ODD_NAME = 'ship "Ærø"\\ a=1,b'
-
-
-def promtool(*words, **options):
-    done = subprocess.run(["promtool", *words], capture_output=True, text=True, **options)
-    assert done.returncode == 0, done.stdout + done.stderr
 
 
 def test_metrics_pass_promtool_and_are_documented(lab):
@@ -24,7 +18,7 @@ def test_metrics_pass_promtool_and_are_documented(lab):
 
     texts = [fetch(node, "/metrics").body.decode() for node in (primary, follower)]
     for text in texts:
-        promtool("check", "metrics", input=text)
+        run_program("promtool", "check", "metrics", input=text.encode())
     assert 'tidemark_fleet_follower_lag_seconds{follower="ship \\"Ærø\\"\\\\ a=1,b"' in texts[0]
     assert "\ntidemark_commit_duration_seconds_count 1\n" in texts[0]
     assert f"\ntidemark_version {primary.version()}\n" in texts[1]
@@ -35,5 +29,5 @@ def test_metrics_pass_promtool_and_are_documented(lab):
 
 
 def test_alert_rules_fire_when_they_should():
-    promtool("check", "rules", RULES)
-    promtool("test", "rules", ROOT / "tests" / "server" / "alerts_test.yml")
+    run_program("promtool", "check", "rules", RULES)
+    run_program("promtool", "test", "rules", ROOT / "tests" / "server" / "alerts_test.yml")
