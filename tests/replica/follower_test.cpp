@@ -1,4 +1,5 @@
 #include "replica/rig.h"
+#include "store/random_commits.h"
 
 namespace tidemark {
 namespace {

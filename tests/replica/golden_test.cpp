@@ -7,6 +7,7 @@
 #include "replica/follower/shortcut.h"
 #include "replica/node_files.h"
 #include "replica/rig.h"
+#include "store/random_commits.h"
 
 namespace tidemark {
 namespace {

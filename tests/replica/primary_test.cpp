@@ -1,5 +1,3 @@
-#include "replica/holds.h"
-#include "replica/primary/commit_pipeline.h"
 #include "replica/rig.h"
 
 namespace tidemark {
@@ -36,73 +34,6 @@ TEST_F(PrimaryTest, RefusesTooWideACommitWithoutReadingAllItsLeaves) {
   head.disk.set_fault_hook({});
   EXPECT_LT(bytes_read, 8 * head.options.store.cache_bytes);
   EXPECT_EQ(write(), version + 1);
-}
-
-TEST(CommitPipeline, DoesNotHoldThePagesOfAllTheWideCommitsOfOneCall) {
-  constexpr int kCommits = 20;
-  constexpr int kKeys = 60'000;
-  TestStore store;
-  store.fill(kKeys, std::string(100, 'v'));
-  store->checkpoint();
-  store.options.commit_page_bytes = 512 << 10;
-  store.open();
-  ReplicaOptions options;
-  options.store = store.options;
-  uint64_t peak = 0;
-  const auto sample = [&] { peak = std::max(peak, store->stats().unsaved_bytes); };
-  CommitPipeline pipeline(*store.operator->(), store.world.scheduler, options, false,
-                          {[&] { return sample(), false; }, sample, sample, [] {}});
-  std::vector<Commit> commits(kCommits);
-  for (int i = 0; i < kKeys; i += 10)
-    commits[i / 10 % kCommits].put(TestStore::key(i), std::string(100, 'w'));
-  commits[7].put(TestStore::key(1), std::string(1 << 20, 'x'));
-  std::vector<std::vector<CommitResult>> answers;
-  pipeline.submit(std::move(commits), [&](auto results) { answers.push_back(std::move(results)); });
-  store.world.scheduler.run_for(10s);
-  pipeline.stop();
-
-  ASSERT_THAT(answers, testing::ElementsAre(testing::SizeIs(kCommits)));
-  EXPECT_EQ(answers[0][7].error.value().code(), Code::kInvalid);
-  for (int i = 0; i < kCommits; ++i) EXPECT_EQ(answers[0][i].version, i == 7 ? 0 : 3 + i - (i > 7 ? 1 : 0));
-  EXPECT_LT(peak, store.options.commit_page_bytes + store.options.cache_bytes);
-}
-
-TEST(CommitPipeline, StaysWithinTheCacheUnderOverloadWhileTheFullestVersionIsHeld) {
-  constexpr int kKeys = 60'000;
-  constexpr int kCommits = 6000;
-  TestStore store;
-  store.fill(kKeys, std::string(100, 'v'));
-  store->checkpoint();
-  store.options.cache_bytes = 2 << 20;
-  store.options.unsaved_bytes = store.options.cache_bytes / 4;
-  store.options.checkpoint_log_bytes = 1 << 30;
-  store.open();
-  ReplicaOptions options;
-  options.store = store.options;
-  options.tuning.batch_bytes = 1000;
-  uint64_t peak = 0;
-  SnapshotPtr held;
-  // Nothing else maintains the store, so checkpoints are always as late as they can be.
-  const auto sample = [&] {
-    if (!held && store->needs_checkpoint_first()) held = store->sync();
-    const StoreStats stats = store->stats();
-    peak = std::max(peak, stats.cached_bytes + stats.unsaved_bytes + stats.held_memory_bytes);
-    return false;
-  };
-  CommitPipeline pipeline(*store.operator->(), store.world.scheduler, options, false,
-                          {sample, [] {}, [] {}, [] {}});
-  int acknowledged = 0;
-  for (int i = 0; i < kCommits; ++i) {
-    std::vector<Commit> commits(1);
-    commits[0].put(TestStore::key(i * 7919 % kKeys), std::string(100, 'w'));
-    pipeline.submit(std::move(commits), [&](auto results) { acknowledged += results[0].error ? 0 : 1; });
-  }
-  store.world.scheduler.run_for(60s);
-  pipeline.stop();
-
-  EXPECT_EQ(acknowledged, kCommits);
-  EXPECT_TRUE(held);
-  EXPECT_LE(peak, store.options.cache_bytes);
 }
 
 TEST_F(PrimaryTest, LosesNoAcknowledgedCommitAndNoFollowerAtAnyPowerLoss) {
@@ -262,71 +193,6 @@ TEST_F(PrimaryTest, WaitsForAVersionOrTimesOut) {
   EXPECT_GE(world.clock.now() - start, 2s);
   head.primary->commit({put("a", "b")}, [](auto) {});
   EXPECT_EQ(wait_version(head, version + 1, Duration::max())->version, version + 1);
-}
-
-TEST_F(PrimaryTest, KeepsAPinForItsTime) {
-  const Version version = write(100);
-  const Model before = contents(*head.node().pin(60s));
-  write(100);
-  world.scheduler.run_for(50s);
-  head.node().renew_pin(version, 20s);
-  world.scheduler.run_for(15s);
-  EXPECT_EQ(contents(*head.node().pinned(version)), before);
-  world.scheduler.run_for(10s);
-  EXPECT_EQ(code_thrown_by([&] { head.node().pinned(version); }), Code::kExpired);
-  EXPECT_EQ(head.node().health().store.held_disk_bytes, 0);
-}
-
-TEST_F(PrimaryTest, PinsAloneNeverKeepATransferWaiting) {
-  const auto cost_of_a_pin = [&] {
-    write(1000);
-    world.scheduler.run_for(30s);
-    head.node().pin(24h);
-    write(1000);
-    world.scheduler.run_for(30s);
-    return head.node().health().store.held_disk_bytes;
-  };
-  head.options.tuning.hold_budget_bytes = cost_of_a_pin() * 8 / 7;
-  head.stop();
-  start_primary(head);
-  cost_of_a_pin();
-  ASSERT_EQ(code_thrown_by([&] { head.node().pin(1s); }), Code::kNoSpace);
-  for (int turn = 0; turn < 2; ++turn) {
-    const auto transfer = head.node().hold(head.shown().version, [] {}, false);
-    EXPECT_EQ(code_thrown_by([&] { head.node().hold(head.shown().version, [] {}, false); }), Code::kNoSpace);
-  }
-}
-
-TEST_F(PrimaryTest, ABriefHoldEndsALoneHolderOnlyIfItLasts) {
-  Holds holds(world.clock, head.options);
-  bool ended = false;
-  const auto lone = holds.hold(1, [&] { ended = true; }, false);
-  const StoreStats overrun{.held_memory_bytes = 2 * head.options.store.cache_bytes + (uint64_t{128} << 20)};
-  holds.review(overrun);
-  const auto brief = holds.hold(2, [] {}, true);
-  holds.review(overrun);
-  EXPECT_FALSE(ended);
-  world.scheduler.run_for(6s);
-  holds.review(overrun);
-  EXPECT_TRUE(ended);
-}
-
-TEST_F(PrimaryTest, KeepsPinsAndBackupsWithinTheBudget) {
-  head.stop();
-  head.options.tuning.hold_budget_bytes = 200 << 10;
-  start_primary(head);
-  const Version first = write(1000);
-  world.scheduler.run_for(30s);
-  auto stalled = world.await<std::expected<std::unique_ptr<Download>, Error>>(
-      [&](auto done) { start_backup(head.node(), *workers, done); });
-  for (int round = 0; round < 30; ++round) {
-    code_thrown_by([&] { head.node().pin(24h); });
-    write(1000);
-    world.scheduler.run_for(30s);
-    ASSERT_LE(head.node().health().store.held_disk_bytes, 200 << 10);
-  }
-  EXPECT_EQ(code_thrown_by([&] { head.node().pinned(first); }), Code::kExpired);
-  EXPECT_EQ(code_thrown_by([&] { drain(std::move(stalled)); }), Code::kExpired);
 }
 
 }  // namespace

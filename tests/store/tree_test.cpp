@@ -1,5 +1,6 @@
 #include "page/page_pool.h"
 #include "page/page_writer.h"
+#include "store/random_commits.h"
 #include "store/tree/page_split.h"
 #include "store_fixture.h"
 
@@ -184,13 +185,6 @@ TEST(Tree, HoldsTheLargestKeyAndValue) {
   store.open();
   EXPECT_TRUE(store->current()->get(key) == value);
   store.expect_sound();
-}
-
-TEST(Checksums, MatchThePublishedValues) {
-  EXPECT_EQ(crc32c("123456789"), 0xe3069283);
-  EXPECT_EQ(crc32c("6789", crc32c("12345")), 0xe3069283);
-  EXPECT_EQ(to_hex(bytes_of(sha256({"a", "bc"}))),
-            "ba7816bf8f01cfea414140de5dae2223b00361a396177a9cb410ff61f20015ad");
 }
 
 }  // namespace

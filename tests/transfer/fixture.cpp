@@ -37,13 +37,6 @@ Ref rebuild(Draft& draft, const Body& body) {
   return rebuilder.root();
 }
 
-std::map<std::string, std::string> contents(const Snapshot& snapshot) {
-  std::map<std::string, std::string> all;
-  snapshot.scan({}, Direction::kForward,
-                [&](Bytes key, Bytes value) { return all.emplace(key, value).second; });
-  return all;
-}
-
 TestStore::TestStore(Geometry geometry) {
   world_.disk.make_directory(kDirectory);
   Store::create(world_, kDirectory, geometry, {.version = 1});

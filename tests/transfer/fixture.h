@@ -3,9 +3,9 @@
 
 #include <gtest/gtest.h>
 
-#include <map>
 #include <random>
 
+#include "store/model.h"
 #include "support/sim_environment.h"
 #include "transfer/encoder.h"
 #include "transfer/rebuilder.h"
@@ -22,7 +22,6 @@ size_t packed_size(const Body& body);
 // Alternates between none and some real ones, so that every test rebuilds in both ways.
 SpareThreads next_threads();
 Ref rebuild(Draft& draft, const Body& body);
-std::map<std::string, std::string> contents(const Snapshot& snapshot);
 
 class TestStore {
  public:

@@ -67,11 +67,9 @@ void restore_backup(Bytes input) {
 
 template <class T>
 T outcome_of(SimEnvironment& world, const std::function<void(Done<T>)>& call) {
-  std::optional<std::expected<T, Error>> result;
-  call([&](std::expected<T, Error> given) { result.emplace(std::move(given)); });
-  TIDEMARK_CHECK(world.scheduler.run_until([&] { return result.has_value(); }));
-  if (!*result) throw Error(result->error());
-  if constexpr (!std::is_void_v<T>) return std::move(**result);
+  auto result = world.await<std::expected<T, Error>>(call);
+  if (!result) throw Error(result.error());
+  if constexpr (!std::is_void_v<T>) return std::move(*result);
 }
 
 void answer_ticket(Bytes input) {

@@ -1,0 +1,1 @@
+tidemark_test(base tidemark_base)

@@ -1,0 +1,16 @@
+#include "base/hash.h"
+
+#include <gtest/gtest.h>
+
+namespace tidemark {
+namespace {
+
+TEST(Checksums, MatchThePublishedValues) {
+  EXPECT_EQ(crc32c("123456789"), 0xe3069283);
+  EXPECT_EQ(crc32c("6789", crc32c("12345")), 0xe3069283);
+  EXPECT_EQ(to_hex(bytes_of(sha256({"a", "bc"}))),
+            "ba7816bf8f01cfea414140de5dae2223b00361a396177a9cb410ff61f20015ad");
+}
+
+}  // namespace
+}  // namespace tidemark

@@ -1,0 +1,77 @@
+// Pins, backups and transfers, which keep old versions within one budget.
+#include "replica/holds.h"
+
+#include "replica/rig.h"
+
+namespace tidemark {
+namespace {
+
+using HoldsTest = Rig;
+
+TEST_F(HoldsTest, KeepsAPinForItsTime) {
+  const Version version = write(100);
+  const Model before = contents(*head.node().pin(60s));
+  write(100);
+  world.scheduler.run_for(50s);
+  head.node().renew_pin(version, 20s);
+  world.scheduler.run_for(15s);
+  EXPECT_EQ(contents(*head.node().pinned(version)), before);
+  world.scheduler.run_for(10s);
+  EXPECT_EQ(code_thrown_by([&] { head.node().pinned(version); }), Code::kExpired);
+  EXPECT_EQ(head.node().health().store.held_disk_bytes, 0);
+}
+
+TEST_F(HoldsTest, PinsAloneNeverKeepATransferWaiting) {
+  const auto cost_of_a_pin = [&] {
+    write(1000);
+    world.scheduler.run_for(30s);
+    head.node().pin(24h);
+    write(1000);
+    world.scheduler.run_for(30s);
+    return head.node().health().store.held_disk_bytes;
+  };
+  head.options.tuning.hold_budget_bytes = cost_of_a_pin() * 8 / 7;
+  head.stop();
+  start_primary(head);
+  cost_of_a_pin();
+  ASSERT_EQ(code_thrown_by([&] { head.node().pin(1s); }), Code::kNoSpace);
+  for (int turn = 0; turn < 2; ++turn) {
+    const auto transfer = head.node().hold(head.shown().version, [] {}, false);
+    EXPECT_EQ(code_thrown_by([&] { head.node().hold(head.shown().version, [] {}, false); }), Code::kNoSpace);
+  }
+}
+
+TEST_F(HoldsTest, ABriefHoldEndsALoneHolderOnlyIfItLasts) {
+  Holds holds(world.clock, head.options);
+  bool ended = false;
+  const auto lone = holds.hold(1, [&] { ended = true; }, false);
+  const StoreStats overrun{.held_memory_bytes = 2 * head.options.store.cache_bytes + (uint64_t{128} << 20)};
+  holds.review(overrun);
+  const auto brief = holds.hold(2, [] {}, true);
+  holds.review(overrun);
+  EXPECT_FALSE(ended);
+  world.scheduler.run_for(6s);
+  holds.review(overrun);
+  EXPECT_TRUE(ended);
+}
+
+TEST_F(HoldsTest, KeepsPinsAndBackupsWithinTheBudget) {
+  head.stop();
+  head.options.tuning.hold_budget_bytes = 200 << 10;
+  start_primary(head);
+  const Version first = write(1000);
+  world.scheduler.run_for(30s);
+  auto stalled = world.await<std::expected<std::unique_ptr<Download>, Error>>(
+      [&](auto done) { start_backup(head.node(), *workers, done); });
+  for (int round = 0; round < 30; ++round) {
+    code_thrown_by([&] { head.node().pin(24h); });
+    write(1000);
+    world.scheduler.run_for(30s);
+    ASSERT_LE(head.node().health().store.held_disk_bytes, 200 << 10);
+  }
+  EXPECT_EQ(code_thrown_by([&] { head.node().pinned(first); }), Code::kExpired);
+  EXPECT_EQ(code_thrown_by([&] { drain(std::move(stalled)); }), Code::kExpired);
+}
+
+}  // namespace
+}  // namespace tidemark

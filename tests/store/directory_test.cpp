@@ -1,0 +1,35 @@
+#include "store_fixture.h"
+
+namespace tidemark {
+namespace {
+
+TEST(Directory, OneWhoseMarkIsDamagedCanBeRemovedAgainAfterACrash) {
+  for (uint64_t changes = 0;; ++changes) {
+    SimEnvironment world(changes);
+    Store::create(world, "/db", {}, {});
+    world.disk.rot("/db/data", 1);
+    world.disk.fault_after(changes, DiskFault::kHalt);
+    if (!code_thrown_by([&] { Store::destroy(world.disk, "/db"); })) break;
+    world.disk.crash();
+    Store::destroy(world.disk, "/db");
+  }
+}
+
+TEST(Directory, RefusesOneThatIsLockedForeignOrOfAnUnknownFormat) {
+  TestStore store;
+  SimEnvironment& world = store.world;
+  EXPECT_EQ(code_thrown_by([&] { Store(world, "/db", {}); }), Code::kInvalid);
+  EXPECT_EQ(code_thrown_by([&] { Store::create(world, "/db", {}, {}); }), Code::kInvalid);
+
+  world.disk.make_directory("/other");
+  replace_file(world.disk, "/other/data", "somebody's file");
+  EXPECT_EQ(code_thrown_by([&] { Store(world, "/other", {}); }), Code::kInvalid);
+  EXPECT_EQ(code_thrown_by([&] { Store::create(world, "/other", {}, {}); }), Code::kInvalid);
+  EXPECT_EQ(read_file(world.disk, "/other/data"), "somebody's file");
+
+  replace_file(world.disk, "/db/header.1", Envelope{"TIDEHEAD", 2}.wrap(""));
+  EXPECT_EQ(code_thrown_by([&] { store.open(); }), Code::kInvalid);
+}
+
+}  // namespace
+}  // namespace tidemark
