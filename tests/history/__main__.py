@@ -41,6 +41,7 @@ def _parse() -> argparse.Namespace:
         choices=driver.SCENARIOS,
         help="default: all, but faults of power, file systems and clocks only with --disk-mb",
     )
+    run.add_argument("--page-size", type=int, default=4096)
     run.add_argument("--hold", type=float, default=2, help="seconds that a typical fault lasts")
     run.add_argument("--gap", type=float, default=0.5, help="seconds between faults")
     run.add_argument(
@@ -80,6 +81,7 @@ def _run(options: argparse.Namespace) -> Record:
         gap_s=options.gap,
         patience_s=options.patience,
         disk_mb=options.disk_mb,
+        page_size=options.page_size,
     )
     return driver.run(options.binary.resolve(), options.directory.resolve(), plan)
 

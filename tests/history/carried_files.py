@@ -21,11 +21,8 @@ def delta_file(stage: Stage) -> None:
     stage.expect_commits("with a follower cut off")
     goal, ticket = stage.survey.newest_version(), stage.ticket(node)
     stage.hold()
-    delta, spoiled = stage.delta(ticket), fleet.root / "spoiled"
-    content = bytearray(delta.read_bytes())
-    content[stage.random.randrange(len(content))] ^= 1
-    spoiled.write_bytes(content)
-    stage.expect_delta_refused(node, spoiled)
+    delta = stage.delta(ticket)
+    stage.expect_delta_refused(node, stage.spoiled(delta))
     fleet.run("delta", "apply", node.address, delta)
     if (served_version(node.address) or 0) < goal:
         raise Unexpected("commands", f"a delta file left {node.name} short of version {goal}")

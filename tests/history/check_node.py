@@ -152,7 +152,8 @@ class NodeCheck:
 
     def _may_be_fenced(self, time: float) -> bool:
         replaced = any(f.kind == "promote" and f.time < time for f in self._all_faults)
-        return replaced or bool(self._suffered(-math.inf, time, "old-copy", "rollback", "wipe", "replace"))
+        causes = "old-copy", "rollback", "wipe", "replace", "damage-files"
+        return replaced or bool(self._suffered(-math.inf, time, *causes))
 
     def _over_budget(self, refused: Refused) -> bool:
         shared = refused.request.endswith("SHARED") or self._suffered(

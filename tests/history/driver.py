@@ -16,8 +16,10 @@ from . import (
     faults_links,
     faults_machine,
     faults_primary,
+    faults_recovery,
     faults_relays,
     faults_runtime,
+    refusals,
 )
 from .fleet import Fleet, Unexpected
 from .keyspace import Keyspace
@@ -53,7 +55,11 @@ _UNPRIVILEGED: list[Scenario] = [
     faults_disk.rollback,
     faults_disk.restore_follower,
     faults_disk.damage,
+    faults_disk.live_damage,
     faults_disk.damage_files,
+    faults_recovery.long_replay,
+    faults_recovery.damage_primary_files,
+    faults_recovery.lost_primary_witness,
     faults_primary.old_primary_disk,
     faults_primary.restore_primary,
     faults_primary.promote,
@@ -67,6 +73,7 @@ _UNPRIVILEGED: list[Scenario] = [
     bulk.bulk,
     bulk.mid_apply,
     contention.contention,
+    refusals.refused_commands,
 ]
 _PRIVILEGED: list[Scenario] = [
     faults_machine.power_loss,
@@ -97,6 +104,7 @@ class Plan:
     gap_s: float = 0
     patience_s: float = 120
     disk_mb: int = 0
+    page_size: int = 4096
 
 
 def run(binary: Path, root: Path, plan: Plan) -> Record:
@@ -111,7 +119,7 @@ def run(binary: Path, root: Path, plan: Plan) -> Record:
     recorder = Recorder(record)  # It forks, so it comes before any thread.
     done = threading.Event()
     try:
-        fleet.create()
+        fleet.create(plan.page_size)
         threading.Thread(target=sample_usage, args=(fleet, root / "usage.csv", done), daemon=True).start()
         threading.Thread(target=_note_ended_pins, args=(fleet, record, done), daemon=True).start()
         _inflict(Stage(fleet, record, recorder.survey, plan.hold_s), plan)

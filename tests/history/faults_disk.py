@@ -3,6 +3,7 @@
 import os
 import shutil
 import time
+from collections.abc import Sequence
 from pathlib import Path
 
 from .fleet import Node, Unexpected
@@ -108,11 +109,41 @@ def _reads_everything(node: Node) -> bool:
     return not isinstance(reply, Refusal)
 
 
+def live_damage(stage: Stage) -> None:
+    """Pages rot under a running node, cached or not. Its disk must become sound again unaided."""
+    fleet, node = stage.fleet, stage.any_node()
+
+    def is_sound() -> bool:
+        time.sleep(1.0)
+        node.stop()
+        try:
+            fleet.run("verify", *node.directories)
+        except Unexpected:
+            fleet.start(node, options=["--scrub-rate", "500MB"])
+            stage.expect_serving(node, "damage", "beside damaged pages")
+            return False
+        fleet.start(node)
+        return True
+
+    with stage.outage(node is fleet.primary):
+        stage.note(node, "damage")
+        _rot(stage, node.data / "data", 10)
+        stage.hold()
+        stage.expect("damage", f"{node.name} mends its disk", is_sound)
+
+
 def damage_files(stage: Stage) -> None:
     """Damages, shortens or removes any one file of a killed follower: log, header or pages."""
     node = stage.follower()
     node.kill()
-    path = stage.random.choice(sorted(path for path in node.data.iterdir() if path.is_file()))
+    harm_one_file(stage, node)
+    stage.fleet.start(node)
+    stage.expect("damage", f"{node.name} can read every key again", lambda: _reads_everything(node))
+
+
+def harm_one_file(stage: Stage, node: Node, spared: Sequence[str] = ()) -> None:
+    files = [path for path in node.data.iterdir() if path.is_file() and path.name not in spared]
+    path = stage.random.choice(sorted(files))
     harm = stage.random.choice(["rot", "shorten", "remove"])
     print(f"  {harm} {path}", flush=True)
     stage.note(node, "damage-files")
@@ -122,5 +153,3 @@ def damage_files(stage: Stage) -> None:
         os.truncate(path, stage.random.randint(0, path.stat().st_size))
     else:
         path.unlink()
-    stage.fleet.start(node)
-    stage.expect("damage", f"{node.name} can read every key again", lambda: _reads_everything(node))

@@ -22,7 +22,7 @@ def expect_jump(stage: Stage, least_fork: int, most_fork: int | None = None) -> 
         raise Unexpected("restore", f"history forked at {fork}, outside {least_fork} to {most_fork}")
 
 
-def _expect_no_service(stage: Stage, node: Node, why: str) -> None:
+def expect_no_service(stage: Stage, node: Node, why: str) -> None:
     """The node may exit or stay up to say why."""
     stage.fleet.start(node, as_primary=True)
     time.sleep(1.0)
@@ -38,7 +38,7 @@ def expect_fenced(stage: Stage, node: Node) -> None:
     stage.expect("P4", "the false primary is fenced", lambda: node.info()["state"] == "fenced")
     stage.cut_off(node)
     node.kill()
-    _expect_no_service(stage, node, "after it was fenced")
+    expect_no_service(stage, node, "after it was fenced")
     stage.fleet.network.heal(node.name)
 
 
@@ -50,7 +50,7 @@ def old_primary_disk(stage: Stage) -> None:
         copy_directory(node.data, node.home / "true-data")
         copy_directory(old_data, node.data)
         stage.note(node, "old-copy")
-        _expect_no_service(stage, node, "from an old disk")
+        expect_no_service(stage, node, "from an old disk")
         if stage.random.random() < 0.5:
             copy_directory(node.home / "true-data", node.data)
             stage.fleet.start(node)

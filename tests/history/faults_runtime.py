@@ -4,7 +4,7 @@ import signal
 import time
 from contextlib import suppress
 
-from .fleet import Unexpected
+from .fleet import Node, Unexpected
 from .keyspace import PROBE_KEY
 from .recorder import served_version
 from .resp import Connection
@@ -57,19 +57,31 @@ def pause(stage: Stage) -> None:
 
 
 def pause_followers(stage: Stage) -> None:
-    with stage.outage(stage.fleet.sync_followers > 0):
-        for node in stage.fleet.followers:
+    """Freezes every follower, or with --sync-followers all but one fewer than that."""
+    fleet = stage.fleet
+    frozen = stage.random.sample(fleet.followers, len(fleet.followers) - max(0, fleet.sync_followers - 1))
+    with stage.outage(fleet.sync_followers > 0):
+        for node in frozen:
             stage.note(node, "pause")
             node.send_signal(signal.SIGSTOP)
         stage.hold()
-        if stage.fleet.sync_followers:
-            with suppress(TimeoutError), Connection(stage.fleet.primary.address, 1.0) as link:
-                if isinstance(link.call("COMMIT", "PUT", PROBE_KEY, "unheld"), int):
-                    raise Unexpected("sync", "a commit was acknowledged with every follower frozen")
+        if fleet.sync_followers:
+            _expect_replies_held(fleet.primary)
         else:
             stage.expect_commits("with every follower frozen")
-        for node in stage.fleet.followers:
+        for node in frozen:
             node.send_signal(signal.SIGCONT)
+
+
+def _expect_replies_held(primary: Node) -> None:
+    """A repeated ID or a conflict would tell of the first commit too, which may yet be lost."""
+    name = f"unheld/{time.monotonic()}"
+    commit = ["COMMIT", "ID", name, "PUT", PROBE_KEY, name]
+    for words in commit, commit, ["COMMIT", "IFABSENT", PROBE_KEY, "PUT", PROBE_KEY, name]:
+        with suppress(TimeoutError), Connection(primary.address, 1.0) as link:
+            reply = link.call(*words)
+            if isinstance(reply, int) or reply.code == "CONFLICT":
+                raise Unexpected("sync", f"{words} was answered with too few followers: {reply}")
 
 
 def cut(stage: Stage) -> None:
@@ -121,8 +133,12 @@ def storm(stage: Stage) -> None:
 
 
 def revoke(stage: Stage) -> None:
-    """A follower whose token is revoked gets nothing more, from any source."""
+    """A follower whose token is revoked gets nothing more, from any source.
+
+    That includes a relay that was away at the time, and every node after a crash.
+    """
     fleet, node = stage.fleet, stage.follower()
+    away = stage.random.choice([other for other in fleet.followers if other.relays and other is not node])
     name = f"stolen-{stage.random.getrandbits(32)}"
     stage.note(node, "revoke")
     fleet.run("token", "issue", name, "--address", fleet.primary.address, "--output", fleet.token(name))
@@ -131,13 +147,20 @@ def revoke(stage: Stage) -> None:
     fleet.start(node)
     stage.expect_commits("after a restart")
     stage.expect_caught_up(*fleet.nodes)
+    away.kill()
     fleet.run("token", "revoke", name, "--address", fleet.primary.address)
     stage.expect("tokens", f"{node.name} is shut out", lambda: node.info()["state"] == "offline")
+    fleet.start(away)
     stage.expect_commits("after a revocation")
     stage.expect_caught_up(*(other for other in fleet.nodes if other is not node))
     secret_from = stage.survey.newest_version()
-    node.kill()
-    fleet.start(node)
+    with stage.outage():
+        for other in fleet.nodes:
+            other.kill()
+        for other in fleet.nodes:
+            fleet.start(other)
+    stage.expect_commits("after a restart")
+    stage.expect_caught_up(*(other for other in fleet.nodes if other is not node))
     stage.hold()
     stage.expect_serving(node, "P5", "what it has")
     if (served_version(node.address) or 0) > secret_from:

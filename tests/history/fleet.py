@@ -141,12 +141,19 @@ class Fleet:
     def token(self, name: str) -> Path:
         return self.root / f"{name}.token"
 
-    def create(self) -> None:
+    def foreign_key(self) -> Path:
+        """The key of another database."""
+        data = self.root / "foreign"
+        if not data.exists():
+            self.run("init", data, "--state-dir", self.root / "foreign-state")
+        return data / "primary.key"
+
+    def create(self, page_size: int) -> None:
         for node in self.nodes:
             node.fleet_address = self.network.front(node.name, node.fleet_port)
         for node in self.nodes[1::2]:
             node.proxy = self.network.http_proxy(node.name)
-        self.run("init", *self.primary.directories)
+        self.run("init", *self.primary.directories, "--page-size", str(page_size))
         shutil.copy(self.primary.data / "primary.key", self.key)
         shutil.copy(self.primary.data / "join.token", self.token("join"))
         for node in self.nodes:
@@ -158,10 +165,11 @@ class Fleet:
         as_primary: bool = False,
         sync_followers: int | None = None,
         pace: str = "",
+        cache_mb: int = 32,
         options: Sequence[str] = (),
         environment: dict[str, str] = {},
     ) -> None:
-        words: list[str | Path] = [*node.directories, "--listen", node.address, "--cache-mb", "32"]
+        words: list[str | Path] = [*node.directories, "--listen", node.address, "--cache-mb", str(cache_mb)]
         words += ["--http", node.http_address] if node.http_address else []
         if node.relays:
             words += ["--fleet-listen", f"127.0.0.1:{node.fleet_port}", "--max-children", str(MAX_CHILDREN)]

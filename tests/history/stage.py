@@ -122,6 +122,14 @@ class Stage:
         self.run_holder(node, "backup", node.address, path)
         return path
 
+    def spoiled(self, original: Path) -> Path:
+        """A copy with one bit flipped, or cut short."""
+        path, content = self.fleet.root / "spoiled", bytearray(original.read_bytes())
+        place = self.random.randrange(len(content))
+        content[place] ^= 1
+        path.write_bytes(content if self.random.random() < 0.7 else content[:place])
+        return path
+
     def run_holder(self, node: Node, *words: str | Path) -> str:
         """Runs a command that keeps a version. The readers' pins may have spent the budget for a while.
 
