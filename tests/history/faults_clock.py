@@ -5,11 +5,12 @@ import sysconfig
 import time
 
 from .faults_primary import expect_fenced, expect_jump, write_past
-from .fleet import Unexpected
+from .fleet import Node, Unexpected
 from .recorder import served_version
 from .stage import Stage
 
 _FAKETIME = f"/usr/lib/{sysconfig.get_config_var('MULTIARCH')}/faketime/libfaketimeMT.so.1"
+_QUIET_BYTES = 200_000  # Room for handshakes and pulses.
 
 
 def _faked(**settings: str) -> dict[str, str]:
@@ -107,10 +108,21 @@ def earlier_jump(stage: Stage) -> None:
     fleet.start(heir)
     if overlaps:
         stage.expect("P4", f"{heir.name} has diverged", lambda: heir.info()["state"] == "diverged")
-        stage.hold()
+        _expect_quiet_link(stage, heir)
         heir.kill()
         stage.restore(heir, stage.backup(fleet.primary, "follower.backup"))
         fleet.start(heir)
+
+
+def _expect_quiet_link(stage: Stage, node: Node) -> None:
+    """A node that can only refuse what it is sent must stop asking for it."""
+
+    def is_quiet() -> bool:
+        before = stage.fleet.network.received[node.name]
+        time.sleep(3.0)
+        return stage.fleet.network.received[node.name] - before < _QUIET_BYTES
+
+    stage.expect("P7", f"{node.name} is sent no more snapshots", is_quiet)
 
 
 def _restore_in_place(stage: Stage) -> int:
