@@ -78,10 +78,7 @@ ReplicaHealth Engine::health() {
   health.ready = showing();
   {
     const std::shared_lock lock(store_mutex_);
-    if (store_) {
-      health.label = store_->current()->label();
-      health.store = store_->stats();
-    }
+    if (store_) health.store = store_->stats();
   }
   health.damaged_ranges = damage().size();
   health.repairs_applied = repairs_;
@@ -98,12 +95,16 @@ ReplicaHealth Engine::health() {
         why.code() == Code::kFenced ? ReplicaHealth::Condition::kFenced : ReplicaHealth::Condition::kLoading;
     health.reason = why.what();
   }
-  if (health.condition == ReplicaHealth::Condition::kFenced) return health;
-  add_role_health(health);
-  if (!health.store.failure.empty()) {
-    health.condition = ReplicaHealth::Condition::kFailed;
-    health.reason = health.store.failure;
+  if (health.condition != ReplicaHealth::Condition::kFenced) {
+    add_role_health(health);
+    if (!health.store.failure.empty()) {
+      health.condition = ReplicaHealth::Condition::kFailed;
+      health.reason = health.store.failure;
+    }
   }
+  // Last, so that no transfer is counted ahead of its version.
+  const std::shared_lock lock(store_mutex_);
+  if (store_) health.label = store_->current()->label();
   return health;
 }
 

@@ -57,6 +57,25 @@ TEST_F(FollowerTest, SharesOneSyncAmongQueuedStepsAndTellsOutcomesOnlyOnceTheyAr
   EXPECT_EQ(published, 1);
 }
 
+TEST_F(FollowerTest, CountsNoBodyAheadOfItsVersion) {
+  const ReplicaHealth before = ship_a.node().health();
+  write();
+  int syncs = 0;
+  ship_a.disk.set_fault_hook([&](const DiskOperation& operation) {
+    if (operation.kind != DiskOperation::Kind::kSync) return DiskFault::kNone;
+    const ReplicaHealth health = ship_a.node().health();
+    if (health.label.version == before.label.version) {
+      ++syncs;
+      EXPECT_EQ(health.deltas_applied, before.deltas_applied);
+    }
+    return DiskFault::kNone;
+  });
+  EXPECT_EQ(ship(head, ship_a), Verdict::kApplied);
+  ship_a.disk.set_fault_hook({});
+  EXPECT_GT(syncs, 0);
+  EXPECT_EQ(ship_a.node().health().deltas_applied, before.deltas_applied + 1);
+}
+
 TEST_F(FollowerTest, StagesNoMorePagesThanWereSignedFor) {
   start_follower(ship_b);
   const Body honest = body_for(want(ship_b), head);

@@ -195,7 +195,7 @@ class FollowerEngine final : public Follower, public Engine {
         unsynced_ = true;
         gate_->advance(*assembler_->tip(), assembler_->restore_id());
         shortcuts_.note_step(assembler_->tip()->version(), assembler_->tip_step_pages());
-        ++(assembler_->tip_came_whole() ? snapshots_applied_ : deltas_applied_);
+        ++(assembler_->tip_came_whole() ? unsynced_snapshots_ : unsynced_deltas_);
         break;
       case Verdict::kNoSpace:
         body_stalled_ = true;
@@ -274,6 +274,8 @@ class FollowerEngine final : public Follower, public Engine {
     const size_t damaged = damage().size();
     SnapshotPtr current = changed ? store().sync() : store().current();
     unsynced_ = false;
+    deltas_applied_ += std::exchange(unsynced_deltas_, 0);
+    snapshots_applied_ += std::exchange(unsynced_snapshots_, 0);
 
     if (!showing()) {
       if (tip) ShowGate::bear_witness(witness(), tip->header, *tip->lineage, assembler_->restore_id());
@@ -341,6 +343,8 @@ class FollowerEngine final : public Follower, public Engine {
   std::vector<std::pair<std::move_only_function<void(Outcome)>, Outcome>> untold_;
   Instant settle_by_;
   bool unsynced_ = false;
+  uint64_t unsynced_deltas_ = 0;
+  uint64_t unsynced_snapshots_ = 0;
   std::optional<Outcome> stall_;
   bool body_stalled_ = false;
 
