@@ -60,8 +60,12 @@ At 399f863, three runs beside Valkey gave 231,081, 190,051 and 221,272, against 
 Spinning buys 10% for three cores, and loses where cores are few. So it needs 16 cores (c252ed5), and batches that come
 within 0.3 ms of each other (815e33e). At 15,000 commits/s batches are far too small for it.
 
-Two more designs:
+Three more designs:
 
+- **Lanes shared through `SpareThreads`,** in place of their own `Crew`: 30 lines fewer, and the writer then sleeps on a
+  lock where it had yielded. `commits --size-mb 1000 --seconds 6 --threads 8`, alternately with 232b83c on an idle machine,
+  gave 219, 223, 232, 226, 230 and 242 thousand commits/s against 235, 226, 223, 238, 251 and 254. The ranges overlap, but five
+  pairs of six were slower and the median was 3.7% lower, so it was dropped.
 - **Network threads that poll** while commits are outstanding, on a lightly shared machine with a faster disk: 285,487
   against 293,403 commits/s, for four more cores. Dropped before it was committed.
 - **Logging a batch before applying it,** so that the sync overlaps the writer. Not built. With helpers a batch takes

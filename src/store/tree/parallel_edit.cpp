@@ -35,7 +35,7 @@ std::vector<Lane> divide(const PageSource& pages, const Ref& root, std::span<con
 }
 
 // Shared with helpers, which may start only after the work is over. They then find no lane, and touch nothing
-// else.
+// else. SpareThreads::share() would do, but its owner sleeps on the helpers, which costs commits about 4%.
 class Crew {
  public:
   explicit Crew(std::vector<Lane> lanes) : lanes_(std::move(lanes)), unfinished_(lanes_.size()) {}
