@@ -108,8 +108,10 @@ void Source::handle(Child& child, Hello& hello) {
   for (auto& [serial, other] : children_) {
     if (other.feed && other.run == hello.run && other.member.row.id == hello.member.row.id) close(other);
   }
-  if (auto redirect = turn_away(hello)) return close(child, std::move(*redirect));
-  admit(child, hello);
+  auto redirect = turn_away(hello);
+  if (!redirect) return admit(child, hello);
+  note_if_ahead(child, hello.member);
+  close(child, std::move(*redirect));
 }
 
 void Source::handle(Child& child, Ask& ask) {
@@ -170,6 +172,15 @@ void Source::note(Child& child, Member member) {
   member.row.last_contact_ms = 0;
   child.member = std::move(member);
   if (roster_.update(child.member)) upstream_.take(child.member);
+}
+
+// With the primary gone, it may alone hold acknowledged commits, which a promotion must hear of.
+void Source::note_if_ahead(const Child& caller, Member member) {
+  if (pulse_.footing != Footing::kCutOff || member.row.version <= version()) return;
+  member.parent = 0;
+  member.row.token = caller.link->peer().name;
+  member.row.last_contact_ms = 0;
+  roster_.update(member);
 }
 
 // The child is removed later, since a caller may be using it.

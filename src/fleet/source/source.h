@@ -86,6 +86,7 @@ class Source {
   void handle(Child& child, Question& question);
   void take_evidence(const Ask& ask, Question& question) const;
   void note(Child& child, Member member);
+  void note_if_ahead(const Child& caller, Member member);
   void close(Child& child, const std::optional<Frame>& farewell = std::nullopt);
   void refuse_revoked();
   void pump_all();
