@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <thread>
 
+#include "replica/node_files.h"
+
 namespace tidemark {
 namespace {
 
@@ -35,6 +37,12 @@ ReplicaNode::ReplicaNode(Environment environment, Scheduler& scheduler, Network&
       workers_(scheduler.make_executor("fleet-work", tuning_.workers)),
       context_{environment, tuning_,   network,           *replica_, *loop_,
                *steps_,     *workers_, options.directory, id,        options.name} {}
+
+void ReplicaNode::backup(Done<std::unique_ptr<Download>> done) {
+  start_backup(*replica_, *workers_,
+               read_revocations(context_.environment.disk, context_.directory, replica_->database_key()),
+               std::move(done));
+}
 
 void ReplicaNode::stop() {
   loop_->stop();

@@ -8,10 +8,13 @@ namespace tidemark {
 
 constexpr std::string_view kKeyFile = "primary.key";
 constexpr std::string_view kFirstTokenFile = "join.token";
+constexpr std::string_view kRevocationsFile = "revocations";
 
 // Throws kInvalid unless the directory holds a store.
 void require_database(Disk& disk, const Path& directory);
 // Throws kInvalid if the file is missing or holds no key.
 PrimaryKey read_primary_key(Disk& disk, const Path& file);
+// A damaged file is logged and read as empty: the node's peers bring the list back.
+Revocations read_revocations(Disk& disk, const Path& directory, const PublicKey& key);
 
 }  // namespace tidemark

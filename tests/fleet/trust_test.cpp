@@ -243,28 +243,47 @@ TEST_F(Chain, APromotionFirstCatchesUpFromTheMostAdvancedPeer) {
   EXPECT_EQ(ship.status().restore_id, 0);
 }
 
-TEST_F(Chain, APromotionIsRefusedWhileAFollowerThatIsNoPeerIsAhead) {
-  Host& heir = join(add("heir"));
-  stop(heir);
-  network.block("primary", "relay");
-  stop(ship);
-  ship.options.source.clear();
-  start(ship);
-  write();
-  ASSERT_TRUE(in_step(ship));
-  lose_power(first);
-  stop(ship);
+// Only `ship` has the dead primary's last version, and it is no peer.
+class LeafAhead : public Chain {
+ protected:
+  LeafAhead() {
+    stop(join(heir));
+    network.block("primary", "relay");
+    stop(ship);
+    ship.options.source.clear();
+    start(ship);
+    write();
+    EXPECT_TRUE(in_step(ship));
+    lose_power(first);
+    stop(ship);
+  }
+  void expect_promotion_refused() {
+    heir.network = network.attach("heir", Token::parse(heir.options.token));
+    const auto reached = world.await<std::expected<Version, Error>>([&](auto done) {
+      heir.node = catch_up_from_peers(heir.environment, *heir.process, *heir.network, heir.options,
+                                      {relay.address()}, 2s, done);
+    });
+    ASSERT_FALSE(reached);
+    EXPECT_THAT(reached.error().what(), testing::HasSubstr("follower \"ship\" has version"));
+  }
+
+  Host& heir = add("heir");
+};
+
+TEST_F(LeafAhead, APromotionIsRefusedWhileAPeerFeedsIt) {
   ship.options.source = relay.address();
   start(ship);
   run_for(1s);
+  expect_promotion_refused();
+}
 
-  heir.network = network.attach("heir", Token::parse(heir.options.token));
-  const auto reached = world.await<std::expected<Version, Error>>([&](auto done) {
-    heir.node = catch_up_from_peers(heir.environment, *heir.process, *heir.network, heir.options,
-                                    {relay.address()}, 2s, done);
-  });
-  ASSERT_FALSE(reached);
-  EXPECT_THAT(reached.error().what(), testing::HasSubstr("follower \"ship\" has version"));
+TEST_F(LeafAhead, APromotionIsRefusedWhileAPeerTurnsItAway) {
+  run_for(5s);
+  ship.options.primaries.push_back(relay.address());
+  start(ship);
+  run_for(30s);
+  ASSERT_EQ(relay.status().direct_followers, 0);
+  expect_promotion_refused();
 }
 
 // The heir has part of a version that no node but the dead primary had, and `relay` is between the two.
@@ -316,6 +335,36 @@ TEST_F(Chain, ARevocationCutsALinkAtARelayAndHoldsThereWithoutThePrimary) {
   run_for(5s);
   EXPECT_EQ(ship.version(), cut_at);
   EXPECT_THAT(ship.status().state_reason, testing::HasSubstr("revoked"));
+}
+
+TEST_F(Chain, ABackupBringsRevocationsToANewDisk) {
+  ASSERT_TRUE((world.await<std::expected<void, Error>>(
+      [&](auto done) { primary->node->revoke_token("ship", done); })));
+  auto download = world.await<std::expected<std::unique_ptr<Download>, Error>>(
+      [&](auto done) { primary->node->backup(done); });
+  std::string backup;
+  for (bool last = false; !last;) {
+    const auto piece =
+        world.await<std::expected<Download::Piece, Error>>([&](auto done) { download.value()->next(done); });
+    backup += piece.value().bytes;
+    last = piece->last;
+  }
+  download->reset();
+  for (Host* host : {&ship, &relay, &first}) stop(*host);
+
+  Host& heir = add("heir");
+  heir.disk.make_directory(heir.options.directory);
+  replace_file(heir.disk, heir.options.directory / kKeyFile, key->text());
+  replace_file(heir.disk, "/backup", backup);
+  restore_directory(heir.environment, offline(heir), "/backup");
+  start_primary(heir);
+  Host& thief = add("thief");
+  thief.options.token = ship.options.token;
+  thief.options.primaries = {heir.address()};
+  start(thief);
+  run_for(5s);
+  EXPECT_EQ(thief.version(), 0);
+  EXPECT_THAT(thief.status().state_reason, testing::HasSubstr("revoked"));
 }
 
 TEST_F(Chain, AFollowerMendsADamagedPageWithoutASnapshot) {

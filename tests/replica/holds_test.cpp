@@ -62,7 +62,7 @@ TEST_F(HoldsTest, KeepsPinsAndBackupsWithinTheBudget) {
   const Version first = write(1000);
   world.scheduler.run_for(30s);
   auto stalled = world.await<std::expected<std::unique_ptr<Download>, Error>>(
-      [&](auto done) { start_backup(head.node(), *workers, done); });
+      [&](auto done) { start_backup(head.node(), *workers, {}, done); });
   for (int round = 0; round < 30; ++round) {
     code_thrown_by([&] { head.node().pin(24h); });
     write(1000);

@@ -131,7 +131,7 @@ std::string Rig::drain(std::expected<std::unique_ptr<Download>, Error> download)
 
 std::string Rig::backup(Machine& machine) {
   return drain(world.await<std::expected<std::unique_ptr<Download>, Error>>(
-      [&](auto done) { start_backup(machine.node(), *workers, done); }));
+      [&](auto done) { start_backup(machine.node(), *workers, {}, done); }));
 }
 
 Restored Rig::restore(Machine& machine, const std::optional<std::string>& backup) {

@@ -3,20 +3,14 @@
 #include <spdlog/spdlog.h>
 
 #include "fleet/frames.h"
+#include "replica/node_files.h"
 
 namespace tidemark {
 
 RevocationFile::RevocationFile(const FleetContext& context)
-    : context_(context), path_(context.directory / "revocations") {
-  Disk& disk = context.environment.disk;
-  try {
-    if (disk.exists(path_) && list_.merge(read_file(disk, path_), context.replica.database_key())) {
-      frame_ = encode_frame(Revoked{list_.encode()});
-    }
-  } catch (const Error& error) {
-    spdlog::error("{} cannot be used, so revoked tokens are accepted until a peer sends the list: {}",
-                  path_.string(), error.what());
-  }
+    : context_(context),
+      list_(read_revocations(context.environment.disk, context.directory, context.replica.database_key())) {
+  if (!list_.names().empty()) publish();
 }
 
 void RevocationFile::revoke(std::string_view name, const PrimaryKey& key) {
@@ -44,6 +38,8 @@ void RevocationFile::publish() {
   for (const auto& listener : listeners_) context_.loop.post(listener);
 }
 
-void RevocationFile::save() { replace_file(context_.environment.disk, path_, list_.encode()); }
+void RevocationFile::save() {
+  replace_file(context_.environment.disk, context_.directory / kRevocationsFile, list_.encode());
+}
 
 }  // namespace tidemark

@@ -10,7 +10,6 @@ namespace tidemark {
 
 class RevocationFile {
  public:
-  // A damaged file is logged and ignored: the node's peers bring the list back.
   explicit RevocationFile(const FleetContext& context);
 
   // Each is called, later, when the list has grown.
@@ -29,7 +28,6 @@ class RevocationFile {
   void save();
 
   const FleetContext& context_;
-  const Path path_;
   Revocations list_;
   Message frame_;
   std::vector<std::function<void()>> listeners_;

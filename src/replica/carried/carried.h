@@ -2,6 +2,7 @@
 // `workers` runs the reading and packing. Stop it, and drop each Download and Upload, before the replica.
 #pragma once
 
+#include "history/credentials.h"
 #include "replica/follower/follower.h"
 
 namespace tidemark {
@@ -31,7 +32,8 @@ class Upload {
   virtual void finish(Done<Version> done) = 0;
 };
 
-void start_backup(Replica& replica, Executor& workers, Done<std::unique_ptr<Download>> done);
+void start_backup(Replica& replica, Executor& workers, const Revocations& revocations,
+                  Done<std::unique_ptr<Download>> done);
 std::string make_ticket(Follower& follower);
 // A snapshot, if the ticket's base was abandoned or it has none.
 void start_delta_file(Replica& replica, Executor& workers, Bytes ticket,

@@ -17,13 +17,13 @@ constexpr size_t kChunksAhead = 8;
 class Export : public std::enable_shared_from_this<Export> {
  public:
   Export(Replica& replica, Executor& workers, const Sealed& target, BodyFileKind kind, const Point& base,
-         Floors floors)
+         Floors floors, Bytes revocations)
       : replica_(replica),
         workers_(workers),
         effort_(kind == BodyFileKind::kBackup ? Effort::kFast : Effort::kBest),
         encoder_(std::make_unique<Encoder>(target.snapshot, std::move(floors))),
         writer_([this](Bytes bytes) { unsent_.append(bytes); }, kind,
-                BodyHeader{replica.database_key(), {target.position, base}}.encode()) {}
+                BodyHeader{replica.database_key(), {target.position, base}}.encode().append(revocations)) {}
 
   void start(Version version) {
     const auto let_go = [weak = weak_from_this()] {
@@ -169,8 +169,9 @@ bool proves_base(const Want& want, const Position& target) {
 }
 
 void start_export(Replica& replica, Executor& workers, BodyFileKind kind, std::string ticket,
-                  Done<std::unique_ptr<Download>> done) {
+                  std::string revocations, Done<std::unique_ptr<Download>> done) {
   replica.seal_current([&replica, &workers, kind, ticket = std::move(ticket),
+                        revocations = std::move(revocations),
                         done = std::move(done)](std::expected<SealedPtr, Error> sealed) mutable {
     if (!sealed) return done(std::unexpected(sealed.error()));
     const Sealed& target = **sealed;
@@ -181,7 +182,7 @@ void start_export(Replica& replica, Executor& workers, BodyFileKind kind, std::s
       if (!proves_base(want, target.position)) want = Want();
       const Point base = want.base ? want.base->point() : Point();
       download = std::make_unique<ExportDownload>(
-          std::make_shared<Export>(replica, workers, target, kind, base, want.floors),
+          std::make_shared<Export>(replica, workers, target, kind, base, want.floors, revocations),
           target.position.version());
     } catch (const Error& error) {
       return done(std::unexpected(error));
@@ -192,13 +193,14 @@ void start_export(Replica& replica, Executor& workers, BodyFileKind kind, std::s
 
 }  // namespace
 
-void start_backup(Replica& replica, Executor& workers, Done<std::unique_ptr<Download>> done) {
-  start_export(replica, workers, BodyFileKind::kBackup, {}, std::move(done));
+void start_backup(Replica& replica, Executor& workers, const Revocations& revocations,
+                  Done<std::unique_ptr<Download>> done) {
+  start_export(replica, workers, BodyFileKind::kBackup, {}, revocations.encode(), std::move(done));
 }
 
 void start_delta_file(Replica& replica, Executor& workers, Bytes ticket,
                       Done<std::unique_ptr<Download>> done) {
-  start_export(replica, workers, BodyFileKind::kDelta, std::string(ticket), std::move(done));
+  start_export(replica, workers, BodyFileKind::kDelta, std::string(ticket), {}, std::move(done));
 }
 
 std::string make_ticket(Follower& follower) {

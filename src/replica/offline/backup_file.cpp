@@ -28,6 +28,7 @@ BackupFile::BackupFile(Disk& disk, const Path& path, RestoreProgress progress)
   if (!position().authentic(key())) {
     fail(Code::kCorrupt, "the header of the backup {} is not signed by its database", path.string());
   }
+  if (!fields.done()) revocations_.merge(fields.rest(), key());
   while (reader.next()) report(reader.bytes_read() / kCheckShare);
 }
 

@@ -13,6 +13,7 @@ class BackupFile {
 
   [[nodiscard]] const PublicKey& key() const { return header_.key; }
   [[nodiscard]] const Position& position() const { return header_.offer.target; }
+  [[nodiscard]] const Revocations& revocations() const { return revocations_; }
   // Stages the tree in an empty store, and returns its root, checked against the signed one.
   Ref stage_into(Store& store);
 
@@ -23,6 +24,7 @@ class BackupFile {
   uint64_t size_;
   RestoreProgress progress_;
   BodyHeader header_;
+  Revocations revocations_;
 };
 
 }  // namespace tidemark

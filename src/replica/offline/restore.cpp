@@ -163,6 +163,10 @@ Restored restore_from(Environment environment, const ReplicaOptions& options, Ba
   const uint64_t restore_id = site.new_restore_id();
   site.fill(backup, primary ? site.jumped(*position.lineage, site.plan_jump(position.version()), restore_id)
                             : label_for(backup.key(), position, restore_id));
+  if (Revocations revoked = read_revocations(environment.disk, options.directory, backup.key());
+      revoked.merge(backup.revocations().encode(), backup.key())) {
+    replace_file(environment.disk, options.directory / kRevocationsFile, revoked.encode());
+  }
   return site.testify(primary, position.version());
 }
 
