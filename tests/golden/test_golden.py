@@ -22,6 +22,12 @@ def expect_final_state(node, release):
     assert node.contents() == contents_after(3)
 
 
+def expect_revoked(lab, primary, release):
+    refused = lab.follower(primary, token_file=release / "revoked.token")
+    wait_until(lambda: "has been revoked" in refused.log())
+    assert refused.info()["snapshots_applied"] == "0"
+
+
 @pytest.fixture
 def old_primary(lab, release):
     return lay_out(lab.primary(start=False), release)
@@ -64,9 +70,17 @@ def test_a_ticket_still_gets_a_delta(lab, old_primary, release):
 
 def test_a_primary_remembers_its_followers_and_what_it_revoked(lab, old_primary, release):
     assert "behind" in lab.run("status", old_primary.start().address).stdout
-    refused = lab.follower(old_primary, token_file=release / "revoked.token")
-    wait_until(lambda: "revoked" in refused.log())
-    assert refused.info()["snapshots_applied"] == "0"
+    expect_revoked(lab, old_primary, release)
+
+
+def test_a_backup_brings_its_revocations_to_a_new_disk(lab, old_primary, release):
+    for folder in (old_primary.directory, old_primary.state_dir):
+        shutil.rmtree(folder)
+    old_primary.directory.mkdir()
+    shutil.copy(release / "primary" / "primary.key", old_primary.key_file)
+    lab.run_on(old_primary, "restore", "--from", release / "backup-with-revocations")
+    assert old_primary.start().contents() == contents_after(3)
+    expect_revoked(lab, old_primary, release)
 
 
 @pytest.fixture

@@ -64,6 +64,11 @@ def write(lab, out):
     )
 
 
+def write_backup_with_revocations(lab, release):
+    primary = lay_out(lab.primary(name="revoking", start=False), release).start()
+    lab.run("backup", primary.address, release / "backup-with-revocations")
+
+
 def write_unfinished(lab, release):
     """A full disk stops an export and an import on a copy of the release's primary."""
     out = release / "unfinished"
@@ -92,6 +97,7 @@ if __name__ == "__main__":
         lab = Lab(Path(scratch))
         try:
             write(lab, release)
+            write_backup_with_revocations(lab, release)
             write_unfinished(lab, release)
         finally:
             lab.close()
