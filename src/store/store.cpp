@@ -35,6 +35,8 @@ class Store::Impl {
       log_abandoned = true;
     }
     log.resume();
+    // Or, if nothing is logged before it, the next start would find the log missing again.
+    log.ensure_file();
     set_staging(StagedTree::resume(staging_home(), tip.current()));
   }
 

@@ -134,6 +134,24 @@ TEST(Recovery, RefusesAMissingLog) {
   EXPECT_EQ(code_thrown_by([&] { store.open(); }), Code::kCorrupt);
 }
 
+TEST(Recovery, AMissingLogIsAbandonedOnlyOnce) {
+  TestStore store;
+  store.commit(put("a", "saved"));
+  store->checkpoint();
+  store.commit(put("a", "lost"));
+  store.world.disk.remove(kFirstLog);
+  store.options.abandon_damaged_log = true;
+  store.open();
+  EXPECT_TRUE(store->stats().log_abandoned);
+  store.options.abandon_damaged_log = false;
+  store.crash();
+  EXPECT_EQ(store->current()->get("a"), "saved");
+  store.commit(put("a", "later"));
+  store.crash();
+  EXPECT_EQ(store->current()->get("a"), "later");
+  store.expect_sound();
+}
+
 TEST(Recovery, EitherHeaderIsEnoughAndMendsTheOther) {
   TestStore store;
   store.commit(put("a", "1"));

@@ -161,6 +161,10 @@ void Log::resume() {
   synced_ = end_.load();
 }
 
+void Log::ensure_file() {
+  if (!file_) begin_segment();
+}
+
 void Log::resume_last_segment() {
   file_ = disk_.open(segment_path(stem_, segments_.back()), Open::kExisting);
   file_start_ = segments_.back();

@@ -26,6 +26,8 @@ class Log {
   void replay(LogOffset start, std::optional<LogOffset> stop, const Visit& visit);
   // Drops all that follows end(), and makes all before it durable. Call once, after replay().
   void resume();
+  // Begins a file at end() if there is none, as after a loss of them all.
+  void ensure_file();
 
   // If it throws kNoSpace, the record is not in the log.
   void append(Bytes payload);
