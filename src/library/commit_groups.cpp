@@ -46,11 +46,14 @@ void CommitGroups::lead(Group& group) try {
   group.promise.set_exception(std::current_exception());
 }
 
-std::vector<CommitResult> CommitGroups::make_durable(std::span<const Commit> commits) {
+std::vector<CommitResult> CommitGroups::make_durable(std::span<const Commit> commits) try {
   if (store_.needs_checkpoint_first()) store_.checkpoint();
   std::vector<CommitResult> results = store_.commit(commits);
   store_.sync();
   return results;
+} catch (const Error& error) {
+  // Each caller gets a copy. ThreadSanitizer takes one exception that many threads rethrow for a race.
+  return std::vector(commits.size(), CommitResult{.error = error});
 }
 
 }  // namespace tidemark

@@ -12,7 +12,8 @@ class CommitGroups {
  public:
   explicit CommitGroups(Store& store) : store_(store) {}
 
-  // Returns once the result is durable, a conflict included. What the store throws, the whole group throws.
+  // Returns once the result is durable, a conflict included. If the store fails, the whole group has its
+  // error.
   CommitResult commit(const Commit& commit);
 
  private:
