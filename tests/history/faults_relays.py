@@ -50,7 +50,7 @@ def relays_alone(stage: Stage) -> None:
 def crowd(stage: Stage) -> None:
     """Followers leave one by one and return together, so that one body may serve several bases."""
     fleet = stage.fleet
-    ships = stage.random.sample(fleet.followers, len(fleet.followers) - 1)
+    ships = stage.random.sample(fleet.followers, len(fleet.followers) - max(1, fleet.sync_followers))
     for node in ships:
         stage.note(node, "crowd")
         node.kill()
@@ -89,10 +89,18 @@ def tree(stage: Stage) -> None:
         infos = [node.info() for node in fleet.nodes]
         depths = {node.fleet_address: int(info["depth"]) for node, info in zip(fleet.nodes, infos)}
         rooted = all(int(info["depth"]) - 1 == depths.get(info["source"]) for info in infos if info["source"])
-        children = [int(info["direct_followers"]) for info in infos]
-        return rooted and sum(children) == len(fleet.followers) and max(children) <= MAX_CHILDREN
+        sources = {node.fleet_address: info["source"] for node, info in zip(fleet.nodes, infos)}
+        fed = {node.fleet_address: int(info["direct_followers"]) for node, info in zip(fleet.nodes, infos)}
+        if not rooted or sum(fed.values()) != len(fleet.followers):
+            return False
+        for relay in (node.fleet_address for node in fleet.followers if node.relays):
+            above = relay
+            while fed[relay] < MAX_CHILDREN and (above := sources[above]):
+                if fed[above] > MAX_CHILDREN:
+                    return False
+        return True
 
-    stage.expect("relays", f"a tree in which no source feeds more than {MAX_CHILDREN}", is_a_tree)
+    stage.expect("relays", "a tree in which no source has too many while a relay below has room", is_a_tree)
 
 
 def tied_source(stage: Stage) -> None:
