@@ -41,5 +41,6 @@ With the follower on a machine of its own and a lead-in, the ratios were 1.39, 0
 ## Still open: 20 GB with little memory
 
 With 4,700 MB for both nodes, one disk and a tenth of a shift, the p99 was 3.5 s straight after the flat-out feed, and 41 ms after
-a lead-in of 40 s (399f863, one run each). So the seconds need the peak. The guess is that the peak leaves the unsaved pages at their
-limit, and the writer then waits for a whole checkpoint on a disk that the follower is filling. Neither run was traced.
+a lead-in of 40 s (399f863, one run each). So the seconds need the peak. Neither run was traced. Smaller ones were, and there the peak
+left the unsaved pages near their limit, and the writer waited for the end of a checkpoint:
+[waiting-for-a-checkpoint.md](waiting-for-a-checkpoint.md).

@@ -21,7 +21,7 @@ each byte. A 128 MiB body would then not fit the clients' budget. Boost's parser
 
 **Library commits from 64 threads** ran at 1,500 to 7,800 a second, no more than one thread's 8,000: each made its own
 sync. I first fixed the log's sync (f9c9c2e), which changed nothing, because the threads queued at the lock before it.
-With one thread syncing for all (962ed04) they ran at 13,300. I did not profile what limits them now.
+With one thread syncing for all (962ed04) they ran at 13,300. [library-commits.md](library-commits.md) has the next step.
 
 ## Left alone
 
