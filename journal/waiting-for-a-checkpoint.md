@@ -52,8 +52,8 @@ On an idle 32-core machine with its own disk, three runs each, alternately, at f
 | `catch-up --size-mb 8000 --shifts 0.2 --rate 60000`, `--cache-mb 1400`: commit p99, ms | 22, 27, 26 | 22, 22, 24 |
 
 **Another wrong guess.** The unpaced catch-ups on the slow disk reported a p99 of 5.5, 1.1 and 0.7 ms, which looked like a large loss
-for pacing. But the benchmark counts only the commits that are answered before the follower is in step, and they had 37,000 to
-60,000 samples where about 120,000 were due. The rest were still in a wait of 7 to 11 s. Read that p99 with its count of samples.
+for pacing. But the benchmark counted only the commits that were answered before the follower was in step, and they had 37,000 to
+60,000 samples where about 120,000 were due. The rest were still in a wait of 7 to 11 s. The benchmark now waits for them.
 
 ## Choice
 

@@ -56,6 +56,10 @@ bool Committer::running() const {
   return run_.valid() && run_.wait_for(std::chrono::seconds(0)) != std::future_status::ready;
 }
 
+void Committer::await_those_due() const {
+  await(kPatience, [this, present = now()] { return answered_due_ >= present || !running(); }, 1e-3);
+}
+
 uint64_t Committer::run(double per_second, uint64_t commits) {
   prctl(PR_SET_TIMERSLACK, 1000);  // the default of 50 µs would count as the primary's latency
   const double start = last_progress_ = now();
@@ -112,6 +116,7 @@ void Committer::receive_acknowledgement() {
   ledger_.acknowledge(oldest.commit.ticket, version);
   timeline_.acknowledge(version, last_progress_);
   latencies_.add(last_progress_ - oldest.due);
+  answered_due_ = oldest.due;
   ++steps_;
   in_flight_bytes_ -= oldest.commit.request.size();
   in_flight_.pop_front();

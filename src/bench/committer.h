@@ -37,6 +37,9 @@ class Committer {
   [[nodiscard]] uint64_t steps() const { return steps_; }
   // Those recorded since the last call.
   Histogram take_latencies() { return latencies_.take(); }
+  // Waits for the commits that are due by now, or a stall that outlasts a measurement would be missing from
+  // it.
+  void await_those_due() const;
 
  private:
   struct InFlight {
@@ -61,6 +64,7 @@ class Committer {
 
   SharedHistogram latencies_;
   std::atomic<uint64_t> steps_ = 0;
+  std::atomic<double> answered_due_ = 0;  // when the last acknowledged commit was due
   std::atomic<bool> stopping_ = false;
   std::future<uint64_t> run_;  // last, so that its thread ends before the rest is destroyed
 };

@@ -50,7 +50,9 @@ Arrival await_arrival(Rig& rig, const NodeUnderTest& ship, Watcher& watcher, Rea
     ship.check_alive();
     return watcher.in_step_since(start, now()).has_value();
   });
-  Arrival arrival{.meanwhile = {rig.committer.take_latencies(), reads.take_latencies()}};
+  Arrival arrival{.meanwhile = {.reads = reads.take_latencies()}};
+  rig.committer.await_those_due();
+  arrival.meanwhile.commits = rig.committer.take_latencies();
   const std::optional<double> seconds = rig.await_in_step({&watcher}, start).front();
   arrival.seconds = seconds.value_or(now() - start);
   arrival.bytes = history.bytes_by(start + arrival.seconds);
