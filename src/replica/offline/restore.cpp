@@ -81,6 +81,10 @@ class Site {
     environment_.disk.make_directory(options_.directory);
     store_ = make_empty_store(environment_, options_.directory, with_step_replay(options_.store),
                               {backup.position().header.page_size});
+    // Before the data, so that no interruption leaves a node that serves revoked tokens.
+    Revocations revoked = read_revocations(environment_.disk, options_.directory, key_);
+    if (revoked.merge(backup.revocations().encode(), key_))
+      replace_file(environment_.disk, options_.directory / kRevocationsFile, revoked.encode());
     store_->finish_staging({backup.stage_into(*store_), label});
   }
 
@@ -163,10 +167,6 @@ Restored restore_from(Environment environment, const ReplicaOptions& options, Ba
   const uint64_t restore_id = site.new_restore_id();
   site.fill(backup, primary ? site.jumped(*position.lineage, site.plan_jump(position.version()), restore_id)
                             : label_for(backup.key(), position, restore_id));
-  if (Revocations revoked = read_revocations(environment.disk, options.directory, backup.key());
-      revoked.merge(backup.revocations().encode(), backup.key())) {
-    replace_file(environment.disk, options.directory / kRevocationsFile, revoked.encode());
-  }
   return site.testify(primary, position.version());
 }
 
