@@ -80,10 +80,40 @@ slowest ship.
 | The same, but one ship got a relay whose core also carried the driver's traffic | 7d8b871 | 57 | 11.3 s | 1.92 s |
 | The same; two relays with no idle relay below them got two ships each | 399f863 | 134 | 14.5 s | 1.10 s |
 
-In the last run the slowest two ships' bases were 7% apart. One body would have served both, had the earlier base asked
-first or the first body reached a little further back, as a second one does. That costs every lone ship some bytes, and I did
-not try it. The aim is 15 s for 300 ships, and this run suggests that one-core relays would miss it. The plan was 150 and then
-999 followers, but no more machines were to be had.
+In the last run the slowest two ships' bases were 7% apart, and the aim was 15 s for 300 ships. So no relay may get two.
+
+| Way to avoid a pair | Verdict |
+|---|---|
+| Let the first body reach further back, so that the second ship shares it | Not built. It costs every lone ship bytes, and suits only a stagger as narrow as the benchmark's. |
+| Give encoding a different thread priority | Not built. A body is 0.8 to 1 s of processor time on a fast core, and the relay is saturated either way. |
+| Let a busy relay turn away a redirected ship | Not built. Refusals would cascade in just the crowd that matters. |
+| The ship gives the primary a head start before its old relay, and the primary ranks idle relays before near ones (76e496a) | Chosen. About half of the ships had been reaching their old relay first, so the primary never saw the whole crowd. |
+
+| Single runs | Commit | Ships | Relays with two | Median and slowest in step |
+|---|---|---:|---:|---:|
+| 20 followers | 17799a6 | 6 | 0 | 3.6, 6.2 s |
+| 150 | 17799a6 | 45 | 0 | 3.9, 11.3 s |
+| 999 | dd69784 | 300 | 0 | 4.2, 13.3 s |
+
+I had guessed that one ship to a relay would bring the slowest to about 6 s. It did not, because the tail is the slowest
+machine: the worst relay used 0.6 of its core before its ship came, and took 9.5 s over one delta.
+
+## Losing relays, at 999
+
+The aim was 5 s. With 150 followers the relays went at once, and the worst follower took 3.7 s. With 999, the cut took 6 s to reach all
+70. Depots took up to 4.1 s and ships up to 7.6 s. The logs show the worst ship leaving its silent relay for one that fell silent
+within a second. It waited out two silences of 1.9 s and two redirects of 0.7 s, and then had to catch up.
+
+The other design is a shorter silence. I tried it in the simulator at dd69784, with a throwaway test: 699 relays, 300 ships at
+100 ms, 70 relays chosen at random, three seeds each. The simulator's processors are free, so it shows the waiting alone.
+
+| Longest time without a new version | Relays lost at once | Lost over 6 s |
+|---|---:|---:|
+| `silence_limit` 1.5 s | 2.6, 2.6, 2.6 s | 2.8, 4.2, 3.5 s |
+| 0.75 s | 1.8, 1.8, 1.8 s | 1.9, 2.2, 2.3 s |
+
+So halving it would take about 2 s off the worst ship, which would still miss. I kept 1.5 s. Two lost packets in a row hold a real
+link for 0.6 s, every needless move makes the tree deeper, and I had no second large run in which to see that cost.
 
 ## After the primary restarts
 
@@ -100,6 +130,10 @@ steps, because a step's age counted from its arrival there.
 
 I wrote the forwarding (73c248d) from the first run, before the second was in, and the second shows that two levels did not
 need it. No deep tree was measured without it. In the simulator it takes the relays' bodies after a crash from three to none.
+
+With 999 followers at dd69784 the median was 0.2 s, and the worst 5.2 s, on a relay that had itself restarted 24 s before. The eight slow ones
+fell behind under the clients' backlog of 6 s. After the primary lost power the worst was 7.4 s. Its followers then wait
+out a silence in place of a reset, relays stay cut off for longer, and about 150 followers changed source as it returned.
 
 ## Choices, made on paper
 
@@ -127,6 +161,10 @@ need it. No deep tree was measured without it. In the simulator it takes the rel
 - With the primary down, a relay followed one that was behind it, which the rule against cycles then kept from catching
   up, and other followers hopped between the two every 1.5 s (6d63b7c). The history checker found it.
 - The tree does not get shallower again. With three children each, losing three relays took it from five levels to seven.
-  That cost 3 ms of median lag, so I left it.
+  That cost 3 ms of median lag, so I left it. At 999, five faults took it from four levels to twelve, for 5 ms. An orphan
+  brings its whole subtree to the first free place. Over links with real delay this is the next thing to fix.
+- A cut-off relay turned away a follower that was ahead of it and kept no note, so `promote --peers` dropped an acknowledged
+  commit that only that follower held (3db0df2). The history checker found it.
+- A cached snapshot from before a restore was shared with followers that could only refuse it (17799a6). The checker found this too.
 - A follower with eight unpacking threads had 19 threads and 53 to 80 MB after a seed of 20 MB, though one thread
   rebuilds. It has two now (9f9f972).
