@@ -54,3 +54,22 @@ catches up quickly would overwrite the evidence, and a sound one would be accuse
   name, so namesakes count as one only up to the version at which a new id last appeared.
 - From simulation: a staged page lost by the disk, at a key that was also damaged in the base, made every resumed
   body fail in the same place for ever. The same damage met twice now drops the staged pages (e7e45f2).
+
+## A trailing witness and the offline commands
+
+The release's sweep failed at cluster seed 1016466, after some hundreds of thousands had passed. A follower lost power with a
+rotten page, so its log could not be replayed to the end. `promote` cut the log, found the data at its trailing witness, and kept the
+restore id, although three later versions had been shown. A follower's own start tells the witness before it cuts a log. The
+offline commands did not.
+
+Taking a new id whenever the store reports a cut would have passed that seed. But a cut leaves no trace, so a command that is
+then refused or killed would leave a node that starts as if nothing were lost. The witness is therefore told first. Reading around
+the fault gave four more cases, and each failed as a test before its fix (`TrailingWitness`):
+
+- After a refused promotion, the follower served the older version.
+- After a refused restore, the primary served without commits that it had acknowledged.
+- A former primary whose log was cut back to its last clean stop crossed a jump under its old id.
+- A promotion took the witness's id where the data had a later one, which is the second row of the table above again.
+
+All need a power loss, and all but the last need damage too. The lesson is that the offline commands have their own copy of the
+question "has this node lost anything?", and the fixes to the follower's copy had not reached it.

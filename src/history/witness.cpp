@@ -146,6 +146,10 @@ void Witness::update(const std::function<bool(Testimony&)>& change) {
   if (const auto next = changed()) write_durably(*next);
 }
 
+void Witness::doubt() {
+  update([](Testimony& testimony) { return testimony.needs_voucher = true; });
+}
+
 void Witness::sync() {
   const std::lock_guard syncing(syncing_);
   std::unique_lock lock(mutex_);

@@ -41,6 +41,8 @@ class Witness {
   // once if more than the version shown has changed.
   void update(const std::function<bool(Testimony&)>& change);
   void sync();
+  // Sets needs_voucher. Call it before giving up damaged data, which leaves no trace in the directory.
+  void doubt();
 
   [[nodiscard]] const Path& path() const { return path_; }
 

@@ -202,6 +202,100 @@ TEST_F(Restore, PromotingDataThatNoWitnessVouchesForIsARestore) {
     EXPECT_NE(promote_directory(machine->environment, machine->options, *key).restore_id, 0);
 }
 
+// What a power loss does to a witness, which then cannot tell that later versions were shown.
+class TrailingWitness : public Restore {
+ protected:
+  TrailingWitness() { commit_and_ship(); }
+
+  void lose_power_after(Machine& machine, const std::function<void()>& showing_more) {
+    SimDisk earlier;
+    earlier.copy_tree(machine.disk, "/m/state", "/m/state");
+    showing_more();
+    machine.lose_power();
+    machine.disk.copy_tree(earlier, "/m/state", "/m/state");
+  }
+
+  void commit_and_ship() {
+    write(3);
+    ship(head, ship_b);
+  }
+
+  // Leaves a log that is sound as far as the witness goes, and damaged in what was shown after that.
+  void damage_the_log_of(Machine& machine) {
+    SimDisk before;
+    before.copy_tree(machine.disk, "/m/db", "/m/db");
+    lose_power_after(machine, [&] {
+      for (int i = 0; i < 5; ++i) commit_and_ship();
+    });
+    for (const Path& path : machine.disk.files("/m/db")) {
+      if (path.stem() != "log" || !before.exists(path)) continue;
+      const std::string was = read_file(before, path);
+      const std::string is = read_file(machine.disk, path);
+      const auto added = std::ranges::mismatch(was, is).in2;
+      if (added != is.end()) machine.disk.rot(path, added - is.begin() + 40);
+    }
+  }
+
+  void expect_refusal_with_a_slow_clock(const std::function<void()>& command) {
+    const std::chrono::microseconds now(world.clock.unix_micros());
+    world.clock.jump(-now);
+    EXPECT_EQ(code_thrown_by(command), Code::kInvalid);
+    world.clock.jump(now);
+  }
+};
+
+TEST_F(TrailingWitness, APromotionThatCutsTheLogIsARestore) {
+  damage_the_log_of(ship_b);
+  const Restored promoted = promote_directory(ship_b.environment, ship_b.options, *key);
+  EXPECT_EQ(promoted.from, lost + 1);
+  EXPECT_NE(promoted.restore_id, 0);
+}
+
+TEST_F(TrailingWitness, ARefusedPromotionThatCutsTheLogLeavesAFollowerLoading) {
+  damage_the_log_of(ship_b);
+  expect_refusal_with_a_slow_clock([&] { promote_directory(ship_b.environment, ship_b.options, *key); });
+  start_follower(ship_b);
+  world.scheduler.run_for(5s);
+  EXPECT_EQ(ship_b.refusal(), Code::kLoading);
+}
+
+TEST_F(TrailingWitness, ARefusedRestoreThatCutsTheLogLeavesAPrimaryFenced) {
+  damage_the_log_of(head);
+  expect_refusal_with_a_slow_clock([&] { restore(head); });
+  start_primary(head);
+  EXPECT_EQ(head.refusal(), Code::kFenced);
+
+  head.stop();
+  EXPECT_EQ(restore(head).from, lost + 1);
+  start_primary(head);
+  EXPECT_EQ(head.refusal(), std::nullopt);
+}
+
+TEST_F(TrailingWitness, AFormerPrimaryWhoseLogIsCutBackToItsCleanStopReportsAJump) {
+  ship(head, ship_a);
+  head.stop();
+  start_primary(head);
+  damage_the_log_of(head);
+  promote(ship_a);
+  head.disk.remove("/m/db/primary.key");
+  start_follower(head);
+  vouch(ship_a, head);
+  ship(ship_a, head);
+  EXPECT_NE(head.shown().restore_id, 0);
+}
+
+TEST_F(TrailingWitness, APromotionKeepsARestoreIdThatOnlyTheDataHas) {
+  uint64_t restore_id = 0;
+  lose_power_after(ship_a, [&] {
+    ship(head, ship_a);
+    restore_primary();
+    ship(head, ship_a);
+    restore_id = ship_a.shown().restore_id;
+  });
+  ASSERT_NE(restore_id, 0);
+  EXPECT_EQ(promote_directory(ship_a.environment, ship_a.options, *key).restore_id, restore_id);
+}
+
 TEST_F(Restore, ACopyOfAStoppedPrimaryFollowsByDelta) {
   Machine copy(world, "copy");
   head.stop();

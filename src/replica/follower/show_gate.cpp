@@ -8,8 +8,8 @@ ShowGate::ShowGate(Environment environment, Witness& witness, const DatabaseId& 
                    const std::optional<Position>& data, uint64_t data_restore_id)
     : environment_(environment), witness_(witness), nonce_(environment.random.next()) {
   std::optional<Testimony> testimony = witness.read(database);
-  const bool was_primary = testimony && testimony->primary;
-  if (!testimony || was_primary) {
+  const bool doubted = !testimony || testimony->needs_voucher;
+  if (!testimony || testimony->primary) {
     // A former primary has shown versions that no follower may have, so it too starts by asking.
     testimony = Testimony{.database = database,
                           .node_id = environment.random.next(),
@@ -25,7 +25,7 @@ ShowGate::ShowGate(Environment environment, Witness& witness, const DatabaseId& 
   needs_voucher_ = testimony->needs_voucher;
   asking_ = !testimony->just_restored;
   const bool intact = data && data->includes(promised_.point);
-  uncertain_ = !intact || (needs_voucher_ && !was_primary);
+  uncertain_ = !intact || doubted;
   // A power loss can come between a restore id reaching the store and its reaching the witness.
   if (intact) promised_.restore_id = std::max(promised_.restore_id, data_restore_id);
 }

@@ -1,5 +1,7 @@
 // Restores and promotions. Each changes the store first and the witness last, so one that is interrupted
 // leaves a node that refuses to serve, or loads, and can be run again.
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "history/witness.h"
@@ -23,8 +25,15 @@ class Site {
   // Takes the data as far as it is sound. Returns its history, if it has any version.
   std::optional<Annex> open() {
     StoreOptions settings = with_step_replay(options_.store);
-    settings.abandon_damaged_log = true;
-    store_ = std::make_unique<Store>(environment_, options_.directory, settings);
+    try {
+      store_ = std::make_unique<Store>(environment_, options_.directory, settings);
+    } catch (const Error& error) {
+      if (error.code() != Code::kCorrupt) throw;
+      spdlog::warn("{} is damaged: {}; taking what is sound", options_.directory.string(), error.what());
+      witness_.doubt();
+      settings.abandon_damaged_log = true;
+      store_ = std::make_unique<Store>(environment_, options_.directory, settings);
+    }
     const Label label = store_->current()->label();
     last_restore_id_ = label.restore_id;
     highest_ = label.version;
@@ -62,11 +71,12 @@ class Site {
 
   [[nodiscard]] uint64_t new_restore_id() const { return next_restore_id(last_restore_id_, environment_); }
 
-  // The same as before if the data has all that this node ever showed.
+  // The same as before if the data has all that this node ever showed. A power loss can come between a
+  // restore id reaching the store and its reaching the witness.
   [[nodiscard]] uint64_t restore_id_to_keep(const Lineage& lineage) const {
     if (!testimony_ || testimony_->needs_voucher) return new_restore_id();
     const Point& shown = testimony_->shown;
-    return shown.version <= version() && lineage.contains(shown) ? testimony_->restore_id : new_restore_id();
+    return shown.version <= version() && lineage.contains(shown) ? last_restore_id_ : new_restore_id();
   }
 
   void relabel(const Label& label) {
