@@ -101,6 +101,8 @@ The cluster runs used 16 processes at low priority, on 32 busy cores. Each run o
 | Cluster | 326aa3b | 200,000 to 299,999 | 1,019 s | One, the model's: it rotted the mark of a data file that had no header yet, and expected the node to overwrite that file |
 | Store | 2e14c83 | 200,000 to 299,999 | 70 s, on 12 processes | None |
 | Cluster | dbaf9f0 | 400,000 to 499,999 | 642 s, on 18 processes | Seed 483077 did not settle within two minutes |
+| Cluster | dd69784 | 1,000,000 to 1,099,999 | | Seed 1016466: see [witness-and-restore-ids.md](witness-and-restore-ids.md) |
+| Cluster | 5e8a717 | From 2,000,000, stopped early | | Seed 2015272 did not settle within two minutes |
 
 Seed 483077 gave no wrong answer. It drew 512-byte chunks, 6,661 keys, and stalls of up to 370 ms on 2% of the waits for
 a thread. Stalls go on after the other faults end, so its deltas moved at about 9 KB/s. With a longer limit it ends exact
@@ -108,6 +110,10 @@ after 199 simulated seconds, and with the stalls ended too, after 10.
 
 Seed 316766, at 0086dd7, was the simulator's own fault. A primary crashed inside a commit on the caller's thread, crashes were looked
 for only after tasks, and the next fault met a halted disk (7d8b871).
+
+Seed 2015272 looked like 483077, but the fault was the system's. A free encoder went to whichever follower had joined first, so two
+that had just been served went ahead of one that had waited 64 s. It now goes to the one that has waited longest. That changes the
+seed's faults, so its passing proves nothing; with the new order applied only after its last fault, it settled in 113 s.
 
 ## When stalls end
 

@@ -217,6 +217,30 @@ TEST_F(Fleet, APaceTooLongForALaneIsKeptWithBodies) {
   expect_all_exact();
 }
 
+TEST_F(Fleet, AFreeEncoderGoesToTheFollowerThatHasWaitedLongest) {
+  stop(first);
+  first.options.fleet.max_encoders = 1;
+  first.options.fleet.spool_budget_bytes = 8000;
+  start_primary(first);
+  load(4000);
+  add("oldest").options.pace = 100s;
+  Host& oldest = join(hosts.back());
+  Host& busy = join(add("busy"));
+  stop(busy);
+  const Version before = oldest.version();
+  run_for(75s);
+  load(4000);
+
+  Host& waiting = add("waiting");
+  for (const Host& host : hosts) network.set_conditions(host.name, {.bytes_per_second = 10'000});
+  start(busy);
+  run_for(15s);
+  start(waiting);
+  ASSERT_TRUE(within(2min, [&] { return waiting.version() != 0 || oldest.version() != before; }));
+  EXPECT_EQ(oldest.version(), before);
+  expect_all_exact(3min);
+}
+
 TEST_F(Fleet, AFollowerCappedBelowTheChurnKeepsToItsCapAndAdvances) {
   load(2000);
   add("ship").options.max_bytes_per_second = 20'000;

@@ -118,7 +118,7 @@ bool Feed::send_first() {
 
     if (relation == Relation::kAhead) return false;
     if (relation == Relation::kSame || relation == Relation::kAncestor) {
-      auto body = spools_.obtain({.target = target, .floors = partial->floors, .shareable = false});
+      auto body = queue_for({.target = target, .floors = partial->floors, .shareable = false});
       if (!body) return wait_for_body();
       spdlog::info("resuming the transfer to {} toward version {}", name_, target->position.version());
       const Offer offer{body->target(), partial->offer.base, body->id(), true};
@@ -162,7 +162,7 @@ bool Feed::send_body(const Floors& floors, bool shareable) {
 
   const bool recent = delta && is_recent(position_, target->position, context_.tuning);
 
-  auto body = spools_.obtain({target, delta ? floors : Floors(), shareable, recent, held, flow_.narrow()});
+  auto body = queue_for({target, delta ? floors : Floors(), shareable, recent, held, flow_.narrow()});
   if (!body) return wait_for_body();
   spdlog::log(recent ? spdlog::level::debug : spdlog::level::info, "sending {} version {} as {}", name_,
               body->target().version(),
@@ -171,6 +171,12 @@ bool Feed::send_body(const Floors& floors, bool shareable) {
   start_body(std::move(body), {.offer = offer, .repair = repair && delta});
   next_body_ = context_.now() + spacing_;
   return true;
+}
+
+std::shared_ptr<Body> Feed::queue_for(const Spools::Need& need) {
+  auto body = spools_.obtain(need);
+  queued_at_ = body ? std::nullopt : std::optional(queued_at_.value_or(context_.now()));
+  return body;
 }
 
 void Feed::start_body(std::shared_ptr<Body> body, BodyStart start) {

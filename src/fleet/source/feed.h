@@ -29,6 +29,9 @@ class Feed {
   // Whether it is following steps, so that it loses nothing by moving to another source.
   [[nodiscard]] bool live() const { return active_ && !want_ && !sending_ && unapplied_.empty(); }
 
+  // Since when it has been refused a body for want of an encoder or of space.
+  [[nodiscard]] std::optional<Instant> queued_at() const { return queued_at_; }
+
  private:
   struct Cursor {
     std::shared_ptr<Body> body;
@@ -48,6 +51,8 @@ class Feed {
 
   // Whether the follower applies steps more slowly than they are made, and so should get bodies for now.
   bool outrun();
+  // Null if it must wait.
+  std::shared_ptr<Body> queue_for(const Spools::Need& need);
   void start_body(std::shared_ptr<Body> body, BodyStart start);
   void send_data(Message frame);
   // Returns false.
@@ -77,6 +82,7 @@ class Feed {
   Instant next_body_;
   Instant body_applied_;
   std::optional<Instant> outrun_at_;
+  std::optional<Instant> queued_at_;
   Instant next_excuse_;
   Instant wake_asked_;
   std::optional<Cursor> sending_;

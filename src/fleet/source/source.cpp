@@ -206,9 +206,14 @@ void Source::refuse_revoked() {
 }
 
 void Source::pump_all() {
+  std::vector<Feed*> feeds;
   for (auto& [serial, child] : children_) {
-    if (child.feed) child.feed->pump();
+    if (child.feed) feeds.push_back(child.feed.get());
   }
+  // A free encoder goes to the first that asks, so the one that has waited longest asks first.
+  std::ranges::stable_sort(feeds, {},
+                           [](const Feed* feed) { return feed->queued_at().value_or(Instant::max()); });
+  for (Feed* feed : feeds) feed->pump();
   counts_.bodies_encoded = spools_.bodies_begun();
   counts_.spool_bytes = spools_.bytes();
 }
