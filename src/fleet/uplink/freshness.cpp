@@ -25,6 +25,8 @@ bool Freshness::take(const Heartbeat& heartbeat, Instant now) {
 }
 
 void Freshness::reach(const Position& held, Instant now) {
+  // What was current to the primary before a jump says nothing of the one after it.
+  if (held_ && held_->lineage->latest_jump() != held.lineage->latest_jump()) current_at_.reset();
   held_ = held;
   settle(now);
 }
@@ -41,7 +43,8 @@ void Freshness::settle(Instant now) {
     was_current(std::min(now, beat + from_millis(committed_ms - last_->unix_ms)));
   }
   for (; !ahead_.empty() && ahead_.front().newest.version <= held_->version(); ahead_.pop_front()) {
-    if (held_->includes(ahead_.front().newest)) was_current(ahead_.front().at);
+    const auto& [newest, at] = ahead_.front();
+    if (newest.version >= held_->lineage->latest_jump() && held_->includes(newest)) was_current(at);
   }
 }
 

@@ -1,12 +1,20 @@
 #include "fleet/uplink/link_view.h"
 
+#include "replica/annex.h"
+
 namespace tidemark {
 namespace {
 
-uint64_t lag_ms(const LinkView& link, const ReplicaHealth& health, const FleetContext& context) {
-  if (link.current_at) return to_millis(context.now() - *link.current_at);
+// A version is shown a moment before the uplink hears of it, and what it knew does not hold across a jump.
+std::optional<Instant> current_at(const LinkView& link, const Label& shown) {
+  const auto annex = shown.version > link.held ? Annex::of(shown) : std::nullopt;
+  return annex && annex->lineage->latest_jump() > link.held ? std::nullopt : link.current_at;
+}
+
+uint64_t lag_ms(std::optional<Instant> current, const ReplicaHealth& health, const FleetContext& context) {
+  if (current) return to_millis(context.now() - *current);
   if (health.label.version == 0) return 0;
-  // With no word from the primary since the start, only the wall clock can say.
+  // With no word from the primary since the start or a jump, only the wall clock can say.
   const uint64_t now_ms = context.environment.clock.unix_micros() / 1000;
   return now_ms - std::min(now_ms, health.label.commit_time_ms);
 }
@@ -15,7 +23,8 @@ uint64_t lag_ms(const LinkView& link, const ReplicaHealth& health, const FleetCo
 
 FollowerCondition condition_of(const LinkView& link, const ReplicaHealth& health,
                                const FleetContext& context) {
-  const uint64_t lag = lag_ms(link, health, context);
+  const std::optional<Instant> current = current_at(link, health.label);
+  const uint64_t lag = lag_ms(current, health, context);
   if (health.condition == ReplicaHealth::Condition::kFailed) return {NodeState::kFailed, health.reason, lag};
   if (health.condition == ReplicaHealth::Condition::kNoSpace)
     return {NodeState::kNoSpace, health.reason, lag};
@@ -29,7 +38,7 @@ FollowerCondition condition_of(const LinkView& link, const ReplicaHealth& health
     return {NodeState::kOffline, fmt::format("its source, {}, has no word from the primary", link.source),
             lag};
   }
-  const bool in_step = link.current_at && from_millis(lag) < context.tuning.in_step_lag + link.pace;
+  const bool in_step = current && from_millis(lag) < context.tuning.in_step_lag + link.pace;
   return {in_step ? NodeState::kInStep : NodeState::kCatchingUp, health.reason, lag};
 }
 

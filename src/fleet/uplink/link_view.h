@@ -16,6 +16,7 @@ struct LinkView {
   Instant last_contact;
   Instant hears_primary_until;
   std::optional<Instant> current_at;  // as in Freshness
+  Version held = 0;                   // the version that current_at is about
   TransferProgress transfer;
   std::string trouble;     // why it has no source
   std::string divergence;  // set if its history is not the primary's

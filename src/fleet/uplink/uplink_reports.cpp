@@ -22,7 +22,10 @@ FollowerCondition Uplink::publish() {
 }
 
 void Uplink::sealed() {
-  if (const SealedPtr newest = follower_.newest()) freshness_.reach(newest->position, context_.now());
+  if (const SealedPtr newest = follower_.newest()) {
+    freshness_.reach(newest->position, context_.now());
+    view_.held = newest->position.version();
+  }
   if (above_.sync_followers > 0) take(Holder{context_.name, follower_.standing()});
   source_.sealed();
   share_view();

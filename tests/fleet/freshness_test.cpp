@@ -1,0 +1,36 @@
+#include "fleet/uplink/freshness.h"
+
+#include <gtest/gtest.h>
+
+namespace tidemark {
+namespace {
+
+using namespace std::chrono_literals;
+
+// An old primary is idle at version 50. Its successor jumped to 1,000 six seconds ago, from 40 or from 50.
+TEST(Freshness, WhatAnOldPrimarySaidDoesNotCountAfterAJump) {
+  constexpr uint64_t kNowMs = 1'000'000;
+  const Instant now = Instant() + 1h;
+  const Lineage old = Lineage().with({1, 0, 1});
+  const auto position = [](const Lineage& lineage, Version version, uint64_t commit_time_ms) {
+    return Position{{.point = lineage.point_at(version), .commit_time_ms = commit_time_ms},
+                    std::make_shared<const Lineage>(lineage)};
+  };
+  for (const Version fork : {40, 50}) {
+    Freshness freshness;
+    Heartbeat beat{.newest = old.point_at(50), .run = 1, .uptime_ms = 100'000, .unix_ms = kNowMs};
+    freshness.reach(position(old, 50, kNowMs - 60'000), now);
+    freshness.take(beat, now);
+    ASSERT_EQ(freshness.current_at(), now);
+
+    freshness.reach(position(old.with({2, fork, 1000}), 1000, kNowMs - 6000), now);
+    EXPECT_EQ(freshness.current_at(), now - 6s);
+    beat.uptime_ms += 100;
+    beat.unix_ms += 100;
+    freshness.take(beat, now + 100ms);
+    EXPECT_EQ(freshness.current_at(), now - 6s);
+  }
+}
+
+}  // namespace
+}  // namespace tidemark
