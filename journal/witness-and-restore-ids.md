@@ -73,3 +73,13 @@ the fault gave four more cases, and each failed as a test before its fix (`Trail
 
 All need a power loss, and all but the last need damage too. The lesson is that the offline commands have their own copy of the
 question "has this node lost anything?", and the fixes to the follower's copy had not reached it.
+
+A review of that fix (5e8a717), by a model that had not written it, proved more with failing tests (`RelayAtTheWitness`):
+
+| Finding | Outcome |
+|---|---|
+| A follower knew only in memory that its data had been old. Once it had caught up with a trailing witness, a restart or `promote --peers` took it for whole. | The witness keeps that doubt until the primary has vouched. Demanding a voucher would have stalled ships that load from a file. |
+| A killed `restore --from` had removed the only record of what was shown past the witness. | The witness is told first. |
+| `promote --peers` skipped the peers if `primary.key` was already in the directory, and so dropped commits that they held. This needs no fault. | It skips them only if the data has its jump. A test had asserted the wrong behaviour. |
+| My fix fenced a primary even when the restore could not open the store, and so cut nothing. | The store now says when it is about to cut. |
+| A power loss, and damage to the last record of the log, look like a torn tail. | Listed as a limit. Closing it needs a second sync for each commit. |

@@ -19,10 +19,10 @@ std::string encode_slot(uint64_t sequence, const Testimony& testimony) {
   put_fixed(out, testimony.shown);
   put_fixed(out, testimony.restore_id);
   put_fixed(out, testimony.fenced_by);
-  for (const bool flag :
-       {testimony.primary, testimony.needs_voucher, testimony.just_restored, testimony.header.has_value()}) {
-    put_fixed(out, flag);
-  }
+  put_fixed(out, testimony.primary);
+  put_fixed(out, testimony.doubt);
+  put_fixed(out, testimony.just_restored);
+  put_fixed(out, testimony.header.has_value());
   if (testimony.header) testimony.header->encode(out);
   TIDEMARK_CHECK(out.size() <= kRecordBytes - kEnvelope.overhead());
   out.resize(kRecordBytes - kEnvelope.overhead());
@@ -41,9 +41,9 @@ std::optional<std::pair<uint64_t, Testimony>> decode_slot(Bytes slot, const Path
   testimony.shown = reader.fixed<Point>();
   testimony.restore_id = reader.fixed<uint64_t>();
   testimony.fenced_by = reader.fixed<Version>();
-  for (bool* flag : {&testimony.primary, &testimony.needs_voucher, &testimony.just_restored}) {
-    *flag = reader.fixed<uint8_t>() != 0;
-  }
+  testimony.primary = reader.fixed<uint8_t>() != 0;
+  testimony.doubt = reader.fixed<Doubt>();
+  testimony.just_restored = reader.fixed<uint8_t>() != 0;
   if (reader.fixed<uint8_t>() != 0) testimony.header = SignedHeader::decode(reader);
   return {{sequence, testimony}};
 }
@@ -126,7 +126,7 @@ void Witness::save(const Testimony& testimony) {
 
 void Witness::update(const std::function<bool(Testimony&)>& change) {
   const auto lasting = [](const Testimony& of) {
-    return std::tuple(of.restore_id, of.primary, of.needs_voucher, of.fenced_by);
+    return std::tuple(of.restore_id, of.primary, of.doubt, of.fenced_by);
   };
   const auto changed = [&]() -> std::optional<Testimony> {
     std::optional<Testimony> next = testimony_;
@@ -146,8 +146,10 @@ void Witness::update(const std::function<bool(Testimony&)>& change) {
   if (const auto next = changed()) write_durably(*next);
 }
 
-void Witness::doubt() {
-  update([](Testimony& testimony) { return testimony.needs_voucher = true; });
+void Witness::raise(Doubt doubt) {
+  update([&](Testimony& testimony) {
+    return testimony.doubt != Doubt::kNeedsVoucher && std::exchange(testimony.doubt, doubt) != doubt;
+  });
 }
 
 void Witness::sync() {

@@ -13,6 +13,13 @@
 
 namespace tidemark {
 
+// Why a node's data may lack versions that it has shown, though it has the witness's. The values are stored.
+enum class Doubt : uint8_t {
+  kNone = 0,
+  kNeedsVoucher = 1,  // `shown` may be far too low, so only the primary can say what is safe
+  kWasBehind = 2,     // the data once lacked `shown`, which may trail, and no voucher has come since
+};
+
 struct Testimony {
   DatabaseId database{};
   uint64_t node_id = 0;
@@ -20,7 +27,7 @@ struct Testimony {
   uint64_t restore_id = 0;
   std::optional<SignedHeader> header;  // the newest that a follower has shown
   bool primary = false;
-  bool needs_voucher = false;  // `shown` may be far too low, so only the primary can say what is safe
+  Doubt doubt = Doubt::kNone;
   bool just_restored = false;  // until a follower next starts, or a primary commits
   Version fenced_by = 0;       // a version that a follower proved and this primary lacks
 };
@@ -41,8 +48,9 @@ class Witness {
   // once if more than the version shown has changed.
   void update(const std::function<bool(Testimony&)>& change);
   void sync();
-  // Sets needs_voucher. Call it before giving up damaged data, which leaves no trace in the directory.
-  void doubt();
+  // Durably, and never in place of kNeedsVoucher. Call it before giving up data, which leaves no trace in the
+  // directory.
+  void raise(Doubt doubt);
 
   [[nodiscard]] const Path& path() const { return path_; }
 

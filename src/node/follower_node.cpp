@@ -9,9 +9,10 @@ namespace {
 Error read_only() { return {Code::kReadOnly, "this is a follower; send that to the primary"}; }
 
 std::shared_ptr<Follower> open_engine(Environment environment, Scheduler& scheduler,
-                                      const FollowerNodeOptions& options) {
+                                      const FollowerNodeOptions& options, Purpose purpose) {
   const Token token = Token::parse(options.token);
-  return Follower::open(environment, scheduler, replica_options(options), token.database_key(), options.name);
+  return Follower::open(environment, scheduler, replica_options(options), token.database_key(), options.name,
+                        purpose);
 }
 
 // A follower's engine, whatever feeds it.
@@ -60,7 +61,8 @@ class FollowerNode final : public CopyNode {
  public:
   FollowerNode(Environment environment, Scheduler& scheduler, Network& network,
                const FollowerNodeOptions& options)
-      : CopyNode(environment, scheduler, network, options, open_engine(environment, scheduler, options)),
+      : CopyNode(environment, scheduler, network, options,
+                 open_engine(environment, scheduler, options, Purpose::kFollowing)),
         uplink_(context(), follower(),
                 {.addresses = options.source.empty() ? options.primaries : std::vector{options.source},
                  .tied = !options.source.empty(),
@@ -85,7 +87,8 @@ class CandidateNode final : public CopyNode {
   CandidateNode(Environment environment, Scheduler& scheduler, Network& network,
                 const FollowerNodeOptions& options, std::vector<std::string> peers, Duration patience,
                 Done<Version> done)
-      : CopyNode(environment, scheduler, network, options, open_engine(environment, scheduler, options)),
+      : CopyNode(environment, scheduler, network, options,
+                 open_engine(environment, scheduler, options, Purpose::kPromotion)),
         catch_up_(context(), follower(), std::move(peers), patience, std::move(done)) {}
   ~CandidateNode() override { stop(); }
 

@@ -2,7 +2,9 @@
 
 namespace tidemark {
 
-CommitIds::CommitIds(Log& log, LogSpan saved, size_t window, bool may_forget) : log_(log), window_(window) {
+CommitIds::CommitIds(Log& log, LogSpan saved, size_t window,
+                     const std::function<void(const Error&)>& accept_damage)
+    : log_(log), window_(window) {
   index_.reserve(std::min<uint64_t>(window, (saved.end - saved.start) / sizeof(Entry)));
   try {
     log_.replay(saved.start, saved.end, [&](std::span<const Bytes> payloads) {
@@ -13,7 +15,7 @@ CommitIds::CommitIds(Log& log, LogSpan saved, size_t window, bool may_forget) : 
       return size_t{1};
     });
   } catch (const Error& error) {
-    if (error.code() != Code::kCorrupt || !may_forget) throw;
+    accept_damage(error);
   }
   log_.resume();
   unsaved_ = 0;

@@ -22,8 +22,8 @@ class CommitIds {
     bool cleared = false;
   };
 
-  // Throws kCorrupt if some are damaged, unless it may forget those and the ones saved after them.
-  CommitIds(Log& log, LogSpan saved, size_t window, bool may_forget);
+  // If some cannot be read, it forgets those and the ones saved after them, unless `accept_damage` throws.
+  CommitIds(Log& log, LogSpan saved, size_t window, const std::function<void(const Error&)>& accept_damage);
 
   [[nodiscard]] std::optional<Version> find(const CommitId& id) const;
   void remember(const Entry& entry);

@@ -22,16 +22,23 @@ class Store::Impl {
         tip(file, opened.root, opened.label),
         log(outside.disk, health, path / kLogStem, opened.log_salt, options.log_segment_bytes),
         id_log(outside.disk, health, path / kCommitIdsStem, ~opened.log_salt, options.log_segment_bytes),
-        ids(id_log, opened.commit_ids, options.commit_id_window, options.abandon_damaged_log),
+        ids(id_log, opened.commit_ids, options.commit_id_window,
+            [this](const Error& error) { accept_damage(error); }),
         committer(file, tip, log, ids, options.most_commit_pages(opened.geometry)),
         checkpointer({outside, path, options, health, file, tip, log, ids}, std::move(opened)) {}
+
+  // Within a handler. Throws the error again, unless recovery may go on without what it could not read.
+  void accept_damage(const Error& error) const {
+    if (error.code() != Code::kCorrupt || !options.abandon_damaged_log) throw;
+    if (options.before_abandoning) options.before_abandoning(error);
+  }
 
   void recover() {
     try {
       log.replay(checkpointer.manifest().log_start, std::nullopt,
                  [&](std::span<const Bytes> records) { return committer.replay(records, options); });
     } catch (const Error& error) {
-      if (error.code() != Code::kCorrupt || !options.abandon_damaged_log) throw;
+      accept_damage(error);
       log_abandoned = true;
     }
     log.resume();

@@ -44,6 +44,8 @@ struct StoreOptions {
   // throwing kCorrupt. Versions that were shown may then be missing: see StoreStats::log_abandoned.
   // Likewise, damaged commit ids are then forgotten.
   bool abandon_damaged_log = false;
+  // Called with the damage before any of that is given up. If it throws, none is.
+  std::function<void(const Error&)> before_abandoning;
   // Called with each durable snapshot just before it becomes current, one call at a time. If it throws, the
   // snapshot does not become current until a later sync().
   std::function<void(const Snapshot&)> before_publish;

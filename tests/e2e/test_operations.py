@@ -150,16 +150,15 @@ def test_promotion(lab, primary, steps):
 
 def test_a_promotion_with_peers_can_be_run_again_until_the_first_commit(lab, primary):
     standby, depot = lab.follower(primary, relay=True), lab.follower(primary, relay=True)
-    version = primary.put({"kept": "1"})
-    for node in (standby, depot):
-        node.wait_version(version)
-    primary.kill()
+    standby.wait_version(primary.put({"early": "1"}))
     standby.stop()
+    depot.wait_version(primary.put({"kept": "1"}))
+    primary.kill()
     words = ("promote", "--key-file", primary.key_file, "--peers", depot.fleet_address)
 
     shutil.copy(primary.key_file, standby.directory)  # as when it is killed after its first write
-    for _ in range(2):
-        assert "not asked again" in lab.run_on(standby, *words).stdout
+    assert "Caught up with the peers" in lab.run_on(standby, *words).stdout
+    assert "not asked again" in lab.run_on(standby, *words).stdout
     standby.start_as("primary").put({"new": "1"})
     assert standby.read("kept") == b"1"
     standby.stop()

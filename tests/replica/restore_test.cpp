@@ -296,6 +296,112 @@ TEST_F(TrailingWitness, APromotionKeepsARestoreIdThatOnlyTheDataHas) {
   EXPECT_EQ(promote_directory(ship_a.environment, ship_a.options, *key).restore_id, restore_id);
 }
 
+// `ship_b` has shown five versions beyond its witness, and `ship_a` is a relay at that witness.
+class RelayAtTheWitness : public TrailingWitness {
+ protected:
+  RelayAtTheWitness() {
+    ship_b.copy("/m/db", "/old");
+    commit_and_ship();
+    ship(head, ship_a);
+    lose_power_after(ship_b, [&] {
+      for (int i = 0; i < 5; ++i) commit_and_ship();
+      shown = ship_b.shown().version;
+    });
+  }
+  bool went_back() {
+    return !ship_b.refusal() && ship_b.shown().restore_id == 0 && ship_b.shown().version < shown;
+  }
+
+  Version shown = 0;
+};
+
+TEST_F(RelayAtTheWitness, OldDataThatCaughtUpWithPeersIsStillPromotedAsARestore) {
+  ship_b.copy("/old", "/m/db");
+  start_follower(ship_b);
+  ship(ship_a, ship_b);
+  const Restored promoted = promote(ship_b);
+  ASSERT_LT(promoted.from, shown);
+  EXPECT_NE(promoted.restore_id, 0);
+}
+
+TEST_F(RelayAtTheWitness, OldDataIsTrustedAgainOnceALateVoucherHasBeenReached) {
+  ship_b.copy("/old", "/m/db");
+  start_follower(ship_b);
+  ship(head, ship_b);
+  world.scheduler.run_for(2s);
+  ASSERT_EQ(ship_b.refusal(), std::nullopt);
+  vouch(head, ship_b);
+  EXPECT_EQ(promote(ship_b).restore_id, 0);
+}
+
+TEST_F(RelayAtTheWitness, ARestartDoesNotEndTheCatchUpOfOldData) {
+  ship_b.copy("/old", "/m/db");
+  start_follower(ship_b);
+  vouch(head, ship_b);
+  ship(ship_a, ship_b);
+  ASSERT_EQ(ship_b.refusal(), Code::kLoading);
+  ship_b.stop();
+  start_follower(ship_b);
+  vouch(head, ship_b);
+  EXPECT_FALSE(went_back());
+}
+
+TEST_F(RelayAtTheWitness, OldDataReportsAJumpAfterARestartToo) {
+  ship_b.copy("/old", "/m/db");
+  start_follower(ship_b);
+  vouch(head, ship_b);
+  ship(ship_a, ship_b);
+  ASSERT_EQ(ship_b.refusal(), Code::kLoading);
+  ship_b.stop();
+  ASSERT_LT(promote(ship_a).from, shown);
+  start_follower(ship_b);
+  ASSERT_EQ(ship(ship_a, ship_b), Verdict::kApplied);
+  vouch(ship_a, ship_b);
+  EXPECT_NE(ship_b.shown().restore_id, 0);
+}
+
+TEST_F(RelayAtTheWitness, AKilledRestoreDoesNotForgetWhatTheDataHadShown) {
+  ship_b.copy("/m", "/before");
+  replace_file(ship_b.disk, "/backup", file);
+  std::vector<uint64_t> bad;
+  for (uint64_t changes = 0;; ++changes) {
+    ship_b.copy("/before", "/m");
+    ship_b.disk.fault_after(changes, DiskFault::kHalt);
+    const bool struck =
+        code_thrown_by([&] { restore_directory(ship_b.environment, ship_b.options, "/backup"); }).has_value();
+    if (!struck) break;
+    ship_b.kill();
+    start_follower(ship_b);
+    ship(ship_a, ship_b);
+    world.scheduler.run_for(2s);
+    if (went_back()) bad.push_back(changes);
+    ship_b.kill();
+  }
+  EXPECT_THAT(bad, testing::IsEmpty());
+}
+
+TEST_F(Restore, OneThatCannotOpenTheStoreLeavesThePrimaryAbleToServeItsRightData) {
+  head.stop();
+  head.copy("/m/db", "/right");
+  head.disk.remove("/m/db/data");
+  ASSERT_EQ(code_thrown_by([&] { restore(head); }), Code::kCorrupt);
+  head.copy("/right", "/m/db");
+  start_primary(head);
+  EXPECT_EQ(head.refusal(), std::nullopt);
+}
+
+TEST_F(Restore, AKeyCopiedIntoAFollowersDirectoryIsNotAPromotionThatBegan) {
+  ship_a.stop();
+  replace_file(ship_a.disk, ship_a.options.directory / kKeyFile, key->text());
+  EXPECT_FALSE(promotion_began(ship_a.environment, ship_a.options, key->public_key()));
+
+  // As when it is killed just before it writes the witness.
+  ship_a.copy("/m/state", "/earlier");
+  promote_directory(ship_a.environment, ship_a.options, *key);
+  ship_a.copy("/earlier", "/m/state");
+  EXPECT_TRUE(promotion_began(ship_a.environment, ship_a.options, key->public_key()));
+}
+
 TEST_F(Restore, ACopyOfAStoppedPrimaryFollowsByDelta) {
   Machine copy(world, "copy");
   head.stop();

@@ -285,6 +285,8 @@ class FollowerEngine final : public Follower, public Engine {
         spdlog::info("serving version {}", current->version());
         show();
       }
+    } else if (tip) {
+      gate_->end_doubt(*tip);
     }
     {
       const std::lock_guard lock(mutex_);
@@ -360,8 +362,8 @@ class FollowerEngine final : public Follower, public Engine {
 
 std::unique_ptr<Follower> Follower::open(Environment environment, Scheduler& scheduler,
                                          ReplicaOptions options, const PublicKey& database_key,
-                                         std::string name) {
-  if (environment.disk.exists(options.directory / kKeyFile)) {
+                                         std::string name, Purpose purpose) {
+  if (purpose == Purpose::kFollowing && environment.disk.exists(options.directory / kKeyFile)) {
     fail(Code::kInvalid, "{} holds {}, so it is a primary's; move the key elsewhere to make it a follower's",
          options.directory.string(), kKeyFile);
   }

@@ -12,11 +12,15 @@ using OfferPtr = std::shared_ptr<const Offer>;
 // Offers from one source at a time are taken: a file that is being applied comes before the network.
 enum class Channel : uint8_t { kNetwork, kFile };
 
+// Only a directory that is being promoted may hold the primary's key.
+enum class Purpose : uint8_t { kFollowing, kPromotion };
+
 class Follower : public virtual Replica {
  public:
   // Creates the directory if it is missing. Throws if it cannot be used, or holds another database.
   static std::unique_ptr<Follower> open(Environment environment, Scheduler& scheduler, ReplicaOptions options,
-                                        const PublicKey& database_key, std::string name);
+                                        const PublicKey& database_key, std::string name,
+                                        Purpose purpose = Purpose::kFollowing);
 
   // What to ask a source for, once every earlier receive() has had its outcome.
   virtual void want(std::move_only_function<void(Want)> done) = 0;

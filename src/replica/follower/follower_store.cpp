@@ -60,7 +60,7 @@ std::unique_ptr<Store> open_follower_store(Environment environment, const Path& 
       if (abandon_log && (!testimony || testimony->primary)) throw;
       spdlog::error("{} is damaged: {}; {}; check the disk", directory.string(), error.what(),
                     abandon_log ? "starting again from a snapshot" : "going back to the last sound version");
-      if (testimony) witness.doubt();
+      if (testimony) witness.raise(Doubt::kNeedsVoucher);
     }
   }
   return make_empty_store(environment, directory, options, {});

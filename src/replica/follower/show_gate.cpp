@@ -8,7 +8,7 @@ ShowGate::ShowGate(Environment environment, Witness& witness, const DatabaseId& 
                    const std::optional<Position>& data, uint64_t data_restore_id)
     : environment_(environment), witness_(witness), nonce_(environment.random.next()) {
   std::optional<Testimony> testimony = witness.read(database);
-  const bool doubted = !testimony || testimony->needs_voucher;
+  const bool doubted = !testimony || testimony->doubt != Doubt::kNone;
   if (!testimony || testimony->primary) {
     // A former primary has shown versions that no follower may have, so it too starts by asking.
     testimony = Testimony{.database = database,
@@ -17,15 +17,17 @@ ShowGate::ShowGate(Environment environment, Witness& witness, const DatabaseId& 
                                    : data    ? data->point()
                                              : Point(),
                           .restore_id = testimony ? testimony->restore_id : data_restore_id,
-                          .needs_voucher = true};
+                          .doubt = Doubt::kNeedsVoucher};
     witness.save(*testimony);
   }
   node_id_ = testimony->node_id;
   promised_ = {testimony->shown, testimony->restore_id};
-  needs_voucher_ = testimony->needs_voucher;
+  needs_voucher_ = testimony->doubt == Doubt::kNeedsVoucher;
   asking_ = !testimony->just_restored;
   const bool intact = data && data->includes(promised_.point);
   uncertain_ = !intact || doubted;
+  // Once it has caught up with the witness, a later start could not tell.
+  if (!intact) witness.raise(Doubt::kWasBehind);
   // A power loss can come between a restore id reaching the store and its reaching the witness.
   if (intact) promised_.restore_id = std::max(promised_.restore_id, data_restore_id);
 }
@@ -86,18 +88,21 @@ std::optional<std::string> ShowGate::try_open(const std::optional<Position>& cur
   if ((needs_voucher_ || uncertain_) && vouched_current_ && !current->includes(*vouched_current_)) {
     return fmt::format("this follower is catching up to version {}", vouched_current_->version);
   }
-  if (needs_voucher_) {
-    if (!vouched_current_) {
-      return "this follower cannot tell whether its data is old, and is waiting to hear from the primary; "
-             "with no link, accept the data with `tidemark restore`";
-    }
-    witness_.update([](Testimony& testimony) { return std::exchange(testimony.needs_voucher, false); });
-    needs_voucher_ = false;
-  } else if (asking_) {
-    return "this follower has just started, and is asking the primary how far it had got";
+  if (needs_voucher_ && !vouched_current_) {
+    return "this follower cannot tell whether its data is old, and is waiting to hear from the primary; "
+           "with no link, accept the data with `tidemark restore`";
   }
+  if (asking_) return "this follower has just started, and is asking the primary how far it had got";
+  end_doubt(*current);
   opened_at_ = promised_;
   return std::nullopt;
+}
+
+void ShowGate::end_doubt(const Position& current) {
+  if (!(needs_voucher_ || uncertain_) || !vouched_current_ || !current.includes(*vouched_current_)) return;
+  witness_.update(
+      [](Testimony& testimony) { return std::exchange(testimony.doubt, Doubt::kNone) != Doubt::kNone; });
+  needs_voucher_ = uncertain_ = false;
 }
 
 void ShowGate::take_voucher(const Voucher& voucher, const std::optional<Position>& tip) {
@@ -127,6 +132,7 @@ void ShowGate::heed_note(const Voucher& voucher, const std::optional<Position>& 
   if (!opened_at_ && further && !abandoned) {
     next.point = noted.point;
     uncertain_ = true;
+    witness_.raise(Doubt::kWasBehind);
     witness_.update([&](Testimony& testimony) {
       testimony.shown = next.point;
       testimony.restore_id = next.restore_id;

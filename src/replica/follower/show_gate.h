@@ -2,7 +2,7 @@
 // table in docs/history.md. Once open it stays open. One thread at a time uses it.
 //
 // Invariant: all that the node ever showed under the promised restore id is included in the promised point,
-// or else the witness says that a voucher is needed.
+// or else the witness has a Doubt.
 #pragma once
 
 #include "history/position.h"
@@ -28,6 +28,8 @@ class ShowGate {
 
   // With the current version, labelled by restore_id_for. Returns why it may not be shown, or nothing.
   std::optional<std::string> try_open(const std::optional<Position>& current);
+  // With each durable version once it is open, since the voucher can come later.
+  void end_doubt(const Position& current);
 
   // For a voucher with the nonce. The caller has checked its signature.
   void take_voucher(const Voucher& voucher, const std::optional<Position>& tip);

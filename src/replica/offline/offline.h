@@ -35,7 +35,7 @@ struct Restored {
 Restored restore_directory(Environment environment, const ReplicaOptions& options,
                            const std::optional<Path>& backup, const RestoreProgress& progress = {});
 
-// Whether a promotion has put the key in the directory, and no commit has followed.
+// Whether a promotion has put the key in the directory and made its jump, and no commit has followed.
 // Throws kInvalid if one has.
 bool promotion_began(Environment environment, const ReplicaOptions& options, const PublicKey& key);
 

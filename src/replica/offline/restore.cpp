@@ -25,15 +25,12 @@ class Site {
   // Takes the data as far as it is sound. Returns its history, if it has any version.
   std::optional<Annex> open() {
     StoreOptions settings = with_step_replay(options_.store);
-    try {
-      store_ = std::make_unique<Store>(environment_, options_.directory, settings);
-    } catch (const Error& error) {
-      if (error.code() != Code::kCorrupt) throw;
-      spdlog::warn("{} is damaged: {}; taking what is sound", options_.directory.string(), error.what());
-      witness_.doubt();
-      settings.abandon_damaged_log = true;
-      store_ = std::make_unique<Store>(environment_, options_.directory, settings);
-    }
+    settings.abandon_damaged_log = true;
+    settings.before_abandoning = [this](const Error& damage) {
+      spdlog::warn("{} is damaged: {}; taking what is sound", options_.directory.string(), damage.what());
+      witness_.raise(Doubt::kNeedsVoucher);
+    };
+    store_ = std::make_unique<Store>(environment_, options_.directory, settings);
     const Label label = store_->current()->label();
     last_restore_id_ = label.restore_id;
     highest_ = label.version;
@@ -74,7 +71,7 @@ class Site {
   // The same as before if the data has all that this node ever showed. A power loss can come between a
   // restore id reaching the store and its reaching the witness.
   [[nodiscard]] uint64_t restore_id_to_keep(const Lineage& lineage) const {
-    if (!testimony_ || testimony_->needs_voucher) return new_restore_id();
+    if (!testimony_ || testimony_->doubt != Doubt::kNone) return new_restore_id();
     const Point& shown = testimony_->shown;
     return shown.version <= version() && lineage.contains(shown) ? last_restore_id_ : new_restore_id();
   }
@@ -87,6 +84,8 @@ class Site {
   }
 
   void fill(BackupFile& backup, const Label& label) {
+    // A primary's new data is past a jump, or else empty.
+    if (testimony_ && !testimony_->primary) witness_.raise(Doubt::kNeedsVoucher);
     store_.reset();
     environment_.disk.make_directory(options_.directory);
     store_ = make_empty_store(environment_, options_.directory, with_step_replay(options_.store),
@@ -193,7 +192,12 @@ bool promotion_began(Environment environment, const ReplicaOptions& options, con
   if (!holds_key_of(key, environment.disk, options.directory)) return false;
   const auto testimony =
       Witness(environment.disk, options.state_directory, options.directory).read(database_id_of(key));
-  if (testimony && (!testimony->primary || testimony->just_restored)) return true;
+  if (testimony && !testimony->primary) {
+    Site site(environment, options);
+    const Annex annex = open_with_data(site, options.directory);
+    return !annex.header && annex.lineage->latest_jump() == site.version();
+  }
+  if (testimony && testimony->just_restored) return true;
   fail(Code::kInvalid,
        "{} has been a primary's. Start it with 'tidemark primary'; or, to catch it up with peers first, "
        "move {} out of it and promote it again",

@@ -37,7 +37,7 @@ std::optional<std::string> objection(const std::optional<Testimony>& testimony, 
   }
   if (!testimony->primary) return "its directory was last used by a follower";
   if (testimony->fenced_by != 0) return lost_commits(testimony->fenced_by);
-  if (testimony->needs_voucher) return "a restore found its data damaged, and did not finish";
+  if (testimony->doubt != Doubt::kNone) return "a restore found its data damaged, and did not finish";
   if (!data.includes(testimony->shown)) {
     return fmt::format("its data, at version {}, lacks version {}, which it has shown before", data.version(),
                        testimony->shown.version);
