@@ -83,3 +83,6 @@ A review of that fix (5e8a717), by a model that had not written it, proved more 
 | `promote --peers` skipped the peers if `primary.key` was already in the directory, and so dropped commits that they held. This needs no fault. | It skips them only if the data has its jump. A test had asserted the wrong behaviour. |
 | My fix fenced a primary even when the restore could not open the store, and so cut nothing. | The store now says when it is about to cut. |
 | A power loss, and damage to the last record of the log, look like a torn tail. | Listed as a limit. Closing it needs a second sync for each commit. |
+
+A second review, of 38066b5, found that the doubt was still ignored once the follower had begun to serve, so it crossed a jump under its old id.
+It also showed that a follower which restarts with no link forgets the version that it was told to reach. That stays, under the listed limit.

@@ -24,12 +24,28 @@ TEST(Freshness, WhatAnOldPrimarySaidDoesNotCountAfterAJump) {
     ASSERT_EQ(freshness.current_at(), now);
 
     freshness.reach(position(old.with({2, fork, 1000}), 1000, kNowMs - 6000), now);
-    EXPECT_EQ(freshness.current_at(), now - 6s);
+    EXPECT_EQ(freshness.current_at(), std::nullopt);
     beat.uptime_ms += 100;
     beat.unix_ms += 100;
     freshness.take(beat, now + 100ms);
-    EXPECT_EQ(freshness.current_at(), now - 6s);
+    EXPECT_EQ(freshness.current_at(), std::nullopt);
   }
+}
+
+// The same, but the old primary's clock is ten seconds behind its successor's.
+TEST(Freshness, AnOldPrimarysClockDoesNotDateAVersionAfterAJump) {
+  constexpr uint64_t kNowMs = 1'000'000;
+  const Instant now = Instant() + 1h;
+  const Lineage old = Lineage().with({1, 0, 1});
+  const Lineage jumped = old.with({2, 40, 1000});
+  Freshness freshness;
+  freshness.take({.newest = old.point_at(50), .run = 1, .uptime_ms = 100'000, .unix_ms = kNowMs - 10'000},
+                 now);
+  freshness.reach({{.point = jumped.point_at(1000), .commit_time_ms = kNowMs - 6000},
+                   std::make_shared<const Lineage>(jumped)},
+                  now);
+  freshness.take({.newest = jumped.point_at(2000), .run = 2, .uptime_ms = 6000, .unix_ms = kNowMs}, now);
+  EXPECT_EQ((now - freshness.current_at().value()) / 1ms, 6000);
 }
 
 }  // namespace

@@ -32,7 +32,7 @@ void Freshness::reach(const Position& held, Instant now) {
 }
 
 void Freshness::settle(Instant now) {
-  if (!held_ || !last_) return;
+  if (!held_ || !last_ || last_->newest.version < held_->lineage->latest_jump()) return;
   const auto was_current = [&](Instant at) { current_at_ = std::max(current_at_.value_or(at), at); };
   // A version was the newest when it was committed, as well as whenever a heartbeat named it.
   const Instant beat = primary_start_ + from_millis(last_->uptime_ms);

@@ -51,7 +51,7 @@ bool ShowGate::may_leave_history(const Position& target) const {
   const Point& promised = promised_.point;
   if (target.lineage->abandons(promised)) return true;
   // Whatever it showed beyond a witness that trails may lie in the jump's gap.
-  return uncertain_ && !opened_at_ && !promised.none() && target.lineage->latest_jump() > promised.version;
+  return uncertain_ && !promised.none() && target.lineage->latest_jump() > promised.version;
 }
 
 uint64_t ShowGate::restore_id_for(const Position& target) {
@@ -99,7 +99,8 @@ std::optional<std::string> ShowGate::try_open(const std::optional<Position>& cur
 }
 
 void ShowGate::end_doubt(const Position& current) {
-  if (!(needs_voucher_ || uncertain_) || !vouched_current_ || !current.includes(*vouched_current_)) return;
+  if (!(needs_voucher_ || uncertain_) || !vouched_current_) return;
+  if (!current.includes(*vouched_current_) && !current.lineage->abandons(*vouched_current_)) return;
   witness_.update(
       [](Testimony& testimony) { return std::exchange(testimony.doubt, Doubt::kNone) != Doubt::kNone; });
   needs_voucher_ = uncertain_ = false;

@@ -194,8 +194,8 @@ bool promotion_began(Environment environment, const ReplicaOptions& options, con
       Witness(environment.disk, options.state_directory, options.directory).read(database_id_of(key));
   if (testimony && !testimony->primary) {
     Site site(environment, options);
-    const Annex annex = open_with_data(site, options.directory);
-    return !annex.header && annex.lineage->latest_jump() == site.version();
+    const auto annex = site.open();
+    return annex && !annex->header && annex->lineage->latest_jump() == site.version();
   }
   if (testimony && testimony->just_restored) return true;
   fail(Code::kInvalid,
