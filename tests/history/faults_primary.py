@@ -1,5 +1,7 @@
 """Faults that end a primary's history: an old disk, a restore, and promotion."""
 
+import re
+import shutil
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
@@ -10,6 +12,9 @@ from .keyspace import key_bytes
 from .recorder import served_version
 from .resp import Connection, encode
 from .stage import Stage, copy_directory
+
+# A relay no longer lists a follower that it has not heard from for this long.
+_FORGOTTEN_AFTER_S = 10.0
 
 
 def expect_jump(stage: Stage, least_fork: int, most_fork: int | None = None) -> None:
@@ -156,6 +161,70 @@ def promote(stage: Stage) -> None:
     else:
         stage.erase(old, witness_too=stage.random.random() < 0.5)
     fleet.start(old)
+
+
+def lone_holder(stage: Stage) -> None:
+    """Only followers that cannot relay hold the last commits, and the primary is long gone.
+
+    They keep calling the relays, so a promotion that would drop those commits must be refused.
+    """
+    fleet, heir = stage.fleet, stage.relay()
+    relays = [node for node in fleet.followers if node.relays]
+    leaves = [node for node in fleet.followers if not node.relays]
+    peers = [node for node in relays if node is not heir]
+    if len(leaves) < max(1, fleet.sync_followers):
+        return
+    stage.note(heir, "lone-holder")
+    for node in relays:
+        node.kill()
+    for _ in range(2):  # The second lot was surely sent after the relays died.
+        stage.expect_commits("without the relays")
+    stage.expect_caught_up(*leaves, goal=served_version(fleet.primary.address))
+    with stage.outage():
+        fleet.primary.kill()
+        for node in peers:
+            fleet.start(node)
+        time.sleep(_FORGOTTEN_AFTER_S + stage.random.uniform(2, 6))
+        addresses = ",".join(peer.fleet_address for peer in peers)
+        words: list[str | Path] = ["promote", *heir.directories, "--key-file", fleet.key]
+        refusal = stage.expect_refusal("sync", *words, "--peers", addresses)
+        if not any(re.search(rf"\b{leaf.name}\b", refusal) for leaf in leaves):
+            raise Unexpected("sync", f"the refusal names no follower that is ahead: {refusal}")
+        fleet.start(heir)
+        stage.expect_serving(heir, "commands", "as before, after a refused promotion")
+        fleet.start(fleet.primary)
+
+
+def revoked_backup(stage: Stage) -> None:
+    """A primary restored onto a new disk must refuse a revoked token, with no follower to remind it."""
+    fleet, primary, thief = stage.fleet, stage.fleet.primary, stage.follower()
+    others = [node for node in fleet.followers if node is not thief]
+    name = f"stolen-{stage.random.getrandbits(32)}"
+    stage.note(thief, "revoke")
+    fleet.run("token", "issue", name, "--address", primary.address, "--output", fleet.token(name))
+    thief.kill()
+    fleet.run("token", "revoke", name, "--address", primary.address)
+    before = served_version(primary.address) or 0
+    backup = stage.backup(primary, "primary.backup")
+    after = served_version(primary.address) or 0
+    with stage.outage():
+        for node in primary, *others:
+            node.kill()
+        shutil.rmtree(primary.data)
+        primary.data.mkdir()
+        shutil.copy(fleet.key, primary.data / "primary.key")
+        stage.restore(primary, backup)
+        expect_jump(stage, before, after)
+        thief.token_name = name
+        fleet.start(thief)
+        stage.expect_serving(thief, "P5", "what it has")
+        time.sleep(3.0)
+        if (served_version(thief.address) or 0) > after or primary.info()["direct_followers"] != "0":
+            raise Unexpected("tokens", f"the restored primary feeds {thief.name}, whose token is revoked")
+        thief.kill()
+        thief.token_name = "join"
+        for node in fleet.followers:
+            fleet.start(node)
 
 
 def split_brain(stage: Stage) -> None:

@@ -1,16 +1,20 @@
-"""What a node's start makes of its files: a long log, a damaged one, a lost witness."""
+"""What a node's start makes of its files: a long log, a damaged or lost one, old IDs, a lost witness."""
 
 import shutil
 import time
 
+from .bulk import commit_large, purge_large
 from .faults_disk import harm_one_file
 from .faults_primary import expect_jump, expect_no_service
 from .fleet import Node, Unexpected
-from .recorder import served_version
+from .keyspace import PROBE_KEY
+from .recorder import served_version, wait_until
+from .resp import Connection
 from .stage import Stage, copy_directory
 
 # Secrets are the operator's to keep. Pages can be mended only while a follower has them: see `damage`.
 _SPARED = ["primary.key", "join.token", "data"]
+_KEPT_IDS = 1_000_000
 
 
 def long_replay(stage: Stage) -> None:
@@ -84,3 +88,48 @@ def lost_primary_witness(stage: Stage) -> None:
         expect_no_service(stage, node, "without a witness")
         stage.restore(node, None)
         expect_jump(stage, acknowledged)
+
+
+def lost_log(stage: Stage) -> None:
+    """A follower loses its whole log. Once it has caught up, it must again need no link to restart.
+
+    It catches up by one delta too large for a log, and its pace keeps later steps from starting one.
+    """
+    fleet, node = stage.fleet, stage.follower()
+    node.kill()
+    stage.note(node, "damage-files")
+    for path in node.data.glob("log.*"):
+        path.unlink()
+    version = commit_large(fleet.primary, {b"y%06d" % n: stage.random.randbytes(1500) for n in range(8000)})
+    stage.hold()
+    fleet.start(node, pace="5s")
+    stage.expect_caught_up(node, goal=version)
+    stage.restart_offline(node)
+    fleet.network.heal(node.name)
+    purge_large(stage)
+
+
+def old_ids(stage: Stage) -> None:
+    """An ID is repeated after a checkpoint and a kill. At full load it is then among the oldest kept."""
+    fleet, node = stage.fleet, stage.fleet.primary
+    name = f"old/{stage.random.getrandbits(64)}"
+
+    def commit(value: str) -> int:
+        with Connection(node.address, 60.0) as link:
+            reply = link.call("COMMIT", "ID", name, "PUT", PROBE_KEY, value)
+        if not isinstance(reply, int):
+            raise Unexpected("protocol", f"a sound commit was refused: {reply}")
+        return reply
+
+    stage.note(node, "old-ids")
+    first = commit("first")
+    wait_until(lambda: stage.survey.newest_version() > first + 0.9 * _KEPT_IDS, 35 * stage.hold_s)
+    for end in node.stop, node.kill:
+        with stage.outage():
+            end()
+            fleet.start(node)
+            stage.expect_commits("after a restart")
+        again = commit("again")
+        print(f"  repeated {stage.survey.newest_version() - first:,} commits later", flush=True)
+        if again != first and again - first <= _KEPT_IDS:
+            raise Unexpected("once", f"the ID of version {first} committed again as version {again}")

@@ -23,7 +23,7 @@ def copy_directory(source: Path, target: Path) -> None:
 
 class Stage:
     def __init__(self, fleet: Fleet, record: Record, survey: Survey, hold_s: float) -> None:
-        self.fleet, self.record, self.survey, self._hold_s = fleet, record, survey, hold_s
+        self.fleet, self.record, self.survey, self.hold_s = fleet, record, survey, hold_s
         self.random = random.Random(record.setup().seed)
         self._patience_s = record.setup().stall_limit_s
 
@@ -51,7 +51,7 @@ class Stage:
 
     def hold(self) -> None:
         """Lets a fault last: mostly briefly, sometimes past the fleet's timeouts."""
-        time.sleep(self._hold_s * self.random.choice([0.1, 0.3, 1, 1, 3]) * self.random.uniform(0.5, 1.5))
+        time.sleep(self.hold_s * self.random.choice([0.1, 0.3, 1, 1, 3]) * self.random.uniform(0.5, 1.5))
 
     def expect(self, promise: str, text: str, condition: Callable[[], object]) -> None:
         def holds() -> object:
@@ -79,11 +79,12 @@ class Stage:
     def expect_up(self, node: Node) -> None:
         self.expect("protocol", f"{node.name} answers INFO", node.info)
 
-    def expect_refusal(self, promise: str, *words: str | Path, environment: dict[str, str] = {}) -> None:
+    def expect_refusal(self, promise: str, *words: str | Path, environment: dict[str, str] = {}) -> str:
+        """Returns the command's status and what it said."""
         try:
             self.fleet.run(*words, environment=environment)
-        except Unexpected:
-            return
+        except Unexpected as refusal:
+            return str(refusal).partition(" gave status ")[2]
         raise Unexpected(promise, f"not refused: {words}")
 
     def cut_off(self, node: Node) -> None:
