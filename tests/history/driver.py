@@ -69,6 +69,7 @@ _UNPRIVILEGED: list[Scenario] = [
     faults_primary.revoked_backup,
     faults_primary.handover,
     faults_primary.split_brain,
+    faults_primary.stale_snapshot,
     faults_primary.false_history,
     faults_primary.wrong_branch,
     carried_files.delta_file,

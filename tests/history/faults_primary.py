@@ -315,3 +315,28 @@ def write_past(node: Node, goal: int) -> None:
         while version < goal:
             link.send(b"".join(encode(["COMMIT", "PUT", key_bytes(key), "false"]) for key in range(200)))
             version = [link.receive() for _ in range(200)][-1]
+
+
+def stale_snapshot(stage: Stage) -> None:
+    """Followers of an old primary move to a new one whose shared snapshot is by then 6 s old."""
+    fleet = stage.fleet
+    if fleet.sync_followers:
+        return  # As in `split_brain`.
+    old, heir = fleet.primary, stage.relay()
+    first = stage.random.choice([node for node in fleet.followers if not node.relays])
+    with stage.outage():
+        heir.kill()
+        time.sleep(2.0)
+        first.kill()
+        stage.note(heir, "promote")
+        fleet.run("promote", *heir.directories, "--key-file", fleet.key)
+        fleet.primary = heir
+        expect_jump(stage, 0)
+    fleet.start(first, options=["--source", heir.fleet_address])
+    time.sleep(6.0)
+    old.kill()
+    time.sleep(3.0)
+    first.kill()
+    fleet.start(first)
+    (old.data / "primary.key").unlink()
+    fleet.start(old)
