@@ -1,6 +1,6 @@
 # The baseline: changed pages, shipped whole
 
-The tag `baseline` is commit 0f752b9, the first that ran end to end. A delta there is every changed page,
+The baseline is commit 0f752b9, the first that ran end to end. A delta there is every changed page,
 whole, through zstd. Later work is timed against it with `tidemark bench ... --binary PATH`.
 
 Both runs below used `freight` at 2,000 MB with the default 512 MiB cache, at the same time, on one 32-core
@@ -38,3 +38,19 @@ because a small tree has few pages to change. A small run would have hidden the 
 Disk writes were first taken from `write_bytes` in `/proc/PID/io`, which showed 54 to 57 GB for each follower
 that stayed. On this kernel that count rounds a small write up to a whole large folio. The benchmark now
 counts the bytes given to write calls.
+
+## The release against it
+
+[docs/performance.md](../docs/performance.md#against-the-baseline) has three alternate runs at 4d6b83f. The same was run at 124719e with
+`--seed 311`, before the last fixes:
+
+| | Baseline | 124719e |
+|---|---|---|
+| In step after, s | Not within 30, three times | 3.45, 3.50, 3.68 |
+| Commit p99 meanwhile, ms | 5.7, 5.6, 5.6 | **8.7, 6.8, 9.3** |
+| Commits, thousands a second | 112, 119, 119 | 221, 179, 204 |
+| With a follower | 54, 68, 70 | 174, 151, 172 |
+| Reads | 36, 43, 39 | 800, 770, 803 |
+
+Commit p99 during the catch-up is the one row that the baseline wins, in both sets. The windows differ: the release writes the follower's
+pages to the shared disk within 3.5 s, and the baseline's figure is over 30 s.
