@@ -245,6 +245,30 @@ def test_verify(lab, primary, follower, steps):
     assert "is sound" in follow(lab, steps, {"depot": follower})
 
 
+@procedure("A page that no follower has")
+def test_giving_up_a_page(lab, primary, follower, steps):
+    kept = {b"key/%04d" % n: b"%04d" % n * 50 for n in range(1000)}
+    follower.stop()
+    primary.put(kept | {b"key/0500": b"find this value in the file"})
+    primary.stop()
+    data = primary.directory / "data"
+    data.write_bytes(data.read_bytes().replace(b"find this value", b"find THAT value"))
+    assert '"key/0' in lab.run_on(primary, "verify", expect=3).stdout
+    primary.start()
+    follower.start()
+
+    with pytest.raises(redis.ResponseError, match="CORRUPT"):
+        primary.call("COMMIT", "DELRANGE", "key/0500", "key/0501")
+    for start, end in (("key/0400", "key/0450"), ("key/0550", "key/0600")):
+        lab.run("export", primary.address, "--start", start, "--end", end, "--output", f"{end[4:]}.jsonl")
+    primary.call("COMMIT", "DELRANGE", "key/0400", "key/0600")
+    for saved in ("0450.jsonl", "0600.jsonl"):
+        lab.run("import", primary.address, saved)
+    follower.wait_version(primary.call("VERSION")[0])
+    assert follower.contents() == {key: kept[key] for key in kept if not b"key/0450" <= key < b"key/0550"}
+    wait_until(lambda: primary.info()["damaged_ranges"] == "0")
+
+
 def test_a_bad_backup_or_key_changes_nothing(lab, primary, follower):
     lab.run("backup", primary.address, "old.backup")
     follower.wait_version(primary.put(records(2000)))
