@@ -90,6 +90,19 @@ TEST_F(Restore, AnAbandonedFollowerReportsItEvenIfItsWitnessTrailsOnTheCommonPar
   }
 }
 
+TEST_F(Restore, AKeyThatWasCopiedInOutlastsAPowerLoss) {
+  head.stop();
+  for (int attempt = 0; attempt < 20; ++attempt) {
+    const Path key_file = head.options.directory / kKeyFile;
+    head.disk.remove(key_file);
+    head.disk.open(key_file, Open::kCreate)->write(0, key->text());
+    world.scheduler.run_for(1s);
+    restore(head, file);
+    head.disk.crash();
+    ASSERT_EQ(read_file(head.disk, key_file), key->text());
+  }
+}
+
 TEST_F(Restore, ABadOrForeignFileChangesNothing) {
   ship_b.stop();
   std::string flipped = file;

@@ -98,6 +98,8 @@ class Site {
   }
 
   Restored testify(bool primary, Version from) {
+    // The operator may have copied it in a moment ago.
+    if (primary) environment_.disk.open(options_.directory / kKeyFile, Open::kRead)->sync();
     const Label label = store_->current()->label();
     const Annex annex = Annex::of(label).value_or(Annex());
     witness_.save({.database = database_id_of(key_),
