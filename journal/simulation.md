@@ -102,6 +102,7 @@ The cluster runs used 16 processes at low priority, on 32 busy cores. Each run o
 | Store | 2e14c83 | 200,000 to 299,999 | 70 s, on 12 processes | None |
 | Cluster | dbaf9f0 | 400,000 to 499,999 | 642 s, on 18 processes | Seed 483077 did not settle within two minutes |
 | Cluster | dd69784 | 1,000,000 to 1,099,999 | | Seed 1016466: see [witness-and-restore-ids.md](witness-and-restore-ids.md) |
+| Cluster | dd69784 | A later sweep | | Seed 1257025: the same page |
 | Cluster | 5e8a717 | From 2,000,000, stopped early | | Seed 2015272 did not settle within two minutes |
 
 Seed 483077 gave no wrong answer. It drew 512-byte chunks, 6,661 keys, and stalls of up to 370 ms on 2% of the waits for

@@ -86,3 +86,16 @@ A review of that fix (5e8a717), by a model that had not written it, proved more 
 
 A second review, of 38066b5, found that the doubt was still ignored once the follower had begun to serve, so it crossed a jump under its old id.
 It also showed that a follower which restarts with no link forgets the version that it was told to reach. That stays, under the listed limit.
+
+## One bad sector in the witness
+
+In cluster seed 1257025 a follower stopped cleanly, was given an old disk, and could not read one slot of its witness. That slot was the
+newest. Only restore ids and fences were written twice, so it took an older version for its last, and served the old disk.
+
+| Option | Verdict |
+|---|---|
+| Doubt the witness whenever a slot cannot be read | It fences a sound primary and stalls an offline ship for one sector, and misses a slot that reads back wrong. |
+| Write twice at a clean stop | It leaves a kill uncovered. |
+| **Keep every slot in two blocks** | One more unsynced write of 512 bytes for each version shown. A durable change now needs one sync, not two. |
+
+Only the last was built.

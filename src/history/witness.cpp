@@ -7,7 +7,8 @@ namespace {
 
 constexpr Envelope kEnvelope{"TIDEWITN"};
 constexpr size_t kSlots = 3;
-constexpr size_t kSlotSpacing = 4096;
+constexpr size_t kBlocks = 2 * kSlots;  // block b is a copy of slot b % kSlots
+constexpr size_t kBlockBytes = 4096;
 constexpr size_t kRecordBytes = 512;  // one sector
 
 std::string encode_slot(uint64_t sequence, const Testimony& testimony) {
@@ -48,15 +49,16 @@ std::optional<std::pair<uint64_t, Testimony>> decode_slot(Bytes slot, const Path
   return {{sequence, testimony}};
 }
 
-// Returns the slot that cannot be read, if any. Two could hide both copies of a fence, so they throw.
-std::optional<size_t> read_slots(File& file, std::span<char> slots) {
+// Returns the block that cannot be read, if any. Two could hide both copies of the newest slot, so they
+// throw.
+std::optional<size_t> read_blocks(File& file, std::span<char> blocks) {
   std::optional<size_t> unreadable;
-  for (size_t slot = 0; slot < kSlots; ++slot) {
-    const std::span block = slots.subspan(slot * kSlotSpacing, kSlotSpacing);
+  for (size_t index = 0; index < kBlocks; ++index) {
+    const std::span block = blocks.subspan(index * kBlockBytes, kBlockBytes);
     try {
-      file.read(slot * kSlotSpacing, block);
+      file.read(index * kBlockBytes, block);
     } catch (const Error&) {
-      if (std::exchange(unreadable, slot)) throw;
+      if (std::exchange(unreadable, index)) throw;
       std::ranges::fill(block, '\0');
     }
   }
@@ -92,23 +94,23 @@ Witness::Witness(Disk& disk, const Path& state_directory, const Path& directory)
     fail(Code::kInvalid, "{} is locked: another process is using it; stop that process first",
          directory.string());
   }
-  std::string slots(kSlots * kSlotSpacing, '\0');
-  const std::optional<size_t> unreadable = read_slots(*file_, slots);
-  if (const uint64_t size = file_->size(); size < slots.size()) {
+  std::string blocks(kBlocks * kBlockBytes, '\0');
+  const std::optional<size_t> unreadable = read_blocks(*file_, blocks);
+  if (const uint64_t size = file_->size(); size < blocks.size()) {
     // Takes its room now, so that a full disk cannot stop a write later.
-    file_->write(size, Bytes(slots).substr(size));
+    file_->write(size, Bytes(blocks).substr(size));
   }
-  for (size_t slot = 0; slot < kSlots; ++slot) {
-    const auto found = decode_slot(Bytes(slots).substr(slot * kSlotSpacing), path_);
+  for (size_t index = 0; index < kBlocks; ++index) {
+    const auto found = decode_slot(Bytes(blocks).substr(index * kBlockBytes), path_);
     if (!found || found->first <= sequence_) continue;
     std::tie(sequence_, testimony_) = *found;
-    live_slot_ = (slot + 1) % kSlots;
+    live_slot_ = (index + 1) % kSlots;
   }
   if (unreadable) {
     // The whole block, because the kernel would have to read it to change a part.
     std::string block = testimony_ ? encode_slot(sequence_, *testimony_) : "";
-    block.resize(kSlotSpacing);
-    file_->write(*unreadable * kSlotSpacing, block);
+    block.resize(kBlockBytes);
+    file_->write(*unreadable * kBlockBytes, block);
   }
   file_->sync();
   disk.sync_directory(state_directory);
@@ -173,18 +175,16 @@ void Witness::sync() {
 
 void Witness::write(const Testimony& testimony) {
   live_ = Live::kInDoubt;
-  file_->write(live_slot_ * kSlotSpacing, encode_slot(++sequence_, testimony));
+  const std::string record = encode_slot(++sequence_, testimony);
+  for (size_t block = live_slot_; block < kBlocks; block += kSlots) file_->write(block * kBlockBytes, record);
   live_ = Live::kWritten;
 }
 
 void Witness::write_durably(const Testimony& testimony) {
-  // Twice, so that one bad sector cannot bring back an old restore id or lift a fence.
-  for (int copy = 0; copy < 2; ++copy) {
-    write(testimony);
-    live_ = Live::kInDoubt;
-    file_->sync();
-    live_slot_ = (live_slot_ + 1) % kSlots;
-  }
+  write(testimony);
+  live_ = Live::kInDoubt;
+  file_->sync();
+  live_slot_ = (live_slot_ + 1) % kSlots;
   live_ = Live::kSynced;
   testimony_ = testimony;
 }

@@ -2,7 +2,8 @@
 // that it was replaced by an older copy. Thread-safe.
 //
 // It has three slots: one durable, one being synced, and one that takes writes. So a write needs no sync of
-// its own, and a power loss can make the witness trail but cannot destroy it.
+// its own, and a power loss can make the witness trail but cannot destroy it. Each slot is kept in two
+// blocks, so that one bad sector cannot bring back an old version or restore id, or lift a fence.
 #pragma once
 
 #include <functional>

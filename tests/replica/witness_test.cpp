@@ -79,6 +79,28 @@ TEST(Witness, KeepsItsFenceThroughOneUnreadableSlotAndRefusesTwo) {
   }
 }
 
+TEST(Witness, KeepsItsNewestVersionThroughAnyOneBadBlock) {
+  for (const bool readable : {false, true}) {
+    for (uint64_t block = 0; block < 6; ++block) {
+      SimEnvironment world;
+      Path path;
+      {
+        Witness witness(world.disk, "/state", "/db");
+        witness.save({.shown = {1, 5}});
+        witness.update([](Testimony& testimony) { return ++testimony.shown.version > 0; });
+        path = witness.path();
+      }
+      std::set<uint64_t> bad{block};
+      if (readable) {
+        world.disk.rot(path, block * 4096 + 30);
+      } else {
+        spoil_blocks(world.disk, bad);
+      }
+      EXPECT_EQ(Witness(world.disk, "/state", "/db").read({}).value().shown.version, 6) << block;
+    }
+  }
+}
+
 TEST(Witness, BelongsToOnePathAndOneProcess) {
   SimEnvironment world;
   Witness witness(world.disk, "/state", "/db");
