@@ -26,8 +26,22 @@ separate machines a record of 3.0 million commits, with 13.6 million values to c
 | With the primary down, a relay attached itself to a relay that was behind it, which then could not follow it in turn and never caught up. Their followers changed source every 1.5 s. | In the first run of `relays_alone`. Until then, every scenario brought the primary back before it asked for progress. | 6d63b7c |
 | `promote --peers`, killed after it had placed the key, could not be run again, and its error gave the wrong advice. | Once, when a kill at a random time came late enough | 8ffcf1e |
 | A step ignored `--max-rate`: 148 kB came in 2.8 s under a cap of 10 kB/s. | Once in the first dozen or so runs of `tied_source` | 8bd0100 |
+| After a split brain, a follower went on counting lag from the old primary. It said `in_step` with under a second of lag while it showed a snapshot that was 5 to 10 s old. | In two mixed runs; then in each round of `stale_snapshot` | ba4bfca |
 
-No run has shown a read that differed from its version, or a step backward without a new restore id.
+These were fixed shortly before the release's check. The last column is the scenario that fails on the code from before them.
+
+| Finding | Fix | Scenario |
+|---|---|---|
+| A relay turned away a follower that was ahead of it, so `promote --peers` did not hear of the only holder of acknowledged commits, and dropped them. | 3db0df2 | `lone_holder` |
+| A primary restored onto a new disk accepted revoked tokens until a follower brought the list back. | b77a6a6; dd69784 restores the list before the data | `revoked_backup` |
+| A follower that lost its log and healed by staged deltas alone never began a new one. Its next start found the same damage, and needed a link. | ac710ec | `lost_log` |
+| A snapshot from before a restore was shared with followers that the restore had abandoned, and a killed former primary on a forked history asked for snapshots for ever. | 17799a6 | |
+| Status counted a snapshot before its version showed, so it looked like one with no cause. | e5ceaf2 | |
+
+The first `lost_log` passed on the faulty code, since live steps began a new log. It now heals by one large delta, at a slow pace.
+
+Up to dd69784, no run of the history checker showed a read that differed from its version, or a step backward without a new
+restore id. The simulator has shown such steps: see below.
 
 ## Power loss on one machine (0ce97c3)
 
@@ -43,7 +57,45 @@ The kill comes first, so that no node sees errors from a dead file system, and a
 `slow_disk` holds each sync back for 200 ms, so that most kills come between a write and its sync. Sectors are not torn
 or reordered; that is left to the simulator.
 
-## The release's check (399f863)
+## The release's check (dd69784)
+
+**This code did not pass.** The history checker found the understated lag above, and the simulator two unreported steps
+backward. No read differed from its version, and no run broke `P1` or `sync`.
+
+| Run, offered 15,000 commits a second | Commits acknowledged | Values compared | Result |
+|---|---:|---:|---|
+| Six machines for 9 minutes, asynchronous | 6.9 million | 8.7 million | Passed |
+| The same with `--sync-followers 1` | 6.5 million | 8.5 million | Passed |
+| One machine, seed 9107: 144 scenarios | 11.5 million | 13.2 million | Passed |
+| With `--sync-followers 1`, seed 9109: 150 | 10.7 million | 12.6 million | Passed |
+| With `--disk-mb`, seed 9108: 164 | 12.9 million | 14.6 million | `lag`, twice |
+| Seeds 9102, 9103 and 9106, stopped within 9 minutes: 151 | 8.1 million | 16.4 million | `lag`, twice, in the first |
+
+The last three runs saturated the disk that they shared with the soak, so they were stopped, and their records checked as far as they
+went. The other runs on one machine kept their files in memory, the ext4 images included.
+
+The six machines were a primary with four cores and five followers with one to four. Three were relays, and all five after the
+promotion or with `--sync-followers`. Each run had seven power losses of one machine and three of all, two pauses, three one-way
+partitions, two slow and three full disks, clocks set three days ahead and behind, three wipes, two old copies, a rollback, and three
+restores of an early backup. The promotion came after all six had lost power, and chose a relay that had been cut off for 8 s. The
+longest waits for any acknowledgement were 21 and 20 s, while the primary's disk was full. In the end `verify` gave one root hash on all
+six.
+
+| Simulator | Seeds | Failed |
+|---|---|---|
+| Stores and clusters | 700000 to 799999 | None |
+| Stores | 1000000 to 1099999 | None |
+| Clusters | 1000000 to 1299999 | Two, both `P3` |
+
+Seed 1016466 promoted a follower with a rotten page just after a power loss, and was fixed in 5e8a717. In seed 1257025 a follower that
+had stopped cleanly started on an old disk while reads were failing, and served the old version. One unreadable sector had hidden the
+witness's newest slot; 7d5e3b4 keeps each slot in two blocks. Both seeds pass after their fixes.
+
+At 4d6b83f, seed 9108 with `--disk-mb` passed: 125 scenarios and 12.6 million commits. Seed 9102 stopped after 40 scenarios with `P4`,
+which was the fault of `wrong_base`. A ticket can trail the version that its node shows, so the delta that had to be refused was for the
+right base.
+
+### An earlier check (399f863)
 
 No run found a breach, and none was repeated.
 
@@ -60,6 +112,24 @@ root hash on all six. The simulator's seeds 500000 to 599999 passed too, as clus
 
 ## An hour's soak
 
+At dd69784, 5,000 commits a second were offered for 62 minutes, with a 32 MB cache, 252 pauses, cuts and bad links, and no restart
+(seed 9101). There was no breach in 17.5 million commits and 49.7 million values compared. These are medians over each ten minutes.
+
+| Node | Disk, MB | Memory, MB | Peak memory | Lag, ms |
+|---|---|---|---:|---|
+| Primary | 120, 119, 120, 120, 123, 119 | 125, 126, 128, 137, 154, 152 | 179 | |
+| First relay | 91, 92, 92, 93, 100, 92 | 82, 78, 85, 83, 102, 92 | 130 | 147, 32, 44, 53, 366, 64 |
+| Second relay | 91, 92, 93, 93, 95, 93 | 85, 79, 80, 85, 89, 89 | 117 | 131, 31, 44, 54, 282, 63 |
+| Follower | 74, 77, 77, 77, 78, 77 | 67, 66, 68, 69, 72, 71 | 87 | 66, 33, 45, 50, 620, 68 |
+| Follower, paced at 300 ms | 73, 71, 73, 73, 76, 73 | 70, 68, 69, 69, 74, 72 | 91 | 710, 246, 295, 358, 999, 343 |
+
+Disk is level. Other runs shared the machine throughout, and lag rose in the first and fifth periods and came back. The primary gained
+27 MB and the first relay 10, mostly in the fifth period, when the primary also had the most threads. Neither gave it all back, so this
+run does not show that their memory is level. Each follower's descriptors rose from about 30 to about 50 in the first half hour, and
+stayed there.
+
+### Earlier soaks
+
 At 276cb55, 2,500 commits a second for 61 minutes, with a 32 MB cache, pauses and bad links, and no restart: 8.7 million
 commits and no breach. These are medians over each ten minutes.
 
@@ -72,7 +142,7 @@ commits and no breach. These are medians over each ten minutes.
 
 Disk and lag were level. Memory on the primary and the relays was still rising at the end: see [memory-over-hours.md](memory-over-hours.md).
 
-At 399f863 the same soak ran at 5,000 commits a second: 17.6 million commits and no breach.
+At 399f863 that soak ran at 5,000 commits a second: 17.6 million commits and no breach.
 
 | Node | Disk, MB | Memory, MB | Peak memory | Lag, ms |
 |---|---|---|---:|---|
