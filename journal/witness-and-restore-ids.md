@@ -99,3 +99,16 @@ newest. Only restore ids and fences were written twice, so it took an older vers
 | **Keep every slot in two blocks** | One more unsynced write of 512 bytes for each version shown. A durable change now needs one sync, not two. |
 
 Only the last was built.
+
+A review of it ran a random model over 24 mixes of faults, 2,000 seeds each. It found that a start trusted a slot which had one sound
+copy, or was only in the cache after a failed sync, and that a second failed write could tear the other copy. A start now writes the
+newest slot again, and a write begins with the copy that failed.
+
+| Runs that lost a state | Three blocks | Six (7d5e3b4) | With those two changes |
+|---|---:|---:|---:|
+| Kills and a bad block | 131 | 0 | 0 |
+| Power losses and a bad block | 16 | 0 | 0 |
+| Kills and failed writes | 278 | 14 | 0 |
+| Kills, failed writes and a bad block | 362 | 29 | 14 |
+
+The last row is listed as a limit. Its seeds were not traced.

@@ -106,11 +106,13 @@ Witness::Witness(Disk& disk, const Path& state_directory, const Path& directory)
     std::tie(sequence_, testimony_) = *found;
     live_slot_ = (index + 1) % kSlots;
   }
-  if (unreadable) {
-    // The whole block, because the kernel would have to read it to change a part.
-    std::string block = testimony_ ? encode_slot(sequence_, *testimony_) : "";
-    block.resize(kBlockBytes);
-    file_->write(*unreadable * kBlockBytes, block);
+  // The newest slot may have one sound copy, or be only in the cache after a failed sync. Whole blocks,
+  // because the kernel would have to read one to change a part.
+  std::string block = testimony_ ? encode_slot(sequence_, *testimony_) : "";
+  block.resize(kBlockBytes);
+  for (size_t index = 0; index < kBlocks; ++index) {
+    const bool newest = testimony_ && (index + 1) % kSlots == live_slot_;
+    if (newest || index == unreadable) file_->write(index * kBlockBytes, block);
   }
   file_->sync();
   disk.sync_directory(state_directory);
@@ -176,7 +178,10 @@ void Witness::sync() {
 void Witness::write(const Testimony& testimony) {
   live_ = Live::kInDoubt;
   const std::string record = encode_slot(++sequence_, testimony);
-  for (size_t block = live_slot_; block < kBlocks; block += kSlots) file_->write(block * kBlockBytes, record);
+  for (int left = 2; left > 0; --left) {
+    file_->write((live_slot_ + next_copy_ * kSlots) * kBlockBytes, record);
+    next_copy_ ^= 1;
+  }
   live_ = Live::kWritten;
 }
 

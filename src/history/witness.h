@@ -66,6 +66,7 @@ class Witness {
   std::optional<Testimony> testimony_;
   uint64_t sequence_ = 0;
   size_t live_slot_ = 0;
+  size_t next_copy_ = 0;  // stays on a copy whose write failed, so that the other is not torn too
   // A slot that a failed write or sync has left in doubt is written again before the writes move on.
   enum class Live : uint8_t { kSynced, kWritten, kInDoubt };
   Live live_ = Live::kSynced;

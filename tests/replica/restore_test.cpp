@@ -103,6 +103,34 @@ TEST_F(Restore, AKeyThatWasCopiedInOutlastsAPowerLoss) {
   }
 }
 
+TEST_F(Restore, AKeyThatWasCopiedInOutlastsAPowerLossAfterAnyChangeToTheData) {
+  head.stop();
+  const Path key_file = head.options.directory / kKeyFile;
+  head.disk.remove(key_file);
+  head.copy("/m", "/keyless");
+  for (const auto& backup : {std::optional<Path>(), std::optional<Path>("/backup")}) {
+    replace_file(head.disk, "/backup", file);
+    for (uint64_t changes = 0;; ++changes) {
+      head.copy("/keyless", "/m");
+      head.disk.open(key_file, Open::kCreate)->write(0, key->text());
+      world.scheduler.run_for(1s);
+      head.disk.fault_after(changes, DiskFault::kHalt);
+      const bool finished =
+          !code_thrown_by([&] { restore_directory(head.environment, head.options, backup); });
+      head.disk.crash(0);
+      const bool kept = head.disk.exists(key_file) && read_file(head.disk, key_file) == key->text();
+      Version version = 0;
+      code_thrown_by([&] {
+        version = Store(head.environment, head.options.directory, head.options.store).current()->version();
+      });
+      EXPECT_TRUE(kept || (!finished && version <= lost))
+          << "from a backup " << backup.has_value() << ", change " << changes << ", finished " << finished
+          << ", the key's file exists " << head.disk.exists(key_file);
+      if (finished) break;
+    }
+  }
+}
+
 TEST_F(Restore, ABadOrForeignFileChangesNothing) {
   ship_b.stop();
   std::string flipped = file;

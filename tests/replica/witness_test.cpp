@@ -79,6 +79,8 @@ TEST(Witness, KeepsItsFenceThroughOneUnreadableSlotAndRefusesTwo) {
   }
 }
 
+bool advance(Testimony& testimony) { return ++testimony.shown.version > 0; }
+
 TEST(Witness, KeepsItsNewestVersionThroughAnyOneBadBlock) {
   for (const bool readable : {false, true}) {
     for (uint64_t block = 0; block < 6; ++block) {
@@ -87,7 +89,7 @@ TEST(Witness, KeepsItsNewestVersionThroughAnyOneBadBlock) {
       {
         Witness witness(world.disk, "/state", "/db");
         witness.save({.shown = {1, 5}});
-        witness.update([](Testimony& testimony) { return ++testimony.shown.version > 0; });
+        witness.update(advance);
         path = witness.path();
       }
       std::set<uint64_t> bad{block};
@@ -99,6 +101,169 @@ TEST(Witness, KeepsItsNewestVersionThroughAnyOneBadBlock) {
       EXPECT_EQ(Witness(world.disk, "/state", "/db").read({}).value().shown.version, 6) << block;
     }
   }
+}
+
+TEST(Witness, KeepsADoubtThatItFoundInOneCopyThroughABadBlock) {
+  for (uint64_t block = 0; block < 6; ++block) {
+    SimEnvironment world;
+    const auto open = [&] { return Witness(world.disk, "/state", "/db"); };
+    const Path path = open().path();
+    open().save({.shown = {1, 5}});
+    {
+      Witness witness = open();
+      world.disk.set_fault_hook([&, changes = 0](const DiskOperation&) mutable {
+        if (++changes == 2) world.disk.halt();
+        return DiskFault::kNone;
+      });
+      EXPECT_EQ(code_thrown_by([&] { witness.raise(Doubt::kNeedsVoucher); }), Code::kIo);
+    }
+    world.disk.set_fault_hook({});
+    world.disk.restart();
+    open().raise(Doubt::kNeedsVoucher);
+    world.disk.rot(path, block * 4096 + 30);
+    EXPECT_EQ(open().read({}).value().doubt, Doubt::kNeedsVoucher) << block;
+  }
+}
+
+TEST(Witness, KeepsADoubtThatItFoundAfterAFailedSyncThroughAPowerLoss) {
+  int lost = 0;
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    SimEnvironment world(seed);
+    const auto open = [&] { return Witness(world.disk, "/state", "/db"); };
+    open().save({.shown = {1, 5}});
+    {
+      Witness witness = open();
+      world.disk.set_fault_hook([](const DiskOperation& operation) {
+        return operation.kind == DiskOperation::Kind::kSync ? DiskFault::kError : DiskFault::kNone;
+      });
+      EXPECT_EQ(code_thrown_by([&] { witness.raise(Doubt::kNeedsVoucher); }), Code::kIo);
+    }
+    world.disk.set_fault_hook({});
+    open().raise(Doubt::kNeedsVoucher);
+    world.disk.crash();
+    lost += open().read({}).value().doubt != Doubt::kNeedsVoucher;
+  }
+  EXPECT_EQ(lost, 0);
+}
+
+enum Fault : uint8_t { kKill = 1, kPowerLoss = 2, kFailedWrite = 4, kFailedSync = 8, kBadBlock = 16 };
+
+// Whether a random run with these faults, and one bad block at most, goes below what the witness owes.
+// A state that was read at a start counts as durable.
+bool loses_a_state(uint64_t seed, unsigned faults) {
+  SimEnvironment world(seed);
+  SimDisk& disk = world.disk;
+  auto& random = world.random;
+  std::optional<Witness> witness(std::in_place, disk, "/state", "/db");
+  const Path path = witness->path();
+  witness->save({.shown = {1, 1}});
+  Version next = 1;
+  Version written = 1;
+  Version durable = 1;
+  bool spoiled = false;
+  bool calm = false;
+  bool syncing = false;
+  std::optional<uint64_t> unreadable;
+  const auto show = [&] {
+    const Version version = ++next;
+    const auto change = [&](Testimony& testimony) { return (testimony.shown.version = version) > 0; };
+    if (!code_thrown_by([&] { witness->update(change); })) written = version;
+  };
+  disk.set_fault_hook([&](const DiskOperation& operation) {
+    using Kind = DiskOperation::Kind;
+    if (operation.kind == Kind::kRead) {
+      return unreadable == operation.offset / 4096 ? DiskFault::kError : DiskFault::kNone;
+    }
+    if (operation.size == 4096 && unreadable == operation.offset / 4096) unreadable.reset();
+    if (calm) return DiskFault::kNone;
+    if (operation.kind == Kind::kSync && std::exchange(syncing, false) && random.chance(0.5)) show();
+    if ((faults & (kKill | kPowerLoss)) != 0 && random.chance(0.1)) disk.halt();
+    const unsigned fault = operation.kind == Kind::kWrite ? kFailedWrite : kFailedSync;
+    return (faults & fault) != 0 && random.chance(0.2) ? DiskFault::kError : DiskFault::kNone;
+  });
+  for (int run = 0; run < 6; ++run) {
+    for (uint64_t left = random.below(5); witness && left > 0 && !disk.halted(); --left) {
+      if (random.chance(0.5)) {
+        show();
+      } else if (random.chance(0.6)) {
+        const Version covered = written;
+        syncing = true;
+        if (!code_thrown_by([&] { witness->sync(); })) durable = std::max(durable, covered);
+        syncing = false;
+      } else if (!code_thrown_by([&] { witness->save({.shown = {1, ++next}}); })) {
+        durable = written = next;
+      }
+    }
+    witness.reset();
+    if ((faults & kPowerLoss) != 0 && ((faults & kKill) == 0 || random.chance(0.5))) {
+      disk.crash();
+      written = durable;
+    } else {
+      disk.restart();
+    }
+    if ((faults & kBadBlock) != 0 && !spoiled && random.chance(0.3)) {
+      spoiled = true;
+      if (random.chance(0.5)) {
+        disk.rot(path, random.below(6) * 4096 + 30);
+      } else {
+        unreadable = random.below(6);
+      }
+    }
+    calm = run == 5;
+    if (code_thrown_by([&] { witness.emplace(disk, "/state", "/db"); })) continue;
+    const Version found = witness->read({}).value_or(Testimony()).shown.version;
+    if (found < written) return true;
+    durable = written = found;
+  }
+  return false;
+}
+
+TEST(Witness, LosesNothingThatItOwesUnderMixedFaults) {
+  // A failed write can tear one copy of the unsynced slot, and the bad block take the other.
+  constexpr unsigned kBeyondThePromise = kKill | kFailedWrite | kBadBlock;
+  for (unsigned faults = 1; faults < 32; ++faults) {
+    if ((faults & (kKill | kPowerLoss)) == 0 || (faults & kBeyondThePromise) == kBeyondThePromise) continue;
+    for (uint64_t seed = 1; seed <= 200; ++seed)
+      ASSERT_FALSE(loses_a_state(seed, faults)) << faults << " " << seed;
+  }
+}
+
+TEST(Witness, KeepsItsNewestVersionThroughTwoFailedWritesAndAKill) {
+  int lost = 0;
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    SimEnvironment world(seed);
+    {
+      Witness witness(world.disk, "/state", "/db");
+      witness.save({.shown = {1, 5}});
+      witness.update(advance);
+      for (const uint64_t copy : {1, 0}) {
+        world.disk.fault_after(copy, DiskFault::kError);
+        code_thrown_by([&] { witness.update(advance); });
+      }
+    }
+    world.disk.restart();
+    lost += Witness(world.disk, "/state", "/db").read({}).value().shown.version < 6;
+  }
+  EXPECT_EQ(lost, 0);
+}
+
+TEST(Witness, KeepsADurableStateThroughFailedSyncsInTwoRunsAndAPowerLoss) {
+  int lost = 0;
+  for (uint64_t seed = 1; seed <= 20000; ++seed) {
+    SimEnvironment world(seed);
+    const auto open = [&] { return Witness(world.disk, "/state", "/db"); };
+    open().save({.shown = {1, 5}});
+    for (int run = 0; run < 2; ++run) {
+      Witness witness = open();
+      witness.update(advance);
+      world.disk.fault_after(0, DiskFault::kError);
+      code_thrown_by([&] { witness.sync(); });
+    }
+    open().update(advance);
+    world.disk.crash(0.9);
+    lost += !open().read({});
+  }
+  EXPECT_EQ(lost, 0);
 }
 
 TEST(Witness, BelongsToOnePathAndOneProcess) {

@@ -98,8 +98,6 @@ class Site {
   }
 
   Restored testify(bool primary, Version from) {
-    // The operator may have copied it in a moment ago.
-    if (primary) environment_.disk.open(options_.directory / kKeyFile, Open::kRead)->sync();
     const Label label = store_->current()->label();
     const Annex annex = Annex::of(label).value_or(Annex());
     witness_.save({.database = database_id_of(key_),
@@ -138,6 +136,8 @@ bool holds_key_of(const PublicKey& key, Disk& disk, const Path& directory) {
   const Path file = directory / kKeyFile;
   if (!disk.exists(file)) return false;
   require_same_database(read_primary_key(disk, file).public_key(), file.string(), key, "the data");
+  // The operator may have copied it in a moment ago.
+  disk.open(file, Open::kRead)->sync();
   return true;
 }
 
