@@ -36,7 +36,11 @@ def wrong_base(stage: Stage) -> None:
     node, ahead = stage.random.sample(stage.fleet.followers, 2)
     stage.note(node, "wrong-base")
     base = stage.restart_offline(node)
-    stage.expect_caught_up(ahead, goal=base + stage.random.choice([1, 300]))
+    goal = base + stage.random.choice([1, 300])
+    # A ticket names the sealed version, which just after a body can trail the version served.
+    stage.expect(
+        "converge", f"{ahead.name} seals {goal}", lambda: int(ahead.info()["sealed_version"]) >= goal
+    )
     ticket = stage.ticket(ahead)
     stage.expect_commits("with a follower cut off")
     stage.expect_caught_up(ahead)
