@@ -11,6 +11,8 @@ from .recorder import served_version
 from .resp import Connection, Refusal
 from .stage import Stage, copy_directory
 
+_LARGEST_PAGE = 16384
+
 
 def _start_maybe_offline(stage: Stage, node: Node, may_serve_offline: bool = False) -> None:
     """Starts a node whose disk was changed: half the time cut off at first, and often killed midway."""
@@ -127,9 +129,35 @@ def live_damage(stage: Stage) -> None:
 
     with stage.outage(node is fleet.primary):
         stage.note(node, "damage")
-        _rot(stage, node.data / "data", 10)
+        if node is fleet.primary:
+            _rot_shipped_pages(stage, node, 10)
+        else:
+            _rot(stage, node.data / "data", 10)
         stage.hold()
         stage.expect("damage", f"{node.name} mends its disk", is_sound)
+
+
+def _rot_shipped_pages(stage: Stage, primary: Node, places: int) -> None:
+    """Spares only pages so new that no follower may have them, since nothing could mend those."""
+    with (primary.data / "data").open("r+b", buffering=0) as file:
+
+        def page_at(place: int) -> bytes:
+            return os.pread(file.fileno(), _LARGEST_PAGE + 2, place - place % _LARGEST_PAGE)
+
+        while places:
+            size = os.fstat(file.fileno()).st_size
+            drawn = [stage.random.randrange(size - 3) for _ in range(places)]
+            pages = [page_at(place) for place in drawn]
+            goal = served_version(primary.address) or 0
+            stage.expect(
+                "converge",
+                f"a follower reaches version {goal}",
+                lambda: any((served_version(node.address) or 0) >= goal for node in stage.fleet.followers),
+            )
+            for place, page in zip(drawn, pages):
+                if page_at(place) == page:
+                    os.pwrite(file.fileno(), b"rot", place)
+                    places -= 1
 
 
 def damage_files(stage: Stage) -> None:
