@@ -52,6 +52,7 @@ _UNPRIVILEGED: list[Scenario] = [
     faults_disk.wipe,
     faults_disk.lost_witness,
     faults_disk.old_copy,
+    faults_disk.witness_block,
     faults_disk.rollback,
     faults_disk.restore_follower,
     faults_disk.damage,
@@ -83,6 +84,7 @@ _UNPRIVILEGED: list[Scenario] = [
 _PRIVILEGED: list[Scenario] = [
     faults_machine.power_loss,
     faults_machine.blackout,
+    faults_machine.restored_key,
     faults_machine.full_disk,
     faults_machine.failed_disk,
     faults_machine.slow_disk,

@@ -12,6 +12,7 @@ from .resp import Connection, Refusal
 from .stage import Stage, copy_directory
 
 _LARGEST_PAGE = 16384
+_WITNESS_BLOCK = 4096
 
 
 def _start_maybe_offline(stage: Stage, node: Node, may_serve_offline: bool = False) -> None:
@@ -59,6 +60,36 @@ def old_copy(stage: Stage) -> None:
     if declared:
         stage.restore(node, None)
     _start_maybe_offline(stage, node, declared)
+
+
+def witness_block(stage: Stage) -> None:
+    """A barely older disk must not pass with no link, whichever one block of the witness is spoiled."""
+    fleet, node = stage.fleet, stage.follower()
+    old_data, true_state = node.home / "old-data", node.home / "true-state"
+    node.stop()
+    copy_directory(node.data, old_data)
+    goal = (served_version(fleet.primary.address) or 0) + 1
+    fleet.start(node)
+    stage.expect_caught_up(node, goal=goal)
+    node.stop()
+    copy_directory(node.state, true_state)
+    stage.cut_off(node)
+    stage.note(node, "old-copy")
+    (witness,) = node.state.glob("*.witness")
+    for place in range(0, witness.stat().st_size, _WITNESS_BLOCK):
+        copy_directory(old_data, node.data)
+        copy_directory(true_state, node.state)
+        with witness.open("r+b") as file:
+            file.seek(place)
+            file.write(bytes(512))
+        fleet.start(node)
+        stage.expect_up(node)
+        time.sleep(1.5)  # A sound follower waits a second for the primary before it serves.
+        if served_version(node.address) is not None:
+            raise Unexpected("P6", f"{node.name} serves an old disk, with its witness spoiled at {place}")
+        node.kill()
+    fleet.network.heal(node.name)
+    fleet.start(node)
 
 
 def rollback(stage: Stage) -> None:

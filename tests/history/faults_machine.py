@@ -9,6 +9,7 @@ import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 
+from .faults_primary import revoked_backup
 from .fleet import Node
 from .recorder import wait_until
 from .stage import Stage
@@ -77,6 +78,14 @@ def blackout(stage: Stage) -> None:
         for node in fleet.followers:
             fleet.network.heal(node.name)
         fleet.start(fleet.primary)
+
+
+def restored_key(stage: Stage) -> None:
+    """A primary loses power soon after a restore onto a new disk, whose key nobody else has synced."""
+    revoked_backup(stage)
+    with stage.outage():
+        _lose_power(stage, [stage.fleet.primary])
+        stage.fleet.start(stage.fleet.primary)
 
 
 def full_disk(stage: Stage) -> None:
