@@ -34,6 +34,8 @@ class FollowerEngine final : public Follower, public Engine {
     recover_store();
     gate_ = std::make_unique<ShowGate>(environment, witness(), database_id_of(key), assembler_->tip(),
                                        assembler_->restore_id());
+    // The node takes its id from this once, and the first settle() may fail on a full disk.
+    standing_.follower_id = gate_->node_id();
     settle();
     if (!showing()) spdlog::info("{}", refusal().what());
     applier_->post_after(tuning().ask_patience, [this] { give_up_asking(); });
