@@ -237,6 +237,19 @@ TEST_F(FollowerTest, ServesItsBaseOnAFullDiskAndGoesOnByItself) {
   expect_sound(ship_a);
 }
 
+TEST_F(FollowerTest, HasItsIdThoughItCannotWriteTheWitnessAtItsStart) {
+  const uint64_t id = ship_a.follower->standing().follower_id;
+  ship_a.stop();
+  ship_a.disk.set_fault_hook([](const DiskOperation& operation) {
+    const bool slot = operation.kind == DiskOperation::Kind::kWrite && operation.size == 512 &&
+                      operation.path.ends_with(".witness");
+    return slot ? DiskFault::kFull : DiskFault::kNone;
+  });
+  start_follower(ship_a);
+  EXPECT_EQ(ship_a.node().health().condition, Condition::kNoSpace);
+  EXPECT_EQ(ship_a.follower->standing().follower_id, id);
+}
+
 TEST_F(FollowerTest, ReportsTheRoomThatTheWholeBodyNeeds) {
   write(30'000);
   start_follower(ship_b);
