@@ -41,16 +41,16 @@ counts the bytes given to write calls.
 
 ## The release against it
 
-[docs/performance.md](../docs/performance.md#against-the-baseline) has three alternate runs at 4d6b83f. The same was run at 124719e with
-`--seed 311`, before the last fixes:
+[docs/performance.md](../docs/performance.md#against-the-baseline) has three alternate runs at 7a07592. The same was run twice before,
+as fixes came in, with seeds 311 and 412:
 
-| | Baseline | 124719e |
-|---|---|---|
-| In step after, s | Not within 30, three times | 3.45, 3.50, 3.68 |
-| Commit p99 meanwhile, ms | 5.7, 5.6, 5.6 | **8.7, 6.8, 9.3** |
-| Commits, thousands a second | 112, 119, 119 | 221, 179, 204 |
-| With a follower | 54, 68, 70 | 174, 151, 172 |
-| Reads | 36, 43, 39 | 800, 770, 803 |
+| | Baseline | 124719e | Baseline | 4d6b83f |
+|---|---|---|---|---|
+| In step after, s | Not within 30 | 3.45, 3.50, 3.68 | Not within 30 | 3.53, 3.44, 3.60 |
+| Commit p99 meanwhile, ms | 5.7, 5.6, 5.6 | **8.7, 6.8, 9.3** | 6.3, 5.7, 7.2 | **9.9, 7.0, 10.4** |
+| Commits, thousands a second | 112, 119, 119 | 221, 179, 204 | 125, 126, 116 | 201, 199, 198 |
+| With a follower | 54, 68, 70 | 174, 151, 172 | 64, 65, 71 | 172, 130, 179 |
+| Reads | 36, 43, 39 | 800, 770, 803 | 44, 45, 41 | 782, 685, 789 |
 
-Commit p99 during the catch-up is the one row that the baseline wins, in both sets. The windows differ: the release writes the follower's
-pages to the shared disk within 3.5 s, and the baseline's figure is over 30 s.
+Commit p99 during the catch-up is the one row that the baseline wins, in all three sets. The windows differ: the release writes the
+follower's pages to the shared disk within 3.5 s, and the baseline's figure is over 30 s.

@@ -104,6 +104,7 @@ The cluster runs used 16 processes at low priority, on 32 busy cores. Each run o
 | Cluster | dd69784 | 1,000,000 to 1,099,999 | | Seed 1016466: see [witness-and-restore-ids.md](witness-and-restore-ids.md) |
 | Cluster | dd69784 | A later sweep | | Seed 1257025: the same page |
 | Cluster | 5e8a717 | From 2,000,000, stopped early | | Seed 2015272 did not settle within two minutes |
+| Cluster | 7a07592 | 6,000,000 to 6,099,999 | 825 s | Seed 6040538: a relay whose first witness write failed kept id 0, and then followed itself (96bffec) |
 
 Seed 483077 gave no wrong answer. It drew 512-byte chunks, 6,661 keys, and stalls of up to 370 ms on 2% of the waits for
 a thread. Stalls go on after the other faults end, so its deltas moved at about 9 KB/s. With a longer limit it ends exact

@@ -98,7 +98,8 @@ newest. Only restore ids and fences were written twice, so it took an older vers
 | Write twice at a clean stop | It leaves a kill uncovered. |
 | **Keep every slot in two blocks** | One more unsynced write of 512 bytes for each version shown. A durable change now needs one sync, not two. |
 
-Only the last was built.
+Only the last was built. Timed alternately on a noisy host, 4d6b83f and 7a07592 made 222, 130, 127 and 182, 167, 174 thousand commits a
+second, and a lone client waited 0.25, 0.26, 0.25 and 0.25, 0.27, 0.27 ms. So any cost is within the noise.
 
 A review of it ran a random model over 24 mixes of faults, 2,000 seeds each. It found that a start trusted a slot which had one sound
 copy, or was only in the cache after a failed sync, and that a second failed write could tear the other copy. A start now writes the
