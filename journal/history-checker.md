@@ -28,7 +28,7 @@ separate machines a record of 3.0 million commits, with 13.6 million values to c
 | A step ignored `--max-rate`: 148 kB came in 2.8 s under a cap of 10 kB/s. | Once in the first dozen or so runs of `tied_source` | 8bd0100 |
 | After a split brain, a follower went on counting lag from the old primary. It said `in_step` with under a second of lag while it showed a snapshot that was 5 to 10 s old. | In two mixed runs; then in each round of `stale_snapshot` | ba4bfca |
 
-These were fixed shortly before the release's check. The last column is the scenario that fails on the code from before them.
+These were fixed shortly before the check of dd69784. The last column is the scenario that fails on the code from before them.
 
 | Finding | Fix | Scenario |
 |---|---|---|
@@ -57,7 +57,51 @@ The kill comes first, so that no node sees errors from a dead file system, and a
 `slow_disk` holds each sync back for 200 ms, so that most kills come between a write and its sync. Sectors are not torn
 or reordered; that is left to the simulator.
 
-## The release's check (dd69784)
+## The release's check (96bffec)
+
+No run of this code found a breach, and none was repeated.
+
+| Run, offered 15,000 commits a second | Commits acknowledged | Values compared |
+|---|---:|---:|
+| Six machines for 9 minutes, asynchronous | 6.9 million | 7.7 million |
+| The same with `--sync-followers 1` | 6.6 million | 7.8 million |
+| One machine, seed 9502: 112 scenarios | 11.5 million | 11.1 million |
+| With `--sync-followers 1`, seed 9504: 149 | 11.1 million | 12.8 million |
+| With `--disk-mb`, seed 9503: 137, of all 58 kinds | 12.5 million | 12.4 million |
+| Two runs of one-off scenarios aimed at the last fixes: 39 | 3.6 million | 6.1 million |
+
+The simulator's seeds 7000000 to 7099999 passed, as clusters and as stores. So did 1016466, 1257025, 2015272 and 6040538, which had
+failed on earlier code.
+
+The six machines were a primary with four cores and five followers with one to four. Three were relays, and all five after the
+promotion or with `--sync-followers`. Each run had six power losses of one machine and three of all, two pauses, three one-way
+partitions, three slow and three full disks, clocks set three days ahead and behind, three wipes, two old copies, a rollback, and three
+restores of an early backup. The promotion came after all six had lost power, and chose a relay that had been cut off for 10 s. The
+longest waits for any acknowledgement were 22 s, while the primary's disk was full. In the end `verify` gave one root hash on all six.
+
+The runs on one machine kept their files in memory, the ext4 images included. The one-off scenarios promoted a relay that already held
+the key or had a damaged log, refused a restore of a damaged primary, and checked lag with clocks an hour behind. They are not in
+`tests/history`.
+
+### The two checks before it (4d6b83f, 7a07592)
+
+**Neither commit passed.** Both passed the two runs on six machines, the default and synchronous mixes, and 100,000 store seeds.
+
+At 4d6b83f, cluster seeds 3000000 to 3099999 passed, but 1257025 still failed. The soak was stopped for its fix, and four runs had failed:
+
+| Finding | Cause | What changed |
+|---|---|---|
+| `damage`, seed 9203 with `--disk-mb` | Rot hit a page of the primary that no follower had yet. That was a stated limit, but its cost was not: no follower could move on, while the primary took 677,000 more commits. | The manual says so, and how to give the keys up (f4cf858). `live_damage` spares such pages. |
+| `crash`, the same seed after that change | A power loss emptied the `primary.key` that had been copied in for a restore 87 s before. | `restore` syncs it (3c3e4c4, 7a07592); `restored_key` |
+| `commands`, in a one-off scenario | It expected `promote` to fill a directory that held only the key. The refusal is meant. | It demands the refusal, and then promotes an empty follower. |
+| `P3` twice, in the same run after that change | After a power loss and rot throughout its log, a promoted relay stepped back by about 1,100 commits unreported. That fits the stated limit for a log's last records, but the logs were overwritten, so it is not proved. | It rots only a record that a later one says was synced. Each step back since has been reported. |
+
+At 7a07592, the mix with `--disk-mb` passed too, as did the runs that had failed (seeds 9102, 9108 and 9203), the soak, and cluster seeds
+1000000 to 1099999. Of 6000000 to 6099999, one failed. In 6040538, a relay whose witness could not be written as it started, and which
+had its own address in `--primary`, followed itself until its next restart. No read was wrong. Real processes did the same in three
+tries of three, and no longer do at 96bffec, which differs from 7a07592 only by that fix.
+
+### An earlier check (dd69784)
 
 **This code did not pass.** The history checker found the understated lag above, and the simulator two unreported steps
 backward. No read differed from its version, and no run broke `P1` or `sync`.
@@ -112,6 +156,23 @@ root hash on all six. The simulator's seeds 500000 to 599999 passed too, as clus
 
 ## An hour's soak
 
+At 7a07592, 5,000 commits a second were offered for 62 minutes, with a 32 MB cache, 259 pauses, cuts and bad links, and no restart
+(seed 9401). There was no breach in 17.9 million commits and 49.9 million values compared. These are medians over each ten minutes.
+
+| Node | Disk, MB | Memory, MB | Peak memory | Lag, ms |
+|---|---|---|---:|---|
+| Primary | 115, 119, 119, 119, 123, 120 | 108, 116, 119, 124, 148, 144 | 186 | |
+| First relay | 92, 92, 93, 92, 93, 94 | 70, 76, 74, 75, 90, 88 | 112 | 40, 41, 37, 39, 94, 66 |
+| Second relay | 91, 92, 93, 93, 94, 94 | 71, 74, 76, 74, 80, 85 | 105 | 38, 40, 38, 38, 86, 72 |
+| Follower | 77, 78, 78, 76, 77, 78 | 60, 63, 64, 64, 72, 70 | 87 | 39, 39, 38, 39, 113, 64 |
+| Follower, paced at 300 ms | 71, 72, 73, 72, 75, 75 | 68, 72, 72, 74, 75, 75 | 90 | 279, 272, 261, 275, 516, 447 |
+
+Disk is level. Other runs shared the machine throughout, and overloaded it from the fifth period. Lag rose then, and was back near 45 ms
+in the last two minutes. The primary gained 16 MB before that period and 24 in it, when it went from 28 threads to 45, and gave back
+only 6. So this run does not show that memory is level.
+
+### Earlier soaks
+
 At dd69784, 5,000 commits a second were offered for 62 minutes, with a 32 MB cache, 252 pauses, cuts and bad links, and no restart
 (seed 9101). There was no breach in 17.5 million commits and 49.7 million values compared. These are medians over each ten minutes.
 
@@ -127,8 +188,6 @@ Disk is level. Other runs shared the machine throughout, and lag rose in the fir
 27 MB and the first relay 10, mostly in the fifth period, when the primary also had the most threads. Neither gave it all back, so this
 run does not show that their memory is level. Each follower's descriptors rose from about 30 to about 50 in the first half hour, and
 stayed there.
-
-### Earlier soaks
 
 At 276cb55, 2,500 commits a second for 61 minutes, with a 32 MB cache, pauses and bad links, and no restart: 8.7 million
 commits and no breach. These are medians over each ten minutes.
