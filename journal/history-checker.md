@@ -156,6 +156,25 @@ root hash on all six. The simulator's seeds 500000 to 599999 passed too, as clus
 
 ## An hour's soak
 
+At 96bffec, 5,000 commits a second were offered for 60 minutes, with a 32 MB cache, pauses, cuts and bad links, and no restart
+(seed 9501). There was no breach in 17.2 million commits and 47.7 million values compared. These are medians over each ten minutes.
+Other runs overloaded the machine in the first two, and it ran nothing else in the last two.
+
+| Node | Disk, MB | Memory, MB | Lag, ms |
+|---|---|---|---|
+| Primary | 117, 119, 120, 120, 119, 120 | 141, 138, 137, 141, 142, 149 | |
+| First relay | 93, 92, 92, 92, 93, 93 | 85, 83, 83, 83, 86, 85 | 120, 63, 34, 38, 45, 45 |
+| Second relay | 93, 93, 92, 91, 92, 93 | 82, 85, 79, 80, 80, 81 | 132, 69, 33, 37, 44, 45 |
+| Follower | 76, 77, 78, 77, 78, 78 | 68, 69, 68, 68, 68, 68 | 96, 64, 36, 37, 44, 45 |
+| Follower, paced at 300 ms | 74, 74, 72, 72, 72, 72 | 68, 69, 69, 72, 73, 74 | 679, 429, 269, 287, 298, 319 |
+
+Disk and lag are level, and so is memory on three followers. **The primary's is not.** Its lowest sample in each three minutes rose
+steadily, from 130 MB at minute 6 to 142 at minute 54, while its cache and held pages stayed the same. The paced follower gained 6 MB.
+The cause is not known. `mallinfo2` over several hours, as in [memory-over-hours.md](memory-over-hours.md), would tell a leak from
+arenas that are still filling.
+
+### Earlier soaks
+
 At 7a07592, 5,000 commits a second were offered for 62 minutes, with a 32 MB cache, 259 pauses, cuts and bad links, and no restart
 (seed 9401). There was no breach in 17.9 million commits and 49.9 million values compared. These are medians over each ten minutes.
 
@@ -170,8 +189,6 @@ At 7a07592, 5,000 commits a second were offered for 62 minutes, with a 32 MB cac
 Disk is level. Other runs shared the machine throughout, and overloaded it from the fifth period. Lag rose then, and was back near 45 ms
 in the last two minutes. The primary gained 16 MB before that period and 24 in it, when it went from 28 threads to 45, and gave back
 only 6. So this run does not show that memory is level.
-
-### Earlier soaks
 
 At dd69784, 5,000 commits a second were offered for 62 minutes, with a 32 MB cache, 252 pauses, cuts and bad links, and no restart
 (seed 9101). There was no breach in 17.5 million commits and 49.7 million values compared. These are medians over each ten minutes.
