@@ -137,6 +137,14 @@ class RelayAtTheWitness : public TrailingWitness {
       shown = ship_b.shown().version;
     });
   }
+  void stop_old_data_at_the_witness() {
+    ship_b.copy("/old", "/m/db");
+    start_follower(ship_b);
+    vouch(head, ship_b);
+    ship(ship_a, ship_b);
+    ASSERT_EQ(ship_b.refusal(), Code::kLoading);
+    ship_b.stop();
+  }
   bool went_back() {
     return !ship_b.refusal() && ship_b.shown().restore_id == 0 && ship_b.shown().version < shown;
   }
@@ -164,24 +172,14 @@ TEST_F(RelayAtTheWitness, OldDataIsTrustedAgainOnceALateVoucherHasBeenReached) {
 }
 
 TEST_F(RelayAtTheWitness, ARestartDoesNotEndTheCatchUpOfOldData) {
-  ship_b.copy("/old", "/m/db");
-  start_follower(ship_b);
-  vouch(head, ship_b);
-  ship(ship_a, ship_b);
-  ASSERT_EQ(ship_b.refusal(), Code::kLoading);
-  ship_b.stop();
+  ASSERT_NO_FATAL_FAILURE(stop_old_data_at_the_witness());
   start_follower(ship_b);
   vouch(head, ship_b);
   EXPECT_FALSE(went_back());
 }
 
 TEST_F(RelayAtTheWitness, OldDataReportsAJumpAfterARestartToo) {
-  ship_b.copy("/old", "/m/db");
-  start_follower(ship_b);
-  vouch(head, ship_b);
-  ship(ship_a, ship_b);
-  ASSERT_EQ(ship_b.refusal(), Code::kLoading);
-  ship_b.stop();
+  ASSERT_NO_FATAL_FAILURE(stop_old_data_at_the_witness());
   ASSERT_LT(promote(ship_a).from, shown);
   start_follower(ship_b);
   ASSERT_EQ(ship(ship_a, ship_b), Verdict::kApplied);
