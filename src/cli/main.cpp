@@ -22,8 +22,6 @@ void prepare_process() {
   // alone, glibc would raise both to tens of MB after the first large value.
   mallopt(M_MMAP_THRESHOLD, 2 << 20);
   mallopt(M_TRIM_THRESHOLD, 512 << 10);
-  // Each burst of threads would add arenas, and what is free in one is of no use to the threads of another.
-  mallopt(M_ARENA_MAX, 8);
 
   rlimit open_files{};
   getrlimit(RLIMIT_NOFILE, &open_files);
