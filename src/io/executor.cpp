@@ -1,6 +1,5 @@
 #include "io/executor.h"
 
-#include <malloc.h>
 #include <pthread.h>
 
 #include <algorithm>
@@ -146,9 +145,7 @@ class ThreadPool final : public Executor {
     const std::jthread earlier = std::exchange(retired_, std::move(*self));
     threads_.erase(self);
     --idle_;
-    const bool was_last = threads_.empty();
     lock.unlock();
-    if (was_last) ::malloc_trim(0);
   }
 
   void take_due_timers() {

@@ -31,11 +31,6 @@ StopSignals::StopSignals() {
   pthread_sigmask(SIG_BLOCK, &signals_, nullptr);
 }
 
-void StopSignals::wait() const {
-  int received = 0;
-  sigwait(&signals_, &received);
-}
-
 bool StopSignals::wait_for(std::chrono::milliseconds time) const {
   const timespec limit{.tv_sec = time.count() / 1000, .tv_nsec = time.count() % 1000 * 1'000'000};
   return sigtimedwait(&signals_, nullptr, &limit) > 0;

@@ -12,11 +12,10 @@ ReplicaOptions replica_options(const Local& local);
 // Fills in where the node lives, and its name if it has none.
 void place_node(NodeOptions& options, const Local& local);
 
-// Holds back SIGTERM and SIGINT for wait(). Make it before any thread, which then inherits that.
+// Holds back SIGTERM and SIGINT for wait_for(). Make it before any thread, which then inherits that.
 class StopSignals {
  public:
   StopSignals();
-  void wait() const;
   // Whether one came within the time.
   [[nodiscard]] bool wait_for(std::chrono::milliseconds time) const;
 

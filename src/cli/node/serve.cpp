@@ -1,3 +1,4 @@
+#include <malloc.h>
 #include <spdlog/spdlog.h>
 #include <sys/socket.h>
 #include <sys/un.h>
@@ -12,6 +13,8 @@
 
 namespace tidemark::cli {
 namespace {
+
+constexpr std::chrono::seconds kTrimEvery{10};
 
 // The readiness protocol of sd_notify(3), so that `systemctl start` returns once clients can connect.
 void tell_systemd_ready() {
@@ -43,7 +46,8 @@ void serve(const Serving& serving, const Token& token, const TlsOptions& tls,
     spdlog::info("the fleet page is at http{}://{}/", options.tls_cert.empty() ? "" : "s",
                  server.http_address());
   tell_systemd_ready();
-  stop.wait();
+  // A burst leaves free memory inside the arenas of its threads, which glibc returns only when asked.
+  while (!stop.wait_for(kTrimEvery)) malloc_trim(0);
   spdlog::info("stopping");
 }
 
