@@ -93,5 +93,13 @@ TEST_F(LongStalls, AreNoExcuseForAFollowerThatStandsStillWhileAnotherGains) {
   EXPECT_EQ(cluster.tally[kEnded], 0);
 }
 
+TEST_F(LongStalls, BeginAgainAfterAWaitThatEndedThem) {
+  Cluster& cluster = fall_behind();
+  const Version newest = cluster.version(cluster.primary());
+  EXPECT_TRUE(cluster.run_under_stalls_until([&] { return cluster.version(cluster.follower()) == newest; }));
+  EXPECT_EQ(cluster.tally[kEnded], 1);
+  EXPECT_GT(cluster.scheduler.timing().stall_chance, 0);
+}
+
 }  // namespace
 }  // namespace tidemark::sim

@@ -16,8 +16,9 @@ TEST_F(Seeds, Cluster) {
 }
 
 TEST_F(Seeds, ThatOnceFailed) {
-  EXPECT_NO_THROW(run_cluster_seed(483077));  // megabytes in 512-byte chunks, under long stalls
-  EXPECT_NO_THROW(run_cluster_seed(316766));  // a crash inside a commit on the caller's thread
+  EXPECT_NO_THROW(run_cluster_seed(483077));   // megabytes in 512-byte chunks, under long stalls
+  EXPECT_NO_THROW(run_cluster_seed(9057418));  // the same in a load that waits for followers
+  EXPECT_NO_THROW(run_cluster_seed(316766));   // a crash inside a commit on the caller's thread
 }
 
 TEST_F(Seeds, ARunDependsOnItsSeedAlone) {

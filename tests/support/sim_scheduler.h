@@ -31,6 +31,7 @@ class SimScheduler final : public Scheduler {
 
   std::unique_ptr<Executor> make_executor(std::string_view name, unsigned threads) override;
   void set_timing(const Timing& timing);
+  [[nodiscard]] const Timing& timing() const { return timing_; }
   void end_stalls() { timing_.stall_chance = 0; }
   [[nodiscard]] SimClock& clock() const { return clock_; }
 

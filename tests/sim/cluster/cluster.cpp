@@ -213,10 +213,21 @@ bool Cluster::converge(Duration limit) {
   return false;
 }
 
+bool Cluster::converge_under_stalls(Duration limit) {
+  return wait_under_stalls([&](Duration slice) { return converge(slice); }, limit);
+}
+
+bool Cluster::run_under_stalls_until(const std::function<bool()>& done, Duration limit) {
+  const SimScheduler::Timing timing = scheduler.timing();
+  const bool in_time = wait_under_stalls([&](Duration slice) { return run_until(done, slice); }, limit);
+  scheduler.set_timing(timing);
+  return in_time;
+}
+
 // Stalls are a fault too, and with tiny chunks they slow a transfer to a few KB/s, so that no fixed limit
 // suits every size. They end only if each follower has gained ground in every ten seconds up to half the
 // limit. One that hangs under them, or keeps starting over, meets them to the end.
-bool Cluster::converge_under_stalls(Duration limit) {
+bool Cluster::wait_under_stalls(const std::function<bool(Duration)>& wait, Duration limit) {
   constexpr Duration kSlice = 10s;
   Furthest furthest;
   bool steady = true;
@@ -224,9 +235,9 @@ bool Cluster::converge_under_stalls(Duration limit) {
     if (steady && spent >= limit / 2) {
       note("transfers that outlasted the stalls");
       scheduler.end_stalls();
-      return converge(limit - spent);
+      return wait(limit - spent);
     }
-    if (converge(std::min(kSlice, limit - spent))) return true;
+    if (wait(std::min(kSlice, limit - spent))) return true;
     // At first a follower may rightly wait for a link or a seat that the faults left behind to time out.
     steady &= each_gained(furthest) || spent <= settings.fleet.drop_limit;
   }

@@ -28,6 +28,8 @@ class Cluster {
   // Ends the commits, and waits until every node that is not held shows all of the primary's last version.
   bool converge(Duration limit = std::chrono::minutes(2));
   bool converge_under_stalls(Duration limit);
+  // Stalls that it had to end begin again when it returns.
+  bool run_under_stalls_until(const std::function<bool()>& done, Duration limit = std::chrono::minutes(2));
   // Stops a node and returns what is wrong with its directory.
   std::vector<std::string> verify(Machine& machine, Stop how = Stop::kClean);
   // Every node's state, for a failure's message.
@@ -71,6 +73,7 @@ class Cluster {
   // The version, and the bytes of a transfer beyond it.
   using Furthest = std::map<const Machine*, std::pair<Version, uint64_t>>;
 
+  bool wait_under_stalls(const std::function<bool(Duration)>& wait, Duration limit);
   bool each_gained(Furthest& furthest);
   void after_step();
   void notice_crash(Machine& machine);
