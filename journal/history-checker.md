@@ -57,31 +57,60 @@ The kill comes first, so that no node sees errors from a dead file system, and a
 `slow_disk` holds each sync back for 200 ms, so that most kills come between a write and its sync. Sectors are not torn
 or reordered; that is left to the simulator.
 
-## The release's check (96bffec)
+## The release's check (3c2ad13)
 
-No run of this code found a breach, and none was repeated.
+The history checker found no breach, and none of its runs was repeated. **One simulator seed failed,** on the simulator's own time limit.
 
 | Run, offered 15,000 commits a second | Commits acknowledged | Values compared |
 |---|---:|---:|
-| Six machines for 9 minutes, asynchronous | 6.9 million | 7.7 million |
-| The same with `--sync-followers 1` | 6.6 million | 7.8 million |
-| One machine, seed 9502: 112 scenarios | 11.5 million | 11.1 million |
-| With `--sync-followers 1`, seed 9504: 149 | 11.1 million | 12.8 million |
-| With `--disk-mb`, seed 9503: 137, of all 58 kinds | 12.5 million | 12.4 million |
-| Two runs of one-off scenarios aimed at the last fixes: 39 | 3.6 million | 6.1 million |
-
-The simulator's seeds 7000000 to 7099999 passed, as clusters and as stores. So did 1016466, 1257025, 2015272 and 6040538, which had
-failed on earlier code.
+| Six machines for 9 minutes, asynchronous | 6.6 million | 7.0 million |
+| The same with `--sync-followers 1` | 5.6 million | 7.0 million |
+| One machine, seed 9702: 124 scenarios | 11.8 million | 11.1 million |
+| With `--sync-followers 1`, seed 9704: 149 | 10.9 million | 12.4 million |
+| With `--disk-mb`, seed 9703: 141, of all 58 kinds | 12.9 million | 13.4 million |
 
 The six machines were a primary with four cores and five followers with one to four. Three were relays, and all five after the
-promotion or with `--sync-followers`. Each run had six power losses of one machine and three of all, two pauses, three one-way
-partitions, three slow and three full disks, clocks set three days ahead and behind, three wipes, two old copies, a rollback, and three
-restores of an early backup. The promotion came after all six had lost power, and chose a relay that had been cut off for 10 s. The
+promotion or with `--sync-followers`. Each run had six power losses of one machine and three of all (within 3 s), two pauses, three
+one-way partitions, three slow and three full disks, clocks set three days ahead and behind, three wipes, two old copies, a rollback, and
+three restores of an early backup. The promotion came after all six had lost power, and chose a relay that had been cut off for 10 s. The
 longest waits for any acknowledgement were 22 s, while the primary's disk was full. In the end `verify` gave one root hash on all six.
+The runs on one machine kept their files in memory, the ext4 images included.
 
-The runs on one machine kept their files in memory, the ext4 images included. The one-off scenarios promoted a relay that already held
-the key or had a damaged log, refused a restore of a damaged primary, and checked lag with clocks an hour behind. They are not in
-`tests/history`.
+The synchronous run on six machines often held only 11,000 to 14,000 commits a second between faults, where that of 96bffec had held
+15,000 on other machines. So both were offered 40,000 a second on the same six, with no faults, twice for 100 s. 96bffec acknowledged 1.60
+and 1.61 million, and 3c2ad13 1.60 and 1.65. They are equally fast, and these machines left little room above the rate offered.
+
+| Simulator | Seeds | Failed |
+|---|---|---|
+| Stores | 9000000 to 9099999 | None |
+| Clusters | 9000000 to 9099999 | 9057418, which fails at 96bffec too |
+
+That seed gave no wrong answer. With `--sync-followers 2`, 505-byte chunks and stalls of up to 357 ms, its first load of 1.3 MB was not
+acknowledged within the two minutes allowed. In a scratch copy that waited on, it was after 133 s, with no transfer repeated, and the rest
+of the seed passed. The simulator's wait was changed afterwards (30f0a9d): see [simulation.md](simulation.md).
+
+The servers differ from 96bffec only in calling `malloc_trim` every 10 s while they wait for a signal to stop, instead of when a pool's last
+thread retires. A one-off test with real processes, which is not in `tests`, was aimed at that:
+
+| Test | Result |
+|---|---|
+| SIGTERM or SIGINT to a primary and a follower: at once, after 23 s, after short pauses, after a long one, and during one | All 20 exited with 0 within 40 ms, and `verify` passed |
+| SIGSTOP and SIGCONT alone, 20 times for 50 ms or once for 12 s | None exited |
+| A follower with a 32 MB cache, idle for 30 s after a snapshot of 340 MB, three times each | From a peak of 45 MB to between 21.4 and 21.6, against 20.7 to 21.0 at 96bffec |
+
+### An earlier check (96bffec)
+
+It passed, but its soak did not show that the primary's memory was level.
+
+| Run, offered 15,000 commits a second | Commits acknowledged | Values compared |
+|---|---:|---:|
+| Six machines with the same kinds of fault, asynchronous and with `--sync-followers 1` | 6.9 and 6.6 million | 7.7 and 7.8 million |
+| One machine, seeds 9502 to 9504: 398 scenarios | 35.1 million | 36.3 million |
+| Two runs of one-off scenarios aimed at the last fixes: 39 | 3.6 million | 6.1 million |
+
+The simulator's seeds 7000000 to 7099999 passed, as clusters and as stores, and afterwards cluster seeds 8000000 to 8299999. So did
+1016466, 1257025, 2015272 and 6040538, which had failed on earlier code. The one-off scenarios promoted a relay that already held the key
+or had a damaged log, refused a restore of a damaged primary, and checked lag with clocks an hour behind. They are not in `tests/history`.
 
 ### The two checks before it (4d6b83f, 7a07592)
 
