@@ -1,10 +1,12 @@
 """Help, usage errors and option files."""
 
 import re
+import signal
+import time
 
 import pytest
 
-from harness import ROOT, free_address
+from harness import ROOT, free_address, wait_until
 
 COMMANDS = (
     "init,primary,follower,cluster,status,verify,backup,restore,promote,token issue,token revoke,"
@@ -29,6 +31,30 @@ def test_version_and_exit_codes(lab):
     assert re.fullmatch(r"tidemark \d+\.\d+\.\d+\n", lab.run("--version").stdout)
     assert "Exit codes" in lab.run("--help").stdout
     assert "primary" in lab.run(expect=2).stderr
+
+
+def test_an_interrupt_stops_a_node_cleanly(lab, primary):
+    follower = lab.follower(primary)
+    follower.wait_version(primary.put({"a": "1"}))
+    for node in (follower, primary):
+        node.process.send_signal(signal.SIGINT)
+        wait_until(lambda: not node.running)
+        assert node.process.returncode == 0
+        node.process = None
+        assert "stopping" in node.log()
+
+
+def test_followers_get_no_commit_before_the_next_seal(lab):
+    primary = lab.primary("--seal-interval", "600s")
+    follower = lab.follower(primary)
+    follower.wait_state("in_step")
+    for key in "ab":  # The first may be sealed at once.
+        version = primary.put({key: "1"})
+        time.sleep(0.5)
+    assert follower.version() < version
+    primary.stop()
+    primary.start()
+    follower.wait_version(version)
 
 
 @pytest.mark.parametrize(
