@@ -93,6 +93,12 @@ TEST_F(LongStalls, AreNoExcuseForAFollowerThatStandsStillWhileAnotherGains) {
   EXPECT_EQ(cluster.tally[kEnded], 0);
 }
 
+TEST_F(LongStalls, DoNotEndForAWaitInWhichNoFollowerIsBehind) {
+  Cluster& cluster = begin();
+  cluster.scheduler.set_timing({3ms, 0.15, 400ms, true});
+  EXPECT_FALSE(cluster.run_under_stalls_until([&] { return cluster.scheduler.timing().stall_chance == 0; }));
+}
+
 TEST_F(LongStalls, BeginAgainAfterAWaitThatEndedThem) {
   Cluster& cluster = fall_behind();
   const Version newest = cluster.version(cluster.primary());

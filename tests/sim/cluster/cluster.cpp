@@ -244,7 +244,8 @@ bool Cluster::wait_under_stalls(const std::function<bool(Duration)>& wait, Durat
   return false;
 }
 
-// A follower that is in step need not gain, nor one that is waiting for a relay that gains.
+// A follower that is in step need not gain, nor one that is waiting for a relay that gains. But one must
+// gain, or the wait is not for a transfer.
 bool Cluster::each_gained(Furthest& furthest) {
   std::set<std::string> gaining;
   std::map<std::string, std::string> waiting_for;
@@ -264,7 +265,7 @@ bool Cluster::each_gained(Furthest& furthest) {
   };
   while (std::erase_if(waiting_for, served) > 0) {
   }
-  return waiting_for.empty();
+  return !gaining.empty() && waiting_for.empty();
 }
 
 std::vector<std::string> Cluster::verify(Machine& machine, Stop how) {

@@ -18,7 +18,9 @@ void Writer::load(double share) {
   cluster_.run_until([&] { return planned_load_ == 0; });
   active_ = was_active;
   const StateId newest = cluster_.history.size() - 1;
-  const bool done = cluster_.run_under_stalls_until([&] { return acknowledged_ >= newest; });
+  const auto acknowledged = [&] { return acknowledged_ >= newest; };
+  const bool done = cluster_.settings.sync_followers > 0 ? cluster_.run_under_stalls_until(acknowledged)
+                                                         : cluster_.run_until(acknowledged);
   expect(done, "a load was not acknowledged:{}", cluster_.describe());
 }
 
