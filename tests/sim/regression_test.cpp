@@ -63,6 +63,44 @@ TEST_F(Regression, DamageInBothTheBaseAndTheStagedPagesIsMended) {
   EXPECT_EQ(cluster.version(follower), cluster.version(cluster.primary()));
 }
 
+// After exactly one failed transfer, a follower asked again at once for each body that its source gave up.
+TEST_F(Regression, AFollowerPausesBetweenBodiesThatItsSourceCannotEncode) {
+  settings.keys = 2000;
+  settings.replica.step_bytes = settings.replica.save_bytes = 2000;
+  settings.fleet.chunk_bytes = settings.fleet.step_bytes = settings.fleet.piece_bytes = 2000;
+  Cluster& cluster = begin();
+  Machine& primary = cluster.primary();
+  Machine& follower = cluster.follower();
+  cluster.stop(follower, Stop::kClean);
+  cluster.writer.load(0.8);
+
+  const uint64_t page = settings.geometry.page_size;
+  const auto size_of = [](Machine& machine) { return machine.disk.open(kData, Open::kRead)->size(); };
+  const uint64_t base = size_of(follower);
+  primary.damaged = follower.full = true;
+  cluster.network.set_conditions(follower.name, {.bytes_per_second = 10'000});
+  cluster.start(follower);
+  ASSERT_TRUE(cluster.run_until([&] { return follower.status().transfer.bytes_done > 0; }));
+  bool refused = false;
+  follower.disk.set_fault_hook([&](const DiskOperation& operation) {
+    const bool to_pages = operation.kind == DiskOperation::Kind::kWrite && operation.path == kData.native();
+    return to_pages && !std::exchange(refused, true) ? DiskFault::kFull : DiskFault::kNone;
+  });
+  ASSERT_TRUE(cluster.run_until([&] { return refused; }));
+  follower.disk.set_fault_hook({});
+
+  cluster.stop(primary, Stop::kClean);
+  for (uint64_t offset = base; offset < size_of(primary); offset += 5 * page)
+    primary.disk.rot(kData, offset + 20);
+  cluster.network.set_conditions(follower.name, {});
+  cluster.start(primary);
+  constexpr Duration kWatched = 30s;
+  cluster.run_for(kWatched);
+  ASSERT_LT(cluster.version(follower), cluster.version(primary));
+  EXPECT_THAT(primary.status().bodies_encoded,
+              testing::AllOf(testing::Gt(10), testing::Le(kWatched / settings.fleet.redial)));
+}
+
 class LongStalls : public Scenario {
  protected:
   // Starts followers that lack a megabyte, which must come in 512-byte chunks.

@@ -144,7 +144,8 @@ void Uplink::received(Call& call, Frame& frame, const Message& message) {
         } else if constexpr (requires { this->inflow_.take(record); }) {
           inflow_.take(record);
         } else if constexpr (std::same_as<T, BodyLost>) {
-          if (inflow_.taking()) ask_again();
+          // It counts as no failure here, and the next body may be lost as quickly.
+          if (inflow_.taking()) ask_again(context_.tuning.redial);
         } else if constexpr (std::same_as<T, Voucher>) {
           vouched(record);
         } else if constexpr (std::same_as<T, Redirect>) {
@@ -267,10 +268,10 @@ void Uplink::transfer_failed(const Outcome& outcome) {
   ask_again();
 }
 
-void Uplink::ask_again() {
+void Uplink::ask_again(Duration least_delay) {
   // The first try is at once, unless the source has only just been asked.
   const unsigned failures = std::min(inflow_.failures_in_a_row(), 10U);
-  const Duration delay = context_.tuning.redial * (failures == 0 ? 1 : failures - 1);
+  const Duration delay = std::max(least_delay, context_.tuning.redial * (failures == 0 ? 1 : failures - 1));
   inflow_.stop_taking();
   context_.loop.post_after(delay, [this, token = ++ask_token_] {
     if (token != ask_token_) return;

@@ -48,7 +48,7 @@ class Uplink final : private Seeker::Client, private Call::Owner, private Upstre
   void handle(const Waiting& /*waiting*/) { excused_ = excused_by_source_ = context_.now(); }
   void drop_source(const std::string& why, bool at_fault);
   void transfer_failed(const Outcome& outcome);
-  void ask_again();
+  void ask_again(Duration least_delay = {});
   void tick();
   void watch_silence();
   void watch_own_health(const FollowerCondition& condition);
