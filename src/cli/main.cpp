@@ -22,6 +22,9 @@ void prepare_process() {
   // alone, glibc would raise both to tens of MB after the first large value.
   mallopt(M_MMAP_THRESHOLD, 2 << 20);
   mallopt(M_TRIM_THRESHOLD, 512 << 10);
+  // Each burst of threads would add arenas, up to eight for each core, and each keeps memory that no trim
+  // returns. With only eight, commits wait for their locks.
+  mallopt(M_ARENA_MAX, 16);
 
   rlimit open_files{};
   getrlimit(RLIMIT_NOFILE, &open_files);
