@@ -57,9 +57,10 @@ The kill comes first, so that no node sees errors from a dead file system, and a
 `slow_disk` holds each sync back for 200 ms, so that most kills come between a write and its sync. Sectors are not torn
 or reordered; that is left to the simulator.
 
-## The release's check (3c2ad13)
+## The latest check (3c2ad13)
 
 The history checker found no breach, and none of its runs was repeated. **One simulator seed failed,** on the simulator's own time limit.
+**This code did not pass:** [the soak](#an-hours-soak) did not show memory level, and a second sweep found a retry loop (seed 9155923).
 
 | Run, offered 15,000 commits a second | Commits acknowledged | Values compared |
 |---|---:|---:|
@@ -185,6 +186,28 @@ root hash on all six. The simulator's seeds 500000 to 599999 passed too, as clus
 
 ## An hour's soak
 
+Two soaks ran at 3c2ad13, with a 32 MB cache, pauses, cuts and bad links, and no restart. Other runs overloaded the machine in their first
+half hour, and shared it afterwards. These are medians over each ten minutes.
+
+At 15,000 commits a second for 75 minutes (seed 9603, files in memory), there was no breach in 64.9 million commits and 56.4 million values.
+
+| Node | Disk, MB | Memory, MB | Lag, ms |
+|---|---|---|---|
+| Primary | 155 to 157 | 149, 142, 143, 148, 148, 148, 150, 156 | |
+| First relay | 126 to 129 | 101, 102, 111, 108, 118, 114, 120, 120 | 176, then 52 to 64 |
+| Second relay | 125 to 128 | 100, 104, 105, 110, 98, 107, 106, 107 | 126, then 53 to 66 |
+| Follower | 80 to 83 | 70 to 72 | 151, then 53 to 68 |
+| Follower, paced at 300 ms | 82 to 86 | 63, then 68 to 72 | 477, then 294 to 380 |
+
+At 5,000 a second for 85 minutes (seed 9601, on disk), there was none in 24.2 million commits and 66.0 million values.
+The primary's memory was 135, 138, 151,
+141, 145, 152, 151, 155 and 156 MB. The other nodes' memory, and all disk and lag, were level after the first half hour.
+
+**The primary's memory is level in neither,** and nor is the first relay's at the higher rate. [memory-over-hours.md](memory-over-hours.md)
+has the cause and the fix (7441c00). The check has not been repeated since that fix and 76ec5d9.
+
+### Earlier soaks
+
 At 96bffec, 5,000 commits a second were offered for 60 minutes, with a 32 MB cache, pauses, cuts and bad links, and no restart
 (seed 9501). There was no breach in 17.2 million commits and 47.7 million values compared. These are medians over each ten minutes.
 Other runs overloaded the machine in the first two, and it ran nothing else in the last two.
@@ -199,10 +222,6 @@ Other runs overloaded the machine in the first two, and it ran nothing else in t
 
 Disk and lag are level, and so is memory on three followers. **The primary's is not.** Its lowest sample in each three minutes rose
 steadily, from 130 MB at minute 6 to 142 at minute 54, while its cache and held pages stayed the same. The paced follower gained 6 MB.
-The cause is not known. `mallinfo2` over several hours, as in [memory-over-hours.md](memory-over-hours.md), would tell a leak from
-arenas that are still filling.
-
-### Earlier soaks
 
 At 7a07592, 5,000 commits a second were offered for 62 minutes, with a 32 MB cache, 259 pauses, cuts and bad links, and no restart
 (seed 9401). There was no breach in 17.9 million commits and 49.9 million values compared. These are medians over each ten minutes.

@@ -58,3 +58,52 @@ The soak again, for 50 minutes and 7.1 million commits, with the lower threshold
 | Primary | 87, 109, 112, 112, 113, 114 |
 | Relays | 60, 64, 66, 68, 69, 69 and 60, 62, 68, 68, 68, 69 |
 | Followers | 60, 61, 62, 64, 64, 64 and 61, 65, 67, 67, 67, 67 |
+
+## The creep that remained
+
+That was not the end. At 5,000 commits/s, four soaks of an hour still rose by 10 to 35 MB on the primary. So the soak ran again with
+the preloaded library, which now also counted arenas and the page pool's slabs, and once under jemalloc's heap profiler.
+
+- **Nothing leaks.** At 96bffec, small blocks in use stayed between 40 and 42 MB for 90 minutes. Under the profiler, all live
+  memory was 91 to 115 MB at eight points in 41 million commits, and 93 at the last.
+- **Free memory in the arenas grows,** from 46 to 85 MB in those 90 minutes. A burst starts pool threads, each takes an arena, and
+  arenas never go: 64, then 77, then 97, and 151 at 15,000 commits/s. Each keeps a top of about 170 KB, and pages that are partly in use.
+- **The page pool keeps its peak.** One stall of the shared disk took it from 48 to 56 MB for good. That is the sudden step that some soaks
+  show. The cache and the budget for old versions bound it.
+
+Medians hide this, since they follow the load. The table gives the primary's lowest resident size in each ten minutes after the
+first, one run each, on a shared machine.
+
+| Allocator | Commits/s | Lowest MB | Thousands of commits/s, flat out |
+|---|---:|---|---|
+| As it was (96bffec) | 5,000 | 121, 122, 123, 125, 126, 127, 131, 133 | a: 254, 248, 251. b: 242, 222, 266 |
+| | 15,000 | 133, 138, 138, 145 | |
+| `malloc_trim` every 10 s (3c2ad13) | 5,000 | 125, 128, 134, 139, 143, 145, 146, 148; 8 of that is the pool's step | b: 241, 211, 249. c: 174, 258, 251 |
+| | 15,000 | 130, 132, 135, 136, 138, 140, 144 | |
+| Four arenas, no trim | 5,000 | 113, 116, 123, 121, 122; 8 of that is the pool's | |
+| Eight arenas, no trim (04fea2e) | | | a: 203, 233, 238 |
+| jemalloc 5.3 with its background thread | 5,000 | Stopped after 14 minutes, at about 135 | c: 237, 237, 272 |
+| The same with eight arenas | 5,000 | 121, 121, 125 | c: 250, 247, 274 |
+| **Sixteen arenas and the trim (7441c00)** | 5,000 | 109, 109, 109 | c: 255, 240, 247 |
+
+The last column is `commits --threads 8 --size-mb 500` on an idle machine. Runs with the same letter alternated. Rows with no commit,
+and the last, were run by setting the allocator's environment variables, the last on 3c2ad13.
+
+Sixteen arenas held the least, and their cost in commits is within the noise, where eight cost 7%. Reads, catch-up and bulk load did not
+tell the options apart. jemalloc with eight arenas was as fast or faster, but held more. It also hangs at start-up under
+libfaketime, which the clock faults need.
+
+The trim stays, because it is how an idle follower gives back what a snapshot took. A call took 5 ms, and 12 at most, spread over the
+arenas' locks. With it the commit p99 at 15,000 commits/s was 1.22, 1.44 and 1.96 ms, against 1.16, 1.35 and 1.27 without.
+
+**The chosen setting has run for only 39 minutes,** in which its floor was 108 to 110 MB in every five after the first. Its files were in
+memory, as were jemalloc's and those of the runs at 15,000, so it met no stall of the disk.
+
+### Wrong guesses
+
+- **The trim would be enough.** It looked level for 35 minutes, and eight arenas had just proved slow, so the whole release check was run
+  on it. After an hour its floor had risen as much as before. Sixteen arenas should have been timed beside eight.
+- **Fastbins kept the tops of idle arenas from shrinking.** `malloc_info` showed at most four tops over 700 KB, so `M_MXFAST` was not tried.
+
+A few samples in several thousand also showed the primary 100 to 190 MB higher for under four seconds, with and without the trim. The two
+that were traced came as a follower rejoined over a bad link, so the cause is probably encoding a body on eight workers.

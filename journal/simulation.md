@@ -105,6 +105,10 @@ The cluster runs used 16 processes at low priority, on 32 busy cores. Each run o
 | Cluster | dd69784 | A later sweep | | Seed 1257025: the same page |
 | Cluster | 5e8a717 | From 2,000,000, stopped early | | Seed 2015272 did not settle within two minutes |
 | Cluster | 7a07592 | 6,000,000 to 6,099,999 | 825 s | Seed 6040538: a relay whose first witness write failed kept id 0, and then followed itself (96bffec) |
+| Cluster | 96bffec | 7,000,000 to 7,099,999, and 8,000,000 to 8,299,999 | | None |
+| Cluster | 3c2ad13 | 9,000,000 to 9,099,999 | | Seed 9057418, the check's: see [below](#when-stalls-end) |
+| Cluster | 30f0a9d | 9,100,000 to 9,199,999 | 1,393 s | Seed 9155923: a follower asked again with no pause for each body that a damaged primary gave up (76ec5d9) |
+| Cluster | With that fix and e299c38 | 9,200,000 to 9,249,999 | 676 s | None |
 
 Seed 483077 gave no wrong answer. It drew 512-byte chunks, 6,661 keys, and stalls of up to 370 ms on 2% of the waits for
 a thread. Stalls go on after the other faults end, so its deltas moved at about 9 KB/s. With a longer limit it ends exact
@@ -137,6 +141,13 @@ not judged; then none of 1,000 failed.
 So the check was wrong: it kept a fault going that has no bound on its cost, and asked for a fixed time. A run that hangs,
 or repeats a transfer, still meets the stalls to the end. Any change to the code changes what the seed does, so
 `LongStalls` sets up both cases directly.
+
+Seed 9057418 met the same fixed limit in its first load, which waited for `--sync-followers 2`. Bytes arrived in every 2 s and nothing was
+repeated, so that wait got the same rule (30f0a9d). A review with planted bugs showed that it was then **less strict**: with no follower behind,
+"each has gained" is true of none, and the stalls ended for a primary that made no progress. Of 467 loads with acknowledgements that
+livelock under stalls, the old wait failed 223 and the new one 51. Some follower must now gain (e299c38), which fails 223 again. Four
+other planted bugs were caught equally by both. A bug that needs stalls, and strikes only after a minute of steady transfer, now escapes.
+The wait for commits in `Nemesis::settle` still has a fixed limit.
 
 ## Two excuses made narrow
 
