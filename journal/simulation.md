@@ -144,7 +144,7 @@ or repeats a transfer, still meets the stalls to the end. Any change to the code
 
 Seed 9057418 met the same fixed limit in its first load, which waited for `--sync-followers 2`. Bytes arrived in every 2 s and nothing was
 repeated, so that wait got the same rule (30f0a9d). A review with planted bugs showed that it was then **less strict**: with no follower behind,
-"each has gained" is true of none, and the stalls ended for a primary that made no progress. Of 467 loads with acknowledgements that
+the rule held trivially, and the stalls ended for a primary that made no progress. Of 467 loads with acknowledgements that
 livelock under stalls, the old wait failed 223 and the new one 51. Some follower must now gain (e299c38), which fails 223 again. Four
 other planted bugs were caught equally by both. A bug that needs stalls, and strikes only after a minute of steady transfer, now escapes.
 The wait for commits in `Nemesis::settle` still has a fixed limit.

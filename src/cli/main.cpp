@@ -23,7 +23,7 @@ void prepare_process() {
   mallopt(M_MMAP_THRESHOLD, 2 << 20);
   mallopt(M_TRIM_THRESHOLD, 512 << 10);
   // Each burst of threads would add arenas, up to eight for each core, and each keeps memory that no trim
-  // returns. With only eight, commits wait for their locks.
+  // returns. Fewer than this slowed commits.
   mallopt(M_ARENA_MAX, 16);
 
   rlimit open_files{};

@@ -145,7 +145,7 @@ class ThreadPool final : public Executor {
     const std::jthread earlier = std::exchange(retired_, std::move(*self));
     threads_.erase(self);
     --idle_;
-    lock.unlock();
+    lock.unlock();  // before `earlier` is joined
   }
 
   void take_due_timers() {
