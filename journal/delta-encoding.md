@@ -45,6 +45,35 @@ hash of the held page that starts there, and a key can borrow the cursor's prefi
 and 1.07 times for 0.003 of a shift. Bodies of 750 commits by stamps alone went from 2.05 to 1.17 times; live steps
 have the base, and take 0.16 times.
 
+## A hash does not name one page
+
+Cluster seed 10016007, one of 100,000, refused a sound delta twice and took a snapshot. A page's hash covers neither
+its range nor its own birth. So all empty leaves have one hash, and so do chains of only children, with like births, that
+end in one. When a page absorbed the first of two such neighbours, its bound was named by the tag of the second, and
+the receiver stopped at the first. No read was wrong, but a delta file has no snapshot to fall back on, and every new
+file was refused too. The random histories had missed it: it takes long bounds, ordered inserts and then deletes.
+
+The encoder now tags only a page that has a key, since a key lies in one page of each level. The format is unchanged.
+A leaf is judged by comparing its hash with the empty leaf's, because reading it would add a read for each changed leaf
+of a sparse delta. An interior page is read. Asking only the cache would be cheaper, but a resumed body must have the
+same chunks whatever is cached.
+
+| | Before | After |
+|---|---:|---:|
+| Histories that fail, of 20,000 (`TIDEMARK_HISTORIES=4000 build/transfer_test --gtest_filter='Keyless*'`) | 230 | 0 |
+| Rounds with a refusal, of 120, on real processes with 1,006-byte keys | 5 | 0 |
+| `long-keys`, 0.01 shift, MB | 0.150 | 0.150 |
+| The same with empty caches (`--cold`), reads by both stores | 3,905 | 4,262 |
+| `long-keys`, 50 ms steps with the base, Mbit/s | 1.835 | 1.835 |
+| The same by stamps alone (`--no-base`) | 13.18 | 13.24 |
+
+The `long-keys` runs are of 100 MB, seed 31, in `/dev/shm`. The added reads are not asked for ahead, and were not timed
+on a disk. `freight` sends the same bytes as before.
+
+The other uses of a hash were read for the same mistake. Mending matches a range and a hash, and keeps the local birth.
+A parent and its only child have one range, but their levels are hashed. A rebuilt page or large value is shared only with
+the one in the same position. The cache and the search for replaced pages go by place.
+
 ## Other shapes
 
 200 MB, seed 31, f4e78e5. Bytes as a multiple of the yardstick; the target is 1.15.

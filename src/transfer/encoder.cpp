@@ -1,5 +1,7 @@
 #include "transfer/encoder.h"
 
+#include "page/page_pool.h"
+#include "page/page_writer.h"
 #include "transfer/changed_pages.h"
 #include "transfer/leaf_encoder.h"
 
@@ -19,6 +21,13 @@ Version newest_entry(const Page& page) {
     newest = std::max(newest, page.is_leaf() ? page.stamp(i) : page.ref(i).birth);
   }
   return newest;
+}
+
+Digest empty_leaf_hash(Geometry geometry) {
+  Page* page = PagePool::take(geometry.page_size);
+  const PageHandle owner = PageHandle::adopt(page);
+  PageWriter(*page).fill(0, {});
+  return page->hash();
 }
 
 }  // namespace
@@ -110,6 +119,17 @@ class Encoder::Walk {
     }
   }
 
+  // A key lies in one page's range, so it sets that page's hash apart from the others of its level. Empty
+  // leaves share a hash, and so can the chains of only children that end in them.
+  [[nodiscard]] bool has_key(unsigned level, const Ref& ref) const {
+    if (level == 0) return hash_of(ref) != empty_leaf_;
+    try {
+      return target_->pages().load(ref, Access::kKeep)->count() > 1;
+    } catch (const Error&) {
+      return true;  // nearly all do, and damage to a page that is not sent should not stop or change a body
+    }
+  }
+
   void open_child(const PageVisit& parent) {
     walk_.open_child(threads_);
     const auto& [level, range, ref] = walk_.top().subtree;
@@ -119,7 +139,8 @@ class Encoder::Walk {
       out_.add({Op::kOpenLast});
     } else if (const Bound bound = Bound::of(range.high, range.low);
                bound.rest.size() > kLongBound && walk_.floors().lowest(range.low, range.high) != 0 &&
-               next_changed(walk_.floors(), parent.subtree, *parent.page, parent.next) > parent.next) {
+               next_changed(walk_.floors(), parent.subtree, *parent.page, parent.next) > parent.next &&
+               has_key(level, parent.page->ref(parent.next))) {
       out_.add({.op = Op::kOpenBefore, .number = hash_tag(parent.page->ref(parent.next))});
     } else {
       out_.add({.op = Op::kOpen, .bound = bound});
@@ -157,6 +178,7 @@ class Encoder::Walk {
   ChunkLimits limits_;
   std::optional<Subtree> root_;
   ChangedPages walk_;
+  Digest empty_leaf_ = empty_leaf_hash(target_->pages().geometry());  // spares reading held leaves
   InstructionWriter out_;
   std::optional<HeldTree> base_tree_;
   std::optional<LeafEncoder> leaves_;

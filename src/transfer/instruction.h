@@ -41,7 +41,7 @@ inline bool opens_page(Op op) {
 }
 inline bool closes_page(Op op) { return op == Op::kClose || op == Op::kCloseAged; }
 
-// Tells a held page from those few that precede it and have since been merged away.
+// Tells a held page that has a key from those few that precede it and have since been merged away.
 inline uint64_t hash_tag(const Ref& ref) { return load_fixed<uint64_t>(bytes_of(hash_of(ref)).data()) >> 8; }
 
 // A key as the bytes that it shares with the cursor, and the rest.

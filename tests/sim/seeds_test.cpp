@@ -16,10 +16,11 @@ TEST_F(Seeds, Cluster) {
 }
 
 TEST_F(Seeds, ThatOnceFailed) {
-  EXPECT_NO_THROW(run_cluster_seed(483077));   // megabytes in 512-byte chunks, under long stalls
-  EXPECT_NO_THROW(run_cluster_seed(9057418));  // the same in a load that waits for followers
-  EXPECT_NO_THROW(run_cluster_seed(316766));   // a crash inside a commit on the caller's thread
-  EXPECT_NO_THROW(run_cluster_seed(9155923));  // a damaged primary, asked again with no pause
+  EXPECT_NO_THROW(run_cluster_seed(483077));    // megabytes in 512-byte chunks, under long stalls
+  EXPECT_NO_THROW(run_cluster_seed(9057418));   // the same in a load that waits for followers
+  EXPECT_NO_THROW(run_cluster_seed(316766));    // a crash inside a commit on the caller's thread
+  EXPECT_NO_THROW(run_cluster_seed(9155923));   // a damaged primary, asked again with no pause
+  EXPECT_NO_THROW(run_cluster_seed(10016007));  // neighbouring empty subtrees with one hash
 }
 
 TEST_F(Seeds, ARunDependsOnItsSeedAlone) {

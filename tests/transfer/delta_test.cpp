@@ -1,16 +1,8 @@
 // Without faults, every body must rebuild its target exactly.
-#include <cstdlib>
-
 #include "transfer/fixture.h"
 
 namespace tidemark {
 namespace {
-
-// TIDEMARK_HISTORIES makes a longer run.
-uint64_t histories() {
-  const char* count = std::getenv("TIDEMARK_HISTORIES");
-  return count != nullptr ? std::stoull(count) : 60;
-}
 
 std::vector<SnapshotPtr> make_versions(History& history, size_t count) {
   std::vector versions{history.advance(100)};

@@ -1,11 +1,18 @@
 #include "transfer/fixture.h"
 
+#include <cstdlib>
+
 namespace tidemark {
 namespace {
 
 constexpr const char* kDirectory = "/store";
 
 }  // namespace
+
+uint64_t histories() {
+  const char* count = std::getenv("TIDEMARK_HISTORIES");
+  return count != nullptr ? std::stoull(count) : 60;
+}
 
 Body drain(Encoder encoder) {
   Body body;

@@ -16,6 +16,9 @@ constexpr Geometry kTinyPages{512};
 
 using Body = std::vector<std::string>;  // raw chunks
 
+// How many random histories a test tries. TIDEMARK_HISTORIES makes a longer run.
+uint64_t histories();
+
 // Passes every chunk through pack and unpack.
 Body drain(Encoder encoder);
 size_t packed_size(const Body& body);
