@@ -57,7 +57,62 @@ The kill comes first, so that no node sees errors from a dead file system, and a
 `slow_disk` holds each sync back for 200 ms, so that most kills come between a write and its sync. Sectors are not torn
 or reordered; that is left to the simulator.
 
-## The latest check (3c2ad13)
+## The latest check (385c683)
+
+**This code did not pass:** cluster seed 10016007 showed a sound delta being refused. The history checker found no breach, and none of
+its runs was repeated.
+
+| Run, offered 15,000 commits a second | Commits acknowledged | Values compared |
+|---|---:|---:|
+| Six machines for 9 minutes, asynchronous, seed 9820 | 6.6 million | 7.5 million |
+| The same with `--sync-followers 1`, seed 9821 | 6.7 million | 7.3 million |
+| One machine, seed 9810: 124 scenarios | 11.7 million | 11.8 million |
+| With `--disk-mb`, seed 9811: 143, of all 58 kinds | 12.8 million | 13.2 million |
+| With `--sync-followers 1`, seed 9812: 146 | 10.7 million | 12.1 million |
+
+The six machines were a primary and a relay with four cores, and four followers with two. The faults were those of the
+[check before](#an-earlier-check-3c2ad13). The longest waits for any acknowledgement were 13 and 22 s. In the end `verify` gave one root
+hash on all six. The runs on one machine kept their files in memory.
+
+Outages included, both runs on six machines averaged about 11,700 commits a second. Between faults the synchronous one held 15,000. The
+asynchronous one did at first and after the promotion, but held only 11,000 to 13,000 for over three minutes from its first pause, across
+a restart of the primary. **The cause was not found.** On the same machines afterwards, a pause alone left the rate at 15,000, and with
+no faults the fleet took 30,500 a second for two minutes.
+
+| Simulator | Seeds | Failed |
+|---|---|---|
+| Stores | 10000000 to 10099999 | None |
+| Clusters | 10000000 to 10099999 | 10016007, which fails at 96bffec too |
+
+In that seed two neighbouring subtrees without keys had one hash, and a body named a bound by it:
+[delta-encoding.md](delta-encoding.md#a-hash-does-not-name-one-page) has the cause and the fix (f099c75). No read was wrong. Real processes
+met it with no fault, once keys of 1,006 bytes were put in order and then deleted from the top. The history checker's workload never had.
+
+| Test with real processes | Result |
+|---|---|
+| 1,500 such rounds, of up to about 100 keys each | 45 cost a snapshot. None did with the tags turned off. |
+| One of those rounds, carried by delta files | The file was refused, and so were three more from new tickets. |
+| 4,311 rounds of long random keys and range deletes | None failed |
+| A follower with one failed transfer, behind a primary with a page that nobody has (76ec5d9) | It asked 4.7 times a second, against 120 at 3c2ad13, and cost the primary 0.09 cores against 1.9. With the page put back it caught up by delta. |
+
+### Promises without a test
+
+The manuals were read again for promises that neither the checker nor a test covers. These were tried once, with real processes:
+
+| Promise | Result |
+|---|---|
+| `--pin-mb` and `--spool-mb` set their budgets | They do, but the manual said too much: `--pin-mb` can end a lone pin, and spools reached 21 MiB under a budget of 16. It now says so. |
+| Import and export work in bounded memory | Peaks of 107 and 144 MiB to import 83 and 334 MiB, and of 38 to export |
+| An idle node returns free memory | A follower went from 38 to 26 MiB within 25 s of a snapshot |
+| The last 1,000,000 IDs are kept; `old_ids` stops at 900,000 | The oldest was, across a kill too |
+| Limits on a request's size and arguments, a reply's size, and waits and pins of a week | Each is enforced |
+| Clients need TLS 1.2 and the fleet 1.3; the fleet page cannot be framed | Older versions are refused; the header is sent |
+| `CLIENT TRACKING`, `CLIENT REPLY` and `CONFIG SET` are refused | They are |
+| Backups, exports, tickets and delta files have mode 0600; the state directory's last default | As stated |
+
+Not tried: systemd's restart of a unit, and a fleet of mixed releases, since there is only one.
+
+### An earlier check (3c2ad13)
 
 The history checker found no breach, and none of its runs was repeated. **One simulator seed failed,** on the simulator's own time limit.
 **This code did not pass:** [the soak](#an-hours-soak) did not show memory level, and a second sweep found a retry loop (seed 9155923).
