@@ -3,6 +3,7 @@
 // their own. The store's write lock guards every call but save() and trim(), which only the checkpoint makes.
 #pragma once
 
+#include <boost/container/deque.hpp>
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <deque>
 
@@ -50,11 +51,14 @@ class CommitIds {
     size_t entries;
   };
 
+  // A std::deque's blocks of 512 bytes would scatter over the heap in time, each keeping a page of it in use.
+  using LargeBlocks = boost::container::deque_options_t<boost::container::block_size<8192>>;
+
   [[nodiscard]] const Entry& entry(uint32_t number) const { return entries_[number - first_number_]; }
 
   Log& log_;
   size_t window_;
-  std::deque<Entry> entries_;
+  boost::container::deque<Entry, void, LargeBlocks> entries_;
   uint32_t first_number_ = 0;
   boost::unordered_flat_set<uint32_t, ByNumber, ByNumber> index_{0, ByNumber{this}, ByNumber{this}};
   size_t unsaved_ = 0;
