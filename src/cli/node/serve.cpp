@@ -9,6 +9,7 @@
 #include "cli/node/local.h"
 #include "cli/shell/files.h"
 #include "net/tls_network.h"
+#include "page/page_pool.h"
 #include "replica/offline/offline.h"
 
 namespace tidemark::cli {
@@ -46,8 +47,11 @@ void serve(const Serving& serving, const Token& token, const TlsOptions& tls,
     spdlog::info("the fleet page is at http{}://{}/", options.tls_cert.empty() ? "" : "s",
                  server.http_address());
   tell_systemd_ready();
-  // A burst leaves free memory inside the arenas of its threads, which glibc returns only when asked.
-  while (!stop.wait_for(kTrimEvery)) malloc_trim(0);
+  // A burst leaves free memory in the page pool and in glibc's arenas, which return it only when asked.
+  while (!stop.wait_for(kTrimEvery)) {
+    PagePool::trim();
+    malloc_trim(0);
+  }
   spdlog::info("stopping");
 }
 
