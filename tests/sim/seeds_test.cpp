@@ -21,6 +21,7 @@ TEST_F(Seeds, ThatOnceFailed) {
   EXPECT_NO_THROW(run_cluster_seed(316766));    // a crash inside a commit on the caller's thread
   EXPECT_NO_THROW(run_cluster_seed(9155923));   // a damaged primary, asked again with no pause
   EXPECT_NO_THROW(run_cluster_seed(10016007));  // neighbouring empty subtrees with one hash
+  EXPECT_NO_THROW(run_cluster_seed(12091056));  // four bodies for one encoder, under long stalls
 }
 
 TEST_F(Seeds, ARunDependsOnItsSeedAlone) {
