@@ -227,7 +227,8 @@ bool Cluster::run_under_stalls_until(const std::function<bool()>& done, Duration
 // Stalls are a fault too, and with tiny chunks they slow a transfer to a few KB/s, so that no fixed limit
 // suits every size. They end only if each follower has gained ground in every ten seconds up to half the
 // limit. One that hangs under them, or keeps starting over, meets them to the end. So does one that is
-// queued, but the time that it spends behind another's transfer is added to the limit.
+// queued, but the time that it spends behind another's transfer is added to the limit, for as long as each
+// follower then gains.
 bool Cluster::wait_under_stalls(const std::function<bool(Duration)>& wait, Duration limit) {
   constexpr Duration kSlice = 10s;
   Furthest furthest;
@@ -241,6 +242,7 @@ bool Cluster::wait_under_stalls(const std::function<bool(Duration)>& wait, Durat
     }
     if (wait(std::min(kSlice, limit + queued - spent))) return true;
     const Gains gains = gains_since(furthest);
+    if (spent + kSlice >= limit && gains != Gains::kEach) return false;
     if (gains == Gains::kInTurn) queued += kSlice;
     // At first a follower may rightly wait for a link or a seat that the faults left behind to time out.
     steady &= gains == Gains::kEach || spent <= settings.fleet.drop_limit;
