@@ -57,7 +57,80 @@ The kill comes first, so that no node sees errors from a dead file system, and a
 `slow_disk` holds each sync back for 200 ms, so that most kills come between a write and its sync. Sectors are not torn
 or reordered; that is left to the simulator.
 
-## The latest check (385c683)
+## The latest check (9078ad4)
+
+The history checker found no breach, and none of its runs was repeated. **One simulator seed failed,** on the simulator's own time limit,
+which was then changed. [The soak](#an-hours-soak) is judged below.
+
+| Run, offered 15,000 commits a second | Commits acknowledged | Values compared |
+|---|---:|---:|
+| Six machines for 9 minutes, asynchronous, seed 9840 | 7.1 million | 8.1 million |
+| The same with `--sync-followers 1`, seed 9841 | 6.7 million | 8.1 million |
+| One machine, seed 9842: 139 scenarios | 12.0 million | 13.2 million |
+| With `--disk-mb`, seed 9843: 148, of all 58 kinds | 13.1 million | 13.9 million |
+| With `--sync-followers 1`, seed 9844: 140 | 11.0 million | 12.7 million |
+
+The six machines were a primary and a relay with four cores, and four followers with two. The faults were those of the
+[check of 3c2ad13](#an-earlier-check-3c2ad13). Both runs held 15,000 commits a second between faults; outages included, they averaged about
+12,500 and 11,900. The longest waits for any acknowledgement were 22 and 21 s. In the end `verify` gave one root hash on all six. The runs on one
+machine kept their files in memory.
+
+| Simulator | Seeds | Failed |
+|---|---|---|
+| Stores | 12000000 to 12099999 | None |
+| Clusters | 12000000 to 12099999 | 12091056, which fails at 96bffec too |
+| Clusters, with the first change to the limit (204452b) | 13000000 to 13099999 | None |
+| Clusters, with the second (a259ad6) | 14000000 to 14099999 | None |
+
+That seed gave no wrong answer. Four followers each needed a body of 480 kB, in about 1,000 chunks. Under stalls each took 31 to 34 s, and
+they were encoded in turn. The last was half way, at the same pace, when the two minutes ran out. So 204452b added the time spent in a
+queue to the limit, and a259ad6 allows that extra time only while every follower gains. Neither changes `src`.
+
+Both were compared with the old limit on 800 seeds, each forced to four followers, 512-byte chunks and long stalls. These are the seeds that failed:
+
+| Bug planted, under stalls | Old limit | 204452b | a259ad6 |
+|---|---:|---:|---:|
+| None | 10 | 1 | 5 |
+| One follower hangs | 647 | 647 | 647 |
+| It keeps breaking off its transfer | 558 | 554 | 558 |
+| One hangs, and another keeps breaking off | 661 | 661 | 661 |
+| One never gets an encoder | 684 | 684 | 684 |
+| One hangs for 125 s; or gets no encoder for that long | 647; 684 | 453; 523 | 647; 684 |
+| The same for 100 s | 138; 69 | Not run | 34; 6 |
+| Bodies are not shared | 19 | 2 | 11 |
+| Encoders go in order of joining; or there is only one | 11; 11 | 1; 1 | 4; 6 |
+
+So the limit is still **less strict** than it was: a delay that ends by itself within 110 s now mostly escapes. The old one caught it only
+when the transfer after it overran. None of the three tells a bad order of encoders from no bug; `tests/fleet/feed_test.cpp` does. The five
+failures with no bug planted were not all traced, so a rare seed may still meet the limit.
+
+| Test with real processes, not in `tests` | Result |
+|---|---|
+| The 1,500 rounds of long keys that failed [before](#the-check-before-it-385c683), 1,500 new ones, and ten by delta files | Nothing was refused |
+| A follower behind a primary with a page that nobody has | It asked 4.7 times a second |
+| A primary with 4 GB in its cache, and 80% of its keys deleted in scattered ranges | No memory was returned. In a minute two commits, 10 s apart, waited about 25 ms, probably for the page pool's trim. At 385c683 none did. |
+| The same with every key deleted | From 4,201 to 152 MiB within 20 s, where 385c683 kept it all. The longest commit took 132 ms, against 172. |
+
+The last two rows are one run each, with files in memory.
+
+### Promises without a test
+
+The manuals were read again for promises that neither the checker nor a test covers. These were tried once at 385c683, with real processes:
+
+| Promise | Result |
+|---|---|
+| `--pin-mb` and `--spool-mb` set their budgets | They do, but the manual said too much: `--pin-mb` can end a lone pin, and spools reached 21 MiB under a budget of 16. It now says so. |
+| Import and export work in bounded memory | Peaks of 107 and 144 MiB to import 83 and 334 MiB, and of 38 to export |
+| An idle node returns free memory | A follower went from 38 to 26 MiB within 25 s of a snapshot |
+| The last 1,000,000 IDs are kept; `old_ids` stops at 900,000 | The oldest was, across a kill too |
+| Limits on a request's size and arguments, a reply's size, and waits and pins of a week | Each is enforced |
+| Clients need TLS 1.2 and the fleet 1.3; the fleet page cannot be framed | Older versions are refused; the header is sent |
+| `CLIENT TRACKING`, `CLIENT REPLY` and `CONFIG SET` are refused | They are |
+| Backups, exports, tickets and delta files have mode 0600; the state directory's last default | As stated |
+
+Not tried: systemd's restart of a unit, and a fleet of mixed releases, since there is only one.
+
+### The check before it (385c683)
 
 **This code did not pass:** cluster seed 10016007 showed a sound delta being refused. The history checker found no breach, and none of
 its runs was repeated.
@@ -70,14 +143,13 @@ its runs was repeated.
 | With `--disk-mb`, seed 9811: 143, of all 58 kinds | 12.8 million | 13.2 million |
 | With `--sync-followers 1`, seed 9812: 146 | 10.7 million | 12.1 million |
 
-The six machines were a primary and a relay with four cores, and four followers with two. The faults were those of the
-[check before](#an-earlier-check-3c2ad13). The longest waits for any acknowledgement were 13 and 22 s. In the end `verify` gave one root
-hash on all six. The runs on one machine kept their files in memory.
+The machines' sizes and the faults were as in the latest check. The longest waits for any acknowledgement were 13 and 22 s. In the end `verify`
+gave one root hash on all six. The runs on one machine kept their files in memory.
 
 Outages included, both runs on six machines averaged about 11,700 commits a second. Between faults the synchronous one held 15,000. The
 asynchronous one did at first and after the promotion, but held only 11,000 to 13,000 for over three minutes from its first pause, across
 a restart of the primary. **The cause was not found.** On the same machines afterwards, a pause alone left the rate at 15,000, and with
-no faults the fleet took 30,500 a second for two minutes.
+no faults the fleet took 30,500 a second for two minutes. It did not recur in the latest check, on other machines.
 
 | Simulator | Seeds | Failed |
 |---|---|---|
@@ -94,23 +166,6 @@ met it with no fault, once keys of 1,006 bytes were put in order and then delete
 | One of those rounds, carried by delta files | The file was refused, and so were three more from new tickets. |
 | 4,311 rounds of long random keys and range deletes | None failed |
 | A follower with one failed transfer, behind a primary with a page that nobody has (76ec5d9) | It asked 4.7 times a second, against 120 at 3c2ad13, and cost the primary 0.09 cores against 1.9. With the page put back it caught up by delta. |
-
-### Promises without a test
-
-The manuals were read again for promises that neither the checker nor a test covers. These were tried once, with real processes:
-
-| Promise | Result |
-|---|---|
-| `--pin-mb` and `--spool-mb` set their budgets | They do, but the manual said too much: `--pin-mb` can end a lone pin, and spools reached 21 MiB under a budget of 16. It now says so. |
-| Import and export work in bounded memory | Peaks of 107 and 144 MiB to import 83 and 334 MiB, and of 38 to export |
-| An idle node returns free memory | A follower went from 38 to 26 MiB within 25 s of a snapshot |
-| The last 1,000,000 IDs are kept; `old_ids` stops at 900,000 | The oldest was, across a kill too |
-| Limits on a request's size and arguments, a reply's size, and waits and pins of a week | Each is enforced |
-| Clients need TLS 1.2 and the fleet 1.3; the fleet page cannot be framed | Older versions are refused; the header is sent |
-| `CLIENT TRACKING`, `CLIENT REPLY` and `CONFIG SET` are refused | They are |
-| Backups, exports, tickets and delta files have mode 0600; the state directory's last default | As stated |
-
-Not tried: systemd's restart of a unit, and a fleet of mixed releases, since there is only one.
 
 ### An earlier check (3c2ad13)
 
