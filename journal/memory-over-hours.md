@@ -96,14 +96,45 @@ libfaketime, which the clock faults need.
 The trim stays, because it is how an idle follower gives back what a snapshot took. A call took 5 ms, and 12 at most, spread over the
 arenas' locks. With it the commit p99 at 15,000 commits/s was 1.22, 1.44 and 1.96 ms, against 1.16, 1.35 and 1.27 without.
 
-**The chosen setting has run for only 39 minutes,** in which its floor was 108 to 110 MB in every five after the first. Its files were in
-memory, as were jemalloc's and those of the runs at 15,000, so it met no stall of the disk.
+That last row is only 39 minutes. Its files were in memory, as were jemalloc's and those of the runs at 15,000, so it met no stall of the disk.
+With a follower, six alternate runs gave 166,000 to 191,000 commits/s before the sixteen arenas and 168,000 to 194,000 after.
 
 ### Wrong guesses
 
 - **The trim would be enough.** It looked level for 35 minutes, and eight arenas had just proved slow, so the whole release check was run
   on it. After an hour its floor had risen as much as before. Sixteen arenas should have been timed beside eight.
+- **Sixteen arenas would be enough.** They too looked level for half an hour. See below.
 - **Fastbins kept the tops of idle arenas from shrinking.** `malloc_info` showed at most four tops over 700 KB, so `M_MXFAST` was not tried.
 
 A few samples in several thousand also showed the primary 100 to 190 MB higher for under four seconds, with and without the trim. The two
 that were traced came as a follower rejoined over a bad link, so the cause is probably encoding a body on eight workers.
+
+## What held the pages
+
+At 385c683 the primary's floor was 109, 111, 116 and 115 MB in the second to fifth ten minutes at 5,000 commits/s, and 121, 124, 126 and 128
+at 15,000. A relay's went from 75 to 84. Both soaks were stopped after 55 minutes.
+
+Every trial so far had changed the allocator, and none had asked which blocks kept its pages in use. A script of twenty lines walked the
+running primary's heaps, chunk by chunk, beside the kernel's map of resident pages. Of 45 MB of pages that held a live block, 34 were held by
+blocks of 512 bytes, which had 22 MB in them. Those were the `std::deque` of commit IDs. Each block lives for minutes and is
+allocated among ones that live for milliseconds, so they spread over more and more pages. Followers keep no IDs. What
+they and the relays gained came with new slabs of the page pool, 2 MB at each new peak.
+
+| Cause | Option | Verdict |
+|---|---|---|
+| Commit IDs | A ring of the whole window | Not built: it must be sized in advance. |
+| | **Boost's deque, with blocks of 8,192 entries (0881c11)** | Kept. In the same walk, blocks of 512 bytes then held 0.2 MB. |
+| Page pool | Return each run of free frames | Not built: it splits huge pages, and the kernel fills them in again. |
+| | **Return whole slabs that were idle for 10 s (9078ad4)** | Kept. The free frames are sorted, so that the same slabs are drawn on last and empty in time. |
+
+The sort runs outside the pool's lock, and leaves half a slab for other threads. A thread that uses that up waits for the sort. If it took a new
+slab instead, each trim could add one.
+
+| | 385c683 | 9078ad4 |
+|---|---|---|
+| Thousands of commits/s, seven alternate runs on a quiet machine | 253 to 266, median 262 | 255 to 266, median 261 |
+| Three runs on a machine whose host was busy | 159, 246, 204 | 142, 183, 189 |
+| Commit p99 at 15,000/s in those runs, ms | 5.1, 1.5, 1.8 | 2.8, 1.8, 2.5 |
+| 4 GB cached and then deleted, one run | Nothing returned | 4,201 to 152 MiB in 20 s |
+| 80% deleted in scattered ranges, one run | Nothing returned | Nothing returned, and two commits in 65 s waited 25 ms for a sort |
+
