@@ -296,6 +296,38 @@ root hash on all six. The simulator's seeds 500000 to 599999 passed too, as clus
 
 ## An hour's soak
 
+Two soaks of 90 minutes ran at 9078ad4, with a 32 MB cache, pauses, cuts and bad links, no restart, and a preloaded library that logged
+`mallinfo2`. The test suite and the one-machine runs above shared the machine. The judge had written no `src`, and fixed the test before seeing
+any data. After 20 minutes of warm-up, on every node of both soaks:
+
+- the lowest memory sample in each ten minutes may rise by 3 MB an hour, by least squares, and by 5 MB from first to last;
+- median disk may rise by 3% an hour, and by 5% in all;
+- median lag in the last 20 minutes may be 1.25 times that in the first 20, plus 10 ms.
+
+At 5,000 commits a second (seed 9805, on disk) there was no breach in 26.0 million commits and 72.3 million values, and **everything was level**.
+
+| Node | Lowest memory, MB | MB an hour | Disk, MB | Lag, ms |
+|---|---|---:|---|---|
+| Primary | 96, 98, 98, 101, 98, 97, 98 | +0.9 | 118 to 120 | |
+| First relay | 62, 61, 62, 61, 61, 64, 64 | +2.4 | 91 to 93 | 38 to 46 |
+| Second relay | 65, 65, 65, 62, 61, 63, 63 | -3.0 | 92 to 93 | 38 to 48 |
+| Follower | 57, 57, 57, 57, 57, 59, 59 | +2.1 | 76 to 78 | 39 to 50 |
+| Follower, paced at 300 ms | 61, 60, 60, 62, 62, 62, 61 | +1.3 | 71 to 72 | 280 to 313 |
+
+At 15,000 (seed 9804, files in memory) there was no breach in 78.0 million commits and 71.3 million values, but **it failed that test**.
+
+| Node | Lowest memory, MB | MB an hour | Disk, MB | Lag, ms |
+|---|---|---:|---|---|
+| Primary | 112, 117, 114, 120, 116, 117, 116 | +3.0 | 156 to 163 | |
+| First relay | 72, 72, 76, 76, 78, 75, 79 | **+6.2** (±1.9) | 127 to 131 | 51 to 56 |
+| Second relay | 74, 73, 76, 73, 72, 80, 77 | **+4.1** (±3.0) | 125 to 131 | 52 to 55 |
+| Follower | 64, 64, 65, 65, 65, 65, 65 | +1.1 | 80 to 83 | 50 to 64 |
+| Follower, paced at 300 ms | 45, 45, 46, 45, 49, 46, 46 | +1.7 | 82 to 88: **+2.6 an hour**, against 2.55 | 308 to 322 |
+
+The first relay's rise looks real, and the other two misses may be noise. [memory-over-hours.md](memory-over-hours.md#what-is-still-open) has what is known.
+
+### Earlier soaks
+
 Two soaks ran at 3c2ad13, with a 32 MB cache, pauses, cuts and bad links, and no restart. Other runs overloaded the machine in their first
 half hour, and shared it afterwards. These are medians over each ten minutes.
 
@@ -314,9 +346,7 @@ The primary's memory was 135, 138, 151,
 141, 145, 152, 151, 155 and 156 MB. The other nodes' memory, and all disk and lag, were level after the first half hour.
 
 **The primary's memory is level in neither,** and nor is the first relay's at the higher rate. [memory-over-hours.md](memory-over-hours.md)
-has the cause and the fix (7441c00). The check has not been repeated since that fix and 76ec5d9.
-
-### Earlier soaks
+has the causes.
 
 At 96bffec, 5,000 commits a second were offered for 60 minutes, with a 32 MB cache, pauses, cuts and bad links, and no restart
 (seed 9501). There was no breach in 17.2 million commits and 47.7 million values compared. These are medians over each ten minutes.

@@ -138,3 +138,15 @@ slab instead, each trim could add one.
 | 4 GB cached and then deleted, one run | Nothing returned | 4,201 to 152 MiB in 20 s |
 | 80% deleted in scattered ranges, one run | Nothing returned | Nothing returned, and two commits in 65 s waited 25 ms for a sort |
 
+## What is still open
+
+In [the soaks of 9078ad4](history-checker.md#an-hours-soak) the primary was level, and at 5,000 commits/s so was every node. At 15,000 the
+first relay's floor rose by 7 MB in an hour. Its pool had 28 slabs throughout, and its least memory in small blocks stayed at 3 to 5 MB, so
+it is neither a new peak of pages nor a leak of small blocks. Two guesses are untested:
+
+- **Threads.** It went from 23 to 28, and from 42 descriptors to 52. Followers gain both in every soak, as if network threads start on
+  demand and never retire. That would stop at their cap.
+- **The sample.** Its lowest samples all came while it was seconds behind, so they may say more about the faults drawn than about the node.
+  The tenth percentile of each ten minutes was 84, 80, 89, 87, 87, 84 and 91 MB, which rises too.
+
+The nodes had stopped before their heaps could be walked.

@@ -112,6 +112,7 @@ The cluster runs used 16 processes at low priority, on 32 busy cores. Each run o
 | Cluster | 385c683 | 10,000,000 to 10,099,999 | 1,734 s | Seed 10016007: two empty subtrees with one hash made a follower refuse a sound delta (f099c75) |
 | Cluster | 9078ad4 | 12,000,000 to 12,099,999 | | Seed 12091056, the check's: see [below](#when-stalls-end) |
 | Cluster | 204452b | 13,000,000 to 13,099,999 | | None |
+| Cluster | a259ad6 | 14,000,000 to 14,099,999 | | None |
 
 Seed 483077 gave no wrong answer. It drew 512-byte chunks, 6,661 keys, and stalls of up to 370 ms on 2% of the waits for
 a thread. Stalls go on after the other faults end, so its deltas moved at about 9 KB/s. With a longer limit it ends exact
@@ -155,7 +156,8 @@ The wait for commits in `Nemesis::settle` still has a fixed limit.
 In seed 12091056 four followers each needed a body of their own, which took over 30 s under stalls, and there was one encoder. The last was
 half way through at two minutes. A queued follower gains nothing, so the stalls rightly went on, but its wait is now added to the limit.
 My first version (204452b) was again less strict: with a planted hang of 125 s it failed 453 of 800 runs, against 647 before. So the added time
-now runs only while every follower that is behind gains (a259ad6).
+now runs only while every follower that is behind gains (a259ad6). That catches every lasting hang that the old limit did, but a delay that
+ends within 110 s now mostly escapes. [history-checker.md](history-checker.md) has the planted bugs.
 
 ## Two excuses made narrow
 
