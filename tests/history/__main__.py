@@ -10,6 +10,7 @@ from pathlib import Path
 from . import driver
 from .checker import check
 from .keyspace import Keyspace
+from .level import TooShort, judge_usage
 from .record import Fault, Record, Setup
 from .recorder import Recorder
 from .usage import summarise_usage
@@ -55,9 +56,9 @@ def _parse() -> argparse.Namespace:
     note.add_argument("node")
     note.add_argument("kind", help="outage, healed, wipe, replace, old-copy, restore, promote, damage, ...")
     commands.add_parser("check", help="check a finished record").add_argument("directory", type=Path)
-    usage = commands.add_parser("usage", help="sum up the memory, disk and lag of a run")
+    usage = commands.add_parser("usage", help="sum up the memory, disk and lag of a run, and judge a soak")
     usage.add_argument("directory", type=Path)
-    usage.add_argument("--period", type=int, default=600, help="seconds for each median")
+    usage.add_argument("--period", type=int, default=600, help="seconds for each median in the summary")
     return parser.parse_args()
 
 
@@ -98,14 +99,24 @@ def _record(options: argparse.Namespace) -> Record:
     return record
 
 
+def _usage(path: Path, period_s: int) -> int:
+    print(summarise_usage(path, period_s), end="\n\n")
+    try:
+        verdicts = judge_usage(path)
+    except TooShort as reason:
+        print(reason)
+        return 2
+    print(*verdicts, sep="\n")
+    return 1 if any(verdict.misses for verdict in verdicts) else 0
+
+
 def main() -> int:
     options = _parse()
     if options.command == "note":
         Record(options.directory).append("run", Fault(time.monotonic(), options.node, options.kind))
         return 0
     if options.command == "usage":
-        print(summarise_usage(options.directory / "usage.csv", options.period))
-        return 0
+        return _usage(options.directory / "usage.csv", options.period)
     if options.command == "check":
         record = Record(options.directory)
     else:

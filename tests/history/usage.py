@@ -14,6 +14,7 @@ _EVERY_S = 2.0
 _STORE_FIGURES = ["cached", "unsaved", "held_memory", "file", "log"]
 _FIGURES = ["memory_mb", "disk_mb", "lag_ms", "descriptors", "threads"]
 _FIGURES += [f"{figure}_mb" for figure in _STORE_FIGURES]
+COLUMNS = ["seconds", "node", "pid", *_FIGURES]
 
 
 def _sample(node: Node, pid: int) -> list[int]:
@@ -30,7 +31,7 @@ def sample_usage(fleet: Fleet, path: Path, stop: threading.Event) -> None:
     began = time.monotonic()
     with path.open("w", buffering=1, newline="") as file:
         table = csv.writer(file)
-        table.writerow(["seconds", "node", "pid", *_FIGURES])
+        table.writerow(COLUMNS)
         while not stop.wait(_EVERY_S):
             for node in fleet.nodes:
                 with suppress(OSError, KeyError):  # It is down.
