@@ -115,18 +115,25 @@ The last two rows are one run each, with files in memory.
 
 ### Promises without a test
 
-The manuals were read again for promises that neither the checker nor a test covers. These were tried once at 385c683, with real processes:
+The manuals were read again for promises that neither the checker nor a test covered. These were tried once at 385c683, with real processes.
+All but the two about memory now have a test, in `tests/e2e` or `tests/server`:
 
-| Promise | Result |
-|---|---|
-| `--pin-mb` and `--spool-mb` set their budgets | They do, but the manual said too much: `--pin-mb` can end a lone pin, and spools reached 21 MiB under a budget of 16. It now says so. |
-| Import and export work in bounded memory | Peaks of 107 and 144 MiB to import 83 and 334 MiB, and of 38 to export |
-| An idle node returns free memory | A follower went from 38 to 26 MiB within 25 s of a snapshot |
-| The last 1,000,000 IDs are kept; `old_ids` stops at 900,000 | The oldest was, across a kill too |
-| Limits on a request's size and arguments, a reply's size, and waits and pins of a week | Each is enforced |
-| Clients need TLS 1.2 and the fleet 1.3; the fleet page cannot be framed | Older versions are refused; the header is sent |
-| `CLIENT TRACKING`, `CLIENT REPLY` and `CONFIG SET` are refused | They are |
-| Backups, exports, tickets and delta files have mode 0600; the state directory's last default | As stated |
+| Promise | Result | Test |
+|---|---|---|
+| `--pin-mb` and `--spool-mb` set their budgets | They do, but the manual said too much: `--pin-mb` can end a lone pin, and spools reached 21 MiB under a budget of 16. It now says so. | `test_options.py`; **one fails**, as below |
+| Import and export work in bounded memory | Peaks of 107 and 144 MiB to import 83 and 334 MiB, and of 38 to export | None: memory figures belong in a benchmark |
+| An idle node returns free memory | A follower went from 38 to 26 MiB within 25 s of a snapshot | None, likewise |
+| The last 1,000,000 IDs are kept; `old_ids` stops at 900,000 | The oldest was, across a kill too | `test_limits.py` |
+| Limits on a request's size and arguments, a reply's size, and waits and pins of a week | Each is enforced | `test_limits.py`, on both sides of each |
+| Clients need TLS 1.2 and the fleet 1.3; the fleet page cannot be framed | Older versions are refused; the header is sent | `test_access.py`; `test_http.py`, for the header |
+| `CLIENT TRACKING`, `CLIENT REPLY` and `CONFIG SET` are refused | They are | `test_resp.py` |
+| Backups, exports, tickets and delta files have mode 0600; the state directory's last default | As stated | `test_credentials.py`; `test_options.py` |
+
+**`--pin-mb` can end a pin that is well within it,** against the manual. At 9078ad4, with `--pin-mb 4 --cache-mb 16`, a lone pin that kept
+4 KiB got `EXPIRED` within about a second of writes to other keys. The likely cause is that `Holds::spent` goes by `held_disk_bytes`, which
+just after a checkpoint also counts pages that only the node's own snapshots hold. With the default cache no pin ended in eight runs, but
+that figure touched 109 MiB under a budget of 32. `test_a_pin_within_pin_mb_outlasts_writes_to_other_keys` asserts what the manual says, and
+is marked as an expected failure; `pytest --runxfail` shows it.
 
 Not tried: systemd's restart of a unit, and a fleet of mixed releases, since there is only one.
 

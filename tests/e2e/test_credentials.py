@@ -1,7 +1,8 @@
-"""How commands use passwords and TLS."""
+"""How commands use passwords and TLS, and who may read their files."""
 
 import socket
 import ssl
+import stat
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -65,3 +66,16 @@ def test_commands_name_the_host_to_a_tls_front_end(lab, host, announced):
         pool.submit(lambda: context.wrap_socket(listener.accept()[0], server_side=True))
         lab.run("status", f"{host}:{listener.getsockname()[1]}", "--tls", expect=1)
     assert names == [announced]
+
+
+def test_only_their_owner_can_read_the_files_that_commands_write(lab, primary, follower):
+    def write(*words):
+        lab.run(*words, umask=0)
+        assert stat.S_IMODE((lab.directory / words[-1]).stat().st_mode) == 0o600, words
+
+    write("delta", "ticket", follower.address, "ship.ticket")
+    follower.wait_version(primary.put({"a": "1"}))
+    write("delta", "make", primary.address, "ship.ticket", "ship.delta")
+    write("backup", primary.address, "all.backup")
+    write("export", primary.address, "--output", "all.jsonl")
+    write("token", "issue", "ship", "--address", primary.address, "--output", "ship.token")

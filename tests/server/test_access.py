@@ -106,3 +106,26 @@ def test_tls(lab):
     assert "TLS" in Wire(node.address).call("SET", "a", "plain")
     assert "TLS" in fetch(node, "/v1/keys/a").json["message"]
     assert silent.rest() == b""
+
+
+@pytest.mark.filterwarnings("ignore:ssl.TLSVersion.TLSv1.* is deprecated")
+def test_clients_need_tls_1_2_and_the_fleet_1_3(lab):
+    def versions_spoken(address):
+        spoken = []
+        for version in ["TLSv1", "TLSv1_1", "TLSv1_2", "TLSv1_3"]:
+            tls = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+            tls.check_hostname, tls.verify_mode = False, ssl.CERT_NONE
+            tls.set_ciphers("DEFAULT@SECLEVEL=0")  # or this end would not offer the old versions
+            tls.minimum_version = tls.maximum_version = ssl.TLSVersion[version]
+            try:
+                Wire(address, tls).close()
+                spoken.append(version)
+            except ssl.SSLError as error:
+                # The node must object to the version itself, not to a cipher or a missing token.
+                assert error.reason == "TLSV1_ALERT_PROTOCOL_VERSION", version
+        return spoken
+
+    cert, key = lab.certificate("node")
+    node = lab.primary("--tls-cert", cert, "--tls-key", key, http=True)
+    assert versions_spoken(node.address) == versions_spoken(node.http_address) == ["TLSv1_2", "TLSv1_3"]
+    assert versions_spoken(node.fleet_address) == ["TLSv1_3"]

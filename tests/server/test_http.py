@@ -148,6 +148,13 @@ def test_other_origins_can_neither_read_nor_commit(node):
     assert fetch(node, "/v1/keys/a", headers={"Origin": f"http://{node.http_address}"}).body == b"1"
 
 
+@pytest.mark.parametrize("path", ["/", "/index.html"])
+def test_the_fleet_page_forbids_framing(node, path):
+    page = fetch(node, path)
+    assert page.status == 200 and page.headers.get_content_type() == "text/html"
+    assert "frame-ancestors 'none'" in map(str.strip, page.headers["Content-Security-Policy"].split(";"))
+
+
 def test_pinned_and_awaited_reads_on_a_follower(lab, node):
     follower = lab.follower(node, http=True)
     old = node.put({"a": "old"})

@@ -13,6 +13,7 @@ from harness import wait_until
 from harness.wire import Wire, encode, fetch
 
 MIB = 1 << 20
+WEEK_MS = 7 * 24 * 3600 * 1000
 
 
 def connected(node):
@@ -39,6 +40,67 @@ def test_an_oversized_value_is_refused_before_it_is_sent(primary):
     wire, request = Wire(primary.address), encode("SET", "a", b"x" * (16 * MIB + 1))
     assert "too large" in wire.send(request[:100]).reply()
     assert wire.send(request[100:]).call("READ", "a")[2] == [None]
+
+
+def test_a_request_may_take_128_mib_on_the_wire(primary):
+    def request(size):
+        # No commit may be this large, but CLIENT takes any arguments.
+        words = ["CLIENT", "SETINFO", *[bytes(15 * MIB)] * 8]
+        framed = len(encode(*words, bytes(MIB))) - MIB
+        return encode(*words, bytes(size - framed))
+
+    wire = Wire(primary.address)
+    assert wire.send(request(128 * MIB)).reply() == "OK"
+    assert wire.send(request(128 * MIB + 1)).reply().startswith("ERR the request is too large")
+    assert wire.call("PING") == "PONG"
+
+
+def test_a_request_may_have_4194304_arguments(primary):
+    primary.put({"a": "1"})
+    wire, most = Wire(primary.address), 4_194_304
+    assert wire.send(b"*%d\r\n$3\r\nDEL\r\n" % most + b"$1\r\na\r\n" * (most - 1)).reply() == 1
+    assert wire.send(b"*%d\r\n" % (most + 1)).reply().startswith("ERR")
+    assert wire.rest() == b""
+
+
+def test_a_reply_may_take_128_mib(primary):
+    wire, value = Wire(primary.address), bytes(16 * MIB - 1024)
+    primary.put({"a": value, "b": bytes(8 * 1024 + 1)})
+    assert wire.call("READ", *"a" * 8)[2].count(value) == 8
+    assert wire.call("READ", *"a" * 8, "b")[:3] == "ERR"
+    assert wire.call("PING") == "PONG"
+
+
+@pytest.mark.sanitized
+def test_waits_and_pins_may_last_a_week(lab):
+    node = lab.primary(http=True)
+    wire, version = Wire(node.address), node.put({"a": "1"})
+    for request in [["WAITVERSION", version], ["PIN"], ["AT", version, "PIN"]]:
+        assert wire.call(*request, WEEK_MS)[0] == version, request
+        assert wire.call(*request, WEEK_MS + 1)[:3] == "ERR", request
+    for method, path in [
+        ("GET", f"/v1/keys/a?min_version={version}&timeout_ms="),
+        ("POST", "/v1/pin?ttl_ms="),
+    ]:
+        assert fetch(node, f"{path}{WEEK_MS}", method).status == 200, path
+        assert fetch(node, f"{path}{WEEK_MS + 1}", method).status == 400, path
+
+
+def test_exactly_the_last_million_ids_are_kept_across_a_kill(primary):
+    def commit(name):
+        return primary.call("COMMIT", "ID", name, "PUT", "a", name)
+
+    dropped, oldest = commit("dropped"), commit("oldest")
+    wire, others = Wire(primary.address), range(999_999)
+    for start in others[::10_000]:
+        batch = others[start : start + 10_000]
+        wire.send(b"".join(b"COMMIT ID %d PUT a later\r\n" % number for number in batch))
+        assert all(wire.input.readline().startswith(b":") for _ in batch)
+    assert commit("oldest") == oldest
+    primary.kill()
+    primary.start()
+    assert commit("oldest") == oldest and primary.read("a") == b"later"
+    assert commit("dropped") > dropped and primary.read("a") == b"dropped"
 
 
 @pytest.mark.sanitized

@@ -87,6 +87,18 @@ def test_bad_requests_get_an_error_and_keep_the_connection(wire):
     assert wire.call("RANGE", "", "")[2] == []
 
 
+def test_settings_that_would_have_no_effect_are_refused(wire):
+    for request in [
+        "CLIENT TRACKING ON",
+        "client reply off",
+        "CLIENT REPLY SKIP",
+        "CONFIG SET appendonly no",
+    ]:
+        assert wire.call(*request.split())[:3] == "ERR", request
+    assert wire.call("CLIENT", "SETNAME", "depot") == "OK"
+    assert wire.call("CONFIG", "GET", "appendonly") == []
+
+
 @pytest.mark.parametrize(
     "garbage", [b"*2\r\n:1\r\n", b"*1\r\n$99999999999\r\n", b"*99999999\r\n", b"x" * 70000], ids=len
 )
