@@ -1,1 +1,2 @@
 tidemark_layer(page tidemark_base)
+target_link_libraries(tidemark_page PRIVATE Boost::headers)

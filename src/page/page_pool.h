@@ -13,8 +13,7 @@ class PagePool {
   static void give_back(const Page* page);
   // Makes a page that only the caller holds as if it had just been taken.
   static Page* renew(Page* page) { return new (page) Page(page->size_); }
-  // Returns to the system what has not been needed since the last call, as far as it lies in whole slabs.
-  // Only one thread may call it.
+  // As Slabs::trim, for every size of page.
   static void trim();
 };
 

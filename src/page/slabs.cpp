@@ -1,0 +1,106 @@
+#include "page/slabs.h"
+
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <new>
+#include <ranges>
+#include <utility>
+
+namespace tidemark {
+namespace {
+
+// A descent misses the TLB at every level without huge pages. A small node does not pay for them.
+constexpr size_t kPlainSlabs = 4;
+constexpr std::align_val_t kAlignment{Slabs::kSlabBytes};
+
+uintptr_t slab_address(const void* frame) { return reinterpret_cast<uintptr_t>(frame) / Slabs::kSlabBytes; }
+
+}  // namespace
+
+Slabs::~Slabs() {
+  for (const Slab& slab : slabs_) ::operator delete(slab.start, kAlignment);
+}
+
+void Slabs::take(std::span<void*> frames) {
+  const std::lock_guard lock(mutex_);
+  for (size_t index = has_free_.find_first(); !frames.empty(); index = has_free_.find_next(index)) {
+    if (index >= slabs_.size()) index = grow();
+    Slab& slab = slabs_[index];
+    if (!std::exchange(slab.advised, true) && index >= kPlainSlabs) {
+      madvise(slab.start, kSlabBytes, MADV_HUGEPAGE);
+    }
+    slab.drawn_at = trims_;
+    const size_t count = std::min(frames.size(), slab.free.size());
+    std::ranges::copy(std::span(slab.free).last(count), frames.begin());
+    slab.free.resize(slab.free.size() - count);
+    frames = frames.subspan(count);
+    has_free_[index] = !slab.free.empty();
+  }
+}
+
+void Slabs::give_back(std::span<void* const> frames) {
+  const std::lock_guard lock(mutex_);
+  for (void* frame : frames) {
+    const size_t index = by_address_.at(slab_address(frame));
+    slabs_[index].free.push_back(frame);
+    slabs_[index].trimmed = false;
+    has_free_.set(index);
+  }
+}
+
+size_t Slabs::grow() {
+  Slab slab{.start = static_cast<char*>(::operator new(kSlabBytes, kAlignment))};
+  slab.free.resize(kSlabBytes / frame_size_);
+  char* frame = slab.start;
+  for (void*& free : slab.free | std::views::reverse) free = std::exchange(frame, frame + frame_size_);
+  by_address_[slab_address(slab.start)] = slabs_.size();
+  slabs_.push_back(std::move(slab));
+  has_free_.resize(slabs_.size(), true);
+  return slabs_.size() - 1;
+}
+
+void Slabs::trim() {
+  std::unique_lock<std::mutex> lock(mutex_);
+  ++trims_;
+  for (size_t index = 0; index < slabs_.size(); ++index) {
+    Slab& slab = slabs_[index];
+    // A fuller slab is worth more as a huge page.
+    const bool sparse = slab.free.size() * frame_size_ >= kSlabBytes / 2;
+    if (slab.trimmed || !sparse || trims_ - slab.drawn_at <= kIdleTrims) continue;
+
+    // No other thread can take the frames meanwhile, and none has to wait.
+    char* const start = slab.start;
+    std::vector<void*> frames = slab.free;
+    slab.free.clear();
+    slab.trimmed = true;
+    has_free_.reset(index);
+    lock.unlock();
+    return_memory(start, frames);
+    lock.lock();
+
+    Slab& same = slabs_[index];  // The vector may have grown.
+    same.free.insert(same.free.end(), frames.rbegin(), frames.rend());
+    same.advised = false;
+    has_free_.set(index);
+  }
+}
+
+void Slabs::return_memory(char* start, std::vector<void*>& frames) const {
+  // Otherwise the kernel would soon fill the holes in again.
+  madvise(start, kSlabBytes, MADV_NOHUGEPAGE);
+  std::ranges::sort(frames);
+  const auto system_page = static_cast<size_t>(getpagesize());
+  for (size_t i = 0; i < frames.size();) {
+    const auto run_start = static_cast<size_t>(static_cast<char*>(frames[i]) - start);
+    size_t run_end = run_start;
+    for (; i < frames.size() && frames[i] == start + run_end; ++i) run_end += frame_size_;
+    if (run_end + frame_size_ > kSlabBytes) run_end = kSlabBytes;
+    const size_t from = (run_start + system_page - 1) / system_page * system_page;
+    const size_t to = run_end / system_page * system_page;
+    if (from < to) madvise(start + from, to - from, MADV_DONTNEED);
+  }
+}
+
+}  // namespace tidemark
