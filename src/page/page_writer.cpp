@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "page/page_pool.h"
+
 namespace tidemark {
 namespace {
 
@@ -34,6 +36,13 @@ size_t common_prefix(const Key& a, const Key& b) {
   size_t length = common_prefix(a.head, b.head);
   while (length < limit && a[length] == b[length]) ++length;
   return length;
+}
+
+PageHandle make_empty_leaf(uint32_t page_size) {
+  Page* page = PagePool::take(page_size);
+  PageHandle owner = PageHandle::adopt(page);
+  PageWriter(*page).fill(0, {});
+  return owner;
 }
 
 size_t cell_size(unsigned level, const Cell& cell) {

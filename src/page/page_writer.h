@@ -40,6 +40,8 @@ class PageWriter {
   Page& page_;
 };
 
+PageHandle make_empty_leaf(uint32_t page_size);
+
 // The bytes that a cell adds to a page, before the page's prefix is taken off its key.
 size_t cell_size(unsigned level, const Cell& cell);
 size_t common_prefix(const Key& a, const Key& b);

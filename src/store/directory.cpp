@@ -1,6 +1,5 @@
 #include "store/directory.h"
 
-#include "page/page_pool.h"
 #include "page/page_writer.h"
 #include "store/disk/manifest.h"
 #include "store/disk/page_sink.h"
@@ -76,9 +75,7 @@ void Store::create(Environment environment, const Path& directory, Geometry geom
   Health health;
   PageFile file(*data, health, geometry, 0, {});
   PageSink sink(file);
-  Page* leaf = PagePool::take(geometry.page_size);
-  const PageHandle owner = PageHandle::adopt(leaf);
-  PageWriter(*leaf).fill(0, {});
+  const PageHandle leaf = make_empty_leaf(geometry.page_size);
   const Ref root{label.version, leaf->hash(), sink.add(*leaf)};
   sink.flush();
   file.sync();

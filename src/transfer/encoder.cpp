@@ -1,6 +1,5 @@
 #include "transfer/encoder.h"
 
-#include "page/page_pool.h"
 #include "page/page_writer.h"
 #include "transfer/changed_pages.h"
 #include "transfer/leaf_encoder.h"
@@ -23,12 +22,7 @@ Version newest_entry(const Page& page) {
   return newest;
 }
 
-Digest empty_leaf_hash(Geometry geometry) {
-  Page* page = PagePool::take(geometry.page_size);
-  const PageHandle owner = PageHandle::adopt(page);
-  PageWriter(*page).fill(0, {});
-  return page->hash();
-}
+Digest empty_leaf_hash(Geometry geometry) { return make_empty_leaf(geometry.page_size)->hash(); }
 
 }  // namespace
 
