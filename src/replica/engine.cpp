@@ -221,7 +221,7 @@ void Engine::keep_up() {
   const Instant now = environment_.clock.now();
   if (more && now < next_review_) return;
   const StoreStats stats = store_->stats();
-  holds_.review(stats);
+  holds_.review(stats, store_->held_disk_by_version());
   if (now < next_review_) return;
   next_review_ = now + tuning().idle_upkeep_interval;
 

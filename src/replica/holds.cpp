@@ -44,7 +44,7 @@ std::shared_ptr<void> Holds::hold(Version version, Task let_go, bool brief) {
   return token;
 }
 
-void Holds::review(const StoreStats& stats) {
+void Holds::review(const StoreStats& stats, const BytesByVersion& held_disk) {
   std::vector<std::shared_ptr<Task>> evicted;
   {
     const std::lock_guard lock(mutex_);
@@ -52,7 +52,8 @@ void Holds::review(const StoreStats& stats) {
     std::erase_if(holds_, [](const auto& hold) { return hold.second.let_go.expired(); });
     const auto counts = [now = clock_.now()](const auto& hold) { return hold.second.counts_from <= now; };
     const size_t holders = pins_.size() + std::ranges::count_if(holds_, counts);
-    const double share = holders == 0 ? 0 : spent(stats, holders);
+    const uint64_t disk_bytes = holders_part(held_disk);
+    const double share = holders == 0 ? 0 : spent(stats, disk_bytes, holders);
     refusing_ = share > kRefuseAbove;
     if (share <= 1) return;
 
@@ -68,7 +69,7 @@ void Holds::review(const StoreStats& stats) {
     spdlog::warn(
         "old versions keep {} MiB of disk and {} MiB of memory, over the budget; ended the {} oldest "
         "pins or backups early",
-        stats.held_disk_bytes >> 20, stats.held_memory_bytes >> 20, count);
+        disk_bytes >> 20, stats.held_memory_bytes >> 20, count);
   }
   for (const auto& let_go : evicted) (*let_go)();
 }
@@ -79,17 +80,29 @@ void Holds::require_room() const {
   }
 }
 
-double Holds::spent(const StoreStats& stats, size_t holders) const {
+uint64_t Holds::holders_part(const BytesByVersion& held_disk) const {
+  uint64_t total = 0;
+  auto pin = pins_.begin();
+  for (const auto& [version, bytes] : held_disk) {
+    while (pin != pins_.end() && pin->first < version) ++pin;
+    if ((pin != pins_.end() && pin->first == version) || holds_.contains(version)) total += bytes;
+  }
+  return total;
+}
+
+double Holds::spent(const StoreStats& stats, uint64_t disk_bytes, size_t holders) const {
   const auto share = [](uint64_t part, uint64_t whole) {
     return static_cast<double>(part) / static_cast<double>(whole);
   };
-  // One holder costs at most one copy of the data, and of the cache, so by default a lone one is never ended.
   const uint64_t chosen = options_.tuning.hold_budget_bytes;
   const uint64_t data_bytes = stats.file_bytes - std::min(stats.file_bytes, stats.held_disk_bytes);
   const uint64_t disk = chosen != 0 ? chosen : std::max(kLeastDiskBudget, data_bytes);
   const uint64_t memory = std::max<uint64_t>(kLeastMemoryBudget, options_.store.cache_bytes);
-  const double spent = std::max(share(stats.held_disk_bytes, disk), share(stats.held_memory_bytes, memory));
-  return holders == 1 && chosen == 0 ? std::min(spent, 1.0) : spent;
+  const double of_disk = share(disk_bytes, disk);
+  const double spent = std::max(of_disk, share(stats.held_memory_bytes, memory));
+  // One holder costs at most one copy of the data, and of the cache, so only a chosen budget ends a lone one.
+  const bool over_chosen = chosen != 0 && of_disk > 1;
+  return holders == 1 && !over_chosen ? std::min(spent, 1.0) : spent;
 }
 
 }  // namespace tidemark

@@ -19,7 +19,7 @@ class Holds {
   std::shared_ptr<void> hold(Version version, Task let_go, bool brief);
 
   // Drops the pins that have run out, and the oldest holds while the budget is overrun.
-  void review(const StoreStats& stats);
+  void review(const StoreStats& stats, const BytesByVersion& held_disk);
 
  private:
   struct Pin {
@@ -33,8 +33,10 @@ class Holds {
   };
 
   void require_room() const;
+  // Leaves out what other snapshots keep, such as the node's own: ending a holder would not free it.
+  [[nodiscard]] uint64_t holders_part(const BytesByVersion& held_disk) const;
   // The part of the budget in use, of disk or of memory, whichever is more.
-  [[nodiscard]] double spent(const StoreStats& stats, size_t holders) const;
+  [[nodiscard]] double spent(const StoreStats& stats, uint64_t disk_bytes, size_t holders) const;
 
   Clock& clock_;
   const ReplicaOptions& options_;

@@ -33,14 +33,17 @@ void Lifetimes::retire_places(const std::vector<DroppedPage>& places, Generation
 // A stored page does not record the generation that made it. Its birth version is a safe stand-in: no
 // snapshot of an earlier version can reach it.
 void Lifetimes::hand_over(Lease* holder, const std::vector<DroppedPage>& places) {
+  uint64_t kept = 0;
   for (const DroppedPage& dead : places) {
     if (holder != nullptr && dead.birth <= holder->version_) {
       holder->places_.push_back(dead);
+      ++kept;
     } else {
       file_.release(dead.ref().place(), dead.ref().copies());
       --held_places_;
     }
   }
+  if (kept != 0) count_in(*holder, kept);
 }
 
 PlacesByBirth Lifetimes::birth_groups() const {
@@ -62,12 +65,34 @@ void Lifetimes::hand_over(Lease* holder, PlacesByBirth groups) {
     if (holder == nullptr || birth > holder->version_) {
       places.for_each_run([&](Place first, uint64_t count) { file_.release(first, count); });
       held_places_ -= places.size();
-    } else if (const auto held = holder->groups_.find(birth); held != holder->groups_.end()) {
+      continue;
+    }
+    if (places.size() != 0) count_in(*holder, places.size());
+    if (const auto held = holder->groups_.find(birth); held != holder->groups_.end()) {
       held->second.insert(places);
     } else {
       holder->groups_.emplace(birth, std::move(places));
     }
   }
+}
+
+void Lifetimes::count_in(Lease& holder, uint64_t places) {
+  holder.place_count_ += places;
+  const std::lock_guard lock(by_version_mutex_);
+  places_by_version_[holder.version_] += places;
+}
+
+void Lifetimes::count_out(const Lease& released) {
+  if (released.place_count_ == 0) return;
+  const std::lock_guard lock(by_version_mutex_);
+  uint64_t& places = places_by_version_[released.version_];
+  places -= released.place_count_;
+  if (places == 0) places_by_version_.erase(released.version_);
+}
+
+std::vector<std::pair<Version, uint64_t>> Lifetimes::held_places_by_version() const {
+  const std::lock_guard lock(by_version_mutex_);
+  return {places_by_version_.begin(), places_by_version_.end()};
 }
 
 void Lifetimes::collect() {
@@ -88,6 +113,7 @@ void Lifetimes::collect() {
       }
     }
     held_pages_ -= freed;
+    count_out(*lease);
     hand_over(older, lease->places_);
     hand_over(older, std::move(lease->groups_));
     leases_.erase(lease);

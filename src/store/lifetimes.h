@@ -1,6 +1,6 @@
 // Keeps a dropped page's memory or place for as long as a snapshot between its birth and its death is held.
 // Each waits with the newest such snapshot, and moves to an older one or is freed when that is released.
-// The store's write lock guards every call; a lease may be released on any thread.
+// The store's write lock guards every call but the held_ counts; a lease may be released on any thread.
 #pragma once
 
 #include <list>
@@ -32,6 +32,7 @@ class Lease {
   std::vector<DeadPage> pages_;
   std::vector<DroppedPage> places_;
   PlacesByBirth groups_;
+  uint64_t place_count_ = 0;  // of both
 };
 
 class Lifetimes {
@@ -53,12 +54,16 @@ class Lifetimes {
 
   [[nodiscard]] uint64_t held_pages() const { return held_pages_; }
   [[nodiscard]] uint64_t held_places() const { return held_places_; }
+  // How many of those wait with the snapshots of each version, in order. Versions with none are left out.
+  [[nodiscard]] std::vector<std::pair<Version, uint64_t>> held_places_by_version() const;
   [[nodiscard]] std::vector<DroppedPage> all_held_places() const;
 
  private:
   using Position = std::list<Lease>::iterator;
   void hand_over(Lease* holder, const std::vector<DroppedPage>& places);
   void hand_over(Lease* holder, PlacesByBirth groups);
+  void count_in(Lease& holder, uint64_t places);
+  void count_out(const Lease& released);
 
   PageFile& file_;
   std::list<Lease> leases_;
@@ -66,6 +71,8 @@ class Lifetimes {
   std::vector<Position> released_;
   std::atomic<uint64_t> held_pages_ = 0;
   std::atomic<uint64_t> held_places_ = 0;
+  mutable std::mutex by_version_mutex_;
+  std::map<Version, uint64_t> places_by_version_;
 };
 
 }  // namespace tidemark

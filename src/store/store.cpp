@@ -130,6 +130,12 @@ StoreStats Store::stats() const {
           .failure = impl_->health.failure()};
 }
 
+BytesByVersion Store::held_disk_by_version() const {
+  BytesByVersion held = impl_->tip.lifetimes().held_places_by_version();
+  for (auto& [version, amount] : held) amount *= geometry().page_size;
+  return held;
+}
+
 std::vector<CommitResult> Store::commit(std::span<const Commit> commits, Helpers helpers) {
   discard_staging();
   return impl_->committer.commit(commits, impl_->environment.clock.unix_micros() / 1000, helpers);

@@ -77,6 +77,9 @@ struct StoreStats {
   std::string failure;        // why writes have stopped, if they have
 };
 
+// Bytes for each of some versions, oldest first.
+using BytesByVersion = std::vector<std::pair<Version, uint64_t>>;
+
 // A page of the current version that cannot be read. A bad page of a large value counts as its leaf's.
 struct Damage {
   KeyRange range;
@@ -107,6 +110,8 @@ class Store {
   [[nodiscard]] SnapshotPtr current() const;
   [[nodiscard]] Geometry geometry() const;
   [[nodiscard]] StoreStats stats() const;
+  // Divides StoreStats::held_disk_bytes. A page counts for the newest snapshot that keeps it.
+  [[nodiscard]] BytesByVersion held_disk_by_version() const;
 
   // Applies the commits in order, each with its own version, and writes them to the log as one record.
   // No result, not even a conflict, may be reported before a later sync() returns. If this throws, none

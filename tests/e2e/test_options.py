@@ -104,8 +104,8 @@ def test_a_lone_pin_ends_if_it_keeps_more_than_pin_mb(lab, pin_mb, ends):
         assert wire.call("AT", version, "READ", "00/0000") == [version, 0, [old]]
 
 
-def test_a_pin_outlasts_writes_to_other_keys_if_pin_mb_allows_for_the_cache(lab):
-    node = lab.primary("--pin-mb", 4 + 16, "--cache-mb", 16)
+def test_a_pin_within_pin_mb_outlasts_writes_to_other_keys(lab):
+    node = lab.primary("--pin-mb", 4, "--cache-mb", 16)
     wire, version = Wire(node.address), node.put({"a": "1"})
     assert wire.call("PIN", 600_000)[0] == version
     overwrite_until_saved(node, range(8), checkpoints=30)

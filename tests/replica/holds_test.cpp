@@ -46,12 +46,60 @@ TEST_F(HoldsTest, ABriefHoldEndsALoneHolderOnlyIfItLasts) {
   bool ended = false;
   const auto lone = holds.hold(1, [&] { ended = true; }, false);
   const StoreStats overrun{.held_memory_bytes = 2 * head.options.store.cache_bytes + (uint64_t{128} << 20)};
-  holds.review(overrun);
+  holds.review(overrun, {});
   const auto brief = holds.hold(2, [] {}, true);
-  holds.review(overrun);
+  holds.review(overrun, {});
   EXPECT_FALSE(ended);
   world.scheduler.run_for(6s);
-  holds.review(overrun);
+  holds.review(overrun, {});
+  EXPECT_TRUE(ended);
+}
+
+// The reader stands in for the node's own snapshots, which keep what a checkpoint replaces for a moment.
+TEST_F(HoldsTest, APinIsNotChargedForWhatOtherSnapshotsKeep) {
+  constexpr uint64_t kBudget = 16 << 10;
+  head.stop();
+  head.options.tuning.hold_budget_bytes = kBudget;
+  start_primary(head);
+  const Version version = write();
+  head.node().pin(24h);
+  write(3000);
+  world.scheduler.run_for(30s);
+  const SnapshotPtr reader = head.node().view();
+  write(3000);
+  world.scheduler.run_for(30s);
+  ASSERT_GT(head.node().health().store.held_disk_bytes, 2 * kBudget);
+  EXPECT_EQ(code_thrown_by([&] { head.node().pinned(version); }), std::nullopt);
+  EXPECT_EQ(code_thrown_by([&] { head.node().pin(1s); }), std::nullopt);
+}
+
+TEST_F(HoldsTest, APinIsChargedForWhatANewerSnapshotLeavesToIt) {
+  head.stop();
+  head.options.tuning.hold_budget_bytes = 16 << 10;
+  start_primary(head);
+  const Version version = write(3000);
+  world.scheduler.run_for(30s);
+  head.node().pin(24h);
+  write();
+  SnapshotPtr reader = head.node().view();
+  write(3000);
+  world.scheduler.run_for(30s);
+  EXPECT_EQ(code_thrown_by([&] { head.node().pinned(version); }), std::nullopt);
+  reader.reset();
+  world.scheduler.run_for(1s);
+  EXPECT_EQ(code_thrown_by([&] { head.node().pinned(version); }), Code::kExpired);
+  EXPECT_EQ(head.node().health().store.held_disk_bytes, 0);
+}
+
+TEST_F(HoldsTest, AChosenBudgetEndsALoneHolderOnlyForItsOwnDisk) {
+  head.options.tuning.hold_budget_bytes = 1000;
+  Holds holds(world.clock, head.options);
+  bool ended = false;
+  const auto lone = holds.hold(5, [&] { ended = true; }, false);
+  const StoreStats overrun{.held_memory_bytes = 2 * head.options.store.cache_bytes + (uint64_t{128} << 20)};
+  holds.review(overrun, {{4, 9000}, {5, 1000}, {6, 9000}});
+  EXPECT_FALSE(ended);
+  holds.review({}, {{5, 1001}});
   EXPECT_TRUE(ended);
 }
 

@@ -191,11 +191,13 @@ TEST_F(Drafts, AnOldSnapshotHoldsItsOwnPagesAndNoneOfLaterStagedTrees) {
   }
   EXPECT_GT(held.front(), 0U);
   EXPECT_EQ(held.back(), held.front());
+  EXPECT_EQ(copy->held_disk_by_version(), (BytesByVersion{{old->version(), held.back()}}));
   EXPECT_EQ(contents(*old), before);
   expect_copy();
   old.reset();
   copy->maintain();
   EXPECT_EQ(copy->stats().held_disk_bytes, 0U);
+  EXPECT_TRUE(copy->held_disk_by_version().empty());
 }
 
 class DraftsWithThreads : public Drafts {
