@@ -90,8 +90,10 @@ void Slabs::trim() {
 void Slabs::return_memory(char* start, std::vector<void*>& frames) const {
   // Otherwise the kernel would soon fill the holes in again.
   madvise(start, kSlabBytes, MADV_NOHUGEPAGE);
-  std::ranges::sort(frames);
   const auto system_page = static_cast<size_t>(getpagesize());
+  // A hole in a huge page frees nothing until the page is split, which this advice on a part of it does.
+  if (frames.size() < kSlabBytes / frame_size_) madvise(start, system_page, MADV_COLD);
+  std::ranges::sort(frames);
   for (size_t i = 0; i < frames.size();) {
     const auto run_start = static_cast<size_t>(static_cast<char*>(frames[i]) - start);
     size_t run_end = run_start;
