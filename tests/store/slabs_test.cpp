@@ -6,8 +6,10 @@
 
 #include <algorithm>
 #include <cstring>
+#include <fstream>
 #include <random>
 #include <set>
+#include <sstream>
 #include <thread>
 #include <utility>
 
@@ -17,6 +19,21 @@ namespace tidemark {
 namespace {
 
 using Frames = std::vector<void*>;
+
+std::string mapping_flags(const void* address) {
+  const auto wanted = reinterpret_cast<uintptr_t>(address);
+  std::ifstream maps("/proc/self/smaps");
+  bool inside = false;
+  for (std::string line; std::getline(maps, line);) {
+    std::istringstream fields(line);
+    uintptr_t start = 0;
+    uintptr_t end = 0;
+    char dash = 0;
+    if (fields >> std::hex >> start >> dash >> end && dash == '-') inside = start <= wanted && wanted < end;
+    if (inside && line.starts_with("VmFlags:")) return line;
+  }
+  return {};
+}
 
 // Frames smaller than a page of the system, astride two, and over several.
 class SlabsOfFrames : public testing::TestWithParam<size_t> {
@@ -37,6 +54,12 @@ class SlabsOfFrames : public testing::TestWithParam<size_t> {
 
   void trim(unsigned times = Slabs::kIdleTrims + 1) {
     for (unsigned i = 0; i < times; ++i) slabs_.trim();
+  }
+
+  std::jthread trim_meanwhile() {
+    return std::jthread([this](const std::stop_token& stop) {
+      while (!stop.stop_requested()) trim(1);
+    });
   }
 
   static bool hold(const Frames& frames, char fill) {
@@ -128,10 +151,47 @@ TEST_P(SlabsOfFrames, ReturnASlabOnceItsLastFramesComeBack) {
   EXPECT_EQ(resident_share(last), 0);
 }
 
+TEST_P(SlabsOfFrames, ReuseTheOldestSlabFirstWithoutATrim) {
+  const Frames frames = take(3 * per_slab(), 'b');
+  for (const size_t index : {per_slab(), size_t{0}, 2 * per_slab()}) give_back_shuffled({frames[index]});
+  EXPECT_EQ(take(3, 'a'), (Frames{frames[0], frames[per_slab()], frames[2 * per_slab()]}));
+}
+
+TEST_P(SlabsOfFrames, SpareTheFramesInUseAtEitherEndOfASlab) {
+  Frames frames = take(per_slab(), 'b');
+  std::ranges::sort(frames);
+  give_back_shuffled({frames.begin() + 1, frames.end() - 1});
+  trim();
+  EXPECT_TRUE(hold({frames.front(), frames.back()}, 'b'));
+}
+
+TEST_P(SlabsOfFrames, AskForAHugePageOnlyWhileDrawnOn) {
+  if (access("/sys/kernel/mm/transparent_hugepage", F_OK) != 0)
+    GTEST_SKIP() << "this kernel has no huge pages";
+  const Frames frames = take(6 * per_slab(), 'b');
+  EXPECT_TRUE(mapping_flags(frames.back()).contains(" hg"));
+  give_back_shuffled(frames);
+  trim();
+  EXPECT_TRUE(mapping_flags(frames.back()).contains(" nh"));
+  take(frames.size(), 'a');
+  EXPECT_TRUE(mapping_flags(frames.back()).contains(" hg"));
+}
+
+TEST_P(SlabsOfFrames, LoseNoFrameThatComesBackDuringATrim) {
+  Frames early = take(8 * per_slab(), 'b');
+  const std::set all(early.begin(), early.end());
+  const Frames late = pick(early, 3);
+  give_back_shuffled(early);
+  {
+    const std::jthread trimmer = trim_meanwhile();
+    for (void* frame : late) give_back_shuffled({frame});
+  }
+  const Frames again = take(all.size(), 'a');
+  EXPECT_EQ(std::set(again.begin(), again.end()), all);
+}
+
 TEST_P(SlabsOfFrames, NeverTakeMemoryFromAThreadThatUsesIt) {
-  const std::jthread trimmer([&](const std::stop_token& stop) {
-    while (!stop.stop_requested()) trim(1);
-  });
+  const std::jthread trimmer = trim_meanwhile();
   std::vector<std::jthread> users;
   for (const char fill : {'x', 'y', 'z'}) {
     users.emplace_back([&, fill] {
