@@ -57,7 +57,35 @@ The kill comes first, so that no node sees errors from a dead file system, and a
 `slow_disk` holds each sync back for 200 ms, so that most kills come between a write and its sync. Sectors are not torn
 or reordered; that is left to the simulator.
 
-## The latest check (9078ad4)
+## The latest check (1552638)
+
+**This code did not pass:** in one run, the final `verify` found a place in a follower's data file that had leaked. No read was wrong, there was
+no other finding, and no run was repeated.
+
+| Run, offered 15,000 commits a second | Commits acknowledged | Values compared | Result |
+|---|---:|---:|---|
+| Six machines for 9 minutes, asynchronous, seed 9863 | 7.0 million | 8.2 million | Passed |
+| The same with `--sync-followers 1`, seed 9864 | 6.7 million | 8.0 million | Passed |
+| One machine, seed 9860: 124 scenarios | 11.9 million | 11.0 million | Passed |
+| With `--disk-mb`, seed 9861: 131, of all 58 kinds | 13.1 million | 12.7 million | `commands`, once |
+| With `--sync-followers 1`, seed 9862: 129 | 8.6 million | 11.4 million | Passed |
+
+The six machines were a primary and a relay with four cores, and four followers with two. The faults were those of the
+[check of 3c2ad13](#an-earlier-check-3c2ad13). Both runs held 15,000 commits a second between faults; outages included, they averaged about
+12,400 and 11,800. The longest waits for any acknowledgement were 22 s. In the end `verify` gave one root hash on all six. The runs on one
+machine kept their files in memory, and overloaded it, since they ran together and beside two soaks. They averaged 13,200, 13,100 and 9,600 a second.
+
+The simulator's seeds 16000000 to 16099999 passed, as clusters and as stores.
+
+In seed 9861, `damage_files` had cut a follower's data file to 31,699 pages. The follower mended every key, but page 35401 stayed in use with
+nothing pointing to it. `StagedTree::complete` skips a replaced page that lies past the file's end, and does not note the leak, so no checkpoint
+looks for it. That dates from d545b48. `verify` then calls the directory damaged, a restart does not help, and the file cannot be shortened.
+
+A one-off test cut 400 pages from a stopped follower's file, and replaced their keys by one delta of 12.5 MB. It leaked 222 to 239 places in
+three tries of three, and leaked at 9078ad4 and 385c683 too. A scratch build that sets `leaked` at that point leaked none in three. The run
+itself was not traced: it is tied to this cause by the same report from `verify`, for a place past the end of a file that had not grown again.
+
+### An earlier check (9078ad4)
 
 The history checker found no breach, and none of its runs was repeated. **One simulator seed failed,** on the simulator's own time limit,
 which was then changed. [The soak](#an-hours-soak) is judged below.
@@ -154,13 +182,13 @@ its runs was repeated.
 | With `--disk-mb`, seed 9811: 143, of all 58 kinds | 12.8 million | 13.2 million |
 | With `--sync-followers 1`, seed 9812: 146 | 10.7 million | 12.1 million |
 
-The machines' sizes and the faults were as in the latest check. The longest waits for any acknowledgement were 13 and 22 s. In the end `verify`
+The machines' sizes and the faults were as at 9078ad4. The longest waits for any acknowledgement were 13 and 22 s. In the end `verify`
 gave one root hash on all six. The runs on one machine kept their files in memory.
 
 Outages included, both runs on six machines averaged about 11,700 commits a second. Between faults the synchronous one held 15,000. The
 asynchronous one did at first and after the promotion, but held only 11,000 to 13,000 for over three minutes from its first pause, across
 a restart of the primary. **The cause was not found.** On the same machines afterwards, a pause alone left the rate at 15,000, and with
-no faults the fleet took 30,500 a second for two minutes. It did not recur in the latest check, on other machines.
+no faults the fleet took 30,500 a second for two minutes. It did not recur at 9078ad4, on other machines.
 
 | Simulator | Seeds | Failed |
 |---|---|---|
