@@ -129,8 +129,11 @@ StagedTree::Completion StagedTree::complete(const Ref& root, PlacesByBirth group
     merge();
     const std::lock_guard lock(mutex);
     for (const DroppedPage& page : part.dropped()) {
-      // A place comes from a page's pointer, which only a checksum covers.
-      if (page.ref().place() >= home_.file.size_bytes() / geometry().page_size) continue;
+      // A place comes from a pointer that only a checksum covers, or the file may have lost its tail.
+      if (page.ref().place() >= home_.file.size_bytes() / geometry().page_size) {
+        all.leaked = true;
+        continue;
+      }
       std::prev(all.dropped.upper_bound(page.birth))->second.insert(page.ref().place(), page.ref().copies());
     }
     all.leaked |= part.leaked();
