@@ -106,6 +106,32 @@ TEST_F(Drafts, StagingSharesThePagesThatAreTheSame) {
   expect_copy();
 }
 
+TEST_F(Drafts, StagingFreesThePlacesOfLeavesThatWereCutOffTheFile) {
+  // Unused copies leave room at the file's start, into which the path to the last leaf then moves.
+  for (int i = 0; i < 3; ++i) copy_source(copy->stage());
+  copy->finish_staging(copy_source(copy->stage()));
+  source.commit(put(TestStore::key(2999), "other"));
+  const Ref held = copy->current()->root();
+  copy->finish_staging(copy_source(copy->stage(), &held));
+
+  Ref last_but_one = copy->current()->root();
+  for (int level = height(*copy->current()); level > 0; --level) {
+    const PageHandle page = copy->current()->pages().load(last_but_one, Access::kOnce);
+    last_but_one = page->ref(page->count() - (level == 1 ? 2 : 1));
+  }
+  {
+    const auto data = copy.world.disk.open("/db/data", Open::kExisting);
+    data->truncate(last_but_one.place() * 512);
+    data->sync();
+  }
+  copy.crash();
+  EXPECT_FALSE(copy->verify().problems.empty());
+
+  source.fill(3000, "again");
+  copy->finish_staging(copy_source(copy->stage()));
+  expect_copy();
+}
+
 TEST_F(Drafts, ADamagedPageIsAnErrorForItsKeysAloneUntilItIsGrafted) {
   for (const int level : {0, 1}) {
     const int depth = damage_copy_at_level(level);
