@@ -57,7 +57,25 @@ The kill comes first, so that no node sees errors from a dead file system, and a
 `slow_disk` holds each sync back for 200 ms, so that most kills come between a write and its sync. Sectors are not torn
 or reordered; that is left to the simulator.
 
-## The latest check (1552638)
+## The latest check (57e7dfd)
+
+There was no breach, and no run was repeated. **This code has had no soak**: see [what is still open](memory-over-hours.md#what-is-still-open).
+
+| Run, offered 15,000 commits a second | Commits acknowledged | Values compared |
+|---|---:|---:|
+| Six machines for 9 minutes, asynchronous, seed 9873 | 7.0 million | 8.3 million |
+| The same with `--sync-followers 1`, seed 9874 | 6.6 million | 7.8 million |
+| One machine, seed 9870: 142 scenarios | 11.9 million | 12.6 million |
+| With `--disk-mb`, seed 9861: 150, of all 58 kinds | 12.9 million | 13.7 million |
+| With `--sync-followers 1`, seed 9872: 135 | 10.7 million | 11.9 million |
+
+The machines and faults were those of the check below. Both six-machine runs held 15,000 commits a second between faults, and ended with one
+root hash on all six. The simulator's seeds 17000000 to 17099999 passed, as clusters and as stores.
+
+Seed 9861 had failed before, but took another course from its 59th scenario, so its pass does not prove the fix.
+`Drafts.StagingFreesThePlacesOfLeavesThatWereCutOffTheFile` does: it fails without it.
+
+### The check before that (1552638)
 
 **This code did not pass:** in one run, the final `verify` found a place in a follower's data file that had leaked. No read was wrong, there was
 no other finding, and no run was repeated.
@@ -82,7 +100,7 @@ nothing pointing to it. `StagedTree::complete` skips a replaced page that lies p
 looks for it. That dates from d545b48. `verify` then calls the directory damaged, a restart does not help, and the file cannot be shortened.
 
 A one-off test cut 400 pages from a stopped follower's file, and replaced their keys by one delta of 12.5 MB. It leaked 222 to 239 places in
-three tries of three, and leaked at 9078ad4 and 385c683 too. A scratch build that sets `leaked` at that point leaked none in three. The run
+three tries of three, and leaked at 9078ad4 and 385c683 too. 57e7dfd sets `leaked` at that point, and a build with that line leaked none in three. The run
 itself was not traced: it is tied to this cause by the same report from `verify`, for a place past the end of a file that had not grown again.
 
 ### An earlier check (9078ad4)
@@ -363,7 +381,31 @@ At 15,000 (seed 9804, files in memory) there was no breach in 78.0 million commi
 | Follower | 64, 64, 65, 65, 65, 65, 65 | +1.1 | 80 to 83 | 50 to 64 |
 | Follower, paced at 300 ms | 45, 45, 46, 45, 49, 46, 46 | +1.7 | 82 to 88: **+2.6 an hour**, against 2.55 | 308 to 322 |
 
-The first relay's rise looks real, and the other two misses may be noise. [memory-over-hours.md](memory-over-hours.md#what-is-still-open) has what is known.
+### The longer test (e9a891f)
+
+Seven periods are too few for those limits. Records resampled from that soak to have no trend failed 22 to 42% of the time, and a planted leak of
+6 MB an hour passed 15% of the time. The first proposal was the same limits over 140 minutes. A reviewer showed that this was less strict:
+it dilutes an early rise that stays, and would have passed the very rise that had failed. So the [test](../docs/guarantees.md#judging-a-soak) also
+judges minutes 20 to 90, unless their rise is given back. It was fixed before any new sample was seen.
+
+| Planted on a relay, % caught | 90 minutes | 140 minutes | With the amendment |
+|---|---:|---:|---:|
+| A steady 4 MB an hour | 64 | 85 | 88 |
+| A step of 6 MB at minute 40 | 86 | 66 | 87 |
+| The same at minute 110 | 20 | 74 | 75 |
+| A rise of 6 MB that is given back | 85 | | 53 |
+
+9078ad4 then ran for 140 minutes with seed 9804 again, and **failed again**, though with no breach in 120.7 million commits. Builds and other runs shared the machine for much of it.
+
+| Node | Lowest memory, MB | MB an hour | Verdict |
+|---|---|---:|---|
+| Primary | 111, 122, 118, 119, 119, 120, 123, 120, 117, 121, 120, 118 | +1.6 | 7 MB in all, gained early |
+| First relay | 73, 73, 85, 78, 82, 78, 80, 77, 77, 77, 78, 80 | +1.0 | The same |
+| Second relay | 76, 77, 73, 83, 76, 77, 80, 81, 81, 75, 77, 83 | +2.1 | 7 MB in all; disk kept an early rise of 2.1% |
+| Follower | 63 to 66 | +1.0 | Level |
+| Follower, paced at 300 ms | 49, 43, then 53 or 54 | +3.4 | Over the limit |
+
+Lag passed on every node. The rises were steps that stayed, and [the page pool was changed](memory-over-hours.md#the-pool-kept-its-peaks).
 
 ### Earlier soaks
 

@@ -138,15 +138,59 @@ slab instead, each trim could add one.
 | 4 GB cached and then deleted, one run | Nothing returned | 4,201 to 152 MiB in 20 s |
 | 80% deleted in scattered ranges, one run | Nothing returned | Nothing returned, and two commits in 65 s waited 25 ms for a sort |
 
+## The pool kept its peaks
+
+In [the soaks of 9078ad4](history-checker.md#an-hours-soak) at 15,000 commits/s, the relays' floors rose by about 7 MB. So the next soak also
+split each node's resident memory by mapping every 2 s, and walked its heaps.
+
+| Part of the primary, MB | Minutes 20 to 30 | Last ten minutes |
+|---|---:|---:|
+| Page pool, median | 54 | 58 |
+| Heap pages that hold small blocks | 6 | 8 to 9, from about minute 40 |
+| Code and stacks | 15 | 15 |
+
+The first relay's pool went from 52 to 56 in the same way. Each new peak added slabs, and few went back. A slab had to be wholly
+free at one trim, but freed frames were reused at once, and any long-lived page or idle thread's frame held one. Small blocks stop growing, and
+are probably glibc's cache for each thread.
+
+| Option | Verdict |
+|---|---|
+| Keep whole slabs, and empty idle threads' hands | Not built: one long-lived page still holds a slab. |
+| **Draw on the oldest slab first, and return the free runs of slabs that were idle for a minute (70b8652)** | Kept. It needs no sort of all free frames. |
+| Wait two, five or ten minutes; or never go below the cache's size | Not built. Replayed over recorded samples, none steadied the relays' floors. |
+
+| | 9078ad4 | 70b8652 |
+|---|---|---|
+| Thousands of commits/s, four alternate runs | 237, 257, 212, 254 | 245, 251, 228, 250 |
+| The same with a follower | 217, 248, 176, 234 | 231, 241, 195, 236 |
+| Thousands of reads/s | 774, 877, 823, 826 | 846, 867, 788, 832 |
+| Catch-up at 500 MB, s | 1.67, 1.65, 1.61, 1.65 | 1.50, 1.78, 1.92, 1.71 |
+| Taking and giving back a frame, with eight threads contending | 95 ns | 190 ns |
+| 4 GB cached, and 80% deleted in scattered ranges | Nothing returned | 4,198 to 991 MiB in 80 s |
+
+A reviewer found that the last figure was false at first. A hole in a huge page lowers the resident size, but the kernel keeps the whole page
+until memory is short: all 1,981 in a test of the allocator. `MADV_COLD` on a part splits it at once (1552638). No test sees that, and nor does a
+soak. The reviewer also planted 18 bugs, of which the tests missed six. They now miss one, which only repeats a trim.
+
+### Wrong guesses
+
+- **Network threads were the cause.** With four on each follower, a relay's floor still went from 69 to 76 MB. That run was stopped after an hour.
+- **The relay's pool had not changed, since it had 28 slabs throughout.** That counted addresses, not memory.
+- **The rise was only noise, and a longer run would show it.** The longer run failed too.
+
 ## What is still open
 
-In [the soaks of 9078ad4](history-checker.md#an-hours-soak) the primary was level, and at 5,000 commits/s so was every node. At 15,000 the
-first relay's floor rose by 7 MB in an hour. Its pool had 28 slabs throughout, and its least memory in small blocks stayed at 3 to 5 MB, so
-it is neither a new peak of pages nor a leak of small blocks. Two guesses are untested:
+**No soak of the new pool has been long enough to judge.** Six ran for 70 minutes at c6057c8, each on its own machine with eight cores, at 15,000
+commits/s (seeds 9850 to 9855), with no breach in 364 million commits. These are means of the six, for each ten minutes after the first twenty.
 
-- **Threads.** It went from 23 to 28, and from 42 descriptors to 52. Followers gain both in every soak, as if network threads start on
-  demand and never retire. That would stop at their cap.
-- **The sample.** Its lowest samples all came while it was seconds behind, so they may say more about the faults drawn than about the node.
-  The tenth percentile of each ten minutes was 84, 80, 89, 87, 87, 84 and 91 MB, which rises too.
+| Node | Lowest memory, MB | MB an hour, with its standard error | Page pool, median MB |
+|---|---|---|---|
+| Primary | 111, 110, 111, 113, 111 | +1.3 ± 0.7 | 53, 52, 54, 52, 53 |
+| First relay | 71, 70, 71, 73, 74 | **+5.4** ± 3.1 | 51, 51, 52, 51, 52 |
+| Second relay | 69, 69, 70, 74, 71 | **+5.5** ± 2.2 | 50, 50, 51, 50, 51 |
+| Follower | 61, 61, 60, 61, 61 | +1.1 ± 0.8 | 42 throughout |
+| Follower, paced at 300 ms | 41, 40, 42, 41, 40 | -0.3 ± 0.9 | 28 to 30 |
 
-The nodes had stopped before their heaps could be walked.
+The pool no longer climbs, and three nodes look level. The relays do not yet, though neither their pool nor their least heap shows a trend.
+A relay's heap swings between 6 and 45 MB with the steps that it keeps and encodes. It reaches its floor only when it is cut off just before a
+trim, so one period's floor varies by about 3.5 MB. With that much noise, a level fleet would fail the test in roughly half of its runs.
