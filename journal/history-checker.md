@@ -166,7 +166,7 @@ All but the two about memory now have a test, in `tests/e2e` or `tests/server`:
 
 | Promise | Result | Test |
 |---|---|---|
-| `--pin-mb` and `--spool-mb` set their budgets | They do, but the manual said too much: `--pin-mb` can end a lone pin, and spools reached 21 MiB under a budget of 16. It now says so. | `test_options.py`, but see below |
+| `--pin-mb` and `--spool-mb` set their budgets | They do, but the manual said too much: `--pin-mb` can end a lone pin, and spools reached 21 MiB under a budget of 16. It now says so. | `test_budgets.py`, but see below |
 | Import and export work in bounded memory | Peaks of 107 and 144 MiB to import 83 and 334 MiB, and of 38 to export | None: memory figures belong in a benchmark |
 | An idle node returns free memory | A follower went from 38 to 26 MiB within 25 s of a snapshot | None, likewise |
 | The last 1,000,000 IDs are kept; `old_ids` stops at 900,000 | The oldest was, across a kill too | `test_limits.py` |
@@ -183,7 +183,7 @@ and once 109 with 512. No pin ended under the default budget, and no read was wr
 A dropped place waits with the newest snapshot that can reach it. `Lifetimes` now also counts the waiting places by version, and the budget
 takes only the versions of pins and holds. When a place is freed has not changed. A place that a newer snapshot also keeps counts once that
 is released; until then, ending the holder would not free it. The memory figure still includes the node's own snapshots, so it no longer
-ends a lone holder when `--pin-mb` is set, as it never did by default. `test_options.py` and `holds_test.cpp` have the tests.
+ends a lone holder when `--pin-mb` is set, as it never did by default. `test_budgets.py` and `holds_test.cpp` have the tests.
 
 Not tried: systemd's restart of a unit, and a fleet of mixed releases, since there is only one.
 
@@ -394,6 +394,7 @@ judges minutes 20 to 90, unless their rise is given back. It was fixed before an
 | A step of 6 MB at minute 40 | 86 | 66 | 87 |
 | The same at minute 110 | 20 | 74 | 75 |
 | A rise of 6 MB that is given back | 85 | | 53 |
+| Nothing, on any node | 22 to 42 | 7 to 21 | 11 to 32 |
 
 9078ad4 then ran for 140 minutes with seed 9804 again, and **failed again**, though with no breach in 120.7 million commits. Builds and other runs shared the machine for much of it.
 

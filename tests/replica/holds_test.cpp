@@ -6,7 +6,14 @@
 namespace tidemark {
 namespace {
 
-using HoldsTest = Rig;
+class HoldsTest : public Rig {
+ protected:
+  void restart_with_budget(uint64_t bytes) {
+    head.stop();
+    head.options.tuning.hold_budget_bytes = bytes;
+    start_primary(head);
+  }
+};
 
 TEST_F(HoldsTest, KeepsAPinForItsTime) {
   const Version version = write(100);
@@ -30,9 +37,7 @@ TEST_F(HoldsTest, PinsAloneNeverKeepATransferWaiting) {
     world.scheduler.run_for(30s);
     return head.node().health().store.held_disk_bytes;
   };
-  head.options.tuning.hold_budget_bytes = cost_of_a_pin() * 8 / 7;
-  head.stop();
-  start_primary(head);
+  restart_with_budget(cost_of_a_pin() * 8 / 7);
   cost_of_a_pin();
   ASSERT_EQ(code_thrown_by([&] { head.node().pin(1s); }), Code::kNoSpace);
   for (int turn = 0; turn < 2; ++turn) {
@@ -58,9 +63,7 @@ TEST_F(HoldsTest, ABriefHoldEndsALoneHolderOnlyIfItLasts) {
 // The reader stands in for the node's own snapshots, which keep what a checkpoint replaces for a moment.
 TEST_F(HoldsTest, APinIsNotChargedForWhatOtherSnapshotsKeep) {
   constexpr uint64_t kBudget = 16 << 10;
-  head.stop();
-  head.options.tuning.hold_budget_bytes = kBudget;
-  start_primary(head);
+  restart_with_budget(kBudget);
   const Version version = write();
   head.node().pin(24h);
   write(3000);
@@ -74,9 +77,7 @@ TEST_F(HoldsTest, APinIsNotChargedForWhatOtherSnapshotsKeep) {
 }
 
 TEST_F(HoldsTest, APinIsChargedForWhatANewerSnapshotLeavesToIt) {
-  head.stop();
-  head.options.tuning.hold_budget_bytes = 16 << 10;
-  start_primary(head);
+  restart_with_budget(16 << 10);
   const Version version = write(3000);
   world.scheduler.run_for(30s);
   head.node().pin(24h);
@@ -104,9 +105,7 @@ TEST_F(HoldsTest, AChosenBudgetEndsALoneHolderOnlyForItsOwnDisk) {
 }
 
 TEST_F(HoldsTest, KeepsPinsAndBackupsWithinTheBudget) {
-  head.stop();
-  head.options.tuning.hold_budget_bytes = 200 << 10;
-  start_primary(head);
+  restart_with_budget(200 << 10);
   const Version first = write(1000);
   world.scheduler.run_for(30s);
   auto stalled = world.await<std::expected<std::unique_ptr<Download>, Error>>(
