@@ -8,6 +8,8 @@ namespace tidemark {
 namespace {
 
 constexpr size_t kStalledBytes = size_t{1} << 20;
+constexpr uint8_t kKindsOfProtocol1 = 22;
+constexpr uint8_t kHasAddedFields = 0x80;  // in a frame's first byte
 
 // The fields of each record, in the order sent.
 template <class T, class U>
@@ -55,6 +57,25 @@ auto fields(Is<RepairRequest> auto& v) { return std::tie(v.serial, v.damage); }
 auto fields(Is<RepairReply> auto& v) { return std::tie(v.serial, v.chunk); }
 auto fields(Is<Revoked> auto& v) { return std::tie(v.list); }
 
+// The fields that protocol 2 added to a record of protocol 1, sent after its others. They keep their defaults
+// when they come from an older node. Step and Piece can have none, since both ends count their bytes.
+void added_fields(Is<Step> auto& v) = delete;
+void added_fields(Is<Piece> auto& v) = delete;
+
+template <class T>
+concept Extended = requires(T& record) { added_fields(record); };
+
+struct Output {
+  bool with_added_fields = true;
+  bool has_added_fields = false;
+  std::string bytes;
+};
+
+struct Input {
+  ByteReader bytes;
+  bool has_added_fields = false;
+};
+
 template <class T>
 constexpr T kLargest = std::numeric_limits<T>::max();
 template <>
@@ -78,13 +99,13 @@ template <class T>
 concept SelfCoding = requires(ByteReader& reader) { T::decode(reader); };
 
 template <class T>
-void put(std::string& out, const T& value) {
+void put(Output& out, const T& value) {
   if constexpr (Number<T>) {
-    put_varint(out, static_cast<uint64_t>(value));
+    put_varint(out.bytes, static_cast<uint64_t>(value));
   } else if constexpr (Is<T, std::string>) {
-    put_sized(out, value);
+    put_sized(out.bytes, value);
   } else if constexpr (Is<T, Digest>) {
-    put_fixed(out, value);
+    put_fixed(out.bytes, value);
   } else if constexpr (Optional<T>) {
     put(out, value.has_value());
     if (value) put(out, *value);
@@ -92,9 +113,15 @@ void put(std::string& out, const T& value) {
     put(out, value.size());
     for (const auto& item : value) put(out, item);
   } else if constexpr (SelfCoding<T>) {
-    value.encode(out);
+    value.encode(out.bytes);
   } else {
-    std::apply([&](const auto&... field) { (put(out, field), ...); }, fields(value));
+    const auto put_all = [&](const auto&... field) { (put(out, field), ...); };
+    std::apply(put_all, fields(value));
+    if constexpr (Extended<T>) {
+      if (!out.with_added_fields) return;
+      out.has_added_fields = true;
+      std::apply(put_all, added_fields(value));
+    }
   }
 }
 
@@ -124,7 +151,8 @@ void check(const Redirect& redirect) {
 }
 
 template <class T>
-void get(ByteReader& reader, T& value) {
+void get(Input& in, T& value) {
+  ByteReader& reader = in.bytes;
   if constexpr (Number<T>) {
     value = static_cast<T>(get_up_to(reader, static_cast<uint64_t>(kLargest<T>)));
   } else if constexpr (Is<T, std::string>) {
@@ -132,55 +160,68 @@ void get(ByteReader& reader, T& value) {
   } else if constexpr (Is<T, Digest>) {
     value = reader.fixed<Digest>();
   } else if constexpr (Optional<T>) {
-    if (get_up_to(reader, 1) != 0) get(reader, value.emplace());
+    if (get_up_to(reader, 1) != 0) get(in, value.emplace());
   } else if constexpr (List<T>) {
-    for (uint64_t left = get_up_to(reader, kMaxListItems); left > 0; --left)
-      get(reader, value.emplace_back());
+    for (uint64_t left = get_up_to(reader, kMaxListItems); left > 0; --left) get(in, value.emplace_back());
   } else if constexpr (SelfCoding<T>) {
     value = T::decode(reader);
   } else {
-    std::apply([&](auto&... field) { (get(reader, field), ...); }, fields(value));
+    const auto get_all = [&](auto&... field) { (get(in, field), ...); };
+    std::apply(get_all, fields(value));
+    if constexpr (Extended<T>) {
+      if (in.has_added_fields) std::apply(get_all, added_fields(value));
+    }
     if constexpr (Is<T, Member>) complete(value);
     if constexpr (Is<T, Redirect>) check(value);
   }
 }
 
 template <size_t Kind = 0>
-Frame get_frame(ByteReader& reader, size_t kind) {
+Frame get_frame(Input& in, size_t kind) {
   if constexpr (Kind == std::variant_size_v<Frame>) {
     fail(Code::kCorrupt, "a fleet frame is of the unknown kind {}", kind);
   } else {
-    if (kind != Kind) return get_frame<Kind + 1>(reader, kind);
+    if (kind != Kind) return get_frame<Kind + 1>(in, kind);
     std::variant_alternative_t<Kind, Frame> frame;
-    get(reader, frame);
+    get(in, frame);
     return frame;
   }
 }
 
+Message encode(const Frame& frame, bool with_added_fields) {
+  Output out{.with_added_fields = with_added_fields, .bytes = std::string(1, '\0')};
+  std::visit([&](const auto& record) { put(out, record); }, frame);
+  out.bytes[0] = static_cast<char>(frame.index() | (out.has_added_fields ? kHasAddedFields : 0));
+  return std::make_shared<const std::string>(std::move(out.bytes));
+}
+
 }  // namespace
 
-void Protocol::encode(std::string& out) { put_varint(out, kFleetProtocol); }
+void Protocol::encode(std::string& out) { put_varint(out, kOldestFleetProtocol); }
 
 Protocol Protocol::decode(ByteReader& reader) {
-  if (const uint64_t theirs = reader.varint(); theirs != kFleetProtocol) {
+  if (const uint64_t theirs = reader.varint(); theirs != kOldestFleetProtocol) {
     fail(Code::kInvalid, "the nodes speak fleet protocols {} and {}; upgrade the older one", theirs,
-         kFleetProtocol);
+         kOldestFleetProtocol);
   }
   return {};
 }
 
-Message encode_frame(const Frame& frame) {
-  std::string out(1, static_cast<char>(frame.index()));
-  std::visit([&](const auto& record) { put(out, record); }, frame);
-  return std::make_shared<const std::string>(std::move(out));
-}
+Message encode_frame(const Frame& frame) { return encode(frame, true); }
 
 Frame decode_frame(Bytes bytes) {
-  ByteReader reader(bytes);
-  const auto kind = reader.fixed<uint8_t>();
-  Frame frame = get_frame(reader, kind);
-  if (!reader.done()) fail(Code::kCorrupt, "a fleet frame has bytes after its end");
+  Input in{ByteReader(bytes)};
+  const auto first = in.bytes.fixed<uint8_t>();
+  in.has_added_fields = first >= kHasAddedFields;
+  Frame frame = get_frame(in, first % kHasAddedFields);
+  if (!in.bytes.done()) fail(Code::kCorrupt, "a fleet frame has bytes after its end");
   return frame;
+}
+
+Message in_protocol_1(const Message& message) {
+  const auto first = ByteReader(*message).fixed<uint8_t>();
+  if (first % kHasAddedFields >= kKindsOfProtocol1) return nullptr;
+  return first < kHasAddedFields ? message : encode(decode_frame(*message), false);
 }
 
 std::string plain_text(std::string_view words) {

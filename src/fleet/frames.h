@@ -15,11 +15,10 @@
 
 namespace tidemark {
 
-constexpr uint64_t kFleetProtocol = 1;
 constexpr size_t kMaxListItems = 4096;
 constexpr size_t kMaxLabelBytes = 512;  // of a name or an address
 
-// Stands first in each end's first frame. Decoding another number throws Error(kInvalid).
+// The oldest that a node speaks, first in its first frame. Decoding another number throws Error(kInvalid).
 struct Protocol {
   static void encode(std::string& out);
   static Protocol decode(ByteReader& reader);
@@ -190,6 +189,8 @@ using Frame = std::variant<Hello, Refusal, Welcome, Redirect, Ask, Answer, Ack, 
 Message encode_frame(const Frame& frame);
 // Throws Error(kCorrupt), or Error(kInvalid) for an unknown version.
 Frame decode_frame(Bytes bytes);
+// The same frame without the fields that protocol 2 added. Null for a kind that it added.
+Message in_protocol_1(const Message& message);
 
 // A peer's words, made fit for one line of a log or of INFO.
 std::string plain_text(std::string_view words);

@@ -21,6 +21,10 @@ using Message = std::shared_ptr<const std::string>;
 
 constexpr size_t kMaxMessageBytes = size_t{20} << 20;
 
+// A link speaks the newest protocol that both ends know.
+constexpr unsigned kFleetProtocol = 2;
+constexpr unsigned kOldestFleetProtocol = 1;
+
 struct LinkEvents {
   // Only for a dialled link; an accepted one is open already.
   std::function<void()> opened;
@@ -48,6 +52,7 @@ class Link {
   // Begins the events. Call it once. Events that are not needed may be empty.
   virtual void start(LinkEvents events) = 0;
   // Queues without limit, also before the link opens. Ignored once it has closed.
+  // An open link of protocol 1 leaves out the frames and fields that its peer does not know.
   virtual void send(Message message) = 0;
   // Queued and not yet taken by the kernel, which holds little more than what is in flight.
   [[nodiscard]] virtual size_t unsent_bytes() const = 0;
@@ -59,6 +64,7 @@ class Link {
 
   // Valid once open.
   [[nodiscard]] virtual const Identity& peer() const = 0;
+  [[nodiscard]] virtual unsigned protocol() const = 0;
   // host:port. The numeric address once open.
   [[nodiscard]] virtual std::string peer_address() const = 0;
   [[nodiscard]] virtual WireBytes wire_bytes() const = 0;

@@ -1,5 +1,7 @@
 #include "net/mailbox.h"
 
+#include "fleet/frames.h"
+
 namespace tidemark {
 namespace {
 
@@ -8,9 +10,10 @@ size_t weight(const Message& message) { return message->size() + 64; }
 
 }  // namespace
 
-void Mailbox::open(Identity peer, std::string address, bool dialled) {
+void Mailbox::open(Identity peer, std::string address, bool dialled, unsigned protocol) {
   const std::scoped_lock lock(mutex_);
   peer_ = std::move(peer);
+  protocol_ = protocol;
   address_ = std::move(address);
   open_is_due_ = dialled;
   schedule_delivery();
@@ -110,6 +113,8 @@ void MailboxLink::start(LinkEvents events) {
 
 void MailboxLink::send(Message message) {
   TIDEMARK_CHECK(message->size() <= kMaxMessageBytes);
+  if (protocol() == 1) message = in_protocol_1(message);
+  if (!message) return;
   {
     const std::scoped_lock lock(mailbox_->mutex_);
     if (mailbox_->closed_) return;
@@ -137,6 +142,11 @@ void MailboxLink::pause_reading() {
 void MailboxLink::resume_reading() {
   const std::scoped_lock lock(mailbox_->mutex_);
   if (std::exchange(mailbox_->paused_, false)) mailbox_->schedule_delivery();
+}
+
+unsigned MailboxLink::protocol() const {
+  const std::scoped_lock lock(mailbox_->mutex_);
+  return mailbox_->protocol_;
 }
 
 std::string MailboxLink::peer_address() const {

@@ -19,7 +19,7 @@ class Mailbox : public std::enable_shared_from_this<Mailbox> {
   // For the transport, on any thread.
 
   // `dialled` says whether the link's user awaits an `opened` event.
-  void open(Identity peer, std::string address, bool dialled);
+  void open(Identity peer, std::string address, bool dialled, unsigned protocol);
   // Returns whether there is room for more. If not, `on_room` is called on the executor once there is.
   bool receive(Message message);
   void set_on_room(std::function<void()> on_room) { on_room_ = std::move(on_room); }
@@ -40,6 +40,7 @@ class Mailbox : public std::enable_shared_from_this<Mailbox> {
   Executor* executor_;             // null once no event may come
   std::shared_ptr<const LinkEvents> events_;
   Identity peer_;
+  unsigned protocol_ = kFleetProtocol;
   std::string address_;
   WireBytes wire_bytes_;
   std::deque<Message> received_;
@@ -66,6 +67,7 @@ class MailboxLink : public Link {
   void pause_reading() final;
   void resume_reading() final;
   [[nodiscard]] const Identity& peer() const final { return mailbox_->peer_; }
+  [[nodiscard]] unsigned protocol() const final;
   [[nodiscard]] std::string peer_address() const final;
   [[nodiscard]] WireBytes wire_bytes() const final;
 

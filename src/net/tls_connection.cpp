@@ -10,6 +10,7 @@
 #include "base/printable.h"
 #include "history/certificate.h"
 #include "io/address.h"
+#include "net/tls_context.h"
 
 namespace tidemark {
 namespace {
@@ -175,7 +176,8 @@ void TlsConnection::shake_hands(asio::ssl::stream_base::handshake_type role) {
                             deadline_.cancel();
                             const X509* certificate = SSL_get0_peer_certificate(stream_.native_handle());
                             mailbox_->open(identity_of(certificate, context_.database_key), address,
-                                           role == asio::ssl::stream_base::client);
+                                           role == asio::ssl::stream_base::client,
+                                           agreed_protocol(stream_.native_handle()));
                             if (const auto done = std::exchange(handshake_done_, {})) done({});
                             incoming_.resize(kRecordBytes);
                             write();

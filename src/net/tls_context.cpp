@@ -1,8 +1,27 @@
 #include "net/tls_context.h"
 
+#include "fleet/network.h"
 #include "history/certificate.h"
 
 namespace tidemark {
+namespace {
+
+// An ALPN list: each name follows its length. A node of protocol 1 offers none and ignores the offer.
+constexpr auto kProtocolNames =
+    std::to_array<unsigned char>({10, 't', 'i', 'd', 'e', 'm', 'a', 'r', 'k', '/', '2'});
+
+int choose_protocol(SSL* /*tls*/, const unsigned char** chosen, unsigned char* chosen_size,
+                    const unsigned char* offered, unsigned offered_size, void* /*argument*/) {
+  unsigned char* match = nullptr;
+  if (SSL_select_next_proto(&match, chosen_size, kProtocolNames.data(), kProtocolNames.size(), offered,
+                            offered_size) != OPENSSL_NPN_NEGOTIATED) {
+    return SSL_TLSEXT_ERR_NOACK;
+  }
+  *chosen = match;
+  return SSL_TLSEXT_ERR_OK;
+}
+
+}  // namespace
 
 Owned<SSL_CTX, SSL_CTX_free> make_tls_context(const Token& token) {
   const TokenParts parts = TokenParts::parse(token.text());
@@ -27,7 +46,16 @@ Owned<SSL_CTX, SSL_CTX_free> make_tls_context(const Token& token) {
                  SSL_CTX_set1_sigalgs_list(context, "ed25519") == 1 &&
                  SSL_CTX_use_certificate(context, parts.certificate.get()) == 1 &&
                  SSL_CTX_use_PrivateKey(context, parts.key.get()) == 1);
+  TIDEMARK_CHECK(SSL_CTX_set_alpn_protos(context, kProtocolNames.data(), kProtocolNames.size()) == 0);
+  SSL_CTX_set_alpn_select_cb(context, choose_protocol, nullptr);
   return owned;
+}
+
+unsigned agreed_protocol(const SSL* tls) {
+  const unsigned char* name = nullptr;
+  unsigned size = 0;
+  SSL_get0_alpn_selected(tls, &name, &size);
+  return size == 0 ? kOldestFleetProtocol : kFleetProtocol;
 }
 
 }  // namespace tidemark
