@@ -5,6 +5,7 @@
 #include "replica/annex.h"
 #include "replica/follower/assembler.h"
 #include "replica/follower/shortcut.h"
+#include "replica/start_up.h"
 
 namespace tidemark {
 namespace {
@@ -49,17 +50,18 @@ std::unique_ptr<Store> open_follower_store(Environment environment, const Path& 
   if (!Store::exists(environment.disk, directory)) Store::create(environment, directory, {}, {});
   if (auto store = open_by_shortcut(environment, directory, options, key)) return store;
   StoreOptions attempt = options;
-  for (const bool abandon_log : {false, true}) {
+  for (const StoreDamage damage : {StoreDamage::kLog, StoreDamage::kWhole}) {
     try {
-      attempt.abandon_damaged_log = abandon_log;
       return open_checked(environment, directory, attempt, key);
     } catch (const Error& error) {
       if (error.code() != Code::kCorrupt) throw;
       const auto testimony = witness.read(database_id_of(key));
-      // Data that is not known to be a copy of this database is not this node's to throw away.
-      if (abandon_log && (!testimony || testimony->primary)) throw;
-      spdlog::error("{} is damaged: {}; {}; check the disk", directory.string(), error.what(),
-                    abandon_log ? "starting again from a snapshot" : "going back to the last sound version");
+      const StartDecision decision = decide_start({.witness = testimony, .damage = damage});
+      const std::string what =
+          fmt::format("{} is damaged: {}; {}", directory.string(), error.what(), decision.reason);
+      if (decision.action == Start::kExit) throw Error(Code::kCorrupt, what);
+      spdlog::error("{}; check the disk", what);
+      attempt.abandon_damaged_log = decision.action == Start::kCutLog;
       if (testimony) witness.raise(Doubt::kNeedsVoucher);
     }
   }

@@ -2,15 +2,16 @@
 
 #include <spdlog/spdlog.h>
 
+#include "replica/start_up.h"
+
 namespace tidemark {
 
 ShowGate::ShowGate(Environment environment, Witness& witness, const DatabaseId& database,
                    const std::optional<Position>& data, uint64_t data_restore_id)
     : environment_(environment), witness_(witness), nonce_(environment.random.next()) {
   std::optional<Testimony> testimony = witness.read(database);
-  const bool doubted = !testimony || testimony->doubt != Doubt::kNone;
+  knows_last_shown_ = doubt_of(testimony, data) == Doubt::kNone;
   if (!testimony || testimony->primary) {
-    // A former primary has shown versions that no follower may have, so it too starts by asking.
     testimony = Testimony{.database = database,
                           .node_id = environment.random.next(),
                           .shown = testimony ? testimony->shown
@@ -22,14 +23,14 @@ ShowGate::ShowGate(Environment environment, Witness& witness, const DatabaseId& 
   }
   node_id_ = testimony->node_id;
   promised_ = {testimony->shown, testimony->restore_id};
-  needs_voucher_ = testimony->doubt == Doubt::kNeedsVoucher;
   asking_ = !testimony->just_restored;
-  const bool intact = data && data->includes(promised_.point);
-  uncertain_ = !intact || doubted;
+  doubt_ = doubt_of(testimony, data);
   // Once it has caught up with the witness, a later start could not tell.
-  if (!intact) witness.raise(Doubt::kWasBehind);
+  witness.raise(doubt_);
   // A power loss can come between a restore id reaching the store and its reaching the witness.
-  if (intact) promised_.restore_id = std::max(promised_.restore_id, data_restore_id);
+  if (data && data->includes(promised_.point)) {
+    promised_.restore_id = std::max(promised_.restore_id, data_restore_id);
+  }
 }
 
 void ShowGate::bear_witness(Witness& witness, const SignedHeader& header, const Lineage& lineage,
@@ -51,7 +52,7 @@ bool ShowGate::may_leave_history(const Position& target) const {
   const Point& promised = promised_.point;
   if (target.lineage->abandons(promised)) return true;
   // Whatever it showed beyond a witness that trails may lie in the jump's gap.
-  return uncertain_ && !promised.none() && target.lineage->latest_jump() > promised.version;
+  return !knows_last_shown_ && !promised.none() && target.lineage->latest_jump() > promised.version;
 }
 
 uint64_t ShowGate::restore_id_for(const Position& target) {
@@ -73,37 +74,27 @@ void ShowGate::advance(const Position& tip, uint64_t restore_id) {
 
 std::optional<std::string> ShowGate::try_open(const std::optional<Position>& current) {
   if (opened_at_) return std::nullopt;
-  if (!current) return "this follower has no data yet, and is waiting for a snapshot";
-  if (!current->includes(promised_.point)) {
-    return fmt::format(
-        "this follower's data, at version {}, lacks version {}, which it has shown before; let "
-        "it catch up, or accept the data with `tidemark restore`",
-        current->version(), promised_.point.version);
-  }
-  if (vouched_current_ && current->lineage->abandons(*vouched_current_)) {
+  if (current && vouched_current_ && current->lineage->abandons(*vouched_current_)) {
     vouched_current_.reset();
     nonce_ = environment_.random.next();
   }
-  // Data that was replaced goes all the way if it can, since a power loss may have left the witness trailing.
-  if ((needs_voucher_ || uncertain_) && vouched_current_ && !current->includes(*vouched_current_)) {
-    return fmt::format("this follower is catching up to version {}", vouched_current_->version);
-  }
-  if (needs_voucher_ && !vouched_current_) {
-    return "this follower cannot tell whether its data is old, and is waiting to hear from the primary; "
-           "with no link, accept the data with `tidemark restore`";
-  }
-  if (asking_) return "this follower has just started, and is asking the primary how far it had got";
+  StartDecision decision = decide_start({.witness = Testimony{.shown = promised_.point, .doubt = doubt_},
+                                         .data = current,
+                                         .asking = asking_,
+                                         .vouched = vouched_current_});
+  if (!current || decision.action != Start::kServe) return std::move(decision.reason);
   end_doubt(*current);
   opened_at_ = promised_;
   return std::nullopt;
 }
 
 void ShowGate::end_doubt(const Position& current) {
-  if (!(needs_voucher_ || uncertain_) || !vouched_current_) return;
+  if (doubt_ == Doubt::kNone || !vouched_current_) return;
   if (!current.includes(*vouched_current_) && !current.lineage->abandons(*vouched_current_)) return;
   witness_.update(
       [](Testimony& testimony) { return std::exchange(testimony.doubt, Doubt::kNone) != Doubt::kNone; });
-  needs_voucher_ = uncertain_ = false;
+  doubt_ = Doubt::kNone;
+  knows_last_shown_ = true;
 }
 
 void ShowGate::take_voucher(const Voucher& voucher, const std::optional<Position>& tip) {
@@ -120,7 +111,7 @@ void ShowGate::heed_note(const Voucher& voucher, const std::optional<Position>& 
   const Mark noted{voucher.noted, voucher.noted_restore_id};
   const Mark known = opened_at_.value_or(promised_);
   // A namesake's note is most likely this node's own, from before it lost its witness.
-  if ((!own && !needs_voucher_) || noted.restore_id < promised_.restore_id) return;
+  if ((!own && doubt_ != Doubt::kNeedsVoucher) || noted.restore_id < promised_.restore_id) return;
   const bool further = noted.point.version > known.point.version;
   const bool restored_since = noted.restore_id > promised_.restore_id;
   const bool abandoned = tip && tip->lineage->abandons(noted.point);
@@ -132,8 +123,9 @@ void ShowGate::heed_note(const Voucher& voucher, const std::optional<Position>& 
   }
   if (!opened_at_ && further && !abandoned) {
     next.point = noted.point;
-    uncertain_ = true;
-    witness_.raise(Doubt::kWasBehind);
+    knows_last_shown_ = false;
+    if (doubt_ == Doubt::kNone) doubt_ = Doubt::kWasBehind;
+    witness_.raise(doubt_);
     witness_.update([&](Testimony& testimony) {
       testimony.shown = next.point;
       testimony.restore_id = next.restore_id;

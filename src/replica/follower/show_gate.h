@@ -1,5 +1,5 @@
-// Decides when a follower may show its data, and under which restore id: the follower's rows of the start-up
-// table in docs/history.md. Once open it stays open. One thread at a time uses it.
+// Gathers the facts from which decide_start() lets a follower show its data, and chooses the restore id that
+// it is shown under. Once open it stays open. One thread at a time uses it.
 //
 // Invariant: all that the node ever showed under the promised restore id is included in the promised point,
 // or else the witness has a Doubt.
@@ -52,8 +52,8 @@ class ShowGate {
   Witness& witness_;
   uint64_t node_id_ = 0;
   Mark promised_;
-  bool needs_voucher_ = false;
-  bool uncertain_ = false;  // neither the data nor the witness is sure to reach the last version shown
+  Doubt doubt_ = Doubt::kNone;     // as in the witness
+  bool knows_last_shown_ = false;  // the data and the witness are both sure to reach it
   bool asking_ = true;
   std::optional<uint64_t> nonce_;
   std::optional<Point> vouched_current_;

@@ -10,6 +10,7 @@
 #include "replica/logged_step.h"
 #include "replica/offline/backup_file.h"
 #include "replica/offline/offline.h"
+#include "replica/start_up.h"
 
 namespace tidemark {
 namespace {
@@ -70,10 +71,9 @@ class Site {
 
   // The same as before if the data has all that this node ever showed. A power loss can come between a
   // restore id reaching the store and its reaching the witness.
-  [[nodiscard]] uint64_t restore_id_to_keep(const Lineage& lineage) const {
-    if (!testimony_ || testimony_->doubt != Doubt::kNone) return new_restore_id();
-    const Point& shown = testimony_->shown;
-    return shown.version <= version() && lineage.contains(shown) ? last_restore_id_ : new_restore_id();
+  [[nodiscard]] uint64_t restore_id_to_keep(const LineagePtr& lineage) const {
+    const Position data{{.point = lineage->point_at(version())}, lineage};
+    return doubt_of(testimony_, data) == Doubt::kNone ? last_restore_id_ : new_restore_id();
   }
 
   void relabel(const Label& label) {
@@ -213,7 +213,7 @@ Restored promote_directory(Environment environment, const ReplicaOptions& option
   require_same_database(key.public_key(), "the key", annex.key, options.directory.string());
   const Version from = site.version();
   const Label label =
-      site.jumped(*annex.lineage, site.plan_jump(from), site.restore_id_to_keep(*annex.lineage));
+      site.jumped(*annex.lineage, site.plan_jump(from), site.restore_id_to_keep(annex.lineage));
   // The key comes first, so that no follower can start on a version that no primary has signed.
   replace_file(environment.disk, options.directory / kKeyFile, key.text());
   site.relabel(label);

@@ -8,6 +8,7 @@
 #include "replica/node_files.h"
 #include "replica/primary/commit_pipeline.h"
 #include "replica/primary/follower_notes.h"
+#include "replica/start_up.h"
 
 namespace tidemark {
 namespace {
@@ -20,30 +21,6 @@ constexpr uint64_t kHighestRestoreId = kVersionLimit - kVersionLimit / 4;
 
 // A longer wait for followers shows in the status.
 constexpr Duration kUsualFollowerWait = std::chrono::seconds(2);
-
-std::string lost_commits(Version proven) {
-  return fmt::format(
-      "a follower holds version {}, which this primary lacks, so it has lost commits or was "
-      "replaced",
-      proven);
-}
-
-// Why the data may not be served, or nothing.
-std::optional<std::string> objection(const std::optional<Testimony>& testimony, const Position& data,
-                                     const Path& witness) {
-  if (!testimony) {
-    return fmt::format("its witness {} is missing, so its data may be an old copy; check --state-dir",
-                       witness.string());
-  }
-  if (!testimony->primary) return "its directory was last used by a follower";
-  if (testimony->fenced_by != 0) return lost_commits(testimony->fenced_by);
-  if (testimony->doubt != Doubt::kNone) return "a restore found its data damaged, and did not finish";
-  if (!data.includes(testimony->shown)) {
-    return fmt::format("its data, at version {}, lacks version {}, which it has shown before", data.version(),
-                       testimony->shown.version);
-  }
-  return std::nullopt;
-}
 
 class PrimaryEngine final : public Primary, public Engine {
  public:
@@ -65,16 +42,10 @@ class PrimaryEngine final : public Primary, public Engine {
             .after_sync = [this] { synced(); },
             .out_of_space = [this] { refused_for_space_ = this->environment().clock.now(); }});
 
-    const SnapshotPtr data = store().current();
-    const auto testimony = witness().read(database_id_of(database_key()));
-    if (const auto why =
-            objection(testimony, position_of(*data, database_key(), lineage_), witness().path())) {
-      fence(*why);
-    } else {
-      bear_witness(*data);
-      show();
-      seal();
-    }
+    start_.witness = witness().read(database_id_of(database_key()));
+    start_.witness_file = witness().path();
+    start_.data = position_of(*store().current(), database_key(), lineage_);
+    follow_decision();
     start_upkeep();
   }
   ~PrimaryEngine() override { halt(); }
@@ -133,7 +104,8 @@ class PrimaryEngine final : public Primary, public Engine {
   bool confront(const SignedHeader& header) override {
     if (!showing()) return true;
     if (explains(header.point) || !header.signed_by(database_key())) return false;
-    fence(lost_commits(header.point.version));
+    if (start_.witness) start_.witness->fenced_by = header.point.version;
+    follow_decision();
     try {
       witness().update([&](Testimony& testimony) {
         testimony.fenced_by = std::max(testimony.fenced_by, header.point.version);
@@ -169,7 +141,9 @@ class PrimaryEngine final : public Primary, public Engine {
       replace_store([&] { return std::make_unique<Store>(environment(), options().directory, settings); });
     } catch (const Error& error) {
       if (error.code() != Code::kCorrupt) throw;
-      fail(Code::kCorrupt, "{}; {}", error.what(), kRemedy);
+      start_.damage = StoreDamage::kLog;
+      fail(Code::kCorrupt, "this primary cannot start, since {}: {}; {}", decide_start(start_).reason,
+           error.what(), kRemedy);
     }
 
     const Label label = store().current()->label();
@@ -245,6 +219,14 @@ class PrimaryEngine final : public Primary, public Engine {
            lineage_.abandons(point);
   }
 
+  void follow_decision() {
+    const StartDecision decision = decide_start(start_);
+    if (decision.action == Start::kFence) return fence(decision.reason);
+    bear_witness(*store().current());
+    show();
+    seal();
+  }
+
   void fence(std::string_view cause) {
     const Error why(Code::kFenced, fmt::format("this primary serves nothing: {}; {}", cause, kRemedy));
     spdlog::error("{}", why.what());
@@ -301,7 +283,8 @@ class PrimaryEngine final : public Primary, public Engine {
   const PrimaryKey key_;
   const unsigned sync_followers_;
   const Instant started_;
-  Lineage lineage_;  // ends with this run's epoch, and never changes after the constructor
+  Lineage lineage_;                    // ends with this run's epoch, and never changes after the constructor
+  StartFacts start_{.primary = true};  // after the constructor, for the fleet's loop alone
   FollowerNotes notes_;
   std::unique_ptr<CommitPipeline> pipeline_;
   std::atomic<Instant> refused_for_space_;

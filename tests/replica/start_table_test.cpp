@@ -1,0 +1,100 @@
+// The start-up table of docs/history.md, row by row. start_up_test.cpp checks that nodes obey it.
+#include <gmock/gmock.h>
+
+#include "replica/start_up.h"
+
+namespace tidemark {
+namespace {
+
+constexpr uint64_t kEpoch = 7;
+constexpr Point kShown{kEpoch, 20};
+constexpr Point kLater{kEpoch, 30};
+
+Position at(Version version, uint64_t epoch = kEpoch) {
+  return {{.point = {epoch, version}}, std::make_shared<const Lineage>(Lineage().with({epoch, 0, 1}))};
+}
+
+Testimony of_follower(Doubt doubt = Doubt::kNone) { return {.shown = kShown, .doubt = doubt}; }
+
+Testimony of_primary(Doubt doubt = Doubt::kNone, Version fenced_by = 0) {
+  return {.shown = kShown, .primary = true, .doubt = doubt, .fenced_by = fenced_by};
+}
+
+struct Row {
+  StartFacts facts;
+  Start action;
+  std::string_view says;
+};
+
+void check(bool primary, std::vector<Row> rows) {
+  for (size_t index = 0; index < rows.size(); ++index) {
+    Row& row = rows[index];
+    row.facts.primary = primary;
+    const StartDecision decision = decide_start(row.facts);
+    EXPECT_EQ(decision.action, row.action) << "row " << index;
+    EXPECT_THAT(decision.reason, testing::HasSubstr(row.says)) << "row " << index;
+    EXPECT_EQ(decision.reason.empty(), row.action == Start::kServe) << "row " << index;
+  }
+}
+
+TEST(StartTable, Follower) {
+  const Testimony sound = of_follower();
+  const Testimony was_behind = of_follower(Doubt::kWasBehind);
+  const Testimony lost_log = of_follower(Doubt::kNeedsVoucher);
+  check(false,
+        {
+            {{.witness = sound, .data = at(20), .asking = true}, Start::kAsk, "asking the primary"},
+            {{.witness = sound, .data = at(20)}, Start::kServe},
+            {{.witness = sound, .data = at(21), .vouched = kLater}, Start::kServe},
+
+            {{.witness = sound}, Start::kLoad, "no data yet"},
+            {{.witness = sound, .data = at(19)}, Start::kLoad, "lacks version 20"},
+            {{.witness = sound, .data = at(25, kEpoch + 1)}, Start::kLoad, "lacks version 20"},
+            {{.witness = was_behind, .data = at(20)}, Start::kServe},
+            {{.witness = was_behind, .data = at(29), .vouched = kLater}, Start::kLoad, "to version 30"},
+            {{.witness = was_behind, .data = at(30), .vouched = kLater}, Start::kServe},
+
+            {{.data = at(20)}, Start::kLoad, "cannot tell"},
+            {{.witness = lost_log, .data = at(20)}, Start::kLoad, "cannot tell"},
+            {{.witness = of_primary(), .data = at(20)}, Start::kLoad, "cannot tell"},
+            {{.data = at(29), .vouched = kLater}, Start::kLoad, "to version 30"},
+            {{.data = at(30), .vouched = kLater}, Start::kServe},
+            {{.witness = lost_log, .data = at(30), .vouched = kLater}, Start::kServe},
+
+            {{.damage = StoreDamage::kLog}, Start::kCutLog, "last sound version"},
+            {{.witness = sound, .damage = StoreDamage::kWhole}, Start::kStartOver, "snapshot"},
+            {{.witness = of_primary(), .damage = StoreDamage::kWhole}, Start::kExit, "not thrown away"},
+            {{.damage = StoreDamage::kWhole}, Start::kExit, "not thrown away"},
+        });
+}
+
+TEST(StartTable, Primary) {
+  const Testimony sound = of_primary();
+  check(true,
+        {
+            {{.witness = sound, .data = at(20)}, Start::kServe},
+            {{.witness = sound, .data = at(21)}, Start::kServe},
+
+            {{.witness = sound, .data = at(19)}, Start::kFence, "lacks version 20"},
+            {{.witness = sound, .data = at(25, kEpoch + 1)}, Start::kFence, "lacks version 20"},
+            {{.witness_file = "/w", .data = at(20)}, Start::kFence, "witness /w is missing"},
+            {{.witness = of_follower(), .data = at(20)}, Start::kFence, "used by a follower"},
+            {{.witness = of_primary(Doubt::kNone, 40), .data = at(20)}, Start::kFence, "version 40"},
+            {{.witness = of_primary(Doubt::kNeedsVoucher), .data = at(20)}, Start::kFence, "did not finish"},
+
+            {{.witness = sound, .damage = StoreDamage::kLog}, Start::kExit, "damaged"},
+            {{.witness = sound, .damage = StoreDamage::kWhole}, Start::kExit, "damaged"},
+        });
+}
+
+TEST(StartTable, DataIsDoubtedUnlessASoundWitnessIsInIt) {
+  EXPECT_EQ(doubt_of(of_follower(), at(20)), Doubt::kNone);
+  EXPECT_EQ(doubt_of(of_follower(), at(19)), Doubt::kWasBehind);
+  EXPECT_EQ(doubt_of(of_follower(), {}), Doubt::kWasBehind);
+  EXPECT_EQ(doubt_of(of_follower(Doubt::kWasBehind), at(30)), Doubt::kWasBehind);
+  EXPECT_EQ(doubt_of(of_follower(Doubt::kNeedsVoucher), at(19)), Doubt::kNeedsVoucher);
+  EXPECT_EQ(doubt_of({}, at(20)), Doubt::kNeedsVoucher);
+}
+
+}  // namespace
+}  // namespace tidemark
