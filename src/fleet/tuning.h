@@ -20,6 +20,7 @@ struct FleetTuning {
   Duration report_interval = Millis(1000);  // of status up the tree
   Duration absent_after = Millis(10'000);
   Duration in_step_lag = Millis(2000);
+  Duration hand_over_limit = Millis(5000);  // how long a stopping primary waits for its followers
 
   // Live steps
   size_t step_bytes = size_t{4} << 20;  // a larger change, unpacked, travels as a body

@@ -58,6 +58,10 @@ class Node {
   // Ends once the revocation is durable here. It then spreads, and cuts the links that used such a token.
   virtual void revoke_token(std::string name, Done<void> done) = 0;
 
+  // Call it once, when no more commits come and before the node is destroyed. A primary waits a bounded time
+  // for its connected followers to hold its last version. Ends with the names of those that lack it.
+  virtual void hand_over(std::move_only_function<void(std::vector<std::string>)> done) { done({}); }
+
   // Always answers. The fleet's rows are left out unless asked for.
   virtual NodeStatus status(bool with_fleet) = 0;
 };

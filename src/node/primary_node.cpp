@@ -56,6 +56,10 @@ class PrimaryNode final : public ReplicaNode {
     });
   }
 
+  void hand_over(std::move_only_function<void(std::vector<std::string>)> done) override {
+    context().loop.post([this, done = std::move(done)]() mutable { root_.hand_over(std::move(done)); });
+  }
+
   NodeStatus status(bool with_fleet) override {
     const ReplicaHealth health = primary_.health();
     NodeStatus status = common_status(health, &root_.source());

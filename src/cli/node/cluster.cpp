@@ -119,6 +119,11 @@ class Cluster {
   }
 
   void stop() {
+    // The primary first, which hands its last commits to the followers.
+    if (!members_.empty()) {
+      members_.front().process.signal(SIGTERM);
+      members_.front().process.wait();
+    }
     for (const Member& member : members_) member.process.signal(SIGTERM);
     for (Member& member : members_) member.process.wait();
     for (Member& member : members_) {

@@ -4,6 +4,7 @@
 #include <sys/un.h>
 #include <unistd.h>
 
+#include <future>
 #include <thread>
 
 #include "cli/node/local.h"
@@ -41,11 +42,11 @@ void serve(const Serving& serving, const Token& token, const TlsOptions& tls,
   const StopSignals stop;
   const auto network = make_tls_network(token, tls);
   const auto node = open(*network);
-  const Server server(*node, options);
-  spdlog::info("tidemark {} takes clients on {}", TIDEMARK_VERSION, server.address());
+  std::optional<Server> server(std::in_place, *node, options);
+  spdlog::info("tidemark {} takes clients on {}", TIDEMARK_VERSION, server->address());
   if (!options.http.empty())
     spdlog::info("the fleet page is at http{}://{}/", options.tls_cert.empty() ? "" : "s",
-                 server.http_address());
+                 server->http_address());
   tell_systemd_ready();
   // A burst leaves free memory in the page pool and in glibc's arenas, which return it only when asked.
   while (!stop.wait_for(kTrimEvery)) {
@@ -53,6 +54,12 @@ void serve(const Serving& serving, const Token& token, const TlsOptions& tls,
     malloc_trim(0);
   }
   spdlog::info("stopping");
+  server.reset();  // so that nothing is acknowledged after the hand-over
+  std::promise<void> handed_over;
+  const std::future<void> ended = handed_over.get_future();
+  node->hand_over(
+      [promise = std::move(handed_over)](const auto& /*lacking*/) mutable { promise.set_value(); });
+  ended.wait();
 }
 
 Token read_token(const Path& file) {

@@ -23,6 +23,8 @@ class Feed {
   void take(const Ack& ack);
   // Tells it that this source has no way to newer versions.
   void source_cut_off();
+  // The next body is due now.
+  void lift_pace() { next_body_ = {}; }
   // Sends what can be sent now. Call it when the link has drained, or the lane or a body has changed.
   void pump();
 

@@ -29,6 +29,8 @@ class Lane : public std::enable_shared_from_this<Lane> {
 
   // Moves the head toward `newest`, if it is time. Steps are made only if someone is `following`.
   void advance(const SealedPtr& newest, bool following);
+  // The next step is due now.
+  void lift_pace() { due_ = {}; }
   void add(LiveStep step);
   void forget_steps();
 

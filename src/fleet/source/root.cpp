@@ -27,8 +27,21 @@ Root::Root(const FleetContext& context, Primary& primary, const std::string& add
 
 void Root::beat() {
   if (const SealedPtr newest = primary_.newest()) last_position_ = newest->position;
+  // Asked for that many holders, every follower reports each version at once.
+  const uint32_t holders = hand_over_ ? kMaxListItems : sync_followers_;
   source_.broadcast(
-      {.heartbeat = primary_.heartbeat(), .footing = Footing::kInStep, .sync_followers = sync_followers_});
+      {.heartbeat = primary_.heartbeat(), .footing = Footing::kInStep, .sync_followers = holders});
+}
+
+void Root::hand_over(std::move_only_function<void(HandOver::Lacking)> done) {
+  if (hand_over_ || !primary_.newest() || rows().empty()) return done({});
+  hand_over_.emplace(context_, source_, std::move(done));
+  beat();
+}
+
+void Root::take(const Holder& holder) {
+  primary_.hear(holder.name, holder.standing);
+  if (hand_over_) hand_over_->hear(holder.standing);
 }
 
 void Root::take(const Question& question) {

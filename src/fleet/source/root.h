@@ -1,6 +1,7 @@
 // The top of the relay tree: the primary's part in the fleet.
 #pragma once
 
+#include "fleet/source/hand_over.h"
 #include "fleet/source/repair.h"
 #include "replica/primary/primary.h"
 
@@ -13,13 +14,15 @@ class Root final : private Upstream {
   // As RevocationFile::revoke.
   void revoke(std::string_view name) { revocations_.revoke(name, primary_.key()); }
   [[nodiscard]] bool revoked(const Identity& identity) const { return revocations_.covers(identity); }
+  // As in Node.
+  void hand_over(std::move_only_function<void(HandOver::Lacking)> done);
   [[nodiscard]] Source& source() { return source_; }
   // Every follower that the primary has known, across restarts. From any thread.
   [[nodiscard]] std::vector<FollowerRow> rows();
 
  private:
   void take(const Question& question) override;
-  void take(const Holder& holder) override { primary_.hear(holder.name, holder.standing); }
+  void take(const Holder& holder) override;
   void take(const Member& member) override;
   void take(RepairReply reply) override { mender_.take(std::move(reply)); }
   std::optional<Refusal> refusal() override;
@@ -31,6 +34,7 @@ class Root final : private Upstream {
   RevocationFile revocations_;
   Source source_;
   Mender mender_;
+  std::optional<HandOver> hand_over_;
   std::optional<Position> last_position_;
   bool warned_of_unreachable_holder_ = false;
 };

@@ -229,6 +229,15 @@ void Source::sealed() {
   spools_.set_yielding(live_->lateness() > context_.tuning.heartbeat);
 }
 
+void Source::lift_paces() {
+  for (auto& [pace, lane] : paced_) lane->lift_pace();
+  for (auto& [serial, child] : children_) {
+    if (child.feed) child.feed->lift_pace();
+  }
+  sealed();
+  pump_all();
+}
+
 void Source::withhold(const Point& abandoned) {
   withheld_ = abandoned;
   sealed();

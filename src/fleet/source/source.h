@@ -46,6 +46,8 @@ class Source {
   void forget_forwarded() { live_->forget_steps(); }
   // A restore or promotion has dropped this relay's version, so it feeds nothing until it has another.
   void withhold(const Point& abandoned);
+  // Lets paced followers have the newest version now.
+  void lift_paces();
   void broadcast(const Pulse& pulse);
   void deliver(const Voucher& voucher);
   // Sends it to one follower, another for each `turn`. False if there is none.

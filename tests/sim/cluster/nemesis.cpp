@@ -21,12 +21,26 @@ Nemesis::Plan Nemesis::draw_plan(uint64_t seed) {
   add_some({&Nemesis::fail_a_write, &Nemesis::fill_disk, &Nemesis::damage_pages, &Nemesis::fail_reads,
             &Nemesis::damage_any_file});
   plan.settings.guarded_commits = plan.faults.size() > 1 || random.chance(0.2);
-  add_some({&Nemesis::crash_in_a_write, &Nemesis::crash_in_a_write, &Nemesis::crash_everything,
-            &Nemesis::pause, &Nemesis::jump_clock, &Nemesis::cut, &Nemesis::partition, &Nemesis::slow_link,
-            &Nemesis::garble, &Nemesis::load, &Nemesis::pin, &Nemesis::wait_for_version,
-            &Nemesis::reconfigure, &Nemesis::carry_a_delta, &Nemesis::use_an_old_disk,
-            &Nemesis::use_an_old_disk, &Nemesis::wipe, &Nemesis::restore_a_backup,
-            &Nemesis::replace_primary});
+  add_some({&Nemesis::crash_in_a_write,
+            &Nemesis::crash_in_a_write,
+            &Nemesis::crash_everything,
+            &Nemesis::pause,
+            &Nemesis::jump_clock,
+            &Nemesis::cut,
+            &Nemesis::partition,
+            &Nemesis::slow_link,
+            &Nemesis::garble,
+            &Nemesis::load,
+            &Nemesis::pin,
+            &Nemesis::wait_for_version,
+            &Nemesis::reconfigure,
+            &Nemesis::carry_a_delta,
+            &Nemesis::use_an_old_disk,
+            &Nemesis::use_an_old_disk,
+            &Nemesis::wipe,
+            &Nemesis::restore_a_backup,
+            &Nemesis::replace_primary,
+            &Nemesis::hand_over_and_stop});
   return plan;
 }
 

@@ -30,6 +30,7 @@ class Nemesis {
 
   // Processes and links.
   void stop(Machine& machine);
+  void hand_over_and_stop(Machine& machine);
   void crash_in_a_write(Machine& machine);
   void crash_everything(Machine& machine);
   void pause(Machine& machine);

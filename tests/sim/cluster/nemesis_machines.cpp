@@ -7,6 +7,31 @@ using namespace std::chrono_literals;
 
 void Nemesis::stop(Machine& machine) { cluster_.restart(machine, draw_stop(), draw_span()); }
 
+// Each connected follower has every acknowledged commit when the primary stops, or is named.
+void Nemesis::hand_over_and_stop(Machine& /*machine*/) {
+  Machine& primary = cluster_.primary();
+  const Version last = cluster_.version(primary);
+  if (last == 0) return;
+  cluster_.writer.pause();
+  const uint64_t life = primary.life();
+  const auto lacking = std::make_shared<std::optional<std::vector<std::string>>>();
+  primary.node()->hand_over([lacking](std::vector<std::string> names) { *lacking = std::move(names); });
+  const auto ended = [&] { return lacking->has_value() || primary.life() != life; };
+  expect(cluster_.run_until(ended, 1min), "a stopping primary waits for ever");
+  if (primary.life() == life && cluster_.version(primary) != 0) {
+    cluster_.note("hand-overs", primary.name);
+    const std::vector<FollowerRow> rows = primary.node()->status(true).fleet;
+    for (const Machine& each : cluster_.machines) {
+      const auto row = std::ranges::find(rows, each.name, &FollowerRow::name);
+      const bool connected = row != rows.end() && row->state == NodeState::kInStep;
+      expect(!connected || each.newest_held() >= last || std::ranges::count(**lacking, each.name) > 0,
+             "{} lacks version {}, and the stopping primary did not say so", each.name, last);
+    }
+  }
+  cluster_.restart(primary, Stop::kClean, draw_span());
+  cluster_.writer.resume();
+}
+
 void Nemesis::crash_in_a_write(Machine& machine) {
   // Half the time, in one of the first writes after a start.
   if (random_.chance(0.5)) cluster_.restart(machine, draw_stop(), draw_span() / 4);
