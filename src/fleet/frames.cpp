@@ -56,11 +56,14 @@ auto fields(Is<Waiting> auto& /*v*/) { return std::tie(); }
 auto fields(Is<RepairRequest> auto& v) { return std::tie(v.serial, v.damage); }
 auto fields(Is<RepairReply> auto& v) { return std::tie(v.serial, v.chunk); }
 auto fields(Is<Revoked> auto& v) { return std::tie(v.list); }
+auto fields(Is<ListMark> auto& v) { return std::tie(v.edition, v.serial); }
+auto fields(Is<Members> auto& v) { return std::tie(v.since, v.fleet); }
 
 // The fields that protocol 2 added to a record of protocol 1, sent after its others. They keep their defaults
 // when they come from an older node. Step and Piece can have none, since both ends count their bytes.
 void added_fields(Is<Step> auto& v) = delete;
 void added_fields(Is<Piece> auto& v) = delete;
+auto added_fields(Is<Hello> auto& v) { return std::tie(v.members_held); }
 
 template <class T>
 concept Extended = requires(T& record) { added_fields(record); };

@@ -10,6 +10,7 @@
 #include "fleet/follower_row.h"
 #include "fleet/network.h"
 #include "history/voucher.h"
+#include "replica/known_fleet.h"
 #include "replica/offer.h"
 #include "store/store.h"
 
@@ -71,6 +72,7 @@ struct Hello {
   uint64_t max_bytes_per_second = 0;
   Ask ask;
   Question question;
+  ListMark members_held;
 };
 
 // Counts the bytes of Step and Piece frames since the Ask.
@@ -176,6 +178,13 @@ struct RepairRequest {
   Damage damage;
 };
 
+// The members that changed after serial `since` of the same edition, or with 0 all of them. Only a node that
+// is being promoted is sent more of `fleet` than its list.
+struct Members {
+  uint64_t since = 0;
+  KnownFleet fleet;
+};
+
 // From either end.
 struct Revoked {
   std::string list;  // Revocations::encode()
@@ -184,7 +193,7 @@ struct Revoked {
 // A frame's first byte is its place in this list, so new kinds go at the end.
 using Frame = std::variant<Hello, Refusal, Welcome, Redirect, Ask, Answer, Ack, Report, Ping, Holders,
                            Question, Voucher, Pulse, NewLineage, Step, BodyStart, Piece, BodyLost,
-                           RepairRequest, RepairReply, Revoked, Waiting>;
+                           RepairRequest, RepairReply, Revoked, Waiting, Members>;
 
 Message encode_frame(const Frame& frame);
 // Throws Error(kCorrupt), or Error(kInvalid) for an unknown version.

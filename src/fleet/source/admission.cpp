@@ -86,14 +86,21 @@ void Source::admit(Child& child, Hello& hello) {
   child.run = hello.run;
   child.tied = hello.approach >= Approach::kTied;
   child.avoid = std::move(hello.avoid);
-  note(child, hello.member);
+  child.promoting = hello.approach == Approach::kPromoting;
+  child.members_held = hello.members_held;
+  if (child.promoting) {
+    child.member = hello.member;
+  } else {
+    note(child, hello.member);
+  }
 
   child.link->send(encode_frame(Welcome{.name = context_.name}));
   Pulse pulse = pulse_;
   if (context_.now() - pulsed_ > 2 * context_.tuning.heartbeat) pulse.heartbeat.reset();
   child.link->send(encode_frame(pulse));
   revocations_.send_to(*child.link);
-  if (hello.approach == Approach::kPromoting) {
+  send_members(child);
+  if (child.promoting) {
     if (auto furthest = roster_.furthest(hello.member.row.id))
       child.link->send(encode_frame(Report{{*furthest}}));
   }
@@ -110,6 +117,19 @@ void Source::admit(Child& child, Hello& hello) {
   ++counts_.followers;
   sealed();
   handle(child, hello.ask);
+}
+
+void Source::send_members(Child& child) {
+  // Changes add up while the link is stalled, and go as one frame afterwards.
+  if (child.link->unsent_bytes() > context_.tuning.window_bytes) return;
+  if (child.promoting) {
+    if (std::exchange(child.revision_sent, membership_.revision()) != membership_.revision())
+      child.link->send(encode_frame(Members{.fleet = membership_.known()}));
+  } else if (auto changes =
+                 membership_.changes_since(child.members_held, pulse_.footing == Footing::kCutOff)) {
+    child.members_held = changes->fleet.list.mark;
+    child.link->send(encode_frame(std::move(*changes)));
+  }
 }
 
 std::shared_ptr<Lane> Source::lane_for(Duration pace) {

@@ -16,6 +16,7 @@ Root::Root(const FleetContext& context, Primary& primary, const std::string& add
       source_(context, revocations_, *this),
       mender_(context, source_) {
   if (address.empty()) return;
+  source_.membership().lead(sync_followers > 0);
   spdlog::info("feeding followers on {}", source_.listen(address));
   primary.on_sealed([this](const SealedPtr&) { context_.loop.post([this] { source_.sealed(); }); });
   context.repeat(context.tuning.heartbeat, [this] { beat(); });
@@ -60,6 +61,7 @@ void Root::take(const Member& member) {
         "fetch from it. If this primary is lost, promote the follower with the highest version",
         printable(member.row.name));
   }
+  source_.membership().enrol(member.row);
   if (member.row.state != NodeState::kAbsent) primary_.hear(member.row.name, member.standing);
 }
 

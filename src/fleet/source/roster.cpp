@@ -144,6 +144,17 @@ std::optional<Member> Roster::furthest(uint64_t except) const {
   return found;
 }
 
+std::map<uint64_t, Point> Roster::cut_off() const {
+  const Instant oldest = context_.now() - context_.tuning.absent_after;
+  std::map<uint64_t, Point> held;
+  for (const auto& [id, entry] : entries_) {
+    const NodeState state = entry.member.row.state;
+    const bool fed = state == NodeState::kInStep || state == NodeState::kCatchingUp;
+    if (!fed && state != NodeState::kAbsent && entry.heard >= oldest) held[id] = entry.member.standing.held;
+  }
+  return held;
+}
+
 std::vector<FollowerRow> Roster::rows() const {
   const Instant now = context_.now();
   const std::scoped_lock lock(mutex_);

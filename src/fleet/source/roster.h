@@ -41,6 +41,8 @@ class Roster {
 
   // The follower with the highest version that is not absent, other than that one.
   [[nodiscard]] std::optional<Member> furthest(uint64_t except) const;
+  // What the followers hold that are present and have no word from the primary, by id.
+  [[nodiscard]] std::map<uint64_t, Point> cut_off() const;
   [[nodiscard]] std::vector<FollowerRow> rows() const;
 
  private:

@@ -30,6 +30,7 @@ Source::Source(const FleetContext& context, RevocationFile& revocations, Upstrea
       revocations_(revocations),
       upstream_(upstream),
       roster_(context),
+      membership_(context),
       spools_(context, [this] { pump_all(); }),
       live_(std::make_shared<Lane>(context, Duration::zero(), context.id != 0, [this] { pump_all(); })) {
   revocations.on_growth([this] { refuse_revoked(); });
@@ -269,11 +270,15 @@ bool Source::send_to_one(const Frame& frame, uint64_t turn) {
 }
 
 void Source::tick() {
+  membership_.note_cut_off(pulse_.footing == Footing::kCutOff ? roster_.cut_off()
+                                                              : std::map<uint64_t, Point>());
+  membership_.tick();
   if (!listening_) return;
   const Instant now = context_.now();
   const auto refusal = children_.empty() ? std::nullopt : upstream_.refusal();
   for (auto& [serial, child] : children_) {
     if (refusal && child.feed) close(child, *refusal);
+    if (child.feed) send_members(child);
     if (child.feed && pulse_.footing == Footing::kCutOff) child.feed->source_cut_off();
     if (now - child.heard <= context_.tuning.drop_limit) continue;
     if (child.feed) spdlog::info("follower {} has gone silent", printable(child.member.row.name));

@@ -6,6 +6,7 @@
 #include <map>
 
 #include "fleet/source/feed.h"
+#include "fleet/source/membership.h"
 #include "fleet/source/revocation_file.h"
 #include "fleet/source/roster.h"
 
@@ -56,6 +57,7 @@ class Source {
   // The followers that it feeds and has heard from lately.
   [[nodiscard]] unsigned load() const;
   [[nodiscard]] unsigned bodies() const { return spools_.encoding(); }
+  [[nodiscard]] Membership& membership() { return membership_; }
   // Both may be read from any thread.
   [[nodiscard]] Roster& roster() { return roster_; }
   [[nodiscard]] const Counts& counts() const { return counts_; }
@@ -73,6 +75,9 @@ class Source {
     bool tied = false;
     std::vector<std::string> avoid;
     std::optional<Instant> told_to_move;
+    bool promoting = false;
+    ListMark members_held;
+    uint64_t revision_sent = 0;  // of the membership, if it is promoting
   };
   struct Route {
     uint64_t child = 0;
@@ -96,6 +101,7 @@ class Source {
   // In admission.cpp.
   [[nodiscard]] std::optional<Redirect> turn_away(const Hello& hello);
   void admit(Child& child, Hello& hello);
+  void send_members(Child& child);
   std::shared_ptr<Lane> lane_for(Duration pace);
   [[nodiscard]] bool counts_toward_load(const Child& child) const;
   [[nodiscard]] bool makes_good_relay(const Member& member) const;
@@ -107,6 +113,7 @@ class Source {
   RevocationFile& revocations_;
   Upstream& upstream_;
   Roster roster_;
+  Membership membership_;
   Spools spools_;
   std::shared_ptr<Lane> live_;
   std::map<Duration, std::shared_ptr<Lane>> paced_;

@@ -42,6 +42,7 @@ Uplink::Uplink(const FleetContext& context, Follower& follower, UplinkOptions op
     if (!trusts(call_->link->peer())) return drop_source("its token has been revoked", true);
     revocations_.send_to(*call_->link);
   });
+  source_.membership().follow(options_.addresses);
   if (!options_.listen.empty()) {
     const std::string address = source_.listen(options_.listen);
     if (options_.advertise.empty()) options_.advertise = address;
@@ -63,7 +64,8 @@ void Uplink::prepare_hello(std::move_only_function<void(Hello)> done) {
           .pace_ms = to_millis(options_.pace),
           .max_bytes_per_second = options_.max_bytes_per_second,
           .ask = std::move(ask),
-          .question = own_question()});
+          .question = own_question(),
+          .members_held = source_.membership().known().list.mark});
   });
 }
 
@@ -152,6 +154,8 @@ void Uplink::received(Call& call, Frame& frame, const Message& message) {
           seeker_.follow(record);
         } else if constexpr (std::same_as<T, Revoked>) {
           revocations_.merge(record.list);
+        } else if constexpr (std::same_as<T, Members>) {
+          source_.membership().take(std::move(record));
         } else if constexpr (std::same_as<T, Ping>) {
           const Duration taken = context_.now().time_since_epoch() - from_millis(record.stamp);
           call.round_trip = std::clamp(taken, Duration::zero(), call.round_trip);

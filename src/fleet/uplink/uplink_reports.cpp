@@ -93,6 +93,7 @@ void Uplink::pulse_down(const std::optional<Heartbeat>& heartbeat) {
   const NodeState state = publish().state;
   const bool fed = !view_.source.empty() && (last_pulse_down_ <= view_.hears_primary_until ||
                                              view_.transfer.kind != TransferKind::kNone);
+  source_.membership().note_contact(!view_.source.empty() && last_pulse_down_ <= view_.hears_primary_until);
   const bool advancing = state == NodeState::kCatchingUp || state == NodeState::kLoading;
   Pulse pulse = above_;
   pulse.heartbeat = heartbeat;

@@ -1,0 +1,155 @@
+#include "fleet/source/membership.h"
+
+#include <spdlog/spdlog.h>
+
+#include <set>
+
+namespace tidemark {
+
+Membership::Membership(const FleetContext& context)
+    : context_(context), known_(read_known_fleet(context.environment.disk, context.directory)) {}
+
+Membership::~Membership() {
+  if (saved_revision_ == revision_) return;
+  try {
+    write_known_fleet(context_.environment.disk, context_.directory, known_);
+  } catch (const Error& error) {
+    spdlog::warn("cannot save the list of the fleet's members: {}", error.what());
+  }
+}
+
+std::optional<Members> Membership::changes_since(const ListMark& held, bool cut_off) const {
+  const MemberList& list = known_.list;
+  const bool same_edition = held.edition == list.mark.edition;
+  if (list.mark.edition == 0 || (same_edition ? held >= list.mark : cut_off && held.edition != 0)) return {};
+  Members changes{.since = same_edition ? held.serial : 0,
+                  .fleet = {.list = {list.mark, list.as_of, list.synchronous}}};
+  for (const auto& [id, member] : list.members) {
+    if (member.serial > changes.since) changes.fleet.list.members.emplace(id, member);
+  }
+  return changes;
+}
+
+void Membership::tick() {
+  if (leads_ && context_.now() >= next_review_) review_members();
+  save_if_due();
+}
+
+void Membership::lead(bool synchronous) {
+  leads_ = true;
+  known_.list.synchronous = synchronous;
+  known_.outlived_primary = false;
+  known_.cut_off.clear();
+  for (const auto& [id, member] : known_.list.members) {
+    if (!member.away) heard_[id] = context_.now();
+  }
+  // The file may lack changes that followers were sent before a crash, so their serials cannot be used again.
+  begin_edition();
+}
+
+void Membership::enrol(const FollowerRow& row) {
+  auto& members = known_.list.members;
+  // One that came and went between two reports of its relay is first heard of as absent.
+  if (row.id == 0 || (row.state == NodeState::kAbsent && members.contains(row.id))) return;
+  if (members.size() >= kMostKnownMembers && !members.contains(row.id)) {
+    const auto oldest = std::ranges::min_element(
+        members, {}, [](const auto& each) { return std::pair(!each.second.away, each.second.serial); });
+    heard_.erase(oldest->first);
+    members.erase(oldest);
+    begin_edition();
+  }
+  heard_[row.id] = context_.now();
+  KnownMember& member = members[row.id];
+  if (member.serial != 0 && !member.away && member.name == row.name && member.address == row.relay) return;
+  // After a crash the primary must know whom to ask.
+  if (member.serial == 0 || member.address != row.relay) next_save_ = {};
+  member = {.name = row.name, .address = row.relay};
+  stamp(member);
+  save_if_due();
+}
+
+void Membership::review_members() {
+  const Instant now = context_.now();
+  next_review_ = now + context_.tuning.report_interval;
+  std::erase_if(heard_, [&](const auto& each) { return now - each.second > context_.tuning.absent_after; });
+  std::set<std::pair<std::string_view, std::string_view>> present;
+  for (auto& [id, member] : known_.list.members) {
+    if (heard_.contains(id)) {
+      present.emplace(member.name, member.address);
+    } else if (!std::exchange(member.away, true)) {
+      stamp(member);
+    }
+  }
+  // A machine that was replaced comes back with its name and address, and another id.
+  const auto replaced = [&](const auto& each) {
+    return each.second.away && present.contains({each.second.name, each.second.address});
+  };
+  if (std::erase_if(known_.list.members, replaced) > 0) begin_edition();
+}
+
+void Membership::stamp(KnownMember& member) {
+  member.serial = ++known_.list.mark.serial;
+  if (const SealedPtr newest = context_.replica.newest()) known_.list.as_of = newest->position.version();
+  ++revision_;
+}
+
+void Membership::begin_edition() {
+  MemberList& list = known_.list;
+  list.mark.edition = std::max<uint64_t>(list.mark.edition + 1, context_.environment.clock.unix_micros());
+  if (const SealedPtr newest = context_.replica.newest()) list.as_of = newest->position.version();
+  ++revision_;
+}
+
+void Membership::follow(std::vector<std::string> primaries) {
+  if (known_.primaries == primaries) return;
+  known_.primaries = std::move(primaries);
+  ++revision_;
+}
+
+void Membership::take(Members changes) {
+  MemberList& held = known_.list;
+  MemberList& list = changes.fleet.list;
+  if (list.mark.edition == held.mark.edition && list.mark <= held.mark) return;
+  if (changes.since != 0) {
+    if (list.mark.edition != held.mark.edition || changes.since > held.mark.serial)
+      fail(Code::kIo, "it sent changes to a list of members that this node does not have");
+    const auto added = std::ranges::count_if(
+        list.members, [&](const auto& each) { return !held.members.contains(each.first); });
+    if (held.members.size() + added > kMostKnownMembers) fail(Code::kIo, "its list of members is too long");
+    list.members.merge(held.members);
+  }
+  held = std::move(list);
+  ++revision_;
+}
+
+void Membership::note_contact(bool hears_primary) {
+  if (std::exchange(hears_primary_, hears_primary) == hears_primary) return;
+  if (std::exchange(known_.outlived_primary, !hears_primary) == hears_primary) ++revision_;
+}
+
+void Membership::note_cut_off(std::map<uint64_t, Point> held) {
+  if (known_.cut_off == held) return;
+  known_.cut_off = std::move(held);
+  ++revision_;
+}
+
+void Membership::save_if_due() {
+  if (saved_revision_ == revision_ || saving_ || context_.now() < next_save_) return;
+  saving_ = true;
+  next_save_ = context_.now() + context_.tuning.report_interval;
+  context_.offload(
+      context_.workers,
+      [&context = context_, known = known_, revision = revision_] {
+        write_known_fleet(context.environment.disk, context.directory, known);
+        return revision;
+      },
+      [this](const std::expected<uint64_t, Error>& saved) {
+        saving_ = false;
+        if (saved) saved_revision_ = *saved;
+        if (!std::exchange(save_failed_, !saved) && !saved)
+          spdlog::warn("cannot save the list of the fleet's members yet: {}", saved.error().what());
+        save_if_due();
+      });
+}
+
+}  // namespace tidemark

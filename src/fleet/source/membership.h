@@ -1,0 +1,55 @@
+// A running node's KnownFleet. The primary makes the list from its followers' reports, every source passes
+// the changes on, and each node keeps its file a moment behind.
+#pragma once
+
+#include "fleet/context.h"
+#include "fleet/frames.h"
+
+namespace tidemark {
+
+class Membership {
+ public:
+  explicit Membership(const FleetContext& context);
+  Membership(const Membership&) = delete;
+  // Saves what has changed. The node's executors have stopped by then.
+  ~Membership();
+
+  [[nodiscard]] const KnownFleet& known() const { return known_; }
+  // Grows with each change of known().
+  [[nodiscard]] uint64_t revision() const { return revision_; }
+  // What a follower with that list lacks. A source that is `cut_off` cannot tell if its edition is the later.
+  [[nodiscard]] std::optional<Members> changes_since(const ListMark& held, bool cut_off) const;
+  void tick();
+
+  // On a primary.
+  void lead(bool synchronous);
+  void enrol(const FollowerRow& row);
+
+  // On a follower.
+  void follow(std::vector<std::string> primaries);
+  // Throws Error(kIo) if they do not fit the list that is held.
+  void take(Members changes);
+  void note_contact(bool hears_primary);
+  void note_cut_off(std::map<uint64_t, Point> held);
+
+ private:
+  void stamp(KnownMember& member);
+  void begin_edition();
+  void review_members();
+  void save_if_due();
+
+  const FleetContext& context_;
+  KnownFleet known_;
+  uint64_t revision_ = 1;
+  uint64_t saved_revision_ = 1;
+  bool saving_ = false;
+  bool save_failed_ = false;
+  Instant next_save_;
+  bool hears_primary_ = false;
+
+  bool leads_ = false;
+  std::map<uint64_t, Instant> heard_;  // for each member that is not away
+  Instant next_review_;
+};
+
+}  // namespace tidemark

@@ -1,0 +1,81 @@
+#include "replica/known_fleet.h"
+
+#include <spdlog/spdlog.h>
+
+namespace tidemark {
+namespace {
+
+constexpr std::string_view kFile = "fleet";
+constexpr Envelope kEnvelope{"TIDEFLET"};
+
+uint64_t read_count(ByteReader& reader) {
+  const uint64_t count = reader.varint();
+  if (count > kMostKnownMembers) fail(Code::kCorrupt, "a list of the fleet is too long");
+  return count;
+}
+
+}  // namespace
+
+void KnownFleet::encode(std::string& out) const {
+  put_fixed(out, list.mark);
+  put_varint(out, list.as_of);
+  put_varint(out, static_cast<uint64_t>(list.synchronous));
+  put_varint(out, list.members.size());
+  for (const auto& [id, member] : list.members) {
+    put_fixed(out, id);
+    put_sized(out, member.name);
+    put_sized(out, member.address);
+    put_varint(out, static_cast<uint64_t>(member.away));
+    put_varint(out, member.serial);
+  }
+  put_varint(out, static_cast<uint64_t>(outlived_primary));
+  put_varint(out, cut_off.size());
+  for (const auto& [id, held] : cut_off) {
+    put_fixed(out, id);
+    put_fixed(out, held);
+  }
+  put_varint(out, primaries.size());
+  for (const std::string& address : primaries) put_sized(out, address);
+}
+
+KnownFleet KnownFleet::decode(ByteReader& reader) {
+  KnownFleet known{.list = {.mark = reader.fixed<ListMark>(),
+                            .as_of = reader.varint(),
+                            .synchronous = reader.varint() != 0}};
+  for (uint64_t left = read_count(reader); left > 0; --left) {
+    KnownMember& member = known.list.members[reader.fixed<uint64_t>()];
+    member.name = reader.sized();
+    member.address = reader.sized();
+    member.away = reader.varint() != 0;
+    member.serial = reader.varint();
+  }
+  known.outlived_primary = reader.varint() != 0;
+  for (uint64_t left = read_count(reader); left > 0; --left) {
+    const auto id = reader.fixed<uint64_t>();
+    known.cut_off[id] = reader.fixed<Point>();
+  }
+  for (uint64_t left = read_count(reader); left > 0; --left) known.primaries.emplace_back(reader.sized());
+  return known;
+}
+
+KnownFleet read_known_fleet(Disk& disk, const Path& directory) {
+  const Path file = directory / kFile;
+  try {
+    if (!disk.exists(file)) return {};
+    const auto content = read_wrapped(disk, file, kEnvelope);
+    if (!content) fail(Code::kCorrupt, "it is damaged");
+    ByteReader reader(*content);
+    return KnownFleet::decode(reader);
+  } catch (const Error& error) {
+    spdlog::warn("forgot the fleet's members, because {} cannot be read: {}", file.string(), error.what());
+    return {};
+  }
+}
+
+void write_known_fleet(Disk& disk, const Path& directory, const KnownFleet& known) {
+  std::string content;
+  known.encode(content);
+  replace_file(disk, directory / kFile, kEnvelope.wrap(content));
+}
+
+}  // namespace tidemark

@@ -1,0 +1,65 @@
+// Whom a node must ask before it abandons versions: the primary's list of its followers, which travels down
+// the tree and is kept in every node's directory, and what this node has seen for itself.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "history/lineage.h"
+#include "io/disk.h"
+
+namespace tidemark {
+
+constexpr size_t kMostKnownMembers = 16384;
+
+// Names one state of the list. Within an edition members are only added or changed.
+struct ListMark {
+  uint64_t edition = 0;  // 0 until the node has had a list
+  uint64_t serial = 0;   // of the last change
+
+  auto operator<=>(const ListMark&) const = default;
+};
+
+struct KnownMember {
+  std::string name;
+  std::string address;  // at which it relays, if it does
+  bool away = false;    // the primary has not heard from it lately
+  uint64_t serial = 0;  // of its last change
+
+  bool operator==(const KnownMember&) const = default;
+};
+
+struct MemberList {
+  ListMark mark;
+  Version as_of = 0;                        // the primary's version at the last change
+  bool synchronous = false;                 // acknowledgements wait for followers
+  std::map<uint64_t, KnownMember> members;  // by follower id
+
+  [[nodiscard]] bool newer_than(const MemberList& other) const {
+    return std::tie(as_of, mark) > std::tie(other.as_of, other.mark);
+  }
+  bool operator==(const MemberList&) const = default;
+};
+
+struct KnownFleet {
+  MemberList list;
+  // It was running when it last lost the primary, so its list is not old merely because it was stopped.
+  bool outlived_primary = false;
+  // What the followers hold that call this node because they have lost the primary too, by id.
+  std::map<uint64_t, Point> cut_off;
+  // The addresses at which it looked for the primary when it was last a follower.
+  std::vector<std::string> primaries;
+
+  void encode(std::string& out) const;
+  // Throws Error(kCorrupt).
+  static KnownFleet decode(ByteReader& reader);
+  bool operator==(const KnownFleet&) const = default;
+};
+
+// A missing file reads as one with no list, and so does a damaged one, which is logged.
+KnownFleet read_known_fleet(Disk& disk, const Path& directory);
+void write_known_fleet(Disk& disk, const Path& directory, const KnownFleet& known);
+
+}  // namespace tidemark

@@ -1,0 +1,82 @@
+#include <gmock/gmock.h>
+
+#include "fleet/fleet_rig.h"
+
+namespace tidemark::fleet_test {
+namespace {
+
+using testing::ElementsAre;
+using testing::UnorderedElementsAre;
+
+class ListOfMembers : public Fleet {
+ protected:
+  ListOfMembers() {
+    join(relay);
+    ship.options.source = relay.address();
+    join(ship);
+  }
+
+  static KnownFleet stored(Host& host) { return read_known_fleet(host.disk, host.options.directory); }
+  static std::vector<std::string> listed(Host& host) {
+    std::vector<std::string> lines;
+    for (const auto& [id, member] : stored(host).list.members)
+      lines.push_back(member.name + " " + member.address + (member.away ? " away" : ""));
+    return lines;
+  }
+
+  Host& relay = add_relay("relay");
+  Host& ship = add("ship");
+};
+
+TEST_F(ListOfMembers, ReachesEveryDiskAndSurvivesAPowerLoss) {
+  join(add_relay("depot"));
+  run_for(2s);
+  for (Host* host : {&first, &relay, &ship}) {
+    lose_power(*host);
+    EXPECT_THAT(listed(*host), UnorderedElementsAre("relay relay:7", "ship ", "depot depot:7")) << host->name;
+  }
+  EXPECT_THAT(stored(relay).primaries, ElementsAre("primary:7"));
+}
+
+TEST_F(ListOfMembers, AFollowerThatComesBackIsSentOnlyWhatChanged) {
+  run_for(2s);
+  stop(ship);
+  join(add("depot"));
+  run_for(1s);
+  size_t sent = 0;
+  tamper<Members>([&](const auto&, const std::string& to, Members& changes) {
+    if (to == "ship") sent += changes.fleet.list.members.size();
+  });
+  join(ship);
+  run_for(30s);
+  EXPECT_EQ(sent, 1);
+  EXPECT_THAT(listed(ship), UnorderedElementsAre("relay relay:7", "ship ", "depot "));
+}
+
+TEST_F(ListOfMembers, KeepsOneThatIsAwayAcrossARestartUntilItIsReplaced) {
+  stop(ship);
+  run_for(200ms);
+  stop(first);
+  start_primary(first);
+  run_for(13s);
+  EXPECT_THAT(listed(relay), UnorderedElementsAre("relay relay:7", "ship  away"));
+  ship.disk.remove_tree("/");
+  join(ship);
+  run_for(3s);
+  EXPECT_THAT(listed(relay), UnorderedElementsAre("relay relay:7", "ship "));
+}
+
+TEST_F(ListOfMembers, ANodeNotesWhetherItOutlivedThePrimary) {
+  stop(ship);
+  lose_power(first);
+  run_for(3s);
+  stop(relay);
+  EXPECT_FALSE(stored(ship).outlived_primary);
+  EXPECT_TRUE(stored(relay).outlived_primary);
+  start_primary(first);
+  stop(join(relay));
+  EXPECT_FALSE(stored(relay).outlived_primary);
+}
+
+}  // namespace
+}  // namespace tidemark::fleet_test
