@@ -1,6 +1,9 @@
 #include "base/error.h"
 
-#include <cstdio>
+#include <poll.h>
+#include <unistd.h>
+
+#include <climits>
 #include <cstdlib>
 
 namespace tidemark {
@@ -34,8 +37,18 @@ std::string_view code_name(Code code) {
   return "ERR";
 }
 
+void say_last_words(std::string_view text) {
+  constexpr int kPatienceMs = 1000;
+  const std::string line = fmt::format("tidemark: {}\n", text);
+  pollfd stream{.fd = STDERR_FILENO, .events = POLLOUT};
+  // A pipe that has any room takes PIPE_BUF bytes without blocking.
+  for (size_t sent = 0; sent < line.size() && ::poll(&stream, 1, kPatienceMs) > 0; sent += PIPE_BUF) {
+    if (::write(STDERR_FILENO, &line[sent], std::min<size_t>(line.size() - sent, PIPE_BUF)) < 0) return;
+  }
+}
+
 void abort_on_bug(const char* condition, const char* file, int line) {
-  fmt::print(stderr, "tidemark: internal error at {}:{}: {}\n", file, line, condition);
+  say_last_words(fmt::format("internal error at {}:{}: {}", file, line, condition));
   std::abort();
 }
 

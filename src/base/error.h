@@ -46,6 +46,8 @@ template <class... Args>
   throw Error(code, fmt::format(format, std::forward<Args>(args)...));
 }
 
+// Prints why the process ends, unless stderr would keep it from ending.
+void say_last_words(std::string_view text);
 [[noreturn]] void abort_on_bug(const char* condition, const char* file, int line);
 
 }  // namespace tidemark

@@ -1,7 +1,9 @@
+#include <fcntl.h>
 #include <malloc.h>
 #include <spdlog/sinks/stdout_color_sinks.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
+#include <unistd.h>
 
 #include <csignal>
 
@@ -13,7 +15,33 @@
 namespace tidemark::cli {
 namespace {
 
+// Or the next file or socket would take a closed stream's number, and be printed into. Using these still
+// fails.
+void occupy_closed_streams() {
+  for (const int stream : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    if (fcntl(stream, F_GETFD) < 0 && open("/", O_PATH) != stream) std::_Exit(kExitFailed);
+  }
+}
+
+std::string reason_for(const std::exception& error) {
+  if (dynamic_cast<const std::bad_alloc*>(&error) == nullptr) return without_controls(error.what());
+  return "out of memory; raise the limit on it, or lower --cache-mb";
+}
+
+// No thread can go on from here, and ending at once is as safe as any crash.
+[[noreturn]] void end_on_uncaught() {
+  try {
+    if (const std::exception_ptr thrown = std::current_exception()) std::rethrow_exception(thrown);
+  } catch (const std::exception& error) {
+    say_last_words(reason_for(error));
+  }
+  std::abort();
+}
+
 void prepare_process() {
+  occupy_closed_streams();
+  std::set_terminate(end_on_uncaught);
+
   // Both then come back as errors from the write itself.
   std::ignore = std::signal(SIGPIPE, SIG_IGN);
   std::ignore = std::signal(SIGXFSZ, SIG_IGN);
@@ -37,7 +65,7 @@ void prepare_process() {
 
 int report(const std::exception& error, int code) {
   std::fflush(stdout);
-  std::fprintf(stderr, "tidemark: %s\n", without_controls(error.what()).c_str());
+  say_last_words(reason_for(error));
   return code;
 }
 

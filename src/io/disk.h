@@ -56,6 +56,8 @@ class Disk {
   // Absolute and free of links, whether or not it exists.
   virtual Path canonical(const Path& path) = 0;
   virtual uint64_t free_bytes(const Path& directory) = 0;
+  // Why it refuses all changes to the node's files, and what to do about it. Empty while it does not.
+  [[nodiscard]] virtual std::string failure() const { return {}; }
 };
 
 std::string read_file(Disk& disk, const Path& path);

@@ -78,10 +78,7 @@ class ThreadPool final : public Executor {
 
   void wake_one(std::unique_lock<std::mutex>& lock) {
     const bool short_handed = idle_ == 0 || ready_.size() > idle_;
-    if (short_handed && threads_.size() < max_threads_) {
-      add_thread();
-      return;
-    }
+    if (short_handed && threads_.size() < max_threads_ && add_thread()) return;
     const size_t already_woken = idle_ - sleepers_.size();
     if (sleepers_.empty() || already_woken >= std::max<size_t>(ready_.size(), 1)) return;
     // The latest to sleep has the warmest cache, and threads that are not needed are left to retire.
@@ -95,9 +92,18 @@ class ThreadPool final : public Executor {
     for (const Wake& wake : std::exchange(sleepers_, {})) wake->notify_one();
   }
 
-  void add_thread() {
-    threads_.emplace_back([this] { work(); });
+  bool add_thread() {
+    try {
+      threads_.emplace_back([this] { work(); });
+    } catch (const std::system_error& error) {
+      // Fewer threads only cost time. With none, tasks would wait unseen, and a poster cannot undo its work.
+      if (!threads_.empty()) return false;
+      say_last_words(fmt::format("cannot start a thread for '{}': {}; raise the limits on tasks and memory",
+                                 name_, error.what()));
+      std::abort();
+    }
     ++idle_;
+    return true;
   }
 
   void work() {

@@ -10,6 +10,8 @@
 #include <cerrno>
 #include <system_error>
 
+#include "io/descriptor_reserve.h"
+#include "io/file_guard.h"
 #include "io/prefetcher.h"
 
 namespace tidemark {
@@ -38,15 +40,12 @@ off_t to_offset(uint64_t value) { return static_cast<off_t>(value); }
 
 class PosixFile final : public File {
  public:
-  PosixFile(Path path, int flags)
-      : path_(std::move(path)),
-        fd_(static_cast<int>(TEMP_FAILURE_RETRY(::open(path_.c_str(), flags | O_CLOEXEC, 0600)))) {
-    if (fd_ < 0) fail_to("open", path_);
-  }
+  PosixFile(Path path, int flags, FileGuard* guard = nullptr)
+      : path_(std::move(path)), guard_(guard), descriptor_(open(flags)) {}
   PosixFile(const PosixFile&) = delete;
   ~PosixFile() override {
     prefetcher_.stop();
-    ::close(fd_);
+    if (guarded_) --guarded_->writers;
   }
 
   size_t read(uint64_t offset, std::span<char> into) override {
@@ -67,15 +66,21 @@ class PosixFile final : public File {
   }
 
   void write(uint64_t offset, Bytes bytes) override {
+    if (bytes.empty()) return;
+    before_write();
     while (!bytes.empty()) {
       const auto count = TEMP_FAILURE_RETRY(::pwrite(fd_, bytes.data(), bytes.size(), to_offset(offset)));
       if (count <= 0) fail_to("write", path_, count == 0 ? EIO : errno);
       offset += static_cast<uint64_t>(count);
       bytes.remove_prefix(static_cast<size_t>(count));
     }
+    if (guarded_) guarded_->grew_to(offset);
   }
 
-  void sync() override { check_sync(TEMP_FAILURE_RETRY(::fdatasync(fd_))); }
+  void sync() override {
+    check_sync(TEMP_FAILURE_RETRY(::fdatasync(fd_)));
+    if (guarded_) guard_->after_sync(*guarded_);
+  }
   void sync_entries() { check_sync(TEMP_FAILURE_RETRY(::fsync(fd_))); }
 
   // Not fstat: asking for a file's times makes Linux update them finely, so every later sync writes the
@@ -87,11 +92,14 @@ class PosixFile final : public File {
   }
 
   void truncate(uint64_t size) override {
+    before_write();
+    if (guarded_) guarded_->least_size = std::min<uint64_t>(guarded_->least_size, size);
     if (TEMP_FAILURE_RETRY(::ftruncate(fd_, to_offset(size))) != 0) fail_to("resize", path_);
   }
 
   void discard(uint64_t offset, uint64_t size) override {
     if (size == 0) return;
+    before_write();
     constexpr int kPunch = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE;
     if (TEMP_FAILURE_RETRY(::fallocate(fd_, kPunch, to_offset(offset), to_offset(size))) == 0) return;
     // Splitting an extent can itself need room.
@@ -104,7 +112,10 @@ class PosixFile final : public File {
   }
 
   bool try_lock() override {
-    if (TEMP_FAILURE_RETRY(::flock(fd_, LOCK_EX | LOCK_NB)) == 0) return true;
+    if (TEMP_FAILURE_RETRY(::flock(fd_, LOCK_EX | LOCK_NB)) == 0) {
+      if (guard_ != nullptr && !guarded_) guarded_ = guard_->open(path_, true, [] {});
+      return true;
+    }
     if (errno != EWOULDBLOCK) fail_to("lock", path_);
     return false;
   }
@@ -112,6 +123,26 @@ class PosixFile final : public File {
   void stop_read_ahead() const { ::posix_fadvise(fd_, 0, 0, POSIX_FADV_RANDOM); }
 
  private:
+  Descriptor open(int flags) {
+    Descriptor opened;
+    const auto open_it = [&] {
+      opened = open_descriptor(path_, flags);
+      if (opened.get() < 0) fail_to("open", path_);
+    };
+    if (guard_ == nullptr || !guard_->covers(path_)) {
+      open_it();
+    } else if ((flags & O_ACCMODE) == O_RDONLY) {
+      guard_->open(path_, false, open_it);
+    } else {
+      guarded_ = guard_->open(path_, true, open_it);
+    }
+    return opened;
+  }
+
+  void before_write() const {
+    if (guarded_) guard_->before_write(*guarded_);
+  }
+
   // Never kNoSpace, which callers take as safe to retry: the kernel may have dropped the unwritten bytes.
   void check_sync(long result) const {
     if (result == 0) return;
@@ -119,15 +150,20 @@ class PosixFile final : public File {
   }
 
   Path path_;
-  int fd_;
+  FileGuard* guard_;
+  FileGuard::EntryPtr guarded_;  // only if it is open for writing
+  Descriptor descriptor_;
+  const int fd_ = descriptor_.get();
   Prefetcher prefetcher_{fd_};
 };
 
 class PosixDisk final : public Disk {
  public:
+  explicit PosixDisk(FileGuard* guard = nullptr) : guard_(guard) {}
+
   std::unique_ptr<File> open(const Path& path, Open mode) override {
-    if (mode == Open::kRead) return std::make_unique<PosixFile>(path, O_RDONLY);
-    auto file = std::make_unique<PosixFile>(path, mode == Open::kCreate ? O_RDWR | O_CREAT : O_RDWR);
+    if (mode == Open::kRead) return std::make_unique<PosixFile>(path, O_RDONLY, guard_);
+    auto file = std::make_unique<PosixFile>(path, mode == Open::kCreate ? O_RDWR | O_CREAT : O_RDWR, guard_);
     // A page's neighbours in the file are rarely the next ones wanted. Walks name those with prefetch().
     file->stop_read_ahead();
     return file;
@@ -162,11 +198,13 @@ class PosixDisk final : public Disk {
   }
 
   void rename(const Path& from, const Path& to) override {
-    if (::rename(from.c_str(), to.c_str()) != 0) fail_to("rename", from);
+    move(from, to, [&] {
+      if (::rename(from.c_str(), to.c_str()) != 0) fail_to("rename", from);
+    });
   }
 
   void remove(const Path& path) override {
-    checked("remove", path, [&](auto& error) { return fs::remove(path, error); });
+    move(path, {}, [&] { checked("remove", path, [&](auto& error) { return fs::remove(path, error); }); });
   }
 
   Path canonical(const Path& path) override {
@@ -182,6 +220,19 @@ class PosixDisk final : public Disk {
     return checked("get the free space of", directory,
                    [&](auto& error) { return fs::space(or_current(directory), error).available; });
   }
+
+  [[nodiscard]] std::string failure() const override { return guard_ != nullptr ? guard_->failure() : ""; }
+
+ private:
+  void move(const Path& from, const Path& to, const std::function<void()>& change) {
+    if (guard_ != nullptr && guard_->covers(from)) {
+      guard_->move(from, to, change);
+    } else {
+      change();
+    }
+  }
+
+  FileGuard* guard_;
 };
 
 }  // namespace
@@ -190,5 +241,7 @@ Disk& posix_disk() {
   static PosixDisk disk;
   return disk;
 }
+
+std::unique_ptr<Disk> make_guarded_disk(FileGuard& guard) { return std::make_unique<PosixDisk>(&guard); }
 
 }  // namespace tidemark

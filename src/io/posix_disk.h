@@ -4,7 +4,11 @@
 
 namespace tidemark {
 
+class FileGuard;
+
 // The machine's own file system.
 Disk& posix_disk();
+// The same, for a running node. The guard must outlive it.
+std::unique_ptr<Disk> make_guarded_disk(FileGuard& guard);
 
 }  // namespace tidemark

@@ -31,6 +31,8 @@ class IoThreads {
  private:
   struct Thread {
     asio::io_context context{1};
+    // Makes the context take its descriptors now. At its first socket there may be none left.
+    asio::steady_timer first_user{context};
     std::thread thread{[this] {
       name_this_thread("fleet-net");
       const auto keep_running = asio::make_work_guard(context);

@@ -80,6 +80,8 @@ ReplicaHealth Engine::health() {
     const std::shared_lock lock(store_mutex_);
     if (store_) health.store = store_->stats();
   }
+  if (std::string failure = environment_.disk.failure(); !failure.empty())
+    health.store.failure = std::move(failure);
   health.damaged_ranges = damage().size();
   health.repairs_applied = repairs_;
   health.free_disk_bytes = free_disk_bytes_;

@@ -224,8 +224,10 @@ void Connection::close_after_replies() {
 void Connection::refuse(const Error& error, Count reason) {
   if (phase_ != Phase::kOpen) return;
   counters().add(reason);
-  // While a task's reply is owed, it would pass for that reply.
-  if (tasks_ == 0) reply_with_refusal(error, reason);
+  // It must not pass for the reply that a task owes, or for that to a request which the client has yet to
+  // send.
+  const bool unasked = reason == Count::kTimedOut && input_.empty() && !in_request();
+  if (tasks_ == 0 && !unasked) reply_with_refusal(error, reason);
   close_after_replies();
   note_progress();
   schedule();

@@ -4,7 +4,7 @@
 #include <functional>
 #include <string>
 
-#include "server/descriptor.h"
+#include "io/descriptor.h"
 #include "server/poller.h"
 
 namespace tidemark::server {

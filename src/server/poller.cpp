@@ -6,7 +6,7 @@
 #include <array>
 #include <span>
 
-#include "server/descriptor.h"
+#include "io/descriptor.h"
 
 namespace tidemark::server {
 

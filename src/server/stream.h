@@ -6,7 +6,7 @@
 #include <span>
 
 #include "base/bytes.h"
-#include "server/descriptor.h"
+#include "io/descriptor.h"
 
 struct ssl_ctx_st;
 struct ssl_st;

@@ -226,6 +226,19 @@ def test_a_full_disk(lab, primary, steps):
     assert primary.start().contents() == {b"before": b"1", b"after": b"2"}
 
 
+@procedure("A file deleted under a running node")
+def test_a_log_cut_short(lab, primary, steps):
+    primary.put(records(5000))
+    before = primary.contents()
+    os.truncate(max(primary.directory.glob("log.*")), 0)
+    wait_until(lambda: "tidemark backup" in primary.info()["state_reason"])
+    with pytest.raises(redis.ResponseError, match="was cut short"):
+        primary.put({"refused": "1"})
+    follow(lab, steps, {"primary": primary})
+    primary.wait_state("serving")
+    assert primary.contents() == before
+
+
 @procedure("An upgrade with part of the fleet offline")
 def test_an_upgrade(lab, primary, follower, steps):
     ship = lab.follower(primary)

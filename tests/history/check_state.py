@@ -14,7 +14,7 @@ from .report import Report
 # The faults that can explain each refusal of a sound commit, and for how long.
 _CAUSES = {
     "NOSPACE": (("full-disk",), 120.0),
-    "ERR": (("failed-disk",), 120.0),
+    "ERR": (("failed-disk", "deleted-files"), 120.0),
     "CORRUPT": (("damage",), math.inf),
     "FENCED": (("promote",), math.inf),
     "READONLY": (("promote",), math.inf),

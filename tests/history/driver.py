@@ -19,6 +19,7 @@ from . import (
     faults_recovery,
     faults_relays,
     faults_runtime,
+    faults_surroundings,
     refusals,
 )
 from .fleet import Fleet, Unexpected
@@ -49,6 +50,8 @@ _UNPRIVILEGED: list[Scenario] = [
     faults_links.bad_proxy,
     faults_links.pace,
     faults_links.resume,
+    faults_surroundings.deleted_files,
+    faults_surroundings.stray_signals,
     faults_disk.wipe,
     faults_disk.lost_witness,
     faults_disk.old_copy,

@@ -131,11 +131,15 @@ def test_clients_cannot_use_up_the_open_files(lab):
 def test_stalled_and_idle_peers_are_closed(lab):
     node = lab.primary("--stall-timeout", "500ms", "--idle-timeout", "2s", http=True)
     idle, stalled = Wire(node.address), Wire(node.address).send(b"*2\r\n$4\r\nREAD\r\n$5\r\nab")
+    idle_http, in_transaction = Wire(node.http_address), Wire(node.address)
+    assert in_transaction.call("MULTI") == "OK" and in_transaction.call("SET", "a", "1") == "QUEUED"
     waiting = Wire(node.address).send(encode("WAITVERSION", 1 << 40, 2500))
     stalled_http = Wire(node.http_address).send(b"GET /healthz HTTP/1.1\r\nHo")
     assert stalled.rest().startswith(b"-TIMEOUT the request stalled")
     assert stalled_http.rest().startswith(b"HTTP/1.1 408")
-    assert idle.rest().startswith(b"-TIMEOUT the connection was idle")
+    # Either would take any word for the reply to its next request.
+    assert idle.rest() == b"" and idle_http.rest() == b""
+    assert in_transaction.rest() == b""
     assert "connection" not in waiting.reply() and waiting.call("PING") == "PONG"
 
 

@@ -1,4 +1,3 @@
-#include <malloc.h>
 #include <spdlog/spdlog.h>
 #include <sys/socket.h>
 #include <sys/un.h>
@@ -8,15 +7,13 @@
 #include <thread>
 
 #include "cli/node/local.h"
+#include "cli/node/surroundings.h"
 #include "cli/shell/files.h"
 #include "net/tls_network.h"
-#include "page/page_pool.h"
 #include "replica/offline/offline.h"
 
 namespace tidemark::cli {
 namespace {
-
-constexpr std::chrono::seconds kTrimEvery{10};
 
 // The readiness protocol of sd_notify(3), so that `systemctl start` returns once clients can connect.
 void tell_systemd_ready() {
@@ -32,14 +29,13 @@ void tell_systemd_ready() {
   close(sender);
 }
 
-void serve(const Serving& serving, const Token& token, const TlsOptions& tls,
+void serve(Surroundings& surroundings, const Serving& serving, const Token& token, const TlsOptions& tls,
            const std::function<std::unique_ptr<Node>(Network&)>& open) {
   spdlog::set_level(spdlog::level::from_str(serving.log_level));
   ServerOptions options = serving.server;
   options.password = read_password(serving.password_file);
   options.read_password = read_password(serving.read_password_file);
 
-  const StopSignals stop;
   const auto network = make_tls_network(token, tls);
   const auto node = open(*network);
   std::optional<Server> server(std::in_place, *node, options);
@@ -48,11 +44,7 @@ void serve(const Serving& serving, const Token& token, const TlsOptions& tls,
     spdlog::info("the fleet page is at http{}://{}/", options.tls_cert.empty() ? "" : "s",
                  server->http_address());
   tell_systemd_ready();
-  // A burst leaves free memory in the page pool and in glibc's arenas, which return it only when asked.
-  while (!stop.wait_for(kTrimEvery)) {
-    PagePool::trim();
-    malloc_trim(0);
-  }
+  const int signal = surroundings.attend([] {});
   spdlog::info("stopping");
   server.reset();  // so that nothing is acknowledged after the hand-over
   std::promise<void> handed_over;
@@ -60,6 +52,7 @@ void serve(const Serving& serving, const Token& token, const TlsOptions& tls,
   node->hand_over(
       [promise = std::move(handed_over)](const auto& /*lacking*/) mutable { promise.set_value(); });
   ended.wait();
+  require_ordinary_stop(signal);
 }
 
 Token read_token(const Path& file) {
@@ -74,14 +67,15 @@ Token read_token(const Path& file) {
 }  // namespace
 
 void run_primary(const PrimaryCommand& command) {
-  const Environment environment = system_environment();
+  Surroundings surroundings(command.serving.local.directory);
+  const Environment environment = surroundings.environment();
   PrimaryNodeOptions options = command.node;
   place_node(options, command.serving.local);
   if (!Store::exists(environment.disk, options.directory)) {
     fail(Code::kInvalid, "{} holds no database: create one with 'tidemark init'", options.directory.string());
   }
   const PrimaryKey key = read_primary_key(environment.disk, options.directory / kKeyFile);
-  serve(command.serving, key.own_token(),
+  serve(surroundings, command.serving, key.own_token(),
         {.threads = std::clamp(std::thread::hardware_concurrency() / 2, 1U, 4U)},
         [&](Network& network) { return open_primary(environment, system_scheduler(), network, options); });
 }
@@ -91,8 +85,9 @@ void run_follower(const FollowerCommand& command) {
   FollowerNodeOptions options = command.node;
   place_node(options, command.serving.local);
   options.token = token.text();
-  serve(command.serving, token, {.proxy = command.joining.proxy}, [&](Network& network) {
-    return open_follower(system_environment(), system_scheduler(), network, options);
+  Surroundings surroundings(options.directory);
+  serve(surroundings, command.serving, token, {.proxy = command.joining.proxy}, [&](Network& network) {
+    return open_follower(surroundings.environment(), system_scheduler(), network, options);
   });
 }
 

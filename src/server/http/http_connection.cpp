@@ -133,8 +133,7 @@ void HttpConnection::reply_with_refusal(const Error& error, Count reason) {
   HttpResponse response = error_response(error);
   if (reason == Count::kRefusedAtConnectionLimit) response.status = HttpStatus::kUnavailable;
   if (reason == Count::kTimedOut) response.status = HttpStatus::kRequestTimeout;
-  // An idle client would take it for the answer to its next request.
-  if (reason != Count::kTimedOut || in_request()) append_output(response.serialize({}));
+  append_output(response.serialize({}));
   incoming_.reset();
 }
 

@@ -8,7 +8,7 @@
 
 #include "base/error.h"
 
-namespace tidemark::server {
+namespace tidemark {
 
 class Descriptor {
  public:
@@ -33,4 +33,4 @@ inline int checked(int result, std::string_view action) {
   return result;
 }
 
-}  // namespace tidemark::server
+}  // namespace tidemark

@@ -1,0 +1,79 @@
+#include "cli/node/surroundings.h"
+
+#include <malloc.h>
+#include <spdlog/spdlog.h>
+
+#include <cstring>
+
+#include "io/descriptor_reserve.h"
+#include "io/posix_disk.h"
+#include "page/page_pool.h"
+
+namespace tidemark::cli {
+namespace {
+
+constexpr timespec kReviewEvery{.tv_nsec = 500'000'000};
+constexpr unsigned kReviewsPerTrim = 20;
+
+// Each would otherwise kill the process without a word. SIGQUIT still does, for a core dump.
+sigset_t hold_back_signals() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  for (const int signal :
+       {SIGTERM, SIGINT, SIGHUP, SIGUSR1, SIGUSR2, SIGXCPU, SIGPWR, SIGALRM, SIGVTALRM, SIGIO})
+    sigaddset(&signals, signal);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  // A terminal would freeze a background job for a log line.
+  std::ignore = std::signal(SIGTTOU, SIG_IGN);
+  return signals;
+}
+
+}  // namespace
+
+Surroundings::Surroundings(const Path& directory)
+    : signals_(hold_back_signals()), guard_(directory), disk_(make_guarded_disk(guard_)) {
+  fill_descriptor_reserve();
+}
+
+Surroundings::~Surroundings() { review_files(true); }
+
+Environment Surroundings::environment() const {
+  const Environment system = system_environment();
+  return {*disk_, system.clock, system.random};
+}
+
+int Surroundings::attend(const std::function<void()>& reload) {
+  for (unsigned review = 1;; ++review) {
+    const int signal = sigtimedwait(&signals_, nullptr, &kReviewEvery);
+    if (signal == SIGHUP) {
+      reload();
+    } else if (signal == SIGUSR1 || signal == SIGUSR2) {
+      spdlog::info("ignored SIG{}", sigabbrev_np(signal));
+    } else if (signal > 0) {
+      return signal;
+    }
+    review_files(false);
+    fill_descriptor_reserve();
+    // A burst leaves free memory in the page pool and in glibc's arenas, which return it only when asked.
+    if (review % kReviewsPerTrim == 0) {
+      PagePool::trim();
+      malloc_trim(0);
+    }
+  }
+}
+
+void Surroundings::review_files(bool last) {
+  for (const Path& path : guard_.review(last))
+    spdlog::warn("{} was deleted, and has been put back", path.string());
+  if (std::string failure = guard_.failure(); failure != reported_) {
+    spdlog::error("{}", failure);
+    reported_ = std::move(failure);
+  }
+}
+
+void require_ordinary_stop(int signal) {
+  if (signal == SIGTERM || signal == SIGINT) return;
+  fail(Code::kIo, "stopped cleanly on SIG{} ({})", sigabbrev_np(signal), sigdescr_np(signal));
+}
+
+}  // namespace tidemark::cli

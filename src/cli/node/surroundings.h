@@ -1,0 +1,39 @@
+// What a server's main thread attends to: signals, its log, its files and its spare descriptors.
+#pragma once
+
+#include <csignal>
+#include <functional>
+
+#include "cli/node/log_writer.h"
+#include "io/environment.h"
+#include "io/file_guard.h"
+
+namespace tidemark::cli {
+
+// Make it before any thread, so that all hold back its signals, and destroy it after the node.
+class Surroundings {
+ public:
+  explicit Surroundings(const Path& directory);
+  Surroundings(const Surroundings&) = delete;
+  // A last chance for files that were deleted.
+  ~Surroundings();
+
+  // The real one, with the directory's files guarded.
+  [[nodiscard]] Environment environment() const;
+  // Returns the signal that asks the server to stop. Calls `reload` at each SIGHUP.
+  int attend(const std::function<void()>& reload);
+
+ private:
+  void review_files(bool last);
+
+  const sigset_t signals_;
+  const LogWriter log_;
+  FileGuard guard_;
+  const std::unique_ptr<Disk> disk_;
+  std::string reported_;
+};
+
+// Throws unless the signal is one that an operator sends to stop a server, so that a supervisor restarts it.
+void require_ordinary_stop(int signal);
+
+}  // namespace tidemark::cli

@@ -1,0 +1,50 @@
+#include "io/descriptor_reserve.h"
+
+#include <fcntl.h>
+
+#include <mutex>
+#include <vector>
+
+namespace tidemark {
+namespace {
+
+constexpr size_t kReserved = 24;
+
+struct Reserve {
+  std::mutex mutex;
+  std::vector<Descriptor> spare;
+};
+
+Reserve& reserve() {
+  static Reserve instance;
+  return instance;
+}
+
+bool release_one() {
+  const std::lock_guard lock(reserve().mutex);
+  if (reserve().spare.empty()) return false;
+  reserve().spare.pop_back();
+  return true;
+}
+
+}  // namespace
+
+Descriptor open_descriptor(const std::filesystem::path& path, int flags) {
+  for (;;) {
+    Descriptor opened(static_cast<int>(TEMP_FAILURE_RETRY(::open(path.c_str(), flags | O_CLOEXEC, 0600))));
+    if (opened.get() > STDERR_FILENO) return opened;
+    if (opened.get() >= 0) return Descriptor(::fcntl(opened.get(), F_DUPFD_CLOEXEC, STDERR_FILENO + 1));
+    if ((errno != EMFILE && errno != ENFILE) || !release_one()) return opened;
+  }
+}
+
+void fill_descriptor_reserve() {
+  const std::lock_guard lock(reserve().mutex);
+  while (reserve().spare.size() < kReserved) {
+    Descriptor spare(::open("/", O_PATH | O_CLOEXEC));
+    if (spare.get() < 0) return;
+    reserve().spare.push_back(std::move(spare));
+  }
+}
+
+}  // namespace tidemark

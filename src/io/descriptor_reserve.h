@@ -1,0 +1,18 @@
+// Opens files so that the rest of the process cannot endanger them.
+#pragma once
+
+#include <filesystem>
+
+#include "io/descriptor.h"
+
+namespace tidemark {
+
+// As open(2) with mode 0600, so negative with errno set if it fails. Never 0, 1 or 2, where a program that
+// has closed its standard streams would print into the file. Draws on the reserve if no descriptor is left.
+Descriptor open_descriptor(const std::filesystem::path& path, int flags);
+
+// Sets some descriptors aside, so that a crowd of connections cannot keep the log from its next file. A
+// server calls it at its start, and then regularly to replace those that were used.
+void fill_descriptor_reserve();
+
+}  // namespace tidemark

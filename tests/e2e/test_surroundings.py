@@ -1,0 +1,196 @@
+"""Whatever happens to a server's streams, limits, signals or files, it keeps its data or says why not."""
+
+import fcntl
+import os
+import resource
+import shutil
+import signal
+import socket
+import subprocess
+
+import pytest
+import redis
+from harness import wait_until
+from harness.wire import Wire
+
+MIB = 1 << 20
+CARGO = {b"key%05d" % number: b"v" * 100 for number in range(3000)}
+
+
+def expect_whole_after_restart(lab, node, contents):
+    lab.run_on(node, "verify")
+    node.start()
+    node.wait_state("serving")
+    assert node.contents() == contents
+
+
+def start_with_stderr(node, stream):
+    node.process = subprocess.Popen(node.command(), stderr=stream)
+    wait_until(lambda: is_listening(node), "the node to listen")
+
+
+def is_listening(node):
+    with socket.socket() as probe:
+        return probe.connect_ex(("127.0.0.1", node.port)) == 0
+
+
+def test_closed_streams_never_become_files(lab):
+    node = lab.primary(start=False).start(preexec_fn=lambda: os.closerange(0, 3))
+    node.put(CARGO)
+    assert [os.readlink(f"/proc/{node.process.pid}/fd/{stream}") for stream in range(3)] == ["/"] * 3
+    closed = lab.run("export", node.address, expect=None, preexec_fn=lambda: os.close(1))
+    assert closed.returncode != 0, "an export into nothing must not pass for done"
+    node.stop()
+    expect_whole_after_restart(lab, node, CARGO)
+
+
+@pytest.mark.parametrize("blocking", [True, False])
+def test_a_log_that_nobody_reads_holds_up_nothing(lab, blocking):
+    reading, writing = os.pipe()
+    os.write(writing, b"x" * fcntl.fcntl(writing, fcntl.F_GETPIPE_SZ))
+    os.set_blocking(writing, blocking)
+    node = lab.primary("--log-level", "debug", start=False)
+    start_with_stderr(node, writing)
+    lab.follower(node).wait_version(node.put(CARGO))
+    node.stop()
+    os.close(reading), os.close(writing)
+    expect_whole_after_restart(lab, node, CARGO)
+
+
+def test_a_full_or_broken_log_holds_up_nothing(lab):
+    node = lab.primary(start=False)
+    reading, writing = os.pipe()
+    os.close(reading)
+    with open("/dev/full", "wb") as full, open(writing, "wb") as broken:
+        for stream in full, broken:
+            start_with_stderr(node, stream)
+            assert Wire(node.address).call("SET", "a", "1") == "OK"
+            node.stop()
+
+
+def test_only_signals_to_stop_end_a_server(lab):
+    node = lab.primary()
+    for number in signal.SIGHUP, signal.SIGUSR1, signal.SIGUSR2, signal.SIGPIPE, signal.SIGXFSZ:
+        node.process.send_signal(number)
+    wait_until(lambda: "ignored SIGUSR2" in node.log())
+    node.put(CARGO)
+    node.process.send_signal(signal.SIGXCPU)
+    assert node.process.wait(60) == 1 and "stopped cleanly on SIGXCPU" in node.log()
+    expect_whole_after_restart(lab, node, CARGO)
+
+
+def test_the_log_gets_its_next_file_when_connections_hold_every_descriptor(lab):
+    node = lab.primary(start=False)
+    node.start(preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_NOFILE, (128, 128)))
+    node.put({"a": "1"})
+    host, _, port = node.fleet_address.rpartition(":")
+    crowd = [Wire(node.address) for _ in range(60)]
+    crowd += [socket.create_connection((host, int(port))) for _ in range(100)]
+    wait_until(lambda: len(os.listdir(f"/proc/{node.process.pid}/fd")) == 128)
+    for key in "bcd":
+        node.put({key: b"x" * (9 * MIB)})
+    assert node.info()["state"] == "serving"
+
+
+def test_a_lack_of_memory_loses_nothing(lab):
+    node, acknowledged = lab.primary(), dict(CARGO)
+    node.put(CARGO)
+    with open(f"/proc/{node.process.pid}/statm") as sizes:
+        limit = int(sizes.read().split()[5]) * resource.getpagesize() + 40 * MIB
+    resource.prlimit(node.process.pid, resource.RLIMIT_DATA, (limit, limit))
+    with pytest.raises(redis.RedisError):
+        for number in range(1000):
+            pair = {b"large%d" % number: b"x" * MIB}
+            node.put(pair)
+            acknowledged |= pair
+    wait_until(lambda: node.running or "tidemark: " in node.log(), "a reason for the exit")
+    node.kill()
+    lab.run_on(node, "verify")
+    assert acknowledged.items() <= node.start().contents().items()
+
+
+def newest_log(node):
+    return max(node.directory.glob("log.*"))
+
+
+DELETIONS = {
+    "data": lambda node: (node.directory / "data").unlink(),
+    "log": lambda node: newest_log(node).unlink(),
+    "directory": lambda node: shutil.rmtree(node.directory),
+    "witness": lambda node: shutil.rmtree(node.state_dir),
+}
+
+
+def expect_commits_refused(node, why):
+    with pytest.raises(redis.ResponseError, match=why):
+        node.put({"refused": "1"})
+    assert node.info()["state"] != "serving" and why in node.info()["state_reason"]
+
+
+def without_refused(node):
+    """As after any failed sync, a refused commit may have reached the log."""
+    return {key: value for key, value in node.contents().items() if key != b"refused"}
+
+
+@pytest.mark.sanitized
+@pytest.mark.parametrize("what", DELETIONS)
+@pytest.mark.parametrize("end", ["stop", "kill"])
+def test_a_deleted_file_stops_commits_and_is_put_back(lab, what, end):
+    node = lab.primary()
+    node.put(CARGO)
+    DELETIONS[what](node)
+    expect_commits_refused(node, "was deleted")
+    assert node.contents() == CARGO
+    if end == "kill":
+        wait_until(lambda: "has been put back" in node.info()["state_reason"])
+    getattr(node, end)()
+    lab.run_on(node, "verify")
+    node.start().wait_state("serving")
+    assert without_refused(node) == CARGO and node.put({"a": "1"})
+
+
+@pytest.mark.sanitized
+def test_files_that_are_not_being_written_come_back_without_a_stop(lab):
+    node = lab.primary()
+    node.put(CARGO)
+    node.put({"large": b"x" * (9 * MIB)})
+    node.call("DEL", "large")
+    deleted = [node.key_file, min(node.directory.glob("log.*")), *node.directory.glob("header.*")]
+    for path in deleted:
+        path.unlink()
+    node.put({"a": "1"})
+    wait_until(lambda: all(path.exists() for path in deleted))
+    node.put({"b": "2"})
+    node.kill()
+    expect_whole_after_restart(lab, node, CARGO | {b"a": b"1", b"b": b"2"})
+
+
+@pytest.mark.sanitized
+def test_a_directory_put_in_place_of_a_running_nodes_is_left_alone(lab):
+    node = lab.primary()
+    shutil.copytree(node.directory, lab.directory / "old")
+    node.put(CARGO)
+    node.directory.rename(lab.directory / "moved")
+    (lab.directory / "old").rename(node.directory)
+    before = {path: path.read_bytes() for path in node.directory.iterdir()}
+    with pytest.raises(redis.ResponseError, match="was (moved|replaced)"):
+        node.put({"refused": "1"})
+    node.stop()
+    assert {path: path.read_bytes() for path in node.directory.iterdir()} == before
+    shutil.rmtree(node.directory)
+    (lab.directory / "moved").rename(node.directory)
+    node.start().wait_state("serving")
+    assert without_refused(node) == CARGO
+
+
+@pytest.mark.sanitized
+def test_a_follower_without_its_data_file_reports_it_and_goes_on_by_delta(lab):
+    primary = lab.primary()
+    follower = lab.follower(primary)
+    follower.wait_version(primary.put(CARGO))
+    (follower.directory / "data").unlink()
+    wait_until(lambda: "has been put back" in follower.info()["state_reason"])
+    version = primary.put({"a": "1"})
+    follower.stop()
+    follower.start().wait_version(version)
+    assert follower.contents() == primary.contents() and follower.info()["snapshots_applied"] == "0"
