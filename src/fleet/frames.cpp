@@ -40,6 +40,7 @@ auto fields(Is<Answer> auto& v) { return std::tie(v.serial, v.position); }
 auto fields(Is<Ack> auto& v) { return std::tie(v.serial, v.received, v.applied, v.round_trip_ms); }
 auto fields(Is<Report> auto& v) { return std::tie(v.members); }
 auto fields(Is<Ping> auto& v) { return std::tie(v.stamp); }
+auto fields(Is<Proof> auto& v) { return std::tie(v.stamp, v.heartbeat, v.waited_ms); }
 auto fields(Is<Holders> auto& v) { return std::tie(v.holders); }
 auto fields(Is<Question> auto& v) { return std::tie(v.evidence, v.challenge); }
 auto fields(Is<Pulse> auto& v) {

@@ -173,6 +173,13 @@ struct BodyLost {};
 // The source knows that the follower is behind, and is waiting for a body itself.
 struct Waiting {};
 
+// The heartbeat was made at least that long after the Ping with that stamp reached the source.
+struct Proof {
+  uint64_t stamp = 0;
+  Heartbeat heartbeat;
+  uint64_t waited_ms = 0;
+};
+
 struct RepairRequest {
   uint64_t serial = 0;
   Damage damage;
@@ -193,7 +200,7 @@ struct Revoked {
 // A frame's first byte is its place in this list, so new kinds go at the end.
 using Frame = std::variant<Hello, Refusal, Welcome, Redirect, Ask, Answer, Ack, Report, Ping, Holders,
                            Question, Voucher, Pulse, NewLineage, Step, BodyStart, Piece, BodyLost,
-                           RepairRequest, RepairReply, Revoked, Waiting, Members>;
+                           RepairRequest, RepairReply, Revoked, Waiting, Members, Proof>;
 
 Message encode_frame(const Frame& frame);
 // Throws Error(kCorrupt), or Error(kInvalid) for an unknown version.

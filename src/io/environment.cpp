@@ -2,6 +2,8 @@
 
 #include <openssl/rand.h>
 
+#include <ctime>
+
 #include "io/posix_disk.h"
 
 namespace tidemark {
@@ -9,7 +11,12 @@ namespace {
 
 class SystemClock final : public Clock {
  public:
-  Instant now() override { return std::chrono::steady_clock::now(); }
+  // std::chrono::steady_clock stands still while the machine is suspended.
+  Instant now() override {
+    timespec time{};
+    TIDEMARK_CHECK(::clock_gettime(CLOCK_BOOTTIME, &time) == 0);
+    return Instant(std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec));
+  }
   uint64_t unix_micros() override {
     const auto since_epoch = std::chrono::system_clock::now().time_since_epoch();
     return static_cast<uint64_t>(std::chrono::duration_cast<std::chrono::microseconds>(since_epoch).count());

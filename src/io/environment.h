@@ -15,6 +15,7 @@ using Instant = std::chrono::steady_clock::time_point;
 class Clock {
  public:
   virtual ~Clock() = default;
+  // Never goes back, and counts a suspend, so it cannot be compared with std::chrono::steady_clock.
   virtual Instant now() = 0;
   // The wall clock, which may jump either way.
   virtual uint64_t unix_micros() = 0;

@@ -93,7 +93,9 @@ class CandidateNode final : public CopyNode {
   ~CandidateNode() override { stop(); }
 
   NodeStatus status(bool /*with_fleet*/) override {
-    return status_with({.last_contact = context().now(), .trouble = "it is being promoted"}, nullptr);
+    return status_with(
+        {.started = context().now(), .last_contact = context().now(), .trouble = "it is being promoted"},
+        nullptr);
   }
 
  private:

@@ -8,7 +8,10 @@
 namespace tidemark::fleet_test {
 
 Host::Host(SimEnvironment& world, std::string name)
-    : name(std::move(name)), disk(world.random.bits()), environment{disk, world.clock, world.random} {
+    : name(std::move(name)),
+      disk(world.random.bits()),
+      clock(world.clock),
+      environment{disk, clock, world.random} {
   options.directory = "/db";
   options.state_directory = "/state";
   options.name = this->name;

@@ -8,6 +8,7 @@
 #include "node/status.h"
 #include "simnet/sim_network.h"
 #include "store/store_fixture.h"
+#include "support/faulty_clock.h"
 
 namespace tidemark::fleet_test {
 
@@ -25,6 +26,7 @@ struct Host {
 
   std::string name;
   SimDisk disk;
+  FaultyClock clock;
   Environment environment;
   FollowerNodeOptions options;
   std::unique_ptr<SimProcess> process;

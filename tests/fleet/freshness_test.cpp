@@ -10,7 +10,7 @@ using namespace std::chrono_literals;
 // An old primary is idle at version 50. Its successor jumped to 1,000 six seconds ago, from 40 or from 50.
 TEST(Freshness, WhatAnOldPrimarySaidDoesNotCountAfterAJump) {
   constexpr uint64_t kNowMs = 1'000'000;
-  const Instant now = Instant() + 1h;
+  const Moment now{Instant() + 1h};
   const Lineage old = Lineage().with({1, 0, 1});
   const auto position = [](const Lineage& lineage, Version version, uint64_t commit_time_ms) {
     return Position{{.point = lineage.point_at(version), .commit_time_ms = commit_time_ms},
@@ -20,22 +20,22 @@ TEST(Freshness, WhatAnOldPrimarySaidDoesNotCountAfterAJump) {
     Freshness freshness;
     Heartbeat beat{.newest = old.point_at(50), .run = 1, .uptime_ms = 100'000, .unix_ms = kNowMs};
     freshness.reach(position(old, 50, kNowMs - 60'000), now);
-    freshness.take(beat, now);
-    ASSERT_EQ(freshness.current_at(), now);
+    freshness.take({freshness.stamp(now), beat}, now);
+    ASSERT_EQ(freshness.current_at().value().steady, now.steady);
 
     freshness.reach(position(old.with({2, fork, 1000}), 1000, kNowMs - 6000), now);
-    EXPECT_EQ(freshness.current_at(), std::nullopt);
+    EXPECT_FALSE(freshness.current_at() || freshness.committed_at());
     beat.uptime_ms += 100;
     beat.unix_ms += 100;
-    freshness.take(beat, now + 100ms);
-    EXPECT_EQ(freshness.current_at(), std::nullopt);
+    freshness.take(beat, now.after(100ms));
+    EXPECT_FALSE(freshness.current_at() || freshness.committed_at());
   }
 }
 
 // The same, but the old primary's clock is ten seconds behind its successor's.
 TEST(Freshness, AnOldPrimarysClockDoesNotDateAVersionAfterAJump) {
   constexpr uint64_t kNowMs = 1'000'000;
-  const Instant now = Instant() + 1h;
+  const Moment now{Instant() + 1h};
   const Lineage old = Lineage().with({1, 0, 1});
   const Lineage jumped = old.with({2, 40, 1000});
   Freshness freshness;
@@ -45,7 +45,8 @@ TEST(Freshness, AnOldPrimarysClockDoesNotDateAVersionAfterAJump) {
                    std::make_shared<const Lineage>(jumped)},
                   now);
   freshness.take({.newest = jumped.point_at(2000), .run = 2, .uptime_ms = 6000, .unix_ms = kNowMs}, now);
-  EXPECT_EQ((now - freshness.current_at().value()) / 1ms, 6000);
+  EXPECT_FALSE(freshness.current_at());
+  EXPECT_EQ(freshness.committed_at().value().age_at(now) / 1ms, 6000);
 }
 
 }  // namespace

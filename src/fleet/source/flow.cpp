@@ -5,8 +5,9 @@
 namespace tidemark {
 namespace {
 
-// What TLS, TCP, pulses and acknowledgements add, so that a cap holds on the wire.
+// What TLS, TCP and acknowledgements add, and what pulses and proofs take, so that a cap holds on the wire.
 constexpr double kWireOverhead = 1.05;
+constexpr double kPulseBytesPerSecond = 800;
 constexpr size_t kLeastPiece = 512;
 // One core packs at the best effort a few times faster than this.
 constexpr uint64_t kNarrowBytesPerSecond = 256 << 10;
@@ -26,8 +27,9 @@ void Flow::count_sent(size_t bytes, Instant now) {
   sent_ += bytes;
   unapplied_.push_back({sent_, now});
   if (max_bytes_per_second_ == 0) return;
+  const auto cap = static_cast<double>(max_bytes_per_second_);
   const std::chrono::duration<double> time(static_cast<double>(bytes) * kWireOverhead /
-                                           static_cast<double>(max_bytes_per_second_));
+                                           std::max(cap - kPulseBytesPerSecond, cap / 2));
   next_send_ = std::max(next_send_, now - tuning_.tick) + std::chrono::duration_cast<Duration>(time);
 }
 

@@ -45,6 +45,11 @@ void Root::take(const Holder& holder) {
   if (hand_over_) hand_over_->hear(holder.standing);
 }
 
+void Root::seek_proof() {
+  const Instant asked = context_.now();
+  if (const auto heartbeat = primary_.heartbeat()) source_.prove(*heartbeat, asked, {});
+}
+
 void Root::take(const Question& question) {
   if (const SealedPtr newest = primary_.newest()) last_position_ = newest->position;
   for (const SignedHeader& header : question.evidence) primary_.confront(header);
@@ -81,7 +86,8 @@ std::vector<FollowerRow> Root::rows() {
   const uint64_t now_ms = context_.environment.clock.unix_micros() / 1000;
   for (const FollowerNote& note : primary_.notes()) {
     if (ids.contains(note.follower_id)) continue;
-    const uint64_t away_ms = now_ms - std::min(now_ms, note.unix_ms);
+    const uint64_t away_ms =
+        std::max(now_ms - std::min(now_ms, note.unix_ms), to_millis(context_.now() - started_));
     rows.push_back({.id = note.follower_id,
                     .name = note.name,
                     .version = note.shown.version,

@@ -26,11 +26,13 @@ class Root final : private Upstream {
   void take(const Member& member) override;
   void take(RepairReply reply) override { mender_.take(std::move(reply)); }
   std::optional<Refusal> refusal() override;
+  void seek_proof() override;
   void beat();
 
   const FleetContext& context_;
   Primary& primary_;
   const unsigned sync_followers_;
+  const Instant started_ = context_.now();
   RevocationFile revocations_;
   Source source_;
   Mender mender_;

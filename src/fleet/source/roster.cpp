@@ -162,9 +162,10 @@ std::vector<FollowerRow> Roster::rows() const {
   rows.reserve(entries_.size());
   for (const auto& [id, entry] : entries_) {
     FollowerRow& row = rows.emplace_back(aged(entry, now).row);
-    if (row.state != NodeState::kAbsent) continue;
-    row.lag_ms += row.last_contact_ms;
-    row.transfer = {};
+    // A follower whose report is overdue may be asleep.
+    if (row.state == NodeState::kAbsent || now - entry.heard > 2 * context_.tuning.report_interval)
+      row.lag_ms += row.last_contact_ms;
+    if (row.state == NodeState::kAbsent) row.transfer = {};
   }
   return rows;
 }

@@ -84,8 +84,6 @@ void Source::receive(Child& child, const Message& message) try {
           handle(child, record);
         } else if constexpr (std::same_as<T, Ack>) {
           child.feed->take(record);
-        } else if constexpr (std::same_as<T, Ping>) {
-          send_unless_stalled(*child.link, message);
         } else if constexpr (std::same_as<T, Holders>) {
           for (const Holder& holder : record.holders) upstream_.take(holder);
         } else if constexpr (std::same_as<T, RepairReply>) {

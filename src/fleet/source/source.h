@@ -3,6 +3,7 @@
 #pragma once
 
 #include <atomic>
+#include <deque>
 #include <map>
 
 #include "fleet/source/feed.h"
@@ -19,6 +20,8 @@ class Upstream {
   // Any voucher comes back through Source::deliver.
   virtual void take(const Question& question) = 0;
   virtual void take(const Holder& holder) = 0;
+  // A follower has sent a ping. The answer comes through Source::prove.
+  virtual void seek_proof() = 0;
   // After the roster has taken it.
   virtual void take(const Member& /*member*/) {}
   virtual void take(RepairReply /*reply*/) {}
@@ -51,6 +54,8 @@ class Source {
   void lift_paces();
   void broadcast(const Pulse& pulse);
   void deliver(const Voucher& voucher);
+  // Answers the pings that came by `asked`. The heartbeat was made at least `waited` after that.
+  void prove(const Heartbeat& heartbeat, Instant asked, Duration waited);
   // Sends it to one follower, another for each `turn`. False if there is none.
   bool send_to_one(const Frame& frame, uint64_t turn);
 
@@ -63,6 +68,10 @@ class Source {
   [[nodiscard]] const Counts& counts() const { return counts_; }
 
  private:
+  struct WaitingPing {
+    uint64_t stamp = 0;
+    Instant came;
+  };
   struct Child {
     uint64_t serial = 0;
     std::unique_ptr<Link> link;
@@ -78,6 +87,7 @@ class Source {
     bool promoting = false;
     ListMark members_held;
     uint64_t revision_sent = 0;  // of the membership, if it is promoting
+    std::deque<WaitingPing> pings;
   };
   struct Route {
     uint64_t child = 0;
@@ -90,6 +100,7 @@ class Source {
   void handle(Child& child, Hello& hello);
   void handle(Child& child, Ask& ask);
   void handle(Child& child, Report& report);
+  void handle(Child& child, Ping& ping);
   void handle(Child& child, Question& question);
   void take_evidence(const Ask& ask, Question& question) const;
   void note(Child& child, Member member);

@@ -5,47 +5,107 @@
 namespace tidemark {
 namespace {
 
+constexpr size_t kMaxPings = 256;
 constexpr size_t kMaxSightings = 64;
-constexpr int kClockDriftDivisor = 1000;  // two steady clocks differ in rate by less than one part in this
+// The most that a clock is believed when nothing bears it out.
+constexpr Duration kTolerance = std::chrono::milliseconds(250);
+
+uint64_t stamp_of(const Moment& moment) { return to_millis(moment.steady.time_since_epoch()); }
 
 }  // namespace
 
-bool Freshness::take(const Heartbeat& heartbeat, Instant now) {
-  const bool same_run = last_ && last_->run == heartbeat.run;
-  if (same_run && heartbeat.uptime_ms <= last_->uptime_ms) return false;
-  const Duration uptime = from_millis(heartbeat.uptime_ms);
-  const Duration drift =
-      same_run ? (uptime - from_millis(last_->uptime_ms)) / kClockDriftDivisor : Duration();
-  primary_start_ = same_run ? std::min(primary_start_ + drift, now - uptime) : now - uptime;
-  last_ = heartbeat;
-  if (ahead_.size() == kMaxSightings) ahead_.pop_front();
-  ahead_.push_back({heartbeat.newest, primary_start_ + uptime});
-  settle(now);
+uint64_t Freshness::stamp(Moment now) {
+  if (pings_.size() == kMaxPings) pings_.pop_front();
+  pings_.push_back(now);
+  return stamp_of(now);
+}
+
+std::optional<Instant> Freshness::take(const Proof& proof, Moment now) {
+  check_clocks(proof.heartbeat, now);
+  const auto ping = std::ranges::find(pings_, proof.stamp, stamp_of);
+  if (ping == pings_.end()) return std::nullopt;
+  const Moment sent = *ping;
+  pings_.erase(pings_.begin(), ping + 1);
+  // Nothing shows whether this node's clock has stood still since it heard another run.
+  if (proof_ && proof_->heartbeat.run != proof.heartbeat.run) forget_dates();
+  proof_ = {proof.heartbeat, sent.after(std::min(from_millis(proof.waited_ms), now.steady - sent.steady))};
+  sight(proof.heartbeat, proof_->at, now);
+  return sent.steady;
+}
+
+bool Freshness::take(const Heartbeat& heartbeat, Moment now) {
+  if (last_ && last_->heartbeat.run == heartbeat.run && heartbeat.uptime_ms <= last_->heartbeat.uptime_ms)
+    return false;
+  last_ = {heartbeat, now};
+  check_clocks(heartbeat, now);
+  if (const auto date = date_of(heartbeat)) sight(heartbeat, *date, now);
   return true;
 }
 
-void Freshness::reach(const Position& held, Instant now) {
+// If the primary's clock has stood still, the date is too early, which is safe.
+std::optional<Moment> Freshness::date_of(const Heartbeat& heartbeat) const {
+  if (!proof_ || proof_->heartbeat.run != heartbeat.run || heartbeat.uptime_ms < proof_->heartbeat.uptime_ms)
+    return std::nullopt;
+  return proof_->at.after(from_millis(heartbeat.uptime_ms - proof_->heartbeat.uptime_ms));
+}
+
+// A heartbeat from the future means that this node's clocks stood still, or that the primary's ran ahead.
+void Freshness::check_clocks(const Heartbeat& heartbeat, Moment now) {
+  const auto date = date_of(heartbeat);
+  if (!date || date->age_at(now) >= -kTolerance) return;
+  forget_dates();
+  pings_.clear();
+}
+
+void Freshness::forget_dates() {
+  proof_.reset();
+  passed_.reset();
+  ahead_.clear();
+  current_at_.reset();
+}
+
+void Freshness::sight(const Heartbeat& heartbeat, Moment at, Moment now) {
+  // Thinned out, since the target of a long transfer is among the oldest.
+  if (ahead_.size() == kMaxSightings)
+    std::erase_if(ahead_, [keep = false](const Sighting&) mutable { return !(keep = !keep); });
+  ahead_.push_back({heartbeat, at});
+  settle(now);
+}
+
+void Freshness::reach(const Position& held, Moment now) {
   // What was current to the primary before a jump says nothing of the one after it.
-  if (held_ && held_->lineage->latest_jump() != held.lineage->latest_jump()) current_at_.reset();
+  if (held_ && held_->lineage->latest_jump() != held.lineage->latest_jump()) {
+    current_at_.reset();
+    passed_.reset();
+  }
   held_ = held;
   settle(now);
 }
 
-void Freshness::settle(Instant now) {
-  if (!held_ || !last_ || last_->newest.version < held_->lineage->latest_jump()) return;
-  const auto was_current = [&](Instant at) { current_at_ = std::max(current_at_.value_or(at), at); };
-  // A version was the newest when it was committed, as well as whenever a heartbeat named it.
-  const Instant beat = primary_start_ + from_millis(last_->uptime_ms);
-  const uint64_t committed_ms = held_->header.commit_time_ms;
-  if (committed_ms <= last_->unix_ms) {
-    was_current(beat - from_millis(last_->unix_ms - committed_ms));
-  } else if (held_->version() > last_->newest.version) {
-    was_current(std::min(now, beat + from_millis(committed_ms - last_->unix_ms)));
+void Freshness::settle(Moment now) {
+  if (!held_) return;
+  const auto was_current = [&](Moment at) {
+    if (at.age_at(now) < Duration::zero()) at = now;
+    if (!current_at_ || at.age_at(now) <= current_at_->age_at(now)) current_at_ = at;
+  };
+  for (; !ahead_.empty() && ahead_.front().heartbeat.newest.version <= held_->version(); ahead_.pop_front()) {
+    const Point& newest = ahead_.front().heartbeat.newest;
+    if (newest.version < held_->lineage->latest_jump() || !held_->includes(newest)) continue;
+    passed_ = ahead_.front();
+    was_current(passed_->at);
   }
-  for (; !ahead_.empty() && ahead_.front().newest.version <= held_->version(); ahead_.pop_front()) {
-    const auto& [newest, at] = ahead_.front();
-    if (newest.version >= held_->lineage->latest_jump() && held_->includes(newest)) was_current(at);
+  // A later version was also the newest when it was committed.
+  if (!passed_ || held_->header.commit_time_ms < passed_->heartbeat.unix_ms) return;
+  const Duration later = from_millis(held_->header.commit_time_ms - passed_->heartbeat.unix_ms);
+  if (later <= kTolerance) was_current(passed_->at.after(later));
+}
+
+std::optional<Moment> Freshness::committed_at() const {
+  if (!held_ || !last_ || last_->heartbeat.newest.version < held_->lineage->latest_jump() ||
+      last_->heartbeat.unix_ms < held_->header.commit_time_ms) {
+    return std::nullopt;
   }
+  return last_->at.after(-from_millis(last_->heartbeat.unix_ms - held_->header.commit_time_ms));
 }
 
 }  // namespace tidemark

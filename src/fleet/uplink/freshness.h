@@ -1,38 +1,50 @@
-// How old a follower's version is, from the primary's signed heartbeats and this node's steady clock alone.
-// The quickest heartbeat so far ties the two clocks together, so lag leaves out the link's least delay.
+// How old a follower's version is at most. A heartbeat that answers a ping was made after the ping was sent,
+// whatever any clock says. The primary's clock only dates the heartbeats between one answer and the next.
 #pragma once
 
 #include <deque>
 #include <optional>
 
+#include "fleet/frames.h"
+#include "fleet/moment.h"
 #include "history/position.h"
-#include "history/voucher.h"
-#include "io/environment.h"
 
 namespace tidemark {
 
 class Freshness {
  public:
+  // The stamp of a ping that is about to be sent.
+  uint64_t stamp(Moment now);
+  // For an authentic answer. Returns when its ping was sent, unless that is forgotten.
+  std::optional<Instant> take(const Proof& proof, Moment now);
   // For an authentic heartbeat. Returns false if it is no later than one already taken.
-  bool take(const Heartbeat& heartbeat, Instant now);
-  void reach(const Position& held, Instant now);
+  bool take(const Heartbeat& heartbeat, Moment now);
+  void reach(const Position& held, Moment now);
 
-  // When the version held was last known to be the primary's newest.
-  [[nodiscard]] std::optional<Instant> current_at() const { return current_at_; }
+  // The version held was the primary's newest at this moment or later.
+  [[nodiscard]] std::optional<Moment> current_at() const { return current_at_; }
+  // When it was committed, if the primary's wall clock has been true. Only a guess, for want of current_at().
+  [[nodiscard]] std::optional<Moment> committed_at() const;
 
  private:
   struct Sighting {
-    Point newest;
-    Instant at;
+    Heartbeat heartbeat;
+    Moment at;
   };
 
-  void settle(Instant now);
+  [[nodiscard]] std::optional<Moment> date_of(const Heartbeat& heartbeat) const;
+  void check_clocks(const Heartbeat& heartbeat, Moment now);
+  void forget_dates();
+  void sight(const Heartbeat& heartbeat, Moment at, Moment now);
+  void settle(Moment now);
 
-  std::optional<Heartbeat> last_;
-  Instant primary_start_;       // on this node's clock
-  std::deque<Sighting> ahead_;  // of the version held
+  std::deque<Moment> pings_;        // unanswered
+  std::optional<Sighting> last_;    // with the time of its arrival
+  std::optional<Sighting> proof_;   // the latest
+  std::optional<Sighting> passed_;  // the latest of a version that is not ahead of the one held
+  std::deque<Sighting> ahead_;
   std::optional<Position> held_;
-  std::optional<Instant> current_at_;
+  std::optional<Moment> current_at_;
 };
 
 }  // namespace tidemark

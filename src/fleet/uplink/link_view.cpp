@@ -6,25 +6,29 @@ namespace tidemark {
 namespace {
 
 // A version is shown a moment before the uplink hears of it, and what it knew does not hold across a jump.
-std::optional<Instant> current_at(const LinkView& link, const Label& shown) {
+bool knows_of(const LinkView& link, const Label& shown) {
   const auto annex = shown.version > link.held ? Annex::of(shown) : std::nullopt;
-  return annex && annex->lineage->latest_jump() > link.held ? std::nullopt : link.current_at;
+  return !annex || annex->lineage->latest_jump() <= link.held;
 }
 
-uint64_t lag_ms(std::optional<Instant> current, const ReplicaHealth& health, const FleetContext& context) {
-  if (current) return to_millis(context.now() - *current);
-  if (health.label.version == 0) return 0;
-  // With no word from the primary since the start or a jump, only the wall clock can say.
-  const uint64_t now_ms = context.environment.clock.unix_micros() / 1000;
-  return now_ms - std::min(now_ms, health.label.commit_time_ms);
+uint64_t lag_ms(const LinkView& link, bool known, const Label& shown, Clock& clock) {
+  const Moment now = Moment::now(clock);
+  if (known && link.current_at) return to_millis(link.current_at->age_at(now));
+  if (shown.version == 0) return 0;
+  // With no proof since the start or a jump, only wall clocks can say: the primary's, or else this node's.
+  if (known && link.committed_at) return to_millis(link.committed_at->age_at(now));
+  const uint64_t now_ms = clock.unix_micros() / 1000;
+  const uint64_t age_ms = now_ms - std::min(now_ms, shown.commit_time_ms);
+  const bool heard = link.hears_primary_until != Instant();
+  return heard ? age_ms : std::max(age_ms, to_millis(now.steady - link.started));
 }
 
 }  // namespace
 
 FollowerCondition condition_of(const LinkView& link, const ReplicaHealth& health,
                                const FleetContext& context) {
-  const std::optional<Instant> current = current_at(link, health.label);
-  const uint64_t lag = lag_ms(current, health, context);
+  const bool known = knows_of(link, health.label);
+  const uint64_t lag = lag_ms(link, known, health.label, context.environment.clock);
   if (health.condition == ReplicaHealth::Condition::kFailed) return {NodeState::kFailed, health.reason, lag};
   if (health.condition == ReplicaHealth::Condition::kNoSpace)
     return {NodeState::kNoSpace, health.reason, lag};
@@ -38,7 +42,7 @@ FollowerCondition condition_of(const LinkView& link, const ReplicaHealth& health
     return {NodeState::kOffline, fmt::format("its source, {}, has no word from the primary", link.source),
             lag};
   }
-  const bool in_step = current && from_millis(lag) < context.tuning.in_step_lag + link.pace;
+  const bool in_step = known && link.current_at && from_millis(lag) < context.tuning.in_step_lag + link.pace;
   return {in_step ? NodeState::kInStep : NodeState::kCatchingUp, health.reason, lag};
 }
 

@@ -6,6 +6,7 @@
 
 #include "fleet/context.h"
 #include "fleet/follower_row.h"
+#include "fleet/moment.h"
 
 namespace tidemark {
 
@@ -13,10 +14,12 @@ struct LinkView {
   std::string source;  // empty without one, or while it is silent
   uint32_t depth = 0;
   Duration pace{};
+  Instant started;
   Instant last_contact;
   Instant hears_primary_until;
-  std::optional<Instant> current_at;  // as in Freshness
-  Version held = 0;                   // the version that current_at is about
+  std::optional<Moment> current_at;  // these two as in Freshness
+  std::optional<Moment> committed_at;
+  Version held = 0;  // the version that they are about
   TransferProgress transfer;
   std::string trouble;     // why it has no source
   std::string divergence;  // set if its history is not the primary's

@@ -34,8 +34,10 @@ Uplink::Uplink(const FleetContext& context, Follower& follower, UplinkOptions op
                .step_arrived = [this](LiveStep step) { source_.forward(std::move(step)); },
                .failed = [this](const Outcome& outcome) { transfer_failed(outcome); }}),
       seeker_(context, *this, options_.addresses, options_.tied),
-      view_{
-          .pace = options_.pace, .last_contact = context.now(), .trouble = "it has not reached a source yet"},
+      view_{.pace = options_.pace,
+            .started = context.now(),
+            .last_contact = context.now(),
+            .trouble = "it has not reached a source yet"},
       published_(view_) {
   revocations_.on_growth([this] {
     if (!call_) return;
@@ -90,6 +92,8 @@ void Uplink::joined(CallPtr call, const Hello& hello, const Welcome& welcome) {
   ++ask_token_;
   inflow_.expect(hello.ask);
   revocations_.send_to(*call_->link);
+  echoed_.reset();
+  ping();
 }
 
 void Uplink::vouched(const Voucher& voucher) {
@@ -156,9 +160,6 @@ void Uplink::received(Call& call, Frame& frame, const Message& message) {
           revocations_.merge(record.list);
         } else if constexpr (std::same_as<T, Members>) {
           source_.membership().take(std::move(record));
-        } else if constexpr (std::same_as<T, Ping>) {
-          const Duration taken = context_.now().time_since_epoch() - from_millis(record.stamp);
-          call.round_trip = std::clamp(taken, Duration::zero(), call.round_trip);
         } else if constexpr (std::same_as<T, RepairRequest>) {
           if (!call.link->peer().is_primary || std::exchange(answering_repair_, true)) return;
           answer_repair(context_, std::move(record), [this](RepairReply reply) {
@@ -210,11 +211,12 @@ void Uplink::handle(Pulse& pulse) {
   if (pulse.path.size() >= kLongestPath || std::ranges::find(pulse.path, context_.id) != pulse.path.end()) {
     return drop_source("it is fed by this node", true);
   }
-  if (pulse.heartbeat && !pulse.heartbeat->signed_by(follower_.database_key())) {
-    fail(Code::kCorrupt, "a heartbeat is not signed by the primary");
-  }
+  if (pulse.heartbeat) check_signature(*pulse.heartbeat);
   const Instant now = context_.now();
-  if (pulse.heartbeat && freshness_.take(*pulse.heartbeat, now)) {
+  if (pulse.heartbeat && freshness_.take(*pulse.heartbeat, moment())) {
+    // A source of protocol 1 sends no proofs. The next best is its first heartbeat after an echo.
+    const auto stamp = std::exchange(echoed_, std::nullopt);
+    if (stamp && pulse.footing == Footing::kInStep) prove({*stamp, *pulse.heartbeat});
     view_.hears_primary_until = now + context_.tuning.silence_limit + 4 * call_->round_trip;
   } else {
     pulse.heartbeat.reset();

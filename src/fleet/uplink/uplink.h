@@ -56,6 +56,15 @@ class Uplink final : private Seeker::Client, private Call::Owner, private Upstre
   void set_trouble(std::string trouble);
   void set_divergence(std::string divergence);
 
+  // In uplink_pings.cpp.
+  void ping();
+  void seek_proof() override { proof_wanted_ = true; }
+  void handle(const Ping& echo);
+  void handle(const Proof& proof);
+  void prove(const Proof& proof);
+  void check_signature(const Heartbeat& heartbeat) const;
+  [[nodiscard]] Moment moment() const { return Moment::now(context_.environment.clock); }
+
   // What it tells others, in uplink_reports.cpp.
   void take(const Question& question) override;
   void take(const Holder& holder) override;
@@ -90,6 +99,8 @@ class Uplink final : private Seeker::Client, private Call::Owner, private Upstre
   std::optional<Instant> next_probe_;
   Duration probe_interval_{};
   bool answering_repair_ = false;
+  bool proof_wanted_ = false;
+  std::optional<uint64_t> echoed_;  // by a source of protocol 1, since its last heartbeat
 
   Instant next_report_;
   Instant last_pulse_down_;

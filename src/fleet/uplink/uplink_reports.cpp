@@ -10,6 +10,7 @@ LinkView Uplink::view() const {
 
 void Uplink::share_view() {
   view_.current_at = freshness_.current_at();
+  view_.committed_at = freshness_.committed_at();
   view_.transfer = inflow_.transfer();
   view_.refusals = bases_refused_ + inflow_.refusals();
   const std::scoped_lock lock(mutex_);
@@ -23,7 +24,7 @@ FollowerCondition Uplink::publish() {
 
 void Uplink::sealed() {
   if (const SealedPtr newest = follower_.newest()) {
-    freshness_.reach(newest->position, context_.now());
+    freshness_.reach(newest->position, moment());
     view_.held = newest->position.version();
   }
   if (above_.sync_followers > 0) take(Holder{context_.name, follower_.standing()});
@@ -78,10 +79,10 @@ void Uplink::report(const FollowerCondition& condition) {
   const bool due = now >= next_report_;
   if (std::exchange(reported_, summary) != summary || due) report.members.push_back(describe(condition));
   if (!report.members.empty()) call_->send(report);
+  if (due || proof_wanted_) ping();
   if (!due) return;
 
   next_report_ = now + context_.tuning.report_interval - context_.tuning.tick / 2;
-  call_->send(Ping{to_millis(now.time_since_epoch())});
   // The evidence is in the witness, which can be busy with the disk.
   if (condition.state == NodeState::kInStep && !follower_.challenge()) return;
   if (const Question question = own_question(); question.challenge || !question.evidence.empty())

@@ -22,6 +22,7 @@ Machine::Machine(std::string name, const Settings& settings, SimScheduler& sched
                  uint64_t seed, std::function<void(Machine&)> ran)
     : name(std::move(name)),
       disk(~seed),
+      clock(scheduler.clock()),
       settings_(settings),
       scheduler_(scheduler),
       network_(network),

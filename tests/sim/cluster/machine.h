@@ -5,6 +5,7 @@
 #include "node/status.h"
 #include "sim/cluster/settings.h"
 #include "simnet/sim_network.h"
+#include "support/faulty_clock.h"
 #include "support/sim_disk.h"
 
 namespace tidemark::sim {
@@ -25,12 +26,12 @@ struct Founding {
 
 enum class Stop : uint8_t { kClean, kKill, kPowerLoss };
 
-class Machine final : private Clock {
+class Machine {
  public:
   // `ran` is called after each of the node's tasks.
   Machine(std::string name, const Settings& settings, SimScheduler& scheduler, SimNetwork& network,
           uint64_t seed, std::function<void(Machine&)> ran);
-  ~Machine() override;
+  ~Machine();
 
   // Throws what opening the node throws.
   void start();
@@ -51,7 +52,7 @@ class Machine final : private Clock {
     return std::max(earlier_version_, node_ ? status().version : 0);
   }
   [[nodiscard]] std::string address() const { return name + ":7401"; }
-  Environment environment() { return {disk, *this, random_}; }
+  Environment environment() { return {disk, clock, random_}; }
   [[nodiscard]] ReplicaOptions replica_options() const {
     return {kDataDirectory, kStateDirectory, settings_.store, settings_.replica};
   }
@@ -60,9 +61,9 @@ class Machine final : private Clock {
 
   const std::string name;
   SimDisk disk;
+  FaultyClock clock;
   bool is_primary = false;
   FollowerNodeOptions options;  // the directories, sizes and intervals come from the settings
-  Duration clock_error{};
 
   // The faults that it is under, which excuse some errors.
   bool failing = false;  // until it next stops
@@ -87,10 +88,6 @@ class Machine final : private Clock {
   std::unique_ptr<Upload> upload;
 
  private:
-  Instant now() override { return scheduler_.clock().now(); }
-  uint64_t unix_micros() override {
-    return scheduler_.clock().unix_micros() + clock_error / std::chrono::microseconds(1);
-  }
   void boot();
 
   const Settings& settings_;

@@ -41,6 +41,7 @@ Nemesis::Plan Nemesis::draw_plan(uint64_t seed) {
             &Nemesis::restore_a_backup,
             &Nemesis::replace_primary,
             &Nemesis::hand_over_and_stop});
+  add_some({&Nemesis::freeze, &Nemesis::drift_clock});
   return plan;
 }
 
@@ -132,6 +133,7 @@ void Nemesis::settle() {
   }
   const bool settled = commits(2min) && cluster_.converge_under_stalls(2min);
   expect(settled, "the fleet did not settle:{}", settled ? "" : cluster_.describe());
+  lag_check_.expect_all_in_step();
 }
 
 // Whatever a node is in the middle of, its tree must be sound and each place used or free exactly once.

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "sim/cluster/cluster.h"
+#include "sim/cluster/lag_check.h"
 
 namespace tidemark::sim {
 
@@ -19,6 +20,8 @@ class Nemesis {
   // What has been done to one machine.
   struct Record {
     std::unique_ptr<SimDisk> copy;  // of its whole disk, some time ago
+    bool clock_jumped = false;
+    bool clock_stopped = false;
     bool copy_is_of_primary = false;
     bool copy_is_damaged = false;
     bool copy_is_durable =
@@ -34,11 +37,14 @@ class Nemesis {
   void crash_in_a_write(Machine& machine);
   void crash_everything(Machine& machine);
   void pause(Machine& machine);
-  void jump_clock(Machine& machine);
   void cut(Machine& machine);
   void partition(Machine& machine);
   void slow_link(Machine& machine);
   void garble(Machine& machine);
+  // Clocks.
+  void jump_clock(Machine& machine);
+  void freeze(Machine& machine);
+  void drift_clock(Machine& machine);
   // Disks.
   void fail_a_write(Machine& machine);
   void fill_disk(Machine& machine);
@@ -73,6 +79,7 @@ class Nemesis {
 
   std::vector<Fault> faults_;
   Cluster cluster_;
+  LagCheck lag_check_{cluster_};
   SeededRandom& random_ = cluster_.random;
   std::map<const Machine*, Record> records_;
   std::vector<std::string> backups_;

@@ -48,11 +48,6 @@ void Nemesis::pause(Machine& machine) {
   machine.pause_for(draw_span());
 }
 
-void Nemesis::jump_clock(Machine& machine) {
-  cluster_.note("clock jumps", machine.name);
-  machine.clock_error = random_.between(-24h * 400, 24h * 400);
-}
-
 void Nemesis::cut(Machine& machine) {
   for (size_t left = random_.skewed(1, 8); left > 0; --left) {
     cluster_.note("cuts", machine.name);
@@ -84,6 +79,7 @@ void Nemesis::slow_link(Machine& machine) {
 
 void Nemesis::garble(Machine& machine) {
   const bool corrupts = random_.chance(0.6);
+  if (corrupts) lag_check_.give_up();
   cluster_.note(corrupts ? "senders that corrupt" : "senders that repeat", machine.name);
   snapshots_excused_ = true;
   const double chance = random_.pick(std::array{0.02, 0.2});

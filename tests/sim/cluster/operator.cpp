@@ -97,7 +97,7 @@ std::optional<Version> carry_delta(Cluster& cluster, Machine& from, Machine& to)
 bool restore(Cluster& cluster, Machine& machine, const std::optional<std::string>& backup) {
   cluster.note(machine.is_primary ? "restores of a primary" : "restores of a follower", machine.name);
   cluster.auditor.node_restored(machine.name);
-  if (machine.is_primary) machine.clock_error = {};
+  if (machine.is_primary) machine.clock.wall_error = {};
   const Path file = "/usb/backup";
   const bool done = cluster.excusing(machine, [&] {
     if (backup) {
@@ -128,7 +128,7 @@ bool promote(Cluster& cluster, Machine& successor, const std::vector<std::string
     cluster.stop(successor, Stop::kClean);
     if (!**reached) return false;
   }
-  successor.clock_error = {};
+  successor.clock.wall_error = {};
   Restored promoted;
   try {
     promoted = promote_directory(successor.environment(), successor.replica_options(),

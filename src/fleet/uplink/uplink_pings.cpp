@@ -1,0 +1,33 @@
+// An Uplink's pings, and what their answers say of the link and of this node's lag.
+#include "fleet/uplink/uplink.h"
+
+namespace tidemark {
+
+void Uplink::ping() {
+  proof_wanted_ = false;
+  call_->send(Ping{freshness_.stamp(moment())});
+}
+
+void Uplink::handle(const Ping& echo) {
+  const Duration taken = context_.now().time_since_epoch() - from_millis(echo.stamp);
+  call_->round_trip = std::clamp(taken, Duration::zero(), call_->round_trip);
+  if (call_->link->protocol() == 1) echoed_ = echo.stamp;
+}
+
+void Uplink::handle(const Proof& proof) {
+  check_signature(proof.heartbeat);
+  prove(proof);
+  share_view();
+}
+
+void Uplink::prove(const Proof& proof) {
+  if (const auto asked = freshness_.take(proof, moment()))
+    source_.prove(proof.heartbeat, *asked, from_millis(proof.waited_ms));
+}
+
+void Uplink::check_signature(const Heartbeat& heartbeat) const {
+  if (!heartbeat.signed_by(follower_.database_key()))
+    fail(Code::kCorrupt, "a heartbeat is not signed by the primary");
+}
+
+}  // namespace tidemark

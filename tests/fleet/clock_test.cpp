@@ -1,0 +1,112 @@
+// Whatever the clocks do, a follower looks no fresher than it is, and is soon in step again.
+#include "fleet/context.h"
+#include "fleet/fleet_rig.h"
+
+namespace tidemark::fleet_test {
+namespace {
+
+class Clocks : public Fleet {
+ protected:
+  Clocks() {
+    ship.options.source = relay.address();
+    load(500);
+    churn(1);
+    join(relay);
+    join(ship);
+    watch(2s);
+  }
+
+  // Checks the ship's lag against the truth every 10 ms.
+  void watch(Duration span, bool check = true) {
+    for (const Instant end = world.clock.now() + span; world.clock.now() < end; run_for(10ms)) {
+      committed_.emplace(first.version(), world.clock.now());
+      const NodeStatus status = ship.status();
+      const auto next = committed_.upper_bound(status.version);
+      if (!check || next == committed_.end()) continue;
+      const uint64_t stale_ms = to_millis(world.clock.now() - next->second);
+      ASSERT_GE(status.lag_ms + 300, stale_ms) << state_name(status.state);
+    }
+  }
+
+  void freeze(Host& host, Duration span, bool wall_too) {
+    host.process->pause_for(span);
+    host.clock.stop_for(span);
+    watch(span, &host != &ship);
+    if (wall_too) host.clock.wall_error -= span;
+  }
+
+  void expect_in_step_soon() {
+    network.set_conditions("relay", {});
+    network.heal();
+    watch(5s);
+    EXPECT_EQ(ship.state(), NodeState::kInStep);
+    EXPECT_LT(ship.status().lag_ms, 300);
+  }
+
+  Host& relay = add_relay("relay");
+  Host& ship = add("ship");
+
+ private:
+  std::map<Version, Instant> committed_;
+};
+
+TEST_F(Clocks, AFollowerThatWakesWithNoLinkKnowsHowLongItSlept) {
+  network.isolate("ship");
+  freeze(ship, 15s, false);
+  EXPECT_NE(ship.state(), NodeState::kInStep);
+  watch(3s);
+  expect_in_step_soon();
+}
+
+TEST_F(Clocks, AFollowerWhoseClocksAllStoodStillLearnsItFromTheFirstHeartbeats) {
+  freeze(ship, 15s, true);
+  watch(50ms, false);
+  expect_in_step_soon();
+}
+
+TEST_F(Clocks, ARelayWhoseClocksAllStoodStillMisleadsNobody) {
+  network.block("primary", "relay");
+  freeze(relay, 15s, true);
+  watch(3s);
+  network.heal();
+  expect_in_step_soon();
+}
+
+TEST_F(Clocks, FollowersAreInStepSoonAfterThePrimarySlept) {
+  for (const bool wall_too : {false, true}) {
+    freeze(first, 15s, wall_too);
+    expect_in_step_soon();
+  }
+}
+
+TEST_F(Clocks, APrimarysWallClockThatIsSetBackHidesNoLag) {
+  network.set_conditions("relay", {.bytes_per_second = 2000, .delay = 20ms});
+  watch(10s);
+  ASSERT_GT(ship.status().lag_ms, 2000);
+  for (const Duration error : {-5s, -20s, 3600s}) {
+    first.clock.wall_error = error;
+    watch(10s);
+  }
+  expect_in_step_soon();
+}
+
+TEST_F(Clocks, DriftDoesNotAddUp) {
+  for (const int permille : {-80, 80}) {
+    first.clock.drift(permille);
+    ship.clock.drift(-permille);
+    watch(60s);
+    EXPECT_EQ(ship.state(), NodeState::kInStep);
+  }
+}
+
+TEST_F(Clocks, AFollowerThatStartsAloneWithASlowClockCountsItsOwnTime) {
+  network.isolate("ship");
+  stop(ship);
+  ship.clock.wall_error = -24h;
+  start(ship);
+  run_for(30s);
+  EXPECT_GE(ship.status().lag_ms, 29'000);
+}
+
+}  // namespace
+}  // namespace tidemark::fleet_test
