@@ -1,6 +1,7 @@
 #include "base/hash.h"
 
 #include <isa-l/crc.h>
+#include <isa-l/crc64.h>
 #include <openssl/evp.h>
 
 #include <memory>
@@ -24,6 +25,10 @@ uint32_t crc32c(Bytes bytes, uint32_t seed) {
   TIDEMARK_CHECK(bytes.size() <= INT32_MAX);
   auto* data = reinterpret_cast<unsigned char*>(const_cast<char*>(bytes.data()));
   return ~crc32_iscsi(data, static_cast<int>(bytes.size()), ~seed);
+}
+
+uint64_t crc64(Bytes bytes, uint64_t seed) {
+  return crc64_ecma_refl(seed, reinterpret_cast<const unsigned char*>(bytes.data()), bytes.size());
 }
 
 }  // namespace tidemark

@@ -16,4 +16,8 @@ Digest sha256(std::initializer_list<Bytes> parts);
 // Pass an earlier result as `seed` to continue it.
 uint32_t crc32c(Bytes bytes, uint32_t seed = 0);
 
+// CRC-64/XZ, which takes the lowest bit first. The seed is as above.
+constexpr uint64_t kCrc64Polynomial = 0xC96C5795D7870F42;
+uint64_t crc64(Bytes bytes, uint64_t seed = 0);
+
 }  // namespace tidemark

@@ -63,7 +63,7 @@ TEST_F(DamageTest, AFollowerThatLostPartOfItsLogWaitsForAVoucher) {
   }
   ship_a.lose_power();
   for (const Path& file : ship_a.disk.files("/m/db")) {
-    if (file.stem() == "log") ship_a.disk.rot(file, 100);
+    if (file.stem() == "log") ship_a.disk.ruin(file, 100);
   }
   start_follower(ship_a);
   world.scheduler.run_for(5s);

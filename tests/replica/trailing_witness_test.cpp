@@ -33,7 +33,7 @@ class TrailingWitness : public Restore {
       const std::string was = read_file(before, path);
       const std::string is = read_file(machine.disk, path);
       const auto added = std::ranges::mismatch(was, is).in2;
-      if (added != is.end()) machine.disk.rot(path, added - is.begin() + 40);
+      if (added != is.end()) machine.disk.ruin(path, added - is.begin() + 40);
     }
   }
 

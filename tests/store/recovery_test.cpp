@@ -41,13 +41,35 @@ TEST(Recovery, AFaultAtEveryWriteAndSyncLosesNoAcknowledgedCommit) {
 TEST(Recovery, TellsDamageInTheLogFromATornTail) {
   TestStore store;
   for (int i = 0; i < 10; ++i) store.commit(put(TestStore::key(i), "value"));
-  store.world.disk.rot(kFirstLog, 200);
+  store.world.disk.ruin(kFirstLog, 200);
   EXPECT_EQ(code_thrown_by([&] { store.crash(); }), Code::kCorrupt);
   store.options.abandon_damaged_log = true;
   store.open();
   EXPECT_TRUE(store->stats().log_abandoned);
   EXPECT_EQ(contents(*store->current()).size(), store->current()->version() - 1);
   EXPECT_LT(store->current()->version(), 11);
+}
+
+TEST(Recovery, CorrectsOneBadByteAnywhereInTheLog) {
+  for (uint64_t at = 0; at < 400; ++at) {
+    TestStore store(at);
+    for (int i = 0; i < 4; ++i) store.commit(put(TestStore::key(i), "value"));
+    const Digest root = store->current()->root_hash();
+    store.world.disk.rot(kFirstLog, at);
+    store.crash();
+    ASSERT_EQ(store->current()->root_hash(), root) << "byte " << at;
+  }
+}
+
+TEST(Recovery, CorrectsFourBadBytesInARowInTheLastRecord) {
+  for (uint64_t at = 24; at < 100'000; at += 4999) {
+    TestStore store(at);
+    const std::string value = store.world.random.bytes(100'000);
+    store.commit(put("a", value));
+    for (uint64_t each = at; each < at + 4; ++each) store.world.disk.rot(kFirstLog, each);
+    store.crash();
+    ASSERT_EQ(store->current()->get("a"), value) << "byte " << at;
+  }
 }
 
 TEST(Recovery, ABadSectorInTheLogIsDamageUnlessACheckpointHasPassedIt) {
@@ -196,7 +218,7 @@ TEST(Recovery, AbandoningDamagedCommitIdsKeepsEveryCommit) {
   commit_with_id(0);
   store->checkpoint();
   const Version logged = commit_with_id(1);
-  store.world.disk.rot("/db/ids.0000000000000000", 30);
+  store.world.disk.ruin("/db/ids.0000000000000000", 30);
   EXPECT_EQ(code_thrown_by([&] { store.crash(); }), Code::kCorrupt);
   store.options.abandon_damaged_log = true;
   store.open();

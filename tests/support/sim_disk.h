@@ -84,6 +84,10 @@ class SimDisk final : public Disk {
   void evict_cache();
   // Inverts some bits of one stored byte.
   void rot(const Path& file, uint64_t offset);
+  // Likewise for more bytes in a row than a log record can correct.
+  void ruin(const Path& file, uint64_t offset) {
+    for (uint64_t at = offset; at < offset + 16; ++at) rot(file, at);
+  }
   // Writes that need more than this in all throw kNoSpace, having done the part that fits.
   void set_capacity(uint64_t bytes);
   // Likewise for a file's size. Holes take memory here, so there is always a limit.

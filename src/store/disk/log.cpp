@@ -3,13 +3,11 @@
 #include <algorithm>
 #include <charconv>
 
-#include "base/hash.h"
 #include "page/geometry.h"
 
 namespace tidemark {
 namespace {
 
-constexpr size_t kAlignment = 8;
 constexpr size_t kMaxPayloadBytes = size_t{1} << 30;
 // A sync that overwrites is twice as fast as one that grows the file, so old files are reused, and a new one
 // is grown ahead with zeros.
@@ -19,11 +17,18 @@ constexpr size_t kBlockBytes = 4096;
 // A thousand keys or more, whose reads keep a disk busy. The pages that a run replaces stay until it ends.
 constexpr size_t kRunBytes = size_t{256} << 10;
 
-size_t aligned(size_t bytes, size_t unit = kAlignment) { return (bytes + unit - 1) / unit * unit; }
+// Each write ends with zeros from its record's end to here. They show that the log ends cleanly.
+uint64_t end_of_zeros(uint64_t record_end) {
+  return (record_end + sizeof(RecordHeader) + kBlockBytes - 1) / kBlockBytes * kBlockBytes;
+}
 
 struct Salvaged {
   std::string content;            // with zeros for the blocks that cannot be read
   uint64_t unreadable_until = 0;  // where the last of those ends
+
+  std::span<char> from(uint64_t offset) {
+    return std::span(content).subspan(std::min<uint64_t>(offset, content.size()));
+  }
 };
 
 Salvaged salvage(File& file) {
@@ -50,7 +55,7 @@ Salvaged salvage(File& file) {
 }  // namespace
 
 Log::Log(Disk& disk, Health& health, Path stem, uint32_t salt, uint64_t segment_bytes)
-    : disk_(disk), health_(health), stem_(std::move(stem)), salt_(salt), segment_bytes_(segment_bytes) {
+    : disk_(disk), health_(health), stem_(std::move(stem)), coder_(salt), segment_bytes_(segment_bytes) {
   for (const std::string& name : disk_.list(stem_.parent_path())) {
     LogOffset start = 0;
     std::from_chars(name.data() + (name.rfind('.') + 1), name.data() + name.size(), start, 16);
@@ -62,76 +67,61 @@ Path Log::segment_path(const Path& stem, LogOffset start) {
   return Path(stem) += fmt::format(".{:016x}", start);
 }
 
-size_t Log::RecordHeader::size() const { return aligned(sizeof(RecordHeader) + payload_bytes); }
-
-uint32_t Log::checksum(const RecordHeader& header, LogOffset offset) const {
-  return crc32c(bytes_of(header).substr(sizeof header.checksum), crc32c(bytes_of(offset), salt_));
-}
-
-std::optional<Log::RecordHeader> Log::header_at(Bytes rest, LogOffset offset) const {
-  if (rest.size() < sizeof(RecordHeader)) return std::nullopt;
-  const auto header = load_fixed<RecordHeader>(rest.data());
-  if (header.tree_format == 0 || header.synced > offset || header.checksum != checksum(header, offset))
-    return std::nullopt;
-  return header;
-}
-
-void Log::replay(LogOffset start, std::optional<LogOffset> stop, const Visit& visit) {
-  end_ = synced_ = start;
-  if (start == stop) return;
+uint64_t Log::replay(LogOffset start, std::optional<LogOffset> stop, const Visit& visit) {
+  if (start != end_) end_ = synced_ = start;
+  if (start == stop) return 0;
   auto segment = std::ranges::upper_bound(segments_, start);
   if (segment == segments_.begin()) fail(Code::kCorrupt, "a file of {}.* is missing", stem_.string());
   for (--segment; end_ != stop; ++segment) {
     const Path path = segment_path(stem_, *segment);
-    const Salvaged file = salvage(*disk_.open(path, Open::kRead));
-    const Bytes content = file.content;
-    const auto rest = [&] { return content.substr(std::min<uint64_t>(end_ - *segment, content.size())); };
-    replay_segment(rest(), stop.value_or(UINT64_MAX), visit);
+    Salvaged file = salvage(*disk_.open(path, Open::kRead));
+    replay_segment(file.from(end_ - *segment), stop.value_or(UINT64_MAX), visit);
     const bool last = segment + 1 == segments_.end();
     if (last && !stop) {
       if (*segment + file.unreadable_until > end_) {
         fail(Code::kCorrupt, "{} cannot be read up to byte {}; check the disk", path.string(),
              file.unreadable_until);
       }
-      require_torn_tail(rest());
-      return;
+      const std::span rest = file.from(end_ - *segment);
+      return measure_torn_tail({rest.data(), rest.size()});
     }
     if (end_ != stop && (last || segment[1] != end_)) {
       fail(Code::kCorrupt, "{} is damaged at byte {}, or the file after it is missing", path.string(),
            end_ - *segment);
     }
   }
+  return 0;
 }
 
-Log::Run Log::next_run(Bytes rest, LogOffset stop) const {
-  Run run;
+std::vector<LogRecord> Log::next_run(std::span<char> rest, LogOffset stop) const {
+  std::vector<LogRecord> run;
   for (LogOffset offset = end_; offset < std::min(stop, end_ + kRunBytes);) {
-    const auto header = header_at(rest, offset);
-    if (!header) break;
-    const Bytes payload = rest.substr(sizeof(RecordHeader), header->payload_bytes);
-    if (header->size() > rest.size() || crc32c(payload) != header->payload_checksum) break;
-    if (header->tree_format != kTreeFormat) {
+    const auto record = coder_.read(rest, offset);
+    if (!record) break;
+    if (record->header.tree_format != kTreeFormat) {
       if (offset != end_) break;  // the records before it come first
       fail(Code::kInvalid,
            "the log needs tree format {}, and this program has {}; use the release that wrote it",
-           header->tree_format, kTreeFormat);
+           record->header.tree_format, kTreeFormat);
     }
-    run.headers.push_back(*header);
-    run.payloads.push_back(payload);
-    offset += header->size();
-    rest.remove_prefix(header->size());
+    run.push_back(*record);
+    offset += record->header.size();
+    rest = rest.subspan(record->header.size());
   }
   return run;
 }
 
-void Log::replay_segment(Bytes rest, LogOffset stop, const Visit& visit) {
-  for (Run run; !(run = next_run(rest, stop)).headers.empty();) {
-    for (size_t next = 0; next < run.headers.size();) {
-      const size_t taken = visit(std::span(run.payloads).subspan(next));
-      for (const RecordHeader& header : std::span(run.headers).subspan(next, taken)) {
-        synced_ = std::max<LogOffset>(synced_, header.synced);
-        end_ += header.size();
-        rest.remove_prefix(header.size());
+void Log::replay_segment(std::span<char> rest, LogOffset stop, const Visit& visit) {
+  for (std::vector<LogRecord> run; !(run = next_run(rest, stop)).empty();) {
+    std::vector<Bytes> payloads(run.size());
+    std::ranges::transform(run, payloads.begin(), &LogRecord::payload);
+    for (size_t next = 0; next < run.size();) {
+      const size_t taken = visit(std::span(payloads).subspan(next));
+      for (const LogRecord& record : std::span(run).subspan(next, taken)) {
+        synced_ = std::max<LogOffset>(synced_, record.header.synced);
+        end_ += record.header.size();
+        corrected_ += record.corrected ? 1 : 0;
+        rest = rest.subspan(record.header.size());
       }
       next += taken;
     }
@@ -140,14 +130,45 @@ void Log::replay_segment(Bytes rest, LogOffset stop, const Visit& visit) {
 
 // Unsynced sectors land in any order, so sound records may follow a hole. Only one that was written after the
 // hole had been synced shows damage.
-void Log::require_torn_tail(Bytes rest) const {
-  for (size_t skipped = 0; skipped < rest.size(); skipped += kAlignment) {
-    if (const auto header = header_at(rest.substr(skipped), end_ + skipped);
-        header && header->synced > end_) {
+uint64_t Log::measure_torn_tail(Bytes rest) const {
+  const uint64_t in_file = end_ - segments_.back();
+  uint64_t written = 0;
+  for (size_t skipped = 0; skipped < rest.size(); skipped += kRecordAlignment) {
+    const auto header = coder_.header_at(rest.substr(skipped), end_ + skipped);
+    if (!header) continue;
+    if (header->synced > end_) {
       fail(Code::kCorrupt, "{} is damaged at byte {}, in a record that had been synced",
-           segment_path(stem_, segments_.back()).string(), end_ - segments_.back());
+           segment_path(stem_, segments_.back()).string(), in_file);
+    }
+    written = skipped + header->size();
+  }
+  if (written >= rest.size()) return written;
+  const Bytes zeros = rest.substr(written, end_of_zeros(in_file + written) - (in_file + written));
+  return zeros.find_first_not_of('\0') == Bytes::npos ? written : rest.size();
+}
+
+void Log::search_beyond_end(const std::function<void(LogOffset, Bytes)>& visit) {
+  for (auto segment = segments_.begin(); segment != segments_.end(); ++segment) {
+    if (segment + 1 != segments_.end() && segment[1] <= end_) continue;
+    Salvaged file = salvage(*disk_.open(segment_path(stem_, *segment), Open::kRead));
+    // Trying to correct a header at every place would take too long.
+    bool expected = true;
+    for (LogOffset offset = std::max<LogOffset>(end_, *segment); offset - *segment < file.content.size();) {
+      const std::span rest = file.from(offset - *segment);
+      const bool likely = expected || coder_.header_at({rest.data(), rest.size()}, offset);
+      const auto record = likely ? coder_.read(rest, offset) : std::nullopt;
+      if (record) visit(offset, record->payload);
+      offset += record ? record->header.size() : kRecordAlignment;
+      expected = record.has_value();
     }
   }
+}
+
+void Log::sync_replayed() {
+  const LogOffset start = *std::prev(std::ranges::lower_bound(segments_, end_.load()));
+  const auto file = disk_.open(segment_path(stem_, start), Open::kExisting);
+  write_unproven_again(*file, start);
+  health_.insist([&] { file->sync(); });
 }
 
 void Log::resume() {
@@ -165,16 +186,21 @@ void Log::ensure_file() {
   if (!file_) begin_segment();
 }
 
+// After a failed sync the kernel can show bytes that it will never write, unless they are written again.
+// On a copy-on-write file system that needs room.
+void Log::write_unproven_again(File& file, LogOffset file_start) {
+  const LogOffset proven = std::max<LogOffset>(synced_, file_start);
+  std::string unproven(end_ - proven, '\0');
+  file.read(proven - file_start, unproven);
+  if (unproven.empty()) return;
+  health_.attempt(Health::Writer::kLog, [&] { file.write(proven - file_start, unproven); });
+}
+
 void Log::resume_last_segment() {
   file_ = disk_.open(segment_path(stem_, segments_.back()), Open::kExisting);
   file_start_ = segments_.back();
   file_bytes_ = end_ - file_start_;
-  // After a failed sync the kernel can show bytes that it will never write, unless they are written again.
-  // On a copy-on-write file system that needs room.
-  const uint64_t proven = std::max<LogOffset>(synced_, file_start_) - file_start_;
-  std::string unproven(file_bytes_ - proven, '\0');
-  file_->read(proven, unproven);
-  if (!unproven.empty()) health_.attempt(Health::Writer::kLog, [&] { file_->write(proven, unproven); });
+  write_unproven_again(*file_, file_start_);
   health_.insist([&] {
     file_->truncate(file_bytes_);
     file_->sync();
@@ -202,14 +228,12 @@ void Log::begin_segment() {
 void Log::append(Bytes payload) {
   if (payload.size() > kMaxPayloadBytes) fail(Code::kInvalid, "more than 1 GiB was given to the log at once");
   if (!file_ || end_ - file_start_ >= segment_bytes_) begin_segment();
-  RecordHeader header{0, kTreeFormat, crc32c(payload), static_cast<uint32_t>(payload.size()), synced_};
-  header.checksum = checksum(header, end_);
-  const size_t size = header.size();
+  coder_.write(record_, payload, end_, synced_);
+  const size_t size = record_.size();
   const uint64_t growth = std::min(kGrowthBytes, segment_bytes_ / 4);
   const uint64_t offset = end_ - file_start_;
   const bool grows = offset + size > file_bytes_ && size < growth / 4;
-  record_.assign(bytes_of(header)).append(payload);
-  record_.resize(aligned(offset + size + (grows ? growth : 0), kBlockBytes) - offset);
+  record_.resize(end_of_zeros(offset + size + (grows ? growth : 0)) - offset);
   write_record();
   end_ += size;
   if (record_.capacity() > segment_bytes_) std::string().swap(record_);
@@ -236,7 +260,11 @@ void Log::sync() {
   const std::lock_guard lock(sync_mutex_);
   const LogOffset end = end_;
   if (end == synced_) return;
-  health_.insist([&] { file_->sync(); });
+  if (file_) {
+    health_.insist([&] { file_->sync(); });
+  } else {
+    sync_replayed();
+  }
   synced_ = end;
 }
 

@@ -8,14 +8,13 @@
 
 #include "io/disk.h"
 #include "store/disk/health.h"
+#include "store/disk/log_record.h"
 
 namespace tidemark {
 
-using LogOffset = uint64_t;
-
 class Log {
  public:
-  // Its files are `stem`.<offset>. The salt keeps a user's bytes from ever passing for a record.
+  // Its files are `stem`.<offset>.
   Log(Disk& disk, Health& health, Path stem, uint32_t salt, uint64_t segment_bytes);
 
   // Is given the next few records, and returns how many it took from the front: one at least, unless it
@@ -23,15 +22,18 @@ class Log {
   using Visit = std::function<size_t(std::span<const Bytes>)>;
   // Visits the records from `start`, up to `stop` if given, and leaves end() after the last one that was
   // taken. Throws kCorrupt if records that had been synced are missing.
-  void replay(LogOffset start, std::optional<LogOffset> stop, const Visit& visit);
-  // Drops all that follows end(), and makes all before it durable. Call once, after replay().
+  // Returns the size of the tail that cannot be read and may be torn: 0 if the log ends cleanly.
+  uint64_t replay(LogOffset start, std::optional<LogOffset> stop, const Visit& visit);
+  // Shows each sound record from end() on, whatever lies between them.
+  void search_beyond_end(const std::function<void(LogOffset, Bytes)>& visit);
+  // Drops all that follows end(), and makes all before it durable. Call once, after the last replay().
   void resume();
   // Begins a file at end() if there is none, as after a loss of them all.
   void ensure_file();
 
   // If it throws kNoSpace, the record is not in the log.
   void append(Bytes payload);
-  // Makes durable all that was appended before the call.
+  // Makes durable all that was appended or replayed before the call.
   void sync();
   // Nothing before `start` is needed any more. Such files are written over as the log grows, and those that
   // are still unused at the next call are surplus.
@@ -42,29 +44,16 @@ class Log {
   void trim(LogOffset start);
 
   [[nodiscard]] LogOffset end() const { return end_; }
+  // How many records replay() has taken that had bad bytes.
+  [[nodiscard]] uint64_t corrected() const { return corrected_; }
   static Path segment_path(const Path& stem, LogOffset start);
 
  private:
-  struct RecordHeader {
-    uint32_t checksum;  // of the salt, the record's offset and the fields below
-    uint32_t tree_format;
-    uint32_t payload_checksum;
-    uint32_t payload_bytes;
-    LogOffset synced;  // how much of the log was durable when this was written
-
-    [[nodiscard]] size_t size() const;  // of the whole record
-  };
-  // Sound records that follow one another.
-  struct Run {
-    std::vector<RecordHeader> headers;
-    std::vector<Bytes> payloads;
-  };
-
-  [[nodiscard]] uint32_t checksum(const RecordHeader& header, LogOffset offset) const;
-  [[nodiscard]] std::optional<RecordHeader> header_at(Bytes rest, LogOffset offset) const;
-  [[nodiscard]] Run next_run(Bytes rest, LogOffset stop) const;
-  void replay_segment(Bytes rest, LogOffset stop, const Visit& visit);
-  void require_torn_tail(Bytes rest) const;
+  [[nodiscard]] std::vector<LogRecord> next_run(std::span<char> rest, LogOffset stop) const;
+  void replay_segment(std::span<char> rest, LogOffset stop, const Visit& visit);
+  [[nodiscard]] uint64_t measure_torn_tail(Bytes rest) const;
+  void sync_replayed();
+  void write_unproven_again(File& file, LogOffset file_start);
   void resume_last_segment();
   void begin_segment();
   std::optional<Path> take_file_before(const LogOffset& limit);
@@ -73,7 +62,7 @@ class Log {
   Disk& disk_;
   Health& health_;
   Path stem_;
-  uint32_t salt_;
+  RecordCoder coder_;
   uint64_t segment_bytes_;
 
   std::mutex sync_mutex_;       // also held to change file_
@@ -86,6 +75,7 @@ class Log {
   LogOffset surplus_before_ = 0;
   std::atomic<LogOffset> end_ = 0;
   std::atomic<LogOffset> synced_ = 0;
+  std::atomic<uint64_t> corrected_ = 0;
   std::string record_;
 };
 
