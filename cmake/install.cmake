@@ -1,7 +1,7 @@
 # What `make install` and `make package` put where.
 include(CMakePackageConfigHelpers)
 
-install(TARGETS tidemark)
+install(TARGETS tidemark tidemark-bench)
 install(TARGETS tidemark_library EXPORT TidemarkTargets FILE_SET HEADERS)
 install(EXPORT TidemarkTargets NAMESPACE Tidemark:: FILE TidemarkConfig.cmake DESTINATION lib/cmake/Tidemark)
 write_basic_package_version_file(TidemarkConfigVersion.cmake COMPATIBILITY SameMinorVersion)

@@ -6,9 +6,10 @@ function(tidemark_add_subdirectories parent)
   endforeach()
 endfunction()
 
-# The library tidemark_<name>, from the sources of this folder, linked to the remaining arguments.
+# The library tidemark_<name>, from this folder's sources but main.cpp, linked to the remaining arguments.
 function(tidemark_layer name)
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
+  list(REMOVE_ITEM sources ${CMAKE_CURRENT_SOURCE_DIR}/main.cpp)
   add_library(tidemark_${name} STATIC ${sources})
   target_include_directories(tidemark_${name} PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/src>)
   target_link_libraries(tidemark_${name} PUBLIC ${ARGN})

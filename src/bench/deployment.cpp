@@ -4,7 +4,7 @@
 
 #include <fstream>
 
-#include "bench/free_address.h"
+#include "io/free_address.h"
 
 namespace tidemark::bench {
 namespace {

@@ -3,7 +3,7 @@
 
 #include "bench/endpoint.h"
 #include "bench/link.h"
-#include "bench/process.h"
+#include "io/process.h"
 
 namespace tidemark::bench {
 

@@ -6,8 +6,9 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <cstring>
+#include <filesystem>
 
-#include "bench/bench.h"
 #include "cli/command_line.h"
 #include "cli/exit_code.h"
 #include "cli/shell/text.h"
@@ -69,10 +70,18 @@ int report(const std::exception& error, int code) {
   return code;
 }
 
+// It is a program of its own beside this one, so that a server carries none of it.
+[[noreturn]] void become_benchmark(char** arguments) {
+  std::string program = std::filesystem::read_symlink("/proc/self/exe").replace_filename("tidemark-bench");
+  arguments[0] = program.data();
+  execv(program.c_str(), arguments);
+  fail(Code::kInvalid, "cannot run {}: {}", program, std::strerror(errno));
+}
+
 int run(int argc, char** argv) {
   prepare_process();
   try {
-    if (argc > 1 && Bytes(argv[1]) == "bench") return bench::run(argc - 1, argv + 1);
+    if (argc > 1 && Bytes(argv[1]) == "bench") become_benchmark(argv + 1);
     const int code = run_command_line(argc, argv);
     if (std::fflush(stdout) != 0) fail(Code::kIo, "cannot write to standard output");
     return code;

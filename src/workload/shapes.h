@@ -9,6 +9,7 @@ constexpr uint64_t kShiftCommitsPerMb = 1620;
 constexpr double kFullRate = 15'000;
 
 std::unique_ptr<Workload> make_freight(Parameters parameters);
+std::unique_ptr<Workload> make_dispatch(Parameters parameters);
 std::unique_ptr<Workload> make_uniform(Parameters parameters);
 std::unique_ptr<Workload> make_churn(Parameters parameters);
 std::unique_ptr<Workload> make_purge(Parameters parameters);

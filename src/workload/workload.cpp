@@ -12,7 +12,8 @@ struct Shape {
   std::unique_ptr<Workload> (*make)(Parameters);
 };
 
-constexpr std::array<Shape, 7> kShapes{{{"freight", make_freight},
+constexpr std::array<Shape, 8> kShapes{{{"freight", make_freight},
+                                        {"dispatch", make_dispatch},
                                         {"uniform", make_uniform},
                                         {"churn", make_churn},
                                         {"purge", make_purge},

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "base/hash.h"
 
 namespace tidemark::workload {
@@ -40,6 +42,33 @@ TEST(Workload, EveryShapeLoadsAboutTheSizeAskedFor) {
     for (Batch batch; workload->load(batch);) bytes += static_cast<double>(batch.payload().size());
     EXPECT_NEAR(bytes, 5e6, 1e6) << name;
   }
+}
+
+TEST(Workload, DispatchMovesIndexEntriesAndSometimesEditsHundredsOfOrders) {
+  const auto workload = make("dispatch", {.seed = 1, .size_mb = 2});
+  std::set<std::string> keys;
+  Batch batch;
+  const auto apply = [&] {
+    for (size_t index = 0; index < batch.size(); ++index) {
+      const Change change = batch[index];
+      if (change.action == Action::kPut) keys.emplace(change.key);
+      if (change.action == Action::kDelete) {
+        ASSERT_EQ(keys.erase(std::string(change.key)), 1U) << change.key;
+      }
+    }
+  };
+  while (workload->load(batch)) apply();
+  size_t largest = 0;
+  for (int step = 0; step < 20'000; ++step) {
+    workload->step(batch);
+    apply();
+    largest = std::max(largest, batch.size());
+  }
+  const auto count = [&](Bytes prefix) {
+    return std::ranges::count_if(keys, [&](const std::string& key) { return key.starts_with(prefix); });
+  };
+  EXPECT_EQ(count("by-"), 3 * count("order/"));
+  EXPECT_EQ(largest, 300U * 7);
 }
 
 TEST(Workload, AnUnknownNameIsRefused) { EXPECT_THROW(make("fright", {}), Error); }

@@ -1,7 +1,7 @@
 // The requests and commands that no other scenario times.
-#include "bench/free_address.h"
 #include "bench/scan.h"
 #include "bench/scenarios/scenarios.h"
+#include "io/free_address.h"
 
 namespace tidemark::bench {
 namespace {

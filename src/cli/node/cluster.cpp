@@ -1,10 +1,10 @@
 // A primary and its followers as child processes, for trying things out on one machine.
 #include <list>
 
-#include "bench/free_address.h"
-#include "bench/process.h"
 #include "cli/node/local.h"
 #include "client/client_socket.h"
+#include "io/free_address.h"
+#include "io/process.h"
 #include "replica/offline/offline.h"
 
 namespace tidemark::cli {
@@ -20,7 +20,7 @@ struct Member {
         process(command, this->log) {}
 
   [[noreturn]] void fail_with_log(int code) const {
-    fmt::print(stderr, "{}\n", bench::tail_of(log));
+    fmt::print(stderr, "{}\n", tail_of(log));
     fail(Code::kIo, "{} exited with code {}; its log is {}", name, code, log.string());
   }
 
@@ -36,7 +36,7 @@ struct Member {
   std::string name;
   std::string address;
   Path log;
-  bench::Process process;
+  Process process;
 };
 
 class Cluster {
@@ -49,15 +49,15 @@ class Cluster {
     if (!Store::exists(environment.disk, primary.directory))
       init_database(environment, replica_options(primary));
 
-    const std::string fleet_address = bench::free_address();
+    const std::string fleet_address = free_address();
     std::vector<std::string> options{"--fleet-listen", fleet_address};
     if (!command_.http.empty()) options.insert(options.end(), {"--http", command_.http});
-    start("primary", "primary", command_.listen.empty() ? bench::free_address() : command_.listen, options);
+    start("primary", "primary", command_.listen.empty() ? free_address() : command_.listen, options);
     if (wait_until_listening()) {
       for (unsigned number = 1; number <= command_.followers; ++number) {
-        start("follower", fmt::format("follower-{}", number), bench::free_address(),
+        start("follower", fmt::format("follower-{}", number), free_address(),
               {"--primary", fleet_address, "--token-file", primary.directory / kFirstTokenFile,
-               "--fleet-listen", bench::free_address()});
+               "--fleet-listen", free_address()});
       }
       if (wait_until_listening()) {
         print_addresses(fleet_address);

@@ -1,4 +1,4 @@
-#include "bench/free_address.h"
+#include "io/free_address.h"
 
 #include <netinet/in.h>
 #include <unistd.h>
@@ -7,7 +7,7 @@
 
 #include "base/error.h"
 
-namespace tidemark::bench {
+namespace tidemark {
 namespace {
 
 bool can_listen_on(uint16_t port) {
@@ -32,4 +32,4 @@ std::string free_address() {
   fail(Code::kIo, "there is no free port on the loopback address");
 }
 
-}  // namespace tidemark::bench
+}  // namespace tidemark

@@ -1,4 +1,4 @@
-// A child process that cannot outlive the benchmark. Start it from the main thread.
+// A child process that cannot outlive this one. Start it from the main thread.
 #pragma once
 
 #include <sys/types.h>
@@ -8,7 +8,7 @@
 #include <string>
 #include <vector>
 
-namespace tidemark::bench {
+namespace tidemark {
 
 struct Usage {
   double cpu_seconds = 0;
@@ -41,4 +41,4 @@ class Process {
 // The last few lines of a process's log.
 std::string tail_of(const std::filesystem::path& file);
 
-}  // namespace tidemark::bench
+}  // namespace tidemark

@@ -1,5 +1,5 @@
-#include "bench/bench.h"
-
+// Every scenario and its options. `tidemark bench` runs this program, with its limits raised and SIGPIPE
+// ignored.
 #include <CLI/CLI.hpp>
 
 #include "bench/scenarios/scenarios.h"
@@ -106,7 +106,7 @@ class Scenario {
   }
 
   void add_common() {
-    options_.binary = std::filesystem::read_symlink("/proc/self/exe");
+    options_.binary = std::filesystem::read_symlink("/proc/self/exe").replace_filename("tidemark");
     options_.directory = std::filesystem::temp_directory_path();
     const std::vector<std::string_view> names = workload::names();
     app_->add_option("--workload", options_.workload)
@@ -187,8 +187,6 @@ void add_scenarios(CLI::App& app, std::deque<Scenario>& all) {
       .with_link();
 }
 
-}  // namespace
-
 int run(int argc, const char* const* argv) {
   CLI::App app("Measures real processes, and checks their answers against the workload's trace.",
                "tidemark bench");
@@ -205,4 +203,7 @@ int run(int argc, const char* const* argv) {
   return std::ranges::find_if(scenarios, &Scenario::chosen)->run();
 }
 
+}  // namespace
 }  // namespace tidemark::bench
+
+int main(int argc, char** argv) { return tidemark::bench::run(argc, argv); }

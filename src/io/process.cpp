@@ -1,4 +1,4 @@
-#include "bench/process.h"
+#include "io/process.h"
 
 #include <fcntl.h>
 #include <sys/prctl.h>
@@ -12,7 +12,7 @@
 
 #include "base/error.h"
 
-namespace tidemark::bench {
+namespace tidemark {
 namespace {
 
 // The number after `name` in a file of /proc, or 0.
@@ -89,4 +89,4 @@ std::string tail_of(const std::filesystem::path& file) {
   return fmt::format("{}", fmt::join(lines, "\n"));
 }
 
-}  // namespace tidemark::bench
+}  // namespace tidemark
