@@ -1,1 +1,1 @@
-tidemark_layer(history tidemark_io)
+tidemark_layer(history tidemark_io spdlog::spdlog)

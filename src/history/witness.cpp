@@ -1,6 +1,10 @@
 #include "history/witness.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
+
+#include "history/last_path.h"
 
 namespace tidemark {
 namespace {
@@ -65,6 +69,11 @@ std::optional<size_t> read_blocks(File& file, std::span<char> blocks) {
   return unreadable;
 }
 
+// Of a directory's canonical path.
+std::string witness_name(const Path& directory) {
+  return to_hex(bytes_of(sha256({(directory / "").string()})).substr(0, 16)) + ".witness";
+}
+
 Path witness_path(Disk& disk, const Path& state_directory, const Path& directory) {
   const std::string data = (disk.canonical(directory) / "").string();
   const Path state = disk.canonical(state_directory) / "";
@@ -74,7 +83,7 @@ Path witness_path(Disk& disk, const Path& state_directory, const Path& directory
          "give --state-dir a place outside it",
          state_directory.string(), directory.string());
   }
-  return state / (to_hex(bytes_of(sha256({data})).substr(0, 16)) + ".witness");
+  return state / witness_name(disk.canonical(directory));
 }
 
 }  // namespace
@@ -87,12 +96,29 @@ uint64_t next_restore_id(uint64_t last, Environment environment) {
 }
 
 Witness::Witness(Disk& disk, const Path& state_directory, const Path& directory)
-    : path_(witness_path(disk, state_directory, directory)) {
+    : disk_(disk), directory_(directory), path_(witness_path(disk, state_directory, directory)) {
   disk.make_directory(state_directory);
-  file_ = disk.open(path_, Open::kCreate);
+  load(path_);
+  const auto former = testimony_ ? std::nullopt : former_path(disk, directory);
+  const Path former_file = former ? path_.parent_path() / witness_name(*former) : Path();
+  if (former && disk.exists(former_file)) {
+    if (left_behind(disk, *former, directory)) {
+      original_ = *former;
+    } else {
+      const auto locked_meanwhile = std::move(file_);
+      load(former_file);
+      disk.rename(former_file, path_);
+      spdlog::info("{} was moved from {}, and keeps its witness", directory.string(), former->string());
+    }
+  }
+  disk.sync_directory(state_directory);
+}
+
+void Witness::load(const Path& file) {
+  file_ = disk_.open(file, Open::kCreate);
   if (!file_->try_lock()) {
     fail(Code::kInvalid, "{} is locked: another process is using it; stop that process first",
-         directory.string());
+         directory_.string());
   }
   std::string blocks(kBlocks * kBlockBytes, '\0');
   const std::optional<size_t> unreadable = read_blocks(*file_, blocks);
@@ -101,7 +127,7 @@ Witness::Witness(Disk& disk, const Path& state_directory, const Path& directory)
     file_->write(size, Bytes(blocks).substr(size));
   }
   for (size_t index = 0; index < kBlocks; ++index) {
-    const auto found = decode_slot(Bytes(blocks).substr(index * kBlockBytes), path_);
+    const auto found = decode_slot(Bytes(blocks).substr(index * kBlockBytes), file);
     if (!found || found->first <= sequence_) continue;
     std::tie(sequence_, testimony_) = *found;
     live_slot_ = (index + 1) % kSlots;
@@ -115,7 +141,6 @@ Witness::Witness(Disk& disk, const Path& state_directory, const Path& directory)
     if (newest || index == unreadable) file_->write(index * kBlockBytes, block);
   }
   file_->sync();
-  disk.sync_directory(state_directory);
 }
 
 std::optional<Testimony> Witness::read(const DatabaseId& database) const {
@@ -126,6 +151,7 @@ std::optional<Testimony> Witness::read(const DatabaseId& database) const {
 void Witness::save(const Testimony& testimony) {
   const std::scoped_lock lock(syncing_, mutex_);
   write_durably(testimony);
+  note_path(disk_, directory_);
 }
 
 void Witness::update(const std::function<bool(Testimony&)>& change) {

@@ -38,7 +38,8 @@ uint64_t next_restore_id(uint64_t last, Environment environment);
 
 class Witness {
  public:
-  // Locks the witness of `directory`. Throws kInvalid if it is locked, of an unknown format or misplaced.
+  // Locks the witness of `directory`, which follows it if it was moved.
+  // Throws kInvalid if it is locked, of an unknown format or misplaced.
   Witness(Disk& disk, const Path& state_directory, const Path& directory);
 
   // Nothing if it is missing, unreadable or about another database.
@@ -54,12 +55,18 @@ class Witness {
   void raise(Doubt doubt);
 
   [[nodiscard]] const Path& path() const { return path_; }
+  // If there is no witness, the directory that this one is a copy of and that keeps it. Otherwise empty.
+  [[nodiscard]] const Path& original() const { return original_; }
 
  private:
+  void load(const Path& file);
   void write(const Testimony& testimony);
   void write_durably(const Testimony& testimony);
 
+  Disk& disk_;
+  Path directory_;
   Path path_;
+  Path original_;
   std::unique_ptr<File> file_;
   std::mutex syncing_;  // taken before mutex_
   mutable std::mutex mutex_;

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "history/last_path.h"
 #include "replica/logged_step.h"
 
 namespace tidemark {
@@ -13,6 +14,14 @@ std::string trouble_in(const StoreStats& stats) {
   return stats.out_of_space ? "the disk is full; reads go on, and writes resume once there is room" : "";
 }
 
+void try_to_save(const std::function<void()>& save) {
+  try {
+    save();
+  } catch (const Error& error) {
+    spdlog::warn("cannot save how far this node has got, and will try again: {}", error.what());
+  }
+}
+
 }  // namespace
 
 Engine::Engine(Environment environment, Scheduler& scheduler, ReplicaOptions options, const PublicKey& key)
@@ -21,6 +30,7 @@ Engine::Engine(Environment environment, Scheduler& scheduler, ReplicaOptions opt
       database_key_(key),
       witness_(environment.disk, options_.state_directory, options_.directory),
       upkeep_(scheduler.make_executor("upkeep", 1)),
+      savers_(scheduler.make_executor("save", 2)),
       timers_(scheduler.make_executor("timeouts", 1)),
       holds_(environment.clock, options_),
       waiters_(environment.clock, *timers_,
@@ -35,6 +45,7 @@ void Engine::halt() {
   halted_ = true;
   halt_role();
   upkeep_->stop();
+  savers_->stop();
   timers_->stop();
 }
 
@@ -48,7 +59,8 @@ void Engine::stop() {
   } catch (const Error& error) {
     spdlog::warn("no checkpoint before stopping, so the next start replays the log: {}", error.what());
   }
-  sync_notes(true);
+  try_to_save([this] { witness_.sync(); });
+  try_to_save([this] { save_notes(); });
 }
 
 SnapshotPtr Engine::view() {
@@ -153,8 +165,12 @@ void Engine::replace_store(const std::function<std::unique_ptr<Store>()>& open) 
 }
 
 void Engine::start_upkeep() {
+  if (witness_.read(database_id_of(database_key_))) note_path(environment_.disk, options_.directory);
   measure_free_disk();
   upkeep_alarm_.ring_within(tuning().upkeep_interval);
+  const Instant first = environment_.clock.now() + tuning().upkeep_interval;
+  keep_saving(first, tuning().witness_interval, [this] { witness_.sync(); });
+  keep_saving(first, tuning().note_interval, [this] { save_notes(); });
 }
 
 void Engine::show() {
@@ -240,9 +256,6 @@ void Engine::keep_up() {
   review_role(stats);
   scrub(now);
   review_damage();
-  const bool notes_due = now >= next_notes_;
-  if (notes_due) next_notes_ = now + tuning().note_interval;
-  sync_notes(notes_due);
 }
 
 // After a checkpoint or a repair the same version has other pages, and the old ones should be let go.
@@ -270,13 +283,12 @@ void Engine::scrub(Instant now) {
   scrubbed_until_ = pass_ended ? now + tuning().scrub_pause : now;
 }
 
-void Engine::sync_notes(bool all) {
-  try {
-    witness_.sync();
-    if (all) save_notes();
-  } catch (const Error& error) {
-    spdlog::warn("cannot save how far this node has got, and will try again: {}", error.what());
-  }
+void Engine::keep_saving(Instant due, Duration interval, const std::function<void()>& save) {
+  savers_->post_after(std::max(due - environment_.clock.now(), Duration::zero()), [=, this] {
+    const Instant began = environment_.clock.now();
+    try_to_save(save);
+    keep_saving(began + interval, interval, save);
+  });
 }
 
 Error Engine::refusal() {

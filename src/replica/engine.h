@@ -39,7 +39,7 @@ class Engine : public virtual Replica {
   virtual void halt_role() = 0;
   // The role's last writes, once no task runs.
   virtual void prepare_to_stop() = 0;
-  // The role's share of the periodic sync.
+  // At each note interval, on a thread of its own.
   virtual void save_notes() {}
   // The role's share of upkeep, at each idle interval.
   virtual void review_role(const StoreStats& /*stats*/) {}
@@ -78,7 +78,7 @@ class Engine : public virtual Replica {
   void measure_free_disk();
   void refresh_newest();
   void scrub(Instant now);
-  void sync_notes(bool all);
+  void keep_saving(Instant due, Duration interval, const std::function<void()>& save);
 
   Environment environment_;
   ReplicaOptions options_;
@@ -88,6 +88,8 @@ class Engine : public virtual Replica {
   std::shared_mutex store_mutex_;
   std::unique_ptr<Store> store_;
   std::unique_ptr<Executor> upkeep_;
+  // Apart from upkeep and from each other, so that no checkpoint or busy data disk makes the witness trail.
+  std::unique_ptr<Executor> savers_;
   std::unique_ptr<Executor> timers_;
   Holds holds_;
   VersionWaiters waiters_;
@@ -109,7 +111,6 @@ class Engine : public virtual Replica {
 
   // For the upkeep executor alone.
   Instant next_review_;
-  Instant next_notes_;
   Instant scrubbed_until_;
   std::string reported_trouble_;
 };

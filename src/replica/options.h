@@ -13,8 +13,9 @@ namespace tidemark {
 struct ReplicaTuning {
   using Millis = std::chrono::milliseconds;
 
-  Duration upkeep_interval = Millis(50);                // while versions change
-  Duration idle_upkeep_interval = Millis(500);          // also between syncs of the witness
+  Duration upkeep_interval = Millis(50);  // while versions change
+  Duration idle_upkeep_interval = Millis(500);
+  Duration witness_interval = Millis(500);              // between its syncs
   Duration note_interval = Millis(2000);                // between saves of the primary's notes of followers
   Duration retry_interval = Millis(250);                // after the disk was found full
   uint64_t scrub_bytes_per_second = uint64_t{4} << 20;  // 0 for no scrub

@@ -1,5 +1,6 @@
 // The engines on real threads, for the sanitizers.
 #include <future>
+#include <latch>
 #include <thread>
 
 #include "replica/rig.h"
@@ -24,6 +25,7 @@ TEST(Threads, EveryAcknowledgedCommitIsOnTheFollowerWhileOthersReadPinAndCheckpo
   options.store.checkpoint_interval = 20ms;
   options.tuning = {.upkeep_interval = 2ms,
                     .idle_upkeep_interval = 5ms,
+                    .witness_interval = 5ms,
                     .note_interval = 10ms,
                     .seal_interval = 2ms,
                     .edit_threads = 2,
@@ -70,6 +72,42 @@ TEST(Threads, EveryAcknowledgedCommitIsOnTheFollowerWhileOthersReadPinAndCheckpo
   primary->stop();
   follower->stop();
   EXPECT_EQ(follower->view()->root_hash(), primary->view()->root_hash());
+}
+
+TEST(Threads, TheWitnessIsSyncedWhileACheckpointIsStuck) {
+  SimDisk disk;
+  const Environment environment{disk, system_environment().clock, system_environment().random};
+  ReplicaOptions options{"/primary", "/state"};
+  options.store.checkpoint_interval = 10ms;
+  options.tuning = {.upkeep_interval = 2ms, .idle_upkeep_interval = 5ms, .witness_interval = 5ms};
+  init_database(environment, options, {512});
+  const auto primary = Primary::open(environment, system_scheduler(), options);
+  const auto commit = [&] {
+    block_on<std::vector<CommitResult>>([&](auto done) { primary->commit({put("a", "b")}, done); });
+  };
+
+  std::atomic<bool> stuck = false;
+  std::atomic<int> witness_syncs = 0;
+  std::latch unstuck(1);
+  disk.set_fault_hook([&](const DiskOperation& operation) {
+    if (operation.kind != DiskOperation::Kind::kSync) return DiskFault::kNone;
+    if (operation.path.ends_with(".witness")) ++witness_syncs;
+    if (operation.path == "/primary/data") {
+      stuck = true;
+      unstuck.wait();
+    }
+    return DiskFault::kNone;
+  });
+  while (!stuck) commit();
+  const int before = witness_syncs;
+  for (const auto end = std::chrono::steady_clock::now() + 30s;
+       witness_syncs < before + 3 && std::chrono::steady_clock::now() < end;) {
+    commit();
+    std::this_thread::sleep_for(1ms);
+  }
+  EXPECT_GE(witness_syncs, before + 3);
+  unstuck.count_down();
+  primary->stop();
 }
 
 }  // namespace
