@@ -16,6 +16,11 @@ std::string lacks_shown(const StartFacts& facts) {
 StartDecision decide_for_primary(const StartFacts& facts) {
   const std::optional<Testimony>& witness = facts.witness;
   if (facts.damage != StoreDamage::kNone) return {Start::kExit, "its log or headers are damaged"};
+  if (!witness && !facts.original.empty()) {
+    return {Start::kFence, fmt::format("its directory is a copy of {0}, which keeps the witness; if it was "
+                                       "to be moved, rename or remove {0} and start again",
+                                       facts.original.string())};
+  }
   if (!witness) {
     return {Start::kFence,
             fmt::format("its witness {} is missing, so its data may be an old copy; check --state-dir",
@@ -32,6 +37,10 @@ StartDecision decide_for_primary(const StartFacts& facts) {
     return {Start::kFence, "a restore found its data damaged, and did not finish"};
   }
   if (!has_all_shown(*witness, facts.data)) return {Start::kFence, "its " + lacks_shown(facts)};
+  if (facts.asking) {
+    return {Start::kAsk,
+            "this primary has just started, and is asking its followers whether it was replaced"};
+  }
   return {};
 }
 

@@ -21,6 +21,7 @@ struct StartFacts {
   bool primary = false;  // the role that it starts in
   std::optional<Testimony> witness;
   Path witness_file;  // for messages
+  Path original;      // likewise, as in Witness
   StoreDamage damage = StoreDamage::kNone;
   std::optional<Position> data;  // only its point and lineage count
   bool asking = false;           // the fleet may yet answer, and its time for that is not up

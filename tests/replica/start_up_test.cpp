@@ -174,6 +174,69 @@ TEST_F(StartUp, APrimaryRolledBackWholeIsFencedByAFollowerAtTheSameNumber) {
   EXPECT_NE(ship_a.shown().restore_id, 0);
 }
 
+TEST_F(StartUp, AMovedDirectoryKeepsItsWitnessAndACopyDoesNot) {
+  const Version last = write();
+  head.stop();
+  head.copy("/m/db", "/m/moved");
+  head.options.directory = "/m/moved";
+  start_primary(head);
+  EXPECT_EQ(head.refusal(), Code::kFenced);
+  EXPECT_THAT(head.primary->health().reason, testing::HasSubstr("a copy of /m/db"));
+
+  head.stop();
+  head.disk.remove_tree("/m/db");
+  for (int start = 0; start < 2; ++start) {
+    start_primary(head);
+    EXPECT_EQ(head.shown().version, last);
+    head.lose_power();
+  }
+
+  start_primary(head);
+  head.stop();
+  head.copy("/m/moved", "/m/moved-again");
+  head.disk.remove_tree("/m/moved");
+  head.options.directory = "/m/moved-again";
+  start_primary(head);
+  EXPECT_EQ(head.shown().version, last);
+}
+
+TEST_F(StartUp, AnOldCopyAtAnotherPathIsStillBehindItsWitness) {
+  head.stop();
+  for (Machine* machine : {&head, &ship_a}) {
+    machine->copy("/old/db", "/m/moved");
+    machine->disk.remove_tree("/m/db");
+    machine->options.directory = "/m/moved";
+  }
+  start_primary(head);
+  start_offline();
+  for (Machine* machine : {&head, &ship_a}) {
+    EXPECT_THAT(machine->node().health().reason, testing::HasSubstr("which it has shown before"));
+  }
+}
+
+TEST_F(StartUp, APrimaryThatIsAskingHoldsCommitsUntilItKnowsItsFate) {
+  for (const bool replaced : {false, true}) {
+    head.stop();
+    head.primary = Primary::open(head.environment, world.scheduler, head.options, 0, true);
+    std::vector<CommitResult> results;
+    head.primary->commit({put("a", "b")}, [&](auto ended) { results = std::move(ended); });
+    world.scheduler.run_for(1s);
+    EXPECT_TRUE(results.empty());
+    EXPECT_EQ(head.refusal(), Code::kLoading);
+    EXPECT_FALSE(head.primary->newest());
+    if (replaced) {
+      promote_directory(ship_a.environment, ship_a.options, *key);
+      start_primary(ship_a);
+      EXPECT_TRUE(head.primary->confront(sealed(ship_a)->position.header));
+    }
+    head.primary->stop_asking();
+    world.scheduler.run_for(1s);
+    ASSERT_EQ(results.size(), 1);
+    EXPECT_EQ(results[0].error.has_value(), replaced);
+    EXPECT_EQ(head.refusal(), replaced ? std::optional(Code::kFenced) : std::nullopt);
+  }
+}
+
 TEST_F(StartUp, AFollowersDirectoryIsNoPrimaryJustBecauseItHasTheKey) {
   replace_file(ship_a.disk, "/m/db/primary.key", key->text());
   start_primary(ship_a);

@@ -25,7 +25,7 @@ constexpr Duration kUsualFollowerWait = std::chrono::seconds(2);
 class PrimaryEngine final : public Primary, public Engine {
  public:
   PrimaryEngine(Environment environment, Scheduler& scheduler, ReplicaOptions options, const PrimaryKey& key,
-                unsigned sync_followers)
+                unsigned sync_followers, bool asking)
       : Engine(environment, scheduler, std::move(options), key.public_key()),
         key_(key),
         sync_followers_(sync_followers),
@@ -37,15 +37,18 @@ class PrimaryEngine final : public Primary, public Engine {
     pipeline_ = std::make_unique<CommitPipeline>(
         store(), scheduler, this->options(), sync_followers > 0,
         CommitPipeline::Hooks{
-            .must_wait = [this] { return seal_is_behind(); },
+            .must_wait = [this] { return asking_ || seal_is_behind(); },
             .before_write = [this] { log_epoch(); },
             .after_sync = [this] { synced(); },
             .out_of_space = [this] { refused_for_space_ = this->environment().clock.now(); }});
 
     start_.witness = witness().read(database_id_of(database_key()));
     start_.witness_file = witness().path();
+    start_.original = witness().original();
     start_.data = position_of(*store().current(), database_key(), lineage_);
-    follow_decision();
+    asking_ = start_.asking = asking;
+    if (follow_decision() != Start::kFence) bear_witness(*store().current());
+    seal();
     start_upkeep();
   }
   ~PrimaryEngine() override { halt(); }
@@ -102,7 +105,7 @@ class PrimaryEngine final : public Primary, public Engine {
   }
 
   bool confront(const SignedHeader& header) override {
-    if (!showing()) return true;
+    if (fenced_) return true;
     if (explains(header.point) || !header.signed_by(database_key())) return false;
     if (start_.witness) start_.witness->fenced_by = header.point.version;
     follow_decision();
@@ -115,6 +118,12 @@ class PrimaryEngine final : public Primary, public Engine {
       spdlog::error("the fence will not survive a restart, so do not restart this primary: {}", error.what());
     }
     return true;
+  }
+
+  void stop_asking() override {
+    start_.asking = false;
+    if (!fenced_ && follow_decision() == Start::kServe) seal_alarm_.ring_within({});
+    asking_ = false;
   }
 
   void hear(std::string_view name, const Standing& standing) override {
@@ -219,17 +228,22 @@ class PrimaryEngine final : public Primary, public Engine {
            lineage_.abandons(point);
   }
 
-  void follow_decision() {
+  Start follow_decision() {
     const StartDecision decision = decide_start(start_);
-    if (decision.action == Start::kFence) return fence(decision.reason);
-    bear_witness(*store().current());
-    show();
-    seal();
+    if (decision.action == Start::kServe) {
+      show();
+    } else if (decision.action == Start::kAsk) {
+      withhold(Error(Code::kLoading, decision.reason));
+    } else {
+      fence(decision.reason);
+    }
+    return decision.action;
   }
 
   void fence(std::string_view cause) {
     const Error why(Code::kFenced, fmt::format("this primary serves nothing: {}; {}", cause, kRemedy));
     spdlog::error("{}", why.what());
+    fenced_ = true;
     pipeline_->close(why);
     withhold(why);
   }
@@ -285,8 +299,10 @@ class PrimaryEngine final : public Primary, public Engine {
   const Instant started_;
   Lineage lineage_;                    // ends with this run's epoch, and never changes after the constructor
   StartFacts start_{.primary = true};  // after the constructor, for the fleet's loop alone
+  bool fenced_ = false;                // likewise
   FollowerNotes notes_;
   std::unique_ptr<CommitPipeline> pipeline_;
+  std::atomic<bool> asking_ = false;  // commits wait
   std::atomic<Instant> refused_for_space_;
   bool held_up_ = false;       // for upkeep alone
   bool epoch_logged_ = false;  // for the pipeline's writer alone
@@ -303,7 +319,7 @@ class PrimaryEngine final : public Primary, public Engine {
 }  // namespace
 
 std::unique_ptr<Primary> Primary::open(Environment environment, Scheduler& scheduler, ReplicaOptions options,
-                                       unsigned sync_followers) {
+                                       unsigned sync_followers, bool asking) {
   require_database(environment.disk, options.directory);
   const Path key_file = options.directory / kKeyFile;
   if (!environment.disk.exists(key_file)) {
@@ -312,7 +328,8 @@ std::unique_ptr<Primary> Primary::open(Environment environment, Scheduler& sched
          key_file.string());
   }
   const PrimaryKey key = read_primary_key(environment.disk, key_file);
-  return std::make_unique<PrimaryEngine>(environment, scheduler, std::move(options), key, sync_followers);
+  return std::make_unique<PrimaryEngine>(environment, scheduler, std::move(options), key, sync_followers,
+                                         asking);
 }
 
 }  // namespace tidemark

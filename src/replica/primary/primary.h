@@ -22,16 +22,17 @@ struct FollowerNote {
 class Primary : public virtual Replica {
  public:
   // Reads DIR/primary.key. Throws if the directory cannot be used. If the data is behind its witness, has
-  // none, or was fenced before, the result is fenced.
+  // none, or was fenced before, the result is fenced. One that is `asking` its fleet shows and ships nothing,
+  // and holds commits back, until stop_asking().
   static std::unique_ptr<Primary> open(Environment environment, Scheduler& scheduler, ReplicaOptions options,
-                                       unsigned sync_followers = 0);
+                                       unsigned sync_followers = 0, bool asking = false);
 
   // As in Node.
   virtual void commit(std::vector<Commit> commits, CommitDone done) = 0;
   virtual void commit_on_this_thread(std::vector<Commit> commits, CommitDone done) = 0;
 
   [[nodiscard]] virtual const PrimaryKey& key() const = 0;
-  // Both give nothing while fenced.
+  // Both give nothing while fenced or asking.
   virtual std::optional<Heartbeat> heartbeat() = 0;
   virtual std::optional<Voucher> vouch(const Challenge& challenge) = 0;
 
@@ -39,6 +40,8 @@ class Primary : public virtual Replica {
   // header that this history neither has nor abandoned fences the primary, also across restarts.
   // Returns whether the primary is fenced.
   virtual bool confront(const SignedHeader& header) = 0;
+  // It serves from now on, unless it is fenced. Call it and confront() from one thread.
+  virtual void stop_asking() = 0;
   // Releases the acknowledgements that wait for followers, and moves the note. Cheap.
   virtual void hear(std::string_view name, const Standing& standing) = 0;
   virtual std::vector<FollowerNote> notes() = 0;
