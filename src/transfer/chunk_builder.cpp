@@ -233,6 +233,7 @@ void ChunkBuilder::add_cell(Bytes key, Bytes value, Version stamp) {
 }
 
 void ChunkBuilder::finish() {
+  require(written_age_ == 0 && key_prefix_ == 0, "begins a cell and does not give it");
   require(pages_ == chunk_.header.pages, "makes fewer pages than it claims");
   if (chunk_.header.last) {
     require(state_.open.size() == 1 && top().cells.size() == 1 && filled(top()), "ends before its root");

@@ -58,6 +58,7 @@ Floors Floors::decode(ByteReader& reader) {
     const bool in_order =
         steps.empty() ? step.from.empty() : step.from > steps.back().from && step.floor != steps.back().floor;
     if (!in_order) fail(Code::kCorrupt, "a list of floors is out of order");
+    if (step.floor >= kVersionLimit) fail(Code::kCorrupt, "a floor is not a version");
     steps.push_back(std::move(step));
   }
   if (steps.empty()) fail(Code::kCorrupt, "a list of floors is empty");

@@ -60,11 +60,11 @@ ChunkHeader read_header(ByteReader& reader) {
   header.last = (position & 1) != 0;
   header.pages = reader.varint();
   header.target = reader.varint();
+  if (header.pages > kMaxChunkPages) fail(Code::kCorrupt, "a chunk claims {} pages", header.pages);
+  if (header.target >= kVersionLimit) fail(Code::kCorrupt, "a chunk's target is not a version");
   if (header.last) return header;
   header.check = reader.fixed<uint32_t>();
   header.permille = std::min<uint64_t>(reader.varint(), 1000);
-  if (header.pages > kMaxChunkPages) fail(Code::kCorrupt, "a chunk claims {} pages", header.pages);
-  if (header.target >= kVersionLimit) fail(Code::kCorrupt, "a chunk's target is not a version");
   return header;
 }
 

@@ -121,6 +121,7 @@ std::string apply_byte_patch(Bytes old_value, Bytes patch) {
   ByteReader reader(patch);
   for (uint64_t from = 0;;) {
     const Bytes fresh = reader.sized();
+    if (value.size() + fresh.size() > kMaxValueBytes) does_not_fit();
     value.append(fresh);
     if (reader.done()) return value;
     const uint64_t size = reader.varint();

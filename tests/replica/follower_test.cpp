@@ -1,5 +1,6 @@
 #include "replica/rig.h"
 #include "store/random_commits.h"
+#include "transfer/instruction.h"
 
 namespace tidemark {
 namespace {
@@ -121,6 +122,22 @@ TEST_F(FollowerTest, RefusesWhatIsNotProvenAndStaysAsItWas) {
   EXPECT_EQ(ship_a.node().health().transfers_refused, 12);
   EXPECT_EQ(ship_a.data(), head.data());
   expect_sound(ship_a);
+}
+
+TEST_F(FollowerTest, RefusesARootThatIsBornAfterItsVersion) {
+  write();
+  Body body = body_for(want(ship_a), head);
+  ASSERT_EQ(body.chunks.size(), 1U);
+  ChunkParts parts = ChunkParts::split(body.chunks[0]);
+  const std::string ops = std::string(parts.sections[kOps].substr(0, parts.sections[kOps].size() - 1)) +
+                          static_cast<char>(Op::kCloseAged);
+  const std::string numbers = std::string(parts.sections[kNumbers]) + '\0';
+  parts.sections[kOps] = ops;
+  parts.sections[kNumbers] = numbers;
+  const std::string honest = parts.join();
+  ++parts.header.target;
+  EXPECT_EQ(send(ship_a, {body.offer, {parts.join()}}), Verdict::kBadBody);
+  EXPECT_EQ(send(ship_a, {body.offer, {honest}}), Verdict::kApplied);
 }
 
 TEST_F(FollowerTest, IsAtTheOldVersionOrTheNewAfterPowerLossAtEveryWrite) {

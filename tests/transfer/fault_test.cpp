@@ -1,6 +1,9 @@
 // Damaged pages, full disks and bad bodies.
+#include "support/code_thrown_by.h"
 #include "transfer/fixture.h"
 #include "transfer/held_tree.h"
+#include "transfer/instruction.h"
+#include "transfer/patch.h"
 
 namespace tidemark {
 namespace {
@@ -160,6 +163,35 @@ TEST(BadBody, IsRefusedAndLeavesNoTrace) {
     EXPECT_TRUE(follower.rebuilds(body, *target));
   }
   EXPECT_GT(refused, 3000U);
+}
+
+TEST(BadBody, EveryChunksHeaderIsHeldToItsLimits) {
+  for (const bool last : {false, true}) {
+    const auto refusal = [&](uint64_t pages, Version target) {
+      const std::string raw = InstructionWriter().take({{pages, last}, 0, target});
+      return code_thrown_by([&] { describe_chunk(raw); });
+    };
+    EXPECT_EQ(refusal(kMaxChunkPages, kVersionLimit - 1), std::nullopt);
+    EXPECT_EQ(refusal(kMaxChunkPages + 1, 1), Code::kCorrupt);
+    EXPECT_EQ(refusal(1, kVersionLimit), Code::kCorrupt);
+  }
+}
+
+TEST(BadBody, APatchCannotEndPastTheLimitOfAValue) {
+  const std::string old_value(kMaxValueBytes, 'v');
+  std::string patch;
+  put_sized(patch, "");
+  put_varint(patch, old_value.size());
+  put_varint(patch, 0);
+  put_sized(patch, "more");
+  EXPECT_EQ(code_thrown_by([&] { apply_byte_patch(old_value, patch); }), Code::kCorrupt);
+}
+
+TEST(BadBody, AFloorMustBeAVersion) {
+  std::string bytes;
+  Floors(kVersionLimit).encode(bytes);
+  ByteReader reader(bytes);
+  EXPECT_EQ(code_thrown_by([&] { Floors::decode(reader); }), Code::kCorrupt);
 }
 
 TEST(BadBody, AChunkOutOfOrderOrFromAnotherHistoryChangesNothing) {

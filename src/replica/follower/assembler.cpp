@@ -26,6 +26,8 @@ void require_signed_root(const Ref& root, const SignedHeader& header) {
     fail(Code::kCorrupt, "the pages do not have the root hash that was signed for version {}",
          header.point.version);
   }
+  // No hash covers the root's own birth, and a page born after its version would be freed under its readers.
+  if (root.birth > header.point.version) fail(Code::kCorrupt, "the root is newer than its version");
 }
 
 Assembler::Assembler(Store& store, const PublicKey& key, const ReplicaOptions& options, SpareThreads threads,
