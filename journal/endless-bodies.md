@@ -14,4 +14,4 @@ The others were not built. The bound depends on the primary's file, so one versi
 on there being one.
 
 A bound for each body was not enough, since a body may build on the parts of an abandoned one. Those are dropped once they come to
-twice the bound. An honest follower that loses that many bodies starts its transfer again.
+twice the bound. That also stopped honest followers, until [superseded pages were freed](staged-work.md).

@@ -51,6 +51,8 @@ struct KeyRange {
   std::string high;
 
   [[nodiscard]] bool contains(Bytes key) const { return key >= low && (high.empty() || key < high); }
+  // Whether all of it lies before `key`.
+  [[nodiscard]] bool ends_by(Bytes key) const { return !high.empty() && high <= key; }
   bool operator==(const KeyRange&) const = default;
 };
 

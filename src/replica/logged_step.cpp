@@ -49,6 +49,15 @@ Target build_step(Draft& draft, Bytes step, SpareThreads threads) {
   return {root, label_for(annex.key, {header, annex.lineage}, restore_id)};
 }
 
+void require_signed_root(const Ref& root, const SignedHeader& header) {
+  if (hash_of(root) != header.root_hash) {
+    fail(Code::kCorrupt, "the pages do not have the root hash that was signed for version {}",
+         header.point.version);
+  }
+  // No hash covers the root's own birth, and a page born after its version would be freed under its readers.
+  if (root.birth > header.point.version) fail(Code::kCorrupt, "the root is newer than its version");
+}
+
 SignedHeader header_of_step(Bytes step) {
   ByteReader reader(step);
   return read_restore_id_and_header(reader).second;

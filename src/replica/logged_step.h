@@ -16,6 +16,9 @@ std::string encode_step(const PublicKey& key, const Position& target, bool new_l
 // recovery only the last one need be.
 Target build_step(Draft& draft, Bytes step, SpareThreads threads = {});
 
+// Throws kCorrupt unless the root is the one that the header names.
+void require_signed_root(const Ref& root, const SignedHeader& header);
+
 SignedHeader header_of_step(Bytes step);
 
 // The options with which a node's store must be opened, whatever its role, since it may hold such steps.

@@ -10,6 +10,9 @@
 
 namespace tidemark {
 
+// No source gives a body this id, so a Partial that has it can only be built on.
+constexpr uint64_t kNoBodyId = 0;
+
 // The envelope of one body.
 struct Offer {
   Position target;
@@ -60,7 +63,8 @@ enum class Verdict : uint8_t {
 
 struct Outcome {
   Verdict verdict = Verdict::kTaken;
-  std::string reason;  // in words, for a refusal or a failure
+  std::string reason;      // in words, for a refusal or a failure
+  bool part_kept = false;  // with kBadBody: the chunks before the bad one were sound, and stay staged
 };
 
 }  // namespace tidemark

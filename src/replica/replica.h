@@ -37,6 +37,7 @@ struct ReplicaHealth {
   uint64_t damaged_ranges = 0;
   uint64_t free_disk_bytes = 0;
   uint64_t needed_disk_bytes = 0;   // with kNoSpace, an estimate
+  bool takes_data = true;           // false while a follower waits to repeat a write
   bool awaiting_followers = false;  // acknowledgements have waited unusually long for them
   // Since the start.
   uint64_t deltas_applied = 0;

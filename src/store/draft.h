@@ -40,6 +40,9 @@ class Staging : public Draft {
  public:
   // Makes the pages so far durable, with the caller's note of where it is, which may hold their Refs.
   virtual void save(Bytes progress) = 0;
+  // As save(), and frees every staged page that the roots do not reach. If it throws kNoSpace with the new
+  // note in progress(), they are freed all the same. Roots of the last note need no room on the disk.
+  virtual void save_only(std::span<const Ref> roots, Bytes progress) = 0;
   // The last note saved, also after a restart. Empty at first.
   [[nodiscard]] virtual Bytes progress() const = 0;
   [[nodiscard]] virtual uint64_t staged_bytes() const = 0;

@@ -22,11 +22,12 @@ void remove_note(const StagedTree::Home& home) {
 StagedTree::StagedTree(Home home, SnapshotPtr base, PlaceSet places, std::string progress)
     : home_(std::move(home)),
       base_(std::move(base)),
-      sink_(home_.file, std::move(places), home_.spare_threads.executor),
+      inherited_(std::move(places)),
+      sink_(std::make_unique<PageSink>(home_.file, inherited_, home_.spare_threads.executor)),
       builder_(make_builder(nullptr)),
       progress_(std::move(progress)) {
   TIDEMARK_CHECK(base_->root().unsaved() == nullptr);
-  home_.file.take_all(sink_.places());
+  home_.file.take_all(sink_->places());
 }
 
 TreeBuilder StagedTree::make_builder(PageSink::Pen* pen) {
@@ -34,7 +35,7 @@ TreeBuilder StagedTree::make_builder(PageSink::Pen* pen) {
             Page* page = PagePool::take(geometry().page_size);
             const PageHandle owner = PageHandle::adopt(page);
             fill(*page);
-            const Ref ref{birth, page->hash(), pen != nullptr ? sink_.add(*page, *pen) : sink_.add(*page)};
+            const Ref ref{birth, page->hash(), pen != nullptr ? sink_->add(*page, *pen) : sink_->add(*page)};
             // Finishing walks every new page that has pointers.
             if (page->ref_count() > 0 && page->level() != Page::kValueLevel)
               home_.file.cache().insert(ref.place(), owner);
@@ -62,7 +63,7 @@ class StagedTree::Part final : public Draft {
 };
 
 void StagedTree::build_part(const std::function<void(Draft&)>& build) {
-  sink_.lend_pen([&](PageSink::Pen& pen) {
+  sink_->lend_pen([&](PageSink::Pen& pen) {
     Part part(*this, pen);
     build(part);
   });
@@ -87,26 +88,76 @@ std::unique_ptr<StagedTree> StagedTree::resume(const Home& home, const SnapshotP
   return nullptr;
 }
 
+void StagedTree::write_out(const Ref& ref) const {
+  if (ref.unsaved() == nullptr && !inherited_.contains(ref.place()) && sink_->may_be_pending(ref.place()))
+    sink_->flush();
+}
+
 PageHandle StagedTree::load(const Ref& ref, Access access) const {
-  if (ref.unsaved() == nullptr && sink_.may_be_pending(ref.place())) sink_.flush();
+  write_out(ref);
   return home_.file.load(ref, access);
 }
 
 void StagedTree::prefetch(const Ref& ref) const { home_.file.prefetch(ref); }
 
 void StagedTree::save(Bytes progress) {
-  sink_.flush();
+  sink_->flush();
   home_.file.sync();
+  write_note(progress);
+  progress_ = std::string(progress);
+}
+
+void StagedTree::save_only(std::span<const Ref> roots, Bytes progress) {
+  PlaceSet kept;
+  for (const Ref& root : roots) reach(root, kept);
+  home_.file.sync();
+
+  sink_->abandon();
+  PlaceSet unused = places();
+  unused.erase(kept);
+  inherited_ = kept;
+  sink_ = std::make_unique<PageSink>(home_.file, std::move(kept), home_.spare_threads.executor);
+  progress_ = std::string(progress);
+  try {
+    write_note(progress_);
+  } catch (const Error& error) {
+    if (error.code() != Code::kNoSpace) throw;
+    // The old note lists the places that would make room for the new.
+    remove_note(home_);
+    release(unused);
+    home_.file.shrink(0);
+    return write_note(progress_);
+  }
+  release(unused);
+  home_.file.shrink(0);
+}
+
+void StagedTree::reach(const Ref& ref, PlaceSet& reached) const {
+  if (!places().contains(ref.place()) || reached.contains(ref.place())) return;
+  reached.insert(ref.place(), ref.copies());
+  if (ref.childless()) return write_out(ref);
+  const PageHandle page = load(ref, Access::kOnce);
+  for (size_t i = 0; i < page->ref_count(); ++i) {
+    if (const Ref child = page->ref(i); !child.childless() && places().contains(child.place()))
+      prefetch(child);
+  }
+  for (size_t i = 0; i < page->ref_count(); ++i) reach(page->ref(i), reached);
+}
+
+void StagedTree::write_note(Bytes progress) {
   std::string content(bytes_of(base_->root()));
   places().write(content);
   content.append(progress);
   home_.health.attempt(Health::Writer::kPages,
                        [&] { replace_file(home_.disk, home_.path, kEnvelope.wrap(content)); });
-  progress_ = std::string(progress);
+}
+
+void StagedTree::release(const PlaceSet& places) {
+  places.for_each_run([&](Place first, uint64_t count) { home_.file.release(first, count); });
 }
 
 StagedTree::Completion StagedTree::complete(const Ref& root, PlacesByBirth groups) {
-  sink_.flush();
+  sink_->flush();
   home_.file.sync();
   Completion all{.dropped = std::move(groups)};
   std::mutex mutex;
@@ -151,11 +202,11 @@ StagedTree::Completion StagedTree::complete(const Ref& root, PlacesByBirth group
 }
 
 void StagedTree::remove(const PlaceSet& kept) {
-  sink_.abandon();
+  sink_->abandon();
   remove_note(home_);
   PlaceSet unused = places();
   unused.erase(kept);
-  unused.for_each_run([&](Place first, uint64_t count) { home_.file.release(first, count); });
+  release(unused);
   home_.health.forget_full(Health::Writer::kPages);
 }
 

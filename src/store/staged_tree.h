@@ -35,11 +35,12 @@ class StagedTree final : public Staging, private PageSource {
   }
   void build_part(const std::function<void(Draft&)>& build) override;
   void save(Bytes progress) override;
+  void save_only(std::span<const Ref> roots, Bytes progress) override;
   [[nodiscard]] Bytes progress() const override { return progress_; }
   [[nodiscard]] uint64_t staged_bytes() const override { return places().size() * geometry().page_size; }
 
   void rebase(SnapshotPtr same_tree) { base_ = std::move(same_tree); }
-  [[nodiscard]] const PlaceSet& places() const { return sink_.places(); }
+  [[nodiscard]] const PlaceSet& places() const { return sink_->places(); }
   struct Completion {
     PlaceSet kept;          // the staged places that the root reaches
     PlacesByBirth dropped;  // the base's that it does not
@@ -55,13 +56,18 @@ class StagedTree final : public Staging, private PageSource {
 
   // Without a pen, the sink uses its own.
   TreeBuilder make_builder(PageSink::Pen* pen);
+  void reach(const Ref& ref, PlaceSet& reached) const;
+  void write_out(const Ref& ref) const;
+  void write_note(Bytes progress);
+  void release(const PlaceSet& places);
   [[nodiscard]] PageHandle load(const Ref& ref, Access access) const override;
   void prefetch(const Ref& ref) const override;
   [[nodiscard]] Geometry geometry() const override { return home_.file.geometry(); }
 
   Home home_;
   SnapshotPtr base_;
-  mutable PageSink sink_;
+  PlaceSet inherited_;  // the places that were written before this sink was made
+  std::unique_ptr<PageSink> sink_;
   TreeBuilder builder_;
   std::string progress_;
 };

@@ -130,6 +130,12 @@ StoreStats Store::stats() const {
           .failure = impl_->health.failure()};
 }
 
+uint64_t Store::room_bytes() const {
+  const uint64_t room =
+      impl_->environment.disk.free_bytes(impl_->directory) + impl_->file.spare_count() * geometry().page_size;
+  return room - std::min(room, impl_->checkpointer.unsaved_bytes());
+}
+
 BytesByVersion Store::held_disk_by_version() const {
   BytesByVersion held = impl_->tip.lifetimes().held_places_by_version();
   for (auto& [version, amount] : held) amount *= geometry().page_size;

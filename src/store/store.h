@@ -110,6 +110,8 @@ class Store {
   [[nodiscard]] SnapshotPtr current() const;
   [[nodiscard]] Geometry geometry() const;
   [[nodiscard]] StoreStats stats() const;
+  // What more the disk could take, once the unsaved pages have been written.
+  [[nodiscard]] uint64_t room_bytes() const;
   // Divides StoreStats::held_disk_bytes. A page counts for the newest snapshot that keeps it.
   [[nodiscard]] BytesByVersion held_disk_by_version() const;
 

@@ -54,10 +54,9 @@ const Subtree* HeldTree::find(unsigned level, Bytes key) {
   unsigned at = std::max(level, bottom_);
   while (at < path_.size() && !path_[at].subtree.range.contains(key)) ++at;
   if (at >= path_.size()) {
-    const auto top = std::ranges::partition_point(subtrees_, [&](const Subtree& subtree) {
-      return !subtree.range.high.empty() && subtree.range.high <= key;
-    });
-    if (top == subtrees_.end() || top->level < level) return nullptr;
+    const std::span<const Subtree> rest = subtrees_from(key);
+    const auto top = rest.begin();
+    if (top == rest.end() || top->level < level || key < top->range.low) return nullptr;
     at = bottom_ = top->level;
     path_.resize(at + 1);
     path_[at] = {*top};
@@ -70,6 +69,22 @@ const Subtree* HeldTree::find(unsigned level, Bytes key) {
     bottom_ = at - 1;
   }
   return &path_[level].subtree;
+}
+
+const Subtree* HeldTree::find_after(unsigned level, Bytes key) {
+  if (const Subtree* around = find(level, key)) {
+    if (around->range.high.empty()) return nullptr;
+    if (const Subtree* next = find(level, std::string(around->range.high))) return next;
+  }
+  for (const Subtree& top : subtrees_from(key)) {
+    if (top.level >= level && top.range.low > key) return find(level, top.range.low);
+  }
+  return nullptr;
+}
+
+std::span<const Subtree> HeldTree::subtrees_from(Bytes key) const {
+  const auto before = [&](const Subtree& subtree) { return subtree.range.ends_by(key); };
+  return {std::ranges::partition_point(subtrees_, before), subtrees_.end()};
 }
 
 std::optional<Cell> HeldTree::cell(Bytes key) {

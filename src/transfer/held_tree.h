@@ -40,6 +40,8 @@ class HeldTree {
   // The page at `level` whose range holds `key`, without reading it; null if there is none.
   // Valid until the next find. Throws LocalDamage.
   const Subtree* find(unsigned level, Bytes key);
+  // Likewise, the first page at `level` that begins after `key`.
+  const Subtree* find_after(unsigned level, Bytes key);
   // What the last find at this level returned.
   [[nodiscard]] const Subtree& found(unsigned level) const { return path_[level].subtree; }
   // Reads that page. Throws LocalDamage.
@@ -53,6 +55,9 @@ class HeldTree {
     Subtree subtree;
     PageHandle page;
   };
+
+  // Those that end after `key`.
+  [[nodiscard]] std::span<const Subtree> subtrees_from(Bytes key) const;
 
   const PageSource& pages_;
   std::vector<Subtree> subtrees_;

@@ -54,11 +54,14 @@ const Subtree& Holdings::page_at(unsigned level, Bytes key) {
   return require_tree_with(level, key).found(level);
 }
 
-std::string Holdings::start_of_tagged(uint64_t tag, unsigned level, Bytes after) {
-  for (std::string key = page_at(level, after).range.high; !key.empty();) {
-    const Subtree& held = page_at(level, key);
-    if (hash_tag(held.ref) == tag) return held.range.low;
-    key = held.range.high;
+// Each tree by itself, since one tree's bounds could step over another's page.
+std::string Holdings::start_of_tagged(uint64_t tag, unsigned level, Bytes after, Bytes before) {
+  for (size_t index = 0; index <= remnant_count_; ++index) {
+    for (std::string key(after); const Subtree* held = tree(index).find_after(level, key);) {
+      key = held->range.low;
+      if (!before.empty() && key >= before) break;
+      if (hash_tag(held->ref) == tag) return key;
+    }
   }
   not_held("page");
 }
@@ -67,8 +70,8 @@ std::string Holdings::high_bound(const Instruction& opening, unsigned level, Byt
                                  Bytes parent_high) {
   if (opening.op == Op::kOpenLast) return std::string(parent_high);
   if (opening.op == Op::kOpenAsHeld) return page_at(level, cursor).range.high;
-  std::string high =
-      opening.op == Op::kOpen ? opening.bound.from(cursor) : start_of_tagged(opening.number, level, cursor);
+  std::string high = opening.op == Op::kOpen ? opening.bound.from(cursor)
+                                             : start_of_tagged(opening.number, level, cursor, parent_high);
   if (high <= cursor) fail(Code::kCorrupt, "a body has bounds out of order");
   return high;
 }

@@ -37,7 +37,7 @@ class Holdings {
   HeldTree* tree_with(unsigned level, Bytes key);
   HeldTree& require_tree_with(unsigned level, Bytes key);
   const Subtree& page_at(unsigned level, Bytes key);
-  std::string start_of_tagged(uint64_t tag, unsigned level, Bytes after);
+  std::string start_of_tagged(uint64_t tag, unsigned level, Bytes after, Bytes before);
   uint64_t copy_some_pages(unsigned level, uint64_t limit, std::string& cursor, OpenPage* parent);
   std::pair<const Page&, size_t> find_cell(Bytes key, OpenPage& leaf);
 

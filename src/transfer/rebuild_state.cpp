@@ -104,6 +104,27 @@ bool RebuildState::can_be_resumed() const {
                              [&](const Remnant& each) { return std::ranges::all_of(each.subtrees, stored); });
 }
 
+std::vector<Ref> RebuildState::roots() const {
+  std::vector<Ref> roots;
+  for (const OpenPage& page : open) {
+    for (const Cell& cell : page.cells) {
+      if (page.level > 0 || cell.large()) roots.push_back(cell.ref);
+    }
+  }
+  for (const Remnant& remnant : remnants) {
+    for (const Subtree& subtree : remnant.subtrees) roots.push_back(subtree.ref);
+  }
+  return roots;
+}
+
+const std::string& RebuildState::finished_until() const {
+  return !open.empty() && open.back().level == 0 ? open.back().range.low : cursor;
+}
+
+bool RebuildState::has_passed(const Remnant& remnant) const {
+  return done || remnant.subtrees.back().range.ends_by(finished_until());
+}
+
 void RebuildState::abandon(Version target) {
   Remnant remnant{target};
   for (size_t depth = 0; depth < open.size() && open[depth].level > 0; ++depth) {

@@ -4,7 +4,7 @@
 #include <forward_list>
 #include <vector>
 
-#include "transfer/held_tree.h"
+#include "transfer/remnant.h"
 
 namespace tidemark {
 
@@ -23,14 +23,6 @@ struct OpenPage {
   }
 };
 
-// The pages that an abandoned body finished: the start of the tree at version `target`.
-struct Remnant {
-  Version target = 0;
-  std::vector<Subtree> subtrees;
-
-  [[nodiscard]] const std::string& end() const { return subtrees.back().range.high; }
-};
-
 struct RebuildState {
   uint64_t chunks = 0;
   bool done = false;
@@ -45,6 +37,12 @@ struct RebuildState {
   static RebuildState load(Bytes saved);
   // Whether it names only stored pages, and has a root if it is done.
   [[nodiscard]] bool can_be_resumed() const;
+
+  // Every page that it names.
+  [[nodiscard]] std::vector<Ref> roots() const;
+  // The finished pages cover the keys below this, unless it is done.
+  [[nodiscard]] const std::string& finished_until() const;
+  [[nodiscard]] bool has_passed(const Remnant& remnant) const;
 
   // Turns the finished pages into a remnant.
   void abandon(Version target);

@@ -18,22 +18,26 @@ class Rebuilder::Impl {
   void keep(const RebuildState& state) {
     chunks = state.chunks;
     root = state.done ? std::optional(state.open.at(0).cells.at(0).ref) : std::nullopt;
+    bodies_ahead =
+        std::ranges::count_if(state.remnants, [&](const Remnant& each) { return !state.has_passed(each); });
     saved = state.save();
   }
 
   Draft& draft;
   std::string saved;
   uint64_t chunks = 0;
+  size_t bodies_ahead = 0;
   std::optional<Ref> root;
 };
 
 Rebuilder::Rebuilder(Draft& draft, Bytes saved) : impl_(std::make_unique<Impl>(draft, saved)) {}
 Rebuilder::~Rebuilder() = default;
 
-void Rebuilder::apply(Bytes raw, SpareThreads threads) {
+void Rebuilder::apply(Bytes raw, SpareThreads threads, const std::function<void(const Ref&)>& check_root) {
   const ChunkParts chunk = ChunkParts::split(raw);
   RebuildState state = RebuildState::load(impl_->saved);
   ChunkBuilder::run(impl_->draft, state, chunk, threads);
+  if (state.done && check_root) check_root(state.open.at(0).cells.at(0).ref);
   impl_->keep(state);
 }
 
@@ -60,6 +64,30 @@ Floors Rebuilder::floors(Floors base) const {
     base.set({"", remnant.end()}, remnant.target);
   for (const KeyRange& range : damaged) base.set(range, 0);
   return base;
+}
+
+size_t Rebuilder::bodies_ahead() const { return impl_->bodies_ahead; }
+std::vector<Ref> Rebuilder::roots() const { return RebuildState::load(impl_->saved).roots(); }
+
+void Rebuilder::drop_passed() {
+  RebuildState state = RebuildState::load(impl_->saved);
+  std::erase_if(state.remnants, [&](const Remnant& each) { return state.has_passed(each); });
+  Bytes covered = state.finished_until();
+  for (Remnant& remnant : state.remnants) {
+    remnant.drop_before(impl_->draft.pages(), covered);
+    covered = remnant.end();
+  }
+  impl_->keep(state);
+}
+
+void Rebuilder::drop_last(uint64_t pages, Version base) {
+  drop_passed();
+  RebuildState state = RebuildState::load(impl_->saved);
+  for (auto& remnants = state.remnants; pages > 0 && !remnants.empty();) {
+    pages -= std::min(pages, remnants.back().drop_last(impl_->draft.pages(), pages, base));
+    if (remnants.back().subtrees.empty()) remnants.pop_back();
+  }
+  impl_->keep(state);
 }
 
 }  // namespace tidemark

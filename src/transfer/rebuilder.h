@@ -21,7 +21,8 @@ class Rebuilder {
   //   LocalDamage      a page held here is bad; ask again with floor 0 on Store::damage()
   //   Error(kCorrupt)  the chunk is malformed, out of order, or does not fit what is held here
   //   other Errors     come from the draft, such as kNoSpace
-  void apply(Bytes raw, SpareThreads threads = {});
+  // `check_root` sees the root that the last chunk makes, and may throw too.
+  void apply(Bytes raw, SpareThreads threads = {}, const std::function<void(const Ref&)>& check_root = {});
 
   // The number of chunks applied, which is the index of the next.
   [[nodiscard]] uint64_t chunks() const;
@@ -39,6 +40,15 @@ class Rebuilder {
   // The floors to ask for: `base`, raised over the keys that abandoned bodies built. `base` is the version
   // of the draft's base, or 0 if that is no ancestor of the target, with 0 on damaged ranges.
   [[nodiscard]] Floors floors(Floors base) const;
+
+  // How many abandoned bodies have pages beyond those that the present one has finished.
+  [[nodiscard]] size_t bodies_ahead() const;
+  // Lets go of what they built on the keys that it has passed. It must have been encoded with floors().
+  void drop_passed();
+  // Right after abandon_body(): lets go of about this many pages, at the highest keys. `base` is as above.
+  void drop_last(uint64_t pages, Version base);
+  // The pages that it still needs, for Staging::save_only.
+  [[nodiscard]] std::vector<Ref> roots() const;
 
  private:
   class Impl;

@@ -90,11 +90,11 @@ TEST_F(FollowerTest, StagesNoMorePagesThanWereSignedFor) {
 
   // Nor by starting one body after another, each on the parts of the last.
   const Body further = changed(junk, [](Offer& offer) { offer.builds_on_partial = true; });
-  Verdict verdict = send(ship_b, junk, 0, honest.chunks.size() / 2);
-  for (int bodies = 0; bodies < 20 && verdict == Verdict::kTaken; ++bodies)
-    verdict = send(ship_b, further, 0, honest.chunks.size() / 2);
-  EXPECT_EQ(verdict, Verdict::kWrongBase);
-  EXPECT_LE(staged_bytes(), 3.3 * signed_bytes);
+  ASSERT_EQ(send(ship_b, junk, 0, honest.chunks.size() / 2), Verdict::kTaken);
+  for (int bodies = 0; bodies < 20; ++bodies) {
+    send(ship_b, further, 0, honest.chunks.size() / 2);
+    EXPECT_LE(staged_bytes(), 1.1 * signed_bytes);
+  }
   EXPECT_EQ(send(ship_b, honest), Verdict::kApplied);
 }
 
@@ -190,6 +190,51 @@ TEST_F(FollowerTest, BuildsOnPartOfASnapshotTowardANewerTarget) {
   vouch(head, ship_b);
   EXPECT_EQ(ship_b.data(), head.data());
   expect_sound(ship_b);
+}
+
+TEST_F(FollowerTest, KeepsWhatCameBeforeABadChunkWhereverItIs) {
+  for (const size_t quarters : {2, 4}) {
+    write(2000);
+    Body body = body_for(want(ship_a), head);
+    std::string& chunk = body.chunks[(body.chunks.size() - 1) * quarters / 4];
+    chunk.back() ^= 1;
+    ASSERT_EQ(send(ship_a, body), Verdict::kBadBody);
+    const Body rest = body_for(want(ship_a), head);
+    EXPECT_LE(rest.chunks.size(), body.chunks.size() * (4 - quarters) / 4 + 2);
+    EXPECT_EQ(send(ship_a, rest), Verdict::kApplied);
+    EXPECT_EQ(ship_a.data(), head.data());
+  }
+  expect_sound(ship_a);
+}
+
+TEST_F(FollowerTest, GivesUpStagedPagesThatASecondBodyDoesNotFit) {
+  write(2000);
+  const Body good = body_for(want(ship_a), head);
+  // Sound chunks, but of a tree that the offer does not name.
+  write(2000);
+  const OfferPtr later = body_for(want(ship_a), head).offer;
+  ASSERT_EQ(send(ship_a, {later, good.chunks}), Verdict::kBadBody);
+  EXPECT_EQ(ship(head, ship_a), Verdict::kBadBody);
+  EXPECT_FALSE(want(ship_a).partial);
+  EXPECT_EQ(ship(head, ship_a), Verdict::kApplied);
+  EXPECT_EQ(ship_a.data(), head.data());
+}
+
+TEST_F(FollowerTest, KeepsTheFirstChunksOfABodyThatIsStillSmall) {
+  ship_a.stop();
+  ship_a.options.tuning.step_bytes = ship_a.options.tuning.save_bytes = 1 << 30;
+  ship_a.options.tuning.step_pages = 1 << 20;
+  start_follower(ship_a);
+  write(2000);
+  const Body body = body_for(want(ship_a), head);
+  ASSERT_EQ(send(ship_a, body, 0, body.chunks.size() - 2), Verdict::kTaken);
+  want(ship_a);
+  ship_a.lose_power();
+  start_follower(ship_a);
+  write();
+  const Body rest = body_for(want(ship_a), head);
+  EXPECT_LE(rest.chunks.size(), 3U);
+  EXPECT_EQ(send(ship_a, rest), Verdict::kApplied);
 }
 
 TEST_F(FollowerTest, RecoversTheSameVersionWithAShortcutThatIsSoundStaleDamagedOrAheadOfTheLog) {

@@ -82,6 +82,46 @@ TEST(Delta, ResumesAfterCrashesAndTowardNewerTargets) {
   }
 }
 
+TEST(Delta, FreesSupersededPagesAndGivesBackTheLastOnes) {
+  for (uint64_t seed = 0; seed < 3 * histories() && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    History history(seed);
+    TestStore follower;
+    SnapshotPtr target = history.advance(100);
+    const Version base = seed % 2 == 0 ? 0 : target->version();
+    if (base != 0) follower.stage_to(drain(Encoder(target, Floors(0))), *target);
+    target = history.advance(100);
+    auto rebuilder = std::make_unique<Rebuilder>(follower->stage());
+    const auto free_superseded = [&] {
+      rebuilder->drop_passed();
+      follower->stage().save_only(rebuilder->roots(), rebuilder->save());
+    };
+    for (uint64_t attempts = 1 + history.below(8); attempts-- > 0;) {
+      rebuilder->abandon_body(target->version());
+      if (history.below(4) == 0) rebuilder->drop_last(history.below(30), base);
+      free_superseded();
+      if (history.below(5) != 0) target = history.advance(1U << history.below(7));
+      const Body body = drain(Encoder(target, rebuilder->floors(Floors(base)), history.small_chunks()));
+      for (const size_t stop = attempts == 0 ? body.size() : history.below(body.size() + 1);
+           rebuilder->chunks() < stop;) {
+        rebuilder->apply(body[rebuilder->chunks()], next_threads());
+        if (history.below(2) == 0) free_superseded();
+        if (history.below(20) != 0) continue;
+        rebuilder.reset();
+        follower.crash_and_reopen();
+        rebuilder = std::make_unique<Rebuilder>(follower->stage(), follower->stage().progress());
+      }
+    }
+    free_superseded();
+    const uint64_t staged = follower->stage().staged_bytes();
+    follower.finish_staging(rebuilder->root(), *target);
+    follower.expect_equal(*target);
+    if (base == 0 && target->root().birth > 1) {
+      EXPECT_EQ(staged, follower->stats().used_bytes) << "pages that the target does not reach were kept";
+    }
+  }
+}
+
 TEST(Delta, AnAbandonedBodyIsNotSentAgain) {
   History history(1);
   Commit load;

@@ -33,10 +33,7 @@ void Inflow::prepare_ask(std::move_only_function<void(Ask)> done) {
         const ReplicaHealth health = follower_.health();
         const SealedPtr newest = follower_.newest();
         Ask ask{.serial = ++last_serial_, .held = newest ? newest->position.version() : 0, .fresh = fresh_};
-        if (health.condition != ReplicaHealth::Condition::kNoSpace &&
-            health.condition != ReplicaHealth::Condition::kFailed) {
-          ask.want = std::move(want);
-        }
+        if (health.takes_data) ask.want = std::move(want);
         if (ask.want && !ask.want->base && forked()) {
           ask.want.reset();
           ++failures_;
@@ -175,9 +172,9 @@ void Inflow::finished(const Outcome& outcome, uint64_t mark) {
   const Verdict verdict = outcome.verdict;
   if (verdict != Verdict::kTaken && verdict != Verdict::kApplied && verdict != Verdict::kDuplicate) {
     fresh_ = fresh_ || verdict == Verdict::kBadBody;
-    // A chunk that cannot even be unpacked says nothing about the base.
+    // One bad chunk, or one that cannot even be unpacked, says nothing about the base.
     const bool garbled = std::exchange(garbled_seen_, intake_.garbled()) != intake_.garbled();
-    if (verdict == Verdict::kBadBody && !garbled) ++bad_bodies_;
+    if (verdict == Verdict::kBadBody && !garbled && !outcome.part_kept) ++bad_bodies_;
     if (verdict == Verdict::kDiverged) forked_history_ = source_history_;
     ++failures_;
     stop_taking();

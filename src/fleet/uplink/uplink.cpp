@@ -323,8 +323,11 @@ void Uplink::watch_silence() {
 void Uplink::watch_own_health(const FollowerCondition& condition) {
   const Instant now = context_.now();
   const FleetTuning& tuning = context_.tuning;
-  if (condition.state == NodeState::kNoSpace || condition.state == NodeState::kFailed) return;
-  if (inflow_.holding()) return ask_again();
+  const bool full = condition.state == NodeState::kNoSpace;
+  if (full_disk_.time_to_try(full, above_.heartbeat ? above_.heartbeat->newest.version : 0, now))
+    follower_.make_way();
+  if (inflow_.holding() && follower_.health().takes_data) return ask_again();
+  if (full || condition.state == NodeState::kFailed) return;
   const bool in_transfer = inflow_.transfer().kind != TransferKind::kNone;
   if (inflow_.taking() && !in_transfer && now >= next_repair_) {
     next_repair_ = now + tuning.report_interval;

@@ -7,6 +7,7 @@
 #include "fleet/holders.h"
 #include "fleet/source/source.h"
 #include "fleet/uplink/freshness.h"
+#include "fleet/uplink/full_disk.h"
 #include "fleet/uplink/inflow.h"
 #include "fleet/uplink/link_view.h"
 #include "fleet/uplink/seeker.h"
@@ -86,6 +87,7 @@ class Uplink final : private Seeker::Client, private Call::Owner, private Upstre
   Inflow inflow_;
   Seeker seeker_;
   Freshness freshness_;
+  FullDisk full_disk_;
 
   CallPtr call_;
   Pulse above_;  // the source's last

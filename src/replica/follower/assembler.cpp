@@ -11,8 +11,8 @@ namespace tidemark {
 namespace {
 
 constexpr uint64_t kLeastStepMemory = uint64_t{4} << 20;
-// Each abandoned body leaves pages behind, and a source could abandon one after another.
-constexpr uint64_t kMostPartialTrees = 2;
+// A version needs room before it can free any, so this much is left for one that is smaller.
+constexpr uint64_t kReservedPages = 256;
 
 bool same_body(const Offer& a, const Offer& b) {
   return a.target.header == b.target.header && a.base == b.base && a.body_id == b.body_id &&
@@ -20,15 +20,6 @@ bool same_body(const Offer& a, const Offer& b) {
 }
 
 }  // namespace
-
-void require_signed_root(const Ref& root, const SignedHeader& header) {
-  if (hash_of(root) != header.root_hash) {
-    fail(Code::kCorrupt, "the pages do not have the root hash that was signed for version {}",
-         header.point.version);
-  }
-  // No hash covers the root's own birth, and a page born after its version would be freed under its readers.
-  if (root.birth > header.point.version) fail(Code::kCorrupt, "the root is newer than its version");
-}
 
 Assembler::Assembler(Store& store, const PublicKey& key, const ReplicaOptions& options, SpareThreads threads,
                      RestoreIds restore_ids)
@@ -45,35 +36,32 @@ Assembler::Assembler(Store& store, const PublicKey& key, const ReplicaOptions& o
 
 void Assembler::resume_staging() {
   try {
-    Staging& staging = store_.stage();
-    ByteReader reader(staging.progress());
-    auto body = std::make_unique<Body>(std::make_shared<const Offer>(Offer::decode(reader)));
-    if (const auto refusal = refusal_of(*body->offer)) fail(Code::kInvalid, "{}", refusal->reason);
-    body->rebuilder = std::make_unique<Rebuilder>(staging, reader.rest());
-    body->chunks = body->rebuilder->chunks();
-    body->all_pages = body->earlier_pages = staging.staged_bytes() / store_.geometry().page_size;
-    body_ = std::move(body);
+    hold(std::make_unique<StagedBody>(store_));
+    if (const auto refusal = refusal_of(*body_->offer)) fail(Code::kInvalid, "{}", refusal->reason);
   } catch (const Error& error) {
     spdlog::info("dropped a transfer that cannot be resumed: {}", error.what());
     drop_body();
   }
 }
 
+void Assembler::hold(std::unique_ptr<StagedBody> staged) {
+  body_ = std::make_unique<Body>(std::make_shared<const Offer>(staged->offer()), staged->chunks());
+  body_->staged = std::move(staged);
+}
+
 Outcome Assembler::take(const OfferPtr& offer, uint64_t index, std::string chunk) {
   return guarded([&]() -> Outcome {
     if (index == 0) {
       if (auto refusal = begin(offer)) return *refusal;
-    } else if (!body_ || body_->met_damage || body_->complete || index != body_->chunks ||
-               !same_body(*body_->offer, *offer)) {
+    } else if (!body_ || body_->complete || index != body_->chunks || !same_body(*body_->offer, *offer)) {
       return {Verdict::kSkipped, "the chunk is not the next of the body that is being received"};
     }
     const ChunkInfo info = describe_chunk(chunk);
     body_->complete = info.last;
     body_->permille = info.permille;
-    const uint64_t pages = std::min<uint64_t>(info.pages, UINT32_MAX);
-    body_->pages += pages;
-    body_->all_pages += pages;
-    if (body_->all_pages - body_->earlier_pages > offer->target.header.most_pages) {
+    body_->pages += info.pages;
+    body_->all_pages += info.pages;
+    if (body_->all_pages > offer->target.header.most_pages) {
       fail(Code::kCorrupt, "it has more pages than were signed for version {}", offer->target.version());
     }
     body_->bytes += chunk.size();
@@ -85,6 +73,33 @@ Outcome Assembler::take(const OfferPtr& offer, uint64_t index, std::string chunk
 
 Outcome Assembler::retry() {
   return guarded([&] { return body_ ? advance(*body_) : Outcome{Verdict::kSkipped}; });
+}
+
+Outcome Assembler::pause() {
+  return guarded([&] {
+    if (body_ && !body_->complete) {
+      stage(*body_);
+      if (staging()) body_->staged->save();
+    }
+    return Outcome();
+  });
+}
+
+void Assembler::make_way() {
+  if (!staging()) return drop_body();
+  way_pages_ = std::max(body_->staged->leading() ? 0 : 2 * way_pages_, 2 * body_->pages + kReservedPages);
+  // What came after the last save may be waiting for the room that is not there.
+  resume_staging();
+  guarded([&] {
+    if (!staging()) return Outcome();
+    try {
+      body_->staged->give_back(way_pages_);
+    } catch (const Error& error) {
+      if (error.code() != Code::kNoSpace) throw;
+    }
+    hold(std::move(body_->staged));
+    return Outcome();
+  });
 }
 
 std::optional<Outcome> Assembler::refusal_of(const Offer& offer) const {
@@ -124,27 +139,25 @@ std::optional<Outcome> Assembler::refusal_of(const Offer& offer) const {
 
 std::optional<Outcome> Assembler::begin(const OfferPtr& offer) {
   if (auto refusal = refusal_of(*offer)) return refusal;
-  std::unique_ptr<Rebuilder> kept;
+  std::unique_ptr<StagedBody> kept;
   if (offer->builds_on_partial) {
     if (!body_ || body_->offer->base != offer->base ||
         !offer->target.includes(body_->offer->target.point())) {
       return Outcome{Verdict::kWrongBase, "it builds on a part that this follower does not have"};
     }
-    if (body_->all_pages > kMostPartialTrees * offer->target.header.most_pages) {
+    if (staging() && body_->staged->overgrown()) {
       drop_body();
       return Outcome{Verdict::kWrongBase, "it builds on parts that have outgrown the database"};
     }
-    kept = std::move(body_->rebuilder);
+    kept = std::move(body_->staged);
   }
-  const uint64_t kept_pages = kept ? body_->all_pages : 0;
   if (kept) {
-    kept->abandon_body(body_->offer->target.version());
+    kept->retarget(*offer);
   } else {
     drop_body();
   }
   body_ = std::make_unique<Body>(offer);
-  body_->rebuilder = std::move(kept);
-  body_->all_pages = body_->earlier_pages = kept_pages;
+  body_->staged = std::move(kept);
   return std::nullopt;
 }
 
@@ -158,26 +171,39 @@ Outcome Assembler::guarded(const std::function<Outcome()>& work) {
         in_base, [&](const Damage& known) { return known.range.contains(damage.key()); });
     // Damage that the base does not have, or that a new body meets again, is in the staged pages.
     if (met != in_base.end() && staging() && std::exchange(last_met_, met->range) != met->range) {
-      body_->met_damage = true;
-      body_->waiting.clear();
+      // The same body would need the same damaged page.
+      body_->staged->abandon();
+      hold(std::move(body_->staged));
     } else {
       drop_body();
     }
     return {Verdict::kLocalDamage, damage.what()};
   } catch (const Error& error) {
     if (error.code() == Code::kNoSpace) return {Verdict::kNoSpace, error.what()};
+    if (error.code() != Code::kIo && staging() &&
+        body_->all_pages <= body_->offer->target.header.most_pages && body_->staged->survive_bad_chunk()) {
+      hold(std::move(body_->staged));
+      return {Verdict::kBadBody, error.what(), true};
+    }
     drop_body();
     return {error.code() == Code::kIo ? Verdict::kFailed : Verdict::kBadBody, error.what()};
   }
 }
 
-Outcome Assembler::advance(Body& body) {
+// Its pages must also be sure of room at the next checkpoint, or the log could never be let go.
+bool Assembler::fits_the_log(const Body& body) const {
   const ReplicaTuning& tuning = options_.tuning;
   const uint64_t memory = std::max<uint64_t>(kLeastStepMemory, options_.store.cache_bytes / 4);
-  const bool small =
-      !body.rebuilder && body.bytes <= tuning.step_bytes &&
-      body.pages <= std::min<uint64_t>(tuning.step_pages, memory / store_.geometry().page_size);
-  if (small ? !body.complete : !stage(body)) return {Verdict::kTaken};
+  const uint64_t page_size = store_.geometry().page_size;
+  return !body.staged && body.bytes <= tuning.step_bytes &&
+         body.pages <= std::min<uint64_t>(tuning.step_pages, memory / page_size) &&
+         2 * (body.pages + kReservedPages) * page_size + body.bytes <= store_.room_bytes();
+}
+
+Outcome Assembler::advance(Body& body) {
+  const bool small = fits_the_log(body);
+  if (!small) stage(body);
+  if (!body.complete) return {Verdict::kTaken};
 
   const OfferPtr offer = body.offer;
   const uint64_t restore_id = restore_ids_(offer->target);
@@ -208,35 +234,26 @@ void Assembler::log_step(const Body& body, uint64_t restore_id) {
 }
 
 void Assembler::adopt_staged(const Body& body, uint64_t restore_id) {
-  const Ref root = body.rebuilder->root();
-  require_signed_root(root, body.offer->target.header);
+  const Position& target = body.offer->target;
+  const bool smaller = tip_ && target.header.most_pages < tip_->header.most_pages;
+  if (!smaller && store_.room_bytes() < kReservedPages * store_.geometry().page_size)
+    fail(Code::kNoSpace, "the disk is all but full");
   try {
-    store_.finish_staging({root, label_for(key_, body.offer->target, restore_id)});
+    store_.finish_staging({body.staged->root(), label_for(key_, target, restore_id)});
   } catch (const Error&) {
     // If the staging is gone, the target is the tip and only publishing failed, which the next sync repeats.
     if (store_.has_staging()) throw;
   }
 }
 
-bool Assembler::stage(Body& body) {
-  if (!body.rebuilder) body.rebuilder = std::make_unique<Rebuilder>(store_.stage());
+void Assembler::stage(Body& body) {
+  if (!body.staged && body.waiting.empty()) return;
+  if (!body.staged) body.staged = std::make_unique<StagedBody>(store_, *body.offer);
   for (; !body.waiting.empty(); body.waiting.erase(body.waiting.begin())) {
-    body.rebuilder->apply(body.waiting.front(), threads_);
+    body.staged->apply(body.waiting.front(), threads_);
   }
-  if (body.complete) {
-    if (!body.rebuilder->done()) fail(Code::kCorrupt, "a body ends before its root");
-  } else if (body.bytes >= options_.tuning.save_bytes) {
-    save_progress();
-  }
-  return body.complete;
-}
-
-void Assembler::save_progress() {
-  if (!staging() || body_->rebuilder->done()) return;
-  std::string progress;
-  body_->offer->encode(progress);
-  store_.stage().save(progress + body_->rebuilder->save());
-  body_->bytes = body_->pages = 0;
+  body.bytes = body.pages = 0;
+  body.staged->save(body.complete ? UINT64_MAX : options_.tuning.save_bytes - 1);
 }
 
 void Assembler::drop_body() {
@@ -263,18 +280,7 @@ Want Assembler::want() const {
 
   Partial& partial =
       want.partial.emplace(*body_->offer, body_->chunks, body_->offer->base.none() ? Floors() : want.floors);
-  if (body_->rebuilder) {
-    try {
-      Rebuilder trial(store_.stage(), body_->rebuilder->save());
-      trial.abandon_body(partial.offer.target.version());
-      partial.floors = trial.floors(partial.floors);
-    } catch (const Error&) {
-      want.partial.reset();
-      return want;
-    }
-  }
-  // The same body would need the same damaged page, so name one that no source has.
-  if (body_->met_damage) partial.offer.body_id = ~partial.offer.body_id;
+  if (staging()) partial.floors = body_->staged->floors(partial.floors);
   return want;
 }
 
@@ -289,7 +295,8 @@ void Assembler::set_restore_id(uint64_t restore_id) {
 uint64_t Assembler::needed_bytes() const {
   if (!body_) return 0;
   const uint64_t page_size = store_.geometry().page_size;
-  const uint64_t rest = body_->all_pages * (1000 - body_->permille) / std::max(body_->permille, 1U);
+  const uint64_t so_far = std::max(body_->all_pages, staged_pages());
+  const uint64_t rest = so_far * (1000 - body_->permille) / std::max(body_->permille, 1U);
   return (body_->pages + rest) * page_size;
 }
 

@@ -4,7 +4,7 @@
 #pragma once
 
 #include "replica/follower/follower.h"
-#include "transfer/rebuilder.h"
+#include "replica/follower/staged_body.h"
 
 namespace tidemark {
 
@@ -20,6 +20,11 @@ class Assembler {
   // kApplied means that the target is the tip. After kNoSpace the chunk is kept: call retry().
   Outcome take(const OfferPtr& offer, uint64_t index, std::string chunk);
   Outcome retry();
+  // No more of the body may come for long, so it makes durable what has come.
+  Outcome pause();
+  // After kNoSpace: gives up the body and some room, so that a newer target can be tried. Most of what is
+  // staged stays, but twice as much goes each time that it was not enough to get past the rest.
+  void make_way();
   // Why the offer cannot be taken, or nothing.
   [[nodiscard]] std::optional<Outcome> refusal_of(const Offer& offer) const;
   [[nodiscard]] Want want() const;
@@ -34,24 +39,22 @@ class Assembler {
   // Changes the tip's, which ends any body.
   void set_restore_id(uint64_t restore_id);
 
-  [[nodiscard]] bool staging() const { return body_ && body_->rebuilder; }
+  [[nodiscard]] bool staging() const { return body_ && body_->staged; }
+  [[nodiscard]] uint64_t staged_pages() const { return staging() ? body_->staged->pages() : 0; }
   // An estimate of the room that the rest of the body needs.
   [[nodiscard]] uint64_t needed_bytes() const;
-  void save_progress();
 
  private:
   struct Body {
     OfferPtr offer;
     uint64_t chunks = 0;               // taken
     std::vector<std::string> waiting;  // taken, and not yet rebuilt
-    uint64_t bytes = 0;                // taken since progress was last saved
+    uint64_t bytes = 0;                // of the waiting chunks
     uint64_t pages = 0;                // likewise
     uint64_t all_pages = 0;
-    uint64_t earlier_pages = 0;  // of those, from abandoned bodies or before a restart
     uint32_t permille = 0;
     bool complete = false;
-    bool met_damage = false;
-    std::unique_ptr<Rebuilder> rebuilder;  // if it is staged
+    std::unique_ptr<StagedBody> staged;
   };
 
   void resume_staging();
@@ -60,8 +63,9 @@ class Assembler {
   Outcome advance(Body& body);
   void log_step(const Body& body, uint64_t restore_id);
   void adopt_staged(const Body& body, uint64_t restore_id);
-  // Returns whether the body is whole.
-  bool stage(Body& body);
+  [[nodiscard]] bool fits_the_log(const Body& body) const;
+  void stage(Body& body);
+  void hold(std::unique_ptr<StagedBody> staged);
   void drop_body();
   [[nodiscard]] Floors floors() const;
 
@@ -76,10 +80,8 @@ class Assembler {
   uint64_t tip_step_pages_ = 0;
   uint64_t restore_id_ = 0;
   std::unique_ptr<Body> body_;
+  uint64_t way_pages_ = 0;            // given back by the last make_way()
   std::optional<KeyRange> last_met_;  // the damage that last stopped a staged body
 };
-
-// Throws kCorrupt unless the root is the one that the header names.
-void require_signed_root(const Ref& root, const SignedHeader& header);
 
 }  // namespace tidemark

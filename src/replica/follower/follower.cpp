@@ -44,7 +44,18 @@ class FollowerEngine final : public Follower, public Engine {
   ~FollowerEngine() override { halt(); }
 
   void want(std::move_only_function<void(Want)> done) override {
-    run_settled([this, done = std::move(done)]() mutable { done(assembler_ ? assembler_->want() : Want()); });
+    run_settled([this, done = std::move(done)]() mutable {
+      if (assembler_ && !stall_) account(assembler_->pause());
+      done(assembler_ ? assembler_->want() : Want());
+    });
+  }
+
+  void make_way() override {
+    run_settled([this] {
+      if (!std::exchange(body_stalled_, false)) return;
+      assembler_->make_way();
+      retry();
+    });
   }
 
   void receive(OfferPtr offer, uint64_t index, std::string chunk, std::move_only_function<void(Outcome)> done,
@@ -195,12 +206,14 @@ class FollowerEngine final : public Follower, public Engine {
     switch (outcome.verdict) {
       case Verdict::kApplied:
         unsynced_ = true;
+        pages_when_full_.reset();
         gate_->advance(*assembler_->tip(), assembler_->restore_id());
         shortcuts_.note_step(assembler_->tip()->version(), assembler_->tip_step_pages());
         ++(assembler_->tip_came_whole() ? unsynced_snapshots_ : unsynced_deltas_);
         break;
       case Verdict::kNoSpace:
         body_stalled_ = true;
+        pages_when_full_ = assembler_->staged_pages();
         return stall(Error(Code::kNoSpace, outcome.reason));
       case Verdict::kLocalDamage:
         review_damage();
@@ -229,6 +242,7 @@ class FollowerEngine final : public Follower, public Engine {
     const std::lock_guard lock(mutex_);
     if (!reported_stall_) spdlog::error("cannot take new versions, and will keep trying: {}", error.what());
     reported_stall_ = outcome;
+    reported_taking_ = false;
     needed_bytes_ = options().store.log_segment_bytes + (assembler_ ? assembler_->needed_bytes() : 0);
     return outcome;
   }
@@ -238,15 +252,23 @@ class FollowerEngine final : public Follower, public Engine {
     try {
       if (!assembler_) recover_store();
       make_room();
-      if (std::exchange(body_stalled_, false)) account(assembler_->retry());
+      if (std::exchange(body_stalled_, false)) {
+        pages_when_full_.reset();
+        account(assembler_->retry());
+      }
     } catch (const Error& error) {
       stall(error);
     }
     settle();
+  }
+
+  // While another target is tried, the disk counts as full until that fits or has found more room.
+  void report_recovery() {
     if (stall_) return;
-    spdlog::info("taking new versions again");
+    if (pages_when_full_ && assembler_->staged_pages() > *pages_when_full_) pages_when_full_.reset();
     const std::lock_guard lock(mutex_);
-    reported_stall_.reset();
+    reported_taking_ = true;
+    if (!pages_when_full_ && std::exchange(reported_stall_, {})) spdlog::info("taking new versions again");
   }
 
   // Makes the tip durable and current, shows it if the gate allows, and tells the outcomes.
@@ -257,6 +279,7 @@ class FollowerEngine final : public Follower, public Engine {
     } catch (const Error& error) {
       failure = stall(error);
     }
+    report_recovery();
     for (auto& [done, outcome] : std::exchange(untold_, {})) {
       done(failure && outcome.verdict == Verdict::kApplied ? *failure : std::move(outcome));
     }
@@ -315,7 +338,7 @@ class FollowerEngine final : public Follower, public Engine {
 
   void prepare_to_stop() override {
     environment().disk.remove(options().directory / kShortcutFile);
-    if (assembler_) assembler_->save_progress();
+    if (assembler_) assembler_->pause();
   }
 
   void add_role_health(ReplicaHealth& health) override {
@@ -323,10 +346,11 @@ class FollowerEngine final : public Follower, public Engine {
     health.snapshots_applied = snapshots_applied_;
     health.transfers_refused = transfers_refused_;
     const std::lock_guard lock(mutex_);
-    if (!reported_stall_) return;
-    health.condition = ReplicaHealth::Condition::kFailed;
-    health.reason = reported_stall_->reason;
-    if (reported_stall_->verdict == Verdict::kNoSpace) {
+    health.takes_data = reported_taking_ && health.store.failure.empty();
+    if (reported_stall_ && reported_stall_->verdict == Verdict::kFailed) {
+      health.condition = ReplicaHealth::Condition::kFailed;
+      health.reason = reported_stall_->reason;
+    } else if (reported_stall_ || (health.store.out_of_space && health.store.unsaved_bytes > 0)) {
       report_no_space(health, needed_bytes_ + health.store.unsaved_bytes);
     }
   }
@@ -351,12 +375,14 @@ class FollowerEngine final : public Follower, public Engine {
   uint64_t unsynced_snapshots_ = 0;
   std::optional<Outcome> stall_;
   bool body_stalled_ = false;
+  std::optional<uint64_t> pages_when_full_;  // that were staged
 
   std::mutex mutex_;
   Standing standing_;
   std::optional<uint64_t> nonce_;
   std::weak_ptr<void> file_turn_;
   std::optional<Outcome> reported_stall_;
+  bool reported_taking_ = true;
   uint64_t needed_bytes_ = 0;
 };
 

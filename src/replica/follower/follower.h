@@ -22,7 +22,7 @@ class Follower : public virtual Replica {
                                         const PublicKey& database_key, std::string name,
                                         Purpose purpose = Purpose::kFollowing);
 
-  // What to ask a source for, once every earlier receive() has had its outcome.
+  // What to ask a source for, once every earlier receive() has had its outcome. Makes a partial body durable.
   virtual void want(std::move_only_function<void(Want)> done) = 0;
   // Takes chunk `index` of a body, unpacked: a live step, a catch-up, a repair or a snapshot. Pass the same
   // pointer for each chunk of a body. Chunks and whole bodies can be queued without waiting, each on the
@@ -30,6 +30,9 @@ class Follower : public virtual Replica {
   // A body that starts, at index 0, ends any other.
   virtual void receive(OfferPtr offer, uint64_t index, std::string chunk,
                        std::move_only_function<void(Outcome)> done, Channel channel = Channel::kNetwork) = 0;
+  // On a full disk: gives up the body that does not fit, keeping most of its pages, and takes data again so
+  // that a newer target can be tried.
+  virtual void make_way() = 0;
   // While the result is held, chunks from the network are kSkipped. Null if another file has the turn.
   virtual std::shared_ptr<void> reserve_for_file() = 0;
 

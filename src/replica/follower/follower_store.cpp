@@ -3,8 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "replica/annex.h"
-#include "replica/follower/assembler.h"
 #include "replica/follower/shortcut.h"
+#include "replica/logged_step.h"
 #include "replica/start_up.h"
 
 namespace tidemark {

@@ -3,8 +3,9 @@
 #include <deque>
 #include <future>
 
-#include "replica/follower/assembler.h"
+#include "replica/logged_step.h"
 #include "transfer/body_file.h"
+#include "transfer/rebuilder.h"
 
 namespace tidemark {
 namespace {

@@ -140,6 +140,11 @@ uint64_t PageFile::taken_count() const {
   return taken_.size();
 }
 
+uint64_t PageFile::spare_count() const {
+  const std::lock_guard lock(space_mutex_);
+  return spare_.size();
+}
+
 void PageFile::shrink(uint64_t spare) {
   std::unique_lock lock(space_mutex_);
   const uint64_t shortest = spare == 0 ? 1 : kShortestBusyHole;

@@ -30,6 +30,8 @@ class PageFile final : public PageSource {
   void release(Place first, uint64_t count);
   [[nodiscard]] PlaceSet taken() const;
   [[nodiscard]] uint64_t taken_count() const;
+  // Free places that still occupy the disk.
+  [[nodiscard]] uint64_t spare_count() const;
   // Gives some free space back to the file system if there is much more than `spare` places of it.
   // Nothing may be taken meanwhile.
   void shrink(uint64_t spare);

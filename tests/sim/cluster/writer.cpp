@@ -24,6 +24,11 @@ void Writer::load(double share) {
   expect(done, "a load was not acknowledged:{}", cluster_.describe());
 }
 
+void Writer::purge(double share) {
+  purging_ = true;
+  load(share);
+}
+
 void Writer::tick() {
   ticking_ = active_;
   if (!active_) return;
@@ -31,8 +36,9 @@ void Writer::tick() {
   cluster_.scheduler.after(random.between({}, cluster_.settings.commit_gap), [this] { tick(); });
   if (!find_tip() || calls_in_flight_ >= 6) return;
   if (planned_load_ > 0) {
+    const auto draw = std::exchange(purging_, false) ? &History::draw_purge : &History::draw_load;
     tip_ =
-        cluster_.history.draw_load(*tip_, cluster_.settings.guarded_commits, std::exchange(planned_load_, 0));
+        (cluster_.history.*draw)(*tip_, cluster_.settings.guarded_commits, std::exchange(planned_load_, 0));
     return send({*tip_}, false);
   }
   if (!resendable_.empty() && random.chance(0.03)) return send({random.pick(resendable_)}, true);

@@ -19,6 +19,8 @@ class Writer {
   void plan_load(double share) { planned_load_ = share; }
   // The same, and waits for it.
   void load(double share);
+  // Likewise, a commit that deletes this share of the keys.
+  void purge(double share);
   [[nodiscard]] bool idle() const;
   // The newest commit that was acknowledged.
   [[nodiscard]] StateId acknowledged() const { return acknowledged_; }
@@ -35,6 +37,7 @@ class Writer {
   bool active_ = false;
   bool ticking_ = false;
   double planned_load_ = 0;
+  bool purging_ = false;
   std::pair<const Machine*, uint64_t> connection_;  // with the machine's life
   std::optional<StateId> tip_;                      // if every call in flight succeeds
   std::vector<StateId> in_doubt_;                   // failed in a way that lets them take effect later

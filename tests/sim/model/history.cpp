@@ -73,6 +73,14 @@ StateId History::draw_load(StateId parent, bool guarded, double share) {
   return finish_entry(entry);
 }
 
+StateId History::draw_purge(StateId parent, bool guarded, double share) {
+  Entry& entry = begin_entry(parent, guarded);
+  const auto end = static_cast<size_t>(share * static_cast<double>(keys_.size() - 1));
+  entry.commit.erase_range("", keys_[end]);
+  std::fill_n(entry.values.begin(), end, nullptr);
+  return finish_entry(entry);
+}
+
 void History::draw_operation(Entry& entry) {
   if (random_.chance(0.04)) return draw_condition(entry);
   const size_t key = draw_key();

@@ -34,6 +34,8 @@ class History {
   StateId draw_commit(StateId parent, bool guarded);
   // Puts a new value under about this share of all keys.
   StateId draw_load(StateId parent, bool guarded, double share);
+  // Deletes this share of all keys, from the lowest on.
+  StateId draw_purge(StateId parent, bool guarded, double share);
 
   [[nodiscard]] const Entry& operator[](StateId id) const { return entries_[id]; }
   [[nodiscard]] size_t size() const { return entries_.size(); }

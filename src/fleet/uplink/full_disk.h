@@ -1,0 +1,35 @@
+// When a follower whose disk is full tries a newer version, which may be smaller. A try costs its link a
+// window of bytes, so it waits about as long as it has been full already.
+#pragma once
+
+#include <algorithm>
+#include <optional>
+
+#include "io/environment.h"
+#include "page/ref.h"
+
+namespace tidemark {
+
+class FullDisk {
+ public:
+  // Call it at every tick. `newest` is the primary's version, or 0 if that is not known.
+  bool time_to_try(bool full, Version newest, Instant now) {
+    if (!full) *this = {};
+    if (full && !full_since_) full_since_ = tried_at_ = now;
+    if (!full || newest <= tried_) return false;
+    if (now - tried_at_ < std::clamp(tried_at_ - *full_since_, kLeastWait, kLongestWait)) return false;
+    tried_at_ = now;
+    tried_ = newest;
+    return true;
+  }
+
+ private:
+  static constexpr Duration kLeastWait = std::chrono::seconds(1);
+  static constexpr Duration kLongestWait = std::chrono::minutes(10);
+
+  std::optional<Instant> full_since_;
+  Instant tried_at_;
+  Version tried_ = 0;
+};
+
+}  // namespace tidemark
