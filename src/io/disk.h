@@ -22,6 +22,10 @@ class File {
   virtual size_t read(uint64_t offset, std::span<char> into) = 0;
   // Fills `into` only if that needs no wait for the device. False, for whatever reason, means use read().
   virtual bool read_if_in_memory(uint64_t /*offset*/, std::span<char> /*into*/) { return false; }
+  // As read(), but past the system's cache, which keeps a sound copy of bytes that have rotted on the device.
+  virtual size_t read_from_device(uint64_t offset, std::span<char> into) = 0;
+  // Makes later reads of what has been synced go to the device once.
+  virtual void drop_cached_copy() = 0;
   // Writes all of it. After a failure any part may have been written.
   virtual void write(uint64_t offset, Bytes bytes) = 0;
   // Makes the content and size durable. After a failure, earlier writes may be readable yet never reach

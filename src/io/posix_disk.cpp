@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <boost/align/aligned_allocator.hpp>
 #include <cerrno>
 #include <system_error>
 
@@ -64,6 +65,24 @@ class PosixFile final : public File {
     const iovec buffer{into.data(), into.size()};
     return ::preadv2(fd_, &buffer, 1, to_offset(offset), RWF_NOWAIT) == std::ssize(into);
   }
+
+  size_t read_from_device(uint64_t offset, std::span<char> into) override {
+    const Descriptor direct = open_descriptor(fmt::format("/proc/self/fd/{}", fd_), O_RDONLY | O_DIRECT);
+    // A file system that has no device, such as tmpfs, may refuse. That is no damage.
+    if (direct.get() < 0) return read(offset, into);
+    constexpr size_t kAlignment = 4096;
+    const size_t skipped = offset % kAlignment;
+    const size_t size = (skipped + into.size() + kAlignment - 1) / kAlignment * kAlignment;
+    std::vector<char, boost::alignment::aligned_allocator<char, kAlignment>> blocks(size);
+    const auto count =
+        TEMP_FAILURE_RETRY(::pread(direct.get(), blocks.data(), size, to_offset(offset - skipped)));
+    if (count < 0 && errno == EINVAL) return read(offset, into);
+    if (count < 0) fail_to("read", path_);
+    const Bytes got(blocks.data(), static_cast<size_t>(count));
+    return got.copy(into.data(), into.size(), std::min(skipped, got.size()));
+  }
+
+  void drop_cached_copy() override { ::posix_fadvise(fd_, 0, 0, POSIX_FADV_DONTNEED); }
 
   void write(uint64_t offset, Bytes bytes) override {
     if (bytes.empty()) return;

@@ -3,6 +3,7 @@
 #include "page/page_writer.h"
 #include "store/disk/manifest.h"
 #include "store/disk/page_sink.h"
+#include "store/scrub_note.h"
 #include "store/store.h"
 
 namespace tidemark {
@@ -29,7 +30,7 @@ void remove_all_but_data(Disk& disk, const Path& directory) {
     for (const std::string& name : disk.list(directory)) {
       if (headers ? name.starts_with("header.0") || name.starts_with("header.1")
                   : is_numbered(name, kLogStem) || is_numbered(name, kCommitIdsStem) ||
-                        Path(name).stem() == kStagingFile) {
+                        Path(name).stem() == kStagingFile || name == kScrubFile) {
         disk.remove(directory / name);
       }
     }

@@ -13,7 +13,8 @@ enum class Access : uint8_t {
   kKeepIfPrompt,   // as kKeep if the operating system has the page in memory, else as kCachedOnly
   kOffer,          // for clients: a full cache takes a leaf only when it is asked for a second time
   kOfferIfPrompt,  // as kOffer if the operating system has the page in memory, else as kCachedOnly
-  kFromDisk,       // read and check the stored copy, even if the page is cached
+  kFromFile,       // read and check the stored copy, even if the page is cached
+  kFromDisk,       // likewise, and not from the operating system's cache, which may hide a rotten disk
 };
 
 constexpr bool waits_for_disk(Access access) {

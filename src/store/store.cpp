@@ -3,6 +3,7 @@
 #include "store/checkpointer.h"
 #include "store/committer.h"
 #include "store/directory.h"
+#include "store/scrub_note.h"
 #include "store/space_audit.h"
 #include "store/staged_tree.h"
 #include "store/tree/inspector.h"
@@ -97,7 +98,7 @@ class Store::Impl {
 
   std::mutex publish_mutex;
   std::mutex inspect_mutex;
-  std::string scrub_from;
+  std::string scrub_from = read_scrub_note(environment.disk, directory);
 };
 
 Store::Store(Environment environment, const Path& directory, StoreOptions options)
@@ -229,7 +230,10 @@ bool Store::scrub(size_t pages) {
   const std::lock_guard lock(impl_->inspect_mutex);
   const Inspection found = inspect(impl_->file, *current(), impl_->scrub_from, pages);
   for (const Damage& damage : found.damage) suspect(damage.range.low);
-  impl_->scrub_from = found.resume_at.value_or("");
+  if (std::string next = found.resume_at.value_or(""); next != impl_->scrub_from) {
+    write_scrub_note(impl_->environment.disk, impl_->directory, next);
+    impl_->scrub_from = std::move(next);
+  }
   return !found.resume_at;
 }
 
@@ -252,6 +256,7 @@ std::vector<Damage> Store::damage() {
 VerifyReport Store::verify(const std::function<void(uint64_t)>& progress) {
   const std::lock_guard lock(impl_->checkpoint_mutex);
   const auto tip_lock = impl_->tip.lock();
+  impl_->data->drop_cached_copy();
   TreeCensus census = verify_tree(impl_->file, *impl_->tip.snapshot(), progress);
   audit_space(census, impl_->file, impl_->tip, impl_->checkpointer,
               impl_->staging ? impl_->staging->places() : PlaceSet());

@@ -145,7 +145,8 @@ class Store {
   // Saves the tip and empties the log before returning.
   void checkpoint();
 
-  // Rereads about this many stored pages, going on from the last call. Returns true when a pass ends.
+  // Rereads about this many stored pages, going on from the last call, even one before a restart. Returns
+  // true when a pass ends.
   bool scrub(size_t pages);
   // Reads, commits and scrub() note damage themselves. Other walks name a key whose path threw kCorrupt.
   void suspect(Bytes key);

@@ -43,6 +43,17 @@ class SimDisk::Handle final : public File {
     return offset >= bytes.size() ? 0 : bytes.copy(into.data(), into.size(), offset);
   }
 
+  size_t read_from_device(uint64_t offset, std::span<char> into) override {
+    const auto [lock, fault] = begin(Kind::kRead, offset, into.size());
+    disk_.strike(fault, path_);
+    return content().uncached(offset, into.size()).copy(into.data(), into.size());
+  }
+
+  void drop_cached_copy() override {
+    const std::scoped_lock lock(disk_.mutex_);
+    content().evict();
+  }
+
   // About half of the file counts as being in memory.
   bool read_if_in_memory(uint64_t offset, std::span<char> into) override {
     const std::scoped_lock lock(disk_.mutex_);

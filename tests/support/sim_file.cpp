@@ -1,5 +1,7 @@
 #include "support/sim_file.h"
 
+#include <algorithm>
+
 namespace tidemark {
 namespace {
 
@@ -92,6 +94,18 @@ void SimFile::evict() {
   cached_ = medium_;
   for (const Change& change : unsynced_) apply(change, cached_);
   mark(sectors_for(cached_.size()), allocated_.size(), false);
+}
+
+std::string SimFile::uncached(uint64_t offset, uint64_t size) const {
+  std::string part = medium_.substr(std::min<uint64_t>(offset, medium_.size()), size);
+  for (const Change& change : unsynced_) {
+    const uint64_t end = std::clamp(change.offset + change.bytes.size(), offset, offset + size);
+    const uint64_t start = std::clamp(change.offset, offset, end);
+    part.resize(change.kind == Change::Kind::kResize ? end - offset : std::max(part.size(), end - offset));
+    if (start < end)
+      part.replace(start - offset, end - start, change.bytes, start - change.offset, end - start);
+  }
+  return part;
 }
 
 void SimFile::apply(const Change& change, std::string& to) {

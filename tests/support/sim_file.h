@@ -13,6 +13,8 @@ class SimFile {
   static constexpr uint64_t kSector = 512;
 
   [[nodiscard]] Bytes cached() const { return cached_; }
+  // A part of what reads would see after evict().
+  [[nodiscard]] std::string uncached(uint64_t offset, uint64_t size) const;
   [[nodiscard]] uint64_t allocated_bytes() const { return allocated_sectors_ * kSector; }
   // The length of the part of a write that fits when only `room` more bytes can be allocated.
   [[nodiscard]] uint64_t part_that_fits(uint64_t offset, uint64_t size, uint64_t room) const;

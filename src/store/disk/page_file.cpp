@@ -27,12 +27,15 @@ PageFile::PageFile(File& file, Health& health, Geometry geometry, size_t cache_b
   }
 }
 
-PageHandle PageFile::read_copy(const Ref& ref, unsigned copy) const {
+PageHandle PageFile::read_copy(const Ref& ref, unsigned copy, Access access) const {
   Page* page = PagePool::take(geometry_.page_size);
   PageHandle handle = PageHandle::adopt(page);
   pages_read_.fetch_add(1, std::memory_order_relaxed);
   try {
-    const size_t read = file_.read((ref.place() + copy) * page->size(), PageImage::buffer(*page));
+    const uint64_t offset = (ref.place() + copy) * page->size();
+    const std::span into = PageImage::buffer(*page);
+    const size_t read =
+        access == Access::kFromDisk ? file_.read_from_device(offset, into) : file_.read(offset, into);
     if (read == page->size() && PageImage::check(*page, ref)) return handle;
   } catch (const Error&) {  // NOLINT(bugprone-empty-catch): an unreadable page is repaired like a wrong one
   }
@@ -52,9 +55,9 @@ PageHandle PageFile::read_promptly(const Ref& ref) const {
   return handle;
 }
 
-PageHandle PageFile::read_any_copy(const Ref& ref) const {
+PageHandle PageFile::read_any_copy(const Ref& ref, Access access) const {
   for (unsigned copy = 0; copy < ref.copies(); ++copy) {
-    if (PageHandle page = read_copy(ref, copy)) return page;
+    if (PageHandle page = read_copy(ref, copy, access)) return page;
   }
   fail(Code::kCorrupt,
        "page {} of the data file is damaged; read from another node until it has been repaired", ref.place());
@@ -62,7 +65,8 @@ PageHandle PageFile::read_any_copy(const Ref& ref) const {
 
 PageHandle PageFile::load(const Ref& ref, Access access) const {
   if (const Page* page = ref.unsaved()) return PageHandle::borrow(page);
-  if (access != Access::kFromDisk) {
+  const bool uncached = access == Access::kFromFile || access == Access::kFromDisk;
+  if (!uncached) {
     if (PageHandle page = cache_.find(ref.place()); page && page->hash() == ref.hash) {
       if (access != Access::kOnce && !page->recently_used.load(std::memory_order_relaxed)) {
         page->recently_used.store(true, std::memory_order_relaxed);
@@ -71,8 +75,8 @@ PageHandle PageFile::load(const Ref& ref, Access access) const {
     }
   }
   if (access == Access::kCachedOnly) throw NotCached{};
-  PageHandle page = waits_for_disk(access) ? read_any_copy(ref) : read_promptly(ref);
-  if (access == Access::kFromDisk) return page;
+  PageHandle page = waits_for_disk(access) ? read_any_copy(ref, access) : read_promptly(ref);
+  if (uncached) return page;
   const bool interior = !page->is_leaf() && page->level() != Page::kValueLevel;
   if (interior || access == Access::kKeep || access == Access::kKeepIfPrompt) {
     cache_.insert(ref.place(), page);
@@ -89,8 +93,8 @@ void PageFile::prefetch(const Ref& ref) const {
 
 bool PageFile::has_bad_copy(const Ref& ref, bool mend) {
   if (ref.unsaved() != nullptr || ref.copies() == 1) return false;
-  const PageHandle first = read_copy(ref, 0);
-  const PageHandle second = read_copy(ref, 1);
+  const PageHandle first = read_copy(ref, 0, Access::kFromDisk);
+  const PageHandle second = read_copy(ref, 1, Access::kFromDisk);
   if (static_cast<bool>(first) == static_cast<bool>(second)) return false;
   if (mend && !health_.failed()) {
     std::string image(geometry_.page_size, '\0');

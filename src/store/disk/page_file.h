@@ -50,9 +50,9 @@ class PageFile final : public PageSource {
   [[nodiscard]] uint64_t bad_reads() const { return bad_reads_; }
 
  private:
-  [[nodiscard]] PageHandle read_copy(const Ref& ref, unsigned copy) const;
+  [[nodiscard]] PageHandle read_copy(const Ref& ref, unsigned copy, Access access) const;
   [[nodiscard]] PageHandle read_promptly(const Ref& ref) const;
-  [[nodiscard]] PageHandle read_any_copy(const Ref& ref) const;
+  [[nodiscard]] PageHandle read_any_copy(const Ref& ref, Access access) const;
 
   File& file_;
   Health& health_;

@@ -63,7 +63,7 @@ class Verifier {
       census.places.insert(saved.place(), saved.copies());
     }
     try {
-      PageHandle page = file_.load(ref, Access::kFromDisk);
+      PageHandle page = file_.load(ref, Access::kFromFile);
       if (file_.has_bad_copy(ref, false)) complain(range, "has one damaged copy of its two");
       if (unsaved == nullptr && ref.childless() != (page->ref_count() == 0))
         complain(range, "has a wrong pointer");

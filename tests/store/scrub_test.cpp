@@ -1,0 +1,47 @@
+#include "store_fixture.h"
+
+namespace tidemark {
+namespace {
+
+// The write is lost on its way to the medium, so only the operating system's cache has the pages.
+void checkpoint_into_the_cache_alone(TestStore& store) {
+  store.world.disk.set_fault_hook([](const DiskOperation& operation) {
+    const bool pages = operation.kind == DiskOperation::Kind::kWrite && operation.path == "/db/data";
+    return pages ? DiskFault::kLostWrite : DiskFault::kNone;
+  });
+  store->checkpoint();
+  store.world.disk.set_fault_hook({});
+}
+
+TEST(Scrub, FindsDamageThatTheSystemsCacheHides) {
+  TestStore store;
+  store.fill(500, "value");
+  checkpoint_into_the_cache_alone(store);
+  store.open();
+  ASSERT_EQ(store->current()->get(TestStore::key(7)), "value");
+  store->scrub(1000);
+  EXPECT_THAT(store->damage(), testing::Not(testing::IsEmpty()));
+}
+
+TEST(Scrub, SoDoesVerify) {
+  TestStore store;
+  store.fill(500, "value");
+  checkpoint_into_the_cache_alone(store);
+  store.open();
+  EXPECT_THAT(store->verify().problems, testing::Not(testing::IsEmpty()));
+}
+
+TEST(Scrub, ReachesTheLastKeyAlthoughTheNodeRestartsAllTheTime) {
+  TestStore store;
+  store.fill(3000, "value");
+  store->checkpoint();
+  int calls = 1;
+  for (; !store->scrub(20); ++calls) {
+    ASSERT_LT(calls, 1000);
+    store.open();
+  }
+  EXPECT_GT(calls, 5);
+}
+
+}  // namespace
+}  // namespace tidemark
