@@ -2,37 +2,58 @@
 """Books a container slot exactly once, with redis-py.
 
 usage: book_shipment.py PRIMARY_ADDRESS SLOT BOOKING
-Prints the booking's version. Exits with 1 if another booking has the slot.
+Prints a version at which the booking has the slot. Exits with 1 if another has it.
 """
 
 import json
 import os
 import sys
 import time
+import uuid
+from typing import Any
 
 import redis  # type: ignore[import]
 
 
-def book(primary: redis.Redis, slot: str, booking: str) -> int:
-    """Returns the version of the commit that made the booking."""
-    request = [
-        # If the reply is lost, sending the same ID again returns the first version and changes nothing.
-        *("COMMIT", "ID", f"book/{booking}/{slot}"),
-        # Nothing of the commit happens if the slot is taken.
-        *("IFABSENT", f"slot/{slot}"),
-        *("PUT", f"slot/{slot}", booking),
-        *("PUT", f"booking/{booking}", json.dumps({"slot": slot, "status": "booked"})),
-    ]
+def call(primary: redis.Redis, *request: str | int) -> Any:
+    """Sends the same request again until there is a reply."""
     deadline = time.monotonic() + 30
     while True:
         try:
-            return int(primary.execute_command(*request))
+            return primary.execute_command(*request)
         except redis.AuthenticationError:
             raise
         except (redis.ConnectionError, redis.TimeoutError):
             if time.monotonic() > deadline:
                 raise
             time.sleep(0.2)
+
+
+def book(primary: redis.Redis, slot: str, booking: str) -> int:
+    in_doubt = False
+    while True:
+        version, _, [holder] = call(primary, "READ", f"slot/{slot}")
+        if holder == booking.encode():
+            return int(version)
+        if holder is not None:
+            sys.exit(f"slot {slot} is taken")
+        if in_doubt:
+            sys.exit(f"slot {slot} is free, but may have been booked and cancelled; check, then book again")
+        request = [
+            # The ID names this attempt. One made from the booking and the slot would get the old answer
+            # after a cancellation. With SINCE, a resend that comes too late is refused.
+            *("COMMIT", "ID", uuid.uuid4().hex, "SINCE", version),
+            # Nothing of the commit happens if the slot has been taken since the read.
+            *("IFABSENT", f"slot/{slot}"),
+            *("PUT", f"slot/{slot}", booking),
+            *("PUT", f"booking/{booking}", json.dumps({"slot": slot, "status": "booked"})),
+        ]
+        try:
+            return int(call(primary, *request))
+        except redis.ResponseError as error:
+            in_doubt = str(error).startswith("UNKNOWN")
+            if not in_doubt and not str(error).startswith("CONFLICT"):
+                raise
 
 
 def main(address: str, slot: str, booking: str) -> None:
@@ -42,7 +63,7 @@ def main(address: str, slot: str, booking: str) -> None:
     try:
         print(book(primary, slot, booking))
     except redis.ResponseError as error:
-        sys.exit(f"slot {slot} is taken" if str(error).startswith("CONFLICT") else str(error))
+        sys.exit(str(error))
 
 
 if __name__ == "__main__":

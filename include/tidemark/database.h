@@ -24,6 +24,8 @@ class DatabaseError : public std::runtime_error {
     kNoSpace,   // the disk is full; try again once there is room
     kCorrupt,   // a page that the call needs is damaged
     kIo,        // after a failed write or sync, reads go on and commits fail until the database is reopened
+    kIdReused,  // the id belongs to a batch with other operations
+    kUnknown,   // the database cannot tell whether the batch was committed before
   };
 
   DatabaseError(Kind kind, const std::string& message) : std::runtime_error(message), kind_(kind) {}
@@ -48,8 +50,12 @@ class Batch {
   // If a condition fails, the commit throws kConflict and changes nothing.
   Batch& require(std::string_view key, std::string_view value);
   Batch& require_absent(std::string_view key);
-  // A batch with the id of one of the last million gets that commit's version, and changes nothing.
+  // A batch with one of the last 13,600,000 ids changes nothing. It gets that commit's version, or throws
+  // kIdReused if its operations differ.
   Batch& set_id(std::string_view id);
+  // `since` is any version seen before the batch was first tried. The commit throws kUnknown if the id may
+  // have been forgotten, and a batch that has met a conflict meets it again.
+  Batch& set_id(std::string_view id, std::uint64_t since);
 
  private:
   friend class Database;

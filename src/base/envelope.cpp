@@ -15,15 +15,21 @@ std::string Envelope::wrap(Bytes content) const {
 }
 
 std::optional<Bytes> Envelope::unwrap(Bytes wrapped, std::string_view what) const {
+  const auto opened = open(wrapped, what);
+  return opened ? std::optional(opened->content) : std::nullopt;
+}
+
+std::optional<Envelope::Opened> Envelope::open(Bytes wrapped, std::string_view what) const {
   if (wrapped.size() < overhead() || !wrapped.starts_with(magic)) return std::nullopt;
   const Bytes covered = wrapped.substr(0, wrapped.size() - sizeof(uint32_t));
   if (crc32c(covered) != load_fixed<uint32_t>(covered.data() + covered.size())) return std::nullopt;
   ByteReader reader(covered.substr(magic.size()));
-  if (const auto found = reader.fixed<uint32_t>(); found != format) {
+  const auto found = reader.fixed<uint32_t>();
+  if (found < oldest || found > format) {
     fail(Code::kInvalid, "{} has format {}, and this program reads format {}; use a newer release", what,
          found, format);
   }
-  return reader.rest();
+  return Opened{found, reader.rest()};
 }
 
 }  // namespace tidemark

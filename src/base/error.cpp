@@ -30,6 +30,10 @@ std::string_view code_name(Code code) {
       return "FENCED";
     case Code::kNoAuth:
       return "NOAUTH";
+    case Code::kIdReused:
+      return "IDREUSED";
+    case Code::kUnknown:
+      return "UNKNOWN";
     case Code::kInvalid:
     case Code::kIo:
       break;

@@ -24,7 +24,10 @@ enum class Code : uint8_t {
   kAbandoned,
   kFenced,
   kNoAuth,
+  kIdReused,
+  kUnknown,  // whether a commit was made before
 };
+constexpr Code kLastCode = Code::kUnknown;
 
 // The word that begins an error reply, such as CORRUPT.
 std::string_view code_name(Code code);

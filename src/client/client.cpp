@@ -26,7 +26,7 @@ Reply copy_of(const resp::Reply& parsed) {
 void Reply::throw_if_error() const {
   if (!is_error()) return;
   const Bytes word = Bytes(text).substr(0, text.find(' '));
-  for (uint8_t number = 0; number <= std::to_underlying(Code::kNoAuth); ++number) {
+  for (uint8_t number = 0; number <= std::to_underlying(kLastCode); ++number) {
     if (code_name(Code{number}) == word) throw Error(Code{number}, text);
   }
   throw Error(word == "WRONGPASS" ? Code::kNoAuth : Code::kInvalid, text);

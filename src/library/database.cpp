@@ -19,6 +19,10 @@ DatabaseError::Kind kind_of(Code code) {
       return kNoSpace;
     case Code::kCorrupt:
       return kCorrupt;
+    case Code::kIdReused:
+      return kIdReused;
+    case Code::kUnknown:
+      return kUnknown;
     default:
       return kIo;
   }
@@ -87,6 +91,11 @@ Batch& Batch::require_absent(Bytes key) {
 Batch& Batch::set_id(Bytes id) {
   with_public_errors([&] { impl_->set_id(id); });
   return *this;
+}
+
+Batch& Batch::set_id(Bytes id, uint64_t since) {
+  impl_->set_since(since);
+  return set_id(id);
 }
 
 struct View::Impl {

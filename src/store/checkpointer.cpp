@@ -152,14 +152,14 @@ void Checkpointer::adopt_staged(const Target& target, const PlaceSet& places, Pl
   Manifest next = manifest_;
   next.label = target.label;
   next.root = target.root;
-  next.commit_ids.start = next.commit_ids.end;
+  next.commit_ids = {next.commit_ids.end, next.commit_ids.end, target.label.version};
   next.leaked |= leaked;
   for (const auto& group : dropped) next.used.erase(group.second);
   std::vector<DroppedPage> lost;
   replace_manifest(std::move(next), places, lost);
   for (const DroppedPage& page : lost) dropped[0].insert(page.ref().place());
   const auto lock = parts_.tip.lock();
-  parts_.ids.clear();
+  parts_.ids.clear(target.label.version);
   parts_.tip.advance_saved(target.root, target.label, std::move(dropped));
   saved_changes_ = parts_.tip.changes();
   last_begun_ = parts_.environment.clock.now();

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "base/bytes.h"
+#include "base/hash.h"
 #include "page/ref.h"
 
 namespace tidemark {
@@ -32,10 +33,15 @@ class Commit {
   void require(Bytes key, Bytes value) { add({Operation::Kind::kRequire, key, value}); }
   void require_absent(Bytes key) { add({Operation::Kind::kRequireAbsent, key, {}}); }
   void add(const Operation& operation);
-  // A commit whose token the store remembers gets its first version again, and changes nothing.
+  // A commit whose token the store remembers changes nothing. It gets the first answer again, or kIdReused if
+  // its operations differ.
   void set_id(Bytes token);
+  // For a commit with an id: any version seen before it was first sent. It fails with kUnknown if the store
+  // may have forgotten it, and its conflict is remembered too.
+  void set_since(Version version) { since_ = version; }
 
   [[nodiscard]] const std::optional<CommitId>& id() const { return id_; }
+  [[nodiscard]] std::optional<Version> since() const { return since_; }
   [[nodiscard]] Bytes encoded() const { return encoded_; }
   [[nodiscard]] size_t count(Operation::Kind kind) const { return counts_[static_cast<size_t>(kind)]; }
   [[nodiscard]] bool has_conditions() const {
@@ -45,9 +51,13 @@ class Commit {
  private:
   std::string encoded_;
   std::optional<CommitId> id_;
+  std::optional<Version> since_;
   size_t payload_bytes_ = 0;
   std::array<uint32_t, 5> counts_{};
 };
+
+// Tells a resend from another commit with its id. Takes Commit::encoded().
+inline uint32_t checksum_of(Bytes operations) { return crc32c(operations); }
 
 // Takes the next operation from a reader over Commit::encoded().
 Operation read_operation(ByteReader& reader);

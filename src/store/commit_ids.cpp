@@ -1,77 +1,140 @@
 #include "store/commit_ids.h"
 
 namespace tidemark {
+namespace {
 
-CommitIds::CommitIds(Log& log, LogSpan saved, size_t window,
+using Kind = IdOutcome::Kind;
+
+// A record begins with this byte and a version, so its length is odd. One of format 1 has only FirstEntries.
+constexpr uint8_t kFormat = 2;
+constexpr size_t kRecordHeadBytes = sizeof kFormat + sizeof(Version);
+
+struct FirstEntry {
+  CommitId id;
+  Version version;
+};
+
+template <class... Args>
+CommitResult refusal(Code code, fmt::format_string<Args...> format, Args&&... args) {
+  return {.error = Error(code, fmt::format(format, std::forward<Args>(args)...))};
+}
+
+CommitResult answer_again(const IdOutcome& first, const Commit& commit) {
+  const bool same = first.kind == Kind::kAnyOperations || first.operations == checksum_of(commit.encoded());
+  if (first.kind != Kind::kConflict) {
+    if (same) return {.version = first.version};
+    return refusal(Code::kIdReused,
+                   "{} is the version of another commit with this ID; nothing changed, so give this one an ID "
+                   "of its own",
+                   first.version);
+  }
+  if (same) {
+    return refusal(Code::kConflict,
+                   "a condition of this commit did not hold at version {}; read again, and try with a new ID",
+                   first.version);
+  }
+  return refusal(Code::kIdReused,
+                 "{} is the version at which another commit with this ID met a conflict; nothing changed, so "
+                 "give this one an ID of its own",
+                 first.version);
+}
+
+}  // namespace
+
+void CommitIds::Pending::add(const CommitId& id, const IdOutcome& outcome) {
+  in_order_.emplace_back(id, outcome);
+  by_id_.emplace(id, outcome);
+}
+
+CommitIds::CommitIds(Log& log, const Manifest& manifest, size_t window,
                      const std::function<void(const Error&)>& accept_damage)
-    : log_(log), window_(window) {
-  index_.reserve(std::min<uint64_t>(window, (saved.end - saved.start) / sizeof(Entry)));
+    : log_(log), window_slots_(window), window_(window), complete_since_(manifest.commit_ids.complete_since) {
   try {
-    log_.replay(saved.start, saved.end, [&](std::span<const Bytes> payloads) {
-      const Bytes payload = payloads.front();
-      records_.push_back({log_.end(), payload.size() / sizeof(Entry)});
-      saved_entries_ += records_.back().entries;
-      for (ByteReader reader(payload); !reader.done();) remember(reader.fixed<Entry>());
+    log_.replay(manifest.commit_ids.start, manifest.commit_ids.end, [&](std::span<const Bytes> payloads) {
+      note_saved(log_.end(), load(payloads.front()));
       return size_t{1};
     });
   } catch (const Error& error) {
     accept_damage(error);
+    skip_to(manifest.label.version + 1);
   }
   log_.resume();
-  unsaved_ = 0;
 }
 
-std::optional<Version> CommitIds::find(const CommitId& id) const {
-  const auto found = index_.find(id);
-  return found == index_.end() ? std::nullopt : std::optional(entry(*found).version);
-}
-
-void CommitIds::remember(const Entry& entry) {
-  // An id can come twice, if it had left the window in between.
-  if (const auto old = index_.find(entry.id); old != index_.end()) index_.erase(old);
-  entries_.push_back(entry);
-  index_.insert(static_cast<uint32_t>(first_number_ + entries_.size() - 1));
-  if (entries_.size() > window_) {
-    if (const auto oldest = index_.find(first_number_); oldest != index_.end() && *oldest == first_number_) {
-      index_.erase(oldest);
+size_t CommitIds::load(Bytes record) {
+  ByteReader reader(record);
+  if (record.size() % 2 == 0) {
+    while (!reader.done()) {
+      const auto entry = reader.fixed<FirstEntry>();
+      window_.add(entry.id, {Kind::kAnyOperations, entry.version});
     }
-    entries_.pop_front();
-    ++first_number_;
+    return record.size() / sizeof(FirstEntry);
   }
-  unsaved_ = std::min(unsaved_ + 1, entries_.size());
+  if (const auto format = reader.fixed<uint8_t>(); format != kFormat) {
+    fail(Code::kInvalid, "the commit IDs have format {}, and this program reads format {}; use a newer release",
+         format, kFormat);
+  }
+  const auto before = reader.fixed<Version>();
+  window_.load(before, reader.rest());
+  return reader.rest().size() / IdWindow::kSlotBytes;
 }
 
-void CommitIds::clear() {
-  if (entries_.empty()) return;
-  index_.clear();
-  entries_.clear();
-  unsaved_ = 0;
+std::optional<CommitResult> CommitIds::answer(const Commit& commit, Version tip, const Pending& pending) const {
+  const CommitId& id = commit.id().value();  // NOLINT(bugprone-unchecked-optional-access)
+  if (const auto found = pending.by_id_.find(id); found != pending.by_id_.end())
+    return answer_again(found->second, commit);
+  if (const auto first = window_.find(id)) return answer_again(*first, commit);
+  const auto since = commit.since();
+  if (!since || (*since >= complete_since() && *since <= tip)) return std::nullopt;
+  return refusal(Code::kUnknown,
+                 "whether this commit was made before, since version {} is {}; nothing changed now, so read what "
+                 "it writes, and if need be send it with a new ID and the version of that read",
+                 *since,
+                 *since > tip ? fmt::format("ahead of this node's {}", tip)
+                              : fmt::format("before {}, from which on every ID is known", complete_since()));
+}
+
+void CommitIds::remember(const Pending& pending) {
+  if (pending.empty()) return;
+  if (unsaved_.empty()) {
+    put_fixed(unsaved_, kFormat);
+    put_fixed(unsaved_, window_.newest());
+  }
+  for (const auto& [id, outcome] : pending.in_order_) window_.add(id, outcome, &unsaved_);
+}
+
+void CommitIds::clear(Version version) {
+  complete_since_ = version;
+  if (window_.empty()) return;
+  window_.clear();
+  std::string().swap(unsaved_);
   cleared_ = true;
 }
 
 CommitIds::Capture CommitIds::capture() {
-  Capture capture{.cleared = std::exchange(cleared_, false)};
-  capture.entries.reserve(unsaved_ * sizeof(Entry));
-  for (; unsaved_ > 0; --unsaved_) put_fixed(capture.entries, entries_[entries_.size() - unsaved_]);
-  return capture;
+  return {std::exchange(unsaved_, {}), complete_since(), std::exchange(cleared_, false)};
 }
 
-LogSpan CommitIds::save(Capture& capture) {
+void CommitIds::note_saved(LogOffset start, size_t slots) {
+  records_.push_back({start, slots});
+  saved_slots_ += slots;
+}
+
+SavedIds CommitIds::save(Capture& capture) {
   if (std::exchange(capture.cleared, false)) {
     records_.clear();
-    saved_entries_ = 0;
+    saved_slots_ = 0;
   }
-  if (!capture.entries.empty()) {
+  if (!capture.record.empty()) {
     const LogOffset start = log_.end();
-    log_.append(capture.entries);
-    records_.push_back({start, std::exchange(capture.entries, {}).size() / sizeof(Entry)});
-    saved_entries_ += records_.back().entries;
+    log_.append(capture.record);
+    note_saved(start, (std::exchange(capture.record, {}).size() - kRecordHeadBytes) / IdWindow::kSlotBytes);
   }
   log_.sync();
-  for (; !records_.empty() && saved_entries_ - records_.front().entries >= window_; records_.pop_front()) {
-    saved_entries_ -= records_.front().entries;
+  for (; !records_.empty() && saved_slots_ - records_.front().slots >= window_slots_; records_.pop_front()) {
+    saved_slots_ -= records_.front().slots;
   }
-  return {records_.empty() ? log_.end() : records_.front().start, log_.end()};
+  return {records_.empty() ? log_.end() : records_.front().start, log_.end(), capture.complete_since};
 }
 
 }  // namespace tidemark

@@ -1,7 +1,5 @@
 #include "store/committer.h"
 
-#include <boost/unordered/unordered_flat_map.hpp>
-
 #include "store/conditions.h"
 #include "store/tree/inspector.h"
 #include "store/tree/parallel_edit.h"
@@ -55,16 +53,41 @@ bool suits_helpers(std::span<const Commit> commits, Helpers helpers, size_t most
   return helpers.count > 0 && edits >= 2 * helpers.edits_each;
 }
 
+// A conflict is logged in a commit's form, with this as its id and no operations. It takes no version.
+struct LoggedConflict {
+  std::array<char, sizeof(CommitId)> id;
+  uint32_t operations;
+};
+
+// Adds a commit that has been run on `version`, to the log's next record and to the ids.
+void note_commit(const Commit& commit, Version version, std::string& record, CommitIds::Pending& ids) {
+  const auto& id = commit.id();
+  put_sized(record, id ? bytes_of(*id) : Bytes());
+  put_sized(record, commit.encoded());
+  if (id) ids.add(*id, {IdOutcome::Kind::kCommitted, version + 1, checksum_of(commit.encoded())});
+}
+
+// Without a `since`, an id may be used again after a conflict.
+void note_conflict(const Commit& commit, Version version, std::string& record, CommitIds::Pending& ids) {
+  const auto& id = commit.id();
+  if (!id || !commit.since()) return;
+  const LoggedConflict conflict{std::bit_cast<decltype(LoggedConflict::id)>(*id), checksum_of(commit.encoded())};
+  put_sized(record, bytes_of(conflict));
+  put_sized(record, {});
+  ids.add(*id, {IdOutcome::Kind::kConflict, version, conflict.operations});
+}
+
 // Reads a record whose first byte says that it holds commits.
 struct LoggedCommits {
   explicit LoggedCommits(Bytes record)
       : reader(record.substr(1)), first(reader.fixed<Version>()), time_ms(reader.fixed<uint64_t>()) {}
 
-  void for_each(const auto& on_id, const auto& on_operation) {
+  void for_each(const auto& on_commit, const auto& on_operation) {
     while (!reader.done()) {
-      on_id(reader.sized());
-      for (ByteReader operations(reader.sized()); !operations.done();)
-        on_operation(read_operation(operations));
+      const Bytes id = reader.sized();
+      ByteReader operations(reader.sized());
+      on_commit(id, operations.rest());
+      while (!operations.done()) on_operation(read_operation(operations));
     }
   }
 
@@ -99,8 +122,7 @@ bool Committer::try_commit(std::span<const Commit> commits, uint64_t time_ms,
   TreeChange change(file_, tip_.next_generation());
   TreeEditor editor(file_, change, tip_.snapshot()->root());
   Label label = tip_.snapshot()->label();
-  std::vector<CommitIds::Entry> new_ids;
-  boost::unordered_flat_map<CommitId, Version> batch_ids;
+  CommitIds::Pending new_ids;
   std::vector<KeyEdit> shared_edits;
   std::string record;
   size_t bytes = 0;
@@ -114,15 +136,18 @@ bool Committer::try_commit(std::span<const Commit> commits, uint64_t time_ms,
     if (refused[i]) continue;
     const Commit& commit = commits[i];
     CommitResult& result = results[i] = {};
-    const auto& id = commit.id();
-    if (id) {
-      const auto earlier = batch_ids.find(*id);
-      result.version = earlier != batch_ids.end() ? earlier->second : ids_.find(*id).value_or(0);
-      if (result.version != 0) continue;
+    if (auto answer = commit.id() ? ids_.answer(commit, label.version, new_ids) : std::nullopt) {
+      result = std::move(*answer);
+      // Once a conflict at the tip is forgotten, clients need a later version to name, so an empty commit follows.
+      if (label.version < ids_.complete_since()) note_commit({}, label.version++, record, new_ids);
+      continue;
     }
     try {
       result.error = check_conditions(commit, editor.reader());
-      if (result.error) continue;
+      if (result.error) {
+        note_conflict(commit, label.version, record, new_ids);
+        continue;
+      }
       editor.set_version(label.version + 1);
       if (helpers.count > 0) {
         list_edits(commit, label.version + 1, result.erased, shared_edits);
@@ -134,20 +159,16 @@ bool Committer::try_commit(std::span<const Commit> commits, uint64_t time_ms,
       refused[i] = true;
       return false;
     }
+    note_commit(commit, label.version, record, new_ids);
     result.version = ++label.version;
-    put_sized(record, id ? bytes_of(*id) : Bytes());
-    put_sized(record, commit.encoded());
-    if (id) {
-      batch_ids.emplace(*id, result.version);
-      new_ids.push_back({*id, result.version});
-    }
   }
-  if (label.version == tip_.snapshot()->version()) return true;
+  const bool committed = label.version != tip_.snapshot()->version();
+  if (!committed && new_ids.empty()) return true;
   if (!shared_edits.empty() && !edit_in_parallel(file_, change, editor, shared_edits, helpers)) return false;
   require_forward(tip_.snapshot()->label(), label);
   log_.append(record);
-  label.commit_time_ms = time_ms;
-  for (const auto& entry : new_ids) ids_.remember(entry);
+  if (committed) label.commit_time_ms = time_ms;
+  ids_.remember(new_ids);
   tip_.advance(change, editor.root(), label);
   return true;
 }
@@ -156,7 +177,7 @@ bool Committer::try_commit(std::span<const Commit> commits, uint64_t time_ms,
 // them fails, none has happened, and they go singly so that the log can be cut at the right one.
 size_t Committer::replay_together(std::span<const Bytes> records) {
   if (replay_singly_) return 0;
-  const auto holds_commits = [](Bytes record) { return record.starts_with(bytes_of(Record::kCommits)); };
+  const auto holds_commits = [](Bytes record) { return record.starts_with(bytes_of(Record::kCommits)) || record.starts_with(bytes_of(Record::kOldCommits)); };
   records = {records.begin(), std::ranges::find_if_not(records, holds_commits)};
   if (records.empty()) return 0;
   try {
@@ -175,7 +196,7 @@ void Committer::read_ahead(std::span<const Bytes> records) const {
   const auto note_key = [&](const Operation& operation) {
     if (keys.size() < kMostKeysAhead) keys.push_back(operation.key);
   };
-  for (const Bytes record : records) LoggedCommits(record).for_each([](Bytes /*id*/) {}, note_key);
+  for (const Bytes record : records) LoggedCommits(record).for_each([](Bytes, Bytes) {}, note_key);
   TreeReader(file_, tip_.snapshot()->root(), Access::kKeep).prefetch(keys);
 }
 
@@ -183,11 +204,17 @@ void Committer::replay_commits(std::span<const Bytes> records) {
   TreeChange change(file_, tip_.next_generation());
   TreeEditor editor(file_, change, tip_.snapshot()->root());
   Label label = tip_.snapshot()->label();
-  std::vector<CommitIds::Entry> new_ids;
+  CommitIds::Pending new_ids;
   std::string erased;
-  const auto begin_commit = [&](Bytes id) {
+  const auto begin_commit = [&](Bytes id, Bytes operations) {
+    if (id.size() == sizeof(LoggedConflict)) {
+      const auto conflict = load_fixed<LoggedConflict>(id.data());
+      new_ids.add(std::bit_cast<CommitId>(conflict.id), {IdOutcome::Kind::kConflict, label.version, conflict.operations});
+      return;
+    }
     editor.set_version(++label.version);
-    if (!id.empty()) new_ids.push_back({ByteReader(id).fixed<CommitId>(), label.version});
+    if (!id.empty())
+      new_ids.add(ByteReader(id).fixed<CommitId>(), {IdOutcome::Kind::kCommitted, label.version, checksum_of(operations)});
     erased.clear();
   };
   for (const Bytes record : records) {
@@ -196,11 +223,11 @@ void Committer::replay_commits(std::span<const Bytes> records) {
       fail(Code::kCorrupt, "the log goes on at version {}, but the data is at version {}", commits.first,
            label.version);
     }
-    label.commit_time_ms = commits.time_ms;
     // No limit on pages here: the commit may have been acknowledged under a larger cache.
     commits.for_each(begin_commit, [&](const Operation& operation) { apply(editor, operation, erased); });
+    if (label.version >= commits.first) label.commit_time_ms = commits.time_ms;
   }
-  for (const auto& entry : new_ids) ids_.remember(entry);
+  ids_.remember(new_ids);
   tip_.advance(change, editor.root(), label);
 }
 
@@ -225,7 +252,7 @@ void Committer::advance_by_draft(const Build& build, const std::string& record) 
 void Committer::apply_step(Bytes payload, const Build& build) {
   const auto lock = tip_.lock();
   advance_by_draft(build, std::string(bytes_of(Record::kStep)).append(payload));
-  ids_.clear();
+  ids_.clear(tip_.snapshot()->version());
 }
 
 void Committer::graft(const Damage& damage, const std::function<Ref(Draft&)>& build) {
@@ -244,6 +271,7 @@ void Committer::graft(const Damage& damage, const std::function<Ref(Draft&)>& bu
 }
 
 void Committer::advance_label(const Label& label) {
+  if (label.version != tip_.snapshot()->version()) ids_.skip_to(label.version);
   TreeChange change(file_, tip_.next_generation());
   tip_.advance(change, Ref(tip_.snapshot()->root()), label);
 }
@@ -269,6 +297,7 @@ size_t Committer::replay(std::span<const Bytes> records, const StoreOptions& opt
 void Committer::replay_one(Bytes record, const StoreOptions& options) {
   ByteReader reader(record);
   switch (reader.fixed<Record>()) {
+    case Record::kOldCommits:
     case Record::kCommits:
       replay_commits({&record, 1});
       break;
@@ -276,7 +305,7 @@ void Committer::replay_one(Bytes record, const StoreOptions& options) {
       if (!options.replay_step)
         fail(Code::kInvalid, "the log holds a follower's steps; open it as a follower");
       advance_by_draft([&](Draft& draft) { return options.replay_step(draft, reader.rest()); });
-      ids_.clear();
+      ids_.clear(tip_.snapshot()->version());
       break;
     case Record::kLabel: {
       const Label label = read_label(reader);

@@ -23,7 +23,8 @@ class Committer {
   size_t replay(std::span<const Bytes> records, const StoreOptions& options);
 
  private:
-  enum class Record : uint8_t { kCommits = 1, kStep = 2, kLabel = 3, kGraft = 4 };
+  // kOldCommits is no longer written. It is a kCommits that holds no conflict.
+  enum class Record : uint8_t { kOldCommits = 1, kStep = 2, kLabel = 3, kGraft = 4, kCommits = 5 };
 
   bool try_commit(std::span<const Commit> commits, uint64_t time_ms, std::vector<CommitResult>& results,
                   std::vector<bool>& refused, Helpers helpers);

@@ -87,6 +87,7 @@ void Store::create(Environment environment, const Path& directory, Geometry geom
                   .log_salt = environment.random.next<uint32_t>(),
                   .label = label,
                   .root = root,
+                  .commit_ids = {.complete_since = label.version},
                   .used = sink.places()});
 }
 

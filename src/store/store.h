@@ -26,7 +26,7 @@ struct StoreOptions {
   uint64_t checkpoint_log_bytes = uint64_t{128} << 20;
   uint64_t log_segment_bytes = uint64_t{8} << 20;
   size_t pages_per_checkpoint_step = 1024;
-  size_t commit_id_window = 1'000'000;
+  size_t commit_id_window = 13'600'000;  // 15 minutes at 15,000 commits a second; below 2^24
   // One commit may make this many bytes of pages, or a cache full if that is more. Ascending new keys,
   // however small, and values of any size need less than eight times their own bytes.
   size_t commit_page_bytes = 8 * kMaxCommitBytes;

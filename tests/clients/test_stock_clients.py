@@ -76,6 +76,11 @@ def test_the_booking_example(primary):
     assert run_program(*book, "TW-1") == run_program(*book, "TW-1") == f"{primary.version()}\n"
     assert "taken" in run_program(*book, "TW-2", expect=1)
     assert set(primary.contents()) == {b"slot/MV-Tern/bay-12", b"booking/TW-1"}
+    for holder, other in ("TW-2", "TW-1"), ("TW-1", "TW-2"):
+        primary.call("COMMIT", "DELRANGE", "", "")
+        assert run_program(*book, holder) == f"{primary.version()}\n"
+        assert "taken" in run_program(*book, other, expect=1)
+        assert primary.read("slot/MV-Tern/bay-12") == holder.encode()
 
 
 def test_the_depot_example(lab, primary):

@@ -4,8 +4,9 @@ import json
 import shutil
 
 import pytest
+import redis
 
-from golden.commits import as_csv, contents_after, exported, imported
+from golden.commits import as_csv, contents_after, exported, imported, stage
 from golden.nodes import FILES, lay_out
 from harness import free_address, wait_until
 
@@ -36,9 +37,17 @@ def old_primary(lab, release):
 def test_a_primary_replays_its_log_to_the_same_root_and_remembers_its_ids(lab, old_primary, release):
     lab.run_on(old_primary, "verify")
     expect_final_state(old_primary.start(), release)
-    assert old_primary.call("COMMIT", "ID", "0/0", "PUT", "again", "1") == 2
-    assert old_primary.call("COMMIT", "ID", "2/5", "PUT", "again", "1") == old_primary.version()
-    assert old_primary.read("again") is None
+    last = old_primary.version()
+    for _ in range(2):
+        for number, index, version in (0, 0, 2), (2, 5, last):
+            words = [word for operation in stage(number)[index] for word in operation]
+            assert old_primary.call("COMMIT", "ID", f"{number}/{index}", *words) == version
+        with pytest.raises(redis.ResponseError, match=f"IDREUSED {last} "):
+            old_primary.call("COMMIT", "ID", "2/5", "PUT", "again", "1")
+        assert old_primary.version() == last and old_primary.read("again") is None
+        old_primary.stop()
+        old_primary.start()
+    assert old_primary.call("COMMIT", "ID", "new", "SINCE", last, "PUT", "again", "1") == last + 1
 
 
 def test_a_follower_serves_on_its_witness_alone_and_goes_on_by_delta(lab, old_primary, release):

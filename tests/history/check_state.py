@@ -16,6 +16,7 @@ _CAUSES = {
     "NOSPACE": (("full-disk",), 120.0),
     "ERR": (("failed-disk", "deleted-files"), 120.0),
     "CORRUPT": (("damage",), math.inf),
+    "UNKNOWN": (("damage",), math.inf),
     "FENCED": (("promote",), math.inf),
     "READONLY": (("promote",), math.inf),
 }
@@ -87,10 +88,7 @@ class StateCheck:
             if isinstance(event, Commit):
                 self._replay(event)
             elif isinstance(event, Resend):
-                self._report.checked["repeated IDs"] += 1
-                answered = isinstance(event.reply, int) or event.reply == "CONFLICT"
-                if answered and event.reply != event.first_version:
-                    self._report.fail(event.time, "once", f"a repeated ID got a new answer: {event}")
+                self._check_resend(event)
             elif isinstance(event, Race):
                 self._report.fail(event.time, "conditions", f"both rivals won: {event}")
             elif isinstance(event, Refused):
@@ -99,6 +97,19 @@ class StateCheck:
                 self._own_reads.append(event)
             elif isinstance(event, Finding):
                 self._report.fail(*event)
+
+    def _check_resend(self, resend: Resend) -> None:
+        kind = "reused" if resend.altered else "repeated"
+        self._report.checked[f"{kind} IDs{' after a jump' if resend.after_jump else ''}"] += 1
+        if resend.reply == "UNKNOWN":
+            damaged = any(f.kind == "damage" and f.time < resend.time for f in self._faults)
+            right = resend.after_jump or damaged
+        elif isinstance(resend.reply, int) or resend.reply in ("CONFLICT", "IDREUSED"):
+            right = resend.reply == ("IDREUSED" if resend.altered else resend.first_version)
+        else:
+            return
+        if not right:
+            self._report.fail(resend.time, "once", f"a {kind} ID got a wrong answer: {resend}")
 
     def _check_refusal(self, refused: Refused) -> None:
         self._report.checked[f"refusals of commits: {refused.code}"] += 1

@@ -14,7 +14,7 @@ from .stage import Stage, copy_directory
 
 # Secrets are the operator's to keep. Pages can be mended only while a follower has them: see `damage`.
 _SPARED = ["primary.key", "join.token", "data"]
-_KEPT_IDS = 1_000_000
+_LATER_COMMITS = 900_000
 
 
 def long_replay(stage: Stage) -> None:
@@ -110,26 +110,36 @@ def lost_log(stage: Stage) -> None:
 
 
 def old_ids(stage: Stage) -> None:
-    """An ID is repeated after a checkpoint and a kill. At full load it is then among the oldest kept."""
+    """A commit, and a conflict whose cause is gone, are repeated after a checkpoint and a kill."""
     fleet, node = stage.fleet, stage.fleet.primary
     name = f"old/{stage.random.getrandbits(64)}"
 
-    def commit(value: str) -> int:
+    def commit() -> int:
         with Connection(node.address, 60.0) as link:
-            reply = link.call("COMMIT", "ID", name, "PUT", PROBE_KEY, value)
+            reply = link.call("COMMIT", "ID", name, "PUT", PROBE_KEY, name)
         if not isinstance(reply, int):
             raise Unexpected("protocol", f"a sound commit was refused: {reply}")
         return reply
 
+    def expect_conflict() -> None:
+        words = ["ID", f"{name}/conflict", "SINCE", str(first), "IF", PROBE_KEY, "ready", "DEL", PROBE_KEY]
+        with Connection(node.address, 60.0) as link:
+            reply = link.call("COMMIT", *words)
+            link.call("SET", PROBE_KEY, "ready")
+        if isinstance(reply, int) or reply.code != "CONFLICT":
+            raise Unexpected("once", f"a commit that had met a conflict got {reply}")
+
     stage.note(node, "old-ids")
-    first = commit("first")
-    wait_until(lambda: stage.survey.newest_version() > first + 0.9 * _KEPT_IDS, 35 * stage.hold_s)
+    first = commit()
+    expect_conflict()
+    wait_until(lambda: stage.survey.newest_version() > first + _LATER_COMMITS, 35 * stage.hold_s)
     for end in node.stop, node.kill:
         with stage.outage():
             end()
             fleet.start(node)
             stage.expect_commits("after a restart")
-        again = commit("again")
+        again = commit()
+        expect_conflict()
         print(f"  repeated {stage.survey.newest_version() - first:,} commits later", flush=True)
-        if again != first and again - first <= _KEPT_IDS:
+        if again != first:
             raise Unexpected("once", f"the ID of version {first} committed again as version {again}")

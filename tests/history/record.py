@@ -52,6 +52,8 @@ class Resend(NamedTuple):
     time: float
     first_version: int
     reply: int | str
+    after_jump: bool = False  # It has a SINCE, and went to the primary of a later era.
+    altered: bool = False  # It has the ID, but other operations.
 
 
 class Race(NamedTuple):

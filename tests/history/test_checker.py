@@ -94,6 +94,9 @@ DOCTORED = {
     "one version for two commits": ("P1", "writer-0", "second", commit(2, 1, ("PUT", 4, 20), ("PUT", 5, 21))),
     "a jump without cause": ("P1", "run", "cause", Fault(9, "p", "kill")),
     "a commit applied twice": ("once", "writer-0", "resend", Resend(3.5, 3, 4)),
+    "a resend applied after a jump": ("once", "writer-0", "resend", Resend(11, 3, JUMP + 3, after_jump=True)),
+    "a reused ID acknowledged": ("once", "writer-0", "resend", Resend(3.5, 3, 3, altered=True)),
+    "an ID forgotten without cause": ("once", "writer-0", "resend", Resend(3.5, 3, "UNKNOWN")),
     "a false conflict": (
         "conditions",
         "writer-0",

@@ -8,6 +8,7 @@ from .record import Operation
 from .resp import Word, encode
 
 _LARGEST_VALUE = 1 << 20
+_NO_VERSION = b"0" * 16
 
 
 @dataclass
@@ -17,9 +18,21 @@ class Draft:
     operations: list[Operation]
     request: bytes
     replies: int  # The last one holds the outcome.
+    since: bytes | None  # As the request has it.
     sends: int = 0
     sent: float = 0.0
     eras: list[int] = field(default_factory=list)
+    forgotten: bool = False  # It got UNKNOWN.
+
+    def set_since(self, version: int) -> None:
+        if self.since:
+            old, self.since = self.since, b"%016d" % version
+            self.request = self.request.replace(b"$16\r\n" + old, b"$16\r\n" + self.since, 1)
+
+    def altered(self) -> bytes:
+        """Another commit with this one's ID."""
+        since: list[Word] = ["SINCE", self.since] if self.since else []
+        return encode(["COMMIT", "ID", self.head_value, *since, "PUT", PROBE_KEY, "lost"])
 
 
 class Workload:
@@ -48,7 +61,8 @@ class Workload:
     def _draft(self, head: int) -> Draft:
         self._count += 1
         name = f"{self._name}/{self._count}".encode()
-        words: list[Word] = [b"COMMIT", b"ID", name]
+        since = _NO_VERSION if self._count % 2 else None
+        words: list[Word] = [b"COMMIT", b"ID", name, *((b"SINCE", since) if since else ())]
         operations: list[Operation] = []
 
         def with_value(verb: str, key: int, value: bytes) -> None:
@@ -82,8 +96,8 @@ class Workload:
             key_only("IFABSENT", head + 1 + int(chance() * width))
         if chance() < 0.03:
             parts: list[list[Word]] = [["MULTI"], words[:middle], ["COMMIT", *words[middle:]], ["EXEC"]]
-            return Draft(head, name, operations, b"".join(map(encode, parts)), len(parts))
-        return Draft(head, name, operations, encode(words), 1)
+            return Draft(head, name, operations, b"".join(map(encode, parts)), len(parts), since)
+        return Draft(head, name, operations, encode(words), 1, since)
 
     def _value(self, key: int, stamp: bytes) -> bytes:
         """Mostly the key's usual bytes with a small edit, which is what value encoding feeds on."""

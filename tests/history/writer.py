@@ -32,6 +32,7 @@ class Writer:
         self._rate = self._setup.commits_per_s / self._setup.keyspace.writers
         self._due = time.monotonic()
         self._era = 0
+        self._seen = 0  # A version of that era.
         self._era_was_newest = time.monotonic()
         self._pending: deque[Draft] = deque()
         self._repeatable: deque[tuple[Draft, int]] = deque(maxlen=200)
@@ -67,7 +68,11 @@ class Writer:
                 raise ConnectionError("not the primary of this era")
             if era != self._era:
                 self._era = era
-                self._repeatable.clear()
+                for repeatable in [each for each in self._repeatable if not each[0].since]:
+                    self._repeatable.remove(repeatable)
+                for _ in range(20):
+                    self._repeat_acknowledged(link)
+            self._seen = reply[0]
             self._drop_inherited(link, node)
             self._repeat_acknowledged(link)
             while self._wanted_era() == era and not give_up.is_set():
@@ -82,11 +87,19 @@ class Writer:
 
     def _drop_inherited(self, link: Connection, node: str) -> None:
         """IDs are forgotten at a jump, so a commit is resent to a new era only if it is not there."""
-        for draft in [draft for draft in self._pending if draft.eras and self._era not in draft.eras]:
+        for draft in list(self._pending):
+            if not draft.forgotten and (not draft.eras or self._era in draft.eras):
+                continue
             reply = link.call("READ", key_bytes(draft.head))
             if isinstance(reply, Refusal):
                 raise ConnectionError("outcome unknown")
-            if reply[2] == [draft.head_value]:
+            draft.forgotten = False
+            if reply[2] != [draft.head_value]:
+                draft.set_since(self._seen)
+            elif self._era in draft.eras:
+                self._conclude(draft, node, "unknown", 0)
+                self._pending.remove(draft)
+            else:
                 draft.eras.append(self._era)
                 self._conclude(draft, node, "inherited", 0)
                 self._pending.remove(draft)
@@ -107,6 +120,7 @@ class Writer:
             draft.sent = draft.sent or time.monotonic()
             if self._era not in draft.eras:
                 draft.eras.append(self._era)
+                draft.set_since(self._seen)
         rival = self._workload.rival_of(batch[-1]) if self._random.random() < 0.2 else None
         extras = [rival, batch[-1].request] if rival else []
         batch[-1].sends += bool(rival)
@@ -124,6 +138,7 @@ class Writer:
                     text = f"a commit that came after version {floor} got version {reply}"
                     self._events.append(Finding(time.monotonic(), "order", text))
                 floor = max(floor, reply)
+                self._seen = max(self._seen, reply)
                 self._conclude(draft, node, "ok", reply)
             elif reply.code == "CONFLICT":
                 self._conclude(draft, node, "conflict", 0)
@@ -131,6 +146,7 @@ class Writer:
                 self._events.append(Refused(time.monotonic(), "COMMIT", *reply))
                 self._conclude(draft, node, "no space", 0)
             else:
+                draft.forgotten = reply.code == "UNKNOWN"
                 self._events.append(Refused(time.monotonic(), "COMMIT", *reply))
                 raise ConnectionError("outcome unknown")
             self._pending.popleft()
@@ -147,13 +163,15 @@ class Writer:
     def _repeat_acknowledged(self, link: Connection) -> None:
         if self._repeatable:
             draft, version = self._random.choice(self._repeatable)
-            if time.monotonic() < draft.sent + _REPEAT_WITHIN_S:
-                link.send(draft.request)
-                self._note_resend(version, _outcome(link, draft))
+            if draft.since or time.monotonic() < draft.sent + _REPEAT_WITHIN_S:
+                altered = self._random.random() < 0.2
+                link.send(draft.altered() if altered else draft.request)
+                self._note_resend(version, link.receive() if altered else _outcome(link, draft), altered)
 
-    def _note_resend(self, version: int, reply: int | Refusal) -> None:
+    def _note_resend(self, version: int, reply: int | Refusal, altered: bool = False) -> None:
         answer: int | str = reply.code if isinstance(reply, Refusal) else reply
-        self._events.append(Resend(time.monotonic(), version, answer))
+        after_jump = self._survey.era_of(version) != self._era
+        self._events.append(Resend(time.monotonic(), version, answer, after_jump, altered))
 
     def _conclude(self, draft: Draft, node: str, outcome: str, version: int) -> None:
         now = time.monotonic()

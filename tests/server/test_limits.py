@@ -86,21 +86,23 @@ def test_waits_and_pins_may_last_a_week(lab):
         assert fetch(node, f"{path}{WEEK_MS + 1}", method).status == 400, path
 
 
-def test_exactly_the_last_million_ids_are_kept_across_a_kill(primary):
+def test_exactly_the_stated_number_of_ids_is_kept_across_a_kill(primary):
+    since = primary.version()
+
     def commit(name):
-        return primary.call("COMMIT", "ID", name, "PUT", "a", name)
+        return Wire(primary.address).call("COMMIT", "ID", name, "SINCE", since, "PUT", "a", name)
 
     dropped, oldest = commit("dropped"), commit("oldest")
-    wire, others = Wire(primary.address), range(999_999)
+    wire, others = Wire(primary.address), range(13_600_000 - 1)
     for start in others[::10_000]:
         batch = others[start : start + 10_000]
         wire.send(b"".join(b"COMMIT ID %d PUT a later\r\n" % number for number in batch))
         assert all(wire.input.readline().startswith(b":") for _ in batch)
-    assert commit("oldest") == oldest
-    primary.kill()
-    primary.start()
-    assert commit("oldest") == oldest and primary.read("a") == b"later"
-    assert commit("dropped") > dropped and primary.read("a") == b"dropped"
+    for _ in range(2):
+        assert commit("oldest") == oldest > dropped
+        assert commit("dropped").startswith("UNKNOWN") and primary.read("a") == b"later"
+        primary.kill()
+        primary.start()
 
 
 @pytest.mark.sanitized

@@ -3,12 +3,6 @@
 namespace tidemark {
 namespace {
 
-Commit with_id(Bytes token, Bytes value) {
-  Commit commit = put("key", value);
-  commit.set_id(token);
-  return commit;
-}
-
 TEST(Commit, ConditionsSeeEarlierOperationsAndEarlierCommitsOfTheBatch) {
   TestStore store;
   std::vector<Commit> batch(4);
@@ -60,35 +54,6 @@ TEST(Commit, RefusesWhatIsOverALimit) {
   EXPECT_EQ(code_thrown_by([&] { commit.put("k", largest + "v"); }), Code::kInvalid);
   for (int i = 0; i < 3; ++i) commit.put("k", largest);
   EXPECT_EQ(code_thrown_by([&] { commit.put("k", largest); }), Code::kInvalid);
-}
-
-TEST(CommitId, CommitsOnceWithinABatchAndAcrossCrashesAndCheckpoints) {
-  TestStore store;
-  const auto results = store->commit(std::vector{with_id("x", "first"), with_id("x", "second")});
-  EXPECT_EQ(results[1].version, results[0].version);
-  store->sync();
-  for (const bool checkpoint : {false, true, true}) {
-    if (checkpoint) store->checkpoint();
-    store.crash();
-    EXPECT_EQ(store.commit(with_id("x", "again")).version, results[0].version);
-    EXPECT_EQ(store->current()->get("key"), "first");
-    store.commit(put("other", "value"));
-  }
-}
-
-TEST(CommitId, RemembersExactlyTheWindowInBoundedSpace) {
-  TestStore store;
-  store.options.commit_id_window = 100;
-  store.options.log_segment_bytes = 4096;
-  store.open();
-  for (int i = 0; i < 5000; ++i) {
-    store.commit(with_id(std::to_string(i), "v"));
-    if (i % 37 == 0) store->checkpoint();
-  }
-  store.crash();
-  EXPECT_EQ(store.commit(with_id("4900", "v")).version, 4902);
-  EXPECT_EQ(store.commit(with_id("4899", "v")).version, 5002);
-  EXPECT_LT(store.world.disk.bytes_in_use(), 64 << 10);
 }
 
 Commit scattered(int keys, int stride, Bytes value) {

@@ -27,7 +27,7 @@ TEST(Directory, RefusesOneThatIsLockedForeignOrOfAnUnknownFormat) {
   EXPECT_EQ(code_thrown_by([&] { Store::create(world, "/other", {}, {}); }), Code::kInvalid);
   EXPECT_EQ(read_file(world.disk, "/other/data"), "somebody's file");
 
-  replace_file(world.disk, "/db/header.1", Envelope{"TIDEHEAD", 2}.wrap(""));
+  replace_file(world.disk, "/db/header.1", Envelope{"TIDEHEAD", 99}.wrap(""));
   EXPECT_EQ(code_thrown_by([&] { store.open(); }), Code::kInvalid);
 }
 

@@ -25,6 +25,10 @@ HttpStatus status_of(const Error& error) {
       return HttpStatus::kForbidden;
     case Code::kConflict:
       return HttpStatus::kConflict;
+    case Code::kIdReused:
+      return HttpStatus::kUnprocessable;
+    case Code::kUnknown:
+      return HttpStatus::kPreconditionFailed;
     case Code::kExpired:
     case Code::kAbandoned:
       return HttpStatus::kGone;

@@ -24,6 +24,7 @@ class CommitBuilder {
 
   Commit take() {
     if (operations_ == 0) reject("the commit has no operation");
+    if (commit_.since() && !commit_.id()) reject("'since' needs an 'id'");
     return std::move(commit_);
   }
   [[noreturn]] void reject(Bytes what) const {
@@ -63,6 +64,8 @@ class CommitBuilder {
       add_field(finish_text(last));
     } else if (depth_ == kInCommit && name_ == "id" && !commit_.id()) {
       commit_.set_id(finish_text(last));
+    } else if (at_since()) {
+      not_a_string();
     } else {
       reject(depth_ == kInCommit ? fmt::format("'{}' is unknown, repeated or not a list", name_)
                                  : "a string is out of place");
@@ -70,11 +73,17 @@ class CommitBuilder {
     return true;
   }
 
-  bool on_null(Status& /*status*/) { return (depth_ == kInCommit && name_ == "id") || not_a_string(); }
+  bool on_null(Status& /*status*/) { return (depth_ == kInCommit && (name_ == "id" || name_ == "since")) || not_a_string(); }
   bool on_bool(bool /*value*/, Status& /*status*/) { return not_a_string(); }
-  bool on_number_part(Text /*text*/, Status& /*status*/) { return not_a_string(); }
-  bool on_int64(auto /*value*/, Text /*text*/, Status& /*status*/) { return not_a_string(); }
-  bool on_uint64(auto /*value*/, Text /*text*/, Status& /*status*/) { return not_a_string(); }
+  bool on_number_part(Text /*text*/, Status& /*status*/) { return at_since() || not_a_string(); }
+  bool on_int64(int64_t value, Text text, Status& status) {
+    return value < 0 ? not_a_string() : on_uint64(static_cast<uint64_t>(value), text, status);
+  }
+  bool on_uint64(uint64_t value, Text /*text*/, Status& /*status*/) {
+    if (!at_since() || commit_.since()) not_a_string();
+    commit_.set_since(value);
+    return true;
+  }
   bool on_double(auto /*value*/, Text /*text*/, Status& /*status*/) { return not_a_string(); }
   static bool on_document_begin(Status& /*status*/) { return true; }
   static bool on_document_end(Status& /*status*/) { return true; }
@@ -89,7 +98,10 @@ class CommitBuilder {
   static constexpr int kInOperation = 3;
 
   std::string finish_text(Text last) { return std::exchange(text_.append(last), {}); }
-  [[noreturn]] bool not_a_string() const { reject("keys, values and ids must be strings"); }
+  [[nodiscard]] bool at_since() const { return depth_ == kInCommit && name_ == "since"; }
+  [[noreturn]] bool not_a_string() const {
+    reject(at_since() ? "'since' must be one version, as a whole number" : "keys, values and ids must be strings");
+  }
 
   void add_field(std::string text) {
     constexpr Bytes kSuffix = "_base64";

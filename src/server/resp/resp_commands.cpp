@@ -23,7 +23,7 @@ const RespConnection::Command& RespConnection::find_command(Arguments request) c
   // The most frequent come first.
   static constexpr auto kCommands = std::to_array<Command>({
       {"READ", "key [key ...]", 1, kAny, kReader, kRead, &Self::read},
-      {"COMMIT", "[ID token] operation ...", 1, kAny, kOwner, kWrite, &Self::write},
+      {"COMMIT", "[ID token [SINCE version]] operation ...", 1, kAny, kOwner, kWrite, &Self::write},
       {"RANGE", "start end [LIMIT n] [REV]", 2, 5, kReader, kRead, &Self::read},
       {"SET", "key value", 2, kAny, kOwner, kWrite, &Self::write},
       {"MSET", "key value [key value ...]", 2, kAny, kOwner, kWrite, &Self::write},

@@ -1,13 +1,14 @@
 #include "server/resp/resp_writes.h"
 
 #include "resp/writer.h"
+#include "server/numbers.h"
 #include "server/operation_syntax.h"
 
 namespace tidemark::server {
 namespace {
 
 constexpr Bytes kUsage =
-    "write COMMIT [ID token] and then any of PUT key value, DEL key, DELRANGE start end, IF key value and "
+    "write COMMIT [ID token [SINCE version]] and then any of PUT key value, DEL key, DELRANGE start end, IF key value and "
     "IFABSENT key";
 
 WriteReply add_operations(Commit& commit, Arguments words) {
@@ -19,6 +20,10 @@ WriteReply add_operations(Commit& commit, Arguments words) {
     }
     commit.set_id(words[1]);
     words = words.subspan(2);
+    if (words.size() >= 2 && is_word(words[0], "SINCE")) {
+      commit.set_since(require_number(words[1], "SINCE"));
+      words = words.subspan(2);
+    }
   }
   if (words.empty()) fail(Code::kInvalid, "the commit has no operation; {}", kUsage);
   WriteReply reply{WriteReply::Kind::kVersion};

@@ -3,7 +3,7 @@
 namespace tidemark {
 namespace {
 
-constexpr Envelope kEnvelope{"TIDEHEAD"};
+constexpr Envelope kEnvelope{.magic = "TIDEHEAD", .format = 2, .oldest = 1};
 constexpr std::array kCopies{"header.0", "header.1"};
 
 std::string encode(const Manifest& manifest) {
@@ -21,8 +21,8 @@ std::string encode(const Manifest& manifest) {
   return kEnvelope.wrap(out);
 }
 
-Manifest decode(Bytes content) {
-  ByteReader reader(content);
+Manifest decode(const Envelope::Opened& header) {
+  ByteReader reader(header.content);
   if (const auto format = reader.fixed<uint32_t>(); format != kTreeFormat) {
     fail(Code::kInvalid, "the data has tree format {}, and this program reads format {}; use a newer release",
          format, kTreeFormat);
@@ -34,7 +34,8 @@ Manifest decode(Bytes content) {
   manifest.label = read_label(reader);
   manifest.root = reader.fixed<Ref>();
   manifest.log_start = reader.fixed<LogOffset>();
-  manifest.commit_ids = reader.fixed<LogSpan>();
+  manifest.commit_ids = {reader.fixed<LogOffset>(), reader.fixed<LogOffset>(),
+                         header.format == 1 ? manifest.label.version : reader.fixed<Version>()};
   manifest.leaked = reader.fixed<uint8_t>() != 0;
   manifest.used = PlaceSet::read(reader);
   if (!manifest.geometry.valid() || (manifest.root.where & Ref::kInMemory) != 0) {
@@ -70,20 +71,23 @@ Manifest recover_manifest(Disk& disk, Health& health, const Path& directory) {
   size_t agreeing = 0;
   std::optional<Error> unreadable;
   for (const char* name : kCopies) {
-    std::optional<std::string> content;
+    std::string file;
     try {
-      content = read_wrapped(disk, directory / name, kEnvelope);
+      if (disk.exists(directory / name)) file = read_file(disk, directory / name);
     } catch (const Error& error) {
       // A bad sector more often fails a read than gives wrong bytes.
       if (error.code() != Code::kIo) throw;
       unreadable = error;
     }
-    if (!content) continue;
-    Manifest copy = decode(*content);
-    if (newest && copy.sequence == newest->sequence) ++agreeing;
+    const auto header = kEnvelope.open(file, (directory / name).native());
+    if (!header) continue;
+    Manifest copy = decode(*header);
+    // An older release must refuse the header, or it would take the log's newer records for damage.
+    const size_t current = header->format == kEnvelope.format ? 1 : 0;
+    if (newest && copy.sequence == newest->sequence) agreeing += current;
     if (newest && copy.sequence <= newest->sequence) continue;
     newest = std::move(copy);
-    agreeing = 1;
+    agreeing = current;
   }
   if (!newest && unreadable) throw Error(*unreadable);
   if (!newest) {

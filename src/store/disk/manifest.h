@@ -8,9 +8,11 @@
 
 namespace tidemark {
 
-struct LogSpan {
+// Where the commit ids lie in their log.
+struct SavedIds {
   LogOffset start = 0;
   LogOffset end = 0;
+  Version complete_since = 0;  // as in CommitIds
 };
 
 struct Manifest {
@@ -20,14 +22,14 @@ struct Manifest {
   Label label;
   Ref root;
   LogOffset log_start = 0;
-  LogSpan commit_ids;
+  SavedIds commit_ids;
   // Pages below a damaged one were dropped without being found, so `used` may have too many places.
   bool leaked = false;
   PlaceSet used;
 };
 
 bool has_manifest(Disk& disk, const Path& directory);
-// Also makes what it returns durable in both copies, if there is room.
+// Also makes what it returns durable in both copies and in the current format, if there is room.
 Manifest recover_manifest(Disk& disk, Health& health, const Path& directory);
 // If it throws kNoSpace, both copies are as before.
 void write_manifest(Disk& disk, Health& health, const Path& directory, const Manifest& manifest);

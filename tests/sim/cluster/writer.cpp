@@ -59,22 +59,28 @@ bool Writer::find_tip() {
     tip_.reset();
     calls_in_flight_ = 0;
     in_doubt_.clear();
-    // A restored or promoted primary remembers no ids.
-    std::erase_if(resendable_,
-                  [&](StateId id) { return cluster_.auditor.has_jumped() || !cluster_.auditor.keeps(id); });
+    // A restored or promoted primary may remember no ids.
+    std::erase_if(resendable_, [&](StateId id) { return !may_resend(id) || !cluster_.auditor.keeps(id); });
   }
   if (tip_ || calls_in_flight_ > 0) return tip_.has_value();
   const SnapshotPtr view = cluster_.view(primary);
   if (!view || !cluster_.excusing(primary, [&] { tip_ = cluster_.history.identify(*view); })) return false;
   cluster_.auditor.found(view->version(), *tip_);
   // What survived without a reply is just what a client would send again.
-  if (!cluster_.auditor.has_jumped() && cluster_.history[*tip_].commit.id()) resendable_.push_back(*tip_);
+  if (may_resend(*tip_) && cluster_.history[*tip_].commit.id()) resendable_.push_back(*tip_);
+  seen_ = view->version();
   return true;
 }
 
+bool Writer::may_resend(StateId id) const { return since_.contains(id) || !cluster_.auditor.has_jumped(); }
+
 void Writer::send(std::vector<StateId> ids, bool again) {
   std::vector<Commit> commits;
-  for (const StateId id : ids) commits.push_back(cluster_.history[id].commit);
+  for (const StateId id : ids) {
+    Commit& commit = commits.emplace_back(cluster_.history[id].commit);
+    if (!again && commit.id() && id % 3 != 0) since_[id] = seen_;
+    if (since_.contains(id)) commit.set_since(since_[id]);
+  }
   ++calls_in_flight_;
   Machine& primary = cluster_.primary();
   const auto commit = ids.size() == 1 ? &Node::commit_on_this_thread : &Node::commit;
@@ -110,9 +116,22 @@ bool Writer::overtaken(StateId id) {
   });
 }
 
+void Writer::take_resent(StateId id, const Error& error) {
+  if (error.code() == Code::kUnknown) {
+    expect(cluster_.auditor.has_jumped(), "the id of commit {} was forgotten: {}", id, error.what());
+    ++cluster_.tally["resends of unknown outcome"];
+  } else if (error.code() == Code::kConflict) {
+    expect(conflicted_.contains(id), "a resent commit was run again");
+    ++cluster_.tally["conflicts resent"];
+  } else if (error.code() != Code::kFenced) {
+    cluster_.excusing(cluster_.primary(), [&] { throw Error(error); });
+  }
+}
+
 void Writer::take(StateId id, const CommitResult& result, bool again) {
   const History::Entry& entry = cluster_.history[id];
   if (!result.error) {
+    expect(!conflicted_.contains(id), "commit {} met a conflict, and a copy of it succeeded", id);
     cluster_.auditor.acknowledged(result.version, id);
     check_confirmed(result.version);
     ++cluster_.tally[again ? "commits resent" : "commits"];
@@ -122,15 +141,15 @@ void Writer::take(StateId id, const CommitResult& result, bool again) {
     if (entry.commit.id()) resendable_.push_back(id);
     return;
   }
+  if (again) return take_resent(id, *result.error);
   const Code code = result.error->code();
   if (code == Code::kConflict) {
-    expect(!again, "a resent commit was run again");
+    if (since_.contains(id) && conflicted_.insert(id).second) resendable_.push_back(id);
     expect(entry.conflicts || !tip_ || overtaken(id), "commit {} met a conflict, though its conditions hold",
            id);
   } else if (code != Code::kFenced) {
     cluster_.excusing(cluster_.primary(), [&] { throw Error(*result.error); });
   }
-  if (again) return;
   if (code == Code::kIo) in_doubt_.push_back(id);
   if (code == Code::kConflict || code == Code::kNoSpace || code == Code::kCorrupt)
     cluster_.auditor.refused(id);

@@ -1,5 +1,8 @@
-// The client that commits. It keeps several calls in flight, and resends some commits that have an id.
+// The client that commits. It keeps several calls in flight, and resends some commits that have an id,
+// those with a SINCE across restores and promotions too.
 #pragma once
+
+#include <set>
 
 #include "sim/cluster/machine.h"
 #include "sim/model/history.h"
@@ -28,9 +31,11 @@ class Writer {
  private:
   void tick();
   bool find_tip();
+  [[nodiscard]] bool may_resend(StateId id) const;
   void check_confirmed(Version version);
   void send(std::vector<StateId> ids, bool again);
   bool overtaken(StateId id);
+  void take_resent(StateId id, const Error& error);
   void take(StateId id, const CommitResult& result, bool again);
 
   Cluster& cluster_;
@@ -44,6 +49,9 @@ class Writer {
   size_t calls_in_flight_ = 0;
   StateId acknowledged_ = 0;
   std::vector<StateId> resendable_;
+  std::set<StateId> conflicted_;      // with a SINCE
+  Version seen_ = 0;                  // in this life of the primary
+  std::map<StateId, Version> since_;  // of the commits that name one
 };
 
 }  // namespace tidemark::sim

@@ -16,7 +16,8 @@ inline StoreOptions draw_store_options(SeededRandom& random, Geometry geometry) 
           .checkpoint_interval = std::chrono::milliseconds(random.skewed(100, 20'000)),
           .checkpoint_log_bytes = random.skewed(4096, 1 << 20),
           .log_segment_bytes = random.skewed(1024, 1 << 16),
-          .pages_per_checkpoint_step = random.skewed(1, 200)};
+          .pages_per_checkpoint_step = random.skewed(1, 200),
+          .commit_id_window = 10'000};
 }
 
 }  // namespace tidemark::sim

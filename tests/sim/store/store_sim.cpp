@@ -95,7 +95,7 @@ void StoreSim::commit() {
     // With damage, any one commit of a batch can fail.
     ids.push_back(random_.chance(0.02) ? history_.draw_load(parent, damaged_, 0.5)
                                        : history_.draw_commit(parent, damaged_));
-    commits.push_back(history_[ids.back()].commit);
+    commits.push_back(ids_.first_send(ids.back(), history_[ids.back()].commit, line_.rbegin()->first));
     if (!history_[ids.back()].conflicts) parent = ids.back();
   }
   spdlog::debug("commit {} to {}", ids.front(), ids.back());
@@ -111,31 +111,19 @@ void StoreSim::accept(StateId id, const CommitResult& result) {
   if (result.error) {
     if (result.error->code() != Code::kConflict || !must_conflict)
       attempt([&] { throw Error(*result.error); });
+    if (result.error->code() == Code::kConflict) ids_.answered(id, std::nullopt);
     return;
   }
   expect(!must_conflict, "commit {} got past a condition that fails", id);
   expect(result.version == version + 1, "commit {} got version {} after {}", id, result.version, version);
   expect(result.erased == entry.erased, "commit {} erased {}, not {}", id, result.erased, entry.erased);
   line_[result.version] = {id};
+  ids_.answered(id, result.version);
   ++tally_["commits"];
 }
 
 void StoreSim::resend() {
-  const Version tip = line_.rbegin()->first;
-  const auto step = line_.lower_bound(tip - random_.skewed(0, tip - 1));
-  const Commit& commit = history_[step->second.state].commit;
-  if (!commit.id() || std::prev(step)->second.state == step->second.state) return;
-  size_t later_ids = 0;
-  for (StateId id = line_.rbegin()->second.state; id != step->second.state; id = history_[id].parent)
-    later_ids += history_[id].commit.id() ? 1 : 0;
-  if (later_ids >= id_window_) return;
-  attempt([&] {
-    const CommitResult result = store_->commit({&commit, 1}).front();
-    if (result.error) throw Error(*result.error);
-    expect(result.version == step->first, "a resent commit got version {}, not {}", result.version,
-           step->first);
-    ++tally_["resends"];
-  });
+  if (in_doubt_.empty()) attempt([&] { ids_.resend(*store_, tally_); });
 }
 
 void StoreSim::relabel() {
@@ -151,6 +139,7 @@ void StoreSim::sync() {
   spdlog::debug("synced {}", shown->version());
   expect(shown->version() == line_.rbegin()->first, "sync gave version {}, not the tip", shown->version());
   durable_ = shown->version();
+  ids_.synced();
   check(*shown, false);
 }
 
@@ -250,19 +239,22 @@ void StoreSim::stop(bool power_loss) {
 
 bool StoreSim::recover() {
   StoreOptions options = draw_store_options(random_, geometry_);
-  options.commit_id_window = id_window_;
+  options.commit_id_window = ids_.window();
   if (!attempt([&] { store_.emplace(world_, kDirectory, options); })) return false;
   const SnapshotPtr found = store_->current();
   spdlog::debug("recovered {}", found->version());
   expect(found->version() >= durable_, "P1: version {} was shown, and recovery gave {}", durable_,
          found->version());
   for (const StateId id : std::exchange(in_doubt_, {})) {
-    if (!history_[id].conflicts) line_.emplace(line_.rbegin()->first + 1, Step{id});
+    if (history_[id].conflicts) continue;
+    line_.emplace(line_.rbegin()->first + 1, Step{id});
+    ids_.answered(id, line_.rbegin()->first);
   }
   expect(line_.contains(found->version()), "recovery gave version {}, which was never made",
          found->version());
   durable_ = found->version();
   line_.erase(line_.upper_bound(durable_), line_.end());
+  ids_.recovered(durable_);
   check(*found, true);
   return true;
 }
@@ -271,7 +263,7 @@ bool StoreSim::recover() {
 void StoreSim::compare_with_a_quiet_store() {
   SimEnvironment quiet;
   Store::create(quiet, kDirectory, geometry_, {.version = 1});
-  Store store(quiet, kDirectory, {});
+  Store store(quiet, kDirectory, {.commit_id_window = ids_.window()});
   StateId state = 0;
   for (const auto& [version, step] : line_) {
     if (std::exchange(state, step.state) == step.state) {

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "sim/model/history.h"
-#include "store/store.h"
+#include "sim/store/sent_ids.h"
 #include "support/sim_environment.h"
 
 namespace tidemark::sim {
@@ -51,7 +51,7 @@ class StoreSim {
   SeededRandom& random_ = world_.random;
   Geometry geometry_;
   History history_;
-  size_t id_window_ = random_.skewed(1, 1000);
+  SentIds ids_{random_};
   Tally tally_;
   std::map<Version, Step> line_;   // up to the tip
   Version durable_ = 1;            // shown or acknowledged

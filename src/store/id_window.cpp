@@ -1,0 +1,76 @@
+#include "store/id_window.h"
+
+namespace tidemark {
+namespace {
+
+constexpr size_t kSlotsPerBucket = 4;  // at most; each is a miss of the processor's cache for a new id
+
+}  // namespace
+
+IdWindow::IdWindow(size_t slots) : capacity_(slots) { TIDEMARK_CHECK(slots > 0 && slots >> kLinkBits == 0); }
+
+uint32_t IdWindow::age_of_head(uint64_t bits) const {
+  const uint32_t age = static_cast<uint32_t>(next_number()) - heads_[bits & (heads_.size() - 1)];
+  return age <= slots_.size() ? age : 0;
+}
+
+std::optional<IdOutcome> IdWindow::find(const CommitId& id) const {
+  if (empty()) return std::nullopt;
+  size_t index = slots_.size();
+  for (size_t back = age_of_head(id[1]); back != 0 && back <= index; back = slots_[index].link) {
+    index -= back;
+    if (const Slot& slot = slots_[index]; slot.id == id[0] && slot.kind != kGap)
+      return IdOutcome{static_cast<IdOutcome::Kind>(slot.kind), version_at(index), slot.operations};
+  }
+  return std::nullopt;
+}
+
+Version IdWindow::version_at(size_t index) const {
+  Version steps = 0;
+  for (; (first_number_ + index) % kMarkEvery != 0; --index) {
+    steps += slots_[index].advance();
+    if (index == 0) return before_oldest_ + steps;
+  }
+  return marks_[index / kMarkEvery] + steps;
+}
+
+void IdWindow::add(const CommitId& id, const IdOutcome& outcome, std::string* stored) {
+  if ((outcome.version - newest_) >> kStepBits != 0)
+    push({.id = outcome.version - newest_, .kind = kGap}, stored);
+  push({id[0], outcome.operations, static_cast<uint32_t>(id[1]), static_cast<uint32_t>(outcome.version - newest_),
+        static_cast<uint32_t>(outcome.kind)},
+       stored);
+}
+
+void IdWindow::load(Version before, Bytes stored) {
+  if (before != newest_) push({.id = before - newest_, .kind = kGap});
+  for (ByteReader reader(stored); !reader.done();) push(reader.fixed<Slot>());
+}
+
+void IdWindow::push(Slot slot, std::string* stored) {
+  if (stored != nullptr) put_fixed(*stored, slot);
+  if (heads_.empty()) heads_.resize(std::bit_ceil(capacity_ / kSlotsPerBucket));
+  if (slots_.size() == capacity_) drop_oldest();
+  if (slot.kind != kGap) {
+    const uint32_t bits = slot.link;
+    slot.link = age_of_head(bits);
+    heads_[bits & (heads_.size() - 1)] = static_cast<uint32_t>(next_number());
+  }
+  newest_ += slot.advance();
+  if (next_number() % kMarkEvery == 0) marks_.push_back(newest_);
+  slots_.push_back(slot);
+}
+
+// A commit was sent before the version that it made, but perhaps at the very one where it met a conflict.
+void IdWindow::drop_oldest() {
+  const Slot& oldest = slots_.front();
+  before_oldest_ += oldest.advance();
+  const bool conflict = oldest.kind == static_cast<uint32_t>(IdOutcome::Kind::kConflict);
+  if (oldest.kind != kGap) dropped_before_ = std::max(dropped_before_, before_oldest_ + (conflict ? 1 : 0));
+  if (first_number_++ % kMarkEvery == 0) marks_.pop_front();
+  slots_.pop_front();
+}
+
+void IdWindow::clear() { *this = IdWindow(capacity_); }
+
+}  // namespace tidemark

@@ -1,0 +1,86 @@
+"""Commit IDs: resends, reuse, SINCE and remembered conflicts."""
+
+import pytest
+
+from harness.wire import Wire, fetch
+
+pytestmark = pytest.mark.sanitized
+
+
+def commit(node, *words):
+    return Wire(node.address).call("COMMIT", *words)
+
+
+def test_an_id_is_for_one_commit_in_either_protocol(lab):
+    node = lab.primary(http=True)
+    first = commit(node, "ID", "x", "PUT", "a", "1")
+    node.kill()
+    node.start()
+    assert commit(node, "ID", "x", "PUT", "b", "2").startswith(f"IDREUSED {first} ")
+    same, other = (
+        fetch(node, "/v1/commit", body={"id": "x", "operations": [{"op": "put", "key": "a", "value": value}]})
+        for value in "12"
+    )
+    assert same.json == {"version": first}
+    assert (other.status, other.json["error"]) == (422, "IDREUSED")
+    assert node.version() == first and node.contents() == {b"a": b"1"}
+
+
+def test_since_over_http(lab):
+    node = lab.primary(http=True)
+
+    def post(**fields):
+        return fetch(node, "/v1/commit", body={"operations": [{"op": "del", "key": "a"}], **fields})
+
+    ahead = post(id="x", since=2)
+    assert (ahead.status, ahead.json["error"]) == (412, "UNKNOWN")
+    for bad in ({"since": 1}, *({"id": "x", "since": value} for value in ("1", -1, 1.5, 2**64, [1], True))):
+        assert post(**bad).status == 400, bad
+    assert post(id="x", since=1).json == post(id="x", since=1).json == {"version": 2}
+    assert post(id="y", since=None).json == {"version": 3}
+
+
+def test_since_needs_an_id_and_a_number(primary):
+    for words in ["SINCE", 1], ["ID", "x", "SINCE", "-1"], ["ID", "x", "SINCE"], ["SINCE", 1, "ID", "x"]:
+        assert commit(primary, *words, "PUT", "a", "1").startswith("ERR"), words
+    assert primary.version() == 1
+
+
+def test_a_delayed_copy_of_a_conflict_does_not_succeed(primary):
+    booking = ["ID", "x", "SINCE", primary.put({"slot": "other"}), "IFABSENT", "slot", "PUT", "slot", "mine"]
+    assert commit(primary, *booking).startswith("CONFLICT")
+    primary.call("DEL", "slot")
+    for end in primary.kill, primary.stop:
+        end()
+        assert commit(primary.start(), *booking).startswith("CONFLICT")
+    assert primary.contents() == {}
+
+
+def test_no_resend_applies_twice_across_a_promotion(lab, primary):
+    follower = lab.follower(primary)
+    load = ["ID", "load", "SINCE", primary.version(), "PUT", "state", "LOADED"]
+    commit(primary, *load)
+    follower.wait_version(primary.put({"state": "DELIVERED"}))
+    follower.stop()
+    abandoned = primary.put({"lost": "1"})
+    primary.kill()
+    lab.run_on(follower, "promote", "--key-file", primary.key_file)
+    for _ in range(2):
+        follower.start_as("primary")
+        assert commit(follower, *load).startswith("UNKNOWN")
+        assert commit(follower, "ID", "y", "SINCE", abandoned, "DEL", "state").startswith("UNKNOWN")
+        assert follower.read("state") == b"DELIVERED"
+        assert isinstance(commit(follower, "ID", "z", "SINCE", follower.version(), "PUT", "a", "1"), int)
+        follower.stop()
+
+
+def test_a_restore_from_a_backup_forgets_safely(lab, primary):
+    load = ["ID", "load", "SINCE", primary.version(), "PUT", "state", "LOADED"]
+    commit(primary, *load)
+    primary.put({"state": "DELIVERED"})
+    lab.run("backup", primary.address, "backup")
+    primary.stop()
+    lab.run_on(primary, "restore", "--from", "backup")
+    assert commit(primary.start(), *load).startswith("UNKNOWN")
+    assert isinstance(commit(primary, "ID", "new", "SINCE", primary.version(), "PUT", "a", "1"), int)
+    assert primary.read("state") == b"DELIVERED"
