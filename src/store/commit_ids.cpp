@@ -23,10 +23,11 @@ CommitResult answer_again(const IdOutcome& first, const Commit& commit) {
   const bool same = first.kind == Kind::kAnyOperations || first.operations == checksum_of(commit.encoded());
   if (first.kind != Kind::kConflict) {
     if (same) return {.version = first.version};
-    return refusal(Code::kIdReused,
-                   "{} is the version of another commit with this ID; nothing changed, so give this one an ID "
-                   "of its own",
-                   first.version);
+    return refusal(
+        Code::kIdReused,
+        "{} is the version of another commit with this ID; nothing changed, so give this one an ID "
+        "of its own",
+        first.version);
   }
   if (same) {
     return refusal(Code::kConflict,
@@ -71,27 +72,30 @@ size_t CommitIds::load(Bytes record) {
     return record.size() / sizeof(FirstEntry);
   }
   if (const auto format = reader.fixed<uint8_t>(); format != kFormat) {
-    fail(Code::kInvalid, "the commit IDs have format {}, and this program reads format {}; use a newer release",
-         format, kFormat);
+    fail(Code::kInvalid,
+         "the commit IDs have format {}, and this program reads format {}; use a newer release", format,
+         kFormat);
   }
   const auto before = reader.fixed<Version>();
   window_.load(before, reader.rest());
   return reader.rest().size() / IdWindow::kSlotBytes;
 }
 
-std::optional<CommitResult> CommitIds::answer(const Commit& commit, Version tip, const Pending& pending) const {
+std::optional<CommitResult> CommitIds::answer(const Commit& commit, Version tip,
+                                              const Pending& pending) const {
   const CommitId& id = commit.id().value();  // NOLINT(bugprone-unchecked-optional-access)
   if (const auto found = pending.by_id_.find(id); found != pending.by_id_.end())
     return answer_again(found->second, commit);
   if (const auto first = window_.find(id)) return answer_again(*first, commit);
   const auto since = commit.since();
   if (!since || (*since >= complete_since() && *since <= tip)) return std::nullopt;
-  return refusal(Code::kUnknown,
-                 "whether this commit was made before, since version {} is {}; nothing changed now, so read what "
-                 "it writes, and if need be send it with a new ID and the version of that read",
-                 *since,
-                 *since > tip ? fmt::format("ahead of this node's {}", tip)
-                              : fmt::format("before {}, from which on every ID is known", complete_since()));
+  return refusal(
+      Code::kUnknown,
+      "whether this commit was made before, since version {} is {}; nothing changed now, so read what "
+      "it writes, and if need be send it with a new ID and the version of that read",
+      *since,
+      *since > tip ? fmt::format("ahead of this node's {}", tip)
+                   : fmt::format("before {}, from which on every ID is known", complete_since()));
 }
 
 void CommitIds::remember(const Pending& pending) {

@@ -71,7 +71,8 @@ void note_commit(const Commit& commit, Version version, std::string& record, Com
 void note_conflict(const Commit& commit, Version version, std::string& record, CommitIds::Pending& ids) {
   const auto& id = commit.id();
   if (!id || !commit.since()) return;
-  const LoggedConflict conflict{std::bit_cast<decltype(LoggedConflict::id)>(*id), checksum_of(commit.encoded())};
+  const LoggedConflict conflict{std::bit_cast<decltype(LoggedConflict::id)>(*id),
+                                checksum_of(commit.encoded())};
   put_sized(record, bytes_of(conflict));
   put_sized(record, {});
   ids.add(*id, {IdOutcome::Kind::kConflict, version, conflict.operations});
@@ -138,7 +139,8 @@ bool Committer::try_commit(std::span<const Commit> commits, uint64_t time_ms,
     CommitResult& result = results[i] = {};
     if (auto answer = commit.id() ? ids_.answer(commit, label.version, new_ids) : std::nullopt) {
       result = std::move(*answer);
-      // Once a conflict at the tip is forgotten, clients need a later version to name, so an empty commit follows.
+      // Once a conflict at the tip is forgotten, clients need a later version to name, so an empty commit
+      // follows.
       if (label.version < ids_.complete_since()) note_commit({}, label.version++, record, new_ids);
       continue;
     }
@@ -177,7 +179,10 @@ bool Committer::try_commit(std::span<const Commit> commits, uint64_t time_ms,
 // them fails, none has happened, and they go singly so that the log can be cut at the right one.
 size_t Committer::replay_together(std::span<const Bytes> records) {
   if (replay_singly_) return 0;
-  const auto holds_commits = [](Bytes record) { return record.starts_with(bytes_of(Record::kCommits)) || record.starts_with(bytes_of(Record::kOldCommits)); };
+  const auto holds_commits = [](Bytes record) {
+    return record.starts_with(bytes_of(Record::kCommits)) ||
+           record.starts_with(bytes_of(Record::kOldCommits));
+  };
   records = {records.begin(), std::ranges::find_if_not(records, holds_commits)};
   if (records.empty()) return 0;
   try {
@@ -209,12 +214,14 @@ void Committer::replay_commits(std::span<const Bytes> records) {
   const auto begin_commit = [&](Bytes id, Bytes operations) {
     if (id.size() == sizeof(LoggedConflict)) {
       const auto conflict = load_fixed<LoggedConflict>(id.data());
-      new_ids.add(std::bit_cast<CommitId>(conflict.id), {IdOutcome::Kind::kConflict, label.version, conflict.operations});
+      new_ids.add(std::bit_cast<CommitId>(conflict.id),
+                  {IdOutcome::Kind::kConflict, label.version, conflict.operations});
       return;
     }
     editor.set_version(++label.version);
     if (!id.empty())
-      new_ids.add(ByteReader(id).fixed<CommitId>(), {IdOutcome::Kind::kCommitted, label.version, checksum_of(operations)});
+      new_ids.add(ByteReader(id).fixed<CommitId>(),
+                  {IdOutcome::Kind::kCommitted, label.version, checksum_of(operations)});
     erased.clear();
   };
   for (const Bytes record : records) {

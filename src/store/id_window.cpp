@@ -37,8 +37,8 @@ Version IdWindow::version_at(size_t index) const {
 void IdWindow::add(const CommitId& id, const IdOutcome& outcome, std::string* stored) {
   if ((outcome.version - newest_) >> kStepBits != 0)
     push({.id = outcome.version - newest_, .kind = kGap}, stored);
-  push({id[0], outcome.operations, static_cast<uint32_t>(id[1]), static_cast<uint32_t>(outcome.version - newest_),
-        static_cast<uint32_t>(outcome.kind)},
+  push({id[0], outcome.operations, static_cast<uint32_t>(id[1]),
+        static_cast<uint32_t>(outcome.version - newest_), static_cast<uint32_t>(outcome.kind)},
        stored);
 }
 

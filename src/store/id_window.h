@@ -1,6 +1,6 @@
-// The outcomes of the most recent commits that carried an id, at 16 bytes each. They lie in the order of their
-// arrival, so the oldest is dropped for nothing and a version is a small step from the one before. Those of one
-// hash bucket form a chain, from the newest back. journal/commit-ids.md has the arithmetic.
+// The outcomes of the most recent commits that carried an id, at 16 bytes each. They lie in the order of
+// their arrival, so the oldest is dropped for nothing and a version is a small step from the one before.
+// Those of one hash bucket form a chain, from the newest back. journal/commit-ids.md has the arithmetic.
 #pragma once
 
 #include <boost/container/deque.hpp>

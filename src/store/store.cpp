@@ -23,8 +23,7 @@ class Store::Impl {
         tip(file, opened.root, opened.label),
         log(outside.disk, health, path / kLogStem, opened.log_salt, options.log_segment_bytes),
         id_log(outside.disk, health, path / kCommitIdsStem, ~opened.log_salt, options.log_segment_bytes),
-        ids(id_log, opened, options.commit_id_window,
-            [this](const Error& error) { accept_damage(error); }),
+        ids(id_log, opened, options.commit_id_window, [this](const Error& error) { accept_damage(error); }),
         committer(file, tip, log, ids, options.most_commit_pages(opened.geometry)),
         checkpointer({outside, path, options, health, file, tip, log, ids}, std::move(opened)) {}
 

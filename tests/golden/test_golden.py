@@ -40,7 +40,7 @@ def test_a_primary_replays_its_log_to_the_same_root_and_remembers_its_ids(lab, o
     last = old_primary.version()
     for _ in range(2):
         for number, index, version in (0, 0, 2), (2, 5, last):
-            words = [word for operation in stage(number)[index] for word in operation]
+            words = [word for operation in list(stage(number))[index] for word in operation]
             assert old_primary.call("COMMIT", "ID", f"{number}/{index}", *words) == version
         with pytest.raises(redis.ResponseError, match=f"IDREUSED {last} "):
             old_primary.call("COMMIT", "ID", "2/5", "PUT", "again", "1")

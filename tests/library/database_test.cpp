@@ -87,7 +87,8 @@ TEST_F(DatabaseTest, ARepeatedIdCommitsOnce) {
   const uint64_t last = database.commit(Batch().set_id("y", first).put("a", "2"));
   EXPECT_EQ(database.commit(Batch().set_id("x").put("a", "1")), first);
   EXPECT_THAT([&] { database.commit(Batch().set_id("x").put("a", "3")); }, fails_with(Kind::kIdReused));
-  EXPECT_THAT([&] { database.commit(Batch().set_id("z", last + 1).put("a", "4")); }, fails_with(Kind::kUnknown));
+  EXPECT_THAT([&] { database.commit(Batch().set_id("z", last + 1).put("a", "4")); },
+              fails_with(Kind::kUnknown));
   EXPECT_EQ(database.view().get("a"), "2");
 }
 

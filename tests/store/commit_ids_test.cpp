@@ -137,7 +137,8 @@ TEST(IdWindow, AgreesWithAListWhateverTheStepsBetweenVersions) {
     for (Version version = 1; added.size() < 3000;) {
       version += random.chance(0.1) ? random.skewed(60, Version{1} << 36) : random.below(3);
       const auto kind = random.chance(0.2) ? IdOutcome::Kind::kConflict : IdOutcome::Kind::kCommitted;
-      added.push_back({{random.bits(), random.bits()}, {kind, version, static_cast<uint32_t>(random.bits())}});
+      added.push_back(
+          {{random.bits(), random.bits()}, {kind, version, static_cast<uint32_t>(random.bits())}});
       window.add(added.back().first, added.back().second, &stored);
     }
     IdWindow loaded(slots);
@@ -149,7 +150,8 @@ TEST(IdWindow, AgreesWithAListWhateverTheStepsBetweenVersions) {
         const auto found = each->find(id);
         if (!found) {
           ASSERT_EQ(known, 0);
-          dropped_before = std::max(dropped_before, outcome.version + (outcome.kind == IdOutcome::Kind::kConflict ? 1 : 0));
+          dropped_before = std::max(dropped_before,
+                                    outcome.version + (outcome.kind == IdOutcome::Kind::kConflict ? 1 : 0));
           continue;
         }
         ++known;

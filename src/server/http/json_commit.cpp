@@ -73,7 +73,9 @@ class CommitBuilder {
     return true;
   }
 
-  bool on_null(Status& /*status*/) { return (depth_ == kInCommit && (name_ == "id" || name_ == "since")) || not_a_string(); }
+  bool on_null(Status& /*status*/) {
+    return (depth_ == kInCommit && (name_ == "id" || name_ == "since")) || not_a_string();
+  }
   bool on_bool(bool /*value*/, Status& /*status*/) { return not_a_string(); }
   bool on_number_part(Text /*text*/, Status& /*status*/) { return at_since() || not_a_string(); }
   bool on_int64(int64_t value, Text text, Status& status) {
@@ -100,7 +102,8 @@ class CommitBuilder {
   std::string finish_text(Text last) { return std::exchange(text_.append(last), {}); }
   [[nodiscard]] bool at_since() const { return depth_ == kInCommit && name_ == "since"; }
   [[noreturn]] bool not_a_string() const {
-    reject(at_since() ? "'since' must be one version, as a whole number" : "keys, values and ids must be strings");
+    reject(at_since() ? "'since' must be one version, as a whole number"
+                      : "keys, values and ids must be strings");
   }
 
   void add_field(std::string text) {

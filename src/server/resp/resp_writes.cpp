@@ -8,7 +8,8 @@ namespace tidemark::server {
 namespace {
 
 constexpr Bytes kUsage =
-    "write COMMIT [ID token [SINCE version]] and then any of PUT key value, DEL key, DELRANGE start end, IF key value and "
+    "write COMMIT [ID token [SINCE version]] and then any of PUT key value, DEL key, DELRANGE start end, IF "
+    "key value and "
     "IFABSENT key";
 
 WriteReply add_operations(Commit& commit, Arguments words) {

@@ -1,7 +1,5 @@
 #include "sim/store/sent_ids.h"
 
-#include <ranges>
-
 namespace tidemark::sim {
 namespace {
 
@@ -25,7 +23,8 @@ void SentIds::answered(StateId id, std::optional<Version> version) {
 }
 
 void SentIds::recovered(Version version) {
-  for (Sent& sent : sent_ | std::views::drop(synced_)) sent.answered &= sent.version && sent.version <= version;
+  for (size_t i = 0; i < sent_.size(); ++i)
+    sent_[i].answered &= sent_[i].version ? sent_[i].version <= version : i < synced_;
   synced();
 }
 
