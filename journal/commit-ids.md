@@ -27,8 +27,6 @@ The stored slot is the same 16 bytes with the bucket in place of the link, so a 
 The checksum is CRC32C, which guards against mistakes and not against a client that forges. Such a client has the password and
 can write anything. Replay computes it from the logged operations, so the log grew by nothing.
 
-FIGURES
-
 ## SINCE
 
 The store keeps one number: the version from which it holds every ID. Dropping a slot, damage, a tree from another node and

@@ -50,7 +50,7 @@ size_t Checkpointer::pages_this_step() const {
 bool Checkpointer::due() const {
   const StoreOptions& options = parts_.options;
   return running() ||
-         (has_work() && (hurried_ || unsaved_bytes() >= unsaved_limit() / 7 * 4 ||
+         (has_work() && (hurried_ || parts_.ids.piled_up() || unsaved_bytes() >= unsaved_limit() / 7 * 4 ||
                          log_bytes() >= options.checkpoint_log_bytes ||
                          parts_.environment.clock.now() - last_begun_ >= options.checkpoint_interval));
 }

@@ -8,6 +8,8 @@ using Kind = IdOutcome::Kind;
 // A record begins with this byte and a version, so its length is odd. One of format 1 has only FirstEntries.
 constexpr uint8_t kFormat = 2;
 constexpr size_t kRecordHeadBytes = sizeof kFormat + sizeof(Version);
+// Unsaved slots are held twice, and three times while they are written. Only a flood of tiny commits gets here.
+constexpr size_t kMostUnsavedBytes = size_t{5} << 20;
 
 struct FirstEntry {
   CommitId id;
@@ -105,6 +107,7 @@ void CommitIds::remember(const Pending& pending) {
     put_fixed(unsaved_, window_.newest());
   }
   for (const auto& [id, outcome] : pending.in_order_) window_.add(id, outcome, &unsaved_);
+  if (unsaved_.size() >= kMostUnsavedBytes) piled_up_ = true;
 }
 
 void CommitIds::clear(Version version) {
@@ -116,6 +119,7 @@ void CommitIds::clear(Version version) {
 }
 
 CommitIds::Capture CommitIds::capture() {
+  piled_up_ = false;
   return {std::exchange(unsaved_, {}), complete_since(), std::exchange(cleared_, false)};
 }
 

@@ -45,6 +45,8 @@ class CommitIds {
   // For a tree that came from another node, on whose history these commits may not lie.
   void clear(Version version);
 
+  // Whether so many are unsaved that a checkpoint is due. It needs no lock.
+  [[nodiscard]] bool piled_up() const { return piled_up_; }
   Capture capture();
   // Returns what the next header must name. Can be repeated after kNoSpace.
   SavedIds save(Capture& capture);
@@ -65,6 +67,7 @@ class CommitIds {
   IdWindow window_;
   Version complete_since_;
   std::string unsaved_;  // the next record
+  std::atomic<bool> piled_up_ = false;
   bool cleared_ = false;
 
   std::deque<SavedRecord> records_;

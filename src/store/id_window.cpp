@@ -4,13 +4,14 @@ namespace tidemark {
 namespace {
 
 constexpr size_t kSlotsPerBucket = 4;  // at most; each is a miss of the processor's cache for a new id
+constexpr size_t kBytesAhead = 512;    // while loading, so that those misses overlap
 
 }  // namespace
 
 IdWindow::IdWindow(size_t slots) : capacity_(slots) { TIDEMARK_CHECK(slots > 0 && slots >> kLinkBits == 0); }
 
 uint32_t IdWindow::age_of_head(uint64_t bits) const {
-  const uint32_t age = static_cast<uint32_t>(next_number()) - heads_[bits & (heads_.size() - 1)];
+  const uint32_t age = static_cast<uint32_t>(next_number()) - heads_[bucket(bits)];
   return age <= slots_.size() ? age : 0;
 }
 
@@ -44,7 +45,11 @@ void IdWindow::add(const CommitId& id, const IdOutcome& outcome, std::string* st
 
 void IdWindow::load(Version before, Bytes stored) {
   if (before != newest_) push({.id = before - newest_, .kind = kGap});
-  for (ByteReader reader(stored); !reader.done();) push(reader.fixed<Slot>());
+  for (ByteReader reader(stored); !reader.done();) {
+    push(reader.fixed<Slot>());
+    if (reader.rest().size() < kBytesAhead + sizeof(Slot)) continue;
+    __builtin_prefetch(&heads_[bucket(load_fixed<Slot>(reader.rest().data() + kBytesAhead).link)]);
+  }
 }
 
 void IdWindow::push(Slot slot, std::string* stored) {
@@ -54,7 +59,7 @@ void IdWindow::push(Slot slot, std::string* stored) {
   if (slot.kind != kGap) {
     const uint32_t bits = slot.link;
     slot.link = age_of_head(bits);
-    heads_[bits & (heads_.size() - 1)] = static_cast<uint32_t>(next_number());
+    heads_[bucket(bits)] = static_cast<uint32_t>(next_number());
   }
   newest_ += slot.advance();
   if (next_number() % kMarkEvery == 0) marks_.push_back(newest_);

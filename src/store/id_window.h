@@ -67,6 +67,7 @@ class IdWindow {
   void drop_oldest();
   [[nodiscard]] Version version_at(size_t index) const;
   [[nodiscard]] uint64_t next_number() const { return first_number_ + slots_.size(); }
+  [[nodiscard]] size_t bucket(uint64_t bits) const { return bits & (heads_.size() - 1); }
   // How many slots back the newest id of a bucket lies, or 0.
   [[nodiscard]] uint32_t age_of_head(uint64_t bits) const;
 
