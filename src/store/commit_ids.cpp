@@ -8,7 +8,8 @@ using Kind = IdOutcome::Kind;
 // A record begins with this byte and a version, so its length is odd. One of format 1 has only FirstEntries.
 constexpr uint8_t kFormat = 2;
 constexpr size_t kRecordHeadBytes = sizeof kFormat + sizeof(Version);
-// Unsaved slots are held twice, and three times while they are written. Only a flood of tiny commits gets here.
+// Unsaved slots are held twice, and three times while they are written. Only a flood of tiny commits gets
+// here.
 constexpr size_t kMostUnsavedBytes = size_t{5} << 20;
 
 struct FirstEntry {
