@@ -108,7 +108,8 @@ Witness::Witness(Disk& disk, const Path& state_directory, const Path& directory)
       const auto locked_meanwhile = std::move(file_);
       load(former_file);
       disk.rename(former_file, path_);
-      spdlog::info("{} was moved from {}, and keeps its witness", directory.string(), former->string());
+      spdlog::info("{} was moved from {}, and keeps its witness", disk.canonical(directory).string(),
+                   former->string());
     }
   }
   disk.sync_directory(state_directory);

@@ -66,6 +66,11 @@ bool FileGuard::covers(const Path& path) const {
   return path.lexically_normal().parent_path() == (directory_ == "." ? "" : directory_);
 }
 
+bool FileGuard::guards(const Path& path) const {
+  const std::lock_guard lock(mutex_);
+  return entries_.contains(path);
+}
+
 FileGuard::EntryPtr FileGuard::keep(const Path& path, bool in_directory) {
   auto entry = std::make_shared<Entry>();
   // If no descriptor is free, the file's loss can be noticed but not mended.

@@ -49,6 +49,7 @@ class FileGuard {
 
   // The rest is for the disk. Each call throws kIo instead of letting the node build on a lost file.
   [[nodiscard]] bool covers(const Path& path) const;
+  [[nodiscard]] bool guards(const Path& path) const;
   // Runs `open`, and guards the file from then on.
   EntryPtr open(const Path& path, bool changes, const std::function<void()>& open);
   // Runs a rename, or with an empty `to` a removal.

@@ -244,7 +244,7 @@ class PosixDisk final : public Disk {
 
  private:
   void move(const Path& from, const Path& to, const std::function<void()>& change) {
-    if (guard_ != nullptr && guard_->covers(from)) {
+    if (guard_ != nullptr && (guard_->covers(from) || guard_->guards(from))) {
       guard_->move(from, to, change);
     } else {
       change();
