@@ -1,1 +1,1 @@
-tidemark_layer(client tidemark_io tidemark_resp OpenSSL::SSL)
+tidemark_layer(client tidemark_net tidemark_resp OpenSSL::SSL)

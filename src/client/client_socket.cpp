@@ -5,11 +5,14 @@
 #include <openssl/ssl.h>
 #include <poll.h>
 
+#include <boost/asio/io_context.hpp>
 #include <cerrno>
 #include <csignal>
+#include <optional>
 #include <system_error>
 
 #include "io/address.h"
+#include "net/connect_race.h"
 
 namespace tidemark {
 namespace {
@@ -19,10 +22,31 @@ std::string failure_reason() {
   const unsigned long code = ERR_get_error();
   ERR_clear_error();
   if (ERR_SYSTEM_ERROR(code)) return std::generic_category().message(ERR_GET_REASON(code));
-  if (ERR_GET_LIB(code) == ERR_LIB_BIO && ERR_GET_REASON(code) == ERR_R_SYS_LIB)
-    return "unknown host or port";
   const char* reason = ERR_reason_error_string(code);
   return reason != nullptr ? reason : "the node closed the connection";
+}
+
+// Returns a descriptor that does not block.
+int connect_to(const std::string& address, std::chrono::milliseconds timeout) {
+  const Address parsed = Address::parse(address);
+  asio::io_context io;
+  boost::system::error_code error;
+  const auto endpoints = Tcp::resolver(io).resolve(parsed.host, std::to_string(parsed.port),
+                                                   Tcp::resolver::numeric_service, error);
+  if (error) fail(Code::kIo, "cannot connect to {}: unknown host or port", address);
+  std::optional<Tcp::socket> socket;
+  const auto race = ConnectRace::start(io.get_executor(), {endpoints.begin(), endpoints.end()},
+                                       [&](const auto& result, Tcp::socket winner) {
+                                         error = result;
+                                         socket = std::move(winner);
+                                       });
+  io.run_for(timeout);
+  if (!socket) fail(Code::kTimeout, "cannot connect to {}: no answer in {} ms", address, timeout.count());
+  if (error) fail(Code::kIo, "cannot connect to {}: {}", address, error.message());
+  socket->non_blocking(true);
+  socket->set_option(Tcp::no_delay(true));
+  socket->set_option(Tcp::socket::keep_alive(true));
+  return socket->release();
 }
 
 }  // namespace
@@ -30,14 +54,10 @@ std::string failure_reason() {
 void ClientSocket::FreeChain::operator()(BIO* chain) const { BIO_free_all(chain); }
 
 ClientSocket::ClientSocket(std::string address, const ClientOptions& options)
-    : address_(std::move(address)), chain_(BIO_new(BIO_s_connect())) {
+    : address_(std::move(address)), chain_(BIO_new_socket(connect_to(address_, options.timeout), BIO_CLOSE)) {
   // OpenSSL writes to sockets without MSG_NOSIGNAL.
   std::ignore = std::signal(SIGPIPE, SIG_IGN);
   ERR_clear_error();
-  BIO_set_conn_mode(chain_.get(), BIO_SOCK_NONBLOCK | BIO_SOCK_NODELAY | BIO_SOCK_KEEPALIVE);
-  const std::string checked = Address::parse(address_).text();
-  BIO_set_conn_hostname(chain_.get(), checked.c_str());
-  finish_connecting(options.timeout);
   if (options.tls || !options.tls_ca_file.empty()) start_tls(options);
 }
 
@@ -53,7 +73,7 @@ void ClientSocket::start_tls(const ClientOptions& options) {
     fail(Code::kInvalid, "cannot read certificates from {}: {}", options.tls_ca_file, failure_reason());
   }
 
-  const std::string host = BIO_get_conn_hostname(chain_.get());
+  const std::string host = Address::parse(address_).host;
   BIO* filter = BIO_new_ssl(context.get(), /*client=*/1);
   SSL* session = nullptr;
   BIO_get_ssl(filter, &session);

@@ -64,6 +64,7 @@ auto fields(Is<Members> auto& v) { return std::tie(v.since, v.fleet); }
 // when they come from an older node. Step and Piece can have none, since both ends count their bytes.
 void added_fields(Is<Step> auto& v) = delete;
 void added_fields(Is<Piece> auto& v) = delete;
+auto added_fields(Is<Member> auto& v) { return std::tie(v.quiet_ms); }
 auto added_fields(Is<Hello> auto& v) { return std::tie(v.members_held); }
 
 template <class T>
@@ -141,6 +142,7 @@ void complete(Member& member) {
   if (std::max({row.name.size(), row.token.size(), row.source.size(), row.relay.size()}) > kMaxLabelBytes) {
     fail(Code::kCorrupt, "a follower's name or address is longer than {} bytes", kMaxLabelBytes);
   }
+  member.quiet_ms = std::min<uint64_t>(member.quiet_ms, kLongestQuiet / std::chrono::milliseconds(1));
   row.id = member.standing.follower_id;
   row.version = member.standing.held.version;
   row.restore_id = member.standing.restore_id;

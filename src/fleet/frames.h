@@ -18,6 +18,8 @@ namespace tidemark {
 
 constexpr size_t kMaxListItems = 4096;
 constexpr size_t kMaxLabelBytes = 512;  // of a name or an address
+constexpr Duration kLongestQuiet =
+    std::chrono::seconds(30);  // routers forget a connection that is idle for long
 
 // The oldest that a node speaks, first in its first frame. Decoding another number throws Error(kInvalid).
 struct Protocol {
@@ -34,6 +36,7 @@ struct Member {
   uint32_t children = 0;
   uint32_t bodies = 0;         // that it is encoding
   uint64_t round_trip_ms = 0;  // summed over the links from the primary
+  uint64_t quiet_ms = 0;  // if set, it may report and ping only this often, and gets a pulse for each ping
 };
 
 // From a follower.

@@ -2,7 +2,6 @@
 
 #include <netinet/tcp.h>
 
-#include <boost/asio/connect.hpp>
 #include <boost/asio/post.hpp>
 #include <boost/asio/read_until.hpp>
 #include <boost/asio/write.hpp>
@@ -135,8 +134,11 @@ void TlsConnection::close_after(Duration limit, Error reason) {
 void TlsConnection::resolve(const std::string& address, std::function<void()> connected) {
   const Address parsed = Address::parse(address);
   const auto connect = [this, connected = std::move(connected)](const auto& endpoints) {
-    asio::async_connect(stream_.next_layer(), endpoints,
-                        then("connect", [connected](const auto&) { connected(); }));
+    race_ = ConnectRace::start(stream_.get_executor(), {endpoints.begin(), endpoints.end()},
+                               then("connect", [this, connected](Tcp::socket& socket) {
+                                 stream_.next_layer() = std::move(socket);
+                                 connected();
+                               }));
   };
   ErrorCode not_numeric;
   const auto host = asio::ip::make_address(parsed.host, not_numeric);
@@ -212,6 +214,7 @@ void TlsConnection::write() {
     return;
   }
   writing_ = true;
+  update_key_if_due();
   asio::async_write(stream_, asio::buffer(outgoing_),
                     [self = shared_from_this(), message_bytes](ErrorCode error, size_t) {
                       self->count_wire_bytes();
@@ -221,6 +224,18 @@ void TlsConnection::write() {
                       self->mailbox_->count_sent(message_bytes);
                       self->write();
                     });
+}
+
+// OpenSSL never does this by itself. The update goes out ahead of the next record, and the peer sees to its
+// own.
+void TlsConnection::update_key_if_due() {
+  const Instant now = std::chrono::steady_clock::now();
+  const TlsOptions& options = context_.options;
+  if (wire_bytes_.sent - sent_before_key_ < options.key_bytes && now - key_made_ < options.key_life) return;
+  // It refuses while a message of the peer's is half read, and is then asked again.
+  if (SSL_key_update(stream_.native_handle(), SSL_KEY_UPDATE_NOT_REQUESTED) != 1) return;
+  key_made_ = now;
+  sent_before_key_ = wire_bytes_.sent;
 }
 
 // Closing a socket with unread bytes resets it, and the peer may then never see what was sent last.
@@ -240,6 +255,7 @@ void TlsConnection::close(const Error& reason) {
   deadline_.cancel();
   // Look-ups run one at a time, so with no name server in reach those of abandoned dials would pile up.
   resolver_.reset();
+  race_.reset();
   place_.reset();
   writer_ = {};
   reader_ = {};

@@ -7,14 +7,12 @@
 #include <boost/asio/ssl/stream.hpp>
 #include <boost/asio/steady_timer.hpp>
 
+#include "net/connect_race.h"
 #include "net/framing.h"
 #include "net/mailbox.h"
 #include "net/tls_network.h"
 
 namespace tidemark {
-
-namespace asio = boost::asio;
-using Tcp = asio::ip::tcp;
 
 // What all connections of a network have in common.
 struct ConnectionContext {
@@ -61,6 +59,7 @@ class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
   void shake_hands(asio::ssl::stream_base::handshake_type role);
   void read();
   void write();
+  void update_key_if_due();
   void linger();
   void close(const Error& reason);
   void count_wire_bytes();
@@ -70,6 +69,7 @@ class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
   asio::ssl::stream<Tcp::socket> stream_;
   asio::steady_timer deadline_;
   std::optional<Tcp::resolver> resolver_;
+  std::shared_ptr<ConnectRace> race_;
   std::shared_ptr<Mailbox> mailbox_;
   std::shared_ptr<void> place_;
   HandshakeDone handshake_done_;
@@ -80,6 +80,8 @@ class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
   std::string outgoing_;
   std::string incoming_;
   WireBytes wire_bytes_;
+  Instant key_made_ = std::chrono::steady_clock::now();
+  uint64_t sent_before_key_ = 0;
   bool reading_ = false;
   bool writing_ = false;
 };

@@ -15,6 +15,10 @@ struct TlsOptions {
   size_t max_accepted_links = 2048;
   // Beyond this many unfinished handshakes, a newcomer takes the place of the oldest.
   size_t max_handshakes = 1024;
+  // What one key may encrypt. AES-GCM keeps its margin for 2^24.5 records (RFC 8446, 5.5), of 27 bytes or
+  // more.
+  uint64_t key_bytes = uint64_t{256} << 20;
+  Duration key_life = std::chrono::hours(1);
   // If set, every dialled link is a tunnel through this HTTP proxy (host:port).
   std::string proxy;
 };

@@ -257,6 +257,33 @@ TEST_F(Fleet, AFollowerCappedBelowTheChurnKeepsToItsCapAndAdvances) {
   expect_all_exact();
 }
 
+TEST_F(Fleet, AnIdleFollowerWithALongPaceIsNearlySilentAndStillKnown) {
+  load(100);
+  join(add_relay("relay"));
+  Host& ship = add("ship");
+  ship.options.pace = 10min;
+  ship.options.source = "relay:7";
+  join(ship);
+  run_for(5s);
+  const auto bytes = [&] { return received(ship) + network.wire_bytes("ship").sent; };
+  const auto amiss = [&] {
+    return ship.state() != NodeState::kInStep || row_of(ship).state != NodeState::kInStep;
+  };
+  const uint64_t before = bytes();
+  EXPECT_FALSE(within(2min, amiss));
+  EXPECT_LT(bytes() - before, 120 * 30);
+  write();
+  ASSERT_TRUE(in_step(ship, 10min));
+  write();
+  EXPECT_FALSE(within(11min, amiss));
+  EXPECT_EQ(row_of(ship).version, first.version());
+
+  network.isolate("ship");
+  run_for(1min);
+  EXPECT_EQ(ship.state(), NodeState::kOffline);
+  EXPECT_EQ(row_of(ship).state, NodeState::kAbsent);
+}
+
 TEST_F(Fleet, OneLargeStepDoesNotBreakACap) {
   add("ship").options.max_bytes_per_second = 2000;
   Host& ship = join(hosts.back());

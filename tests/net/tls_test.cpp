@@ -49,6 +49,60 @@ TEST(Tls, IdleStrangersCannotUseUpTheDescriptorsThatTheStoreNeeds) {
   EXPECT_TRUE(rig.run_until([&] { return std::ranges::count_if(strangers, is_held) <= 16; }, 5s));
 }
 
+TEST(Tls, AnAddressThatIsSilentDoesNotHideTheNext) {
+  asio::io_context io;
+  const Tcp::endpoint any(asio::ip::address_v4::loopback(), 0);
+  const Tcp::acceptor live(io, any);
+  Tcp::acceptor deaf(io, any);
+  // With its backlog full, the kernel ignores further calls.
+  deaf.listen(0);
+  const Tcp::socket waiting = connect_to(io, address_of(deaf.local_endpoint()));
+  const Tcp::endpoint refusing = Tcp::acceptor(io, any).local_endpoint();
+  std::optional<Tcp::endpoint> reached;
+  const auto race =
+      ConnectRace::start(io.get_executor(), {deaf.local_endpoint(), refusing, live.local_endpoint()},
+                         [&](const auto& error, const Tcp::socket& socket) {
+                           if (!error) reached = socket.remote_endpoint();
+                         });
+  io.run_for(30s);
+  EXPECT_EQ(reached, live.local_endpoint());
+}
+
+TEST(Tls, KeysAreReplacedByBytesAndByAge) {
+  for (const TlsOptions& options : {TlsOptions{.key_bytes = 100'000}, TlsOptions{.key_life = {}}}) {
+    NetworkRig rig(true, options);
+    asio::io_context io;
+    asio::ssl::context context(make_tls_context(rig.key.issue("ship", rig.world.random)).release());
+    asio::ssl::stream<Tcp::socket> stream(connect_to(io, rig.listener->address()), context);
+    static int updates = 0;
+    updates = 0;
+    SSL_set_msg_callback(
+        stream.native_handle(), [](int, int, int type, const void* bytes, size_t, SSL*, void*) {
+          if (type == SSL3_RT_HANDSHAKE && *static_cast<const uint8_t*>(bytes) == SSL3_MT_KEY_UPDATE)
+            ++updates;
+        });
+    stream.handshake(asio::ssl::stream_base::client);
+    ASSERT_TRUE(rig.run_until([&] { return !rig.accepted.empty(); }));
+    rig.accepted.back().send(std::string(1'000'000, 'x'));
+    std::string received(1'000'000, 0);
+    asio::read(stream, asio::buffer(received));
+    EXPECT_GE(updates, 8);
+    EXPECT_EQ(received.back(), 'x');
+  }
+}
+
+TEST(Tls, ALinkCarriesOnBothWaysThroughKeyUpdates) {
+  NetworkRig rig(true, {.key_life = {}});
+  auto [near, far] = rig.connect();
+  const std::vector sent(200, rig.world.random.bytes(50'000));
+  for (const std::string& message : sent) {
+    near.send(message);
+    far.send(message);
+  }
+  ASSERT_TRUE(rig.run_until([&] { return near.received.size() + far.received.size() == 400; }));
+  EXPECT_TRUE(near.received == sent && far.received == sent);
+}
+
 TEST(Tls, ATokenCannotMintTokensOrPoseAsThePrimary) {
   NetworkRig rig(true);
   const Token relay = rig.key.issue("relay", rig.world.random);

@@ -18,7 +18,8 @@ constexpr Duration kLongestLanePace = std::chrono::seconds(10);
 
 bool Source::counts_toward_load(const Child& child) const {
   const FleetTuning& tuning = context_.tuning;
-  return child.feed && context_.now() - child.heard <= tuning.report_interval + tuning.silence_limit;
+  return child.feed && context_.now() - child.heard <=
+                           tuning.report_interval + tuning.silence_limit + from_millis(child.member.quiet_ms);
 }
 
 unsigned Source::load() const {

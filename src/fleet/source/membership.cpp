@@ -47,7 +47,7 @@ void Membership::lead(bool synchronous) {
   begin_edition();
 }
 
-void Membership::enrol(const FollowerRow& row) {
+void Membership::enrol(const FollowerRow& row, Duration quiet) {
   auto& members = known_.list.members;
   // One that came and went between two reports of its relay is first heard of as absent.
   if (row.id == 0 || (row.state == NodeState::kAbsent && members.contains(row.id))) return;
@@ -58,7 +58,7 @@ void Membership::enrol(const FollowerRow& row) {
     members.erase(oldest);
     begin_edition();
   }
-  heard_[row.id] = context_.now();
+  heard_[row.id] = context_.now() + quiet;
   KnownMember& member = members[row.id];
   if (member.serial != 0 && !member.away && member.name == row.name && member.address == row.relay) return;
   // After a crash the primary must know whom to ask.

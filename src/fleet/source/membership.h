@@ -23,7 +23,7 @@ class Membership {
 
   // On a primary.
   void lead(bool synchronous);
-  void enrol(const FollowerRow& row);
+  void enrol(const FollowerRow& row, Duration quiet);
 
   // On a follower.
   void follow(std::vector<std::string> primaries);
@@ -48,7 +48,7 @@ class Membership {
   bool hears_primary_ = false;
 
   bool leads_ = false;
-  std::map<uint64_t, Instant> heard_;  // for each member that is not away
+  std::map<uint64_t, Instant> heard_;  // plus its quiet time, for each member that is not away
   Instant next_review_;
 };
 

@@ -66,7 +66,7 @@ void Root::take(const Member& member) {
         "fetch from it. If this primary is lost, promote the follower with the highest version",
         printable(member.row.name));
   }
-  source_.membership().enrol(member.row);
+  source_.membership().enrol(member.row, from_millis(member.quiet_ms));
   if (member.row.state != NodeState::kAbsent) primary_.hear(member.row.name, member.standing);
 }
 

@@ -45,10 +45,14 @@ void Roster::mark_absent(uint64_t id) {
   found->second.changed = true;
 }
 
+bool Roster::is_overdue(const Entry& entry, Instant now) const {
+  return now - entry.heard > context_.tuning.absent_after + from_millis(entry.member.quiet_ms);
+}
+
 Member Roster::aged(const Entry& entry, Instant now) const {
   Member member = entry.member;
   member.row.last_contact_ms = to_millis(now - entry.heard);
-  if (now - entry.heard > context_.tuning.absent_after) member.row.state = NodeState::kAbsent;
+  if (is_overdue(entry, now)) member.row.state = NodeState::kAbsent;
   return member;
 }
 
@@ -64,9 +68,9 @@ std::vector<Member> Roster::take_changes() {
 }
 
 void Roster::forget_absent() {
-  const Instant oldest = context_.now() - context_.tuning.absent_after;
+  const Instant now = context_.now();
   const std::scoped_lock lock(mutex_);
-  std::erase_if(entries_, [&](const auto& each) { return each.second.heard < oldest; });
+  std::erase_if(entries_, [&](const auto& each) { return is_overdue(each.second, now); });
 }
 
 bool Roster::can_feed(const Entry& relay, const Applicant& applicant, Instant now) const {

@@ -53,6 +53,7 @@ class Roster {
     std::vector<Instant> promises;
   };
 
+  [[nodiscard]] bool is_overdue(const Entry& entry, Instant now) const;
   [[nodiscard]] Member aged(const Entry& entry, Instant now) const;
   [[nodiscard]] bool can_feed(const Entry& relay, const Applicant& applicant, Instant now) const;
 

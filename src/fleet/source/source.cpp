@@ -247,13 +247,15 @@ void Source::forward(LiveStep step) {
 }
 
 void Source::broadcast(const Pulse& pulse) {
+  const bool news = pulse.footing != pulse_.footing;
   pulse_ = pulse;
   pulsed_ = context_.now();
   if (pulse.footing != Footing::kCutOff) last_fed_ = pulsed_;
   if (children_.empty()) return;
   const Message message = encode_frame(pulse);
   for (auto& [serial, child] : children_) {
-    if (child.feed) send_unless_stalled(*child.link, message);
+    const bool wanted = std::exchange(child.pinged, false) || news || child.member.quiet_ms == 0;
+    if (child.feed && wanted) send_unless_stalled(*child.link, message);
   }
 }
 
@@ -278,7 +280,7 @@ void Source::tick() {
     if (refusal && child.feed) close(child, *refusal);
     if (child.feed) send_members(child);
     if (child.feed && pulse_.footing == Footing::kCutOff) child.feed->source_cut_off();
-    if (now - child.heard <= context_.tuning.drop_limit) continue;
+    if (now - child.heard <= context_.tuning.drop_limit + from_millis(child.member.quiet_ms)) continue;
     if (child.feed) spdlog::info("follower {} has gone silent", printable(child.member.row.name));
     close(child);
   }

@@ -88,6 +88,7 @@ class Source {
     ListMark members_held;
     uint64_t revision_sent = 0;  // of the membership, if it is promoting
     std::deque<WaitingPing> pings;
+    bool pinged = false;  // since its last pulse
   };
   struct Route {
     uint64_t child = 0;

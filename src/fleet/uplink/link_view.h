@@ -13,7 +13,7 @@ namespace tidemark {
 struct LinkView {
   std::string source;  // empty without one, or while it is silent
   uint32_t depth = 0;
-  Duration pace{};
+  Duration pace{};  // and the time that it may be quiet
   Instant started;
   Instant last_contact;
   Instant hears_primary_until;

@@ -83,7 +83,8 @@ void Uplink::joined(CallPtr call, const Hello& hello, const Welcome& welcome) {
   above_ = {};
   wire_received_ = 0;
   next_probe_.reset();
-  next_report_ = view_.last_contact = context_.now();
+  last_report_ = {};
+  view_.last_contact = context_.now();
   view_.source = call_->address;
   view_.trouble.clear();
   trouble_logged_.clear();
@@ -217,7 +218,7 @@ void Uplink::handle(Pulse& pulse) {
     // A source of protocol 1 sends no proofs. The next best is its first heartbeat after an echo.
     const auto stamp = std::exchange(echoed_, std::nullopt);
     if (stamp && pulse.footing == Footing::kInStep) prove({*stamp, *pulse.heartbeat});
-    view_.hears_primary_until = now + context_.tuning.silence_limit + 4 * call_->round_trip;
+    view_.hears_primary_until = now + quiet() + context_.tuning.silence_limit + 4 * call_->round_trip;
   } else {
     pulse.heartbeat.reset();
   }
@@ -308,7 +309,7 @@ void Uplink::watch_silence() {
   const Instant now = context_.now();
   const uint64_t received = call_->link->wire_bytes().received;
   if (std::exchange(wire_received_, received) != received) view_.last_contact = now;
-  const Duration silence = now - view_.last_contact;
+  const Duration silence = now - view_.last_contact - quiet();
   if (silence > context_.tuning.drop_limit) return drop_source("it has gone silent", false);
   if (silence <= context_.tuning.silence_limit + 4 * call_->round_trip) {
     if (seeker_.searching()) seeker_.stop();

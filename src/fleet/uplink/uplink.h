@@ -58,6 +58,8 @@ class Uplink final : private Seeker::Client, private Call::Owner, private Upstre
   void set_divergence(std::string divergence);
 
   // In uplink_pings.cpp.
+  // How long it lets the link be silent while it is in step, beyond the usual.
+  [[nodiscard]] Duration quiet() const;
   void ping();
   void seek_proof() override { proof_wanted_ = true; }
   void handle(const Ping& echo);
@@ -104,9 +106,10 @@ class Uplink final : private Seeker::Client, private Call::Owner, private Upstre
   bool proof_wanted_ = false;
   std::optional<uint64_t> echoed_;  // by a source of protocol 1, since its last heartbeat
 
-  Instant next_report_;
+  Instant last_report_;
   Instant last_pulse_down_;
-  std::tuple<NodeState, unsigned, unsigned> reported_{};  // state, children and bodies
+  // Its state, children and bodies, and its version if it is quiet.
+  std::tuple<NodeState, unsigned, unsigned, Version> reported_{};
   TopHolders holders_;
   bool holders_due_ = false;
 

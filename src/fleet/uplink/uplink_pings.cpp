@@ -3,6 +3,14 @@
 
 namespace tidemark {
 
+// A long pace is chosen to save bytes. But a relay's followers need their pulses.
+Duration Uplink::quiet() const {
+  const bool allowed = options_.listen.empty() && (!call_ || call_->link->protocol() > 1);
+  return allowed && options_.pace > 10 * context_.tuning.report_interval
+             ? std::min(options_.pace / 4, kLongestQuiet)
+             : Duration();
+}
+
 void Uplink::ping() {
   proof_wanted_ = false;
   call_->send(Ping{freshness_.stamp(moment())});

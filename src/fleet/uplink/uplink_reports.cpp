@@ -11,6 +11,7 @@ LinkView Uplink::view() const {
 void Uplink::share_view() {
   view_.current_at = freshness_.current_at();
   view_.committed_at = freshness_.committed_at();
+  view_.pace = options_.pace + quiet();
   view_.transfer = inflow_.transfer();
   view_.refusals = bases_refused_ + inflow_.refusals();
   const std::scoped_lock lock(mutex_);
@@ -69,20 +70,25 @@ Member Uplink::describe(const FollowerCondition& condition) const {
           .capacity = offers ? context_.tuning.max_children : 0,
           .children = source_.load(),
           .bodies = source_.bodies(),
-          .round_trip_ms = call_ ? to_millis(call_->round_trip) : 0};
+          .round_trip_ms = call_ ? to_millis(call_->round_trip) : 0,
+          .quiet_ms = to_millis(quiet())};
 }
 
 void Uplink::report(const FollowerCondition& condition) {
   const Instant now = context_.now();
   Report report{source_.roster().take_changes()};
-  const std::tuple summary(condition.state, source_.load(), source_.bodies());
-  const bool due = now >= next_report_;
+  const std::tuple summary(condition.state, source_.load(), source_.bodies(),
+                           quiet() > Duration() ? view_.held : 0);
+  const bool settled = condition.state == NodeState::kInStep && view_.transfer.kind == TransferKind::kNone &&
+                       !follower_.challenge();
+  const Duration interval = std::max(context_.tuning.report_interval, settled ? quiet() : Duration());
+  const bool due = now - last_report_ >= interval - context_.tuning.tick / 2;
   if (std::exchange(reported_, summary) != summary || due) report.members.push_back(describe(condition));
   if (!report.members.empty()) call_->send(report);
   if (due || proof_wanted_) ping();
   if (!due) return;
 
-  next_report_ = now + context_.tuning.report_interval - context_.tuning.tick / 2;
+  last_report_ = now;
   // The evidence is in the witness, which can be busy with the disk.
   if (condition.state == NodeState::kInStep && !follower_.challenge()) return;
   if (const Question question = own_question(); question.challenge || !question.evidence.empty())

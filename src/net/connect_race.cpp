@@ -1,0 +1,39 @@
+#include "net/connect_race.h"
+
+namespace tidemark {
+namespace {
+
+constexpr std::chrono::milliseconds kHeadStart(250);
+
+}  // namespace
+
+std::shared_ptr<ConnectRace> ConnectRace::start(const asio::any_io_executor& executor,
+                                                std::vector<Tcp::endpoint> endpoints, Done done) {
+  auto race = std::make_shared<ConnectRace>(executor, std::move(endpoints), std::move(done));
+  race->try_next();
+  return race;
+}
+
+void ConnectRace::try_next() {
+  const size_t index = sockets_.size();
+  if (!done_ || index == endpoints_.size()) return;
+  sockets_.emplace_back(head_start_.get_executor())
+      .async_connect(endpoints_[index], [weak = weak_from_this(), index](boost::system::error_code error) {
+        if (const auto self = weak.lock()) self->finished(index, error);
+      });
+  head_start_.expires_after(kHeadStart);
+  head_start_.async_wait([weak = weak_from_this()](boost::system::error_code cancelled) {
+    if (const auto self = weak.lock(); self && !cancelled) self->try_next();
+  });
+}
+
+void ConnectRace::finished(size_t index, const boost::system::error_code& error) {
+  if (!done_) return;
+  if (error && ++failures_ < endpoints_.size()) return try_next();
+  Tcp::socket socket = std::move(sockets_[index]);
+  sockets_.clear();
+  head_start_.cancel();
+  std::exchange(done_, {})(error, std::move(socket));
+}
+
+}  // namespace tidemark
