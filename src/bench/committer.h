@@ -31,6 +31,8 @@ class Committer {
   // Both wait for the last acknowledgement, and throw if the run failed.
   void finish();
   void stop();
+  // While stopped, after the primary has restarted.
+  void connect_again() { client_ = primary_.connect(); }
   [[nodiscard]] bool running() const;
 
   // Steps acknowledged since the load.

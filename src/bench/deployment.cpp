@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include <algorithm>
 #include <fstream>
 
 #include "io/free_address.h"
@@ -55,15 +56,36 @@ void Deployment::add_given(const std::string& name, const std::string& group, co
   nodes_.push_back({.endpoint = {name, address, client_options_}, .group = group});
 }
 
+void Deployment::give_computer(NodeUnderTest& node, std::vector<std::string>& node_options) const {
+  constexpr double kFixedMemoryMb = 128;
+  const bool primary = node.group == "primary";
+  const double times = primary ? 2 : 1;
+  const double share_mb = static_cast<double>(options_.trace.size_mb) * options_.memory_percent / 100;
+  node.computer = std::make_unique<SmallComputer>(
+      node.directory,
+      ComputerSize{.cores = primary ? 0 : options_.cores,
+                   .memory_bytes =
+                       share_mb == 0 ? 0 : static_cast<uint64_t>(times * (share_mb + kFixedMemoryMb)) << 20,
+                   .disk_bytes = (4 * options_.trace.size_mb + 2000) << 20});
+  node.directory /= "node";
+  const std::vector<std::string> wrapper = node.computer->wrapper();
+  node.command.insert(node.command.begin(), wrapper.begin(), wrapper.end());
+  const auto sets_cache = [](const std::string& option) { return option.starts_with("--cache-mb"); };
+  if (share_mb > 0 && std::ranges::none_of(node_options, sets_cache))
+    node_options.push_back(fmt::format("--cache-mb={:.0f}", std::max(8.0, times * share_mb / 2)));
+}
+
 NodeUnderTest& Deployment::add_own(const std::string& name, const std::string& role) {
   NodeUnderTest& node = nodes_.emplace_back();
   node.endpoint = {name, free_address()};
   node.group = role;
   node.directory = scratch_ / name;
   node.command = options_.wrapper;
+  std::vector<std::string> own = role == "primary" ? options_.primary_options : options_.follower_options;
+  if (options_.own_computers) give_computer(node, own);
   append(node.command,
          {options_.binary, role, node.directory, state_option(), "--listen", node.endpoint.address});
-  append(node.command, role == "primary" ? options_.primary_options : options_.follower_options);
+  append(node.command, own);
   return node;
 }
 

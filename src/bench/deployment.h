@@ -37,6 +37,8 @@ class Deployment {
  private:
   void start_primary();
   void add_given(const std::string& name, const std::string& group, const std::string& address);
+  // And a cache that fits it, unless the options name one.
+  void give_computer(NodeUnderTest& node, std::vector<std::string>& node_options) const;
   NodeUnderTest& add_own(const std::string& name, const std::string& role);
 
   const Options& options_;

@@ -47,8 +47,17 @@ class Scenario {
         .with("--shifts", &Options::shifts, "Time away; a week is 28")
         .with("--paced", &Options::paced, "Commit at full load meanwhile, not as fast as the primary can")
         .with("--lead-in", &Options::lead_in_seconds,
-              "Do so only for this many seconds at the end, which then give the calm latency")
-        .with("--followers", &Options::followers, "Other followers, which stay");
+              "Do so only for this many seconds at the end, which then give the calm latency");
+  }
+  Scenario& with_depots() { return with("--followers", &Options::followers, "Other followers, which stay"); }
+  Scenario& with_computers() {
+    return with("--memory-percent", &Options::memory_percent,
+                "The follower gets this much of the data plus 128 MiB, and the primary twice that; 0 for no "
+                "cap")
+        .with("--cores", &Options::cores, "The follower's; 0 for all")
+        .with("--disk-iops", &Options::disk_iops, "The follower's disk, each way; 0 for no limit")
+        .with("--disk-mb-s", &Options::disk_mb_per_second, "Likewise")
+        .with("--primary-disk-iops", &Options::primary_disk_iops, "Slows the primary's disk too");
   }
   Scenario& with_clients() {
     app_->add_option("--clients", options_.clients, "Connections")->check(positive());
@@ -137,10 +146,25 @@ void add_scenarios(CLI::App& app, std::deque<Scenario>& all) {
   };
   add("demo", "A small catch-up in real time", catch_up,
       {.trace = {.size_mb = 100}, .followers = 2, .link = "ship", .hold_seconds = 5, .paced = true})
-      .with_absence();
+      .with_absence()
+      .with_depots();
   add("catch-up", "A follower returns over a link after a shift away", catch_up, {.link = "ship"})
       .with_absence()
+      .with_depots()
       .with_given_nodes();
+  add("field", "The same with little memory and a slow disk, and what following costs. Needs root", field,
+      {.trace = {.size_mb = 12'000},
+       .link = "ship",
+       .own_computers = true,
+       .seconds = 60,
+       .lead_in_seconds = 10})
+      .with_absence()
+      .with_seconds()
+      .with_computers()
+      .with("--age", &Options::age_shifts, "Shifts of churn before anything is measured, as fast as they go")
+      .with("--follow", &Options::follow_shifts, "Shifts to follow in real time before leaving")
+      .with("--restart-gap", &Options::restart_gap_seconds,
+            "Seconds of load before each kill and power loss; 0 for none");
   add("seed", "An empty follower gets in step over a link", seed_over_link,
       {.link = "ship", .give_up_seconds = 900})
       .with_hold()

@@ -8,6 +8,7 @@ namespace tidemark::bench {
 namespace {
 
 constexpr double kStopSeconds = 120;
+constexpr double kPageBytes = 4096;
 
 }  // namespace
 
@@ -17,7 +18,9 @@ Meter Meter::operator-(const Meter& earlier) const {
           written_bytes - earlier.written_bytes,
           fleet_bytes_sent - earlier.fleet_bytes_sent,
           fleet_bytes_received - earlier.fleet_bytes_received,
-          snapshots - earlier.snapshots};
+          snapshots - earlier.snapshots,
+          page_bytes_written - earlier.page_bytes_written,
+          device - earlier.device};
 }
 
 void NodeUnderTest::stop() {
@@ -29,7 +32,9 @@ void NodeUnderTest::stop() {
 
 void NodeUnderTest::check_alive() const {
   if (const auto code = process ? process->poll() : std::nullopt) {
-    fail(Code::kIo, "{} ended with exit code {}:\n{}", name(), *code, tail_of(log()));
+    const bool capped = computer && *code == 128 + SIGKILL;
+    fail(Code::kIo, "{} ended with exit code {}{}:\n{}", name(), *code,
+         capped ? ", probably for exceeding its memory" : "", tail_of(log()));
   }
 }
 
@@ -60,13 +65,19 @@ std::map<std::string, std::string> NodeUnderTest::info() const {
 Meter NodeUnderTest::meter() const {
   auto fields = info();
   const auto count = [&](const char* field) { return std::strtod(fields[field].c_str(), nullptr); };
+  // A store that does not count the bytes writes whole pages, of the size that the benchmark chose.
+  const double page_bytes = fields.contains("store_page_bytes_written")
+                                ? count("store_page_bytes_written")
+                                : count("store_pages_written") * kPageBytes;
   const Usage usage = process ? process->usage() : Usage{};
   return {now(),
           usage.cpu_seconds,
           usage.written_bytes,
           count("fleet_bytes_sent"),
           count("fleet_bytes_received"),
-          count("snapshots_applied")};
+          count("snapshots_applied"),
+          page_bytes,
+          computer ? computer->disk().traffic() : DeviceTraffic{}};
 }
 
 }  // namespace tidemark::bench

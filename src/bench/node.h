@@ -3,6 +3,7 @@
 
 #include "bench/endpoint.h"
 #include "bench/link.h"
+#include "bench/small_computer.h"
 #include "io/process.h"
 
 namespace tidemark::bench {
@@ -15,6 +16,8 @@ struct Meter {
   double fleet_bytes_sent = 0;
   double fleet_bytes_received = 0;
   double snapshots = 0;
+  double page_bytes_written = 0;  // as the node counts them
+  DeviceTraffic device;           // only on a computer of its own
 
   Meter operator-(const Meter& earlier) const;
   [[nodiscard]] double cores() const { return cpu_seconds / time; }
@@ -28,10 +31,13 @@ struct NodeUnderTest {
   std::filesystem::path directory;
   std::vector<std::string> command;
   std::unique_ptr<Link> link;  // between a follower and its sources
+  std::unique_ptr<SmallComputer> computer;
   std::unique_ptr<Process> process;
 
   [[nodiscard]] const std::string& name() const { return endpoint.name; }
-  [[nodiscard]] std::filesystem::path log() const { return directory.string() + ".log"; }
+  [[nodiscard]] std::filesystem::path log() const {
+    return (computer ? directory.parent_path() : directory).string() + ".log";
+  }
   void start() { process = std::make_unique<Process>(command, log()); }
   void kill() { process.reset(); }
   // Throws unless it ends cleanly.

@@ -25,6 +25,14 @@ struct Options {
   unsigned followers = 0;
   std::string link = "fast";
 
+  // A small computer for each of them
+  bool own_computers = false;
+  unsigned cores = 2;
+  double memory_percent = 4;
+  uint64_t disk_iops = 3000;
+  uint64_t disk_mb_per_second = 125;
+  uint64_t primary_disk_iops = 0;
+
   // Nodes that are already running
   std::string primary;
   std::string primary_fleet;
@@ -38,6 +46,9 @@ struct Options {
   double hold_seconds = 60;
   double give_up_seconds = 120;
   double shifts = 1;
+  double age_shifts = 0;
+  double follow_shifts = 1;
+  double restart_gap_seconds = 15;
   bool paced = false;
   double lead_in_seconds = 0;
   std::string away = "cut";

@@ -35,9 +35,7 @@ Rig::Rig(const Options& options, Report& report)
       primary_size(primary().directory),
       shape_(workload::make(options.workload, options.trace)) {}
 
-uint64_t Rig::commits_away() const {
-  return static_cast<uint64_t>(static_cast<double>(shape_->shift_commits()) * options.shifts);
-}
+uint64_t Rig::commits_away() const { return static_cast<uint64_t>(shift_commits() * options.shifts); }
 
 double Rig::load() {
   if (options.loaded) {

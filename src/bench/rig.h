@@ -31,6 +31,7 @@ class Rig {
 
   NodeUnderTest& primary() { return deployment.primary(); }
   [[nodiscard]] double rate() const { return options.rate > 0 ? options.rate : shape_->full_rate(); }
+  [[nodiscard]] double shift_commits() const { return static_cast<double>(shape_->shift_commits()); }
   [[nodiscard]] uint64_t commits_away() const;
 
   const Options& options;

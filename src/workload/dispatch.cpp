@@ -18,7 +18,7 @@ constexpr uint64_t kBytesPerOrder = 490;
 constexpr uint64_t kOrdersPerLoadCommit = 200;
 constexpr uint64_t kOrdersPerVoyage = 300;
 constexpr uint64_t kCommitsPerVoyageEdit = 1500;
-constexpr uint64_t kTelemetryPercent = 40;
+constexpr uint64_t kTelemetryPercent = 30;
 
 class Dispatch final : public Workload {
  public:

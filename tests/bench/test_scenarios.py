@@ -1,6 +1,11 @@
 """Each scenario, on a tiny database: it must end with its figures, and must fail when it should."""
 
+import os
+import subprocess
+from pathlib import Path
+
 import pytest
+from harness import BINARY, wait_until
 
 SMALL = ("--size-mb", 2, "--rate", 1000)
 
@@ -34,6 +39,31 @@ def test_a_follower_comes_back_by_delta(lab, away):
 def test_a_scenario_ends_with_its_figure(lab, words, figure):
     figures, _ = bench(lab, *words, *SMALL)
     assert figure in figures and figures["result"] == "ok"
+
+
+needs_root = pytest.mark.skipif(
+    os.geteuid() != 0 or not os.path.exists("/dev/loop-control"), reason="needs root and loop devices"
+)
+BRIEF_FIELD = ("field", *SMALL, "--hold=0", "--seconds=1", "--lead-in=0")
+
+
+@needs_root
+def test_the_field_case_counts_at_a_device_that_keeps_to_its_limit(lab):
+    figures, _ = bench(lab, *BRIEF_FIELD, "--restart-gap=0.2", "--disk-iops=200")
+    assert 0 < float(figures["before.ship_writes_s"]) < 250 < float(figures["before.primary_writes_s"])
+    assert {"ship_peak_size", "ship_power_loss_s", "primary_kill_s", "read_p99_ratio"} <= figures.keys()
+
+
+@needs_root
+def test_a_killed_field_case_leaves_nothing_behind(lab):
+    command = [str(word) for word in (BINARY, "bench", *BRIEF_FIELD, "--follow=100", "--dir", lab.directory)]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as run:
+        assert any("following" in line for line in run.stdout)
+        groups = list(Path("/sys/fs/cgroup").rglob(f"tidemark-bench-{run.pid}-*"))
+        run.kill()
+    assert len(groups) == 2
+    wait_until(lambda: not any(group.exists() for group in groups))
+    wait_until(lambda: str(lab.directory) not in subprocess.check_output(["losetup", "-a"], text=True))
 
 
 def test_a_follower_that_cannot_get_in_step_is_a_failure_with_a_figure(lab):

@@ -6,6 +6,7 @@
 namespace tidemark::bench {
 
 void catch_up(Rig& rig);
+void field(Rig& rig);
 void seed_over_link(Rig& rig);
 void live_lag(Rig& rig);
 void commit_rate(Rig& rig);

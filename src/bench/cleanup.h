@@ -1,0 +1,31 @@
+// Shell commands that undo a change to the system. Another process runs them once this object is destroyed,
+// or the benchmark has been killed.
+#pragma once
+
+#include <cstdio>
+#include <cstring>
+#include <memory>
+#include <string>
+
+#include "base/error.h"
+
+namespace tidemark::bench {
+
+class Cleanup {
+ public:
+  // NOLINTNEXTLINE(cert-env33-c): the command is fixed
+  Cleanup()
+      : shell_(popen(R"sh(exec setsid -w sh -c 'trap "" INT TERM HUP; eval "$(cat)"')sh", "we"), pclose) {
+    if (!shell_) fail(Code::kIo, "cannot start a shell: {}", std::strerror(errno));
+  }
+
+  void add(const std::string& command) {
+    fmt::print(shell_.get(), "{}\n", command);
+    std::fflush(shell_.get());
+  }
+
+ private:
+  std::unique_ptr<FILE, int (*)(FILE*)> shell_;
+};
+
+}  // namespace tidemark::bench
