@@ -16,6 +16,16 @@ void append(std::vector<std::string>& words, const std::vector<std::string>& mor
   words.insert(words.end(), more.begin(), more.end());
 }
 
+// Packets arrive at their link's own address.
+std::string free_fleet_address(const Options& options) {
+  const std::string address = free_address();
+  return options.link_kind == "packets" ? "0.0.0.0" + address.substr(address.rfind(':')) : address;
+}
+
+std::unique_ptr<Link> make_link(const Options& options, const std::string& target) {
+  return options.link_kind == "packets" ? make_packet_link(target) : make_stream_link(free_address(), target);
+}
+
 }  // namespace
 
 Deployment::Deployment(const Options& options)
@@ -91,7 +101,7 @@ NodeUnderTest& Deployment::add_own(const std::string& name, const std::string& r
 
 void Deployment::start_primary() {
   NodeUnderTest& node = add_own("primary", "primary");
-  fleet_address_ = free_address();
+  fleet_address_ = free_fleet_address(options_);
   token_file_ = node.directory / "join.token";
   append(node.command, {"--fleet-listen", fleet_address_});
   run_tool({"init", node.directory, state_option()});
@@ -106,13 +116,13 @@ NodeUnderTest& Deployment::add_follower(const std::string& group, Route route) {
   node.group = group;
   std::string primary = fleet_address_;
   if (route == Route::kLinkToPrimary) {
-    node.link = std::make_unique<Link>(free_address(), fleet_address_);
+    node.link = make_link(options_, fleet_address_);
     primary = node.link->address();
   } else if (route == Route::kLinkToAnywhere) {
-    node.link = std::make_unique<Link>(free_address(), "");
+    node.link = make_link(options_, "");
     append(node.command, {"--proxy", node.link->address()});
   } else if (route == Route::kRelay) {
-    append(node.command, {"--fleet-listen", free_address()});
+    append(node.command, {"--fleet-listen", free_fleet_address(options_)});
   }
   append(node.command, {"--primary", primary, "--token-file", token_file_, "--name", node.name()});
   return node;

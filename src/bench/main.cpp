@@ -2,6 +2,7 @@
 // ignored.
 #include <CLI/CLI.hpp>
 
+#include "bench/private_network.h"
 #include "bench/scenarios/scenarios.h"
 
 namespace tidemark::bench {
@@ -34,8 +35,13 @@ class Scenario {
     return *this;
   }
   Scenario& with_link() {
+    if (body_ != nullptr) {
+      app_->add_option("--link-kind", options_.link_kind,
+                       "The default is packets, where the system allows them")
+          ->check(CLI::IsMember({"packets", "stream"}));
+    }
     return with("--link", &Options::link,
-                "fast, ship (50 Mbit/s, 100 ms), geostationary, or Mbit/ms as in 20/250");
+                "fast, ship, lossy-ship, geostationary or Mbit/ms, and changes as in 20/250,loss:1");
   }
   Scenario& with_hold() {
     return with_link().with("--hold", &Options::hold_seconds, "Seconds that a follower must stay in step");
@@ -89,6 +95,7 @@ class Scenario {
       if (body_ == nullptr) {
         serve_link(options_, report);
       } else {
+        choose_link_kind(report);
         Rig rig(options_, report);
         if (options_.keep) report.step("the nodes' files stay in {}", rig.deployment.scratch().string());
         run_body(rig);
@@ -103,6 +110,21 @@ class Scenario {
 
  private:
   static CLI::Validator positive() { return CLI::Validator(CLI::PositiveNumber).description(""); }
+
+  void choose_link_kind(Report& report) {
+    std::string& kind = options_.link_kind;
+    if (kind.empty() && options_.link == "fast") kind = "stream";
+    if (kind != "stream") {
+      const auto refusal =
+          options_.primary.empty() ? enter_private_network() : "the nodes are already running";
+      if (refusal && kind == "packets") fail(Code::kInvalid, "no link can carry packets: {}", *refusal);
+      if (refusal) report.step("the link is a TCP relay, which flatters: {}", *refusal);
+      kind = refusal ? "stream" : "packets";
+    }
+    report.headline("link", options_.link);
+    report.headline("link_kind", kind);
+    if (kind == "packets") report.headline("default_tcp", default_congestion_control());
+  }
 
   // A node's own last words explain a failure better than a client's lost connection does.
   void run_body(Rig& rig) const {

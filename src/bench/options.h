@@ -24,6 +24,7 @@ struct Options {
   std::vector<std::string> wrapper;
   unsigned followers = 0;
   std::string link = "fast";
+  std::string link_kind;  // "packets" or "stream"; empty for packets where they can be had
 
   // A small computer for each of them
   bool own_computers = false;

@@ -26,6 +26,9 @@ class Report {
   void headline(std::string_view name, double value, int decimals = 2) {
     headline_ += fmt::format(" {}={:.{}f}", name, value, decimals);
   }
+  void headline(std::string_view name, std::string_view word) {
+    headline_ += fmt::format(" {}={}", name, word);
+  }
   // Makes the run fail, but lets it go on to its figures.
   void problem(std::string_view what) {
     step("FAILED: {}", what);

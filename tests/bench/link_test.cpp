@@ -31,33 +31,33 @@ class LinkTest : public testing::Test {
 };
 
 TEST_F(LinkTest, CarriesAndCountsEveryByteNoFasterThanItsShape) {
-  Link link("127.0.0.1:0", target());
-  link.set_shape({.mbit_per_second = 40, .round_trip_ms = 100, .loss_percent = 0.1});
+  const auto link = make_stream_link("127.0.0.1:0", target());
+  link->set_shape({.mbit_per_second = 40, .round_trip_ms = 100, .loss_percent = 0.1});
   std::string sent;
   for (int number = 0; sent.size() < 1'000'000; ++number) sent += std::to_string(number);
   const double start = now();
-  tcp::socket near = dial(link);
+  tcp::socket near = dial(*link);
   const std::jthread server([&] {
     tcp::socket far = acceptor_.accept();
     asio::write(far, asio::buffer(sent));
   });
   EXPECT_EQ(read_to_end(near), sent);
   EXPECT_GE(now() - start, 0.1 + 0.2 + 0.05);
-  EXPECT_EQ(link.bytes_down(), sent.size());
-  EXPECT_EQ(link.bytes_up(), 0);
+  EXPECT_EQ(link->bytes_down(), sent.size());
+  EXPECT_EQ(link->bytes_up(), 0);
 }
 
 TEST_F(LinkTest, ACutEndsConnectionsUntilTheLinkIsUpAgain) {
-  Link link("127.0.0.1:0", target());
-  tcp::socket near = dial(link);
+  const auto link = make_stream_link("127.0.0.1:0", target());
+  tcp::socket near = dial(*link);
   tcp::socket far = acceptor_.accept();
-  link.set_state(LinkState::kCut);
+  link->set_state(LinkState::kCut);
   EXPECT_EQ(read_to_end(near), "");
   EXPECT_EQ(read_to_end(far), "");
-  near = dial(link);
+  near = dial(*link);
   EXPECT_EQ(read_to_end(near), "");
-  link.set_state(LinkState::kUp);
-  near = dial(link);
+  link->set_state(LinkState::kUp);
+  near = dial(*link);
   far = acceptor_.accept();
   asio::write(far, asio::buffer(std::string("back")));
   far.close();
@@ -65,19 +65,19 @@ TEST_F(LinkTest, ACutEndsConnectionsUntilTheLinkIsUpAgain) {
 }
 
 TEST_F(LinkTest, ASilencedConnectionCarriesNothingEvenAfterwards) {
-  Link link("127.0.0.1:0", target());
-  tcp::socket near = dial(link);
+  const auto link = make_stream_link("127.0.0.1:0", target());
+  tcp::socket near = dial(*link);
   tcp::socket far = acceptor_.accept();
-  link.set_state(LinkState::kSilent);
-  link.set_state(LinkState::kUp);
+  link->set_state(LinkState::kSilent);
+  link->set_state(LinkState::kUp);
   asio::write(far, asio::buffer(std::string("lost")));
   sleep_for(0.1);
   EXPECT_EQ(near.available(), 0);
 }
 
 TEST_F(LinkTest, WithoutATargetItIsAProxy) {
-  const Link link("127.0.0.1:0", "");
-  tcp::socket near = dial(link);
+  const auto link = make_stream_link("127.0.0.1:0", "");
+  tcp::socket near = dial(*link);
   asio::write(near, asio::buffer(fmt::format("CONNECT {} HTTP/1.1\r\n\r\n", target())));
   tcp::socket far = acceptor_.accept();
   asio::write(far, asio::buffer(std::string("hello")));
@@ -87,7 +87,10 @@ TEST_F(LinkTest, WithoutATargetItIsAProxy) {
 
 TEST(LinkShape, IsANameOrARateAndADelay) {
   EXPECT_EQ(parse_link_shape("20/250").round_trip_ms, 250);
-  for (const char* bad : {"", "boat", "20", "20/250ms", "-1/5"})
+  const LinkShape bursty = parse_link_shape("ship,loss:1,burst:50/0.3/15");
+  EXPECT_EQ(bursty.loss_at(1), 0.01);
+  EXPECT_EQ(bursty.loss_at(16.6), 0.5);
+  for (const char* bad : {"ship,loss", "ship,burst:1/2", "ship,rain:1", "", "boat", "20", "20/250ms", "-1/5"})
     EXPECT_THROW(parse_link_shape(bad), Error) << bad;
 }
 

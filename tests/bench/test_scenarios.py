@@ -66,6 +66,12 @@ def test_a_killed_field_case_leaves_nothing_behind(lab):
     wait_until(lambda: str(lab.directory) not in subprocess.check_output(["losetup", "-a"], text=True))
 
 
+def test_a_result_names_its_link(lab):
+    link = ("--link", "20/50,loss:1", "--link-kind", "stream")
+    figures, _ = bench(lab, "live", *SMALL, "--seconds", 1, *link)
+    assert (figures["link"], figures["link_kind"]) == ("20/50,loss:1", "stream")
+
+
 def test_a_follower_that_cannot_get_in_step_is_a_failure_with_a_figure(lab):
     figures, _ = bench(lab, "catch-up", *SMALL, "--link", "0.01/100", "--give-up", 2, expect=1)
     assert (figures["in_step"], figures["wrong"]) == ("0", "0")

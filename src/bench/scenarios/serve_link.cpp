@@ -10,15 +10,15 @@ void serve_link(const Options& options, Report& report) {
   for (const int number : {SIGTERM, SIGINT, SIGUSR1, SIGUSR2}) sigaddset(&signals, number);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
 
-  Link link(options.listen, options.target);
-  link.set_shape(parse_link_shape(options.link));
-  report.step("a {} link listens on {}", options.link, link.address());
+  const auto link = make_stream_link(options.listen, options.target);
+  link->set_shape(parse_link_shape(options.link));
+  report.step("a {} link listens on {}", options.link, link->address());
   for (int number = 0; sigwait(&signals, &number) == 0 && number != SIGTERM && number != SIGINT;) {
-    link.set_state(number == SIGUSR1 ? LinkState::kCut : LinkState::kUp);
-    report.step("{} after {} bytes", number == SIGUSR1 ? "cut" : "up", link.bytes());
+    link->set_state(number == SIGUSR1 ? LinkState::kCut : LinkState::kUp);
+    report.step("{} after {} bytes", number == SIGUSR1 ? "cut" : "up", link->bytes());
   }
-  report.headline("bytes_down", static_cast<double>(link.bytes_down()), 0);
-  report.headline("bytes_up", static_cast<double>(link.bytes_up()), 0);
+  report.headline("bytes_down", static_cast<double>(link->bytes_down()), 0);
+  report.headline("bytes_up", static_cast<double>(link->bytes_up()), 0);
 }
 
 }  // namespace tidemark::bench

@@ -15,7 +15,6 @@ namespace {
 using asio::awaitable;
 using asio::use_awaitable;
 
-constexpr double kQueueSeconds = 0.05;     // of traffic waiting for the bottleneck
 constexpr double kSegmentSeconds = 0.002;  // traffic moves in pieces of about this long
 constexpr size_t kPacketBytes = 1448;
 constexpr size_t kLargestSegment = size_t{256} << 10;
@@ -83,17 +82,16 @@ struct Connection {
 
 using ConnectionPtr = std::shared_ptr<Connection>;
 
-}  // namespace
-
 // Everything but the byte counts belongs to the strand.
-class Link::Relay : public std::enable_shared_from_this<Relay> {
+class Relay : public std::enable_shared_from_this<Relay> {
  public:
-  Relay(const std::string& listen, std::string target)
+  Relay(const std::string& listen, std::string target, std::string via)
       : strand_(asio::make_strand(threads())),
         acceptor_(strand_, resolve(strand_, listen)),
         address_(Address{Address::parse(listen).host, acceptor_.local_endpoint().port()}.text()),
         drop_timer_(strand_),
-        target_(std::move(target)) {
+        target_(std::move(target)),
+        via_(std::move(via)) {
     acceptor_.set_option(tcp::socket::receive_buffer_size(kSocketBufferBytes));
   }
 
@@ -109,10 +107,12 @@ class Link::Relay : public std::enable_shared_from_this<Relay> {
   }
   void set_shape(LinkShape shape) {
     shape_ = shape;
+    up_since_ = now();
     schedule_drop();
   }
   void set_state(LinkState state) {
     state_ = state;
+    up_since_ = now();
     if (state == LinkState::kUp) return;
     for (const auto& weak : connections_) {
       const ConnectionPtr connection = weak.lock();
@@ -169,9 +169,10 @@ class Link::Relay : public std::enable_shared_from_this<Relay> {
       std::istringstream(request) >> method >> target;
     }
     co_await pause(connection->up.room, shape_.round_trip_ms / 1e3);
+    if (!via_.empty()) target = Address{via_, Address::parse(target).port}.text();
     const tcp::endpoint endpoint = resolve(strand_, target);
     connection->far.open(endpoint.protocol());
-    connection->far.set_option(tcp::socket::receive_buffer_size(kSocketBufferBytes));
+    if (via_.empty()) connection->far.set_option(tcp::socket::receive_buffer_size(kSocketBufferBytes));
     if (!connection->silent) co_await connection->far.async_connect(endpoint, use_awaitable);
     if (target_.empty() && !connection->silent) {
       asio::write(connection->near, asio::buffer(std::string_view("HTTP/1.1 200 OK\r\n\r\n")));
@@ -190,16 +191,16 @@ class Link::Relay : public std::enable_shared_from_this<Relay> {
     const auto size = static_cast<double>(bytes);
     double& busy_until = pipe.bottleneck.busy_until;
     busy_until = std::max(busy_until, now()) + (bytes_per_second() > 0 ? size / bytes_per_second() : 0);
-    const bool lost = random_.unit() < std::ceil(size / kPacketBytes) * shape_.loss_percent / 100;
+    const bool lost = random_.unit() < std::ceil(size / kPacketBytes) * shape_.loss_at(now() - up_since_);
     return busy_until + shape_.round_trip_ms / 1e3 * (lost ? 1.5 : 0.5);
   }
 
   awaitable<void> take_in(Connection& connection, Pipe& pipe) {
     std::string buffer;
     for (boost::system::error_code ended; !ended;) {
-      const double excess = pipe.bottleneck.busy_until - now() - kQueueSeconds;
+      const double excess = pipe.bottleneck.busy_until - now() - shape_.queue_ms / 1e3;
       if (pipe.from.is_open() && (excess > 0 || pipe.bytes >= kWindowBytes)) {
-        co_await pause(pipe.room, excess > 0 ? excess + kSegmentSeconds : kQueueSeconds);
+        co_await pause(pipe.room, excess > 0 ? excess + kSegmentSeconds : 1);
         continue;
       }
       const auto paced = static_cast<size_t>(bytes_per_second() * kSegmentSeconds);
@@ -239,51 +240,42 @@ class Link::Relay : public std::enable_shared_from_this<Relay> {
   const std::string address_;
   asio::steady_timer drop_timer_;
   const std::string target_;
+  const std::string via_;
   LinkShape shape_;
   LinkState state_ = LinkState::kUp;
+  double up_since_ = 0;
   Bottleneck upward_;
   Bottleneck downward_;
   workload::SplitMix random_{1};
   std::vector<std::weak_ptr<Connection>> connections_;
 };
 
-LinkShape parse_link_shape(const std::string& text) {
-  if (text == "fast") return {};
-  if (text == "ship") return {.mbit_per_second = 50, .round_trip_ms = 100};
-  if (text == "geostationary") {
-    return {.mbit_per_second = 10, .round_trip_ms = 600, .loss_percent = 0.1, .drop_every_seconds = 90};
+class StreamLink final : public Link {
+ public:
+  explicit StreamLink(std::shared_ptr<Relay> relay) : relay_(std::move(relay)) { relay_->start(); }
+  ~StreamLink() override {
+    relay_->call([this] { relay_->stop(); });
   }
-  LinkShape shape;
-  char slash = 0;
-  std::istringstream in(text);
-  if (!(in >> shape.mbit_per_second >> slash >> shape.round_trip_ms) || !in.eof() || slash != '/' ||
-      shape.mbit_per_second < 0 || shape.round_trip_ms < 0) {
-    fail(Code::kInvalid, "'{}' is not a link; give fast, ship, geostationary, or Mbit/ms such as 20/250",
-         text);
+
+  [[nodiscard]] std::string address() const override { return relay_->address(); }
+  void set_shape(LinkShape shape) override {
+    relay_->call([&] { relay_->set_shape(shape); });
   }
-  return shape;
+  void set_state(LinkState state) override {
+    relay_->call([&] { relay_->set_state(state); });
+  }
+  [[nodiscard]] uint64_t bytes_down() const override { return relay_->bytes_down(); }
+  [[nodiscard]] uint64_t bytes_up() const override { return relay_->bytes_up(); }
+
+ private:
+  std::shared_ptr<Relay> relay_;
+};
+
+}  // namespace
+
+std::unique_ptr<Link> make_stream_link(const std::string& listen, const std::string& target,
+                                       const std::string& via) {
+  return std::make_unique<StreamLink>(std::make_shared<Relay>(listen, target, via));
 }
-
-Link::Link(const std::string& listen, const std::string& target)
-    : relay_(std::make_shared<Relay>(listen, target)) {
-  relay_->start();
-}
-
-Link::~Link() {
-  relay_->call([this] { relay_->stop(); });
-}
-
-std::string Link::address() const { return relay_->address(); }
-
-void Link::set_shape(LinkShape shape) {
-  relay_->call([&] { relay_->set_shape(shape); });
-}
-
-void Link::set_state(LinkState state) {
-  relay_->call([&] { relay_->set_state(state); });
-}
-
-uint64_t Link::bytes_down() const { return relay_->bytes_down(); }
-uint64_t Link::bytes_up() const { return relay_->bytes_up(); }
 
 }  // namespace tidemark::bench

@@ -1,0 +1,178 @@
+// One TUN device. Each packet is held, and written back with its two addresses swapped, which keeps its
+// checksums right. So a call to the device's far address arrives at the same port of this host.
+#include <netinet/ip.h>
+#include <netinet/tcp.h>
+#include <poll.h>
+
+#include <array>
+#include <atomic>
+#include <bit>
+#include <cstring>
+#include <deque>
+#include <mutex>
+#include <random>
+#include <set>
+#include <thread>
+
+#include "bench/clock.h"
+#include "bench/link.h"
+#include "bench/private_network.h"
+#include "io/address.h"
+#include "workload/random.h"
+
+namespace tidemark::bench {
+namespace {
+
+constexpr size_t kLargestPacket = 1500;
+constexpr double kLongestWaitSeconds = 0.05;
+
+struct Headers {
+  iphdr ip;
+  tcphdr tcp;
+};
+
+struct Packet {
+  Headers headers;
+  std::array<char, kLargestPacket - sizeof(Headers)> rest;
+
+  [[nodiscard]] size_t size() const { return ntohs(headers.ip.tot_len); }
+  [[nodiscard]] size_t payload() const { return size() - sizeof(iphdr) - size_t{4} * headers.tcp.doff; }
+};
+
+uint16_t checksum(const auto& value, uint32_t sum = 0) {
+  for (const uint16_t word : std::bit_cast<std::array<uint16_t, sizeof value / 2>>(value)) sum += word;
+  while (sum > 0xffff) sum = (sum & 0xffff) + (sum >> 16);
+  return static_cast<uint16_t>(~sum);
+}
+
+// What a host answers to a connection that it does not know. The addresses have been swapped already.
+Headers reset_for(const Headers& packet) {
+  Headers reset{.ip = packet.ip, .tcp = {}};
+  reset.ip.tot_len = htons(sizeof reset);
+  reset.ip.check = 0;
+  reset.ip.check = checksum(reset.ip);
+  tcphdr& tcp = reset.tcp;
+  tcp.source = packet.tcp.dest;
+  tcp.dest = packet.tcp.source;
+  tcp.seq = packet.tcp.ack_seq;
+  tcp.ack_seq = htonl(ntohl(packet.tcp.seq) + 1);
+  tcp.doff = sizeof tcp / 4;
+  tcp.rst = 1;
+  tcp.ack = packet.tcp.syn;
+  const std::array<uint32_t, 3> pseudo_header{reset.ip.saddr, reset.ip.daddr,
+                                              htonl(IPPROTO_TCP << 16 | sizeof tcp)};
+  tcp.check = checksum(tcp, static_cast<uint16_t>(~checksum(pseudo_header)));
+  return reset;
+}
+
+std::string next_prefix() {
+  static std::atomic<unsigned> made = 0;
+  const unsigned number = made++;
+  return fmt::format("10.{}.{}", number / 256, number % 256);
+}
+
+class PacketLink final : public Link {
+ public:
+  explicit PacketLink(const std::string& target)
+      : proxy_(target.empty() ? make_stream_link("127.0.0.1:0", "", prefix_ + ".2") : nullptr),
+        address_(proxy_ ? proxy_->address() : Address{prefix_ + ".2", Address::parse(target).port}.text()) {}
+
+  [[nodiscard]] std::string address() const override { return address_; }
+  void set_shape(LinkShape shape) override {
+    const std::scoped_lock lock(mutex_);
+    shape_ = shape;
+    up_since_ = last_drop_ = now();
+  }
+  void set_state(LinkState state) override {
+    const std::scoped_lock lock(mutex_);
+    state_ = state;
+    up_since_ = last_drop_ = now();
+    if (state == LinkState::kCut) connections_.clear();
+  }
+  [[nodiscard]] uint64_t bytes_down() const override { return down_.delivered; }
+  [[nodiscard]] uint64_t bytes_up() const override { return up_.delivered; }
+
+ private:
+  struct Direction {
+    std::deque<std::pair<double, Packet>> under_way;  // with their times of arrival
+    double busy_until = 0;
+    std::atomic<uint64_t> delivered = 0;
+  };
+
+  void run(const std::stop_token& stop) {
+    while (!stop.stop_requested()) {
+      Packet packet{};
+      const bool arrived = ::read(tunnel_.get(), &packet, sizeof packet) > 0;
+      if (arrived && packet.headers.ip.version == 4 && packet.headers.ip.protocol == IPPROTO_TCP)
+        take(packet);
+      const double wait = std::min(deliver(up_), deliver(down_));
+      if (arrived) continue;
+      pollfd input{.fd = tunnel_.get(), .events = POLLIN};
+      const timespec limit{.tv_nsec = static_cast<long>(wait * 1e9)};
+      ::ppoll(&input, 1, &limit, nullptr);
+    }
+  }
+
+  void take(Packet& packet) {
+    const std::scoped_lock lock(mutex_);
+    const double time = now();
+    if (state_ == LinkState::kSilent) return;
+    if (shape_.drop_every_seconds > 0 && time - last_drop_ >= shape_.drop_every_seconds) {
+      last_drop_ = time;
+      connections_.clear();
+    }
+    iphdr& ip = packet.headers.ip;
+    std::swap(ip.saddr, ip.daddr);
+    const tcphdr& tcp = packet.headers.tcp;
+    if (tcp.syn != 0 && tcp.ack == 0 && state_ == LinkState::kUp) connections_.emplace(tcp.source, tcp.dest);
+    const bool upward = connections_.contains({tcp.source, tcp.dest});
+    if (upward || connections_.contains({tcp.dest, tcp.source}))
+      return carry(upward ? up_ : down_, packet, time);
+    if (tcp.rst != 0) return;
+    const Headers reset = reset_for(packet.headers);
+    std::ignore = ::write(tunnel_.get(), &reset, sizeof reset);
+  }
+
+  // A packet that is lost on the way has used the bottleneck all the same.
+  void carry(Direction& direction, const Packet& packet, double time) {
+    if (direction.busy_until - time > shape_.queue_ms / 1e3) return;
+    direction.busy_until = std::max(direction.busy_until, time);
+    if (shape_.mbit_per_second > 0)
+      direction.busy_until += static_cast<double>(packet.size()) * 8 / 1e6 / shape_.mbit_per_second;
+    if (random_.unit() < shape_.loss_at(time - up_since_)) return;
+    direction.under_way.emplace_back(direction.busy_until + shape_.round_trip_ms / 2e3, packet);
+  }
+
+  // Returns how long until there is more to deliver.
+  double deliver(Direction& direction) {
+    for (; !direction.under_way.empty(); direction.under_way.pop_front()) {
+      const auto& [arrival, packet] = direction.under_way.front();
+      if (const double wait = arrival - now(); wait > 0) return std::min(wait, kLongestWaitSeconds);
+      if (::write(tunnel_.get(), &packet, packet.size()) > 0) direction.delivered += packet.payload();
+    }
+    return kLongestWaitSeconds;
+  }
+
+  const std::string prefix_ = next_prefix();
+  const Descriptor tunnel_ = open_tunnel(prefix_);
+  const std::unique_ptr<Link> proxy_;
+  const std::string address_;
+  Direction up_;
+  Direction down_;
+  workload::SplitMix random_{std::random_device()()};
+  std::mutex mutex_;  // guards all below but the thread
+  LinkShape shape_;
+  LinkState state_ = LinkState::kUp;
+  double up_since_ = 0;
+  double last_drop_ = 0;
+  std::set<std::pair<uint16_t, uint16_t>> connections_;  // the caller's port, and the one that it called
+  std::jthread thread_{[this](const std::stop_token& stop) { run(stop); }};
+};
+
+}  // namespace
+
+std::unique_ptr<Link> make_packet_link(const std::string& target) {
+  return std::make_unique<PacketLink>(target);
+}
+
+}  // namespace tidemark::bench
