@@ -36,6 +36,11 @@ struct Cell {
   Version written = 0;
 
   [[nodiscard]] bool large() const { return large_size != 0; }
+  // The version that put the value.
+  [[nodiscard]] Version value_version() const {
+    if (large()) return ref.birth;
+    return written != 0 ? written : stamp;
+  }
   // For a cell whose value stays the same, so that a transfer need not send the value again.
   void restamp(Version version) {
     if (!large() && written == 0 && stamp != version) written = stamp;

@@ -35,6 +35,13 @@ std::optional<Annex> Annex::of(const Label& label) {
   return annex;
 }
 
+void require_on_history(const Label& label, Version version) {
+  const auto annex = Annex::of(label);
+  if (version == 0 || (annex && !annex->lineage->point_at(version).none())) return;
+  fail(Code::kAbandoned,
+       "version {} was dropped from history, as by a restore or promotion; start again from 0", version);
+}
+
 Label label_for(const PublicKey& key, const Position& position, uint64_t restore_id) {
   return {.version = position.version(),
           .commit_time_ms = position.header.commit_time_ms,

@@ -19,6 +19,9 @@ struct Annex {
   static std::optional<Annex> of(const Label& label);
 };
 
+// Throws kAbandoned unless a version, which is not past the label's, is 0 or on its history.
+void require_on_history(const Label& label, Version version);
+
 Label label_for(const PublicKey& key, const Position& position, uint64_t restore_id);
 
 // The snapshot's position, not yet signed. Hashes its new pages.

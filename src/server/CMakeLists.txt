@@ -1,4 +1,4 @@
-tidemark_layer(server tidemark_resp tidemark_text tidemark_io tidemark_store)
+tidemark_layer(server tidemark_resp tidemark_text tidemark_io tidemark_replica)
 target_link_libraries(tidemark_server PRIVATE Boost::headers OpenSSL::SSL spdlog::spdlog)
 set_source_files_properties(status_report.cpp PROPERTIES COMPILE_DEFINITIONS
                                                          TIDEMARK_SOFTWARE_VERSION="${PROJECT_VERSION}")

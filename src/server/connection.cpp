@@ -23,8 +23,6 @@ constexpr milliseconds kMemoryPatience{2000};
 constexpr milliseconds kLinger{2000};
 // A backup or a large transaction may pause for this many stall timeouts.
 constexpr int kHolderPatience = 20;
-// A wait for a version is renewed this often, so that none outlives its client for long.
-constexpr milliseconds kWaitSlice{1000};
 
 }  // namespace
 
@@ -288,24 +286,6 @@ void Connection::run_job(Lane lane, Job job, Done<void> then) {
       resume_with<ReaderPtr>([then = std::move(then)](const std::expected<ReaderPtr, Error>& ran) mutable {
         then(ran ? std::expected<void, Error>() : std::unexpected(ran.error()));
       }));
-}
-
-void Connection::wait_for_version(Version version, milliseconds timeout, Done<Label> then) {
-  wait_until(version, std::chrono::steady_clock::now() + timeout, std::move(then));
-}
-
-void Connection::wait_until(Version version, Instant deadline, Done<Label> then) {
-  const Duration left = std::max(deadline - std::chrono::steady_clock::now(), Duration::zero());
-  auto renew = [this, version, deadline, last = left <= kWaitSlice,
-                then = std::move(then)](std::expected<Label, Error> label) mutable {
-    if (label || label.error().code() != Code::kTimeout || last || peer_ended_) {
-      then(std::move(label));
-    } else {
-      wait_until(version, deadline, std::move(then));
-    }
-  };
-  context().node.wait_version(version, std::min<Duration>(left, kWaitSlice),
-                              resume_with<Label>(std::move(renew)));
 }
 
 void Connection::note_moved(size_t bytes) {

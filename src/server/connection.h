@@ -85,6 +85,9 @@ class Connection : public Watcher, public std::enable_shared_from_this<Connectio
   // If the read is cold or long, leaves the output as it was and returns the lane to run it in.
   std::optional<Lane> try_read_on_loop(const std::function<void(Reader&)>& read);
   void wait_for_version(Version version, std::chrono::milliseconds timeout, Done<Label> then);
+  // Until the node has reached the request's version and, if it blocks, the range has changed or time is up.
+  // `then` may run before it returns. Throws as Node::view().
+  void wait_for_changes(const ChangesRequest& request, Done<void> then);
 
  private:
   enum class Phase : uint8_t {
@@ -105,6 +108,7 @@ class Connection : public Watcher, public std::enable_shared_from_this<Connectio
   void schedule();
   void close();
   void wait_until(Version version, Instant deadline, Done<Label> then);
+  void watch_until(const ChangesQuery& query, Instant deadline, Done<void> then);
   void note_moved(size_t bytes);
   void note_progress();
   template <class Work>

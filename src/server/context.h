@@ -7,6 +7,7 @@
 #include "io/executor.h"
 #include "node/node.h"
 #include "server/budget.h"
+#include "server/change_watch.h"
 #include "server/counters.h"
 #include "server/lag_history.h"
 #include "server/passwords.h"
@@ -25,6 +26,7 @@ struct Context {
   std::unique_ptr<Executor> short_pool;
   std::unique_ptr<Executor> long_pool;
   LagHistory lag_history;
+  ChangeWatch change_watch{node};
   std::atomic<size_t> open_connections = 0;
   std::atomic<size_t> outstanding_commit_bytes = 0;
 

@@ -17,6 +17,8 @@ constexpr size_t kMaxReplyBytes = 128 * kMiB;
 constexpr size_t kMaxRangeBytes = 8 * kMiB;
 constexpr size_t kDefaultRangeLimit = 1000;
 constexpr std::chrono::milliseconds kDefaultPin = std::chrono::seconds(60);
+// For a node that is behind, without BLOCK. Stock clients often give up after 5 s.
+constexpr std::chrono::milliseconds kDefaultChangesWait = std::chrono::seconds(2);
 constexpr std::chrono::milliseconds kLongestWait = std::chrono::hours(24 * 7);
 
 // Any buffer may be this large without drawing on the budget, so small requests work when it is spent.

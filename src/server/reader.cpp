@@ -1,6 +1,7 @@
 #include "server/reader.h"
 
 #include "page/geometry.h"
+#include "replica/annex.h"
 
 namespace tidemark::server {
 namespace {
@@ -16,6 +17,12 @@ constexpr size_t kCopiesOfLargeValue = 2;
 constexpr uint64_t kHotRangeKeys = 256;
 
 }  // namespace
+
+KeyRange changes_range(Bytes start, Bytes end) {
+  if (const size_t longest = std::max(start.size(), end.size()); longest > kMaxKeyBytes + 1)
+    fail(Code::kInvalid, "a range's bound has {} bytes; the limit is {}", longest, kMaxKeyBytes + 1);
+  return {std::string(start), std::string(end)};
+}
 
 bool Reader::append_value(const Snapshot& snapshot, Bytes key, const BeforeValue& before, std::string& out) {
   if (key.empty() || key.size() > kMaxKeyBytes) {
@@ -72,6 +79,19 @@ bool Reader::scan(const Snapshot& snapshot, const RangeQuery& query,
     return true;
   }
   return more;
+}
+
+Changes Reader::changes(const Snapshot& snapshot, ChangesQuery query) {
+  if (query.since > snapshot.version()) {
+    fail(Code::kTimeout, "version {} has not arrived: this read is at {}", query.since, snapshot.version());
+  }
+  require_on_history(snapshot.label(), query.since);
+  query.most_bytes = kMaxRangeBytes;
+  // Each may lie in another leaf, and is held both in the list and in the reply.
+  return list_changes(snapshot, query, access(query.limit > kHotRangeKeys), [&](size_t size) {
+    count_lookup();
+    charge(2 * (sizeof(Change) + size));
+  });
 }
 
 Access Reader::access(bool walk) const {

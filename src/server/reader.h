@@ -3,7 +3,7 @@
 #pragma once
 
 #include "server/budget.h"
-#include "store/snapshot.h"
+#include "store/changes.h"
 
 namespace tidemark::server {
 
@@ -12,6 +12,14 @@ struct RangeQuery {
   Direction direction = Direction::kForward;
   uint64_t limit = kDefaultRangeLimit;
 };
+
+struct ChangesRequest {
+  ChangesQuery query;
+  std::optional<std::chrono::milliseconds> block;
+};
+
+// A blocked client keeps its bounds, so they are refused if longer than any key needs.
+KeyRange changes_range(Bytes start, Bytes end);
 
 enum class Lane : uint8_t { kLoop, kShort, kLong };
 
@@ -30,6 +38,8 @@ class Reader {
   // Returns whether keys were left out.
   bool scan(const Snapshot& snapshot, const RangeQuery& query,
             const std::function<void(Bytes, Bytes)>& visit);
+  // Throws kTimeout if the snapshot is behind the query's version, and kAbandoned if it is off its history.
+  Changes changes(const Snapshot& snapshot, ChangesQuery query);
   // For memory that the reply takes beyond its keys and values.
   void charge(size_t bytes) {
     make_room(bytes, 1);

@@ -45,13 +45,6 @@ void append_escaped(std::string& out, Bytes text) {
   });
 }
 
-void append_member(std::string& out, Bytes name, Bytes bytes) {
-  const bool is_text = is_utf8(bytes);
-  out.append("\"").append(name).append(is_text ? "\":\"" : "_base64\":\"");
-  (is_text ? append_escaped : append_base64)(out, bytes);
-  out += '"';
-}
-
 // Whether some ending would make a character of these bytes. Every lead byte allows one of the two extremes.
 bool begins_character(Bytes start) {
   for (const char filler : {'\x80', '\xBF'}) {
@@ -98,11 +91,18 @@ bool decode_base64(Bytes text, std::string& bytes) {
   return true;
 }
 
+void append_json_member(std::string& out, Bytes name, Bytes bytes) {
+  const bool is_text = is_utf8(bytes);
+  out.append("\"").append(name).append(is_text ? "\":\"" : "_base64\":\"");
+  (is_text ? append_escaped : append_base64)(out, bytes);
+  out += '"';
+}
+
 void append_json_record(std::string& out, Bytes key, Bytes value) {
   out += '{';
-  append_member(out, "key", key);
+  append_json_member(out, "key", key);
   out += ',';
-  append_member(out, "value", value);
+  append_json_member(out, "value", value);
   out += '}';
 }
 

@@ -17,7 +17,9 @@ void append_base64(std::string& out, Bytes bytes);
 // Takes only the standard alphabet, with padding and no spaces. Returns whether `text` was that.
 [[nodiscard]] bool decode_base64(Bytes text, std::string& bytes);
 
-// Appends {"key":...,"value":...}, with key_base64 or value_base64 for bytes that are not UTF-8.
+// Appends "name":"text", or "name_base64":"..." for bytes that are not UTF-8.
+void append_json_member(std::string& out, Bytes name, Bytes bytes);
+// Appends {"key":...,"value":...} in the same way.
 void append_json_record(std::string& out, Bytes key, Bytes value);
 
 }  // namespace tidemark

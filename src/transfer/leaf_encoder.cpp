@@ -51,7 +51,7 @@ uint64_t LeafEncoder::add_changed(const Cell& cell, Version floor) {
 
   if (!record.key.empty()) record.key = without_known_prefix();
 
-  const Version written = cell.large() ? cell.ref.birth : cell.written != 0 ? cell.written : cell.stamp;
+  const Version written = cell.value_version();
   if (is_held(written, floor)) {
     out_.add({.op = Op::kRestamp, .record = record});
     return 0;

@@ -1,12 +1,15 @@
 """Real clients with their default settings, and the examples."""
 
 import os
+import sqlite3
+import subprocess
 import sys
+from contextlib import contextmanager
 
 import pytest
 import redis
 
-from harness import ROOT, run_program
+from harness import ROOT, run_program, wait_until
 from harness.wire import encode
 
 EXAMPLES = ROOT / "examples" / "clients"
@@ -81,6 +84,58 @@ def test_the_booking_example(primary):
         assert run_program(*book, holder) == f"{primary.version()}\n"
         assert "taken" in run_program(*book, other, expect=1)
         assert primary.read("slot/MV-Tern/bay-12") == holder.encode()
+
+
+@contextmanager
+def running_example(name, *words, **options):
+    process = subprocess.Popen([sys.executable, "-B", EXAMPLES / name, *words], **options)
+    try:
+        yield
+    finally:
+        process.kill()
+        process.wait()
+
+
+def test_the_screen_example(lab, primary):
+    depot, screen = lab.follower(primary), lab.directory / "screen"
+    with open(screen, "w") as out, running_example("depot_screen.py", depot.address, "slot/", stdout=out):
+        for words, shown in [
+            (
+                ["PUT", "slot/1", "TW-1", "PUT", "slot/2", "TW\x1b2", "PUT", "t", "x"],
+                "2 slot/1 TW-1 slot/2 TW?2",
+            ),
+            (["DEL", "slot/2"], "1 slot/1 TW-1"),
+        ]:
+            wanted = f"version {primary.call('COMMIT', *words)}: {shown}"
+            wait_until(lambda: " ".join(screen.read_text().split()).endswith(wanted), wanted)
+
+
+def test_the_index_example_goes_on_after_a_kill_and_a_restore(lab, primary):
+    file = lab.directory / "index.sqlite"
+
+    def expect_booked(numbers):
+        def indexed():
+            try:
+                rows = sqlite3.connect(file).execute("SELECT key FROM bookings WHERE status = 'booked'")
+                return {key for (key,) in rows} == {b"booking/%d" % number for number in numbers}
+            except sqlite3.OperationalError:
+                return False
+
+        wait_until(indexed, "the index")
+
+    primary.put({f"booking/{number}": '{"status": "booked"}' for number in range(2500)})
+    lab.run("backup", primary.address, "backup")
+    with running_example("local_index.py", primary.address, file):
+        expect_booked(range(2500))
+    primary.call("COMMIT", "DEL", "booking/0", "PUT", "booking/1", '{"status": "loaded"}')
+    with running_example("local_index.py", primary.address, file):
+        expect_booked(range(2, 2500))
+        primary.put({"booking/2500": '{"status": "booked"}'})
+        expect_booked(range(2, 2501))
+        primary.stop()
+        lab.run_on(primary, "restore", "--from", "backup")
+        primary.start()
+        expect_booked(range(2500))
 
 
 def test_the_depot_example(lab, primary):

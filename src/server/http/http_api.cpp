@@ -85,6 +85,8 @@ void HttpConnection::route(const HttpHead& head, std::string body) {
     get_key(head);
   } else if (path == "/v1/range") {
     get_range(head);
+  } else if (path == "/v1/changes") {
+    get_changes(head);
   } else if (path == "/v1/commit") {
     post_commit(std::move(body));
   } else if (path == "/v1/pin") {
@@ -107,8 +109,9 @@ void HttpConnection::route(const HttpHead& head, std::string body) {
   } else if (const auto file = fleet_page_file(path)) {
     respond(*file);
   } else {
-    throw HttpError(HttpStatus::kNotFound, Code::kInvalid,
-                    "no such path; the API has /v1/keys/KEY, /v1/range, /v1/commit, /v1/pin and /v1/status");
+    throw HttpError(
+        HttpStatus::kNotFound, Code::kInvalid,
+        "no such path; the API has /v1/keys/KEY, /v1/range, /v1/changes, /v1/commit, /v1/pin and /v1/status");
   }
 }
 

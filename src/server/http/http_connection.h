@@ -44,6 +44,7 @@ class HttpConnection final : public Connection {
   void route(const HttpHead& head, std::string body);
   void get_key(const HttpHead& head);
   void get_range(const HttpHead& head);
+  void get_changes(const HttpHead& head);  // in http_changes.cpp
   void post_commit(std::string body);
   void post_pin(const HttpHead& head);
   void get_readiness();

@@ -29,7 +29,8 @@ const RespConnection::Command& RespConnection::find_command(Arguments request) c
       {"MSET", "key value [key value ...]", 2, kAny, kOwner, kWrite, &Self::write},
       {"DEL", "key [key ...]", 1, kAny, kOwner, kWrite, &Self::write},
       {"VERSION", "", 0, 0, kReader, kRead, &Self::read},
-      {"AT", "version READ|RANGE|PIN ...", 2, kAny, kReader, kRead, &Self::read},
+      {"CHANGES", "since start end [LIMIT n] [BLOCK ms]", 3, 7, kReader, kRead, &Self::changes},
+      {"AT", "version READ|RANGE|CHANGES|PIN ...", 2, kAny, kReader, kRead, &Self::read},
       {"WAITVERSION", "version timeout_ms", 2, 2, kReader, kOther, &Self::wait_version},
       {"PIN", "[ttl_ms]", 0, 1, kReader, kOther, &Self::pin},
       {"MULTI", "", 0, 0, kReader, kSession, &Self::multi},
@@ -68,7 +69,8 @@ const RespConnection::Command& RespConnection::find_command(Arguments request) c
   }
   if (!known) {
     fail(Code::kInvalid,
-         "unknown command {}; Tidemark's are COMMIT, READ, RANGE, VERSION, WAITVERSION, PIN, AT and INFO",
+         "unknown command {}; Tidemark's are COMMIT, READ, RANGE, CHANGES, VERSION, WAITVERSION, PIN, AT and "
+         "INFO",
          shown(request[0]));
   }
   if (rights_ < command->needs) {

@@ -116,7 +116,10 @@ void RespConnection::reply_from_pool(Lane lane, std::move_only_function<std::str
 
 void RespConnection::read(Arguments request) {
   const SnapshotPtr pinned = pinned_for(context().node, request);
-  const SnapshotPtr& snapshot = pinned ? pinned : view();
+  read_at(pinned ? pinned : view(), request);
+}
+
+void RespConnection::read_at(const SnapshotPtr& snapshot, Arguments request) {
   const auto read = [&](Reader& reader) { answer_read(*snapshot, request, reader, protocol_, out()); };
   const auto lane = try_read_on_loop(std::ref(read));
   if (!lane) return;

@@ -62,6 +62,7 @@ class RespConnection final : public Connection {
   void queue(const Command& command, Arguments request);
   void submit(Commit commit, WriteReply reply, std::unique_ptr<Transaction> transaction);
   const SnapshotPtr& view();
+  void read_at(const SnapshotPtr& snapshot, Arguments request);
   void reply_from_pool(Lane lane, std::move_only_function<std::string(Reader&)> work);
   void log_in(Bytes password);
   void start_download(const std::function<void(Done<std::unique_ptr<Download>>)>& start);
@@ -82,6 +83,7 @@ class RespConnection final : public Connection {
 
   void write(Arguments request);
   void read(Arguments request);
+  void changes(Arguments request);
   void pin(Arguments request);
   void wait_version(Arguments request);
   void multi(Arguments request);

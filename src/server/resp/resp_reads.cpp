@@ -1,15 +1,10 @@
 #include "server/resp/resp_reads.h"
 
 #include "server/numbers.h"
+#include "server/resp/resp_changes.h"
 
 namespace tidemark::server {
 namespace {
-
-void put_head(std::string& out, size_t elements, const Label& label) {
-  resp::put_array(out, elements);
-  resp::put_integer(out, label.version);
-  resp::put_integer(out, label.restore_id);
-}
 
 void answer_keys(const Snapshot& snapshot, Arguments keys, Reader& reader, resp::Protocol protocol,
                  std::string& out) {
@@ -65,8 +60,10 @@ SnapshotPtr pinned_for(Node& node, Arguments request) {
   const Version version = require_number(request[1], "the version");
   if (is_word(request[2], "PIN") && request.size() <= 4)
     return node.renew_pin(version, pin_ttl(request.subspan(2)));
-  if (!is_word(request[2], "READ") && !is_word(request[2], "RANGE")) {
-    fail(Code::kInvalid, "write AT version READ ..., AT version RANGE ... or AT version PIN [ttl_ms]");
+  if (!is_word(request[2], "READ") && !is_word(request[2], "RANGE") && !is_word(request[2], "CHANGES")) {
+    fail(
+        Code::kInvalid,
+        "write AT version READ ..., AT version RANGE ..., AT version CHANGES ... or AT version PIN [ttl_ms]");
   }
   return node.pinned(version);
 }
@@ -82,9 +79,17 @@ void answer_read(const Snapshot& snapshot, Arguments request, Reader& reader, re
     answer_keys(snapshot, request.subspan(1), reader, protocol, out);
   } else if (is_word(request[0], "RANGE")) {
     answer_range(snapshot, parse_range(request.subspan(1)), reader, out);
+  } else if (is_word(request[0], "CHANGES")) {
+    answer_changes(snapshot, parse_changes(request.subspan(1)).query, reader, protocol, out);
   } else {
     put_label(out, snapshot.label());
   }
+}
+
+void put_head(std::string& out, size_t elements, const Label& label) {
+  resp::put_array(out, elements);
+  resp::put_integer(out, label.version);
+  resp::put_integer(out, label.restore_id);
 }
 
 void put_label(std::string& out, const Label& label) {

@@ -1,4 +1,4 @@
-// The RESP requests that read one version: READ, RANGE, VERSION and AT.
+// The RESP requests that read one version: READ, RANGE, CHANGES, VERSION and AT.
 #pragma once
 
 #include "node/node.h"
@@ -19,6 +19,8 @@ Duration pin_ttl(Arguments request);
 void answer_read(const Snapshot& snapshot, Arguments request, Reader& reader, resp::Protocol protocol,
                  std::string& out);
 
+// Begins an array of that many elements with the version and the restore id.
+void put_head(std::string& out, size_t elements, const Label& label);
 // The reply of VERSION, WAITVERSION and PIN.
 void put_label(std::string& out, const Label& label);
 

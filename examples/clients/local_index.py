@@ -1,0 +1,47 @@
+#!/usr/bin/env python3
+"""Keeps an SQLite index of the bookings by status. After a stop or a crash it goes on where it was.
+
+usage: local_index.py ADDRESS FILE
+Then: sqlite3 FILE "SELECT key FROM bookings WHERE status = 'booked'"
+"""
+
+import json
+import sqlite3
+import sys
+
+from follow_changes import follow
+
+SCHEMA = """
+    CREATE TABLE IF NOT EXISTS bookings (key BLOB PRIMARY KEY, status TEXT);
+    CREATE INDEX IF NOT EXISTS by_status ON bookings (status);
+    CREATE TABLE IF NOT EXISTS progress AS SELECT 0 AS version;
+"""
+
+
+def status_in(value: bytes) -> str | None:
+    try:
+        return str(json.loads(value)["status"])
+    except (ValueError, LookupError, TypeError):
+        return None
+
+
+def main(address: str, file: str) -> None:
+    index = sqlite3.connect(file)
+    index.executescript(SCHEMA)
+    (since,) = index.execute("SELECT version FROM progress").fetchone()
+    for version, operations in follow(address, since, "booking/", "booking0"):
+        # The rows and their version change together, so the index always is of one exact version.
+        with index:
+            for verb, first, second in operations:
+                if verb == b"PUT":
+                    index.execute("REPLACE INTO bookings VALUES (?, ?)", (first, status_in(second)))
+                else:
+                    index.execute("DELETE FROM bookings WHERE key >= ? AND key < ?", (first, second))
+            index.execute("UPDATE progress SET version = ?", (version,))
+        print(f"Indexed up to version {version}", flush=True)
+
+
+if __name__ == "__main__":
+    if len(sys.argv) != 3:
+        sys.exit(__doc__)
+    main(*sys.argv[1:])

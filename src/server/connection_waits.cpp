@@ -1,0 +1,61 @@
+// How a request waits for a version, or for a change.
+#include "server/connection.h"
+
+namespace tidemark::server {
+namespace {
+
+using std::chrono::milliseconds;
+
+// A wait is renewed this often, so that none outlives its client for long.
+constexpr milliseconds kWaitSlice{1000};
+
+Duration time_until(Instant deadline) {
+  return std::max(deadline - std::chrono::steady_clock::now(), Duration::zero());
+}
+
+}  // namespace
+
+void Connection::wait_for_version(Version version, milliseconds timeout, Done<Label> then) {
+  wait_until(version, std::chrono::steady_clock::now() + timeout, std::move(then));
+}
+
+void Connection::wait_until(Version version, Instant deadline, Done<Label> then) {
+  const Duration left = time_until(deadline);
+  auto renew = [this, version, deadline, last = left <= kWaitSlice,
+                then = std::move(then)](std::expected<Label, Error> label) mutable {
+    if (label || label.error().code() != Code::kTimeout || last || peer_ended_) {
+      then(std::move(label));
+    } else {
+      wait_until(version, deadline, std::move(then));
+    }
+  };
+  context().node.wait_version(version, std::min<Duration>(left, kWaitSlice),
+                              resume_with<Label>(std::move(renew)));
+}
+
+void Connection::wait_for_changes(const ChangesRequest& request, Done<void> then) {
+  const bool reached = context().node.view()->version() >= request.query.since;
+  if (reached && !request.block) return then({});
+  const Instant deadline = std::chrono::steady_clock::now() + request.block.value_or(kDefaultChangesWait);
+  if (reached) return watch_until(request.query, deadline, std::move(then));
+  wait_until(
+      request.query.since, deadline,
+      [this, request, deadline, then = std::move(then)](const std::expected<Label, Error>& label) mutable {
+        if (!label) return then(std::unexpected(label.error()));
+        if (!request.block) return then({});
+        watch_until(request.query, deadline, std::move(then));
+      });
+}
+
+void Connection::watch_until(const ChangesQuery& query, Instant deadline, Done<void> then) {
+  const Duration left = time_until(deadline);
+  auto renew = [this, query, deadline, last = left <= kWaitSlice,
+                then = std::move(then)](const std::expected<bool, Error>& read_now) mutable {
+    if (read_now.value_or(true) || last || peer_ended_) return then({});
+    watch_until(query, deadline, std::move(then));
+  };
+  context().change_watch.add(query.since, query.range, std::min<Duration>(left, kWaitSlice),
+                             resume_with<bool>(std::move(renew)));
+}
+
+}  // namespace tidemark::server
