@@ -176,7 +176,7 @@ void add_serving(App& app, Serving& serving, NodeOptions& node) {
 
   app.option_defaults()->group("Limits");
   add_megabytes(app, "--spool-mb", node.fleet.spool_budget_bytes, 1,
-                "Disk for catch-up bodies (default a quarter of the data file, at least 64)");
+                "Disk for catch-up bodies (default the data's unpacked size, at least 64)");
   add_megabytes(app, "--pin-mb", node.replica.hold_budget_bytes, 1,
                 "Room for the old pages of pins and backups (default the data's size, at least 256)");
   add_rate(app, "--scrub-rate", node.replica.scrub_bytes_per_second,

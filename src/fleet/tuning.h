@@ -33,11 +33,10 @@ struct FleetTuning {
   size_t piece_bytes = size_t{64} << 10;   // the largest frame of a body
   size_t window_bytes = size_t{8} << 20;   // the most that is sent and not yet applied
   Duration encode_lead = Millis(200);      // the next body begins this long before the link would fall idle
-  uint64_t spool_budget_bytes = 0;         // 0: a quarter of the data file, and at least 64 MiB
+  uint64_t spool_budget_bytes = 0;         // 0: the size of the tree, and at least 64 MiB
   Duration spool_linger = Millis(15'000);  // for followers that may yet share it
   Duration spool_keep = Millis(600'000);   // for a follower that was cut off part way
-  uint64_t min_bytes_per_second = 4096;    // a slower follower loses its body when others need the room
-  unsigned max_encoders = 4;               // long bodies being encoded at once, and as many short ones
+  unsigned max_encoders = 4;               // long bodies that links are waiting for, and as many short ones
 
   // Tree
   unsigned max_children = 8;  // beyond this, newcomers are sent to a relay further down, if there is one

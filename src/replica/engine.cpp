@@ -139,8 +139,8 @@ void Engine::on_sealed(std::function<void(SealedPtr)> listener) {
   listener_ = std::move(listener);
 }
 
-std::shared_ptr<void> Engine::hold(Version version, Task let_go, bool brief) {
-  return holds_.hold(version, std::move(let_go), brief);
+std::shared_ptr<void> Engine::hold(Version version, Task let_go, bool transfer) {
+  return holds_.hold(version, std::move(let_go), transfer);
 }
 
 void Engine::suspect(std::string key) {
@@ -239,7 +239,8 @@ void Engine::keep_up() {
   const Instant now = environment_.clock.now();
   if (more && now < next_review_) return;
   const StoreStats stats = store_->stats();
-  holds_.review(stats, store_->held_disk_by_version());
+  if (stats.held_disk_bytes > 0) measure_free_disk();
+  holds_.review(stats, store_->held_disk_by_version(), free_disk_bytes_);
   if (now < next_review_) return;
   next_review_ = now + tuning().idle_upkeep_interval;
 

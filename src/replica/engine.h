@@ -27,7 +27,7 @@ class Engine : public virtual Replica {
 
   SealedPtr newest() final;
   void on_sealed(std::function<void(SealedPtr)> listener) final;
-  std::shared_ptr<void> hold(Version version, Task let_go, bool brief) final;
+  std::shared_ptr<void> hold(Version version, Task let_go, bool transfer) final;
 
   void suspect(std::string key) final;
   std::vector<Damage> damage() final;

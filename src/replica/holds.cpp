@@ -12,7 +12,7 @@ constexpr uint64_t kLeastMemoryBudget = uint64_t{64} << 20;
 constexpr size_t kMostPins = 16384;
 // Newcomers are refused first, so that holds already promised are rarely broken.
 constexpr double kRefuseAbove = 0.75;
-// For this long a brief hold is no company, so that it does not end a lone holder.
+// For this long a transfer is no company, so that it does not end a lone holder.
 constexpr Duration kBrief = std::chrono::seconds(5);
 
 }  // namespace
@@ -34,17 +34,17 @@ SnapshotPtr Holds::pinned(Version version, Duration renewal) {
   return found->second.snapshot;
 }
 
-std::shared_ptr<void> Holds::hold(Version version, Task let_go, bool brief) {
+std::shared_ptr<void> Holds::hold(Version version, Task let_go, bool transfer) {
   const std::lock_guard lock(mutex_);
-  // A pin can last a week, and followers must not wait for that.
   std::erase_if(holds_, [](const auto& hold) { return hold.second.let_go.expired(); });
-  if (!brief && !holds_.empty()) require_room();
+  // A pin can last a week, and a backup must not wait for that.
+  if (!transfer && !holds_.empty()) require_room();
   auto token = std::make_shared<Task>(std::move(let_go));
-  holds_.emplace(version, Hold{token, clock_.now() + (brief ? kBrief : Duration())});
+  holds_.emplace(version, Hold{token, clock_.now() + (transfer ? kBrief : Duration()), transfer});
   return token;
 }
 
-void Holds::review(const StoreStats& stats, const BytesByVersion& held_disk) {
+void Holds::review(const StoreStats& stats, const BytesByVersion& held_disk, uint64_t free_disk_bytes) {
   std::vector<std::shared_ptr<Task>> evicted;
   {
     const std::lock_guard lock(mutex_);
@@ -53,25 +53,31 @@ void Holds::review(const StoreStats& stats, const BytesByVersion& held_disk) {
     const auto counts = [now = clock_.now()](const auto& hold) { return hold.second.counts_from <= now; };
     const size_t holders = pins_.size() + std::ranges::count_if(holds_, counts);
     const uint64_t disk_bytes = holders_part(held_disk);
-    const double share = holders == 0 ? 0 : spent(stats, disk_bytes, holders);
-    refusing_ = share > kRefuseAbove;
+    const double share = std::max(holders == 0 ? 0 : spent(stats, disk_bytes, holders),
+                                  crowding(stats, disk_bytes, free_disk_bytes));
+    // A transfer loses little by being ended, so nobody is refused for its sake.
+    refusing_ = share > kRefuseAbove && (oldest_is_pin() || !holds_.begin()->second.transfer);
     if (share <= 1) return;
 
     // Only a few at a time: the next review shows what that freed.
     const size_t count = 1 + holders / 8;
     for (size_t left = count; left > 0; --left) {
-      if (holds_.empty() || (!pins_.empty() && pins_.begin()->first <= holds_.begin()->first)) {
+      if (oldest_is_pin()) {
         pins_.erase(pins_.begin());
       } else if (auto let_go = holds_.extract(holds_.begin()).mapped().let_go.lock()) {
         evicted.push_back(std::move(let_go));
       }
     }
     spdlog::warn(
-        "old versions keep {} MiB of disk and {} MiB of memory, over the budget; ended the {} oldest "
-        "pins or backups early",
-        disk_bytes >> 20, stats.held_memory_bytes >> 20, count);
+        "old versions keep {} MiB of disk and {} MiB of memory, with {} MiB of disk free, which is "
+        "too much; ended the {} oldest pins, backups or transfers early",
+        disk_bytes >> 20, stats.held_memory_bytes >> 20, free_disk_bytes >> 20, count);
   }
   for (const auto& let_go : evicted) (*let_go)();
+}
+
+bool Holds::oldest_is_pin() const {
+  return holds_.empty() || (!pins_.empty() && pins_.begin()->first <= holds_.begin()->first);
 }
 
 void Holds::require_room() const {
@@ -88,6 +94,16 @@ uint64_t Holds::holders_part(const BytesByVersion& held_disk) const {
     if ((pin != pins_.end() && pin->first == version) || holds_.contains(version)) total += bytes;
   }
   return total;
+}
+
+// Commits keep what the next checkpoint needs, and half of the rest or two more checkpoints' worth.
+double Holds::crowding(const StoreStats& stats, uint64_t disk_bytes, uint64_t free_disk_bytes) const {
+  const StoreOptions& store = options_.store;
+  const uint64_t ample = 2 * (store.cache_bytes + store.checkpoint_log_bytes);
+  const uint64_t pool =
+      disk_bytes + free_disk_bytes - std::min(disk_bytes + free_disk_bytes, stats.unsaved_bytes);
+  const uint64_t spare = pool - std::min(pool / 2, ample);
+  return static_cast<double>(disk_bytes) / static_cast<double>(std::max<uint64_t>(spare, 1));
 }
 
 double Holds::spent(const StoreStats& stats, uint64_t disk_bytes, size_t holders) const {

@@ -16,10 +16,10 @@ class Holds {
   // These three are as in Replica.
   void pin(const SnapshotPtr& snapshot, Duration ttl);
   SnapshotPtr pinned(Version version, Duration renewal = {});
-  std::shared_ptr<void> hold(Version version, Task let_go, bool brief);
+  std::shared_ptr<void> hold(Version version, Task let_go, bool transfer);
 
-  // Drops the pins that have run out, and the oldest holds while the budget is overrun.
-  void review(const StoreStats& stats, const BytesByVersion& held_disk);
+  // Drops the pins that have run out, and the oldest holds while the budget is overrun or the disk is short.
+  void review(const StoreStats& stats, const BytesByVersion& held_disk, uint64_t free_disk_bytes);
 
  private:
   struct Pin {
@@ -30,13 +30,17 @@ class Holds {
   struct Hold {
     std::weak_ptr<Task> let_go;
     Instant counts_from;
+    bool transfer = false;
   };
 
   void require_room() const;
+  [[nodiscard]] bool oldest_is_pin() const;
   // Leaves out what other snapshots keep, such as the node's own: ending a holder would not free it.
   [[nodiscard]] uint64_t holders_part(const BytesByVersion& held_disk) const;
   // The part of the budget in use, of disk or of memory, whichever is more.
   [[nodiscard]] double spent(const StoreStats& stats, uint64_t disk_bytes, size_t holders) const;
+  // The part in use of what the disk can spare.
+  [[nodiscard]] double crowding(const StoreStats& stats, uint64_t disk_bytes, uint64_t free_disk_bytes) const;
 
   Clock& clock_;
   const ReplicaOptions& options_;

@@ -74,9 +74,9 @@ class Replica {
   virtual void on_sealed(std::function<void(SealedPtr)> listener) = 0;
 
   // Counts a snapshot that is kept for long in the budget for old pages, until the result is dropped. If the
-  // budget is overrun, the oldest holder's `let_go` is called. Throws kNoSpace if it is spent already,
-  // unless the hold is `brief` or the only one beside the pins.
-  virtual std::shared_ptr<void> hold(Version version, Task let_go, bool brief) = 0;
+  // budget is overrun or the disk short, the oldest holder's `let_go` is called. Throws kNoSpace if it is
+  // spent already, unless the hold is for a `transfer` or the only one beside the pins.
+  virtual std::shared_ptr<void> hold(Version version, Task let_go, bool transfer) = 0;
 
   // For LocalDamage::key().
   virtual void suspect(std::string key) = 0;

@@ -131,7 +131,7 @@ TEST_F(Resume, FinishesWithinAWindowOfSpoolWhenTheBudgetIsSpent) {
   start_primary(first);
   uint64_t most = 0;
   EXPECT_LT(cost_with([&](Host& ship) {
-              most = std::max(most, first.disk.bytes_in_use("/db/spool"));
+              most = std::max(most, first.status().spool_bytes + first.disk.bytes_in_use("/db/spool"));
               network.cut(ship.name);
             }),
             1.15);

@@ -6,6 +6,8 @@
 namespace tidemark {
 namespace {
 
+constexpr uint64_t kPlenty = uint64_t{1} << 40;
+
 class HoldsTest : public Rig {
  protected:
   void restart_with_budget(uint64_t bytes) {
@@ -28,7 +30,7 @@ TEST_F(HoldsTest, KeepsAPinForItsTime) {
   EXPECT_EQ(head.node().health().store.held_disk_bytes, 0);
 }
 
-TEST_F(HoldsTest, PinsAloneNeverKeepATransferWaiting) {
+TEST_F(HoldsTest, PinsAloneNeverKeepABackupWaitingAndNothingATransfer) {
   const auto cost_of_a_pin = [&] {
     write(1000);
     world.scheduler.run_for(30s);
@@ -41,8 +43,9 @@ TEST_F(HoldsTest, PinsAloneNeverKeepATransferWaiting) {
   cost_of_a_pin();
   ASSERT_EQ(code_thrown_by([&] { head.node().pin(1s); }), Code::kNoSpace);
   for (int turn = 0; turn < 2; ++turn) {
-    const auto transfer = head.node().hold(head.shown().version, [] {}, false);
+    const auto backup = head.node().hold(head.shown().version, [] {}, false);
     EXPECT_EQ(code_thrown_by([&] { head.node().hold(head.shown().version, [] {}, false); }), Code::kNoSpace);
+    EXPECT_NE(head.node().hold(head.shown().version, [] {}, true), nullptr);
   }
 }
 
@@ -51,12 +54,12 @@ TEST_F(HoldsTest, ABriefHoldEndsALoneHolderOnlyIfItLasts) {
   bool ended = false;
   const auto lone = holds.hold(1, [&] { ended = true; }, false);
   const StoreStats overrun{.held_memory_bytes = 2 * head.options.store.cache_bytes + (uint64_t{128} << 20)};
-  holds.review(overrun, {});
+  holds.review(overrun, {}, kPlenty);
   const auto brief = holds.hold(2, [] {}, true);
-  holds.review(overrun, {});
+  holds.review(overrun, {}, kPlenty);
   EXPECT_FALSE(ended);
   world.scheduler.run_for(6s);
-  holds.review(overrun, {});
+  holds.review(overrun, {}, kPlenty);
   EXPECT_TRUE(ended);
 }
 
@@ -98,9 +101,9 @@ TEST_F(HoldsTest, AChosenBudgetEndsALoneHolderOnlyForItsOwnDisk) {
   bool ended = false;
   const auto lone = holds.hold(5, [&] { ended = true; }, false);
   const StoreStats overrun{.held_memory_bytes = 2 * head.options.store.cache_bytes + (uint64_t{128} << 20)};
-  holds.review(overrun, {{4, 9000}, {5, 1000}, {6, 9000}});
+  holds.review(overrun, {{4, 9000}, {5, 1000}, {6, 9000}}, kPlenty);
   EXPECT_FALSE(ended);
-  holds.review({}, {{5, 1001}});
+  holds.review({}, {{5, 1001}}, kPlenty);
   EXPECT_TRUE(ended);
 }
 

@@ -1,4 +1,4 @@
-// A run is a pure function of its seed. Both throw Violation if a promise is broken.
+// A run is a pure function of its seed. Each throws Violation if a promise is broken.
 #pragma once
 
 #include "sim/model/expect.h"
@@ -7,5 +7,6 @@ namespace tidemark::sim {
 
 Tally run_store_seed(uint64_t seed);
 Tally run_cluster_seed(uint64_t seed);
+Tally run_ships_seed(uint64_t seed);
 
 }  // namespace tidemark::sim

@@ -15,6 +15,10 @@ TEST_F(Seeds, Cluster) {
   for (uint64_t seed = 0; seed < 60; ++seed) EXPECT_NO_THROW(run_cluster_seed(seed)) << "seed " << seed;
 }
 
+TEST_F(Seeds, Ships) {
+  for (uint64_t seed = 0; seed < 8; ++seed) EXPECT_NO_THROW(run_ships_seed(seed)) << "seed " << seed;
+}
+
 TEST_F(Seeds, ThatOnceFailed) {
   EXPECT_NO_THROW(run_cluster_seed(483077));    // megabytes in 512-byte chunks, under long stalls
   EXPECT_NO_THROW(run_cluster_seed(9057418));   // the same in a load that waits for followers

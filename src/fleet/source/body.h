@@ -1,33 +1,48 @@
-// One catch-up delta, repair or snapshot at its source. It is encoded at the speed of the processor and
-// spooled to a file, so that its target is let go long before a slow link has carried it.
+// The packed chunks of one delta, repair or snapshot at a source, which each reader takes at its own speed.
 //
-// When spool space is short the body is "cramped": it drops the chunks that every seat has passed, and stays
-// only a window ahead of the slowest. Its target is then held for as long as the link takes.
+// While there is room, chunks go to a file as fast as they are made. Once there is none, they are made only
+// just ahead of the fastest reader, and pass through memory. So no reader ever waits for another: one that
+// comes to a chunk that is gone, or to the end of a body that was cut short, asks again for what it lacks.
 #pragma once
 
-#include <deque>
 #include <functional>
 #include <list>
 #include <map>
 #include <optional>
+#include <set>
 
 #include "fleet/context.h"
-#include "transfer/encoder.h"
+#include "fleet/source/spool_file.h"
+#include "transfer/chunk.h"
+#include "transfer/floors.h"
 
 namespace tidemark {
 
 // What all of a node's bodies share.
 struct SpoolSpace {
+  Path directory;
   uint64_t budget = 0;
   uint64_t bytes = 0;
-  uint64_t memory_bytes = 0;  // the part of `bytes` that is in no file
-  bool yielding = false;      // a relay needs its processor for live steps: one chunk a tick
+  uint64_t memory_bytes = 0;    // the part of `bytes` that is in no file
+  uint64_t expected_bytes = 0;  // at most, of the chunks that are being packed
+  // Called when a body has another chunk, or will have no more.
+  std::function<void()> changed;
+  // Called when a reader has moved on.
+  std::function<void()> consumed;
 
-  [[nodiscard]] bool spent() const { return bytes >= budget; }
+  [[nodiscard]] bool spent() const { return bytes + expected_bytes >= budget; }
 };
 
 class Body : public std::enable_shared_from_this<Body> {
  public:
+  struct Plan {
+    uint64_t id = 0;  // as in Offer
+    Position target;
+    Floors floors;
+    uint64_t first_chunk = 0;
+    uint64_t bytes_before = 0;  // that chunk
+  };
+
   struct Part {
     uint64_t size = 0;
     uint64_t bytes_before = 0;  // in the body
@@ -42,85 +57,102 @@ class Body : public std::enable_shared_from_this<Body> {
   struct Seat {
     uint64_t follower = 0;
     uint64_t needed = 0;
-    uint64_t bytes_applied = 0;
-    Instant taken;
+    uint64_t next = 0;   // to be sent
+    uint64_t ahead = 2;  // how many chunks from there should be ready or under way
+    bool narrow = false;
     std::optional<Instant> left;
-    bool evicted = false;
   };
   using SeatPtr = std::shared_ptr<Seat>;
 
-  // `changed` is called when there is another chunk, or the body has failed.
-  Body(const FleetContext& context, SpoolSpace& space, const Path& spool_directory, const SealedPtr& target,
-       Floors floors, std::function<void()> changed);
+  Body(const FleetContext& context, SpoolSpace& space, Plan plan);
   Body(const Body&) = delete;
   ~Body();
-  // Throws kNoSpace if the target cannot be held. `brief` is as in Replica::hold.
-  void start(Effort effort, bool brief);
 
-  [[nodiscard]] uint64_t id() const { return id_; }
-  [[nodiscard]] const Position& target() const { return target_; }
-  [[nodiscard]] const Floors& floors() const { return floors_; }
-  [[nodiscard]] Instant started() const { return started_; }
-  [[nodiscard]] bool failed() const { return failed_; }
-  [[nodiscard]] bool encoding() const { return !failed_ && !complete_; }
+  [[nodiscard]] uint64_t id() const { return plan_.id; }
+  [[nodiscard]] const Position& target() const { return plan_.target; }
+  [[nodiscard]] const Floors& floors() const { return plan_.floors; }
+  // Of all its chunks. Nothing while too few are ready to tell.
+  [[nodiscard]] std::optional<uint64_t> estimated_bytes() const;
+
+  // For whoever makes the chunks.
+
+  // Takes the next chunk, which `pack` makes on a worker.
+  void add(const ChunkInfo& info, size_t most_bytes, std::move_only_function<std::string()> pack);
+  // No more chunks will come, though the last has not. Those that are here can still be read.
+  void cut(std::string_view why);
+  [[nodiscard]] bool open() const { return open_; }
+  // The index of the chunk that comes next.
+  [[nodiscard]] uint64_t added() const { return added_; }
+  [[nodiscard]] uint64_t packing() const { return added_ - ready_; }
+  // The chunks before this one are needed soon by a reader that is connected.
+  [[nodiscard]] uint64_t wanted() const;
+  [[nodiscard]] bool hungry() const { return open_ && added_ < wanted(); }
+  [[nodiscard]] bool has_room() const { return !space_.spent() && !disk_full_; }
+  // Whether the slowest packing saves every reader time.
+  [[nodiscard]] bool narrow() const;
+  // Whether a link has been idle for want of chunks since the last call.
+  bool take_hurry() { return std::exchange(hurried_, false); }
+
+  // For readers.
+
+  // Null until that chunk is ready, and once it is gone.
+  [[nodiscard]] const Part* part(uint64_t chunk) const;
+  [[nodiscard]] bool has_or_awaits(uint64_t chunk) const;
+  // Whether every chunk is here or will come.
+  [[nodiscard]] bool whole() const;
   [[nodiscard]] uint64_t total_bytes() const { return complete_ ? ready_bytes_ : 0; }
-  [[nodiscard]] bool can_start_at(uint64_t chunk) const;
+  // Nothing, and the body is lost, if the spool cannot be read.
+  std::optional<std::string> read(const Part& part, uint64_t from, size_t size);
+  void hurry() { hurried_ = true; }
+  SeatPtr take_seat(Seat seat);
+  // The seat's follower no longer needs the chunks up to and including this one.
+  void pass(const SeatPtr& seat, uint64_t chunk);
+  void give_up(const SeatPtr& seat) { seats_.remove(seat); }
+  void reader_moved() const { space_.consumed(); }
+  [[nodiscard]] uint64_t most_ahead() const { return 2 * uint64_t{context_.tuning.workers} + 2; }
+
+  // For its owner.
+
+  void forget_absent(uint64_t follower);
+  // Ends the seats that have been left for longer than `keep`, and drops what nobody needs.
+  void review(Duration keep);
+  // Drops up to that many bytes from the end, but nothing that a connected reader is about to send.
+  void shrink(uint64_t bytes);
+  [[nodiscard]] uint64_t stored_bytes() const { return stored_bytes_; }
   // Since when it has had no seat, if it has none.
   [[nodiscard]] std::optional<Instant> unused_since() const;
 
-  // Null until that chunk is ready.
-  [[nodiscard]] const Part* part(uint64_t chunk) const;
-  // Throws Error if the spool cannot be read.
-  std::string read(const Part& part, uint64_t from, size_t size);
-  // Says that a link is idle for want of chunks, so that packing should take less time.
-  void hurry() { hurried_ = true; }
-
-  SeatPtr take_seat(uint64_t follower, uint64_t first_chunk);
-  // The seat's follower has applied the chunks up to and including this one.
-  void pass(const SeatPtr& seat, uint64_t chunk);
-  void forget_absent(uint64_t follower);
-  // Ends the seats that have been away too long, and those that are too slow if others are `waiting`.
-  void evict_seats(bool waiting);
-
-  void advance(bool tick = false);
-  void abandon(std::string_view why);
-
  private:
-  class SpoolFile;
+  using Parts = std::map<uint64_t, Part>;
 
-  [[nodiscard]] bool cramped() const { return space_.spent() || disk_full_; }
-  [[nodiscard]] bool stalled() const;
-  void drop_passed_parts();
-  void drop_first_part();
-  void drop_spool();
-  void pack_chunk(Chunk chunk, uint32_t permille);
-  void store_part(uint64_t chunk, Part part);
+  void store(uint64_t chunk, Part part, bool passing);
+  [[nodiscard]] bool near(const Seat& seat, uint64_t chunk) const;
+  void drop_unneeded();
+  void drop(Parts::iterator part);
+  void lose(std::string_view why);
+  void drop_all();
 
   const FleetContext& context_;
   SpoolSpace& space_;
-  const uint64_t id_;
-  const Position target_;
-  const Floors floors_;
+  const Plan plan_;
   const Instant started_;
-  const std::function<void()> changed_;
-  std::shared_ptr<Encoder> encoder_;
-  std::shared_ptr<void> hold_;
-  std::shared_ptr<SpoolFile> file_;
+  std::shared_ptr<SpoolFile> file_;  // null once the body is lost
 
-  std::deque<Part> parts_;              // in order, from chunk first_
-  std::map<uint64_t, Part> unordered_;  // packed before an earlier one
-  uint64_t first_ = 0;
-  uint64_t encoded_ = 0;  // chunks
-  uint64_t ready_bytes_ = 0;
+  Parts parts_;
+  Parts unordered_;             // packed before an earlier one
+  std::set<uint64_t> passing_;  // the chunks that are in memory for lack of room
+  uint64_t added_;
+  uint64_t ready_;
+  uint64_t ready_bytes_;
+  uint32_t ready_permille_ = 0;
   uint64_t stored_bytes_ = 0;
-  Effort effort_ = Effort::kNormal;
-  bool walking_ = false;
+  bool open_ = true;
+  bool complete_ = false;
   bool hurried_ = false;
   bool disk_full_ = false;
-  bool complete_ = false;
-  bool failed_ = false;
+  bool ends_ = false;  // the last chunk has been added
   std::list<SeatPtr> seats_;
-  Instant last_seated_;
+  Instant last_used_;
 };
 
 }  // namespace tidemark

@@ -28,8 +28,6 @@ Feed::Feed(const FleetContext& context, Link& link, Spools& spools, std::shared_
       wake_(std::move(wake)),
       flow_(context.tuning, hello.max_bytes_per_second, from_millis(hello.member.round_trip_ms)) {}
 
-Feed::~Feed() { leave_bodies(); }
-
 void Feed::take(Ask ask) {
   leave_bodies();
   flow_.restart();
@@ -51,7 +49,7 @@ void Feed::take(const Ack& ack) {
   while (!unapplied_.empty() && unapplied_.front().end <= flow_.applied()) {
     const SentChunk passed = std::move(unapplied_.front());
     unapplied_.pop_front();
-    passed.body->pass(passed.seat, passed.chunk);
+    passed.reader->pass(passed.chunk);
     body_applied_ = context_.now();
   }
   pump();
@@ -83,7 +81,7 @@ bool Feed::send_next() {
   if (want_) return send_first();
   if (bodies_only) {
     // One body waits while another is applied, so each covers about the time that one takes.
-    if (!unapplied_.empty() && unapplied_.front().body != unapplied_.back().body) return false;
+    if (!unapplied_.empty() && unapplied_.front().reader != unapplied_.back().reader) return false;
     if (unapplied_.empty() && flow_.applied() < flow_.sent()) return false;
   } else if (send_step()) {
     return true;
@@ -118,7 +116,8 @@ bool Feed::send_first() {
 
     if (relation == Relation::kAhead) return false;
     if (relation == Relation::kSame || relation == Relation::kAncestor) {
-      auto body = queue_for({.target = target, .floors = partial->floors, .shareable = false});
+      auto body = queue_for(
+          {.head = target, .floors = partial->floors, .shareable = false, .narrow = flow_.narrow()});
       if (!body) return wait_for_body();
       spdlog::info("resuming the transfer to {} toward version {}", name_, target->position.version());
       const Offer offer{body->target(), partial->offer.base, body->id(), true};
@@ -162,7 +161,8 @@ bool Feed::send_body(const Floors& floors, bool shareable) {
 
   const bool recent = delta && is_recent(position_, target->position, context_.tuning);
 
-  auto body = queue_for({target, delta ? floors : Floors(), shareable, recent, held, flow_.narrow()});
+  auto body =
+      queue_for({target, position_, held, delta ? floors : Floors(), shareable, recent, flow_.narrow()});
   if (!body) return wait_for_body();
   spdlog::log(recent ? spdlog::level::debug : spdlog::level::info, "sending {} version {} as {}", name_,
               body->target().version(),
@@ -173,7 +173,7 @@ bool Feed::send_body(const Floors& floors, bool shareable) {
   return true;
 }
 
-std::shared_ptr<Body> Feed::queue_for(const Spools::Need& need) {
+std::shared_ptr<Body> Feed::queue_for(const Need& need) {
   auto body = spools_.obtain(need);
   queued_at_ = body ? std::nullopt : std::optional(queued_at_.value_or(context_.now()));
   return body;
@@ -181,43 +181,33 @@ std::shared_ptr<Body> Feed::queue_for(const Spools::Need& need) {
 
 void Feed::start_body(std::shared_ptr<Body> body, BodyStart start) {
   if (const Body::Part* part = body->part(start.first_chunk)) start.bytes_before = part->bytes_before;
-  auto seat = body->take_seat(follower_, start.first_chunk);
-  spools_.forget_absent(follower_);
   position_ = body->target();
   after_body_ = true;
-  sending_ = {std::move(body), std::move(seat), start.first_chunk};
-  chunk_offset_ = 0;
+  sending_ =
+      std::make_shared<BodyReader>(context_, std::move(body), follower_, start.first_chunk, flow_.narrow());
+  spools_.forget_absent(follower_);
   link_.send(encode_frame(std::move(start)));
   want_.reset();
 }
 
 bool Feed::send_piece() {
-  Body& body = *sending_->body;
-  if (body.failed() || sending_->seat->evicted) {
+  // A chunk that has begun is sent whole, since only whole chunks are applied.
+  if (sending_->between_chunks() && !flow_.window_open()) return false;
+  const uint64_t chunk = sending_->chunk();
+  std::optional<Piece> piece = sending_->next(flow_.piece_bytes(), flow_.underfed());
+  if (!piece && sending_->lost()) {
     lose_body();
     return false;
   }
-  // A chunk that has begun is sent whole, since only whole chunks are applied.
-  if (chunk_offset_ == 0 && !flow_.window_open()) return false;
-  const Body::Part* part = body.part(sending_->chunk);
-  if (part == nullptr) {
-    if (flow_.underfed()) body.hurry();
+  if (!piece) {
+    if (flow_.underfed()) sending_->body().hurry();
     return wait_for_body();
   }
-  const size_t size = std::min<uint64_t>(flow_.piece_bytes(), part->size - chunk_offset_);
-  const bool ends_chunk = chunk_offset_ + size == part->size;
-  try {
-    send_data(encode_frame(Piece{ends_chunk, ends_chunk && part->last, part->permille, body.total_bytes(),
-                                 body.read(*part, chunk_offset_, size)}));
-  } catch (const Error& error) {
-    body.abandon(error.what());
-    return false;
-  }
-  chunk_offset_ = ends_chunk ? 0 : chunk_offset_ + size;
-  if (!ends_chunk) return true;
-  unapplied_.push_back({*sending_, flow_.sent()});
-  ++sending_->chunk;
-  if (part->last) sending_.reset();
+  const bool ends_chunk = piece->ends_chunk;
+  const bool ends_body = piece->ends_body;
+  send_data(encode_frame(std::move(*piece)));
+  if (ends_chunk) unapplied_.push_back({sending_, chunk, flow_.sent()});
+  if (ends_body) sending_.reset();
   return true;
 }
 
@@ -235,14 +225,12 @@ bool Feed::wait_for_body() {
 }
 
 void Feed::leave_bodies() {
-  const Instant now = context_.now();
-  for (const SentChunk& sent : unapplied_) sent.seat->left = now;
-  if (sending_) sending_->seat->left = now;
   unapplied_.clear();
   sending_.reset();
 }
 
 void Feed::lose_body() {
+  sending_->give_up();
   leave_bodies();
   active_ = false;
   link_.send(encode_frame(BodyLost{}));

@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "fleet/source/body_reader.h"
 #include "fleet/source/flow.h"
 #include "fleet/source/lane.h"
 #include "fleet/source/spools.h"
@@ -17,7 +18,6 @@ class Feed {
   Feed(const FleetContext& context, Link& link, Spools& spools, std::shared_ptr<Lane> lane, Duration spacing,
        const Hello& hello, std::function<void(Instant)> wake);
   Feed(const Feed&) = delete;
-  ~Feed();
 
   void take(Ask ask);
   void take(const Ack& ack);
@@ -31,16 +31,13 @@ class Feed {
   // Whether it is following steps, so that it loses nothing by moving to another source.
   [[nodiscard]] bool live() const { return active_ && !want_ && !sending_ && unapplied_.empty(); }
 
-  // Since when it has been refused a body for want of an encoder or of space.
+  // Since when it has been refused a body for want of an encoder.
   [[nodiscard]] std::optional<Instant> queued_at() const { return queued_at_; }
 
  private:
-  struct Cursor {
-    std::shared_ptr<Body> body;
-    Body::SeatPtr seat;
+  struct SentChunk {
+    std::shared_ptr<BodyReader> reader;
     uint64_t chunk = 0;
-  };
-  struct SentChunk : Cursor {
     uint64_t end = 0;  // in the flow's count
   };
 
@@ -54,7 +51,7 @@ class Feed {
   // Whether the follower applies steps more slowly than they are made, and so should get bodies for now.
   bool outrun();
   // Null if it must wait.
-  std::shared_ptr<Body> queue_for(const Spools::Need& need);
+  std::shared_ptr<Body> queue_for(const Need& need);
   void start_body(std::shared_ptr<Body> body, BodyStart start);
   void send_data(Message frame);
   // Returns false.
@@ -87,8 +84,7 @@ class Feed {
   std::optional<Instant> queued_at_;
   Instant next_excuse_;
   Instant wake_asked_;
-  std::optional<Cursor> sending_;
-  uint64_t chunk_offset_ = 0;
+  std::shared_ptr<BodyReader> sending_;
   std::deque<SentChunk> unapplied_;
 };
 

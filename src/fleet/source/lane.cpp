@@ -42,6 +42,7 @@ void Lane::advance(const SealedPtr& newest, bool following) {
     return;
   }
   head_ = newest_;
+  if (head_) count_gap(head_->position.version());
   due_ = now + pace_;
   changed_();
 }
@@ -68,13 +69,24 @@ void Lane::encode_step() {
         if (frame && *frame) {
           lane->add({base, target->position, std::move(*frame)});
         } else {
+          lane->count_gap(target->position.version());
           lane->changed_();
         }
         lane->advance(SealedPtr(lane->newest_), false);
       });
 }
 
+// The change was too large for a step, or nobody was following. It could be of any size, so it counts as
+// huge.
+void Lane::count_gap(Version to) {
+  if (to > counted_) churn_bytes_ += uint64_t{1} << 44;
+  counted_ = std::max(counted_, to);
+}
+
 void Lane::add(LiveStep step) {
+  count_gap(step.base.version);
+  churn_bytes_ += step.frame->size();
+  counted_ = step.target.version();
   Entry& entry = steps_[step.base.version];
   if (entry.step.frame) bytes_ -= entry.step.frame->size();
   bytes_ += step.frame->size();

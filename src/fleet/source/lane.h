@@ -27,6 +27,9 @@ class Lane : public std::enable_shared_from_this<Lane> {
   // How long a relay has had the step after its head without applying it.
   [[nodiscard]] Duration lateness() const;
 
+  // About what a follower has been sent, in all, to keep up with the lane. It wraps around.
+  [[nodiscard]] uint64_t churn_bytes() const { return churn_bytes_; }
+
   // Moves the head toward `newest`, if it is time. Steps are made only if someone is `following`.
   void advance(const SealedPtr& newest, bool following);
   // The next step is due now.
@@ -42,6 +45,7 @@ class Lane : public std::enable_shared_from_this<Lane> {
 
   void encode_step();
   void trim();
+  void count_gap(Version to);
 
   const FleetContext& context_;
   const Duration pace_;
@@ -54,6 +58,8 @@ class Lane : public std::enable_shared_from_this<Lane> {
   std::optional<Instant> last_followed_;
   std::map<Version, Entry> steps_;  // by base
   size_t bytes_ = 0;
+  uint64_t churn_bytes_ = 0;
+  Version counted_ = 0;  // in churn_bytes_
 };
 
 }  // namespace tidemark

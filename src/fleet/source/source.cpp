@@ -31,7 +31,7 @@ Source::Source(const FleetContext& context, RevocationFile& revocations, Upstrea
       upstream_(upstream),
       roster_(context),
       membership_(context),
-      spools_(context, [this] { pump_all(); }),
+      spools_(context, roster_, [this] { pump_all(); }),
       live_(std::make_shared<Lane>(context, Duration::zero(), context.id != 0, [this] { pump_all(); })) {
   revocations.on_growth([this] { refuse_revoked(); });
 }
@@ -205,6 +205,7 @@ void Source::refuse_revoked() {
 }
 
 void Source::pump_all() {
+  spools_.note_churn(live_->churn_bytes());
   std::vector<Feed*> feeds;
   for (auto& [serial, child] : children_) {
     if (child.feed) feeds.push_back(child.feed.get());

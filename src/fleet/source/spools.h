@@ -1,62 +1,68 @@
-// All of a source's bodies: which one a follower can share, when a new one may begin, and when one goes.
+// All of a source's bodies: which one a follower can share, which are encoded next, and when one goes.
 #pragma once
 
 #include <vector>
 
-#include "fleet/source/body.h"
+#include "fleet/source/body_encoder.h"
+#include "fleet/source/roster.h"
+#include "fleet/source/sharing.h"
 #include "replica/offer.h"
 
 namespace tidemark {
 
-// How many commits lie after `from` and up to `to` in that history. A jump in versions counts for none.
-uint64_t commits_between(const Lineage& lineage, Version from, Version to);
-
 class Spools {
  public:
-  struct Need {
-    SealedPtr target;
-    Floors floors;
-    bool shareable = true;  // the floors are just the follower's base, or 0, and any stored body will do
-    bool recent = false;    // the base is at most a minute or so old
-    Version held = 0;       // no earlier target is of use
-    bool narrow = false;    // as in Flow
-  };
-
   // Removes what an earlier run left. `changed` is called when a waiting follower may be able to go on.
-  Spools(const FleetContext& context, std::function<void()> changed);
+  Spools(const FleetContext& context, const Roster& roster, std::function<void()> changed);
 
-  // A body that serves the need, though perhaps with an earlier target. Null if the follower must wait.
+  // A body that serves the need, though perhaps with another target. Null if the follower must wait.
   std::shared_ptr<Body> obtain(const Need& need);
   // The body that a follower has part of, if it can go on there.
   [[nodiscard]] std::shared_ptr<Body> resumable(const Partial& partial) const;
   // The follower has moved on from whatever was kept for it.
   void forget_absent(uint64_t follower);
   void tick();
+  // As in Lane. It tells how stale a snapshot has grown.
+  void note_churn(uint64_t bytes) { churn_bytes_ = bytes; }
+  // A relay needs its processor for live steps: each body gets one chunk a tick.
   void set_yielding(bool yielding);
 
   [[nodiscard]] uint64_t bytes() const { return space_.bytes; }
   [[nodiscard]] uint64_t bodies_begun() const { return bodies_begun_; }
+  // The bodies that are being encoded, apart from those that wait for a link.
   [[nodiscard]] unsigned encoding() const;
 
  private:
   struct Entry {
     std::shared_ptr<Body> body;
+    std::shared_ptr<BodyEncoder> encoder;  // while it is being encoded here
     bool shareable = false;
     bool recent = false;
+    uint64_t churn_bytes = 0;  // when it began
+    Duration work{};           // how long it took to make, without waits for a link
+
+    [[nodiscard]] bool hungry() const { return encoder && body->hungry(); }
+    [[nodiscard]] bool running() const { return hungry() || (encoder && body->has_room()); }
+    // What was dear to make is worth keeping for longer.
+    [[nodiscard]] Duration extended(Duration time) const { return time + 4 * work; }
   };
 
-  [[nodiscard]] std::optional<double> extra_cost(const Entry& entry, const Need& need) const;
+  [[nodiscard]] std::shared_ptr<Body> find(const Need& need) const;
   std::shared_ptr<Body> begin(const Need& need);
-  void set_budget();
-  void drop_unused(bool pressed);
+  void encode(bool tick = false);
+  // Returns the most that the disk can spare.
+  uint64_t set_budget();
+  void drop_unused();
+  void give_back(uint64_t bytes);
 
   const FleetContext& context_;
-  const Path directory_;
-  const std::function<void()> changed_;
+  const Roster& roster_;
   SpoolSpace space_;
-  std::vector<Entry> entries_;
+  std::vector<Entry> entries_;  // oldest first
   uint64_t bodies_begun_ = 0;
-  bool someone_waits_ = false;
+  uint64_t churn_bytes_ = 0;
+  uint64_t tree_bytes_ = 0;
+  bool yielding_ = false;
 };
 
 }  // namespace tidemark

@@ -16,6 +16,8 @@ namespace {
 
 constexpr size_t kMaxJobs = 256;
 constexpr unsigned kHangSeconds = 120;
+const std::map<std::string, Tally (*)(uint64_t)> kKinds{
+    {"cluster", run_cluster_seed}, {"ships", run_ships_seed}, {"store", run_store_seed}};
 
 struct Options {
   std::string kind = "cluster";
@@ -63,8 +65,7 @@ void work(const Options& options, Board& board, Board::Worker& worker) {
     worker.seed = options.first + index;
     ::alarm(kHangSeconds);
     try {
-      const Tally tally =
-          options.kind == "store" ? run_store_seed(worker.seed) : run_cluster_seed(worker.seed);
+      const Tally tally = kKinds.at(options.kind)(worker.seed);
       for (const auto& [name, value] : tally) worker.add(name, value);
     } catch (const std::exception& failure) {
       board.report(worker.seed, failure.what());
@@ -122,7 +123,7 @@ int run(const Options& options) {
 int main(int argc, char** argv) {
   tidemark::sim::Options options;
   CLI::App app("Runs Tidemark under simulated faults, one run for each seed.");
-  app.add_option("kind", options.kind, "What to simulate")->check(CLI::IsMember({"cluster", "store"}));
+  app.add_option("kind", options.kind, "What to simulate")->check(CLI::IsMember(tidemark::sim::kKinds));
   app.add_option("--seed", options.first, "The first seed");
   app.add_option("--count", options.count, "How many seeds");
   app.add_option("--jobs", options.jobs, "How many at once")

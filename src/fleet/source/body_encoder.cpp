@@ -1,0 +1,61 @@
+#include "fleet/source/body_encoder.h"
+
+#include <spdlog/spdlog.h>
+
+#include "fleet/source/encoding.h"
+
+namespace tidemark {
+namespace {
+
+// The best effort is some thirty times slower, and the target is held meanwhile.
+constexpr uint64_t kMostBestChunks = 64;
+
+}  // namespace
+
+BodyEncoder::BodyEncoder(const FleetContext& context, std::shared_ptr<Body> body, const Sealed& target,
+                         std::function<void()> walked)
+    : context_(context),
+      body_(std::move(body)),
+      walked_(std::move(walked)),
+      encoder_(std::make_shared<Encoder>(target.snapshot, body_->floors(),
+                                         ChunkLimits{.bytes = context.tuning.chunk_bytes})) {
+  auto let_go = [&loop = context.loop, weak = std::weak_ptr(body_)] {
+    loop.post([weak] {
+      if (const auto held = weak.lock()) held->cut("its version holds too many old pages");
+    });
+  };
+  hold_ = context.replica.hold(target.position.version(), std::move(let_go), true);
+}
+
+void BodyEncoder::walk(unsigned helpers) {
+  walking_ = true;
+  context_.offload(
+      context_.workers,
+      [&replica = context_.replica, encoder = encoder_, threads = SpareThreads{&context_.workers, helpers}] {
+        return next_chunk(*encoder, replica, threads);
+      },
+      [weak = weak_from_this()](std::expected<Chunk, Error> chunk) {
+        const auto self = weak.lock();
+        if (!self) return;
+        self->walking_ = false;
+        if (chunk) {
+          self->pack_chunk(std::move(*chunk));
+        } else {
+          spdlog::warn("cannot encode version {}: {}", self->body_->target().version(), chunk.error().what());
+          self->body_->cut("it cannot be encoded");
+        }
+        self->walked_();
+      });
+}
+
+void BodyEncoder::pack_chunk(Chunk chunk) {
+  // A link is often idle while the workers get going.
+  const bool hurried = body_->take_hurry() && body_->added() > body_->most_ahead();
+  const bool best = body_->narrow() && body_->added() < kMostBestChunks;
+  const Effort effort =
+      best ? (hurried ? Effort::kNormal : Effort::kBest) : (hurried ? Effort::kFast : Effort::kNormal);
+  const size_t raw_bytes = chunk.raw.size();
+  body_->add(chunk, raw_bytes, [raw = std::move(chunk.raw), effort] { return pack(raw, effort); });
+}
+
+}  // namespace tidemark

@@ -1,0 +1,31 @@
+// Makes a body's chunks from this node's own tree, and holds the target for as long as that takes. If the
+// old pages that this keeps are needed back, the body is cut short.
+#pragma once
+
+#include "fleet/source/body.h"
+#include "transfer/encoder.h"
+
+namespace tidemark {
+
+class BodyEncoder : public std::enable_shared_from_this<BodyEncoder> {
+ public:
+  // `walked` is called after each walk.
+  BodyEncoder(const FleetContext& context, std::shared_ptr<Body> body, const Sealed& target,
+              std::function<void()> walked);
+
+  // Walks the tree for one more chunk, with that many threads to help read it.
+  void walk(unsigned helpers);
+  [[nodiscard]] bool walking() const { return walking_; }
+
+ private:
+  void pack_chunk(Chunk chunk);
+
+  const FleetContext& context_;
+  const std::shared_ptr<Body> body_;
+  const std::function<void()> walked_;
+  const std::shared_ptr<Encoder> encoder_;
+  std::shared_ptr<void> hold_;
+  bool walking_ = false;
+};
+
+}  // namespace tidemark

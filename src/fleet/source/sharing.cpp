@@ -1,0 +1,62 @@
+#include "fleet/source/sharing.h"
+
+#include <algorithm>
+
+namespace tidemark {
+namespace {
+
+// Commits that a body misses come in a short delta, where fewer of them overwrite one another.
+constexpr double kStalenessWeight = 3;
+// The rest of the extra cost is left for the body to grow stale.
+constexpr double kMostFloorCost = 0.75 * kMostExtraCost;
+
+double cost_of(const Position& newest, Version floor, Version base, Version target) {
+  const auto commits = [&](Version from, Version to) {
+    return static_cast<double>(commits_between(*newest.lineage, from, to));
+  };
+  return (commits(floor, base) + kStalenessWeight * commits(target, newest.version())) /
+         std::max(1.0, commits(base, newest.version()));
+}
+
+}  // namespace
+
+uint64_t commits_between(const Lineage& lineage, Version from, Version to) {
+  if (to <= from) return 0;
+  uint64_t commits = to - from;
+  for (const Epoch& epoch : lineage.epochs()) {
+    const Version low = std::max(from, epoch.after);
+    const Version high = std::min(to, epoch.first - 1);
+    if (high > low) commits -= std::min(commits, high - low);
+  }
+  return commits;
+}
+
+std::optional<double> extra_cost(const Need& need, Version floor, const Position& target, double churn) {
+  if (!need.shareable || target.version() <= need.held) return std::nullopt;
+  const Relation from_base = need.base ? relate(*need.base, target) : Relation::kAbandoned;
+  if (floor == 0 ? from_base != Relation::kAbandoned
+                 : from_base != Relation::kAncestor || floor > need.base->version()) {
+    return std::nullopt;
+  }
+  const Relation to_head = need.head ? relate(target, need.head->position) : Relation::kAhead;
+  const bool behind = to_head == Relation::kAncestor;
+  if (!behind && to_head != Relation::kSame && to_head != Relation::kAhead &&
+      to_head != Relation::kSuperseding)
+    return std::nullopt;
+  const Position& newest = behind ? need.head->position : target;
+  if (floor != 0) return cost_of(newest, floor, need.base->version(), target.version());
+  // Only a version past the jump shows a follower that its own was abandoned.
+  if (target.version() < newest.lineage->latest_jump()) return std::nullopt;
+  return behind ? churn : 0;
+}
+
+Version shared_floor(Version base, const Position& target, std::span<const Version> others) {
+  Version floor = base;
+  for (const Version other : others) {
+    if (other != 0 && other < floor && cost_of(target, other, base, target.version()) <= kMostFloorCost)
+      floor = other;
+  }
+  return floor;
+}
+
+}  // namespace tidemark

@@ -1,0 +1,37 @@
+// Which followers can share a body, and at what cost. These are pure functions.
+#pragma once
+
+#include <optional>
+#include <span>
+
+#include "replica/replica.h"
+#include "transfer/floors.h"
+
+namespace tidemark {
+
+// The most that sharing may add to a follower's bytes, as a part of a body of its own.
+constexpr double kMostExtraCost = 0.2;
+
+// A follower's need for a body.
+struct Need {
+  SealedPtr head;                // where a body that is made here ends; may be null
+  std::optional<Position> base;  // the follower's
+  Version held = 0;              // no earlier target is of use
+  std::optional<Floors> floors;  // of a body that is made here; nothing if the head is of no use
+  bool shareable = true;         // the floors are just the base, or 0, and any stored body will do
+  bool recent = false;           // the base is at most a minute or so old
+  bool narrow = false;           // as in Flow
+};
+
+// How many commits lie after `from` and up to `to` in that history. A jump in versions counts for none.
+uint64_t commits_between(const Lineage& lineage, Version from, Version to);
+
+// What a body with that floor and target adds to the follower's bytes. Nothing if it does not serve it at
+// all. A delta's cost is judged by numbers of commits, and a snapshot's by the `churn` since, as a part of
+// its size.
+std::optional<double> extra_cost(const Need& need, Version floor, const Position& target, double churn);
+
+// The floor for a new delta from `base`: the earliest of the other followers' versions that costs it little.
+Version shared_floor(Version base, const Position& target, std::span<const Version> others);
+
+}  // namespace tidemark

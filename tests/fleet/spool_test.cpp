@@ -1,0 +1,109 @@
+// What is kept for a transfer gives way to commits, and no follower waits for another's link.
+#include "fleet/fleet_rig.h"
+
+namespace tidemark::fleet_test {
+namespace {
+
+constexpr unsigned kKeys = 10'000;
+constexpr LinkConditions kCrawl{.bytes_per_second = 5000, .delay = 50ms};
+
+class Spooling : public Fleet {
+ protected:
+  void begin_with(uint64_t spool_budget_bytes) {
+    stop(first);
+    first.options.fleet.spool_budget_bytes = spool_budget_bytes;
+    first.options.fleet.max_children = 100;
+    first.options.store.checkpoint_interval = 1s;
+    start_primary(first);
+    load(kKeys);
+    run_for(5s);
+  }
+  Host& start_ship(const LinkConditions& link) {
+    Host& ship = add(fmt::format("ship{}", hosts.size()));
+    network.set_conditions(ship.name, link);
+    start(ship);
+    return ship;
+  }
+  Duration time_to_load() {
+    const Instant began = world.clock.now();
+    const Host& depot = start_ship({.bytes_per_second = 1'000'000});
+    EXPECT_TRUE(in_step(depot, 10min));
+    return world.clock.now() - began;
+  }
+  // Each commit must be taken.
+  void rewrite_every_page() {
+    for (int round = 0; round < 60; ++round) {
+      write(100, kKeys);
+      run_for(500ms);
+    }
+  }
+};
+
+TEST_F(Spooling, ADepotPassesAShipThatSharesItsBodyAndTheShipKeepsWhatWasSpooled) {
+  begin_with(300'000);
+  const Duration alone = time_to_load();
+  run_for(2min);
+  const Host& ship = start_ship(kCrawl);
+  run_for(1s);
+  const uint64_t bodies = first.status().bodies_encoded;
+  EXPECT_LT(time_to_load(), alone * 5 / 4);
+  run_for(40s);
+  EXPECT_EQ(first.status().bodies_encoded, bodies);
+  EXPECT_EQ(first.status().store.held_disk_bytes, 0);
+  expect_all_exact(5min);
+  EXPECT_LT(received(ship), 1.2 * received(hosts.front()));
+}
+
+TEST_F(Spooling, NoNumberOfSlowOrDeadShipsHoldsUpADepot) {
+  begin_with(300'000);
+  const Duration alone = time_to_load();
+  for (int i = 0; i < 24; ++i) {
+    load(1000);  // so that few share a snapshot
+    Host& ship = start_ship({.bytes_per_second = 500});
+    run_for(10s);
+    if (i % 3 == 0) lose_power(ship);
+  }
+  EXPECT_LT(time_to_load(), alone * 5 / 4);
+}
+
+TEST_F(Spooling, AVersionThatIsHeldForAShipGivesWayToCommits) {
+  begin_with(100'000);
+  first.disk.set_capacity(first.disk.bytes_in_use() * 8 / 5);
+  const Host& ship = start_ship(kCrawl);
+  rewrite_every_page();
+  expect_all_exact(10min);
+  EXPECT_EQ(ship.status().snapshots_applied, 1);
+}
+
+TEST_F(Spooling, ASpoolGivesWayWhenTheDiskFillsLater) {
+  begin_with(0);
+  start_ship(kCrawl);
+  run_for(2s);
+  const uint64_t spooled = first.disk.bytes_in_use("/db/spool");
+  ASSERT_GT(spooled, 900'000);
+  first.disk.set_capacity(first.disk.bytes_in_use());
+  run_for(1s);
+  EXPECT_LT(first.disk.bytes_in_use("/db/spool"), spooled * 2 / 3);
+  rewrite_every_page();
+  expect_all_exact(10min);
+}
+
+TEST_F(Spooling, APinAndABackupGiveWayToCommitsAndSaySo) {
+  begin_with(0);
+  first.disk.set_capacity(first.disk.bytes_in_use() * 8 / 5);
+  const Version pinned = first.node->pin(24h)->version();
+  rewrite_every_page();
+  EXPECT_EQ(code_thrown_by([&] { first.node->pinned(pinned); }), Code::kExpired);
+
+  auto backup = world.await<std::expected<std::unique_ptr<Download>, Error>>(
+      [&](auto done) { first.node->backup(done); });
+  ASSERT_TRUE(backup);
+  rewrite_every_page();
+  const auto piece =
+      world.await<std::expected<Download::Piece, Error>>([&](auto done) { (*backup)->next(done); });
+  ASSERT_FALSE(piece);
+  EXPECT_EQ(piece.error().code(), Code::kExpired);
+}
+
+}  // namespace
+}  // namespace tidemark::fleet_test
