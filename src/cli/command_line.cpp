@@ -260,6 +260,11 @@ void add_node_commands(App& root) {
   }
 }
 
+void add_loss_options(App& app, auto& command) {
+  app.add_flag("--force", command.force, "Go on although acknowledged commits may be lost");
+  add_time(app, "--patience", command.patience, "How long to wait for other nodes to answer");
+}
+
 void add_recovery_commands(App& root) {
   {
     auto [app, local] = add_command(root, "verify", run_verify, "Check every page of a stopped node",
@@ -279,6 +284,8 @@ void add_recovery_commands(App& root) {
         "tidemark restore /srv/copy --from /media/usb/freight.backup\ntidemark restore /srv/copy");
     add_local(app, command.local);
     add_path(app, "--from", "FILE", command.from, "A backup; without one, what DIR holds is accepted");
+    add_loss_options(app, command);
+    app.add_flag("--accept-damage", command.accept_damage, "Accept DIR although some pages cannot be read");
   }
   {
     auto [app, command] =
@@ -286,8 +293,8 @@ void add_recovery_commands(App& root) {
                     "tidemark promote /srv/copy --key-file primary.key --peers depot1:7380,depot2:7380");
     add_local(app, command.local);
     add_path(app, "--key-file", "FILE", command.key_file, "Your copy of primary.key")->required();
-    add_addresses(app, "--peers", command.peers, "Fleet addresses of followers to catch up from first");
-    add_time(app, "--patience", command.patience, "How long to wait for the peers to answer");
+    add_addresses(app, "--peers", command.peers, "Fleet addresses to ask, besides those that DIR knows of");
+    add_loss_options(app, command);
   }
 }
 

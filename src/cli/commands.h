@@ -69,12 +69,16 @@ struct InitCommand {
 struct RestoreCommand {
   Local local;
   Path from;  // empty to accept what the directory holds
+  bool force = false;
+  bool accept_damage = false;
+  Duration patience = std::chrono::seconds(10);
 };
 
 struct PromoteCommand {
   Local local;
   Path key_file;
   std::vector<std::string> peers;
+  bool force = false;
   Duration patience = std::chrono::seconds(10);
 };
 

@@ -1,4 +1,4 @@
-#include "fleet/uplink/peer_catch_up.h"
+#include "fleet/uplink/candidacy.h"
 #include "fleet/uplink/uplink.h"
 #include "io/address.h"
 #include "node/replica_node.h"
@@ -89,7 +89,7 @@ class CandidateNode final : public CopyNode {
                 Done<Version> done)
       : CopyNode(environment, scheduler, network, options,
                  open_engine(environment, scheduler, options, Purpose::kPromotion)),
-        catch_up_(context(), follower(), std::move(peers), patience, std::move(done)) {}
+        candidacy_(context(), follower(), std::move(peers), patience, std::move(done)) {}
   ~CandidateNode() override { stop(); }
 
   NodeStatus status(bool /*with_fleet*/) override {
@@ -99,7 +99,7 @@ class CandidateNode final : public CopyNode {
   }
 
  private:
-  PeerCatchUp catch_up_;
+  Candidacy candidacy_;
 };
 
 }  // namespace

@@ -45,8 +45,9 @@ std::unique_ptr<Node> open_primary(Environment environment, Scheduler& scheduler
 std::unique_ptr<Node> open_follower(Environment environment, Scheduler& scheduler, Network& network,
                                     FollowerNodeOptions options);
 
-// For a promotion: brings a stopped follower's directory up to the most advanced of the peers, which are
-// fleet addresses, that answers within `patience`. Keep the node until `done` has the version reached.
+// For a promotion: brings a stopped follower's directory up to the most advanced node that it knows of, or
+// that `peers` names by fleet address. Keep the node until `done` has the version reached, or
+// Error(kConflict), in words, if later commits may be held elsewhere.
 std::unique_ptr<Node> catch_up_from_peers(Environment environment, Scheduler& scheduler, Network& network,
                                           FollowerNodeOptions options, std::vector<std::string> peers,
                                           Duration patience, Done<Version> done);

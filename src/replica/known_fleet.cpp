@@ -36,6 +36,7 @@ void KnownFleet::encode(std::string& out) const {
   }
   put_varint(out, primaries.size());
   for (const std::string& address : primaries) put_sized(out, address);
+  put_fixed(out, former_id);
 }
 
 KnownFleet KnownFleet::decode(ByteReader& reader) {
@@ -55,6 +56,7 @@ KnownFleet KnownFleet::decode(ByteReader& reader) {
     known.cut_off[id] = reader.fixed<Point>();
   }
   for (uint64_t left = read_count(reader); left > 0; --left) known.primaries.emplace_back(reader.sized());
+  known.former_id = reader.fixed<uint64_t>();
   return known;
 }
 

@@ -51,6 +51,8 @@ struct KnownFleet {
   std::map<uint64_t, Point> cut_off;
   // The addresses at which it looked for the primary when it was last a follower.
   std::vector<std::string> primaries;
+  // On a promoted node, its id as a follower, which relays go on reporting for a while.
+  uint64_t former_id = 0;
 
   void encode(std::string& out) const;
   // Throws Error(kCorrupt).

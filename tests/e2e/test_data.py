@@ -247,7 +247,7 @@ def test_an_import_does_not_resume_over_a_restore(lab, primary):
     lab.run("backup", primary.address, "empty.backup")
     lab.run("import", primary.address, "-", input=as_lines(records(10)))
     primary.stop()
-    lab.run_on(primary, "restore", "--from", "empty.backup")
+    lab.run_on(primary, "restore", "--from", "empty.backup", "--force")
     done = lab.run("import", primary.start().address, "-", "--resume", input=as_lines(records(10)), expect=2)
     assert "without --resume" in done.stderr
 

@@ -228,7 +228,9 @@ TEST_F(Chain, APromotionFirstCatchesUpFromTheMostAdvancedPeer) {
   });
   EXPECT_FALSE(catch_up()) << "it must not settle for the peer that is behind";
   network.set_tamper(nullptr);
-  EXPECT_EQ(catch_up().value_or(0), last);
+  const auto reached = catch_up();
+  ASSERT_TRUE(reached) << reached.error().what();
+  EXPECT_EQ(*reached, last);
   stop(heir);
   promote_directory(heir.environment, offline(heir), *key);
   start_primary(heir);

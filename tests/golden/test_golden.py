@@ -87,7 +87,7 @@ def test_a_backup_brings_its_revocations_to_a_new_disk(lab, old_primary, release
         shutil.rmtree(folder)
     old_primary.directory.mkdir()
     shutil.copy(release / "primary" / "primary.key", old_primary.key_file)
-    lab.run_on(old_primary, "restore", "--from", release / "backup-with-revocations")
+    lab.run_on(old_primary, "restore", "--from", release / "backup-with-revocations", "--force")
     assert old_primary.start().contents() == contents_after(3)
     expect_revoked(lab, old_primary, release)
 

@@ -69,6 +69,8 @@ _UNPRIVILEGED: list[Scenario] = [
     faults_primary.old_primary_disk,
     faults_primary.restore_primary,
     faults_primary.promote,
+    refusals.absent_holder,
+    refusals.torn_copy,
     faults_primary.lone_holder,
     faults_primary.revoked_backup,
     faults_primary.handover,

@@ -4,7 +4,7 @@ import os
 import sysconfig
 import time
 
-from .faults_primary import expect_fenced, expect_jump, write_past
+from .faults_primary import expect_fenced, expect_jump, forced_promotion, promote_alone, write_past
 from .fleet import Node, Unexpected
 from .recorder import served_version
 from .stage import Stage
@@ -60,15 +60,17 @@ def slow_clock(stage: Stage) -> None:
     stage.expect_caught_up(*fleet.nodes)
     stage.note(heir, "slow-clock")
     heir.kill()
-    stage.expect_refusal("clock", "promote", *heir.directories, "--key-file", fleet.key, environment=slow)
+    stage.expect_refusal("clock", *forced_promotion(stage, heir), environment=slow)
     stage.cut_off(heir)
     fleet.start(heir)
     stage.expect_serving(heir, "clock", "as before, after a refused promotion")
     fleet.network.heal(heir.name)
     with stage.outage():
         primary.kill()
-        stage.expect_refusal("clock", "restore", *primary.directories, environment=slow)
-        stage.expect_refusal("clock", "restore", *primary.directories, "--from", backup, environment=slow)
+        stage.expect_refusal("clock", "restore", *primary.directories, "--force", environment=slow)
+        stage.expect_refusal(
+            "clock", "restore", *primary.directories, "--from", backup, "--force", environment=slow
+        )
         fleet.start(primary)
         stage.expect_serving(primary, "clock", "as before, after a refused restore")
 
@@ -88,7 +90,7 @@ def earlier_jump(stage: Stage) -> None:
     stage.expect_caught_up(*(node for node in fleet.nodes if node is not heir))
     stage.note(heir, "promote")
     slow = _stopped_at(jump - (1000 if overlaps else 500_000))
-    fleet.run("promote", *heir.directories, "--key-file", fleet.key, environment=slow)
+    promote_alone(stage, heir, environment=slow)
     impostor = fleet.hidden(heir)
     with stage.outage():
         stage.cut_off(heir)

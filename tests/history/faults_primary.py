@@ -116,6 +116,15 @@ def _is_known(follower: Node, relays: list[Node]) -> bool:
     return any(relay.versions_below().get(follower.name) == version for relay in relays)
 
 
+def forced_promotion(stage: Stage, heir: Node) -> list[str | Path]:
+    return ["promote", *heir.directories, "--key-file", stage.fleet.key, "--force"]
+
+
+def promote_alone(stage: Stage, heir: Node, environment: dict[str, str] = {}) -> None:
+    """As an operator who cannot reach the fleet, so that the heir does not catch up."""
+    stage.fleet.run(*forced_promotion(stage, heir), "--patience", "0", environment=environment)
+
+
 def _promote(stage: Stage, heir: Node, peers: list[Node]) -> None:
     addresses = ",".join(peer.fleet_address for peer in peers)
     stage.run_maybe_twice("promote", *heir.directories, "--key-file", stage.fleet.key, "--peers", addresses)
@@ -236,7 +245,7 @@ def split_brain(stage: Stage) -> None:
     with stage.outage():
         heir.kill()
         stage.note(heir, "promote")
-        fleet.run("promote", *heir.directories, "--key-file", fleet.key)
+        promote_alone(stage, heir)
         fleet.primary = heir
         expect_jump(stage, 0)
     for _ in range(4):
@@ -329,7 +338,7 @@ def stale_snapshot(stage: Stage) -> None:
         time.sleep(2.0)
         first.kill()
         stage.note(heir, "promote")
-        fleet.run("promote", *heir.directories, "--key-file", fleet.key)
+        promote_alone(stage, heir)
         fleet.primary = heir
         expect_jump(stage, 0)
     fleet.start(first, options=["--source", heir.fleet_address])

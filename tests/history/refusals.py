@@ -1,6 +1,10 @@
 """Operators' mistakes. Each must be refused, and the record shows whether it changed anything."""
 
-from .stage import Stage
+import shutil
+
+from .fleet import Unexpected
+from .recorder import served_version
+from .stage import Stage, copy_directory
 
 
 def refused_commands(stage: Stage) -> None:
@@ -22,3 +26,44 @@ def refused_commands(stage: Stage) -> None:
         fleet.start(node)
         stage.expect_serving(node, "commands", "as before, after refused commands")
         fleet.network.heal(node.name)
+
+
+def absent_holder(stage: Stage) -> None:
+    """The followers that hold the last commits are down. A promotion that names no peer must ask for them."""
+    fleet, heir = stage.fleet, stage.relay()
+    others = [node for node in fleet.followers if node is not heir]
+    if len(others) < max(1, fleet.sync_followers):
+        return
+    stage.note(heir, "absent-holder")
+    stage.expect_caught_up(*fleet.nodes)
+    heir.kill()
+    for _ in range(2):  # The second lot was surely sent after the heir died.
+        stage.expect_commits("without the heir")
+    with stage.outage():
+        for node in fleet.primary, *others:
+            node.kill()
+        refusal = stage.expect_refusal("sync", "promote", *heir.directories, "--key-file", fleet.key)
+        if "--force" not in refusal:
+            raise Unexpected("sync", f"the promotion failed for another reason: {refusal}")
+        for node in fleet.nodes:
+            fleet.start(node)
+
+
+def torn_copy(stage: Stage) -> None:
+    """The primary's data file is older than its other files, as after a slow copy. No restore may take it."""
+    fleet, node = stage.fleet, stage.fleet.primary
+    true_data, old_file = node.home / "true-data", node.home / "old-file"
+    stage.note(node, "torn-copy")
+    with stage.outage():
+        node.stop()
+        shutil.copy(node.data / "data", old_file)
+        fleet.start(node)
+        stage.expect_serving(node, "P1", "after a clean stop")
+        version = served_version(node.address) or 0
+        stage.expect("P7", "commits go on", lambda: (served_version(node.address) or 0) > version + 200)
+        node.stop()
+        copy_directory(node.data, true_data)
+        shutil.copy(old_file, node.data / "data")
+        stage.expect_refusal("commands", "restore", *node.directories, "--force")
+        copy_directory(true_data, node.data)
+        fleet.start(node)

@@ -155,7 +155,8 @@ class Stage:
     def restore(self, node: Node, backup: Path | None) -> None:
         self.note(node, "restore")
         source = ["--from", str(backup)] if backup else []
-        self.run_maybe_twice("restore", *node.directories, *source)
+        force = ["--force"] if (node.data / "primary.key").exists() else []
+        self.run_maybe_twice("restore", *node.directories, *source, *force)
 
     def run_maybe_twice(self, *words: str | Path) -> None:
         if self.random.random() < 0.4:

@@ -5,6 +5,7 @@
 #include "cli/shell/progress.h"
 #include "cli/shell/text.h"
 #include "net/tls_network.h"
+#include "node/restore_check.h"
 #include "node/status.h"
 #include "replica/offline/offline.h"
 
@@ -17,9 +18,13 @@ auto reporting_to(Progress& progress) {
   };
 }
 
-Version catch_up(const PromoteCommand& command, const PrimaryKey& key) {
-  const Environment environment = system_environment();
-  const Token token = key.issue(fmt::format("promotion-{:x}", environment.random.next()), environment.random);
+Token passing_token(const PrimaryKey& key, std::string_view purpose) {
+  Random& random = system_environment().random;
+  return key.issue(fmt::format("{}-{:x}", purpose, random.next()), random);
+}
+
+std::expected<Version, Error> catch_up(const PromoteCommand& command, const PrimaryKey& key) {
+  const Token token = passing_token(key, "promotion");
   FollowerNodeOptions options;
   place_node(options, command.local);
   options.token = token.text();
@@ -28,16 +33,42 @@ Version catch_up(const PromoteCommand& command, const PrimaryKey& key) {
   auto outcome = reached.get_future();
   const auto network = make_tls_network(token);
   const auto node = catch_up_from_peers(
-      environment, system_scheduler(), *network, options, command.peers, command.patience,
+      system_environment(), system_scheduler(), *network, options, command.peers, command.patience,
       [&](std::expected<Version, Error> result) { reached.set_value(std::move(result)); });
   Progress progress("Catching up");
   while (outcome.wait_for(std::chrono::milliseconds(250)) != std::future_status::ready) {
     const TransferProgress transfer = node->status(false).transfer;
     progress.update(transfer.bytes_done, transfer.permille / 1000.0);
   }
-  const auto version = outcome.get();
-  if (!version) throw Error(version.error());
-  return *version;
+  return outcome.get();
+}
+
+void approve_restore(const RestoreCommand& command, const RestorePlan& plan) {
+  const Environment environment = system_environment();
+  const Path& directory = command.local.directory;
+  std::promise<std::expected<void, Error>> judged;
+  auto outcome = judged.get_future();
+  const auto network =
+      make_tls_network(passing_token(read_primary_key(environment.disk, directory / kKeyFile), "restore"));
+  const auto asking =
+      check_restore(environment, system_scheduler(), *network, directory, plan, command.patience,
+                    [&](std::expected<void, Error> result) { judged.set_value(std::move(result)); });
+  if (const auto safe = outcome.get(); !safe) throw Error(safe.error());
+}
+
+Restored restore(const RestoreCommand& command) try {
+  Progress progress("Restoring");
+  RestoreChecks checks{.accept_damaged_pages = command.accept_damage};
+  if (!command.force) checks.approve = [&](const RestorePlan& plan) { approve_restore(command, plan); };
+  const auto backup = command.from.empty() ? std::nullopt : std::optional(command.from);
+  return restore_directory(system_environment(), replica_options(command.local), backup,
+                           reporting_to(progress), checks);
+} catch (const Error& error) {
+  if (error.code() != Code::kConflict) throw;
+  fail(error.code(),
+       "{}. Nothing was restored. To keep those commits, start the primary or promote a follower; to abandon "
+       "them, give --force",
+       error.what());
 }
 
 }  // namespace
@@ -71,12 +102,7 @@ void run_verify(const Local& local) {
 }
 
 void run_restore(const RestoreCommand& command) {
-  const Restored restored = [&] {
-    Progress progress("Restoring");
-    const auto backup = command.from.empty() ? std::nullopt : std::optional(command.from);
-    return restore_directory(system_environment(), replica_options(command.local), backup,
-                             reporting_to(progress));
-  }();
+  const Restored restored = restore(command);
   fmt::print("Restored {} to version {}, with restore id {}.\n", command.local.directory.string(),
              restored.from, restored.restore_id);
   if (restored.primary) {
@@ -95,13 +121,19 @@ void run_promote(const PromoteCommand& command) {
          command.local.directory.string());
   }
   const ReplicaOptions options = replica_options(command.local);
-  if (!command.peers.empty()) {
-    if (promotion_began(environment, options, key.public_key())) {
-      fmt::print(
-          "An earlier promotion or restore has chosen the version, so the peers are not asked again.\n");
-    } else {
-      fmt::print("Caught up with the peers at version {}.\n", catch_up(command, key));
-    }
+  if (promotion_began(environment, options, key.public_key())) {
+    fmt::print("An earlier promotion or restore has chosen the version, so the peers are not asked again.\n");
+  } else if (const auto reached = catch_up(command, key)) {
+    fmt::print("Caught up with the peers at version {}.\n", *reached);
+  } else if (reached.error().code() != Code::kConflict) {
+    throw Error(reached.error());
+  } else if (command.force) {
+    fmt::print("Going on, although {}.\n", without_controls(reached.error().what()));
+  } else {
+    fail(Code::kConflict,
+         "{}. Nothing was promoted. With the primary stopped, start those followers with --fleet-listen and "
+         "try again, naming in --peers any that have moved; or give --force to abandon those commits",
+         reached.error().what());
   }
   const Restored promoted = promote_directory(environment, options, key);
   fmt::print(

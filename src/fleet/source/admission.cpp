@@ -124,12 +124,21 @@ void Source::send_members(Child& child) {
   // Changes add up while the link is stalled, and go as one frame afterwards.
   if (child.link->unsent_bytes() > context_.tuning.window_bytes) return;
   if (child.promoting) {
-    if (std::exchange(child.revision_sent, membership_.revision()) != membership_.revision())
-      child.link->send(encode_frame(Members{.fleet = membership_.known()}));
+    if (std::exchange(child.revision_sent, membership_.revision()) == membership_.revision()) return;
+    Members all{.fleet = membership_.known()};
+    MemberList& list = all.fleet.list;
+    if (std::exchange(child.members_held, list.mark) == list.mark) list.members.clear();
+    child.link->send(encode_frame(std::move(all)));
   } else if (auto changes =
                  membership_.changes_since(child.members_held, pulse_.footing == Footing::kCutOff)) {
     child.members_held = changes->fleet.list.mark;
     child.link->send(encode_frame(std::move(*changes)));
+  }
+}
+
+void Source::spread_members() {
+  for (auto& [serial, child] : children_) {
+    if (child.feed) send_members(child);
   }
 }
 

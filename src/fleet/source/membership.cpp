@@ -5,9 +5,17 @@
 #include <set>
 
 namespace tidemark {
+namespace {
 
-Membership::Membership(const FleetContext& context)
-    : context_(context), known_(read_known_fleet(context.environment.disk, context.directory)) {}
+// A larger fleet's changes are sent together, or each of a crowd's arrivals would cost a frame on every link.
+constexpr size_t kSmallFleet = 64;
+
+}  // namespace
+
+Membership::Membership(const FleetContext& context, std::function<void()> changed)
+    : context_(context),
+      changed_(std::move(changed)),
+      known_(read_known_fleet(context.environment.disk, context.directory)) {}
 
 Membership::~Membership() {
   if (saved_revision_ == revision_) return;
@@ -48,9 +56,10 @@ void Membership::lead(bool synchronous) {
 }
 
 void Membership::enrol(const FollowerRow& row, Duration quiet) {
+  if (row.id == 0 || row.id == known_.former_id) return;
   auto& members = known_.list.members;
   // One that came and went between two reports of its relay is first heard of as absent.
-  if (row.id == 0 || (row.state == NodeState::kAbsent && members.contains(row.id))) return;
+  if (row.state == NodeState::kAbsent && members.contains(row.id)) return;
   if (members.size() >= kMostKnownMembers && !members.contains(row.id)) {
     const auto oldest = std::ranges::min_element(
         members, {}, [](const auto& each) { return std::pair(!each.second.away, each.second.serial); });
@@ -66,6 +75,7 @@ void Membership::enrol(const FollowerRow& row, Duration quiet) {
   member = {.name = row.name, .address = row.relay};
   stamp(member);
   save_if_due();
+  if (members.size() <= kSmallFleet) changed_();
 }
 
 void Membership::review_members() {
@@ -96,7 +106,7 @@ void Membership::stamp(KnownMember& member) {
 void Membership::begin_edition() {
   MemberList& list = known_.list;
   list.mark.edition = std::max<uint64_t>(list.mark.edition + 1, context_.environment.clock.unix_micros());
-  if (const SealedPtr newest = context_.replica.newest()) list.as_of = newest->position.version();
+  list.as_of = context_.replica.health().label.version;
   ++revision_;
 }
 
@@ -120,6 +130,7 @@ void Membership::take(Members changes) {
   }
   held = std::move(list);
   ++revision_;
+  if (held.members.size() <= kSmallFleet) changed_();
 }
 
 void Membership::note_contact(bool hears_primary) {

@@ -9,7 +9,8 @@ namespace tidemark {
 
 class Membership {
  public:
-  explicit Membership(const FleetContext& context);
+  // `changed` is called when the list has a change that should not wait for the next tick.
+  Membership(const FleetContext& context, std::function<void()> changed);
   Membership(const Membership&) = delete;
   // Saves what has changed. The node's executors have stopped by then.
   ~Membership();
@@ -39,6 +40,7 @@ class Membership {
   void save_if_due();
 
   const FleetContext& context_;
+  const std::function<void()> changed_;
   KnownFleet known_;
   uint64_t revision_ = 1;
   uint64_t saved_revision_ = 1;

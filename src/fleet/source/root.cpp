@@ -62,8 +62,8 @@ void Root::take(const Member& member) {
   if (sync_followers_ > 0 && member.row.relay.empty() &&
       !std::exchange(warned_of_unreachable_holder_, true)) {
     spdlog::warn(
-        "follower {} counts toward --sync-followers but has no --fleet-listen, so promote --peers cannot "
-        "fetch from it. If this primary is lost, promote the follower with the highest version",
+        "follower {} counts toward --sync-followers but has no --fleet-listen, so a promotion cannot "
+        "fetch from it",
         printable(member.row.name));
   }
   source_.membership().enrol(member.row, from_millis(member.quiet_ms));

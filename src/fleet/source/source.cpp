@@ -30,7 +30,7 @@ Source::Source(const FleetContext& context, RevocationFile& revocations, Upstrea
       revocations_(revocations),
       upstream_(upstream),
       roster_(context),
-      membership_(context),
+      membership_(context, [this] { spread_members(); }),
       spools_(context, roster_, [this] { pump_all(); }),
       live_(std::make_shared<Lane>(context, Duration::zero(), context.id != 0, [this] { pump_all(); })) {
   revocations.on_growth([this] { refuse_revoked(); });
@@ -275,11 +275,11 @@ void Source::tick() {
                                                               : std::map<uint64_t, Point>());
   membership_.tick();
   if (!listening_) return;
+  spread_members();
   const Instant now = context_.now();
   const auto refusal = children_.empty() ? std::nullopt : upstream_.refusal();
   for (auto& [serial, child] : children_) {
     if (refusal && child.feed) close(child, *refusal);
-    if (child.feed) send_members(child);
     if (child.feed && pulse_.footing == Footing::kCutOff) child.feed->source_cut_off();
     if (now - child.heard <= context_.tuning.drop_limit + from_millis(child.member.quiet_ms)) continue;
     if (child.feed) spdlog::info("follower {} has gone silent", printable(child.member.row.name));

@@ -114,6 +114,7 @@ class Source {
   [[nodiscard]] std::optional<Redirect> turn_away(const Hello& hello);
   void admit(Child& child, Hello& hello);
   void send_members(Child& child);
+  void spread_members();
   std::shared_ptr<Lane> lane_for(Duration pace);
   [[nodiscard]] bool counts_toward_load(const Child& child) const;
   [[nodiscard]] bool makes_good_relay(const Member& member) const;

@@ -2,19 +2,20 @@
 
 namespace tidemark {
 
-CallPtr Call::dial(const FleetContext& context, std::string address, Approach approach, Owner& owner) {
+CallPtr Call::dial(Network& network, Executor& loop, Clock& clock, std::string address, Approach approach,
+                   Owner& owner) {
   auto call = std::make_shared<Call>();
   call->owner = &owner;
-  call->link = context.network.dial(address, context.loop);
+  call->link = network.dial(address, loop);
   call->address = std::move(address);
   call->approach = approach;
-  call->dialled = context.now();
+  call->dialled = clock.now();
   const std::weak_ptr<Call> weak = call;
   call->link->start({
       .opened =
-          [&context, weak] {
+          [&clock, weak] {
             const CallPtr self = weak.lock();
-            self->round_trip = (context.now() - self->dialled) / 2;  // one for TCP and one for TLS
+            self->round_trip = (clock.now() - self->dialled) / 2;  // one for TCP and one for TLS
             self->owner->opened(*self);
           },
       .received =

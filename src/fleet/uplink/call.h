@@ -17,8 +17,13 @@ struct Call {
     virtual void closed(Call& call, const Error& error) = 0;
   };
 
+  static std::shared_ptr<Call> dial(Network& network, Executor& loop, Clock& clock, std::string address,
+                                    Approach approach, Owner& owner);
   static std::shared_ptr<Call> dial(const FleetContext& context, std::string address, Approach approach,
-                                    Owner& owner);
+                                    Owner& owner) {
+    return dial(context.network, context.loop, context.environment.clock, std::move(address), approach,
+                owner);
+  }
   void send(const Frame& frame) const { send_unless_stalled(*link, encode_frame(frame)); }
 
   Owner* owner = nullptr;

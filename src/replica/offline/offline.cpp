@@ -37,6 +37,10 @@ DirectoryReport verify_directory(Environment environment, const ReplicaOptions& 
                                  const RestoreProgress& progress) {
   require_database(environment.disk, options.directory);
   Store store(environment, options.directory, with_step_replay(options.store));
+  return verify_store(store, progress);
+}
+
+DirectoryReport verify_store(Store& store, const RestoreProgress& progress) {
   const SnapshotPtr current = store.current();
   const uint64_t page_size = store.geometry().page_size;
   const StoreStats stats = store.stats();

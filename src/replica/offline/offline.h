@@ -4,7 +4,7 @@
 #include <functional>
 #include <optional>
 
-#include "history/position.h"
+#include "history/kept.h"
 #include "replica/node_files.h"
 #include "replica/options.h"
 
@@ -21,6 +21,7 @@ struct DirectoryReport : VerifyReport {
 };
 
 // Checks the store, and that its root is the one that was signed.
+DirectoryReport verify_store(Store& store, const RestoreProgress& progress);
 DirectoryReport verify_directory(Environment environment, const ReplicaOptions& options,
                                  const RestoreProgress& progress = {});
 
@@ -31,9 +32,26 @@ struct Restored {
   uint64_t restore_id = 0;
 };
 
-// From a backup file, or else accepts what is in the directory. A bad file leaves the directory as it was.
+// What a primary's restore is about to do.
+struct RestorePlan {
+  PublicKey key;
+  Kept kept;
+  std::vector<std::string> losses;  // in words: what the node itself knows that it would abandon
+  bool witnessed = false;           // its witness tells how far it had got
+};
+
+struct RestoreChecks {
+  // Called on a primary before anything changes, and throws to refuse. With it, a primary's damaged log is
+  // refused too, as Error(kConflict).
+  std::function<void(const RestorePlan&)> approve;
+  bool accept_damaged_pages = false;
+};
+
+// From a backup file, or else accepts what is in the directory. Either is verified first, and a refusal
+// leaves the data as it was.
 Restored restore_directory(Environment environment, const ReplicaOptions& options,
-                           const std::optional<Path>& backup, const RestoreProgress& progress = {});
+                           const std::optional<Path>& backup, const RestoreProgress& progress = {},
+                           const RestoreChecks& checks = {});
 
 // Whether a promotion has put the key in the directory and made its jump, and no commit has followed.
 // Throws kInvalid if one has.

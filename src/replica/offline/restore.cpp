@@ -7,6 +7,7 @@
 #include "history/witness.h"
 #include "replica/annex.h"
 #include "replica/follower/follower_store.h"
+#include "replica/known_fleet.h"
 #include "replica/logged_step.h"
 #include "replica/offline/backup_file.h"
 #include "replica/offline/offline.h"
@@ -23,11 +24,12 @@ class Site {
         options_(options),
         witness_(environment.disk, options.state_directory, options.directory) {}
 
-  // Takes the data as far as it is sound. Returns its history, if it has any version.
-  std::optional<Annex> open() {
+  // Takes the data as far as it is sound, if the log may be cut. Returns its history, if it has any version.
+  std::optional<Annex> open(bool may_cut_log = true) {
     StoreOptions settings = with_step_replay(options_.store);
     settings.abandon_damaged_log = true;
-    settings.before_abandoning = [this](const Error& damage) {
+    settings.before_abandoning = [this, may_cut_log](const Error& damage) {
+      if (!may_cut_log) fail(Code::kConflict, "acknowledged commits may be lost: {}", damage.what());
       spdlog::warn("{} is damaged: {}; taking what is sound", options_.directory.string(), damage.what());
       witness_.raise(Doubt::kNeedsVoucher);
     };
@@ -35,7 +37,38 @@ class Site {
     const Label label = store_->current()->label();
     last_restore_id_ = label.restore_id;
     highest_ = label.version;
-    return Annex::of(label);
+    auto annex = Annex::of(label);
+    if (annex) held_ = annex->lineage->point_at(label.version);
+    return annex;
+  }
+
+  void require_sound(const RestoreProgress& progress) {
+    const std::vector<std::string> problems = verify_store(*store_, progress).problems;
+    if (problems.empty()) return;
+    fail(Code::kCorrupt,
+         "{} is damaged, or is a copy that was made while its node ran: {}. Nothing was restored. Restore a "
+         "backup with --from or promote a follower; --accept-damage takes it with the keys that cannot be "
+         "read",
+         options_.directory.string(), problems.front());
+  }
+
+  [[nodiscard]] RestorePlan plan_restore(const Kept& kept) const {
+    RestorePlan plan{.key = key_, .kept = kept};
+    plan.witnessed = testimony_ && testimony_->primary && testimony_->doubt == Doubt::kNone;
+    const Point shown = testimony_ && testimony_->shown.version >= held_.version ? testimony_->shown : held_;
+    if (kept.loses(shown)) plan.losses.push_back(fmt::format("this node has had version {}", shown.version));
+    if (testimony_ && testimony_->fenced_by != 0)
+      plan.losses.push_back(fmt::format("another node has shown it version {}", testimony_->fenced_by));
+    return plan;
+  }
+
+  // A primary is not one of its own followers.
+  void leave_members() {
+    if (!testimony_) return;
+    KnownFleet known = read_known_fleet(environment_.disk, options_.directory);
+    known.former_id = testimony_->node_id;
+    known.list.members.erase(known.former_id);
+    write_known_fleet(environment_.disk, options_.directory, known);
   }
 
   // Takes in the witness, once it is clear which database this is.
@@ -122,6 +155,7 @@ class Site {
   std::optional<Testimony> testimony_;
   uint64_t last_restore_id_ = 0;
   Version highest_ = 0;
+  Point held_;  // by the data that was opened
 };
 
 void require_same_database(const PublicKey& one, std::string_view one_name, const PublicKey& other,
@@ -141,33 +175,44 @@ bool holds_key_of(const PublicKey& key, Disk& disk, const Path& directory) {
   return true;
 }
 
-Annex open_with_data(Site& site, const Path& directory) {
-  auto annex = site.open();
+Annex open_with_data(Site& site, const Path& directory, bool may_cut_log = true) {
+  auto annex = site.open(may_cut_log);
   if (!annex) fail(Code::kInvalid, "{} holds no version yet; restore it from a backup", directory.string());
   site.identify(annex->key);
   return std::move(*annex);
 }
 
-Restored restore_in_place(Environment environment, const ReplicaOptions& options) {
+// A follower's log holds nothing that its primary did not have first.
+bool may_cut_log(Disk& disk, const Path& directory, const RestoreChecks& checks) {
+  return !checks.approve || !disk.exists(directory / kKeyFile);
+}
+
+Restored restore_in_place(Environment environment, const ReplicaOptions& options,
+                          const RestoreProgress& progress, const RestoreChecks& checks) {
   require_database(environment.disk, options.directory);
   Site site(environment, options);
-  const Annex annex = open_with_data(site, options.directory);
+  const Annex annex =
+      open_with_data(site, options.directory, may_cut_log(environment.disk, options.directory, checks));
   const bool primary = holds_key_of(annex.key, environment.disk, options.directory);
   Label label = site.label();
   const Version from = label.version;
   label.restore_id = site.new_restore_id();
-  site.relabel(primary ? site.jumped(*annex.lineage, site.plan_jump(from), label.restore_id) : label);
+  if (primary) label = site.jumped(*annex.lineage, site.plan_jump(from), label.restore_id);
+  if (!checks.accept_damaged_pages) site.require_sound(progress);
+  if (primary && checks.approve) checks.approve(site.plan_restore({annex.lineage, from}));
+  site.relabel(label);
   return site.testify(primary, from);
 }
 
-Restored restore_from(Environment environment, const ReplicaOptions& options, BackupFile& backup) {
+Restored restore_from(Environment environment, const ReplicaOptions& options, BackupFile& backup,
+                      const RestoreChecks& checks) {
   const Position& position = backup.position();
   const bool primary = holds_key_of(backup.key(), environment.disk, options.directory);
   Site site(environment, options);
   if (environment.disk.exists(options.directory) && Store::exists(environment.disk, options.directory)) {
     std::optional<Annex> old;
     try {
-      old = site.open();
+      old = site.open(may_cut_log(environment.disk, options.directory, checks));
     } catch (const Error& error) {
       // Damage is a good reason for a restore.
       if (error.code() != Code::kCorrupt) throw;
@@ -176,18 +221,21 @@ Restored restore_from(Environment environment, const ReplicaOptions& options, Ba
   }
   site.identify(backup.key());
   const uint64_t restore_id = site.new_restore_id();
-  site.fill(backup, primary ? site.jumped(*position.lineage, site.plan_jump(position.version()), restore_id)
-                            : label_for(backup.key(), position, restore_id));
+  const Label label = primary ? site.jumped(*position.lineage, site.plan_jump(position.version()), restore_id)
+                              : label_for(backup.key(), position, restore_id);
+  if (primary && checks.approve) checks.approve(site.plan_restore({position.lineage, position.version()}));
+  site.fill(backup, label);
   return site.testify(primary, position.version());
 }
 
 }  // namespace
 
 Restored restore_directory(Environment environment, const ReplicaOptions& options,
-                           const std::optional<Path>& backup, const RestoreProgress& progress) {
-  if (!backup) return restore_in_place(environment, options);
+                           const std::optional<Path>& backup, const RestoreProgress& progress,
+                           const RestoreChecks& checks) {
+  if (!backup) return restore_in_place(environment, options, progress, checks);
   BackupFile file(environment.disk, *backup, progress);
-  return restore_from(environment, options, file);
+  return restore_from(environment, options, file, checks);
 }
 
 bool promotion_began(Environment environment, const ReplicaOptions& options, const PublicKey& key) {
@@ -217,6 +265,7 @@ Restored promote_directory(Environment environment, const ReplicaOptions& option
   // The key comes first, so that no follower can start on a version that no primary has signed.
   replace_file(environment.disk, options.directory / kKeyFile, key.text());
   site.relabel(label);
+  site.leave_members();
   return site.testify(true, from);
 }
 

@@ -178,14 +178,17 @@ void Nemesis::replace_primary(Machine& machine) {
   take_down(old);
   const StateId acknowledged = cluster_.writer.acknowledged();
   const bool kept_so_far = cluster_.auditor.keeps(acknowledged);
+  // Time for the followers to notice, as an operator usually leaves them.
+  if (random_.chance(0.7)) cluster_.run_for(3 * cluster_.settings.fleet.silence_limit);
   take_down(machine);
 
-  // With every follower in reach, nothing that waited for a follower may be lost.
-  const bool ask_peers = random_.chance(0.6);
+  // Unless it is forced, a promotion loses nothing that waited for a follower, whoever is in reach.
+  const bool ask_peers = random_.chance(0.75);
+  const bool gather = ask_peers && random_.chance(0.6);
   std::vector<std::string> peers;
-  if (ask_peers) cluster_.network.heal();
+  if (gather) cluster_.network.heal();
   for (Machine& peer : cluster_.machines) {
-    if (!ask_peers || &peer == &old || &peer == &machine) continue;
+    if (!gather || &peer == &old || &peer == &machine) continue;
     take_down(peer);
     peer.options.fleet_listen = peer.address();
     cluster_.network.set_conditions(peer.name, {});
@@ -193,7 +196,7 @@ void Nemesis::replace_primary(Machine& machine) {
     peers.push_back(peer.address());
   }
   if (ask_peers) cluster_.network.set_conditions(machine.name, {});
-  if (!promote(cluster_, machine, peers)) {
+  if (!promote(cluster_, machine, ask_peers ? std::optional(peers) : std::nullopt)) {
     bring_back(machine);
     return bring_back(old);
   }

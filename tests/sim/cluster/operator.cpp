@@ -116,16 +116,17 @@ bool restore(Cluster& cluster, Machine& machine, const std::optional<std::string
   return done;
 }
 
-bool promote(Cluster& cluster, Machine& successor, const std::vector<std::string>& peers) {
-  if (!peers.empty()) {
+bool promote(Cluster& cluster, Machine& successor, const std::optional<std::vector<std::string>>& peers) {
+  if (peers) {
     const auto reached = std::make_shared<std::optional<bool>>();
     if (!cluster.excusing(successor, [&] {
-          successor.start_catching_up(peers, [reached](auto result) { *reached = result.has_value(); });
+          successor.start_catching_up(*peers, [reached](auto result) { *reached = result.has_value(); });
         }))
       return false;
     expect(cluster.run_until([&] { return reached->has_value(); }, 10min),
            "catching up for a promotion never ended:{}", cluster.describe());
     cluster.stop(successor, Stop::kClean);
+    if (!**reached) cluster.note("promotions that might have lost commits");
     if (!**reached) return false;
   }
   successor.clock.wall_error = {};

@@ -14,7 +14,8 @@ std::optional<Version> carry_delta(Cluster& cluster, Machine& from, Machine& to)
 // Without a backup, accepts what is in the directory. Returns whether it got through.
 bool restore(Cluster& cluster, Machine& machine, const std::optional<std::string>& backup);
 // The old primary must be stopped. The successor first catches up from the peers, if any are given.
-bool promote(Cluster& cluster, Machine& successor, const std::vector<std::string>& peers);
+// Without `peers`, not even an empty list, nobody is asked and nothing is refused for what others hold.
+bool promote(Cluster& cluster, Machine& successor, const std::optional<std::vector<std::string>>& peers);
 
 // The data directory alone: its witness stays.
 void replace_data(Cluster& cluster, Machine& machine, const SimDisk& copy);

@@ -1,0 +1,44 @@
+// What a survey of the fleet found, and whether that shows that a new history would lose nothing.
+#pragma once
+
+#include "history/kept.h"
+#include "replica/known_fleet.h"
+
+namespace tidemark {
+
+struct Respondent {
+  struct Follower {
+    std::string name;
+    Point held;
+  };
+
+  std::string name;
+  uint64_t id = 0;
+  std::optional<Position> position;  // authentic
+  bool is_primary = false;
+  bool hears_primary = false;
+  Follower furthest;  // of those that it feeds, which is all that a node of 0.1.0 tells of them
+};
+
+struct Findings {
+  uint64_t own_id = 0;
+  MemberList list;            // the newest that any node had
+  bool list_is_last = false;  // a node that kept up with it was running when it lost the primary
+  std::vector<std::string> named;
+  std::map<std::string, Respondent> answered;  // by address
+  std::map<std::string, std::string> silent;   // why, by address
+  std::map<uint64_t, Point> cut_off;           // as in KnownFleet
+
+  // The members that may hold later versions, and of which there is no word.
+  [[nodiscard]] std::vector<KnownMember> unheard() const;
+  // In words: what other nodes hold, or may yet be given, that would be abandoned.
+  [[nodiscard]] std::vector<std::string> losses(const Kept& kept) const;
+  // In words: why there may be more.
+  [[nodiscard]] std::vector<std::string> gaps() const;
+};
+
+// Error(kConflict) with all of those words, if there are any.
+std::optional<Error> objection(const Kept& kept, std::vector<std::string> losses,
+                               const std::vector<std::string>& gaps);
+
+}  // namespace tidemark

@@ -1,0 +1,228 @@
+// What a promotion and a restore find out from the fleet that their directory knows of.
+#include <gmock/gmock.h>
+
+#include "fleet/fleet_rig.h"
+#include "node/restore_check.h"
+
+namespace tidemark::fleet_test {
+namespace {
+
+using testing::HasSubstr;
+
+class Succession : public Fleet {
+ protected:
+  Succession() { join(heir); }
+
+  void wait_for_followers() {
+    stop(first);
+    start_primary(first, 1);
+    ASSERT_TRUE(all_in_step());
+    run_for(2s);
+  }
+
+  std::expected<Version, Error> catch_up(const std::vector<std::string>& peers = {}) {
+    stop(heir);
+    heir.network = network.attach("heir", Token::parse(heir.options.token));
+    auto reached = world.await<std::expected<Version, Error>>([&](auto done) {
+      heir.node =
+          catch_up_from_peers(heir.environment, *heir.process, *heir.network, heir.options, peers, 10s, done);
+    });
+    stop(heir);
+    return reached;
+  }
+  std::string refusal(const std::vector<std::string>& peers = {}) {
+    const auto reached = catch_up(peers);
+    return reached ? "none" : reached.error().what();
+  }
+
+  // Accepts the stopped primary's data in place. Returns why not.
+  std::string restore_refusal() {
+    first.network = network.attach("primary", key->own_token());
+    const RestoreChecks checks{.approve = [&](const RestorePlan& plan) {
+      std::shared_ptr<void> asking;
+      const auto safe = world.await<std::expected<void, Error>>([&](auto done) {
+        asking = check_restore(first.environment, *first.process, *first.network, "/db", plan, 10s, done);
+      });
+      if (!safe) throw Error(safe.error());
+    }};
+    std::string why = "none";
+    try {
+      restore_directory(first.environment, {"/db", "/state"}, std::nullopt, {}, checks);
+    } catch (const Error& error) {
+      why = error.what();
+    }
+    stop(first);
+    return why;
+  }
+
+  Host& heir = add_relay("heir");
+  Host& depot = add_relay("depot");
+  Host& ship = add("ship");
+};
+
+TEST_F(Succession, AStaleHeirFetchesFromAMemberThatNobodyNamed) {
+  join(depot);
+  stop(heir);
+  const Version last = write(100);
+  ASSERT_TRUE(in_step(depot));
+  lose_power(first);
+  EXPECT_EQ(catch_up().value_or(0), last);
+}
+
+TEST_F(Succession, ItLearnsOfALaterMemberFromAnEarlierOne) {
+  join(depot);
+  stop(heir);
+  Host& late = join(add_relay("late"));
+  network.block("primary", "depot");
+  const Version last = write(100);
+  ASSERT_TRUE(in_step(late));
+  lose_power(first);
+  EXPECT_EQ(catch_up().value_or(0), last);
+  EXPECT_EQ(read_known_fleet(heir.disk, "/db").list.members.size(), 3);
+}
+
+TEST_F(Succession, AMemberThatIsDownIsNamedUntilItAnswers) {
+  join(depot);
+  stop(heir);
+  const Version last = write(100);
+  ASSERT_TRUE(in_step(depot));
+  lose_power(first);
+  lose_power(depot);
+  EXPECT_THAT(refusal(), HasSubstr("no word of follower \"depot\""));
+  start(depot);
+  EXPECT_EQ(catch_up().value_or(0), last);
+}
+
+TEST_F(Succession, APromotedNodeIsNoMemberThoughItsOldRelayReportsIt) {
+  depot.options.primaries.push_back(heir.address());
+  join(depot);
+  stop(heir);
+  heir.options.source = depot.address();
+  join(heir);
+  lose_power(first);
+  run_for(3s);
+  ASSERT_EQ(refusal(), "none");
+  promote_directory(heir.environment, {"/db", "/state"}, *key);
+  start_primary(heir);
+  run_for(5s);
+  ASSERT_TRUE(in_step(depot));
+  EXPECT_EQ(read_known_fleet(depot.disk, "/db").list.members.size(), 1);
+}
+
+TEST_F(Succession, ARunningPrimaryIsNoticed) { EXPECT_THAT(refusal(), HasSubstr("is still running")); }
+
+TEST_F(Succession, SoIsOneThatOnlyAnotherFollowerHears) {
+  join(depot);
+  network.block("heir", "primary");
+  EXPECT_THAT(refusal(), HasSubstr("\"depot\" still hears from a primary"));
+}
+
+TEST_F(Succession, AFollowerThatCannotBeDialledCountsOnceItHasCalledTheHeir) {
+  ship.options.primaries.push_back(heir.address());
+  join(ship);
+  const Version last = write();
+  ASSERT_TRUE(all_in_step());
+  lose_power(first);
+  EXPECT_THAT(refusal(), HasSubstr("\"ship\" (it has no --fleet-listen)"));
+  start(heir);
+  run_for(5s);
+  EXPECT_EQ(catch_up().value_or(0), last);
+}
+
+TEST_F(Succession, AShipThatLeftLongBeforeIsNoObstacle) {
+  stop(join(ship));
+  run_for(15s);
+  stop(first);
+  run_for(1s);
+  EXPECT_EQ(refusal(), "none");
+}
+
+TEST_F(Succession, UnlessTheHeirLeftTooAndItMayHaveComeBack) {
+  stop(join(ship));
+  run_for(15s);
+  stop(heir);
+  join(ship);
+  write();
+  stop(first);
+  EXPECT_THAT(refusal(), HasSubstr("\"ship\""));
+}
+
+TEST_F(Succession, OrCommitsWaitedForFollowers) {
+  stop(join(ship));
+  wait_for_followers();
+  run_for(15s);
+  stop(first);
+  run_for(1s);
+  EXPECT_THAT(refusal(), HasSubstr("\"ship\""));
+}
+
+TEST_F(Succession, AFollowerThatJoinedUnseenMayHaveConfirmedCommits) {
+  wait_for_followers();
+  stop(heir);
+  join(depot);
+  write();
+  lose_power(first);
+  EXPECT_THAT(refusal(), HasSubstr("a follower that joined later"));
+}
+
+TEST_F(Succession, AnOnlyFollowerThatSawThePrimaryGoNeedsNobody) {
+  wait_for_followers();
+  const Version last = write();
+  lose_power(first);
+  run_for(3s);
+  EXPECT_EQ(catch_up().value_or(0), last);
+}
+
+TEST_F(Succession, WithoutAListThePeersMustBeNamedAndAllAnswer) {
+  join(depot);
+  stop(first);
+  for (Host* host : {&heir, &depot}) {
+    stop(*host);
+    host->disk.remove("/db/fleet");
+  }
+  start(depot);
+  EXPECT_THAT(refusal(), HasSubstr("no list"));
+  EXPECT_THAT(refusal({depot.address(), "gone:7"}), HasSubstr("peer \"gone:7\""));
+  EXPECT_EQ(refusal({depot.address()}), "none");
+}
+
+TEST_F(Succession, AnHeirWithAnOldDiskSaysWhatItHadShown) {
+  stop(heir);
+  SimDisk old;
+  old.copy_tree(heir.disk, "/db", "/db");
+  const Version last = write();
+  stop(join(heir));
+  stop(first);
+  heir.disk.copy_tree(old, "/db", "/db");
+  EXPECT_THAT(refusal(), HasSubstr(fmt::format("has itself shown version {}", last)));
+}
+
+TEST_F(Succession, ARestoreOfARolledBackMachineHearsOfWhatItsFollowersHold) {
+  stop(first);
+  SimDisk old;
+  for (const char* path : {"/db", "/state"}) old.copy_tree(first.disk, path, path);
+  start_primary(first);
+  const Version last = write();
+  ASSERT_TRUE(in_step(heir));
+  stop(first);
+  for (const char* path : {"/db", "/state"}) first.disk.copy_tree(old, path, path);
+  EXPECT_THAT(restore_refusal(), HasSubstr(fmt::format("follower \"heir\" has version {}", last)));
+}
+
+TEST_F(Succession, ARestoreWithoutAWitnessNeedsEveryMember) {
+  stop(heir);
+  stop(first);
+  first.disk.remove_tree("/state");
+  EXPECT_THAT(restore_refusal(), HasSubstr("no word of follower \"heir\""));
+  start(heir);
+  EXPECT_EQ(restore_refusal(), "none");
+}
+
+TEST_F(Succession, ARestoreThatKeepsAllThatItsWitnessKnowsNeedsNone) {
+  stop(heir);
+  stop(first);
+  EXPECT_EQ(restore_refusal(), "none");
+}
+
+}  // namespace
+}  // namespace tidemark::fleet_test
