@@ -211,6 +211,7 @@ void add_node_commands(App& root) {
     add_serving(app, command.serving, command.node);
     add_count(app, "--sync-followers", command.node.sync_followers, 0,
               "Acknowledge a commit once N followers have it");
+    add_text(app, "--proxy", "ADDR", command.proxy, "An HTTP proxy for every outgoing fleet link");
     add_time(app, "--seal-interval", command.node.replica.seal_interval,
              "How often followers get a new version");
   }

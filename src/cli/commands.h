@@ -45,6 +45,7 @@ struct Joining {
 struct PrimaryCommand {
   Serving serving{.server = {.listen = kPrimaryAddress}};
   PrimaryNodeOptions node;
+  std::string proxy;
 };
 
 struct FollowerCommand {

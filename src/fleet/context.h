@@ -33,7 +33,7 @@ struct FleetContext {
   Executor& steps;    // one thread, for live steps, which must not queue behind bodies
   Executor& workers;  // tuning.workers threads
   Path directory;
-  uint64_t id = 0;  // 0 on a primary
+  mutable uint64_t id = 0;  // 0 on a primary. A follower that turns out to be a clone changes it.
   std::string name;
 
   [[nodiscard]] Instant now() const { return environment.clock.now(); }

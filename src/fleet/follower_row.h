@@ -13,7 +13,7 @@ namespace tidemark {
 enum class NodeState : uint8_t {
   kServing,     // a primary
   kFenced,      // a primary that lost commits or was replaced
-  kLoading,     // a follower that answers no reads yet
+  kLoading,     // either role: it answers no reads yet
   kCatchingUp,  // has a source, and serves a version over 2 s old (plus its pace)
   kInStep,
   kOffline,   // serves what it has, with no source

@@ -64,7 +64,8 @@ auto fields(Is<Members> auto& v) { return std::tie(v.since, v.fleet); }
 // when they come from an older node. Step and Piece can have none, since both ends count their bytes.
 void added_fields(Is<Step> auto& v) = delete;
 void added_fields(Is<Piece> auto& v) = delete;
-auto added_fields(Is<Member> auto& v) { return std::tie(v.quiet_ms); }
+auto added_fields(Is<Member> auto& v) { return std::tie(v.quiet_ms, v.run); }
+auto added_fields(Is<Pulse> auto& v) { return std::tie(v.clones); }
 auto added_fields(Is<Hello> auto& v) { return std::tie(v.members_held); }
 
 template <class T>

@@ -37,6 +37,7 @@ struct Member {
   uint32_t bodies = 0;         // that it is encoding
   uint64_t round_trip_ms = 0;  // summed over the links from the primary
   uint64_t quiet_ms = 0;  // if set, it may report and ping only this often, and gets a pulse for each ping
+  uint64_t run = 0;       // as in Hello
 };
 
 // From a follower.
@@ -142,6 +143,8 @@ struct Pulse {
   Footing footing = Footing::kCutOff;
   uint32_t sync_followers = 0;
   uint64_t round_trip_ms = 0;  // as in Member
+  std::vector<uint64_t>
+      clones;  // the runs that share their id with another follower, and must take a new one
 };
 
 // For the Step frames that follow.

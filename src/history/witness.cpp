@@ -157,7 +157,7 @@ void Witness::save(const Testimony& testimony) {
 
 void Witness::update(const std::function<bool(Testimony&)>& change) {
   const auto lasting = [](const Testimony& of) {
-    return std::tuple(of.restore_id, of.primary, of.doubt, of.fenced_by);
+    return std::tuple(of.node_id, of.restore_id, of.primary, of.doubt, of.fenced_by);
   };
   const auto changed = [&]() -> std::optional<Testimony> {
     std::optional<Testimony> next = testimony_;

@@ -6,6 +6,8 @@ namespace {
 
 NodeState primary_state(ReplicaHealth::Condition condition) {
   switch (condition) {
+    case ReplicaHealth::Condition::kLoading:
+      return NodeState::kLoading;
     case ReplicaHealth::Condition::kFenced:
       return NodeState::kFenced;
     case ReplicaHealth::Condition::kNoSpace:
@@ -95,9 +97,9 @@ std::unique_ptr<Node> open_primary(Environment environment, Scheduler& scheduler
     fail(Code::kInvalid, "commits cannot wait for followers on a primary that feeds none");
   }
   if (options.name.empty()) options.name = "primary";
-  return std::make_unique<PrimaryNode>(
-      environment, scheduler, network, options,
-      Primary::open(environment, scheduler, replica_options(options), options.sync_followers));
+  return std::make_unique<PrimaryNode>(environment, scheduler, network, options,
+                                       Primary::open(environment, scheduler, replica_options(options),
+                                                     options.sync_followers, /*asking=*/true));
 }
 
 }  // namespace tidemark

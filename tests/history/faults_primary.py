@@ -130,6 +130,13 @@ def _promote(stage: Stage, heir: Node, peers: list[Node]) -> None:
     stage.run_maybe_twice("promote", *heir.directories, "--key-file", stage.fleet.key, "--peers", addresses)
 
 
+def _is_fenced_unserved(node: Node) -> bool:
+    state = node.info()["state"]
+    if state == "serving":
+        raise Unexpected("P4", f"{node.name} serves as the primary after it was replaced")
+    return state == "fenced"
+
+
 def promote(stage: Stage) -> None:
     """Loses the primary and promotes a relay that lags. The old primary may come back, stale."""
     fleet = stage.fleet
@@ -161,10 +168,9 @@ def promote(stage: Stage) -> None:
     if stage.random.random() < 0.6:
         stage.note(old, "stale-primary")
         fleet.start(old, as_primary=True)
+        stage.expect("P4", "the old primary is fenced", lambda: _is_fenced_unserved(old))
         stage.hold()
-        stage.hold()
-        with suppress(Unexpected):
-            old.kill()
+        old.kill()
     if stage.random.random() < 0.5:
         (old.data / "primary.key").unlink()
     else:
@@ -248,6 +254,7 @@ def split_brain(stage: Stage) -> None:
         promote_alone(stage, heir)
         fleet.primary = heir
         expect_jump(stage, 0)
+    stage.expect("P4", "the old primary is fenced", lambda: old.info()["state"] == "fenced")
     for _ in range(4):
         stage.hold()
         node = stage.random.choice([node for node in fleet.followers if node is not old])

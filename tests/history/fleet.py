@@ -111,8 +111,9 @@ class Fleet:
     def __init__(self, binary: Path, root: Path, relays: int, followers: int, sync_followers: int) -> None:
         self.binary, self.root, self.sync_followers = binary, root, sync_followers
         self.key = root / "primary.key"
-        self.network = Network(lambda name: next((n.name for n in self.nodes if n.owns(name)), None))
+        self.network = Network(lambda name: next((n.name for n in self._all() if n.owns(name)), None))
         self.nodes: list[Node] = []
+        self._hidden: list[Node] = []
         self._reserved: list[socket.socket] = []
         for index in range(1 + relays + followers):
             name, port = f"n{index}", self._reserve_port()
@@ -126,6 +127,9 @@ class Fleet:
     def followers(self) -> list[Node]:
         return [node for node in self.nodes if node is not self.primary]
 
+    def _all(self) -> list[Node]:
+        return self.nodes + self._hidden
+
     def _reserve_port(self) -> int:
         """A socket that is bound but does not listen keeps the port for a node, even while that is down."""
         holder = socket.socket()
@@ -136,7 +140,8 @@ class Fleet:
 
     def hidden(self, node: Node) -> Node:
         """The same node at a client address that the recorder does not know."""
-        return replace(node, address=f"127.0.0.1:{self._reserve_port()}", http_address="")
+        self._hidden.append(replace(node, address=f"127.0.0.1:{self._reserve_port()}", http_address=""))
+        return self._hidden[-1]
 
     def token(self, name: str) -> Path:
         return self.root / f"{name}.token"
@@ -191,8 +196,8 @@ class Fleet:
                 sources,
             ]
             words += ["--advertise", node.fleet_address] if node.relays else []
-            words += ["--proxy", node.proxy] if node.proxy else []
             words += ["--pace", pace or "300ms"] if pace or node is self.nodes[-1] else []
+        words += ["--proxy", node.proxy] if node.proxy else []
         with (node.home / "log").open("ab") as log:
             node.process = subprocess.Popen(
                 [self.binary, *words, *options], stdout=log, stderr=log, env=os.environ | environment

@@ -34,6 +34,7 @@ class Histories : public Scenario {
     cluster.auditor.history_rolled_back(common);
     cluster.auditor.forget(cluster.primary().name, 0);
     cluster.start(cluster.primary());
+    ASSERT_TRUE(cluster.run_until([&] { return cluster.version(cluster.primary()) != 0; }));
   }
 
   // The follower must keep what it has, until an operator accepts the primary's history as a restore.

@@ -76,8 +76,18 @@ void run_primary(const PrimaryCommand& command) {
   }
   const PrimaryKey key = read_primary_key(environment.disk, options.directory / kKeyFile);
   serve(surroundings, command.serving, key.own_token(),
-        {.threads = std::clamp(std::thread::hardware_concurrency() / 2, 1U, 4U)},
-        [&](Network& network) { return open_primary(environment, system_scheduler(), network, options); });
+        {.threads = std::clamp(std::thread::hardware_concurrency() / 2, 1U, 4U), .proxy = command.proxy},
+        [&](Network& network) {
+          auto node = open_primary(environment, system_scheduler(), network, options);
+          // Clients come in after the roll call, so an ordinary restart never answers them LOADING.
+          std::promise<void> asked;
+          const std::future<void> ended = asked.get_future();
+          node->wait_version(
+              0, 2 * options.fleet.roll_call,
+              [asked = std::move(asked)](const auto& /*label*/) mutable { asked.set_value(); });
+          ended.wait();
+          return node;
+        });
 }
 
 void run_follower(const FollowerCommand& command) {

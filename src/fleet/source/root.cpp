@@ -14,16 +14,60 @@ Root::Root(const FleetContext& context, Primary& primary, const std::string& add
       sync_followers_(sync_followers),
       revocations_(context),
       source_(context, revocations_, *this),
-      mender_(context, source_) {
-  if (address.empty()) return;
-  source_.membership().lead(sync_followers > 0);
-  spdlog::info("feeding followers on {}", source_.listen(address));
-  primary.on_sealed([this](const SealedPtr&) { context_.loop.post([this] { source_.sealed(); }); });
-  context.repeat(context.tuning.heartbeat, [this] { beat(); });
+      mender_(context, source_),
+      // The old primary must be reached within its roll call, whenever it starts.
+      lookout_(context, source_.membership().known().primaries,
+               {.unanswered = 2 * context.tuning.redial, .answered = context.tuning.drop_limit},
+               [this](const std::string& /*address*/, const std::optional<Position>& position) {
+                 if (position) confront(*position);
+               }) {
+  call_the_roll();
+  if (!address.empty()) feed(address);
   context.repeat(context.tuning.tick, [this] {
+    if (roll_call_) roll_call_->tick();
+    review_roll_call();
+    if (primary_.newest()) lookout_.tick();
+  });
+}
+
+void Root::feed(const std::string& address) {
+  source_.membership().lead(sync_followers_ > 0);
+  spdlog::info("feeding followers on {}", source_.listen(address));
+  primary_.on_sealed([this](const SealedPtr&) { context_.loop.post([this] { source_.sealed(); }); });
+  context_.repeat(context_.tuning.heartbeat, [this] { beat(); });
+  context_.repeat(context_.tuning.tick, [this] {
     source_.tick();
     mender_.tick();
   });
+}
+
+void Root::call_the_roll() {
+  RollCall::Roll roll;
+  // A directory from 0.1.0 has only the notes.
+  for (const FollowerNote& note : primary_.notes()) roll[note.follower_id];
+  for (const auto& [id, member] : source_.membership().known().list.members) roll[id] = member.address;
+  roll_call_.emplace(context_, std::move(roll), [this](const Position& position) {
+    confront(position);
+    context_.loop.post([this] { review_roll_call(); });
+  });
+  review_roll_call();
+}
+
+void Root::review_roll_call() {
+  if (!roll_call_ || !roll_call_->over()) return;
+  if (const size_t missing = roll_call_->missing(); missing > 0) {
+    spdlog::info("{} of the followers that this primary knew did not answer as it started", missing);
+  }
+  roll_call_.reset();
+  primary_.stop_asking();
+  for (const auto& [id, challenge] : std::exchange(unanswered_, {})) vouch(challenge);
+}
+
+void Root::confront(const Position& position) { take(Question{.evidence = {position.header}}); }
+
+void Root::vouch(const Challenge& challenge) {
+  if (roll_call_ && unanswered_.size() < kMostKnownMembers) unanswered_[challenge.follower_id] = challenge;
+  if (const auto voucher = primary_.vouch(challenge)) source_.deliver(*voucher);
 }
 
 void Root::beat() {
@@ -53,9 +97,7 @@ void Root::seek_proof() {
 void Root::take(const Question& question) {
   if (const SealedPtr newest = primary_.newest()) last_position_ = newest->position;
   for (const SignedHeader& header : question.evidence) primary_.confront(header);
-  if (const auto voucher = question.challenge ? primary_.vouch(*question.challenge) : std::nullopt) {
-    source_.deliver(*voucher);
-  }
+  if (question.challenge) vouch(*question.challenge);
 }
 
 void Root::take(const Member& member) {
@@ -67,12 +109,17 @@ void Root::take(const Member& member) {
         printable(member.row.name));
   }
   source_.membership().enrol(member.row, from_millis(member.quiet_ms));
-  if (member.row.state != NodeState::kAbsent) primary_.hear(member.row.name, member.standing);
+  if (member.row.state == NodeState::kAbsent) return;
+  if (roll_call_) roll_call_->hear(member.row.id);
+  review_roll_call();
+  primary_.hear(member.row.name, member.standing);
 }
 
 std::optional<Refusal> Root::refusal() {
   if (primary_.newest()) return std::nullopt;
-  return Refusal{Code::kFenced, "the primary is fenced: " + primary_.health().reason, last_position_};
+  const ReplicaHealth health = primary_.health();
+  if (health.condition != ReplicaHealth::Condition::kFenced) return std::nullopt;
+  return Refusal{Code::kFenced, "the primary is fenced: " + health.reason, last_position_};
 }
 
 std::vector<FollowerRow> Root::rows() {

@@ -3,6 +3,7 @@
 
 #include "fleet/source/hand_over.h"
 #include "fleet/source/repair.h"
+#include "fleet/source/roll_call.h"
 #include "replica/primary/primary.h"
 
 namespace tidemark {
@@ -28,6 +29,11 @@ class Root final : private Upstream {
   std::optional<Refusal> refusal() override;
   void seek_proof() override;
   void beat();
+  void feed(const std::string& address);
+  void call_the_roll();
+  void review_roll_call();
+  void confront(const Position& position);
+  void vouch(const Challenge& challenge);
 
   const FleetContext& context_;
   Primary& primary_;
@@ -36,6 +42,9 @@ class Root final : private Upstream {
   RevocationFile revocations_;
   Source source_;
   Mender mender_;
+  std::optional<RollCall> roll_call_;
+  std::map<uint64_t, Challenge> unanswered_;  // by follower id, until the roll call ends
+  Lookout lookout_;                           // for the primary that this one replaced
   std::optional<HandOver> hand_over_;
   std::optional<Position> last_position_;
   bool warned_of_unreachable_holder_ = false;

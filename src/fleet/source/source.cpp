@@ -104,6 +104,7 @@ void Source::handle(Child& child, Hello& hello) {
   take_evidence(hello.ask, hello.question);
   handle(child, hello.question);
   if (auto refusal = upstream_.refusal()) return close(child, std::move(*refusal));
+  if (hello.member.row.id == 0) return close(child, answer(hello.ask));  // an Inquiry
   for (auto& [serial, other] : children_) {
     if (other.feed && other.run == hello.run && other.member.row.id == hello.member.row.id) close(other);
   }
@@ -119,9 +120,13 @@ void Source::handle(Child& child, Ask& ask) {
   handle(child, question);
   if (auto refusal = upstream_.refusal()) return close(child, std::move(*refusal));
   if (child.link->unsent_bytes() > kMaxMessageBytes) fail(Code::kIo, "the follower asks but does not read");
-  const SealedPtr newest = context_.replica.newest();
-  child.link->send(encode_frame(Answer{ask.serial, newest ? std::optional(newest->position) : std::nullopt}));
+  child.link->send(encode_frame(answer(ask)));
   child.feed->take(std::move(ask));
+}
+
+Answer Source::answer(const Ask& ask) const {
+  const SealedPtr newest = context_.replica.newest();
+  return {ask.serial, newest ? std::optional(newest->position) : std::nullopt};
 }
 
 // Proves the follower's base. One that this node's history lacks is for the primary to judge.
@@ -154,9 +159,11 @@ void Source::handle(Child& child, Report& report) {
   for (Member& member : report.members) {
     if (member.row.id == child.member.row.id) {
       note(child, std::move(member));
-    } else if (roster_.update(member)) {
-      upstream_.take(member);
+      continue;
     }
+    if (member.row.id == 0) continue;  // a relay of 0.1.0 reports an Inquiry
+    clones_.see(member);
+    if (roster_.update(member)) upstream_.take(member);
   }
 }
 
@@ -169,6 +176,7 @@ void Source::note(Child& child, Member member) {
   member.row.depth = pulse_.path.size() + 1;
   member.row.relay = reachable(member.row.relay, child.link->peer_address()).substr(0, kMaxLabelBytes);
   member.row.last_contact_ms = 0;
+  clones_.see(member);
   child.member = std::move(member);
   if (roster_.update(child.member)) upstream_.take(child.member);
 }
@@ -250,10 +258,11 @@ void Source::forward(LiveStep step) {
 void Source::broadcast(const Pulse& pulse) {
   const bool news = pulse.footing != pulse_.footing;
   pulse_ = pulse;
+  clones_.name_in(pulse_);
   pulsed_ = context_.now();
   if (pulse.footing != Footing::kCutOff) last_fed_ = pulsed_;
   if (children_.empty()) return;
-  const Message message = encode_frame(pulse);
+  const Message message = encode_frame(pulse_);
   for (auto& [serial, child] : children_) {
     const bool wanted = std::exchange(child.pinged, false) || news || child.member.quiet_ms == 0;
     if (child.feed && wanted) send_unless_stalled(*child.link, message);

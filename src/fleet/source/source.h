@@ -6,6 +6,7 @@
 #include <deque>
 #include <map>
 
+#include "fleet/source/clones.h"
 #include "fleet/source/feed.h"
 #include "fleet/source/membership.h"
 #include "fleet/source/revocation_file.h"
@@ -103,6 +104,7 @@ class Source {
   void handle(Child& child, Report& report);
   void handle(Child& child, Ping& ping);
   void handle(Child& child, Question& question);
+  [[nodiscard]] Answer answer(const Ask& ask) const;
   void take_evidence(const Ask& ask, Question& question) const;
   void note(Child& child, Member member);
   void note_if_ahead(const Child& caller, Member member);
@@ -126,6 +128,7 @@ class Source {
   RevocationFile& revocations_;
   Upstream& upstream_;
   Roster roster_;
+  Clones clones_{context_};
   Membership membership_;
   Spools spools_;
   std::shared_ptr<Lane> live_;

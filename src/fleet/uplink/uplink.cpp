@@ -34,6 +34,10 @@ Uplink::Uplink(const FleetContext& context, Follower& follower, UplinkOptions op
                .step_arrived = [this](LiveStep step) { source_.forward(std::move(step)); },
                .failed = [this](const Outcome& outcome) { transfer_failed(outcome); }}),
       seeker_(context, *this, options_.addresses, options_.tied),
+      lookout_(context, options_.addresses,
+               {.unanswered = std::max(context.tuning.drop_limit, options_.pace),
+                .answered = std::max(3 * context.tuning.drop_limit, options_.pace)},
+               std::bind_front(&Uplink::found_elsewhere, this)),
       view_{.pace = options_.pace,
             .started = context.now(),
             .last_contact = context.now(),
@@ -81,6 +85,8 @@ void Uplink::joined(CallPtr call, const Hello& hello, const Welcome& welcome) {
   call_->owner = this;
   paused_ = false;
   above_ = {};
+  source_jump_ = 0;
+  lookout_.look_again();
   wire_received_ = 0;
   next_probe_.reset();
   last_report_ = {};
@@ -176,6 +182,7 @@ void Uplink::received(Call& call, Frame& frame, const Message& message) {
 
 void Uplink::handle(const Answer& answer) {
   inflow_.take(answer);
+  if (answer.position) note_history(*answer.position);
   const SealedPtr newest = follower_.newest();
   if (!newest && !inflow_.forked()) view_.divergence.clear();
   if (!answer.position || !newest) return;
@@ -205,6 +212,7 @@ void Uplink::handle(BodyStart& start) {
     spdlog::warn("a restore or promotion abandoned version {}, so this follower takes a snapshot",
                  abandoned_.version);
   }
+  note_history(start.offer.target);
   inflow_.take(start);
 }
 
@@ -225,6 +233,7 @@ void Uplink::handle(Pulse& pulse) {
   const bool behind = pulse.heartbeat && pulse.heartbeat->newest.version > follower_.standing().held.version;
   if (pulse.footing != Footing::kInStep || (pulse.heartbeat && !behind)) excused_ = now;
   const bool holders_wanted_anew = pulse.sync_followers != above_.sync_followers;
+  if (std::ranges::find(pulse.clones, run_) != pulse.clones.end()) take_new_id();
   above_ = std::move(pulse);
   last_pulse_above_ = now;
   view_.depth = above_.path.size() + 1;
@@ -299,6 +308,7 @@ void Uplink::tick() {
     watch_own_health(condition);
     watch_progress(condition);
   }
+  if (call_ && options_.addresses.size() > 1) lookout_.tick(call_->address);
   if (context_.now() - last_pulse_down_ > 2 * context_.tuning.heartbeat) pulse_down(std::nullopt);
   source_.roster().forget_absent();
   source_.tick();

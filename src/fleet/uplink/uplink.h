@@ -10,6 +10,7 @@
 #include "fleet/uplink/full_disk.h"
 #include "fleet/uplink/inflow.h"
 #include "fleet/uplink/link_view.h"
+#include "fleet/uplink/lookout.h"
 #include "fleet/uplink/seeker.h"
 
 namespace tidemark {
@@ -68,10 +69,15 @@ class Uplink final : private Seeker::Client, private Call::Owner, private Upstre
   void check_signature(const Heartbeat& heartbeat) const;
   [[nodiscard]] Moment moment() const { return Moment::now(context_.environment.clock); }
 
+  // Its other addresses, in uplink_lookout.cpp.
+  void note_history(const Position& position);
+  void found_elsewhere(const std::string& address, const std::optional<Position>& position);
+
   // What it tells others, in uplink_reports.cpp.
   void take(const Question& question) override;
   void take(const Holder& holder) override;
   void sealed();
+  void take_new_id();
   void report(const FollowerCondition& condition);
   void pulse_down(const std::optional<Heartbeat>& heartbeat);
   [[nodiscard]] Member describe(const FollowerCondition& condition) const;
@@ -88,11 +94,13 @@ class Uplink final : private Seeker::Client, private Call::Owner, private Upstre
   Source source_;
   Inflow inflow_;
   Seeker seeker_;
+  Lookout lookout_;
   Freshness freshness_;
   FullDisk full_disk_;
 
   CallPtr call_;
-  Pulse above_;  // the source's last
+  Version source_jump_ = 0;  // the latest jump that the source is known to have taken
+  Pulse above_;              // the source's last
   Instant last_pulse_above_;
   bool paused_ = false;
   uint64_t wire_received_ = 0;
@@ -106,6 +114,7 @@ class Uplink final : private Seeker::Client, private Call::Owner, private Upstre
   bool proof_wanted_ = false;
   std::optional<uint64_t> echoed_;  // by a source of protocol 1, since its last heartbeat
 
+  bool new_id_taken_ = false;
   Instant last_report_;
   Instant last_pulse_down_;
   // Its state, children and bodies, and its version if it is quiet.

@@ -71,7 +71,21 @@ Member Uplink::describe(const FollowerCondition& condition) const {
           .children = source_.load(),
           .bodies = source_.bodies(),
           .round_trip_ms = call_ ? to_millis(call_->round_trip) : 0,
-          .quiet_ms = to_millis(quiet())};
+          .quiet_ms = to_millis(quiet()),
+          .run = run_};
+}
+
+void Uplink::take_new_id() {
+  if (std::exchange(new_id_taken_, true)) return;
+  follower_.take_new_id([this](const std::expected<uint64_t, Error>& id) {
+    context_.loop.post([this, id] {
+      new_id_taken_ = id.has_value();
+      if (!id) return;
+      context_.id = *id;
+      // Its source knows the link by the old id.
+      if (call_) drop_source("this follower is a clone of another, and has taken a new id", false);
+    });
+  });
 }
 
 void Uplink::report(const FollowerCondition& condition) {

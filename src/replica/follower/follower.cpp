@@ -103,6 +103,18 @@ class FollowerEngine final : public Follower, public Engine {
     });
   }
 
+  void take_new_id(Done<uint64_t> done) override {
+    run_settled([this, done = std::move(done)]() mutable {
+      try {
+        gate_->take_new_id();
+      } catch (const Error& error) {
+        return done(std::unexpected(error));
+      }
+      settle();
+      done(gate_->node_id());
+    });
+  }
+
   std::optional<SignedHeader> evidence() override {
     const auto testimony = witness().read(database_id_of(database_key()));
     const SealedPtr held = newest();

@@ -44,6 +44,9 @@ class Follower : public virtual Replica {
   // Ends the patience early, when no source can be reached.
   virtual void give_up_asking() = 0;
 
+  // For a clone, which has another follower's. It then has a challenge again.
+  virtual void take_new_id(Done<uint64_t> done) = 0;
+
   // The newest header that this node ever showed, if its data lacks that version. For Primary::confront.
   virtual std::optional<SignedHeader> evidence() = 0;
   // For Primary::hear. It is up to date when on_sealed's listener or an outcome's callback runs.

@@ -106,6 +106,13 @@ void ShowGate::take_voucher(const Voucher& voucher, const std::optional<Position
   asking_ = false;
 }
 
+void ShowGate::take_new_id() {
+  const uint64_t id = environment_.random.next();
+  witness_.update([&](Testimony& testimony) { return std::exchange(testimony.node_id, id) != id; });
+  node_id_ = id;
+  nonce_ = environment_.random.next();
+}
+
 void ShowGate::heed_note(const Voucher& voucher, const std::optional<Position>& tip) {
   const bool own = voucher.noted_id == node_id_;
   const Mark noted{voucher.noted, voucher.noted_restore_id};

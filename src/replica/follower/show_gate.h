@@ -33,6 +33,8 @@ class ShowGate {
 
   // For a voucher with the nonce. The caller has checked its signature.
   void take_voucher(const Voucher& voucher, const std::optional<Position>& tip);
+  // Durably. It asks for a voucher again, so that the primary does not count it twice.
+  void take_new_id();
   void stop_asking() { asking_ = false; }
 
   [[nodiscard]] std::optional<uint64_t> nonce() const { return nonce_; }

@@ -1,0 +1,135 @@
+// A primary that was replaced, and comes back or never went.
+#include "fleet/fleet_rig.h"
+#include "replica/offline/offline.h"
+
+namespace tidemark::fleet_test {
+namespace {
+
+class SplitBrain : public Fleet {
+ protected:
+  SplitBrain() { load(200); }
+
+  Host& add_with_both_addresses(const std::string& name) {
+    Host& host = add(name);
+    host.options.primaries = {"primary:7", "heir:7"};
+    return host;
+  }
+  void promote(Host& heir) {
+    stop(heir);
+    promote_directory(heir.environment, {heir.options.directory, heir.options.state_directory}, *key);
+    start_primary(heir);
+    write();
+  }
+  // Starts it with a client that commits at once. Returns that commit's error.
+  std::optional<Code> restart_old_primary() {
+    Host* const current = primary;
+    start_primary(first);
+    primary = current;
+    const auto results =
+        world.await<std::vector<CommitResult>>([&](auto done) { first.node->commit({scatter(1, 9)}, done); });
+    return results[0].error ? std::optional(results[0].error->code()) : std::nullopt;
+  }
+  Duration time_to_restart() {
+    lose_power(first);
+    const Instant began = world.clock.now();
+    EXPECT_EQ(restart_old_primary(), std::nullopt);
+    return world.clock.now() - began;
+  }
+};
+
+TEST_F(SplitBrain, AStartingPrimaryAsksARelayThatItKnew) {
+  Host& heir = join(add("heir"));
+  Host& relay = join(add_relay("relay"));
+  lose_power(first);
+  promote(heir);
+  stop(relay);
+  relay.options.primaries = {"heir:7"};
+  join(relay);
+  stop(heir);
+  EXPECT_EQ(restart_old_primary(), Code::kFenced);
+}
+
+TEST_F(SplitBrain, TheNewPrimaryFencesAnOldOneThatKnowsNoAddressWheneverItStarts) {
+  Host& heir = join(add("heir"));
+  lose_power(first);
+  SimDisk before;
+  before.copy_tree(first.disk, "/", "/");
+  promote(heir);
+  for (Duration away = 30s; away < 31s; away += 70ms) {
+    run_for(away);
+    EXPECT_EQ(restart_old_primary(), Code::kFenced);
+    lose_power(first);
+    first.disk.copy_tree(before, "/", "/");
+  }
+  EXPECT_EQ(heir.state(), NodeState::kServing);
+}
+
+TEST_F(SplitBrain, TheNewPrimaryFencesAnOldOneThatNeverStopped) {
+  promote(join(add("heir")));
+  EXPECT_TRUE(within(300ms, [&] { return first.state() == NodeState::kFenced; }));
+}
+
+TEST_F(SplitBrain, AFollowerOfTheNewPrimaryFencesAnOldOneThatOnlyItCanReach) {
+  Host& heir = join(add("heir"));
+  Host& ship = join(add_with_both_addresses("ship"));
+  lose_power(first);
+  network.block("heir", "primary");
+  promote(heir);
+  ASSERT_TRUE(in_step(ship));
+  run_for(2min);
+  restart_old_primary();
+  EXPECT_TRUE(within(30s, [&] { return first.state() == NodeState::kFenced; }));
+  EXPECT_EQ(ship.status().source, heir.address());
+}
+
+TEST_F(SplitBrain, AReturningShipThatMeetsTheOldPrimaryFirstEndsOnTheNew) {
+  Host& heir = join(add("heir"));
+  Host& ship = join(add_with_both_addresses("ship"));
+  stop(ship);
+  network.block("heir", "primary");
+  promote(heir);
+  start(ship);
+  expect_all_exact(3s);
+  EXPECT_EQ(first.state(), NodeState::kFenced);
+  EXPECT_EQ(ship.status().restore_id, 0);
+}
+
+TEST_F(SplitBrain, AFollowerLeavesARelayOfTheOldHistory) {
+  Host& heir = join(add("heir"));
+  Host& relay = join(add_relay("relay"));
+  Host& ship = add("ship");
+  ship.options.primaries = {relay.address(), heir.address()};
+  join(ship);
+  run_for(1min);
+  network.block("heir", "primary");
+  promote(heir);
+  EXPECT_TRUE(in_step(ship, 30s));
+  EXPECT_EQ(first.state(), NodeState::kFenced) << "the evidence goes up through the relay";
+}
+
+TEST_F(SplitBrain, AnOrdinaryRestartWaitsOnlyForThoseWhoAreMissing) {
+  EXPECT_LT(time_to_restart(), 50ms);
+  join(add_relay("relay"));
+  run_for(1s);
+  EXPECT_LT(time_to_restart(), 50ms);
+  Host& ship = join(add("ship"));
+  run_for(3s);
+  stop(ship);
+  EXPECT_LT(time_to_restart(), 1200ms);
+  expect_all_exact();
+  EXPECT_EQ(first.status().fleet.size(), 2) << "whoever only asks is no follower";
+}
+
+TEST_F(SplitBrain, AFollowerThatCallsDuringTheRollCallHasItsVoucherAtItsEnd) {
+  stop(join(add("absent")));
+  run_for(1s);
+  lose_power(first);
+  start_primary(first);
+  run_for(900ms);
+  Host& newcomer = add("newcomer");
+  start(newcomer);
+  EXPECT_TRUE(within(600ms, [&] { return newcomer.status().ready; }));
+}
+
+}  // namespace
+}  // namespace tidemark::fleet_test
