@@ -92,7 +92,11 @@ def main(lab, records):
     follower.wait_version(primary.version())
     one_record(primary, follower, records)
     for _ in range(2):
-        steps("alone", primary, follower, records)
+        # Open connections change how a commit is handled, so both runs have them.
+        idle = [Wire(node.address) for node in (primary, follower) for _ in range(BLOCKED_CLIENTS)]
+        steps(f"with {BLOCKED_CLIENTS} idle on each node", primary, follower, records)
+        for client in idle:
+            client.close()
         blocked = block_clients(primary, records) + block_clients(follower, records)
         steps(f"with {BLOCKED_CLIENTS} blocked on each node", primary, follower, records)
         for client in blocked:
