@@ -27,6 +27,22 @@ The stored slot is the same 16 bytes with the bucket in place of the link, so a 
 The checksum is CRC32C, which guards against mistakes and not against a client that forges. Such a client has the password and
 can write anything. Replay computes it from the logged operations, so the log grew by nothing.
 
+## Measured
+
+One primary on a busy machine, sent 17 million commits of one small `PUT`, each with an ID, over one pipelined connection. Memory is
+the process's peak less the 20 MB that the same commits take without IDs.
+
+| | 45c2c0c | 05f201c |
+|---|---:|---:|
+| Peak memory, with the window full, over 90 s at 15,000 commits/s | not run | 243 MB |
+| Peak memory at 200,000 to 500,000 commits/s | 457 MB | 281 MB |
+| Serves after a stop | 2.5 s | 0.8 s |
+| Serves after a kill, with the system's cache and without | 6.2, 7.3 s | 0.7, 1.0 s |
+
+I had counted only the window. A checkpoint came after 128 MiB of log, which is four million such commits, whose unsaved slots were
+held up to three times and replayed at the start. Now 5 MiB of them make a checkpoint due. The second commit also prefetches the
+buckets while loading, which is what the row for a stop shows, along with a change in the machine's load.
+
 ## SINCE
 
 The store keeps one number: the version from which it holds every ID. Dropping a slot, damage, a tree from another node and
