@@ -50,6 +50,14 @@ struct Cell {
 
 using Cells = std::vector<Cell>;
 
+// The entries of a page from `first` up to `end` give way to `cell`, or to nothing. In an interior page, one
+// child gives way to the cell's `ref`.
+struct Amendment {
+  size_t first = 0;
+  size_t end = 0;
+  std::optional<Cell> cell;
+};
+
 // The keys from `low` up to but not including `high`. An empty bound is open.
 struct KeyRange {
   std::string low;

@@ -22,6 +22,10 @@ class PageWriter {
   bool try_put(size_t index, bool replace, const Cell& cell);
   bool try_erase(size_t index);
 
+  // A short cut for fill() with append_amended(). No large value may be involved. It returns false where a
+  // leaf would overflow or its prefix would change.
+  bool try_amend(const Page& held, std::span<const Amendment> amendments);
+
   void set_ref(size_t index, const Ref& ref) { page_.refs()[index] = ref; }
 
   // Points at a child's stored copy instead of at its memory. Safe while others read the parent.
@@ -41,6 +45,8 @@ class PageWriter {
 };
 
 PageHandle make_empty_leaf(uint32_t page_size);
+// Appends what the page's entries before `end` become. The amendments are in order.
+void append_amended(const Page& held, std::span<const Amendment> amendments, size_t end, Cells& out);
 
 // The bytes that a cell adds to a page, before the page's prefix is taken off its key.
 size_t cell_size(unsigned level, const Cell& cell);

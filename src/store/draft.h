@@ -29,6 +29,12 @@ class Draft {
                        const Ref* held = nullptr) = 0;
   // The pages of a value for which Geometry::is_large holds. `held` is as above.
   virtual Ref add_value(Bytes value, Version birth, const Ref* held = nullptr) = 0;
+  // As add_page, for a page that takes the place of `held` and has its key range. Neither has a large value,
+  // the keys stay in order, and each new child was made by this call too. The tree must come to reach it.
+  virtual Ref amend_page(const Ref& held, const Page& page, std::span<const Amendment> amendments,
+                         Version birth) = 0;
+  // Says that later pages are built on this finished tree of the draft's, in place of the base.
+  virtual void build_on(const Ref& /*root*/) {}
   // Gives `build` a draft of its own, whose pages join this one's if it returns. Several threads may call
   // this at once.
   virtual void build_part(const std::function<void(Draft&)>& build) = 0;

@@ -55,6 +55,10 @@ class StagedTree::Part final : public Draft {
   Ref add_value(Bytes value, Version birth, const Ref* held) override {
     return builder_.add_value(value, birth, held);
   }
+  Ref amend_page(const Ref& /*held*/, const Page& page, std::span<const Amendment> amendments,
+                 Version birth) override {
+    return builder_.amend_page(page, amendments, birth);
+  }
   void build_part(const std::function<void(Draft&)>& build) override { tree_.build_part(build); }
 
  private:

@@ -33,6 +33,10 @@ class StagedTree final : public Staging, private PageSource {
   Ref add_value(Bytes value, Version birth, const Ref* held = nullptr) override {
     return builder_.add_value(value, birth, held);
   }
+  Ref amend_page(const Ref& /*held*/, const Page& page, std::span<const Amendment> amendments,
+                 Version birth) override {
+    return builder_.amend_page(page, amendments, birth);
+  }
   void build_part(const std::function<void(Draft&)>& build) override;
   void save(Bytes progress) override;
   void save_only(std::span<const Ref> roots, Bytes progress) override;

@@ -34,62 +34,84 @@ ChunkBuilder::ChunkBuilder(Draft& draft, Job& job, RebuildState& state)
       geometry_(draft_.pages().geometry()),
       state_(state),
       chunk_(job.chunk),
-      holdings_(draft_, job.remnants),
+      holdings_(draft_, job.base, job.remnants),
+      amender_(draft, state),
       pages_(job.pages) {}
 
-void ChunkBuilder::run(Draft& draft, RebuildState& state, const ChunkParts& chunk, SpareThreads threads) {
+void ChunkBuilder::run(Draft& draft, const Ref& base, RebuildState& state, const ChunkParts& chunk,
+                       SpareThreads threads) {
   if (state.done || chunk.header.index != state.chunks) {
     fail(Code::kCorrupt, "chunk {} of a body arrived after {} chunks", chunk.header.index, state.chunks);
   }
-  Job job{chunk, std::span(state.remnants).first(chunk.header.exact_base ? 0 : state.remnants.size())};
+  Job job{chunk, base, std::span(state.remnants).first(chunk.header.exact_base ? 0 : state.remnants.size())};
   ChunkBuilder trunk(draft, job, state);
-  read_ahead(InstructionReader(chunk), state, trunk.holdings_, 1);
   std::vector<Bough> boughs;
-  if (threads.count == 0) {
-    read_ahead(InstructionReader(chunk), state, trunk.holdings_, 0);
-  } else {
+  if (threads.count > 0) {
+    read_ahead(InstructionReader(chunk), state, trunk.holdings_, 1);
     boughs = find_boughs(chunk, state, trunk.holdings_, trunk.geometry_, kBoughsEach * (threads.count + 1));
     threads.share(boughs.size(), [&](size_t index) {
       RebuildState own;
       draft.build_part([&](Draft& part) { ChunkBuilder(part, job, own).build_bough(boughs[index]); });
     });
+  } else if (chunk.header.exact_base) {
+    // A live step's pages are most often in memory, and then reading ahead costs as much as building them.
+    trunk.amender_.set_prompt(true);
+  } else {
+    trunk.read_all_ahead(InstructionReader(chunk));
   }
   trunk.build_trunk(boughs);
 }
 
+void ChunkBuilder::read_all_ahead(const InstructionReader& reader) {
+  amender_.spill();
+  amender_.set_prompt(false);
+  read_ahead(reader, state_, holdings_, 1);
+  read_ahead(reader, state_, holdings_, 0);
+}
+
 void ChunkBuilder::build_bough(Bough& bough) {
+  may_amend_ = false;
   for (const Branch& branch : bough) {
-    begin_branch(branch.subtree);
+    begin_branch(branch);
     read_ahead(branch.inside, state_, holdings_, 0);
   }
+  may_amend_ = true;
   for (Branch& branch : bough) {
-    begin_branch(branch.subtree);
-    for (InstructionReader reader = branch.inside; !reader.done();) execute(reader.next());
+    begin_branch(branch);
+    for (InstructionReader reader = branch.inside; !reader.done();) execute(reader);
     branch.subtree.ref = state_.open.front().cells.at(0).ref;
+    hash_of(branch.subtree.ref);  // on this thread, too
   }
 }
 
 // As if the branch were the root of a body.
-void ChunkBuilder::begin_branch(const Subtree& subtree) {
+void ChunkBuilder::begin_branch(const Branch& branch) {
+  const Subtree& subtree = branch.subtree;
   state_.open.clear();
   begin({.op = Op::kBegin, .number = subtree.level, .record = {0, subtree.range.low, subtree.range.high}});
-  open({Op::kOpenLast});
+  open({Op::kOpenLast}, branch.inside);
 }
 
 void ChunkBuilder::build_trunk(std::span<const Bough> boughs) {
+  may_amend_ = boughs.empty();
   InstructionReader reader(chunk_);
   for (const Branch& branch : boughs | std::views::join) {
-    while (reader.left() > branch.inside.left() + branch.after.left()) execute(reader.next());
+    while (reader.left() > branch.inside.left() + branch.after.left()) execute(reader);
     require(top().level == branch.subtree.level && top().range == branch.subtree.range,
             "has bounds out of order");
     attach(branch.subtree.ref);
     reader = branch.after;
   }
-  while (!reader.done()) execute(reader.next());
+  while (!reader.done()) {
+    execute(reader);
+    if (amender_.met_the_disk()) read_all_ahead(reader);
+  }
+  amender_.spill();
   finish();
 }
 
-void ChunkBuilder::execute(const Instruction& instruction) {
+void ChunkBuilder::execute(InstructionReader& reader) {
+  const Instruction instruction = reader.next();
   // Or a chunk could mean one thing in branches, and another when built whole.
   if (opens_page(instruction.op) || closes_page(instruction.op))
     require(written_age_ == 0 && key_prefix_ == 0, "begins a cell and does not give it");
@@ -100,16 +122,17 @@ void ChunkBuilder::execute(const Instruction& instruction) {
     case Op::kOpenLast:
     case Op::kOpenAsHeld:
     case Op::kOpenBefore:
-      return open(instruction);
+      return open(instruction, reader);
     case Op::kClose:
-      return close(newest_entry(top()));
+      return close(std::nullopt);
     case Op::kCloseAged:
+      require(instruction.number <= chunk_.header.target, "has a page born after its target");
       return close(chunk_.header.target - instruction.number);
     case Op::kCopyPages:
     case Op::kCopyCells:
       return copy(instruction.number);
     case Op::kCopyRest:
-      return copy(holdings_.entries_left(top().level, state_.cursor));
+      return copy(std::nullopt);
     case Op::kWritten:
       written_age_ = instruction.number;
       return;
@@ -138,7 +161,10 @@ void ChunkBuilder::begin(const Instruction& instruction) {
   state_.cursor = low;
 }
 
-void ChunkBuilder::open(const Instruction& instruction) {
+void ChunkBuilder::open(const Instruction& instruction, const InstructionReader& rest) {
+  // A page that takes nothing from the held one must not read it, which may be what a repair replaces.
+  const bool amends = may_amend_ && rest.page_uses_held();
+  if (amends && amender_.active() && amender_.open(instruction)) return;
   const OpenPage& parent = open_parent();
   std::string high = holdings_.high_bound(instruction, parent.level - 1, state_.cursor, parent.range.high);
   require(ends_within(high, parent.range), "has a page that ends after its parent");
@@ -147,22 +173,27 @@ void ChunkBuilder::open(const Instruction& instruction) {
     page.cells = std::move(spare_cells_.back());
     spare_cells_.pop_back();
   }
+  const Subtree* held = amends ? holdings_.same_range(page.level, page.range) : nullptr;
   state_.open.push_back(std::move(page));
+  if (held != nullptr) amender_.begin(*held);
 }
 
-void ChunkBuilder::close(Version birth) {
-  require(state_.open.size() > 1, "closes a page that is not open");
+void ChunkBuilder::close(std::optional<Version> birth) {
+  count_pages(1);
+  if (amender_.active() && amender_.close(birth)) {
+    if (!amender_.active()) attach(amender_.result());
+    return;
+  }
   OpenPage& page = top();
+  require(state_.open.size() > 1, "closes a page that is not open");
+  if (!birth) birth = newest_entry(page);
   require(birth <= chunk_.header.target, "has a page born after its target");
   if (page.level > 0) {
     require(filled(page), "leaves part of a page's range out");
     page.cells.front().key = {};
   }
-  count_pages(1);
-  const auto twin = holdings_.twin_page(page.level, page.range, birth);
-  const Ref ref = draft_.add_page(page.level, page.cells, birth, pointer_to(twin));
-  hash_of(ref);  // now, while the page is in the processor's cache
-  attach(ref);
+  const auto twin = holdings_.twin_page(page.level, page.range, *birth);
+  attach(draft_.add_page(page.level, page.cells, *birth, pointer_to(twin)));
 }
 
 void ChunkBuilder::attach(const Ref& ref) {
@@ -175,8 +206,10 @@ void ChunkBuilder::attach(const Ref& ref) {
   state_.open.pop_back();
 }
 
-void ChunkBuilder::copy(uint64_t count) {
+void ChunkBuilder::copy(std::optional<uint64_t> given) {
+  if (amender_.active() && amender_.copy(given)) return;
   OpenPage& page = top();
+  const uint64_t count = given ? *given : holdings_.entries_left(page.level, state_.cursor);
   require(count > 0 && count <= geometry_.page_size, "copies an impossible number of entries");
   if (page.level == 0) {
     holdings_.copy_cells(count, state_.cursor, page);
@@ -186,47 +219,64 @@ void ChunkBuilder::copy(uint64_t count) {
   require(ends_within(state_.cursor, page.range), "copies entries from beyond a page's range");
 }
 
+Bytes ChunkBuilder::keep(std::string bytes) {
+  return amender_.in_leaf() ? amender_.keep(std::move(bytes)) : open_leaf().keep(std::move(bytes));
+}
+
 Bytes ChunkBuilder::whole_key(Bytes rest) {
   if (key_prefix_ == 0) return rest;
-  return open_leaf().keep(Bound{std::exchange(key_prefix_, 0), rest}.from(state_.cursor));
+  const Bound bound{std::exchange(key_prefix_, 0), rest};
+  return keep(bound.from(amender_.in_leaf() ? amender_.cursor() : state_.cursor));
 }
 
 void ChunkBuilder::change_held_cell(Op op, const Record& record) {
-  OpenPage& leaf = open_leaf();
-  Cell held = holdings_.next_cell(std::max<Bytes>(whole_key(record.key), state_.cursor), leaf);
+  const Bytes key = whole_key(record.key);
+  std::optional<Cell> held = amender_.in_leaf() ? amender_.next_cell(key) : std::nullopt;
+  if (!held) {
+    OpenPage& leaf = open_leaf();
+    held = holdings_.next_cell(std::max<Bytes>(key, state_.cursor), leaf);
+  }
   if (op == Op::kRestamp) {
     require(record.stamp <= chunk_.header.target, "has an impossible stamp");
-    held.restamp(record.stamp);
-    leaf.cells.push_back(held);
-    move_past(state_.cursor, held.key);
-    return require(ends_within(state_.cursor, leaf.range), "has a key out of order");
+    held->restamp(record.stamp);
+    if (amender_.active()) return amender_.replace(*held);
+    top().cells.push_back(*held);
+    move_past(state_.cursor, held->key);
+    return require(ends_within(state_.cursor, top().range), "has a key out of order");
   }
-  const Bytes key = leaf.keep(held.key.str());
-  if (op == Op::kReplace) return add_cell(key, record.value, record.stamp);
 
-  std::string buffer;
-  const Bytes old_value = value_on_path(draft_.pages(), held, buffer);
-  std::string value = op == Op::kPatchFields ? field_patcher_.apply(old_value, record.value)
-                                             : apply_byte_patch(old_value, record.value);
-  const bool large = geometry_.is_large(key.size(), value.size());
-  add_cell(key, large ? Bytes(value) : leaf.keep(std::move(value)), record.stamp);
+  Bytes value = record.value;
+  std::string patched;
+  if (op != Op::kReplace) {
+    std::string buffer;
+    const Bytes old_value = value_on_path(draft_.pages(), *held, buffer);
+    patched = op == Op::kPatchFields ? field_patcher_.apply(old_value, value) : apply_byte_patch(old_value, value);
+    value = geometry_.is_large(held->key.size(), patched.size()) ? Bytes(patched) : keep(std::move(patched));
+  }
+  if (amender_.active() && !geometry_.is_large(held->key.size(), value.size()))
+    return amender_.replace(small_cell(held->key, value, record.stamp));
+  add_cell(keep(held->key.str()), value, record.stamp);
+}
+
+Cell ChunkBuilder::small_cell(const Key& key, Bytes value, Version stamp) {
+  const uint64_t age = std::exchange(written_age_, 0);
+  require(stamp <= chunk_.header.target && age < stamp, "has an impossible stamp");
+  return {.key = key, .value = value, .stamp = stamp, .written = age == 0 ? 0 : stamp - age};
 }
 
 void ChunkBuilder::add_cell(Bytes key, Bytes value, Version stamp) {
+  require(key.size() <= geometry_.max_key() && value.size() <= kMaxValueBytes, "has an oversized cell");
+  const bool large = geometry_.is_large(key.size(), value.size());
+  Cell cell = small_cell({{}, key}, large ? Bytes() : value, stamp);
+  if (!large && amender_.in_leaf() && amender_.add(cell)) return;
+
   OpenPage& leaf = open_leaf();
   require(key >= state_.cursor && leaf.range.contains(key), "has a key out of order");
-  require(key.size() <= geometry_.max_key() && value.size() <= kMaxValueBytes, "has an oversized cell");
-  const uint64_t age = std::exchange(written_age_, 0);
-  require(stamp <= chunk_.header.target && age < stamp, "has an impossible stamp");
-
-  Cell cell{.key = {{}, key}, .stamp = stamp};
-  if (geometry_.is_large(key.size(), value.size())) {
+  if (large) {
     count_pages(pages_of_value(value.size(), geometry_));
+    const Version birth = cell.written != 0 ? std::exchange(cell.written, 0) : stamp;
     cell.large_size = static_cast<uint32_t>(value.size());
-    cell.ref = draft_.add_value(value, stamp - age, pointer_to(holdings_.twin_value(key, stamp - age)));
-  } else {
-    cell.value = value;
-    cell.written = age == 0 ? 0 : stamp - age;
+    cell.ref = draft_.add_value(value, birth, pointer_to(holdings_.twin_value(key, birth)));
   }
   leaf.cells.push_back(cell);
   move_past(state_.cursor, cell.key);
@@ -251,6 +301,7 @@ void ChunkBuilder::finish() {
 }
 
 OpenPage& ChunkBuilder::top() {
+  amender_.spill();
   require(!state_.open.empty(), "does not begin with its root");
   require(state_.open.back().cells.size() <= geometry_.page_size / 4, "has too many entries in a page");
   return state_.open.back();

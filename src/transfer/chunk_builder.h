@@ -4,6 +4,7 @@
 #include <atomic>
 
 #include "io/spare_threads.h"
+#include "transfer/amender.h"
 #include "transfer/branches.h"
 #include "transfer/patch.h"
 
@@ -12,32 +13,42 @@ namespace tidemark {
 class ChunkBuilder {
  public:
   // Advances the state, which then views the chunk. After an Error the state is unusable.
-  static void run(Draft& draft, RebuildState& state, const ChunkParts& chunk, SpareThreads threads);
+  static void run(Draft& draft, const Ref& base, RebuildState& state, const ChunkParts& chunk, SpareThreads threads);
 
  private:
   // What the threads that build one chunk share.
   struct Job {
     const ChunkParts& chunk;
+    const Ref& base;
     std::span<const Remnant> remnants;
     std::atomic<uint64_t> pages = 0;
   };
 
   ChunkBuilder(Draft& draft, Job& job, RebuildState& state);
   void build_bough(Bough& bough);
-  void begin_branch(const Subtree& subtree);
+  void begin_branch(const Branch& branch);
   void build_trunk(std::span<const Bough> boughs);
-  void execute(const Instruction& instruction);
+  void read_all_ahead(const InstructionReader& reader);
+  // Carries out the next instruction.
+  void execute(InstructionReader& reader);
   void begin(const Instruction& instruction);
-  void open(const Instruction& instruction);
-  void close(Version birth);
+  // `rest` follows the instruction.
+  void open(const Instruction& instruction, const InstructionReader& rest);
+  // Without a birth, that of its newest entry.
+  void close(std::optional<Version> birth);
   // Ends the top page, which has become `ref`.
   void attach(const Ref& ref);
-  void copy(uint64_t count);
+  // Without a count, the rest of the held page.
+  void copy(std::optional<uint64_t> given);
   Bytes whole_key(Bytes rest);
   void change_held_cell(Op op, const Record& record);
   void add_cell(Bytes key, Bytes value, Version stamp);
+  Cell small_cell(const Key& key, Bytes value, Version stamp);
+  // Keeps the bytes while the leaf is open.
+  Bytes keep(std::string bytes);
   void finish();
 
+  // This and the next two end the amender's turn.
   OpenPage& top();
   // The top page, which must be of this kind and able to take another entry.
   OpenPage& open_parent();
@@ -50,6 +61,8 @@ class ChunkBuilder {
   RebuildState& state_;
   const ChunkParts& chunk_;
   Holdings holdings_;
+  Amender amender_;
+  bool may_amend_ = true;
   FieldPatcher field_patcher_;
   std::atomic<uint64_t>& pages_;
   uint64_t written_age_ = 0;  // from kWritten, for the next cell

@@ -18,13 +18,13 @@ void warm(const Page& page) {
   for (size_t offset = 0; offset < size; offset += 64) __builtin_prefetch(start + offset);
 }
 
-PageHandle load_on_path(const PageSource& pages, const Ref& ref, Access access, Bytes key) {
+PageHandle load_on_path(const PageSource& pages, const Ref& ref, Access access, const Key& key) {
   try {
     PageHandle page = pages.load(ref, access);
     warm(*page);
     return page;
   } catch (const Error& error) {
-    rethrow_as_damage(error, std::string(key));
+    rethrow_as_damage(error, key.str());
   }
 }
 
@@ -36,8 +36,8 @@ Bytes value_on_path(const PageSource& pages, const Cell& cell, std::string& buff
   }
 }
 
-Subtree whole_tree(const Snapshot& snapshot) {
-  return {load_on_path(snapshot.pages(), snapshot.root(), Access::kKeep, {})->level(), {}, snapshot.root()};
+Subtree whole_tree(const PageSource& pages, const Ref& root) {
+  return {load_on_path(pages, root, Access::kKeep, Key())->level(), {}, root};
 }
 
 void enter_child(const Subtree& parent, const Page& page, size_t index, Subtree& child) {

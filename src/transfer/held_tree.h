@@ -25,10 +25,14 @@ struct Subtree {
 void warm(const Page& page);
 
 // These throw LocalDamage, naming `key`, in place of Error(kCorrupt).
-PageHandle load_on_path(const PageSource& pages, const Ref& ref, Access access, Bytes key);
+PageHandle load_on_path(const PageSource& pages, const Ref& ref, Access access, const Key& key);
+inline PageHandle load_on_path(const PageSource& pages, const Ref& ref, Access access, Bytes key) {
+  return load_on_path(pages, ref, access, Key{key});
+}
 Bytes value_on_path(const PageSource& pages, const Cell& cell, std::string& buffer);
 
-Subtree whole_tree(const Snapshot& snapshot);
+Subtree whole_tree(const PageSource& pages, const Ref& root);
+inline Subtree whole_tree(const Snapshot& snapshot) { return whole_tree(snapshot.pages(), snapshot.root()); }
 // Sets `child` to an entry of the interior page of `parent`, reusing its memory.
 void enter_child(const Subtree& parent, const Page& page, size_t index, Subtree& child);
 

@@ -25,15 +25,15 @@ uint64_t copy_entries(const Subtree& from, const PageHandle& page, uint64_t limi
 
 }  // namespace
 
-Holdings::Holdings(const Draft& draft, std::span<const Remnant> remnants)
-    : draft_(draft), remnant_count_(remnants.size()) {
+Holdings::Holdings(const Draft& draft, const Ref& base, std::span<const Remnant> remnants)
+    : draft_(draft), base_(base), remnant_count_(remnants.size()) {
   trees_.reserve(remnant_count_ + 1);
   for (const Remnant& remnant : remnants) trees_.emplace_back(draft.pages(), remnant.subtrees);
 }
 
 HeldTree& Holdings::tree(size_t index) {
   if (index == trees_.size())
-    trees_.emplace_back(draft_.base().pages(), std::vector{whole_tree(draft_.base())});
+    trees_.emplace_back(draft_.base().pages(), std::vector{whole_tree(draft_.base().pages(), base_)});
   return trees_[index];
 }
 
@@ -74,6 +74,11 @@ std::string Holdings::high_bound(const Instruction& opening, unsigned level, Byt
                                              : start_of_tagged(opening.number, level, cursor, parent_high);
   if (high <= cursor) fail(Code::kCorrupt, "a body has bounds out of order");
   return high;
+}
+
+const Subtree* Holdings::same_range(unsigned level, const KeyRange& range) {
+  const Subtree* found = remnant_count_ == 0 ? base().find(level, range.low) : nullptr;
+  return found != nullptr && found->range == range ? found : nullptr;
 }
 
 void Holdings::prefetch(unsigned level, Bytes key) {

@@ -10,7 +10,7 @@ namespace tidemark {
 
 class Holdings {
  public:
-  Holdings(const Draft& draft, std::span<const Remnant> remnants);
+  Holdings(const Draft& draft, const Ref& base, std::span<const Remnant> remnants);
 
   // These pass `count` adjoining entries, from the cursor on, append them to the page, and move the cursor.
   // For pages, the first must start exactly at the cursor, and `parent` may be null.
@@ -23,6 +23,8 @@ class Holdings {
 
   // Where the page ends that one of the opening instructions begins at the cursor.
   std::string high_bound(const Instruction& opening, unsigned level, Bytes cursor, Bytes parent_high);
+  // The base's page with exactly this range, if nothing else is held. Valid until the next call.
+  const Subtree* same_range(unsigned level, const KeyRange& range);
   // Starts reading the page at `level` whose range holds `key`.
   void prefetch(unsigned level, Bytes key);
 
@@ -42,6 +44,7 @@ class Holdings {
   std::pair<const Page&, size_t> find_cell(Bytes key, OpenPage& leaf);
 
   const Draft& draft_;
+  Ref base_;
   size_t remnant_count_;
   std::vector<HeldTree> trees_;  // the base is added when first needed, since its root may be damaged
 };

@@ -146,6 +146,17 @@ InstructionReader InstructionReader::first(size_t count) const {
   return part;
 }
 
+bool InstructionReader::page_uses_held() const {
+  size_t depth = 1;
+  for (const char byte : sections_[kOps].rest()) {
+    const auto op = static_cast<Op>(byte);
+    if (uses_held(op)) return true;
+    if (opens_page(op)) ++depth;
+    if (closes_page(op) && --depth == 0) break;
+  }
+  return false;
+}
+
 Instruction InstructionReader::next() {
   Instruction instruction{static_cast<Op>(sections_[kOps].fixed<uint8_t>())};
   if (instruction.op >= Op::kCount) fail(Code::kCorrupt, "a chunk has an unknown instruction");

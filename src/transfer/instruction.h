@@ -40,6 +40,9 @@ inline bool opens_page(Op op) {
   return op == Op::kOpen || op == Op::kOpenLast || op == Op::kOpenAsHeld || op == Op::kOpenBefore;
 }
 inline bool closes_page(Op op) { return op == Op::kClose || op == Op::kCloseAged; }
+inline bool uses_held(Op op) {
+  return (op >= Op::kCopyPages && op <= Op::kCopyRest) || (op >= Op::kRestamp && op <= Op::kPatchBytes);
+}
 
 // Tells a held page that has a key from those few that precede it and have since been merged away.
 inline uint64_t hash_tag(const Ref& ref) { return load_fixed<uint64_t>(bytes_of(hash_of(ref)).data()) >> 8; }
@@ -109,6 +112,8 @@ class InstructionReader {
   [[nodiscard]] size_t left() const { return sections_[kOps].rest().size(); }
   [[nodiscard]] bool done() const { return left() == 0; }
   Instruction next();
+  // Just after an opening: whether that page, or one below it, takes anything from a held page.
+  [[nodiscard]] bool page_uses_held() const;
   // A reader of only the next `count` instructions.
   [[nodiscard]] InstructionReader first(size_t count) const;
 

@@ -24,6 +24,7 @@ class Rebuilder::Impl {
   }
 
   Draft& draft;
+  Ref base = draft.base().root();
   std::string saved;
   uint64_t chunks = 0;
   size_t bodies_ahead = 0;
@@ -31,12 +32,16 @@ class Rebuilder::Impl {
 };
 
 Rebuilder::Rebuilder(Draft& draft, Bytes saved) : impl_(std::make_unique<Impl>(draft, saved)) {}
+Rebuilder::Rebuilder(Draft& draft, const Ref& base) : Rebuilder(draft) {
+  draft.build_on(base);
+  impl_->base = base;
+}
 Rebuilder::~Rebuilder() = default;
 
 void Rebuilder::apply(Bytes raw, SpareThreads threads, const std::function<void(const Ref&)>& check_root) {
   const ChunkParts chunk = ChunkParts::split(raw);
   RebuildState state = RebuildState::load(impl_->saved);
-  ChunkBuilder::run(impl_->draft, state, chunk, threads);
+  ChunkBuilder::run(impl_->draft, impl_->base, state, chunk, threads);
   if (state.done && check_root) check_root(state.open.at(0).cells.at(0).ref);
   impl_->keep(state);
 }

@@ -15,6 +15,8 @@ class Rebuilder {
  public:
   // `saved` is empty, or what save() gave for this same Staging. The draft outlives the rebuilder.
   explicit Rebuilder(Draft& draft, Bytes saved = {});
+  // For a body whose base is this finished tree of the draft's.
+  Rebuilder(Draft& draft, const Ref& base);
   ~Rebuilder();
 
   // Takes the next raw chunk. If it throws, the rebuilder is as it was, so a chunk can be tried again:

@@ -19,8 +19,7 @@ bool Scout::follow(const Instruction& instruction) {
     level_ = std::min<uint64_t>(instruction.number, kMaxLevel) + 1;
     cursor_ = instruction.record.key;
     highs_[level_] = instruction.record.value;
-  } else if (instruction.op != Op::kWritten && instruction.op != Op::kKeyPrefix &&
-             instruction.op != Op::kLiteral) {
+  } else if (uses_held(instruction.op)) {
     return use_held(instruction);
   }
   return false;

@@ -74,12 +74,32 @@ Ref TreeBuilder::add_value(Bytes value, Version birth, const Ref* held) {
   });
 }
 
+Ref TreeBuilder::amend_page(const Page& held, std::span<const Amendment> amendments, Version birth) {
+  const auto fill = [&](Page& page) {
+    if (PageWriter(page).try_amend(held, amendments)) return;
+    Cells cells;
+    append_amended(held, amendments, held.count(), cells);
+    require_page(0, cells);
+    PageWriter(page).fill(0, cells);
+  };
+  return keep_(std::cref(fill), birth);
+}
+
 MemoryDraft::MemoryDraft(const Snapshot& base, TreeChange& change)
-    : base_(base), change_(change), builder_(base.pages(), [&change](const auto& fill, Version birth) {
-        Page* page = change.make_page();
+    : base_(base), change_(change), root_(base.root()), builder_(base.pages(), [this](const auto& fill, Version birth) {
+        Page* page = change_.make_page();
+        added_.push_back(page);
         fill(*page);
         return Ref::to_unsaved(page, birth);
       }) {}
+
+Ref MemoryDraft::amend_page(const Ref& held, const Page& page, std::span<const Amendment> amendments,
+                            Version birth) {
+  const Ref ref = builder_.amend_page(page, amendments, birth);
+  added_.pop_back();
+  amended_.push_back(held);
+  return ref;
+}
 
 void MemoryDraft::build_part(const std::function<void(Draft&)>& build) {
   TreeChange share(pages(), change_.generation());
@@ -87,15 +107,27 @@ void MemoryDraft::build_part(const std::function<void(Draft&)>& build) {
   build(part);
   const std::lock_guard lock(parts_mutex_);
   change_.absorb(share);
+  added_.insert(added_.end(), part.added_.begin(), part.added_.end());
+  amended_.insert(amended_.end(), part.amended_.begin(), part.amended_.end());
+}
+
+void MemoryDraft::build_on(const Ref& root) {
+  finish(root);
+  change_.recycle();
 }
 
 void MemoryDraft::finish(const Ref& root) {
-  boost::unordered_flat_set<const Page*> made(change_.made().begin(), change_.made().end());
+  boost::unordered_flat_set<const Page*> made(added_.begin(), added_.end());
   // Looking a page up is cheaper than reading its maker, which would miss the processor's cache for every
   // child.
-  drop_replaced(pages(), {{base_.root()}, {root}}, change_,
-                [&](const Ref& ref) { return made.erase(ref.unsaved()) != 0; });
+  drop_replaced(
+      pages(), {{root_}, {root}}, change_, [&](const Ref& ref) { return made.erase(ref.unsaved()) != 0; },
+      amended_);
   for (const Page* unused : made) change_.drop(Ref::to_unsaved(unused, 0));
+  for (const Ref& old : amended_) change_.drop(old);
+  root_ = root;
+  added_.clear();
+  amended_.clear();
 }
 
 }  // namespace tidemark

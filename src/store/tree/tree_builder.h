@@ -18,6 +18,7 @@ class TreeBuilder {
   TreeBuilder(const PageSource& pages, Keep keep) : pages_(pages), keep_(std::move(keep)) {}
   Ref add_page(unsigned level, std::span<const Cell> cells, Version birth, const Ref* held);
   Ref add_value(Bytes value, Version birth, const Ref* held);
+  Ref amend_page(const Page& held, std::span<const Amendment> amendments, Version birth);
 
  private:
   void require_page(unsigned level, std::span<const Cell> cells) const;
@@ -39,13 +40,20 @@ class MemoryDraft final : public Draft {
   Ref add_value(Bytes value, Version birth, const Ref* held = nullptr) override {
     return builder_.add_value(value, birth, held);
   }
+  Ref amend_page(const Ref& held, const Page& page, std::span<const Amendment> amendments,
+                 Version birth) override;
   void build_part(const std::function<void(Draft&)>& build) override;
+  void build_on(const Ref& root) override;
   // Drops the pages, of the base and of the draft, that `root` does not reach.
   void finish(const Ref& root);
 
  private:
   const Snapshot& base_;
   TreeChange& change_;
+  // Since the last finished tree, which is `root_`. Only the added pages need a search for what they replace.
+  Ref root_;
+  std::vector<const Page*> added_;
+  std::vector<Ref> amended_;
   std::mutex parts_mutex_;
   TreeBuilder builder_;
 };

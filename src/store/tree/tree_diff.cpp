@@ -64,6 +64,8 @@ class TreeDiff {
     if (same.any()) children_kept_.emplace(old->where, same);
   }
 
+  void leave_alone(const Ref& old) { reached_.insert(old); }
+
   void drop_old(const Ref& old) {
     const auto kept = children_kept_.find(old.where);
     const PageHandle page = kept != children_kept_.end() ? pages_.load(old, Access::kOnce) : PageHandle();
@@ -117,8 +119,9 @@ std::vector<Stretch> cut(const Page& before, const Page& page) {
 }  // namespace
 
 void drop_replaced(const PageSource& pages, const Stretch& stretch, TreeChange& change,
-                   const std::function<bool(const Ref&)>& visit_if_new) {
+                   const std::function<bool(const Ref&)>& visit_if_new, std::span<const Ref> accounted) {
   TreeDiff diff(pages, change, visit_if_new);
+  for (const Ref& old : accounted) diff.leave_alone(old);
   const auto& [old_roots, new_roots] = stretch;
   for (size_t i = 0; i < new_roots.size(); ++i)
     diff.note_new(new_roots[i], i < old_roots.size() ? &old_roots[i] : nullptr);
