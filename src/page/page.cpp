@@ -1,10 +1,7 @@
 #include "page/page.h"
 
-#include <thread>
-
+#include "page/page_hasher.h"
 #include "page/page_pool.h"
-
-#include "base/give_way.h"
 
 namespace tidemark {
 
@@ -74,27 +71,7 @@ KeyRange Page::child_range(size_t index, const KeyRange& own) const {
 Bytes Page::value_bytes() const { return {image() + sizeof(Layout), image() + layout().end}; }
 
 const Digest& Page::hash() const {
-  if (hashing_.load(std::memory_order_acquire) == Hashing::kDone) return hash_;
-  give_way();
-  const size_t children = ref_count();
-  // Most children only have their hash read, and these misses of the processor's cache can overlap.
-  for (size_t i = 0; i < children; ++i) __builtin_prefetch(Ref{.where = where(i)}.unsaved());
-  constexpr size_t kPointerBytes = sizeof(Version) + sizeof(Digest);
-  std::array<char, Geometry::kLargestPage / sizeof(Ref) * kPointerBytes>
-      pointers;  // NOLINT(*-member-init): filled next
-  for (size_t i = 0; i < children; ++i) {
-    const Page* child = Ref{.where = where(i)}.unsaved();
-    store_fixed(&pointers[i * kPointerBytes], refs()[i].birth);
-    store_fixed(&pointers[i * kPointerBytes + sizeof(Version)],
-                child != nullptr ? child->hash() : refs()[i].hash);
-  }
-  const Digest digest = sha256({{image() + sizeof(Layout::checksum), image() + layout().end},
-                                {pointers.data(), children * kPointerBytes}});
-  if (auto expected = Hashing::kNotYet; hashing_.compare_exchange_strong(expected, Hashing::kStoring)) {
-    hash_ = digest;
-    hashing_.store(Hashing::kDone, std::memory_order_release);
-  }
-  while (hashing_.load(std::memory_order_acquire) != Hashing::kDone) std::this_thread::yield();
+  if (!hashed()) PageHasher::hash_with_all_below(*this);
   return hash_;
 }
 

@@ -55,6 +55,7 @@ class alignas(64) Page {
   friend class PagePool;
   friend class PageHandle;
   friend class PageImage;
+  friend class PageHasher;
 
   struct Layout {
     uint32_t checksum;  // local; the hash covers what follows it
@@ -82,6 +83,8 @@ class alignas(64) Page {
   [[nodiscard]] Ref* refs() const { return reinterpret_cast<Ref*>(image() + size_) - ref_count(); }
   [[nodiscard]] Cell leaf_cell(size_t index, size_t ref_index) const;
   [[nodiscard]] size_t keys_before(Bytes key, bool or_equal) const;
+
+  [[nodiscard]] bool hashed() const { return hashing_.load(std::memory_order_acquire) == Hashing::kDone; }
 
   enum class Hashing : uint8_t { kNotYet, kStoring, kDone };
   mutable Digest hash_{};
