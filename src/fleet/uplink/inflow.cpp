@@ -176,7 +176,8 @@ void Inflow::finished(const Outcome& outcome, uint64_t mark) {
     const bool garbled = std::exchange(garbled_seen_, intake_.garbled()) != intake_.garbled();
     if (verdict == Verdict::kBadBody && !garbled && !outcome.part_kept) ++bad_bodies_;
     if (verdict == Verdict::kDiverged) forked_history_ = source_history_;
-    ++failures_;
+    // A pause would let the source fill its window with chunks that are of no use now.
+    failures_ = outcome.part_kept ? 1 : failures_ + 1;
     stop_taking();
     intake_.clear();
     return events_.failed(outcome);
