@@ -49,7 +49,8 @@ bool Amender::ends_as_held(const Visit& parent, const Instruction& opening) {
   const Page& page = *parent.page;
   const size_t after = parent.next + 1;
   if (opening.op == Op::kOpenAsHeld) return true;
-  if (opening.op == Op::kOpenLast || after == page.count()) return opening.op == Op::kOpenLast && after == page.count();
+  if (opening.op == Op::kOpenLast || after == page.count())
+    return opening.op == Op::kOpenLast && after == page.count();
   if (opening.op == Op::kOpenBefore) return hash_tag(page.ref(after)) == opening.number;
   assign(low_, low_of(page, parent.next, parent.low));
   if (opening.bound.shared > low_.size()) return false;
@@ -108,7 +109,8 @@ bool Amender::close(std::optional<Version> birth) {
 
 std::optional<Key> Amender::last_key() const {
   const Visit& leaf = path_[depth_ - 1];
-  if (!leaf.amendments.empty() && leaf.amendments.back().end == leaf.next) return leaf.amendments.back().cell->key;
+  if (!leaf.amendments.empty() && leaf.amendments.back().end == leaf.next)
+    return leaf.amendments.back().cell->key;
   if (leaf.next == 0) return std::nullopt;
   return leaf.page->key(leaf.next - 1);
 }
@@ -125,7 +127,8 @@ void Amender::spill() {
                   : last.next == last.page->count() ? last.high.str()
                                                     : low_of(*last.page, last.next, last.low).str();
   for (const Visit& visit : std::span(path_).first(std::exchange(depth_, 0))) {
-    if (&visit != path_.data()) state_.open.push_back({visit.page->level(), {visit.low.str(), visit.high.str()}});
+    if (&visit != path_.data())
+      state_.open.push_back({visit.page->level(), {visit.low.str(), visit.high.str()}});
     OpenPage& page = state_.open.back();
     page.keep(visit.page);
     page.cells.reserve(visit.page->count() + 1);

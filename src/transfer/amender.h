@@ -1,8 +1,8 @@
 // Follows a chunk down pages that keep the key range of a held page, which nearly all do. It goes by the
 // held pages' indexes, with no search and no cursor, and notes only what changes.
 //
-// Each call that returns false has done nothing, and leaves that instruction to the ChunkBuilder after spill().
-// So does an instruction that is wrong.
+// Each call that returns false has done nothing, and leaves that instruction to the ChunkBuilder after
+// spill(). So does an instruction that is wrong.
 #pragma once
 
 #include "store/draft.h"

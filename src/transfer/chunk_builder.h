@@ -13,7 +13,8 @@ namespace tidemark {
 class ChunkBuilder {
  public:
   // Advances the state, which then views the chunk. After an Error the state is unusable.
-  static void run(Draft& draft, const Ref& base, RebuildState& state, const ChunkParts& chunk, SpareThreads threads);
+  static void run(Draft& draft, const Ref& base, RebuildState& state, const ChunkParts& chunk,
+                  SpareThreads threads);
 
  private:
   // What the threads that build one chunk share.

@@ -86,7 +86,10 @@ Ref TreeBuilder::amend_page(const Page& held, std::span<const Amendment> amendme
 }
 
 MemoryDraft::MemoryDraft(const Snapshot& base, TreeChange& change)
-    : base_(base), change_(change), root_(base.root()), builder_(base.pages(), [this](const auto& fill, Version birth) {
+    : base_(base),
+      change_(change),
+      root_(base.root()),
+      builder_(base.pages(), [this](const auto& fill, Version birth) {
         Page* page = change_.make_page();
         added_.push_back(page);
         fill(*page);
