@@ -133,7 +133,7 @@ def test_the_index_example_goes_on_after_a_kill_and_a_restore(lab, primary):
         primary.put({"booking/2500": '{"status": "booked"}'})
         expect_booked(range(2, 2501))
         primary.stop()
-        lab.run_on(primary, "restore", "--from", "backup")
+        lab.run_on(primary, "restore", "--from", "backup", "--force")
         primary.start()
         expect_booked(range(2500))
 

@@ -89,7 +89,7 @@ def test_a_version_that_a_restore_dropped_is_abandoned(lab, primary):
     follower.wait_version(dropped)
     blocked = Wire(follower.address).send(encode("CHANGES", dropped, "", "", "BLOCK", 600_000))
     primary.stop()
-    lab.run_on(primary, "restore", "--from", "backup")
+    lab.run_on(primary, "restore", "--from", "backup", "--force")
     primary.start()
     assert blocked.reply().startswith("ABANDONED")
     for node in primary, follower:
