@@ -1,5 +1,9 @@
 """What a node makes of its directory and its fleet as it starts."""
 
+import pytest
+import redis
+from harness import free_address
+
 
 def test_a_directory_that_is_moved_behind_a_symlink_serves_on(lab, primary):
     version = primary.put({b"k": b"1"})
@@ -11,3 +15,24 @@ def test_a_directory_that_is_moved_behind_a_symlink_serves_on(lab, primary):
         primary.start()
         version += 1
         assert primary.put({b"k": disk}) == version
+
+
+def test_a_replaced_primary_is_fenced_before_its_first_client(lab, primary):
+    heir = lab.follower(primary)
+    heir.wait_version(primary.put({b"k": b"1"}))
+    primary.stop()
+    heir.stop()
+    lab.run_on(heir, "promote", "--key-file", primary.key_file, "--force")
+    heir.fleet_address = free_address()
+    heir.start_as("primary")
+    primary.start()
+    with pytest.raises(redis.ResponseError, match="FENCED"):
+        primary.put({b"k": b"2"})
+
+
+def test_a_primary_whose_followers_are_away_answers_its_first_client(lab, primary):
+    ship = lab.follower(primary)
+    ship.wait_version(primary.put({b"k": b"1"}))
+    ship.stop()
+    primary.stop()
+    assert primary.start().read(b"k") == b"1"

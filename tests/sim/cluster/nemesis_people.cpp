@@ -6,6 +6,19 @@ namespace tidemark::sim {
 
 using namespace std::chrono_literals;
 
+namespace {
+
+// Once the two primaries can reach each other, with no follower's help.
+void expect_fenced(Cluster& cluster, Machine& old) {
+  for (const Machine* each : {&old, &cluster.primary()}) cluster.network.set_conditions(each->name, {});
+  cluster.network.heal();
+  const auto one_serves = [&] { return cluster.version(old) == 0 || cluster.version(cluster.primary()) == 0; };
+  expect(cluster.run_until(one_serves), "two primaries serve:{}", cluster.describe());
+  if (old.node() != nullptr && old.status().state == NodeState::kFenced) cluster.note("old primaries fenced");
+}
+
+}  // namespace
+
 void Nemesis::load(Machine& /*machine*/) { cluster_.writer.plan_load(0.5); }
 
 void Nemesis::pin(Machine& machine) {
@@ -215,6 +228,7 @@ void Nemesis::replace_primary(Machine& machine) {
 
 // The old primary may first come back, unaware, and offer its history to followers that know both addresses.
 void Nemesis::retire(Machine& old, const Machine& successor) {
+  const bool knows_old = successor.options.source.empty() && std::ranges::count(successor.options.primaries, old.address()) > 0;
   for (Machine& each : cluster_.machines) {
     each.options.primaries = {old.address(), successor.address()};
     if (!each.is_primary) stop(each);
@@ -223,6 +237,7 @@ void Nemesis::retire(Machine& old, const Machine& successor) {
     cluster_.note("old primaries that came back", old.name);
     cluster_.start(old);
     cluster_.run_for(draw_span());
+    if (knows_old && random_.chance(0.5)) expect_fenced(cluster_, old);
     take_down(old);
   }
   wipe_machine(cluster_, old);
