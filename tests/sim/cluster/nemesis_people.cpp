@@ -12,7 +12,9 @@ namespace {
 void expect_fenced(Cluster& cluster, Machine& old) {
   for (const Machine* each : {&old, &cluster.primary()}) cluster.network.set_conditions(each->name, {});
   cluster.network.heal();
-  const auto one_serves = [&] { return cluster.version(old) == 0 || cluster.version(cluster.primary()) == 0; };
+  const auto one_serves = [&] {
+    return cluster.version(old) == 0 || cluster.version(cluster.primary()) == 0;
+  };
   expect(cluster.run_until(one_serves), "two primaries serve:{}", cluster.describe());
   if (old.node() != nullptr && old.status().state == NodeState::kFenced) cluster.note("old primaries fenced");
 }
@@ -228,7 +230,8 @@ void Nemesis::replace_primary(Machine& machine) {
 
 // The old primary may first come back, unaware, and offer its history to followers that know both addresses.
 void Nemesis::retire(Machine& old, const Machine& successor) {
-  const bool knows_old = successor.options.source.empty() && std::ranges::count(successor.options.primaries, old.address()) > 0;
+  const bool knows_old =
+      successor.options.source.empty() && std::ranges::count(successor.options.primaries, old.address()) > 0;
   for (Machine& each : cluster_.machines) {
     each.options.primaries = {old.address(), successor.address()};
     if (!each.is_primary) stop(each);
