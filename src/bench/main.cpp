@@ -4,6 +4,7 @@
 
 #include "bench/private_network.h"
 #include "bench/scenarios/scenarios.h"
+#include "io/cores.h"
 
 namespace tidemark::bench {
 namespace {
@@ -201,7 +202,7 @@ void add_scenarios(CLI::App& app, std::deque<Scenario>& all) {
       .with_clients()
       .with_given_nodes();
   add("reads", "Point reads on a follower that is applying the live stream", point_reads,
-      {.sampled_keys = 800, .seconds = 10, .threads = std::thread::hardware_concurrency()})
+      {.sampled_keys = 800, .seconds = 10, .threads = usable_cores()})
       .with_clients()
       .with_given_nodes();
   add("neighbours", "What scans, pipelines, large values and cold reads cost readers of hot keys", neighbours,

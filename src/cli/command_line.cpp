@@ -168,6 +168,7 @@ void add_serving(App& app, Serving& serving, NodeOptions& node) {
   add_path(app, "--password-file", "FILE", serving.password_file, "Holds the password for everything");
   add_path(app, "--read-password-file", "FILE", serving.read_password_file,
            "Holds a password for reads only");
+  add_time(app, "--password-grace", server.password_grace, "How long an old password lasts after SIGHUP");
   add_path(app, "--tls-cert", "FILE", server.tls_cert, "A PEM certificate: clients must then use TLS");
   add_path(app, "--tls-key", "FILE", server.tls_key, "The certificate's key");
   add_megabytes(app, "--cache-mb", node.store.cache_bytes, 1, "Memory for pages");

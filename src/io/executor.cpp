@@ -15,6 +15,7 @@
 
 #include "base/brief_mutex.h"
 #include "base/give_way.h"
+#include "io/cores.h"
 
 namespace tidemark {
 namespace {
@@ -180,7 +181,7 @@ class ThreadPool final : public Executor {
   const std::string name_;
   const size_t max_threads_;
   const bool background_;
-  const bool has_cores_to_spare_ = std::thread::hardware_concurrency() >= kLeastCoresToSpin;
+  const bool has_cores_to_spare_ = usable_cores() >= kLeastCoresToSpin;
   std::mutex stop_mutex_;
   std::atomic<uint64_t> posted_ = 0;
   BriefMutex mutex_;            // guards all below

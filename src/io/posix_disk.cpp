@@ -14,6 +14,7 @@
 #include "io/descriptor_reserve.h"
 #include "io/file_guard.h"
 #include "io/prefetcher.h"
+#include "io/residency.h"
 
 namespace tidemark {
 namespace {
@@ -62,8 +63,14 @@ class PosixFile final : public File {
   }
 
   bool read_if_in_memory(uint64_t offset, std::span<char> into) override {
-    const iovec buffer{into.data(), into.size()};
-    return ::preadv2(fd_, &buffer, 1, to_offset(offset), RWF_NOWAIT) == std::ssize(into);
+    if (!refuses_nowait_.load(std::memory_order_relaxed)) {
+      const iovec buffer{into.data(), into.size()};
+      const ssize_t count = ::preadv2(fd_, &buffer, 1, to_offset(offset), RWF_NOWAIT);
+      if (count >= 0 || errno != EOPNOTSUPP) return count == std::ssize(into);
+      refuses_nowait_ = true;
+    }
+    return residency_.in_memory(offset, into.size()) &&
+           ::pread(fd_, into.data(), into.size(), to_offset(offset)) == std::ssize(into);
   }
 
   size_t read_from_device(uint64_t offset, std::span<char> into) override {
@@ -174,6 +181,8 @@ class PosixFile final : public File {
   Descriptor descriptor_;
   const int fd_ = descriptor_.get();
   Prefetcher prefetcher_{fd_};
+  std::atomic<bool> refuses_nowait_ = false;
+  Residency residency_{fd_};
 };
 
 class PosixDisk final : public Disk {

@@ -3,8 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <thread>
 
+#include "io/cores.h"
 #include "replica/node_files.h"
 
 namespace tidemark {
@@ -15,7 +15,7 @@ constexpr unsigned kMostPrimaryWorkers = 8;
 constexpr unsigned kMostFollowerWorkers = 2;
 
 FleetTuning with_workers(FleetTuning tuning, unsigned most) {
-  if (tuning.workers == 0) tuning.workers = std::clamp(std::thread::hardware_concurrency() / 2, 1U, most);
+  if (tuning.workers == 0) tuning.workers = std::clamp(usable_cores() / 2, 1U, most);
   return tuning;
 }
 

@@ -4,8 +4,8 @@
 #include <algorithm>
 #include <chrono>
 #include <string>
-#include <thread>
 
+#include "io/cores.h"
 #include "store/store.h"
 
 namespace tidemark {
@@ -28,7 +28,7 @@ struct ReplicaTuning {
   Duration urgent_seal_interval = Millis(2);  // while acknowledgements wait for followers
   size_t batch_bytes = size_t{4} << 20;       // a batch of commits ends once it has this much
   // Help the writer with a large batch.
-  unsigned edit_threads = std::min(4U, std::thread::hardware_concurrency() / 4);
+  unsigned edit_threads = std::min(4U, usable_cores() / 4);
   size_t edits_per_thread = 10;  // under such a load they stay awake
   unsigned loader_threads = 16;  // read the leaves that commits will need
 
@@ -38,7 +38,7 @@ struct ReplicaTuning {
   size_t step_bytes = size_t{8} << 20;
   size_t step_pages = 16384;  // and at most a quarter of the cache, or 4 MiB
   // Help to rebuild a staged body, or a step of at least this many pages. Sharing costs processor time.
-  unsigned rebuild_threads = std::min(6U, std::thread::hardware_concurrency() / 2);
+  unsigned rebuild_threads = std::min(6U, usable_cores() / 2);
   size_t shared_step_pages = 2048;
   // A shortcut is saved once a restart would rebuild this many pages for steps, which takes about a second.
   uint64_t replay_pages = 80'000;

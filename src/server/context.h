@@ -18,7 +18,7 @@ namespace tidemark::server {
 struct Context {
   Node& node;
   const ServerLimits limits;
-  const Passwords passwords;
+  Passwords passwords;
   const std::string http_host;  // as the operator wrote it
   Budget budget;
   std::vector<Counters> counters;  // one for each event loop

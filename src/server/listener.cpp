@@ -24,7 +24,8 @@ Addresses resolve(const std::string& address) {
   const addrinfo hints{.ai_flags = AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
   addrinfo* found = nullptr;
   if (const int error = getaddrinfo(parsed.host.c_str(), port.c_str(), &hints, &found); error != 0) {
-    fail(Code::kInvalid, "cannot resolve '{}': {}", address, gai_strerror(error));
+    // Not a bad option, which a supervisor would not try again: at boot, names may not resolve yet.
+    fail(Code::kIo, "cannot resolve '{}': {}", address, gai_strerror(error));
   }
   return {found, freeaddrinfo};
 }

@@ -2,36 +2,46 @@
 
 #include <openssl/crypto.h>
 
+#include <algorithm>
+
 namespace tidemark::server {
 namespace {
 
 // A longer one would not fit the request that a stranger may send.
 constexpr size_t kMaxPasswordBytes = 1024;
 
-std::optional<Digest> hash_if_set(Bytes password) {
-  if (password.size() > kMaxPasswordBytes) {
-    fail(Code::kInvalid, "a password may be at most {} bytes long", kMaxPasswordBytes);
-  }
-  return password.empty() ? std::nullopt : std::optional(sha256({password}));
-}
-
-bool matches(const std::optional<Digest>& known, const Digest& given) {
-  return known && CRYPTO_memcmp(known->data(), given.data(), given.size()) == 0;
-}
-
 }  // namespace
 
-Passwords::Passwords(Bytes full, Bytes read_only)
-    : full_(hash_if_set(full)), read_only_(hash_if_set(read_only)) {
-  if (full_ && full_ == read_only_) {
-    fail(Code::kInvalid, "the read-only password is the same as the full one; choose another");
-  }
+Passwords::Passwords(Bytes full, Bytes read_only) : required_(!full.empty() || !read_only.empty()) {
+  replace(full, read_only, {});
 }
 
 Rights Passwords::check(Bytes password) const {
   const Digest given = sha256({password});
-  if (matches(full_, given)) return Rights::kFull;
-  return matches(read_only_, given) ? Rights::kRead : without_password();
+  const std::lock_guard lock(mutex_);
+  for (const Known& known : known_) {
+    if (CRYPTO_memcmp(known.hash.data(), given.data(), given.size()) == 0 && Clock::now() < known.until)
+      return known.rights;
+  }
+  return without_password();
+}
+
+void Passwords::replace(Bytes full, Bytes read_only, std::chrono::milliseconds grace) {
+  if (std::max(full.size(), read_only.size()) > kMaxPasswordBytes)
+    fail(Code::kInvalid, "a password may be at most {} bytes long", kMaxPasswordBytes);
+  if (!full.empty() && full == read_only)
+    fail(Code::kInvalid, "the read-only password is the same as the full one; choose another");
+  std::vector<Known> next;
+  if (!full.empty()) next.push_back({sha256({full}), Rights::kFull});
+  if (!read_only.empty()) next.push_back({sha256({read_only}), Rights::kRead});
+
+  const Clock::time_point now = Clock::now();
+  const std::lock_guard lock(mutex_);
+  for (const Known& old : known_) {
+    if (old.until > now && std::ranges::find(next, old.hash, &Known::hash) == next.end())
+      next.push_back({old.hash, old.rights, std::min(old.until, now + grace)});
+  }
+  known_ = std::move(next);
 }
 
 }  // namespace tidemark::server

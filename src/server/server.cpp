@@ -1,9 +1,9 @@
 #include "server/server.h"
 
-#include <sched.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
+#include "io/cores.h"
 #include "server/http/http_connection.h"
 #include "server/listener.h"
 #include "server/resp/resp_connection.h"
@@ -24,9 +24,7 @@ constexpr size_t kTurnedAwayAtOnce = 32;
 
 unsigned network_threads(Role role, const ServerOptions& options) {
   if (options.network_threads > 0) return options.network_threads;
-  cpu_set_t cores;
-  checked(sched_getaffinity(0, sizeof cores, &cores), "count the cores");
-  const auto count = static_cast<unsigned>(CPU_COUNT(&cores));
+  const unsigned count = usable_cores();
   return role == Role::kPrimary ? std::clamp(count - 1, 1U, kMostPrimaryThreads)
                                 : std::min(count, kMostFollowerThreads);
 }
@@ -89,24 +87,37 @@ class Server::Impl {
     context_.long_pool->stop();
   }
 
+  void reload(const ServerOptions& options) {
+    TlsContext tls = load_tls(options);
+    context_.passwords.replace(options.password, options.read_password, options.password_grace);
+    const std::lock_guard lock(tls_mutex_);
+    tls_ = std::move(tls);
+  }
+
   [[nodiscard]] std::string address() const { return resp_.address(); }
   [[nodiscard]] std::string http_address() const { return http_ ? http_->address() : ""; }
 
  private:
+  TlsContext current_tls() {
+    const std::lock_guard lock(tls_mutex_);
+    return tls_;
+  }
+
   template <class Protocol>
   void accept(Descriptor socket) {
+    const TlsContext tls = current_tls();
     const size_t open = context_.open_connections;
     const size_t allowed = context_.limits.max_connections;
     if (open >= allowed) warn_of_full_server();
     if (open >= allowed + kTurnedAwayAtOnce) {
       first_->counters().add(Count::kRefusedAtConnectionLimit);
-      if (!tls_) Stream(std::move(socket), nullptr).write(Protocol::kServerFull);
+      if (!tls) Stream(std::move(socket), nullptr).write(Protocol::kServerFull);
       return;
     }
     Loop* loop = &least_loaded_loop();
     if (!loop->make_room()) (loop = first_)->make_room();
     try {
-      auto connection = std::make_shared<Protocol>(*loop, Stream(std::move(socket), tls_));
+      auto connection = std::make_shared<Protocol>(*loop, Stream(std::move(socket), tls));
       if (open >= allowed) connection->turn_away();
       loop->adopt(std::move(connection));
     } catch (const std::exception& error) {
@@ -149,6 +160,7 @@ class Server::Impl {
 
   Context context_;
   const bool takes_commits_ = context_.node.status(false).role == Role::kPrimary;
+  std::mutex tls_mutex_;
   TlsContext tls_;
   Listener resp_;
   std::optional<Listener> http_;
@@ -160,6 +172,8 @@ class Server::Impl {
 Server::Server(Node& node, const ServerOptions& options) : impl_(std::make_unique<Impl>(node, options)) {}
 
 Server::~Server() = default;
+
+void Server::reload(const ServerOptions& options) { impl_->reload(options); }
 
 std::string Server::address() const { return impl_->address(); }
 

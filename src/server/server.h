@@ -28,6 +28,8 @@ struct ServerOptions {
   // The secrets themselves, or empty for none. An address beyond loopback needs at least one.
   std::string password;
   std::string read_password;
+  // How long the passwords that reload() replaces stay valid.
+  std::chrono::milliseconds password_grace = std::chrono::minutes(10);
   // PEM files. With them, both addresses speak only TLS.
   std::filesystem::path tls_cert;
   std::filesystem::path tls_key;
@@ -38,12 +40,16 @@ struct ServerOptions {
 class Server {
  public:
   // Binds and starts serving, on threads of its own. Throws Error(kInvalid) for bad options and
-  // Error(kIo) for an address that cannot be bound.
+  // Error(kIo) for an address that cannot be resolved or bound.
   Server(Node& node, const ServerOptions& options);
   Server(const Server&) = delete;
   // Closes every connection and makes no more calls to the node. Destroy the Server before its Node;
   // callbacks that the node runs or drops later are harmless.
   ~Server();
+
+  // Takes the options' passwords and certificate for later logins and connections. If it throws, it has taken
+  // neither. They must set the same of these as at the start.
+  void reload(const ServerOptions& options);
 
   // As bound, so with the real port. The HTTP address is empty if there is none.
   [[nodiscard]] std::string address() const;

@@ -7,10 +7,11 @@ import shutil
 import signal
 import socket
 import subprocess
+from pathlib import Path
 
 import pytest
 import redis
-from harness import wait_until
+from harness import ROOT, wait_until
 from harness.wire import Wire
 
 MIB = 1 << 20
@@ -194,3 +195,19 @@ def test_a_follower_without_its_data_file_reports_it_and_goes_on_by_delta(lab):
     follower.stop()
     follower.start().wait_version(version)
     assert follower.contents() == primary.contents() and follower.info()["snapshots_applied"] == "0"
+
+
+@pytest.mark.parametrize("option", ["address", "http_address", "fleet_address"])
+def test_a_name_that_does_not_resolve_yet_lets_the_unit_try_again(lab, option):
+    node = lab.primary(start=False)
+    setattr(node, option, "no..such:7379")  # an empty label, so no name server is asked
+    assert "no..such" in lab.refusal_to_start(node, expect=1)
+    assert "RestartPreventExitStatus=2 3\n" in (ROOT / "packaging/tidemark.service.in").read_text()
+
+
+def test_threads_follow_the_cores_that_the_process_may_use(lab):
+    one_core = [min(os.sched_getaffinity(0))]
+    node = lab.primary(start=False).start(preexec_fn=lambda: os.sched_setaffinity(0, one_core))
+    node.put({"a": "1"})
+    names = [path.read_text() for path in Path(f"/proc/{node.process.pid}/task").glob("*/comm")]
+    assert names.count("fleet-net\n") == 1

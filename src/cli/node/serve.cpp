@@ -4,11 +4,11 @@
 #include <unistd.h>
 
 #include <future>
-#include <thread>
 
 #include "cli/node/local.h"
 #include "cli/node/surroundings.h"
 #include "cli/shell/files.h"
+#include "io/cores.h"
 #include "net/tls_network.h"
 #include "replica/offline/offline.h"
 
@@ -29,12 +29,26 @@ void tell_systemd_ready() {
   close(sender);
 }
 
-void serve(Surroundings& surroundings, const Serving& serving, const Token& token, const TlsOptions& tls,
-           const std::function<std::unique_ptr<Node>(Network&)>& open) {
-  spdlog::set_level(spdlog::level::from_str(serving.log_level));
+ServerOptions with_passwords(const Serving& serving) {
   ServerOptions options = serving.server;
   options.password = read_password(serving.password_file);
   options.read_password = read_password(serving.read_password_file);
+  return options;
+}
+
+void reload(Server& server, const Serving& serving) {
+  try {
+    server.reload(with_passwords(serving));
+    spdlog::info("reloaded the passwords and the certificate");
+  } catch (const Error& error) {
+    spdlog::error("cannot reload, so nothing was changed: {}", error.what());
+  }
+}
+
+void serve(Surroundings& surroundings, const Serving& serving, const Token& token, const TlsOptions& tls,
+           const std::function<std::unique_ptr<Node>(Network&)>& open) {
+  spdlog::set_level(spdlog::level::from_str(serving.log_level));
+  const ServerOptions options = with_passwords(serving);
 
   const auto network = make_tls_network(token, tls);
   const auto node = open(*network);
@@ -44,7 +58,7 @@ void serve(Surroundings& surroundings, const Serving& serving, const Token& toke
     spdlog::info("the fleet page is at http{}://{}/", options.tls_cert.empty() ? "" : "s",
                  server->http_address());
   tell_systemd_ready();
-  const int signal = surroundings.attend([] {});
+  const int signal = surroundings.attend([&] { reload(*server, serving); });
   spdlog::info("stopping");
   server.reset();  // so that nothing is acknowledged after the hand-over
   std::promise<void> handed_over;
@@ -76,7 +90,7 @@ void run_primary(const PrimaryCommand& command) {
   }
   const PrimaryKey key = read_primary_key(environment.disk, options.directory / kKeyFile);
   serve(surroundings, command.serving, key.own_token(),
-        {.threads = std::clamp(std::thread::hardware_concurrency() / 2, 1U, 4U), .proxy = command.proxy},
+        {.threads = std::clamp(usable_cores() / 2, 1U, 4U), .proxy = command.proxy},
         [&](Network& network) {
           auto node = open_primary(environment, system_scheduler(), network, options);
           // Clients come in after the roll call, so an ordinary restart never answers them LOADING.
