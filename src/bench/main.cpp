@@ -177,7 +177,7 @@ void add_scenarios(CLI::App& app, std::deque<Scenario>& all) {
       .with_given_nodes();
   add("field", "The same with little memory and a slow disk, and what following costs. Needs root", field,
       {.trace = {.size_mb = 12'000},
-       .link = "ship",
+       .link = "lossy-ship",
        .own_computers = true,
        .seconds = 60,
        .lead_in_seconds = 10})

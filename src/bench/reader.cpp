@@ -42,8 +42,9 @@ void AnswerLog::read_some(Client& client, size_t count, workload::SplitMix& rand
   read(client, keys);
 }
 
-ReadTimer::ReadTimer(Endpoint node, Ledger& ledger)
+ReadTimer::ReadTimer(Endpoint node, Ledger& ledger, double interval)
     : node_(std::move(node)),
+      interval_(interval),
       answers_(node_.name, ledger),
       thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
@@ -51,7 +52,7 @@ void ReadTimer::run(const std::stop_token& stop) {
   workload::SplitMix random{1};
   while (!stop.stop_requested()) {
     try {
-      for (Client client = node_.connect(); !stop.stop_requested(); sleep_for(1e-3)) {
+      for (Client client = node_.connect(); !stop.stop_requested(); sleep_for(interval_)) {
         latencies_.add(timed([&] { answers_.read_some(client, 1, random); }));
       }
     } catch (const Error&) {

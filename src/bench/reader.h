@@ -33,10 +33,10 @@ class AnswerLog {
   std::vector<Ledger::Answer> answers_;
 };
 
-// Times a point read every millisecond or so, in the background, while the node answers.
+// Times a point read every `interval` seconds or so, in the background, while the node answers.
 class ReadTimer {
  public:
-  ReadTimer(Endpoint node, Ledger& ledger);
+  ReadTimer(Endpoint node, Ledger& ledger, double interval = 1e-3);
   // Those recorded since the last call.
   Histogram take_latencies() { return latencies_.take(); }
 
@@ -44,6 +44,7 @@ class ReadTimer {
   void run(const std::stop_token& stop);
 
   Endpoint node_;
+  double interval_;
   AnswerLog answers_;
   SharedHistogram latencies_;
   std::jthread thread_;

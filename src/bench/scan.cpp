@@ -6,7 +6,7 @@ bool Scan::step(Client& client) {
   if (reverse_) {
     client.send({"RANGE", "", bound_, "LIMIT", limit_, "REV"});
   } else {
-    client.send({"RANGE", bound_, "", "LIMIT", limit_});
+    client.send({"RANGE", bound_, end_, "LIMIT", limit_});
   }
   const resp::Reply& reply = client.receive_in_place();
   const std::vector<resp::Reply>& words = reply.elements.at(2).elements;

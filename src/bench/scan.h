@@ -11,6 +11,10 @@ class Scan {
 
   Scan(unsigned limit, bool reverse) : limit_(std::to_string(limit)), reverse_(reverse) {}
 
+  // Forward only. An empty bound is open.
+  Scan(unsigned limit, Bytes start, Bytes end)
+      : limit_(std::to_string(limit)), reverse_(false), bound_(start), end_(end) {}
+
   // Makes one request. After the last, returns false and starts again.
   bool step(Client& client);
   Scan& finish(Client& client) {
@@ -26,6 +30,7 @@ class Scan {
   std::string limit_;
   bool reverse_;
   std::string bound_;
+  std::string end_;
   size_t keys_ = 0;
   size_t bytes_ = 0;
 };

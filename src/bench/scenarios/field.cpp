@@ -8,6 +8,12 @@
 namespace tidemark::bench {
 namespace {
 
+// Half of the benchmark's own reads are cold. At its usual pace they would take half of the disk's
+// operations.
+constexpr double kWatchInterval = 0.05;
+constexpr double kReadInterval = 0.005;
+constexpr size_t kScansAtOnce = 16;
+
 // What both nodes have done so far.
 struct Tally {
   explicit Tally(Rig& rig, const NodeUnderTest& ship)
@@ -94,10 +100,27 @@ void time_restart(Rig& rig, NodeUnderTest& node, bool power_loss) {
   rig.committer.start(rig.rate());
 }
 
+double live_bytes(Rig& rig) {
+  std::vector<Ledger::Key> keys = rig.ledger.keys();
+  std::ranges::sort(keys, {}, &Ledger::Key::bytes);
+  const auto bound = [&](size_t part) {
+    return part % kScansAtOnce == 0 ? Bytes() : keys.at(part * keys.size() / kScansAtOnce).bytes;
+  };
+  std::vector<std::future<double>> parts;
+  for (size_t part = 0; part < kScansAtOnce; ++part) {
+    parts.push_back(std::async(std::launch::async, [&, part] {
+      Client client = rig.primary().endpoint.connect();
+      return Scan(Scan::kLargeLimit, bound(part), bound(part + 1)).finish(client).bytes();
+    }));
+  }
+  double bytes = 0;
+  for (auto& part : parts) bytes += part.get();
+  return bytes;
+}
+
 void report_space(Rig& rig, const std::vector<std::pair<std::string, double>>& sizes) {
   rig.report.step("adding up the keys and values");
-  Client client = rig.primary().endpoint.connect();
-  const double live = Scan(Scan::kLargeLimit, false).finish(client).bytes();
+  const double live = live_bytes(rig);
   for (const auto& [name, bytes] : sizes) {
     rig.report.figure(name, "{:.0f} MB, {:.2f} times the {:.0f} MB of keys and values", bytes / kMb,
                       bytes / live, live / kMb);
@@ -113,8 +136,8 @@ void field(Rig& rig) {
   rig.load();
   NodeUnderTest& node = *rig.seed(1, "ship", Route::kLinkToPrimary).front();
   age(rig, node);
-  ReadTimer reads(node.endpoint, rig.ledger);
-  const Ship ship{node, rig.watch(node), reads};
+  ReadTimer reads(node.endpoint, rig.ledger, kReadInterval);
+  const Ship ship{node, rig.watch(node, kWatchInterval), reads};
   const DiskSpeed slow{options.disk_iops, options.disk_mb_per_second * 1'000'000};
   node.computer->limit_disk(slow);
   rig.primary().computer->limit_disk(
@@ -155,7 +178,7 @@ void field(Rig& rig) {
     }
   }
   rig.committer.stop();
-  node.computer->limit_disk({});
+  for (const NodeUnderTest& each : rig.deployment.nodes()) each.computer->limit_disk({});
   node.link->set_shape({});
   report_space(rig, sizes);
   rig.await_caught_up({&node});
