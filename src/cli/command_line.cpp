@@ -6,98 +6,10 @@
 #include "cli/commands.h"
 #include "cli/config_file.h"
 #include "cli/exit_code.h"
+#include "cli/option_kinds.h"
 
 namespace tidemark::cli {
 namespace {
-
-using CLI::App;
-using CLI::Option;
-
-constexpr unsigned kMaxMegabytes = 16 << 20;
-
-// An option whose value is a number followed by one of the units, such as 250ms.
-Option* add_quantity(App& app, const std::string& name, const std::map<std::string, double>& units,
-                     const std::function<void(double)>& set, const std::string& help, const char* hint) {
-  const auto parse = [=](const std::string& text) {
-    char* end = nullptr;
-    const double number = std::strtod(text.c_str(), &end);
-    const auto unit = units.find(CLI::detail::to_lower(CLI::detail::trim_copy(end)));
-    const double value = unit != units.end() ? number * unit->second : -1;
-    if (text != "0" && (end == text.c_str() || !(value >= 0 && value < 1e17))) {
-      throw CLI::ValidationError(name, fmt::format("'{}' is not {}", text, hint));
-    }
-    set(text == "0" ? 0 : value);
-  };
-  return app.add_option_function<std::string>(name, parse, help);
-}
-
-std::string as_typed(Duration time) {
-  using namespace std::chrono_literals;
-  if (time % 1h == 0s) return fmt::format("{}h", time / 1h);
-  if (time % 1min == 0s) return fmt::format("{}m", time / 1min);
-  return time % 1s == 0s ? fmt::format("{}s", time / 1s) : fmt::format("{}ms", time / 1ms);
-}
-
-template <class T>
-Option* add_time(App& app, const std::string& name, T& time, const std::string& help) {
-  const auto set = [&time](double nanoseconds) {
-    time = std::chrono::ceil<T>(std::chrono::nanoseconds(std::llround(nanoseconds)));
-  };
-  return add_quantity(app, name, {{"ms", 1e6}, {"s", 1e9}, {"m", 60e9}, {"min", 60e9}, {"h", 3600e9}}, set,
-                      time == T{} ? help : fmt::format("{} (default {})", help, as_typed(time)),
-                      "a time, such as 250ms, 10s, 5m or 1h")
-      ->type_name("TIME");
-}
-
-void add_rate(App& app, const std::string& name, uint64_t& bytes_per_second, const std::string& help) {
-  std::map<std::string, double> units;
-  for (const auto& [prefix, scale] : {std::pair{"", 1.0}, {"k", 1e3}, {"m", 1e6}, {"g", 1e9}}) {
-    for (const auto& [unit, bytes] :
-         {std::pair{"", 1.0}, {"b", 1.0}, {"b/s", 1.0}, {"bit", 0.125}, {"bit/s", 0.125}, {"bps", 0.125}}) {
-      units[std::string(prefix) + unit] = scale * bytes;
-    }
-  }
-  add_quantity(
-      app, name, units, [&](double rate) { bytes_per_second = std::ceil(rate); },
-      bytes_per_second == 0 ? help : fmt::format("{} (default {:.2g}MB)", help, bytes_per_second / 1e6),
-      "a rate, such as 500kB or 10Mbit")
-      ->type_name("RATE");
-}
-
-void add_megabytes(App& app, const std::string& name, uint64_t& bytes, unsigned least,
-                   const std::string& help) {
-  app.add_option_function<int64_t>(
-         name, [&](int64_t megabytes) { bytes = megabytes << 20; },
-         bytes == 0 ? help : fmt::format("{} (default {})", help, bytes >> 20))
-      ->check(CLI::Range(least, kMaxMegabytes).description(""))
-      ->type_name("N");
-}
-
-void add_count(App& app, const std::string& name, auto& count, unsigned least, const std::string& help) {
-  app.add_option(name, count, fmt::format("{} (default {})", help, count))
-      ->check(CLI::Range(least, 1'000'000U).description(""))
-      ->type_name("N");
-}
-
-Option* add_text(App& app, const std::string& name, const char* kind, std::string& text,
-                 const std::string& help) {
-  return app.add_option(name, text, text.empty() ? help : fmt::format("{} (default {})", help, text))
-      ->type_name(kind);
-}
-
-// CLI11 would cut a Path at its first space, and an unset shell variable must not pass for "none".
-Option* add_path(App& app, const std::string& name, const char* kind, Path& path, const std::string& help) {
-  const auto set = [&path, name](const std::string& text) {
-    if (text.empty()) throw CLI::ValidationError(name, "the path is empty");
-    path = text;
-  };
-  return app.add_option_function<std::string>(name, set, help)->type_name(kind);
-}
-
-Option* add_addresses(App& app, const std::string& name, std::vector<std::string>& list,
-                      const std::string& help) {
-  return app.add_option(name, list, help)->delimiter(',')->allow_extra_args(false)->type_name("ADDR[,ADDR]");
-}
 
 // Gives the options that the command line left out. It runs first, so before any check for required ones.
 void apply_config(App& app, const std::string& path) {

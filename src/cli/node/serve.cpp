@@ -90,8 +90,7 @@ void run_primary(const PrimaryCommand& command) {
   }
   const PrimaryKey key = read_primary_key(environment.disk, options.directory / kKeyFile);
   serve(surroundings, command.serving, key.own_token(),
-        {.threads = std::clamp(usable_cores() / 2, 1U, 4U), .proxy = command.proxy},
-        [&](Network& network) {
+        {.threads = std::clamp(usable_cores() / 2, 1U, 4U), .proxy = command.proxy}, [&](Network& network) {
           auto node = open_primary(environment, system_scheduler(), network, options);
           // Clients come in after the roll call, so an ordinary restart never answers them LOADING.
           std::promise<void> asked;
