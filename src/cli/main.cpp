@@ -25,6 +25,11 @@ void occupy_closed_streams() {
 }
 
 std::string reason_for(const std::exception& error) {
+  // All that std::thread says when it cannot start one.
+  if (const auto* system = dynamic_cast<const std::system_error*>(&error);
+      system != nullptr && system->code() == std::errc::resource_unavailable_try_again) {
+    return "cannot start a thread; raise the limits on tasks and memory";
+  }
   if (dynamic_cast<const std::bad_alloc*>(&error) == nullptr) return without_controls(error.what());
   return "out of memory; raise the limit on it, or lower --cache-mb";
 }

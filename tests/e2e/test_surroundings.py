@@ -110,6 +110,15 @@ def test_a_lack_of_memory_loses_nothing(lab):
     assert acknowledged.items() <= node.start().contents().items()
 
 
+def test_a_lack_of_threads_is_named(lab):
+    def refuse_every_stack():
+        resource.setrlimit(resource.RLIMIT_STACK, (4096 * MIB, 4096 * MIB))
+        resource.setrlimit(resource.RLIMIT_DATA, (1024 * MIB, 1024 * MIB))
+
+    refused = lab.run(*lab.primary(start=False).command()[1:], expect=1, preexec_fn=refuse_every_stack)
+    assert "cannot start a thread" in refused.stderr
+
+
 def newest_log(node):
     return max(node.directory.glob("log.*"))
 
