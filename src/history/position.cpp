@@ -1,5 +1,7 @@
 #include "history/position.h"
 
+#include <algorithm>
+
 namespace tidemark {
 
 bool Position::includes(const Point& earlier) const {
@@ -28,6 +30,14 @@ Relation relate(const Position& base, const Position& source) {
   if (source.lineage->abandons(base.point())) return Relation::kAbandoned;
   if (base.lineage->abandons(source.point())) return Relation::kSuperseding;
   return Relation::kForked;
+}
+
+Version last_common_version(const Position& one, const Position& other) {
+  const auto& ours = one.lineage->epochs();
+  const auto& theirs = other.lineage->epochs();
+  const auto [our_next, their_next] = std::ranges::mismatch(ours, theirs);
+  return std::min(our_next == ours.end() ? one.version() : our_next->after,
+                  their_next == theirs.end() ? other.version() : their_next->after);
 }
 
 }  // namespace tidemark

@@ -38,5 +38,7 @@ enum class Relation : uint8_t {
 };
 
 Relation relate(const Position& base, const Position& source);
+// Up to this version, the two have the same history.
+Version last_common_version(const Position& one, const Position& other);
 
 }  // namespace tidemark

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "io/cores.h"
+#include "replica/follower/abandoned_records.h"
 #include "replica/node_files.h"
 
 namespace tidemark {
@@ -74,6 +75,7 @@ NodeStatus ReplicaNode::common_status(const ReplicaHealth& health, const Source*
                     .free_disk_bytes = health.free_disk_bytes,
                     .needed_disk_bytes = health.needed_disk_bytes,
                     .store = health.store};
+  status.abandoned_file = newest_abandoned_file(context_.environment.disk, context_.directory);
   if (const SealedPtr newest = replica_->newest()) {
     status.sealed_version = newest->position.version();
     status.root_hash = to_hex(bytes_of(newest->position.header.root_hash));

@@ -49,6 +49,7 @@ struct NodeStatus {
   uint64_t bodies_encoded = 0;    // catch-up deltas and snapshots that this node made
   uint64_t spool_bytes = 0;
   uint64_t damaged_ranges = 0;
+  std::string abandoned_file;  // the latest that holds records of versions that this node had to give up
   uint64_t free_disk_bytes = 0;
   uint64_t needed_disk_bytes = 0;  // in state no_space, an estimate of what is missing
   StoreStats store;

@@ -90,6 +90,7 @@ Json describe(const Context& context, const NodeStatus& status) {
           {"bodies_encoded", status.bodies_encoded},
           {"spool_bytes", status.spool_bytes},
           {"damaged_ranges", status.damaged_ranges},
+          {"abandoned_file", status.abandoned_file},
           {"free_disk_bytes", status.free_disk_bytes},
           {"needed_disk_bytes", status.needed_disk_bytes},
           {"store", describe(status.store)},

@@ -106,4 +106,10 @@ void append_json_record(std::string& out, Bytes key, Bytes value) {
   out += '}';
 }
 
+void append_json_deletion(std::string& out, Bytes key) {
+  out += '{';
+  append_json_member(out, "key", key);
+  out += R"(,"deleted":true})";
+}
+
 }  // namespace tidemark

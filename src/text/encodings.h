@@ -21,5 +21,7 @@ void append_base64(std::string& out, Bytes bytes);
 void append_json_member(std::string& out, Bytes name, Bytes bytes);
 // Appends {"key":...,"value":...} in the same way.
 void append_json_record(std::string& out, Bytes key, Bytes value);
+// Appends {"key":...,"deleted":true}.
+void append_json_deletion(std::string& out, Bytes key);
 
 }  // namespace tidemark

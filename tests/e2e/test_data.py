@@ -293,3 +293,20 @@ def test_sorted_runs_are_synced_so_that_write_errors_show(lab, primary):
     command = ["strace", "-fy", "-o", trace, "-e", "trace=fdatasync", BINARY, "import", primary.address, "-"]
     subprocess.run([*command, "--sort-mb", "1"], input="".join(lines), text=True, check=True, timeout=60)
     assert "tidemark-sort" in trace.read_text()
+
+
+@pytest.mark.parametrize(
+    "options", [[], ["--no-sort"], ["--sort-mb", "4"]], ids=["sorted", "as given", "spilled"]
+)
+def test_an_import_deletes_the_keys_that_it_is_told_to(lab, primary, options):
+    primary.put({"gone": "1", "back": "1"})
+    lines = [{"key": "z", "value": "1"}, {"key": "back", "deleted": True}, {"key": "brief", "value": "1"}]
+    lines += [{"key": f"filler{i}", "value": "x" * 1000} for i in range(3000)]
+    lines += [
+        {"key": "gone", "deleted": True},
+        {"key": "brief", "deleted": True},
+        {"key": "back", "value": ""},
+    ]
+    lines += [{"key": "flagged", "value": "1", "deleted": True}]
+    lab.run("import", primary.address, "-", *options, input="\n".join(map(json.dumps, lines)))
+    assert primary.call("READ", "gone", "brief", "back", "flagged")[2] == [None, None, b"", b"1"]

@@ -166,6 +166,33 @@ def test_a_promotion_with_peers_can_be_run_again_until_the_first_commit(lab, pri
         assert "has been a primary's" in lab.run_on(node, *words, expect=2).stderr
 
 
+@pytest.mark.sanitized
+@procedure("Commits that were abandoned")
+def test_bringing_back_abandoned_commits(lab, primary, steps):
+    standby = lab.follower(primary, relay=True)
+    depot = lab.follower(primary, source=f"{primary.fleet_address},{standby.fleet_address}")
+    shared = primary.put({"cancelled": "1", "rebooked": "1", "later": "1"})
+    for node in (standby, depot):
+        node.wait_version(shared)
+    wait_until(lambda: b"follower2" in (standby.directory / "fleet").read_bytes())
+    standby.stop()
+    primary.call("COMMIT", "DEL", "cancelled", "PUT", "rebooked", "2", "PUT", b"\xff", b"\x00\xfe")
+    depot.wait_version(primary.put(records(3000)))
+    acknowledged = primary.contents()
+    primary.kill()
+    promote = ("promote", "--key-file", primary.key_file)
+    assert '"follower2"' in lab.run_on(standby, *promote, expect=6).stderr
+    assert not standby.key_file.exists()
+    lab.run_on(standby, *promote, "--force")
+    depot.wait_version(standby.start_as("primary").put({"later": "2"}))
+    assert depot.read("rebooked") == b"1"
+
+    saved = depot.info()["abandoned_file"]
+    assert saved in depot.log()
+    assert saved in follow(lab, steps, {"depot": depot, "primary": standby}, SAVED=saved)
+    assert standby.contents() == acknowledged | {b"later": b"2"}
+
+
 @procedure("A primary restored from a backup")
 def test_restoring_the_primary(lab, primary, follower, steps):
     primary.put({"good": "1"})
@@ -173,6 +200,10 @@ def test_restoring_the_primary(lab, primary, follower, steps):
     shutil.copy(primary.key_file, lab.directory)
     bad = primary.put({"bad": "1"})
     follower.wait_version(bad)
+    primary.stop()
+    refusal = lab.run_on(primary, "restore", "--from", "freight.backup", expect=6).stderr
+    assert f"after version {bad - 1}" in refusal and f"has had version {bad}" in refusal
+    assert primary.start().read("bad") == b"1"
 
     follow(lab, steps, {"primary": primary})
     follower.wait_version(primary.put({"good": "2"}))

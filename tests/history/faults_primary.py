@@ -94,7 +94,7 @@ def wrong_branch(stage: Stage) -> None:
     stage.expect_commits("with every node up")
     backup = stage.backup(primary, "primary.backup")
     after = served_version(primary.address) or 0
-    stage.expect_caught_up(node, goal=after + 1)
+    stage.expect_caught_up(node, goal=after + 100)  # Some of so many commits changed a record.
     stage.note(node, "wrong-branch")
     stage.restart_offline(node)
     restore_id = node.info()["restore_id"]
@@ -109,6 +109,8 @@ def wrong_branch(stage: Stage) -> None:
     stage.expect("P4", f"{node.name} takes a snapshot", lambda: node.info()["snapshots_applied"] != "0")
     if node.info()["restore_id"] == restore_id:
         raise Unexpected("P3", f"{node.name} changed branch under restore id {restore_id}")
+    if not node.info()["abandoned_file"]:
+        raise Unexpected("restore", f"{node.name} gave up its versions without saving their records")
 
 
 def _is_known(follower: Node, relays: list[Node]) -> bool:

@@ -8,18 +8,18 @@ constexpr size_t kBytesInFlight = size_t{32} << 20;
 
 }  // namespace
 
-bool BulkWriter::put(Bytes key, Bytes value) {
-  operations_.append("$3\r\nPUT\r\n");
+bool BulkWriter::put(Bytes key, std::optional<Bytes> value) {
+  operations_.append(value ? "$3\r\nPUT\r\n" : "$3\r\nDEL\r\n");
   resp::put_bulk(operations_, key);
-  resp::put_bulk(operations_, value);
-  ++operation_count_;
+  if (value) resp::put_bulk(operations_, *value);
+  word_count_ += value ? 3 : 2;
   return operations_.size() >= kCommitBytes;
 }
 
 void BulkWriter::send(const ImportNote& reached) {
-  if (operation_count_ == 0) return;
+  if (word_count_ == 0) return;
   std::string head;
-  resp::put_array(head, 1 + 3 * std::exchange(operation_count_, 0));
+  resp::put_array(head, 1 + std::exchange(word_count_, 0));
   resp::put_bulk(head, "COMMIT");
   client_.send_encoded(head);
   client_.send_encoded(operations_);

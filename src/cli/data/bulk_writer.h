@@ -13,8 +13,8 @@ class BulkWriter {
   // `done` follows the acknowledgements, and stops at the first commit that fails.
   BulkWriter(Client& client, ImportNote& done) : client_(client), done_(done) {}
 
-  // Returns whether it is time to send().
-  bool put(Bytes key, Bytes value);
+  // Without a value, deletes the key. Returns whether it is time to send().
+  bool put(Bytes key, std::optional<Bytes> value);
   // Commits the records so far. `done` becomes `reached` once the primary has them.
   void send(const ImportNote& reached);
   // As send(), and waits for that.
@@ -31,7 +31,7 @@ class BulkWriter {
   Client& client_;
   ImportNote& done_;
   std::string operations_;
-  size_t operation_count_ = 0;
+  size_t word_count_ = 0;
   std::deque<Sent> sent_;
   size_t bytes_in_flight_ = 0;
 };

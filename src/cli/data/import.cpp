@@ -82,7 +82,7 @@ class Importer {
   void read_and_commit() {
     std::exception_ptr bad_input;
     try {
-      choose_format(command_.format, command_.file).read(file_, [this](Bytes key, Bytes value) {
+      choose_format(command_.format, command_.file).read(file_, [this](Bytes key, RecordValue value) {
         take(key, value);
       });
     } catch (const Error&) {
@@ -99,8 +99,8 @@ class Importer {
     if (bad_input) std::rethrow_exception(bad_input);
   }
 
-  void take(Bytes key, Bytes value) {
-    check_sizes(key, value);
+  void take(Bytes key, RecordValue value) {
+    check_sizes(key, value.value_or(""));
     is_taking_ = true;
     const RecordPrefix before = read_;
     read_.extend(key, value);
@@ -133,8 +133,8 @@ class Importer {
     with_advice(kSortAdvice, [&] { sorter_->finish(); });
     progress_.restart("Importing in key order");
     uint64_t bytes = 0;
-    sorter_->drain([&](Bytes key, Bytes value) {
-      bytes += key.size() + value.size();
+    sorter_->drain([&](Bytes key, RecordValue value) {
+      bytes += key.size() + value.value_or("").size();
       if (!writer_.put(key, value)) return;
       send({.committed = unsorted_, .sorted = read_, .last_sorted_key = std::string(key)});
       progress_.update(bytes, sorter_->fraction_drained());

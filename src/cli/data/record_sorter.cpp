@@ -14,7 +14,8 @@ constexpr size_t kReadBytes = size_t{64} << 10;
 
 // A record is its sizes, its key and its value.
 struct Sizes {
-  uint32_t key;
+  uint16_t key;
+  uint16_t deleted;
   uint32_t value;
 
   [[nodiscard]] size_t of_record() const { return sizeof(Sizes) + key + value; }
@@ -22,6 +23,10 @@ struct Sizes {
 
 Bytes key_of(const char* record) { return {record + sizeof(Sizes), load_fixed<Sizes>(record).key}; }
 Bytes whole(const char* record) { return {record, load_fixed<Sizes>(record).of_record()}; }
+RecordValue value_of(const char* record) {
+  const auto sizes = load_fixed<Sizes>(record);
+  return sizes.deleted != 0 ? std::nullopt : RecordValue({record + sizeof(Sizes) + sizes.key, sizes.value});
+}
 
 // Holds the start of the key, so that most comparisons need not fetch the record from memory.
 struct Entry {
@@ -62,8 +67,9 @@ class RecordSorter::Cursor {
   [[nodiscard]] bool done() const { return rest_.begin == rest_.end; }
   [[nodiscard]] Bytes key() const { return key_of(head()); }
 
-  void copy_value(std::string& value) const {
+  RecordValue copy_value(std::string& value) const {
     const auto sizes = load_fixed<Sizes>(head());
+    if (sizes.deleted != 0) return std::nullopt;
     const size_t skipped = sizeof(Sizes) + sizes.key;
     if (at_ + sizes.of_record() <= buffer_.size()) {
       value.assign(head() + skipped, sizes.value);
@@ -71,6 +77,7 @@ class RecordSorter::Cursor {
       value.resize(sizes.value);
       file_.read(rest_.begin + skipped, value);
     }
+    return value;
   }
 
   void advance() {
@@ -100,12 +107,14 @@ class RecordSorter::Cursor {
 RecordSorter::RecordSorter(Path temp_directory, size_t memory_bytes)
     : temp_directory_(std::move(temp_directory)), run_bytes_(memory_bytes / (kSpillThreads + 1)) {}
 
-void RecordSorter::add(Bytes key, Bytes value) {
-  const Sizes sizes{static_cast<uint32_t>(key.size()), static_cast<uint32_t>(value.size())};
+void RecordSorter::add(Bytes key, RecordValue value) {
+  const Bytes bytes = value.value_or("");
+  const Sizes sizes{static_cast<uint16_t>(key.size()), static_cast<uint16_t>(!value),
+                    static_cast<uint32_t>(bytes.size())};
   if (unsorted_.size() + sizes.of_record() + sizeof(Entry) * unsorted_count_ > run_bytes_) spill();
   unsorted_.reserve(run_bytes_);
   put_fixed(unsorted_, sizes);
-  unsorted_.append(key).append(value);
+  unsorted_.append(key).append(bytes);
   ++unsorted_count_;
   ++added_;
 }
@@ -151,7 +160,7 @@ void RecordSorter::drain(const RecordSink& sink) {
   for (const Entry& entry : order) {
     const Bytes key = key_of(entry.record);
     const bool is_replaced = ++drained_ < order.size() && key_of(order[drained_].record) == key;
-    if (!is_replaced) sink(key, whole(entry.record).substr(sizeof(Sizes) + key.size()));
+    if (!is_replaced) sink(key, value_of(entry.record));
   }
 }
 
@@ -165,12 +174,12 @@ void RecordSorter::merge(const RecordSink& sink) {
   for (const Run& run : runs_) heads.push(&cursors.emplace_back(*file_, run));
 
   std::string key;
-  std::string value;
+  std::string buffer;
   while (!heads.empty()) {
     Cursor& cursor = *heads.top();
     heads.pop();
     key = cursor.key();
-    cursor.copy_value(value);
+    const RecordValue value = cursor.copy_value(buffer);
     cursor.advance();
     if (!cursor.done()) heads.push(&cursor);
     ++drained_;

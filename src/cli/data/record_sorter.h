@@ -15,7 +15,7 @@ class RecordSorter {
   RecordSorter(Path temp_directory, size_t memory_bytes);
 
   // Both throw if the temporary file cannot be written. The sorter is then of no more use.
-  void add(Bytes key, Bytes value);
+  void add(Bytes key, RecordValue value);
   void finish();
   // Gives each key once, ascending, with the value that was added last. Call it once, after finish().
   void drain(const RecordSink& sink);

@@ -26,9 +26,10 @@ void save_note(const Path& path, const Envelope& envelope, Bytes content) {
 
 }  // namespace
 
-void RecordPrefix::extend(Bytes key, Bytes value) {
+void RecordPrefix::extend(Bytes key, std::optional<Bytes> value) {
   ++records;
-  checksum = crc32c(value, crc32c(key, static_cast<uint32_t>(checksum + key.size())));
+  const uint32_t of_key = crc32c(key, static_cast<uint32_t>(checksum + key.size()));
+  checksum = value ? crc32c(*value, of_key) : ~of_key;
 }
 
 std::optional<ImportNote> ImportNote::load(const Path& path) {

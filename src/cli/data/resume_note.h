@@ -14,7 +14,7 @@ struct RecordPrefix {
   uint64_t records = 0;
   uint64_t checksum = 0;
 
-  void extend(Bytes key, Bytes value);
+  void extend(Bytes key, std::optional<Bytes> value);
   bool operator==(const RecordPrefix&) const = default;
 };
 

@@ -9,6 +9,7 @@ namespace tidemark::cli {
 namespace {
 
 constexpr auto kExpectedShape = R"(each line must be one object, such as {"key": "a", "value": "b"})";
+constexpr Bytes kDeleted = "deleted";
 
 class LineParser {
  public:
@@ -26,6 +27,7 @@ class LineParser {
     }
     Fields fields;
     size_t position = 0;
+    bool deleted = false;
     for (const auto [name, value] : object) {
       if (const auto field = field_named(name)) {
         if (fields[*field]) throw BadRecord(fmt::format("{} is given twice", kFieldNames[*field]));
@@ -33,11 +35,15 @@ class LineParser {
           fields[*field] = value.get_string().value_unsafe();
         else if (!value.is_null())
           fields[*field] = as_written(line, position);
+      } else if (name == kDeleted && value.is_bool() && value.get_bool().value_unsafe()) {
+        deleted = true;
       } else {
         ignored_.add(name);
       }
       ++position;
     }
+    if (deleted && !fields[kValue] && !fields[kValueBase64]) return decoder_.deliver_deletion(fields);
+    if (deleted) ignored_.add(kDeleted);
     decoder_.deliver(fields);
   }
 
@@ -66,10 +72,11 @@ class JsonPiece {
     const size_t size = text.size();
     text.append(simdjson::SIMDJSON_PADDING, ' ');
     records_.reserve(size);
-    const RecordSink keep = [this](Bytes key, Bytes value) {
+    const RecordSink keep = [this](Bytes key, RecordValue value) {
       put_fixed(records_, line_count_);
       put_sized(records_, key);
-      put_sized(records_, value);
+      put_varint(records_, static_cast<uint64_t>(value.has_value()));
+      if (value) put_sized(records_, *value);
     };
     LineParser parser(keep, ignored_);
     try {
@@ -92,7 +99,7 @@ class JsonPiece {
     for (ByteReader reader(records_); !reader.done();) {
       line = first_line + reader.fixed<uint32_t>();
       const Bytes key = reader.sized();
-      sink(key, reader.sized());
+      sink(key, reader.varint() != 0 ? RecordValue(reader.sized()) : std::nullopt);
     }
     line = first_line + line_count_;
     if (!fault_.empty()) throw BadRecord(fault_);

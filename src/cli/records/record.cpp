@@ -75,6 +75,10 @@ void RecordDecoder::deliver(const Fields& fields) {
   sink_(key, decode(fields, kValue, kValueBase64, value_));
 }
 
+void RecordDecoder::deliver_deletion(const Fields& fields) {
+  sink_(decode(fields, kKey, kKeyBase64, key_), std::nullopt);
+}
+
 bool IgnoredFields::add(Bytes name) {
   if (names_.size() >= kMaxIgnoredNames || std::ranges::find(names_, name) != names_.end()) return false;
   names_.emplace_back(name);

@@ -15,8 +15,10 @@ namespace tidemark::cli {
 // Longer than the largest record in its longest spelling, \u00XX for each byte.
 constexpr size_t kMaxRecordText = 7 * kMaxValueBytes;
 
+// Nothing for a key that is to be deleted.
+using RecordValue = std::optional<Bytes>;
 // Takes one record. If it throws BadRecord, the reader adds the line.
-using RecordSink = std::function<void(Bytes key, Bytes value)>;
+using RecordSink = std::function<void(Bytes key, RecordValue value)>;
 
 struct RecordFormat {
   std::string_view name;
@@ -52,6 +54,7 @@ class RecordDecoder {
   explicit RecordDecoder(const RecordSink& sink) : sink_(sink) {}
   // Throws BadRecord.
   void deliver(const Fields& fields);
+  void deliver_deletion(const Fields& fields);
 
  private:
   const RecordSink& sink_;

@@ -72,6 +72,8 @@ void print_node(const Json& node) {
       {"disk", fmt::format("{} of data, {} of log, {} free", size_of(node.at("store").at("file_bytes")),
                            size_of(node.at("store").at("log_bytes")), size("free_disk_bytes"))});
   if (node.at("damaged_ranges") != 0) table.push_back({"damaged ranges", text("damaged_ranges")});
+  if (node.as_object().contains("abandoned_file"))
+    table.push_back({"abandoned records", text("abandoned_file")});
   std::erase_if(table, [](const auto& row) { return row[1].empty(); });
   print_table(table);
 }

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "replica/annex.h"
+#include "replica/follower/abandoned_records.h"
 #include "replica/logged_step.h"
 
 namespace tidemark {
@@ -21,9 +22,14 @@ bool same_body(const Offer& a, const Offer& b) {
 
 }  // namespace
 
-Assembler::Assembler(Store& store, const PublicKey& key, const ReplicaOptions& options, SpareThreads threads,
-                     RestoreIds restore_ids)
-    : store_(store), key_(key), options_(options), threads_(threads), restore_ids_(std::move(restore_ids)) {
+Assembler::Assembler(Disk& disk, Store& store, const PublicKey& key, const ReplicaOptions& options,
+                     SpareThreads threads, RestoreIds restore_ids)
+    : disk_(disk),
+      store_(store),
+      key_(key),
+      options_(options),
+      threads_(threads),
+      restore_ids_(std::move(restore_ids)) {
   const SnapshotPtr current = store.current();
   restore_id_ = current->label().restore_id;
   if (const auto annex = Annex::of(current->label())) {
@@ -229,12 +235,14 @@ void Assembler::log_step(const Body& body, uint64_t restore_id) {
     Target built =
         build_step(draft, step, body.pages >= options_.tuning.shared_step_pages ? threads_ : SpareThreads());
     require_signed_root(built.root, target.header);
+    save_if_abandoned(draft, built.root, target);
     return built;
   });
 }
 
 void Assembler::adopt_staged(const Body& body, uint64_t restore_id) {
   const Position& target = body.offer->target;
+  save_if_abandoned(body.staged->draft(), body.staged->root(), target);
   const bool smaller = tip_ && target.header.most_pages < tip_->header.most_pages;
   if (!smaller && store_.room_bytes() < kReservedPages * store_.geometry().page_size)
     fail(Code::kNoSpace, "the disk is all but full");
@@ -244,6 +252,11 @@ void Assembler::adopt_staged(const Body& body, uint64_t restore_id) {
     // If the staging is gone, the target is the tip and only publishing failed, which the next sync repeats.
     if (store_.has_staging()) throw;
   }
+}
+
+void Assembler::save_if_abandoned(const Draft& draft, const Ref& root, const Position& target) const {
+  if (tip_ && relate(*tip_, target) == Relation::kAbandoned)
+    save_abandoned_records(disk_, options_.directory, draft, *tip_, root, target);
 }
 
 void Assembler::stage(Body& body) {

@@ -14,8 +14,8 @@ class Assembler {
   using RestoreIds = std::function<uint64_t(const Position&)>;
 
   // Takes up a staged body, if the store has one.
-  Assembler(Store& store, const PublicKey& key, const ReplicaOptions& options, SpareThreads threads,
-            RestoreIds restore_ids);
+  Assembler(Disk& disk, Store& store, const PublicKey& key, const ReplicaOptions& options,
+            SpareThreads threads, RestoreIds restore_ids);
 
   // kApplied means that the target is the tip. After kNoSpace the chunk is kept: call retry().
   Outcome take(const OfferPtr& offer, uint64_t index, std::string chunk);
@@ -63,12 +63,14 @@ class Assembler {
   Outcome advance(Body& body);
   void log_step(const Body& body, uint64_t restore_id);
   void adopt_staged(const Body& body, uint64_t restore_id);
+  void save_if_abandoned(const Draft& draft, const Ref& root, const Position& target) const;
   [[nodiscard]] bool fits_the_log(const Body& body) const;
   void stage(Body& body);
   void hold(std::unique_ptr<StagedBody> staged);
   void drop_body();
   [[nodiscard]] Floors floors() const;
 
+  Disk& disk_;
   Store& store_;
   const PublicKey& key_;
   const ReplicaOptions& options_;

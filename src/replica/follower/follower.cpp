@@ -167,7 +167,7 @@ class FollowerEngine final : public Follower, public Engine {
     assembler_.reset();
     replace_store(open);
     assembler_ =
-        std::make_unique<Assembler>(store(), database_key(), options(), spare_threads(),
+        std::make_unique<Assembler>(environment().disk, store(), database_key(), options(), spare_threads(),
                                     [this](const Position& target) { return gate_->restore_id_for(target); });
   }
 

@@ -1,0 +1,133 @@
+#include "replica/follower/abandoned_records.h"
+
+#include <spdlog/spdlog.h>
+
+#include "store/tree/cell_diff.h"
+#include "text/encodings.h"
+
+namespace tidemark {
+namespace {
+
+constexpr std::string_view kFolder = "abandoned";
+constexpr std::string_view kEnding = ".jsonl";
+constexpr size_t kWriteBytes = size_t{1} << 20;
+
+// A stamp also moves when a neighbour is deleted.
+Version put_at(const Cell& cell) {
+  if (cell.large()) return cell.ref.birth;
+  return cell.written != 0 ? cell.written : cell.stamp;
+}
+
+// Takes its name only once it is whole and synced, and is never made if it would be empty.
+class RecordFile {
+ public:
+  RecordFile(Disk& disk, Path path)
+      : disk_(disk), path_(std::move(path)), partial_(path_.parent_path() / "partial") {}
+
+  void add(Bytes key, std::optional<Bytes> value) {
+    value ? append_json_record(pending_, key, *value) : append_json_deletion(pending_, key);
+    pending_ += '\n';
+    ++records_;
+    if (pending_.size() >= kWriteBytes) flush();
+  }
+
+  // Returns the number of records.
+  uint64_t finish() {
+    if (records_ == 0) return 0;
+    flush();
+    file_->sync();
+    file_.reset();
+    disk_.rename(partial_, path_);
+    disk_.sync_directory(path_.parent_path());
+    return records_;
+  }
+
+  void discard() {
+    if (std::exchange(file_, nullptr)) disk_.remove(partial_);
+  }
+
+ private:
+  void flush() {
+    if (!file_) {
+      disk_.make_directory(path_.parent_path());
+      disk_.remove(partial_);
+      file_ = disk_.open(partial_, Open::kCreate);
+    }
+    file_->write(size_, pending_);
+    size_ += pending_.size();
+    pending_.clear();
+  }
+
+  Disk& disk_;
+  const Path path_;
+  const Path partial_;
+  std::unique_ptr<File> file_;
+  std::string pending_;
+  uint64_t size_ = 0;
+  uint64_t records_ = 0;
+};
+
+}  // namespace
+
+void save_abandoned_records(Disk& disk, const Path& directory, const Draft& draft, const Position& held,
+                            const Ref& root, const Position& target) {
+  const Path folder = directory / kFolder;
+  const Path path = folder / fmt::format("{:016}-{:016x}{}", held.version(), held.point().epoch, kEnding);
+  // An earlier try got this far, though perhaps not to the sync.
+  if (disk.exists(path)) return disk.sync_directory(folder);
+
+  const Version parted = last_common_version(held, target);
+  const PageSource& pages = draft.pages();
+  RecordFile file(disk, path);
+  std::string own_buffer;
+  std::string new_buffer;
+  uint64_t unreadable = 0;
+  const auto visit = [&](const Cell* own, const Cell* other) {
+    if (own == nullptr) {
+      if (put_at(*other) <= parted) file.add(other->key.str(), std::nullopt);
+      return;
+    }
+    if (put_at(*own) <= parted) return;
+    Bytes value;
+    try {
+      value = pages.value(*own, own_buffer, Access::kOnce);
+    } catch (const Error& error) {
+      if (error.code() != Code::kCorrupt) throw;
+      ++unreadable;
+      return;
+    }
+    if (other == nullptr || pages.value(*other, new_buffer, Access::kOnce) != value)
+      file.add(own->key.str(), value);
+  };
+
+  uint64_t records = 0;
+  try {
+    const uint64_t damaged_pages = diff_cells(pages, draft.base().root(), root, visit);
+    unreadable += damaged_pages;
+    records = file.finish();
+  } catch (const Error&) {
+    file.discard();
+    throw;
+  }
+  if (records > 0) {
+    spdlog::warn(
+        "giving up versions {} to {}; the {} records that they changed are in {}, for 'tidemark import'",
+        parted + 1, held.version(), records, path.string());
+  }
+  if (unreadable > 0)
+    spdlog::error("{} damaged pages of the abandoned versions could not be saved", unreadable);
+}
+
+Path newest_abandoned_file(Disk& disk, const Path& directory) try {
+  const Path folder = directory / kFolder;
+  if (!disk.exists(folder)) return {};
+  Path newest;
+  for (const std::string& name : disk.list(folder)) {
+    if (name.ends_with(kEnding)) newest = disk.canonical(folder) / name;
+  }
+  return newest;
+} catch (const Error&) {
+  return {};  // a node's status answers on a failing disk too
+}
+
+}  // namespace tidemark
