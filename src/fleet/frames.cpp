@@ -56,6 +56,8 @@ auto fields(Is<BodyLost> auto& /*v*/) { return std::tie(); }
 auto fields(Is<Waiting> auto& /*v*/) { return std::tie(); }
 auto fields(Is<RepairRequest> auto& v) { return std::tie(v.serial, v.damage); }
 auto fields(Is<RepairReply> auto& v) { return std::tie(v.serial, v.chunk); }
+auto fields(Is<MendRequest> auto& v) { return std::tie(v.serial, v.floors); }
+auto fields(Is<MendReply> auto& v) { return std::tie(v.serial, v.target, v.chunk); }
 auto fields(Is<Revoked> auto& v) { return std::tie(v.list); }
 auto fields(Is<ListMark> auto& v) { return std::tie(v.edition, v.serial); }
 auto fields(Is<Members> auto& v) { return std::tie(v.since, v.fleet); }

@@ -198,15 +198,29 @@ struct Members {
   KnownFleet fleet;
 };
 
+// A primary that cannot replay its log asks for one more chunk of a delta. With floors, for the first.
+struct MendRequest {
+  uint64_t serial = 0;
+  std::optional<Floors> floors;
+};
+
+// The follower's answer.
+struct MendReply {
+  uint64_t serial = 0;
+  std::optional<Position> target;  // with the first chunk
+  std::string chunk;               // packed; empty if the follower cannot go on
+};
+
 // From either end.
 struct Revoked {
   std::string list;  // Revocations::encode()
 };
 
 // A frame's first byte is its place in this list, so new kinds go at the end.
-using Frame = std::variant<Hello, Refusal, Welcome, Redirect, Ask, Answer, Ack, Report, Ping, Holders,
-                           Question, Voucher, Pulse, NewLineage, Step, BodyStart, Piece, BodyLost,
-                           RepairRequest, RepairReply, Revoked, Waiting, Members, Proof>;
+using Frame =
+    std::variant<Hello, Refusal, Welcome, Redirect, Ask, Answer, Ack, Report, Ping, Holders, Question,
+                 Voucher, Pulse, NewLineage, Step, BodyStart, Piece, BodyLost, RepairRequest, RepairReply,
+                 Revoked, Waiting, Members, Proof, MendRequest, MendReply>;
 
 Message encode_frame(const Frame& frame);
 // Throws Error(kCorrupt), or Error(kInvalid) for an unknown version.

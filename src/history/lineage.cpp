@@ -33,7 +33,8 @@ Lineage Lineage::up_to(Version version) const {
 Point Lineage::point_at(Version version) const {
   const auto next = std::ranges::upper_bound(epochs_, version, {}, &Epoch::first);
   if (next == epochs_.begin() || (next != epochs_.end() && version > next->after)) return {};
-  return {std::prev(next)->id, version};
+  const uint64_t epoch = std::prev(next)->id;
+  return epoch == Epoch::kSkipped ? Point() : Point{epoch, version};
 }
 
 bool Lineage::contains(const Point& point) const { return point_at(point.version) == point; }

@@ -19,6 +19,9 @@ struct Point {
 };
 
 struct Epoch {
+  // The id of an epoch whose versions name no state, because commits that were lost may have had them.
+  static constexpr uint64_t kSkipped = 0;
+
   uint64_t id = 0;
   Version after = 0;  // the last version kept from the epochs before
   Version first = 0;  // its own first version
@@ -40,7 +43,7 @@ class Lineage {
   // its state alone.
   [[nodiscard]] Lineage up_to(Version version) const;
 
-  // None for an abandoned version.
+  // None for an abandoned or skipped version.
   [[nodiscard]] Point point_at(Version version) const;
   [[nodiscard]] bool contains(const Point& point) const;
   // Whether a restore or promotion dropped this version on purpose.

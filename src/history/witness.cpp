@@ -9,7 +9,7 @@
 namespace tidemark {
 namespace {
 
-constexpr Envelope kEnvelope{"TIDEWITN"};
+constexpr Envelope kEnvelope{"TIDEWITN", 2, 1};
 constexpr size_t kSlots = 3;
 constexpr size_t kBlocks = 2 * kSlots;  // block b is a copy of slot b % kSlots
 constexpr size_t kBlockBytes = 4096;
@@ -29,6 +29,7 @@ std::string encode_slot(uint64_t sequence, const Testimony& testimony) {
   put_fixed(out, testimony.just_restored);
   put_fixed(out, testimony.header.has_value());
   if (testimony.header) testimony.header->encode(out);
+  put_fixed(out, testimony.spent);
   TIDEMARK_CHECK(out.size() <= kRecordBytes - kEnvelope.overhead());
   out.resize(kRecordBytes - kEnvelope.overhead());
   return kEnvelope.wrap(out);
@@ -50,6 +51,7 @@ std::optional<std::pair<uint64_t, Testimony>> decode_slot(Bytes slot, const Path
   testimony.doubt = reader.fixed<Doubt>();
   testimony.just_restored = reader.fixed<uint8_t>() != 0;
   if (reader.fixed<uint8_t>() != 0) testimony.header = SignedHeader::decode(reader);
+  testimony.spent = reader.fixed<Version>();  // format 1 has zeros here
   return {{sequence, testimony}};
 }
 
@@ -157,7 +159,7 @@ void Witness::save(const Testimony& testimony) {
 
 void Witness::update(const std::function<bool(Testimony&)>& change) {
   const auto lasting = [](const Testimony& of) {
-    return std::tuple(of.node_id, of.restore_id, of.primary, of.doubt, of.fenced_by);
+    return std::tuple(of.node_id, of.restore_id, of.primary, of.doubt, of.fenced_by, of.spent);
   };
   const auto changed = [&]() -> std::optional<Testimony> {
     std::optional<Testimony> next = testimony_;

@@ -31,6 +31,7 @@ struct Testimony {
   Doubt doubt = Doubt::kNone;
   bool just_restored = false;  // until a follower next starts, or a primary commits
   Version fenced_by = 0;       // a version that a follower proved and this primary lacks
+  Version spent = 0;  // up to here, versions may have gone to commits that were lost with the end of the log
 };
 
 // A restore id that the node never had, and above the one given, so that the later of two can be told.

@@ -15,7 +15,7 @@ std::string lacks_shown(const StartFacts& facts) {
 
 StartDecision decide_for_primary(const StartFacts& facts) {
   const std::optional<Testimony>& witness = facts.witness;
-  if (facts.damage != StoreDamage::kNone) return {Start::kExit, "its log or headers are damaged"};
+  if (facts.damage == StoreDamage::kWhole) return {Start::kExit, "its headers or commit IDs are damaged"};
   if (!witness && !facts.original.empty()) {
     return {Start::kFence, fmt::format("its directory is a copy of {0}, which keeps the witness; if it was "
                                        "to be moved, rename or remove {0} and start again",
@@ -36,7 +36,12 @@ StartDecision decide_for_primary(const StartFacts& facts) {
   if (witness->doubt != Doubt::kNone) {
     return {Start::kFence, "a restore found its data damaged, and did not finish"};
   }
-  if (!has_all_shown(*witness, facts.data)) return {Start::kFence, "its " + lacks_shown(facts)};
+  if (facts.damage == StoreDamage::kLog) return {Start::kMend, "its log cannot be replayed to its end"};
+  if (!has_all_shown(*witness, facts.data)) {
+    // Data of an earlier run is an old copy, which may be there by mistake. Of the last, it has lost its end.
+    const bool last_run = facts.data && facts.data->point().epoch == witness->shown.epoch;
+    return {last_run ? Start::kMend : Start::kFence, "its " + lacks_shown(facts)};
+  }
   if (facts.asking) {
     return {Start::kAsk,
             "this primary has just started, and is asking its followers whether it was replaced"};

@@ -32,6 +32,7 @@ enum class Start : uint8_t {
   kServe,
   kAsk,        // show nothing until the asking ends
   kLoad,       // show nothing until more data or a voucher has come
+  kMend,       // show nothing until the fleet has made up for the log
   kFence,      // show nothing until an operator acts
   kCutLog,     // go back to the last sound version
   kStartOver,  // throw the data away, and take a snapshot

@@ -61,10 +61,12 @@ std::optional<VersionWaiters::Showing> VersionWaiters::answer(Version version, c
     lineage_ = Annex::of(*showing).value_or(Annex()).lineage;
   }
   if (version != 0 && lineage_->point_at(version).none()) {
-    return refusal(Code::kAbandoned,
-                   fmt::format("a restore or promotion dropped version {} from history; read again, and "
-                               "repeat any commit that is missing",
-                               version));
+    return refusal(
+        Code::kAbandoned,
+        fmt::format(
+            "a restore, a promotion or a damaged log dropped version {} from history; read again, and "
+            "repeat any commit that is missing",
+            version));
   }
   return showing;
 }

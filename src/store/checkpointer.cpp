@@ -147,19 +147,25 @@ void Checkpointer::replace_manifest(Manifest next, const PlaceSet& added, std::v
 }
 
 void Checkpointer::adopt_staged(const Target& target, const PlaceSet& places, PlacesByBirth dropped,
-                                bool leaked) {
+                                bool leaked, std::optional<Version> lost_ids) {
   TIDEMARK_CHECK(!has_work());
   Manifest next = manifest_;
   next.label = target.label;
   next.root = target.root;
-  next.commit_ids = {next.commit_ids.end, next.commit_ids.end, target.label.version};
+  SavedIds& ids = next.commit_ids;
+  ids = lost_ids ? SavedIds{ids.start, ids.end, std::max(ids.complete_since, *lost_ids + 1)}
+                 : SavedIds{ids.end, ids.end, target.label.version};
   next.leaked |= leaked;
   for (const auto& group : dropped) next.used.erase(group.second);
   std::vector<DroppedPage> lost;
   replace_manifest(std::move(next), places, lost);
   for (const DroppedPage& page : lost) dropped[0].insert(page.ref().place());
   const auto lock = parts_.tip.lock();
-  parts_.ids.clear(target.label.version);
+  if (lost_ids) {
+    parts_.ids.skip_to(*lost_ids + 1);
+  } else {
+    parts_.ids.clear(target.label.version);
+  }
   parts_.tip.advance_saved(target.root, target.label, std::move(dropped));
   saved_changes_ = parts_.tip.changes();
   last_begun_ = parts_.environment.clock.now();

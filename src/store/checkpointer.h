@@ -29,8 +29,10 @@ class Checkpointer {
   [[nodiscard]] bool due() const;
   // Begins a checkpoint, or goes on with one. Can be repeated after kNoSpace.
   void step();
-  // Makes a staged tree the header's and the tip's. Nothing may be unsaved.
-  void adopt_staged(const Target& target, const PlaceSet& places, PlacesByBirth dropped, bool leaked);
+  // Makes a staged tree the header's and the tip's. Nothing may be unsaved. All commit ids are forgotten,
+  // unless the tree is on the log's own history and `lost_ids` is the newest version whose id is missing.
+  void adopt_staged(const Target& target, const PlaceSet& places, PlacesByBirth dropped, bool leaked,
+                    std::optional<Version> lost_ids);
   // Gives back the free space that the next checkpoint is unlikely to need.
   void shrink_files();
   void drop_spare_log();

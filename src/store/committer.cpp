@@ -78,6 +78,19 @@ void note_conflict(const Commit& commit, Version version, std::string& record, C
   ids.add(*id, {IdOutcome::Kind::kConflict, version, conflict.operations});
 }
 
+// The reverse of both. Moves `version` on, if that was a commit.
+void recall_id(Bytes id, Bytes operations, Version& version, CommitIds::Pending& ids) {
+  if (id.size() == sizeof(LoggedConflict)) {
+    const auto conflict = load_fixed<LoggedConflict>(id.data());
+    ids.add(std::bit_cast<CommitId>(conflict.id), {IdOutcome::Kind::kConflict, version, conflict.operations});
+    return;
+  }
+  ++version;
+  if (!id.empty())
+    ids.add(ByteReader(id).fixed<CommitId>(),
+            {IdOutcome::Kind::kCommitted, version, checksum_of(operations)});
+}
+
 // Reads a record whose first byte says that it holds commits.
 struct LoggedCommits {
   explicit LoggedCommits(Bytes record)
@@ -175,14 +188,45 @@ bool Committer::try_commit(std::span<const Commit> commits, uint64_t time_ms,
   return true;
 }
 
+bool Committer::holds_commits(Bytes record) {
+  return record.starts_with(bytes_of(Record::kCommits)) || record.starts_with(bytes_of(Record::kOldCommits));
+}
+
+std::optional<Committer::Span> Committer::span_of(Bytes record) {
+  if (holds_commits(record)) {
+    LoggedCommits commits(record);
+    Span span{commits.first - 1, commits.first - 1};
+    commits.for_each([&](Bytes id, Bytes) { span.after += id.size() == sizeof(LoggedConflict) ? 0 : 1; },
+                     [](const Operation&) {});
+    return span;
+  }
+  ByteReader reader(record);
+  if (const auto kind = reader.fixed<Record>(); kind != Record::kLabel && kind != Record::kSkip)
+    return std::nullopt;
+  const Label label = read_label(reader);
+  return Span{label.version, label.version, label};
+}
+
+bool Committer::pass_over(Bytes record) {
+  const Version tip = tip_.snapshot()->version();
+  const auto span = span_of(record);
+  if (!span || span->before >= tip || span->after > tip) return false;
+  replay_singly_ = false;
+  // As a change, so that the next checkpoint starts the log after it.
+  advance_label(Label(tip_.snapshot()->label()), Leap::kSkip);
+  if (span->label) return true;
+  CommitIds::Pending ids;
+  Version version = span->before;
+  LoggedCommits(record).for_each([&](Bytes id, Bytes operations) { recall_id(id, operations, version, ids); },
+                                 [](const Operation&) {});
+  ids_.remember(ids);
+  return true;
+}
+
 // One change for many records copies the pages that they share only once. Returns how many it took. If one of
 // them fails, none has happened, and they go singly so that the log can be cut at the right one.
 size_t Committer::replay_together(std::span<const Bytes> records) {
   if (replay_singly_) return 0;
-  const auto holds_commits = [](Bytes record) {
-    return record.starts_with(bytes_of(Record::kCommits)) ||
-           record.starts_with(bytes_of(Record::kOldCommits));
-  };
   records = {records.begin(), std::ranges::find_if_not(records, holds_commits)};
   if (records.empty()) return 0;
   try {
@@ -212,16 +256,8 @@ void Committer::replay_commits(std::span<const Bytes> records) {
   CommitIds::Pending new_ids;
   std::string erased;
   const auto begin_commit = [&](Bytes id, Bytes operations) {
-    if (id.size() == sizeof(LoggedConflict)) {
-      const auto conflict = load_fixed<LoggedConflict>(id.data());
-      new_ids.add(std::bit_cast<CommitId>(conflict.id),
-                  {IdOutcome::Kind::kConflict, label.version, conflict.operations});
-      return;
-    }
-    editor.set_version(++label.version);
-    if (!id.empty())
-      new_ids.add(ByteReader(id).fixed<CommitId>(),
-                  {IdOutcome::Kind::kCommitted, label.version, checksum_of(operations)});
+    recall_id(id, operations, label.version, new_ids);
+    editor.set_version(label.version);
     erased.clear();
   };
   for (const Bytes record : records) {
@@ -241,9 +277,14 @@ void Committer::replay_commits(std::span<const Bytes> records) {
 void Committer::replay_graft(ByteReader& reader) {
   const Damage damage{.range = {std::string(reader.sized()), std::string(reader.sized())},
                       .hash = reader.fixed<Digest>()};
-  advance_by_draft([&](Draft& draft) {
-    return Target{graft_subtree(draft, damage, read_subtree(reader, draft)), draft.base().label()};
-  });
+  try {
+    advance_by_draft([&](Draft& draft) {
+      return Target{graft_subtree(draft, damage, read_subtree(reader, draft)), draft.base().label()};
+    });
+  } catch (const Error& error) {
+    // A tip that was mended may be past that page. A graft changes no content, so replay can do without it.
+    if (error.code() != Code::kCorrupt) throw;
+  }
 }
 
 void Committer::advance_by_draft(const Build& build, const std::string& record) {
@@ -262,7 +303,7 @@ void Committer::apply_step(Bytes payload, const Build& build) {
   ids_.clear(tip_.snapshot()->version());
 }
 
-void Committer::graft(const Damage& damage, const std::function<Ref(Draft&)>& build) {
+void Committer::graft(const Damage& damage, const std::function<Ref(Draft&)>& build, bool logged) {
   const auto lock = tip_.lock();
   std::string record(bytes_of(Record::kGraft));
   put_sized(record, damage.range.low);
@@ -272,29 +313,30 @@ void Committer::graft(const Damage& damage, const std::function<Ref(Draft&)>& bu
     const Ref replacement = build(draft);
     const Ref root = graft_subtree(draft, damage, replacement);
     write_subtree(record, draft.pages(), replacement);
+    if (!logged) record.clear();
     return Target{root, draft.base().label()};
   };
   advance_by_draft(build_and_record, record);
 }
 
-void Committer::advance_label(const Label& label) {
-  if (label.version != tip_.snapshot()->version()) ids_.skip_to(label.version);
+void Committer::advance_label(const Label& label, Leap leap) {
+  if (leap == Leap::kJump && label.version != tip_.snapshot()->version()) ids_.skip_to(label.version);
   TreeChange change(file_, tip_.next_generation());
   tip_.advance(change, Ref(tip_.snapshot()->root()), label);
 }
 
-void Committer::relabel(const Label& label) {
+void Committer::relabel(const Label& label, Leap leap) {
   const auto lock = tip_.lock();
   require_forward(tip_.snapshot()->label(), label);
-  std::string record(bytes_of(Record::kLabel));
+  std::string record(bytes_of(leap == Leap::kJump ? Record::kLabel : Record::kSkip));
   write_label(record, label);
   log_.append(record);
-  advance_label(label);
+  advance_label(label, leap);
 }
 
 size_t Committer::replay(std::span<const Bytes> records, const StoreOptions& options) {
   const auto lock = tip_.lock();
-  const size_t taken = replay_together(records);
+  const size_t taken = pass_over(records.front()) ? 1 : replay_together(records);
   if (taken == 0) replay_one(records.front(), options);
   // Nobody reads yet, and an older snapshot would keep every page that the replay replaces.
   tip_.publish(tip_.state());
@@ -303,7 +345,7 @@ size_t Committer::replay(std::span<const Bytes> records, const StoreOptions& opt
 
 void Committer::replay_one(Bytes record, const StoreOptions& options) {
   ByteReader reader(record);
-  switch (reader.fixed<Record>()) {
+  switch (const auto kind = reader.fixed<Record>()) {
     case Record::kOldCommits:
     case Record::kCommits:
       replay_commits({&record, 1});
@@ -314,10 +356,11 @@ void Committer::replay_one(Bytes record, const StoreOptions& options) {
       advance_by_draft([&](Draft& draft) { return options.replay_step(draft, reader.rest()); });
       ids_.clear(tip_.snapshot()->version());
       break;
-    case Record::kLabel: {
+    case Record::kLabel:
+    case Record::kSkip: {
       const Label label = read_label(reader);
       require_forward(tip_.snapshot()->label(), label);
-      advance_label(label);
+      advance_label(label, kind == Record::kLabel ? Leap::kJump : Leap::kSkip);
       break;
     }
     case Record::kGraft:

@@ -17,18 +17,29 @@ class Committer {
 
   std::vector<CommitResult> commit(std::span<const Commit> commits, uint64_t time_ms, Helpers helpers);
   void apply_step(Bytes payload, const Build& build);
-  void relabel(const Label& label);
-  void graft(const Damage& damage, const std::function<Ref(Draft&)>& build);
-  // As Log::Visit.
+  void relabel(const Label& label, Leap leap);
+  // One that is not `logged` lasts only with a checkpoint.
+  void graft(const Damage& damage, const std::function<Ref(Draft&)>& build, bool logged);
+  // As Log::Visit. Of records that the tip has already, it takes only the ids.
   size_t replay(std::span<const Bytes> records, const StoreOptions& options);
+
+  // The versions between which a record of commits or a label moves the tip.
+  struct Span {
+    Version before = 0;
+    Version after = 0;
+    std::optional<Label> label;
+  };
+  static std::optional<Span> span_of(Bytes record);
 
  private:
   // kOldCommits is no longer written. It is a kCommits that holds no conflict.
-  enum class Record : uint8_t { kOldCommits = 1, kStep = 2, kLabel = 3, kGraft = 4, kCommits = 5 };
+  enum class Record : uint8_t { kOldCommits = 1, kStep = 2, kLabel = 3, kGraft = 4, kCommits = 5, kSkip = 6 };
 
   bool try_commit(std::span<const Commit> commits, uint64_t time_ms, std::vector<CommitResult>& results,
                   std::vector<bool>& refused, Helpers helpers);
 
+  static bool holds_commits(Bytes record);
+  bool pass_over(Bytes record);
   size_t replay_together(std::span<const Bytes> records);
   void read_ahead(std::span<const Bytes> records) const;
   void replay_commits(std::span<const Bytes> records);
@@ -36,7 +47,7 @@ class Committer {
   void replay_graft(ByteReader& reader);
   // Logs `record` as it is after `build`, unless it is empty.
   void advance_by_draft(const Build& build, const std::string& record = {});
-  void advance_label(const Label& label);
+  void advance_label(const Label& label, Leap leap);
 
   PageFile& file_;
   Tip& tip_;

@@ -3,6 +3,7 @@
 #include "store/checkpointer.h"
 #include "store/committer.h"
 #include "store/directory.h"
+#include "store/recovery.h"
 #include "store/scrub_note.h"
 #include "store/space_audit.h"
 #include "store/staged_tree.h"
@@ -25,26 +26,30 @@ class Store::Impl {
         id_log(outside.disk, health, path / kCommitIdsStem, ~opened.log_salt, options.log_segment_bytes),
         ids(id_log, opened, options.commit_id_window, [this](const Error& error) { accept_damage(error); }),
         committer(file, tip, log, ids, options.most_commit_pages(opened.geometry)),
+        recovery(std::in_place, log, committer, tip, options),
         checkpointer({outside, path, options, health, file, tip, log, ids}, std::move(opened)) {}
 
-  // Within a handler. Throws the error again, unless recovery may go on without what it could not read.
+  // Throws the error, unless recovery may go on without what it could not read.
   void accept_damage(const Error& error) const {
-    if (error.code() != Code::kCorrupt || !options.abandon_damaged_log) throw;
+    if (error.code() != Code::kCorrupt || !options.abandon_damaged_log) throw error;
     if (options.before_abandoning) options.before_abandoning(error);
   }
 
   void recover() {
-    try {
-      log.replay(checkpointer.manifest().log_start, std::nullopt,
-                 [&](std::span<const Bytes> records) { return committer.replay(records, options); });
-    } catch (const Error& error) {
-      accept_damage(error);
+    recovery->replay(checkpointer.manifest().log_start);
+    if (const auto& gap = recovery->gap(); gap && !gap->torn && !options.keep_log_open) {
+      accept_damage(Error(Code::kCorrupt, gap->cause));
       log_abandoned = true;
     }
+    if (!options.keep_log_open) end_replay();
+    set_staging(StagedTree::resume(staging_home(), tip.current()));
+  }
+
+  void end_replay() {
     log.resume();
     // Or, if nothing is logged before it, the next start would find the log missing again.
     log.ensure_file();
-    set_staging(StagedTree::resume(staging_home(), tip.current()));
+    recovery.reset();
   }
 
   [[nodiscard]] StagedTree::Home staging_home() {
@@ -88,6 +93,7 @@ class Store::Impl {
   Log id_log;
   CommitIds ids;
   Committer committer;
+  std::optional<Recovery> recovery;  // until the log takes records
   bool log_abandoned = false;
 
   std::mutex checkpoint_mutex;
@@ -152,11 +158,23 @@ void Store::apply_step(Bytes payload, const std::function<Target(Draft&)>& build
   impl_->committer.apply_step(payload, build);
 }
 
-void Store::relabel(const Label& label) { impl_->committer.relabel(label); }
+void Store::relabel(const Label& label, Leap leap) { impl_->committer.relabel(label, leap); }
+
+std::optional<LogGap> Store::log_gap() const {
+  return impl_->recovery ? impl_->recovery->gap() : std::nullopt;
+}
+
+void Store::replay_on() {
+  discard_staging();
+  const std::lock_guard lock(impl_->checkpoint_mutex);
+  if (impl_->recovery) impl_->recovery->replay_on();
+}
+
+void Store::end_replay() { impl_->end_replay(); }
 
 void Store::graft(const Damage& damage, const std::function<Ref(Draft&)>& build) {
   discard_staging();
-  impl_->committer.graft(damage, build);
+  impl_->committer.graft(damage, build, !impl_->recovery);
   impl_->checkpointer.hurry();
 }
 
@@ -186,7 +204,9 @@ SnapshotPtr Store::finish_staging(const Target& target) {
     PlacesByBirth groups = impl_->tip.lifetimes().birth_groups();
     tip_lock.unlock();
     auto [kept, dropped, leaked] = impl_->staging->complete(target.root, std::move(groups));
-    impl_->checkpointer.adopt_staged(target, kept, std::move(dropped), leaked);
+    std::optional<Version> lost_ids;
+    if (impl_->recovery) lost_ids = impl_->recovery->newest_unlogged(target.label.version);
+    impl_->checkpointer.adopt_staged(target, kept, std::move(dropped), leaked, lost_ids);
     const auto finished = std::move(impl_->staging);
     impl_->set_staging(nullptr);
     finished->remove(kept);

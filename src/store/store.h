@@ -11,6 +11,7 @@
 #include "io/spare_threads.h"
 #include "store/commit.h"
 #include "store/draft.h"
+#include "store/log_gap.h"
 
 namespace tidemark {
 
@@ -44,6 +45,8 @@ struct StoreOptions {
   // throwing kCorrupt. Versions that were shown may then be missing: see StoreStats::log_abandoned.
   // Likewise, damaged commit ids are then forgotten.
   bool abandon_damaged_log = false;
+  // Whether to open at a gap in the log instead, and leave the log as it is: see Store::log_gap().
+  bool keep_log_open = false;
   // Called with the damage before any of that is given up. If it throws, none is.
   std::function<void(const Error&)> before_abandoning;
   // Called with each durable snapshot just before it becomes current, one call at a time. If it throws, the
@@ -75,6 +78,12 @@ struct StoreStats {
   bool log_abandoned = false;
   bool out_of_space = false;  // the last attempt to write found the disk full
   std::string failure;        // why writes have stopped, if they have
+};
+
+// What a label with a higher version means for the commits before it.
+enum class Leap : uint8_t {
+  kJump,  // later ones may have been abandoned, with their ids
+  kSkip,  // only numbers are left out
 };
 
 // Bytes for each of some versions, oldest first.
@@ -123,9 +132,16 @@ class Store {
   // StoreOptions::replay_step can make it again. If `build` throws, it leaves no trace.
   void apply_step(Bytes payload, const std::function<Target(Draft&)>& build);
   // Gives the tip's tree another label, whose version is no lower. For a new epoch, a jump or a restore.
-  void relabel(const Label& label);
+  void relabel(const Label& label, Leap leap = Leap::kJump);
   // Returns the new current snapshot. Further changes can be made while it waits for the disk.
   SnapshotPtr sync();
+
+  // With keep_log_open, one thread uses the store until end_replay(), and changes it only by a graft or a
+  // staged tree of the same history. Those are how it gets past a gap. A graft needs a checkpoint to last.
+  [[nodiscard]] std::optional<LogGap> log_gap() const;
+  void replay_on();
+  // Gives up whatever has not been replayed.
+  void end_replay();
 
   // The staged tree, resumed if there is one, else begun after a checkpoint. The reference is valid until it
   // is finished or discarded. A commit, step or graft discards it, and must not run while it is in use.

@@ -11,6 +11,9 @@ from .lineage import Lineage
 from .record import Era, Record
 from .report import Report
 
+# After one of these, a primary may skip the versions that the end of its log can have held.
+TEARS_A_LOG = {"power-loss", "damage-files"}
+
 
 class Frontier:
     """The highest version acknowledged on each era, over time."""
@@ -28,6 +31,9 @@ class Frontier:
     def at(self, era: int, time: float) -> int:
         index = bisect.bisect_left(self._times[era], time)
         return self._versions[era][index - 1] if index else era
+
+    def has(self, version: int) -> bool:
+        return any(version in versions for versions in self._versions.values())
 
     def outdated_at(self, era: int, version: int) -> float:
         """When a later version of that era was first acknowledged."""
@@ -51,7 +57,8 @@ def check_jumps(record: Record, frontier: Frontier, report: Report) -> None:
         report.checked["version jumps"] += 1
         causes = {f.kind for f in record.faults() if previous.time < f.time < era.time and f.node == era.node}
         acknowledged = frontier.at(previous.start, era.time)
-        if not causes & {"promote", "restore"}:
+        skipped = causes & TEARS_A_LOG and lineage.leads_to(acknowledged, era.start)
+        if not causes & {"promote", "restore"} and not skipped:
             report.fail(era.time, "P1", f"a jump that nobody asked for: {era}")
         elif "restore" not in causes and record.setup().sync_followers:
             if not lineage.leads_to(acknowledged, era.start):

@@ -2,7 +2,7 @@
 
 import math
 
-from .check_commits import Frontier
+from .check_commits import TEARS_A_LOG, Frontier
 from .lineage import Lineage
 from .record import Finding, Read, Record, Refused, Span, Status, node_stream
 from .report import Report
@@ -144,11 +144,15 @@ class NodeCheck:
             self._fail(refused.time, "P6", f"fenced with a sound disk and no successor: {refused}")
         elif refused.code == "NOSPACE" and "PIN" not in refused.request:
             self._fail(refused.time, "space", f"a small read was refused: {refused}")
-        elif refused.code == "ABANDONED" and not self._lineage.was_abandoned(refused.asked_version or 0):
+        elif refused.code == "ABANDONED" and not self._may_be_gone(refused.asked_version or 0, refused.time):
             self._fail(refused.time, "wait", f"the version was never abandoned: {refused}")
         elif refused.code == "EXPIRED" and refused.request.startswith("AT-IN-TIME"):
             if not self._over_budget(refused) and not self._lineage.was_abandoned(refused.asked_version or 0):
                 self._fail(refused.time, "pins", f"a pin ended early: {refused}")
+
+    def _may_be_gone(self, version: int, time: float) -> bool:
+        torn = any(f.kind in TEARS_A_LOG and f.time < time for f in self._all_faults)
+        return self._lineage.was_abandoned(version) or (torn and not self._frontier.has(version))
 
     def _may_be_fenced(self, time: float) -> bool:
         replaced = any(f.kind == "promote" and f.time < time for f in self._all_faults)

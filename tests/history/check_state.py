@@ -16,7 +16,7 @@ _CAUSES = {
     "NOSPACE": (("full-disk",), 120.0),
     "ERR": (("failed-disk", "deleted-files"), 120.0),
     "CORRUPT": (("damage",), math.inf),
-    "UNKNOWN": (("damage",), math.inf),
+    "UNKNOWN": (("damage", "damage-files"), math.inf),
     "FENCED": (("promote",), math.inf),
     "READONLY": (("promote",), math.inf),
 }
@@ -102,7 +102,7 @@ class StateCheck:
         kind = "reused" if resend.altered else "repeated"
         self._report.checked[f"{kind} IDs{' after a jump' if resend.after_jump else ''}"] += 1
         if resend.reply == "UNKNOWN":
-            damaged = any(f.kind == "damage" and f.time < resend.time for f in self._faults)
+            damaged = any(f.kind in _CAUSES["UNKNOWN"][0] and f.time < resend.time for f in self._faults)
             right = resend.after_jump or damaged
         elif isinstance(resend.reply, int) or resend.reply in ("CONFLICT", "IDREUSED"):
             right = resend.reply == ("IDREUSED" if resend.altered else resend.first_version)

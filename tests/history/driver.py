@@ -65,6 +65,7 @@ _UNPRIVILEGED: list[Scenario] = [
     faults_recovery.lost_log,
     faults_recovery.old_ids,
     faults_recovery.damage_primary_files,
+    faults_recovery.hole_in_log,
     faults_recovery.lost_primary_witness,
     faults_primary.old_primary_disk,
     faults_primary.restore_primary,

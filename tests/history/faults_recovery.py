@@ -1,5 +1,6 @@
 """What a node's start makes of its files: a long log, a damaged or lost one, old IDs, a lost witness."""
 
+import os
 import shutil
 import time
 
@@ -56,6 +57,26 @@ def damage_primary_files(stage: Stage) -> None:
         else:
             stage.restore(node, None)
             expect_jump(stage, 0)
+
+
+def hole_in_log(stage: Stage) -> None:
+    """A sector of a killed primary's log is lost, where a follower has it. No operator comes."""
+    fleet, node = stage.fleet, stage.fleet.primary
+    mark = stage.random.randbytes(600)
+    with Connection(node.address, 60.0) as link:
+        version = link.call("COMMIT", "PUT", PROBE_KEY, mark)
+    if not isinstance(version, int):
+        raise Unexpected("protocol", f"a sound commit was refused: {version}")
+    stage.expect_caught_up(stage.follower(), goal=version)
+    with stage.outage():
+        node.kill()
+        stage.note(node, "damage-files")
+        for path in node.data.glob("log.*"):
+            if (place := path.read_bytes().find(mark)) >= 0:
+                with path.open("r+b") as file:
+                    os.pwrite(file.fileno(), stage.random.randbytes(512), place - place % 512)
+        fleet.start(node)
+        stage.expect_commits("after the primary has mended its log")
 
 
 def _comes_to_serve(stage: Stage, node: Node) -> bool:

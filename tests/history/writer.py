@@ -32,6 +32,7 @@ class Writer:
         self._rate = self._setup.commits_per_s / self._setup.keyspace.writers
         self._due = time.monotonic()
         self._era = 0
+        self._harms = 0  # To the files of its primary.
         self._seen = 0  # A version of that era.
         self._era_was_newest = time.monotonic()
         self._pending: deque[Draft] = deque()
@@ -66,8 +67,10 @@ class Writer:
             reply = link.call("VERSION")
             if isinstance(reply, Refusal) or self._survey.era_of(reply[0]) != era:
                 raise ConnectionError("not the primary of this era")
-            if era != self._era:
-                self._era = era
+            harms = sum(f.kind == "damage-files" and f.node == node for f in self._record.faults())
+            if era != self._era or harms != self._harms:
+                # The IDs in a damaged part of the log are lost too, and only SINCE makes a resend safe.
+                self._era, self._harms = era, harms
                 for repeatable in [each for each in self._repeatable if not each[0].since]:
                     self._repeatable.remove(repeatable)
                 for _ in range(20):

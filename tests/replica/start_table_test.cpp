@@ -70,24 +70,26 @@ TEST(StartTable, Follower) {
 
 TEST(StartTable, Primary) {
   const Testimony sound = of_primary();
-  check(true,
-        {
-            {{.witness = sound, .data = at(20)}, Start::kServe},
-            {{.witness = sound, .data = at(21)}, Start::kServe},
-            {{.witness = sound, .data = at(20), .asking = true}, Start::kAsk, "asking its followers"},
-            {{.witness = sound, .data = at(19), .asking = true}, Start::kFence, "lacks version 20"},
+  check(
+      true,
+      {
+          {{.witness = sound, .data = at(20)}, Start::kServe},
+          {{.witness = sound, .data = at(21)}, Start::kServe},
+          {{.witness = sound, .data = at(20), .asking = true}, Start::kAsk, "asking its followers"},
+          {{.witness = sound, .data = at(19, kEpoch + 1), .asking = true}, Start::kFence, "lacks version 20"},
 
-            {{.witness = sound, .data = at(19)}, Start::kFence, "lacks version 20"},
-            {{.witness = sound, .data = at(25, kEpoch + 1)}, Start::kFence, "lacks version 20"},
-            {{.original = "/old", .data = at(20)}, Start::kFence, "a copy of /old"},
-            {{.witness_file = "/w", .data = at(20)}, Start::kFence, "witness /w is missing"},
-            {{.witness = of_follower(), .data = at(20)}, Start::kFence, "used by a follower"},
-            {{.witness = of_primary(Doubt::kNone, 40), .data = at(20)}, Start::kFence, "version 40"},
-            {{.witness = of_primary(Doubt::kNeedsVoucher), .data = at(20)}, Start::kFence, "did not finish"},
+          {{.witness = sound, .data = at(19)}, Start::kMend, "lacks version 20"},
+          {{.witness = sound, .data = at(25, kEpoch + 1)}, Start::kFence, "lacks version 20"},
+          {{.original = "/old", .data = at(20)}, Start::kFence, "a copy of /old"},
+          {{.witness_file = "/w", .data = at(20)}, Start::kFence, "witness /w is missing"},
+          {{.witness = of_follower(), .data = at(20)}, Start::kFence, "used by a follower"},
+          {{.witness = of_primary(Doubt::kNone, 40), .data = at(20)}, Start::kFence, "version 40"},
+          {{.witness = of_primary(Doubt::kNeedsVoucher), .data = at(20)}, Start::kFence, "did not finish"},
 
-            {{.witness = sound, .damage = StoreDamage::kLog}, Start::kExit, "damaged"},
-            {{.witness = sound, .damage = StoreDamage::kWhole}, Start::kExit, "damaged"},
-        });
+          {{.witness = sound, .damage = StoreDamage::kLog, .data = at(20)}, Start::kMend, "its log"},
+          {{.damage = StoreDamage::kLog, .data = at(20)}, Start::kFence, "is missing"},
+          {{.witness = sound, .damage = StoreDamage::kWhole}, Start::kExit, "damaged"},
+      });
 }
 
 TEST(StartTable, DataIsDoubtedUnlessASoundWitnessIsInIt) {

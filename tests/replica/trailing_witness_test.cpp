@@ -115,13 +115,13 @@ TEST_F(TrailingWitness, AKilledRestoreOfAPrimaryDoesNotForgetWhatItHadShown) {
   }
 }
 
-// The limit in docs/guarantees.md, as it is.
-TEST_F(TrailingWitness, APrimaryLosesAnAcknowledgedCommitWithItsLastRecordUntilAFollowerFencesIt) {
+// The limit in docs/guarantees.md: no follower answers in time.
+TEST_F(TrailingWitness, APrimaryThatLosesItsLastRecordSkipsItsVersionAndIsFencedByItsHolder) {
   damage_the_log_of(head, 1);
   start_primary(head);
   ASSERT_EQ(head.refusal(), std::nullopt);
   EXPECT_EQ(head.shown().restore_id, 0);
-  EXPECT_EQ(commit(head, put("other", "commit")).version, ship_b.shown().version);
+  EXPECT_GT(commit(head, put("other", "commit")).version, ship_b.shown().version);
   EXPECT_TRUE(head.primary->confront(sealed(ship_b)->position.header));
 }
 

@@ -122,7 +122,7 @@ TEST(CommitId, ThoseLostToDamageAreUnknown) {
   store.commit(with_id("x", "v", 1));
   store->checkpoint();
   store.commit(put("key", "later"));
-  store.world.disk.rot("/db/ids.0000000000000000", 30);
+  store.world.disk.ruin("/db/ids.0000000000000000", 30);
   store.options.abandon_damaged_log = true;
   store.crash();
   in_every_state(store, [&] { EXPECT_EQ(code_of(store.commit(with_id("x", "v", 1))), Code::kUnknown); });

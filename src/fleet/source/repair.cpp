@@ -10,11 +10,20 @@ namespace {
 // Both ends hold a repair in memory.
 constexpr size_t kMaxRepairBytes = size_t{256} << 20;
 
-void check_size(size_t bytes) {
+}  // namespace
+
+void check_repair_size(size_t bytes) {
   if (bytes > kMaxRepairBytes) fail(Code::kCorrupt, "a repair is larger than {} bytes", kMaxRepairBytes);
 }
 
-}  // namespace
+std::vector<std::string> unpack_repair(std::vector<std::string> chunks) {
+  size_t bytes = 0;
+  for (std::string& chunk : chunks) {
+    chunk = unpack(chunk);
+    check_repair_size(bytes += chunk.size());
+  }
+  return chunks;
+}
 
 void answer_repair(const FleetContext& context, RepairRequest request,
                    std::function<void(RepairReply)> reply) {
@@ -55,7 +64,7 @@ void Mender::ask() {
 void Mender::take(RepairReply reply) {
   if (!asked_ || grafting_ || reply.serial != serial_) return;
   if (reply.chunk.empty()) return chunks_.empty() ? give_up() : graft();
-  check_size(bytes_ += reply.chunk.size());
+  check_repair_size(bytes_ += reply.chunk.size());
   chunks_.push_back(std::move(reply.chunk));
   due_ = context_.now() + context_.tuning.drop_limit;
 }
@@ -69,15 +78,7 @@ void Mender::graft() {
     give_up();
   };
   context_.offload(
-      context_.workers,
-      [chunks = std::move(chunks_)]() mutable {
-        size_t bytes = 0;
-        for (std::string& chunk : chunks) {
-          chunk = unpack(chunk);
-          check_size(bytes += chunk.size());
-        }
-        return std::move(chunks);
-      },
+      context_.workers, [chunks = std::move(chunks_)]() mutable { return unpack_repair(std::move(chunks)); },
       [this, finish, damage = *asked_](std::expected<std::vector<std::string>, Error> chunks) {
         if (!chunks) return finish(std::unexpected(chunks.error()));
         context_.replica.repair(

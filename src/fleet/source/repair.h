@@ -7,6 +7,10 @@
 
 namespace tidemark {
 
+// Both throw Error(kCorrupt) for a repair that is too large to be held in memory.
+void check_repair_size(size_t bytes);
+std::vector<std::string> unpack_repair(std::vector<std::string> chunks);
+
 // On a follower. Calls `reply` on the loop for each frame of the answer.
 void answer_repair(const FleetContext& context, RepairRequest request,
                    std::function<void(RepairReply)> reply);

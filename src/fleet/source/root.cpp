@@ -21,9 +21,10 @@ Root::Root(const FleetContext& context, Primary& primary, const std::string& add
                [this](const std::string& /*address*/, const std::optional<Position>& position) {
                  if (position) confront(*position);
                }) {
-  call_the_roll();
+  mend_log(address.empty() || roll().empty());
   if (!address.empty()) feed(address);
   context.repeat(context.tuning.tick, [this] {
+    if (start_mender_) start_mender_->tick();
     if (roll_call_) roll_call_->tick();
     review_roll_call();
     if (primary_.newest()) lookout_.tick();
@@ -41,12 +42,29 @@ void Root::feed(const std::string& address) {
   });
 }
 
-void Root::call_the_roll() {
+void Root::mend_log(bool alone) {
+  if (Mending* mending = primary_.mending(); mending != nullptr && alone) {
+    mending->go_on_alone();
+    primary_.note_mending(mending->status());
+  }
+  if (primary_.mending() == nullptr) return call_the_roll();
+  start_mender_.emplace(context_, primary_, revocations_, [this] {
+    source_.divert({});
+    call_the_roll();
+  });
+  source_.divert([this](std::unique_ptr<Link> link) { start_mender_->accept(std::move(link)); });
+}
+
+RollCall::Roll Root::roll() {
   RollCall::Roll roll;
   // A directory from 0.1.0 has only the notes.
   for (const FollowerNote& note : primary_.notes()) roll[note.follower_id];
   for (const auto& [id, member] : source_.membership().known().list.members) roll[id] = member.address;
-  roll_call_.emplace(context_, std::move(roll), [this](const Position& position) {
+  return roll;
+}
+
+void Root::call_the_roll() {
+  roll_call_.emplace(context_, roll(), [this](const Position& position) {
     confront(position);
     context_.loop.post([this] { review_roll_call(); });
   });

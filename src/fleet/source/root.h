@@ -4,6 +4,7 @@
 #include "fleet/source/hand_over.h"
 #include "fleet/source/repair.h"
 #include "fleet/source/roll_call.h"
+#include "fleet/source/start_mender.h"
 #include "replica/primary/primary.h"
 
 namespace tidemark {
@@ -30,6 +31,9 @@ class Root final : private Upstream {
   void seek_proof() override;
   void beat();
   void feed(const std::string& address);
+  // Ends with the roll call. One that is `alone` expects no follower, and so waits for none.
+  void mend_log(bool alone);
+  RollCall::Roll roll();
   void call_the_roll();
   void review_roll_call();
   void confront(const Position& position);
@@ -45,6 +49,7 @@ class Root final : private Upstream {
   std::optional<RollCall> roll_call_;
   std::map<uint64_t, Challenge> unanswered_;  // by follower id, until the roll call ends
   Lookout lookout_;                           // for the primary that this one replaced
+  std::optional<StartMender> start_mender_;
   std::optional<HandOver> hand_over_;
   std::optional<Position> last_position_;
   bool warned_of_unreachable_holder_ = false;

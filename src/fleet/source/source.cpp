@@ -44,6 +44,7 @@ std::string Source::listen(const std::string& address) {
 }
 
 void Source::accept(std::unique_ptr<Link> link) {
+  if (taker_) return taker_(std::move(link));
   const uint64_t serial = next_serial_++;
   Child& child = children_[serial] = {.serial = serial, .link = std::move(link), .heard = context_.now()};
   child.link->start({

@@ -43,6 +43,9 @@ class Source {
   // From any thread, before anything else runs. Returns the address with its port. Throws Error if it cannot.
   std::string listen(const std::string& address);
 
+  // While there is a `taker`, new links go to it.
+  void divert(std::function<void(std::unique_ptr<Link>)> taker) { taker_ = std::move(taker); }
+
   void tick();
   // The node has a new version.
   void sealed();
@@ -142,6 +145,7 @@ class Source {
   uint64_t next_serial_ = 0;
   Counts counts_{};
   bool listening_ = false;
+  std::function<void(std::unique_ptr<Link>)> taker_;
   std::unique_ptr<Listener> listener_;
 };
 

@@ -81,6 +81,7 @@ void Uplink::carry_on() {
 
 void Uplink::joined(CallPtr call, const Hello& hello, const Welcome& welcome) {
   spdlog::info("following {} at {}", printable(welcome.name), call->address);
+  mend_answer_.reset();
   call_ = std::move(call);
   call_->owner = this;
   paused_ = false;
@@ -248,12 +249,17 @@ void Uplink::handle(const Refusal& refusal) {
   refused(*call, refusal);
 }
 
+void Uplink::handle(MendRequest& request) {
+  if (call_->link->peer().is_primary) mend_answer_.take(std::move(request), *call_->link);
+}
+
 void Uplink::closed(Call& call, const Error& error) {
   if (&call == call_.get()) drop_source(error.what(), error.code() == Code::kCorrupt);
 }
 
 void Uplink::drop_source(const std::string& why, bool at_fault) {
   const CallPtr lost = std::exchange(call_, nullptr);
+  mend_answer_.reset();
   view_.source.clear();
   view_.trouble = fmt::format("it lost its source, {}: {}", lost->address, why);
   spdlog::warn("lost the source {}, and looking for one: {}", lost->address, why);

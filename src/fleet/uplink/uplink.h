@@ -11,6 +11,7 @@
 #include "fleet/uplink/inflow.h"
 #include "fleet/uplink/link_view.h"
 #include "fleet/uplink/lookout.h"
+#include "fleet/uplink/mend_answer.h"
 #include "fleet/uplink/seeker.h"
 
 namespace tidemark {
@@ -48,6 +49,7 @@ class Uplink final : private Seeker::Client, private Call::Owner, private Upstre
   void handle(const Refusal& refusal);
   void handle(BodyStart& start);
   void handle(const Waiting& /*waiting*/) { excused_ = excused_by_source_ = context_.now(); }
+  void handle(MendRequest& request);
   void drop_source(const std::string& why, bool at_fault);
   void transfer_failed(const Outcome& outcome);
   void ask_again(Duration least_delay = {});
@@ -97,6 +99,8 @@ class Uplink final : private Seeker::Client, private Call::Owner, private Upstre
   Lookout lookout_;
   Freshness freshness_;
   FullDisk full_disk_;
+
+  MendAnswer mend_answer_{context_};
 
   CallPtr call_;
   Version source_jump_ = 0;  // the latest jump that the source is known to have taken

@@ -36,7 +36,11 @@ DatabaseId init_database(Environment environment, const ReplicaOptions& options,
 DirectoryReport verify_directory(Environment environment, const ReplicaOptions& options,
                                  const RestoreProgress& progress) {
   require_database(environment.disk, options.directory);
-  Store store(environment, options.directory, with_step_replay(options.store));
+  StoreOptions settings = with_step_replay(options.store);
+  // A primary must still see a tail that cannot be read when it starts.
+  settings.keep_log_open = true;
+  Store store(environment, options.directory, settings);
+  if (const auto gap = store.log_gap(); gap && !gap->torn) fail(Code::kCorrupt, "{}", gap->cause);
   return verify_store(store, progress);
 }
 

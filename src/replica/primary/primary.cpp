@@ -8,6 +8,7 @@
 #include "replica/node_files.h"
 #include "replica/primary/commit_pipeline.h"
 #include "replica/primary/follower_notes.h"
+#include "replica/primary/mending.h"
 #include "replica/start_up.h"
 
 namespace tidemark {
@@ -45,19 +46,23 @@ class PrimaryEngine final : public Primary, public Engine {
     start_.witness = witness().read(database_id_of(database_key()));
     start_.witness_file = witness().path();
     start_.original = witness().original();
-    start_.data = position_of(*store().current(), database_key(), lineage_);
     asking_ = start_.asking = asking;
-    if (follow_decision() != Start::kFence) bear_witness(*store().current());
-    seal();
-    start_upkeep();
+    look_at_data();
+    if (decide_start(start_).action != Start::kMend) {
+      begin();
+      return;
+    }
+    mending_ = std::make_unique<Mending>(store(), witness(), database_key(), this->options().store);
+    if (!asking) mending_->go_on_alone();
+    note_mending(mending_->status());
   }
   ~PrimaryEngine() override { halt(); }
 
   void commit(std::vector<Commit> commits, CommitDone done) override {
-    pipeline_->submit(std::move(commits), std::move(done));
+    submit(std::move(commits), std::move(done), CommitPipeline::Caller::kBusy);
   }
   void commit_on_this_thread(std::vector<Commit> commits, CommitDone done) override {
-    pipeline_->submit(std::move(commits), std::move(done), CommitPipeline::Caller::kFree);
+    submit(std::move(commits), std::move(done), CommitPipeline::Caller::kFree);
   }
 
   [[nodiscard]] const PrimaryKey& key() const override { return key_; }
@@ -126,6 +131,27 @@ class PrimaryEngine final : public Primary, public Engine {
     asking_ = false;
   }
 
+  Mending* mending() override { return begun_ ? nullptr : mending_.get(); }
+
+  void note_mending(const MendingStatus& status) override {
+    if (status.done) {
+      withhold(Error(Code::kLoading, "this primary is starting"));
+      start_.witness = witness().read(database_id_of(database_key()));
+      look_at_data();
+      return begin();
+    }
+    const Error why =
+        status.stuck
+            ? Error(Code::kFenced,
+                    fmt::format("this primary serves nothing: {}. It goes on by itself when one "
+                                "calls. If there is none, {}",
+                                status.trouble, kRemedy))
+            : Error(Code::kLoading, fmt::format("this primary is mending itself: {}", status.trouble));
+    if (std::string_view(why.what()) == refusal().what()) return;
+    spdlog::log(status.stuck ? spdlog::level::err : spdlog::level::warn, "{}", why.what());
+    withhold(why);
+  }
+
   void hear(std::string_view name, const Standing& standing) override {
     if (!showing() || !standing.vouched || standing.held.none() || !explains(standing.held)) return;
     if (standing.restore_id < kHighestRestoreId) notes_.note(name, standing);
@@ -143,6 +169,7 @@ class PrimaryEngine final : public Primary, public Engine {
  private:
   void open_store() {
     StoreOptions settings = with_step_replay(options().store);
+    settings.keep_log_open = true;
     settings.before_publish = [this](const Snapshot& snapshot) {
       if (showing()) bear_witness(snapshot);
     };
@@ -150,7 +177,7 @@ class PrimaryEngine final : public Primary, public Engine {
       replace_store([&] { return std::make_unique<Store>(environment(), options().directory, settings); });
     } catch (const Error& error) {
       if (error.code() != Code::kCorrupt) throw;
-      start_.damage = StoreDamage::kLog;
+      start_.damage = StoreDamage::kWhole;
       fail(Code::kCorrupt, "this primary cannot start, since {}: {}; {}", decide_start(start_).reason,
            error.what(), kRemedy);
     }
@@ -163,7 +190,39 @@ class PrimaryEngine final : public Primary, public Engine {
       fail(Code::kInvalid, "{}/{} is the key of another database; put the right one there", directory,
            kKeyFile);
     }
-    lineage_ = annex->lineage->with({environment().random.next(), label.version, label.version + 1});
+  }
+
+  void look_at_data() {
+    const SnapshotPtr data = store().current();
+    start_.damage = store().log_gap() ? StoreDamage::kLog : StoreDamage::kNone;
+    start_.data = position_of(*data, database_key(), *Annex::of(data->label()).value_or(Annex()).lineage);
+  }
+
+  // Once the store has all that it will get. A fenced primary's log stays as it is.
+  void begin() {
+    if (!mending_ && decide_start(start_).action != Start::kFence) store().end_replay();
+    const SnapshotPtr data = store().current();
+    lineage_ = *Annex::of(data->label()).value_or(Annex()).lineage;
+    Version last = data->version();
+    if (const Version spent = start_.witness.value_or(Testimony()).spent; spent > last) {
+      lineage_ = lineage_.with({Epoch::kSkipped, last, last + 1});
+      last = spent;
+      skips_to_ = spent + 1;
+    }
+    lineage_ = lineage_.with({environment().random.next(), last, last + 1});
+    begun_ = true;
+    if (follow_decision() != Start::kFence) bear_witness(*data);
+    seal();
+    start_upkeep();
+  }
+
+  void submit(std::vector<Commit> commits, CommitDone done, CommitPipeline::Caller caller) {
+    if (!begun_) return done(std::vector(commits.size(), CommitResult{.error = refusal()}));
+    // The store takes every version since its oldest id for one of this history.
+    for (Commit& commit : commits) {
+      if (const auto since = commit.since(); since && lineage_.point_at(*since).none()) commit.set_since(0);
+    }
+    pipeline_->submit(std::move(commits), std::move(done), caller);
   }
 
   // Left to the first commit, so that a primary starts on a full disk too.
@@ -171,7 +230,8 @@ class PrimaryEngine final : public Primary, public Engine {
     if (epoch_logged_) return;
     Label label = store().current()->label();
     label.annex = Annex{database_key(), std::make_shared<const Lineage>(lineage_)}.encode();
-    store().relabel(label);
+    label.version = std::max(label.version, skips_to_);
+    store().relabel(label, skips_to_ != 0 ? Leap::kSkip : Leap::kJump);
     epoch_logged_ = true;
   }
 
@@ -297,9 +357,12 @@ class PrimaryEngine final : public Primary, public Engine {
   const PrimaryKey key_;
   const unsigned sync_followers_;
   const Instant started_;
-  Lineage lineage_;                    // ends with this run's epoch, and never changes after the constructor
+  Lineage lineage_;                    // ends with this run's epoch, and never changes after begin()
   StartFacts start_{.primary = true};  // after the constructor, for the fleet's loop alone
   bool fenced_ = false;                // likewise
+  Version skips_to_ = 0;               // with the epoch, if versions were spent
+  std::unique_ptr<Mending> mending_;
+  std::atomic<bool> begun_ = false;
   FollowerNotes notes_;
   std::unique_ptr<CommitPipeline> pipeline_;
   std::atomic<bool> asking_ = false;  // commits wait

@@ -8,6 +8,9 @@
 
 namespace tidemark {
 
+class Mending;
+struct MendingStatus;
+
 using CommitDone = std::move_only_function<void(std::vector<CommitResult>)>;
 
 // How far a follower is known to have got. It survives restarts, a moment behind.
@@ -42,6 +45,10 @@ class Primary : public virtual Replica {
   virtual bool confront(const SignedHeader& header) = 0;
   // It serves from now on, unless it is fenced. Call it and confront() from one thread.
   virtual void stop_asking() = 0;
+  // Not null if the log could not be replayed to its end. The primary then refuses everything, and takes no
+  // confront() or stop_asking(), until that same thread tells it that the mending is done.
+  virtual Mending* mending() = 0;
+  virtual void note_mending(const MendingStatus& status) = 0;
   // Releases the acknowledgements that wait for followers, and moves the note. Cheap.
   virtual void hear(std::string_view name, const Standing& standing) = 0;
   virtual std::vector<FollowerNote> notes() = 0;

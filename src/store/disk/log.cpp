@@ -147,10 +147,12 @@ uint64_t Log::measure_torn_tail(Bytes rest) const {
   return zeros.find_first_not_of('\0') == Bytes::npos ? written : rest.size();
 }
 
-void Log::search_beyond_end(const std::function<void(LogOffset, Bytes)>& visit) {
+bool Log::search_beyond_end(const std::function<void(LogOffset, Bytes)>& visit) {
+  bool readable = true;
   for (auto segment = segments_.begin(); segment != segments_.end(); ++segment) {
     if (segment + 1 != segments_.end() && segment[1] <= end_) continue;
     Salvaged file = salvage(*disk_.open(segment_path(stem_, *segment), Open::kRead));
+    readable &= file.unreadable_until == 0 || *segment + file.unreadable_until <= end_;
     // Trying to correct a header at every place would take too long.
     bool expected = true;
     for (LogOffset offset = std::max<LogOffset>(end_, *segment); offset - *segment < file.content.size();) {
@@ -162,6 +164,7 @@ void Log::search_beyond_end(const std::function<void(LogOffset, Bytes)>& visit) 
       expected = record.has_value();
     }
   }
+  return readable;
 }
 
 void Log::sync_replayed() {
@@ -213,7 +216,11 @@ void Log::begin_segment() {
   uint64_t bytes = 0;
   health_.attempt(Health::Writer::kLog, [&] {
     // A reused file's records cannot pass for new ones, because each checksum covers the record's offset.
-    if (const auto spare = take_file_before(needed_from_)) disk_.rename(*spare, segment_path(stem_, end_));
+    if (const auto spare = take_file_before(needed_from_)) {
+      // Or a kill before its first record would look like a torn write.
+      disk_.open(*spare, Open::kExisting)->write(0, std::string(kBlockBytes, '\0'));
+      disk_.rename(*spare, segment_path(stem_, end_));
+    }
     file = disk_.open(segment_path(stem_, end_), Open::kCreate);
     bytes = file->size();
   });

@@ -24,8 +24,8 @@ class Log {
   // taken. Throws kCorrupt if records that had been synced are missing.
   // Returns the size of the tail that cannot be read and may be torn: 0 if the log ends cleanly.
   uint64_t replay(LogOffset start, std::optional<LogOffset> stop, const Visit& visit);
-  // Shows each sound record from end() on, whatever lies between them.
-  void search_beyond_end(const std::function<void(LogOffset, Bytes)>& visit);
+  // Shows each sound record from end() on, whatever lies between them. Returns whether the disk read it all.
+  bool search_beyond_end(const std::function<void(LogOffset, Bytes)>& visit);
   // Drops all that follows end(), and makes all before it durable. Call once, after the last replay().
   void resume();
   // Begins a file at end() if there is none, as after a loss of them all.

@@ -28,6 +28,8 @@ class Auditor {
   void history_jumped(std::optional<Version> from, Version version);
   // The primary's whole machine went back to this version, so later numbers will be used again.
   void history_rolled_back(Version version);
+  // The primary may take commits back from a follower, which has no ids.
+  void log_harmed() { log_harmed_ = true; }
   void node_restored(const std::string& node) {
     nodes_[node].may_restore = true;
     nodes_[node].at_least = 0;
@@ -39,6 +41,7 @@ class Auditor {
 
   [[nodiscard]] Version newest_acknowledged() const { return acknowledged_; }
   [[nodiscard]] bool has_jumped() const { return branches_.size() > 1; }
+  [[nodiscard]] bool may_lack_ids() const { return has_jumped() || log_harmed_; }
   // Of the newest history: whether it is past this commit.
   [[nodiscard]] bool keeps(StateId state) const {
     return history_.leads_to(state, branches_.rbegin()->second.state);
@@ -68,6 +71,7 @@ class Auditor {
   std::set<StateId> refused_;
   std::map<std::string, Reader> nodes_;
   Version acknowledged_ = 0;
+  bool log_harmed_ = false;
 };
 
 }  // namespace tidemark::sim

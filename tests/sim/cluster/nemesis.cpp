@@ -42,6 +42,7 @@ Nemesis::Plan Nemesis::draw_plan(uint64_t seed) {
             &Nemesis::replace_primary,
             &Nemesis::hand_over_and_stop});
   add_some({&Nemesis::freeze, &Nemesis::drift_clock});
+  if (plan.settings.guarded_commits) add_some({&Nemesis::damage_what_a_follower_holds});
   return plan;
 }
 

@@ -51,6 +51,7 @@ class Nemesis {
   void damage_pages(Machine& machine);
   void fail_reads(Machine& machine);
   void damage_any_file(Machine& machine);
+  void damage_what_a_follower_holds(Machine& holder);
   // People.
   void load(Machine& machine);
   void pin(Machine& machine);

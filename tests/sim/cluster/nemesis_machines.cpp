@@ -155,6 +155,7 @@ void Nemesis::damage_pages(Machine& machine) {
 
 void Nemesis::fail_reads(Machine& machine) {
   cluster_.note("spells of failed reads", machine.name);
+  if (machine.is_primary) cluster_.auditor.log_harmed();
   machine.failing = machine.damaged = snapshots_excused_ = true;
   confirmations_hold_ = false;
   machine.disk.set_fault_hook([this, end = cluster_.clock.now() + draw_span(),

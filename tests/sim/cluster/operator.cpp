@@ -147,6 +147,7 @@ bool promote(Cluster& cluster, Machine& successor, const std::optional<std::vect
 
 void replace_data(Cluster& cluster, Machine& machine, const SimDisk& copy) {
   cluster.note("old disks", machine.name);
+  if (machine.is_primary) cluster.auditor.log_harmed();
   keep_witness(cluster, machine);
   machine.disk.copy_tree(copy, kDataDirectory, kDataDirectory);
 }

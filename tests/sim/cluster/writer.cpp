@@ -72,7 +72,7 @@ bool Writer::find_tip() {
   return true;
 }
 
-bool Writer::may_resend(StateId id) const { return since_.contains(id) || !cluster_.auditor.has_jumped(); }
+bool Writer::may_resend(StateId id) const { return since_.contains(id) || !cluster_.auditor.may_lack_ids(); }
 
 void Writer::send(std::vector<StateId> ids, bool again) {
   std::vector<Commit> commits;
@@ -118,7 +118,7 @@ bool Writer::overtaken(StateId id) {
 
 void Writer::take_resent(StateId id, const Error& error) {
   if (error.code() == Code::kUnknown) {
-    expect(cluster_.auditor.has_jumped(), "the id of commit {} was forgotten: {}", id, error.what());
+    expect(cluster_.auditor.may_lack_ids(), "the id of commit {} was forgotten: {}", id, error.what());
     ++cluster_.tally["resends of unknown outcome"];
   } else if (error.code() == Code::kConflict) {
     expect(conflicted_.contains(id), "a resent commit was run again");
@@ -147,6 +147,9 @@ void Writer::take(StateId id, const CommitResult& result, bool again) {
     if (since_.contains(id) && conflicted_.insert(id).second) resendable_.push_back(id);
     expect(entry.conflicts || !tip_ || overtaken(id), "commit {} met a conflict, though its conditions hold",
            id);
+  } else if (code == Code::kUnknown) {
+    expect(cluster_.auditor.may_lack_ids(), "commit {} is new, and got: {}", id, result.error->what());
+    seen_ = cluster_.version(cluster_.primary());
   } else if (code != Code::kFenced) {
     cluster_.excusing(cluster_.primary(), [&] { throw Error(*result.error); });
   }

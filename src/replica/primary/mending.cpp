@@ -1,0 +1,175 @@
+#include "replica/primary/mending.h"
+
+#include <spdlog/spdlog.h>
+
+#include "replica/follower/assembler.h"
+#include "replica/logged_step.h"
+
+namespace tidemark {
+namespace {
+
+LineagePtr lineage_in(const Label& label) { return Annex::of(label).value_or(Annex()).lineage; }
+
+}  // namespace
+
+Mending::Mending(Store& store, Witness& witness, const PublicKey& key, const StoreOptions& options)
+    : store_(store),
+      witness_(witness),
+      key_(key),
+      shown_(witness.read(database_id_of(key)).value_or(Testimony()).shown),
+      versions_in_a_file_(options.log_segment_bytes / 2),
+      stuck_(!store.log_gap()) {}
+
+MendingStatus Mending::status() const { return {done_, stuck_ && !rebuilder_, done_ ? "" : trouble()}; }
+
+Position Mending::held() const {
+  const Label label = store_.current()->label();
+  const LineagePtr lineage = lineage_in(label);
+  return {{.database = database_id_of(key_), .point = lineage->point_at(label.version)}, lineage};
+}
+
+bool Mending::has_all_known() const { return held().includes(shown_) && held().version() >= furthest_; }
+
+bool Mending::may_be_torn() const {
+  const auto gap = store_.log_gap();
+  return gap && gap->torn && has_all_known();
+}
+
+std::string Mending::trouble() const {
+  const auto gap = store_.log_gap();
+  const Version version = held().version();
+  const bool hole = gap && gap->resumes_after != 0 && !gap->torn;
+  const Version needed = hole ? gap->resumes_after : std::max(shown_.version, furthest_);
+  const std::string stop =
+      gap ? fmt::format("its log can be replayed only up to version {}: {}", version, gap->cause)
+          : fmt::format("its data, at version {}, lacks version {}, which it has shown before", version,
+                        needed);
+  if (may_be_torn()) return stop + ". It is asking whether a follower has more";
+  if (needed <= version) return stop + ". It needs to hear from a follower how far it had got";
+  return fmt::format("{}. It needs a follower that has version {} or a later one{}", stop, needed,
+                     store_.damage().empty() ? "" : ", or the damaged page");
+}
+
+// The records beyond the gap name no epoch, and must not be replayed on a tree of another run.
+bool Mending::continues_log(const Position& follower) const {
+  const Position own = held();
+  if (follower.lineage->latest_jump() != own.lineage->latest_jump() || !follower.includes(own.point()))
+    return false;
+  if (follower.includes(shown_) || follower.point().epoch == shown_.epoch) return true;
+  const auto gap = store_.log_gap();
+  return gap && std::ranges::any_of(gap->later_labels, [&](const Label& label) {
+           const LineagePtr lineage = lineage_in(label);
+           return lineage->contains(shown_) && lineage->contains(follower.point());
+         });
+}
+
+Mending::Need Mending::need_from(const Position& follower) {
+  if (done_ || !follower.authentic(key_)) return {};
+  std::vector<Damage> damage = store_.damage();
+  if (held().includes(follower.point())) {
+    heard_ = true;
+    std::erase_if(damage, [&](const Damage& page) { return page.birth > follower.version(); });
+    return {.pages = std::move(damage)};
+  }
+  if (!continues_log(follower)) return {};
+  heard_ = true;
+  furthest_ = std::max(furthest_, follower.version());
+  Floors floors(held().version());
+  for (const Damage& page : damage) floors.set(page.range, 0);
+  return {.floors = std::move(floors)};
+}
+
+void Mending::graft(const Damage& page, const std::vector<std::string>& chunks) {
+  rebuilder_.reset();
+  const std::vector<Bytes> body(chunks.begin(), chunks.end());
+  store_.graft(page, [&](Draft& draft) { return rebuild_whole(draft, body); });
+  store_.checkpoint();
+  spdlog::info("took a damaged page from a follower");
+  replay_on();
+}
+
+void Mending::begin_delta(const Position& target) {
+  if (done_ || !target.authentic(key_) || target.version() <= held().version() || !continues_log(target))
+    fail(Code::kCorrupt, "version {} is not what this primary lacks", target.version());
+  rebuilder_.reset();
+  store_.discard_staging();
+  rebuilder_ = std::make_unique<Rebuilder>(store_.stage());
+  target_ = target;
+}
+
+bool Mending::take_chunk(Bytes chunk) {
+  if (!rebuilder_ || !target_) fail(Code::kCorrupt, "a chunk comes before its version");
+  try {
+    rebuilder_->apply(chunk);
+  } catch (const LocalDamage& damage) {
+    store_.suspect(damage.key());
+    throw;
+  }
+  if (store_.stage().staged_bytes() > 2 * target_->header.most_pages * store_.geometry().page_size)
+    fail(Code::kCorrupt, "it has more pages than were signed for version {}", target_->version());
+  if (!rebuilder_->done()) return false;
+
+  const Ref root = std::exchange(rebuilder_, nullptr)->root();
+  require_signed_root(root, target_->header);
+  const Label before = store_.current()->label();
+  lost_its_end_ |= !store_.log_gap();
+  store_.finish_staging({root, label_for(key_, *target_, before.restore_id)});
+  took_versions_ = true;
+  stuck_ = false;
+  spdlog::info("took versions {} to {} from a follower", before.version + 1, target_->version());
+  replay_on();
+  return true;
+}
+
+void Mending::replay_on() {
+  store_.replay_on();
+  if (!store_.log_gap() && !lost_its_end_ && has_all_known()) finish();
+}
+
+void Mending::finish() {
+  const bool only_torn = may_be_torn() && !took_versions_;
+  store_.end_replay();
+  done_ = true;
+  if (only_torn) return;
+  try {
+    store_.checkpoint();
+  } catch (const Error& error) {
+    spdlog::warn("the damaged part of the log stays until the next checkpoint: {}", error.what());
+  }
+}
+
+void Mending::go_on_alone() {
+  if (done_) return;
+  rebuilder_.reset();
+  store_.discard_staging();
+  // A read may succeed this time, and a gap may hold nothing that the tree lacks.
+  if (!may_be_torn()) replay_on();
+  if (done_) return;
+  const auto gap = store_.log_gap();
+  // A part that the disk will not read may come back, so it is given up only for a follower's copy of it.
+  const bool at_the_end = !gap || (gap->resumes_after == 0 && (took_versions_ || !gap->unreadable));
+  if (may_be_torn() || (at_the_end && heard_ && has_all_known())) return give_up_tail();
+  stuck_ = true;
+}
+
+void Mending::give_up_tail() {
+  const auto gap = store_.log_gap();
+  const Version version = held().version();
+  // The witness is synced far more often than a file of the log fills.
+  const Version spent = version + std::max(gap ? gap->most_versions : 0,
+                                           may_be_torn() && !took_versions_ ? 0 : versions_in_a_file_);
+  witness_.update([&](Testimony& testimony) {
+    return std::exchange(testimony.spent, std::max(testimony.spent, spent)) < spent;
+  });
+  finish();
+  spdlog::warn(
+      "going on from version {}, and no follower that answered has a later one: {}. {} Versions up to {} "
+      "will "
+      "not be used",
+      version, gap ? gap->cause : "the log has lost its end",
+      gap && gap->torn ? "A power loss explains that, and then no acknowledged commit is missing."
+                       : "Acknowledged commits may be missing; check the disk.",
+      spent);
+}
+
+}  // namespace tidemark

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "store/snapshot.h"
+
+namespace tidemark {
+
+// What keeps replay from the end of the log: records that cannot be read, or a page that one of them needs.
+struct LogGap {
+  std::string cause;
+  bool torn = false;  // a power loss can have left it, in records that nobody was told of
+  // Sound records follow, and can be replayed on a tree of this version or a later one. 0 if none do.
+  Version resumes_after = 0;
+  uint64_t most_versions = 0;       // that a torn tail can hold
+  bool unreadable = false;          // the disk refuses to read some of what follows
+  std::vector<Label> later_labels;  // in the sound records that follow
+};
+
+}  // namespace tidemark

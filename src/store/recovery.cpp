@@ -1,0 +1,58 @@
+#include "store/recovery.h"
+
+namespace tidemark {
+namespace {
+
+// An empty commit without an id takes two lengths.
+constexpr uint64_t kLeastCommitBytes = 2;
+
+}  // namespace
+
+void Recovery::replay(LogOffset start) {
+  gap_.reset();
+  try {
+    const uint64_t torn = log_.replay(start, std::nullopt, [&](std::span<const Bytes> records) {
+      return committer_.replay(records, options_);
+    });
+    if (torn == 0) return;
+    gap_ = {.cause = fmt::format("the last {} bytes of the log cannot be read", torn),
+            .torn = true,
+            .most_versions = torn / kLeastCommitBytes};
+  } catch (const Error& error) {
+    if (error.code() != Code::kCorrupt) throw;
+    gap_ = {.cause = error.what()};
+  }
+  if (options_.keep_log_open) survey(*gap_);
+}
+
+void Recovery::survey(LogGap& gap) {
+  std::optional<LogOffset> first;
+  gap.unreadable = !log_.search_beyond_end([&](LogOffset offset, Bytes record) {
+    if (!first) first = offset;
+    const auto span = Committer::span_of(record);
+    if (span && gap.resumes_after == 0) gap.resumes_after = span->before;
+    if (span && span->label) gap.later_labels.push_back(*span->label);
+  });
+  resumes_at_ = first.value_or(log_.end());
+  // The record itself is sound, so any version that includes it will do.
+  if (first == log_.end()) gap.resumes_after = tip_.current()->version() + 1;
+}
+
+void Recovery::replay_on() {
+  const bool crosses = gap_ && gap_->resumes_after != 0 && tip_.current()->version() >= gap_->resumes_after;
+  replay(crosses ? resumes_at_ : log_.end());
+}
+
+Version Recovery::newest_unlogged(Version target) const {
+  Version reached = tip_.current()->version();
+  Version unlogged = 0;
+  log_.search_beyond_end([&](LogOffset /*offset*/, Bytes record) {
+    const auto span = Committer::span_of(record);
+    if (!span || reached >= target) return;
+    if (span->before > reached) unlogged = std::min(span->before, target);
+    reached = std::max(reached, span->after);
+  });
+  return reached < target ? target : unlogged;
+}
+
+}  // namespace tidemark
