@@ -2,22 +2,19 @@
 
 #include "history/format.h"
 #include "replica/annex.h"
+#include "transfer/instruction.h"
 #include "transfer/rebuilder.h"
 
 namespace tidemark {
 namespace {
 
-constexpr uint8_t kStepFormat = 1;
-
-std::pair<uint64_t, SignedHeader> read_restore_id_and_header(ByteReader& reader) {
-  expect_format(reader, kStepFormat, "a step in the log");
-  return {reader.varint(), SignedHeader::decode(reader)};
-}
+constexpr uint8_t kOldStepFormat = 1;  // one body, never packed
+constexpr uint8_t kStepFormat = 2;
 
 }  // namespace
 
 std::string encode_step(const PublicKey& key, const Position& target, bool new_lineage, uint64_t restore_id,
-                        std::span<const std::string> chunks) {
+                        const LoggedChunks& bodies) {
   std::string out;
   put_fixed(out, kStepFormat);
   put_varint(out, restore_id);
@@ -27,13 +24,17 @@ std::string encode_step(const PublicKey& key, const Position& target, bool new_l
     put_fixed(out, key.bytes);
     target.lineage->encode(out);
   }
-  for (const std::string& chunk : chunks) put_sized(out, chunk);
+  put_fixed(out, bodies.packed);
+  for (const Bytes chunk : bodies.chunks) put_sized(out, chunk);
   return out;
 }
 
-Target build_step(Draft& draft, Bytes step, SpareThreads threads) {
+Target build_step(Draft& draft, Bytes step, SpareThreads threads, uint64_t shared_pages) {
   ByteReader reader(step);
-  const auto [restore_id, header] = read_restore_id_and_header(reader);
+  const bool old = step.starts_with(static_cast<char>(kOldStepFormat));
+  expect_format(reader, old ? kOldStepFormat : kStepFormat, "a step in the log");
+  const uint64_t restore_id = reader.varint();
+  const SignedHeader header = SignedHeader::decode(reader);
   Annex annex;
   if (reader.fixed<uint8_t>() != 0) {
     annex.key.bytes = reader.fixed<decltype(annex.key.bytes)>();
@@ -43,10 +44,18 @@ Target build_step(Draft& draft, Bytes step, SpareThreads threads) {
   } else {
     fail(Code::kCorrupt, "a step in the log has no base");
   }
-  std::vector<Bytes> chunks;
-  while (!reader.done()) chunks.push_back(reader.sized());
-  const Ref root = rebuild_whole(draft, chunks, threads);
-  return {root, label_for(annex.key, {header, annex.lineage}, restore_id)};
+  const bool packed = !old && reader.fixed<uint8_t>() != 0;
+  auto rebuilder = std::make_unique<Rebuilder>(draft);
+  while (!reader.done()) {
+    if (rebuilder->done()) rebuilder = std::make_unique<Rebuilder>(draft, rebuilder->root());
+    const Bytes chunk = reader.sized();
+    ByteReader fields(chunk);
+    const ChunkHeader about = read_header(fields);
+    const bool shared = about.target == header.point.version && about.pages >= shared_pages;
+    rebuilder->apply(packed ? Bytes(unpack(chunk)) : chunk, shared ? threads : SpareThreads());
+  }
+  if (!rebuilder->done()) fail(Code::kCorrupt, "a body ends before its root");
+  return {rebuilder->root(), label_for(annex.key, {header, annex.lineage}, restore_id)};
 }
 
 void require_signed_root(const Ref& root, const SignedHeader& header) {
@@ -58,21 +67,14 @@ void require_signed_root(const Ref& root, const SignedHeader& header) {
   if (root.birth > header.point.version) fail(Code::kCorrupt, "the root is newer than its version");
 }
 
-SignedHeader header_of_step(Bytes step) {
-  ByteReader reader(step);
-  return read_restore_id_and_header(reader).second;
-}
-
 StoreOptions with_step_replay(StoreOptions options) {
-  options.replay_step = [threads = options.spare_threads](Draft& draft, Bytes step) {
-    return build_step(draft, step, threads);
-  };
+  options.replay_step = [](Draft& draft, Bytes step) { return build_step(draft, step); };
   return options;
 }
 
-Ref rebuild_whole(Draft& draft, std::span<const Bytes> chunks, SpareThreads threads) {
+Ref rebuild_whole(Draft& draft, std::span<const Bytes> chunks) {
   Rebuilder rebuilder(draft);
-  for (const Bytes chunk : chunks) rebuilder.apply(chunk, threads);
+  for (const Bytes chunk : chunks) rebuilder.apply(chunk);
   if (!rebuilder.done()) fail(Code::kCorrupt, "a body ends before its root");
   return rebuilder.root();
 }

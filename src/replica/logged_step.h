@@ -1,4 +1,5 @@
-// A small body as a follower's log holds it, so that its pages can wait for a checkpoint.
+// Small bodies as a follower's log holds them, so that their pages can wait for a checkpoint. One record may
+// hold several, each on the one before. Only the last one's version is hashed, checked or ever current.
 #pragma once
 
 #include <span>
@@ -8,23 +9,27 @@
 
 namespace tidemark {
 
+struct LoggedChunks {
+  std::vector<Bytes> chunks;
+  bool packed = false;
+};
+
 // The lineage is left out if the base has the same.
 std::string encode_step(const PublicKey& key, const Position& target, bool new_lineage, uint64_t restore_id,
-                        std::span<const std::string> chunks);
+                        const LoggedChunks& bodies);
 
-// Builds the step's tree. It compares no hash: a root is checked before its step is logged, and after
-// recovery only the last one need be.
-Target build_step(Draft& draft, Bytes step, SpareThreads threads = {});
+// Builds the step's tree. It computes no hash that it can avoid: a root is checked before its step is logged,
+// and after recovery only the last one need be. Threads hash what they build, so they help only with the last
+// body's chunks, if those have `shared_pages`.
+Target build_step(Draft& draft, Bytes step, SpareThreads threads = {}, uint64_t shared_pages = 0);
 
 // Throws kCorrupt unless the root is the one that the header names.
 void require_signed_root(const Ref& root, const SignedHeader& header);
-
-SignedHeader header_of_step(Bytes step);
 
 // The options with which a node's store must be opened, whatever its role, since it may hold such steps.
 StoreOptions with_step_replay(StoreOptions options);
 
 // Applies every chunk of a body, and returns its root. Throws as Rebuilder::apply.
-Ref rebuild_whole(Draft& draft, std::span<const Bytes> chunks, SpareThreads threads = {});
+Ref rebuild_whole(Draft& draft, std::span<const Bytes> chunks);
 
 }  // namespace tidemark

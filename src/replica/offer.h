@@ -64,6 +64,7 @@ enum class Verdict : uint8_t {
 struct Outcome {
   Verdict verdict = Verdict::kTaken;
   std::string reason;      // in words, for a refusal or a failure
+  bool garbled = false;    // with kBadBody: a chunk could not be unpacked
   bool part_kept = false;  // with kBadBody: the chunks before the bad one were sound, and stay staged
 };
 

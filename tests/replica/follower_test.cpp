@@ -237,45 +237,6 @@ TEST_F(FollowerTest, KeepsTheFirstChunksOfABodyThatIsStillSmall) {
   EXPECT_EQ(send(ship_a, rest), Verdict::kApplied);
 }
 
-TEST_F(FollowerTest, RecoversTheSameVersionWithAShortcutThatIsSoundStaleDamagedOrAheadOfTheLog) {
-  ship_a.stop();
-  ship_a.options.tuning.replay_pages = 20;
-  start_follower(ship_a);
-  const auto follow = [&](int steps) {
-    for (int i = 0; i < steps; ++i) {
-      write(20);
-      ship(head, ship_a);
-      world.scheduler.run_for(100ms);
-    }
-  };
-  const auto restart = [&] {
-    ship_a.kill();
-    start_follower(ship_a);
-    return sealed(ship_a)->position.header;
-  };
-  const Path shortcut = "/m/db/shortcut";
-  follow(3);
-  const SignedHeader early = sealed(ship_a)->position.header;
-  ship_a.copy("/m", "/early");
-  follow(23);
-  ASSERT_TRUE(ship_a.disk.exists(shortcut));
-  const std::string saved = read_file(ship_a.disk, shortcut);
-  EXPECT_EQ(restart(), sealed(head)->position.header);
-  ship_a.disk.rot(shortcut, saved.size() / 2);
-  EXPECT_EQ(restart(), sealed(head)->position.header);
-
-  world.scheduler.run_for(30s);
-  follow(1);
-  replace_file(ship_a.disk, shortcut, saved);
-  EXPECT_EQ(restart(), sealed(head)->position.header);
-  EXPECT_EQ(contents(*sealed(ship_a)->snapshot), head.data());
-
-  ship_a.kill();
-  ship_a.copy("/early", "/m");
-  replace_file(ship_a.disk, shortcut, saved);
-  EXPECT_EQ(restart(), early);
-}
-
 TEST_F(FollowerTest, ServesItsBaseOnAFullDiskAndGoesOnByItself) {
   for (const int keys : {100, 6000}) {
     ship_a.stop();

@@ -1,10 +1,10 @@
-// The stored formats that only an interruption leaves behind: a graft in the log, `staging` and `shortcut`.
+// The stored formats that only an interruption leaves behind: a graft or steps in the log, and `staging`.
 // Also a log that meets every rule of the tree's shape. Those of every release must still be put to use.
 // tests/golden has the files, and tests the other formats.
 #include <filesystem>
 #include <fstream>
 
-#include "replica/follower/shortcut.h"
+#include "replica/logged_step.h"
 #include "replica/node_files.h"
 #include "replica/rig.h"
 #include "store/random_commits.h"
@@ -68,14 +68,12 @@ TEST_F(Golden, DISABLED_Write) {
   const char* out = std::getenv("TIDEMARK_GOLDEN_OUT");
   ASSERT_NE(out, nullptr);
   write(kKeys);
-  ship_a.options.tuning.replay_pages = kKeysPerStep;
   join(ship_a);
   for (int step = 0; step < kSteps; ++step) {
     write(kKeysPerStep);
     ship(head, ship_a);
     world.scheduler.run_for(200ms);
   }
-  ASSERT_TRUE(ship_a.disk.exists(ship_a.options.directory / kShortcutFile));
 
   ship_b.options.tuning.step_bytes = 1;
   start_follower(ship_b);
@@ -142,20 +140,12 @@ TEST_F(Golden, AStagedTransferIsResumed) {
   }
 }
 
-// A follower would fall back on its log, so the store is opened here.
-TEST_F(Golden, AShortcutIsTaken) {
+// 0.1.0 kept a file of that name beside them.
+TEST_F(Golden, LoggedStepsAreReplayed) {
   for (const Path& release : releases()) {
     lay_out(ship_a, release / "shortcut");
-    ShortcutReplay shortcut(ship_a.disk, ship_a.options.directory, {});
-    std::vector<Version> reached;
-    const auto replay = [&](Draft& draft, Bytes step) {
-      Target target = shortcut.replay(draft, step);
-      reached.push_back(target.label.version);
-      return target;
-    };
-    const Store store(ship_a.environment, ship_a.options.directory, {.replay_step = replay});
-    ASSERT_GE(reached.size(), 2);
-    EXPECT_EQ(reached[0], reached[1]) << "the second step was not skipped";
+    const Store store(ship_a.environment, ship_a.options.directory, with_step_replay({}));
+    EXPECT_LT(store.stats().saved_version, store.current()->version());
     EXPECT_EQ(contents(*store.current()), expected());
   }
 }

@@ -29,8 +29,7 @@ TEST(Threads, EveryAcknowledgedCommitIsOnTheFollowerWhileOthersReadPinAndCheckpo
                     .note_interval = 10ms,
                     .seal_interval = 2ms,
                     .edit_threads = 2,
-                    .step_bytes = 8 << 10,
-                    .replay_pages = 10};
+                    .step_bytes = 8 << 10};
   init_database(environment, options, {512});
   const auto primary = Primary::open(environment, system_scheduler(), options, 1);
   options.directory = "/follower";

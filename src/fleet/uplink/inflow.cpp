@@ -83,13 +83,10 @@ void Inflow::take(Step& step, const Message& message) {
     fail(Code::kCorrupt, "a step is out of place");
   const Position target{step.target, lineage_};
   events_.step_arrived({step.base, target, message});
-  const uint64_t before = counts_.received;
   count(message->size());
-  const auto offer = std::make_shared<const Offer>(Offer{target, step.base});
-  for (size_t i = 0; i < step.chunks.size(); ++i) {
-    const bool last = i + 1 == step.chunks.size();
-    intake_.add({offer, i, std::move(step.chunks[i]), last ? counts_.received : before, true});
-  }
+  intake_.add({.offer = std::make_shared<const Offer>(Offer{target, step.base}),
+               .mark = counts_.received,
+               .step = std::move(step.chunks)});
 }
 
 void Inflow::take(BodyStart& start) {
@@ -173,8 +170,7 @@ void Inflow::finished(const Outcome& outcome, uint64_t mark) {
   if (verdict != Verdict::kTaken && verdict != Verdict::kApplied && verdict != Verdict::kDuplicate) {
     fresh_ = fresh_ || verdict == Verdict::kBadBody;
     // One bad chunk, or one that cannot even be unpacked, says nothing about the base.
-    const bool garbled = std::exchange(garbled_seen_, intake_.garbled()) != intake_.garbled();
-    if (verdict == Verdict::kBadBody && !garbled && !outcome.part_kept) ++bad_bodies_;
+    if (verdict == Verdict::kBadBody && !outcome.garbled && !outcome.part_kept) ++bad_bodies_;
     if (verdict == Verdict::kDiverged) forked_history_ = source_history_;
     // A pause would let the source fill its window with chunks that are of no use now.
     failures_ = outcome.part_kept ? 1 : failures_ + 1;

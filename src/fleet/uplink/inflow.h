@@ -73,7 +73,6 @@ class Inflow {
   bool fresh_ = false;
   unsigned failures_ = 0;
   unsigned bad_bodies_ = 0;
-  uint64_t garbled_seen_ = 0;
   Digest source_history_{};  // its lineage's hash
   std::optional<Digest> forked_history_;
   Ack counts_;

@@ -16,7 +16,8 @@ Intake::Intake(const FleetContext& context, Follower& follower,
     : context_(context), follower_(follower), finished_(std::move(finished)) {}
 
 void Intake::add(Arrival arrival) {
-  queue_.push_back(std::make_shared<Item>(Item{std::move(arrival)}));
+  const bool ready = !arrival.step.empty();
+  queue_.push_back(std::make_shared<Item>(Item{std::move(arrival), ready}));
   advance();
 }
 
@@ -42,15 +43,15 @@ void Intake::advance() {
       if (handed_over_ > 0) return;
       ++garbled_;
       clear();
-      return finished_({Verdict::kBadBody, item->error->what()}, item->arrival.mark);
+      return finished_({.verdict = Verdict::kBadBody, .reason = item->error->what(), .garbled = true}, item->arrival.mark);
     }
     queue_.pop_front();
-    --started_;
+    if (started_ > 0) --started_;
     hand_over(std::move(item->arrival));
   }
   while (started_ < queue_.size() && unpacking_ < kMostUnpacking &&
          raw_bytes_ < context_.tuning.window_bytes) {
-    unpack_item(queue_[started_++]);
+    if (const auto& item = queue_[started_++]; !item->unpacked) unpack_item(item);
   }
   if (!idle()) return;
   for (Task& task : std::exchange(waiting_, {})) context_.loop.post(std::move(task));
@@ -58,11 +59,8 @@ void Intake::advance() {
 
 void Intake::unpack_item(const std::shared_ptr<Item>& item) {
   ++unpacking_;
-  const bool brief = item->arrival.bytes.size() <= context_.tuning.piece_bytes / 2;
   context_.offload(
-      !item->arrival.live ? context_.workers
-      : brief             ? context_.loop
-                          : context_.steps,
+      context_.workers,
       [packed = std::exchange(item->arrival.bytes, {})] { return unpack(packed); },
       [this, item, generation = generation_](std::expected<std::string, Error> raw) {
         --unpacking_;
@@ -90,6 +88,8 @@ void Intake::hand_over(Arrival arrival) {
       advance();
     });
   };
+  if (!arrival.step.empty())
+    return follower_.receive_step({std::move(arrival.offer), std::move(arrival.step)}, std::move(done));
   follower_.receive(std::move(arrival.offer), arrival.index, std::move(arrival.bytes), std::move(done));
 }
 

@@ -17,7 +17,7 @@ class Intake {
     uint64_t index = 0;
     std::string bytes;
     uint64_t mark = 0;  // the caller's, given back with the outcome
-    bool live = false;
+    std::vector<std::string> step;  // in place of `bytes`: a live step, which the engine unpacks
   };
 
   Intake(const FleetContext& context, Follower& follower,

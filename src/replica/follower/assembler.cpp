@@ -6,7 +6,6 @@
 
 #include "replica/annex.h"
 #include "replica/follower/abandoned_records.h"
-#include "replica/logged_step.h"
 
 namespace tidemark {
 namespace {
@@ -79,6 +78,35 @@ Outcome Assembler::take(const OfferPtr& offer, uint64_t index, std::string chunk
 
 Outcome Assembler::retry() {
   return guarded([&] { return body_ ? advance(*body_) : Outcome{Verdict::kSkipped}; });
+}
+
+size_t Assembler::compose(std::span<const PackedStep> steps) {
+  if (steps.front().offer->target.version() <= composing_failed_) return 0;
+  Offer whole = *steps.front().offer;
+  LoggedChunks bodies{.packed = true};
+  size_t count = 0;
+  try {
+    const uint64_t room = store_.room_bytes();
+    for (uint64_t bytes = 0, pages = 0; count < steps.size(); ++count) {
+      const auto& [offer, chunks] = steps[count];
+      for (const std::string& chunk : chunks) {
+        bytes += chunk.size();
+        pages += describe_chunk(chunk).pages;
+      }
+      if ((count > 0 && offer->base != whole.target.point()) || !fits_the_log(bytes, pages, room)) break;
+      whole.target = offer->target;
+      bodies.chunks.insert(bodies.chunks.end(), chunks.begin(), chunks.end());
+    }
+    if (count == 0 || whole.base.none() || refusal_of(whole)) return 0;
+    drop_body();
+    const uint64_t restore_id = restore_ids_(whole.target);
+    log_step(whole.target, bodies, restore_id);
+    reach(whole, restore_id);
+    return count;
+  } catch (const Error&) {
+    if (whole.target.authentic(key_)) composing_failed_ = whole.target.version();
+    return 0;
+  }
 }
 
 Outcome Assembler::pause() {
@@ -189,7 +217,7 @@ Outcome Assembler::guarded(const std::function<Outcome()>& work) {
     if (error.code() != Code::kIo && staging() &&
         body_->all_pages <= body_->offer->target.header.most_pages && body_->staged->survive_bad_chunk()) {
       hold(std::move(body_->staged));
-      return {Verdict::kBadBody, error.what(), true};
+      return {Verdict::kBadBody, error.what(), false, true};
     }
     drop_body();
     return {error.code() == Code::kIo ? Verdict::kFailed : Verdict::kBadBody, error.what()};
@@ -197,43 +225,43 @@ Outcome Assembler::guarded(const std::function<Outcome()>& work) {
 }
 
 // Its pages must also be sure of room at the next checkpoint, or the log could never be let go.
-bool Assembler::fits_the_log(const Body& body) const {
+bool Assembler::fits_the_log(uint64_t bytes, uint64_t pages, uint64_t room) const {
   const ReplicaTuning& tuning = options_.tuning;
   const uint64_t memory = std::max<uint64_t>(kLeastStepMemory, options_.store.cache_bytes / 4);
   const uint64_t page_size = store_.geometry().page_size;
-  return !body.staged && body.bytes <= tuning.step_bytes &&
-         body.pages <= std::min<uint64_t>(tuning.step_pages, memory / page_size) &&
-         2 * (body.pages + kReservedPages) * page_size + body.bytes <= store_.room_bytes();
+  return bytes <= tuning.step_bytes && pages <= std::min<uint64_t>(tuning.step_pages, memory / page_size) &&
+         2 * (pages + kReservedPages) * page_size + bytes <= room;
 }
 
 Outcome Assembler::advance(Body& body) {
-  const bool small = fits_the_log(body);
+  const bool small = !body.staged && fits_the_log(body.bytes, body.pages, store_.room_bytes());
   if (!small) stage(body);
   if (!body.complete) return {Verdict::kTaken};
 
   const OfferPtr offer = body.offer;
   const uint64_t restore_id = restore_ids_(offer->target);
   if (small) {
-    log_step(body, restore_id);
+    log_step(offer->target, {{body.waiting.begin(), body.waiting.end()}}, restore_id);
   } else {
     adopt_staged(body, restore_id);
   }
-  tip_step_pages_ = small ? body.pages : 0;
-  body_.reset();
-  tip_ = offer->target;
-  tip_signed_ = true;
-  tip_came_whole_ = offer->base.none();
-  restore_id_ = restore_id;
+  reach(*offer, restore_id);
   return {Verdict::kApplied};
 }
 
-void Assembler::log_step(const Body& body, uint64_t restore_id) {
-  const Position& target = body.offer->target;
+void Assembler::reach(const Offer& offer, uint64_t restore_id) {
+  body_.reset();
+  tip_ = offer.target;
+  tip_signed_ = true;
+  tip_came_whole_ = offer.base.none();
+  restore_id_ = restore_id;
+}
+
+void Assembler::log_step(const Position& target, const LoggedChunks& bodies, uint64_t restore_id) {
   const bool new_lineage = !tip_signed_ || !tip_ || tip_->header.lineage_hash != target.header.lineage_hash;
-  const std::string step = encode_step(key_, target, new_lineage, restore_id, body.waiting);
+  const std::string step = encode_step(key_, target, new_lineage, restore_id, bodies);
   store_.apply_step(step, [&](Draft& draft) {
-    Target built =
-        build_step(draft, step, body.pages >= options_.tuning.shared_step_pages ? threads_ : SpareThreads());
+    Target built = build_step(draft, step, threads_, options_.tuning.shared_step_pages);
     require_signed_root(built.root, target.header);
     save_if_abandoned(draft, built.root, target);
     return built;

@@ -5,6 +5,7 @@
 
 #include "replica/follower/follower.h"
 #include "replica/follower/staged_body.h"
+#include "replica/logged_step.h"
 
 namespace tidemark {
 
@@ -20,6 +21,9 @@ class Assembler {
   // kApplied means that the target is the tip. After kNoSpace the chunk is kept: call retry().
   Outcome take(const OfferPtr& offer, uint64_t index, std::string chunk);
   Outcome retry();
+  // Applies the first few steps as one, and returns how many. If that is none, whatever the reason, it has left
+  // no trace: give the first to take(), which tells why or stages it.
+  size_t compose(std::span<const PackedStep> steps);
   // No more of the body may come for long, so it makes durable what has come.
   Outcome pause();
   // After kNoSpace: gives up the body and some room, so that a newer target can be tried. Most of what is
@@ -33,8 +37,6 @@ class Assembler {
   // False only for data that a primary left when it crashed.
   [[nodiscard]] bool tip_signed() const { return tip_signed_; }
   [[nodiscard]] bool tip_came_whole() const { return tip_came_whole_; }
-  // The pages that it rebuilt, if it came as a step in the log.
-  [[nodiscard]] uint64_t tip_step_pages() const { return tip_step_pages_; }
   [[nodiscard]] uint64_t restore_id() const { return restore_id_; }
   // Changes the tip's, which ends any body.
   void set_restore_id(uint64_t restore_id);
@@ -61,10 +63,11 @@ class Assembler {
   std::optional<Outcome> begin(const OfferPtr& offer);
   Outcome guarded(const std::function<Outcome()>& work);
   Outcome advance(Body& body);
-  void log_step(const Body& body, uint64_t restore_id);
+  void log_step(const Position& target, const LoggedChunks& bodies, uint64_t restore_id);
+  void reach(const Offer& offer, uint64_t restore_id);
   void adopt_staged(const Body& body, uint64_t restore_id);
   void save_if_abandoned(const Draft& draft, const Ref& root, const Position& target) const;
-  [[nodiscard]] bool fits_the_log(const Body& body) const;
+  [[nodiscard]] bool fits_the_log(uint64_t bytes, uint64_t pages, uint64_t room) const;
   void stage(Body& body);
   void hold(std::unique_ptr<StagedBody> staged);
   void drop_body();
@@ -79,7 +82,7 @@ class Assembler {
   std::optional<Position> tip_;
   bool tip_signed_ = false;
   bool tip_came_whole_ = false;
-  uint64_t tip_step_pages_ = 0;
+  Version composing_failed_ = 0;  // on the way to this version
   uint64_t restore_id_ = 0;
   std::unique_ptr<Body> body_;
   uint64_t way_pages_ = 0;            // given back by the last make_way()

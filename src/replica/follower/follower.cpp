@@ -1,57 +1,52 @@
-// Everything that changes a follower's store runs on one executor, in the order asked for. Steps that are
-// queued together share a sync, and no outcome is told before the steps ahead of it are durable and current.
 #include "replica/follower/follower.h"
 
 #include <spdlog/spdlog.h>
 
 #include "replica/annex.h"
 #include "replica/engine.h"
+#include "replica/follower/applier.h"
 #include "replica/follower/assembler.h"
 #include "replica/follower/follower_store.h"
-#include "replica/follower/shortcut.h"
 #include "replica/follower/show_gate.h"
+#include "replica/follower/stall.h"
 #include "replica/logged_step.h"
 #include "replica/node_files.h"
 
 namespace tidemark {
 namespace {
 
-constexpr size_t kMostStepsPerSync = 16;
-constexpr Duration kLongestUnsynced = std::chrono::milliseconds(100);
 constexpr unsigned kWritingThreads = 2;
 
-class FollowerEngine final : public Follower, public Engine {
+class FollowerEngine final : public Follower, public Engine, private Applier::Work {
  public:
   FollowerEngine(Environment environment, Scheduler& scheduler, ReplicaOptions options, const PublicKey& key,
                  std::string name)
       : Engine(environment, scheduler, std::move(options), key),
         name_(std::move(name)),
-        shortcuts_(environment.disk, this->options()),
-        // If it gave way, readers that use every core would double the lag.
-        applier_(scheduler.make_prompt_executor("apply", 1)),
+        applier_(scheduler, environment.clock, *this),
         stagers_(scheduler.make_executor("stage", tuning().rebuild_threads + kWritingThreads)),
-        retry_alarm_(environment.clock, *applier_, [this] { retry(); }) {
+        retry_alarm_(environment.clock, applier_.executor(), [this] { retry(); }) {
     recover_store();
     gate_ = std::make_unique<ShowGate>(environment, witness(), database_id_of(key), assembler_->tip(),
                                        assembler_->restore_id());
     // The node takes its id from this once, and the first settle() may fail on a full disk.
     standing_.follower_id = gate_->node_id();
-    settle();
+    applier_.settle();
     if (!showing()) spdlog::info("{}", refusal().what());
-    applier_->post_after(tuning().ask_patience, [this] { give_up_asking(); });
+    applier_.executor().post_after(tuning().ask_patience, [this] { give_up_asking(); });
     start_upkeep();
   }
   ~FollowerEngine() override { halt(); }
 
   void want(std::move_only_function<void(Want)> done) override {
-    run_settled([this, done = std::move(done)]() mutable {
-      if (assembler_ && !stall_) account(assembler_->pause());
+    applier_.run_settled([this, done = std::move(done)]() mutable {
+      if (assembler_ && !stall_.outcome()) account(assembler_->pause());
       done(assembler_ ? assembler_->want() : Want());
     });
   }
 
   void make_way() override {
-    run_settled([this] {
+    applier_.run_settled([this] {
       if (!std::exchange(body_stalled_, false)) return;
       assembler_->make_way();
       retry();
@@ -60,14 +55,11 @@ class FollowerEngine final : public Follower, public Engine {
 
   void receive(OfferPtr offer, uint64_t index, std::string chunk, std::move_only_function<void(Outcome)> done,
                Channel channel) override {
-    ++queued_;
-    applier_->post([=, this, chunk = std::move(chunk), done = std::move(done)]() mutable {
-      if (untold_.empty()) settle_by_ = environment().clock.now() + kLongestUnsynced;
-      Outcome outcome = take(offer, index, std::move(chunk), channel);
-      untold_.emplace_back(std::move(done), std::move(outcome));
-      const bool due = untold_.size() >= kMostStepsPerSync || environment().clock.now() >= settle_by_;
-      if (--queued_ == 0 || !unsynced_ || due) settle();
-    });
+    applier_.receive(std::move(offer), index, std::move(chunk), std::move(done), channel);
+  }
+
+  void receive_step(PackedStep step, std::move_only_function<void(Outcome)> done) override {
+    applier_.receive_step(std::move(step), std::move(done));
   }
 
   std::shared_ptr<void> reserve_for_file() override {
@@ -85,32 +77,32 @@ class FollowerEngine final : public Follower, public Engine {
   }
 
   void take_voucher(const Voucher& voucher) override {
-    run_settled([this, voucher] {
+    applier_.run_settled([this, voucher] {
       if (!assembler_ || voucher.nonce != gate_->nonce() || !voucher.signed_by(database_key())) return;
       try {
         gate_->take_voucher(voucher, assembler_->tip());
       } catch (const Error& error) {
         spdlog::error("cannot write the witness, and will ask the primary again: {}", error.what());
       }
-      settle();
+      applier_.settle();
     });
   }
 
   void give_up_asking() override {
-    applier_->post([this] {
+    applier_.executor().post([this] {
       gate_->stop_asking();
-      settle();
+      applier_.settle();
     });
   }
 
   void take_new_id(Done<uint64_t> done) override {
-    run_settled([this, done = std::move(done)]() mutable {
+    applier_.run_settled([this, done = std::move(done)]() mutable {
       try {
         gate_->take_new_id();
       } catch (const Error& error) {
         return done(std::unexpected(error));
       }
-      settle();
+      applier_.settle();
       done(gate_->node_id());
     });
   }
@@ -130,7 +122,7 @@ class FollowerEngine final : public Follower, public Engine {
   }
 
   void seal_current(Done<SealedPtr> done) override {
-    run_settled([this, done = std::move(done)]() mutable {
+    applier_.run_settled([this, done = std::move(done)]() mutable {
       if (!showing()) return done(std::unexpected(refusal()));
       if (SealedPtr sealed = newest()) return done(std::move(sealed));
       done(std::unexpected(Error(Code::kLoading, "this follower's version is not signed; let it catch up")));
@@ -138,13 +130,13 @@ class FollowerEngine final : public Follower, public Engine {
   }
 
   void repair(Damage damage, std::vector<std::string> chunks, Done<void> done) override {
-    run_settled(
+    applier_.run_settled(
         [this, damage = std::move(damage), chunks = std::move(chunks), done = std::move(done)]() mutable {
           if (!assembler_ || assembler_->staging() || unsynced_) {
             return done(std::unexpected(Error(Code::kLoading, "a transfer is under way; repair after it")));
           }
           auto result = graft(damage, chunks);
-          settle();
+          applier_.settle();
           done(std::move(result));
         });
   }
@@ -178,18 +170,28 @@ class FollowerEngine final : public Follower, public Engine {
     });
   }
 
-  void run_settled(Task task) {
-    applier_->post([this, task = std::move(task)]() mutable {
-      if (!untold_.empty()) settle();
-      task();
-    });
+  bool file_has_the_turn() {
+    const std::lock_guard lock(mutex_);
+    return !file_turn_.expired();
   }
 
-  Outcome take(const OfferPtr& offer, uint64_t index, std::string chunk, Channel channel) {
-    if (const std::lock_guard lock(mutex_); channel == Channel::kNetwork && !file_turn_.expired()) {
-      return {Verdict::kSkipped, "a delta file is being applied"};
+  size_t compose(std::span<const PackedStep> steps) override {
+    if (file_has_the_turn() || stall_.outcome()) return 0;
+    try {
+      make_room();
+    } catch (const Error& error) {
+      stall(error);
+      return 0;
     }
-    if (stall_) return *stall_;
+    const size_t count = assembler_->compose(steps);
+    if (count > 0) note_applied(count);
+    return count;
+  }
+
+  Outcome take(const OfferPtr& offer, uint64_t index, std::string chunk, Channel channel) override {
+    if (channel == Channel::kNetwork && file_has_the_turn())
+      return {Verdict::kSkipped, "a delta file is being applied"};
+    if (stall_.outcome()) return *stall_.outcome();
     try {
       make_room();
       if (index == 0 && !assembler_->tip()) adopt_page_size(*offer);
@@ -214,18 +216,26 @@ class FollowerEngine final : public Follower, public Engine {
     }
   }
 
+  void note_applied(size_t bodies) {
+    unsynced_ = true;
+    stall_.set_full_at({});
+    gate_->advance(*assembler_->tip(), assembler_->restore_id());
+    (assembler_->tip_came_whole() ? unsynced_snapshots_ : unsynced_deltas_) += bodies;
+  }
+
+  void refuse(const Outcome& outcome) override {
+    ++transfers_refused_;
+    spdlog::warn("refused a transfer: {}", outcome.reason);
+  }
+
   Outcome account(Outcome outcome) {
     switch (outcome.verdict) {
       case Verdict::kApplied:
-        unsynced_ = true;
-        pages_when_full_.reset();
-        gate_->advance(*assembler_->tip(), assembler_->restore_id());
-        shortcuts_.note_step(assembler_->tip()->version(), assembler_->tip_step_pages());
-        ++(assembler_->tip_came_whole() ? unsynced_snapshots_ : unsynced_deltas_);
+        note_applied(1);
         break;
       case Verdict::kNoSpace:
         body_stalled_ = true;
-        pages_when_full_ = assembler_->staged_pages();
+        stall_.set_full_at(assembler_->staged_pages());
         return stall(Error(Code::kNoSpace, outcome.reason));
       case Verdict::kLocalDamage:
         review_damage();
@@ -236,8 +246,7 @@ class FollowerEngine final : public Follower, public Engine {
       case Verdict::kOtherDatabase:
       case Verdict::kStaleBranch:
       case Verdict::kDiverged:
-        ++transfers_refused_;
-        spdlog::warn("refused a transfer: {}", outcome.reason);
+        refuse(outcome);
         break;
       default:
         break;
@@ -247,54 +256,34 @@ class FollowerEngine final : public Follower, public Engine {
 
   // Takes nothing more until retry() gets through.
   Outcome stall(const Error& error) {
-    const Outcome outcome{error.code() == Code::kNoSpace ? Verdict::kNoSpace : Verdict::kFailed,
-                          error.what()};
-    stall_ = outcome;
     retry_alarm_.ring_within(tuning().retry_interval);
-    const std::lock_guard lock(mutex_);
-    if (!reported_stall_) spdlog::error("cannot take new versions, and will keep trying: {}", error.what());
-    reported_stall_ = outcome;
-    reported_taking_ = false;
-    needed_bytes_ = options().store.log_segment_bytes + (assembler_ ? assembler_->needed_bytes() : 0);
-    return outcome;
+    return stall_.begin(error, options().store.log_segment_bytes + (assembler_ ? assembler_->needed_bytes() : 0));
   }
 
   void retry() {
-    stall_.reset();
+    stall_.lift();
     try {
       if (!assembler_) recover_store();
       make_room();
       if (std::exchange(body_stalled_, false)) {
-        pages_when_full_.reset();
+        stall_.set_full_at({});
         account(assembler_->retry());
       }
     } catch (const Error& error) {
       stall(error);
     }
-    settle();
+    applier_.settle();
   }
 
-  // While another target is tried, the disk counts as full until that fits or has found more room.
-  void report_recovery() {
-    if (stall_) return;
-    if (pages_when_full_ && assembler_->staged_pages() > *pages_when_full_) pages_when_full_.reset();
-    const std::lock_guard lock(mutex_);
-    reported_taking_ = true;
-    if (!pages_when_full_ && std::exchange(reported_stall_, {})) spdlog::info("taking new versions again");
-  }
-
-  // Makes the tip durable and current, shows it if the gate allows, and tells the outcomes.
-  void settle() {
-    std::optional<Outcome> failure;
+  // Makes the tip durable and current, and shows it if the gate allows.
+  std::optional<Outcome> settle_tip() override {
     try {
       if (assembler_) publish();
     } catch (const Error& error) {
-      failure = stall(error);
+      return stall(error);
     }
-    report_recovery();
-    for (auto& [done, outcome] : std::exchange(untold_, {})) {
-      done(failure && outcome.verdict == Verdict::kApplied ? *failure : std::move(outcome));
-    }
+    if (assembler_) stall_.review(assembler_->staged_pages());
+    return std::nullopt;
   }
 
   void publish() {
@@ -340,16 +329,11 @@ class FollowerEngine final : public Follower, public Engine {
   }
 
   void halt_role() override {
-    applier_->stop();
+    applier_.executor().stop();
     stagers_->stop();
   }
 
-  void review_role(const StoreStats& stats) override {
-    if (const SealedPtr held = newest()) shortcuts_.review(stats, database_key(), *held);
-  }
-
   void prepare_to_stop() override {
-    environment().disk.remove(options().directory / kShortcutFile);
     if (assembler_) assembler_->pause();
   }
 
@@ -357,22 +341,21 @@ class FollowerEngine final : public Follower, public Engine {
     health.deltas_applied = deltas_applied_;
     health.snapshots_applied = snapshots_applied_;
     health.transfers_refused = transfers_refused_;
-    const std::lock_guard lock(mutex_);
-    health.takes_data = reported_taking_ && health.store.failure.empty();
-    if (reported_stall_ && reported_stall_->verdict == Verdict::kFailed) {
+    const auto [trouble, takes_data, needed_bytes] = stall_.report();
+    health.takes_data = takes_data && health.store.failure.empty();
+    if (trouble && trouble->verdict == Verdict::kFailed) {
       health.condition = ReplicaHealth::Condition::kFailed;
-      health.reason = reported_stall_->reason;
-    } else if (reported_stall_ || (health.store.out_of_space && health.store.unsaved_bytes > 0)) {
-      report_no_space(health, needed_bytes_ + health.store.unsaved_bytes);
+      health.reason = trouble->reason;
+    } else if (trouble || (health.store.out_of_space && health.store.unsaved_bytes > 0)) {
+      report_no_space(health, needed_bytes + health.store.unsaved_bytes);
     }
   }
 
   const std::string name_;
-  ShortcutWriter shortcuts_;
-  std::unique_ptr<Executor> applier_;
+  Applier applier_;
   std::unique_ptr<Executor> stagers_;
   Alarm retry_alarm_;
-  std::atomic<size_t> queued_ = 0;  // chunks
+  Stall stall_;
   std::atomic<uint64_t> deltas_applied_ = 0;
   std::atomic<uint64_t> snapshots_applied_ = 0;
   std::atomic<uint64_t> transfers_refused_ = 0;
@@ -380,22 +363,15 @@ class FollowerEngine final : public Follower, public Engine {
   // For the applier alone.
   std::unique_ptr<Assembler> assembler_;  // null if an empty store could not be made again
   std::unique_ptr<ShowGate> gate_;
-  std::vector<std::pair<std::move_only_function<void(Outcome)>, Outcome>> untold_;
-  Instant settle_by_;
   bool unsynced_ = false;
   uint64_t unsynced_deltas_ = 0;
   uint64_t unsynced_snapshots_ = 0;
-  std::optional<Outcome> stall_;
   bool body_stalled_ = false;
-  std::optional<uint64_t> pages_when_full_;  // that were staged
 
   std::mutex mutex_;
   Standing standing_;
   std::optional<uint64_t> nonce_;
   std::weak_ptr<void> file_turn_;
-  std::optional<Outcome> reported_stall_;
-  bool reported_taking_ = true;
-  uint64_t needed_bytes_ = 0;
 };
 
 }  // namespace

@@ -9,6 +9,12 @@ namespace tidemark {
 
 using OfferPtr = std::shared_ptr<const Offer>;
 
+// A whole body, as its source sent it.
+struct PackedStep {
+  OfferPtr offer;
+  std::vector<std::string> chunks;
+};
+
 // Offers from one source at a time are taken: a file that is being applied comes before the network.
 enum class Channel : uint8_t { kNetwork, kFile };
 
@@ -30,6 +36,9 @@ class Follower : public virtual Replica {
   // A body that starts, at index 0, ends any other.
   virtual void receive(OfferPtr offer, uint64_t index, std::string chunk,
                        std::move_only_function<void(Outcome)> done, Channel channel = Channel::kNetwork) = 0;
+  // As receive() for each of a live step's chunks, with one outcome. Steps that have to wait are applied as
+  // one, and the versions between them are never shown.
+  virtual void receive_step(PackedStep step, std::move_only_function<void(Outcome)> done) = 0;
   // On a full disk: gives up the body that does not fit, keeping most of its pages, and takes data again so
   // that a newer target can be tried.
   virtual void make_way() = 0;

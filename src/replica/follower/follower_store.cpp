@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "replica/annex.h"
-#include "replica/follower/shortcut.h"
 #include "replica/logged_step.h"
 #include "replica/start_up.h"
 
@@ -25,22 +24,6 @@ std::unique_ptr<Store> open_checked(Environment environment, const Path& directo
   return store;
 }
 
-std::unique_ptr<Store> open_by_shortcut(Environment environment, const Path& directory, StoreOptions options,
-                                        const PublicKey& key) {
-  if (!environment.disk.exists(directory / kShortcutFile)) return nullptr;
-  const auto shortcut = std::make_shared<ShortcutReplay>(environment.disk, directory, options.spare_threads);
-  options.replay_step = std::bind_front(&ShortcutReplay::replay, shortcut);
-  try {
-    auto store = open_checked(environment, directory, options, key);
-    shortcut->require_covered();
-    return store;
-  } catch (const Error& error) {
-    spdlog::info("replaying the whole log: {}", error.what());
-    environment.disk.remove(directory / kShortcutFile);
-    return nullptr;
-  }
-}
-
 }  // namespace
 
 std::unique_ptr<Store> open_follower_store(Environment environment, const Path& directory,
@@ -48,7 +31,7 @@ std::unique_ptr<Store> open_follower_store(Environment environment, const Path& 
                                            Witness& witness) {
   environment.disk.make_directory(directory);
   if (!Store::exists(environment.disk, directory)) Store::create(environment, directory, {}, {});
-  if (auto store = open_by_shortcut(environment, directory, options, key)) return store;
+  environment.disk.remove(directory / "shortcut");  // which 0.1.0 kept beside the log, to replay it faster
   StoreOptions attempt = options;
   for (const StoreDamage damage : {StoreDamage::kLog, StoreDamage::kWhole}) {
     try {

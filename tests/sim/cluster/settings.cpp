@@ -33,7 +33,6 @@ Settings Settings::draw(SeededRandom& random) {
   replica.batch_bytes = random.skewed(100, 1 << 20);
   replica.step_bytes = random.skewed(200, 1 << 20);
   replica.step_pages = random.skewed(8, 16384);
-  replica.replay_pages = random.skewed(1, 2000);
   replica.edit_threads = random.below(4);
   replica.edits_per_thread = random.skewed(2, 96);
   replica.save_bytes = random.skewed(500, 1 << 16);
