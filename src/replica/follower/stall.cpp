@@ -3,6 +3,11 @@
 #include <spdlog/spdlog.h>
 
 namespace tidemark {
+namespace {
+
+constexpr uint64_t kFewPages = 256;
+
+}  // namespace
 
 Outcome Stall::begin(const Error& error, uint64_t needed_bytes) {
   outcome_ = {error.code() == Code::kNoSpace ? Verdict::kNoSpace : Verdict::kFailed, error.what()};
@@ -14,7 +19,8 @@ Outcome Stall::begin(const Error& error, uint64_t needed_bytes) {
 
 void Stall::review(uint64_t staged_pages) {
   if (outcome_) return;
-  if (staged_pages > full_at_) full_at_.reset();
+  // Each try fills the same disk at a slightly different count.
+  if (full_at_ && staged_pages > *full_at_ + *full_at_ / 8 + kFewPages) full_at_.reset();
   const std::lock_guard lock(mutex_);
   report_.takes_data = true;
   if (full_at_ || !report_.trouble) return;
