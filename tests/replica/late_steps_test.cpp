@@ -12,7 +12,8 @@ class LateSteps : public Rig {
     ship_a.options.tuning.step_pages = 4096;
     write(2000);
     join(ship_a);
-    ship_a.follower->on_sealed([this](const SealedPtr& shown) { shown_.push_back(shown->position.version()); });
+    ship_a.follower->on_sealed(
+        [this](const SealedPtr& shown) { shown_.push_back(shown->position.version()); });
   }
 
   std::vector<PackedStep> make_steps(size_t count, const std::function<void()>& change) {
@@ -21,7 +22,8 @@ class LateSteps : public Rig {
       change();
       const SealedPtr target = sealed(head);
       if (target->position.point() == base->position.point()) continue;
-      PackedStep& step = steps.emplace_back(std::make_shared<const Offer>(target->position, base->position.point()));
+      PackedStep& step =
+          steps.emplace_back(std::make_shared<const Offer>(target->position, base->position.point()));
       for (Encoder encoder(target->snapshot, base->snapshot, {.bytes = 4096}); !encoder.done();)
         step.chunks.push_back(pack(encoder.next().raw));
       base = target;

@@ -43,7 +43,8 @@ void Intake::advance() {
       if (handed_over_ > 0) return;
       ++garbled_;
       clear();
-      return finished_({.verdict = Verdict::kBadBody, .reason = item->error->what(), .garbled = true}, item->arrival.mark);
+      return finished_({.verdict = Verdict::kBadBody, .reason = item->error->what(), .garbled = true},
+                       item->arrival.mark);
     }
     queue_.pop_front();
     if (started_ > 0) --started_;
@@ -60,8 +61,7 @@ void Intake::advance() {
 void Intake::unpack_item(const std::shared_ptr<Item>& item) {
   ++unpacking_;
   context_.offload(
-      context_.workers,
-      [packed = std::exchange(item->arrival.bytes, {})] { return unpack(packed); },
+      context_.workers, [packed = std::exchange(item->arrival.bytes, {})] { return unpack(packed); },
       [this, item, generation = generation_](std::expected<std::string, Error> raw) {
         --unpacking_;
         if (generation == generation_) {

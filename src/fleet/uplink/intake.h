@@ -16,7 +16,7 @@ class Intake {
     OfferPtr offer;
     uint64_t index = 0;
     std::string bytes;
-    uint64_t mark = 0;  // the caller's, given back with the outcome
+    uint64_t mark = 0;              // the caller's, given back with the outcome
     std::vector<std::string> step;  // in place of `bytes`: a live step, which the engine unpacks
   };
 

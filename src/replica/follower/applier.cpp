@@ -88,7 +88,7 @@ void Applier::note(Tell tell, Outcome outcome) {
 void Applier::settle() {
   const std::optional<Outcome> failure = work_.settle_tip();
   for (auto& [tell, outcome] : std::exchange(untold_, {})) {
-    tell(failure && outcome.verdict == Verdict::kApplied ? *failure : std::move(outcome));
+    tell(failure && outcome.verdict == Verdict::kApplied ? *failure : outcome);
   }
 }
 

@@ -21,8 +21,8 @@ class Assembler {
   // kApplied means that the target is the tip. After kNoSpace the chunk is kept: call retry().
   Outcome take(const OfferPtr& offer, uint64_t index, std::string chunk);
   Outcome retry();
-  // Applies the first few steps as one, and returns how many. If that is none, whatever the reason, it has left
-  // no trace: give the first to take(), which tells why or stages it.
+  // Applies the first few steps as one, and returns how many. If that is none, whatever the reason, it has
+  // left no trace: give the first to take(), which tells why or stages it.
   size_t compose(std::span<const PackedStep> steps);
   // No more of the body may come for long, so it makes durable what has come.
   Outcome pause();

@@ -257,7 +257,8 @@ class FollowerEngine final : public Follower, public Engine, private Applier::Wo
   // Takes nothing more until retry() gets through.
   Outcome stall(const Error& error) {
     retry_alarm_.ring_within(tuning().retry_interval);
-    return stall_.begin(error, options().store.log_segment_bytes + (assembler_ ? assembler_->needed_bytes() : 0));
+    return stall_.begin(error,
+                        options().store.log_segment_bytes + (assembler_ ? assembler_->needed_bytes() : 0));
   }
 
   void retry() {
