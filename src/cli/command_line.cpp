@@ -181,9 +181,10 @@ void add_loss_options(App& app, auto& command) {
 
 void add_recovery_commands(App& root) {
   {
-    auto [app, local] = add_command(root, "verify", run_verify, "Check every page of a stopped node",
-                                    "tidemark verify /srv/freight");
+    auto [app, local] = add_command(root, "verify", run_verify, "Check every page of a stopped node, or of a backup",
+                                    "tidemark verify /srv/freight\ntidemark verify /media/usb/freight.backup");
     add_local(app, local);
+    app.get_option("dir")->description("The data directory, or a backup file");
   }
   {
     auto [app, command] =
@@ -285,6 +286,16 @@ void add_data_commands(App& root) {
     add_text(app, "--end", "KEY", command.end, "The first key to leave out");
     app.add_flag("--resume", command.resume, "Go on with an unfinished --output, at its version");
     add_time(app, "--pin", command.pin, "How long the node keeps the version after the export stops");
+  }
+  {
+    auto [app, command] = add_command(
+        root, "diff", run_diff, "Write the records whose import puts a key range back as in a backup",
+        "tidemark diff 127.0.0.1:7379 freight.backup --start tariff/ --end tariff0 --output undo.jsonl");
+    add_remote(app, command.remote);
+    add_path(app, "backup", "BACKUP", command.backup, "A file from 'tidemark backup'")->required();
+    add_path(app, "-o,--output", "FILE", command.output, "The JSON Lines to write (default standard output)");
+    add_text(app, "--start", "KEY", command.start, "The first key to include");
+    add_text(app, "--end", "KEY", command.end, "The first key to leave out");
   }
 }
 

@@ -123,6 +123,14 @@ struct ExportCommand {
   Duration pin = std::chrono::minutes(2);
 };
 
+struct DiffCommand {
+  Remote remote;
+  Path backup;
+  Path output = "-";
+  std::string start;
+  std::string end;
+};
+
 void run_init(const InitCommand& command);
 void run_primary(const PrimaryCommand& command);
 void run_follower(const FollowerCommand& command);
@@ -136,6 +144,7 @@ void run_issue_token(const TokenCommand& command);
 void run_revoke_token(const TokenCommand& command);
 void run_import(const ImportCommand& command);
 void run_export(const ExportCommand& command);
+void run_diff(const DiffCommand& command);
 void run_ticket(const FileCommand& command);
 void run_make_delta(const MakeDeltaCommand& command);
 void run_apply_delta(const FileCommand& command);

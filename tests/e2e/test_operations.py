@@ -193,6 +193,26 @@ def test_bringing_back_abandoned_commits(lab, primary, steps):
     assert standby.contents() == acknowledged | {b"later": b"2"}
 
 
+@pytest.mark.sanitized
+@procedure("Undo a bad batch")
+def test_undoing_a_bad_batch(lab, primary, follower, steps):
+    tariffs = {b"tariff/%05d" % i: b"%d" % i for i in range(1, 25_000)}
+    tariffs |= {b"tariff/large%d" % i: os.urandom(300_000) for i in range(8)} | {b"tariff/\xff": b""}
+    primary.put(tariffs | {b"tariff": b"old", b"tariff0": b"old"})
+    lab.run("backup", primary.address, "freight.backup")
+    primary.call("COMMIT", "DELRANGE", "tariff/00500", "tariff/00600", "DEL", b"tariff/\xff")
+    primary.put(dict.fromkeys([b"tariff/", b"tariff/20000", b"tariff/large3", b"tariff/\xff\xff"], "bad"))
+    bookings = records(2000) | {b"tariff": b"new", b"tariff0": b"new"}
+    follower.wait_version(primary.put(bookings))
+    snapshots = follower.info()["snapshots_applied"]
+
+    printed = follow(lab, steps, {"primary": primary}, START="tariff/", END="tariff0")
+    assert "2 records to change back, 101 to put back and 2 to delete" in printed
+    follower.wait_version(primary.version())
+    assert follower.contents() == tariffs | bookings
+    assert (follower.call("VERSION")[1], follower.info()["snapshots_applied"]) == (0, snapshots)
+
+
 @procedure("A primary restored from a backup")
 def test_restoring_the_primary(lab, primary, follower, steps):
     primary.put({"good": "1"})

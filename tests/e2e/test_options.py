@@ -10,7 +10,7 @@ from harness import ROOT, free_address, wait_until
 
 COMMANDS = (
     "init,primary,follower,cluster,status,verify,backup,restore,promote,token issue,token revoke,"
-    "delta ticket,delta make,delta apply,import,export"
+    "delta ticket,delta make,delta apply,import,export,diff"
 ).split(",")
 
 

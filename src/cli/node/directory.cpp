@@ -2,12 +2,14 @@
 #include <future>
 
 #include "cli/node/local.h"
+#include "cli/node/owner.h"
+#include "cli/shell/files.h"
 #include "cli/shell/progress.h"
 #include "cli/shell/text.h"
 #include "net/tls_network.h"
 #include "node/restore_check.h"
 #include "node/status.h"
-#include "replica/offline/offline.h"
+#include "replica/offline/backup_file.h"
 
 namespace tidemark::cli {
 namespace {
@@ -56,6 +58,16 @@ void approve_restore(const RestoreCommand& command, const RestorePlan& plan) {
   if (const auto safe = outcome.get(); !safe) throw Error(safe.error());
 }
 
+DirectoryReport verify(const Local& local) {
+  const Environment environment = system_environment();
+  const bool is_backup = std::filesystem::is_regular_file(local.directory);
+  if (!is_backup) create_files_as_owner(local);
+  Progress progress("Verifying");
+  if (!is_backup) return verify_directory(environment, replica_options(local), reporting_to(progress));
+  return BackupFile(environment.disk, local.directory, reporting_to(progress))
+      .verify(environment, temp_directory_or_default({}));
+}
+
 Restored restore(const RestoreCommand& command) try {
   Progress progress("Restoring");
   RestoreChecks checks{.accept_damaged_pages = command.accept_damage};
@@ -74,6 +86,7 @@ Restored restore(const RestoreCommand& command) try {
 }  // namespace
 
 void run_init(const InitCommand& command) {
+  create_files_as_owner(command.local);
   const Path& directory = command.local.directory;
   const DatabaseId id =
       init_database(system_environment(), replica_options(command.local), {command.page_size});
@@ -86,10 +99,7 @@ void run_init(const InitCommand& command) {
 }
 
 void run_verify(const Local& local) {
-  const DirectoryReport report = [&] {
-    Progress progress("Verifying");
-    return verify_directory(system_environment(), replica_options(local), reporting_to(progress));
-  }();
+  const DirectoryReport report = verify(local);
   for (const std::string& problem : report.problems) fmt::print("{}\n", without_controls(problem));
   if (!report.problems.empty()) {
     fail(Code::kCorrupt,
@@ -102,6 +112,7 @@ void run_verify(const Local& local) {
 }
 
 void run_restore(const RestoreCommand& command) {
+  create_files_as_owner(command.local);
   const Restored restored = restore(command);
   fmt::print("Restored {} to version {}, with restore id {}.\n", command.local.directory.string(),
              restored.from, restored.restore_id);
@@ -114,6 +125,7 @@ void run_restore(const RestoreCommand& command) {
 }
 
 void run_promote(const PromoteCommand& command) {
+  create_files_as_owner(command.local);
   const Environment environment = system_environment();
   const PrimaryKey key = read_primary_key(environment.disk, command.key_file);
   if (!Store::exists(environment.disk, command.local.directory)) {

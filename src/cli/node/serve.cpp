@@ -6,6 +6,7 @@
 #include <future>
 
 #include "cli/node/local.h"
+#include "cli/node/owner.h"
 #include "cli/node/surroundings.h"
 #include "cli/shell/files.h"
 #include "io/cores.h"
@@ -81,6 +82,7 @@ Token read_token(const Path& file) {
 }  // namespace
 
 void run_primary(const PrimaryCommand& command) {
+  create_files_as_owner(command.serving.local);
   Surroundings surroundings(command.serving.local.directory);
   const Environment environment = surroundings.environment();
   PrimaryNodeOptions options = command.node;
@@ -104,6 +106,7 @@ void run_primary(const PrimaryCommand& command) {
 }
 
 void run_follower(const FollowerCommand& command) {
+  create_files_as_owner(command.serving.local);
   const Token token = read_token(command.joining.token_file);
   FollowerNodeOptions options = command.node;
   place_node(options, command.serving.local);

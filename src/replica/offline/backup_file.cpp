@@ -1,9 +1,12 @@
 #include "replica/offline/backup_file.h"
 
+#include <spdlog/spdlog.h>
+
 #include <deque>
 #include <future>
 
 #include "replica/logged_step.h"
+#include "store/tree/hashing_draft.h"
 #include "transfer/body_file.h"
 #include "transfer/rebuilder.h"
 
@@ -19,6 +22,34 @@ std::unique_ptr<File> open_backup(Disk& disk, const Path& path) {
   return disk.open(path, Open::kRead);
 }
 
+// Every draft has a base, though a snapshot takes nothing from it.
+class EmptyStore {
+ public:
+  EmptyStore(Environment environment, const Path& parent, Geometry geometry)
+      : disk_(environment.disk), directory_(parent / fmt::format("tidemark-empty-{:016x}", environment.random.next())) {
+    disk_.make_directory(directory_);
+    Store::create(environment, directory_, geometry, {});
+    store_.emplace(environment, directory_, StoreOptions{.cache_bytes = 1 << 20, .log_segment_bytes = 4096});
+  }
+  EmptyStore(const EmptyStore&) = delete;
+  ~EmptyStore() {
+    store_.reset();
+    try {
+      Store::destroy(disk_, directory_);
+      disk_.remove(directory_);
+    } catch (const Error& error) {
+      spdlog::warn("{} can be removed: {}", directory_.string(), error.what());
+    }
+  }
+
+  [[nodiscard]] SnapshotPtr snapshot() const { return store_->current(); }
+
+ private:
+  Disk& disk_;
+  const Path directory_;
+  std::optional<Store> store_;
+};
+
 }  // namespace
 
 BackupFile::BackupFile(Disk& disk, const Path& path, RestoreProgress progress)
@@ -33,9 +64,19 @@ BackupFile::BackupFile(Disk& disk, const Path& path, RestoreProgress progress)
   while (reader.next()) report(reader.bytes_read() / kCheckShare);
 }
 
-Ref BackupFile::stage_into(Store& store) {
+DirectoryReport BackupFile::verify(Environment environment, const Path& scratch, const Visitor& on_record) {
+  const EmptyStore empty(environment, scratch, {position().header.page_size});
+  const SnapshotPtr base = empty.snapshot();
+  HashingDraft draft(*base, on_record);
+  const Ref root = rebuild(draft);
+  return {{draft.page_count(), draft.keys(), draft.key_value_bytes()}, position().version(), root.hash};
+}
+
+Ref BackupFile::stage_into(Store& store) { return rebuild(store.stage()); }
+
+Ref BackupFile::rebuild(Draft& draft) {
   BodyFileReader reader(source_from(*file_), BodyFileKind::kBackup);
-  Rebuilder rebuilder(store.stage());
+  Rebuilder rebuilder(draft);
   // unpack is pure, so these threads change nothing but the time taken.
   std::deque<std::future<std::string>> unpacking;
   for (bool more = true; more || !unpacking.empty();) {

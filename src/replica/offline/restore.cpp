@@ -209,7 +209,8 @@ Restored restore_from(Environment environment, const ReplicaOptions& options, Ba
   const Position& position = backup.position();
   const bool primary = holds_key_of(backup.key(), environment.disk, options.directory);
   Site site(environment, options);
-  if (environment.disk.exists(options.directory) && Store::exists(environment.disk, options.directory)) {
+  const bool has_data = environment.disk.exists(options.directory) && Store::exists(environment.disk, options.directory);
+  if (has_data) {
     std::optional<Annex> old;
     try {
       old = site.open(may_cut_log(environment.disk, options.directory, checks));
@@ -224,6 +225,7 @@ Restored restore_from(Environment environment, const ReplicaOptions& options, Ba
   const Label label = primary ? site.jumped(*position.lineage, site.plan_jump(position.version()), restore_id)
                               : label_for(backup.key(), position, restore_id);
   if (primary && checks.approve) checks.approve(site.plan_restore({position.lineage, position.version()}));
+  if (has_data) backup.verify(environment, options.state_directory);
   site.fill(backup, label);
   return site.testify(primary, position.version());
 }

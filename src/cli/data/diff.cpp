@@ -1,0 +1,119 @@
+// Merges a backup's records with a running node's, both in key order, and writes what would turn the node's into
+// the backup's. Each key stands alone, so the node's are read as they are, with no pin.
+#include "cli/remote/connect.h"
+#include "cli/shell/files.h"
+#include "cli/shell/progress.h"
+#include "replica/offline/backup_file.h"
+
+namespace tidemark::cli {
+namespace {
+
+constexpr Bytes kKeysPerRequest = "10000";
+
+class LiveRecords {
+ public:
+  LiveRecords(Remote remote, const KeyRange& range) : remote_(std::move(remote)), rest_(range) {}
+
+  // Null after the last.
+  const std::pair<std::string, std::string>* front() {
+    if (next_ == fetched_.size() && more_) fetch();
+    return next_ < fetched_.size() ? &fetched_[next_] : nullptr;
+  }
+  void pop() { ++next_; }
+
+ private:
+  void fetch() {
+    // Reaching the range in a large backup can take longer than the node lets a connection idle.
+    if (!client_) client_.emplace(remote_.address, client_options(remote_));
+    const Reply reply = client_->call({"RANGE", rest_.low, rest_.high, "LIMIT", kKeysPerRequest});
+    const auto& words = reply.elements.at(2).elements;
+    fetched_.clear();
+    next_ = 0;
+    for (size_t i = 0; i + 1 < words.size(); i += 2) fetched_.emplace_back(words[i].text, words[i + 1].text);
+    more_ = reply.elements.at(3).integer != 0;
+    if (more_) rest_.low = fetched_.at(fetched_.size() - 1).first + '\0';
+  }
+
+  const Remote remote_;
+  std::optional<Client> client_;
+  KeyRange rest_;
+  std::vector<std::pair<std::string, std::string>> fetched_;
+  size_t next_ = 0;
+  bool more_ = true;
+};
+
+class Differences {
+ public:
+  Differences(const DiffCommand& command, const KeyRange& range)
+      : live_(command.remote, range), output_(command.output) {}
+
+  // For each of the backup's records in the range, in order.
+  void take(Bytes key, Bytes value) {
+    delete_before(key);
+    const auto* now = live_.front();
+    const bool present = now != nullptr && now->first == key;
+    if (!present || now->second != value) {
+      append_json_record(line_, key, value);
+      end_line();
+      ++(present ? changed_ : missing_);
+    }
+    if (present) live_.pop();
+  }
+
+  // Returns the outcome, in words.
+  std::string finish() {
+    delete_before(std::nullopt);
+    output_.finish();
+    return fmt::format("{} records to change back, {} to put back and {} to delete", changed_, missing_, added_);
+  }
+  [[nodiscard]] uint64_t bytes() const { return output_.size(); }
+
+ private:
+  void delete_before(std::optional<Bytes> key) {
+    for (const auto* now = live_.front(); now != nullptr && (!key || now->first < *key); now = live_.front()) {
+      append_json_deletion(line_, now->first);
+      end_line();
+      ++added_;
+      live_.pop();
+    }
+  }
+
+  void end_line() {
+    output_.write(line_ += '\n');
+    line_.clear();
+  }
+
+  LiveRecords live_;
+  OutputFile output_;
+  std::string line_;
+  uint64_t changed_ = 0;
+  uint64_t missing_ = 0;
+  uint64_t added_ = 0;
+};
+
+}  // namespace
+
+void run_diff(const DiffCommand& command) {
+  const KeyRange range{command.start, command.end};
+  if (!range.high.empty() && range.high <= range.low) fail(Code::kInvalid, "--end must come after --start");
+  const std::string database = connect(command.remote).info()["database_id"];
+  const Environment environment = system_environment();
+  Progress progress("Comparing");
+  BackupFile backup(environment.disk, command.backup, [&](uint64_t done, uint64_t total) {
+    progress.update(done, static_cast<double>(done) / total);
+  });
+  if (const std::string own = to_hex(bytes_of(database_id_of(backup.key()))); own != database) {
+    fail(Code::kInvalid, "{} is of database {}, and the node of database {}", command.backup.string(), own,
+         database);
+  }
+
+  Differences differences(command, range);
+  backup.verify(environment, temp_directory_or_default({}), [&](Bytes key, Bytes value) {
+    if (range.contains(key)) differences.take(key, value);
+    return true;
+  });
+  const std::string outcome = differences.finish();
+  progress.finish(fmt::format("Against version {}: {}", backup.position().version(), outcome), differences.bytes());
+}
+
+}  // namespace tidemark::cli

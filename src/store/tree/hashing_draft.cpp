@@ -1,0 +1,40 @@
+#include "store/tree/hashing_draft.h"
+
+#include "page/page_pool.h"
+
+namespace tidemark {
+
+HashingDraft::HashingDraft(const Snapshot& empty, Visitor on_record)
+    : empty_(empty),
+      on_record_(std::move(on_record)),
+      builder_(empty.pages(), [this](const auto& fill, Version birth) {
+        Page* page = PagePool::take(pages().geometry().page_size);
+        const PageHandle owner = PageHandle::adopt(page);
+        fill(*page);
+        return Ref{birth, page->hash(), ++pages_};
+      }) {}
+
+Ref HashingDraft::add_page(unsigned level, std::span<const Cell> cells, Version birth, const Ref* /*held*/) {
+  const Ref ref = builder_.add_page(level, cells, birth, nullptr);
+  if (level != 0) return ref;
+  for (const Cell& cell : cells) {
+    ++keys_;
+    key_value_bytes_ += cell.key.size() + (cell.large() ? cell.large_size : cell.value.size());
+    if (on_record_) on_record_(cell.key.str(), cell.large() ? large_values_[cell.ref.hash] : cell.value);
+  }
+  large_values_.clear();
+  return ref;
+}
+
+Ref HashingDraft::add_value(Bytes value, Version birth, const Ref* /*held*/) {
+  const Ref ref = builder_.add_value(value, birth, nullptr);
+  if (on_record_) large_values_.emplace(ref.hash, value);
+  return ref;
+}
+
+Ref HashingDraft::amend_page(const Ref& /*held*/, const Page& /*page*/, std::span<const Amendment> /*amendments*/,
+                             Version /*birth*/) {
+  fail(Code::kCorrupt, "a snapshot builds on a page that it does not have");
+}
+
+}  // namespace tidemark
