@@ -181,8 +181,9 @@ void add_loss_options(App& app, auto& command) {
 
 void add_recovery_commands(App& root) {
   {
-    auto [app, local] = add_command(root, "verify", run_verify, "Check every page of a stopped node, or of a backup",
-                                    "tidemark verify /srv/freight\ntidemark verify /media/usb/freight.backup");
+    auto [app, local] =
+        add_command(root, "verify", run_verify, "Check every page of a stopped node, or of a backup",
+                    "tidemark verify /srv/freight\ntidemark verify /media/usb/freight.backup");
     add_local(app, local);
     app.get_option("dir")->description("The data directory, or a backup file");
   }

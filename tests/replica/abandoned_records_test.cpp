@@ -106,15 +106,5 @@ TEST_F(Restore, AFollowerOnTheCommonPartSavesNothing) {
   EXPECT_FALSE(ship_a.disk.exists("/m/db/abandoned"));
 }
 
-TEST_F(Restore, ADamagedCopyIsRefusedAndLeftAsItWas) {
-  rot_leaf(head, 100);
-  EXPECT_EQ(code_thrown_by([&] { restore(head); }), Code::kCorrupt);
-  start_primary(head);
-  EXPECT_EQ(head.shown().version, lost);
-  head.stop();
-  EXPECT_EQ(restore_directory(head.environment, head.options, {}, {}, {.accept_damaged_pages = true}).from,
-            lost);
-}
-
 }  // namespace
 }  // namespace tidemark

@@ -1,5 +1,5 @@
-// Merges a backup's records with a running node's, both in key order, and writes what would turn the node's into
-// the backup's. Each key stands alone, so the node's are read as they are, with no pin.
+// Merges a backup's records with a running node's, both in key order, and writes what would turn the node's
+// into the backup's. Each key stands alone, so the node's are read as they are, with no pin.
 #include "cli/remote/connect.h"
 #include "cli/shell/files.h"
 #include "cli/shell/progress.h"
@@ -64,13 +64,15 @@ class Differences {
   std::string finish() {
     delete_before(std::nullopt);
     output_.finish();
-    return fmt::format("{} records to change back, {} to put back and {} to delete", changed_, missing_, added_);
+    return fmt::format("{} records to change back, {} to put back and {} to delete", changed_, missing_,
+                       added_);
   }
   [[nodiscard]] uint64_t bytes() const { return output_.size(); }
 
  private:
   void delete_before(std::optional<Bytes> key) {
-    for (const auto* now = live_.front(); now != nullptr && (!key || now->first < *key); now = live_.front()) {
+    for (const auto* now = live_.front(); now != nullptr && (!key || now->first < *key);
+         now = live_.front()) {
       append_json_deletion(line_, now->first);
       end_line();
       ++added_;
@@ -113,7 +115,8 @@ void run_diff(const DiffCommand& command) {
     return true;
   });
   const std::string outcome = differences.finish();
-  progress.finish(fmt::format("Against version {}: {}", backup.position().version(), outcome), differences.bytes());
+  progress.finish(fmt::format("Against version {}: {}", backup.position().version(), outcome),
+                  differences.bytes());
 }
 
 }  // namespace tidemark::cli

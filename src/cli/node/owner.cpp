@@ -19,7 +19,7 @@ struct Owner {
 };
 
 std::optional<Owner> owner_of(const Path& path) {
-  struct stat status {};
+  struct stat status{};
   if (stat(path.c_str(), &status) != 0) return std::nullopt;
   return Owner{status.st_uid, status.st_gid};
 }
@@ -36,7 +36,8 @@ Owner node_owner(const Local& local) {
   if (const auto owner = owner_of(local.directory / "data")) return *owner;
   // A new node's secrets are not given to a user merely because it is made below that user's directory.
   const Owner owner = nearest_owner(local.directory);
-  return nearest_owner(state_directory_or_default(local.state_directory)).user == owner.user ? owner : Owner();
+  return nearest_owner(state_directory_or_default(local.state_directory)).user == owner.user ? owner
+                                                                                             : Owner();
 }
 
 }  // namespace
@@ -47,7 +48,8 @@ void create_files_as_owner(const Local& local) {
   if (owner.user == 0) return;
   if (prctl(PR_SET_SECUREBITS, prctl(PR_GET_SECUREBITS) | SECBIT_NO_SETUID_FIXUP) != 0 ||
       setegid(owner.group) != 0 || seteuid(owner.user) != 0) {
-    fail(Code::kInvalid, "{} belongs to user {}, and root cannot make files for it here ({}); run this as that user",
+    fail(Code::kInvalid,
+         "{} belongs to user {}, and root cannot make files for it here ({}); run this as that user",
          local.directory.string(), owner.user, std::generic_category().message(errno));
   }
 }

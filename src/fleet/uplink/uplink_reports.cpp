@@ -115,7 +115,8 @@ void Uplink::pulse_down(const std::optional<Heartbeat>& heartbeat) {
   const bool fed = !view_.source.empty() && (last_pulse_down_ <= view_.hears_primary_until ||
                                              view_.transfer.kind != TransferKind::kNone);
   // The pulse that comes with a welcome may have no heartbeat.
-  const bool hears_primary = last_pulse_down_ <= view_.hears_primary_until || above_.footing == Footing::kInStep;
+  const bool hears_primary =
+      last_pulse_down_ <= view_.hears_primary_until || above_.footing == Footing::kInStep;
   source_.membership().note_contact(!view_.source.empty() && hears_primary);
   const bool advancing = state == NodeState::kCatchingUp || state == NodeState::kLoading;
   Pulse pulse = above_;

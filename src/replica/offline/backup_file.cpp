@@ -26,7 +26,8 @@ std::unique_ptr<File> open_backup(Disk& disk, const Path& path) {
 class EmptyStore {
  public:
   EmptyStore(Environment environment, const Path& parent, Geometry geometry)
-      : disk_(environment.disk), directory_(parent / fmt::format("tidemark-empty-{:016x}", environment.random.next())) {
+      : disk_(environment.disk),
+        directory_(parent / fmt::format("tidemark-empty-{:016x}", environment.random.next())) {
     disk_.make_directory(directory_);
     Store::create(environment, directory_, geometry, {});
     store_.emplace(environment, directory_, StoreOptions{.cache_bytes = 1 << 20, .log_segment_bytes = 4096});

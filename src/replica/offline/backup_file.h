@@ -14,8 +14,8 @@ class BackupFile {
   [[nodiscard]] const PublicKey& key() const { return header_.key; }
   [[nodiscard]] const Position& position() const { return header_.offer.target; }
   [[nodiscard]] const Revocations& revocations() const { return revocations_; }
-  // Rebuilds every page and keeps none. Throws kCorrupt unless they have the signed root hash, by when `on_record`
-  // has seen every record, in key order. It needs a few KB in `scratch` meanwhile.
+  // Rebuilds every page and keeps none. Throws kCorrupt unless they have the signed root hash, by when
+  // `on_record` has seen every record, in key order. It needs a few KB in `scratch` meanwhile.
   DirectoryReport verify(Environment environment, const Path& scratch, const Visitor& on_record = {});
   // Stages the tree in an empty store, and returns its root, checked against the signed one.
   Ref stage_into(Store& store);

@@ -41,8 +41,8 @@ struct RestorePlan {
 };
 
 struct RestoreChecks {
-  // Called on a primary before anything changes, and throws to refuse. With it, a primary's damaged log is
-  // refused too, as Error(kConflict).
+  // Called on a primary before anything changes, and throws to refuse. With it, a primary's damaged commit
+  // IDs are refused too, as Error(kConflict).
   std::function<void(const RestorePlan&)> approve;
   bool accept_damaged_pages = false;
 };

@@ -24,14 +24,16 @@ class Site {
         options_(options),
         witness_(environment.disk, options.state_directory, options.directory) {}
 
-  // Takes the data as far as it is sound, if the log may be cut. Returns its history, if it has any version.
-  std::optional<Annex> open(bool may_cut_log = true) {
+  // Reads the data as far as it is sound, and leaves the log as it is. Returns its history, if it has any
+  // version.
+  std::optional<Annex> open(bool may_forget_ids = true) {
     StoreOptions settings = with_step_replay(options_.store);
+    settings.keep_log_open = true;
     settings.abandon_damaged_log = true;
-    settings.before_abandoning = [this, may_cut_log](const Error& damage) {
-      if (!may_cut_log) fail(Code::kConflict, "acknowledged commits may be lost: {}", damage.what());
-      spdlog::warn("{} is damaged: {}; taking what is sound", options_.directory.string(), damage.what());
-      witness_.raise(Doubt::kNeedsVoucher);
+    settings.before_abandoning = [this, may_forget_ids](const Error& damage) {
+      if (!may_forget_ids)
+        fail(Code::kConflict, "the IDs of acknowledged commits may be lost: {}", damage.what());
+      accept_damage(damage.what());
     };
     store_ = std::make_unique<Store>(environment_, options_.directory, settings);
     const Label label = store_->current()->label();
@@ -40,6 +42,12 @@ class Site {
     auto annex = Annex::of(label);
     if (annex) held_ = annex->lineage->point_at(label.version);
     return annex;
+  }
+
+  // Gives up what could not be replayed. It must come before any other change of the store.
+  void end_replay() {
+    if (const auto gap = store_->log_gap(); gap && !gap->torn) accept_damage(gap->cause);
+    store_->end_replay();
   }
 
   void require_sound(const RestoreProgress& progress) {
@@ -57,6 +65,8 @@ class Site {
     plan.witnessed = testimony_ && testimony_->primary && testimony_->doubt == Doubt::kNone;
     const Point shown = testimony_ && testimony_->shown.version >= held_.version ? testimony_->shown : held_;
     if (kept.loses(shown)) plan.losses.push_back(fmt::format("this node has had version {}", shown.version));
+    if (const auto gap = store_ ? store_->log_gap() : std::nullopt; gap && !gap->torn)
+      plan.losses.push_back(gap->cause);
     if (testimony_ && testimony_->fenced_by != 0)
       plan.losses.push_back(fmt::format("another node has shown it version {}", testimony_->fenced_by));
     return plan;
@@ -147,6 +157,11 @@ class Site {
   [[nodiscard]] Version version() const { return label().version; }
 
  private:
+  void accept_damage(std::string_view cause) {
+    spdlog::warn("{} is damaged: {}; taking what is sound", options_.directory.string(), cause);
+    witness_.raise(Doubt::kNeedsVoucher);
+  }
+
   Environment environment_;
   const ReplicaOptions& options_;
   Witness witness_;
@@ -175,15 +190,15 @@ bool holds_key_of(const PublicKey& key, Disk& disk, const Path& directory) {
   return true;
 }
 
-Annex open_with_data(Site& site, const Path& directory, bool may_cut_log = true) {
-  auto annex = site.open(may_cut_log);
+Annex open_with_data(Site& site, const Path& directory, bool may_forget_ids = true) {
+  auto annex = site.open(may_forget_ids);
   if (!annex) fail(Code::kInvalid, "{} holds no version yet; restore it from a backup", directory.string());
   site.identify(annex->key);
   return std::move(*annex);
 }
 
-// A follower's log holds nothing that its primary did not have first.
-bool may_cut_log(Disk& disk, const Path& directory, const RestoreChecks& checks) {
+// Only a primary's are of any use.
+bool may_forget_ids(Disk& disk, const Path& directory, const RestoreChecks& checks) {
   return !checks.approve || !disk.exists(directory / kKeyFile);
 }
 
@@ -192,7 +207,7 @@ Restored restore_in_place(Environment environment, const ReplicaOptions& options
   require_database(environment.disk, options.directory);
   Site site(environment, options);
   const Annex annex =
-      open_with_data(site, options.directory, may_cut_log(environment.disk, options.directory, checks));
+      open_with_data(site, options.directory, may_forget_ids(environment.disk, options.directory, checks));
   const bool primary = holds_key_of(annex.key, environment.disk, options.directory);
   Label label = site.label();
   const Version from = label.version;
@@ -200,6 +215,7 @@ Restored restore_in_place(Environment environment, const ReplicaOptions& options
   if (primary) label = site.jumped(*annex.lineage, site.plan_jump(from), label.restore_id);
   if (!checks.accept_damaged_pages) site.require_sound(progress);
   if (primary && checks.approve) checks.approve(site.plan_restore({annex.lineage, from}));
+  site.end_replay();
   site.relabel(label);
   return site.testify(primary, from);
 }
@@ -209,11 +225,12 @@ Restored restore_from(Environment environment, const ReplicaOptions& options, Ba
   const Position& position = backup.position();
   const bool primary = holds_key_of(backup.key(), environment.disk, options.directory);
   Site site(environment, options);
-  const bool has_data = environment.disk.exists(options.directory) && Store::exists(environment.disk, options.directory);
+  const bool has_data =
+      environment.disk.exists(options.directory) && Store::exists(environment.disk, options.directory);
   if (has_data) {
     std::optional<Annex> old;
     try {
-      old = site.open(may_cut_log(environment.disk, options.directory, checks));
+      old = site.open(may_forget_ids(environment.disk, options.directory, checks));
     } catch (const Error& error) {
       // Damage is a good reason for a restore.
       if (error.code() != Code::kCorrupt) throw;
@@ -261,6 +278,8 @@ Restored promote_directory(Environment environment, const ReplicaOptions& option
   Site site(environment, options);
   const Annex annex = open_with_data(site, options.directory);
   require_same_database(key.public_key(), "the key", annex.key, options.directory.string());
+  site.end_replay();
+  site.identify(annex.key);  // again, since a log that was cut leaves a doubt in the witness
   const Version from = site.version();
   const Label label =
       site.jumped(*annex.lineage, site.plan_jump(from), site.restore_id_to_keep(annex.lineage));

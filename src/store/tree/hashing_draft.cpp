@@ -32,8 +32,8 @@ Ref HashingDraft::add_value(Bytes value, Version birth, const Ref* /*held*/) {
   return ref;
 }
 
-Ref HashingDraft::amend_page(const Ref& /*held*/, const Page& /*page*/, std::span<const Amendment> /*amendments*/,
-                             Version /*birth*/) {
+Ref HashingDraft::amend_page(const Ref& /*held*/, const Page& /*page*/,
+                             std::span<const Amendment> /*amendments*/, Version /*birth*/) {
   fail(Code::kCorrupt, "a snapshot builds on a page that it does not have");
 }
 

@@ -1,5 +1,5 @@
-// A draft that keeps no page, only its hash, so that a whole tree can be checked and read without room for it.
-// It can build nothing that refers to earlier pages' content, as a snapshot does not.
+// A draft that keeps no page, only its hash, so that a whole tree can be checked and read without room for
+// it. It can build nothing that refers to earlier pages' content, as a snapshot does not.
 #pragma once
 
 #include <map>
@@ -10,8 +10,8 @@ namespace tidemark {
 
 class HashingDraft final : public Draft {
  public:
-  // `empty` has no keys. `on_record`, if set, sees each leaf's records as the leaf is added, and its result is
-  // ignored.
+  // `empty` has no keys. `on_record`, if set, sees each leaf's records as the leaf is added, and its result
+  // is ignored.
   HashingDraft(const Snapshot& empty, Visitor on_record);
 
   [[nodiscard]] const Snapshot& base() const override { return empty_; }
