@@ -7,7 +7,10 @@ install(EXPORT TidemarkTargets NAMESPACE Tidemark:: FILE TidemarkConfig.cmake DE
 write_basic_package_version_file(TidemarkConfigVersion.cmake COMPATIBILITY SameMinorVersion)
 install(FILES ${PROJECT_BINARY_DIR}/TidemarkConfigVersion.cmake DESTINATION lib/cmake/Tidemark)
 
-install(DIRECTORY docs/ DESTINATION share/doc/tidemark)
+# Laid out as in the source, so that the manual's links work.
+install(DIRECTORY docs examples journal DESTINATION share/doc/tidemark
+  PATTERN node_modules EXCLUDE PATTERN __pycache__ EXCLUDE)
+install(FILES README.md CHANGELOG.md DESTINATION share/doc/tidemark)
 install(FILES packaging/primary.toml packaging/follower.toml DESTINATION share/tidemark)
 install(FILES packaging/sysusers.conf DESTINATION lib/sysusers.d RENAME tidemark.conf)
 install(FILES packaging/tmpfiles.conf DESTINATION lib/tmpfiles.d RENAME tidemark.conf)

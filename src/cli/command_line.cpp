@@ -266,6 +266,9 @@ void add_data_commands(App& root) {
     add_remote(app, command.remote);
     add_file(app, command, "Records with the fields key and value, or - for standard input");
     add_format(app, command.format);
+    Option* column = add_text(app, "--key-column", "NAME", command.key_column,
+                              "Read CSV with any columns: this is the key, and the others become JSON");
+    add_text(app, "--key-prefix", "TEXT", command.key_prefix, "Goes before each such key")->needs(column);
     app.add_flag("--resume", command.resume, "Skip what an earlier import of this file committed");
     add_state_directory(app, command.state_directory, "Where to note how far it got");
     app.add_flag("--no-sort{false}", command.sort,

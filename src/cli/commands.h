@@ -105,7 +105,9 @@ struct TokenCommand {
 };
 
 struct ImportCommand : FileCommand {
-  std::string format;  // empty to go by the file's ending
+  std::string format;      // empty to go by the file's ending
+  std::string key_column;  // empty for records with the fields key and value
+  std::string key_prefix;
   bool resume = false;
   Path state_directory;
   bool sort = true;

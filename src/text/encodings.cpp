@@ -91,6 +91,12 @@ bool decode_base64(Bytes text, std::string& bytes) {
   return true;
 }
 
+void append_json_string(std::string& out, Bytes text) {
+  out += '"';
+  append_escaped(out, text);
+  out += '"';
+}
+
 void append_json_member(std::string& out, Bytes name, Bytes bytes) {
   const bool is_text = is_utf8(bytes);
   out.append("\"").append(name).append(is_text ? "\":\"" : "_base64\":\"");

@@ -17,6 +17,8 @@ void append_base64(std::string& out, Bytes bytes);
 // Takes only the standard alphabet, with padding and no spaces. Returns whether `text` was that.
 [[nodiscard]] bool decode_base64(Bytes text, std::string& bytes);
 
+// Appends UTF-8 text in quotes.
+void append_json_string(std::string& out, Bytes text);
 // Appends "name":"text", or "name_base64":"..." for bytes that are not UTF-8.
 void append_json_member(std::string& out, Bytes name, Bytes bytes);
 // Appends {"key":...,"value":...} in the same way.

@@ -57,6 +57,18 @@ def test_the_package_names_its_dependencies_and_configuration(package):
         assert (package / path.lstrip("/")).is_file()
 
 
+def test_the_package_holds_what_its_manual_links_to(package):
+    manual = package / "usr/share/doc/tidemark"
+    links = {
+        (page.parent / target).resolve()
+        for page in [manual / "README.md", *manual.glob("docs/*.md")]
+        for target in re.findall(r"\]\(([^)#:]+)[#)]", page.read_text())
+    }
+    assert manual / "examples/prometheus/alerts.yml" in links
+    assert [link for link in links if not link.exists()] == []
+    assert not list(manual.rglob("node_modules"))
+
+
 def test_the_units_commands_run_a_fleet(package, lab):
     """Each unit's command line and option file, with / moved to the unpacked package."""
     lab.run("init", package / "srv/tidemark/primary", "--state-dir", package / "var/lib/tidemark")

@@ -82,9 +82,12 @@ class Importer {
   void read_and_commit() {
     std::exception_ptr bad_input;
     try {
-      choose_format(command_.format, command_.file).read(file_, [this](Bytes key, RecordValue value) {
-        take(key, value);
-      });
+      const RecordSink sink = [this](Bytes key, RecordValue value) { take(key, value); };
+      if (command_.key_column.empty()) {
+        choose_format(command_.format, command_.file).read(file_, sink);
+      } else {
+        read_spreadsheet(file_, command_.key_column, command_.key_prefix, sink);
+      }
     } catch (const Error&) {
       if (is_taking_) throw;
       bad_input = std::current_exception();
@@ -172,6 +175,10 @@ class Importer {
 
 }  // namespace
 
-void run_import(const ImportCommand& command) { Importer(command).run(); }
+void run_import(const ImportCommand& command) {
+  if (!command.key_column.empty() && command.format == kJsonLines.name)
+    fail(Code::kInvalid, "--key-column is for CSV; in JSON Lines, a value may be an object already");
+  Importer(command).run();
+}
 
 }  // namespace tidemark::cli

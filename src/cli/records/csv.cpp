@@ -3,12 +3,10 @@
 #include <algorithm>
 #include <vector>
 
-#include "cli/records/csv_rows.h"
+#include "cli/records/csv_table.h"
 
 namespace tidemark::cli {
 namespace {
-
-constexpr size_t kMaxHeaderBytes = size_t{64} << 10;
 
 bool is_header(CsvRow row) {
   const auto has = [&](Field plain, Field encoded) {
@@ -20,38 +18,11 @@ bool is_header(CsvRow row) {
   return has(kKey, kKeyBase64) && has(kValue, kValueBase64);
 }
 
-// The header is the one row whose content is known, so it decides the dialect and no data is guessed at.
-CsvDialect find_dialect(Bytes start) {
-  for (const char delimiter : Bytes(",;\t|")) {
-    std::optional<std::string> first_name;
-    try {
-      uint64_t line = 0;
-      CsvPiece(start, {delimiter, true}).visit(line, [&](CsvRow row) {
-        if (!first_name && is_header(row)) first_name = row.front();
-      });
-    } catch (const BadRecord&) {
-      // Only the header matters here.
-    }
-    if (!first_name) continue;
-    const size_t separator = start.find(delimiter, start.find(*first_name));
-    return {delimiter, start.substr(separator + 1).starts_with(' ')};
-  }
-  return {};
-}
-
 class TableReader {
  public:
   explicit TableReader(const RecordSink& sink) : decoder_(sink) {}
 
-  [[nodiscard]] bool has_header() const { return !columns_.empty(); }
-
   void take(CsvRow row) {
-    if (!has_header()) return take_header(row);
-    if (row.size() != columns_.size()) {
-      throw BadRecord(fmt::format(
-          "the row has {} fields and the header {}{}", row.size(), columns_.size(),
-          row.size() > columns_.size() ? ": put quotes round a field that holds the separator" : ""));
-    }
     Fields fields;
     for (size_t index = 0; index < row.size(); ++index) {
       if (!columns_[index]) continue;
@@ -64,11 +35,12 @@ class TableReader {
     decoder_.deliver(fields);
   }
 
- private:
   void take_header(CsvRow row) {
-    if (row.front().starts_with("sep=")) return;  // Excel's hint
-    if (!is_header(row))
-      throw BadRecord("the first row must be a header that names the columns key and value");
+    if (!is_header(row)) {
+      throw BadRecord(
+          "the first row must be a header that names the columns key and value; for other columns, give "
+          "--key-column");
+    }
     for (const Bytes name : row) {
       const auto field = field_named(name);
       if (field && std::ranges::count(columns_, field) > 0) {
@@ -79,17 +51,16 @@ class TableReader {
     }
   }
 
+ private:
   RecordDecoder decoder_;
   IgnoredFields ignored_;
   std::vector<std::optional<Field>> columns_;
 };
 
 void read_csv(InputFile& file, const RecordSink& sink) {
-  const Bytes block = first_text_block(file);
   TableReader table(sink);
-  read_csv_rows(file, block, find_dialect(block.substr(0, kMaxHeaderBytes)),
-                [&](CsvRow row) { table.take(row); });
-  if (!table.has_header()) BadRecord("the file is empty: it lacks even the header").throw_at(file, 1);
+  read_csv_table(
+      file, is_header, [&](CsvRow row) { table.take_header(row); }, [&](CsvRow row) { table.take(row); });
 }
 
 bool reads_as_formula(Bytes text) {

@@ -61,11 +61,17 @@ Bytes first_text_block(InputFile& file) {
   return block;
 }
 
-std::optional<Field> field_named(Bytes name) {
+Bytes trimmed(Bytes name) {
   while (name.starts_with(' ')) name.remove_prefix(1);
   while (name.ends_with(' ')) name.remove_suffix(1);
+  return name;
+}
+
+bool same_name(Bytes a, Bytes b) { return equal_ignoring_case(trimmed(a), trimmed(b)); }
+
+std::optional<Field> field_named(Bytes name) {
   for (const Field field : {kKey, kValue, kKeyBase64, kValueBase64}) {
-    if (equal_ignoring_case(name, kFieldNames[field])) return field;
+    if (same_name(name, kFieldNames[field])) return field;
   }
   return {};
 }

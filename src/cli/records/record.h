@@ -34,6 +34,10 @@ extern const RecordFormat kCsv;
 // The format of that name, or without one the format that the file's ending suggests.
 const RecordFormat& choose_format(std::string_view name, const Path& file);
 
+// Reads CSV with any columns. The key is `prefix` and that column's cell, and the value is a JSON object of
+// the other cells.
+void read_spreadsheet(InputFile& file, Bytes key_column, Bytes prefix, const RecordSink& sink);
+
 struct BadRecord : std::runtime_error {
   using runtime_error::runtime_error;
   [[noreturn]] void throw_at(const InputFile& file, uint64_t line) const;
@@ -46,7 +50,9 @@ enum Field : uint8_t { kKey, kValue, kKeyBase64, kValueBase64 };
 constexpr std::array<Bytes, 4> kFieldNames = {"key", "value", "key_base64", "value_base64"};
 using Fields = std::array<std::optional<Bytes>, kFieldNames.size()>;
 
-// Ignores case and surrounding spaces.
+Bytes trimmed(Bytes name);
+// Both ignore case and surrounding spaces.
+bool same_name(Bytes a, Bytes b);
 std::optional<Field> field_named(Bytes name);
 
 class RecordDecoder {

@@ -1,0 +1,13 @@
+// CSV with a header, and rows of its width.
+#pragma once
+
+#include "cli/records/csv_rows.h"
+
+namespace tidemark::cli {
+
+// The separator is the one with which `is_header` accepts a row. `take_header` gets the first row, whatever
+// it is.
+void read_csv_table(InputFile& file, const std::function<bool(CsvRow)>& is_header,
+                    const CsvRowSink& take_header, const CsvRowSink& take_row);
+
+}  // namespace tidemark::cli
