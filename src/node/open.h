@@ -8,6 +8,8 @@
 #include <vector>
 
 #include "fleet/tuning.h"
+#include "group/coordinator.h"
+#include "group/tuning.h"
 #include "io/executor.h"
 #include "node/node.h"
 #include "replica/options.h"
@@ -40,10 +42,24 @@ struct FollowerNodeOptions : NodeOptions {
   uint64_t max_bytes_per_second = 0;   // 0 for no cap
 };
 
+// Members reach each other at their fleet addresses. An empty name stands for that address.
+struct MemberNodeOptions : NodeOptions {
+  std::string group;
+  std::string key;             // the content of primary.key; the network must use its own_token()
+  std::string advertise;       // where others reach fleet_listen; empty for fleet_listen itself
+  std::string client_address;  // where clients reach this member
+  std::string http_address;    // likewise, or empty
+  GroupTuning group_tuning;
+};
+
 std::unique_ptr<Node> open_primary(Environment environment, Scheduler& scheduler, Network& network,
                                    PrimaryNodeOptions options);
 std::unique_ptr<Node> open_follower(Environment environment, Scheduler& scheduler, Network& network,
                                     FollowerNodeOptions options);
+// The coordinator must outlive it. A primary's directory founds the group, if the coordinator knows of none.
+// Any other joins it, and is created if it is missing.
+std::unique_ptr<Node> open_member(Environment environment, Scheduler& scheduler, Network& network,
+                                  Coordinator& coordinator, MemberNodeOptions options);
 
 // For a promotion: brings a stopped follower's directory up to the most advanced node that it knows of, or
 // that `peers` names by fleet address. Keep the node until `done` has the version reached, or

@@ -6,13 +6,17 @@
 #include <vector>
 
 #include "fleet/follower_row.h"
+#include "group/status.h"
 #include "store/store.h"
 
 namespace tidemark {
 
-enum class Role : uint8_t { kPrimary, kFollower };
+enum class Role : uint8_t { kPrimary, kFollower, kStandby };
 
-constexpr std::string_view role_name(Role role) { return role == Role::kPrimary ? "primary" : "follower"; }
+constexpr std::string_view role_name(Role role) {
+  if (role == Role::kStandby) return "standby";
+  return role == Role::kPrimary ? "primary" : "follower";
+}
 
 struct NodeStatus {
   Role role = Role::kPrimary;
@@ -53,6 +57,7 @@ struct NodeStatus {
   uint64_t free_disk_bytes = 0;
   uint64_t needed_disk_bytes = 0;  // in state no_space, an estimate of what is missing
   StoreStats store;
+  std::optional<GroupStatus> group;  // on a member
 
   // On a primary every follower that it has known, and on a relay those below it. In order of name.
   std::vector<FollowerRow> fleet;

@@ -1,0 +1,47 @@
+// What a member reports of its group.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+namespace tidemark {
+
+struct GroupRow {
+  std::string name;
+  std::string fleet_address;
+  std::string client_address;
+  std::string http_address;  // empty if it has none
+  bool self = false;
+  bool primary = false;
+  bool counts = false;  // toward a majority; false while it joins
+  // Only a primary knows these of the others.
+  bool reachable = false;
+  uint64_t version = 0;  // that it has synced
+  uint64_t last_contact_ms = 0;
+};
+
+struct GroupStatus {
+  std::string name;
+  uint64_t term = 0;
+  // On a primary, whether a majority answers it. On a standby, whether it hears such a primary.
+  bool has_majority = false;
+  uint64_t takeovers = 0;           // times that this member became the primary
+  std::string coordinator_trouble;  // empty if etcd answered when it was last asked
+  std::vector<GroupRow> members;    // in order of name
+
+  [[nodiscard]] size_t counting() const {
+    size_t count = 0;
+    for (const GroupRow& row : members) count += row.counts ? 1 : 0;
+    return count;
+  }
+  // Null while this member knows of none.
+  [[nodiscard]] const GroupRow* primary() const {
+    for (const GroupRow& row : members) {
+      if (row.primary) return &row;
+    }
+    return nullptr;
+  }
+};
+
+}  // namespace tidemark

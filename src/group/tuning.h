@@ -1,0 +1,29 @@
+// Every size and interval of a group's logic. The defaults suit production; a simulation shrinks them.
+#pragma once
+
+#include <chrono>
+
+#include "io/environment.h"
+
+namespace tidemark {
+
+struct GroupTuning {
+  using Millis = std::chrono::milliseconds;
+
+  Duration tick = Millis(25);
+  Duration heartbeat = Millis(75);
+  // A member that has heard the primary grants no term for this long. The primary answers reads for four
+  // fifths of it, so every member must have the same.
+  Duration silence = Millis(750);
+  Duration retry = Millis(150);  // of an election, a dial or a write
+  Duration coordinator_interval = Millis(2000);
+  Duration fleet_interval = Millis(2000);  // between copies of the list of followers
+  Duration patience = Millis(5000);        // for a switchover, a removal or a piece of a copy
+
+  // Of applied entries, in memory and on disk. A standby that is further behind is sent pages.
+  size_t kept_bytes = size_t{64} << 20;
+  size_t window_bytes = size_t{4} << 20;  // of entries that are sent and not yet acknowledged
+  size_t piece_bytes = size_t{1} << 20;   // of a message on a link, and of a copy
+};
+
+}  // namespace tidemark
