@@ -20,6 +20,7 @@ Meter Meter::operator-(const Meter& earlier) const {
           fleet_bytes_received - earlier.fleet_bytes_received,
           snapshots - earlier.snapshots,
           page_bytes_written - earlier.page_bytes_written,
+          bodies_encoded - earlier.bodies_encoded,
           device - earlier.device};
 }
 
@@ -77,6 +78,7 @@ Meter NodeUnderTest::meter() const {
           count("fleet_bytes_received"),
           count("snapshots_applied"),
           page_bytes,
+          count("bodies_encoded"),
           computer ? computer->disk().traffic() : DeviceTraffic{}};
 }
 

@@ -17,7 +17,8 @@ struct Meter {
   double fleet_bytes_received = 0;
   double snapshots = 0;
   double page_bytes_written = 0;  // as the node counts them
-  DeviceTraffic device;           // only on a computer of its own
+  double bodies_encoded = 0;
+  DeviceTraffic device;  // only on a computer of its own
 
   Meter operator-(const Meter& earlier) const;
   [[nodiscard]] double cores() const { return cpu_seconds / time; }

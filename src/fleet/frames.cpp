@@ -61,6 +61,15 @@ auto fields(Is<MendReply> auto& v) { return std::tie(v.serial, v.target, v.chunk
 auto fields(Is<Revoked> auto& v) { return std::tie(v.list); }
 auto fields(Is<ListMark> auto& v) { return std::tie(v.edition, v.serial); }
 auto fields(Is<Members> auto& v) { return std::tie(v.since, v.fleet); }
+auto fields(Is<CopyRequest> auto& v) {
+  return std::tie(v.serial, v.base, v.held, v.narrow, v.round_trip_ms, v.resumed, v.chunk);
+}
+auto fields(Is<CopyStart> auto& v) {
+  return std::tie(v.serial, v.target, v.body_id, v.floor, v.first_chunk, v.bytes_before);
+}
+auto fields(Is<CopyCredit> auto& v) { return std::tie(v.serial, v.until); }
+auto fields(Is<CopyPiece> auto& v) { return std::tie(v.serial, v.piece); }
+auto fields(Is<CopyEnd> auto& v) { return std::tie(v.serial); }
 
 // The fields that protocol 2 added to a record of protocol 1, sent after its others. They keep their defaults
 // when they come from an older node. Step and Piece can have none, since both ends count their bytes.

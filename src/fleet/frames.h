@@ -216,11 +216,51 @@ struct Revoked {
   std::string list;  // Revocations::encode()
 };
 
+// Copies of bodies, which a relay gets for its followers beside its own data.
+
+constexpr size_t kMostCopies = 16;  // at once, on one link
+
+// For a body that serves that base, or for the rest of the body `resumed`, from `chunk` on.
+struct CopyRequest {
+  uint64_t serial = 0;
+  std::optional<Position> base;
+  Version held = 0;
+  bool narrow = false;
+  uint64_t round_trip_ms = 0;  // of the link of the follower that needs it
+  std::optional<Offer> resumed;
+  uint64_t chunk = 0;
+};
+
+struct CopyStart {
+  uint64_t serial = 0;
+  Position target;
+  uint64_t body_id = 0;
+  Version floor = 0;
+  uint64_t first_chunk = 0;
+  uint64_t bytes_before = 0;
+};
+
+// The relay takes the chunks before this one.
+struct CopyCredit {
+  uint64_t serial = 0;
+  uint64_t until = 0;
+};
+
+struct CopyPiece {
+  uint64_t serial = 0;
+  Piece piece;
+};
+
+// From the source, it has no such body or no more of it. From the relay, it wants no more.
+struct CopyEnd {
+  uint64_t serial = 0;
+};
+
 // A frame's first byte is its place in this list, so new kinds go at the end.
-using Frame =
-    std::variant<Hello, Refusal, Welcome, Redirect, Ask, Answer, Ack, Report, Ping, Holders, Question,
-                 Voucher, Pulse, NewLineage, Step, BodyStart, Piece, BodyLost, RepairRequest, RepairReply,
-                 Revoked, Waiting, Members, Proof, MendRequest, MendReply>;
+using Frame = std::variant<Hello, Refusal, Welcome, Redirect, Ask, Answer, Ack, Report, Ping, Holders,
+                           Question, Voucher, Pulse, NewLineage, Step, BodyStart, Piece, BodyLost,
+                           RepairRequest, RepairReply, Revoked, Waiting, Members, Proof, MendRequest,
+                           MendReply, CopyRequest, CopyStart, CopyCredit, CopyPiece, CopyEnd>;
 
 Message encode_frame(const Frame& frame);
 // Throws Error(kCorrupt), or Error(kInvalid) for an unknown version.

@@ -83,6 +83,7 @@ NodeStatus ReplicaNode::common_status(const ReplicaHealth& health, const Source*
   if (source != nullptr) {
     status.direct_followers = source->counts().followers;
     status.bodies_encoded = source->counts().bodies_encoded;
+    status.bodies_copied = source->counts().bodies_copied;
     status.spool_bytes = source->counts().spool_bytes;
   }
   return status;

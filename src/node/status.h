@@ -51,6 +51,7 @@ struct NodeStatus {
 
   uint64_t direct_followers = 0;  // fed by this node
   uint64_t bodies_encoded = 0;    // catch-up deltas and snapshots that this node made
+  uint64_t bodies_copied = 0;     // those that it asked its source for instead
   uint64_t spool_bytes = 0;
   uint64_t damaged_ranges = 0;
   std::string abandoned_file;  // the latest that holds records of versions that this node had to give up

@@ -50,8 +50,7 @@ void Holds::review(const StoreStats& stats, const BytesByVersion& held_disk, uin
     const std::lock_guard lock(mutex_);
     std::erase_if(pins_, [now = clock_.now()](const auto& pin) { return pin.second.expiry <= now; });
     std::erase_if(holds_, [](const auto& hold) { return hold.second.let_go.expired(); });
-    const auto counts = [now = clock_.now()](const auto& hold) { return hold.second.counts_from <= now; };
-    const size_t holders = pins_.size() + std::ranges::count_if(holds_, counts);
+    const size_t holders = versions_held();
     const uint64_t disk_bytes = holders_part(held_disk);
     const double share = std::max(holders == 0 ? 0 : spent(stats, disk_bytes, holders),
                                   crowding(stats, disk_bytes, free_disk_bytes));
@@ -74,6 +73,17 @@ void Holds::review(const StoreStats& stats, const BytesByVersion& held_disk, uin
         disk_bytes >> 20, stats.held_memory_bytes >> 20, free_disk_bytes >> 20, count);
   }
   for (const auto& let_go : evicted) (*let_go)();
+}
+
+// Holders of one version keep the same pages, so they count as one.
+size_t Holds::versions_held() const {
+  size_t versions = pins_.size();
+  std::optional<Version> counted;
+  for (const auto& [version, hold] : holds_) {
+    if (hold.counts_from > clock_.now() || pins_.contains(version)) continue;
+    if (std::exchange(counted, version) != version) ++versions;
+  }
+  return versions;
 }
 
 bool Holds::oldest_is_pin() const {

@@ -34,6 +34,7 @@ class Holds {
   };
 
   void require_room() const;
+  [[nodiscard]] size_t versions_held() const;
   [[nodiscard]] bool oldest_is_pin() const;
   // Leaves out what other snapshots keep, such as the node's own: ending a holder would not free it.
   [[nodiscard]] uint64_t holders_part(const BytesByVersion& held_disk) const;

@@ -88,6 +88,7 @@ Json describe(const Context& context, const NodeStatus& status) {
           {"fleet_bytes_sent", status.fleet_bytes_sent},
           {"direct_followers", status.direct_followers},
           {"bodies_encoded", status.bodies_encoded},
+          {"bodies_copied", status.bodies_copied},
           {"spool_bytes", status.spool_bytes},
           {"damaged_ranges", status.damaged_ranges},
           {"abandoned_file", status.abandoned_file},

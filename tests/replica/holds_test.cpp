@@ -63,6 +63,17 @@ TEST_F(HoldsTest, ABriefHoldEndsALoneHolderOnlyIfItLasts) {
   EXPECT_TRUE(ended);
 }
 
+TEST_F(HoldsTest, TransfersOfOneVersionCountAsALoneHolder) {
+  Holds holds(world.clock, head.options);
+  bool ended = false;
+  const auto one = holds.hold(1, [&] { ended = true; }, true);
+  const auto other = holds.hold(1, [&] { ended = true; }, true);
+  world.scheduler.run_for(10min);
+  holds.review({.held_memory_bytes = 2 * head.options.store.cache_bytes + (uint64_t{128} << 20)}, {},
+               kPlenty);
+  EXPECT_FALSE(ended);
+}
+
 // The reader stands in for the node's own snapshots, which keep what a checkpoint replaces for a moment.
 TEST_F(HoldsTest, APinIsNotChargedForWhatOtherSnapshotsKeep) {
   constexpr uint64_t kBudget = 16 << 10;

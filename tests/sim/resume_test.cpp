@@ -60,7 +60,8 @@ TEST_P(Resuming, ShortContactsAddUpWhateverTheTargetAndTheSource) {
     EXPECT_LE(directory_bytes(ship), base + 1.2 * cluster.primary().status().store.used_bytes);
     // About a third of the leaves change, and every spool goes.
     cluster.writer.load(0.04);
-    cluster.run_for(3s);
+    cluster.run_for(settings.fleet.drop_limit + 3s);
+    ASSERT_EQ(cluster.primary().status().spool_bytes + relay.status().spool_bytes, 0);
     ship.options.primaries = {cluster.machines[contact % 2].address()};
     cluster.start(ship);
     const uint64_t until = received(cluster, ship) + transfer / 5;

@@ -36,16 +36,22 @@ class FleetRun {
   }
 
  private:
+  using Meters = std::map<const NodeUnderTest*, Meter>;
+
   void start_followers() {
     const unsigned relays = options_.followers - std::min(options_.followers, options_.returning);
     const auto victims = static_cast<unsigned>(std::ceil(options_.relay_kill_fraction * relays));
     // Victims join between depots, so that they are found at every depth of the tree.
     report_.step("seeding {} relays by snapshot", relays);
+    const double began = now();
     for (unsigned index = 0; index < relays; ++index) {
       const bool victim = index * victims % relays < victims;
       rig_.deployment.add_follower(victim ? std::string(kVictims) : "depot", Route::kRelay).start();
     }
     rig_.await_caught_up(rig_.deployment.followers());
+    report_.figure("all seeded after", "{:.1f} s", now() - began);
+    report_.headline("seeded_s", now() - began);
+    report_encoding({});
     for (NodeUnderTest* ship : rig_.seed(options_.returning, std::string(kShips), Route::kLinkToAnywhere)) {
       ship->link->set_shape(parse_link_shape(options_.link));
     }
@@ -108,6 +114,8 @@ class FleetRun {
       rig_.pass_time(away - kGapSeconds);
     });
     std::vector<uint64_t> bytes;
+    Meters before{{&rig_.primary(), rig_.primary().meter()}};
+    for (const NodeUnderTest* node : rig_.deployment.followers()) before[node] = node->meter();
     phase("return", [&] {
       const double start = now();
       for (NodeUnderTest* ship : ships) {
@@ -123,6 +131,28 @@ class FleetRun {
     const auto [least, most] = std::ranges::minmax(bytes);
     report_.figure("bytes to a ship, hold too", "{:.1f} to {:.1f} MB", static_cast<double>(least) / kMb,
                    static_cast<double>(most) / kMb);
+    report_encoding(std::move(before));
+  }
+
+  // The work of the primary and the relays since those readings, or since they started.
+  void report_encoding(Meters before) {
+    const Meter primary = rig_.primary().meter() - before[&rig_.primary()];
+    double bodies = 0;
+    std::vector<double> seconds;
+    for (const NodeUnderTest* node : rig_.deployment.followers()) {
+      if (node->group == kShips) continue;
+      const Meter used = node->meter() - before[node];
+      bodies += used.bodies_encoded;
+      seconds.push_back(used.cpu_seconds);
+    }
+    report_.figure("bodies encoded", "{} by the primary, {} by relays", primary.bodies_encoded, bodies);
+    report_.figure("the primary took", "{:.2f} s of processor time, and sent {:.1f} MB", primary.cpu_seconds,
+                   primary.fleet_bytes_sent / kMb);
+    if (seconds.empty()) return;
+    std::ranges::sort(seconds);
+    report_.figure("a relay took",
+                   "{:.2f} s of processor time at least, {:.2f} at the median and {:.2f} at most",
+                   seconds.front(), seconds[seconds.size() / 2], seconds.back());
   }
 
   void report_costs(const std::string& group) {
@@ -152,7 +182,7 @@ class FleetRun {
   const Options& options_;
   Report& report_;
   WatchersByGroup groups_;
-  std::map<const NodeUnderTest*, Meter> meters_;
+  Meters meters_;
   std::vector<Phase> phases_;
 };
 

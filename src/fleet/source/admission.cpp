@@ -115,6 +115,7 @@ void Source::admit(Child& child, Hello& hello) {
                                  if (Child* woken = find(serial)) woken->feed->pump();
                                });
                              });
+  child.copies = std::make_unique<CopyFeed>(context_, *child.link, spools_, *live_, hello.member.row.id);
   ++counts_.followers;
   sealed();
   handle(child, hello.ask);

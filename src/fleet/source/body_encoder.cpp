@@ -12,19 +12,20 @@ constexpr uint64_t kMostBestChunks = 64;
 
 }  // namespace
 
-BodyEncoder::BodyEncoder(const FleetContext& context, std::shared_ptr<Body> body, const Sealed& target,
+BodyEncoder::BodyEncoder(const FleetContext& context, std::shared_ptr<Body> body, SealedPtr target,
                          std::function<void()> walked)
     : context_(context),
       body_(std::move(body)),
+      target_(std::move(target)),
       walked_(std::move(walked)),
-      encoder_(std::make_shared<Encoder>(target.snapshot, body_->floors(),
+      encoder_(std::make_shared<Encoder>(target_->snapshot, body_->floors(),
                                          ChunkLimits{.bytes = context.tuning.chunk_bytes})) {
   auto let_go = [&loop = context.loop, weak = std::weak_ptr(body_)] {
     loop.post([weak] {
       if (const auto held = weak.lock()) held->cut("its version holds too many old pages");
     });
   };
-  hold_ = context.replica.hold(target.position.version(), std::move(let_go), true);
+  hold_ = context.replica.hold(target_->position.version(), std::move(let_go), true);
 }
 
 void BodyEncoder::walk(unsigned helpers) {

@@ -10,18 +10,20 @@ namespace tidemark {
 class BodyEncoder : public std::enable_shared_from_this<BodyEncoder> {
  public:
   // `walked` is called after each walk.
-  BodyEncoder(const FleetContext& context, std::shared_ptr<Body> body, const Sealed& target,
+  BodyEncoder(const FleetContext& context, std::shared_ptr<Body> body, SealedPtr target,
               std::function<void()> walked);
 
   // Walks the tree for one more chunk, with that many threads to help read it.
   void walk(unsigned helpers);
   [[nodiscard]] bool walking() const { return walking_; }
+  [[nodiscard]] const SealedPtr& target() const { return target_; }
 
  private:
   void pack_chunk(Chunk chunk);
 
   const FleetContext& context_;
   const std::shared_ptr<Body> body_;
+  const SealedPtr target_;
   const std::function<void()> walked_;
   const std::shared_ptr<Encoder> encoder_;
   std::shared_ptr<void> hold_;

@@ -9,11 +9,6 @@ namespace {
 
 constexpr std::chrono::seconds kLongestBurst(1);
 
-bool is_recent(const std::optional<Position>& base, const Position& target, const FleetTuning& tuning) {
-  return base &&
-         target.header.commit_time_ms <= base->header.commit_time_ms + to_millis(4 * tuning.spool_linger);
-}
-
 }  // namespace
 
 Feed::Feed(const FleetContext& context, Link& link, Spools& spools, std::shared_ptr<Lane> lane,
@@ -39,6 +34,7 @@ void Feed::take(Ask ask) {
   held_ = ask.held;
   position_ = want_ ? want_->base : std::nullopt;
   lineage_sent_ = {};
+  copy_asked_ = false;
   if (want_ && !want_->partial) spools_.forget_absent(follower_);
   pump();
 }
@@ -86,7 +82,7 @@ bool Feed::send_next() {
   } else if (send_step()) {
     return true;
   }
-  return send_body(Floors(position_ ? position_->version() : 0), true);
+  return send_body(std::nullopt);
 }
 
 // Every step rewrites the pages above its leaves, where one body for many steps writes each page once.
@@ -106,18 +102,21 @@ bool Feed::outrun() {
 bool Feed::send_first() {
   if (const std::optional<Partial>& partial = want_->partial) {
     const SealedPtr& target = lane_->head();
-    if (!target) return false;
-    const Relation relation = relate(partial->offer.target, target->position);
-    if (auto body = fresh_ || relation == Relation::kAbandoned ? nullptr : spools_.resumable(*partial)) {
+    const Relation relation = target ? relate(partial->offer.target, target->position) : Relation::kAhead;
+    const bool same_body = !fresh_ && relation != Relation::kAbandoned && partial->offer.body_id != kNoBodyId;
+    if (auto body = same_body ? spools_.resumable(*partial) : nullptr) {
       spdlog::info("resuming the transfer to {} at chunk {}", name_, partial->chunks);
       start_body(std::move(body), {.offer = partial->offer, .first_chunk = partial->chunks});
       return true;
     }
 
+    const CopyRequest rest{
+        .round_trip_ms = to_millis(flow_.round_trip()), .resumed = partial->offer, .chunk = partial->chunks};
+    if (same_body && partial->chunks > 0 && spools_.copier().awaits(rest, copy_asked_))
+      return wait_for_body();
     if (relation == Relation::kAhead) return false;
     if (relation == Relation::kSame || relation == Relation::kAncestor) {
-      auto body = queue_for(
-          {.head = target, .floors = partial->floors, .shareable = false, .narrow = flow_.narrow()});
+      auto body = queue_for({.head = target, .floors = partial->floors, .shareable = false});
       if (!body) return wait_for_body();
       spdlog::info("resuming the transfer to {} toward version {}", name_, target->position.version());
       const Offer offer{body->target(), partial->offer.base, body->id(), true};
@@ -125,7 +124,7 @@ bool Feed::send_first() {
       return true;
     }
   }
-  if (want_->damaged() || fresh_) return send_body(want_->base ? want_->floors : Floors(), false);
+  if (want_->damaged() || fresh_) return send_body(want_->floors);
   want_.reset();
   return true;
 }
@@ -149,23 +148,24 @@ bool Feed::send_step() {
   return true;
 }
 
-bool Feed::send_body(const Floors& floors, bool shareable) {
-  const SealedPtr target = lane_->head();
-  if (!target || context_.now() < next_body_) return false;
+bool Feed::send_body(const std::optional<Floors>& floors) {
+  if (context_.now() < next_body_) return false;
   const bool repair = want_ && want_->damaged();
-  const Relation relation = position_ ? relate(*position_, target->position) : Relation::kAbandoned;
-  const bool delta = relation == Relation::kAncestor || (relation == Relation::kSame && repair);
-  const Version held = std::max(held_, position_ ? position_->version() : 0);
-  const bool snapshot = relation == Relation::kAbandoned && target->position.version() >= held;
-  if (!delta && !snapshot) return false;
-
-  const bool recent = delta && is_recent(position_, target->position, context_.tuning);
-
-  auto body =
-      queue_for({target, position_, held, delta ? floors : Floors(), shareable, recent, flow_.narrow()});
-  if (!body) return wait_for_body();
-  spdlog::log(recent ? spdlog::level::debug : spdlog::level::info, "sending {} version {} as {}", name_,
-              body->target().version(),
+  Need need = need_of(context_.tuning, lane_->head(), position_, held_);
+  const bool level = repair && need.head && position_ && position_->point() == need.head->position.point();
+  const bool own_delta = floors && (level || (need.floors && need.floors->lowest() != 0));
+  if (own_delta) need.floors = floors;
+  need.shareable = !floors;
+  need.recent = need.recent || level;
+  // With nothing newer here, there may still be a body that this relay is receiving.
+  const bool due = need.floors.has_value();
+  if (!due && lane_->pace() != Duration::zero()) return false;
+  const bool recent = need.recent;
+  auto body = due ? queue_for(std::move(need)) : spools_.find(need);
+  if (!body) return due && wait_for_body();
+  const bool delta = position_ && (own_delta || body->floors().lowest() != 0);
+  spdlog::log(recent || (delta && !due) ? spdlog::level::debug : spdlog::level::info,
+              "sending {} version {} as {}", name_, body->target().version(),
               delta ? fmt::format("a delta from version {}", position_->version()) : "a snapshot");
   const Offer offer{body->target(), delta ? position_->point() : Point{}, body->id()};
   start_body(std::move(body), {.offer = offer, .repair = repair && delta});
@@ -173,8 +173,10 @@ bool Feed::send_body(const Floors& floors, bool shareable) {
   return true;
 }
 
-std::shared_ptr<Body> Feed::queue_for(const Need& need) {
-  auto body = spools_.obtain(need);
+std::shared_ptr<Body> Feed::queue_for(Need need) {
+  need.narrow = flow_.narrow();
+  need.round_trip_ms = to_millis(flow_.round_trip());
+  auto body = spools_.obtain(need, copy_asked_);
   queued_at_ = body ? std::nullopt : std::optional(queued_at_.value_or(context_.now()));
   return body;
 }
@@ -183,6 +185,7 @@ void Feed::start_body(std::shared_ptr<Body> body, BodyStart start) {
   if (const Body::Part* part = body->part(start.first_chunk)) start.bytes_before = part->bytes_before;
   position_ = body->target();
   after_body_ = true;
+  copy_asked_ = false;
   sending_ =
       std::make_shared<BodyReader>(context_, std::move(body), follower_, start.first_chunk, flow_.narrow());
   spools_.forget_absent(follower_);

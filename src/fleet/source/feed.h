@@ -45,13 +45,14 @@ class Feed {
   bool send_next();
   bool send_first();
   bool send_step();
-  bool send_body(const Floors& floors, bool shareable);
+  // `floors` are those of a body that must be made for this follower alone.
+  bool send_body(const std::optional<Floors>& floors);
   bool send_piece();
 
   // Whether the follower applies steps more slowly than they are made, and so should get bodies for now.
   bool outrun();
   // Null if it must wait.
-  std::shared_ptr<Body> queue_for(const Need& need);
+  std::shared_ptr<Body> queue_for(Need need);
   void start_body(std::shared_ptr<Body> body, BodyStart start);
   void send_data(Message frame);
   // Returns false.
@@ -74,6 +75,7 @@ class Feed {
   std::optional<Want> want_;  // until the first transfer for it begins
   bool fresh_ = false;
   bool after_body_ = false;
+  bool copy_asked_ = false;  // for the next body
   Version held_ = 0;
   std::optional<Position> position_;
   Digest lineage_sent_{};

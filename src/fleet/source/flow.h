@@ -20,6 +20,7 @@ class Flow {
   // Throws Error(kCorrupt) if it counts more than was sent.
   void take(const Ack& ack, Instant now);
 
+  [[nodiscard]] Duration round_trip() const { return round_trip_; }
   [[nodiscard]] uint64_t sent() const { return sent_; }
   [[nodiscard]] uint64_t applied() const { return applied_; }
   // Whether the follower has room for another chunk.

@@ -9,6 +9,8 @@ namespace {
 constexpr double kStalenessWeight = 3;
 // The rest of the extra cost is left for the body to grow stale.
 constexpr double kMostFloorCost = 0.75 * kMostExtraCost;
+// About a quarter of a second of encoding.
+constexpr uint64_t kMostRecentCommits = 250'000;
 
 double cost_of(const Position& newest, Version floor, Version base, Version target) {
   const auto commits = [&](Version from, Version to) {
@@ -31,6 +33,28 @@ uint64_t commits_between(const Lineage& lineage, Version from, Version to) {
   return commits;
 }
 
+bool is_recent(const FleetTuning& tuning, const Position& base, const Position& target) {
+  const std::chrono::milliseconds span(target.header.commit_time_ms -
+                                       std::min(target.header.commit_time_ms, base.header.commit_time_ms));
+  return span <= std::chrono::ceil<std::chrono::milliseconds>(tuning.spool_linger) &&
+         commits_between(*target.lineage, base.version(), target.version()) <= kMostRecentCommits;
+}
+
+Need need_of(const FleetTuning& tuning, SealedPtr head, std::optional<Position> base, Version held) {
+  Need need{.head = std::move(head), .base = std::move(base), .held = held};
+  if (need.base) need.held = std::max(held, need.base->version());
+  if (!need.head) return need;
+  const Position& target = need.head->position;
+  const Relation relation = need.base ? relate(*need.base, target) : Relation::kAbandoned;
+  if (need.base && relation == Relation::kAncestor) {
+    need.floors = Floors(need.base->version());
+    need.recent = is_recent(tuning, *need.base, target);
+  } else if (relation == Relation::kAbandoned && target.version() >= need.held) {
+    need.floors = Floors();
+  }
+  return need;
+}
+
 std::optional<double> extra_cost(const Need& need, Version floor, const Position& target, double churn) {
   if (!need.shareable || target.version() <= need.held) return std::nullopt;
   const Relation from_base = need.base ? relate(*need.base, target) : Relation::kAbandoned;
@@ -48,6 +72,11 @@ std::optional<double> extra_cost(const Need& need, Version floor, const Position
   // Only a version past the jump shows a follower that its own was abandoned.
   if (target.version() < newest.lineage->latest_jump()) return std::nullopt;
   return behind ? churn : 0;
+}
+
+bool may_end_at(const Need& need, const Position& target) {
+  const auto cost = need.base ? extra_cost(need, need.base->version(), target, 0) : std::nullopt;
+  return cost && *cost <= kMostExtraCost - kMostFloorCost;
 }
 
 Version shared_floor(Version base, const Position& target, std::span<const Version> others) {

@@ -4,6 +4,7 @@
 #include <optional>
 #include <span>
 
+#include "fleet/tuning.h"
 #include "replica/replica.h"
 #include "transfer/floors.h"
 
@@ -19,9 +20,15 @@ struct Need {
   Version held = 0;              // no earlier target is of use
   std::optional<Floors> floors;  // of a body that is made here; nothing if the head is of no use
   bool shareable = true;         // the floors are just the base, or 0, and any stored body will do
-  bool recent = false;           // the base is at most a minute or so old
+  bool recent = false;           // the base is so new that the body is short
   bool narrow = false;           // as in Flow
+  uint64_t round_trip_ms = 0;    // of the follower's link
 };
+
+// For a delta if the base is in the head's history, and for a snapshot if it is missing or was abandoned.
+Need need_of(const FleetTuning& tuning, SealedPtr head, std::optional<Position> base, Version held);
+// Whether a delta between the two is short.
+bool is_recent(const FleetTuning& tuning, const Position& base, const Position& target);
 
 // How many commits lie after `from` and up to `to` in that history. A jump in versions counts for none.
 uint64_t commits_between(const Lineage& lineage, Version from, Version to);
@@ -30,6 +37,9 @@ uint64_t commits_between(const Lineage& lineage, Version from, Version to);
 // all. A delta's cost is judged by numbers of commits, and a snapshot's by the `churn` since, as a part of
 // its size.
 std::optional<double> extra_cost(const Need& need, Version floor, const Position& target, double churn);
+
+// Whether a new delta for that need may end at this earlier target instead of the head.
+bool may_end_at(const Need& need, const Position& target);
 
 // The floor for a new delta from `base`: the earliest of the other followers' versions that costs it little.
 Version shared_floor(Version base, const Position& target, std::span<const Version> others);

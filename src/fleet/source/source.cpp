@@ -54,7 +54,10 @@ void Source::accept(std::unique_ptr<Link> link) {
           },
       .drained =
           [this, serial] {
-            if (Child* drained = find(serial); drained != nullptr && drained->feed) drained->feed->pump();
+            Child* drained = find(serial);
+            if (drained == nullptr || !drained->feed) return;
+            drained->feed->pump();
+            drained->copies->pump();
           },
       .closed =
           [this, serial](const Error& error) {
@@ -85,6 +88,8 @@ void Source::receive(Child& child, const Message& message) try {
           handle(child, record);
         } else if constexpr (std::same_as<T, Ack>) {
           child.feed->take(record);
+        } else if constexpr (requires { child.copies->take(record); }) {
+          child.copies->take(record);
         } else if constexpr (std::same_as<T, Holders>) {
           for (const Holder& holder : record.holders) upstream_.take(holder);
         } else if constexpr (std::same_as<T, RepairReply>) {
@@ -198,6 +203,7 @@ void Source::close(Child& child, const std::optional<Frame>& farewell) {
   if (child.feed) {
     roster_.mark_absent(child.member.row.id);
     child.feed.reset();
+    child.copies.reset();
     --counts_.followers;
   }
   context_.loop.post([this, serial = child.serial] { children_.erase(serial); });
@@ -223,6 +229,10 @@ void Source::pump_all() {
   std::ranges::stable_sort(feeds, {},
                            [](const Feed* feed) { return feed->queued_at().value_or(Instant::max()); });
   for (Feed* feed : feeds) feed->pump();
+  for (auto& [serial, child] : children_) {
+    if (child.copies) child.copies->pump();
+  }
+  counts_.bodies_copied = spools_.bodies_copied();
   counts_.bodies_encoded = spools_.bodies_begun();
   counts_.spool_bytes = spools_.bytes();
 }
@@ -249,6 +259,7 @@ void Source::lift_paces() {
 
 void Source::withhold(const Point& abandoned) {
   withheld_ = abandoned;
+  spools_.retire_all();
   sealed();
 }
 
@@ -256,7 +267,19 @@ void Source::forward(LiveStep step) {
   if (listening_) live_->add(std::move(step));
 }
 
+// Followers may be sent here while a snapshot arrives, but none is while this relay is behind.
+void Source::forward(const BodyStart* start) {
+  const bool of_use = listening_ && start != nullptr && (start->offer.base.none() || !children_.empty());
+  copier().receive(of_use ? start : nullptr);
+}
+
+void Source::forget_forwarded() {
+  live_->forget_steps();
+  spools_.retire_all();
+}
+
 void Source::broadcast(const Pulse& pulse) {
+  copier().set_footing(pulse);
   const bool news = pulse.footing != pulse_.footing;
   pulse_ = pulse;
   clones_.name_in(pulse_);

@@ -7,6 +7,7 @@
 #include <map>
 
 #include "fleet/source/clones.h"
+#include "fleet/source/copy_feed.h"
 #include "fleet/source/feed.h"
 #include "fleet/source/membership.h"
 #include "fleet/source/revocation_file.h"
@@ -35,6 +36,7 @@ class Source {
   struct Counts {
     std::atomic<uint64_t> followers;
     std::atomic<uint64_t> bodies_encoded;
+    std::atomic<uint64_t> bodies_copied;
     std::atomic<uint64_t> spool_bytes;
   };
 
@@ -51,7 +53,9 @@ class Source {
   void sealed();
   // For a relay's steps, as they arrive. Its followers check them for themselves.
   void forward(LiveStep step);
-  void forget_forwarded() { live_->forget_steps(); }
+  // The same for the body that it is being sent.
+  void forward(const BodyStart* start);
+  void forget_forwarded();
   // A restore or promotion has dropped this relay's version, so it feeds nothing until it has another.
   void withhold(const Point& abandoned);
   // Lets paced followers have the newest version now.
@@ -66,6 +70,7 @@ class Source {
   // The followers that it feeds and has heard from lately.
   [[nodiscard]] unsigned load() const;
   [[nodiscard]] unsigned bodies() const { return spools_.encoding(); }
+  [[nodiscard]] Copier& copier() { return spools_.copier(); }
   [[nodiscard]] Membership& membership() { return membership_; }
   // Both may be read from any thread.
   [[nodiscard]] Roster& roster() { return roster_; }
@@ -83,6 +88,7 @@ class Source {
     bool closing = false;
     // Once admitted.
     std::unique_ptr<Feed> feed;
+    std::unique_ptr<CopyFeed> copies;
     uint64_t run = 0;
     Member member;
     bool tied = false;

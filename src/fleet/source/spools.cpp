@@ -18,11 +18,16 @@ Spools::Spools(const FleetContext& context, const Roster& roster, std::function<
       roster_(roster),
       space_{.directory = context.directory / "spool",
              .changed =
-                 [this, changed = std::move(changed)] {
-                   encode();
+                 [this, changed] {
+                   space_.consumed();
                    changed();
                  },
-             .consumed = [this] { encode(); }} {
+             .consumed =
+                 [this] {
+                   encode();
+                   copier_.review();
+                 }},
+      copier_(context, std::bind_front(&Spools::keep_copy, this), std::move(changed)) {
   Disk& disk = context.environment.disk;
   try {
     if (!disk.exists(space_.directory)) return;
@@ -32,17 +37,27 @@ Spools::Spools(const FleetContext& context, const Roster& roster, std::function<
   }
 }
 
-std::shared_ptr<Body> Spools::obtain(const Need& need) {
+std::shared_ptr<Body> Spools::obtain(const Need& need, bool& asked) {
   if (auto body = find(need)) return body;
-  return need.floors ? begin(need) : nullptr;
+  if (!need.floors) return nullptr;
+  // A short body costs less to make here than to wait for.
+  const bool copy = need.shareable && !need.recent;
+  if (copy &&
+      copier_.awaits(
+          {.base = need.base, .held = need.held, .narrow = need.narrow, .round_trip_ms = need.round_trip_ms},
+          asked))
+    return nullptr;
+  return begin(need);
 }
+
+bool Spools::can_encode_for_relays() const { return context_.id == 0 || (encoding() == 0 && !yielding_); }
 
 std::shared_ptr<Body> Spools::find(const Need& need) const {
   std::shared_ptr<Body> cheapest;
   double least_cost = kMostExtraCost;
   for (const Entry& entry : entries_) {
     const Body& body = *entry.body;
-    if (!entry.shareable || !body.whole()) continue;
+    if (!entry.shareable || entry.retired || body.target().version() <= need.held || !body.whole()) continue;
     const std::optional<uint64_t> size = body.estimated_bytes();
     const double churn =
         size ? static_cast<double>(churn_bytes_ - entry.churn_bytes) / static_cast<double>(*size) : 0;
@@ -59,21 +74,49 @@ std::shared_ptr<Body> Spools::begin(const Need& need) {
       entries_, [&](const Entry& entry) { return entry.recent == need.recent && entry.hungry(); });
   if (rivals >= context_.tuning.max_encoders) return nullptr;
 
-  const Position& target = need.head->position;
+  SealedPtr target = need.head;
   Floors floors = *need.floors;
   if (const Version base = floors.lowest(); need.shareable && base != 0 && !need.recent) {
+    // A long body holds its version for minutes, and there is room for only a few such versions.
+    for (const Entry& entry : entries_) {
+      if (entry.encoder && may_end_at(need, entry.body->target())) target = entry.encoder->target();
+    }
     std::vector<Version> others;
     for (const FollowerRow& row : roster_.rows()) others.push_back(row.version);
-    floors = Floors(shared_floor(base, target, others));
+    floors = Floors(shared_floor(base, need.head->position, others));
   }
-  tree_bytes_ = target.header.most_pages * need.head->snapshot->pages().geometry().page_size;
-  set_budget();
-  auto body = std::make_shared<Body>(
-      context_, space_, Body::Plan{context_.environment.random.next() | 1U, target, std::move(floors)});
-  entries_.push_back({body, std::make_shared<BodyEncoder>(context_, body, *need.head, [this] { encode(); }),
-                      need.shareable, need.recent, churn_bytes_});
+  Entry& entry = add({context_.environment.random.next() | 1U, target->position, std::move(floors)});
+  entry.encoder =
+      std::make_shared<BodyEncoder>(context_, entry.body, std::move(target), [this] { encode(); });
+  entry.shareable = need.shareable;
+  entry.recent = need.recent;
   ++bodies_begun_;
-  return body;
+  return entry.body;
+}
+
+std::shared_ptr<Body> Spools::keep_copy(Body::Plan plan, Origin origin) {
+  const SealedPtr newest = context_.replica.newest();
+  const bool recent = origin == Origin::kReceived && newest && plan.floors.lowest() != 0 &&
+                      is_recent(context_.tuning, newest->position, plan.target);
+  Entry& entry = add(std::move(plan));
+  entry.shareable = true;
+  entry.recent = recent;
+  entry.origin = origin;
+  if (origin == Origin::kCopied) ++bodies_copied_;
+  return entry.body;
+}
+
+Spools::Entry& Spools::add(Body::Plan plan) {
+  const SealedPtr newest = context_.replica.newest();
+  const Geometry geometry = newest ? newest->snapshot->pages().geometry() : Geometry();
+  tree_bytes_ = plan.target.header.most_pages * geometry.page_size;
+  set_budget();
+  return entries_.emplace_back(
+      Entry{.body = std::make_shared<Body>(context_, space_, std::move(plan)), .churn_bytes = churn_bytes_});
+}
+
+void Spools::retire_all() {
+  for (Entry& entry : entries_) entry.retired = true;
 }
 
 // Bodies that a link is waiting for come first. The others run ahead in the order begun, to let their
@@ -107,7 +150,7 @@ void Spools::encode(bool tick) {
 
 std::shared_ptr<Body> Spools::resumable(const Partial& partial) const {
   const auto found = std::ranges::find_if(entries_, [&](const Entry& entry) {
-    return entry.body->id() == partial.offer.body_id &&
+    return !entry.retired && entry.body->id() == partial.offer.body_id &&
            entry.body->target().header == partial.offer.target.header &&
            entry.body->has_or_awaits(partial.chunks);
   });
@@ -121,11 +164,13 @@ void Spools::forget_absent(uint64_t follower) {
 unsigned Spools::encoding() const { return std::ranges::count_if(entries_, &Entry::running); }
 
 void Spools::tick() {
+  copier_.review();
   if (entries_.empty()) return;
   const uint64_t spare = set_budget();
   const FleetTuning& tuning = context_.tuning;
   for (Entry& entry : entries_) {
-    if (entry.running()) entry.work += tuning.tick;
+    if (entry.encoder ? entry.running() : entry.body->open() && entry.body->has_room())
+      entry.work += tuning.tick;
     const bool pressed = space_.spent() || entries_.size() > kManyBodies;
     entry.body->review(pressed ? std::min(tuning.drop_limit, tuning.spool_keep)
                                : entry.extended(tuning.spool_keep));
@@ -163,8 +208,9 @@ void Spools::drop_unused() {
   std::erase_if(entries_, [&](const Entry& entry) {
     const auto since = entry.body->unused_since();
     const Duration linger = entry.recent ? context_.tuning.ring_reach : context_.tuning.spool_linger;
-    return since &&
-           (pressed || entry.encoder || !entry.body->whole() || now - *since > entry.extended(linger));
+    // Followers may yet come for what this node receives anyway, and for what is all there.
+    const bool may_serve = entry.origin == Origin::kReceived || (!entry.body->open() && entry.body->whole());
+    return since && (pressed || entry.retired || !may_serve || now - *since > entry.extended(linger));
   });
 }
 

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "fleet/source/body_encoder.h"
+#include "fleet/source/copier.h"
 #include "fleet/source/roster.h"
 #include "fleet/source/sharing.h"
 #include "replica/offer.h"
@@ -15,12 +16,20 @@ class Spools {
   // Removes what an earlier run left. `changed` is called when a waiting follower may be able to go on.
   Spools(const FleetContext& context, const Roster& roster, std::function<void()> changed);
 
-  // A body that serves the need, though perhaps with another target. Null if the follower must wait.
-  std::shared_ptr<Body> obtain(const Need& need);
+  // A body that serves the need, though perhaps with another target: one that is here, else a copy from
+  // above, else a new one. Null if the follower must wait. `asked` is as in Copier::awaits.
+  std::shared_ptr<Body> obtain(const Need& need, bool& asked);
+  [[nodiscard]] std::shared_ptr<Body> find(const Need& need) const;
+  // Needs floors. Null if every turn is taken.
+  std::shared_ptr<Body> begin(const Need& need);
+  // The primary has the cores and the cache for it. A relay helps out only when it is idle.
+  [[nodiscard]] bool can_encode_for_relays() const;
   // The body that a follower has part of, if it can go on there.
   [[nodiscard]] std::shared_ptr<Body> resumable(const Partial& partial) const;
   // The follower has moved on from whatever was kept for it.
   void forget_absent(uint64_t follower);
+  // No follower may begin or resume any body that is here now.
+  void retire_all();
   void tick();
   // As in Lane. It tells how stale a snapshot has grown.
   void note_churn(uint64_t bytes) { churn_bytes_ = bytes; }
@@ -29,6 +38,8 @@ class Spools {
 
   [[nodiscard]] uint64_t bytes() const { return space_.bytes; }
   [[nodiscard]] uint64_t bodies_begun() const { return bodies_begun_; }
+  [[nodiscard]] uint64_t bodies_copied() const { return bodies_copied_; }
+  [[nodiscard]] Copier& copier() { return copier_; }
   // The bodies that are being encoded, apart from those that wait for a link.
   [[nodiscard]] unsigned encoding() const;
 
@@ -39,7 +50,9 @@ class Spools {
     bool shareable = false;
     bool recent = false;
     uint64_t churn_bytes = 0;  // when it began
-    Duration work{};           // how long it took to make, without waits for a link
+    Origin origin = Origin::kEncoded;
+    bool retired = false;
+    Duration work{};  // how long it took to make, without waits for a link
 
     [[nodiscard]] bool hungry() const { return encoder && body->hungry(); }
     [[nodiscard]] bool running() const { return hungry() || (encoder && body->has_room()); }
@@ -47,8 +60,8 @@ class Spools {
     [[nodiscard]] Duration extended(Duration time) const { return time + 4 * work; }
   };
 
-  [[nodiscard]] std::shared_ptr<Body> find(const Need& need) const;
-  std::shared_ptr<Body> begin(const Need& need);
+  Entry& add(Body::Plan plan);
+  std::shared_ptr<Body> keep_copy(Body::Plan plan, Origin origin);
   void encode(bool tick = false);
   // Returns the most that the disk can spare.
   uint64_t set_budget();
@@ -59,7 +72,9 @@ class Spools {
   const Roster& roster_;
   SpoolSpace space_;
   std::vector<Entry> entries_;  // oldest first
+  Copier copier_;
   uint64_t bodies_begun_ = 0;
+  uint64_t bodies_copied_ = 0;
   uint64_t churn_bytes_ = 0;
   uint64_t tree_bytes_ = 0;
   bool yielding_ = false;

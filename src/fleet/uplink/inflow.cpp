@@ -59,8 +59,7 @@ void Inflow::stop_taking() {
   holding_ = false;
   expected_.reset();
   lineage_.reset();
-  body_.reset();
-  as_step_.reset();
+  if (std::exchange(body_, nullptr)) events_.body_began(nullptr);
   chunk_ = {};
   transfer_ = {};
   arrived_.clear();
@@ -92,6 +91,7 @@ void Inflow::take(Step& step, const Message& message) {
 void Inflow::take(BodyStart& start) {
   if (!taking_) return;
   if (body_) fail(Code::kCorrupt, "a body begins inside another");
+  events_.body_began(&start);
   body_ = std::make_shared<const Offer>(std::move(start.offer));
   index_ = start.first_chunk;
   const TransferKind kind = body_->base.none() ? TransferKind::kSnapshot
@@ -99,9 +99,6 @@ void Inflow::take(BodyStart& start) {
                                                : TransferKind::kDelta;
   transfer_ = {.kind = kind, .target = body_->target.version(), .bytes_done = start.bytes_before};
   transfer_began_ = context_.now();
-  if (kind == TransferKind::kDelta && index_ == 0 && !body_->builds_on_partial) {
-    as_step_ = {body_->base, body_->target.header};
-  }
 }
 
 void Inflow::take(Piece& piece, const Message& message) {
@@ -109,6 +106,7 @@ void Inflow::take(Piece& piece, const Message& message) {
   if (!body_ || chunk_.size() + piece.bytes.size() > kMaxChunkBytes)
     fail(Code::kCorrupt, "a piece is out of place");
   count(message->size());
+  events_.piece_arrived(piece);
   chunk_ += piece.bytes;
   transfer_.bytes_done += piece.bytes.size();
   transfer_.bytes_total = piece.body_bytes;
@@ -116,23 +114,12 @@ void Inflow::take(Piece& piece, const Message& message) {
       piece.body_bytes == 0 ? piece.permille : transfer_.bytes_done * 1000 / piece.body_bytes;
   transfer_.permille = std::min<uint64_t>(permille, 1000);
   if (!piece.ends_chunk) return;
-  keep_for_forwarding(piece.ends_body);
   OfferPtr offer = body_;
   if (piece.ends_body) {
     body_.reset();
     arrived_.push_back({counts_.received, transfer_, transfer_began_, context_.now()});
   }
   intake_.add({std::move(offer), index_++, std::exchange(chunk_, {}), counts_.received});
-}
-
-// The followers below are most often on the same base. Sent on as a step, a small delta reaches the whole
-// subtree at once, where each level would otherwise apply it and then encode its own.
-void Inflow::keep_for_forwarding(bool last) {
-  if (!as_step_) return;
-  if (transfer_.bytes_done > context_.tuning.step_bytes / 2 || index_ >= kMaxListItems)
-    return as_step_.reset();
-  as_step_->chunks.push_back(chunk_);
-  if (last) events_.step_arrived({body_->base, body_->target, encode_frame(*std::exchange(as_step_, {}))});
 }
 
 void Inflow::count(size_t bytes) {

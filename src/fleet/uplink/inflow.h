@@ -13,6 +13,9 @@ class Inflow {
   struct Events {
     std::function<void(Ack)> acknowledge;
     std::function<void(LiveStep)> step_arrived;
+    // Null when no more of the last one will be taken.
+    std::function<void(const BodyStart*)> body_began = [](const BodyStart*) {};
+    std::function<void(const Piece&)> piece_arrived = [](const Piece&) {};
     // Nothing more is taken until the next expect().
     std::function<void(const Outcome&)> failed;
   };
@@ -57,7 +60,6 @@ class Inflow {
   };
 
   void count(size_t bytes);
-  void keep_for_forwarding(bool last);
   void finish_body();
   void finished(const Outcome& outcome, uint64_t mark);
 
@@ -81,7 +83,6 @@ class Inflow {
 
   LineagePtr lineage_;
   OfferPtr body_;
-  std::optional<Step> as_step_;  // what has come of body_, while it could be forwarded
   uint64_t index_ = 0;
   std::string chunk_;
   TransferProgress transfer_;

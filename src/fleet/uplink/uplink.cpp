@@ -32,6 +32,8 @@ Uplink::Uplink(const FleetContext& context, Follower& follower, UplinkOptions op
                      call_->link->send(encode_frame(ack));
                    },
                .step_arrived = [this](LiveStep step) { source_.forward(std::move(step)); },
+               .body_began = [this](const BodyStart* start) { source_.forward(start); },
+               .piece_arrived = [this](const Piece& piece) { source_.copier().receive(piece); },
                .failed = [this](const Outcome& outcome) { transfer_failed(outcome); }}),
       seeker_(context, *this, options_.addresses, options_.tied),
       lookout_(context, options_.addresses,
@@ -99,6 +101,8 @@ void Uplink::joined(CallPtr call, const Hello& hello, const Welcome& welcome) {
   holders_.clear();
   ++ask_token_;
   inflow_.expect(hello.ask);
+  const bool sparing = options_.pace != Duration::zero() || options_.max_bytes_per_second != 0;
+  source_.copier().attach(sparing ? nullptr : call_->link.get());
   revocations_.send_to(*call_->link);
   echoed_.reset();
   ping();
@@ -157,6 +161,8 @@ void Uplink::received(Call& call, Frame& frame, const Message& message) {
           inflow_.take(record, message);
         } else if constexpr (requires { this->inflow_.take(record); }) {
           inflow_.take(record);
+        } else if constexpr (requires { this->source_.copier().take(record); }) {
+          source_.copier().take(record);
         } else if constexpr (std::same_as<T, BodyLost>) {
           // It counts as no failure here, and the next body may be lost as quickly.
           if (inflow_.taking()) ask_again(context_.tuning.redial);
@@ -266,6 +272,7 @@ void Uplink::drop_source(const std::string& why, bool at_fault) {
   paused_ = false;
   ++ask_token_;
   inflow_.stop_taking();
+  source_.copier().attach(nullptr);
   if (at_fault) seeker_.shun(lost->address);
   // A link that fails as soon as it opens must not be redialled in a tight loop.
   const FleetTuning& tuning = context_.tuning;

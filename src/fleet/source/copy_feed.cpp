@@ -1,0 +1,84 @@
+#include "fleet/source/copy_feed.h"
+
+namespace tidemark {
+
+void CopyFeed::take(CopyRequest request) {
+  if (link_.unsent_bytes() > kMaxMessageBytes) fail(Code::kIo, "the relay asks but does not read");
+  if (copies_.size() >= kMostCopies) return link_.send(encode_frame(CopyEnd{request.serial}));
+  copies_.push_back({std::move(request)});
+  pump();
+}
+
+void CopyFeed::take(const CopyCredit& credit) {
+  for (Copy& copy : copies_) {
+    if (copy.request.serial == credit.serial) copy.until = credit.until;
+  }
+  pump();
+}
+
+void CopyFeed::take(const CopyEnd& end) {
+  copies_.remove_if([&](const Copy& copy) {
+    if (copy.request.serial != end.serial) return false;
+    if (copy.reader) copy.reader->give_up();
+    return true;
+  });
+}
+
+void CopyFeed::pump() {
+  for (Copy& copy : copies_) {
+    if (!copy.reader) begin(copy);
+  }
+  const size_t low_water = context_.tuning.piece_bytes;
+  for (size_t idle = 0; idle < copies_.size();) {
+    if (link_.unsent_bytes() > low_water) {
+      link_.notify_when_drained(low_water);
+      break;
+    }
+    idle = send_piece(copies_.front()) ? 0 : idle + 1;
+    copies_.splice(copies_.end(), copies_, copies_.begin());
+  }
+  copies_.remove_if([](const Copy& copy) { return copy.ended; });
+}
+
+void CopyFeed::begin(Copy& copy) {
+  const CopyRequest& request = copy.request;
+  if (request.resumed && lane_.head() &&
+      relate(request.resumed->target, lane_.head()->position) == Relation::kAbandoned) {
+    return end(copy);
+  }
+  Need need = need_of(context_.tuning, lane_.head(), request.base, request.held);
+  need.narrow = request.narrow;
+  auto body =
+      request.resumed ? spools_.resumable({*request.resumed, request.chunk, Floors()}) : spools_.find(need);
+  if (!body && spools_.copier().awaits(request, copy.asked)) return;
+  if (!body && !request.resumed && need.floors && spools_.can_encode_for_relays()) body = spools_.begin(need);
+  if (!body) return end(copy);
+
+  const uint64_t first = request.resumed ? request.chunk : 0;
+  const Body::Part* part = body->part(first);
+  link_.send(encode_frame(CopyStart{request.serial, body->target(), body->id(), body->floors().lowest(),
+                                    first, part != nullptr ? part->bytes_before : 0}));
+  copy.reader = std::make_unique<BodyReader>(context_, std::move(body), relay_, first, request.narrow);
+}
+
+bool CopyFeed::send_piece(Copy& copy) {
+  if (copy.ended || !copy.reader || copy.reader->chunk() >= copy.until) return false;
+  const uint64_t chunk = copy.reader->chunk();
+  std::optional<Piece> piece = copy.reader->next(context_.tuning.piece_bytes, true);
+  if (!piece) {
+    if (copy.reader->lost()) end(copy);
+    return false;
+  }
+  if (piece->ends_chunk) copy.reader->pass(chunk);
+  copy.ended = piece->ends_body;
+  link_.send(encode_frame(CopyPiece{copy.request.serial, std::move(*piece)}));
+  return true;
+}
+
+void CopyFeed::end(Copy& copy) {
+  if (copy.reader) copy.reader->give_up();
+  copy.ended = true;
+  link_.send(encode_frame(CopyEnd{copy.request.serial}));
+}
+
+}  // namespace tidemark

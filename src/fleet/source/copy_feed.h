@@ -1,0 +1,46 @@
+// The copies of bodies that a source sends to one relay, for that relay's followers: the counterpart of
+// Copier. They go behind the relay's own data, so that its steps do not wait for them.
+#pragma once
+
+#include <list>
+
+#include "fleet/source/body_reader.h"
+#include "fleet/source/lane.h"
+#include "fleet/source/spools.h"
+
+namespace tidemark {
+
+class CopyFeed {
+ public:
+  CopyFeed(const FleetContext& context, Link& link, Spools& spools, const Lane& lane, uint64_t relay)
+      : context_(context), link_(link), spools_(spools), lane_(lane), relay_(relay) {}
+
+  void take(CopyRequest request);
+  void take(const CopyCredit& credit);
+  void take(const CopyEnd& end);
+  // As in Feed.
+  void pump();
+
+ private:
+  struct Copy {
+    CopyRequest request;
+    bool asked = false;  // of this node's own source
+    std::unique_ptr<BodyReader> reader;
+    uint64_t until = 0;
+    bool ended = false;
+  };
+
+  void begin(Copy& copy);
+  // Returns whether it sent anything.
+  bool send_piece(Copy& copy);
+  void end(Copy& copy);
+
+  const FleetContext& context_;
+  Link& link_;
+  Spools& spools_;
+  const Lane& lane_;
+  const uint64_t relay_;
+  std::list<Copy> copies_;  // the next to send is first
+};
+
+}  // namespace tidemark

@@ -1,0 +1,213 @@
+// Bodies that are encoded once, and reach many followers through relays as the same bytes.
+#include "fleet/fleet_rig.h"
+
+namespace tidemark::fleet_test {
+namespace {
+
+constexpr unsigned kKeys = 8000;
+
+class Copies : public Fleet {
+ protected:
+  Host& add_below(const std::string& name, const Host& source) {
+    Host& host = add_relay(name);
+    host.options.source = source.address();
+    return host;
+  }
+  // The primary feeds `upper`, which feeds `left` and `right`.
+  void grow() {
+    load(kKeys);
+    upper = &join(add_relay("upper"));
+    left = &join(add_below("left", *upper));
+    right = &join(add_below("right", *upper));
+  }
+  Host& add_ship(const Host& source) {
+    ships.push_back(&join(add_below(fmt::format("ship{}", ships.size()), source)));
+    return *ships.back();
+  }
+  void commit(int count) {
+    for (int i = 0; i < count; ++i) write(4, kKeys);
+    run_for(1200ms);
+  }
+  // One by one, within a tenth of the time that they are away.
+  void send_ships_away() {
+    for (Host* ship : ships) {
+      commit(100 / static_cast<int>(ships.size()));
+      stop(*ship);
+      network.set_conditions(ship->name, kSlowLink);
+    }
+    commit(1000);
+    run_for(2min);
+    write();
+    run_for(1s);
+    encoded_before = {first.status().bodies_encoded, encoded_by_followers()};
+  }
+  void start_ships() {
+    for (Host* ship : ships) start(*ship);
+  }
+  uint64_t encoded_by_followers() {
+    uint64_t bodies = 0;
+    for (const Host& host : hosts) bodies += host.node ? host.status().bodies_encoded : 0;
+    return bodies;
+  }
+  // Since the ships left: by the primary, and by all others.
+  std::pair<uint64_t, uint64_t> encoded() {
+    return {first.status().bodies_encoded - encoded_before.first,
+            encoded_by_followers() - encoded_before.second};
+  }
+
+  Host* upper = nullptr;
+  Host* left = nullptr;
+  Host* right = nullptr;
+  std::vector<Host*> ships;
+  std::pair<uint64_t, uint64_t> encoded_before;
+};
+
+using Encoded = std::pair<uint64_t, uint64_t>;
+
+TEST_F(Copies, ACrowdSharesOneBodyThatCrossesEachLinkOnce) {
+  grow();
+  for (int i = 0; i < 6; ++i) add_ship(i % 2 == 0 ? *left : *right);
+  send_ships_away();
+  const uint64_t to_upper = received(*upper);
+  const uint64_t to_ship = received(*ships.back());
+  // The last to leave asks first, and the others' bases are all earlier.
+  start(*ships.back());
+  run_for(500ms);
+  for (Host* ship : ships) {
+    if (!ship->node) start(*ship);
+  }
+  ASSERT_TRUE(all_in_step());
+  EXPECT_EQ(encoded(), Encoded(1, 0));
+  EXPECT_LT(received(*upper) - to_upper, 1.1 * (received(*ships.back()) - to_ship));
+  expect_all_exact();
+}
+
+TEST_F(Copies, ASnapshotFlowsThroughEveryLevelAtOnce) {
+  load(kKeys);
+  churn(1);
+  const auto time_to_seed = [&](const std::string& name, int levels) {
+    const Instant began = world.clock.now();
+    for (int level = 0; level < levels; ++level) {
+      const Host& above = level == 0 ? first : hosts.back();
+      network.set_conditions(add_below(fmt::format("{}{}", name, level), above).name,
+                             {.bytes_per_second = 100'000});
+      start(hosts.back());
+    }
+    EXPECT_TRUE(all_in_step(5min));
+    return world.clock.now() - began;
+  };
+  const Duration alone = time_to_seed("lone", 1);
+  EXPECT_LT(time_to_seed("level", 5), alone * 5 / 4);
+  expect_all_exact();
+}
+
+TEST_F(Copies, AShipWhoseRelayDiesGoesOnInTheSameBodyAtAnother) {
+  grow();
+  Host& ship = add_ship(*left);
+  send_ships_away();
+  start(ship);
+  ASSERT_TRUE(within(10s, [&] { return ship.status().transfer.permille > 500; }));
+  lose_power(*left);
+  stop(ship);
+  ship.options.source = right->address();
+  start(ship);
+  ASSERT_TRUE(in_step(ship));
+  EXPECT_EQ(encoded(), Encoded(1, 0));
+  EXPECT_LT(ship.status().fleet_bytes_received, 0.6 * first.status().spool_bytes);
+  expect_all_exact();
+}
+
+TEST_F(Copies, ACopyThatBreaksOffIsTakenUpWhereItStopped) {
+  grow();
+  Host& ship = add_ship(*left);
+  send_ships_away();
+  network.set_conditions("left", {.bytes_per_second = 60'000});
+  start(ship);
+  ASSERT_TRUE(within(10s, [&] { return ship.status().transfer.permille > 400; }));
+  network.cut("upper");
+  ASSERT_TRUE(in_step(ship, 20s));
+  EXPECT_LT(ship.status().fleet_bytes_received, 1.15 * first.status().spool_bytes);
+  expect_all_exact();
+}
+
+TEST_F(Copies, ARelaysStepsDoNotWaitBehindACopy) {
+  grow();
+  Host& ship = add_ship(*left);
+  send_ships_away();
+  network.set_conditions("left", {.bytes_per_second = 100'000});
+  start(ship);
+  ASSERT_TRUE(within(5s, [&] { return ship.status().transfer.permille > 100; }));
+  const Version version = write();
+  EXPECT_TRUE(within(1s, [&] { return left->version() == version; }));
+  EXPECT_LT(ship.status().transfer.permille, 900);
+  expect_all_exact();
+}
+
+TEST_F(Copies, ARelayWithoutRoomPassesACopyOnThroughMemory) {
+  load(kKeys);
+  add_relay("relay").options.fleet.spool_budget_bytes = 1;
+  Host& relay = join(hosts.back());
+  Host& ship = add_ship(relay);
+  send_ships_away();
+  start(ship);
+  uint64_t most = 0;
+  ASSERT_TRUE(within(10s, [&] {
+    most = std::max(most, relay.status().spool_bytes);
+    return ship.state() == NodeState::kInStep;
+  }));
+  EXPECT_EQ(encoded(), Encoded(1, 0));
+  EXPECT_LT(most, first.status().spool_bytes / 2);
+  expect_all_exact();
+}
+
+TEST_F(Copies, ARelayOnAShipEncodesForThoseOnBoard) {
+  load(kKeys);
+  network.set_conditions("primary", kSlowLink);
+  Host& relay = join(add_relay("relay"));
+  Host& cabin = add_ship(relay);
+  send_ships_away();
+  network.set_conditions(cabin.name, {});
+  start(cabin);
+  EXPECT_TRUE(in_step(cabin, 1s));
+  EXPECT_EQ(encoded(), Encoded(0, 1));
+}
+
+TEST_F(Copies, ARelayBelowAnOlderSourceEncodesForItself) {
+  network.set_protocol("upper", 1);
+  grow();
+  add_ship(*left);
+  send_ships_away();
+  start_ships();
+  ASSERT_TRUE(all_in_step(8s));
+  EXPECT_EQ(encoded(), Encoded(0, 1));
+  expect_all_exact();
+}
+
+TEST_F(Copies, ARequestThatIsNeverAnsweredCostsOnlyTime) {
+  grow();
+  add_ship(*left);
+  send_ships_away();
+  network.set_tamper([](const auto&, const auto&, const Message& message) {
+    return std::holds_alternative<CopyRequest>(decode_frame(*message)) ? std::vector<Message>()
+                                                                       : std::vector{message};
+  });
+  start_ships();
+  ASSERT_TRUE(all_in_step(10s));
+  EXPECT_EQ(encoded(), Encoded(0, 1));
+}
+
+TEST_F(Copies, ASpoiltCopyCostsNoSnapshot) {
+  grow();
+  Host& ship = add_ship(*left);
+  send_ships_away();
+  tamper<CopyPiece>([](const auto&, const std::string& to, CopyPiece& copy) {
+    if (to == "left") copy.piece.bytes.back() ^= 1;
+  });
+  start_ships();
+  expect_all_exact();
+  EXPECT_EQ(ship.status().snapshots_applied, 0);
+  EXPECT_GT(ship.status().transfers_refused, 0);
+}
+
+}  // namespace
+}  // namespace tidemark::fleet_test

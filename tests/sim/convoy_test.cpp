@@ -1,0 +1,75 @@
+// A crowd that returns, and a fleet that starts empty: the primary's work must not grow with their size.
+#include "sim/scenario.h"
+
+namespace tidemark::sim {
+namespace {
+
+class Convoy : public Scenario {
+ protected:
+  Convoy() {
+    settings.keys = 2000;
+    settings.readers_keep_versions = false;
+    settings.fleet.chunk_bytes = settings.replica.step_bytes = settings.replica.save_bytes = 8000;
+    settings.fleet.piece_bytes = 2000;
+    settings.fleet.window_bytes = 32'000;
+    settings.fleet.max_children = 3;
+  }
+
+  static uint64_t encoded_by_followers(Cluster& cluster) {
+    uint64_t bodies = 0;
+    for (Machine& machine : cluster.machines)
+      bodies += machine.is_primary || machine.node() == nullptr ? 0 : machine.status().bodies_encoded;
+    return bodies;
+  }
+};
+
+TEST_F(Convoy, ShipsThatLeftOneByOneShareAFewBodiesAndNoRelayEncodes) {
+  settings.relays = 40;
+  settings.followers = 70;
+  Cluster& cluster = begin();
+  const auto commit = [&](int count) {
+    for (; count > 0; --count) {
+      cluster.writer.load(0.005);
+      cluster.run_for(1100ms);
+    }
+  };
+  for (size_t i = settings.relays; i < settings.followers; ++i) {
+    cluster.stop(cluster.follower(i), Stop::kPowerLoss);
+    cluster.network.set_conditions(cluster.follower(i).name, {.bytes_per_second = 50'000, .delay = 50ms});
+    commit(i % 2 == 0 ? 1 : 0);
+  }
+  commit(54);
+  const uint64_t by_primary = cluster.primary().status().bodies_encoded;
+  const uint64_t by_relays = encoded_by_followers(cluster);
+  for (size_t i = settings.relays; i < settings.followers; ++i) cluster.start(cluster.follower(i));
+  converge(10s);
+  EXPECT_LE(cluster.primary().status().bodies_encoded - by_primary, 3);
+  EXPECT_EQ(encoded_by_followers(cluster), by_relays);
+}
+
+TEST_F(Convoy, AWholeTreeIsSeededInLittleMoreThanTheTimeOfOneFollower) {
+  settings.relays = settings.followers = 40;
+  Cluster& cluster = begin();
+  const uint64_t bytes = take_backup(cluster, cluster.primary())->size();
+  const auto time_to_seed = [&](size_t followers) {
+    for (size_t i = 0; i < settings.followers; ++i) cluster.stop(cluster.follower(i), Stop::kKill);
+    cluster.run_for(5min);
+    const Instant began = cluster.clock.now();
+    for (size_t i = 0; i < followers; ++i) {
+      wipe_data(cluster, cluster.follower(i));
+      cluster.network.set_conditions(cluster.follower(i).name, {.bytes_per_second = bytes / 20});
+      cluster.start(cluster.follower(i));
+    }
+    converge(5min);
+    return cluster.clock.now() - began;
+  };
+  const Duration alone = time_to_seed(1);
+  const Duration all = time_to_seed(settings.followers);
+  RecordProperty("ratio", std::to_string(1.0 * all / alone));
+  EXPECT_LT(all, alone * 3 / 2);
+  EXPECT_LE(cluster.primary().status().direct_followers, 2 * settings.fleet.max_children);
+  EXPECT_EQ(encoded_by_followers(cluster), 0);
+}
+
+}  // namespace
+}  // namespace tidemark::sim
