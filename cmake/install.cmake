@@ -13,6 +13,7 @@ install(DIRECTORY docs examples journal DESTINATION share/doc/tidemark
 install(FILES README.md CHANGELOG.md DESTINATION share/doc/tidemark)
 install(FILES packaging/primary.toml packaging/follower.toml DESTINATION share/tidemark)
 install(FILES packaging/sysusers.conf DESTINATION lib/sysusers.d RENAME tidemark.conf)
+install(FILES packaging/modules-load.conf DESTINATION lib/modules-load.d RENAME tidemark.conf)
 install(FILES packaging/tmpfiles.conf DESTINATION lib/tmpfiles.d RENAME tidemark.conf)
 # The units name the program's path, which is known only when installing.
 install(CODE "

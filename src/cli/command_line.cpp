@@ -84,6 +84,7 @@ void add_serving(App& app, Serving& serving, NodeOptions& node) {
   add_path(app, "--tls-cert", "FILE", server.tls_cert, "A PEM certificate: clients must then use TLS");
   add_path(app, "--tls-key", "FILE", server.tls_key, "The certificate's key");
   add_megabytes(app, "--cache-mb", node.store.cache_bytes, 1, "Memory for pages");
+  add_text(app, "--congestion-control", "NAME", serving.congestion_control, "For fleet links, if allowed");
   add_text(app, "--log-level", "LEVEL", serving.log_level, "How much to log")
       ->check(CLI::IsMember({"debug", "info", "warning", "error"}));
 

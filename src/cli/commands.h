@@ -33,6 +33,7 @@ struct Serving {
   ServerOptions server;
   Path password_file;
   Path read_password_file;
+  std::string congestion_control = "bbr";
   std::string log_level = "info";
 };
 

@@ -5,6 +5,7 @@
 #include <string>
 #include <string_view>
 
+#include "fleet/link_figures.h"
 #include "page/ref.h"
 
 namespace tidemark {
@@ -60,6 +61,7 @@ struct FollowerRow {
   uint64_t bytes_received = 0;
   uint64_t bytes_sent = 0;
   TransferProgress transfer;
+  LinkFigures link;  // from its source
 };
 
 }  // namespace tidemark

@@ -20,6 +20,9 @@ auto fields(Is<Damage> auto& v) { return std::tie(v.range.low, v.range.high, v.b
 auto fields(Is<TransferProgress> auto& v) {
   return std::tie(v.kind, v.target, v.bytes_done, v.bytes_total, v.permille);
 }
+auto fields(Is<LinkFigures> auto& v) {
+  return std::tie(v.bytes_per_second, v.round_trip_ms, v.loss_permille, v.connections, v.congestion_control);
+}
 auto fields(Is<FollowerRow> auto& v) {
   return std::tie(v.name, v.token, v.source, v.relay, v.state, v.depth, v.lag_ms, v.last_contact_ms,
                   v.bytes_received, v.bytes_sent, v.transfer);
@@ -40,7 +43,7 @@ auto fields(Is<Answer> auto& v) { return std::tie(v.serial, v.position); }
 auto fields(Is<Ack> auto& v) { return std::tie(v.serial, v.received, v.applied, v.round_trip_ms); }
 auto fields(Is<Report> auto& v) { return std::tie(v.members); }
 auto fields(Is<Ping> auto& v) { return std::tie(v.stamp); }
-auto fields(Is<Proof> auto& v) { return std::tie(v.stamp, v.heartbeat, v.waited_ms); }
+auto fields(Is<Proof> auto& v) { return std::tie(v.stamp, v.heartbeat, v.waited_ms, v.link); }
 auto fields(Is<Holders> auto& v) { return std::tie(v.holders); }
 auto fields(Is<Question> auto& v) { return std::tie(v.evidence, v.challenge); }
 auto fields(Is<Pulse> auto& v) {
@@ -75,7 +78,7 @@ auto fields(Is<CopyEnd> auto& v) { return std::tie(v.serial); }
 // when they come from an older node. Step and Piece can have none, since both ends count their bytes.
 void added_fields(Is<Step> auto& v) = delete;
 void added_fields(Is<Piece> auto& v) = delete;
-auto added_fields(Is<Member> auto& v) { return std::tie(v.quiet_ms, v.run); }
+auto added_fields(Is<Member> auto& v) { return std::tie(v.quiet_ms, v.run, v.row.link); }
 auto added_fields(Is<Pulse> auto& v) { return std::tie(v.clones); }
 auto added_fields(Is<Hello> auto& v) { return std::tie(v.members_held); }
 
@@ -190,6 +193,8 @@ void get(Input& in, T& value) {
       if (in.has_added_fields) std::apply(get_all, added_fields(value));
     }
     if constexpr (Is<T, Member>) complete(value);
+    if constexpr (Is<T, LinkFigures>)
+      value.congestion_control = plain_text(value.congestion_control.substr(0, 16));
     if constexpr (Is<T, Redirect>) check(value);
   }
 }

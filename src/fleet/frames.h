@@ -184,6 +184,7 @@ struct Proof {
   uint64_t stamp = 0;
   Heartbeat heartbeat;
   uint64_t waited_ms = 0;
+  LinkFigures link;
 };
 
 struct RepairRequest {

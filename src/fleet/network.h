@@ -11,6 +11,7 @@
 #include <memory>
 #include <string>
 
+#include "fleet/link_figures.h"
 #include "history/credentials.h"
 #include "io/executor.h"
 
@@ -68,6 +69,8 @@ class Link {
   // host:port. The numeric address once open.
   [[nodiscard]] virtual std::string peer_address() const = 0;
   [[nodiscard]] virtual WireBytes wire_bytes() const = 0;
+  // Of what this end sends.
+  [[nodiscard]] virtual LinkFigures figures() const = 0;
 };
 
 class Listener {

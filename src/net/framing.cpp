@@ -36,7 +36,9 @@ size_t FrameWriter::fill(std::string& out, size_t limit) {
 
 Message FrameReader::take(Bytes& bytes) {
   if (!top_up(length_, sizeof(Length), bytes)) return nullptr;
-  const auto size = load_fixed<Length>(length_.data());
+  const auto length = load_fixed<Length>(length_.data());
+  const Length size = length & ~kIsNote;
+  took_note_ = size != length;
   if (size > kMaxMessageBytes) {
     fail(Code::kCorrupt, "the peer sent a message of {} bytes, past the limit of {}", size, kMaxMessageBytes);
   }

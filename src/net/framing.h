@@ -7,8 +7,12 @@
 
 namespace tidemark {
 
+// In a length: what follows is a Note.
+constexpr uint32_t kIsNote = uint32_t{1} << 31;
+
 class FrameWriter {
  public:
+  [[nodiscard]] bool empty() const { return queue_.empty(); }
   void add(Message message) { queue_.push_back(std::move(message)); }
   // Appends the stream's next bytes to `out`, up to `limit` in all. Returns how many were of messages.
   size_t fill(std::string& out, size_t limit);
@@ -23,10 +27,12 @@ class FrameReader {
   // Takes bytes from the front of `bytes` until they run out, or complete a message, which it returns.
   // Throws kCorrupt for a length past kMaxMessageBytes.
   Message take(Bytes& bytes);
+  [[nodiscard]] bool took_note() const { return took_note_; }
 
  private:
   std::string length_;
   std::string message_;
+  bool took_note_ = false;
 };
 
 }  // namespace tidemark

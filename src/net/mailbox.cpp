@@ -40,6 +40,11 @@ void Mailbox::set_wire_bytes(WireBytes bytes) {
   wire_bytes_ = bytes;
 }
 
+void Mailbox::set_figures(LinkFigures figures) {
+  const std::scoped_lock lock(mutex_);
+  figures_ = std::move(figures);
+}
+
 void Mailbox::close(const Error& reason) {
   const std::scoped_lock lock(mutex_);
   if (!closed_) closed_ = reason;
@@ -152,6 +157,11 @@ unsigned MailboxLink::protocol() const {
 std::string MailboxLink::peer_address() const {
   const std::scoped_lock lock(mailbox_->mutex_);
   return mailbox_->address_;
+}
+
+LinkFigures MailboxLink::figures() const {
+  const std::scoped_lock lock(mailbox_->mutex_);
+  return mailbox_->figures_;
 }
 
 WireBytes MailboxLink::wire_bytes() const {

@@ -25,6 +25,7 @@ class Mailbox : public std::enable_shared_from_this<Mailbox> {
   void set_on_room(std::function<void()> on_room) { on_room_ = std::move(on_room); }
   void count_sent(size_t bytes);
   void set_wire_bytes(WireBytes bytes);
+  void set_figures(LinkFigures figures);
   void close(const Error& reason);
 
  private:
@@ -43,6 +44,7 @@ class Mailbox : public std::enable_shared_from_this<Mailbox> {
   unsigned protocol_ = kFleetProtocol;
   std::string address_;
   WireBytes wire_bytes_;
+  LinkFigures figures_;
   std::deque<Message> received_;
   size_t received_bytes_ = 0;
   size_t unsent_bytes_ = 0;
@@ -70,6 +72,7 @@ class MailboxLink : public Link {
   [[nodiscard]] unsigned protocol() const final;
   [[nodiscard]] std::string peer_address() const final;
   [[nodiscard]] WireBytes wire_bytes() const final;
+  [[nodiscard]] LinkFigures figures() const final;
 
  private:
   // The transport then reports the message's bytes to Mailbox::count_sent as they leave.

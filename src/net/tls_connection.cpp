@@ -1,8 +1,5 @@
 #include "net/tls_connection.h"
 
-#include <netinet/tcp.h>
-
-#include <boost/asio/post.hpp>
 #include <boost/asio/read_until.hpp>
 #include <boost/asio/write.hpp>
 
@@ -15,15 +12,8 @@ namespace tidemark {
 namespace {
 
 constexpr Duration kLingerTime = std::chrono::seconds(3);
-
-// The kernel sizes its window to the link by itself. Setting SO_SNDBUF would turn that off, so this limits
-// only what it holds beyond the window.
-void tune(Tcp::socket& socket) {
-  const int unsent_limit = 64 << 10;
-  ::setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &unsent_limit, sizeof unsent_limit);
-  boost::system::error_code already_reset;
-  std::ignore = socket.set_option(Tcp::no_delay(true), already_reset);
-}
+constexpr Duration kReadingInterval = std::chrono::milliseconds(250);
+constexpr int kUnsentBytes = 64 << 10;
 
 bool is_about_tokens(int reason) {
   switch (reason) {
@@ -44,12 +34,6 @@ std::string address_of(const Tcp::endpoint& endpoint) {
   return Address{endpoint.address().to_string(), endpoint.port()}.text();
 }
 
-template <class Work>
-void TlsConnection::post(Work work) {
-  asio::post(deadline_.get_executor(),
-             [self = shared_from_this(), work = std::move(work)]() mutable { work(*self); });
-}
-
 template <class Next>
 auto TlsConnection::then(const char* action, Next next) {
   return
@@ -61,38 +45,18 @@ auto TlsConnection::then(const char* action, Next next) {
       };
 }
 
-class TlsConnection::UserEnd final : public MailboxLink {
- public:
-  explicit UserEnd(std::shared_ptr<TlsConnection> connection)
-      : MailboxLink(connection->mailbox_), connection_(std::move(connection)) {}
-  ~UserEnd() override {
-    connection_->post([](TlsConnection& connection) { connection.linger(); });
-  }
-
- private:
-  void transmit(Message message) override {
-    connection_->post([message = std::move(message)](TlsConnection& connection) mutable {
-      if (connection.state_ == State::kClosed) return;
-      connection.writer_.add(std::move(message));
-      connection.write();
-    });
-  }
-
-  std::shared_ptr<TlsConnection> connection_;
-};
-
-TlsConnection::TlsConnection(Tcp::socket socket, ConnectionContext& context, std::shared_ptr<Mailbox> mailbox,
-                             std::shared_ptr<void> place)
+TlsConnection::TlsConnection(Tcp::socket socket, ConnectionContext& context)
     : context_(context),
       stream_(std::move(socket), context.tls),
       deadline_(stream_.get_executor()),
-      mailbox_(std::move(mailbox)),
-      place_(std::move(place)) {}
+      place_(stream_.next_layer().is_open() ? context.places : nullptr) {}
 
-std::unique_ptr<Link> TlsConnection::make_link() {
-  // Called only while the user's end, and so this connection, exists.
-  mailbox_->set_on_room([this] { post([](TlsConnection& self) { self.read(); }); });
-  return std::make_unique<UserEnd>(shared_from_this());
+std::shared_ptr<TlsConnection> TlsConnection::dial_beside(std::shared_ptr<Owner> owner) {
+  auto side = std::make_shared<TlsConnection>(Tcp::socket(stream_.get_executor()), context_);
+  side->set_owner(std::move(owner));
+  offer_as_side(side->stream_.native_handle());
+  side->dial(peer_address_);
+  return side;
 }
 
 void TlsConnection::dial(std::string address) {
@@ -100,11 +64,10 @@ void TlsConnection::dial(std::string address) {
     const TlsOptions& options = self.context_.options;
     self.close_after(options.handshake_timeout, Error(Code::kTimeout, "no answer in time"));
     try {
-      if (options.proxy.empty())
-        return self.resolve(address, [&self] { self.shake_hands(asio::ssl::stream_base::client); });
+      if (options.proxy.empty()) return self.resolve(address, [&self] { self.shake_hands(); });
       // Parsed and written again, so that an address from a peer cannot add lines to the request.
-      self.tunnel_address_ = Address::parse(address).text();
-      self.resolve(options.proxy, [&self] { self.open_tunnel(self.tunnel_address_); });
+      self.peer_address_ = Address::parse(address).text();
+      self.resolve(options.proxy, [&self] { self.open_tunnel(self.peer_address_); });
     } catch (const Error& error) {
       self.close(Error(Code::kIo, error.what()));
     }
@@ -115,13 +78,46 @@ void TlsConnection::accept(HandshakeDone done) {
   post([done = std::move(done)](TlsConnection& self) {
     self.handshake_done_ = done;
     self.close_after(self.context_.options.handshake_timeout, Error(Code::kTimeout, "no handshake in time"));
-    self.shake_hands(asio::ssl::stream_base::server);
+    self.shake_hands();
   });
 }
 
 void TlsConnection::abort(Error reason) {
   post([reason = std::move(reason)](TlsConnection& self) { self.close(reason); });
 }
+
+void TlsConnection::set_owner(std::shared_ptr<Owner> owner) {
+  owner_ = std::move(owner);
+  if (state_ == State::kOpen) owner_->opened(*this);
+}
+
+void TlsConnection::wake() {
+  post([](TlsConnection& self) { self.write(); });
+}
+
+void TlsConnection::resume_reading() {
+  post([](TlsConnection& self) { self.read(); });
+}
+
+void TlsConnection::expect_word() {
+  close_after(context_.options.handshake_timeout, Error(Code::kTimeout, "the peer said nothing"));
+}
+
+void TlsConnection::keep_no_queue() {
+  keeps_no_queue_ = true;
+  limit_unsent_bytes(stream_.next_layer().native_handle(), 1);
+}
+
+void TlsConnection::choose_congestion_control(const std::string& name) {
+  congestion_control_ = tidemark::choose_congestion_control(stream_.next_layer().native_handle(), name);
+}
+
+Identity TlsConnection::peer() {
+  return identity_of(SSL_get0_peer_certificate(stream_.native_handle()), context_.database_key);
+}
+
+unsigned TlsConnection::protocol() { return agreed_protocol(stream_.native_handle()); }
+bool TlsConnection::is_side() { return agreed_on_side(stream_.native_handle()); }
 
 void TlsConnection::close_after(Duration limit, Error reason) {
   deadline_.expires_after(limit);
@@ -155,7 +151,7 @@ void TlsConnection::open_tunnel(const std::string& address) {
     const Bytes code = status.substr(std::min(status.size(), status.find(' '))).substr(0, 4);
     if (status.starts_with("HTTP/1.") && code.size() == 4 && code.starts_with(" 2") &&
         size == incoming_.size()) {
-      return shake_hands(asio::ssl::stream_base::client);
+      return shake_hands();
     }
     close(Error(Code::kIo,
                 fmt::format("the proxy did not open a tunnel: {}", printable(status.substr(0, 80)))));
@@ -168,34 +164,40 @@ void TlsConnection::open_tunnel(const std::string& address) {
       }));
 }
 
-void TlsConnection::shake_hands(asio::ssl::stream_base::handshake_type role) {
-  tune(stream_.next_layer());
+void TlsConnection::shake_hands() {
+  Tcp::socket& socket = stream_.next_layer();
+  choose_congestion_control(context_.options.congestion_control);
+  limit_unsent_bytes(socket.native_handle(), kUnsentBytes);
   ErrorCode already_reset;
-  std::string address = tunnel_address_;
-  if (address.empty()) address = address_of(stream_.next_layer().remote_endpoint(already_reset));
-  stream_.async_handshake(role, then("shake hands", [this, role, address] {
-                            state_ = State::kOpen;
-                            deadline_.cancel();
-                            const X509* certificate = SSL_get0_peer_certificate(stream_.native_handle());
-                            mailbox_->open(identity_of(certificate, context_.database_key), address,
-                                           role == asio::ssl::stream_base::client,
-                                           agreed_protocol(stream_.native_handle()));
-                            if (const auto done = std::exchange(handshake_done_, {})) done({});
-                            incoming_.resize(kRecordBytes);
-                            write();
-                            read();
-                          }));
+  std::ignore = socket.set_option(Tcp::no_delay(true), already_reset);
+  if (peer_address_.empty()) peer_address_ = address_of(socket.remote_endpoint(already_reset));
+  stream_.async_handshake(dialled() ? asio::ssl::stream_base::client : asio::ssl::stream_base::server,
+                          then("shake hands", [this] { open(); }));
+}
+
+void TlsConnection::open() {
+  state_ = State::kOpen;
+  deadline_.cancel();
+  if (owner_) owner_->opened(*this);
+  if (const auto done = std::exchange(handshake_done_, {})) done({});
+  if (!owner_) return close(Error(Code::kIo, "closed at this end"));
+  incoming_.resize(kRecordBytes);
+  count_wire_bytes();
+  write();
+  read();
 }
 
 void TlsConnection::read() {
-  if (state_ == State::kClosed || std::exchange(reading_, true)) return;
+  if (closed() || std::exchange(reading_, true)) return;
   stream_.async_read_some(asio::buffer(incoming_), then("read", [this](size_t size) {
                             reading_ = false;
                             bool room = true;
                             try {
                               Bytes bytes(incoming_.data(), size);
-                              while (Message message = reader_.take(bytes))
-                                room = mailbox_->receive(std::move(message));
+                              while (Message message = reader_.take(bytes)) {
+                                room = reader_.took_note() ? owner_->noted(*this, Note::decode(*message))
+                                                           : owner_->received(std::move(message));
+                              }
                             } catch (const Error& error) {
                               close(error);
                             }
@@ -204,26 +206,36 @@ void TlsConnection::read() {
 }
 
 void TlsConnection::write() {
-  if (writing_ || state_ == State::kOpening || state_ == State::kClosed) return;
+  if (writing_ || state_ == State::kOpening || closed()) return;
   outgoing_.clear();
-  const size_t message_bytes = writer_.fill(outgoing_, kRecordBytes);
+  owner_->fill(*this, outgoing_);
   if (outgoing_.empty()) {
     ErrorCode already_reset;
-    if (state_ == State::kLingering)
+    if (state_ == State::kLingering && !keeps_no_queue_)
       std::ignore = stream_.next_layer().shutdown(Tcp::socket::shutdown_send, already_reset);
     return;
   }
   writing_ = true;
   update_key_if_due();
-  asio::async_write(stream_, asio::buffer(outgoing_),
-                    [self = shared_from_this(), message_bytes](ErrorCode error, size_t) {
-                      self->count_wire_bytes();
-                      // The read fails too, but only after the peer's last words.
-                      if (error) return;
-                      self->writing_ = false;
-                      self->mailbox_->count_sent(message_bytes);
-                      self->write();
-                    });
+  asio::async_write(stream_, asio::buffer(outgoing_), [self = shared_from_this()](ErrorCode error, size_t) {
+    self->count_wire_bytes();
+    // The read fails too, but only after the peer's last words.
+    if (error || self->closed()) return;
+    if (!self->keeps_no_queue_) return self->written();
+    self->stream_.next_layer().async_wait(Tcp::socket::wait_write, [self](ErrorCode failure) {
+      if (!failure && !self->closed()) self->written();
+    });
+  });
+}
+
+void TlsConnection::written() {
+  if (const Instant now = std::chrono::steady_clock::now(); meter_ && now >= next_reading_) {
+    next_reading_ = now + kReadingInterval;
+    const TcpReading reading = read_tcp();
+    meter_->add(std::exchange(metered_reading_, reading), reading, congestion_control_);
+  }
+  writing_ = false;
+  write();
 }
 
 // OpenSSL never does this by itself. The update goes out ahead of the next record, and the peer sees to its
@@ -257,9 +269,8 @@ void TlsConnection::close(const Error& reason) {
   resolver_.reset();
   race_.reset();
   place_.reset();
-  writer_ = {};
   reader_ = {};
-  mailbox_->close(reason);
+  if (const auto owner = std::exchange(owner_, {})) owner->closed(*this, reason);
   if (const auto done = std::exchange(handshake_done_, {})) done(reason);
 }
 
@@ -269,7 +280,9 @@ void TlsConnection::count_wire_bytes() {
   context_.bytes_sent += now.sent - wire_bytes_.sent;
   context_.bytes_received += now.received - wire_bytes_.received;
   wire_bytes_ = now;
-  mailbox_->set_wire_bytes(now);
+  if (!meter_) return;
+  meter_->add({now.sent - metered_bytes_.sent, now.received - metered_bytes_.received});
+  metered_bytes_ = now;
 }
 
 Error TlsConnection::explain(const char* action, const ErrorCode& error) {

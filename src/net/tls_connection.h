@@ -1,54 +1,107 @@
-// One TLS connection. Its work runs on the one thread of its socket's io_context; its calls are thread-safe.
+// One TLS connection. Its work, and its owner's, runs on the one thread of its socket's io_context.
 #pragma once
 
 #include <atomic>
 #include <boost/asio/io_context.hpp>
-#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/post.hpp>
 #include <boost/asio/ssl/stream.hpp>
-#include <boost/asio/steady_timer.hpp>
+#include <map>
 
 #include "net/connect_race.h"
 #include "net/framing.h"
-#include "net/mailbox.h"
+#include "net/link_meter.h"
+#include "net/note.h"
 #include "net/tls_network.h"
 
 namespace tidemark {
 
+class Spreader;
+
 // What all connections of a network have in common.
 struct ConnectionContext {
+  [[nodiscard]] size_t accepted() const { return places.use_count() - 1; }
+
   asio::ssl::context tls;
   PublicKey database_key;
   TlsOptions options;
   std::atomic<uint64_t> bytes_sent = 0;
   std::atomic<uint64_t> bytes_received = 0;
+  const std::shared_ptr<void> places = std::make_shared<char>();  // each accepted socket holds a copy
+  std::mutex mutex{};
+  std::map<uint64_t, std::weak_ptr<Spreader>>
+      spreaders{};  // by the number that they invite with; under mutex
 };
 
 std::string address_of(const Tcp::endpoint& endpoint);
 
 class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
  public:
+  class Owner {
+   public:
+    virtual ~Owner() = default;
+    virtual void opened(TlsConnection& /*connection*/) {}
+    // These two return whether to read on before resume_reading(). An Error that they throw closes.
+    virtual bool received(Message /*message*/) {
+      fail(Code::kCorrupt, "the peer sent a message on a side connection");
+    }
+    virtual bool noted(TlsConnection& connection, const Note& note) = 0;
+    // The last bytes have been written. If it adds none, it is not asked again before write() or wake().
+    virtual void fill(TlsConnection& connection, std::string& out) = 0;
+    virtual void closed(TlsConnection& connection, const Error& reason) = 0;
+  };
+  // Gives the connection its owner, if it succeeded and is wanted.
   using HandshakeDone = std::function<void(const std::optional<Error>& failure)>;
-
-  // `place` is held for as long as the socket is.
-  TlsConnection(Tcp::socket socket, ConnectionContext& context, std::shared_ptr<Mailbox> mailbox,
-                std::shared_ptr<void> place = {});
-
-  void dial(std::string address);
-  void accept(HandshakeDone done);
-  void abort(Error reason);
-  // Its user's end. Destroying that closes the connection.
-  std::unique_ptr<Link> make_link();
-
- private:
-  class UserEnd;
-  enum class State : uint8_t { kOpening, kOpen, kLingering, kClosed };
-  using ErrorCode = boost::system::error_code;
 
   // The largest that TLS allows.
   static constexpr size_t kRecordBytes = 16384;
 
+  TlsConnection(Tcp::socket socket, ConnectionContext& context);
+
+  // From any thread.
+
   template <class Work>
-  void post(Work work);
+  void post(Work work) {
+    asio::post(deadline_.get_executor(),
+               [self = shared_from_this(), work = std::move(work)]() mutable { work(*self); });
+  }
+  void dial(std::string address);
+  void accept(HandshakeDone done);
+  void abort(Error reason);
+  void wake();
+  void resume_reading();
+
+  // On its own thread, or before it begins.
+
+  void set_owner(std::shared_ptr<Owner> owner);
+  void set_meter(std::shared_ptr<LinkMeter> meter) { meter_ = std::move(meter); }
+  // A side connection to the same node, on the same thread.
+  std::shared_ptr<TlsConnection> dial_beside(std::shared_ptr<Owner> owner);
+  // It closes if the second does not follow the first in the time that a handshake gets.
+  void expect_word();
+  void heard_word() { deadline_.cancel(); }
+  // From now on its owner is asked for more only once the kernel has sent all, and the peer does the closing.
+  void keep_no_queue();
+  // If the host allows it.
+  void choose_congestion_control(const std::string& name);
+  void write();
+  // Closes once the peer has, or after a few seconds.
+  void linger();
+
+  [[nodiscard]] ConnectionContext& context() const { return context_; }
+  [[nodiscard]] bool closed() const { return state_ == State::kClosed; }
+  [[nodiscard]] bool dialled() const { return !place_; }
+  // These once it is open.
+  [[nodiscard]] Identity peer();
+  [[nodiscard]] const std::string& peer_address() const { return peer_address_; }
+  [[nodiscard]] unsigned protocol();
+  [[nodiscard]] bool is_side();
+  [[nodiscard]] const std::string& congestion_control() const { return congestion_control_; }
+  [[nodiscard]] TcpReading read_tcp() { return tidemark::read_tcp(stream_.next_layer().native_handle()); }
+
+ private:
+  enum class State : uint8_t { kOpening, kOpen, kLingering, kClosed };
+  using ErrorCode = boost::system::error_code;
+
   // A completion handler that closes the connection on failure, and otherwise calls `next` with the result.
   template <class Next>
   auto then(const char* action, Next next);
@@ -56,11 +109,11 @@ class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
   void close_after(Duration limit, Error reason);
   void resolve(const std::string& address, std::function<void()> connected);
   void open_tunnel(const std::string& address);
-  void shake_hands(asio::ssl::stream_base::handshake_type role);
+  void shake_hands();
+  void open();
   void read();
-  void write();
+  void written();
   void update_key_if_due();
-  void linger();
   void close(const Error& reason);
   void count_wire_bytes();
   [[nodiscard]] Error explain(const char* action, const ErrorCode& error);
@@ -70,18 +123,23 @@ class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
   asio::steady_timer deadline_;
   std::optional<Tcp::resolver> resolver_;
   std::shared_ptr<ConnectRace> race_;
-  std::shared_ptr<Mailbox> mailbox_;
   std::shared_ptr<void> place_;
+  std::shared_ptr<Owner> owner_;
+  std::shared_ptr<LinkMeter> meter_;
   HandshakeDone handshake_done_;
   State state_ = State::kOpening;
-  std::string tunnel_address_;
-  FrameWriter writer_;
+  std::string peer_address_;
+  std::string congestion_control_;
   FrameReader reader_;
   std::string outgoing_;
   std::string incoming_;
   WireBytes wire_bytes_;
+  WireBytes metered_bytes_;
+  TcpReading metered_reading_;
+  Instant next_reading_;
   Instant key_made_ = std::chrono::steady_clock::now();
   uint64_t sent_before_key_ = 0;
+  bool keeps_no_queue_ = false;
   bool reading_ = false;
   bool writing_ = false;
 };

@@ -6,15 +6,25 @@
 namespace tidemark {
 namespace {
 
-// An ALPN list: each name follows its length. A node of protocol 1 offers none and ignores the offer.
-constexpr auto kProtocolNames =
-    std::to_array<unsigned char>({10, 't', 'i', 'd', 'e', 'm', 'a', 'r', 'k', '/', '2'});
+// ALPN lists: each name follows its length. A node of protocol 1 offers none and ignores the offer.
+constexpr Bytes kLinkName = "\x0atidemark/2";
+constexpr Bytes kSideName = "\x0ftidemark/2/side";
+
+const unsigned char* list_of(Bytes names) { return reinterpret_cast<const unsigned char*>(names.data()); }
+
+Bytes agreed_name(const SSL* tls) {
+  const unsigned char* name = nullptr;
+  unsigned size = 0;
+  SSL_get0_alpn_selected(tls, &name, &size);
+  return {reinterpret_cast<const char*>(name), size};
+}
 
 int choose_protocol(SSL* /*tls*/, const unsigned char** chosen, unsigned char* chosen_size,
                     const unsigned char* offered, unsigned offered_size, void* /*argument*/) {
+  static const std::string known = std::string(kLinkName).append(kSideName);
   unsigned char* match = nullptr;
-  if (SSL_select_next_proto(&match, chosen_size, kProtocolNames.data(), kProtocolNames.size(), offered,
-                            offered_size) != OPENSSL_NPN_NEGOTIATED) {
+  if (SSL_select_next_proto(&match, chosen_size, list_of(known), known.size(), offered, offered_size) !=
+      OPENSSL_NPN_NEGOTIATED) {
     return SSL_TLSEXT_ERR_NOACK;
   }
   *chosen = match;
@@ -46,16 +56,19 @@ Owned<SSL_CTX, SSL_CTX_free> make_tls_context(const Token& token) {
                  SSL_CTX_set1_sigalgs_list(context, "ed25519") == 1 &&
                  SSL_CTX_use_certificate(context, parts.certificate.get()) == 1 &&
                  SSL_CTX_use_PrivateKey(context, parts.key.get()) == 1);
-  TIDEMARK_CHECK(SSL_CTX_set_alpn_protos(context, kProtocolNames.data(), kProtocolNames.size()) == 0);
+  TIDEMARK_CHECK(SSL_CTX_set_alpn_protos(context, list_of(kLinkName), kLinkName.size()) == 0);
   SSL_CTX_set_alpn_select_cb(context, choose_protocol, nullptr);
   return owned;
 }
 
 unsigned agreed_protocol(const SSL* tls) {
-  const unsigned char* name = nullptr;
-  unsigned size = 0;
-  SSL_get0_alpn_selected(tls, &name, &size);
-  return size == 0 ? kOldestFleetProtocol : kFleetProtocol;
+  return agreed_name(tls).empty() ? kOldestFleetProtocol : kFleetProtocol;
 }
+
+void offer_as_side(SSL* tls) {
+  TIDEMARK_CHECK(SSL_set_alpn_protos(tls, list_of(kSideName), kSideName.size()) == 0);
+}
+
+bool agreed_on_side(const SSL* tls) { return agreed_name(tls) == kSideName.substr(1); }
 
 }  // namespace tidemark

@@ -13,4 +13,8 @@ Owned<SSL_CTX, SSL_CTX_free> make_tls_context(const Token& token);
 // The fleet protocol that a finished handshake agreed on.
 unsigned agreed_protocol(const SSL* tls);
 
+// A side connection joins a link that is open already. See Spreader.
+void offer_as_side(SSL* tls);
+bool agreed_on_side(const SSL* tls);
+
 }  // namespace tidemark

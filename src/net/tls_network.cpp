@@ -10,8 +10,9 @@
 #include <thread>
 
 #include "io/address.h"
-#include "net/tls_connection.h"
+#include "net/spreader.h"
 #include "net/tls_context.h"
+#include "net/tls_link.h"
 
 namespace tidemark {
 namespace {
@@ -110,14 +111,13 @@ class Acceptor : public std::enable_shared_from_this<Acceptor> {
   void greet(Tcp::socket socket) {
     boost::system::error_code already_reset;
     const std::string address = address_of(socket.remote_endpoint(already_reset));
-    if (static_cast<size_t>(places_.use_count()) > context_.options.max_accepted_links + handshakes_.size()) {
+    if (context_.accepted() >= context_.options.max_accepted_links + handshakes_.size()) {
       return warn(address,
                   fmt::format("{} links are open, which is the limit", context_.options.max_accepted_links));
     }
     if (handshakes_.size() >= context_.options.max_handshakes)
       drop_oldest_handshake("too many handshakes at once");
-    const auto connection = std::make_shared<TlsConnection>(
-        std::move(socket), context_, std::make_shared<Mailbox>(executor_, address), places_);
+    const auto connection = std::make_shared<TlsConnection>(std::move(socket), context_);
     const uint64_t turn = turns_++;
     handshakes_.emplace(turn, connection);
     connection->accept([weak = weak_from_this(), turn, address](const std::optional<Error>& failure) {
@@ -136,7 +136,8 @@ class Acceptor : public std::enable_shared_from_this<Acceptor> {
     // A port check that connects and hangs up is not worth a line.
     if (failure && failure->code() != Code::kIo) warn(address, failure->what());
     if (failure || entry.empty()) return;
-    proven_.push_back(entry.mapped()->make_link());
+    if (entry.mapped()->is_side()) return Spreader::greet(*entry.mapped());
+    proven_.push_back(make_tls_link(entry.mapped(), executor_, address));
     executor_.post([weak = weak_from_this()] {
       if (const auto self = weak.lock()) self->hand_over();
     });
@@ -165,8 +166,7 @@ class Acceptor : public std::enable_shared_from_this<Acceptor> {
   Tcp::acceptor socket_;
   asio::steady_timer retry_;
   const Accepted accepted_;
-  const std::shared_ptr<void> places_ = std::make_shared<char>();  // each open socket holds a copy
-  std::mutex mutex_;                                               // guards all below
+  std::mutex mutex_;  // guards all below
   std::map<uint64_t, std::shared_ptr<TlsConnection>> handshakes_;
   std::deque<std::unique_ptr<Link>> proven_;
   uint64_t turns_ = 0;
@@ -194,14 +194,20 @@ class TlsNetwork final : public Network {
 
   std::unique_ptr<Listener> listen(const std::string& address, Executor& executor,
                                    Acceptor::Accepted accepted) override {
+    const std::string& wanted = context_.options.congestion_control;
+    if (const std::string given = congestion_control_for(wanted); given != wanted) {
+      spdlog::info(
+          "this host does not allow the congestion control {}, so fleet links use {}, and a lossy one "
+          "takes more connections. 'modprobe tcp_{}' as root may help",
+          wanted, given, wanted);
+    }
     return std::make_unique<TlsListener>(
         std::make_shared<Acceptor>(threads_, context_, executor, std::move(accepted)), address);
   }
 
   std::unique_ptr<Link> dial(const std::string& address, Executor& executor) override {
-    const auto connection = std::make_shared<TlsConnection>(Tcp::socket(threads_.next()), context_,
-                                                            std::make_shared<Mailbox>(executor, address));
-    auto link = connection->make_link();
+    const auto connection = std::make_shared<TlsConnection>(Tcp::socket(threads_.next()), context_);
+    auto link = make_tls_link(connection, executor, address);
     connection->dial(address);
     return link;
   }

@@ -19,6 +19,9 @@ struct TlsOptions {
   // more.
   uint64_t key_bytes = uint64_t{256} << 20;
   Duration key_life = std::chrono::hours(1);
+  // Where the host does not allow it, its default is used. With any but BBR, a lossy link gets a Spreader.
+  std::string congestion_control = "bbr";
+  Duration quiet_period = std::chrono::seconds(30);  // after which it has one connection again
   // If set, every dialled link is a tunnel through this HTTP proxy (host:port).
   std::string proxy;
 };

@@ -49,6 +49,7 @@ class CopyNode : public ReplicaNode {
     status.source = link.source;
     status.depth = link.depth;
     status.transfer = link.transfer;
+    if (!link.source.empty()) status.link = link.figures;
     status.transfers_refused += link.refusals;
     return status;
   }

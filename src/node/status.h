@@ -39,6 +39,7 @@ struct NodeStatus {
   std::string source;  // the address that a follower is fed from, if any
   uint32_t depth = 0;  // hops from the primary
   TransferProgress transfer;
+  LinkFigures link;  // from the source
 
   uint64_t deltas_applied = 0;  // live steps included
   uint64_t snapshots_applied = 0;

@@ -22,6 +22,14 @@ Json describe(const TransferProgress& transfer) {
           {"permille", transfer.permille}};
 }
 
+Json describe(const LinkFigures& link) {
+  return {{"bytes_per_second", link.bytes_per_second},
+          {"round_trip_ms", link.round_trip_ms},
+          {"loss_permille", link.loss_permille},
+          {"connections", link.connections},
+          {"congestion_control", link.congestion_control}};
+}
+
 Json describe(const FollowerRow& row) {
   return {{"id", fmt::format("{:016x}", row.id)},  // as text, since JavaScript would round it
           {"name", row.name},
@@ -36,7 +44,8 @@ Json describe(const FollowerRow& row) {
           {"last_contact_ms", row.last_contact_ms},
           {"bytes_received", row.bytes_received},
           {"bytes_sent", row.bytes_sent},
-          {"transfer", describe(row.transfer)}};
+          {"transfer", describe(row.transfer)},
+          {"link", describe(row.link)}};
 }
 
 Json describe(const StoreStats& store) {
@@ -80,6 +89,7 @@ Json describe(const Context& context, const NodeStatus& status) {
           {"source", status.source},
           {"depth", status.depth},
           {"transfer", describe(status.transfer)},
+          {"link", describe(status.link)},
           {"deltas_applied", status.deltas_applied},
           {"snapshots_applied", status.snapshots_applied},
           {"transfers_refused", status.transfers_refused},

@@ -44,6 +44,13 @@ def test_a_killed_primary_keeps_its_commits_and_costs_no_snapshot(primary, follo
     assert follower.info()["snapshots_applied"] == snapshots
 
 
+def test_status_shows_each_link_at_both_ends(lab):
+    primary = lab.primary("--congestion-control", "reno")
+    follower = lab.follower(primary)
+    wait_until(lambda: follower.info()["link_congestion_control"] == "reno")
+    wait_until(lambda: "% lost, reno" in lab.run("status", primary.address).stdout)
+
+
 def test_a_follower_serves_with_no_link_and_refuses_commits(primary, follower):
     follower.wait_version(primary.put({"ship": "aurora"}))
     primary.stop()

@@ -1,1 +1,4 @@
-tidemark_test(net tidemark_sim_network)
+tidemark_test(net tidemark_sim_network tidemark_bench)
+
+add_executable(link_measure EXCLUDE_FROM_ALL measure/link.cpp)
+target_link_libraries(link_measure PRIVATE tidemark_sim_network tidemark_bench)

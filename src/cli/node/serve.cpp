@@ -46,11 +46,12 @@ void reload(Server& server, const Serving& serving) {
   }
 }
 
-void serve(Surroundings& surroundings, const Serving& serving, const Token& token, const TlsOptions& tls,
+void serve(Surroundings& surroundings, const Serving& serving, const Token& token, TlsOptions tls,
            const std::function<std::unique_ptr<Node>(Network&)>& open) {
   spdlog::set_level(spdlog::level::from_str(serving.log_level));
   const ServerOptions options = with_passwords(serving);
 
+  tls.congestion_control = serving.congestion_control;
   const auto network = make_tls_network(token, tls);
   const auto node = open(*network);
   std::optional<Server> server(std::in_place, *node, options);

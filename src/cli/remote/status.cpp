@@ -26,6 +26,17 @@ std::string transfer_of(const Json& transfer) {
                      transfer.at("permille").to_number<int>() / 10, size_of(transfer.at("bytes_done")));
 }
 
+// A node of 0.1.0 gives none.
+std::string link_of(const Json& node) {
+  const Json* link = node.as_object().if_contains("link");
+  if (link == nullptr || link->at("connections") == 0) return "";
+  const auto connections = link->at("connections").to_number<unsigned>();
+  return fmt::format("{}/s, {}, {}% lost, {}{}", size_of(link->at("bytes_per_second")),
+                     time_of(link->at("round_trip_ms")), link->at("loss_permille").to_number<double>() / 10,
+                     text_of(link->at("congestion_control")),
+                     connections > 1 ? fmt::format(" x{}", connections) : "");
+}
+
 size_t letter_count(Bytes utf8) {
   return std::ranges::count_if(utf8, [](char byte) { return (byte & 0xc0) != 0x80; });
 }
@@ -60,6 +71,7 @@ void print_node(const Json& node) {
   if (node.at("role") == "follower") {
     table.push_back({"lag", time_of(node.at("lag_ms"))});
     table.push_back({"source", text("source")});
+    table.push_back({"link", link_of(node)});
     table.push_back({"last contact", time_of(node.at("last_contact_ms")) + " ago"});
     table.push_back({"transfer", transfer_of(node.at("transfer"))});
     table.push_back({"applied", fmt::format("{} deltas, {} snapshots, {} repairs; {} refused",
@@ -80,14 +92,14 @@ void print_node(const Json& node) {
 
 void print_fleet(const boost::json::array& fleet) {
   std::map<std::string, unsigned> counts;
-  Table table{
-      {"FOLLOWER", "STATE", "VERSION", "LAG", "LAST CONTACT", "SOURCE", "TOKEN", "RECEIVED", "TRANSFER"}};
+  Table table{{"FOLLOWER", "STATE", "VERSION", "LAG", "LAST CONTACT", "SOURCE", "TOKEN", "RECEIVED", "LINK",
+               "TRANSFER"}};
   for (const Json& row : fleet) {
     ++counts[text_of(row.at("state"))];
     table.push_back({text_of(row.at("name")), text_of(row.at("state")), text_of(row.at("version")),
                      time_of(row.at("lag_ms")), time_of(row.at("last_contact_ms")) + " ago",
                      text_of(row.at("source")), text_of(row.at("token")), size_of(row.at("bytes_received")),
-                     transfer_of(row.at("transfer"))});
+                     link_of(row), transfer_of(row.at("transfer"))});
   }
   fmt::print("\n");
   print_table(table);

@@ -25,8 +25,9 @@ void Source::prove(const Heartbeat& heartbeat, Instant asked, Duration waited) {
     for (; !child.pings.empty() && child.pings.front().came <= asked; child.pings.pop_front())
       latest = child.pings.front();
     if (!latest || child.closing) continue;
-    send_unless_stalled(
-        *child.link, encode_frame(Proof{latest->stamp, heartbeat, to_millis(asked - latest->came + waited)}));
+    send_unless_stalled(*child.link,
+                        encode_frame(Proof{latest->stamp, heartbeat, to_millis(asked - latest->came + waited),
+                                           child.link->figures()}));
   }
 }
 

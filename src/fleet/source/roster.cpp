@@ -169,7 +169,9 @@ std::vector<FollowerRow> Roster::rows() const {
     // A follower whose report is overdue may be asleep.
     if (row.state == NodeState::kAbsent || now - entry.heard > 2 * context_.tuning.report_interval)
       row.lag_ms += row.last_contact_ms;
-    if (row.state == NodeState::kAbsent) row.transfer = {};
+    if (row.state != NodeState::kAbsent) continue;
+    row.transfer = {};
+    row.link = {};
   }
   return rows;
 }

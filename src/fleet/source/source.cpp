@@ -179,6 +179,7 @@ void Source::note(Child& child, Member member) {
   member.round_trip_ms = to_millis(from_millis(member.round_trip_ms)) + pulse_.round_trip_ms;
   member.row.token = child.link->peer().name;
   member.row.source = context_.name;
+  member.row.link = child.link->figures();
   member.row.depth = pulse_.path.size() + 1;
   member.row.relay = reachable(member.row.relay, child.link->peer_address()).substr(0, kMaxLabelBytes);
   member.row.last_contact_ms = 0;

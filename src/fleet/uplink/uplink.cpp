@@ -105,6 +105,7 @@ void Uplink::joined(CallPtr call, const Hello& hello, const Welcome& welcome) {
   source_.copier().attach(sparing ? nullptr : call_->link.get());
   revocations_.send_to(*call_->link);
   echoed_.reset();
+  view_.figures = {};
   ping();
 }
 

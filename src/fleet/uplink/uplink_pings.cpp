@@ -24,6 +24,7 @@ void Uplink::handle(const Ping& echo) {
 
 void Uplink::handle(const Proof& proof) {
   check_signature(proof.heartbeat);
+  view_.figures = proof.link;
   prove(proof);
   share_view();
 }

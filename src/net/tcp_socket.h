@@ -1,0 +1,30 @@
+// What Linux lets a program choose and know of one TCP socket.
+#pragma once
+
+#include <string>
+
+#include "io/environment.h"
+
+namespace tidemark {
+
+struct TcpReading {
+  uint32_t packets = 0;  // of data, sent so far
+  uint32_t packets_resent = 0;
+  Duration round_trip{};
+  Duration least_round_trip{};
+  size_t packet_bytes = 0;
+  size_t packets_allowed = 0;  // by congestion control, to be sent right now
+};
+
+// These three do nothing to a socket that has been closed.
+TcpReading read_tcp(int socket);
+// Returns the one in effect, which stays the host's default if this user may not have the one asked for.
+std::string choose_congestion_control(int socket, const std::string& name);
+// The kernel sizes its window to the link by itself. Setting SO_SNDBUF would turn that off, so this limits
+// only what it holds beyond the window.
+void limit_unsent_bytes(int socket, int bytes);
+
+// The same choice, tried on a spare socket.
+std::string congestion_control_for(const std::string& name);
+
+}  // namespace tidemark

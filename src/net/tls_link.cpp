@@ -1,0 +1,93 @@
+#include "net/tls_link.h"
+
+#include "net/gatherer.h"
+#include "net/spreader.h"
+
+namespace tidemark {
+namespace {
+
+// The owner of a link's first connection, which is usually its only one.
+class MainEnd final : public TlsConnection::Owner {
+ public:
+  MainEnd(std::shared_ptr<Mailbox> mailbox, std::shared_ptr<LinkMeter> meter)
+      : mailbox_(std::move(mailbox)), meter_(std::move(meter)) {}
+
+  void send(TlsConnection& main, Message message) {
+    if (spreader_) return spreader_->add(std::move(message));
+    writer_.add(std::move(message));
+    main.write();
+  }
+  void resume(TlsConnection& main) { gatherer_ ? gatherer_->resume() : main.resume_reading(); }
+  void finish(TlsConnection& main) {
+    if (spreader_) spreader_->finish();
+    main.linger();
+  }
+
+  void opened(TlsConnection& main) override {
+    if (!main.dialled() && Spreader::suits(main))
+      spreader_ = std::make_shared<Spreader>(main, mailbox_, meter_);
+    mailbox_->open(main.peer(), main.peer_address(), main.dialled(), main.protocol());
+  }
+  bool received(Message message) override { return mailbox_->receive(std::move(message)); }
+  bool noted(TlsConnection& main, const Note& note) override {
+    if (!main.dialled()) fail(Code::kCorrupt, "the peer sent a note that is out of place");
+    if (!gatherer_) gatherer_ = std::make_shared<Gatherer>(main, mailbox_, meter_);
+    return gatherer_->take(main, note);
+  }
+  void fill(TlsConnection& main, std::string& out) override {
+    if (spreader_) return spreader_->fill(main, out);
+    if (being_written_ > 0) mailbox_->count_sent(being_written_);
+    being_written_ = writer_.fill(out, TlsConnection::kRecordBytes);
+  }
+  void closed(TlsConnection& /*main*/, const Error& reason) override {
+    if (spreader_) std::exchange(spreader_, {})->close(reason);
+    if (gatherer_) std::exchange(gatherer_, {})->close(reason);
+    writer_ = {};
+    mailbox_->close(reason);
+  }
+
+ private:
+  const std::shared_ptr<Mailbox> mailbox_;
+  const std::shared_ptr<LinkMeter> meter_;
+  FrameWriter writer_;
+  size_t being_written_ = 0;
+  std::shared_ptr<Spreader> spreader_;
+  std::shared_ptr<Gatherer> gatherer_;
+};
+
+class UserEnd final : public MailboxLink {
+ public:
+  UserEnd(std::shared_ptr<TlsConnection> connection, const std::shared_ptr<Mailbox>& mailbox)
+      : MailboxLink(mailbox), connection_(std::move(connection)) {
+    const auto meter = std::make_shared<LinkMeter>(mailbox);
+    end_ = std::make_shared<MainEnd>(mailbox, meter);
+    connection_->set_meter(meter);
+    connection_->set_owner(end_);
+    // Called only while this exists.
+    mailbox->set_on_room(
+        [this] { connection_->post([end = end_](TlsConnection& main) { end->resume(main); }); });
+  }
+  ~UserEnd() override {
+    connection_->post([end = end_](TlsConnection& main) { end->finish(main); });
+  }
+
+ private:
+  void transmit(Message message) override {
+    connection_->post([end = end_, message = std::move(message)](TlsConnection& main) mutable {
+      if (!main.closed()) end->send(main, std::move(message));
+    });
+  }
+
+  const std::shared_ptr<TlsConnection> connection_;
+  std::shared_ptr<MainEnd> end_;
+};
+
+}  // namespace
+
+std::unique_ptr<Link> make_tls_link(std::shared_ptr<TlsConnection> connection, Executor& executor,
+                                    std::string address) {
+  return std::make_unique<UserEnd>(std::move(connection),
+                                   std::make_shared<Mailbox>(executor, std::move(address)));
+}
+
+}  // namespace tidemark
