@@ -27,9 +27,9 @@ void control(const Descriptor& descriptor, unsigned long request, ifreq& device)
     fail(Code::kIo, "cannot set up a network device: {}; try --link-kind stream", std::strerror(errno));
 }
 
-void configure(unsigned long request, ifreq& device) {
-  control(Descriptor(::socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0)), request, device);
-}
+Descriptor any_socket() { return Descriptor(::socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0)); }
+
+void configure(unsigned long request, ifreq& device) { control(any_socket(), request, device); }
 
 void bring_up(ifreq& device) {
   device.ifr_flags = IFF_UP;
@@ -83,9 +83,10 @@ Descriptor open_tunnel(const std::string& prefix) {
   control(tunnel, TUNSETIFF, device);
   set_address(SIOCSIFADDR, device, prefix + ".1");
   set_address(SIOCSIFDSTADDR, device, prefix + ".2");
-  // So that only the link's own queue drops packets.
+  // So that only the link's own queue drops packets. In a user namespace it stays at 500, which does for a
+  // ship.
   device.ifr_qlen = 20'000;
-  configure(SIOCSIFTXQLEN, device);
+  ::ioctl(any_socket().get(), SIOCSIFTXQLEN, &device);
   bring_up(device);
   return tunnel;
 }

@@ -130,11 +130,13 @@ void TlsConnection::close_after(Duration limit, Error reason) {
 void TlsConnection::resolve(const std::string& address, std::function<void()> connected) {
   const Address parsed = Address::parse(address);
   const auto connect = [this, connected = std::move(connected)](const auto& endpoints) {
+    // It holds no share of this connection, which owns it. The deadline does.
     race_ = ConnectRace::start(stream_.get_executor(), {endpoints.begin(), endpoints.end()},
-                               then("connect", [this, connected](Tcp::socket& socket) {
+                               [this, connected](const ErrorCode& error, Tcp::socket socket) {
+                                 if (error) return close(explain("connect", error));
                                  stream_.next_layer() = std::move(socket);
                                  connected();
-                               }));
+                               });
   };
   ErrorCode not_numeric;
   const auto host = asio::ip::make_address(parsed.host, not_numeric);
