@@ -10,6 +10,8 @@ BUILD_PACKAGES = g++ cmake ninja-build libboost1.81-dev libssl-dev libisal-dev l
   libspdlog-dev libcli11-dev libtomlplusplus-dev libsimdjson-dev libcsv-dev
 TEST_PACKAGES = git libgtest-dev libgmock-dev python3-pytest python3-redis redis-tools openssl chromium \
   dpkg-dev file strace $(if $(shell command -v npm),,nodejs npm)
+# For promtool and etcd. Installing these would leave servers running.
+UNPACKED = build/prometheus build/etcd-server
 LINT_PACKAGES = clang-format-19 clang-tidy-19 black flake8 mypy shellcheck
 
 files = $(wildcard $(shell git ls-files --cached --others --exclude-standard $(1) 2>/dev/null))
@@ -26,6 +28,7 @@ build = cmake --build $(1) --parallel $(JOBS)
 # Sanitizers in g++ 12 cannot start under the address randomisation of recent kernels.
 FIXED_ADDRESSES = $(shell setarch -R true 2>/dev/null && echo setarch -R)
 CTEST = ctest --parallel $(JOBS) --output-on-failure --no-tests=error --timeout 900
+PYTEST = env PATH="$(shell printf '$(CURDIR)/%s/usr/bin:' $(UNPACKED))$$PATH" $(PYTHON) -m pytest
 
 .NOTPARALLEL:
 .PHONY: all demo install package clean test lint format check-format tidy lint-scripts test-build test-unit \
@@ -81,24 +84,22 @@ test-build: test-tools
 test-unit: test-build
 	$(CTEST) --test-dir build
 
-test-e2e: test-build build/prometheus
-	PATH="$(CURDIR)/build/prometheus/usr/bin:$$PATH" $(PYTHON) -m pytest
+test-e2e: test-build $(UNPACKED)
+	$(PYTEST)
 
-# Unpacked for its promtool, not installed: that would start a server.
-build/prometheus:
-	mkdir -p build && cd build && apt-get -qq download prometheus && \
-	  dpkg-deb --extract prometheus_*.deb prometheus && rm prometheus_*.deb
+$(UNPACKED): build/%:
+	mkdir -p build && cd build && apt-get -qq download $* && dpkg-deb --extract $*_*.deb $* && rm $*_*.deb
 
 test-asan: SANITIZERS = address,undefined
 # Their default exit code is 1, which some tests expect.
 test-asan: export ASAN_OPTIONS = exitcode=66
 test-asan: export UBSAN_OPTIONS = exitcode=66:print_stacktrace=1
 test-tsan: SANITIZERS = thread
-test-asan test-tsan: test-%: test-tools
+test-asan test-tsan: test-%: test-tools $(UNPACKED)
 	$(call configure,build-$*,-DTIDEMARK_TESTS=ON -DTIDEMARK_SANITIZE=$(SANITIZERS))
 	$(call build,build-$*)
 	$(FIXED_ADDRESSES) $(CTEST) --test-dir build-$*
-	TIDEMARK_BINARY=build-$*/tidemark $(FIXED_ADDRESSES) $(PYTHON) -m pytest -m sanitized
+	TIDEMARK_BINARY=build-$*/tidemark $(FIXED_ADDRESSES) $(PYTEST) -m sanitized
 
 build-tools:
 	@tools/install-packages $(BUILD_PACKAGES)

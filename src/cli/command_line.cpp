@@ -6,6 +6,7 @@
 #include "cli/commands.h"
 #include "cli/config_file.h"
 #include "cli/exit_code.h"
+#include "cli/group_options.h"
 #include "cli/option_kinds.h"
 
 namespace tidemark::cli {
@@ -235,6 +236,21 @@ void add_token_commands(App& root) {
   add_shared(revoke, revoked);
 }
 
+void add_group_commands(App& root) {
+  auto [switchover, switched] =
+      add_command(root, "switchover", run_switchover, "Make a standby the primary",
+                  "tidemark switchover hq1:7379\ntidemark switchover hq1:7379 --to hq2");
+  add_remote(switchover, switched.remote);
+  add_text(switchover, "--to", "NAME", switched.member, "Which one (default the most advanced)");
+  App& group = *root.add_subcommand("group", "Change a group's members")->require_subcommand(1);
+  auto [remove, removed] = add_command(group, "remove", run_remove_member, "Take a member out of its group",
+                                       "tidemark group remove hq3 --address hq1:7379");
+  add_text(remove, "name", "NAME", removed.member, "As status shows it")->required();
+  add_text(remove, "address,--address,--primary", "ADDR", removed.remote.address,
+           "Any member's client address");
+  add_access(remove, removed.remote);
+}
+
 void add_delta_commands(App& root) {
   App& delta =
       *root.add_subcommand("delta", "Update a follower that has no link, by files")->require_subcommand(1);
@@ -314,6 +330,7 @@ int run_command_line(int argc, const char* const* argv) {
   add_node_commands(root);
   add_recovery_commands(root);
   add_token_commands(root);
+  add_group_commands(root);
   add_delta_commands(root);
   add_data_commands(root);
   root.add_subcommand("bench", "Measure catch-up, lag and commit rate");  // main() hands it over

@@ -43,9 +43,25 @@ struct Joining {
   std::string proxy;
 };
 
+// How a primary is one member of a group. Without `etcd`, it is alone.
+struct Grouping {
+  std::vector<std::string> etcd;
+  std::string name;
+  Path key_file;
+  std::string advertise;
+  std::string advertise_client;
+  std::string advertise_http;
+  Path etcd_ca;
+  Path etcd_cert;
+  Path etcd_key;
+  std::string etcd_user;
+  Path etcd_password_file;
+};
+
 struct PrimaryCommand {
   Serving serving{.server = {.listen = kPrimaryAddress}};
   PrimaryNodeOptions node;
+  Grouping grouping;
   std::string proxy;
 };
 
@@ -58,6 +74,7 @@ struct FollowerCommand {
 struct ClusterCommand {
   Local local;
   unsigned followers = 2;
+  unsigned members = 1;
   std::string listen;                       // of the primary; empty for a free port
   std::string http;                         // likewise
   std::vector<std::string> shared_options;  // for every node
@@ -105,6 +122,11 @@ struct TokenCommand {
   Path output = "-";
 };
 
+struct GroupCommand {
+  Remote remote{.address = kPrimaryAddress};
+  std::string member;
+};
+
 struct ImportCommand : FileCommand {
   std::string format;      // empty to go by the file's ending
   std::string key_column;  // empty for records with the fields key and value
@@ -145,6 +167,8 @@ void run_restore(const RestoreCommand& command);
 void run_promote(const PromoteCommand& command);
 void run_issue_token(const TokenCommand& command);
 void run_revoke_token(const TokenCommand& command);
+void run_switchover(const GroupCommand& command);
+void run_remove_member(const GroupCommand& command);
 void run_import(const ImportCommand& command);
 void run_export(const ExportCommand& command);
 void run_diff(const DiffCommand& command);

@@ -54,7 +54,9 @@ int connect_to(const std::string& address, std::chrono::milliseconds timeout) {
 void ClientSocket::FreeChain::operator()(BIO* chain) const { BIO_free_all(chain); }
 
 ClientSocket::ClientSocket(std::string address, const ClientOptions& options)
-    : address_(std::move(address)), chain_(BIO_new_socket(connect_to(address_, options.timeout), BIO_CLOSE)) {
+    : address_(std::move(address)),
+      chain_(BIO_new_socket(connect_to(address_, options.timeout), BIO_CLOSE)),
+      hint_(options.hint) {
   // OpenSSL writes to sockets without MSG_NOSIGNAL.
   std::ignore = std::signal(SIGPIPE, SIG_IGN);
   ERR_clear_error();
@@ -71,6 +73,12 @@ void ClientSocket::start_tls(const ClientOptions& options) {
     SSL_CTX_set_default_verify_paths(context.get());
   } else if (SSL_CTX_load_verify_file(context.get(), options.tls_ca_file.c_str()) != 1) {
     fail(Code::kInvalid, "cannot read certificates from {}: {}", options.tls_ca_file, failure_reason());
+  }
+  if (!options.tls_cert_file.empty() &&
+      (SSL_CTX_use_certificate_chain_file(context.get(), options.tls_cert_file.c_str()) != 1 ||
+       SSL_CTX_use_PrivateKey_file(context.get(), options.tls_key_file.c_str(), SSL_FILETYPE_PEM) != 1)) {
+    fail(Code::kInvalid, "cannot use {} with {}: {}", options.tls_cert_file, options.tls_key_file,
+         failure_reason());
   }
 
   const std::string host = Address::parse(address_).host;
@@ -101,8 +109,8 @@ void ClientSocket::finish_connecting(std::chrono::milliseconds timeout) {
 size_t ClientSocket::moved_or_zero(int result, size_t moved) {
   if (result == 1) return moved;
   if (BIO_should_retry(chain_.get())) return 0;
-  fail(Code::kIo, "lost the connection to {}: {}{}", address_, failure_reason(),
-       has_answered_ ? "" : ". Is that its --listen address, and does it need TLS?");
+  fail(Code::kIo, "lost the connection to {}: {}{}{}", address_, failure_reason(), hint_.empty() ? "" : ". ",
+       hint_);
 }
 
 size_t ClientSocket::write_some(Bytes bytes) {
@@ -114,7 +122,7 @@ size_t ClientSocket::write_some(Bytes bytes) {
 size_t ClientSocket::read_some(std::span<char> into) {
   size_t moved = 0;
   const int result = BIO_read_ex(chain_.get(), into.data(), into.size(), &moved);
-  has_answered_ |= moved > 0;
+  if (moved > 0) hint_ = {};
   return moved_or_zero(result, moved);
 }
 

@@ -15,9 +15,13 @@ namespace tidemark {
 struct ClientOptions {
   std::string password;
   bool tls = false;
-  std::string tls_ca_file;  // implies `tls`; without it the system's authorities are trusted
+  std::string tls_ca_file;    // implies `tls`; without it the system's authorities are trusted
+  std::string tls_cert_file;  // with tls_key_file, for a server that asks who calls
+  std::string tls_key_file;
   // The longest wait for a connection, or for any sign of progress on it.
   std::chrono::milliseconds timeout = std::chrono::seconds(60);
+  // Added to the error if the server closes the connection without a word.
+  Bytes hint = "Is that its --listen address, and does it need TLS?";
 };
 
 class ClientSocket {
@@ -45,7 +49,7 @@ class ClientSocket {
 
   std::string address_;
   std::unique_ptr<bio_st, FreeChain> chain_;
-  bool has_answered_ = false;
+  Bytes hint_;  // until the server has answered
 };
 
 }  // namespace tidemark

@@ -42,6 +42,8 @@ struct GroupStatus {
     }
     return nullptr;
   }
+  // Null unless a majority is behind it too, so that clients should go there.
+  [[nodiscard]] const GroupRow* working_primary() const { return has_majority ? primary() : nullptr; }
 };
 
 }  // namespace tidemark

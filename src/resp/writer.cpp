@@ -69,6 +69,10 @@ void put_map(std::string& out, size_t pairs, Protocol protocol) {
   }
 }
 
+void put_push(std::string& out, size_t count, Protocol protocol) {
+  put_number(out, protocol == Protocol::kResp3 ? '>' : '*', count);
+}
+
 void put_request(std::string& out, std::span<const Bytes> arguments) {
   put_array(out, arguments.size());
   for (const Bytes argument : arguments) put_bulk(out, argument);

@@ -24,6 +24,8 @@ void put_nil(std::string& out, Protocol protocol);
 // The caller appends the elements, or the keys and values in turn.
 void put_array(std::string& out, size_t count);
 void put_map(std::string& out, size_t pairs, Protocol protocol);
+// An array that no request asked for.
+void put_push(std::string& out, size_t count, Protocol protocol);
 
 void put_request(std::string& out, std::span<const Bytes> arguments);
 inline void put_request(std::string& out, std::initializer_list<Bytes> arguments) {

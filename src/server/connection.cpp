@@ -121,6 +121,7 @@ Bytes Connection::receive() {
 size_t Connection::take_requests(Bytes input) {
   size_t taken = 0;
   turn_lookups_ = 0;
+  leave_if_demoted();
   for (unsigned i = 0;
        i < kRequestsPerTurn && turn_lookups_ < kLookupsPerTurn && taken < input.size() && can_take(); ++i) {
     const size_t size = take_request(input.substr(taken));
@@ -333,7 +334,7 @@ void Connection::check() {
       time_out("the request stalled", limits.stall_timeout);
     } else if (holds_resources() && still > kHolderPatience * limits.stall_timeout) {
       time_out("the transfer or transaction stalled", kHolderPatience * limits.stall_timeout);
-    } else if (limits.idle_timeout.count() > 0 && still > limits.idle_timeout) {
+    } else if (limits.idle_timeout.count() > 0 && !subscribed() && still > limits.idle_timeout) {
       time_out("the connection was idle", limits.idle_timeout);
     }
   });

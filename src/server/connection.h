@@ -5,6 +5,7 @@
 #include <memory>
 #include <string>
 
+#include "server/group_watch.h"
 #include "server/input_buffer.h"
 #include "server/jobs.h"
 #include "server/loop.h"
@@ -26,6 +27,7 @@ class Connection : public Watcher, public std::enable_shared_from_this<Connectio
   void serve_scheduled();
   void finish_commit(const CommitResult& result, size_t bytes);
   void check();
+  void hear_of(const PrimaryChange& change);
 
  protected:
   // Handles the request that `input` begins with, or a part of it, and returns the bytes used. Returns 0 if
@@ -40,6 +42,9 @@ class Connection : public Watcher, public std::enable_shared_from_this<Connectio
   // Whether it keeps memory or a version from others between requests.
   [[nodiscard]] virtual bool holds_resources() const { return false; }
   [[nodiscard]] virtual bool logged_in() const = 0;
+  // Whether it waits to be told of a new primary. It is then never idle.
+  [[nodiscard]] virtual bool subscribed() const { return false; }
+  virtual void announce(const PrimaryChange& /*change*/) {}
   virtual void reply_to_commit(const CommitResult& result) = 0;
   // The last reply of a connection that the server ends.
   virtual void reply_with_refusal(const Error& error, Count reason) = 0;
@@ -50,6 +55,9 @@ class Connection : public Watcher, public std::enable_shared_from_this<Connectio
   void append_output(std::string bytes);
   // An empty buffer, with the memory of the last reply if that has been sent. The caller must claim it.
   std::string take_spare_output();
+
+  // As Node::view(), but never a standby's for a client that may take this node for the primary.
+  SnapshotPtr current_view();
 
   // Sends the replies owed, and takes no more requests.
   void close_after_replies();
@@ -109,6 +117,7 @@ class Connection : public Watcher, public std::enable_shared_from_this<Connectio
   void close();
   void wait_until(Version version, Instant deadline, Done<Label> then);
   void watch_until(const ChangesQuery& query, Instant deadline, Done<void> then);
+  bool leave_if_demoted();
   void note_moved(size_t bytes);
   void note_progress();
   template <class Work>
@@ -138,6 +147,7 @@ class Connection : public Watcher, public std::enable_shared_from_this<Connectio
   bool read_needs_write_ = false;
   bool write_needs_read_ = false;
 
+  const uint64_t demotions_ = loop_.context().node.demotions();
   Instant opened_;
   Instant progressed_;
   size_t moved_since_progress_ = 0;

@@ -20,6 +20,7 @@ struct Context {
   const ServerLimits limits;
   Passwords passwords;
   const std::string http_host;  // as the operator wrote it
+  const bool uses_tls;
   Budget budget;
   std::vector<Counters> counters;  // one for each event loop
   // For what must stay off the event loops: work that may wait for the disk, and work that takes long.

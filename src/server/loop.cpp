@@ -73,6 +73,10 @@ void Loop::forget(Connection& connection) {
   give_room_back();
 }
 
+void Loop::spread(const PrimaryChange& change) {
+  for (const auto& entry : connections_) entry.second->hear_of(change);
+}
+
 void Loop::check_soon() { next_check_ = std::min(next_check_, now_ + milliseconds(10)); }
 
 void Loop::run() {

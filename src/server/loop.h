@@ -8,6 +8,7 @@
 #include <unordered_map>
 
 #include "server/commit_queue.h"
+#include "server/group_watch.h"
 
 namespace tidemark::server {
 
@@ -40,6 +41,7 @@ class Loop {
   void schedule(std::shared_ptr<Connection> connection) { scheduled_.push_back(std::move(connection)); }
   // Brings the next look at every connection's deadlines forward.
   void check_soon();
+  void spread(const PrimaryChange& change);
   void forget(Connection& connection);
 
  private:

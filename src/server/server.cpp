@@ -25,8 +25,8 @@ constexpr size_t kTurnedAwayAtOnce = 32;
 unsigned network_threads(Role role, const ServerOptions& options) {
   if (options.network_threads > 0) return options.network_threads;
   const unsigned count = usable_cores();
-  return role == Role::kPrimary ? std::clamp(count - 1, 1U, kMostPrimaryThreads)
-                                : std::min(count, kMostFollowerThreads);
+  return role != Role::kFollower ? std::clamp(count - 1, 1U, kMostPrimaryThreads)
+                                 : std::min(count, kMostFollowerThreads);
 }
 
 // Clients must not use up the descriptors that the store and the fleet need.
@@ -61,6 +61,7 @@ class Server::Impl {
                  .limits = fit_to_process(options.limits),
                  .passwords = {options.password, options.read_password},
                  .http_host = std::string(host_of(options.http)),
+                 .uses_tls = !options.tls_cert.empty(),
                  .budget = Budget(options.limits.max_buffered_bytes),
                  .counters = std::vector<Counters>(network_threads(node.status(false).role, options)),
                  .short_pool = system_scheduler().make_executor("cold reads", kShortPoolThreads),
@@ -78,9 +79,11 @@ class Server::Impl {
     first_ = &first;
     first.start();
     if (http_) context_.long_pool->post([this] { sample_lag(); });
+    if (node.status(false).group) group_watch_.emplace(node, [this](const auto& change) { spread(change); });
   }
 
   ~Impl() {
+    group_watch_.reset();
     first_->stop();  // it is the only one that adds loops
     for (const auto& loop : loops_) loop->stop();
     context_.short_pool->stop();
@@ -144,6 +147,12 @@ class Server::Impl {
     }
   }
 
+  void spread(const PrimaryChange& change) {
+    first_->mailbox()->post([this, change] {
+      for (const auto& loop : loops_) loop->mailbox()->post([&loop = *loop, change] { loop.spread(change); });
+    });
+  }
+
   void warn_of_full_server() {
     if (first_->now() < next_warning_) return;
     next_warning_ = first_->now() + std::chrono::minutes(1);
@@ -159,7 +168,7 @@ class Server::Impl {
   }
 
   Context context_;
-  const bool takes_commits_ = context_.node.status(false).role == Role::kPrimary;
+  const bool takes_commits_ = context_.node.status(false).role != Role::kFollower;
   std::mutex tls_mutex_;
   TlsContext tls_;
   Listener resp_;
@@ -167,6 +176,7 @@ class Server::Impl {
   std::vector<std::unique_ptr<Loop>> loops_;
   Loop* first_ = nullptr;  // also accepts
   Instant next_warning_;
+  std::optional<GroupWatch> group_watch_;
 };
 
 Server::Server(Node& node, const ServerOptions& options) : impl_(std::make_unique<Impl>(node, options)) {}

@@ -3,6 +3,7 @@
 #include <boost/json/serialize.hpp>
 
 #include "node/status.h"
+#include "server/group_report.h"
 #include "server/json_text.h"
 #include "text/encodings.h"
 
@@ -124,6 +125,7 @@ std::string_view software_version() { return TIDEMARK_SOFTWARE_VERSION; }
 std::string status_json(Context& context, bool with_fleet) {
   const NodeStatus status = context.node.status(with_fleet);
   Json json = describe(context, status);
+  add_group_status(json, status);
   if (with_fleet) {
     boost::json::array& fleet = json["fleet"].emplace_array();
     for (const FollowerRow& row : status.fleet) fleet.push_back(describe(row));
@@ -132,7 +134,10 @@ std::string status_json(Context& context, bool with_fleet) {
 }
 
 std::string status_lines(Context& context) {
-  const Json json = describe(context, context.node.status(false));
+  const NodeStatus status = context.node.status(false);
+  Json json = describe(context, status);
+  add_group_status(json, status);
+  json.erase("members");
   std::string lines = "# Tidemark\r\n";
   for (const auto& [name, value] : json) {
     if (!value.is_object()) {

@@ -20,7 +20,8 @@ def load(lab, primary, text, *options, expect=0):
     "text",
     [
         f"Container;Vessel;Port;Seal\nTWFU1;Aurora;Tromsø;007\nTWFU2;{SECOND};;1.5\n",
-        f"\ufeffsep=;\r\nVessel;Container ;Port;Seal;\r\nAurora; TWFU1 ;Tromsø;007;\r\n{SECOND};TWFU2;;1.5;\r\n;;;;",
+        "\ufeffsep=;\r\nVessel;Container ;Port;Seal;\r\n"
+        f"Aurora; TWFU1 ;Tromsø;007;\r\n{SECOND};TWFU2;;1.5;\r\n;;;;",
         f"Vessel, Port, Seal, Container\n{SECOND}, , 1.5, TWFU2\n\nAurora, Tromsø, 007, TWFU1",
         f"Container\tVessel\tPort\tSeal\nTWFU1\tAurora\tTromsø\t007\nTWFU2\t{SECOND}\t\t1.5\n",
     ],

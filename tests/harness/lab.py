@@ -4,6 +4,7 @@ import os
 import subprocess
 from pathlib import Path
 
+from .etcd import Etcd
 from .node import Node, free_address, release_addresses
 from .programs import run_program
 
@@ -15,6 +16,7 @@ class Lab:
     def __init__(self, directory):
         self.directory = directory
         self.nodes = []
+        self._etcds = []
 
     def run(self, *words, expect=0, text=True, timeout=300, file_size_limit=None, **run_options):
         """Runs a tidemark command to its end. `expect` is its exit code, or None for any."""
@@ -43,6 +45,10 @@ class Lab:
         )
         run_program(*make.split(), "-out", cert, "-keyout", key)
         return cert, key
+
+    def etcd(self, count=1, **options):
+        self._etcds.append(Etcd(self.directory, count, **options))
+        return self._etcds[-1].start()
 
     def primary(self, *options, name="primary", http=False, start=True, client_options=None):
         """Creates a database and serves it. `client_options` are redis-py's, such as a password."""
@@ -89,4 +95,6 @@ class Lab:
                     node.kill()
                 if node.log_path.exists():
                     print(f"--- {node.log_path}\n{node.log()[-4000:]}")
+            for etcd in self._etcds:
+                etcd.kill()
             release_addresses()

@@ -32,7 +32,7 @@ void with_advice(std::string_view advice, const auto& action) {
 class Importer {
  public:
   explicit Importer(const ImportCommand& command)
-      : command_(command), file_(command.file), client_(connect(command.remote)) {
+      : command_(command), file_(command.file), client_(connect_to_primary(command.remote)) {
     auto info = client_.info();
     if (info["role"] != "primary") {
       fail(Code::kReadOnly, "{} is a follower: import into the primary", command.remote.address);

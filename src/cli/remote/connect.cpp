@@ -12,4 +12,13 @@ ClientOptions client_options(const Remote& remote) {
           .timeout = std::chrono::ceil<std::chrono::milliseconds>(timeout)};
 }
 
+Client connect_to_primary(const Remote& remote) {
+  Client client = connect(remote);
+  auto info = client.info();
+  if (info["role"] != "standby") return client;
+  if (info["group_primary"].empty())
+    fail(Code::kReadOnly, "{} is a standby that hears no primary now; see 'tidemark status'", remote.address);
+  return Client(info["group_primary"], client_options(remote));
+}
+
 }  // namespace tidemark::cli

@@ -8,5 +8,7 @@ namespace tidemark::cli {
 ClientOptions client_options(const Remote& remote);
 
 inline Client connect(const Remote& remote) { return Client(remote.address, client_options(remote)); }
+// Goes on from a standby to its primary.
+Client connect_to_primary(const Remote& remote);
 
 }  // namespace tidemark::cli

@@ -68,7 +68,7 @@ void print_node(const Json& node) {
       {"version", fmt::format("{}, restore id {}", text("version"), text("restore_id"))},
       {"sealed", fmt::format("{} {}", text("sealed_version"), text("root_hash"))},
   };
-  if (node.at("role") == "follower") {
+  if (node.at("role") != "primary") {
     table.push_back({"lag", time_of(node.at("lag_ms"))});
     table.push_back({"source", text("source")});
     table.push_back({"link", link_of(node)});
@@ -87,6 +87,26 @@ void print_node(const Json& node) {
   if (node.as_object().contains("abandoned_file"))
     table.push_back({"abandoned records", text("abandoned_file")});
   std::erase_if(table, [](const auto& row) { return row[1].empty(); });
+  print_table(table);
+}
+
+void print_group(const Json& node) {
+  const Json& group = node.at("group");
+  fmt::print("\nGroup {}, term {}: {}\n", text_of(group.at("name")), text_of(node.at("term")),
+             group.at("has_majority") == true ? "takes commits" : "NO WORKING PRIMARY is heard from here");
+  if (group.at("etcd_trouble") != "")
+    fmt::print("No takeover is possible, since etcd does not answer: {}\n",
+               text_of(group.at("etcd_trouble")));
+  Table table{{"MEMBER", "ROLE", "ADDRESS", "COUNTS", "SYNCED", "LAST CONTACT"}};
+  for (const Json& row : node.at("members").as_array()) {
+    table.push_back({text_of(row.at("name")), text_of(row.at("role")), text_of(row.at("address")),
+                     row.at("counts") == true ? "yes" : "not yet"});
+    if (!row.as_object().contains("reachable")) continue;
+    table.back().push_back(text_of(row.at("version")));
+    table.back().push_back(time_of(row.at("last_contact_ms")) +
+                           (row.at("reachable") == true ? " ago" : " ago: UNREACHABLE"));
+  }
+  if (node.at("role") != "primary") table.front().resize(4);
   print_table(table);
 }
 
@@ -118,6 +138,7 @@ void run_status(const StatusCommand& command) {
   }
   const Json node = boost::json::parse(json);
   print_node(node);
+  if (node.as_object().contains("group")) print_group(node);
   if (const auto& fleet = node.at("fleet").as_array(); !fleet.empty()) print_fleet(fleet);
 }
 

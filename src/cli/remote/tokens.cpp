@@ -7,13 +7,14 @@
 namespace tidemark::cli {
 
 void run_issue_token(const TokenCommand& command) {
-  write_whole_file(command.output, connect(command.remote).call({"TOKEN", "ISSUE", command.name}).text);
+  write_whole_file(command.output,
+                   connect_to_primary(command.remote).call({"TOKEN", "ISSUE", command.name}).text);
   fmt::print(stderr, "Issued the token {}. Keep it secret, and give it to a follower with --token-file.\n",
              command.name);
 }
 
 void run_revoke_token(const TokenCommand& command) {
-  Client client = connect(command.remote);
+  Client client = connect_to_primary(command.remote);
   client.call({"TOKEN", "REVOKE", command.name});
   fmt::print(stderr,
              "Revoked every token named {}, for good. Each relay enforces this once it hears of it.\n",

@@ -52,7 +52,7 @@ void HttpConnection::authorize(const HttpHead& head) {
   const Bytes path = head.path();
   const bool posts = path == "/v1/commit" || path == "/v1/pin";
   // Probes carry no password and any Host, and learn only the node's state.
-  if (path != "/healthz" && path != "/readyz") {
+  if (path != "/healthz" && path != "/readyz" && path != "/primaryz") {
     refuse_other_origins(head, context());
     const Rights rights = rights_of(head, context().passwords);
     if (rights == Rights::kNone) {
@@ -106,6 +106,8 @@ void HttpConnection::route(const HttpHead& head, std::string body) {
     respond({.content_type = kTextType, .body = "ok\n"});
   } else if (path == "/readyz") {
     get_readiness();
+  } else if (path == "/primaryz") {
+    get_primacy();
   } else if (const auto file = fleet_page_file(path)) {
     respond(*file);
   } else {
@@ -144,8 +146,7 @@ void HttpConnection::read_when_ready(const HttpQuery& query, Read read) {
   const auto least = query.get("min_version");
   if (at && least) fail(Code::kInvalid, "give either at or min_version");
   if (!least) {
-    Node& node = context().node;
-    read_now(at ? node.pinned(require_number(*at, "at")) : node.view(), std::move(read));
+    read_now(at ? context().node.pinned(require_number(*at, "at")) : current_view(), std::move(read));
     return;
   }
   const auto timeout = query.get("timeout_ms");
@@ -154,7 +155,7 @@ void HttpConnection::read_when_ready(const HttpQuery& query, Read read) {
                    [this, read = std::move(read)](const std::expected<Label, Error>& reached) {
                      or_error([&] {
                        if (!reached) throw Error(reached.error());
-                       const SnapshotPtr view = context().node.view();
+                       const SnapshotPtr view = current_view();
                        if (view->label().restore_id != reached->restore_id) {
                          fail(Code::kLoading, "the node was restored just now; ask again");
                        }
@@ -194,7 +195,7 @@ void HttpConnection::post_commit(std::string body) {
 
 void HttpConnection::reply_to_commit(const CommitResult& result) {
   if (result.error) {
-    respond(error_response(*result.error));
+    respond(refusal_of_commit(*result.error));
     return;
   }
   HttpResponse response{.body = fmt::format("{{\"version\":{}}}\n", result.version)};

@@ -52,7 +52,7 @@ void HttpConnection::get_changes(const HttpHead& head) {
   wait_for_changes(request, [this, read = std::move(read)](const std::expected<void, Error>& waited) {
     or_error([&] {
       if (!waited) throw Error(waited.error());
-      read_now(context().node.view(), read);
+      read_now(current_view(), read);
     });
   });
 }

@@ -51,6 +51,10 @@ class HttpConnection final : public Connection {
   void read_when_ready(const HttpQuery& query, Read read);
   void read_now(const SnapshotPtr& snapshot, Read read);
 
+  // In http_group.cpp.
+  void get_primacy();
+  HttpResponse refusal_of_commit(const Error& error);
+
   std::unique_ptr<Incoming> incoming_;
   HttpFraming framing_;  // of the request being answered
   bool logged_in_ = false;

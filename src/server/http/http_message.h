@@ -11,6 +11,7 @@ namespace tidemark::server {
 
 enum class HttpStatus : uint16_t {
   kOk = 200,
+  kTemporaryRedirect = 307,
   kBadRequest = 400,
   kUnauthorized = 401,
   kForbidden = 403,

@@ -146,6 +146,30 @@ void add_clients(Exposition& out, const Context& context) {
   out.sample("", commits, "_count");
 }
 
+void add_group(Exposition& out, const NodeStatus& node, const GroupStatus& group) {
+  const std::string of_group = label("group", group.name);
+  const auto figure = [&](Bytes name, Bytes type, uint64_t value, Bytes help) {
+    out.family(name, type, help);
+    out.sample(of_group, value);
+  };
+  figure("group_term", "gauge", group.term, "Grows at each change of primary.");
+  figure("group_members", "gauge", group.counting(), "Members that count toward a majority.");
+  figure("group_primary", "gauge", node.role == Role::kPrimary && group.has_majority ? 1 : 0,
+         "1 on the member that takes commits.");
+  figure("group_has_majority", "gauge", group.has_majority ? 1 : 0,
+         "1 if this member is or hears a working primary.");
+  figure("group_etcd_up", "gauge", group.coordinator_trouble.empty() ? 1 : 0,
+         "1 if etcd answered when last asked.");
+  figure("group_takeovers_total", "counter", group.takeovers, "Times that this member became the primary.");
+  if (node.role != Role::kPrimary) return;
+  out.family("group_member_ready", "gauge", "1 for a member that counts, and answers the primary.");
+  for (const GroupRow& row : group.members) {
+    out.sample(
+        fmt::format("{},{},{}", of_group, label("member", row.name), label("address", row.fleet_address)),
+        row.counts && row.reachable ? 1 : 0);
+  }
+}
+
 void add_fleet(Exposition& out, const std::vector<FollowerRow>& fleet) {
   out.family("fleet_followers", "gauge", "Followers known to this node, by state.");
   out.by_state([&](NodeState state) { return std::ranges::count(fleet, state, &FollowerRow::state); });
@@ -180,6 +204,7 @@ std::string metrics(Context& context) {
   add_transfers(out, node);
   add_store(out, node);
   add_clients(out, context);
+  if (node.group) add_group(out, node, *node.group);
   // A relay's rows reach the primary too, and would raise every alert once for each hop.
   if (node.role == Role::kPrimary) add_fleet(out, node.fleet);
   return out.take();

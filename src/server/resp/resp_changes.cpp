@@ -46,7 +46,7 @@ void RespConnection::changes(Arguments request) {
   view_.reset();
   wait_for_changes(parsed, or_error<void>([this, owned = OwnedArguments(request)] {
                      try {
-                       read_at(context().node.view(), owned.get());
+                       read_at(current_view(), owned.get());
                      } catch (const Error& error) {
                        reply_with_error(error);
                      }

@@ -52,6 +52,14 @@ const RespConnection::Command& RespConnection::find_command(Arguments request) c
       {"POST", "", 0, kAny, kAnyone, kSession, &Self::refuse_http},
       {"HOST:", "", 0, kAny, kAnyone, kSession, &Self::refuse_http},
 
+      {"ROLE", "", 0, 0, kReader, kOther, &Self::role},
+      {"SENTINEL", "subcommand [group]", 1, 2, kReader, kOther, &Self::sentinel},
+      {"SUBSCRIBE", "channel [channel ...]", 1, kAny, kReader, kOther, &Self::subscribe},
+      {"PSUBSCRIBE", "pattern [pattern ...]", 1, kAny, kReader, kOther, &Self::subscribe},
+      {"UNSUBSCRIBE", "[channel ...]", 0, 32, kReader, kOther, &Self::unsubscribe},
+      {"PUNSUBSCRIBE", "[pattern ...]", 0, 32, kReader, kOther, &Self::unsubscribe},
+      {"GROUP", "SWITCHOVER [name] | REMOVE name", 1, 2, kOwner, kOther, &Self::group},
+
       {"INFO", "", 0, kAny, kReader, kOther, &Self::info},
       {"STATUS", "[FLEET]", 0, 1, kReader, kOther, &Self::status},
       {"BACKUP", "", 0, 0, kOwner, kOther, &Self::backup},
@@ -136,7 +144,9 @@ void RespConnection::hello(Arguments request) {
 }
 
 void RespConnection::ping(Arguments request) {
-  if (request.size() == 1) {
+  if (subscribed() && protocol_ == resp::Protocol::kResp2) {
+    resp::put_request(out(), {"pong", request.size() > 1 ? request[1] : ""});
+  } else if (request.size() == 1) {
     resp::put_status(out(), "PONG");
   } else {
     resp::put_bulk(out(), request[1]);
@@ -162,6 +172,7 @@ void RespConnection::client(Arguments request) {
     // Agreeing would leave the client with a stale cache, or with replies that it does not expect.
     fail(Code::kInvalid, "CLIENT {} is not supported; turn it off in the client", request[1]);
   } else {
+    awaits_role_check_ |= is_word(request[1], "SETINFO") && request.back().starts_with("ioredis");
     resp::put_status(out(), "OK");
   }
 }

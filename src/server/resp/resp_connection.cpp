@@ -104,7 +104,7 @@ void RespConnection::reply_to_commit(const CommitResult& result) {
 }
 
 const SnapshotPtr& RespConnection::view() {
-  if (!view_) view_ = context().node.view();
+  if (!view_) view_ = current_view();
   return view_;
 }
 

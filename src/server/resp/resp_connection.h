@@ -1,10 +1,11 @@
 // A client that speaks RESP. Writes are submitted without waiting for earlier ones, so a pipeline shares
 // fsyncs. Any request that looks at the node first waits for the connection's own commits.
-// resp_connection.cpp holds the data path, resp_commands.cpp the table of commands and the handshake, and
-// resp_operator.cpp what operators' tools ask for.
+// resp_connection.cpp holds the data path, resp_commands.cpp the table of commands and the handshake,
+// resp_operator.cpp what operators' tools ask for, and resp_group.cpp what concerns a group.
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "resp/request_parser.h"
 #include "server/connection.h"
@@ -49,6 +50,8 @@ class RespConnection final : public Connection {
   [[nodiscard]] bool in_request() const override { return parser_.skipping(); }
   [[nodiscard]] bool holds_resources() const override;
   [[nodiscard]] bool logged_in() const override { return rights_ != Rights::kNone; }
+  [[nodiscard]] bool subscribed() const override { return !subscriptions_.empty(); }
+  void announce(const PrimaryChange& change) override;
   void reply_to_commit(const CommitResult& result) override;
   void reply_with_refusal(const Error& error, Count /*reason*/) override { reply_with_error(error); }
 
@@ -90,6 +93,14 @@ class RespConnection final : public Connection {
   void exec(Arguments request);
   void discard(Arguments request);
 
+  void role(Arguments request);
+  void sentinel(Arguments request);
+  void group(Arguments request);
+  void subscribe(Arguments request);
+  void unsubscribe(Arguments request);
+  void confirm_subscription(Bytes kind, std::optional<Bytes> channel);
+  void publish(const char* channel, Bytes message);
+
   void hello(Arguments request);
   void auth(Arguments request);
   void ping(Arguments request);
@@ -113,7 +124,9 @@ class RespConnection final : public Connection {
   resp::Protocol protocol_ = resp::Protocol::kResp2;
   Rights rights_;
   unsigned wrong_passwords_ = 0;
-  SnapshotPtr view_;  // for one round of requests
+  bool awaits_role_check_ = false;                        // see info()
+  std::set<std::pair<bool, std::string>> subscriptions_;  // whether it is a pattern, and the channel
+  SnapshotPtr view_;                                      // for one round of requests
   std::deque<PendingCommit> pending_;
   std::string deferred_;  // replies that are ready but come after a pending commit's
   std::unique_ptr<Transaction> transaction_;

@@ -1,4 +1,5 @@
 // The RESP commands behind the operator's tools: status, backups, delta files and tokens.
+#include "node/status.h"
 #include "server/resp/resp_connection.h"
 #include "server/status_report.h"
 
@@ -13,7 +14,15 @@ std::string as_bulk(Bytes bytes) {
 
 }  // namespace
 
-void RespConnection::info(Arguments /*request*/) { resp::put_bulk(out(), status_lines(context())); }
+void RespConnection::info(Arguments /*request*/) {
+  std::string lines = status_lines(context());
+  // In Sentinel mode, ioredis drops a connection unless the last role in its first INFO is Redis's word.
+  if (std::exchange(awaits_role_check_, false)) {
+    const NodeStatus node = context().node.status(false);
+    if (node.group) lines += node.role == Role::kPrimary ? "role:master\r\n" : "role:slave\r\n";
+  }
+  resp::put_bulk(out(), lines);
+}
 
 void RespConnection::status(Arguments request) {
   if (request.size() == 1) {

@@ -1,0 +1,55 @@
+#include "cli/node/member.h"
+
+#include "cli/node/local.h"
+#include "cli/shell/files.h"
+#include "etcd/coordinator.h"
+#include "io/address.h"
+
+namespace tidemark::cli {
+namespace {
+
+// Where others reach `listen`: as given, or else at its own port, on `host` if it names none of its own.
+std::string reachable(const std::string& given, const std::string& listen, const std::string& host,
+                      std::string_view option) {
+  const auto is_wildcard = [](Bytes name) { return name.empty() || name == "0.0.0.0" || name == "::"; };
+  Address address = Address::parse(given.empty() ? listen : given);
+  if (given.empty() && is_wildcard(address.host)) address.host = host;
+  if (is_wildcard(address.host) || address.port == 0)
+    fail(Code::kInvalid, "others cannot dial {}; give {} HOST:PORT", given.empty() ? listen : given, option);
+  return address.text();
+}
+
+}  // namespace
+
+std::unique_ptr<Coordinator> coordinator_of(const Grouping& grouping) {
+  // Or a mistyped path would show only as etcd not answering.
+  for (const Path& file : {grouping.etcd_ca, grouping.etcd_cert, grouping.etcd_key}) {
+    if (!file.empty()) read_small_file(file);
+  }
+  return etcd::make_coordinator(grouping.etcd, grouping.name,
+                                {.ca_file = grouping.etcd_ca,
+                                 .cert_file = grouping.etcd_cert,
+                                 .key_file = grouping.etcd_key,
+                                 .user = grouping.etcd_user,
+                                 .password = read_password(grouping.etcd_password_file)});
+}
+
+MemberNodeOptions member_options(const PrimaryCommand& command) {
+  if (command.node.sync_followers > 0)
+    fail(Code::kInvalid, "a group acknowledges a commit once a majority has it; drop --sync-followers");
+  const Grouping& grouping = command.grouping;
+  const ServerOptions& server = command.serving.server;
+  MemberNodeOptions options{NodeOptions(command.node)};
+  place_node(options, command.serving.local);
+  options.group = grouping.name;
+  options.advertise = reachable(grouping.advertise, options.fleet_listen, "", "--advertise");
+  const std::string host = Address::parse(options.advertise).host;
+  options.client_address = reachable(grouping.advertise_client, server.listen, host, "--advertise-client");
+  if (!server.http.empty()) {
+    options.http_address = reachable(grouping.advertise_http, server.http,
+                                     Address::parse(options.client_address).host, "--advertise-http");
+  }
+  return options;
+}
+
+}  // namespace tidemark::cli

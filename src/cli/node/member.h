@@ -1,0 +1,13 @@
+// Turns the options of `primary --etcd` into those of a member.
+#pragma once
+
+#include "cli/commands.h"
+
+namespace tidemark::cli {
+
+// Both throw kInvalid for options that cannot work.
+std::unique_ptr<Coordinator> coordinator_of(const Grouping& grouping);
+// All but the key.
+MemberNodeOptions member_options(const PrimaryCommand& command);
+
+}  // namespace tidemark::cli

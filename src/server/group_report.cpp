@@ -1,0 +1,37 @@
+#include "server/group_report.h"
+
+namespace tidemark::server {
+namespace {
+
+boost::json::object describe(const GroupRow& row, const NodeStatus& node) {
+  boost::json::object json{{"name", row.name},
+                           {"role", row.primary ? "primary" : "standby"},
+                           {"self", row.self},
+                           {"counts", row.counts},
+                           {"address", row.client_address},
+                           {"fleet_address", row.fleet_address},
+                           {"http_address", row.http_address}};
+  if (node.role == Role::kPrimary)
+    json.insert(
+        {{"reachable", row.reachable}, {"version", row.version}, {"last_contact_ms", row.last_contact_ms}});
+  return json;
+}
+
+}  // namespace
+
+void add_group_status(boost::json::object& json, const NodeStatus& node) {
+  if (!node.group) return;
+  const GroupStatus& group = *node.group;
+  const GroupRow* primary = group.working_primary();
+  json["term"] = group.term;
+  json["group"] = {{"name", group.name},
+                   {"members", group.counting()},
+                   {"primary", primary != nullptr ? primary->client_address : ""},
+                   {"has_majority", group.has_majority},
+                   {"takeovers", group.takeovers},
+                   {"etcd_trouble", group.coordinator_trouble}};
+  boost::json::array& members = json["members"].emplace_array();
+  for (const GroupRow& row : group.members) members.push_back(describe(row, node));
+}
+
+}  // namespace tidemark::server

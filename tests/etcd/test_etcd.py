@@ -1,0 +1,117 @@
+"""The coordinator against real etcd servers."""
+
+import base64
+import signal
+import ssl
+import subprocess
+from contextlib import ExitStack
+
+import pytest
+
+from harness import BINARY, free_address, wait_until
+
+pytestmark = pytest.mark.sanitized
+
+
+@pytest.fixture
+def probe():
+    """Starts a coordinator, and returns a function that has it carry out one command."""
+    processes = []
+
+    def start(urls, ca="", cert="", key="", user="", password=""):
+        words = [BINARY.with_name("etcd_probe"), ca, cert, key, user, password, *urls.split(",")]
+        process = subprocess.Popen(words, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+        processes.append(stack.enter_context(process))
+
+        def ask(command):
+            print(command, file=process.stdin, flush=True)
+            return process.stdout.readline().strip()
+
+        return ask
+
+    with ExitStack() as stack:
+        yield start
+    assert [process.returncode for process in processes] == [0] * len(processes)
+
+
+def answered(ask, command):
+    """A busy machine can keep etcd from answering within the coordinator's second."""
+    return wait_until(lambda: "no answer in time" not in (line := ask(command)) and line, command)
+
+
+def encoded(text):
+    return base64.b64encode(text.encode()).decode()
+
+
+def test_a_value_is_swapped_only_at_its_revision(lab, probe):
+    etcd = lab.etcd()
+    ask = probe(etcd.urls)
+    assert answered(ask, "read") == "0"
+    assert answered(ask, "swap 7 early") == "false"
+    assert answered(ask, "swap 0 first") == "true"
+    assert answered(ask, "swap 0 rival") == "false"
+    assert answered(ask, "swap 0 first") == "true", "a second copy of the request that won"
+    assert answered(ask, "read") == "2 first"
+    long = "é" * 20_000
+    assert answered(ask, f"swap 2 {long}") == "true"
+    assert answered(ask, "read") == f"3 {long}"
+    etcd.servers[0].post("kv/deleterange", key=encoded("/tidemark/probe"))
+    assert answered(ask, "swap 3 late") == "false"
+    assert answered(ask, "read") == "0"
+
+
+def test_a_dead_or_frozen_server_is_passed_over(lab, probe):
+    etcd = lab.etcd(3)
+    leader = etcd.leader()
+    others = [server for server in etcd.servers if server is not leader]
+    ask = probe(",".join([f"http://{free_address()}", leader.url, *(server.url for server in others)]))
+    assert answered(ask, "swap 0 first") == "true"
+    leader.process.send_signal(signal.SIGSTOP)
+    assert answered(ask, "swap 2 second") == "true"
+    assert answered(ask, "read") == "3 second"
+
+    others[0].kill()
+    said = ask("read")
+    assert f"{leader.url}: no answer in time" in said and f"{others[0].url}: cannot connect" in said
+
+
+def test_a_server_that_is_no_etcd_is_named(lab, probe):
+    node = lab.primary(http=True)
+    assert "error" in answered(probe(f"http://{node.address}"), "read")
+    assert "HTTP 405" in answered(probe(f"http://{node.http_address}"), "read")
+
+
+def test_both_ends_show_certificates(lab, probe):
+    (cert, key), (other_cert, other_key) = lab.certificate("etcd"), lab.certificate("other")
+    context = ssl.create_default_context(cafile=cert)
+    context.load_cert_chain(cert, key)
+    options = ["--cert-file", cert, "--key-file", key, "--client-cert-auth", "--trusted-ca-file", cert]
+    etcd = lab.etcd(options=options, tls_context=context)
+    assert answered(probe(etcd.urls, cert, cert, key), "swap 0 first") == "true"
+    assert "certificate verify failed" in answered(probe(etcd.urls, other_cert, cert, key), "read")
+    assert "certificate" in answered(probe(etcd.urls, cert), "read")
+    assert "certificate" in answered(probe(etcd.urls, cert, other_cert, other_key), "read")
+    assert "https" in answered(probe(etcd.urls.replace("https", "http")), "read")
+
+
+def test_a_user_logs_in_again_when_its_token_lapses(lab, probe):
+    etcd = lab.etcd(options=["--bcrypt-cost", "4"])
+    post = etcd.servers[0].post
+    for name in "root", "fleet":
+        post("auth/user/add", name=name, password="s3cret")
+        post("auth/role/add", name=name)
+        post("auth/user/grant", user=name, role=name)
+    keys = {"permType": "READWRITE", "key": encoded("/tidemark/"), "range_end": encoded("/tidemark0")}
+    post("auth/role/grant", name="fleet", perm=keys)
+    post("auth/enable")
+
+    ask = probe(etcd.urls, user="fleet", password="s3cret")
+    assert answered(ask, "swap 0 first") == "true"
+    root = post("auth/authenticate", name="root", password="s3cret")["token"]
+    post("auth/user/changepw", root, name="fleet", password="s3cret")
+    assert answered(ask, "swap 2 second") == "true"
+    etcd.kill()
+    etcd.start()
+    assert answered(ask, "read") == "3 second"
+    assert "authentication failed" in answered(probe(etcd.urls, user="fleet", password="wrong"), "read")
+    assert "user name is empty" in answered(probe(etcd.urls), "read")
