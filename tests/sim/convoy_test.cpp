@@ -47,6 +47,52 @@ TEST_F(Convoy, ShipsThatLeftOneByOneShareAFewBodiesAndNoRelayEncodes) {
   EXPECT_EQ(encoded_by_followers(cluster), by_relays);
 }
 
+// As at 200 GB. Ships come back over a minute, and one relay loses power meanwhile.
+TEST_F(Convoy, ABodyThatTakesMinutesToEncodeIsSharedAndNoShipStartsOver) {
+  settings.relays = 6;
+  settings.followers = 14;
+  settings.store.cache_bytes = 64 << 10;
+  settings.store.checkpoint_interval = 1s;
+  settings.fleet.chunk_bytes = 1000;
+  Cluster& cluster = begin();
+  std::vector<Machine*> ships;
+  for (size_t i = settings.relays; i < settings.followers; ++i) {
+    ships.push_back(&cluster.follower(i));
+    cluster.stop(*ships.back(), Stop::kClean);
+  }
+  cluster.writer.load(0.5);
+  cluster.run_for(10min);
+  cluster.writer.load(0.001);
+  Machine& primary = cluster.primary();
+  const uint64_t by_primary = primary.status().bodies_encoded;
+  const uint64_t pages = primary.status().store.used_bytes / settings.geometry.page_size;
+  primary.audited = false;
+  primary.disk.set_fault_hook([&](const DiskOperation& operation) {
+    if (operation.kind == DiskOperation::Kind::kRead && operation.path.ends_with("/data"))
+      cluster.scheduler.sleep(Duration(10min) / pages);
+    return DiskFault::kNone;
+  });
+  for (Machine* ship : ships) {
+    cluster.start(*ship);
+    cluster.run_for(8s);
+  }
+  const auto receiving = [](const Machine* ship) { return ship->status().transfer.bytes_done > 0; };
+  ASSERT_TRUE(cluster.run_until([&] { return std::ranges::all_of(ships, receiving); }, 5min));
+  ASSERT_EQ(ships.back()->status().transfer.bytes_total, 0) << "the body is complete already";
+  const auto relay = std::ranges::find(cluster.machines, ships.back()->status().source, &Machine::address);
+  ASSERT_NE(&*relay, &primary);
+  cluster.stop(*relay, Stop::kPowerLoss);
+  const auto current = [&](Machine* ship) { return cluster.version(*ship) == cluster.version(primary); };
+  ASSERT_TRUE(cluster.run_until([&] { return std::ranges::all_of(ships, current); }, 20min));
+  primary.disk.set_fault_hook({});
+  EXPECT_EQ(primary.status().bodies_encoded - by_primary, 1);
+  for (size_t i = 0; i < settings.relays; ++i) {
+    if (cluster.follower(i).node() != nullptr) {
+      EXPECT_EQ(cluster.follower(i).status().bodies_encoded, 0) << i;
+    }
+  }
+}
+
 TEST_F(Convoy, AWholeTreeIsSeededInLittleMoreThanTheTimeOfOneFollower) {
   settings.relays = settings.followers = 40;
   Cluster& cluster = begin();
