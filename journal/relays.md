@@ -27,7 +27,7 @@ direct fan-out to win on lag and lose on processor time; neither is clear of the
 
 Direct fan-out wins by far on a cold start. Each level of a tree has to finish loading before it can encode a snapshot for
 the next, which takes a one-core relay 10 to 50 s beside the live stream. Forwarding a snapshot as it arrives would remove
-that, and was not built: a fleet is seeded once.
+that, and came later: see [copying-bodies.md](copying-bodies.md).
 
 The relay column's steady figures are from the 53 s after the ships were back. The ships' return does not compare the two,
 because a primary that is encoding sends the next ship to an idle relay even when it has room. In the direct run 17 of 18

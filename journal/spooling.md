@@ -38,9 +38,32 @@ Not for disk space with one follower, but for what only a stored body gives:
   goes back to its last saved chunk, which a window may have dropped.
 - **No follower waits for another.** With a window, the slowest reader of a body sets the pace for all.
 
-Holding stays as the fallback, because a spool cannot always fit: a snapshot of incompressible data is as large as the
-data, four times the budget. Refusing it would leave such a database unable to seed anyone. It also lets a source with a
-full disk go on feeding, from memory.
+## When there is no room
+
+A spool cannot always fit, and refusing would leave such a database unable to seed anyone. The first fallback kept a
+window ahead of the body's *slowest* reader and held the version meanwhile. I had taken "one holder costs at most one copy"
+for a bound. It is no bound on a disk of twice the data, and the slowest reader set everyone's pace.
+
+Measured with 300 MB that does not compress, one run each, on a busy machine:
+
+| | Slowest reader leads (1994430) | Fastest leads, and the body gives way (3a1283f) |
+|---|---|---|
+| A ship at 1 Mbit/s, a disk of 632 MB, 45 s of small overwrites | 581,400 commits refused, 81,150 taken | None refused, 634,200 taken; peak 535 MB |
+| A depot beside that ship, beside four slow ones, beside four dead ones | Not run; the dead ones held it for 511 s at dc0b825 | 3, 2 and 1 s, against 3.6, 2.6 and 2.9 s alone |
+
+| Way | Verdict |
+|---|---|
+| Cut a body as soon as its room is spent, and never hold a version for a link | Not built. Each further body first resends what changed in the part that is done, so with little room a link slower than the churn would never finish. And holding is free on an idle database. |
+| **Go on just ahead of the fastest reader, and cut only when the old pages are needed back** | Kept. Slower readers keep what was spooled, and then ask for the rest. |
+| End transfers before pins whenever the budget is short | Not built. One week-long pin would chop every transfer into seconds. The oldest goes, whichever it is. |
+
+An encoder's turn used to last until its body was done, so four dead ships took all four. Now only a body that a link is
+waiting for counts. The default budget was a quarter of the file; it is now the tree's size, which a compressed file does not
+tell, so that one snapshot always fits where the disk allows.
+
+`simulate ships` found two more faults. Slow ships' holds made `backup` answer `NOSPACE`. And a depot shared a 30-second-old
+snapshot of which half had been rewritten, so a snapshot's staleness is now counted in the bytes of the steps since. I first counted a
+change too large for a step as four steps, and 3 seeds of 120 showed that no guess is safe.
 
 ## Who may share a body
 

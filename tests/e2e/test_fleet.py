@@ -3,6 +3,7 @@
 import json
 import stat
 import subprocess
+import time
 
 import pytest
 import redis
@@ -105,3 +106,26 @@ def test_a_trial_cluster_keeps_its_nodes_up_until_it_is_stopped(lab):
         assert cluster.returncode == 0
         for address in addresses.values():
             assert "cannot connect" in lab.run("status", address, expect=1).stderr
+
+
+def test_a_relay_copies_a_long_delta_from_the_primary(lab, primary):
+    expected = records(3000)
+    relay = lab.follower(primary, relay=True)
+    ship = lab.follower(primary, "--source", relay.fleet_address)
+    ship.wait_version(primary.put(expected))
+    ship.stop()
+
+    # More commits than a relay encodes for itself.
+    with primary.client() as client:
+        for batch in range(26):
+            pipeline = client.pipeline(transaction=False)
+            for number in range(10_000):
+                pipeline.execute_command("COMMIT", "PUT", f"count/{number % 500}", batch)
+            version = pipeline.execute()[-1]
+    relay.wait_version(version)
+    time.sleep(5)  # until the relay has no steps left from the ship's version
+    encoded = relay.info()["bodies_encoded"]
+    ship.start().wait_version(version)
+
+    assert ship.contents() == primary.contents()
+    assert relay.info()["bodies_copied"] == "1" and relay.info()["bodies_encoded"] == encoded

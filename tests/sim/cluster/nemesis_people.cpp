@@ -32,10 +32,11 @@ void Nemesis::pin(Machine& machine) {
   try {
     version = machine.node()->pin(span)->version();
   } catch (const Error& error) {
-    return expect(error.code() == Code::kNoSpace && budget != 0, "PIN failed: {}", error.what());
+    return expect(error.code() == Code::kNoSpace && (budget != 0 || machine.full), "PIN failed: {}",
+                  error.what());
   }
   const auto peak = std::make_shared<uint64_t>(machine.status().store.held_disk_bytes);
-  if (budget != 0) machine.held_peaks.push_back(peak);
+  machine.held_peaks.push_back(peak);
   cluster_.scheduler.after(random_.between({}, span - Duration(1)), [=, this, &machine,
                                                                      life = machine.life()] {
     if (machine.life() != life) return;
@@ -46,7 +47,8 @@ void Nemesis::pin(Machine& machine) {
       cluster_.audit(machine, *pinned, true);
     } catch (const Error& error) {
       if (error.code() == Code::kFenced && !cluster_.view(machine)) return;
-      expect(error.code() == Code::kExpired && budget != 0 && *peak > budget,
+      const bool costly = (budget != 0 && *peak > budget) || (machine.full && *peak > 0);
+      expect(error.code() == Code::kExpired && costly,
              "a pin of {} ended early, with at most {} bytes held: {}", machine.name, *peak, error.what());
       cluster_.note("pins ended by the budget", machine.name);
     }
