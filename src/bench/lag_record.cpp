@@ -35,4 +35,17 @@ std::optional<double> LagRecord::first_late(double from, double to, double prese
   return std::nullopt;
 }
 
+double LagRecord::longest_out_of_step(double from, double to, double present) const {
+  double longest = 0;
+  double began = 0;
+  double ended = -1;
+  for (size_t index = ticks_before(from); index < ticks_before(std::min(to, present)); ++index) {
+    if (lag(index, present) <= kInStepLag) continue;
+    if (tick(index) + kInStepLag > ended) began = tick(index) + kInStepLag;
+    ended = tick(index) + lag(index, present);
+    longest = std::max(longest, ended - began);
+  }
+  return longest;
+}
+
 }  // namespace tidemark::bench

@@ -25,6 +25,8 @@ class LagRecord {
   [[nodiscard]] std::optional<double> in_step_since(double from, double to, double present) const;
   // The first tick in [from, to) whose lag is over kInStepLag.
   [[nodiscard]] std::optional<double> first_late(double from, double to, double present) const;
+  // The longest time for which it showed a version older than kInStepLag, for the ticks in [from, to).
+  [[nodiscard]] double longest_out_of_step(double from, double to, double present) const;
 
  private:
   [[nodiscard]] double tick(size_t index) const {

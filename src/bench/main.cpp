@@ -227,6 +227,15 @@ void add_scenarios(CLI::App& app, std::deque<Scenario>& all) {
       .with_hold()
       .with_seconds()
       .with_given_nodes();
+  add("convoy", "A fleet is seeded, and its ships leave one by one and return together", convoy,
+      {.trace = {.size_mb = 100}, .followers = 16, .link = "ship,loss:0.5", .returning = 4})
+      .with("--followers", &Options::followers, "Followers to start; those that stay are relays")
+      .with("--returning", &Options::returning, "How many of them are ships")
+      .with("--shifts", &Options::shifts, "The last ship's time away")
+      .with("--kill-relays", &Options::relay_kill_fraction, "Kill this fraction of them during the return")
+      .with_hold()
+      .with_seconds()
+      .with_given_nodes();
   add("link", "The shaped link alone. SIGUSR1 cuts it, SIGUSR2 restores it", nullptr,
       {.link = "ship", .listen = "127.0.0.1:0"})
       .with("--listen", &Options::listen, "Where to take connections")

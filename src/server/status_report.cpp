@@ -1,6 +1,7 @@
 #include "server/status_report.h"
 
 #include <boost/json/serialize.hpp>
+#include <ctime>
 
 #include "node/status.h"
 #include "server/group_report.h"
@@ -105,6 +106,7 @@ Json describe(const Context& context, const NodeStatus& status) {
           {"abandoned_file", status.abandoned_file},
           {"free_disk_bytes", status.free_disk_bytes},
           {"needed_disk_bytes", status.needed_disk_bytes},
+          {"processor_ms", std::clock() / (CLOCKS_PER_SEC / 1000)},
           {"store", describe(status.store)},
           {"clients", describe_clients(context)}};
 }

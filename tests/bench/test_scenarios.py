@@ -41,6 +41,15 @@ def test_a_scenario_ends_with_its_figure(lab, words, figure):
     assert figure in figures and figures["result"] == "ok"
 
 
+def test_the_convoy_says_what_limited_its_slowest_ship(lab):
+    fleet = ("--followers=5", "--returning=2", "--kill-relays=0.3", "--primary-option=--max-children=2")
+    figures, output = bench(lab, "convoy", *SMALL, *fleet, "--seconds=1", "--hold=2")
+    assert (figures["snapshots"], figures["wrong"], figures["result"]) == ("0", "0", "ok")
+    assert 0 < float(figures["median_s"]) <= float(figures["slowest_s"])
+    assert float(figures["seed_one_s"]) > 0 and float(figures["steady.cores_median"]) > 0
+    assert int(figures["steady.depth"]) >= 2 and "limited by" in output
+
+
 needs_root = pytest.mark.skipif(
     os.geteuid() != 0 or not os.path.exists("/dev/loop-control"), reason="needs root and loop devices"
 )

@@ -1,0 +1,221 @@
+// A fleet is seeded under full load. Its ships leave one by one, and return together. The benchmark does that
+// to processes of its own. With given followers it says what is due, and sees from their status when it is
+// done.
+#include <cmath>
+
+#include "bench/scenarios/convoy_report.h"
+#include "bench/scenarios/scenarios.h"
+
+namespace tidemark::bench {
+namespace {
+
+constexpr double kProbesPerSecond = 2000;       // over the whole fleet
+constexpr double kDepartureShare = 60.0 / 216;  // of a shift: a minute at 2,000 MB
+constexpr double kOperatorSeconds = 1800;       // for what is done from outside
+constexpr double kVictimsLastSeconds = 1.5;     // into the return
+constexpr double kRoundTripsToJoin = 3;         // TCP, TLS, and the hello
+
+class Convoy {
+ public:
+  explicit Convoy(Rig& rig) : rig_(rig), options_(rig.options), report_(rig.report) {}
+  Convoy(const Convoy&) = delete;
+  ~Convoy() {
+    for (StatusLog& log : logs_) log.request_stop();
+  }
+
+  void run() {
+    if (own_) add_followers();
+    if (rig_.deployment.followers(kShipGroup).empty())
+      fail(Code::kInvalid, "a convoy needs ships: give --returning, or --follower ship=ADDR");
+    rig_.load();
+    rig_.committer.start(rig_.rate());
+    observe();
+    rig_.pass_time(1);  // so that each watcher has commits to wait for
+    seed();
+    await_links();
+    report_.step("steady");
+    const double settled = now();
+    rig_.committer.take_latencies();
+    rig_.pass_time(options_.seconds);
+    report_.figure("commits", "{}", rig_.committer.take_latencies().summary());
+    figures_.steady(settled, now());
+    leave();
+    come_back();
+    revive_victims();
+  }
+
+ private:
+  void add_followers() {
+    const unsigned relays = options_.followers - std::min(options_.followers, options_.returning);
+    const auto victims = static_cast<unsigned>(std::ceil(options_.relay_kill_fraction * relays));
+    for (unsigned index = 0; index < relays; ++index) {
+      const bool victim = index * victims % relays < victims;
+      rig_.deployment.add_follower(std::string(victim ? kVictimGroup : "depot"), Route::kRelay);
+    }
+    for (unsigned index = 0; index < options_.returning; ++index)
+      rig_.deployment.add_follower(std::string(kShipGroup), Route::kLinkToAnywhere);
+  }
+
+  void observe() {
+    const std::vector<NodeUnderTest*> nodes = rig_.deployment.followers();
+    const double interval = std::max(0.02, static_cast<double>(nodes.size()) / kProbesPerSecond);
+    for (NodeUnderTest* node : nodes) {
+      StatusLog& log = logs_.emplace_back(node->endpoint, node->group == kShipGroup ? 0.1 : 0.5);
+      followers_.push_back({node, &rig_.watch(*node, interval), &log});
+      if (followers_.back().is_ship()) ships_.push_back(followers_.back());
+      if (followers_.back().is_victim()) victims_.push_back(followers_.back());
+    }
+  }
+
+  void wait_until(double limit, std::string_view what, const std::function<bool()>& done) {
+    for (const double deadline = now() + limit; !done(); rig_.pass_time(0.1)) {
+      if (now() > deadline) fail(Code::kTimeout, "gave up after {:.0f} s of waiting for {}", limit, what);
+    }
+  }
+
+  // Returns the times at which the first of them started, and the last was in step.
+  std::pair<double, double> start(std::span<const Observed> nodes) {
+    const double asked = now();
+    for (const Observed& follower : nodes) {
+      if (own_) follower.node->start();
+    }
+    double began = INFINITY;
+    for (const Observed& follower : nodes) {
+      std::optional<StatusSample> first;
+      wait_until(kOperatorSeconds, follower.node->name() + " to start", [&] {
+        return (first = follower.log->first(asked, [](const StatusSample&) { return true; })).has_value();
+      });
+      began = std::min(began, own_ ? asked : first->time);
+    }
+    double ended = began;
+    const double limit = options_.give_up_seconds + static_cast<double>(options_.trace.size_mb) / 5;
+    for (const Observed& follower : nodes) {
+      std::optional<double> since;
+      wait_until(began + limit - now(), follower.node->name() + " to get in step", [&] {
+        since = follower.watcher->in_step_since(began, now());
+        return since && now() - *since > 2 * LagRecord::kInStepLag;
+      });
+      ended = std::max(ended, since.value_or(ended));
+    }
+    return {began, ended};
+  }
+
+  void seed() {
+    const std::span<const Observed> all(followers_);
+    report_.step("{}start one follower, {}", cue(), all.front().node->name());
+    const auto [alone_from, alone_to] = start(all.first(1));
+    report_.figure("one follower seeded in", "{:.1f} s", alone_to - alone_from);
+    report_.headline("seed_one_s", alone_to - alone_from, 1);
+    if (all.size() == 1) return;
+    // Or the others would find its snapshot ready.
+    wait_until(kOperatorSeconds, "the primary to drop its snapshot",
+               [&] { return rig_.primary().info()["spool_bytes"] == "0"; });
+
+    report_.step("{}start the other {} followers", cue(), all.size() - 1);
+    const auto [from, to] = start(all.subspan(1));
+    report_.figure("the others seeded in", "{:.1f} s, or {:.2f} times as long", to - from,
+                   (to - from) / (alone_to - alone_from));
+    report_.headline("seed_all_s", to - from, 1);
+    figures_.primary_cost("seed", from, to);
+  }
+
+  void await_links() {
+    const LinkShape shape = parse_link_shape(options_.link);
+    report_.step("{}slow the ships' links to {}", cue(), options_.link);
+    for (const Observed& ship : ships_) {
+      if (own_) ship.node->link->set_shape(shape);
+    }
+    wait_until(kOperatorSeconds, "the ships' links to be slowed", [&] {
+      return std::ranges::all_of(ships_, [&](const Observed& ship) {
+        return ship.log->at(now()).round_trip_ms >= 0.8 * shape.round_trip_ms || own_;
+      });
+    });
+    rig_.pass_time(2 * LagRecord::kInStepLag);
+  }
+
+  void leave() {
+    const double shift = static_cast<double>(rig_.commits_away()) / rig_.rate();
+    const double leaving = rig_.shift_commits() / rig_.rate() * kDepartureShare;
+    report_.step("{}cut the ships off one by one over {:.0f} s, and let all back {:.0f} s after the last",
+                 cue(), leaving, shift);
+    left_ = now();
+    for (const Observed& ship : own_ ? ships_ : std::vector<Observed>()) {
+      rig_.pass_time(leaving / static_cast<double>(ships_.size()));
+      ship.node->link->set_state(LinkState::kSilent);
+    }
+    if (own_) return rig_.pass_time(shift);
+    wait_until(kOperatorSeconds, "every ship to be away", [&] {
+      return std::ranges::all_of(ships_,
+                                 [](const Observed& ship) { return ship.log->at(now()).source.empty(); });
+    });
+    report_.step("every ship is away");
+  }
+
+  // Ships dial all the time, so the first of a crowd joins as soon as the round trips allow.
+  double await_return() {
+    const double away = now();
+    double joined = INFINITY;
+    wait_until(kOperatorSeconds + static_cast<double>(rig_.commits_away()) / rig_.rate(), "a ship to return",
+               [&] {
+                 for (const Observed& ship : ships_) {
+                   if (const auto back =
+                           ship.log->first(away, [](const StatusSample& s) { return !s.source.empty(); }))
+                     joined = std::min(joined, back->time);
+                 }
+                 return std::isfinite(joined);
+               });
+    return joined - kRoundTripsToJoin * parse_link_shape(options_.link).round_trip_ms / 1e3;
+  }
+
+  void come_back() {
+    const double from = own_ ? now() : await_return();
+    std::vector<Watcher*> watchers;
+    double least_away = INFINITY;
+    double most_away = 0;
+    for (const Observed& ship : ships_) {
+      if (own_) ship.node->link->set_state(LinkState::kUp);
+      watchers.push_back(ship.watcher);
+      const double missed = static_cast<double>(rig_.timeline.version_at(from)) - ship.log->at(from).version;
+      least_away = std::min(least_away, missed / rig_.shift_commits());
+      most_away = std::max(most_away, missed / rig_.shift_commits());
+    }
+    rig_.committer.take_latencies();
+    figures_.bystanders("away", left_, from);
+    report_.step("the ships returned at {:.2f} s, {:.2f} to {:.2f} shifts behind", from, least_away,
+                 most_away);
+    if (own_ && !victims_.empty()) {
+      rig_.pass_time(from + kVictimsLastSeconds - now());
+      for (const Observed& victim : victims_) victim.node->kill();
+    }
+    figures_.returned(from, rig_.await_in_step(watchers, from));
+    report_.figure("commits, with the hold", "{}", rig_.committer.take_latencies().summary());
+    figures_.bystanders("return", from, now());
+    figures_.tree("end");
+  }
+
+  void revive_victims() {
+    if (victims_.empty()) return;
+    report_.step("{}start the {} lost relays again", cue(), victims_.size());
+    start(victims_);
+  }
+
+  [[nodiscard]] std::string_view cue() const { return own_ ? "" : "NOW: "; }
+
+  Rig& rig_;
+  const Options& options_;
+  Report& report_;
+  const bool own_ = options_.given_followers.empty();
+  StatusLog primary_{rig_.primary().endpoint, 0.1};
+  std::deque<StatusLog> logs_;
+  std::vector<Observed> followers_;
+  std::vector<Observed> ships_;
+  std::vector<Observed> victims_;
+  ConvoyReport figures_{rig_, primary_, followers_};
+  double left_ = 0;
+};
+
+}  // namespace
+
+void convoy(Rig& rig) { Convoy(rig).run(); }
+
+}  // namespace tidemark::bench
