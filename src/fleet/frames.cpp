@@ -38,6 +38,7 @@ auto fields(Is<Hello> auto& v) {
 auto fields(Is<Refusal> auto& v) { return std::tie(v.code, v.reason, v.position); }
 auto fields(Is<Welcome> auto& v) { return std::tie(v.protocol, v.name); }
 auto fields(Is<Redirect> auto& v) { return std::tie(v.addresses); }
+auto fields(Is<Move> auto& v) { return std::tie(v.follower, v.advice); }
 auto fields(Is<Ask> auto& v) { return std::tie(v.serial, v.want, v.held, v.fresh); }
 auto fields(Is<Answer> auto& v) { return std::tie(v.serial, v.position); }
 auto fields(Is<Ack> auto& v) { return std::tie(v.serial, v.received, v.applied, v.round_trip_ms); }
@@ -78,7 +79,7 @@ auto fields(Is<CopyEnd> auto& v) { return std::tie(v.serial); }
 // when they come from an older node. Step and Piece can have none, since both ends count their bytes.
 void added_fields(Is<Step> auto& v) = delete;
 void added_fields(Is<Piece> auto& v) = delete;
-auto added_fields(Is<Member> auto& v) { return std::tie(v.quiet_ms, v.run, v.row.link); }
+auto added_fields(Is<Member> auto& v) { return std::tie(v.quiet_ms, v.run, v.row.link, v.anchored); }
 auto added_fields(Is<Pulse> auto& v) { return std::tie(v.clones); }
 auto added_fields(Is<Hello> auto& v) { return std::tie(v.members_held); }
 

@@ -38,6 +38,7 @@ struct Member {
   uint64_t round_trip_ms = 0;  // summed over the links from the primary
   uint64_t quiet_ms = 0;  // if set, it may report and ping only this often, and gets a pulse for each ping
   uint64_t run = 0;       // as in Hello
+  bool anchored = false;  // its addresses lead to a relay, below which it must stay
 };
 
 // From a follower.
@@ -124,9 +125,16 @@ struct Refusal {
   std::optional<Position> position;  // a fenced primary's last
 };
 
-// Relays to try, best first. In place of a Welcome it ends the link; later it is only advice.
+// Relays to try, best first. In place of a Welcome it ends the link. Later it is only advice, and without
+// addresses it means the primary.
 struct Redirect {
   std::vector<std::string> addresses;
+};
+
+// Advice for a follower further down. Its own source gives it the Redirect.
+struct Move {
+  uint64_t follower = 0;
+  Redirect advice;
 };
 
 // The data that follows is for this Ask.
@@ -261,7 +269,7 @@ struct CopyEnd {
 using Frame = std::variant<Hello, Refusal, Welcome, Redirect, Ask, Answer, Ack, Report, Ping, Holders,
                            Question, Voucher, Pulse, NewLineage, Step, BodyStart, Piece, BodyLost,
                            RepairRequest, RepairReply, Revoked, Waiting, Members, Proof, MendRequest,
-                           MendReply, CopyRequest, CopyStart, CopyCredit, CopyPiece, CopyEnd>;
+                           MendReply, CopyRequest, CopyStart, CopyCredit, CopyPiece, CopyEnd, Move>;
 
 Message encode_frame(const Frame& frame);
 // Throws Error(kCorrupt), or Error(kInvalid) for an unknown version.

@@ -74,6 +74,58 @@ TEST_F(Tree, MendsWhenRelaysLosePower) {
   expect_all_exact();
 }
 
+// Whether every other follower runs 0.1.0, whose relays pass no advice on.
+class DeepTree : public Tree, public testing::WithParamInterface<bool> {};
+
+TEST_P(DeepTree, IsLiftedAsFarAsAdviceReachesWithoutLosingStep) {
+  for (int i = 0; GetParam() && i < 24; i += 2) network.set_protocol(fmt::format("relay{}", i), 1);
+  grow(24);
+  for (int i = 0; i < 3; ++i) {
+    lose_power(at_depth(1, 1));
+    run_for(4s);
+  }
+  const auto deepest = [&] {
+    uint32_t depth = 0;
+    for (const Host& host : hosts) depth = std::max(depth, host.node ? host.status().depth : 0);
+    return depth;
+  };
+  const uint32_t after_faults = deepest();
+  EXPECT_FALSE(within(30s, [&] {
+    return std::ranges::any_of(
+        hosts, [](const Host& host) { return host.node && host.state() != NodeState::kInStep; });
+  }));
+  expect_bounded(GetParam() ? after_faults : 3);
+  expect_all_exact();
+}
+
+INSTANTIATE_TEST_SUITE_P(Releases, DeepTree, testing::Bool());
+
+TEST_F(Tree, FollowersThatWereGivenOnlyARelayStayBelowIt) {
+  Host& hub = join(add_relay("hub"));
+  Host& inner = add_relay("inner");
+  inner.options.primaries = {hub.address()};
+  join(inner);
+  run_for(30s);
+  EXPECT_EQ(inner.status().source, hub.address());
+}
+
+TEST_F(Tree, AShipOnALossyLinkGivesUpItsFollowersAndGetsNoMore) {
+  join(add("plain0"));
+  join(add("plain1"));
+  const auto add_ship = [&](Host& ship, uint32_t loss_permille) -> Host& {
+    network.set_conditions(ship.name, {.delay = 50ms, .loss_permille = loss_permille});
+    return join(ship);
+  };
+  Host& lossy = add_ship(add_relay("lossy"), 5);
+  ASSERT_EQ(add_ship(add("early"), 0).status().source, lossy.address());
+  run_for(25s);
+  EXPECT_EQ(add_ship(add("late"), 0).status().source, first.address());
+  join(add_relay("depot"));
+  run_for(5s);
+  EXPECT_EQ(lossy.status().direct_followers, 0);
+  expect_all_exact();
+}
+
 TEST_F(Tree, MendsWhenARelayHangs) {
   grow(12);
   Host& hung = at_depth(1, 1);
@@ -242,22 +294,6 @@ TEST_F(Tree, AFollowerThatCanReachNoRelayIsFedByThePrimary) {
   EXPECT_EQ(walled.state(), NodeState::kInStep);
 }
 
-TEST_F(Tree, ASourceThatIsEncodingSendsTheNextShipToAnIdleRelay) {
-  load(2000);
-  Host& relay = join(add_relay("relay"));
-  Host& early = join(add("early"));
-  Host& late = join(add("late"));
-  stop(early);
-  stop(late);
-  for (int i = 0; i < 20; ++i) write(200);
-  run_for(30s);
-  start(early);
-  start(late);
-  EXPECT_TRUE(all_in_step(2s));
-  EXPECT_EQ(primary->status().direct_followers, 2);
-  EXPECT_EQ(relay.status().direct_followers, 1);
-}
-
 // Three ships have long been cut off from the relay that they shared. Two more relays have come since.
 class Returning : public Tree {
  protected:
@@ -282,15 +318,14 @@ class Returning : public Tree {
   std::vector<Host*> ships;
 };
 
-TEST_F(Returning, EachShipGetsARelayOfItsOwnThoughItsOldOneAnswersFirst) {
+TEST_F(Returning, ShipsGoStraightBackToTheirRelay) {
   network.heal();
   for (const Host* ship : ships) network.block(ship->name, first.name);
-  run_for(1s);
-  network.heal();
+  ASSERT_TRUE(within(1500ms, [&] {
+    return std::ranges::all_of(
+        ships, [&](const Host* ship) { return ship->status().source == hosts.front().address(); });
+  }));
   ASSERT_TRUE(all_in_step(10s));
-  std::set<std::string> sources;
-  for (const Host* ship : ships) sources.insert(ship->status().source);
-  EXPECT_EQ(sources.size(), ships.size());
   expect_all_exact();
 }
 

@@ -35,7 +35,10 @@ class SimNetwork::Socket : public std::enable_shared_from_this<Socket> {
 
    private:
     void transmit(Message message) override {
-      at_once([&] { socket_->send(std::move(message)); });
+      at_once([&] {
+        socket_->send(std::move(message));
+        socket_->mailbox_->set_figures(socket_->figures());
+      });
     }
     void at_once(const std::function<void()>& work) { socket_->network_.scheduler_.without_preemption(work); }
 
@@ -54,6 +57,16 @@ class SimNetwork::Socket : public std::enable_shared_from_this<Socket> {
         station_(std::move(station)),
         host_(network.hosts_[station_->host]),
         mailbox_(std::move(mailbox)) {}
+
+  [[nodiscard]] LinkFigures figures() const {
+    if (peer_host_.empty()) return {};
+    const LinkConditions& here = host_.conditions;
+    const LinkConditions& there = network_.hosts_[peer_host_].conditions;
+    return {
+        .round_trip_ms = static_cast<uint64_t>(2 * (here.delay + there.delay) / std::chrono::milliseconds(1)),
+        .loss_permille = here.loss_permille + there.loss_permille,
+        .connections = 1};
+  }
 
   void dial(const std::string& address);
   [[nodiscard]] const std::string& host() const { return station_->host; }

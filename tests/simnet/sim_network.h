@@ -18,6 +18,7 @@ struct LinkConditions {
   // Of each message that the host sends. TLS rules these out, but a faulty relay does not.
   double duplicate_chance = 0;
   double corrupt_chance = 0;
+  uint32_t loss_permille = 0;  // only reported, as by a TCP that has made up for it
 };
 
 class SimNetwork {

@@ -1,11 +1,13 @@
-// How a Source shapes the tree below it: whom it feeds itself, and whom it sends further down.
+// How a Source shapes the tree below it: it gathers the facts for src/fleet/tree, and does what that decides.
 #include <spdlog/spdlog.h>
 
 #include "base/printable.h"
 
 #include <algorithm>
+#include <set>
 
 #include "fleet/source/source.h"
+#include "fleet/tree/placement.h"
 
 namespace tidemark {
 namespace {
@@ -26,8 +28,20 @@ unsigned Source::load() const {
   return std::ranges::count_if(children_, [&](const auto& each) { return counts_toward_load(each.second); });
 }
 
-bool Source::makes_good_relay(const Member& member) const {
-  return member.capacity > 0 && !much_slower(member.round_trip_ms, pulse_.round_trip_ms);
+FleetTree Source::subtree(uint64_t except) const {
+  std::set<uint64_t> free_to_go;
+  for (const auto& [serial, child] : children_) {
+    if (child.feed && !child.tied && child.feed->live()) free_to_go.insert(child.member.row.id);
+  }
+  const TreeNode self{.id = context_.id,
+                      .capacity = context_.tuning.max_children,
+                      .load = load(),
+                      .round_trip_ms = pulse_.round_trip_ms,
+                      .footing = pulse_.footing};
+  return roster_.subtree(self, pulse_.path.size(), except, [&](const Member& member) {
+    if (member.parent == context_.id) return free_to_go.contains(member.row.id);
+    return !member.anchored && member.row.state == NodeState::kInStep;
+  });
 }
 
 Version Source::version() const {
@@ -36,48 +50,27 @@ Version Source::version() const {
 }
 
 std::optional<Redirect> Source::turn_away(const Hello& hello) {
-  if (hello.approach == Approach::kPromoting) return std::nullopt;
-  if (std::ranges::find(pulse_.path, hello.member.row.id) != pulse_.path.end()) return Redirect{};
-  const std::optional<Want>& want = hello.ask.want;
-  const bool resumes = want && want->partial;
-  if (hello.approach >= Approach::kInsisting || (resumes && spools_.resumable(*want->partial)))
-    return std::nullopt;
-
-  const bool needs_in_step = hello.patient || hello.approach == Approach::kRemembered;
-  if ((needs_in_step && pulse_.footing != Footing::kInStep) ||
-      (hello.approach == Approach::kRedirected && pulse_.footing == Footing::kCutOff)) {
-    return Redirect{};
-  }
-  if (pulse_.footing == Footing::kCutOff) {
-    // It is no use to one that is ahead, and no better than the source that a level one has already.
-    const FollowerRow& row = hello.member.row;
-    if (row.version > version() || (row.version == version() && !row.source.empty())) return Redirect{};
-  }
-  const bool has_room = load() < context_.tuning.max_children;
-  const bool needs_delta =
-      want && want->base && from_millis(hello.member.row.lag_ms) > context_.tuning.ring_reach;
-  // Part of a returning crowd comes straight back to its old relays, which may have one core each.
-  const bool busy = needs_delta && hello.approach != Approach::kRedirected && bodies() > 0;
-  if (has_room && !busy) return std::nullopt;
-
-  Member member = hello.member;
-  member.round_trip_ms = to_millis(from_millis(member.round_trip_ms)) + pulse_.round_trip_ms;
-  const auto good_relays = std::ranges::count_if(children_, [&](const auto& each) {
-    return counts_toward_load(each.second) && makes_good_relay(each.second.member);
-  });
-  // The places near the top belong to relays. Once this one is in step, another follower is shed for it.
-  if (!busy && makes_good_relay(member) && good_relays < (context_.tuning.max_children + 1) / 2)
-    return std::nullopt;
-
-  Redirect redirect{roster_.choose_relays({
-      .id = member.row.id,
-      .round_trip_ms = member.round_trip_ms,
+  const FollowerRow& row = hello.member.row;
+  Applicant applicant{
+      .id = row.id,
+      .approach = hello.approach,
+      .patient = hello.patient,
+      .relays = hello.member.capacity > 0,
+      .round_trip_ms = to_millis(from_millis(hello.member.round_trip_ms)) + pulse_.round_trip_ms,
       .avoid = hello.avoid,
-      .needs_delta = needs_delta,
-      .resumes = resumes,
-      .only_better = hello.patient || has_room,
-  })};
-  if (redirect.addresses.empty() && (has_room || !hello.patient)) return std::nullopt;
+      .feeds_the_source = std::ranges::find(pulse_.path, row.id) != pulse_.path.end(),
+      .gains_nothing_now = row.version > version() || (row.version == version() && !row.source.empty())};
+  if (const std::optional<Want>& want = hello.ask.want; want && want->partial) {
+    if (const auto last = roster_.source_of(row.id); last != context_.id) applicant.resumes_at = last;
+    if (spools_.resumable(*want->partial)) applicant.resumes_at = context_.id;
+  }
+
+  const FleetTree tree = subtree(row.id);
+  const Placement placement = place(tree, applicant);
+  if (placement.taken) return std::nullopt;
+  Redirect redirect;
+  for (const PlacedNode* relay : placement.relays) redirect.addresses.emplace_back(relay->address);
+  if (!placement.relays.empty()) roster_.promise(placement.relays.front()->id);
   return redirect;
 }
 
@@ -86,7 +79,6 @@ void Source::admit(Child& child, Hello& hello) {
                child.link->peer_address(), hello.member.row.version);
   child.run = hello.run;
   child.tied = hello.approach >= Approach::kTied;
-  child.avoid = std::move(hello.avoid);
   child.promoting = hello.approach == Approach::kPromoting;
   child.members_held = hello.members_held;
   if (child.promoting) {
@@ -151,33 +143,25 @@ std::shared_ptr<Lane> Source::lane_for(Duration pace) {
   return lane;
 }
 
-// A source takes too many followers while it knows of no relay with room, and gives them up afterwards.
-void Source::shed_one_child() {
-  if (children_.size() <= context_.tuning.max_children) return;
-  const Instant now = context_.now();
-  const auto told_within = [&](const Child& child, Duration time) {
-    return child.told_to_move && now - *child.told_to_move < time;
-  };
-  const auto rank = [&](const Child& child) {
-    return std::tuple(child.told_to_move, makes_good_relay(child.member), child.member.children);
-  };
-  unsigned staying = 0;
-  Child* chosen = nullptr;
-  for (auto& [serial, child] : children_) {
-    if (!counts_toward_load(child) || told_within(child, 2 * context_.tuning.silence_limit)) continue;
-    ++staying;
-    if (child.tied || !child.feed->live() || told_within(child, context_.tuning.drop_limit)) continue;
-    if (chosen == nullptr || rank(child) < rank(*chosen)) chosen = &child;
+void Source::advise() {
+  if (children_.empty() || context_.now() < next_advice_) return;
+  next_advice_ = context_.now() + context_.tuning.report_interval;
+  for (Advice& advice : reshape(subtree())) {
+    roster_.note(advice);
+    deliver(Move{advice.follower, {std::move(advice.addresses)}});
   }
-  if (staying <= context_.tuning.max_children || chosen == nullptr) return;
+}
 
-  const Redirect redirect{roster_.choose_relays({.id = chosen->member.row.id,
-                                                 .round_trip_ms = chosen->member.round_trip_ms,
-                                                 .avoid = chosen->avoid,
-                                                 .only_better = true})};
-  if (redirect.addresses.empty()) return;
-  chosen->told_to_move = now;
-  chosen->link->send(encode_frame(redirect));
+void Source::deliver(const Move& move) {
+  // Reports are not trusted to form a tree.
+  uint64_t branch = move.follower;
+  for (unsigned hops = 0; hops < 4 * kDeepestRelay && roster_.source_of(branch) != context_.id; ++hops)
+    branch = roster_.source_of(branch).value_or(branch);
+  for (auto& [serial, child] : children_) {
+    if (!child.feed || child.member.row.id != branch) continue;
+    send_unless_stalled(*child.link,
+                        branch == move.follower ? encode_frame(move.advice) : encode_frame(move));
+  }
 }
 
 // A relay may not follow its own follower, so one that is cut off lets go of those that it could learn from.

@@ -1,19 +1,16 @@
 #include "fleet/source/roster.h"
 
 #include <algorithm>
+#include <set>
 
 namespace tidemark {
 namespace {
 
 constexpr size_t kMaxEntries = 16384;
-constexpr unsigned kMaxDepth = 12;
-constexpr size_t kRelaysOffered = 3;
+// A follower that has had advice is left alone, each time for twice as long.
+constexpr unsigned kMostDoublings = 7;
 
 }  // namespace
-
-bool much_slower(uint64_t relay_round_trip_ms, uint64_t follower_round_trip_ms) {
-  return relay_round_trip_ms / 2 > follower_round_trip_ms + 20;
-}
 
 bool Roster::update(const Member& member) {
   const Instant heard = context_.now() - from_millis(member.row.last_contact_ms);
@@ -24,9 +21,11 @@ bool Roster::update(const Member& member) {
   if (!added && entry.member.parent != member.parent && older) return false;
   // Followers that were promised to it and have arrived are in its own count now.
   if (member.children > entry.member.children) {
+    std::erase_if(entry.promises, [&](Instant made) { return context_.now() - made >= journey(); });
     const auto arrived = std::min<size_t>(member.children - entry.member.children, entry.promises.size());
     entry.promises.erase(entry.promises.begin(), entry.promises.begin() + static_cast<ptrdiff_t>(arrived));
   }
+  entry.losses.take(member.row);
   entry.member = member;
   entry.heard = heard;
   entry.changed = true;
@@ -73,69 +72,90 @@ void Roster::forget_absent() {
   std::erase_if(entries_, [&](const auto& each) { return is_overdue(each.second, now); });
 }
 
-bool Roster::can_feed(const Entry& relay, const Applicant& applicant, Instant now) const {
-  const Member& member = relay.member;
-  const NodeState state = member.row.state;
-  const bool working =
-      state == NodeState::kInStep ||
-      (!applicant.only_better && (state == NodeState::kCatchingUp || state == NodeState::kLoading));
-  if (member.capacity == 0 || member.row.relay.empty() || !working || member.row.depth >= kMaxDepth ||
-      much_slower(member.round_trip_ms, applicant.round_trip_ms) ||
-      std::ranges::find(applicant.avoid, member.row.relay) != applicant.avoid.end()) {
-    return false;
-  }
-  // Every relay between here and it must be alive, and none may be the applicant.
-  const Entry* link = &relay;
-  for (unsigned hops = 0; hops < kMaxDepth; ++hops) {
-    const FollowerRow& row = link->member.row;
-    if (row.id == applicant.id || row.state == NodeState::kAbsent ||
-        now - link->heard > context_.tuning.report_interval + context_.tuning.silence_limit ||
-        std::ranges::find(applicant.avoid, row.relay) != applicant.avoid.end()) {
-      return false;
-    }
-    if (link->member.parent == context_.id) return true;
-    const auto parent = entries_.find(link->member.parent);
-    if (parent == entries_.end()) return false;
-    link = &parent->second;
-  }
-  return false;
+TreeNode Roster::node_of(const Entry& entry, Instant now) const {
+  const FleetTuning& tuning = context_.tuning;
+  const Member& member = entry.member;
+  const FollowerRow& row = member.row;
+  const bool in_step = row.state == NodeState::kInStep;
+  const bool advancing = in_step || row.state == NodeState::kCatchingUp || row.state == NodeState::kLoading;
+  const auto promised =
+      std::ranges::count_if(entry.promises, [&](Instant made) { return now - made < journey(); });
+  const Duration due = tuning.report_interval + tuning.heartbeat + from_millis(member.quiet_ms);
+  return {.id = row.id,
+          .parent = member.parent,
+          .address = row.relay,
+          .capacity = row.relay.empty() ? 0 : member.capacity,
+          .load = member.children + static_cast<uint32_t>(promised),
+          .round_trip_ms = member.round_trip_ms,
+          .footing = in_step && row.transfer.kind == TransferKind::kNone ? Footing::kInStep
+                     : advancing                                         ? Footing::kCatchingUp
+                                                                         : Footing::kCutOff,
+          .unsure = now - entry.heard > due + tuning.tick * std::min(row.depth, kDeepestRelay),
+          .lossy = entry.losses.lossy(),
+          .movable = entry.times_advised == 0 || now - entry.advised > journey() * (1 << entry.times_advised),
+          .times_advised = entry.times_advised};
 }
 
-std::vector<std::string> Roster::choose_relays(const Applicant& applicant) {
+FleetTree Roster::subtree(TreeNode source, unsigned depth, uint64_t except,
+                          const std::function<bool(const Member&)>& takes_advice) const {
   const Instant now = context_.now();
   const SealedPtr newest = context_.replica.newest();
-  const std::scoped_lock lock(mutex_);
-  const auto known = entries_.find(applicant.id);
-  const uint64_t last_source = applicant.resumes && known != entries_.end() ? known->second.member.parent : 0;
-
-  using Rank = std::tuple<bool, uint64_t, bool, uint64_t, uint64_t, uint32_t, uint64_t>;
-  std::vector<std::pair<Rank, Entry*>> ranked;
-  for (auto& [id, entry] : entries_) {
-    if (!can_feed(entry, applicant, now)) continue;
-    // It would lead the applicant down a branch that ends in a snapshot.
-    const Point& held = entry.member.standing.held;
-    if (newest && !held.none() && newest->position.lineage->abandons(held)) continue;
-    std::erase_if(entry.promises,
-                  [&](Instant made) { return now - made > 3 * context_.tuning.report_interval; });
+  const Duration lately = context_.tuning.report_interval + context_.tuning.silence_limit;
+  std::vector<TreeNode> nodes;
+  std::multiset<uint64_t> being_left;
+  for (const auto& [id, entry] : entries_) {
     const Member& member = entry.member;
-    const uint64_t load = member.children + entry.promises.size();
-    const uint64_t overload = load < member.capacity ? 0 : 1 + (load - member.capacity);
-    if (overload > 0 && applicant.only_better) continue;
-    const bool in_step = member.row.state == NodeState::kInStep;
-    // A returning crowd is spread out, since a relay may have just one core to encode with.
-    const uint64_t work = applicant.needs_delta && in_step ? member.bodies + entry.promises.size() : 0;
-    const uint64_t distance = member.round_trip_ms / 50;
-    ranked.emplace_back(Rank{id != last_source, overload, !in_step, work, distance, member.row.depth, load},
-                        &entry);
+    if (id == except || member.row.state == NodeState::kAbsent ||
+        now - entry.heard > lately + from_millis(member.quiet_ms)) {
+      continue;
+    }
+    TreeNode& node = nodes.emplace_back(node_of(entry, now));
+    // A relay of 0.1.0 passes no advice down, and no run id up.
+    const auto above = entries_.find(member.parent);
+    const bool reached =
+        member.parent == source.id || (above != entries_.end() && above->second.member.run != 0);
+    node.movable = node.movable && reached && takes_advice(member);
+    // It would lead others down a branch that ends in a snapshot.
+    const Point& held = member.standing.held;
+    if (newest && !held.none() && newest->position.lineage->abandons(held)) node.footing = Footing::kCutOff;
+    if (entry.times_advised == 0 || now - entry.advised >= journey() || node.parent != entry.advised_from)
+      continue;
+    being_left.insert(std::exchange(node.parent, entry.advised_to));
+    node.unsure = true;
+    if (node.parent == source.id) ++source.load;
   }
-  std::ranges::stable_sort(ranked, {}, &decltype(ranked)::value_type::first);
-  ranked.resize(std::min(ranked.size(), kRelaysOffered));
-  if (!ranked.empty()) ranked.front().second->promises.push_back(now);
+  const auto relieve = [&](TreeNode& node) {
+    node.load -= std::min<size_t>(node.load, being_left.count(node.id));
+  };
+  relieve(source);
+  std::ranges::for_each(nodes, relieve);
+  return {source, depth, std::move(nodes)};
+}
 
-  std::vector<std::string> addresses;
-  addresses.reserve(ranked.size());
-  for (const auto& [rank, entry] : ranked) addresses.push_back(entry->member.row.relay);
-  return addresses;
+void Roster::promise(uint64_t relay) {
+  const Instant now = context_.now();
+  const std::scoped_lock lock(mutex_);
+  const auto found = entries_.find(relay);
+  if (found == entries_.end()) return;
+  std::erase_if(found->second.promises, [&](Instant made) { return now - made >= journey(); });
+  found->second.promises.push_back(now);
+}
+
+void Roster::note(const Advice& advice) {
+  promise(advice.to);
+  const Instant now = context_.now();
+  const std::scoped_lock lock(mutex_);
+  Entry& entry = entries_.at(advice.follower);
+  const bool long_ago = now - entry.advised > journey() * (4 << kMostDoublings);
+  entry.times_advised = long_ago ? 1 : std::min(entry.times_advised, kMostDoublings) + 1;
+  entry.advised = now;
+  entry.advised_from = entry.member.parent;
+  entry.advised_to = advice.to;
+}
+
+std::optional<uint64_t> Roster::source_of(uint64_t id) const {
+  const auto found = entries_.find(id);
+  return found == entries_.end() ? std::nullopt : std::optional(found->second.member.parent);
 }
 
 std::optional<Member> Roster::furthest(uint64_t except) const {

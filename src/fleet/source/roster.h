@@ -1,5 +1,5 @@
-// The followers below this node, from the reports that travel up the tree, and the choice of a relay among
-// them. rows() may be called from any thread.
+// The followers below this node, from the reports that travel up the tree.
+// rows() may be called from any thread.
 #pragma once
 
 #include <map>
@@ -7,22 +7,10 @@
 #include <vector>
 
 #include "fleet/context.h"
-#include "fleet/frames.h"
+#include "fleet/tree/loss_record.h"
+#include "fleet/tree/reshaping.h"
 
 namespace tidemark {
-
-// A follower that needs a source.
-struct Applicant {
-  uint64_t id = 0;
-  uint64_t round_trip_ms = 0;  // from the primary, by way of this node
-  std::vector<std::string> avoid;
-  bool needs_delta = false;  // so its relay will have to encode one
-  bool resumes = false;      // so its last source is best
-  bool only_better = false;  // it has a source, and moves only to a relay that is in step and has room
-};
-
-// Whether a relay at that distance from the primary would slow down a follower at this one.
-bool much_slower(uint64_t relay_round_trip_ms, uint64_t follower_round_trip_ms);
 
 class Roster {
  public:
@@ -36,8 +24,14 @@ class Roster {
   std::vector<Member> take_changes();
   void forget_absent();
 
-  // A few addresses, best first. The best is counted as having one more follower until its report can say so.
-  std::vector<std::string> choose_relays(const Applicant& applicant);
+  // The followers that were heard from lately, but one, as if all that were sent somewhere had arrived.
+  // It is valid until the roster changes.
+  [[nodiscard]] FleetTree subtree(TreeNode source, unsigned depth, uint64_t except,
+                                  const std::function<bool(const Member&)>& takes_advice) const;
+  // A follower has been sent to that relay, whose report cannot say so yet.
+  void promise(uint64_t relay);
+  void note(const Advice& advice);
+  [[nodiscard]] std::optional<uint64_t> source_of(uint64_t id) const;
 
   // The follower with the highest version that is not absent, other than that one.
   [[nodiscard]] std::optional<Member> furthest(uint64_t except) const;
@@ -51,11 +45,19 @@ class Roster {
     Instant heard;
     bool changed = false;
     std::vector<Instant> promises;
+    LossRecord losses;
+    // The last advice that it was given.
+    unsigned times_advised = 0;
+    Instant advised;
+    uint64_t advised_from = 0;
+    uint64_t advised_to = 0;
   };
 
   [[nodiscard]] bool is_overdue(const Entry& entry, Instant now) const;
   [[nodiscard]] Member aged(const Entry& entry, Instant now) const;
-  [[nodiscard]] bool can_feed(const Entry& relay, const Applicant& applicant, Instant now) const;
+  [[nodiscard]] TreeNode node_of(const Entry& entry, Instant now) const;
+  // The time that a follower takes to get where it was sent, and to be reported there.
+  [[nodiscard]] Duration journey() const { return 3 * context_.tuning.report_interval; }
 
   const FleetContext& context_;
   mutable std::mutex mutex_;  // held by the loop only to change entries_, and by others to read it

@@ -325,7 +325,7 @@ void Source::tick() {
   spools_.tick();
   sealed();
   pump_all();
-  shed_one_child();
+  advise();
   shed_children_ahead();
 }
 

@@ -62,6 +62,7 @@ class Source {
   void lift_paces();
   void broadcast(const Pulse& pulse);
   void deliver(const Voucher& voucher);
+  void deliver(const Move& move);
   // Answers the pings that came by `asked`. The heartbeat was made at least `waited` after that.
   void prove(const Heartbeat& heartbeat, Instant asked, Duration waited);
   // Sends it to one follower, another for each `turn`. False if there is none.
@@ -92,8 +93,6 @@ class Source {
     uint64_t run = 0;
     Member member;
     bool tied = false;
-    std::vector<std::string> avoid;
-    std::optional<Instant> told_to_move;
     bool promoting = false;
     ListMark members_held;
     uint64_t revision_sent = 0;  // of the membership, if it is promoting
@@ -128,9 +127,9 @@ class Source {
   void spread_members();
   std::shared_ptr<Lane> lane_for(Duration pace);
   [[nodiscard]] bool counts_toward_load(const Child& child) const;
-  [[nodiscard]] bool makes_good_relay(const Member& member) const;
+  [[nodiscard]] FleetTree subtree(uint64_t except = 0) const;
   [[nodiscard]] Version version() const;
-  void shed_one_child();
+  void advise();
   void shed_children_ahead();
 
   const FleetContext& context_;
@@ -145,6 +144,7 @@ class Source {
   Point withheld_;
   Pulse pulse_;
   Instant pulsed_;
+  Instant next_advice_;
   Instant last_fed_;                    // when this node was last not cut off
   std::map<uint64_t, Child> children_;  // by serial
   std::map<uint64_t, Route> routes_;    // by nonce

@@ -2,13 +2,14 @@
 
 #include <algorithm>
 
+#include "fleet/tree/source_choice.h"
+
 namespace tidemark {
 namespace {
 
 constexpr size_t kMaxDials = 6;
 constexpr size_t kMaxShunned = 16;
 constexpr size_t kMaxLeads = 8;
-constexpr unsigned kRedirectsBeforeInsisting = 3;
 
 }  // namespace
 
@@ -20,7 +21,6 @@ void Seeker::search(const std::string& last, bool silent, Duration delay) {
   patient_ = false;
   began_ = context_.now();
   failures_ = redirects_ = 0;
-  last_resort_from_.reset();
   const auto configured = std::ranges::find(addresses_, last);
   last_ = configured == addresses_.end() ? last : "";
   if (configured != addresses_.end()) turn_ = configured - addresses_.begin();
@@ -28,12 +28,9 @@ void Seeker::search(const std::string& last, bool silent, Duration delay) {
   if (!greeting_) dial_after(delay);
 }
 
-bool Seeker::remembers() const {
-  return !last_.empty() && std::ranges::find(shunned_, last_, &Shunned::address) == shunned_.end();
-}
-
-bool Seeker::primary_has_head_start() const {
-  return last_resort_from_ && context_.now() < *last_resort_from_;
+bool Seeker::shuns(const std::string& address) const {
+  return std::ranges::any_of(
+      shunned_, [&](const Shunned& each) { return each.address == address && each.until >= context_.now(); });
 }
 
 void Seeker::probe(const std::string& current, bool patient) {
@@ -47,10 +44,12 @@ void Seeker::probe(const std::string& current, bool patient) {
 }
 
 void Seeker::follow(const Redirect& advice) {
+  if (advice.addresses.empty()) return probe({}, true);
   if (mode_ != Mode::kIdle || tied_) return;
   mode_ = Mode::kOnce;
   patient_ = true;
   add_leads(advice);
+  std::erase_if(leads_, [&](const Lead& lead) { return shuns(lead.address); });
   dial_after({});
 }
 
@@ -63,13 +62,15 @@ void Seeker::reset() {
   leads_.clear();
   dials_.clear();
   last_.clear();
+  std::erase_if(shunned_, [](const Shunned& each) { return each.only_unready; });
   ++timer_;
 }
 
-void Seeker::shun(const std::string& address) {
+void Seeker::shun(const std::string& address, bool only_unready) {
+  if (only_unready && shuns(address)) return;
   std::erase_if(shunned_, [&](const Shunned& each) { return each.address == address; });
   if (shunned_.size() == kMaxShunned) shunned_.pop_front();
-  shunned_.push_back({address, context_.now() + context_.tuning.drop_limit});
+  shunned_.push_back({address, context_.now() + context_.tuning.drop_limit, only_unready});
 }
 
 void Seeker::dial_after(Duration delay) {
@@ -85,14 +86,14 @@ std::optional<Seeker::Lead> Seeker::next_lead() {
     return lead;
   }
   if (mode_ != Mode::kSearch) return std::nullopt;
-  if (tied_) return Lead{addresses_.front(), Approach::kTied};
-  const bool long_search = context_.now() - began_ > 2 * context_.tuning.silence_limit;
-  // While no primary answers, a relay that is cut off too is better than nothing.
-  const bool last_resort = long_search && remembers() && redirects_ == 0 && !primary_has_head_start();
-  const size_t turn = turn_++ % (addresses_.size() + (last_resort ? 1 : 0));
-  if (turn == addresses_.size()) return Lead{last_, Approach::kConfigured};
-  const bool insist = long_search && redirects_ >= kRedirectsBeforeInsisting;
-  return Lead{addresses_[turn], insist ? Approach::kInsisting : Approach::kConfigured};
+  const NextDial next = choose_dial({.addresses = addresses_.size(),
+                                     .tied = tied_,
+                                     .had_relay = remembers(),
+                                     .searched = context_.now() - began_,
+                                     .turn = turn_++,
+                                     .redirects = redirects_},
+                                    context_.tuning);
+  return Lead{next.address ? addresses_[*next.address] : last_, next.approach};
 }
 
 void Seeker::dial() {
@@ -117,17 +118,12 @@ void Seeker::opened(Call& call) {
   if (!client_.trusts(call.link->peer())) {
     return closed(call, Error(Code::kNoAuth, "its token has been revoked"));
   }
-  if (call.approach == Approach::kConfigured && call.address == last_ && !last_resort_from_) {
-    // The link is back, perhaps for a whole crowd, which only the primary can spread over idle relays.
-    last_resort_from_ = context_.now() + context_.tuning.silence_limit + 4 * call.round_trip;
-    std::erase_if(dials_, [&](const CallPtr& each) { return each->address == last_; });
-    return dial_after({});
-  }
+  met_primary_ = met_primary_ || call.link->peer().is_primary;
   for (CallPtr& other : dials_) {
     if (other.get() == &call) {
       greeting_ = other;
     } else if (other->approach == Approach::kRedirected && other->dialled < call.dialled) {
-      shun(other->address);
+      shun(other->address, true);
     }
   }
   dials_.clear();
@@ -143,7 +139,7 @@ void Seeker::greet(Hello hello) {
   hello.member.round_trip_ms = to_millis(round_trip_);
   for (const Shunned& each : shunned_) hello.avoid.push_back(each.address);
   // The primary may not know yet that the last source is dead. It is still wanted if it has half of a body.
-  const bool just_lost = context_.now() - began_ < 2 * context_.tuning.silence_limit;
+  const bool just_lost = is_young_search(context_.now() - began_, context_.tuning);
   if (!last_.empty() && just_lost && !(hello.ask.want && hello.ask.want->partial))
     hello.avoid.push_back(last_);
   greeting_->send(hello);
@@ -176,7 +172,8 @@ void Seeker::received(Call& call, Frame& frame, const Message& /*message*/) {
 void Seeker::redirected(const Redirect& redirect) {
   const bool configured = greeting_->approach == Approach::kConfigured;
   if (configured && !redirect.addresses.empty()) ++redirects_;
-  if (greeting_->approach == Approach::kRedirected && redirect.addresses.empty()) shun(greeting_->address);
+  if (greeting_->approach == Approach::kRedirected && redirect.addresses.empty())
+    shun(greeting_->address, true);
   const bool promising =
       greeting_->approach == Approach::kRemembered || !leads_.empty() || !redirect.addresses.empty();
   if (!tied_) add_leads(redirect);

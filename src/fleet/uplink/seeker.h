@@ -32,14 +32,16 @@ class Seeker final : private Call::Owner {
   void search(const std::string& last, bool silent, Duration delay = {});
   // One try for a source other than `current`. A patient one takes only a source that is in step.
   void probe(const std::string& current, bool patient);
-  // One try at these relays.
+  // One try at these relays, or without any at the primary.
   void follow(const Redirect& advice);
   // Does nothing once a hello is on its way.
   void stop();
   // Keeps away from that relay for a while.
-  void shun(const std::string& address);
+  void shun(const std::string& address, bool only_unready = false);
 
   [[nodiscard]] bool searching() const { return mode_ == Mode::kSearch; }
+  // Whether the addresses that it was given lead only to relays, as far as it has seen.
+  [[nodiscard]] bool anchored() const { return tied_ || !met_primary_; }
 
  private:
   enum class Mode : uint8_t { kIdle, kOnce, kSearch };
@@ -50,6 +52,7 @@ class Seeker final : private Call::Owner {
   struct Shunned {
     std::string address;
     Instant until;
+    bool only_unready = false;  // it did no wrong, so it is shunned for this search alone
   };
 
   void opened(Call& call) override;
@@ -64,8 +67,8 @@ class Seeker final : private Call::Owner {
   void end_greeting(Duration delay);
   void add_leads(const Redirect& redirect);
   void reset();
-  [[nodiscard]] bool remembers() const;
-  [[nodiscard]] bool primary_has_head_start() const;
+  [[nodiscard]] bool shuns(const std::string& address) const;
+  [[nodiscard]] bool remembers() const { return !last_.empty() && !shuns(last_); }
 
   const FleetContext& context_;
   Client& client_;
@@ -74,9 +77,9 @@ class Seeker final : private Call::Owner {
 
   Mode mode_ = Mode::kIdle;
   bool patient_ = false;
+  bool met_primary_ = false;
   Instant began_;
   std::string last_;
-  std::optional<Instant> last_resort_from_;  // when last_, which has answered a long search, may be used
   std::deque<Lead> leads_;
   size_t turn_ = 0;
   size_t failures_ = 0;

@@ -91,7 +91,7 @@ void Uplink::joined(CallPtr call, const Hello& hello, const Welcome& welcome) {
   source_jump_ = 0;
   lookout_.look_again();
   wire_received_ = 0;
-  next_probe_.reset();
+  if (std::exchange(next_look_, std::nullopt)) ++futile_moves_;
   last_report_ = {};
   view_.last_contact = context_.now();
   view_.source = call_->address;
@@ -171,6 +171,8 @@ void Uplink::received(Call& call, Frame& frame, const Message& message) {
           vouched(record);
         } else if constexpr (std::same_as<T, Redirect>) {
           seeker_.follow(record);
+        } else if constexpr (std::same_as<T, Move>) {
+          source_.deliver(record);
         } else if constexpr (std::same_as<T, Revoked>) {
           revocations_.merge(record.list);
         } else if constexpr (std::same_as<T, Members>) {
@@ -314,35 +316,17 @@ void Uplink::ask_again(Duration least_delay) {
 }
 
 void Uplink::tick() {
-  if (call_) watch_silence();
+  if (call_) review_source();
   const FollowerCondition condition = publish();
   if (call_) {
     inflow_.acknowledge();
     report(condition);
     watch_own_health(condition);
-    watch_progress(condition);
   }
   if (call_ && options_.addresses.size() > 1) lookout_.tick(call_->address);
   if (context_.now() - last_pulse_down_ > 2 * context_.tuning.heartbeat) pulse_down(std::nullopt);
   source_.roster().forget_absent();
   source_.tick();
-}
-
-// A silent link is kept while another is sought, since it may come back with its data still in flight.
-void Uplink::watch_silence() {
-  const Instant now = context_.now();
-  const uint64_t received = call_->link->wire_bytes().received;
-  if (std::exchange(wire_received_, received) != received) view_.last_contact = now;
-  const Duration silence = now - view_.last_contact - quiet();
-  if (silence > context_.tuning.drop_limit) return drop_source("it has gone silent", false);
-  if (silence <= context_.tuning.silence_limit + 4 * call_->round_trip) {
-    if (seeker_.searching()) seeker_.stop();
-    view_.source = call_->address;
-  } else if (!paused_) {
-    view_.source.clear();
-    set_trouble(fmt::format("its source, {}, has gone silent", call_->address));
-    seeker_.search(call_->address, true);
-  }
 }
 
 void Uplink::watch_own_health(const FollowerCondition& condition) {
@@ -361,42 +345,6 @@ void Uplink::watch_own_health(const FollowerCondition& condition) {
       ask_again();
     }
   }
-}
-
-void Uplink::watch_progress(const FollowerCondition& condition) {
-  const Instant now = context_.now();
-  const FleetTuning& tuning = context_.tuning;
-  if (condition.state == NodeState::kNoSpace || condition.state == NodeState::kFailed) {
-    excused_ = now;
-    return;
-  }
-  // Pulses get through and say that there is more, so the two ends disagree about what has been sent.
-  if (above_.heartbeat && view_.divergence.empty() &&
-      last_pulse_above_ - std::max(excused_, inflow_.last_progress()) >
-          2 * (tuning.in_step_lag + options_.pace)) {
-    return drop_source("it has newer versions and sends none", false);
-  }
-
-  const bool in_transfer = inflow_.transfer().kind != TransferKind::kNone;
-  const Instant busy_until = std::min(excused_by_source_, inflow_.last_progress() + tuning.drop_limit / 2);
-  const bool no_data =
-      now - std::max(inflow_.last_progress(), busy_until) > tuning.in_step_lag + options_.pace;
-  const bool starved = condition.state != NodeState::kInStep && !call_->link->peer().is_primary &&
-                       (no_data || (above_.footing != Footing::kInStep && !in_transfer));
-  if (!starved) return next_probe_.reset();
-  // A relay that has lost its own source gets time to find one, so that its subtree stays whole.
-  if (!next_probe_) {
-    probe_interval_ = tuning.silence_limit;
-    next_probe_ =
-        now + context_.jittered(above_.footing == Footing::kInStep ? tuning.redial : probe_interval_);
-  }
-  if (now < *next_probe_) return;
-  probe_interval_ = std::min(2 * probe_interval_, tuning.drop_limit);
-  next_probe_ = now + context_.jittered(probe_interval_);
-  const bool patient =
-      above_.footing == Footing::kCatchingUp && now - inflow_.last_progress() < tuning.spool_keep;
-  if (!patient) seeker_.shun(call_->address);
-  seeker_.probe(call_->address, patient);
 }
 
 }  // namespace tidemark

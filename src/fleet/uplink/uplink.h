@@ -6,6 +6,7 @@
 
 #include "fleet/holders.h"
 #include "fleet/source/source.h"
+#include "fleet/tree/source_choice.h"
 #include "fleet/uplink/freshness.h"
 #include "fleet/uplink/full_disk.h"
 #include "fleet/uplink/inflow.h"
@@ -54,11 +55,14 @@ class Uplink final : private Seeker::Client, private Call::Owner, private Upstre
   void transfer_failed(const Outcome& outcome);
   void ask_again(Duration least_delay = {});
   void tick();
-  void watch_silence();
   void watch_own_health(const FollowerCondition& condition);
-  void watch_progress(const FollowerCondition& condition);
   void set_trouble(std::string trouble);
   void set_divergence(std::string divergence);
+
+  // Whether to keep the source, in uplink_review.cpp.
+  void review_source();
+  [[nodiscard]] SourceFacts source_facts(NodeState state) const;
+  void look_around(const SourceVerdict& verdict);
 
   // In uplink_pings.cpp.
   // How long it lets the link be silent while it is in step, beyond the usual.
@@ -112,8 +116,10 @@ class Uplink final : private Seeker::Client, private Call::Owner, private Upstre
   Instant excused_;         // when the source last had a reason to send nothing
   Instant excused_by_source_;
   Instant next_repair_;
-  std::optional<Instant> next_probe_;
-  Duration probe_interval_{};
+  Instant idle_;  // when it last had nothing to apply
+  std::optional<Instant> next_look_;
+  unsigned looks_ = 0;
+  unsigned futile_moves_ = 0;
   bool answering_repair_ = false;
   bool proof_wanted_ = false;
   std::optional<uint64_t> echoed_;  // by a source of protocol 1, since its last heartbeat

@@ -72,7 +72,8 @@ Member Uplink::describe(const FollowerCondition& condition) const {
           .bodies = source_.bodies(),
           .round_trip_ms = call_ ? to_millis(call_->round_trip) : 0,
           .quiet_ms = to_millis(quiet()),
-          .run = run_};
+          .run = run_,
+          .anchored = seeker_.anchored()};
 }
 
 void Uplink::take_new_id() {

@@ -1,0 +1,67 @@
+// A source and the followers below it, as plain facts. All of src/fleet/tree decides from such facts alone:
+// it reads no clock, and sends nothing.
+#pragma once
+
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "fleet/frames.h"
+
+namespace tidemark {
+
+constexpr unsigned kDeepestRelay = 11;
+
+struct TreeNode {
+  uint64_t id = 0;
+  uint64_t parent = 0;
+  std::string_view address;    // where it relays
+  uint32_t capacity = 0;       // 0 if it offers to feed nobody
+  uint32_t load = 0;           // the followers that it feeds, and those that have been sent to it
+  uint64_t round_trip_ms = 0;  // from the primary
+  Footing footing = Footing::kInStep;
+  bool unsure = false;  // its report is late, so it may be dead; or it was only sent here, and may not come
+  bool lossy = false;   // its link from its source
+  bool movable = true;  // it would take advice, and has had none lately
+  unsigned times_advised = 0;
+
+  [[nodiscard]] bool has_room() const { return load < capacity; }
+};
+
+// Whether a relay at that distance from the primary would slow down a follower at this one.
+constexpr bool much_slower(uint64_t relay_round_trip_ms, uint64_t follower_round_trip_ms) {
+  return relay_round_trip_ms / 2 > follower_round_trip_ms + 20;
+}
+
+// A node, and what follows from the path to it.
+struct PlacedNode : TreeNode {
+  unsigned depth = 0;  // from the primary
+  size_t above = 0;    // its source's index
+  size_t first_child = 0;
+  size_t children = 0;
+  bool path_unsure = false;  // both count the node itself
+  bool path_lossy = false;
+};
+
+class FleetTree {
+ public:
+  // Leaves out the followers from which no path leads up to the source.
+  FleetTree(const TreeNode& source, unsigned depth, std::vector<TreeNode> followers);
+
+  // Level by level, the source first.
+  [[nodiscard]] std::span<const PlacedNode> places() const { return places_; }
+  [[nodiscard]] const PlacedNode& source() const { return places_.front(); }
+  [[nodiscard]] const PlacedNode& above(const PlacedNode& place) const { return places_[place.above]; }
+  [[nodiscard]] std::span<const PlacedNode> children(const PlacedNode& place) const {
+    return places().subspan(place.first_child, place.children);
+  }
+  [[nodiscard]] size_t index(const PlacedNode& place) const { return &place - places_.data(); }
+
+  // As it will be once that follower has gone to that source.
+  [[nodiscard]] FleetTree after_move(const PlacedNode& follower, const PlacedNode& to) const;
+
+ private:
+  std::vector<PlacedNode> places_;
+};
+
+}  // namespace tidemark

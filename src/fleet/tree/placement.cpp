@@ -1,0 +1,81 @@
+#include "fleet/tree/placement.h"
+
+#include <algorithm>
+
+namespace tidemark {
+namespace {
+
+constexpr size_t kSourcesOffered = 3;
+
+bool can_feed(const PlacedNode& relay, const Applicant& applicant) {
+  if (applicant.patient && (relay.footing != Footing::kInStep || !relay.has_room())) return false;
+  return relay.capacity > 0 && relay.footing != Footing::kCutOff && relay.depth <= kDeepestRelay &&
+         !much_slower(relay.round_trip_ms, applicant.round_trip_ms);
+}
+
+auto rank(const PlacedNode& relay, const Applicant& applicant) {
+  const uint32_t overload = relay.has_room() ? 0 : 1 + relay.load - relay.capacity;
+  return std::tuple(relay.id != applicant.resumes_at, overload, relay.path_unsure,
+                    relay.footing != Footing::kInStep, relay.round_trip_ms / 50, relay.depth, relay.load,
+                    relay.id);
+}
+
+// Whether a source in that state is worth moving to.
+bool is_of_use(Footing footing, const Applicant& applicant) {
+  if (footing == Footing::kInStep) return true;
+  if (applicant.patient || applicant.approach == Approach::kRemembered) return false;
+  return footing == Footing::kCatchingUp ||
+         (applicant.approach != Approach::kRedirected && !applicant.gains_nothing_now);
+}
+
+}  // namespace
+
+bool extends(const TreeNode& source, const TreeNode& follower) {
+  return follower.capacity > 0 && !follower.lossy &&
+         !much_slower(follower.round_trip_ms, source.round_trip_ms);
+}
+
+bool owes_a_place(const FleetTree& tree, const PlacedNode& source) {
+  const auto relays = std::ranges::count_if(tree.children(source),
+                                            [&](const PlacedNode& child) { return extends(source, child); });
+  return relays < (source.capacity + 1) / 2;
+}
+
+std::vector<const PlacedNode*> choose_sources(const FleetTree& tree, const Applicant& applicant,
+                                              bool lossy_if_need_be) {
+  const PlacedNode& source = tree.source();
+  std::vector<const PlacedNode*> chosen;
+  if (source.has_room() && can_feed(source, applicant)) chosen.push_back(&source);
+  std::vector<const PlacedNode*> lossy;
+  std::vector<bool> barred(tree.places().size());
+  for (const PlacedNode& relay : tree.places().subspan(1)) {
+    barred[tree.index(relay)] = barred[relay.above] || relay.id == applicant.id ||
+                                std::ranges::find(applicant.avoid, relay.address) != applicant.avoid.end();
+    if (!barred[tree.index(relay)] && can_feed(relay, applicant))
+      (relay.path_lossy ? lossy : chosen).push_back(&relay);
+  }
+  // If the losses are on this source's own link, every relay looks lossy, and it cannot feed the whole fleet.
+  if (chosen.empty() && lossy_if_need_be && source.load >= 2 * uint64_t{source.capacity}) chosen.swap(lossy);
+
+  const size_t count = std::min(chosen.size(), kSourcesOffered);
+  std::ranges::partial_sort(chosen, chosen.begin() + static_cast<ptrdiff_t>(count), {},
+                            [&](const PlacedNode* relay) { return rank(*relay, applicant); });
+  chosen.resize(count);
+  return chosen;
+}
+
+Placement place(const FleetTree& tree, const Applicant& applicant) {
+  const PlacedNode& source = tree.source();
+  if (applicant.approach == Approach::kPromoting) return {.taken = true};
+  if (applicant.feeds_the_source) return {};
+  if (applicant.approach >= Approach::kInsisting || applicant.resumes_at == source.id) return {.taken = true};
+  if (!is_of_use(source.footing, applicant)) return {};
+
+  const TreeNode as_child{.capacity = applicant.relays ? 1U : 0U, .round_trip_ms = applicant.round_trip_ms};
+  if (source.has_room() || (extends(source, as_child) && owes_a_place(tree, source))) return {.taken = true};
+  std::vector<const PlacedNode*> relays = choose_sources(tree, applicant);
+  const bool last_resort = relays.empty() && !applicant.patient;
+  return {last_resort, std::move(relays)};
+}
+
+}  // namespace tidemark

@@ -1,0 +1,60 @@
+#include "fleet/tree/source_choice.h"
+
+#include <algorithm>
+
+namespace tidemark {
+namespace {
+
+constexpr unsigned kRedirectsBeforeInsisting = 3;
+constexpr unsigned kMostDoublings = 5;
+
+Duration doubled(Duration duration, unsigned times) {
+  return duration * (1 << std::min(times, kMostDoublings));
+}
+
+}  // namespace
+
+SourceVerdict judge_source(const SourceFacts& facts, const FleetTuning& tuning) {
+  if (facts.silence > tuning.drop_limit) return {.course = Course::kDrop, .reason = "it has gone silent"};
+  if (facts.silence > tuning.silence_limit + 4 * facts.round_trip) return {Course::kSearch};
+  if (facts.state == NodeState::kNoSpace || facts.state == NodeState::kFailed) return {};
+  const Duration allowed = tuning.in_step_lag + facts.pace;
+  // The two ends disagree about what has been sent.
+  if (facts.withheld > 2 * allowed && facts.state != NodeState::kDiverged)
+    return {.course = Course::kDrop, .reason = "it has newer versions and sends none"};
+
+  if (facts.state == NodeState::kInStep || facts.depth == 0) return {};
+  // It is late by its own work, or its link's, and would be as late anywhere.
+  if (facts.backlog > tuning.in_step_lag / 2) return {};
+  // Any other relay may have to wait for the same body.
+  const Duration wait = facts.making_a_body ? doubled(tuning.drop_limit / 2, facts.futile_moves) : Duration();
+  const bool fed = facts.without_data <= allowed + wait;
+  if (fed && (facts.footing == Footing::kInStep || facts.in_transfer)) return {};
+
+  if (facts.footing == Footing::kInStep) return {Course::kLookForAny, tuning.redial};
+  // A relay that has lost its own source gets time to find one, so that its branch stays whole.
+  if (facts.footing == Footing::kCutOff || facts.without_data >= tuning.spool_keep)
+    return {Course::kLookForAny, tuning.silence_limit};
+  // The highest of a late branch goes first, which cures the rest.
+  return {Course::kLookForBetter, doubled(tuning.silence_limit * (1 + facts.depth) / 2, facts.futile_moves)};
+}
+
+Duration pause_after_looks(unsigned looks, const FleetTuning& tuning) {
+  return std::min(doubled(tuning.silence_limit, looks), tuning.drop_limit);
+}
+
+bool is_young_search(Duration searched, const FleetTuning& tuning) {
+  return searched <= 2 * tuning.silence_limit;
+}
+
+NextDial choose_dial(const SearchFacts& facts, const FleetTuning& tuning) {
+  if (facts.tied) return {0, Approach::kTied};
+  if (is_young_search(facts.searched, tuning)) return {facts.turn % facts.addresses};
+  // Its own link may have been down, or the primary may be. Either way its old relay will do.
+  const bool or_relay = facts.had_relay && facts.redirects == 0;
+  const size_t turn = facts.turn % (facts.addresses + (or_relay ? 1 : 0));
+  if (turn == facts.addresses) return {};
+  return {turn, facts.redirects >= kRedirectsBeforeInsisting ? Approach::kInsisting : Approach::kConfigured};
+}
+
+}  // namespace tidemark

@@ -1,0 +1,243 @@
+// The policy that shapes the tree, on plain facts.
+#include "fleet/tree/placement.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <map>
+#include <random>
+
+#include "fleet/tree/loss_record.h"
+#include "fleet/tree/reshaping.h"
+
+namespace tidemark {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class Shape : public testing::Test {
+ protected:
+  TreeNode& add(uint64_t id, uint64_t parent, uint32_t capacity = 2) {
+    const std::string& address = addresses_[id] = std::to_string(id);
+    ++node(parent).load;
+    return nodes[id] = {.id = id, .parent = parent, .address = address, .capacity = capacity};
+  }
+  TreeNode& node(uint64_t id) { return id == source.id ? source : nodes.at(id); }
+  [[nodiscard]] FleetTree tree() const {
+    std::vector<TreeNode> followers;
+    for (const auto& [id, each] : nodes) followers.push_back(each);
+    return {source, depth, followers};
+  }
+  // The source's own id if it takes the applicant.
+  [[nodiscard]] std::vector<uint64_t> sent_to(const Applicant& applicant) const {
+    const FleetTree now = tree();
+    const Placement placement = place(now, applicant);
+    if (placement.taken) return {source.id};
+    std::vector<uint64_t> ids;
+    for (const auto* relay : placement.relays) ids.push_back(relay->id);
+    return ids;
+  }
+  // Follows advice until there is none, and returns how much there was.
+  size_t settle() {
+    size_t moves = 0;
+    for (std::vector<Advice> all; !(all = reshape(tree())).empty() && moves < 10'000;) {
+      for (const Advice& advice : all) {
+        --node(std::exchange(node(advice.follower).parent, advice.to)).load;
+        ++node(advice.to).load;
+        ++moves;
+      }
+    }
+    return moves;
+  }
+  [[nodiscard]] unsigned deepest() const { return tree().places().back().depth; }
+  void chain(uint64_t length) {
+    for (uint64_t id = 1; id <= length; ++id) add(id, id - 1);
+  }
+
+  TreeNode source{.capacity = 2};
+  unsigned depth = 0;
+  std::map<uint64_t, TreeNode> nodes;
+
+ private:
+  std::map<uint64_t, std::string> addresses_;
+};
+
+TEST_F(Shape, ASourceTakesFollowersUntilItIsFullAndThenOffersItsHighestEmptiestRelays) {
+  add(1, 0);
+  EXPECT_THAT(sent_to({.id = 9}), ElementsAre(0));
+  add(2, 0);
+  add(3, 1);
+  EXPECT_THAT(sent_to({.id = 9}), ElementsAre(2, 1, 3));
+}
+
+TEST_F(Shape, RelaysThatAreFullLateOrMayBeDeadComeLast) {
+  source.capacity = 4;
+  add(1, 0).load = 2;
+  add(2, 0).unsure = true;
+  add(3, 0).footing = Footing::kCatchingUp;
+  add(4, 0).footing = Footing::kCutOff;
+  add(5, 2);
+  EXPECT_THAT(sent_to({.id = 9}), ElementsAre(3, 2, 5));
+  EXPECT_THAT(sent_to({.id = 9, .patient = true}), ElementsAre(2, 5));
+  EXPECT_THAT(sent_to({.id = 9, .resumes_at = 1}), ElementsAre(1, 3, 2));
+  EXPECT_THAT(sent_to({.id = 9, .resumes_at = 0}), ElementsAre(0));
+}
+
+TEST_F(Shape, NobodyIsSentBelowItselfOrBelowARelayThatFailedIt) {
+  chain(3);
+  add(4, 0);
+  add(5, 4);
+  const std::vector<std::string> avoid{"4"};
+  EXPECT_THAT(sent_to({.id = 2, .avoid = avoid}), ElementsAre(1));
+  EXPECT_THAT(sent_to({.id = 9, .approach = Approach::kTied, .feeds_the_source = true}), IsEmpty());
+}
+
+TEST_F(Shape, ReportsThatFormNoTreeAreLeftOut) {
+  add(1, 0);
+  nodes[2] = {.id = 2, .parent = 3};
+  nodes[3] = {.id = 3, .parent = 2};
+  nodes[0] = {.id = 0, .parent = 1};
+  EXPECT_EQ(tree().places().size(), 2);
+}
+
+TEST_F(Shape, ASourceThatIsNotInStepTakesOnlyThoseThatItCanHelp) {
+  source.footing = Footing::kCatchingUp;
+  EXPECT_THAT(sent_to({.id = 9, .approach = Approach::kRedirected}), ElementsAre(0));
+  EXPECT_THAT(sent_to({.id = 9, .approach = Approach::kRemembered}), IsEmpty());
+  EXPECT_THAT(sent_to({.id = 9, .patient = true}), IsEmpty());
+  source.footing = Footing::kCutOff;
+  EXPECT_THAT(sent_to({.id = 9}), ElementsAre(0));
+  EXPECT_THAT(sent_to({.id = 9, .gains_nothing_now = true}), IsEmpty());
+  EXPECT_THAT(sent_to({.id = 9, .approach = Approach::kRedirected}), IsEmpty());
+  EXPECT_THAT(sent_to({.id = 9, .approach = Approach::kInsisting}), ElementsAre(0));
+}
+
+TEST_F(Shape, AFarRelayFeedsOnlyThoseAsFar) {
+  add(1, 0).round_trip_ms = 100;
+  add(2, 0, 0);
+  EXPECT_THAT(sent_to({.id = 9}), ElementsAre(0));
+  EXPECT_THAT(sent_to({.id = 9, .round_trip_ms = 100}), ElementsAre(1));
+}
+
+TEST_F(Shape, ARelayOnALossyLinkFeedsNobodyAndLosesThoseThatItHas) {
+  add(1, 0).lossy = true;
+  add(2, 1);
+  add(3, 0, 0);
+  EXPECT_THAT(sent_to({.id = 9}), ElementsAre(0));
+  EXPECT_EQ(settle(), 0);
+  node(3).capacity = 2;
+  EXPECT_EQ(settle(), 1);
+  EXPECT_EQ(node(2).parent, 3);
+}
+
+TEST_F(Shape, ASourceWhoseEveryLinkIsLossyStillFeedsABoundedNumber) {
+  for (uint64_t id = 1; id <= 40; ++id) add(id, sent_to({.id = id}).front()).lossy = true;
+  settle();
+  EXPECT_LE(source.load, 2 * source.capacity);
+}
+
+TEST_F(Shape, ARelayGetsThePlaceOfAPlainFollower) {
+  add(1, 0, 0);
+  add(2, 0, 0);
+  EXPECT_THAT(sent_to({.id = 3, .patient = true}), IsEmpty());
+  EXPECT_THAT(sent_to({.id = 3, .patient = true, .relays = true}), ElementsAre(0));
+  add(3, 0);
+  node(1).movable = false;
+  EXPECT_EQ(settle(), 1);
+  EXPECT_EQ(node(2).parent, 3);
+}
+
+TEST_F(Shape, ThePrimaryRelievesARelayThatHasNoneBelowIt) {
+  add(1, 0);
+  add(2, 0);
+  for (uint64_t id = 3; id <= 6; ++id) add(id, 1, 0);
+  EXPECT_EQ(settle(), 2);
+  EXPECT_EQ(node(2).load, 2);
+}
+
+TEST_F(Shape, OneMoveLiftsAWholeBranch) {
+  chain(4);
+  const std::vector<Advice> advice = reshape(tree());
+  ASSERT_EQ(advice.size(), 1);
+  EXPECT_EQ(advice[0].follower, 3);
+  EXPECT_THAT(advice[0].addresses, IsEmpty());
+  depth = 1;
+  EXPECT_THAT(reshape(tree()), IsEmpty());
+}
+
+TEST_F(Shape, NobodyIsLiftedToARelayThatIsItselfOnlyOnItsWay) {
+  chain(7);
+  const std::vector<Advice> all = reshape(tree());
+  ASSERT_GT(all.size(), 1);
+  for (const Advice& advice : all) EXPECT_LT(advice.to, all.front().follower);
+}
+
+TEST_F(Shape, NoBranchIsLiftedDuringATransferOrAgainstItsWill) {
+  chain(3);
+  node(3).footing = Footing::kCatchingUp;
+  EXPECT_EQ(settle(), 0);
+  node(3).footing = Footing::kInStep;
+  node(2).movable = node(3).movable = false;
+  EXPECT_EQ(settle(), 0);
+}
+
+TEST_F(Shape, NoBranchIsLiftedToAShip) {
+  chain(3);
+  add(4, 1, 0);
+  add(5, 0).round_trip_ms = 100;
+  EXPECT_EQ(settle(), 0);
+  node(5).round_trip_ms = 1;
+  EXPECT_EQ(settle(), 1);
+  EXPECT_EQ(deepest(), 2);
+}
+
+TEST_F(Shape, AnyTreeOfAThousandSettlesAtMostFiveDeep) {
+  for (unsigned seed = 0; seed < 10; ++seed) {
+    std::mt19937 random(seed);
+    source = {.capacity = 8};
+    nodes.clear();
+    for (uint64_t id = 1; id <= 999; ++id) {
+      uint64_t parent = random() % id;
+      while (node(parent).capacity == 0) parent = node(parent).parent;
+      add(id, parent, random() % 10 < 7 ? 8 : 0);
+    }
+    ASSERT_GT(deepest(), 7);
+    EXPECT_LT(settle(), 500) << seed;
+    EXPECT_LE(deepest(), 5) << seed;
+    EXPECT_EQ(tree().places().size(), 1000) << seed;
+  }
+}
+
+class Losses : public testing::Test {
+ protected:
+  bool after(unsigned reports, uint32_t loss_permille) {
+    row.link.loss_permille = loss_permille;
+    for (; reports > 0; --reports) record_.take(row);
+    return record_.lossy();
+  }
+
+  FollowerRow row{.state = NodeState::kInStep, .link = {.round_trip_ms = 100, .connections = 1}};
+
+ private:
+  LossRecord record_;
+};
+
+TEST_F(Losses, ALinkIsLossyUntilItHasLongBeenSound) {
+  EXPECT_TRUE(after(20, 5));
+  EXPECT_TRUE(after(20, 0));
+  EXPECT_FALSE(after(120, 0));
+  EXPECT_FALSE(after(10, 10));
+}
+
+TEST_F(Losses, ThoseOfABodyOrOfAShortLinkDoNotCount) {
+  row.transfer.kind = TransferKind::kSnapshot;
+  EXPECT_FALSE(after(100, 50));
+  row.transfer = {};
+  EXPECT_FALSE(after(9, 50));
+  row.link.round_trip_ms = 1;
+  EXPECT_FALSE(after(100, 50));
+}
+
+}  // namespace
+}  // namespace tidemark

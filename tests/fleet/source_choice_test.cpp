@@ -1,0 +1,90 @@
+// When a follower keeps its source, and whom it dials, on plain facts.
+#include "fleet/tree/source_choice.h"
+
+#include <gtest/gtest.h>
+
+namespace tidemark {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr FleetTuning kTuning;
+
+class Judging : public testing::Test {
+ protected:
+  [[nodiscard]] Course course() const { return judge_source(facts, kTuning).course; }
+  [[nodiscard]] Duration patience() const { return judge_source(facts, kTuning).patience; }
+
+  SourceFacts facts{.state = NodeState::kCatchingUp, .depth = 1};
+};
+
+TEST_F(Judging, ASilentSourceIsReplacedAndAtLastDropped) {
+  facts.round_trip = 100ms;
+  facts.silence = 1800ms;
+  EXPECT_EQ(course(), Course::kStay);
+  facts.silence = 2s;
+  EXPECT_EQ(course(), Course::kSearch);
+  facts.silence = 21s;
+  EXPECT_EQ(course(), Course::kDrop);
+}
+
+TEST_F(Judging, ALateRelayIsLeftOnlyIfThatCanHelp) {
+  EXPECT_EQ(course(), Course::kStay);
+  facts.footing = Footing::kCatchingUp;
+  EXPECT_EQ(course(), Course::kLookForBetter);
+  const SourceFacts starved = facts;
+  for (const auto& change : std::initializer_list<std::function<void()>>{
+           [&] { facts.state = NodeState::kInStep; }, [&] { facts.state = NodeState::kNoSpace; },
+           [&] { facts.backlog = 2s; }, [&] { facts.in_transfer = true; }, [&] { facts.depth = 0; }}) {
+    facts = starved;
+    change();
+    EXPECT_EQ(course(), Course::kStay);
+  }
+}
+
+TEST_F(Judging, TheHighestOfALateBranchGoesFirstAndEachFutileMoveDoublesTheWait) {
+  facts.footing = Footing::kCatchingUp;
+  const Duration highest = patience();
+  facts.futile_moves = 2;
+  EXPECT_EQ(patience(), 4 * highest);
+  facts.futile_moves = 0;
+  facts.depth = 2;
+  EXPECT_GT(patience(), highest);
+}
+
+TEST_F(Judging, ARelayThatIsCutOffIsLeftAsSoonHoweverOftenThatHappens) {
+  facts.footing = Footing::kCutOff;
+  facts.futile_moves = 100;
+  EXPECT_EQ(course(), Course::kLookForAny);
+  EXPECT_EQ(patience(), kTuning.silence_limit);
+}
+
+TEST_F(Judging, ARelayThatSendsNothingNeedsAReason) {
+  facts.without_data = 3s;
+  EXPECT_EQ(course(), Course::kLookForAny);
+  facts.making_a_body = true;
+  EXPECT_EQ(course(), Course::kStay);
+  facts.without_data = 13s;
+  EXPECT_EQ(course(), Course::kLookForAny);
+  facts.futile_moves = 1;
+  EXPECT_EQ(course(), Course::kStay);
+  facts.withheld = 5s;
+  EXPECT_EQ(course(), Course::kDrop);
+}
+
+TEST(Dialling, TheOldRelayGetsATurnOnlyInALongSearchThatNoPrimaryHasAnswered) {
+  SearchFacts facts{.addresses = 2, .had_relay = true, .searched = 1s, .turn = 2};
+  EXPECT_EQ(choose_dial(facts, kTuning).address, 0);
+  facts.searched = 4s;
+  EXPECT_EQ(choose_dial(facts, kTuning).address, std::nullopt);
+  facts.redirects = 1;
+  EXPECT_EQ(choose_dial(facts, kTuning).address, 0);
+  EXPECT_EQ(choose_dial(facts, kTuning).approach, Approach::kConfigured);
+  facts.redirects = 3;
+  EXPECT_EQ(choose_dial(facts, kTuning).approach, Approach::kInsisting);
+  facts.tied = true;
+  EXPECT_EQ(choose_dial(facts, kTuning).approach, Approach::kTied);
+}
+
+}  // namespace
+}  // namespace tidemark
