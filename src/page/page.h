@@ -58,7 +58,7 @@ class alignas(64) Page {
   friend class PageHasher;
 
   struct Layout {
-    uint32_t checksum;  // local; the hash covers what follows it
+    uint32_t checksum;  // only in a bare page; the hash covers what follows it
     uint16_t level;
     uint16_t keys;
     uint16_t refs;

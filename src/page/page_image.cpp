@@ -3,10 +3,12 @@
 namespace tidemark {
 namespace {
 
-// Covers the children's places, which the hash leaves out, and the page's own.
-uint32_t local_checksum(Bytes image, Place place) {
-  return crc32c(image.substr(sizeof(uint32_t)), static_cast<uint32_t>(place));
-}
+struct FlatCounts {
+  uint16_t keys;
+  uint16_t refs;
+  uint16_t prefix;
+};
+constexpr size_t kFlatHeader = 1 + sizeof(FlatCounts);
 
 }  // namespace
 
@@ -15,22 +17,55 @@ Ref saved_ref(const Ref& ref) {
   return page == nullptr ? ref : Ref{ref.birth, page->hash(), page->saved_where};
 }
 
-void PageImage::write(const Page& page, Place place, std::span<char> to) {
-  const size_t end = page.layout().end;
-  char* refs = to.data() + to.size() - page.ref_count() * sizeof(Ref);
-  std::memcpy(to.data(), page.image(), end);
-  std::fill(to.data() + end, refs, '\0');
+void PageImage::flatten(const Page& page, std::string& flat) {
+  static_assert(kSaved == sizeof(Page::Layout) - kFlatHeader);
+  const Page::Layout& layout = page.layout();
+  flat.assign(1, static_cast<char>(layout.level));
+  put_fixed(flat, FlatCounts{layout.keys, layout.refs, layout.prefix});
+  flat.append(page.image() + sizeof(Page::Layout), layout.end - sizeof(Page::Layout));
+  char* const slots = flat.data() + kFlatHeader + layout.prefix;
+  for (size_t i = 1; i < layout.keys; ++i)
+    store_fixed(slots + 2 * i, static_cast<uint16_t>(page.slot(i) - page.cell_end(i - 1)));
   for (size_t i = 0; i < page.ref_count(); ++i) {
     const Ref child = saved_ref(page.ref(i));
     TIDEMARK_CHECK(child.where != 0);
-    store_fixed(refs + i * sizeof(Ref), child);
+    put_fixed(flat, child);
   }
-  store_fixed(to.data(), local_checksum({to.data(), to.size()}, place));
 }
 
-bool PageImage::check(const Page& page, const Ref& ref) {
-  if (page.layout().checksum != local_checksum({page.image(), page.size()}, ref.place())) return false;
-  if (page.layout().end < sizeof(Page::Layout) || page.used_bytes() > page.size()) return false;
+bool PageImage::from_flat(Bytes flat, const Ref& ref, Page& page) {
+  if (flat.size() < kFlatHeader || flat.size() + kSaved > page.size()) return false;
+  const auto [keys, refs, prefix] = load_fixed<FlatCounts>(flat.data() + 1);
+  const Bytes content = flat.substr(kFlatHeader);
+  const size_t ref_bytes = refs * sizeof(Ref);
+  if (prefix + size_t{2} * keys + ref_bytes > content.size()) return false;
+  const size_t cell_bytes = content.size() - ref_bytes;
+  page.layout() = {.level = static_cast<uint8_t>(flat[0]),
+                   .keys = keys,
+                   .refs = refs,
+                   .prefix = prefix,
+                   .end = static_cast<uint16_t>(sizeof(Page::Layout) + cell_bytes)};
+  content.copy(page.image() + sizeof(Page::Layout), cell_bytes);
+  content.copy(reinterpret_cast<char*>(page.refs()), ref_bytes, cell_bytes);
+  char* slot = page.slots();
+  for (size_t i = 0, end = 0; i < keys; ++i, slot += 2) {
+    const auto flagged_end = static_cast<uint16_t>(load_fixed<uint16_t>(slot) + end);
+    store_fixed(slot, flagged_end);
+    end = flagged_end & (Page::kWrittenFlag - 1);
+  }
+  return matches(page, ref);
+}
+
+bool PageImage::from_bare(Bytes image, const Ref& ref, Page& page) {
+  if (image.size() != page.size()) return false;
+  image.copy(page.image(), image.size());
+  // It covers the children's places, which the hash leaves out, and the page's own.
+  const uint32_t checksum = crc32c(image.substr(sizeof(uint32_t)), static_cast<uint32_t>(ref.place()));
+  return page.layout().checksum == checksum && page.layout().end >= sizeof(Page::Layout) &&
+         page.used_bytes() <= page.size() && matches(page, ref);
+}
+
+bool PageImage::matches(const Page& page, const Ref& ref) {
   for (size_t i = 0; i < page.ref_count(); ++i) {
     if ((page.where(i) & Ref::kInMemory) != 0) return false;
   }

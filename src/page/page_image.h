@@ -1,4 +1,5 @@
-// A page as it lies in the data file.
+// A page outside memory. Its flat form has no gap, and has the length of each cell where the page has its
+// end, so that changing one cell leaves the bytes of the others as they were.
 #pragma once
 
 #include <span>
@@ -9,14 +10,24 @@ namespace tidemark {
 
 class PageImage {
  public:
-  // Every page that `page` points to must have been saved.
-  static void write(const Page& page, Place place, std::span<char> to);
+  // Every page that `page` points to must have been saved. The result is kSaved bytes shorter than the page,
+  // at least.
+  static void flatten(const Page& page, std::string& flat);
+  static constexpr size_t kSaved = 9;
 
-  // Where to read an image into, before check().
-  static std::span<char> buffer(Page& page) { return {page.image(), page.size()}; }
-  // Whether the bytes read are the page that `ref` names. Nothing else may look at them before.
-  static bool check(const Page& page, const Ref& ref);
+  // These fill the page, and return whether it is the one that `ref` names. If not, nothing may look at it.
+  static bool from_flat(Bytes flat, const Ref& ref, Page& page);
+  // From the image of a whole page, which is what 0.1.0 stored.
+  static bool from_bare(Bytes image, const Ref& ref, Page& page);
+
+ private:
+  static bool matches(const Page& page, const Ref& ref);
 };
+
+// Losing a page above the lowest interior level would lose the places of thousands.
+inline bool is_written_twice(const Page& page) {
+  return page.level() >= 2 && page.level() != Page::kValueLevel;
+}
 
 // The Ref by place of a page that has been written. A Ref that already has a place is returned as it is.
 Ref saved_ref(const Ref& ref);

@@ -53,6 +53,7 @@ Json describe(const FollowerRow& row) {
 Json describe(const StoreStats& store) {
   return {{"file_bytes", store.file_bytes},
           {"used_bytes", store.used_bytes},
+          {"tree_bytes", store.tree_bytes},
           {"log_bytes", store.log_bytes},
           {"cached_bytes", store.cached_bytes},
           {"unsaved_bytes", store.unsaved_bytes},
@@ -60,6 +61,8 @@ Json describe(const StoreStats& store) {
           {"held_disk_bytes", store.held_disk_bytes},
           {"pages_read", store.pages_read},
           {"pages_written", store.pages_written},
+          {"page_bytes_written", store.bytes_written},
+          {"pages_moved", store.pages_moved},
           {"bad_page_reads", store.bad_page_reads},
           {"checkpoints", store.checkpoints}};
 }

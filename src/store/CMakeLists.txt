@@ -1,1 +1,1 @@
-tidemark_layer(store tidemark_page tidemark_io)
+tidemark_layer(store tidemark_page tidemark_io zstd)

@@ -4,14 +4,27 @@
 #include "store/tree/inspector.h"
 
 namespace tidemark {
+namespace {
+
+// Of the room for unsaved pages.
+constexpr double kFillWhenDue = 4.0 / 7;
+// A change that has to wait does so for one step, and a sync of the log for the pages that are ahead of it.
+constexpr uint64_t kMostStepBytes = 2 << 20;
+constexpr uint64_t kBytesPerSync = 256 << 10;
+constexpr size_t kPagesPerCleaning = 256;
+
+}  // namespace
 
 Checkpointer::Checkpointer(Parts parts, Manifest manifest)
     : parts_(std::move(parts)),
       manifest_(std::move(manifest)),
+      sink_(parts_.file),
+      cleaner_(parts_.file, parts_.tip),
       last_begun_(parts_.environment.clock.now()),
       log_start_(manifest_.log_start),
-      used_places_(manifest_.used.size()),
-      saved_version_(manifest_.label.version) {}
+      saved_version_(manifest_.label.version) {
+  parts_.file.records().codec().learn(manifest_.dictionaries);
+}
 
 uint64_t Checkpointer::unsaved_bytes() const {
   return parts_.tip.unsaved_pages() * parts_.file.geometry().page_size;
@@ -26,7 +39,7 @@ uint64_t Checkpointer::log_bytes() const {
 // can make checkpoints frequent but cannot stop changes. A snapshot can keep all that was unsaved when it was
 // taken, so in a large cache that is only half, and the other half does for the changes made meanwhile.
 uint64_t Checkpointer::unsaved_limit() const {
-  const uint64_t cache = parts_.options.cache_bytes;
+  const uint64_t cache = parts_.file.page_budget_bytes();
   const uint64_t least = std::min(cache / 8, parts_.options.unsaved_bytes / 7);
   const uint64_t shared = cache / 8 * 7;
   const uint64_t held = parts_.tip.lifetimes().held_pages() * parts_.file.geometry().page_size;
@@ -34,25 +47,28 @@ uint64_t Checkpointer::unsaved_limit() const {
 }
 
 bool Checkpointer::overdue() const {
-  return unsaved_bytes() >= unsaved_limit() || log_bytes() >= 4 * parts_.options.checkpoint_log_bytes;
+  return static_cast<double>(unsaved_bytes()) >= allowed_fill_ * static_cast<double>(unsaved_limit()) ||
+         log_bytes() >= 4 * parts_.options.checkpoint_log_bytes;
 }
 
-// A sync of the log waits for the pages that are ahead of it in the disk's queue, so steps are short unless
-// changes are about to be held up.
+// Steps are short while the log is busy, unless changes are about to be held up.
 size_t Checkpointer::pages_this_step() const {
-  const size_t most = parts_.options.pages_per_checkpoint_step;
+  const size_t most = std::min<size_t>(parts_.options.pages_per_checkpoint_step,
+                                       kMostStepBytes / parts_.file.geometry().page_size);
   const bool log_is_busy = parts_.log.end() != run_->log_end;
   const bool pressed =
       unsaved_bytes() >= unsaved_limit() / 8 * 7 || log_bytes() >= 2 * parts_.options.checkpoint_log_bytes;
-  return log_is_busy && !pressed ? std::max<size_t>(most / 16, 1) : most;
+  return log_is_busy && !pressed ? std::max<size_t>(most / 2, 1) : most;
 }
 
 bool Checkpointer::due() const {
   const StoreOptions& options = parts_.options;
   return running() ||
-         (has_work() && (hurried_ || parts_.ids.piled_up() || unsaved_bytes() >= unsaved_limit() / 7 * 4 ||
-                         log_bytes() >= options.checkpoint_log_bytes ||
-                         parts_.environment.clock.now() - last_begun_ >= options.checkpoint_interval));
+         (has_work() &&
+          (hurried_ || parts_.ids.piled_up() ||
+           static_cast<double>(unsaved_bytes()) >= kFillWhenDue * static_cast<double>(unsaved_limit()) ||
+           log_bytes() >= options.checkpoint_log_bytes ||
+           parts_.environment.clock.now() - last_begun_ >= options.checkpoint_interval));
 }
 
 void Checkpointer::step() {
@@ -62,56 +78,78 @@ void Checkpointer::step() {
     settling_ = !parts_.tip.settle(parts_.options.pages_per_checkpoint_step / 2 + 1);
   } else if (!run_) {
     begin();
-  } else if (!run_->stack.empty()) {
+  } else if (!run_->pages.done()) {
     write_pages();
   } else {
     finish();
   }
 }
 
+bool Checkpointer::clean() {
+  if (parts_.health.failed() || parts_.health.out_of_space()) return false;
+  if (review_due_ && !run_) {
+    const bool tight = parts_.environment.disk.free_bytes(parts_.directory) < manifest_.used.bytes() / 4;
+    cleaner_.review(manifest_.used, pass_saved_, tight);
+    review_due_ = false;
+  }
+  const auto checkpoint_pages =
+      kFillWhenDue * static_cast<double>(unsaved_limit()) / parts_.file.geometry().page_size;
+  if (!cleaner_.may_go_on(static_cast<uint64_t>(checkpoint_pages), !due())) return false;
+  cleaner_.step(std::min(kPagesPerCleaning, parts_.options.pages_per_checkpoint_step));
+  if (cleaner_.walking()) return true;
+  // Its segments are free once a header has the tree as it is now.
+  pass_saved_ = !has_work();
+  review_due_ = pass_saved_;
+  if (!pass_saved_) hurry();
+  return true;
+}
+
 void Checkpointer::begin() {
-  hurried_ = false;
   last_begun_ = parts_.environment.clock.now();
   const auto lock = parts_.tip.lock();
-  run_ = std::make_unique<Run>(parts_);
-  if (const Page* root = run_->tree.snapshot->root().unsaved()) run_->stack.push_back({root, 0});
+  const double fill = static_cast<double>(unsaved_bytes()) / static_cast<double>(unsaved_limit() + 1);
+  // NOLINTNEXTLINE(modernize-make-unique): its first member cannot be moved
+  run_.reset(new Run{.pages = {parts_.tip, parts_.file, sink_, manifest_.root, cleaner_.victims()},
+                     .ids = parts_.ids.capture(),
+                     .log_end = parts_.log.end(),
+                     .changes = parts_.tip.changes(),
+                     .fill = std::clamp(fill, kFillWhenDue, 1.0),
+                     .after_a_pass = !cleaner_.walking(),
+                     .hurried = hurried_.exchange(false)});
+  pace();
 }
 
 void Checkpointer::write_pages() {
-  std::vector<Visit>& stack = run_->stack;
-  for (size_t left = pages_this_step(); !stack.empty() && left > 0;) {
-    const Page* page = stack.back().page;
-    if (stack.back().next_ref < page->ref_count()) {
-      if (const Page* child = page->ref(stack.back().next_ref++).unsaved()) stack.push_back({child, 0});
-      continue;
-    }
-    if (page->saved_where == 0) page->saved_where = run_->sink.add(*page);
-    static_cast<void>(page->hash());
-    stack.pop_back();
-    --left;
-  }
+  run_->pages.step(pages_this_step(), parts_.options.spare_threads);
+  if (parts_.file.records().unsynced_bytes() >= kBytesPerSync) parts_.file.records().sync();
+  pace();
+}
 
-  run_->sink.flush();
-  parts_.file.sync();
+// Memory comes back only at the end. So on a slow disk the room that is left is handed out as the checkpoint
+// goes, and changes slow down evenly instead of stopping.
+void Checkpointer::pace() {
+  allowed_fill_ = run_->fill + (1 - run_->fill) * (0.125 + 0.75 * run_->pages.progress());
 }
 
 void Checkpointer::finish() {
-  run_->sink.flush();
-  parts_.file.sync();
+  allowed_fill_ = 1;
+  sink_.flush();
+  parts_.file.records().sync();
   parts_.log.sync();
+  const Tip::Capture& tree = run_->pages.tree();
   Manifest next = manifest_;
-  next.label = run_->tree.snapshot->label();
-  next.root = saved_ref(run_->tree.snapshot->root());
+  next.label = tree.snapshot->label();
+  next.root = saved_ref(tree.snapshot->root());
   next.log_start = run_->log_end;
   next.commit_ids = parts_.ids.save(run_->ids);
-  next.leaked |= run_->tree.leaked;
-  replace_manifest(std::move(next), run_->sink.places(), run_->tree.dropped);
+  last_segments_written_ = sink_.added().bytes() / parts_.file.layout().segment_bytes();
+  const auto retired = replace_manifest(std::move(next), sink_.added(), run_->pages.dropped(), run_->hurried);
   {
     const auto lock = parts_.tip.lock();
-    parts_.tip.end_checkpoint(run_->tree);
+    parts_.tip.end_checkpoint(tree, retired);
   }
   saved_changes_ = run_->changes;
-  last_pages_written_ = run_->sink.places().size();
+  pass_saved_ = run_->after_a_pass;
   run_.reset();
   settling_ = true;
   parts_.log.release(manifest_.log_start);
@@ -120,34 +158,39 @@ void Checkpointer::finish() {
   if (parts_.health.out_of_space()) drop_spare_log();
 }
 
-// Adds to `dropped` the places that damage had hidden, once the whole tree can be walked again.
-void Checkpointer::replace_manifest(Manifest next, const PlaceSet& added, std::vector<DroppedPage>& dropped) {
+std::vector<RetiredSegment> Checkpointer::replace_manifest(Manifest next, const SegmentUse& added,
+                                                           const DroppedRecords& dropped, bool hurried) {
   ++next.sequence;
-  for (const DroppedPage& page : dropped) next.used.erase(page.ref().place(), page.ref().copies());
-  next.used.insert(added);
-  PlaceSet lost;
-  if (next.leaked) {
-    try {
-      const PlaceSet reachable = reachable_places(parts_.file, next.root);
-      lost = std::exchange(next.used, reachable);
-      lost.erase(reachable);
-      next.leaked = false;
-    } catch (const Error&) {  // NOLINT(bugprone-empty-catch): tried again at the next checkpoint
-    }
-  }
+  next.used.add(added);
+  const bool all_removed = next.used.remove(dropped.use);
+  next.leaked |= dropped.leaked || !all_removed;
+  next.dictionaries = parts_.file.records().codec().dictionaries();
+  if (next.leaked) recount(next, hurried);
   write_manifest(parts_.environment.disk, parts_.health, parts_.directory, next);
   manifest_ = std::move(next);
-  lost.for_each_run([&](Place first, uint64_t count) {
-    for (Place place = first; place < first + count; ++place) dropped.push_back({0, place});
-  });
+  parts_.file.note_saved(manifest_.used);
+  sink_.hand_over(manifest_.used);
   log_start_ = manifest_.log_start;
-  used_places_ = manifest_.used.size();
   saved_version_ = manifest_.label.version;
   ++completed_;
+  review_due_ = true;
+  return parts_.file.space().retire_all_but(manifest_.used.segments());
 }
 
-void Checkpointer::adopt_staged(const Target& target, const PlaceSet& places, PlacesByBirth dropped,
-                                bool leaked, std::optional<Version> lost_ids) {
+// Finds the space that damage had hidden, once the whole tree can be walked again.
+void Checkpointer::recount(Manifest& next, bool hurried) {
+  const Instant now = parts_.environment.clock.now();
+  if (!hurried && now < next_recount_) return;
+  try {
+    next.used = count_use(parts_.file, next.root);
+    next.leaked = false;
+  } catch (const Error&) {
+    next_recount_ = now + 20 * (parts_.environment.clock.now() - now);
+  }
+}
+
+void Checkpointer::adopt_staged(const Target& target, const SegmentUse& added, const DroppedRecords& dropped,
+                                std::optional<Version> lost_ids) {
   TIDEMARK_CHECK(!has_work());
   Manifest next = manifest_;
   next.label = target.label;
@@ -155,18 +198,14 @@ void Checkpointer::adopt_staged(const Target& target, const PlaceSet& places, Pl
   SavedIds& ids = next.commit_ids;
   ids = lost_ids ? SavedIds{ids.start, ids.end, std::max(ids.complete_since, *lost_ids + 1)}
                  : SavedIds{ids.end, ids.end, target.label.version};
-  next.leaked |= leaked;
-  for (const auto& group : dropped) next.used.erase(group.second);
-  std::vector<DroppedPage> lost;
-  replace_manifest(std::move(next), places, lost);
-  for (const DroppedPage& page : lost) dropped[0].insert(page.ref().place());
+  const auto retired = replace_manifest(std::move(next), added, dropped, true);
   const auto lock = parts_.tip.lock();
   if (lost_ids) {
     parts_.ids.skip_to(*lost_ids + 1);
   } else {
     parts_.ids.clear(target.label.version);
   }
-  parts_.tip.advance_saved(target.root, target.label, std::move(dropped));
+  parts_.tip.advance_saved(target.root, target.label, retired);
   saved_changes_ = parts_.tip.changes();
   last_begun_ = parts_.environment.clock.now();
 }
@@ -177,11 +216,11 @@ void Checkpointer::shrink_files() {
   const bool idle = parts_.environment.clock.now() - last_begun_ >= 2 * parts_.options.checkpoint_interval;
   if (idle) drop_spare_log();
   parts_.log.remove_a_surplus_file();
-  parts_.file.shrink(idle ? 0 : 1 + last_pages_written_ + last_pages_written_ / 4);
+  parts_.file.space().shrink(idle ? 0 : 1 + last_segments_written_);
 }
 
-std::vector<DroppedPage> Checkpointer::places_dropped() const {
-  return run_ ? run_->tree.dropped : std::vector<DroppedPage>();
+std::vector<uint64_t> Checkpointer::pages_dropped() const {
+  return run_ ? run_->pages.tree().dropped : std::vector<uint64_t>();
 }
 
 }  // namespace tidemark

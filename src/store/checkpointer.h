@@ -1,9 +1,10 @@
-// Owns the durable header. A checkpoint writes a captured tree's unsaved pages to free places, syncs them,
-// replaces the header, and only then lets go of the old places and the log. One thread at a time.
+// Owns the durable header. A checkpoint writes a captured tree's unsaved pages to free segments, syncs them,
+// replaces the header, and only then lets go of the old segments and the log. One thread at a time.
 #pragma once
 
+#include "store/checkpoint_run.h"
+#include "store/cleaner.h"
 #include "store/commit_ids.h"
-#include "store/disk/page_sink.h"
 #include "store/store.h"
 #include "store/tip.h"
 
@@ -25,71 +26,76 @@ class Checkpointer {
   Checkpointer(Parts parts, Manifest manifest);
 
   [[nodiscard]] bool running() const { return run_ || settling_; }
-  [[nodiscard]] bool has_work() const { return running() || parts_.tip.changes() != saved_changes_; }
+  [[nodiscard]] bool has_work() const {
+    return running() || parts_.tip.changes() != saved_changes_ || parts_.tip.unsaved_pages() != 0;
+  }
   [[nodiscard]] bool due() const;
   // Begins a checkpoint, or goes on with one. Can be repeated after kNoSpace.
   void step();
+  // Takes a step of the cleaner, if one is due. It moves the tip, so there may be no staged tree.
+  bool clean();
   // Makes a staged tree the header's and the tip's. Nothing may be unsaved. All commit ids are forgotten,
   // unless the tree is on the log's own history and `lost_ids` is the newest version whose id is missing.
-  void adopt_staged(const Target& target, const PlaceSet& places, PlacesByBirth dropped, bool leaked,
+  void adopt_staged(const Target& target, const SegmentUse& added, const DroppedRecords& dropped,
                     std::optional<Version> lost_ids);
   // Gives back the free space that the next checkpoint is unlikely to need.
   void shrink_files();
   void drop_spare_log();
 
   [[nodiscard]] const Manifest& manifest() const { return manifest_; }
-  // The places that a running checkpoint has taken, and those that it is about to free.
-  [[nodiscard]] PlaceSet places_written() const { return run_ ? run_->sink.places() : PlaceSet(); }
-  [[nodiscard]] std::vector<DroppedPage> places_dropped() const;
-  [[nodiscard]] bool may_have_leaked() const { return manifest_.leaked || (run_ && run_->tree.leaked); }
+  // Whether a checkpoint has begun and has not replaced the header, and the pages that it is about to drop.
+  [[nodiscard]] bool writing() const { return run_ != nullptr; }
+  [[nodiscard]] std::vector<uint64_t> pages_dropped() const;
+  [[nodiscard]] bool may_have_leaked() const {
+    return manifest_.leaked || (run_ && run_->pages.dropped().leaked);
+  }
 
   // These may be called from any thread.
   void hurry() { hurried_ = true; }
   [[nodiscard]] bool overdue() const;
   [[nodiscard]] uint64_t unsaved_bytes() const;
   [[nodiscard]] uint64_t log_bytes() const;
-  [[nodiscard]] uint64_t used_places() const { return used_places_; }
+  [[nodiscard]] uint64_t pages_moved() const { return cleaner_.pages_moved(); }
   [[nodiscard]] Version saved_version() const { return saved_version_; }
   [[nodiscard]] uint64_t completed() const { return completed_; }
 
  private:
-  struct Visit {
-    const Page* page;
-    size_t next_ref;
-  };
   struct Run {
-    explicit Run(Parts& parts)
-        : tree(parts.tip.begin_checkpoint()),
-          ids(parts.ids.capture()),
-          log_end(parts.log.end()),
-          changes(parts.tip.changes()),
-          sink(parts.file) {}
-
-    Tip::Capture tree;
+    CheckpointRun pages;
     CommitIds::Capture ids;
     LogOffset log_end;
     uint64_t changes;
-    PageSink sink;
-    std::vector<Visit> stack;
+    double fill;        // of the room for unsaved pages, when it began
+    bool after_a_pass;  // of the cleaner
+    bool hurried;
   };
 
   [[nodiscard]] uint64_t unsaved_limit() const;
   [[nodiscard]] size_t pages_this_step() const;
   void begin();
   void write_pages();
+  void pace();
   void finish();
-  void replace_manifest(Manifest next, const PlaceSet& added, std::vector<DroppedPage>& dropped);
+  // Returns the segments that the new header does not need.
+  std::vector<RetiredSegment> replace_manifest(Manifest next, const SegmentUse& added,
+                                               const DroppedRecords& dropped, bool hurried);
+  void recount(Manifest& next, bool hurried);
 
   Parts parts_;
   Manifest manifest_;
+  PageSink sink_;
+  Cleaner cleaner_;
   std::unique_ptr<Run> run_;
   bool settling_ = false;
+  bool review_due_ = true;
+  bool pass_saved_ = false;
   uint64_t saved_changes_ = 0;
-  uint64_t last_pages_written_ = 0;
+  uint64_t last_segments_written_ = 0;
   Instant last_begun_;
+  Instant next_recount_;
+  std::atomic<double> allowed_fill_ = 1;
   std::atomic<bool> hurried_ = false;
   std::atomic<LogOffset> log_start_;
-  std::atomic<uint64_t> used_places_;
   std::atomic<Version> saved_version_;
   std::atomic<uint64_t> completed_ = 0;
 };

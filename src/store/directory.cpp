@@ -74,12 +74,12 @@ void Store::create(Environment environment, const Path& directory, Geometry geom
   data->write(0, kDataMagic);
 
   Health health;
-  PageFile file(*data, health, geometry, 0, {});
+  PageFile file(*data, health, geometry, 0, SegmentUse(geometry));
   PageSink sink(file);
   const PageHandle leaf = make_empty_leaf(geometry.page_size);
-  const Ref root{label.version, leaf->hash(), sink.add(*leaf)};
+  const Ref root{label.version, leaf->hash(), sink.add_whole(*leaf, label.version)};
   sink.flush();
-  file.sync();
+  file.records().sync();
   disk.open(Log::segment_path(directory / kLogStem, 0), Open::kCreate);
   disk.sync_directory(directory);
   write_manifest(disk, health, directory,
@@ -88,7 +88,7 @@ void Store::create(Environment environment, const Path& directory, Geometry geom
                   .label = label,
                   .root = root,
                   .commit_ids = {.complete_since = label.version},
-                  .used = sink.places()});
+                  .used = sink.added()});
 }
 
 void Store::destroy(Disk& disk, const Path& directory) {

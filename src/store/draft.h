@@ -49,6 +49,9 @@ class Staging : public Draft {
   // As save(), and frees every staged page that the roots do not reach. If it throws kNoSpace with the new
   // note in progress(), they are freed all the same. Roots of the last note need no room on the disk.
   virtual void save_only(std::span<const Ref> roots, Bytes progress) = 0;
+  // After save_only(). If the pages that it kept leave much of their room unusable, writes some of them
+  // again, and returns the roots that then stand for the same pages. The next save_only() frees the room.
+  virtual std::optional<std::vector<Ref>> compact(std::span<const Ref> roots) = 0;
   // The last note saved, also after a restart. Empty at first.
   [[nodiscard]] virtual Bytes progress() const = 0;
   [[nodiscard]] virtual uint64_t staged_bytes() const = 0;

@@ -21,6 +21,10 @@ constexpr bool waits_for_disk(Access access) {
   return access != Access::kCachedOnly && access != Access::kKeepIfPrompt && access != Access::kOfferIfPrompt;
 }
 
+constexpr bool uses_cache(Access access) {
+  return access != Access::kFromFile && access != Access::kFromDisk;
+}
+
 struct NotCached {};
 
 // Gives pages for Refs. Every page from disk is checked against its Ref; a bad one throws Error(kCorrupt).

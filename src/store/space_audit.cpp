@@ -1,48 +1,43 @@
 #include "store/space_audit.h"
 
+#include "store/dropped_records.h"
+
 namespace tidemark {
 namespace {
 
-void require_none(TreeCensus& census, PlaceSet places, const PlaceSet& except, std::string_view problem) {
-  places.erase(except);
-  if (places.size() == 0) return;
-  census.report.problems.push_back(
-      fmt::format("{} places of the data file, up to page {}, {}", places.size(), places.end() - 1, problem));
+void require_none(TreeCensus& census, SegmentSet segments, const SegmentSet& except,
+                  std::string_view problem) {
+  segments.erase(except);
+  if (segments.size() == 0) return;
+  census.report.problems.push_back(fmt::format("{} segments of the data file, from number {}, {}",
+                                               segments.size(), segments.first(), problem));
 }
 
 }  // namespace
 
-void audit_space(TreeCensus& census, const PageFile& file, const Tip& tip, const Checkpointer& checkpointer,
-                 const PlaceSet& staged) {
-  PlaceSet accounted = census.places;
-  PlaceSet twice;
-  const auto account = [&](Place first, uint64_t count) {
-    for (Place place = first; place < first + count; ++place)
-      (accounted.contains(place) ? twice : accounted).insert(place);
-  };
-  const auto account_all = [&](const std::vector<DroppedPage>& pages) {
-    for (const DroppedPage& page : pages) account(page.ref().place(), page.ref().copies());
-  };
-  account_all(tip.dropped());
-  account_all(checkpointer.places_dropped());
-  // A running checkpoint also writes pages that the tip has dropped since.
-  accounted.insert(checkpointer.places_written());
-
-  const bool exact = census.complete && !tip.leaked() && !checkpointer.may_have_leaked();
-  PlaceSet used = checkpointer.manifest().used;
-  used.insert(checkpointer.places_written());
-  require_none(census, accounted, used, "are in use, but free in the header");
-  if (exact) require_none(census, used, accounted, "are used in the header, but by no page");
-
-  account(0, PageFile::kFirstPlace);
-  account_all(tip.lifetimes().all_held_places());
-  staged.for_each_run(account);
-  require_none(census, twice, {}, "are in use twice");
-  require_none(census, accounted, file.taken(), "are in use, but free");
-  if (exact) require_none(census, file.taken(), accounted, "are neither used nor free");
-  if (census.complete && census.unsaved_pages != tip.unsaved_pages()) {
-    census.report.problems.emplace_back("the count of unsaved pages is wrong");
+void audit_space(TreeCensus& census, PageFile& file, const Tip& tip, const Checkpointer& checkpointer) {
+  // What the header uses is in the tree, or has been dropped from it since.
+  DroppedRecords dropped(file.geometry());
+  for (const std::vector<uint64_t>& pages : {tip.dropped(), checkpointer.pages_dropped()}) {
+    for (const uint64_t where : pages) dropped.add(file, where, [](uint64_t) { return true; });
   }
+  SegmentUse accounted = census.stored;
+  accounted.add(dropped.use);
+  accounted.add(census.saved_and_in_memory);
+
+  const bool exact = census.complete && !dropped.leaked && !tip.leaked() && !checkpointer.may_have_leaked();
+  const SegmentUse& used = checkpointer.manifest().used;
+  require_none(census, used.lacking(accounted), {}, "hold more than the header says");
+  if (exact) require_none(census, accounted.lacking(used), {}, "hold less than the header says");
+  if (used.pages() < accounted.pages() || (exact && used.pages() != accounted.pages()))
+    census.report.problems.emplace_back("the header's count of pages is wrong");
+
+  require_none(census, used.segments(), file.space().taken(), "are in use, but free");
+  require_none(census, file.space().settled(), used.segments(), "are neither used nor free");
+  if (file.space().retired().size() != tip.lifetimes().held_segments())
+    census.report.problems.emplace_back("the count of segments that old versions keep is wrong");
+  if (census.complete && census.unsaved_pages != tip.unsaved_pages())
+    census.report.problems.emplace_back("the count of unsaved pages is wrong");
 }
 
 }  // namespace tidemark

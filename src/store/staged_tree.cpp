@@ -1,15 +1,15 @@
 #include "store/staged_tree.h"
 
 #include "page/page_pool.h"
+#include "page/page_writer.h"
 #include "store/tree/tree_diff.h"
 
 namespace tidemark {
 namespace {
 
-constexpr Envelope kEnvelope{"TIDESTAG"};
-constexpr size_t kPagesPerMerge = 1024;
+constexpr Envelope kEnvelope{.magic = "TIDESTAG", .format = 2, .oldest = 1};
 
-// Durably, because the places that the file lists are about to be reused.
+// Durably, because the segments that the file lists are about to be reused.
 void remove_note(const StagedTree::Home& home) {
   home.health.insist([&] {
     home.disk.remove(home.path);
@@ -19,23 +19,27 @@ void remove_note(const StagedTree::Home& home) {
 
 }  // namespace
 
-StagedTree::StagedTree(Home home, SnapshotPtr base, PlaceSet places, std::string progress)
+StagedTree::StagedTree(Home home, SnapshotPtr base, Generation made)
     : home_(std::move(home)),
       base_(std::move(base)),
-      inherited_(std::move(places)),
-      sink_(std::make_unique<PageSink>(home_.file, inherited_, home_.spare_threads.executor)),
-      builder_(make_builder(nullptr)),
-      progress_(std::move(progress)) {
+      made_(made),
+      inherited_(home_.file.geometry()),
+      builder_(make_builder()) {
   TIDEMARK_CHECK(base_->root().unsaved() == nullptr);
-  home_.file.take_all(sink_->places());
+  renew_sink();
 }
 
-TreeBuilder StagedTree::make_builder(PageSink::Pen* pen) {
-  return {*this, [this, pen](const auto& fill, Version birth) {
+void StagedTree::renew_sink() {
+  sink_ = std::make_unique<PageSink>(home_.file, home_.spare_threads.executor);
+}
+
+TreeBuilder StagedTree::make_builder() {
+  return {*this, [this](const auto& fill, Version birth) {
             Page* page = PagePool::take(geometry().page_size);
             const PageHandle owner = PageHandle::adopt(page);
             fill(*page);
-            const Ref ref{birth, page->hash(), pen != nullptr ? sink_->add(*page, *pen) : sink_->add(*page)};
+            page->maker = made_;
+            const Ref ref{birth, page->hash(), sink_->add_whole(*page, birth)};
             // Finishing walks every new page that has pointers.
             if (page->ref_count() > 0 && page->level() != Page::kValueLevel)
               home_.file.cache().insert(ref.place(), owner);
@@ -43,58 +47,58 @@ TreeBuilder StagedTree::make_builder(PageSink::Pen* pen) {
           }};
 }
 
-class StagedTree::Part final : public Draft {
- public:
-  Part(StagedTree& tree, PageSink::Pen& pen) : tree_(tree), builder_(tree.make_builder(&pen)) {}
-
-  [[nodiscard]] const Snapshot& base() const override { return tree_.base(); }
-  [[nodiscard]] const PageSource& pages() const override { return tree_.pages(); }
-  Ref add_page(unsigned level, std::span<const Cell> cells, Version birth, const Ref* held) override {
-    return builder_.add_page(level, cells, birth, held);
-  }
-  Ref add_value(Bytes value, Version birth, const Ref* held) override {
-    return builder_.add_value(value, birth, held);
-  }
-  Ref amend_page(const Ref& /*held*/, const Page& page, std::span<const Amendment> amendments,
-                 Version birth) override {
-    return builder_.amend_page(page, amendments, birth);
-  }
-  void build_part(const std::function<void(Draft&)>& build) override { tree_.build_part(build); }
-
- private:
-  StagedTree& tree_;
-  TreeBuilder builder_;
-};
-
-void StagedTree::build_part(const std::function<void(Draft&)>& build) {
-  sink_->lend_pen([&](PageSink::Pen& pen) {
-    Part part(*this, pen);
-    build(part);
-  });
-}
-
 std::unique_ptr<StagedTree> StagedTree::resume(const Home& home, const SnapshotPtr& base) {
   if (!home.disk.exists(home.path)) return nullptr;
-  std::optional<std::string> content;
+  std::string file;
   try {
-    content = read_wrapped(home.disk, home.path, kEnvelope);
+    file = read_file(home.disk, home.path);
   } catch (const Error& error) {
     if (error.code() != Code::kIo) throw;
   }
-  if (content) {
-    ByteReader reader(*content);
+  if (const auto note = kEnvelope.open(file, home.path.native())) {
+    ByteReader reader(note->content);
     if (reader.take(sizeof(Ref)) == bytes_of(base->root())) {
-      PlaceSet places = PlaceSet::read(reader);
-      return std::make_unique<StagedTree>(home, base, std::move(places), std::string(reader.rest()));
+      auto tree = std::make_unique<StagedTree>(home, base, 0);
+      tree->read_note(note->format, reader);
+      return tree;
     }
   }
   remove_note(home);
   return nullptr;
 }
 
+void StagedTree::read_note(uint32_t format, ByteReader& reader) {
+  bare_pages_ = SegmentSet::read(reader);
+  inherited_ =
+      format == 1 ? SegmentUse::of_bare_pages(bare_pages_, geometry()) : SegmentUse::read(reader, geometry());
+  if (format != 1) home_.file.records().codec().learn(read_dictionaries(reader));
+  progress_ = reader.rest();
+  home_.file.space().take_all(inherited_.segments());
+}
+
+void StagedTree::write_note(Bytes progress) {
+  std::string content(bytes_of(base_->root()));
+  bare_pages_.write(content);
+  staged().write(content);
+  write_dictionaries(content, home_.file.records().codec().dictionaries());
+  content.append(progress);
+  home_.health.attempt(Health::Writer::kPages,
+                       [&] { replace_file(home_.disk, home_.path, kEnvelope.wrap(content)); });
+}
+
+SegmentUse StagedTree::staged() const {
+  SegmentUse all = inherited_;
+  all.add(sink_->added());
+  return all;
+}
+
+bool StagedTree::is_staged(const Ref& ref) const {
+  if (ref.bare()) return bare_pages_.contains(ref.place());
+  return inherited_[home_.file.layout().segment_of(ref.where)].records != 0 || sink_->owns(ref.where);
+}
+
 void StagedTree::write_out(const Ref& ref) const {
-  if (ref.unsaved() == nullptr && !inherited_.contains(ref.place()) && sink_->may_be_pending(ref.place()))
-    sink_->flush();
+  if (ref.unsaved() == nullptr && sink_->is_pending(ref.where)) sink_->flush();
 }
 
 PageHandle StagedTree::load(const Ref& ref, Access access) const {
@@ -106,111 +110,164 @@ void StagedTree::prefetch(const Ref& ref) const { home_.file.prefetch(ref); }
 
 void StagedTree::save(Bytes progress) {
   sink_->flush();
-  home_.file.sync();
+  home_.file.records().sync();
   write_note(progress);
   progress_ = std::string(progress);
 }
 
 void StagedTree::save_only(std::span<const Ref> roots, Bytes progress) {
-  PlaceSet kept;
+  Reached kept{SegmentUse(geometry())};
   for (const Ref& root : roots) reach(root, kept);
-  home_.file.sync();
+  home_.file.records().sync();
 
   sink_->abandon();
-  PlaceSet unused = places();
-  unused.erase(kept);
-  inherited_ = kept;
-  sink_ = std::make_unique<PageSink>(home_.file, std::move(kept), home_.spare_threads.executor);
+  SegmentSet unused = inherited_.segments();
+  unused.insert(sink_->segments());
+  unused.erase(kept.use.segments());
+  inherited_ = kept.use;
+  renew_sink();
   progress_ = std::string(progress);
   try {
     write_note(progress_);
   } catch (const Error& error) {
     if (error.code() != Code::kNoSpace) throw;
-    // The old note lists the places that would make room for the new.
+    // The old note lists the segments that would make room for the new.
     remove_note(home_);
-    release(unused);
-    home_.file.shrink(0);
+    give_back(unused, kept);
     return write_note(progress_);
   }
-  release(unused);
-  home_.file.shrink(0);
+  give_back(unused, kept);
 }
 
-void StagedTree::reach(const Ref& ref, PlaceSet& reached) const {
-  if (!places().contains(ref.place()) || reached.contains(ref.place())) return;
-  reached.insert(ref.place(), ref.copies());
+void StagedTree::give_back(const SegmentSet& unused, const Reached& kept) {
+  release(unused);
+  home_.file.space().shrink(0);
+  kept.use.segments().for_each([&](Segment segment) {
+    if (!kept.use[segment].bare) home_.file.space().keep_only(segment, kept.blocks);
+  });
+}
+
+void StagedTree::reach(const Ref& ref, Reached& reached) const {
+  if (!is_staged(ref) || (!ref.childless() && !reached.parents.insert(ref.where).second)) return;
+  home_.file.count(ref, reached.use);
+  const FileLayout& layout = home_.file.layout();
+  const uint64_t end = layout.extent(ref.where, ref.copies() - 1).end();
+  for (uint64_t block = layout.extent(ref.where).offset / layout.block_bytes();
+       block * layout.block_bytes() < end; ++block)
+    reached.blocks.insert(block);
   if (ref.childless()) return write_out(ref);
   const PageHandle page = load(ref, Access::kOnce);
   for (size_t i = 0; i < page->ref_count(); ++i) {
-    if (const Ref child = page->ref(i); !child.childless() && places().contains(child.place()))
-      prefetch(child);
+    if (const Ref child = page->ref(i); !child.childless() && is_staged(child)) prefetch(child);
   }
   for (size_t i = 0; i < page->ref_count(); ++i) reach(page->ref(i), reached);
 }
 
-void StagedTree::write_note(Bytes progress) {
-  std::string content(bytes_of(base_->root()));
-  places().write(content);
-  content.append(progress);
-  home_.health.attempt(Health::Writer::kPages,
-                       [&] { replace_file(home_.disk, home_.path, kEnvelope.wrap(content)); });
+std::optional<std::vector<Ref>> StagedTree::compact(std::span<const Ref> roots) {
+  const SegmentSet victims = sparsest();
+  if (victims.size() == 0) return std::nullopt;
+  std::vector<Ref> moved(roots.begin(), roots.end());
+  try {
+    for (Ref& root : moved) root = move_out_of(victims, root);
+    sink_->flush();
+  } catch (const Error& error) {
+    if (error.code() != Code::kNoSpace) throw;
+    moved.assign(roots.begin(), roots.end());
+  }
+  return moved;
 }
 
-void StagedTree::release(const PlaceSet& places) {
-  places.for_each_run([&](Place first, uint64_t count) { home_.file.release(first, count); });
+// A few at a time, since their pages are on the disk twice for a while.
+SegmentSet StagedTree::sparsest() const {
+  const uint64_t segment_bytes = home_.file.layout().segment_bytes();
+  std::vector<std::pair<uint64_t, Segment>> sparse;
+  uint64_t waste = 0;
+  inherited_.segments().for_each([&](Segment segment) {
+    if (inherited_[segment].bare || inherited_[segment].bytes > segment_bytes / 4 * 3) return;
+    sparse.emplace_back(inherited_[segment].bytes, segment);
+    waste += segment_bytes - inherited_[segment].bytes;
+  });
+  uint64_t budget = inherited_.bytes() / 8;
+  SegmentSet chosen;
+  if (waste < inherited_.bytes() / 16 + 4 * segment_bytes ||
+      home_.disk.free_bytes(home_.path.parent_path()) < 4 * budget)
+    return chosen;
+  std::ranges::sort(sparse);
+  for (const auto& [bytes, segment] : sparse) {
+    if (bytes > budget) break;
+    budget -= bytes;
+    chosen.insert(segment);
+  }
+  return chosen;
 }
 
-StagedTree::Completion StagedTree::complete(const Ref& root, PlacesByBirth groups) {
+Ref StagedTree::move_out_of(const SegmentSet& segments, const Ref& ref) {
+  bool moves = segments.contains(home_.file.layout().segment_of(ref.where));
+  if (!is_staged(ref) || (ref.childless() && !moves)) return ref;
+  Page* copy = PagePool::take(geometry().page_size);
+  const PageHandle owner = PageHandle::adopt(copy);
+  copy->maker = made_;
+  PageWriter(*copy).copy(*load(ref, Access::kOnce));
+  for (size_t i = 0; i < copy->ref_count(); ++i) {
+    const Ref child = move_out_of(segments, copy->ref(i));
+    moves |= child.where != copy->where(i);
+    PageWriter(*copy).set_ref(i, child);
+  }
+  return moves ? Ref{ref.birth, ref.hash, sink_->add_whole(*copy, ref.birth)} : ref;
+}
+
+void StagedTree::release(const SegmentSet& segments) {
+  segments.for_each([&](Segment segment) {
+    if (home_.saved[segment].records == 0) home_.file.space().release(segment);
+  });
+  SegmentSet in_header = segments;
+  in_header.keep_only(home_.saved.segments());
+  home_.file.space().settle(in_header);
+}
+
+StagedTree::Completion StagedTree::complete(const Ref& root) {
   sink_->flush();
-  home_.file.sync();
-  Completion all{.dropped = std::move(groups)};
+  home_.file.records().sync();
+  Completion all{SegmentUse(geometry()), DroppedRecords(geometry())};
   std::mutex mutex;
-  // Runs a walk that drops pages and visits the new ones. The sets are locked once for many pages.
+  // Runs a walk that drops pages and visits the new ones.
   const auto account = [&](const auto& walk) {
-    TreeChange part(home_.file, 0);
-    std::vector<Ref> reached;
-    const auto merge = [&] {
-      const std::lock_guard lock(mutex);
-      for (const Ref& ref : reached) all.kept.insert(ref.place(), ref.copies());
-      reached.clear();
-    };
-    walk(part, [&](const Ref& ref) {
+    TreeChange change(home_.file, 0);
+    Completion part{SegmentUse(geometry()), DroppedRecords(geometry())};
+    walk(change, [&](const Ref& ref) {
       TIDEMARK_CHECK(ref.unsaved() == nullptr);
-      if (!places().contains(ref.place())) return false;
-      if (reached.size() == kPagesPerMerge) merge();
-      reached.push_back(ref);
+      if (!is_staged(ref)) return false;
+      home_.file.count(ref, part.kept);
       return true;
     });
-    merge();
+    for (const uint64_t where : change.dropped())
+      part.dropped.add(home_.file, where, [](uint64_t) { return false; });
     const std::lock_guard lock(mutex);
-    for (const DroppedPage& page : part.dropped()) {
-      // A place comes from a pointer that only a checksum covers, or the file may have lost its tail.
-      if (page.ref().place() >= home_.file.size_bytes() / geometry().page_size) {
-        all.leaked = true;
-        continue;
-      }
-      std::prev(all.dropped.upper_bound(page.birth))->second.insert(page.ref().place(), page.ref().copies());
-    }
-    all.leaked |= part.leaked();
+    all.kept.add(part.kept);
+    all.dropped.use.add(part.dropped.use);
+    all.dropped.leaked |= part.dropped.leaked || change.leaked();
   };
   std::vector<Stretch> stretches;
-  account([&](TreeChange& part, const auto& visit) {
-    stretches = drop_replaced_top(home_.file, base_->root(), root, part, visit);
+  account([&](TreeChange& change, const auto& visit) {
+    stretches = drop_replaced_top(home_.file, base_->root(), root, change, visit);
   });
-  home_.spare_threads.share(stretches.size(), [&](size_t index) {
-    account([&](TreeChange& part, const auto& visit) {
-      drop_replaced(home_.file, stretches[index], part, visit);
+  // Each count is as long as the file has segments, so there are few.
+  const size_t parts = std::min(stretches.size(), 8 * (home_.spare_threads.count + 1));
+  home_.spare_threads.share(parts, [&](size_t part) {
+    account([&](TreeChange& change, const auto& visit) {
+      for (size_t i = part * stretches.size() / parts; i < (part + 1) * stretches.size() / parts; ++i)
+        drop_replaced(home_.file, stretches[i], change, visit);
     });
   });
   return all;
 }
 
-void StagedTree::remove(const PlaceSet& kept) {
+void StagedTree::remove() {
   sink_->abandon();
   remove_note(home_);
-  PlaceSet unused = places();
-  unused.erase(kept);
-  release(unused);
+  SegmentSet all = inherited_.segments();
+  all.insert(sink_->segments());
+  release(all);
   home_.health.forget_full(Health::Writer::kPages);
 }
 

@@ -1,10 +1,12 @@
-// A draft in free places of the data file. The durable header counts those places as free, so a crash leaks
+// A draft in free segments of the data file. The durable header counts those as free, so a crash leaks
 // none; the file `staging` lists the ones to keep for a resume.
 #pragma once
 
+#include <boost/unordered/unordered_flat_set.hpp>
+
 #include "io/spare_threads.h"
 #include "store/disk/page_sink.h"
-#include "store/lifetimes.h"
+#include "store/dropped_records.h"
 #include "store/tree/tree_builder.h"
 
 namespace tidemark {
@@ -15,12 +17,13 @@ class StagedTree final : public Staging, private PageSource {
     Disk& disk;
     Health& health;
     PageFile& file;
+    const SegmentUse& saved;  // by the header
     Path path;
     SpareThreads spare_threads;
   };
 
-  // The base must be saved, and must stay the tip's tree.
-  StagedTree(Home home, SnapshotPtr base, PlaceSet places = {}, std::string progress = {});
+  // The base must be saved, and must stay the tip's tree. No generation before `made` has a staged page.
+  StagedTree(Home home, SnapshotPtr base, Generation made);
   // The tree that was saved beside this base, if any. Removes the file of any other.
   static std::unique_ptr<StagedTree> resume(const Home& home, const SnapshotPtr& base);
 
@@ -37,40 +40,51 @@ class StagedTree final : public Staging, private PageSource {
                  Version birth) override {
     return builder_.amend_page(page, amendments, birth);
   }
-  void build_part(const std::function<void(Draft&)>& build) override;
+  void build_part(const std::function<void(Draft&)>& build) override { build(*this); }
   void save(Bytes progress) override;
   void save_only(std::span<const Ref> roots, Bytes progress) override;
+  std::optional<std::vector<Ref>> compact(std::span<const Ref> roots) override;
   [[nodiscard]] Bytes progress() const override { return progress_; }
-  [[nodiscard]] uint64_t staged_bytes() const override { return places().size() * geometry().page_size; }
+  [[nodiscard]] uint64_t staged_bytes() const override { return staged().pages() * geometry().page_size; }
 
   void rebase(SnapshotPtr same_tree) { base_ = std::move(same_tree); }
-  [[nodiscard]] const PlaceSet& places() const { return sink_->places(); }
   struct Completion {
-    PlaceSet kept;          // the staged places that the root reaches
-    PlacesByBirth dropped;  // the base's that it does not
-    bool leaked = false;    // as in TreeChange
+    SegmentUse kept;         // the staged pages that the root reaches
+    DroppedRecords dropped;  // the base's that it does not
   };
-  // Makes the pages durable. `groups` is from Lifetimes::birth_groups.
-  Completion complete(const Ref& root, PlacesByBirth groups);
-  // Forgets the tree on disk, and frees its places except `kept`.
-  void remove(const PlaceSet& kept);
+  // Makes the pages durable.
+  Completion complete(const Ref& root);
+  // Forgets the tree on disk, and frees its segments except those that the header uses.
+  void remove();
 
  private:
-  class Part;
+  struct Reached {
+    SegmentUse use;
+    SegmentSet blocks{};  // by their index in the file
+    boost::unordered_flat_set<uint64_t> parents{};
+  };
 
-  // Without a pen, the sink uses its own.
-  TreeBuilder make_builder(PageSink::Pen* pen);
-  void reach(const Ref& ref, PlaceSet& reached) const;
+  TreeBuilder make_builder();
+  void read_note(uint32_t format, ByteReader& reader);
+  void renew_sink();
+  [[nodiscard]] SegmentUse staged() const;
+  [[nodiscard]] bool is_staged(const Ref& ref) const;
+  void reach(const Ref& ref, Reached& reached) const;
+  [[nodiscard]] SegmentSet sparsest() const;
+  Ref move_out_of(const SegmentSet& segments, const Ref& ref);
+  void give_back(const SegmentSet& unused, const Reached& kept);
   void write_out(const Ref& ref) const;
   void write_note(Bytes progress);
-  void release(const PlaceSet& places);
+  void release(const SegmentSet& segments);
   [[nodiscard]] PageHandle load(const Ref& ref, Access access) const override;
   void prefetch(const Ref& ref) const override;
   [[nodiscard]] Geometry geometry() const override { return home_.file.geometry(); }
 
   Home home_;
   SnapshotPtr base_;
-  PlaceSet inherited_;  // the places that were written before this sink was made
+  Generation made_;
+  SegmentUse inherited_;   // what was written before this sink was made
+  SegmentSet bare_pages_;  // by their index, the pages that 0.1.0 staged between the base's
   std::unique_ptr<PageSink> sink_;
   TreeBuilder builder_;
   std::string progress_;

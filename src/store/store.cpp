@@ -53,7 +53,8 @@ class Store::Impl {
   }
 
   [[nodiscard]] StagedTree::Home staging_home() {
-    return {environment.disk, health, file, directory / kStagingFile, options.spare_threads};
+    return {environment.disk,     health, file, checkpointer.manifest().used, directory / kStagingFile,
+            options.spare_threads};
   }
   void set_staging(std::unique_ptr<StagedTree> tree) {
     staging = std::move(tree);
@@ -69,6 +70,15 @@ class Store::Impl {
     if (checkpointer.has_work()) checkpointer.step();
     finish_running();
     checkpointer.drop_spare_log();
+  }
+
+  // With checkpoint_mutex. Returns whether there was anything to do.
+  bool take_step() {
+    if (const auto tip_lock = tip.try_lock()) tip.collect();
+    const bool cleaned = !staging && checkpointer.clean();
+    if (!checkpointer.due()) return cleaned;
+    checkpointer.step();
+    return true;
   }
 
   SnapshotPtr publish() {
@@ -97,6 +107,7 @@ class Store::Impl {
   bool log_abandoned = false;
 
   std::mutex checkpoint_mutex;
+  std::atomic<bool> making_room = false;
   Checkpointer checkpointer;
   std::unique_ptr<StagedTree> staging;
   std::atomic<bool> has_staging = false;
@@ -119,15 +130,18 @@ Geometry Store::geometry() const { return impl_->file.geometry(); }
 
 StoreStats Store::stats() const {
   const uint64_t page = geometry().page_size;
-  return {.file_bytes = impl_->file.size_bytes(),
-          .used_bytes = impl_->checkpointer.used_places() * page,
+  return {.file_bytes = impl_->file.space().file_bytes(),
+          .used_bytes = impl_->file.saved_bytes(),
+          .tree_bytes = impl_->file.saved_pages() * page,
           .log_bytes = impl_->checkpointer.log_bytes(),
-          .cached_bytes = impl_->file.cache().size() * page,
+          .cached_bytes = impl_->file.cache().size() * page + impl_->file.records().cache().bytes(),
           .unsaved_bytes = impl_->checkpointer.unsaved_bytes(),
           .held_memory_bytes = impl_->tip.lifetimes().held_pages() * page,
-          .held_disk_bytes = impl_->tip.lifetimes().held_places() * page,
+          .held_disk_bytes = impl_->tip.lifetimes().held_segments() * impl_->file.layout().segment_bytes(),
           .pages_read = impl_->file.pages_read(),
           .pages_written = impl_->file.pages_written(),
+          .bytes_written = impl_->file.records().bytes_written(),
+          .pages_moved = impl_->checkpointer.pages_moved(),
           .bad_page_reads = impl_->file.bad_reads(),
           .checkpoints = impl_->checkpointer.completed(),
           .saved_version = impl_->checkpointer.saved_version(),
@@ -138,13 +152,15 @@ StoreStats Store::stats() const {
 
 uint64_t Store::room_bytes() const {
   const uint64_t room =
-      impl_->environment.disk.free_bytes(impl_->directory) + impl_->file.spare_count() * geometry().page_size;
-  return room - std::min(room, impl_->checkpointer.unsaved_bytes());
+      impl_->environment.disk.free_bytes(impl_->directory) + impl_->file.space().spare_bytes();
+  return room - std::min(room, bytes_to_store(impl_->tip.unsaved_pages()));
 }
 
+uint64_t Store::bytes_to_store(uint64_t pages) const { return pages * impl_->file.usual_record_bytes(); }
+
 BytesByVersion Store::held_disk_by_version() const {
-  BytesByVersion held = impl_->tip.lifetimes().held_places_by_version();
-  for (auto& [version, amount] : held) amount *= geometry().page_size;
+  BytesByVersion held = impl_->tip.lifetimes().held_segments_by_version();
+  for (auto& [version, amount] : held) amount *= impl_->file.layout().segment_bytes();
   return held;
 }
 
@@ -187,7 +203,8 @@ Staging& Store::stage() {
     impl_->staging->rebase(impl_->tip.state().snapshot);
   } else {
     impl_->save_tip();
-    impl_->set_staging(std::make_unique<StagedTree>(impl_->staging_home(), impl_->tip.state().snapshot));
+    impl_->set_staging(std::make_unique<StagedTree>(impl_->staging_home(), impl_->tip.state().snapshot,
+                                                    impl_->tip.state().generation + 1));
   }
   return *impl_->staging;
 }
@@ -199,19 +216,15 @@ SnapshotPtr Store::finish_staging(const Target& target) {
   if (impl_->staging) {
     require_forward(impl_->tip.state().snapshot->label(), target.label);
     impl_->save_tip();
-    auto tip_lock = impl_->tip.lock();
-    impl_->tip.collect();
-    PlacesByBirth groups = impl_->tip.lifetimes().birth_groups();
-    tip_lock.unlock();
-    auto [kept, dropped, leaked] = impl_->staging->complete(target.root, std::move(groups));
+    const auto [kept, dropped] = impl_->staging->complete(target.root);
     std::optional<Version> lost_ids;
     if (impl_->recovery) lost_ids = impl_->recovery->newest_unlogged(target.label.version);
-    impl_->checkpointer.adopt_staged(target, kept, std::move(dropped), leaked, lost_ids);
+    impl_->checkpointer.adopt_staged(target, kept, dropped, lost_ids);
     const auto finished = std::move(impl_->staging);
     impl_->set_staging(nullptr);
-    finished->remove(kept);
+    finished->remove();
   }
-  TIDEMARK_CHECK(impl_->tip.state().snapshot->root().where == target.root.where);
+  TIDEMARK_CHECK(impl_->tip.state().snapshot->root_hash() == target.root.hash);
   return impl_->publish();
 }
 
@@ -219,23 +232,31 @@ void Store::discard_staging() {
   impl_->health.require_sound();
   if (!has_staging()) return;
   const std::lock_guard lock(impl_->checkpoint_mutex);
-  if (impl_->staging) impl_->staging->remove({});
+  if (impl_->staging) impl_->staging->remove();
   impl_->set_staging(nullptr);
 }
 
 bool Store::maintain() {
+  if (impl_->making_room) return false;
   const std::unique_lock lock(impl_->checkpoint_mutex, std::try_to_lock);
   if (!lock) return false;
-  if (const auto tip_lock = impl_->tip.try_lock()) impl_->tip.collect();
   try {
-    if (impl_->checkpointer.due()) {
-      impl_->checkpointer.step();
-      return true;
-    }
+    if (impl_->take_step()) return true;
     if (!impl_->staging) impl_->checkpointer.shrink_files();
   } catch (const Error&) {  // NOLINT(bugprone-empty-catch): Health has it, for stats() and the next change
   }
   return false;
+}
+
+void Store::make_room() {
+  if (!needs_checkpoint_first()) return;
+  // The lock is not fair, and maintain() would keep it until the checkpoint's end.
+  impl_->making_room = true;
+  const std::lock_guard lock(impl_->checkpoint_mutex);
+  impl_->making_room = false;
+  while (needs_checkpoint_first()) {
+    if (!impl_->take_step()) impl_->save_tip();
+  }
 }
 
 bool Store::needs_checkpoint_first() const { return impl_->checkpointer.overdue(); }
@@ -275,10 +296,10 @@ std::vector<Damage> Store::damage() {
 VerifyReport Store::verify(const std::function<void(uint64_t)>& progress) {
   const std::lock_guard lock(impl_->checkpoint_mutex);
   const auto tip_lock = impl_->tip.lock();
-  impl_->data->drop_cached_copy();
-  TreeCensus census = verify_tree(impl_->file, *impl_->tip.snapshot(), progress);
-  audit_space(census, impl_->file, impl_->tip, impl_->checkpointer,
-              impl_->staging ? impl_->staging->places() : PlaceSet());
+  impl_->file.drop_cached_copies();
+  TreeCensus census =
+      verify_tree(impl_->file, *impl_->tip.snapshot(), impl_->checkpointer.writing(), progress);
+  audit_space(census, impl_->file, impl_->tip, impl_->checkpointer);
   return std::move(census.report);
 }
 

@@ -19,7 +19,7 @@ namespace tidemark {
 constexpr size_t kPagesPerEdit = 5;
 
 struct StoreOptions {
-  size_t cache_bytes = size_t{512} << 20;  // covers cached and unsaved pages
+  size_t cache_bytes = size_t{512} << 20;  // covers cached records, cached pages and unsaved pages
   // Changes wait when this much is unsaved, but at half the cache at least and seven eighths at most.
   uint64_t unsaved_bytes = uint64_t{448} << 20;
   // A checkpoint is due after this long, after this much log, or at four sevenths of that limit.
@@ -36,7 +36,7 @@ struct StoreOptions {
     return std::max(cache_bytes, commit_page_bytes) / geometry.page_size;
   }
 
-  // They help to finish a Staging, and two more of the executor's threads write behind it.
+  // They help a checkpoint and the end of a Staging, and two more of the executor's threads write behind it.
   SpareThreads spare_threads;
 
   // Rebuilds a logged step during recovery, from the payload that apply_step was given.
@@ -65,6 +65,7 @@ struct Helpers {
 struct StoreStats {
   uint64_t file_bytes = 0;
   uint64_t used_bytes = 0;  // by the last checkpoint
+  uint64_t tree_bytes = 0;  // that its pages have in memory
   uint64_t log_bytes = 0;
   uint64_t cached_bytes = 0;
   uint64_t unsaved_bytes = 0;
@@ -72,6 +73,8 @@ struct StoreStats {
   uint64_t held_disk_bytes = 0;    // likewise
   uint64_t pages_read = 0;
   uint64_t pages_written = 0;
+  uint64_t bytes_written = 0;  // to the data file
+  uint64_t pages_moved = 0;    // only to empty their segments
   uint64_t bad_page_reads = 0;
   uint64_t checkpoints = 0;
   Version saved_version = 0;  // where recovery would begin to replay
@@ -121,6 +124,8 @@ class Store {
   [[nodiscard]] StoreStats stats() const;
   // What more the disk could take, once the unsaved pages have been written.
   [[nodiscard]] uint64_t room_bytes() const;
+  // What this many pages are likely to take on the disk.
+  [[nodiscard]] uint64_t bytes_to_store(uint64_t pages) const;
   // Divides StoreStats::held_disk_bytes. A page counts for the newest snapshot that keeps it.
   [[nodiscard]] BytesByVersion held_disk_by_version() const;
 
@@ -152,12 +157,14 @@ class Store {
   SnapshotPtr finish_staging(const Target& target);
   void discard_staging();
 
-  // Does a bounded piece of a checkpoint, if one is due or running, and frees what old snapshots have let go.
-  // Returns whether to call again at once; otherwise call every few tens of milliseconds. Failures go to
-  // stats().
+  // Does a bounded piece of a checkpoint and of cleaning, if either is due, and frees what old snapshots have
+  // let go. Returns whether to call again at once; otherwise call every few tens of milliseconds. Failures go
+  // to stats().
   bool maintain();
   // Whether changes should wait for maintain(), because unsaved pages fill the cache.
   [[nodiscard]] bool needs_checkpoint_first() const;
+  // Does checkpoint work itself until they need not.
+  void make_room();
   // Saves the tip and empties the log before returning.
   void checkpoint();
 
@@ -172,7 +179,7 @@ class Store {
   // kCorrupt. The version stays the same. It is durable and current after sync().
   void graft(const Damage& damage, const std::function<Ref(Draft&)>& build);
 
-  // Checks every page, the tree's structure, and that each place is used or free exactly once.
+  // Checks every page, the tree's structure, and the count of what each segment holds.
   // Writes nothing. No change may run meanwhile.
   VerifyReport verify(const std::function<void(uint64_t pages)>& progress = {});
 

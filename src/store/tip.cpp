@@ -15,7 +15,7 @@ void free_unsaved(const Ref& ref) {
 
 }  // namespace
 
-Tip::Tip(PageFile& file, const Ref& root, const Label& label) : file_(file), lifetimes_(file) {
+Tip::Tip(PageFile& file, const Ref& root, const Label& label) : file_(file), lifetimes_(file.space()) {
   move_to(root, label);
   publish(state());
 }
@@ -24,47 +24,56 @@ Tip::~Tip() { free_unsaved(snapshot_->root()); }
 
 void Tip::move_to(const Ref& root, const Label& label) {
   ++generation_;
-  snapshot_ = std::make_shared<const Snapshot>(file_, root, label, file_.taken_count() + unsaved_pages_,
+  snapshot_ = std::make_shared<const Snapshot>(file_, root, label, file_.saved_pages() + unsaved_pages_,
                                                lifetimes_.lease(generation_, label.version));
   State next{snapshot_, generation_, changes_};
   const std::lock_guard lock(state_mutex_);
   std::swap(state_, next);
 }
 
-void Tip::advance(TreeChange& change, const Ref& root, const Label& label) {
+void Tip::adopt(TreeChange& change) {
   TIDEMARK_CHECK(change.generation() == next_generation());
   uint64_t unsaved = unsaved_pages_ + change.adopt();
-  for (const DroppedPage& dropped : change.dropped()) {
-    const Page* page = dropped.ref().unsaved();
+  for (const uint64_t dropped : change.dropped()) {
+    const Page* page = Ref{.where = dropped}.unsaved();
     if (page == nullptr) {
       dropped_.push_back(dropped);
       continue;
     }
     if (page->maker <= being_saved_) {
-      dropped_while_saving_.push_back(dropped);
+      dropped_while_saving_.push_back(page);
     } else if (const uint64_t where = page->saved_where; where != 0) {
-      dropped_.push_back({dropped.birth, where});
+      dropped_.push_back(where);
     }
     lifetimes_.retire_memory(page);
     --unsaved;
   }
   unsaved_pages_ = unsaved;
-
   leaked_ |= change.leaked();
+}
+
+void Tip::advance(TreeChange& change, const Ref& root, const Label& label) {
+  adopt(change);
   ++changes_;
   move_to(root, label);
   collect();
 }
 
-void Tip::advance_saved(const Ref& root, const Label& label, PlacesByBirth dropped) {
+void Tip::rearrange(TreeChange& change, const Ref& root) {
+  adopt(change);
+  move_to(root, Label(snapshot_->label()));
+  collect();
+}
+
+void Tip::advance_saved(const Ref& root, const Label& label, const std::vector<RetiredSegment>& retired) {
   ++changes_;
   move_to(root, label);
-  lifetimes_.retire_groups(std::move(dropped));
+  lifetimes_.retire_segments(retired, generation_);
 }
 
 void Tip::collect() {
   lifetimes_.collect();
-  file_.cache().reserve(unsaved_pages_ + lifetimes_.held_pages());
+  file_.reserve(unsaved_pages_ + lifetimes_.held_pages());
   // Settling moves the tip without changing it. Readers follow, or they would keep its old pages in memory.
   if (const State tip = state(); tip.changes == published().changes) publish(tip);
 }
@@ -74,13 +83,10 @@ Tip::Capture Tip::begin_checkpoint() {
   return {snapshot_, generation_, std::exchange(dropped_, {}), std::exchange(leaked_, false)};
 }
 
-void Tip::end_checkpoint(const Capture& capture) {
-  for (const DroppedPage& dropped : std::exchange(dropped_while_saving_, {})) {
-    dropped_.push_back({dropped.birth, dropped.ref().unsaved()->saved_where});
-  }
+void Tip::end_checkpoint(const Capture& capture, const std::vector<RetiredSegment>& retired) {
+  for (const Page* page : std::exchange(dropped_while_saving_, {})) dropped_.push_back(page->saved_where);
   being_saved_ = 0;
-
-  lifetimes_.retire_places(capture.dropped, capture.generation);
+  lifetimes_.retire_segments(retired, capture.generation);
 }
 
 Ref Tip::settle_page(const Ref& ref) {

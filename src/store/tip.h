@@ -15,7 +15,7 @@ class Tip {
   struct Capture {
     SnapshotPtr snapshot;
     Generation generation = 0;
-    std::vector<DroppedPage> dropped;
+    std::vector<uint64_t> dropped;
     bool leaked = false;
   };
 
@@ -31,20 +31,22 @@ class Tip {
   [[nodiscard]] const SnapshotPtr& snapshot() const { return snapshot_; }
   [[nodiscard]] Generation next_generation() const { return generation_ + 1; }
   void advance(TreeChange& change, const Ref& root, const Label& label);
-  // Moves to a tree that the durable header already names, and that drops these places.
-  void advance_saved(const Ref& root, const Label& label, PlacesByBirth dropped);
+  // For a change that only copies pages. It needs no log, so readers follow at once.
+  void rearrange(TreeChange& change, const Ref& root);
+  // Moves to a tree that the durable header already names, and that does not need these segments.
+  void advance_saved(const Ref& root, const Label& label, const std::vector<RetiredSegment>& retired);
 
   Capture begin_checkpoint();
-  // Call when the header is durable. Frees the captured tree's dropped places once no snapshot needs them.
-  void end_checkpoint(const Capture& capture);
+  // Call when the header is durable. Frees the segments that it does not need, once no snapshot does.
+  void end_checkpoint(const Capture& capture, const std::vector<RetiredSegment>& retired);
   // Makes the tip point at stored copies of the pages that have one, so that the cache can evict them.
   // Does a bounded part; returns true when none is left.
   bool settle(size_t pages);
   // Frees what released snapshots were holding.
   void collect();
 
-  // Dropped places that the durable header still has.
-  [[nodiscard]] const std::vector<DroppedPage>& dropped() const { return dropped_; }
+  // The Ref::where of dropped pages that the durable header still has.
+  [[nodiscard]] const std::vector<uint64_t>& dropped() const { return dropped_; }
   [[nodiscard]] bool leaked() const { return leaked_; }
   [[nodiscard]] const Lifetimes& lifetimes() const { return lifetimes_; }
 
@@ -60,6 +62,7 @@ class Tip {
   [[nodiscard]] uint64_t changes() const { return changes_; }
 
  private:
+  void adopt(TreeChange& change);
   void move_to(const Ref& root, const Label& label);
   bool settle_below(const Page& page, bool resuming, size_t& budget);
   Ref settle_page(const Ref& ref);
@@ -73,10 +76,10 @@ class Tip {
   std::atomic<uint64_t> changes_ = 0;
   std::atomic<uint64_t> unsaved_pages_ = 0;
 
-  std::vector<DroppedPage> dropped_;
+  std::vector<uint64_t> dropped_;
   bool leaked_ = false;
   Generation being_saved_ = 0;
-  std::vector<DroppedPage> dropped_while_saving_;  // their places are known when the checkpoint ends
+  std::vector<const Page*> dropped_while_saving_;  // their places are known when the checkpoint ends
   std::string settle_from_;
 
   mutable BriefMutex state_mutex_;  // held only to copy a pointer

@@ -251,7 +251,7 @@ void ChunkBuilder::change_held_cell(Op op, const Record& record) {
     std::string buffer;
     const Bytes old_value = value_on_path(draft_.pages(), *held, buffer);
     patched =
-        op == Op::kPatchFields ? field_patcher_.apply(old_value, value) : apply_byte_patch(old_value, value);
+        op == Op::kPatchFields ? field_patcher_.apply(old_value, value) : patched_value(old_value, value);
     value = geometry_.is_large(held->key.size(), patched.size()) ? Bytes(patched) : keep(std::move(patched));
   }
   if (amender_.active() && !geometry_.is_large(held->key.size(), value.size()))

@@ -77,8 +77,12 @@ std::string Holdings::high_bound(const Instruction& opening, unsigned level, Byt
 }
 
 const Subtree* Holdings::same_range(unsigned level, const KeyRange& range) {
-  const Subtree* found = remnant_count_ == 0 ? base().find(level, range.low) : nullptr;
-  return found != nullptr && found->range == range ? found : nullptr;
+  try {
+    const Subtree* found = remnant_count_ == 0 ? base().find(level, range.low) : nullptr;
+    return found != nullptr && found->range == range ? found : nullptr;
+  } catch (const LocalDamage&) {
+    return nullptr;  // A page of a repair may begin in the damaged range, and copy only from beyond it.
+  }
 }
 
 void Holdings::prefetch(unsigned level, Bytes key) {

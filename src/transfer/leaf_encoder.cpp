@@ -1,5 +1,7 @@
 #include "transfer/leaf_encoder.h"
 
+#include "base/byte_patch.h"
+
 namespace tidemark {
 
 uint64_t LeafEncoder::encode(const Page& leaf, const KeyRange& range, size_t& next) {
@@ -83,7 +85,7 @@ void LeafEncoder::add_against(const Cell& old, Record record) {
   Op op = Op::kReplace;
   if (field_patcher_.make(old_value, record.value, patch_)) {
     op = Op::kPatchFields;
-  } else if (make_byte_patch(old_value, record.value, patch_)) {
+  } else if (make_byte_patch(old_value, record.value, record.value.size() / 2, patch_)) {
     op = Op::kPatchBytes;
   }
   if (op != Op::kReplace) record.value = patch_;

@@ -20,8 +20,7 @@ class FieldPatcher {
   Fields other_;
 };
 
-// For any bytes: new bytes, and copies from anywhere in the old. False if that saves too little.
-bool make_byte_patch(Bytes old_value, Bytes new_value, std::string& patch);
-std::string apply_byte_patch(Bytes old_value, Bytes patch);
+// For any bytes: see base/byte_patch.h.
+std::string patched_value(Bytes old_value, Bytes byte_patch);
 
 }  // namespace tidemark

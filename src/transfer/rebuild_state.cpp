@@ -104,17 +104,15 @@ bool RebuildState::can_be_resumed() const {
                              [&](const Remnant& each) { return std::ranges::all_of(each.subtrees, stored); });
 }
 
-std::vector<Ref> RebuildState::roots() const {
-  std::vector<Ref> roots;
-  for (const OpenPage& page : open) {
-    for (const Cell& cell : page.cells) {
-      if (page.level > 0 || cell.large()) roots.push_back(cell.ref);
+void RebuildState::for_each_root(const std::function<void(Ref&)>& visit) {
+  for (OpenPage& page : open) {
+    for (Cell& cell : page.cells) {
+      if (page.level > 0 || cell.large()) visit(cell.ref);
     }
   }
-  for (const Remnant& remnant : remnants) {
-    for (const Subtree& subtree : remnant.subtrees) roots.push_back(subtree.ref);
+  for (Remnant& remnant : remnants) {
+    for (Subtree& subtree : remnant.subtrees) visit(subtree.ref);
   }
-  return roots;
 }
 
 const std::string& RebuildState::finished_until() const {

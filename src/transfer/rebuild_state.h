@@ -39,7 +39,7 @@ struct RebuildState {
   [[nodiscard]] bool can_be_resumed() const;
 
   // Every page that it names.
-  [[nodiscard]] std::vector<Ref> roots() const;
+  void for_each_root(const std::function<void(Ref&)>& visit);
   // The finished pages cover the keys below this, unless it is done.
   [[nodiscard]] const std::string& finished_until() const;
   [[nodiscard]] bool has_passed(const Remnant& remnant) const;

@@ -72,7 +72,17 @@ Floors Rebuilder::floors(Floors base) const {
 }
 
 size_t Rebuilder::bodies_ahead() const { return impl_->bodies_ahead; }
-std::vector<Ref> Rebuilder::roots() const { return RebuildState::load(impl_->saved).roots(); }
+std::vector<Ref> Rebuilder::roots() const {
+  std::vector<Ref> roots;
+  RebuildState::load(impl_->saved).for_each_root([&](const Ref& root) { roots.push_back(root); });
+  return roots;
+}
+
+void Rebuilder::move_roots(std::span<const Ref> roots) {
+  RebuildState state = RebuildState::load(impl_->saved);
+  state.for_each_root([next = roots.begin()](Ref& root) mutable { root = *next++; });
+  impl_->keep(state);
+}
 
 void Rebuilder::drop_passed() {
   RebuildState state = RebuildState::load(impl_->saved);

@@ -51,6 +51,8 @@ class Rebuilder {
   void drop_last(uint64_t pages, Version base);
   // The pages that it still needs, for Staging::save_only.
   [[nodiscard]] std::vector<Ref> roots() const;
+  // Takes the same pages at other places, in the order of roots().
+  void move_roots(std::span<const Ref> roots);
 
  private:
   class Impl;

@@ -1,6 +1,7 @@
 """init, primary, follower, cluster, status and verify."""
 
 import json
+import os
 import stat
 import subprocess
 import time
@@ -82,7 +83,7 @@ def test_status_lists_the_fleet(lab, primary):
 
 
 def test_verify_finds_a_damaged_page(lab, primary):
-    primary.put(records(200) | {b"marked": b"find this value in the file"})
+    primary.put(records(200) | {b"marked": b"find this value" + os.urandom(3000)})
     primary.stop()
     data = primary.directory / "data"
     data.write_bytes(data.read_bytes().replace(b"find this value", b"find THAT value"))

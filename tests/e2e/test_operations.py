@@ -311,7 +311,7 @@ def test_verify(lab, primary, follower, steps):
 
 @procedure("A page that no follower has")
 def test_giving_up_a_page(lab, primary, follower, steps):
-    kept = {b"key/%04d" % n: b"%04d" % n * 50 for n in range(1000)}
+    kept = {b"key/%04d" % n: os.urandom(200) for n in range(1000)}
     follower.stop()
     primary.put(kept | {b"key/0500": b"find this value in the file"})
     primary.stop()

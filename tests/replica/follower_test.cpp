@@ -274,7 +274,7 @@ TEST_F(FollowerTest, HasItsIdThoughItCannotWriteTheWitnessAtItsStart) {
 }
 
 TEST_F(FollowerTest, ReportsTheRoomThatTheWholeBodyNeeds) {
-  write(30'000);
+  write(30'000, Values::kNoise);
   start_follower(ship_b);
   ship_b.disk.set_capacity(500 << 10);
   ASSERT_EQ(ship(head, ship_b), Verdict::kNoSpace);

@@ -32,10 +32,10 @@ TEST_F(HoldsTest, KeepsAPinForItsTime) {
 
 TEST_F(HoldsTest, PinsAloneNeverKeepABackupWaitingAndNothingATransfer) {
   const auto cost_of_a_pin = [&] {
-    write(1000);
+    write(1000, Values::kNoise);
     world.scheduler.run_for(30s);
     head.node().pin(24h);
-    write(1000);
+    write(1000, Values::kNoise);
     world.scheduler.run_for(30s);
     return head.node().health().store.held_disk_bytes;
   };
@@ -120,13 +120,13 @@ TEST_F(HoldsTest, AChosenBudgetEndsALoneHolderOnlyForItsOwnDisk) {
 
 TEST_F(HoldsTest, KeepsPinsAndBackupsWithinTheBudget) {
   restart_with_budget(200 << 10);
-  const Version first = write(1000);
+  const Version first = write(1000, Values::kNoise);
   world.scheduler.run_for(30s);
   auto stalled = world.await<std::expected<std::unique_ptr<Download>, Error>>(
       [&](auto done) { start_backup(head.node(), *workers, {}, done); });
   for (int round = 0; round < 30; ++round) {
     code_thrown_by([&] { head.node().pin(24h); });
-    write(1000);
+    write(1000, Values::kNoise);
     world.scheduler.run_for(30s);
     ASSERT_LE(head.node().health().store.held_disk_bytes, 200 << 10);
   }

@@ -1,6 +1,7 @@
 #include "replica/rig.h"
 
 #include <spdlog/spdlog.h>
+#include "support/page_offset.h"
 
 namespace tidemark {
 
@@ -56,10 +57,12 @@ CommitResult Rig::commit(Machine& machine, const Commit& commit) {
       [&](auto done) { machine.primary->commit({commit}, done); })[0];
 }
 
-Version Rig::write(int keys) {
+Version Rig::write(int keys, Values values) {
   Commit all;
   ++writes;
-  for (int i = 0; i < keys; ++i) all.put(TestStore::key(i), fmt::format("write {:<40}", writes));
+  for (int i = 0; i < keys; ++i)
+    all.put(TestStore::key(i),
+            values == Values::kAlike ? fmt::format("write {:<40}", writes) : world.random.bytes(46));
   const CommitResult result = commit(head, all);
   EXPECT_FALSE(result.error) << result.error->what();
   return result.version;
@@ -149,7 +152,7 @@ Restored Rig::promote(Machine& machine) {
 
 void Rig::rot_leaf(Machine& machine, int key) {
   machine.stop();
-  Place place = 0;
+  uint64_t offset = 0;
   {
     Store store(machine.environment, machine.options.directory, {});
     const SnapshotPtr snapshot = store.current();
@@ -157,9 +160,9 @@ void Rig::rot_leaf(Machine& machine, int key) {
     for (PageHandle page; !(page = snapshot->pages().load(ref, Access::kKeep))->is_leaf();) {
       ref = page->ref(page->child_for(TestStore::key(key)));
     }
-    place = ref.place();
+    offset = byte_of(ref);
   }
-  machine.disk.rot(machine.options.directory / "data", place * 512 + 40);
+  machine.disk.rot(machine.options.directory / "data", offset);
 }
 
 std::expected<void, Error> Rig::repair(Machine& machine, Machine& from) {

@@ -41,6 +41,8 @@ struct Body {
   std::vector<std::string> chunks;
 };
 
+enum class Values : uint8_t { kAlike, kNoise /* which does not compress */ };
+
 class Rig : public testing::Test {
  protected:
   Rig();
@@ -52,7 +54,7 @@ class Rig : public testing::Test {
 
   CommitResult commit(Machine& machine, const Commit& commit);
   // Each call gives the first `keys` keys a new value, in one commit on `head`.
-  Version write(int keys = 1);
+  Version write(int keys = 1, Values values = Values::kAlike);
   std::expected<Label, Error> wait_version(Machine& machine, Version version, Duration timeout = 1s);
 
   SealedPtr sealed(Machine& machine);

@@ -1,5 +1,6 @@
 // Failures that seeded runs found, set up directly, since what a seed does changes with the code.
 #include "sim/scenario.h"
+#include "support/page_offset.h"
 
 namespace tidemark::sim {
 namespace {
@@ -19,7 +20,7 @@ TEST_F(Regression, ATwinPageThatCannotBeMendedCostsNoReads) {
     const Ref root = cluster.view(follower)->root();
     ASSERT_EQ(root.copies(), 2);
     follower.failing = follower.full = true;
-    follower.disk.rot(kData, (root.place() + 1) * settings.geometry.page_size + 20);
+    follower.disk.rot(kData, byte_of(root, settings.geometry, 1));
     int attempts = 0;
     follower.disk.set_fault_hook([&](const DiskOperation& operation) {
       if (operation.kind != DiskOperation::Kind::kWrite || operation.path != kData.native())
@@ -76,7 +77,6 @@ TEST_F(Regression, AFollowerPausesBetweenBodiesThatItsSourceCannotEncode) {
 
   const uint64_t page = settings.geometry.page_size;
   const auto size_of = [](Machine& machine) { return machine.disk.open(kData, Open::kRead)->size(); };
-  const uint64_t base = size_of(follower);
   primary.damaged = follower.full = true;
   cluster.network.set_conditions(follower.name, {.bytes_per_second = 10'000});
   cluster.start(follower);
@@ -90,7 +90,7 @@ TEST_F(Regression, AFollowerPausesBetweenBodiesThatItsSourceCannotEncode) {
   follower.disk.set_fault_hook({});
 
   cluster.stop(primary, Stop::kClean);
-  for (uint64_t offset = base; offset < size_of(primary); offset += 5 * page)
+  for (uint64_t offset = size_of(primary) / 2; offset < size_of(primary); offset += 5 * page)
     primary.disk.rot(kData, offset + 20);
   cluster.network.set_conditions(follower.name, {});
   cluster.start(primary);

@@ -1,5 +1,6 @@
 // Followers whose contacts are short or whose disks are small get there, and pay for little twice.
 #include "fleet/frames.h"
+#include "sim/fresh_copy.h"
 #include "sim/scenario.h"
 
 namespace tidemark::sim {
@@ -57,7 +58,7 @@ TEST_P(Resuming, ShortContactsAddUpWhateverTheTargetAndTheSource) {
   for (int contact = 0; !current(cluster, ship); ++contact) {
     ASSERT_LT(contact, 12) << cluster.describe();
     cluster.stop(ship, cluster.random.pick(std::array{Stop::kClean, Stop::kKill, Stop::kPowerLoss}));
-    EXPECT_LE(directory_bytes(ship), base + 1.2 * cluster.primary().status().store.used_bytes);
+    EXPECT_LE(directory_bytes(ship), base + 1.2 * fresh_copy_bytes(cluster.view(cluster.primary())));
     // About a third of the leaves change, and every spool goes.
     cluster.writer.load(0.04);
     cluster.run_for(settings.fleet.drop_limit + 3s);

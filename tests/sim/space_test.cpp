@@ -1,4 +1,5 @@
 // Disk use, counted in the bytes that files have allocated.
+#include "sim/fresh_copy.h"
 #include "sim/scenario.h"
 
 namespace tidemark::sim {
@@ -86,7 +87,7 @@ TEST_F(Space, ALongReaderCostsOneCopyAndItComesBack) {
   watch(primary);
   churn(cluster, 10);
   const uint64_t usual_peak = peak_;
-  const uint64_t one_copy = primary.status().store.used_bytes;
+  const uint64_t one_copy = directory_bytes(primary);
   SnapshotPtr reader = cluster.view(primary);
   churn(cluster, 30);
   EXPECT_TRUE(cluster.audit(primary, *reader, true));
@@ -131,7 +132,7 @@ TEST_F(Space, ACrashInMidApplyLeavesTheOldVersionAndLeaksNothing) {
   cluster.start(follower);
   converge();
   cluster.run_for(10s);
-  EXPECT_LE(directory_bytes(follower), 1.1 * cluster.primary().status().store.used_bytes);
+  EXPECT_LE(directory_bytes(follower), 1.1 * fresh_copy_bytes(cluster.view(cluster.primary())));
   expect_sound(follower);
 }
 

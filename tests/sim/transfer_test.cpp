@@ -1,5 +1,6 @@
 // Long transfers that are held up, cut short or outlived, and pages that go bad.
 #include "sim/scenario.h"
+#include "store/spoil.h"
 
 namespace tidemark::sim {
 namespace {
@@ -111,8 +112,14 @@ TEST_F(Transfers, APageWithItsOldBytesUnderANewHeaderIsAnErrorAndThenRepaired) {
     converge();
     restart_cleanly(follower);
   }
+  converge();
+  // A leaf that lies where the first tree did.
+  size_t offset = old_bytes.size();
+  for (char first = '0'; offset + 4 * 512 > old_bytes.size(); ++first) {
+    ASSERT_LT(first, 'z');
+    offset = byte_of(page_of(*cluster.view(follower), {&first, 1})) / 512 * 512;
+  }
   cluster.stop(follower, Stop::kClean);
-  const size_t offset = old_bytes.size() / 2 / 512 * 512;
   follower.disk.open(data, Open::kExisting)->write(offset, Bytes(old_bytes).substr(offset, 4 * 512));
   follower.damaged = true;
 

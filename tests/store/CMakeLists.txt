@@ -2,3 +2,6 @@ tidemark_test(store tidemark_store tidemark_test_support)
 
 add_executable(start_measure EXCLUDE_FROM_ALL measure/start.cpp)
 target_link_libraries(start_measure PRIVATE tidemark_store tidemark_test_support tidemark_workload)
+
+add_executable(churn_measure EXCLUDE_FROM_ALL measure/churn.cpp)
+target_link_libraries(churn_measure PRIVATE tidemark_store tidemark_test_support tidemark_workload)

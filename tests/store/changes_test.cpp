@@ -2,6 +2,7 @@
 
 #include "store/random_commits.h"
 #include "store_fixture.h"
+#include "support/page_offset.h"
 
 namespace tidemark {
 namespace {
@@ -101,7 +102,7 @@ TEST(Changes, ReportDamageForRepair) {
   const SnapshotPtr now = store->current();
   const Ref child = now->pages().load(now->root(), Access::kOnce)->ref(1);
   for (unsigned copy = 0; copy < child.copies(); ++copy)
-    store.world.disk.rot("/db/data", (child.place() + copy) * 512 + 30);
+    store.world.disk.rot("/db/data", byte_of(child, {512}, copy));
   EXPECT_EQ(code_thrown_by([&] { list_changes(*now, {}, Access::kOnce); }), Code::kCorrupt);
   EXPECT_EQ(store->damage().size(), 1);
 }

@@ -2,6 +2,7 @@
 #include <thread>
 
 #include "store_fixture.h"
+#include "support/page_offset.h"
 
 namespace tidemark {
 namespace {
@@ -52,7 +53,7 @@ class Drafts : public testing::Test {
   int damage_copy_at_level(int level) {
     copy->finish_staging(copy_source(copy->stage()));
     const int depth = height(*copy->current()) - level;
-    copy.world.disk.rot("/db/data", ref_at_depth(*copy->current(), depth).place() * 512 + 40);
+    copy.world.disk.rot("/db/data", byte_of(ref_at_depth(*copy->current(), depth)));
     copy.crash();
     return depth;
   }
@@ -121,7 +122,7 @@ TEST_F(Drafts, StagingFreesThePlacesOfLeavesThatWereCutOffTheFile) {
   }
   {
     const auto data = copy.world.disk.open("/db/data", Open::kExisting);
-    data->truncate(last_but_one.place() * 512);
+    data->truncate(byte_of(last_but_one));
     data->sync();
   }
   copy.crash();
@@ -152,7 +153,7 @@ TEST_F(Drafts, ADamagedPageIsAnErrorForItsKeysAloneUntilItIsGrafted) {
     copy->sync();
     EXPECT_TRUE(copy->damage().empty());
     copy->checkpoint();
-    EXPECT_EQ(copy->stats().used_bytes, (source->checkpoint(), source->stats().used_bytes));
+    EXPECT_EQ(copy->stats().tree_bytes, (source->checkpoint(), source->stats().tree_bytes));
     expect_copy();
   }
 }
@@ -237,6 +238,13 @@ class DraftsWithThreads : public Drafts {
     threads->stop();
     copy.world.disk.set_fault_hook({});
   }
+  // A page that does not compress.
+  Ref add_noise(Staging& staging) {
+    const std::string value = copy.world.random.bytes(220);
+    const std::string other = copy.world.random.bytes(220);
+    return staging.add_page(0, Cells{{.key = {"a", ""}, .value = value}, {.key = {"b", ""}, .value = other}},
+                            2);
+  }
   // Returns once a spare thread has met the fault.
   void stage_until_a_spare_thread_meets(DiskOperation::Kind kind, std::function<DiskFault()> fault) {
     Staging& staging = copy->stage();
@@ -247,8 +255,8 @@ class DraftsWithThreads : public Drafts {
           return strikes ? fault() : DiskFault::kNone;
         });
     // Enough to ask for the operation, and too few for the owner to have to write.
-    const int pages = kind == DiskOperation::Kind::kSync ? 1100 : 800;
-    for (int i = 0; i < pages; ++i) staging.add_page(0, Cells{{.key = {"a", ""}}}, 2);
+    const int pages = kind == DiskOperation::Kind::kSync ? 50 : 40;
+    for (int i = 0; i < pages; ++i) add_noise(staging);
     while (!met) std::this_thread::yield();
   }
 
@@ -269,8 +277,7 @@ TEST_F(DraftsWithThreads, AFullDiskShowsNothingAndLosesNoQueuedPage) {
   copy.world.disk.set_capacity(copy.world.disk.bytes_in_use() + (200 << 10));
   std::vector<Ref> added;
   const auto add_pages = [&] {
-    for (int i = 0; i < 3000; ++i)
-      added.push_back(staging.add_page(0, Cells{{.key = {TestStore::key(i), ""}}}, 2));
+    for (int i = 0; i < 3000; ++i) added.push_back(add_noise(staging));
   };
   EXPECT_EQ(code_thrown_by(add_pages), Code::kNoSpace);
   EXPECT_EQ(code_thrown_by([&] { staging.save("progress"); }), Code::kNoSpace);
@@ -301,10 +308,10 @@ TEST_F(DraftsWithThreads, NoQueuedWriteLandsAfterADiscard) {
     return DiskFault::kNone;
   });
   copy->discard_staging();
-  const uint64_t written = copy->stats().pages_written;
+  const uint64_t written = copy->stats().bytes_written;
   discarded.release();
   threads->stop();
-  EXPECT_EQ(copy->stats().pages_written, written);
+  EXPECT_EQ(copy->stats().bytes_written, written);
   copy->finish_staging(copy_source(copy->stage()));
   copy.crash();
   expect_copy();

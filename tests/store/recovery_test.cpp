@@ -1,5 +1,6 @@
 #include "store/random_commits.h"
 #include "store_fixture.h"
+#include "support/page_offset.h"
 
 namespace tidemark {
 namespace {
@@ -103,14 +104,18 @@ TEST(Recovery, AsksForEveryPageBelowTheRootBeforeWaitingForTheFirstLeaf) {
   store->checkpoint();
   for (int i = 0; i < 3000; i += 100) store.commit(put(TestStore::key(i), "after!"));
   const Digest root = store->current()->root_hash();
-  std::set<uint64_t> asked;
+  std::set<std::pair<uint64_t, uint64_t>> asked;
   std::vector<size_t> asked_at_read;
   size_t not_asked = 0;
-  store.world.disk.set_prefetch_hook([&](uint64_t offset) { asked.insert(offset); });
+  store.world.disk.set_prefetch_hook(
+      [&](uint64_t offset, uint64_t size) { asked.emplace(offset, offset + size); });
   store.world.disk.set_fault_hook([&](const DiskOperation& operation) {
     if (operation.kind == DiskOperation::Kind::kRead && operation.path == "/db/data" &&
         operation.offset != 0) {
-      not_asked += asked.contains(operation.offset) ? 0 : 1;
+      const auto covers = [&](const auto& hint) {
+        return hint.first <= operation.offset && operation.offset + operation.size <= hint.second;
+      };
+      not_asked += std::ranges::any_of(asked, covers) ? 0 : 1;
       asked_at_read.push_back(asked.size());
     }
     return DiskFault::kNone;
@@ -135,7 +140,7 @@ TEST(Recovery, ADamagedLeafCutsTheLogAtTheFirstCommitThatNeedsIt) {
   const Digest root = store->current()->root_hash();
   store.commit(put(TestStore::key(2999), "after!"));
   store.commit(put(TestStore::key(5), "after!"));
-  store.world.disk.rot("/db/data", last.place() * store->geometry().page_size + 40);
+  store.world.disk.rot("/db/data", byte_of(last));
   EXPECT_EQ(code_thrown_by([&] { store.crash(); }), Code::kCorrupt);
   store.options.abandon_damaged_log = true;
   store.open();

@@ -21,18 +21,21 @@ TEST(Space, AFullDiskRefusesCommitsUntilThereIsRoom) {
 }
 
 TEST(Space, AnOldReaderCostsOneCopyAndAPurgeGivesTheDiskBack) {
-  TestStore store(1, Geometry{});
-  store.fill(20'000, std::string(100, 'a'));
-  store->checkpoint();
-  const uint64_t one_copy = store->stats().used_bytes;
-  SnapshotPtr reader = store->current();
-  for (char letter = 'b'; letter < 'm'; ++letter) {
-    store.fill(20'000, std::string(100, letter));
+  TestStore store;
+  const auto fill_with_noise = [&] {
+    Commit all;
+    for (int i = 0; i < 20'000; ++i) all.put(TestStore::key(i), store.world.random.bytes(100));
+    store.commit(all);
     store->checkpoint();
-  }
+  };
+  fill_with_noise();
+  const uint64_t one_copy = store->stats().file_bytes;
+  SnapshotPtr reader = store->current();
+  const std::optional<std::string> read = reader->get(TestStore::key(5));
+  for (int round = 0; round < 11; ++round) fill_with_noise();
   // The reader's, the durable header's, and the one being written.
   EXPECT_LT(store->stats().file_bytes, 3.1 * one_copy);
-  EXPECT_EQ(reader->get(TestStore::key(5)), std::string(100, 'a'));
+  EXPECT_EQ(reader->get(TestStore::key(5), Access::kFromDisk), read);
   reader.reset();
 
   Commit purge;
@@ -40,7 +43,7 @@ TEST(Space, AnOldReaderCostsOneCopyAndAPurgeGivesTheDiskBack) {
   store.commit(purge);
   store.commit(put("a", "1"));
   store->checkpoint();
-  store->maintain();
+  for (int call = 0; call < 100; ++call) store->maintain();
   EXPECT_LT(store.world.disk.bytes_in_use(), one_copy / 10);
   store.expect_sound();
 }

@@ -103,8 +103,8 @@ class SimDisk::Handle final : public File {
     content().discard(offset, size);
   }
 
-  void prefetch(uint64_t offset, uint64_t /*size*/) override {
-    if (disk_.on_prefetch_) disk_.on_prefetch_(offset);
+  void prefetch(uint64_t offset, uint64_t size) override {
+    if (disk_.on_prefetch_) disk_.on_prefetch_(offset, size);
   }
 
   bool try_lock() override {

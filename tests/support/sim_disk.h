@@ -73,8 +73,8 @@ class SimDisk final : public Disk {
   void set_fault_hook(std::function<DiskFault(const DiskOperation&)> hook);
   // Called with no lock held before each operation, and again after a sync has taken effect. Set it first.
   void set_wait(std::function<void(DiskOperation::Kind)> wait) { wait_ = std::move(wait); }
-  // Called with the offset of each hint, which otherwise does nothing. Set it first.
-  void set_prefetch_hook(std::function<void(uint64_t)> hook) { on_prefetch_ = std::move(hook); }
+  // Called with the offset and size of each hint, which otherwise does nothing. Set it first.
+  void set_prefetch_hook(std::function<void(uint64_t, uint64_t)> hook) { on_prefetch_ = std::move(hook); }
   // Strikes once, after `changes` more operations other than reads have passed.
   void fault_after(uint64_t changes, DiskFault fault);
   // Operations other than reads, so far.
@@ -126,7 +126,7 @@ class SimDisk final : public Disk {
   [[nodiscard]] uint64_t room() const;
 
   std::function<void(DiskOperation::Kind)> wait_;
-  std::function<void(uint64_t)> on_prefetch_;
+  std::function<void(uint64_t, uint64_t)> on_prefetch_;
   mutable std::recursive_mutex mutex_;  // guards all below, and every inode
   SeededRandom random_;
   Entries entries_;

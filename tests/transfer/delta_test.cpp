@@ -117,7 +117,7 @@ TEST(Delta, FreesSupersededPagesAndGivesBackTheLastOnes) {
     follower.finish_staging(rebuilder->root(), *target);
     follower.expect_equal(*target);
     if (base == 0 && target->root().birth > 1) {
-      EXPECT_EQ(staged, follower->stats().used_bytes) << "pages that the target does not reach were kept";
+      EXPECT_EQ(staged, follower->stats().tree_bytes) << "pages that the target does not reach were kept";
     }
   }
 }

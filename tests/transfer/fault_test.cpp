@@ -184,7 +184,7 @@ TEST(BadBody, APatchCannotEndPastTheLimitOfAValue) {
   put_varint(patch, old_value.size());
   put_varint(patch, 0);
   put_sized(patch, "more");
-  EXPECT_EQ(code_thrown_by([&] { apply_byte_patch(old_value, patch); }), Code::kCorrupt);
+  EXPECT_EQ(code_thrown_by([&] { patched_value(old_value, patch); }), Code::kCorrupt);
 }
 
 TEST(BadBody, AFloorMustBeAVersion) {

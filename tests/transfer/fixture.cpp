@@ -1,6 +1,7 @@
 #include "transfer/fixture.h"
 
 #include <cstdlib>
+#include "support/page_offset.h"
 
 namespace tidemark {
 namespace {
@@ -98,10 +99,10 @@ void TestStore::crash_and_reopen() {
 }
 
 void TestStore::rot(const Ref& ref) {
-  const uint64_t page_size = store_->geometry().page_size;
+  const Geometry geometry = store_->geometry();
   store_.reset();
   for (unsigned copy = 0; copy < ref.copies(); ++copy) {
-    world_.disk.rot(Path(kDirectory) / "data", (ref.place() + copy) * page_size + 5);
+    world_.disk.rot(Path(kDirectory) / "data", byte_of(ref, geometry, copy));
   }
   open();
 }

@@ -1,5 +1,7 @@
 #include "transfer/patch.h"
 
+#include "base/byte_patch.h"
+
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -42,18 +44,18 @@ TEST(BytePatch, FollowsInsertionsDeletionsAndMoves) {
     }
     std::ranges::rotate(new_value, new_value.begin() + static_cast<ptrdiff_t>(random() % new_value.size()));
     std::string patch;
-    ASSERT_TRUE(make_byte_patch(old_value, new_value, patch));
+    ASSERT_TRUE(make_byte_patch(old_value, new_value, new_value.size() / 2, patch));
     EXPECT_LT(patch.size(), 300U);
-    EXPECT_TRUE(apply_byte_patch(old_value, patch) == new_value);
-    EXPECT_THROW(apply_byte_patch(old_value.substr(0, 100), patch), Error);
+    EXPECT_TRUE(patched_value(old_value, patch) == new_value);
+    EXPECT_THROW(patched_value(old_value.substr(0, 100), patch), Error);
   }
 }
 
 TEST(BytePatch, DeclinesUnrelatedBytes) {
   std::mt19937_64 random(2);
   std::string patch;
-  EXPECT_FALSE(make_byte_patch(noise(random, 5000), noise(random, 5000), patch));
-  EXPECT_FALSE(make_byte_patch("", noise(random, 5000), patch));
+  EXPECT_FALSE(make_byte_patch(noise(random, 5000), noise(random, 5000), 2500, patch));
+  EXPECT_FALSE(make_byte_patch("", noise(random, 5000), 2500, patch));
 }
 
 }  // namespace

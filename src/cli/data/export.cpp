@@ -74,7 +74,7 @@ class Exporter {
     }
     const bool is_whole = !resumed && command_.start.empty() && command_.end.empty();
     copy_records(file,
-                 is_whole ? std::stod(info["store_used_bytes"]) + std::stod(info["store_unsaved_bytes"]) : 0);
+                 is_whole ? std::stod(info["store_tree_bytes"]) + std::stod(info["store_unsaved_bytes"]) : 0);
     file.finish();
     if (file.is_regular()) std::filesystem::remove(note_path_);
     progress_.finish(fmt::format("Exported {} records of version {}", done_.records, version_), file.size());

@@ -335,10 +335,9 @@ void Assembler::set_restore_id(uint64_t restore_id) {
 
 uint64_t Assembler::needed_bytes() const {
   if (!body_) return 0;
-  const uint64_t page_size = store_.geometry().page_size;
   const uint64_t so_far = std::max(body_->all_pages, staged_pages());
   const uint64_t rest = so_far * (1000 - body_->permille) / std::max(body_->permille, 1U);
-  return (body_->pages + rest) * page_size;
+  return store_.bytes_to_store(body_->pages + rest);
 }
 
 }  // namespace tidemark

@@ -178,7 +178,7 @@ class FollowerEngine final : public Follower, public Engine, private Applier::Wo
   size_t compose(std::span<const PackedStep> steps) override {
     if (file_has_the_turn() || stall_.outcome()) return 0;
     try {
-      make_room();
+      store().make_room();
     } catch (const Error& error) {
       stall(error);
       return 0;
@@ -193,7 +193,7 @@ class FollowerEngine final : public Follower, public Engine, private Applier::Wo
       return {Verdict::kSkipped, "a delta file is being applied"};
     if (stall_.outcome()) return *stall_.outcome();
     try {
-      make_room();
+      store().make_room();
       if (index == 0 && !assembler_->tip()) adopt_page_size(*offer);
     } catch (const Error& error) {
       return stall(error);
@@ -207,13 +207,6 @@ class FollowerEngine final : public Follower, public Engine, private Applier::Wo
     if (geometry.page_size == store().geometry().page_size || assembler_->refusal_of(offer)) return;
     open_store(
         [&] { return make_empty_store(environment(), options().directory, store_options(), geometry); });
-  }
-
-  // Holds a step back while unsaved pages fill the cache.
-  void make_room() {
-    while (store().needs_checkpoint_first()) {
-      if (!store().maintain()) store().checkpoint();
-    }
   }
 
   void note_applied(size_t bodies) {
@@ -265,7 +258,7 @@ class FollowerEngine final : public Follower, public Engine, private Applier::Wo
     stall_.lift();
     try {
       if (!assembler_) recover_store();
-      make_room();
+      store().make_room();
       if (std::exchange(body_stalled_, false)) {
         stall_.set_full_at({});
         account(assembler_->retry());

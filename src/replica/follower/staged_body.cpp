@@ -48,6 +48,10 @@ void StagedBody::apply(Bytes chunk, SpareThreads threads) {
 void StagedBody::save(uint64_t unsaved_bytes) {
   if (superseded_ > pages() / kSupersededShare) {
     free_superseded();
+    if (const auto moved = staging_.compact(rebuilder_.roots())) {
+      rebuilder_.move_roots(*moved);
+      free_superseded();
+    }
   } else if (unsaved_bytes_ > unsaved_bytes) {
     staging_.save(note());
     unsaved_bytes_ = 0;

@@ -48,7 +48,7 @@ DirectoryReport verify_store(Store& store, const RestoreProgress& progress) {
   const SnapshotPtr current = store.current();
   const uint64_t page_size = store.geometry().page_size;
   const StoreStats stats = store.stats();
-  const auto on_pages = [&, total = stats.used_bytes + stats.unsaved_bytes](uint64_t pages) {
+  const auto on_pages = [&, total = stats.tree_bytes + stats.unsaved_bytes](uint64_t pages) {
     if (progress) progress(std::min(pages * page_size, total), total);
   };
   DirectoryReport report{store.verify(on_pages), current->version(), current->root_hash()};

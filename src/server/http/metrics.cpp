@@ -104,6 +104,8 @@ void add_store(Exposition& out, const NodeStatus& node) {
   out.gauge("damaged_ranges", node.damaged_ranges, "Key ranges that cannot be read until they are repaired.");
   out.counter("bad_page_reads_total", store.bad_page_reads, "Pages read from disk that failed their check.");
   out.counter("pages_read_total", store.pages_read, "Pages read from disk.");
+  out.counter("data_written_bytes_total", store.bytes_written, "Bytes written to the data file.");
+  out.counter("pages_moved_total", store.pages_moved, "Pages written again only to free their space.");
   out.counter("pages_written_total", store.pages_written, "Pages written to disk.");
   out.counter("checkpoints_total", store.checkpoints, "Checkpoints finished.");
 }

@@ -1,5 +1,7 @@
 #include "store/disk/manifest.h"
 
+#include "store/disk/page_codec.h"
+
 namespace tidemark {
 namespace {
 
@@ -18,6 +20,7 @@ std::string encode(const Manifest& manifest) {
   put_fixed(out, manifest.commit_ids);
   put_fixed(out, static_cast<uint8_t>(manifest.leaked));
   manifest.used.write(out);
+  write_dictionaries(out, manifest.dictionaries);
   return kEnvelope.wrap(out);
 }
 
@@ -37,10 +40,12 @@ Manifest decode(const Envelope::Opened& header) {
   manifest.commit_ids = {reader.fixed<LogOffset>(), reader.fixed<LogOffset>(),
                          header.format == 1 ? manifest.label.version : reader.fixed<Version>()};
   manifest.leaked = reader.fixed<uint8_t>() != 0;
-  manifest.used = PlaceSet::read(reader);
   if (!manifest.geometry.valid() || (manifest.root.where & Ref::kInMemory) != 0) {
     fail(Code::kCorrupt, "the header holds impossible values");
   }
+  manifest.used = header.format == 1 ? SegmentUse::of_bare_pages(SegmentSet::read(reader), manifest.geometry)
+                                     : SegmentUse::read(reader, manifest.geometry);
+  if (header.format != 1) manifest.dictionaries = read_dictionaries(reader);
   return manifest;
 }
 

@@ -3,7 +3,7 @@
 #pragma once
 
 #include "store/disk/log.h"
-#include "store/disk/place_set.h"
+#include "store/disk/segment_use.h"
 #include "store/snapshot.h"
 
 namespace tidemark {
@@ -23,9 +23,10 @@ struct Manifest {
   Ref root;
   LogOffset log_start = 0;
   SavedIds commit_ids;
-  // Pages below a damaged one were dropped without being found, so `used` may have too many places.
+  // Pages below a damaged one were dropped without being found, so `used` may be too large.
   bool leaked = false;
-  PlaceSet used;
+  SegmentUse used{geometry};
+  std::vector<std::string> dictionaries;  // of PageCodec
 };
 
 bool has_manifest(Disk& disk, const Path& directory);

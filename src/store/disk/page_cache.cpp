@@ -40,11 +40,11 @@ bool PageCache::wanted_again(Shard& shard, Place place) {
   shard.refusals.resize(capacity_ / shards_.size() / 4 + 1);
   Refusal& last = shard.refusals[spread(place) % shard.refusals.size()];
   const auto since = static_cast<uint16_t>(shard.refused - last.number);
-  if (last.place != static_cast<uint32_t>(place)) {
+  if (last.place != spread(place)) {
     ++shard.refused;
     // A recent refusal stays, or two hot pages that share its slot would keep each other out for good.
     if (last.place == 0 || since >= std::min<size_t>(shard.refusals.size(), INT16_MAX)) {
-      last = {.place = static_cast<uint32_t>(place), .number = shard.refused};
+      last = {.place = spread(place), .number = shard.refused};
     }
     return false;
   }
@@ -66,6 +66,15 @@ void PageCache::erase(Place place) {
   Shard& shard = shard_of(place);
   const std::lock_guard lock(shard.mutex);
   if (const auto found = shard.index.find(place); found != shard.index.end()) remove(shard, found->second);
+}
+
+void PageCache::erase_if(const std::function<bool(Place)>& unwanted) {
+  for (Shard& shard : shards_) {
+    const std::lock_guard lock(shard.mutex);
+    for (size_t slot = shard.slots.size(); slot-- > 0;) {
+      if (unwanted(shard.slots[slot].place)) remove(shard, slot);
+    }
+  }
 }
 
 void PageCache::reserve(size_t pages) {

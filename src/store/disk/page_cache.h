@@ -2,6 +2,7 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <functional>
 #include <mutex>
 #include <vector>
 
@@ -19,6 +20,7 @@ class PageCache {
   // evicts nothing, however many requests it takes for each.
   void offer(Place place, const PageHandle& page);
   void erase(Place place);
+  void erase_if(const std::function<bool(Place)>& unwanted);
   // Leaves this much of the capacity to pages that cannot be evicted.
   void reserve(size_t pages);
   [[nodiscard]] size_t size() const { return size_; }
@@ -30,7 +32,7 @@ class PageCache {
   };
   // A page that was offered and not taken. Place 0 is no page.
   struct Refusal {
-    uint32_t place = 0;   // its low bits
+    uint32_t place = 0;   // its hash
     uint16_t number = 0;  // of the shard's refusals
     uint16_t repeats = 0;
   };

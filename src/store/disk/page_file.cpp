@@ -8,65 +8,91 @@ namespace {
 
 // Further damage is found again by the scrub, once this much has been repaired.
 constexpr size_t kMaxSuspects = 4096;
-// Shorter holes cost the file system an extent each, and a busy store soon fills them again.
-constexpr uint64_t kShortestBusyHole = 8;
-constexpr size_t kHolesPerCall = 256;
+constexpr size_t kMostRotten = 16 * kMaxSuspects;
+
+// The share of the cache that is for records. A cache that is large for its database is better spent on
+// pages, which need no unpacking, and on longer intervals between checkpoints: journal/stored-pages.md.
+double records_share(uint64_t cache_bytes, uint64_t page_bytes, uint64_t stored_bytes) {
+  const double wanted = (static_cast<double>(stored_bytes) / static_cast<double>(cache_bytes + 1) - 1.5) / 4;
+  const bool compresses = 2 * stored_bytes < page_bytes;
+  return std::clamp(wanted, 0.0, compresses ? 0.6 : 0.15);
+}
 
 }  // namespace
 
-PageFile::PageFile(File& file, Health& health, Geometry geometry, size_t cache_bytes, PlaceSet taken)
+PageFile::PageFile(File& file, Health& health, Geometry geometry, size_t cache_bytes, const SegmentUse& used)
     : file_(file),
       health_(health),
       geometry_(geometry),
+      cache_bytes_(cache_bytes),
       cache_(cache_bytes / (geometry.page_size + sizeof(Page))),
-      taken_(std::move(taken)),
-      places_in_file_(file.size() / geometry.page_size) {
-  taken_.insert(0, kFirstPlace);
-  for (Place place = taken_.next_absent(0); place < places_in_file_; place = taken_.next_absent(place + 1)) {
-    spare_.insert(place);
-  }
+      records_(file, health, geometry, cache_bytes),
+      space_(file, health, FileLayout(geometry), used.segments(), std::bind_front(&PageFile::forget, this)) {
+  note_saved(used);
 }
 
-PageHandle PageFile::read_copy(const Ref& ref, unsigned copy, Access access) const {
+void PageFile::note_saved(const SegmentUse& used) {
+  saved_pages_ = used.pages();
+  saved_bytes_ = used.bytes();
+  const double share = records_share(cache_bytes_, used.pages() * geometry_.page_size, used.bytes());
+  records_.cache().set_capacity(static_cast<size_t>(share * static_cast<double>(cache_bytes_)));
+}
+
+void PageFile::count_written(const Ref& ref) {
+  pages_written_ += ref.copies();
+  if (ref.patch()) return;
+  ++whole_pages_written_;
+  whole_bytes_written_ += layout().extent(ref.where).size * ref.copies();
+}
+
+uint64_t PageFile::usual_record_bytes() const {
+  // A few pages say nothing of the next ones.
+  constexpr uint64_t kAssumedFull = 16;
+  const uint64_t bytes = saved_bytes_ + whole_bytes_written_ + kAssumedFull * geometry_.page_size;
+  return std::min<uint64_t>(bytes / (saved_pages_ + whole_pages_written_ + kAssumedFull) + 1,
+                            geometry_.page_size);
+}
+
+void PageFile::reserve(size_t pages) {
+  cache_.reserve(pages + records_.cache().capacity() / (geometry_.page_size + sizeof(Page)));
+}
+
+PageHandle PageFile::read_copy(const Ref& ref, const Reading& reading, Chain& chain) const {
+  if (!records_.read_chain(ref.where, reading, chain)) return {};
   Page* page = PagePool::take(geometry_.page_size);
   PageHandle handle = PageHandle::adopt(page);
-  pages_read_.fetch_add(1, std::memory_order_relaxed);
+  if (ref.bare()) return PageImage::from_bare(chain.front().bytes, ref, *page) ? handle : PageHandle();
+  thread_local std::string flat;
   try {
-    const uint64_t offset = (ref.place() + copy) * page->size();
-    const std::span into = PageImage::buffer(*page);
-    const size_t read =
-        access == Access::kFromDisk ? file_.read_from_device(offset, into) : file_.read(offset, into);
-    if (read == page->size() && PageImage::check(*page, ref)) return handle;
-  } catch (const Error&) {  // NOLINT(bugprone-empty-catch): an unreadable page is repaired like a wrong one
+    records_.expand({chain.data(), chain.size()}, flat);
+  } catch (const Error&) {
+    return {};
   }
-  ++bad_reads_;
-  return {};
+  return PageImage::from_flat(flat, ref, *page) ? handle : PageHandle();
 }
 
-// Damage is left for the read that follows NotCached to count and report.
-PageHandle PageFile::read_promptly(const Ref& ref) const {
-  Page* page = PagePool::take(geometry_.page_size);
-  PageHandle handle = PageHandle::adopt(page);
-  if (!file_.read_if_in_memory(ref.place() * page->size(), PageImage::buffer(*page)) ||
-      !PageImage::check(*page, ref)) {
-    throw NotCached{};
+PageHandle PageFile::read_any_copy(const Ref& ref, Access access, Chain& chain) const {
+  PageHandle page;
+  for (unsigned copy = 0; !page && copy < ref.copies(); ++copy) {
+    page = read_copy(ref, {access, copy}, chain);
+    // Damage is left for the read that follows NotCached to count and report.
+    if (!page && !waits_for_disk(access)) throw NotCached{};
+    pages_read_.fetch_add(1, std::memory_order_relaxed);
+    if (!page) ++bad_reads_;
   }
-  pages_read_.fetch_add(1, std::memory_order_relaxed);
-  return handle;
-}
-
-PageHandle PageFile::read_any_copy(const Ref& ref, Access access) const {
-  for (unsigned copy = 0; copy < ref.copies(); ++copy) {
-    if (PageHandle page = read_copy(ref, copy, access)) return page;
-  }
+  // The system's copy may be the bad one, and the scrub would never find anything to repair.
+  if (!page && access != Access::kFromDisk) page = read_copy(ref, {Access::kFromDisk}, chain);
+  if (access == Access::kFromDisk) note_rot(chain, !page);
+  const auto rotten = [&](const StoredRecord& record) { return is_rotten(record.where); };
+  if (page && (access != Access::kFromFile || std::ranges::none_of(chain, rotten))) return page;
   fail(Code::kCorrupt,
-       "page {} of the data file is damaged; read from another node until it has been repaired", ref.place());
+       "the data file is damaged at byte {}; read from another node until it has been repaired",
+       layout().extent(chain.back().where).offset);
 }
 
 PageHandle PageFile::load(const Ref& ref, Access access) const {
   if (const Page* page = ref.unsaved()) return PageHandle::borrow(page);
-  const bool uncached = access == Access::kFromFile || access == Access::kFromDisk;
-  if (!uncached) {
+  if (uses_cache(access)) {
     if (PageHandle page = cache_.find(ref.place()); page && page->hash() == ref.hash) {
       if (access != Access::kOnce && !page->recently_used.load(std::memory_order_relaxed)) {
         page->recently_used.store(true, std::memory_order_relaxed);
@@ -74,34 +100,58 @@ PageHandle PageFile::load(const Ref& ref, Access access) const {
       return page;
     }
   }
-  if (access == Access::kCachedOnly) throw NotCached{};
-  PageHandle page = waits_for_disk(access) ? read_any_copy(ref, access) : read_promptly(ref);
-  if (uncached) return page;
+  Chain chain;
+  PageHandle page = read_any_copy(ref, access, chain);
+  if (!uses_cache(access)) return page;
   const bool interior = !page->is_leaf() && page->level() != Page::kValueLevel;
   if (interior || access == Access::kKeep || access == Access::kKeepIfPrompt) {
     cache_.insert(ref.place(), page);
   } else if (access != Access::kOnce) {
     cache_.offer(ref.place(), page);
   }
+  // A walk keeps patches, which are small, since dropping their page needs them again.
+  records_.keep({chain.data(), access == Access::kOnce ? chain.size() - 1 : chain.size()});
   return page;
 }
 
+PageHandle PageFile::load(const Ref& ref, DeviceReader& device) const {
+  Chain chain;
+  if (ref.unsaved() == nullptr) {
+    if (PageHandle page = read_copy(ref, {.access = Access::kFromDisk, .device = &device}, chain)) {
+      pages_read_.fetch_add(1, std::memory_order_relaxed);
+      return page;
+    }
+  }
+  return load(ref, Access::kFromDisk);
+}
+
 void PageFile::prefetch(const Ref& ref) const {
-  if (ref.unsaved() != nullptr || cache_.find(ref.place())) return;
-  file_.prefetch(ref.place() * geometry_.page_size, geometry_.page_size);
+  if (ref.unsaved() == nullptr && !cache_.find(ref.place())) records_.prefetch(ref.where);
+}
+
+ChainPlaces PageFile::count(const Ref& ref, SegmentUse& use, Access access) {
+  ChainPlaces chain = records_.trace(ref.where, access);
+  // A place comes from a pointer that only a checksum covers, and must not size the count.
+  if (!std::ranges::all_of(chain,
+                           [&](uint64_t where) { return space_.may_hold(layout().segment_of(where)); }))
+    fail(Code::kCorrupt, "a page lies in free space, at byte {}", layout().extent(ref.where).offset);
+  use.add_page({chain.data(), chain.size()}, ref.birth);
+  return chain;
 }
 
 bool PageFile::has_bad_copy(const Ref& ref, bool mend) {
   if (ref.unsaved() != nullptr || ref.copies() == 1) return false;
-  const PageHandle first = read_copy(ref, 0, Access::kFromDisk);
-  const PageHandle second = read_copy(ref, 1, Access::kFromDisk);
-  if (static_cast<bool>(first) == static_cast<bool>(second)) return false;
+  std::array<Chain, 2> copies;
+  const bool first = static_cast<bool>(read_copy(ref, {Access::kFromDisk, 0}, copies[0]));
+  const bool second = static_cast<bool>(read_copy(ref, {Access::kFromDisk, 1}, copies[1]));
+  if (first == second) return false;
+  ++bad_reads_;
   if (mend && !health_.failed()) {
-    std::string image(geometry_.page_size, '\0');
-    PageImage::write(first ? *first : *second, ref.place(), image);
+    std::string blocks = std::move(copies.at(first ? 0 : 1).front().bytes);
+    blocks.resize(layout().whole_blocks(blocks.size()));
     try {
-      write(ref.place() + (first ? 1 : 0), image);
-      sync();
+      records_.write(layout().extent(ref.where, first ? 1 : 0).offset, blocks);
+      records_.sync();
     } catch (const Error&) {
       // The good copy still serves, and Health has any failure that lasts.
       health_.forget_full(Health::Writer::kPages);
@@ -110,95 +160,45 @@ bool PageFile::has_bad_copy(const Ref& ref, bool mend) {
   return true;
 }
 
-Place PageFile::take(Place from, unsigned count) {
-  const std::lock_guard lock(space_mutex_);
-  Place place = taken_.next_absent(from);
-  while (count == 2 && taken_.contains(place + 1)) place = taken_.next_absent(place + 1);
-  taken_.insert(place, count);
-  spare_.erase(place, count);
-  return place;
+void PageFile::note_rot(const Chain& chain, bool rotten) const {
+  if (!rotten && !any_rotten_) return;
+  const std::lock_guard lock(damage_mutex_);
+  for (const StoredRecord& record : chain) {
+    const Place place = Ref{.where = record.where}.place();
+    if (!rotten) rotten_.erase(place);
+    if (rotten && rotten_.size() < kMostRotten) rotten_.insert(place);
+  }
+  any_rotten_ = !rotten_.empty();
 }
 
-void PageFile::take_all(const PlaceSet& places) {
-  const std::lock_guard lock(space_mutex_);
-  taken_.insert(places);
-  spare_.erase(places);
+bool PageFile::is_rotten(uint64_t where) const {
+  if (!any_rotten_) return false;
+  const std::lock_guard lock(damage_mutex_);
+  return rotten_.contains(Ref{.where = where}.place());
 }
 
-void PageFile::release(Place first, uint64_t count) {
-  for (Place place = first; place < first + count; ++place) cache_.erase(place);
-  const std::lock_guard lock(space_mutex_);
-  // A place comes from a page's pointer, which only a checksum covers.
-  if (!taken_.contains(first)) return;
-  taken_.erase(first, count);
-  spare_.insert(first, count);
+void PageFile::drop_cached_copies() {
+  file_.drop_cached_copy();
+  const std::lock_guard lock(damage_mutex_);
+  rotten_.clear();
 }
 
-PlaceSet PageFile::taken() const {
-  const std::lock_guard lock(space_mutex_);
-  return taken_;
-}
-
-uint64_t PageFile::taken_count() const {
-  const std::lock_guard lock(space_mutex_);
-  return taken_.size();
-}
-
-uint64_t PageFile::spare_count() const {
-  const std::lock_guard lock(space_mutex_);
-  return spare_.size();
-}
-
-void PageFile::shrink(uint64_t spare) {
-  std::unique_lock lock(space_mutex_);
-  const uint64_t shortest = spare == 0 ? 1 : kShortestBusyHole;
-  spare_after_shrink_ = spare == 0 ? 0 : std::min(spare_after_shrink_, spare_.size());
-  if (spare_.size() <= std::max(spare, spare_after_shrink_) + taken_.size() / 32 + shortest) return;
-  const PlaceSet candidates = spare_;
-  const Place end = taken_.end();
-  lock.unlock();
-
-  PlaceSet returned;
-  size_t holes = 0;
-  health_.attempt(Health::Writer::kPages, [&] {
-    if (end < places_in_file_) file_.truncate(end * geometry_.page_size);
-    places_in_file_ = std::min<uint64_t>(places_in_file_, end);
-    // The lowest places are taken first, so those are the ones to keep.
-    uint64_t kept = 0;
-    candidates.for_each_run([&](Place first, uint64_t count) {
-      const uint64_t keep = first >= end ? 0 : std::min(count, spare - std::min(spare, kept));
-      kept += keep;
-      if (first < end && (count - keep < shortest || ++holes > kHolesPerCall)) return;
-      if (first < end)
-        file_.discard((first + keep) * geometry_.page_size, (count - keep) * geometry_.page_size);
-      returned.insert(first + keep, count - keep);
-    });
-  });
-  lock.lock();
-  spare_.erase(returned);
-  spare_after_shrink_ = holes > kHolesPerCall ? 0 : spare_.size();
-}
-
-void PageFile::write(Place first, Bytes images) {
-  health_.attempt(Health::Writer::kPages, [&] { file_.write(first * geometry_.page_size, images); });
-  const uint64_t pages = images.size() / geometry_.page_size;
-  pages_written_ += pages;
-  const std::lock_guard lock(space_mutex_);
-  places_in_file_ = std::max<uint64_t>(places_in_file_, first + pages);
-}
-
-void PageFile::sync() {
-  const std::lock_guard lock(sync_mutex_);
-  health_.insist([&] { file_.sync(); });
+void PageFile::forget(const SegmentSet& segments) {
+  const auto inside = [&](Place place) { return segments.contains(layout().segment_of(place)); };
+  cache_.erase_if(inside);
+  records_.cache().erase_if(inside);
+  const std::lock_guard lock(damage_mutex_);
+  std::erase_if(rotten_, inside);
+  any_rotten_ = !rotten_.empty();
 }
 
 void PageFile::suspect(Bytes key) {
-  const std::lock_guard lock(suspects_mutex_);
+  const std::lock_guard lock(damage_mutex_);
   if (suspects_.size() < kMaxSuspects) suspects_.emplace(key);
 }
 
 std::set<std::string> PageFile::take_suspects() {
-  const std::lock_guard lock(suspects_mutex_);
+  const std::lock_guard lock(damage_mutex_);
   return std::exchange(suspects_, {});
 }
 

@@ -1,77 +1,83 @@
-// The data file: checked reads through the cache, and which of its places are free. Thread-safe.
+// The data file as pages: checked reads through the caches, and the damage that they meet. Thread-safe.
 #pragma once
 
 #include <set>
 
-#include "io/disk.h"
-#include "store/disk/health.h"
+#include "store/disk/free_space.h"
 #include "store/disk/page_cache.h"
-#include "store/disk/place_set.h"
-#include "store/page_source.h"
+#include "store/disk/record_file.h"
+#include "store/disk/segment_use.h"
 
 namespace tidemark {
 
 class PageFile final : public PageSource {
  public:
-  // Place 0 marks the file as Tidemark's, so no page has it.
-  static constexpr Place kFirstPlace = 1;
-
-  PageFile(File& file, Health& health, Geometry geometry, size_t cache_bytes, PlaceSet taken);
+  PageFile(File& file, Health& health, Geometry geometry, size_t cache_bytes, const SegmentUse& used);
 
   [[nodiscard]] PageHandle load(const Ref& ref, Access access) const override;
+  // As with Access::kFromDisk, in fewer reads.
+  [[nodiscard]] PageHandle load(const Ref& ref, DeviceReader& device) const;
   void prefetch(const Ref& ref) const override;
   [[nodiscard]] Geometry geometry() const override { return geometry_; }
+  // Adds the records of a stored page to `use`, and returns them. Throws kCorrupt if damage hides some.
+  ChainPlaces count(const Ref& ref, SegmentUse& use, Access access = Access::kOnce);
   // Whether a page that is written twice has one bad copy. With `mend`, the good one is written over it.
   bool has_bad_copy(const Ref& ref, bool mend);
-
-  // The lowest free run of `count` places at or after `from`.
-  Place take(Place from, unsigned count);
-  void take_all(const PlaceSet& places);
-  void release(Place first, uint64_t count);
-  [[nodiscard]] PlaceSet taken() const;
-  [[nodiscard]] uint64_t taken_count() const;
-  // Free places that still occupy the disk.
-  [[nodiscard]] uint64_t spare_count() const;
-  // Gives some free space back to the file system if there is much more than `spare` places of it.
-  // Nothing may be taken meanwhile.
-  void shrink(uint64_t spare);
-
-  void write(Place first, Bytes images);
-  void sync();
+  // Whether the device gave wrong bytes for this record, which a cache may still have sound.
+  [[nodiscard]] bool is_rotten(uint64_t where) const;
+  // Makes the next kFromFile of each page read the device.
+  void drop_cached_copies();
 
   // Keys whose path has thrown kCorrupt.
   void suspect(Bytes key);
   std::set<std::string> take_suspects();
 
+  // Call with what each new header uses. It divides the cache between pages and records.
+  void note_saved(const SegmentUse& used);
+  [[nodiscard]] uint64_t saved_pages() const { return saved_pages_; }
+  [[nodiscard]] uint64_t saved_bytes() const { return saved_bytes_; }
+  // The part of the cache that is for pages, saved or not.
+  [[nodiscard]] uint64_t page_budget_bytes() const { return cache_bytes_ - records_.cache().capacity(); }
+  // Leaves this much of that to pages that cannot be evicted.
+  void reserve(size_t pages);
+
   PageCache& cache() { return cache_; }
-  [[nodiscard]] uint64_t size_bytes() const { return places_in_file_ * geometry_.page_size; }
+  RecordFile& records() { return records_; }
+  FreeSpace& space() { return space_; }
+  [[nodiscard]] const FileLayout& layout() const { return records_.layout(); }
   [[nodiscard]] uint64_t pages_read() const { return pages_read_; }
-  [[nodiscard]] uint64_t pages_written() const { return pages_written_; }
   [[nodiscard]] uint64_t bad_reads() const { return bad_reads_; }
+  [[nodiscard]] uint64_t pages_written() const { return pages_written_; }
+  void count_written(const Ref& ref);
+  // What a page that is written whole is likely to take.
+  [[nodiscard]] uint64_t usual_record_bytes() const;
 
  private:
-  [[nodiscard]] PageHandle read_copy(const Ref& ref, unsigned copy, Access access) const;
-  [[nodiscard]] PageHandle read_promptly(const Ref& ref) const;
-  [[nodiscard]] PageHandle read_any_copy(const Ref& ref, Access access) const;
+  [[nodiscard]] PageHandle read_copy(const Ref& ref, const Reading& reading, Chain& chain) const;
+  [[nodiscard]] PageHandle read_any_copy(const Ref& ref, Access access, Chain& chain) const;
+  void note_rot(const Chain& chain, bool rotten) const;
+  void forget(const SegmentSet& segments);
 
   File& file_;
   Health& health_;
   Geometry geometry_;
+  size_t cache_bytes_;
   mutable PageCache cache_;
+  mutable RecordFile records_;
+  FreeSpace space_;
 
-  mutable std::mutex space_mutex_;
-  PlaceSet taken_;
-  PlaceSet spare_;  // free, and still occupying the disk
-  uint64_t spare_after_shrink_ = 0;
-
-  std::mutex sync_mutex_;  // an error is reported to only one of two syncs that overlap
-  std::mutex suspects_mutex_;
+  mutable std::mutex damage_mutex_;
   std::set<std::string> suspects_;
+  mutable std::set<Place> rotten_;
+  mutable std::atomic<bool> any_rotten_ = false;
 
-  std::atomic<uint64_t> places_in_file_;
+  std::atomic<uint64_t> saved_pages_ = 0;
+  std::atomic<uint64_t> saved_bytes_ = 0;
   alignas(64) mutable std::atomic<uint64_t> pages_read_ = 0;
   mutable std::atomic<uint64_t> bad_reads_ = 0;
   std::atomic<uint64_t> pages_written_ = 0;
+  std::atomic<uint64_t> whole_pages_written_ = 0;
+  std::atomic<uint64_t> whole_bytes_written_ = 0;
 };
 
 }  // namespace tidemark

@@ -3,98 +3,92 @@
 #include <algorithm>
 
 #include "page/page_image.h"
+#include "store/disk/record.h"
 
 namespace tidemark {
 namespace {
 
-constexpr size_t kPagesPerBatch = 128;
-constexpr size_t kMostReserved = 64;
-constexpr size_t kBatchesBehind = 8;
-constexpr size_t kBatchesPerSync = 8;
+constexpr size_t kBatchBytes = 256 << 10;
+constexpr size_t kBatchesBehind = 16;
+constexpr uint64_t kSegmentsPerSync = 4;
 
 }  // namespace
 
-PageSink::PageSink(PageFile& file, PlaceSet places, Executor* spare_threads)
+PageSink::PageSink(PageFile& file, Executor* spare_threads)
     : file_(file),
       most_closed_(spare_threads != nullptr ? kBatchesBehind : 0),
-      places_(std::move(places)),
-      syncer_(spare_threads, [this] { file_.sync(); }),
+      added_(file.geometry()),
+      syncer_(spare_threads, [this] { file_.records().sync(); }),
       writer_(spare_threads, [this] { write_until(0); }) {}
 
-uint64_t PageSink::add(const Page& page, Pen& pen) {
-  const std::lock_guard lock(pen.mutex_);
-  auto& [runs, images] = pen.open_;
-  if (images.size() >= kPagesPerBatch * page.size()) {
-    write_until(most_closed_);
-    close_batch(pen);
-    writer_.request();
-  }
-  // Losing a page above the lowest interior level would lose the places of thousands.
-  const bool twin = page.level() >= 2 && page.level() != Page::kValueLevel;
-  const unsigned copies = twin ? 2 : 1;
-  const Place place = take_place(pen, copies);
-  if (runs.empty() || place != runs.back().first + runs.back().bytes / page.size())
-    runs.push_back({place, 0});
-  for (unsigned copy = 0; copy < copies; ++copy) {
-    images.resize(images.size() + page.size());
-    PageImage::write(page, place, std::span(images).last(page.size()));
-    runs.back().bytes += page.size();
-  }
-  return place | (twin ? Ref::kTwin : 0) | (page.ref_count() == 0 ? Ref::kChildless : 0);
+PageSink::Stream PageSink::stream_for(const Entry& entry, bool twin) {
+  if (twin || !entry.earlier.empty()) return Stream::kBrief;
+  if (entry.page.ref_count() > 0) return Stream::kPointers;
+  return entry.cold ? Stream::kCold : Stream::kLeaves;
 }
 
-Place PageSink::take_place(Pen& pen, unsigned copies) {
-  const auto take = [&] {
-    const Place place = file_.take(next_, copies);
-    places_.insert(place, copies);
-    next_ = place + copies;
-    return place;
-  };
-  if (&pen == &own_pen_ || copies > 1) {
-    const std::lock_guard lock(places_mutex_);
-    return take();
-  }
-  if (pen.reserved_.empty()) {
-    // The more there are, the less it matters if the last few go unused.
-    const std::lock_guard lock(places_mutex_);
-    pen.reserved_.resize(std::min<uint64_t>(kMostReserved, 1 + places_.size() / 256));
-    std::ranges::generate(pen.reserved_, take);
-  }
-  const Place place = pen.reserved_.front();
-  pen.reserved_.pop_front();
-  return place;
+uint64_t PageSink::add_whole(const Page& page, Version birth) {
+  std::string flat;
+  PageImage::flatten(page, flat);
+  return add({page, birth, whole_record(file_.records().codec(), page, flat)});
 }
 
-void PageSink::lend_pen(const std::function<void(Pen&)>& use) {
-  std::unique_lock lock(places_mutex_);
-  const auto idle = std::ranges::find(pens_, false, &Pen::lent_);
-  const auto give_back = [this](Pen* pen) {
-    const std::lock_guard again(places_mutex_);
-    pen->lent_ = false;
-  };
-  const std::unique_ptr<Pen, decltype(give_back)> pen(idle != pens_.end() ? &*idle : &pens_.emplace_back(),
-                                                      give_back);
-  pen->lent_ = true;
+uint64_t PageSink::add(Entry entry) {
+  write_until(most_closed_);
+  const FileLayout& layout = file_.layout();
+  const bool twin = is_written_twice(entry.page);
+  TIDEMARK_CHECK(!twin || entry.earlier.empty());
+  const size_t size = entry.record.size();
+  const uint64_t flags = (twin ? Ref::kTwin : 0) | (entry.page.ref_count() == 0 ? Ref::kChildless : 0) |
+                         (entry.earlier.empty() ? 0 : Ref::kPatch);
+
+  std::unique_lock lock(mutex_);
+  Open& open = open_.at(static_cast<size_t>(stream_for(entry, twin)));
+  // Each copy has blocks of its own, so that one bad block cannot take both, and either can be mended.
+  if (twin) pad(open.batch);
+  while (open.batch.end() + (twin ? 2 * layout.whole_blocks(size) : size) > open.limit) {
+    const Segment segment = file_.space().take(entry.page.maker);
+    segments_.insert(segment);
+    pad(open.batch);
+    close(open, open.batch.bytes.size());
+    open = {{layout.segment(segment).offset}, layout.segment(segment).end(), entry.page.maker};
+  }
+  if (entry.page.maker < open.made) {
+    open.made = entry.page.maker;
+    file_.space().set_made(layout.segment_at(open.batch.end()), open.made);
+  }
+  const Ref ref{.where = FileLayout::where({open.batch.end(), size}) | flags};
+  seal_record(entry.record, ref.place());
+  for (unsigned copy = 0; copy < ref.copies(); ++copy) {
+    open.batch.bytes.append(entry.record);
+    if (twin) pad(open.batch);
+  }
+  if (open.batch.bytes.size() >= kBatchBytes) close(open, kBatchBytes);
+  ChainPlaces chain{ref.where};
+  chain.insert(chain.end(), entry.earlier.begin(), entry.earlier.end());
+  added_.add_page({chain.data(), chain.size()}, entry.birth);
+  const bool has_batch = !closed_.empty();
   lock.unlock();
-  use(*pen);
+
+  if (has_batch) writer_.request();
+  if (!entry.cold) file_.records().cache().insert(ref.place(), entry.record);
+  file_.count_written(ref);
+  return ref.where;
 }
 
-bool PageSink::may_be_pending(Place place) const {
-  const std::lock_guard lock(places_mutex_);
-  return places_.contains(place) &&
-         (place >= flushed_to_ || std::ranges::count(reserved_at_flush_, place) > 0);
+void PageSink::pad(Batch& batch) const {
+  batch.bytes.resize(file_.layout().whole_blocks(batch.bytes.size()));
 }
 
-void PageSink::close_batch(Pen& pen) {
-  if (pen.open_.runs.empty()) return;
-  const std::lock_guard lock(queue_mutex_);
-  if (spares_.empty()) spares_.emplace_back();
-  closed_.push_back(std::exchange(pen.open_, std::move(spares_.back())));
-  spares_.pop_back();
+void PageSink::close(Open& open, size_t bytes) {
+  if (bytes == 0) return;
+  Batch rest{open.batch.offset + bytes, open.batch.bytes.substr(bytes)};
+  open.batch.bytes.resize(bytes);
+  closed_.push_back(std::exchange(open.batch, std::move(rest)));
 }
 
 const PageSink::Batch* PageSink::oldest_beyond(size_t batches) {
-  const std::lock_guard lock(queue_mutex_);
+  const std::lock_guard lock(mutex_);
   return closed_.size() > batches ? &closed_.front() : nullptr;
 }
 
@@ -104,34 +98,54 @@ void PageSink::write_until(size_t batches_left) {
     const std::lock_guard writing(write_mutex_);
     const Batch* batch = oldest_beyond(batches_left);
     if (batch == nullptr) return;
-    ByteReader images(batch->images);
-    for (const Run& run : batch->runs) file_.write(run.first, images.take(run.bytes));
-    if (++batches_written_ % kBatchesPerSync == 0) syncer_.request();
-    const std::lock_guard lock(queue_mutex_);
-    Batch& spare = spares_.emplace_back(std::move(closed_.front()));
+    file_.records().write(batch->offset, batch->bytes);
+    file_.space().grew_to(batch->end());
+    if (file_.records().unsynced_bytes() >= kSegmentsPerSync * file_.layout().segment_bytes())
+      syncer_.request();
+    const std::lock_guard lock(mutex_);
     closed_.pop_front();
-    spare.runs.clear();
-    spare.images.clear();
   }
 }
 
 void PageSink::flush() {
-  std::unique_lock lock(places_mutex_);
-  const Place taken_to = next_;
-  std::vector pens{&own_pen_};
-  for (Pen& pen : pens_) pens.push_back(&pen);
-  lock.unlock();
-
-  std::vector<Place> reserved;
-  for (Pen* pen : pens) {
-    const std::lock_guard closing(pen->mutex_);
-    close_batch(*pen);
-    reserved.insert(reserved.end(), pen->reserved_.begin(), pen->reserved_.end());
+  {
+    const std::lock_guard lock(mutex_);
+    for (Open& open : open_) {
+      pad(open.batch);
+      close(open, open.batch.bytes.size());
+    }
   }
   write_until(0);
-  lock.lock();
-  flushed_to_ = taken_to;
-  reserved_at_flush_ = std::move(reserved);
+}
+
+bool PageSink::is_pending(uint64_t where) const {
+  const Extent record = file_.layout().extent(where, Ref{.where = where}.copies() - 1);
+  const auto holds = [&](const Batch& batch) {
+    return record.end() > batch.offset && record.end() <= batch.end();
+  };
+  const std::lock_guard lock(mutex_);
+  return std::ranges::any_of(open_, holds, &Open::batch) || std::ranges::any_of(closed_, holds);
+}
+
+bool PageSink::owns(uint64_t where) const {
+  const std::lock_guard lock(mutex_);
+  return segments_.contains(file_.layout().segment_of(where));
+}
+
+void PageSink::hand_over(const SegmentUse& used) {
+  const std::lock_guard lock(mutex_);
+  SegmentSet finished = std::exchange(segments_, {});
+  for (Open& open : open_) {
+    const Segment segment = file_.layout().segment_at(open.batch.offset);
+    if (open.batch.offset < open.limit && used[segment].records != 0) {
+      segments_.insert(segment);
+    } else {
+      open = {};
+    }
+  }
+  finished.erase(segments_);
+  file_.space().settle(finished);
+  added_ = SegmentUse(file_.geometry());
 }
 
 void PageSink::abandon() {

@@ -1,9 +1,8 @@
-// Gives pages ascending free places, and writes neighbours together. Thread-safe.
-// Spare threads, if given, write and sync behind it, which is over a third of the work of staging a page.
+// Appends records to segments of its own, and writes them in long runs. Thread-safe.
+// Spare threads, if given, write and sync behind it.
 #pragma once
 
 #include <deque>
-#include <list>
 
 #include "store/disk/errand.h"
 #include "store/disk/page_file.h"
@@ -11,61 +10,64 @@
 namespace tidemark {
 
 class PageSink {
-  struct Run {
-    Place first;
-    size_t bytes;
-  };
-  struct Batch {
-    std::vector<Run> runs;
-    std::string images;
-  };
-
  public:
-  // Gathers one thread's pages. It takes places a few dozen at a time, so that threads seldom wait for one
-  // another and their pages are not shuffled together.
-  class Pen {
-    friend class PageSink;
-    std::mutex mutex_;  // against a flush
-    Batch open_;
-    std::deque<Place> reserved_;
-    bool lent_ = false;
+  // A page's record, and the Ref::where of those that it builds on.
+  struct Entry {
+    const Page& page;  // no generation before its maker has it
+    Version birth;
+    std::string record;
+    std::span<const uint64_t> earlier;
+    bool cold = false;  // it has not changed for long, and is only being moved
   };
 
-  explicit PageSink(PageFile& file, PlaceSet places = {}, Executor* spare_threads = nullptr);
+  explicit PageSink(PageFile& file, Executor* spare_threads = nullptr);
 
-  // Returns the page's Ref::where. If it throws, the page has no place and earlier ones are still pending.
-  uint64_t add(const Page& page) { return add(page, own_pen_); }
-  uint64_t add(const Page& page, Pen& pen);
-  void lend_pen(const std::function<void(Pen&)>& use);
+  // Both return the page's Ref::where. If they throw, it has no place and earlier ones are still pending.
+  uint64_t add(Entry entry);
+  uint64_t add_whole(const Page& page, Version birth);
+  // Writes all that was added. The last block of each run is never written again.
   void flush();
-  // Nothing more is written after this, so the places can be given to others.
+  // Nothing more is written after this, so its segments can be given to others.
   void abandon();
-  [[nodiscard]] bool may_be_pending(Place place) const;
-  // All that this sink has taken, which with lent pens is a few more than it has used. Not while adding.
-  [[nodiscard]] const PlaceSet& places() const { return places_; }
+  [[nodiscard]] bool is_pending(uint64_t where) const;
+  [[nodiscard]] bool owns(uint64_t where) const;
+
+  // Not while adding: what has been added since the last hand_over(), and the segments that it holds.
+  [[nodiscard]] const SegmentUse& added() const { return added_; }
+  [[nodiscard]] const SegmentSet& segments() const { return segments_; }
+  // After a flush, once a header has `used`. It keeps only the segments that it can still fill, and are in
+  // use.
+  void hand_over(const SegmentUse& used);
 
  private:
-  Place take_place(Pen& pen, unsigned copies);
-  void close_batch(Pen& pen);
+  // Records that are likely to be replaced at about the same time, or read together, share segments.
+  enum class Stream : uint8_t { kBrief, kPointers, kLeaves, kCold, kCount };
+  struct Batch {
+    uint64_t offset = 0;
+    std::string bytes;
+    [[nodiscard]] uint64_t end() const { return offset + bytes.size(); }
+  };
+  struct Open {
+    Batch batch;
+    uint64_t limit = 0;   // the end of its segment
+    Generation made = 0;  // of its oldest page
+  };
+
+  static Stream stream_for(const Entry& entry, bool twin);
+  void pad(Batch& batch) const;
+  void close(Open& open, size_t bytes);
   void write_until(size_t batches_left);
   const Batch* oldest_beyond(size_t batches);
 
   PageFile& file_;
   const size_t most_closed_;
-  Pen own_pen_;
-
-  mutable std::mutex places_mutex_;
-  std::list<Pen> pens_;
-  PlaceSet places_;
-  Place next_ = 0;
-  Place flushed_to_ = 0;
-  std::vector<Place> reserved_at_flush_;
 
   std::mutex write_mutex_;  // held while a batch is written
-  size_t batches_written_ = 0;
-  std::mutex queue_mutex_;
+  mutable std::mutex mutex_;
+  std::array<Open, static_cast<size_t>(Stream::kCount)> open_;
   std::deque<Batch> closed_;
-  std::vector<Batch> spares_;  // for their memory
+  SegmentUse added_;
+  SegmentSet segments_;
 
   Errand syncer_;
   Errand writer_;

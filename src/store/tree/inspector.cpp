@@ -3,9 +3,18 @@
 namespace tidemark {
 namespace {
 
+constexpr uint64_t kWindowPages = 16;
+// What one read of the device counts for, so that scattered pages do not take all of a cheap disk's
+// operations.
+constexpr size_t kPagesPerRead = 8;
+
 class Inspector {
  public:
-  Inspector(PageFile& file, Bytes from, size_t pages) : file_(file), from_(from), pages_(pages) {}
+  Inspector(PageFile& file, Bytes from, size_t pages)
+      : file_(file),
+        device_(file.records().device_reader(kWindowPages * file.geometry().page_size)),
+        from_(from),
+        pages_(pages) {}
 
   // Returns whether to go on.
   bool walk(const Ref& ref, const KeyRange& range) {
@@ -18,7 +27,8 @@ class Inspector {
       page = {};
     }
     if (!page || page->is_leaf()) {
-      if (read_ >= pages_ && !range.high.empty()) result.resume_at = range.high;
+      if (std::max<size_t>(read_, device_.reads() * kPagesPerRead) >= pages_ && !range.high.empty())
+        result.resume_at = range.high;
       return !result.resume_at;
     }
     file_.has_bad_copy(ref, true);
@@ -33,7 +43,7 @@ class Inspector {
  private:
   PageHandle read(const Ref& ref) {
     ++read_;
-    return file_.load(ref, Access::kFromDisk);
+    return file_.load(ref, device_);
   }
   void read_value(const Ref& ref) {
     const PageHandle page = read(ref);
@@ -41,6 +51,7 @@ class Inspector {
   }
 
   PageFile& file_;
+  DeviceReader device_;
   Bytes from_;
   size_t pages_;
   size_t read_ = 0;
@@ -61,11 +72,11 @@ Ref graft_below(Draft& draft, const Ref& ref, const KeyRange& range, const Damag
   return draft.add_page(page->level(), cells, ref.birth);
 }
 
-void collect_places(const PageSource& pages, const Ref& ref, PlaceSet& places) {
-  places.insert(ref.place(), ref.copies());
+void count_below(PageFile& file, const Ref& ref, SegmentUse& use) {
+  file.count(ref, use);
   if (ref.childless()) return;
-  const PageHandle page = pages.load(ref, Access::kOnce);
-  for (size_t i = 0; i < page->ref_count(); ++i) collect_places(pages, page->ref(i), places);
+  const PageHandle page = file.load(ref, Access::kOnce);
+  for (size_t i = 0; i < page->ref_count(); ++i) count_below(file, page->ref(i), use);
 }
 
 }  // namespace
@@ -81,10 +92,10 @@ Ref graft_subtree(Draft& draft, const Damage& damage, const Ref& replacement) {
   return graft_below(draft, draft.base().root(), {}, damage, replacement);
 }
 
-PlaceSet reachable_places(const PageSource& pages, const Ref& root) {
-  PlaceSet places;
-  collect_places(pages, root, places);
-  return places;
+SegmentUse count_use(PageFile& file, const Ref& root) {
+  SegmentUse use(file.geometry());
+  count_below(file, root, use);
+  return use;
 }
 
 }  // namespace tidemark

@@ -55,7 +55,7 @@ Ref TreeBuilder::add_page(unsigned level, std::span<const Cell> cells, Version b
   const PageHandle owner = PageHandle::adopt(trial);
   PageWriter(*trial).fill(level, cells);
   if (trial->hash() == hash_of(*held) &&
-      sound_and([&] { return PageWriter::same(*trial, *pages_.load(*held, Access::kFromDisk)); })) {
+      sound_and([&] { return PageWriter::same(*trial, *pages_.load(*held, Access::kFromFile)); })) {
     return *held;
   }
   return keep_([&](Page& page) { PageWriter(page).copy(*trial); }, birth);
@@ -65,7 +65,7 @@ Ref TreeBuilder::add_value(Bytes value, Version birth, const Ref* held) {
   if (value.size() > kMaxValueBytes) fail(Code::kCorrupt, "a value is over the size limit");
   const auto is_held = [&] {
     std::string old;
-    append_large_value(pages_, *held, Access::kFromDisk, old);
+    append_large_value(pages_, *held, Access::kFromFile, old);
     return old == value;
   };
   if (held != nullptr && held->birth == birth && sound_and(is_held)) return *held;

@@ -24,7 +24,7 @@ void TreeChange::drop(const Ref& ref) {
   if (Page* page = own_page(ref)) {
     just_dropped_.push_back(page);
   } else {
-    dropped_.push_back({ref.birth, ref.where});
+    dropped_.push_back(ref.where);
   }
 }
 

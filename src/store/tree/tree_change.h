@@ -3,19 +3,10 @@
 
 #include <vector>
 
+#include "store/generation.h"
 #include "store/page_source.h"
 
 namespace tidemark {
-
-// Counts the moves of the tip in this process. Unlike a version, it also counts moves that change only
-// places.
-using Generation = uint64_t;
-
-struct DroppedPage {
-  Version birth;
-  uint64_t where;
-  [[nodiscard]] Ref ref() const { return {birth, {}, where}; }
-};
 
 class TreeChange {
  public:
@@ -45,7 +36,8 @@ class TreeChange {
 
   [[nodiscard]] Generation generation() const { return generation_; }
   [[nodiscard]] const std::vector<Page*>& made() const { return made_; }
-  [[nodiscard]] const std::vector<DroppedPage>& dropped() const { return dropped_; }
+  // The Ref::where of each.
+  [[nodiscard]] const std::vector<uint64_t>& dropped() const { return dropped_; }
   // Whether damage hid some of the pages that should have been dropped.
   [[nodiscard]] bool leaked() const { return leaked_; }
   // Gives up the pages that are in the new tree. Returns how many they are.
@@ -57,7 +49,7 @@ class TreeChange {
   std::vector<Page*> made_;
   std::vector<Page*> just_dropped_;
   std::vector<Page*> spare_;
-  std::vector<DroppedPage> dropped_;
+  std::vector<uint64_t> dropped_;
   bool leaked_ = false;
 };
 

@@ -2,27 +2,11 @@
 
 #include <bitset>
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <deque>
 
 namespace tidemark {
 namespace {
-
-// Neighbouring places share a word, so that the pages of a whole file take little memory.
-class PageSet {
- public:
-  bool insert(const Ref& ref) {
-    uint64_t& word = words_[ref.where / 64];
-    return (std::exchange(word, word | bit(ref)) & bit(ref)) == 0;
-  }
-  [[nodiscard]] bool contains(const Ref& ref) const {
-    const auto found = words_.find(ref.where / 64);
-    return found != words_.end() && (found->second & bit(ref)) != 0;
-  }
-
- private:
-  static uint64_t bit(const Ref& ref) { return uint64_t{1} << ref.where % 64; }
-  boost::unordered_flat_map<uint64_t, uint64_t> words_;
-};
 
 PageHandle try_load(const PageSource& pages, const Ref& ref) {
   try {
@@ -46,8 +30,11 @@ class TreeDiff {
 
   // `old` is a guess at the page that `ref` replaces. A wrong one costs only time, but none is given twice.
   void note_new(const Ref& ref, const Ref* old) {
-    if (!reached_.insert(ref)) fail(Code::kCorrupt, "the new tree points to one page twice");
-    if (!visit_if_new_(ref) || ref.childless()) return;
+    const bool is_new = visit_if_new_(ref);
+    // A staged tree may have a whole database of new pages, and its records may be counted twice.
+    if ((!is_new || ref.unsaved() != nullptr) && !reached_.insert(ref.where).second)
+      fail(Code::kCorrupt, "the new tree points to one page twice");
+    if (!is_new || ref.childless()) return;
     const PageHandle page = pages_.load(ref, Access::kOnce);
     const PageHandle before = old != nullptr && page->ref_count() > 0 ? try_load(pages_, *old) : PageHandle();
     const size_t paired = before ? std::min(page->ref_count(), before->ref_count()) : 0;
@@ -64,14 +51,14 @@ class TreeDiff {
     if (same.any()) children_kept_.emplace(old->where, same);
   }
 
-  void leave_alone(const Ref& old) { reached_.insert(old); }
+  void leave_alone(const Ref& old) { reached_.insert(old.where); }
 
   void drop_old(const Ref& old) {
     const auto kept = children_kept_.find(old.where);
     const PageHandle page = kept != children_kept_.end() ? pages_.load(old, Access::kOnce) : PageHandle();
     if (!page) {
       change_.drop_tree(old, [&](const Ref& ref) {
-        if (!children_kept_.contains(ref.where)) return reached_.contains(ref);
+        if (!children_kept_.contains(ref.where)) return reached_.contains(ref.where);
         drop_old(ref);
         return true;
       });
@@ -98,7 +85,7 @@ class TreeDiff {
   const PageSource& pages_;
   TreeChange& change_;
   const std::function<bool(const Ref&)>& visit_if_new_;
-  PageSet reached_;
+  boost::unordered_flat_set<uint64_t> reached_;
   boost::unordered_flat_map<uint64_t, Positions> children_kept_;  // by the old parent's Ref::where
 };
 

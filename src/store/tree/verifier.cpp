@@ -1,6 +1,7 @@
 #include "store/tree/verifier.h"
 
 #include "base/printable.h"
+#include "page/page_image.h"
 
 namespace tidemark {
 namespace {
@@ -9,8 +10,8 @@ constexpr size_t kMaxProblems = 100;
 
 class Verifier {
  public:
-  Verifier(PageFile& file, std::function<void(uint64_t)> progress)
-      : file_(file), progress_(std::move(progress)) {}
+  Verifier(PageFile& file, bool writing, std::function<void(uint64_t)> progress)
+      : census(file.geometry()), file_(file), writing_(writing), progress_(std::move(progress)) {}
 
   void walk(const Ref& ref, const KeyRange& range, std::optional<unsigned> level, Version newest) {
     const PageHandle page = enter(ref, range, newest);
@@ -52,24 +53,18 @@ class Verifier {
     if (ref.birth > newest) complain(range, "was born after its parent");
     const Page* unsaved = ref.unsaved();
     census.unsaved_pages += unsaved != nullptr ? 1 : 0;
-    // A pointer past the file's end is reported by the load, and must not size the census.
-    const bool in_reach = unsaved != nullptr || ref.place() < file_.size_bytes() / file_.geometry().page_size;
-    if (const Ref saved{.where = unsaved != nullptr ? unsaved->saved_where.load() : ref.where};
-        in_reach && saved.where != 0) {
-      if (census.places.contains(saved.place()) ||
-          census.places.contains(saved.place() + saved.copies() - 1)) {
-        complain(range, "shares its place with another");
-      }
-      census.places.insert(saved.place(), saved.copies());
-    }
     try {
       PageHandle page = file_.load(ref, Access::kFromFile);
+      if (unsaved == nullptr) file_.count(ref, census.stored, Access::kFromFile);
+      if (unsaved != nullptr && unsaved->saved_where != 0 && !writing_)
+        file_.count(saved_ref(ref), census.saved_and_in_memory, Access::kFromFile);
       if (file_.has_bad_copy(ref, false)) complain(range, "has one damaged copy of its two");
       if (unsaved == nullptr && ref.childless() != (page->ref_count() == 0))
         complain(range, "has a wrong pointer");
       return page;
     } catch (const Error&) {
-      complain(range, fmt::format("is damaged (page {} of the data file)", ref.place()));
+      complain(range, fmt::format("is damaged (at byte {} of the data file)",
+                                  file_.layout().extent(ref.where).offset));
       census.complete = false;
       return {};
     }
@@ -96,14 +91,15 @@ class Verifier {
   }
 
   PageFile& file_;
+  bool writing_;
   std::function<void(uint64_t)> progress_;
 };
 
 }  // namespace
 
-TreeCensus verify_tree(PageFile& file, const Snapshot& snapshot,
+TreeCensus verify_tree(PageFile& file, const Snapshot& snapshot, bool writing,
                        const std::function<void(uint64_t)>& progress) {
-  Verifier verifier(file, progress);
+  Verifier verifier(file, writing, progress);
   verifier.walk(snapshot.root(), {}, std::nullopt, snapshot.version());
   return std::move(verifier.census);
 }

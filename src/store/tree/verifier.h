@@ -7,13 +7,17 @@
 namespace tidemark {
 
 struct TreeCensus {
+  explicit TreeCensus(Geometry geometry) : stored(geometry), saved_and_in_memory(geometry) {}
+
   VerifyReport report;
-  PlaceSet places;
+  SegmentUse stored;
+  SegmentUse saved_and_in_memory;
   uint64_t unsaved_pages = 0;
   bool complete = true;  // no damage hid any page
 };
 
-TreeCensus verify_tree(PageFile& file, const Snapshot& snapshot,
+// With `writing`, a checkpoint is under way, and the pages that it has saved are not counted.
+TreeCensus verify_tree(PageFile& file, const Snapshot& snapshot, bool writing,
                        const std::function<void(uint64_t)>& progress);
 
 }  // namespace tidemark

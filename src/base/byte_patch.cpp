@@ -1,0 +1,95 @@
+#include "base/byte_patch.h"
+
+#include <vector>
+
+namespace tidemark {
+namespace {
+
+constexpr size_t kShortestCopy = 8;
+constexpr size_t kBlock = 16;
+
+// Finds where a block of the old value occurs, for blocks at multiples of kBlock.
+class BlockIndex {
+ public:
+  explicit BlockIndex(Bytes bytes)
+      : shift_(64 - std::bit_width(bytes.size() / kBlock | 1) - 1), starts_(size_t{1} << (64 - shift_)) {
+    for (size_t block = bytes.size() / kBlock; block-- > 0;) {
+      starts_[slot(bytes.data() + block * kBlock)] = static_cast<uint32_t>(block * kBlock);
+    }
+  }
+  // A place that may hold the same block.
+  [[nodiscard]] size_t candidate(const char* block) const { return starts_[slot(block)]; }
+
+ private:
+  [[nodiscard]] size_t slot(const char* block) const {
+    constexpr uint64_t kOdd = 0x9e3779b97f4a7c15;
+    return (std::rotl(load_fixed<uint64_t>(block) * kOdd, 32) ^ load_fixed<uint64_t>(block + 8)) * kOdd >>
+           shift_;
+  }
+
+  unsigned shift_;
+  std::vector<uint32_t> starts_;
+};
+
+size_t match_at(Bytes old_value, size_t from, Bytes rest) {
+  if (from + kShortestCopy > old_value.size() || rest.size() < kShortestCopy) return 0;
+  if (std::memcmp(old_value.data() + from, rest.data(), kShortestCopy) != 0) return 0;
+  return common_prefix(old_value.substr(from), rest);
+}
+
+}  // namespace
+
+// The patch repeats: new bytes, the length of a copy, and how far it starts from where it would if the new
+// bytes had overwritten as many old ones. It ends with new bytes.
+bool make_byte_patch(Bytes old_value, Bytes new_value, size_t most_bytes, std::string& patch) {
+  const BlockIndex index(old_value);
+  patch.clear();
+  size_t sent = 0;     // of the new value
+  size_t old_end = 0;  // of the last copy
+  for (size_t at = 0; at < new_value.size();) {
+    size_t from = old_end + (at - sent);
+    size_t size = match_at(old_value, from, new_value.substr(at));
+    if (size < 4 * kBlock && at + kBlock <= new_value.size()) {
+      const size_t moved = index.candidate(new_value.data() + at);
+      const size_t moved_size = match_at(old_value, moved, new_value.substr(at));
+      if (moved_size >= std::max(size + kBlock, 2 * kBlock))
+        std::tie(from, size) = std::tie(moved, moved_size);
+    }
+    if (size == 0) {
+      // A copy is found within a few blocks of its start.
+      if (patch.size() + (at - sent) > 2 * most_bytes + 4 * kBlock) return false;
+      at += 1 + 2 * ((at - sent) >> 10);  // odd steps, so that every alignment is still met
+      continue;
+    }
+    for (; at > sent && from > 0 && new_value[at - 1] == old_value[from - 1]; --at, --from) ++size;
+    const size_t expected = old_end + (at - sent);
+    put_sized(patch, new_value.substr(sent, at - sent));
+    put_varint(patch, size);
+    put_varint(patch, from >= expected ? 2 * (from - expected) : 2 * (expected - from) - 1);
+    sent = at += size;
+    old_end = from + size;
+  }
+  put_sized(patch, new_value.substr(sent));
+  return patch.size() <= most_bytes;
+}
+
+bool apply_byte_patch(Bytes old_value, Bytes patch, size_t most_bytes, std::string& value) {
+  value.clear();
+  ByteReader reader(patch);
+  for (uint64_t from = 0;;) {
+    const Bytes fresh = reader.sized();
+    if (value.size() + fresh.size() > most_bytes) return false;
+    value.append(fresh);
+    if (reader.done()) return true;
+    const uint64_t size = reader.varint();
+    const uint64_t shift = reader.varint();
+    from += fresh.size() + (shift % 2 == 0 ? shift / 2 : ~(shift / 2));
+    if (from > old_value.size() || size > old_value.size() - from || value.size() + size > most_bytes) {
+      return false;
+    }
+    value.append(old_value.substr(from, size));
+    from += size;
+  }
+}
+
+}  // namespace tidemark

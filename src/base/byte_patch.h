@@ -1,0 +1,14 @@
+// Bytes encoded against older ones: new bytes, and copies from anywhere in the old.
+#pragma once
+
+#include "base/bytes.h"
+
+namespace tidemark {
+
+// False if the patch would have more than `most_bytes`.
+bool make_byte_patch(Bytes old_value, Bytes new_value, size_t most_bytes, std::string& patch);
+// False if the patch does not fit the old value, or makes more than `most_bytes`. Throws kCorrupt if it is
+// cut.
+[[nodiscard]] bool apply_byte_patch(Bytes old_value, Bytes patch, size_t most_bytes, std::string& value);
+
+}  // namespace tidemark

@@ -1,0 +1,50 @@
+// The writing of one checkpoint: the captured tree's unsaved pages, children first, and then the count of
+// what it has dropped. Every call can be repeated after kNoSpace.
+#pragma once
+
+#include "io/spare_threads.h"
+#include "store/dropped_records.h"
+#include "store/page_saver.h"
+#include "store/tip.h"
+
+namespace tidemark {
+
+class CheckpointRun {
+ public:
+  // With the tip's lock. The other arguments are as for PageSaver.
+  CheckpointRun(Tip& tip, PageFile& file, PageSink& sink, const Ref& saved_root, const SegmentSet& avoided);
+
+  [[nodiscard]] bool done() const {
+    return stack_.empty() && batch_.empty() && counted_ == tree_.dropped.size();
+  }
+  // Saves about this many pages.
+  void step(size_t pages, const SpareThreads& threads);
+  // From 0 to 1.
+  [[nodiscard]] double progress() const {
+    return static_cast<double>(saved_) / static_cast<double>(pages_ + 1);
+  }
+
+  [[nodiscard]] const Tip::Capture& tree() const { return tree_; }
+  [[nodiscard]] const DroppedRecords& dropped() const { return dropped_; }
+
+ private:
+  struct Visit {
+    Ref ref;
+    size_t next_child;
+  };
+
+  void gather(size_t pages);
+  void save_batch(const SpareThreads& threads);
+
+  PageFile& file_;
+  const uint64_t pages_;
+  Tip::Capture tree_;
+  PageSaver saver_;
+  std::vector<Visit> stack_;
+  std::vector<Ref> batch_;
+  uint64_t saved_ = 0;
+  size_t counted_ = 0;
+  DroppedRecords dropped_;
+};
+
+}  // namespace tidemark

@@ -1,0 +1,42 @@
+// Empties the segments that are mostly unused. A pass walks the tree in key order and makes an unsaved copy
+// of each page that needs one of them, which the next checkpoint then writes elsewhere. It frees nothing
+// itself, so a mistake here costs only space. For the thread that checkpoints.
+#pragma once
+
+#include "store/tip.h"
+
+namespace tidemark {
+
+class Cleaner {
+ public:
+  Cleaner(PageFile& file, Tip& tip) : file_(file), tip_(tip) {}
+
+  // Call between checkpoints. `pass_saved` says that the header is of a tree from after the last pass. Begins
+  // another if there is too much waste, which with `tight` is less than usual.
+  void review(const SegmentUse& used, bool pass_saved, bool tight);
+  [[nodiscard]] bool walking() const { return walking_; }
+  // Whether it has a step to take before the next review. It adds only a share to a checkpoint of this size,
+  // unless there is far too much waste and nobody else needs the room.
+  [[nodiscard]] bool may_go_on(uint64_t checkpoint_pages, bool room_to_spare) const;
+  // Looks at about this many pages.
+  void step(size_t pages);
+  // The segments that are being emptied.
+  [[nodiscard]] const SegmentSet& victims() const { return victims_; }
+  [[nodiscard]] uint64_t pages_moved() const { return pages_moved_; }
+
+ private:
+  void choose_victims(const SegmentUse& used, const SegmentSet& candidates, uint64_t wanted_bytes);
+
+  PageFile& file_;
+  Tip& tip_;
+  SegmentSet victims_;
+  SegmentSet stuck_;  // a whole pass did not empty them, as when a page is damaged
+  Version oldest_birth_ = 0;
+  bool walking_ = false;
+  bool pressed_ = false;
+  std::string from_;
+  uint64_t moved_at_review_ = 0;
+  std::atomic<uint64_t> pages_moved_ = 0;
+};
+
+}  // namespace tidemark

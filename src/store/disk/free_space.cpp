@@ -1,0 +1,168 @@
+#include "store/disk/free_space.h"
+
+namespace tidemark {
+namespace {
+
+// Making many holes at once holds up the log's syncs.
+constexpr size_t kHolesPerCall = 64;
+
+}  // namespace
+
+FreeSpace::FreeSpace(File& file, Health& health, FileLayout layout, const SegmentSet& used,
+                     std::function<void(const SegmentSet&)> forget)
+    : file_(file),
+      health_(health),
+      layout_(layout),
+      forget_(std::move(forget)),
+      file_bytes_(file.size()),
+      busy_(used) {
+  for (Segment segment = 0; layout_.segment(segment).offset < file_bytes_; ++segment) {
+    if (!used.contains(segment)) spare_.insert(segment);
+  }
+}
+
+Segment FreeSpace::take(Generation made) {
+  std::unique_lock lock(mutex_);
+  if (spare_.size() == 0) {
+    lock.unlock();
+    sweep();
+    lock.lock();
+  }
+  // One that still occupies the disk comes first, so that a full disk is no obstacle.
+  const Segment segment = spare_.size() != 0 ? spare_.first() : busy_.first_absent();
+  if (layout_.segment(segment).end() > FileLayout::kLargestFile)
+    fail(Code::kNoSpace, "the data file has reached its limit of {} TiB", FileLayout::kLargestFile >> 40);
+  busy_.insert(segment);
+  unsettled_.insert(segment);
+  spare_.erase(segment);
+  if (segment >= made_.size()) made_.resize(segment + 1);
+  made_[segment] = made;
+  return segment;
+}
+
+void FreeSpace::set_made(Segment segment, Generation made) {
+  const std::lock_guard lock(mutex_);
+  made_.at(segment) = made;
+}
+
+void FreeSpace::take_all(const SegmentSet& segments) {
+  const std::lock_guard lock(mutex_);
+  busy_.insert(segments);
+  unsettled_.insert(segments);
+  spare_.erase(segments);
+}
+
+void FreeSpace::settle(const SegmentSet& segments) {
+  const std::lock_guard lock(mutex_);
+  unsettled_.erase(segments);
+}
+
+std::vector<RetiredSegment> FreeSpace::retire_all_but(const SegmentSet& needed) {
+  SegmentSet unneeded = settled();
+  unneeded.erase(needed);
+  std::vector<RetiredSegment> retired;
+  const std::lock_guard lock(mutex_);
+  retired_.insert(unneeded);
+  unneeded.for_each(
+      [&](Segment segment) { retired.push_back({segment, segment < made_.size() ? made_[segment] : 0}); });
+  return retired;
+}
+
+void FreeSpace::release(Segment segment) {
+  const std::lock_guard lock(mutex_);
+  TIDEMARK_CHECK(busy_.contains(segment));
+  unsettled_.erase(segment);
+  retired_.erase(segment);
+  released_.insert(segment);
+}
+
+void FreeSpace::sweep() {
+  const std::lock_guard sweeping(sweep_mutex_);
+  std::unique_lock lock(mutex_);
+  if (released_.size() == 0) return;
+  const SegmentSet swept = released_;
+  lock.unlock();
+  forget_(swept);
+  lock.lock();
+  released_.erase(swept);
+  busy_.erase(swept);
+  spare_.insert(swept);
+}
+
+void FreeSpace::shrink(uint64_t spare) {
+  std::unique_lock lock(mutex_);
+  if (spare_.size() + released_.size() <= spare + (spare == 0 ? 0 : busy_.size() / 64)) return;
+  lock.unlock();
+  sweep();
+  lock.lock();
+  // The lowest are taken first, so those are the ones to keep.
+  SegmentSet surplus = spare_;
+  Segment end = busy_.end();
+  lock.unlock();
+  for (uint64_t kept = 0; kept < spare && surplus.size() != 0; ++kept) {
+    end = std::max(end, surplus.first() + 1);
+    surplus.erase(surplus.first());
+  }
+
+  SegmentSet returned;
+  health_.attempt(Health::Writer::kPages, [&] {
+    if (const uint64_t bytes = layout_.segment(end).offset; bytes < file_bytes_) {
+      file_.truncate(bytes);
+      file_bytes_ = bytes;
+    }
+    size_t holes = 0;
+    surplus.for_each([&](Segment segment) {
+      if (segment < end && ++holes > kHolesPerCall) return;
+      if (segment < end) file_.discard(layout_.segment(segment).offset, layout_.segment(segment).size);
+      returned.insert(segment);
+    });
+  });
+  lock.lock();
+  spare_.erase(returned);
+}
+
+void FreeSpace::keep_only(Segment segment, const SegmentSet& blocks) {
+  const uint64_t block = layout_.block_bytes();
+  const Extent whole = layout_.segment(segment);
+  for (uint64_t start = whole.offset, end = start; start < whole.end(); start = end += block) {
+    while (end < whole.end() && !blocks.contains(end / block)) end += block;
+    if (end > start) health_.attempt(Health::Writer::kPages, [&] { file_.discard(start, end - start); });
+  }
+}
+
+bool FreeSpace::may_hold(Segment segment) const {
+  const std::lock_guard lock(mutex_);
+  return busy_.contains(segment);
+}
+
+void FreeSpace::grew_to(uint64_t bytes) {
+  const std::lock_guard lock(mutex_);
+  file_bytes_ = std::max<uint64_t>(file_bytes_, bytes);
+}
+
+SegmentSet FreeSpace::taken() const {
+  const std::lock_guard lock(mutex_);
+  SegmentSet taken = busy_;
+  taken.erase(retired_);
+  taken.erase(released_);
+  return taken;
+}
+
+SegmentSet FreeSpace::settled() const {
+  const std::lock_guard lock(mutex_);
+  SegmentSet settled = busy_;
+  for (const SegmentSet* others : {&unsettled_, &retired_, &released_}) settled.erase(*others);
+  return settled;
+}
+
+SegmentSet FreeSpace::retired() const {
+  const std::lock_guard lock(mutex_);
+  return retired_;
+}
+
+uint64_t FreeSpace::spare_bytes() const {
+  const std::lock_guard lock(mutex_);
+  return (spare_.size() + released_.size()) * layout_.segment_bytes();
+}
+
+}  // namespace tidemark

@@ -1,0 +1,69 @@
+// Which segments of the data file are free. One is taken by a writer, settled when a header has all of its
+// pages, retired when no header needs it, released when no snapshot does, and free once the caches have
+// forgotten it. Thread-safe.
+#pragma once
+
+#include <functional>
+
+#include "io/disk.h"
+#include "store/disk/health.h"
+#include "store/disk/segment_set.h"
+#include "store/generation.h"
+
+namespace tidemark {
+
+struct RetiredSegment {
+  Segment segment;
+  Generation made;  // no earlier snapshot can reach it
+};
+
+class FreeSpace {
+ public:
+  // `forget` is told of segments before they are used again.
+  FreeSpace(File& file, Health& health, FileLayout layout, const SegmentSet& used,
+            std::function<void(const SegmentSet&)> forget);
+
+  // The lowest free segment, for pages that no generation before `made` has.
+  Segment take(Generation made);
+  void set_made(Segment segment, Generation made);
+  void take_all(const SegmentSet& segments);
+  void settle(const SegmentSet& segments);
+  // Retires every segment that is settled and not needed.
+  std::vector<RetiredSegment> retire_all_but(const SegmentSet& needed);
+  void release(Segment segment);
+  // Gives some free space back to the file system if there is much more than `spare` segments of it.
+  // Nothing may be taken meanwhile.
+  void shrink(uint64_t spare);
+  // Gives the other blocks of a segment back to the file system. Nothing more may be written to it.
+  void keep_only(Segment segment, const SegmentSet& blocks);
+  void grew_to(uint64_t bytes);
+
+  [[nodiscard]] bool may_hold(Segment segment) const;
+  // Those that are taken, and not yet retired.
+  [[nodiscard]] SegmentSet taken() const;
+  [[nodiscard]] SegmentSet settled() const;
+  [[nodiscard]] SegmentSet retired() const;
+  // Of free segments that still occupy the disk.
+  [[nodiscard]] uint64_t spare_bytes() const;
+  [[nodiscard]] uint64_t file_bytes() const { return file_bytes_; }
+
+ private:
+  void sweep();
+
+  File& file_;
+  Health& health_;
+  FileLayout layout_;
+  std::function<void(const SegmentSet&)> forget_;
+  std::atomic<uint64_t> file_bytes_;
+
+  std::mutex sweep_mutex_;
+  mutable std::mutex mutex_;
+  SegmentSet busy_;  // all that are not free
+  SegmentSet unsettled_;
+  SegmentSet retired_;
+  SegmentSet released_;
+  SegmentSet spare_;
+  std::vector<Generation> made_;
+};
+
+}  // namespace tidemark

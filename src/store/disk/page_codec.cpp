@@ -1,0 +1,183 @@
+#include "store/disk/page_codec.h"
+
+#include <zdict.h>
+#include <zstd.h>
+
+namespace tidemark {
+namespace {
+
+constexpr PageCodec::Method kNone = 0;
+constexpr PageCodec::Method kPlain = 1;
+constexpr PageCodec::Method kFirstDictionary = 2;
+
+// Higher levels and larger dictionaries are slower and no better on single pages: journal/stored-pages.md.
+constexpr int kLevel = 1;
+constexpr size_t kLargestDictionary = 8192;
+constexpr size_t kSampleBytes = 512 << 10;
+constexpr size_t kMostSamples = 160;
+constexpr size_t kEveryNthIsTested = 5;
+// A trial takes as long as compressing a few thousand pages.
+constexpr uint64_t kShortestPause = 8192;
+constexpr uint64_t kLongestPause = 1 << 20;
+// Sampling moves on to another kind if this many pages go by without one of its own.
+constexpr uint64_t kPatience = 4096;
+
+template <auto kFree>
+struct Free {
+  void operator()(auto* object) const { kFree(object); }
+};
+
+// Returns the size, or that of `flat` if it does not repay unpacking the page at every read.
+size_t pack(const ZSTD_CDict* dictionary, Bytes flat, char* to) {
+  thread_local const std::unique_ptr<ZSTD_CCtx, Free<ZSTD_freeCCtx>> context(ZSTD_createCCtx());
+  const size_t most = flat.size() / 8 * 7;
+  const size_t size =
+      dictionary != nullptr
+          ? ZSTD_compress_usingCDict(context.get(), to, most, flat.data(), flat.size(), dictionary)
+          : ZSTD_compressCCtx(context.get(), to, most, flat.data(), flat.size(), kLevel);
+  return ZSTD_isError(size) == 0 ? size : flat.size();
+}
+
+// Empty if the samples give nothing to learn.
+std::string train(const std::vector<std::string>& samples, size_t bytes) {
+  std::string joined;
+  std::vector<size_t> sizes;
+  for (size_t i = 0; i < samples.size(); ++i) {
+    if (i % kEveryNthIsTested == 0) continue;
+    joined.append(samples[i]);
+    sizes.push_back(samples[i].size());
+  }
+  std::string dictionary(bytes, '\0');
+  const size_t size = ZDICT_trainFromBuffer(dictionary.data(), bytes, joined.data(), sizes.data(),
+                                            static_cast<unsigned>(sizes.size()));
+  dictionary.resize(ZDICT_isError(size) == 0 ? size : 0);
+  return dictionary;
+}
+
+}  // namespace
+
+struct PageCodec::Dictionary {
+  explicit Dictionary(std::string content)
+      : bytes(std::move(content)),
+        packer(ZSTD_createCDict(bytes.data(), bytes.size(), kLevel)),
+        unpacker(ZSTD_createDDict(bytes.data(), bytes.size())) {
+    if (!packer || !unpacker) fail(Code::kCorrupt, "a dictionary of the data file is damaged");
+  }
+
+  std::string bytes;
+  std::unique_ptr<ZSTD_CDict, Free<ZSTD_freeCDict>> packer;
+  std::unique_ptr<ZSTD_DDict, Free<ZSTD_freeDDict>> unpacker;
+};
+
+PageCodec::PageCodec(Geometry geometry) : geometry_(geometry) {}
+PageCodec::~PageCodec() = default;
+
+const PageCodec::Dictionary* PageCodec::dictionary_of(Method method) const {
+  const size_t index = method - size_t{kFirstDictionary};
+  return method >= kFirstDictionary && index < count_ ? dictionaries_.at(index).get() : nullptr;
+}
+
+PageCodec::Method PageCodec::compress(const Page& page, Bytes flat, std::string& out) {
+  Method method = kPlain;
+  // The pages above the leaves are mostly hashes.
+  if (page.level() == Page::kValueLevel || (page.is_leaf() && page.count() > 0)) {
+    Kind& kind = page.is_leaf() ? kinds_.at(static_cast<uint8_t>(page.key(0)[0]) % (kinds_.size() - 1))
+                                : kinds_.back();
+    ++pages_;
+    if (kind.pages++ >= kind.next_trial) sample(kind, flat);
+    method = kind.method;
+  }
+  const Dictionary* dictionary = dictionary_of(method);
+  const size_t start = out.size();
+  out.resize(start + flat.size());
+  const size_t size = pack(dictionary != nullptr ? dictionary->packer.get() : nullptr, flat, &out[start]);
+  out.resize(start + size);
+  if (size < flat.size()) return method;
+  flat.copy(&out[start], size);
+  return kNone;
+}
+
+bool PageCodec::expand(Method method, Bytes content, std::string& flat) const {
+  if (method == kNone) {
+    flat.assign(content);
+    return true;
+  }
+  const Dictionary* dictionary = dictionary_of(method);
+  const auto size = ZSTD_getFrameContentSize(content.data(), content.size());
+  if (size > geometry_.page_size || (method != kPlain && dictionary == nullptr)) return false;
+  thread_local const std::unique_ptr<ZSTD_DCtx, Free<ZSTD_freeDCtx>> context(ZSTD_createDCtx());
+  flat.resize(size);
+  return ZSTD_decompress_usingDDict(context.get(), flat.data(), size, content.data(), content.size(),
+                                    dictionary != nullptr ? dictionary->unpacker.get() : nullptr) == size;
+}
+
+// One kind is sampled at a time, which bounds the memory.
+void PageCodec::sample(Kind& kind, Bytes flat) {
+  std::unique_lock lock(mutex_);
+  if (kind.pages <= kind.next_trial) return;
+  if (sampled_ != &kind) {
+    if (sampled_ != nullptr && pages_ - sampled_at_ < kPatience) return;
+    samples_.clear();
+    sampled_ = &kind;
+  }
+  sampled_at_ = pages_;
+  samples_.emplace_back(flat);
+  if (samples_.size() < std::min(kMostSamples, kSampleBytes / geometry_.page_size)) return;
+  const std::vector<std::string> samples = std::exchange(samples_, {});
+  sampled_ = nullptr;
+  kind.next_trial = kind.pages + std::clamp<uint64_t>(3 * kind.pages, kShortestPause, kLongestPause);
+  lock.unlock();
+  kind.method = choose(samples);
+}
+
+PageCodec::Method PageCodec::choose(const std::vector<std::string>& samples) {
+  std::string scratch(geometry_.page_size, '\0');
+  const auto bytes_with = [&](const Dictionary* dictionary) {
+    size_t bytes = 0;
+    for (size_t i = 0; i < samples.size(); i += kEveryNthIsTested)
+      bytes += pack(dictionary != nullptr ? dictionary->packer.get() : nullptr, samples[i], scratch.data());
+    return bytes;
+  };
+  std::pair best(bytes_with(nullptr), kPlain);
+  for (Method method = kFirstDictionary; dictionary_of(method) != nullptr; ++method)
+    best = std::min(best, {bytes_with(dictionary_of(method)), method});
+  if (count_ == kMostDictionaries) return best.second;
+  std::string trained = train(samples, std::min<size_t>(kLargestDictionary, geometry_.page_size * size_t{2}));
+  if (trained.empty()) return best.second;
+  // A dictionary stays for good, so a new one has to be clearly better, and more so when there are many.
+  auto dictionary = std::make_unique<Dictionary>(std::move(trained));
+  if (bytes_with(dictionary.get()) * 100 > best.first * (95 - count_)) return best.second;
+  const std::lock_guard lock(mutex_);
+  return count_ < kMostDictionaries ? add(std::move(dictionary)) : best.second;
+}
+
+PageCodec::Method PageCodec::add(std::unique_ptr<Dictionary> dictionary) {
+  dictionaries_.at(count_) = std::move(dictionary);
+  return static_cast<Method>(kFirstDictionary + count_++);
+}
+
+std::vector<std::string> PageCodec::dictionaries() const {
+  std::vector<std::string> all(count_);
+  for (size_t i = 0; i < all.size(); ++i) all[i] = dictionaries_.at(i)->bytes;
+  return all;
+}
+
+void PageCodec::learn(const std::vector<std::string>& dictionaries) {
+  const std::lock_guard lock(mutex_);
+  while (count_ < dictionaries.size()) add(std::make_unique<Dictionary>(dictionaries[count_]));
+}
+
+void write_dictionaries(std::string& out, const std::vector<std::string>& dictionaries) {
+  put_varint(out, dictionaries.size());
+  for (const std::string& dictionary : dictionaries) put_sized(out, dictionary);
+}
+
+std::vector<std::string> read_dictionaries(ByteReader& reader) {
+  const uint64_t count = reader.varint();
+  if (count > PageCodec::kMostDictionaries) fail(Code::kCorrupt, "the data file has too many dictionaries");
+  std::vector<std::string> dictionaries(count);
+  for (std::string& dictionary : dictionaries) dictionary = reader.sized();
+  return dictionaries;
+}
+
+}  // namespace tidemark

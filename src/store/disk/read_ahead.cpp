@@ -1,0 +1,42 @@
+#include "store/disk/read_ahead.h"
+
+namespace tidemark {
+namespace {
+
+// A cheap disk moves about this much in the time of one operation.
+constexpr uint64_t kLongestGap = 40 << 10;
+// A split changes three neighbours, and is no walk.
+constexpr unsigned kShortestTrail = 3;
+constexpr uint64_t kFirstWindow = 32 << 10;
+constexpr unsigned kDoublings = 2;
+
+}  // namespace
+
+bool ReadAhead::note(Extent record) {
+  constexpr auto kRelaxed = std::memory_order_relaxed;
+  const Segment segment = layout_.segment_at(record.offset);
+  Trail& trail = trails_[segment % trails_.size()];
+  const uint64_t last_end = trail.last_end.load(kRelaxed);
+  const uint64_t asked_until = trail.asked_until.load(kRelaxed);
+  const bool near = record.offset + kLongestGap > last_end && record.offset < last_end + kLongestGap;
+  // A walk hints at records before it reads them, and threads that share it take turns.
+  if (record.offset < last_end && last_end - record.offset < layout_.segment_bytes() / 4)
+    return near && record.end() <= asked_until;
+  const unsigned length = near ? trail.length.load(kRelaxed) + 1 : 0;
+  trail.last_end.store(record.end(), kRelaxed);
+  trail.length.store(length, kRelaxed);
+  if (length < kShortestTrail) {
+    trail.asked_until.store(0, kRelaxed);
+    return false;
+  }
+  const uint64_t window = kFirstWindow << std::min((length - kShortestTrail) / 4, kDoublings);
+  const uint64_t from = std::max(asked_until, record.offset);
+  const uint64_t until = std::min(layout_.whole_blocks(from + window), layout_.segment(segment).end());
+  if (record.end() + window / 4 > asked_until && from < until) {
+    trail.asked_until.store(until, kRelaxed);
+    file_.prefetch(from, until - from);
+  }
+  return true;
+}
+
+}  // namespace tidemark

@@ -1,0 +1,66 @@
+#include "store/disk/record.h"
+
+#include "base/byte_patch.h"
+#include "page/geometry.h"
+
+namespace tidemark {
+namespace {
+
+using Checksum = uint32_t;
+constexpr size_t kWholeHeader = sizeof(Checksum) + sizeof(PageCodec::Method);
+constexpr size_t kPatchHeader = sizeof(Checksum) + sizeof(uint64_t);
+
+Checksum checksum_of(Bytes record, Place place) {
+  return crc32c(record.substr(sizeof(Checksum)), crc32c(bytes_of(place)));
+}
+
+ByteReader after_checksum(Bytes record) {
+  ByteReader reader(record);
+  reader.take(sizeof(Checksum));
+  return reader;
+}
+
+}  // namespace
+
+std::string whole_record(PageCodec& codec, const Page& page, Bytes flat) {
+  std::string record(kWholeHeader, '\0');
+  const PageCodec::Method method = codec.compress(page, flat, record);
+  store_fixed(&record[sizeof(Checksum)], method);
+  return record;
+}
+
+void expand_whole(const PageCodec& codec, Bytes record, std::string& flat) {
+  ByteReader reader = after_checksum(record);
+  const auto method = reader.fixed<PageCodec::Method>();
+  if (!codec.expand(method, reader.rest(), flat))
+    fail(Code::kCorrupt, "a record of the data file cannot be unpacked");
+}
+
+std::optional<std::string> patch_record(uint64_t earlier_where, Bytes earlier_flat, Bytes flat,
+                                        size_t most_bytes) {
+  std::string patch;
+  if (most_bytes <= kPatchHeader || !make_byte_patch(earlier_flat, flat, most_bytes - kPatchHeader, patch))
+    return std::nullopt;
+  std::string record(sizeof(Checksum), '\0');
+  put_fixed(record, earlier_where);
+  return record + patch;
+}
+
+uint64_t earlier_record(Bytes patch) { return after_checksum(patch).fixed<uint64_t>(); }
+
+void expand_patch(Bytes patch, Bytes earlier_flat, std::string& flat) {
+  ByteReader reader(patch);
+  reader.take(kPatchHeader);
+  if (!apply_byte_patch(earlier_flat, reader.rest(), Geometry::kLargestPage, flat))
+    fail(Code::kCorrupt, "a patch in the data file does not fit its page");
+}
+
+void seal_record(std::span<char> record, Place place) {
+  store_fixed(record.data(), checksum_of({record.data(), record.size()}, place));
+}
+
+bool is_sealed(Bytes record, Place place) {
+  return record.size() >= kWholeHeader && load_fixed<Checksum>(record.data()) == checksum_of(record, place);
+}
+
+}  // namespace tidemark

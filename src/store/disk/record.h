@@ -1,0 +1,27 @@
+// A page as the data file holds it: whole and compressed, or as a patch on an earlier record.
+// Both are made from the page's flat form: see page/page_image.h. Thread-safe.
+#pragma once
+
+#include <optional>
+#include <span>
+
+#include "store/disk/page_codec.h"
+
+namespace tidemark {
+
+// Never larger than a page.
+std::string whole_record(PageCodec& codec, const Page& page, Bytes flat);
+// Nothing if it would have more than `most_bytes`.
+std::optional<std::string> patch_record(uint64_t earlier_where, Bytes earlier_flat, Bytes flat,
+                                        size_t most_bytes);
+
+// Sets the checksum, which ties the record to its place.
+void seal_record(std::span<char> record, Place place);
+bool is_sealed(Bytes record, Place place);
+
+// These throw kCorrupt if the record makes no sense.
+void expand_whole(const PageCodec& codec, Bytes record, std::string& flat);
+uint64_t earlier_record(Bytes patch);
+void expand_patch(Bytes patch, Bytes earlier_flat, std::string& flat);
+
+}  // namespace tidemark

@@ -1,0 +1,93 @@
+#include "store/disk/record_file.h"
+
+#include <ranges>
+
+#include "store/disk/record.h"
+
+namespace tidemark {
+
+bool RecordFile::fill(Extent extent, const Reading& reading, std::span<char> into) {
+  const Access access = reading.access;
+  if (!waits_for_disk(access)) return file_.read_if_in_memory(extent.offset, into);
+  if (access == Access::kOnce || access == Access::kFromFile) read_ahead_.note(extent);
+  try {
+    if (access != Access::kFromDisk) return file_.read(extent.offset, into) == into.size();
+    if (reading.device == nullptr) return file_.read_from_device(extent.offset, into) == into.size();
+    return reading.device->read(extent).copy(into.data(), into.size()) == into.size();
+  } catch (const Error&) {
+    return false;  // An unreadable page is repaired like a wrong one.
+  }
+}
+
+bool RecordFile::read(StoredRecord& record, const Reading& reading) {
+  const Ref ref{.where = record.where};
+  record.cached = !ref.bare() && uses_cache(reading.access) && reading.copy == 0 &&
+                  cache_.find(ref.place(), record.bytes);
+  if (record.cached) return true;
+  if (reading.access == Access::kCachedOnly) return false;
+  const Extent extent = layout_.extent(record.where, reading.copy);
+  record.bytes.resize(extent.size);
+  return fill(extent, reading, record.bytes) && (ref.bare() || is_sealed(record.bytes, ref.place()));
+}
+
+bool RecordFile::read_chain(uint64_t where, const Reading& reading, Chain& chain) {
+  for (chain.clear(); chain.size() < kLongestChain; where = earlier_record(chain.back().bytes)) {
+    if (!read(chain.emplace_back(StoredRecord{.where = where}), reading)) return false;
+    if (!Ref{.where = where}.patch()) return true;
+  }
+  return false;
+}
+
+ChainPlaces RecordFile::trace(uint64_t where, Access access) {
+  ChainPlaces places{where};
+  while (Ref{.where = places.back()}.patch()) {
+    StoredRecord patch{.where = places.back()};
+    const bool cached = uses_cache(access) && cache_.peek(Ref{.where = patch.where}.place(),
+                                                          [&](Bytes bytes) { patch.bytes = bytes; });
+    if (places.size() == kLongestChain || !(cached || read(patch, {access})))
+      fail(Code::kCorrupt, "the data file is damaged at byte {}", layout_.extent(patch.where).offset);
+    places.push_back(earlier_record(patch.bytes));
+  }
+  return places;
+}
+
+void RecordFile::expand(std::span<const StoredRecord> chain, std::string& flat) const {
+  thread_local std::string earlier;
+  expand_whole(codec_, chain.back().bytes, flat);
+  for (const StoredRecord& patch : chain | std::views::reverse | std::views::drop(1)) {
+    earlier.swap(flat);
+    expand_patch(patch.bytes, earlier, flat);
+  }
+}
+
+void RecordFile::prefetch(uint64_t where) {
+  for (size_t length = 0; length < kLongestChain; ++length) {
+    const Ref ref{.where = where};
+    const auto go_down = [&](Bytes record) { where = ref.patch() ? earlier_record(record) : where; };
+    if (!cache_.peek(ref.place(), go_down)) break;
+    if (!ref.patch()) return;
+  }
+  if (const Extent extent = layout_.extent(where); !read_ahead_.note(extent))
+    file_.prefetch(extent.offset, extent.size);
+}
+
+void RecordFile::keep(std::span<const StoredRecord> records) {
+  for (const StoredRecord& record : records) {
+    if (const Ref ref{.where = record.where}; !record.cached && !ref.bare())
+      cache_.insert(ref.place(), record.bytes);
+  }
+}
+
+void RecordFile::write(uint64_t offset, Bytes bytes) {
+  health_.attempt(Health::Writer::kPages, [&] { file_.write(offset, bytes); });
+  unsynced_bytes_ += bytes.size();
+  bytes_written_ += bytes.size();
+}
+
+void RecordFile::sync() {
+  const std::lock_guard lock(sync_mutex_);
+  unsynced_bytes_ = 0;
+  health_.insist([&] { file_.sync(); });
+}
+
+}  // namespace tidemark

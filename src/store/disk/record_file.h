@@ -1,0 +1,78 @@
+// The data file as records: checked reads through their cache, and writes. Thread-safe.
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+
+#include "store/disk/device_reader.h"
+#include "store/disk/health.h"
+#include "store/disk/page_codec.h"
+#include "store/disk/read_ahead.h"
+#include "store/disk/record_cache.h"
+#include "store/page_source.h"
+
+namespace tidemark {
+
+struct StoredRecord {
+  uint64_t where = 0;
+  std::string bytes;
+  bool cached = false;
+};
+
+// All that one stored page needs: its patches, newest first, and then a whole record or a bare page.
+using Chain = boost::container::small_vector<StoredRecord, 4>;
+using ChainPlaces = boost::container::small_vector<uint64_t, 4>;
+
+struct Reading {
+  Access access;
+  unsigned copy = 0;
+  DeviceReader* device = nullptr;  // may stand in for the file, with kFromDisk
+};
+
+class RecordFile {
+ public:
+  static constexpr size_t kLongestChain = 32;
+
+  RecordFile(File& file, Health& health, Geometry geometry, size_t most_cached_bytes)
+      : file_(file),
+        health_(health),
+        layout_(geometry),
+        codec_(geometry),
+        cache_(most_cached_bytes),
+        read_ahead_(file, layout_) {}
+
+  // False if a record is damaged, or needs a wait that the access forbids.
+  bool read_chain(uint64_t where, const Reading& reading, Chain& chain);
+  // The Ref::where of each record in a chain. Reads only its patches, and throws kCorrupt if it cannot.
+  ChainPlaces trace(uint64_t where, Access access = Access::kOnce);
+  // The flat form of the page that the chain's first record makes. Throws kCorrupt.
+  void expand(std::span<const StoredRecord> chain, std::string& flat) const;
+  // Starts reading the first record of the chain that is not cached.
+  void prefetch(uint64_t where);
+  void keep(std::span<const StoredRecord> records);
+
+  void write(uint64_t offset, Bytes bytes);
+  void sync();
+  [[nodiscard]] uint64_t unsynced_bytes() const { return unsynced_bytes_; }
+  [[nodiscard]] uint64_t bytes_written() const { return bytes_written_; }
+
+  [[nodiscard]] const FileLayout& layout() const { return layout_; }
+  PageCodec& codec() { return codec_; }
+  RecordCache& cache() { return cache_; }
+  [[nodiscard]] DeviceReader device_reader(uint64_t window_bytes) const { return {file_, window_bytes}; }
+
+ private:
+  bool read(StoredRecord& record, const Reading& reading);
+  bool fill(Extent extent, const Reading& reading, std::span<char> into);
+
+  File& file_;
+  Health& health_;
+  FileLayout layout_;
+  PageCodec codec_;
+  RecordCache cache_;
+  ReadAhead read_ahead_;
+  std::mutex sync_mutex_;  // an error is reported to only one of two syncs that overlap
+  std::atomic<uint64_t> unsynced_bytes_ = 0;
+  std::atomic<uint64_t> bytes_written_ = 0;
+};
+
+}  // namespace tidemark

@@ -1,0 +1,27 @@
+// Adds up the records of pages that a tree no longer has, and takes them out of the caches.
+#pragma once
+
+#include "store/disk/page_file.h"
+
+namespace tidemark {
+
+struct DroppedRecords {
+  explicit DroppedRecords(Geometry geometry) : use(geometry) {}
+
+  // `still_needed` names the records that a newer page builds on.
+  void add(PageFile& file, uint64_t where, const auto& still_needed) {
+    file.cache().erase(Ref{.where = where}.place());
+    try {
+      for (const uint64_t record : file.count({.where = where}, use)) {
+        if (!still_needed(record)) file.records().cache().erase(Ref{.where = record}.place());
+      }
+    } catch (const Error&) {
+      leaked = true;
+    }
+  }
+
+  SegmentUse use;
+  bool leaked = false;  // damage hid some
+};
+
+}  // namespace tidemark
