@@ -20,6 +20,7 @@ struct Options {
   Effort effort = Effort::kNormal;
   double shifts = 1;
   std::vector<unsigned> step_ms{50, 1000};
+  std::vector<unsigned> composed{1};
   unsigned live_seconds = 10;
   bool values_from_base = true;
   bool cold = false;
@@ -39,6 +40,7 @@ struct Cost {
   double pack = 0;
   double unpack = 0;
   double rebuild = 0;
+  double hash = 0;  // but for staged pages, which are hashed as they are built
 };
 
 class Run {
@@ -60,7 +62,9 @@ class Run {
       chill(follower_, "follower");
     }
     stage("catch-up", base);
-    for (const unsigned step_ms : options_.step_ms) follow(step_ms);
+    for (const unsigned step_ms : options_.step_ms) {
+      for (const unsigned composed : options_.composed) follow(step_ms, composed);
+    }
   }
 
  private:
@@ -112,46 +116,65 @@ class Run {
     }
   }
 
-  Target transfer(Encoder encoder, const Snapshot& target, Draft& draft, Cost& cost) const {
-    const Digest expected = target.root_hash();
-    Rebuilder rebuilder(draft);
-    while (!encoder.done()) {
-      const Chunk chunk = timed(cost.encode, [&] { return encoder.next(); });
-      const std::string packed = timed(cost.pack, [&] { return pack(chunk.raw, options_.effort); });
-      const std::string raw = timed(cost.unpack, [&] { return unpack(packed); });
-      timed(cost.rebuild, [&] { return rebuilder.apply(raw), true; });
-      cost.pages += chunk.pages;
-      cost.raw_bytes += raw.size();
-      cost.packed_bytes += packed.size();
-    }
-    TIDEMARK_CHECK(timed(cost.rebuild, [&] { return hash_of(rebuilder.root()); }) == expected);
-    return {rebuilder.root(), target.label()};
+  std::string next_chunk(Encoder& encoder, Cost& cost) const {
+    const Chunk chunk = timed(cost.encode, [&] { return encoder.next(); });
+    const std::string packed = timed(cost.pack, [&] { return pack(chunk.raw, options_.effort); });
+    cost.pages += chunk.pages;
+    cost.raw_bytes += chunk.raw.size();
+    cost.packed_bytes += packed.size();
+    return timed(cost.unpack, [&] { return unpack(packed); });
+  }
+
+  Target checked(const Ref& root, const Snapshot& target, Cost& cost) const {
+    TIDEMARK_CHECK(timed(cost.hash, [&] { return hash_of(root); }) == target.root_hash());
+    return {root, target.label()};
   }
 
   void stage(Bytes name, Version floor) {
     const SnapshotPtr target = commit_group();
+    static_cast<void>(target->root_hash());
     Cost cost;
-    follower_->finish_staging(
-        transfer({target, Floors(floor), options_.limits}, *target, follower_->stage(), cost));
+    Rebuilder rebuilder(follower_->stage());
+    for (Encoder encoder(target, Floors(floor), options_.limits); !encoder.done();) {
+      const std::string raw = next_chunk(encoder, cost);
+      timed(cost.rebuild, [&] { return rebuilder.apply(raw), true; });
+    }
+    follower_->finish_staging(checked(rebuilder.root(), *target, cost));
     report(name, cost, 1e6, "MB", 1, "s");
   }
 
-  void follow(unsigned step_ms) {
+  void make_step(unsigned step_ms, std::vector<std::string>& chunks, Cost& cost) {
+    const SnapshotPtr base = primary_->current();
+    run_commits(workload_->full_rate() * step_ms / 1000);
+    const SnapshotPtr target = commit_group();
+    static_cast<void>(target->root_hash());
+    Encoder encoder = options_.values_from_base ? Encoder(target, base, options_.limits)
+                                                : Encoder(target, Floors(base->version()), options_.limits);
+    while (!encoder.done()) chunks.push_back(next_chunk(encoder, cost));
+  }
+
+  void follow(unsigned step_ms, unsigned composed) {
     Cost cost;
-    for (unsigned ms = 0; ms < options_.live_seconds * 1000; ms += step_ms) {
-      const SnapshotPtr base = primary_->current();
-      run_commits(workload_->full_rate() * step_ms / 1000);
-      const SnapshotPtr target = commit_group();
-      Encoder encoder = options_.values_from_base ? Encoder(target, base, options_.limits)
-                                                  : Encoder(target, Floors(base->version()), options_.limits);
-      follower_->apply_step("step",
-                            [&](Draft& draft) { return transfer(std::move(encoder), *target, draft, cost); });
+    unsigned ms = 0;
+    for (; ms < options_.live_seconds * 1000; ms += step_ms * composed) {
+      std::vector<std::string> chunks;
+      for (unsigned step = 0; step < composed; ++step) make_step(step_ms, chunks, cost);
+      const auto build = [&](Draft& draft) {
+        auto rebuilder = std::make_unique<Rebuilder>(draft);
+        for (const std::string& raw : chunks) {
+          if (rebuilder->done()) rebuilder = std::make_unique<Rebuilder>(draft, rebuilder->root());
+          rebuilder->apply(raw);
+        }
+        return checked(rebuilder->root(), *primary_->current(), cost);
+      };
+      timed(cost.rebuild, [&] { return follower_->apply_step("step", build), true; });
       follower_->sync();
       while (follower_->maintain()) {
       }
     }
-    const double seconds = options_.live_seconds;
-    report(fmt::format("{} ms steps", step_ms), cost, seconds * 1e6 / 8, "Mbit/s", seconds, "cores");
+    cost.rebuild -= cost.hash;
+    const double seconds = ms / 1000.0;
+    report(fmt::format("{} x {} ms", composed, step_ms), cost, seconds * 1e6 / 8, "Mbit/s", seconds, "cores");
   }
 
   void report(Bytes name, const Cost& cost, double byte_unit, Bytes byte_name, double time_unit,
@@ -161,8 +184,8 @@ class Run {
     fmt::print("{:14} {:8.3f} {:6} {:.2f}x yardstick, raw {:7.2f}, {:7} pages; ", name,
                scaled(cost.packed_bytes), byte_name, scaled(cost.packed_bytes) / yardstick,
                scaled(cost.raw_bytes), cost.pages);
-    fmt::print("encode {:.3f} pack {:.3f} unpack {:.3f} rebuild {:.3f} {}\n", cost.encode / time_unit,
-               cost.pack / time_unit, cost.unpack / time_unit, cost.rebuild / time_unit, time_name);
+    fmt::print("encode {:.3f} pack {:.3f} unpack {:.3f} rebuild {:.3f} hash {:.3f} {}\n", cost.encode / time_unit,
+               cost.pack / time_unit, cost.unpack / time_unit, cost.rebuild / time_unit, cost.hash / time_unit, time_name);
     std::fflush(stdout);
   }
 
@@ -192,6 +215,7 @@ int main(int argc, char** argv) {
   app.add_option("--effort", options.effort, "0 fast, 1 normal, 2 best");
   app.add_option("--shifts", options.shifts);
   app.add_option("--step-ms", options.step_ms);
+  app.add_option("--compose", options.composed, "Steps that are applied as one")->check(CLI::PositiveNumber);
   app.add_option("--live-seconds", options.live_seconds);
   app.add_flag("!--no-base", options.values_from_base, "Encode live steps by stamps alone");
   app.add_flag("--cold", options.cold, "Read the catch-up's pages from the disk, and report elapsed time");
