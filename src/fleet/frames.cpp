@@ -73,6 +73,7 @@ auto fields(Is<CopyStart> auto& v) {
 }
 auto fields(Is<CopyCredit> auto& v) { return std::tie(v.serial, v.until); }
 auto fields(Is<CopyPiece> auto& v) { return std::tie(v.serial, v.piece); }
+auto fields(Is<StepToPass> auto& v) { return std::tie(v.lineage, v.step); }
 auto fields(Is<CopyEnd> auto& v) { return std::tie(v.serial); }
 
 // The fields that protocol 2 added to a record of protocol 1, sent after its others. They keep their defaults

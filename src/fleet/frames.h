@@ -265,11 +265,17 @@ struct CopyEnd {
   uint64_t serial = 0;
 };
 
+// A step for a relay's followers, which the relay cannot take now.
+struct StepToPass {
+  Lineage lineage;
+  Step step;
+};
+
 // A frame's first byte is its place in this list, so new kinds go at the end.
 using Frame = std::variant<Hello, Refusal, Welcome, Redirect, Ask, Answer, Ack, Report, Ping, Holders,
                            Question, Voucher, Pulse, NewLineage, Step, BodyStart, Piece, BodyLost,
                            RepairRequest, RepairReply, Revoked, Waiting, Members, Proof, MendRequest,
-                           MendReply, CopyRequest, CopyStart, CopyCredit, CopyPiece, CopyEnd, Move>;
+                           MendReply, CopyRequest, CopyStart, CopyCredit, CopyPiece, CopyEnd, Move, StepToPass>;
 
 Message encode_frame(const Frame& frame);
 // Throws Error(kCorrupt), or Error(kInvalid) for an unknown version.

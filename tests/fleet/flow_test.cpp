@@ -26,9 +26,9 @@ class FlowTest : public testing::Test {
 TEST_F(FlowTest, TheNextTargetIsChosenOnlyWhenBuffersAreNearlyEmpty) {
   flow.count_sent(6'000'000, now);
   drain(4'000'000, 900ms);
-  EXPECT_FALSE(flow.nearly_drained(now));
+  EXPECT_FALSE(flow.link_has_room());
   drain(4'000'000, 300ms);
-  EXPECT_TRUE(flow.nearly_drained(now));
+  EXPECT_TRUE(flow.link_has_room());
   EXPECT_FALSE(flow.underfed());
   EXPECT_LT(ack.received, flow.sent());
 }

@@ -42,7 +42,7 @@ TEST_F(Transfers, OneThatStallsWhileItsPagesAreReusedEndsExact) {
   expect_sound(cluster.follower());
 }
 
-TEST_F(Scenario, AFollowerThatIsTooSlowForStepsStaysInStepByBodies) {
+TEST_F(Scenario, AFollowerThatIsTooSlowForEachStepStaysInStep) {
   settings.commit_gap = 10ms;
   Cluster& cluster = begin();
   // Each version costs it more than twice the time between two.

@@ -21,7 +21,8 @@ Feed::Feed(const FleetContext& context, Link& link, Spools& spools, std::shared_
       follower_(hello.member.row.id),
       name_(printable(hello.member.row.name)),
       wake_(std::move(wake)),
-      flow_(context.tuning, hello.max_bytes_per_second, from_millis(hello.member.round_trip_ms)) {}
+      flow_(context.tuning, hello.max_bytes_per_second, from_millis(hello.member.round_trip_ms)),
+      has_followers_(hello.member.children > 0) {}
 
 void Feed::take(Ask ask) {
   leave_bodies();
@@ -31,7 +32,7 @@ void Feed::take(Ask ask) {
   active_ = ask.want.has_value();
   want_ = std::move(ask.want);
   fresh_ = ask.fresh;
-  held_ = ask.held;
+  held_ = steps_sent_ = ask.held;
   position_ = want_ ? want_->base : std::nullopt;
   lineage_sent_ = {};
   copy_asked_ = false;
@@ -46,7 +47,6 @@ void Feed::take(const Ack& ack) {
     const SentChunk passed = std::move(unapplied_.front());
     unapplied_.pop_front();
     passed.reader->pass(passed.chunk);
-    body_applied_ = context_.now();
   }
   pump();
 }
@@ -60,42 +60,41 @@ void Feed::source_cut_off() {
 }
 
 void Feed::pump() {
-  const size_t low_water = 2 * context_.tuning.piece_bytes;
   while (active_) {
-    if (link_.unsent_bytes() > 2 * low_water) return link_.notify_when_drained(low_water);
+    if (!link_takes_more()) return;
     if (const Instant allowed = flow_.next_send(); allowed > context_.now()) {
       if (std::exchange(wake_asked_, allowed) != allowed) wake_(allowed);
       return;
     }
-    if (!(sending_ ? send_piece() : send_next())) return;
+    if (!(sending_ ? send_piece() : send_next())) break;
   }
+  pass_steps();
 }
 
+bool Feed::link_takes_more() {
+  const size_t low_water = 2 * context_.tuning.piece_bytes;
+  if (link_.unsent_bytes() <= 2 * low_water) return true;
+  link_.notify_when_drained(low_water);
+  return false;
+}
+
+// A follower composes the steps that it is late with, so it gets them for as long as it has room.
 bool Feed::send_next() {
-  const bool bodies_only = outrun();
-  if (!flow_.nearly_drained(context_.now())) return false;
-  if (want_) return send_first();
-  if (bodies_only) {
-    // One body waits while another is applied, so each covers about the time that one takes.
-    if (!unapplied_.empty() && unapplied_.front().reader != unapplied_.back().reader) return false;
-    if (unapplied_.empty() && flow_.applied() < flow_.sent()) return false;
-  } else if (send_step()) {
-    return true;
-  }
-  return send_body(std::nullopt);
+  if (!flow_.window_open() || !flow_.link_has_room()) return false;
+  if (!want_ && send_step()) return true;
+  if (!flow_.keeps_up(context_.now())) return false;
+  return want_ ? send_first() : send_body(std::nullopt);
 }
 
-// Every step rewrites the pages above its leaves, where one body for many steps writes each page once.
-bool Feed::outrun() {
-  const Instant now = context_.now();
-  const Duration lag = context_.tuning.in_step_lag;
-  const Duration spell = 5 * lag;
-  // Once outrun, it goes back to steps only after a quiet spell, and leaves them before it is out of step.
-  const bool suspect = outrun_at_ && now - *outrun_at_ < 3 * spell;
-  const bool on_steps = !after_body_ && unapplied_.empty();
-  if (suspect ? flow_.backlog({}, now) >= lag / 8 : on_steps && flow_.backlog(body_applied_, now) >= lag)
-    outrun_at_ = now;
-  return outrun_at_ && now - *outrun_at_ < spell;
+// A relay that cannot take steps for itself, because it is late, full or in a body, still gets them for its
+// followers. They take only what its own data leaves of the link.
+void Feed::pass_steps() {
+  if (!has_followers_ || link_.protocol() < 2 || flow_.narrow() || !flow_.link_has_room()) return;
+  if (lane_->pace() != Duration::zero() || spacing_ != Duration::zero() || flow_.capped()) return;
+  for (const LiveStep* step = nullptr; (step = lane_->step_after(steps_sent_)) != nullptr && link_takes_more();) {
+    link_.send(encode_frame(StepToPass{*step->target.lineage, std::get<Step>(decode_frame(*step->frame))}));
+    steps_sent_ = step->target.version();
+  }
 }
 
 // The first transfer after an Ask must fit whatever the follower has staged or lost.
@@ -131,11 +130,7 @@ bool Feed::send_first() {
 
 bool Feed::send_step() {
   if (!position_ || spacing_ != Duration::zero()) return false;
-  // Seconds of steps take far longer to apply than one body does, and a long body has just left that gap.
-  // But no body can cover the steps that this node has yet to apply.
-  const Duration reach =
-      after_body_ ? context_.tuning.in_step_lag / 2 + lane_->lateness() : context_.tuning.ring_reach;
-  const LiveStep* step = lane_->step_from(position_->point(), reach);
+  const LiveStep* step = lane_->step_from(position_->point());
   if (step == nullptr) return false;
   // A step goes out whole, and a body in pieces.
   if (!flow_.cap_allows(step->frame->size(), std::max<Duration>(lane_->pace(), kLongestBurst))) return false;
@@ -144,7 +139,7 @@ bool Feed::send_step() {
     link_.send(encode_frame(NewLineage{*step->target.lineage}));
   send_data(step->frame);
   position_ = step->target;
-  after_body_ = false;
+  steps_sent_ = std::max(steps_sent_, position_->version());
   return true;
 }
 
@@ -184,7 +179,6 @@ std::shared_ptr<Body> Feed::queue_for(Need need) {
 void Feed::start_body(std::shared_ptr<Body> body, BodyStart start) {
   if (const Body::Part* part = body->part(start.first_chunk)) start.bytes_before = part->bytes_before;
   position_ = body->target();
-  after_body_ = true;
   copy_asked_ = false;
   sending_ =
       std::make_shared<BodyReader>(context_, std::move(body), follower_, start.first_chunk, flow_.narrow());

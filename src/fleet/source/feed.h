@@ -23,6 +23,7 @@ class Feed {
   void take(const Ack& ack);
   // Tells it that this source has no way to newer versions.
   void source_cut_off();
+  void set_has_followers(bool has) { has_followers_ = has; }
   // The next body is due now.
   void lift_pace() { next_body_ = {}; }
   // Sends what can be sent now. Call it when the link has drained, or the lane or a body has changed.
@@ -49,8 +50,9 @@ class Feed {
   bool send_body(const std::optional<Floors>& floors);
   bool send_piece();
 
-  // Whether the follower applies steps more slowly than they are made, and so should get bodies for now.
-  bool outrun();
+  void pass_steps();
+  // If not, pump() is called once it does.
+  bool link_takes_more();
   // Null if it must wait.
   std::shared_ptr<Body> queue_for(Need need);
   void start_body(std::shared_ptr<Body> body, BodyStart start);
@@ -69,20 +71,19 @@ class Feed {
   const std::string name_;
   const std::function<void(Instant)> wake_;
   Flow flow_;
+  bool has_followers_;
 
   uint64_t serial_ = 0;
   bool active_ = false;
   std::optional<Want> want_;  // until the first transfer for it begins
   bool fresh_ = false;
-  bool after_body_ = false;
   bool copy_asked_ = false;  // for the next body
   Version held_ = 0;
+  Version steps_sent_ = 0;  // to take or to pass on
   std::optional<Position> position_;
   Digest lineage_sent_{};
   Instant asked_;
   Instant next_body_;
-  Instant body_applied_;
-  std::optional<Instant> outrun_at_;
   std::optional<Instant> queued_at_;
   Instant next_excuse_;
   Instant wake_asked_;

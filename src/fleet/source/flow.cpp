@@ -62,16 +62,10 @@ bool Flow::in_flight_within(Duration time) const {
          bytes_per_second_ * to_seconds(time) + 2.0 * static_cast<double>(tuning_.piece_bytes);
 }
 
-bool Flow::nearly_drained(Instant now) const {
-  // A follower that applies slowly is better served by one larger step later than by a queue of small ones.
-  const bool keeps_up =
-      unapplied_.empty() || now - unapplied_.front().sent < round_trip_ + tuning_.in_step_lag;
-  return keeps_up && window_open() && in_flight_within(round_trip_ + tuning_.tick + tuning_.encode_lead);
-}
+bool Flow::link_has_room() const { return in_flight_within(round_trip_ + tuning_.tick + tuning_.encode_lead); }
 
-Duration Flow::backlog(Instant since, Instant now) const {
-  if (unapplied_.empty() || unapplied_.front().end > received_) return {};
-  return now - std::max(since, unapplied_.front().sent + round_trip_);
+bool Flow::keeps_up(Instant now) const {
+  return unapplied_.empty() || now - unapplied_.front().sent < round_trip_ + tuning_.in_step_lag;
 }
 
 bool Flow::underfed() const { return in_flight_within(round_trip_); }

@@ -26,14 +26,15 @@ class Flow {
   // Whether the follower has room for another chunk.
   [[nodiscard]] bool window_open() const { return sent_ - applied_ < tuning_.window_bytes; }
   // Whether what was sent is nearly through. Only then is the next target chosen, so that it is fresh.
-  [[nodiscard]] bool nearly_drained(Instant now) const;
-  // How long the follower has left data unapplied that it has received, counted from no earlier than `since`.
-  [[nodiscard]] Duration backlog(Instant since, Instant now) const;
+  [[nodiscard]] bool link_has_room() const;
+  // Whether the follower has applied all that is not recent. Until then, a body would go stale in its queue.
+  [[nodiscard]] bool keeps_up(Instant now) const;
   // Whether the link could carry more than it has been given.
   [[nodiscard]] bool underfed() const;
   // Whether the link, or the follower's cap, is so slow that the slowest packing saves time.
   [[nodiscard]] bool narrow() const;
   // Under the follower's cap on bytes.
+  [[nodiscard]] bool capped() const { return max_bytes_per_second_ != 0; }
   [[nodiscard]] Instant next_send() const { return next_send_; }
   [[nodiscard]] size_t piece_bytes() const;
   [[nodiscard]] bool cap_allows(size_t bytes, Duration time) const;

@@ -10,15 +10,22 @@ namespace tidemark {
 Lane::Lane(const FleetContext& context, Duration pace, bool forwarding, std::function<void()> changed)
     : context_(context), pace_(pace), forwarding_(forwarding), changed_(std::move(changed)) {}
 
-const LiveStep* Lane::step_from(const Point& base, Duration reach) const {
+const LiveStep* Lane::step_from(const Point& base) const {
   const auto found = steps_.find(base.version);
   if (found == steps_.end() || found->second.step.base != base) return nullptr;
-  return context_.now() - found->second.added <= reach + pace_ ? &found->second.step : nullptr;
+  return context_.now() - found->second.added <= context_.tuning.ring_reach + pace_ ? &found->second.step : nullptr;
+}
+
+const LiveStep* Lane::step_after(Version version) const {
+  for (auto found = steps_.lower_bound(version); found != steps_.end(); ++found) {
+    if (found->second.step.target.version() > version) return &found->second.step;
+  }
+  return nullptr;
 }
 
 Duration Lane::lateness() const {
-  if (!head_ || step_from(head_->position.point(), context_.tuning.ring_reach) == nullptr) return {};
-  return context_.now() - steps_.at(head_->position.version()).added;
+  const auto next = head_ ? steps_.lower_bound(head_->position.version()) : steps_.end();
+  return next == steps_.end() ? Duration() : context_.now() - next->second.added;
 }
 
 void Lane::advance(const SealedPtr& newest, bool following) {

@@ -22,9 +22,11 @@ class Lane : public std::enable_shared_from_this<Lane> {
 
   [[nodiscard]] const SealedPtr& head() const { return head_; }
   [[nodiscard]] Duration pace() const { return pace_; }
-  // Null if there is none, or if it has been waiting for longer than `reach` and a pace.
-  [[nodiscard]] const LiveStep* step_from(const Point& base, Duration reach) const;
-  // How long a relay has had the step after its head without applying it.
+  // Null if there is none, or if it is older than the ring's reach and a pace.
+  [[nodiscard]] const LiveStep* step_from(const Point& base) const;
+  // The first that begins at that version or later, or null.
+  [[nodiscard]] const LiveStep* step_after(Version version) const;
+  // How long a relay has had a step beyond its head without applying it, up to the ring's reach.
   [[nodiscard]] Duration lateness() const;
 
   // About what a follower has been sent, in all, to keep up with the lane. It wraps around.

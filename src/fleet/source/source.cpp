@@ -185,6 +185,7 @@ void Source::note(Child& child, Member member) {
   member.row.last_contact_ms = 0;
   clones_.see(member);
   child.member = std::move(member);
+  if (child.feed) child.feed->set_has_followers(child.member.children > 0);
   if (roster_.update(child.member)) upstream_.take(child.member);
 }
 

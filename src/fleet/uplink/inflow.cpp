@@ -88,6 +88,13 @@ void Inflow::take(Step& step, const Message& message) {
                .step = std::move(step.chunks)});
 }
 
+void Inflow::take(StepToPass& passed) {
+  const Point base = passed.step.base;
+  if (passed.step.chunks.empty() || base.none()) fail(Code::kCorrupt, "a step is out of place");
+  const Position target{passed.step.target, std::make_shared<const Lineage>(std::move(passed.lineage))};
+  events_.step_arrived({base, target, encode_frame(std::move(passed.step))});
+}
+
 void Inflow::take(BodyStart& start) {
   if (!taking_) return;
   if (body_) fail(Code::kCorrupt, "a body begins inside another");
@@ -159,8 +166,8 @@ void Inflow::finished(const Outcome& outcome, uint64_t mark) {
     // One bad chunk, or one that cannot even be unpacked, says nothing about the base.
     if (verdict == Verdict::kBadBody && !outcome.garbled && !outcome.part_kept) ++bad_bodies_;
     if (verdict == Verdict::kDiverged) forked_history_ = source_history_;
-    // A pause would let the source fill its window with chunks that are of no use now.
-    failures_ = outcome.part_kept ? 1 : failures_ + 1;
+    // A pause would let the source fill its window with chunks that are of no use now, in place of steps.
+    failures_ = outcome.part_kept || verdict == Verdict::kNoSpace ? 1 : failures_ + 1;
     stop_taking();
     intake_.clear();
     return events_.failed(outcome);

@@ -32,6 +32,7 @@ class Inflow {
   void take(const Answer& answer);
   void take(NewLineage& lineage);
   void take(Step& step, const Message& message);
+  void take(StepToPass& passed);
   void take(BodyStart& start);
   void take(Piece& piece, const Message& message);
   // Sends an acknowledgement if at least this many bytes lack one.

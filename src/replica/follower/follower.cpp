@@ -272,12 +272,22 @@ class FollowerEngine final : public Follower, public Engine, private Applier::Wo
   // Makes the tip durable and current, and shows it if the gate allows.
   std::optional<Outcome> settle_tip() override {
     try {
-      if (assembler_) publish();
+      if (!assembler_) return std::nullopt;
+      publish();
+      stall_.review(assembler_->staged_pages(), has_room_again());
     } catch (const Error& error) {
       return stall(error);
     }
-    if (assembler_) stall_.review(assembler_->staged_pages());
+    // Room can come back while no source has anything to try.
+    if (stall_.trial()) retry_alarm_.ring_within(tuning().retry_interval);
     return std::nullopt;
+  }
+
+  bool has_room_again() {
+    const std::optional<uint64_t> full_at = stall_.trial();
+    const uint64_t page_size = store().geometry().page_size;
+    return full_at && store().room_bytes() + assembler_->staged_pages() * page_size >=
+                          *full_at * page_size + stall_.report().needed_bytes;
   }
 
   void publish() {

@@ -17,10 +17,10 @@ Outcome Stall::begin(const Error& error, uint64_t needed_bytes) {
   return *outcome_;
 }
 
-void Stall::review(uint64_t staged_pages) {
+void Stall::review(uint64_t staged_pages, bool has_room) {
   if (outcome_) return;
   // Each try fills the same disk at a slightly different count.
-  if (full_at_ && staged_pages > *full_at_ + *full_at_ / 8 + kFewPages) full_at_.reset();
+  if (full_at_ && (has_room || staged_pages > *full_at_ + *full_at_ / 8 + kFewPages)) full_at_.reset();
   const std::lock_guard lock(mutex_);
   report_.takes_data = true;
   if (full_at_ || !report_.trouble) return;

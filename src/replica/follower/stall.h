@@ -22,7 +22,10 @@ class Stall {
   void lift() { outcome_.reset(); }
   // While another target is tried, the disk counts as full until that fits or has found more room.
   void set_full_at(std::optional<uint64_t> staged_pages) { full_at_ = staged_pages; }
-  void review(uint64_t staged_pages);
+  // After a try. `has_room` says that the rest of the body would fit now.
+  void review(uint64_t staged_pages, bool has_room);
+  // During such a try: the pages that were staged when the disk was full.
+  [[nodiscard]] std::optional<uint64_t> trial() const { return outcome_ ? std::nullopt : full_at_; }
 
   [[nodiscard]] Report report() const;
 

@@ -1,0 +1,107 @@
+// Followers and relays that apply steps more slowly than they are made.
+#include "fleet/frames.h"
+#include "sim/scenario.h"
+
+namespace tidemark::sim {
+namespace {
+
+class Late : public Scenario {
+ protected:
+  Late() { settings.readers_keep_versions = false; }
+
+  // Each record of its log then takes that long.
+  static void slow_down(Cluster& cluster, Machine& machine, Duration each) {
+    machine.disk.set_fault_hook([&cluster, each](const DiskOperation& operation) {
+      if (operation.kind == DiskOperation::Kind::kWrite && operation.path.contains("/log."))
+        cluster.scheduler.sleep(each);
+      return DiskFault::kNone;
+    });
+  }
+
+  // Two relays and a follower, one below the other, under steady commits.
+  Cluster& begin_chain() {
+    settings.followers = 3;
+    settings.relays = 2;
+    settings.fleet.window_bytes = 32 << 10;
+    Cluster& cluster = begin();
+    for (size_t index = 0; index < 3; ++index) {
+      cluster.follower(index).options.source = cluster.machines[index].address();
+      restart_cleanly(cluster.follower(index));
+    }
+    cluster.writer.resume();
+    cluster.run_for(5s);
+    return cluster;
+  }
+
+  // Returns the longest lag of the machine meanwhile.
+  static Duration run(Cluster& cluster, const Machine& machine, Duration time) {
+    Duration longest{};
+    for (const Instant end = cluster.clock.now() + time; cluster.clock.now() < end; cluster.run_for(50ms))
+      longest = std::max<Duration>(longest, 1ms * machine.status().lag_ms);
+    return longest;
+  }
+};
+
+TEST_F(Late, AFollowerComposesStepsAndCostsItsSourceNothing) {
+  Cluster& cluster = begin();
+  Machine& follower = cluster.follower();
+  cluster.writer.resume();
+  cluster.run_for(3s);
+  const uint64_t bodies = cluster.primary().status().bodies_encoded;
+  // Its lag follows the cost of one record, whatever the number of steps in it.
+  for (const Duration each : {100ms, 400ms, 1500ms}) {
+    slow_down(cluster, follower, each);
+    EXPECT_LT(run(cluster, follower, 10s), 4 * each + 500ms);
+  }
+  EXPECT_GT(run(cluster, follower, 3s), settings.fleet.in_step_lag);
+  follower.disk.set_fault_hook({});
+  cluster.run_for(2s);
+  EXPECT_LT(run(cluster, follower, 2s), 500ms);
+  EXPECT_EQ(cluster.primary().status().bodies_encoded, bodies);
+  converge();
+}
+
+TEST_F(Late, ARelayThatAppliesNothingHoldsUpNobodyBelowIt) {
+  Cluster& cluster = begin_chain();
+  Machine& relay = cluster.follower();
+  const uint64_t bodies = cluster.primary().status().bodies_encoded;
+  slow_down(cluster, relay, 15s);
+  EXPECT_LT(run(cluster, cluster.follower(2), 40s), 500ms);
+  EXPECT_GT(relay.status().lag_ms, 10'000);
+  relay.disk.set_fault_hook({});
+  EXPECT_LT(run(cluster, cluster.follower(2), 20s), 500ms);
+  EXPECT_GT(cluster.primary().status().bodies_encoded, bodies) << "it was never so late as to need a body";
+  EXPECT_EQ(relay.status().state, NodeState::kInStep);
+  EXPECT_EQ(relay.status().bodies_encoded, 0);
+  converge();
+}
+
+TEST_F(Late, NorDoesOneWhoseDiskIsFull) {
+  Cluster& cluster = begin_chain();
+  Machine& relay = cluster.follower();
+  relay.full = true;
+  relay.disk.set_capacity(relay.disk.bytes_in_use());
+  EXPECT_LT(run(cluster, cluster.follower(2), 40s), 500ms);
+  EXPECT_EQ(relay.status().state, NodeState::kNoSpace);
+  relay.disk.set_capacity(UINT64_MAX);
+  EXPECT_LT(run(cluster, cluster.follower(2), 10s), 500ms);
+  converge();
+}
+
+TEST_F(Late, OneThatFeedsNobodyIsSentNoStepToPassOn) {
+  Cluster& cluster = begin_chain();
+  unsigned passed = 0;
+  cluster.network.set_tamper([&](const std::string&, const std::string&, Message message) {
+    passed += std::holds_alternative<StepToPass>(decode_frame(*message)) ? 1 : 0;
+    return std::vector{message};
+  });
+  slow_down(cluster, cluster.follower(2), 15s);
+  EXPECT_GT(run(cluster, cluster.follower(2), 20s), 10s);
+  cluster.follower(2).disk.set_fault_hook({});
+  converge();
+  cluster.network.set_tamper({});
+  EXPECT_EQ(passed, 0U);
+}
+
+}  // namespace
+}  // namespace tidemark::sim
