@@ -91,7 +91,8 @@ bool Feed::send_next() {
 void Feed::pass_steps() {
   if (!has_followers_ || link_.protocol() < 2 || flow_.narrow() || !flow_.link_has_room()) return;
   if (lane_->pace() != Duration::zero() || spacing_ != Duration::zero() || flow_.capped()) return;
-  for (const LiveStep* step = nullptr; (step = lane_->step_after(steps_sent_)) != nullptr && link_takes_more();) {
+  for (const LiveStep* step = nullptr;
+       (step = lane_->step_after(steps_sent_)) != nullptr && link_takes_more();) {
     link_.send(encode_frame(StepToPass{*step->target.lineage, std::get<Step>(decode_frame(*step->frame))}));
     steps_sent_ = step->target.version();
   }

@@ -62,7 +62,9 @@ bool Flow::in_flight_within(Duration time) const {
          bytes_per_second_ * to_seconds(time) + 2.0 * static_cast<double>(tuning_.piece_bytes);
 }
 
-bool Flow::link_has_room() const { return in_flight_within(round_trip_ + tuning_.tick + tuning_.encode_lead); }
+bool Flow::link_has_room() const {
+  return in_flight_within(round_trip_ + tuning_.tick + tuning_.encode_lead);
+}
 
 bool Flow::keeps_up(Instant now) const {
   return unapplied_.empty() || now - unapplied_.front().sent < round_trip_ + tuning_.in_step_lag;

@@ -13,7 +13,8 @@ Lane::Lane(const FleetContext& context, Duration pace, bool forwarding, std::fun
 const LiveStep* Lane::step_from(const Point& base) const {
   const auto found = steps_.find(base.version);
   if (found == steps_.end() || found->second.step.base != base) return nullptr;
-  return context_.now() - found->second.added <= context_.tuning.ring_reach + pace_ ? &found->second.step : nullptr;
+  return context_.now() - found->second.added <= context_.tuning.ring_reach + pace_ ? &found->second.step
+                                                                                    : nullptr;
 }
 
 const LiveStep* Lane::step_after(Version version) const {

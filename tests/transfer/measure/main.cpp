@@ -184,8 +184,9 @@ class Run {
     fmt::print("{:14} {:8.3f} {:6} {:.2f}x yardstick, raw {:7.2f}, {:7} pages; ", name,
                scaled(cost.packed_bytes), byte_name, scaled(cost.packed_bytes) / yardstick,
                scaled(cost.raw_bytes), cost.pages);
-    fmt::print("encode {:.3f} pack {:.3f} unpack {:.3f} rebuild {:.3f} hash {:.3f} {}\n", cost.encode / time_unit,
-               cost.pack / time_unit, cost.unpack / time_unit, cost.rebuild / time_unit, cost.hash / time_unit, time_name);
+    fmt::print("encode {:.3f} pack {:.3f} unpack {:.3f} rebuild {:.3f} hash {:.3f} {}\n",
+               cost.encode / time_unit, cost.pack / time_unit, cost.unpack / time_unit,
+               cost.rebuild / time_unit, cost.hash / time_unit, time_name);
     std::fflush(stdout);
   }
 
