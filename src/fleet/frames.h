@@ -272,10 +272,11 @@ struct StepToPass {
 };
 
 // A frame's first byte is its place in this list, so new kinds go at the end.
-using Frame = std::variant<Hello, Refusal, Welcome, Redirect, Ask, Answer, Ack, Report, Ping, Holders,
-                           Question, Voucher, Pulse, NewLineage, Step, BodyStart, Piece, BodyLost,
-                           RepairRequest, RepairReply, Revoked, Waiting, Members, Proof, MendRequest,
-                           MendReply, CopyRequest, CopyStart, CopyCredit, CopyPiece, CopyEnd, Move, StepToPass>;
+using Frame =
+    std::variant<Hello, Refusal, Welcome, Redirect, Ask, Answer, Ack, Report, Ping, Holders, Question,
+                 Voucher, Pulse, NewLineage, Step, BodyStart, Piece, BodyLost, RepairRequest, RepairReply,
+                 Revoked, Waiting, Members, Proof, MendRequest, MendReply, CopyRequest, CopyStart, CopyCredit,
+                 CopyPiece, CopyEnd, Move, StepToPass>;
 
 Message encode_frame(const Frame& frame);
 // Throws Error(kCorrupt), or Error(kInvalid) for an unknown version.
