@@ -99,5 +99,31 @@ INSTANTIATE_TEST_SUITE_P(DISABLED_Of999, Healing,
                          testing::Values(Case{699, 300, 6s, 1, 1, 4}, Case{699, 300, 0s, 2, 1, 4},
                                          Case{699, 300, 6s, 3, 5, 4}));
 
+using Lateness = Scenario;
+
+TEST_F(Lateness, AFollowerThatIsLateByItsOwnDiskKeepsItsLateRelay) {
+  settings.relays = 1;
+  settings.followers = 3;
+  settings.fleet.max_children = 2;
+  Cluster& cluster = begin();
+  cluster.run_for(5s);
+  Machine& relay = cluster.follower(0);
+  const size_t below = cluster.follower(1).status().source == relay.address() ? 1 : 2;
+  Machine& slow = cluster.follower(below);
+  ASSERT_EQ(slow.status().source, relay.address());
+
+  for (Machine* machine : {&relay, &slow}) {
+    machine->disk.set_wait([&](DiskOperation::Kind kind) {
+      if (kind == DiskOperation::Kind::kSync) cluster.scheduler.sleep(2500ms);
+    });
+  }
+  cluster.writer.resume();
+  ASSERT_TRUE(cluster.run_until([&] {
+    return relay.status().state == NodeState::kCatchingUp && slow.status().state == NodeState::kCatchingUp;
+  }));
+  cluster.stop(cluster.follower(3 - below), Stop::kClean);  // so that the primary has room
+  EXPECT_FALSE(cluster.run_until([&] { return slow.status().source != relay.address(); }, 30s));
+}
+
 }  // namespace
 }  // namespace tidemark::sim
