@@ -16,4 +16,4 @@ Only the last was built, so there are no timings to compare.
 
 **What remains.** A page can rot on disk while its cached copy takes commits. A crash before the next checkpoint then
 leaves a log that cannot be replayed. Closing that gap would mean logging each page's image at its first change,
-which was not tried. Fetching the page at recovery would not do: followers have applied those commits, and dropped it. The remedy is to promote a follower.
+which was not tried. The primary now [mends itself](mending-the-log.md) from a follower instead.

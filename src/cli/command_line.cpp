@@ -216,6 +216,16 @@ void add_recovery_commands(App& root) {
   }
 }
 
+void add_give_up_command(App& root) {
+  auto [app, command] =
+      add_command(root, "give-up", run_give_up, "Delete the keys of a page that nothing can mend",
+                  "tidemark give-up hq:7379\ntidemark give-up hq:7379 3fa9c01e77b2");
+  add_text(app, "address", "ADDR", command.remote.address, "The primary's client address")->required();
+  app.add_option("pages", command.pages, "As its status names them; with none, they are only listed")
+      ->type_name("PAGE");
+  add_access(app, command.remote);
+}
+
 void add_token_commands(App& root) {
   App& token = *root.add_subcommand("token", "Issue or revoke a follower's token")->require_subcommand(1);
   const auto add_shared = [](App& app, TokenCommand& command) {
@@ -329,6 +339,7 @@ int run_command_line(int argc, const char* const* argv) {
   root.require_subcommand(0, 1);
   add_node_commands(root);
   add_recovery_commands(root);
+  add_give_up_command(root);
   add_token_commands(root);
   add_group_commands(root);
   add_delta_commands(root);

@@ -127,6 +127,11 @@ struct GroupCommand {
   std::string member;
 };
 
+struct GiveUpCommand {
+  Remote remote;
+  std::vector<std::string> pages;
+};
+
 struct ImportCommand : FileCommand {
   std::string format;      // empty to go by the file's ending
   std::string key_column;  // empty for records with the fields key and value
@@ -169,6 +174,7 @@ void run_issue_token(const TokenCommand& command);
 void run_revoke_token(const TokenCommand& command);
 void run_switchover(const GroupCommand& command);
 void run_remove_member(const GroupCommand& command);
+void run_give_up(const GiveUpCommand& command);
 void run_import(const ImportCommand& command);
 void run_export(const ExportCommand& command);
 void run_diff(const DiffCommand& command);

@@ -81,7 +81,9 @@ auto fields(Is<CopyEnd> auto& v) { return std::tie(v.serial); }
 void added_fields(Is<Step> auto& v) = delete;
 void added_fields(Is<Piece> auto& v) = delete;
 auto added_fields(Is<Member> auto& v) { return std::tie(v.quiet_ms, v.run, v.row.link, v.anchored); }
-auto added_fields(Is<Pulse> auto& v) { return std::tie(v.clones); }
+auto added_fields(Is<Pulse> auto& v) { return std::tie(v.clones, v.trouble); }
+auto added_fields(Is<RepairRequest> auto& v) { return std::tie(v.older_will_do); }
+auto added_fields(Is<RepairReply> auto& v) { return std::tie(v.older); }
 auto added_fields(Is<Hello> auto& v) { return std::tie(v.members_held); }
 
 template <class T>

@@ -108,7 +108,8 @@ struct Holders {
 
 struct RepairReply {
   uint64_t serial = 0;
-  std::string chunk;  // packed; empty in the last reply
+  std::string chunk;   // packed; empty in the last reply
+  bool older = false;  // the chunks are instead the pieces of a proof of older records
 };
 
 // From a source.
@@ -152,7 +153,8 @@ struct Pulse {
   uint32_t sync_followers = 0;
   uint64_t round_trip_ms = 0;  // as in Member
   std::vector<uint64_t>
-      clones;  // the runs that share their id with another follower, and must take a new one
+      clones;           // the runs that share their id with another follower, and must take a new one
+  std::string trouble;  // that keeps the primary from shipping
 };
 
 // For the Step frames that follow.
@@ -198,6 +200,7 @@ struct Proof {
 struct RepairRequest {
   uint64_t serial = 0;
   Damage damage;
+  bool older_will_do = false;
 };
 
 // The members that changed after serial `since` of the same edition, or with 0 all of them. Only a node that

@@ -26,6 +26,11 @@ Lineage Lineage::with(const Epoch& epoch) const {
   return Lineage(std::move(epochs));
 }
 
+Lineage Lineage::with_run(uint64_t id, Version last, Version spent) const {
+  if (spent <= last) return with({id, last, last + 1});
+  return with({Epoch::kSkipped, last, last + 1}).with({id, spent, spent + 1});
+}
+
 Lineage Lineage::up_to(Version version) const {
   return Lineage({epochs_.begin(), std::ranges::upper_bound(epochs_, version, {}, &Epoch::first)});
 }

@@ -39,6 +39,8 @@ class Lineage {
   // With one more epoch. Any that made no version up to `epoch.after` is left out.
   // Throws Error(kCorrupt) if it does not fit.
   [[nodiscard]] Lineage with(const Epoch& epoch) const;
+  // With the epoch of a primary that starts at version `last`, and skips those up to `spent`.
+  [[nodiscard]] Lineage with_run(uint64_t id, Version last, Version spent) const;
   // The epochs that made the versions up to this one. A signed header names these, so that it depends on
   // its state alone.
   [[nodiscard]] Lineage up_to(Version version) const;

@@ -10,8 +10,7 @@
 
 #include "io/environment.h"
 #include "replica/carried/carried.h"
-#include "store/commit.h"
-#include "store/snapshot.h"
+#include "store/store.h"
 
 namespace tidemark {
 
@@ -62,14 +61,20 @@ class Node {
   // for its connected followers to hold its last version. Ends with the names of those that lack it.
   virtual void hand_over(std::move_only_function<void(std::vector<std::string>)> done) { done({}); }
 
-  // Both need a group's primary, and end with kReadOnly on a standby. The first makes that member the primary,
-  // or with no name the most advanced, and ends with its name once it has taken over.
-  virtual void switchover(const std::string& /*to*/, Done<std::string> done) { done(std::unexpected(no_group())); }
-  virtual void remove_member(const std::string& /*name*/, Done<void> done) { done(std::unexpected(no_group())); }
-  // Grows each time that this node stops being a group's primary. A client that connected before then may take
-  // it for the primary still, so close its connection. Cheap.
+  // Both need a group's primary, and end with kReadOnly on a standby. The first makes that member the
+  // primary, or with no name the most advanced, and ends with its name once it has taken over.
+  virtual void switchover(const std::string& /*to*/, Done<std::string> done) {
+    done(std::unexpected(no_group()));
+  }
+  virtual void remove_member(const std::string& /*name*/, Done<void> done) {
+    done(std::unexpected(no_group()));
+  }
+  // Grows each time that this node stops being a group's primary. A client that connected before then may
+  // take it for the primary still, so close its connection. Cheap.
   virtual uint64_t demotions() { return 0; }
 
+  // The pages that are known to be damaged.
+  virtual std::vector<Damage> damage() { return {}; }
   // Always answers. The fleet's rows are left out unless asked for.
   virtual NodeStatus status(bool with_fleet) = 0;
 

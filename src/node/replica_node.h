@@ -21,6 +21,7 @@ class ReplicaNode : public Node {
   void wait_version(Version version, Duration timeout, Done<Label> done) final {
     replica_->wait_version(version, timeout, std::move(done));
   }
+  std::vector<Damage> damage() final { return replica_->damage(); }
   void backup(Done<std::unique_ptr<Download>> done) final;
   void make_delta(std::string ticket, Done<std::unique_ptr<Download>> done) final {
     start_delta_file(*replica_, *workers_, ticket, std::move(done));

@@ -210,7 +210,7 @@ std::expected<void, Error> Engine::graft(const Damage& damage, const std::vector
     store_->sync();
     refresh_newest();
     ++repairs_;
-    spdlog::info("repaired a damaged page from another node");
+    spdlog::info("repaired a damaged page from a sound copy");
     review_damage();
     upkeep_alarm_.ring_within({});
     return {};

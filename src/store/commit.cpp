@@ -12,7 +12,8 @@ void Commit::add(const Operation& operation) {
     if (longest > kMaxKeyBytes + 1) {
       fail(Code::kInvalid, "a range's bound has {} bytes; the limit is {}", longest, kMaxKeyBytes + 1);
     }
-  } else if (operation.key.empty() || operation.key.size() > kMaxKeyBytes) {
+  } else if ((operation.key.empty() && operation.kind != Kind::kClearPage) ||
+             operation.key.size() > kMaxKeyBytes) {
     fail(Code::kInvalid, "a key has {} bytes; it must have 1 to {}", operation.key.size(), kMaxKeyBytes);
   } else if (operation.value.size() > kMaxValueBytes) {
     fail(Code::kInvalid, "a value has {} bytes; the limit is 16 MiB", operation.value.size());
@@ -31,11 +32,21 @@ void Commit::add(const Operation& operation) {
   put_sized(encoded_, operation.value);
 }
 
+void Commit::clear_page(const KeyRange& range, Version birth) {
+  add({Operation::Kind::kClearPage, range.low, std::string(bytes_of(birth)).append(range.high)});
+}
+
+KeyRange Operation::range() const {
+  ByteReader end(value);
+  if (kind == Kind::kClearPage) end.take(sizeof(Version));
+  return {std::string(key), std::string(end.rest())};
+}
+
 void Commit::set_id(Bytes token) { id_ = load_fixed<CommitId>(bytes_of(sha256({token})).data()); }
 
 Operation read_operation(ByteReader& reader) {
   const auto kind = reader.fixed<Operation::Kind>();
-  if (kind > Operation::Kind::kRequireAbsent) fail(Code::kCorrupt, "a commit has an unknown operation");
+  if (kind > Operation::Kind::kClearPage) fail(Code::kCorrupt, "a commit has an unknown operation");
   const Bytes key = reader.sized();
   return {kind, key, reader.sized()};
 }

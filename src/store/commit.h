@@ -7,17 +7,21 @@
 
 #include "base/bytes.h"
 #include "base/hash.h"
-#include "page/ref.h"
+#include "page/cell.h"
 
 namespace tidemark {
 
 constexpr size_t kMaxCommitBytes = size_t{64} << 20;  // of keys and values
 
 struct Operation {
-  enum class Kind : uint8_t { kPut, kErase, kEraseRange, kRequire, kRequireAbsent };
+  enum class Kind : uint8_t { kPut, kErase, kEraseRange, kRequire, kRequireAbsent, kClearPage };
   Kind kind;
   Bytes key;    // or a range's start
-  Bytes value;  // or a range's end
+  Bytes value;  // or a range's end, which for a page follows its birth
+
+  // Of a kEraseRange or a kClearPage.
+  [[nodiscard]] KeyRange range() const;
+  [[nodiscard]] Version page_birth() const { return ByteReader(value).fixed<Version>(); }
 };
 
 using CommitId = std::array<uint64_t, 2>;
@@ -29,6 +33,8 @@ class Commit {
   void erase(Bytes key) { add({Operation::Kind::kErase, key, {}}); }
   // From `start` up to but not including `end`. An empty bound is open.
   void erase_range(Bytes start, Bytes end) { add({Operation::Kind::kEraseRange, start, end}); }
+  // Erases the keys of one page without reading it, or else fails with kConflict. No condition may follow.
+  void clear_page(const KeyRange& range, Version birth);
   // Conditions see the operations before them. If one fails, the commit fails with kConflict.
   void require(Bytes key, Bytes value) { add({Operation::Kind::kRequire, key, value}); }
   void require_absent(Bytes key) { add({Operation::Kind::kRequireAbsent, key, {}}); }
@@ -53,7 +59,7 @@ class Commit {
   std::optional<CommitId> id_;
   std::optional<Version> since_;
   size_t payload_bytes_ = 0;
-  std::array<uint32_t, 5> counts_{};
+  std::array<uint32_t, 6> counts_{};
 };
 
 // Tells a resend from another commit with its id. Takes Commit::encoded().

@@ -18,7 +18,8 @@ void apply(TreeEditor& editor, const Operation& operation, std::string& erased) 
   const auto& [kind, key, value] = operation;
   if (kind == Kind::kPut) editor.put(key, value);
   if (kind == Kind::kErase) erased.push_back(editor.erase(key) ? '1' : '0');
-  if (kind == Kind::kEraseRange) editor.erase_range({std::string(key), std::string(value)});
+  if (kind == Kind::kEraseRange) editor.erase_range(operation.range());
+  if (kind == Kind::kClearPage) editor.clear_page(operation.range(), operation.page_birth());
 }
 
 void apply_within(size_t most_pages, const TreeChange& change, TreeEditor& editor, const Commit& commit,
@@ -45,7 +46,8 @@ void list_edits(const Commit& commit, Version version, std::string& erased, std:
 bool suits_helpers(std::span<const Commit> commits, Helpers helpers, size_t most_pages) {
   size_t edits = 0;
   for (const Commit& commit : commits) {
-    if (commit.has_conditions() || commit.count(Kind::kEraseRange) != 0) return false;
+    if (commit.has_conditions() || commit.count(Kind::kEraseRange) + commit.count(Kind::kClearPage) != 0)
+      return false;
     const size_t own_edits = commit.count(Kind::kPut) + commit.count(Kind::kErase);
     if (own_edits * kPagesPerEdit > most_pages) return false;
     edits += own_edits;
@@ -205,6 +207,10 @@ std::optional<Committer::Span> Committer::span_of(Bytes record) {
     return std::nullopt;
   const Label label = read_label(reader);
   return Span{label.version, label.version, label};
+}
+
+void Committer::read_operations(Bytes record, const std::function<void(const Operation&)>& visit) {
+  LoggedCommits(record).for_each([](Bytes, Bytes) {}, visit);
 }
 
 bool Committer::pass_over(Bytes record) {

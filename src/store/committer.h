@@ -30,6 +30,8 @@ class Committer {
     std::optional<Label> label;
   };
   static std::optional<Span> span_of(Bytes record);
+  // Of a record of commits.
+  static void read_operations(Bytes record, const std::function<void(const Operation&)>& visit);
 
  private:
   // kOldCommits is no longer written. It is a kCommits that holds no conflict.

@@ -27,11 +27,12 @@ void Recovery::replay(LogOffset start) {
 
 void Recovery::survey(LogGap& gap) {
   std::optional<LogOffset> first;
-  gap.unreadable = !log_.search_beyond_end([&](LogOffset offset, Bytes record) {
+  gap.unreadable = !log_.search(log_.end(), [&](LogOffset offset, Bytes record) {
     if (!first) first = offset;
     const auto span = Committer::span_of(record);
     if (span && gap.resumes_after == 0) gap.resumes_after = span->before;
     if (span && span->label) gap.later_labels.push_back(*span->label);
+    return true;
   });
   resumes_at_ = first.value_or(log_.end());
   // The record itself is sound, so any version that includes it will do.
@@ -46,11 +47,12 @@ void Recovery::replay_on() {
 Version Recovery::newest_unlogged(Version target) const {
   Version reached = tip_.current()->version();
   Version unlogged = 0;
-  log_.search_beyond_end([&](LogOffset /*offset*/, Bytes record) {
+  log_.search(log_.end(), [&](LogOffset /*offset*/, Bytes record) {
     const auto span = Committer::span_of(record);
-    if (!span || reached >= target) return;
-    if (span->before > reached) unlogged = std::min(span->before, target);
+    if (!span) return true;
+    if (reached < target && span->before > reached) unlogged = std::min(span->before, target);
     reached = std::max(reached, span->after);
+    return reached < target;
   });
   return reached < target ? target : unlogged;
 }

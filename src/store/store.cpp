@@ -111,6 +111,7 @@ class Store::Impl {
   Checkpointer checkpointer;
   std::unique_ptr<StagedTree> staging;
   std::atomic<bool> has_staging = false;
+  LogOffset old_log_start = log.start();
 
   std::mutex publish_mutex;
   std::mutex inspect_mutex;
@@ -291,6 +292,30 @@ std::vector<Damage> Store::damage() {
     }
   }
   return found;
+}
+
+void Store::keep_old_log(Version version, uint64_t most_bytes) {
+  const std::unique_lock lock(impl_->checkpoint_mutex, std::try_to_lock);
+  if (!lock) return;
+  const Manifest& saved = impl_->checkpointer.manifest();
+  LogOffset& start = impl_->old_log_start;
+  if (saved.label.version <= version) start = saved.log_start;
+  const bool fits = saved.log_start - start < most_bytes;
+  impl_->log.keep_from(fits ? start : UINT64_MAX);
+}
+
+bool Store::read_old_commits(Version after, Version last,
+                             const std::function<void(const Operation&)>& visit) {
+  Version reached = after;
+  impl_->log.search(0, [&](LogOffset /*offset*/, Bytes record) {
+    const auto span = Committer::span_of(record);
+    if (!span || span->label || span->after <= after) return true;
+    if (span->before != reached) return false;
+    Committer::read_operations(record, visit);
+    reached = span->after;
+    return reached < last;
+  });
+  return reached >= last;
 }
 
 VerifyReport Store::verify(const std::function<void(uint64_t)>& progress) {

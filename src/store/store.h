@@ -179,6 +179,13 @@ class Store {
   // kCorrupt. The version stays the same. It is durable and current after sync().
   void graft(const Damage& damage, const std::function<Ref(Draft&)>& build);
 
+  // Checkpoints keep the log's files from the last one at or before `version`, until that is more than
+  // `most_bytes`. Call it again and again, since each call goes by the checkpoints so far.
+  void keep_old_log(Version version, uint64_t most_bytes);
+  // Shows the operations of the commits after `after`, which ended a batch, up to the end of the batch of
+  // `last`. Returns whether the log's files still have them all.
+  bool read_old_commits(Version after, Version last, const std::function<void(const Operation&)>& visit);
+
   // Checks every page, the tree's structure, and the count of what each segment holds.
   // Writes nothing. No change may run meanwhile.
   VerifyReport verify(const std::function<void(uint64_t pages)>& progress = {});

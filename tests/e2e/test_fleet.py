@@ -85,8 +85,7 @@ def test_status_lists_the_fleet(lab, primary):
 def test_verify_finds_a_damaged_page(lab, primary):
     primary.put(records(200) | {b"marked": b"find this value" + os.urandom(3000)})
     primary.stop()
-    data = primary.directory / "data"
-    data.write_bytes(data.read_bytes().replace(b"find this value", b"find THAT value"))
+    primary.spoil_page(b"find this value")
     assert "damaged" in lab.run_on(primary, "verify", expect=3).stderr
 
 

@@ -309,27 +309,38 @@ def test_verify(lab, primary, follower, steps):
     assert "is sound" in follow(lab, steps, {"depot": follower})
 
 
-@procedure("A page that no follower has")
-def test_giving_up_a_page(lab, primary, follower, steps):
-    kept = {b"key/%04d" % n: os.urandom(200) for n in range(1000)}
-    follower.stop()
-    primary.put(kept | {b"key/0500": b"find this value in the file"})
+def lose_a_page(lab, primary):
+    kept = {b"key/%04d" % n: os.urandom(200) for n in range(1000)} | {b"key/0500": b"find this value"}
+    primary.put(kept)
     primary.stop()
-    data = primary.directory / "data"
-    data.write_bytes(data.read_bytes().replace(b"find this value", b"find THAT value"))
+    primary.spoil_page(b"find this value")
     assert '"key/0' in lab.run_on(primary, "verify", expect=3).stdout
     primary.start()
-    follower.start()
+    return kept
 
-    with pytest.raises(redis.ResponseError, match="CORRUPT"):
-        primary.call("COMMIT", "DELRANGE", "key/0500", "key/0501")
-    for start, end in (("key/0400", "key/0450"), ("key/0550", "key/0600")):
-        lab.run("export", primary.address, "--start", start, "--end", end, "--output", f"{end[4:]}.jsonl")
-    primary.call("COMMIT", "DELRANGE", "key/0400", "key/0600")
-    for saved in ("0450.jsonl", "0600.jsonl"):
-        lab.run("import", primary.address, saved)
-    follower.wait_version(primary.call("VERSION")[0])
-    assert follower.contents() == {key: kept[key] for key in kept if not b"key/0450" <= key < b"key/0550"}
+
+def test_a_page_that_no_follower_has_is_rebuilt(lab, primary, follower):
+    follower.wait_version(primary.put({b"key/0501x": b"only in the older copy"}))
+    follower.stop()
+    kept = lose_a_page(lab, primary) | {b"key/0501x": b"only in the older copy"}
+    follower.start().wait_version(primary.version())
+    assert follower.contents() == primary.contents() == kept
+
+
+@procedure("A page that no follower has")
+def test_giving_up_a_page(lab, primary, steps):
+    kept = lose_a_page(lab, primary)
+    follower = lab.follower(primary)
+    for node in (primary, follower):
+        wait_until(lambda: "tidemark give-up" in node.info()["state_reason"])
+    [[page, start, end, _]] = primary.call("DAMAGE")
+    assert page.decode() in follower.info()["state_reason"]
+    lab.run("give-up", primary.address, page.decode(), "0123456789ab", expect=2)
+
+    assert start.decode() in follow(lab, steps, {"primary": primary}, PAGE=page.decode())
+    follower.wait_version(primary.version())
+    assert follower.contents() == {key: kept[key] for key in kept if not start <= key < end}
+    assert len(kept) - len(follower.contents()) <= 20
     wait_until(lambda: primary.info()["damaged_ranges"] == "0")
 
 

@@ -121,6 +121,13 @@ class Node:
             self.process.pid, resource.RLIMIT_FSIZE, (size or resource.RLIM_INFINITY, resource.RLIM_INFINITY)
         )
 
+    def spoil_page(self, value):
+        """Damages a stopped node's page that holds this text, among values that do not compress."""
+        data = self.directory / "data"
+        stored = data.read_bytes()
+        assert value in stored
+        data.write_bytes(stored.replace(value, value.swapcase()))
+
     def is_frozen(self):
         states = Path(f"/proc/{self.process.pid}/task").glob("*/status")
         return all("(stopped)" in state.read_text() for state in states)

@@ -93,6 +93,8 @@ TEST_F(Regression, AFollowerPausesBetweenBodiesThatItsSourceCannotEncode) {
   for (uint64_t offset = size_of(primary) / 2; offset < size_of(primary); offset += 5 * page)
     primary.disk.rot(kData, offset + 20);
   cluster.network.set_conditions(follower.name, {});
+  // Or the primary would rebuild the pages from this follower's older copy.
+  cluster.network.set_protocol(follower.name, 1);
   cluster.start(primary);
   constexpr Duration kWatched = 30s;
   cluster.run_for(kWatched);

@@ -3,12 +3,33 @@
 #include <spdlog/spdlog.h>
 
 #include "fleet/source/encoding.h"
+#include "replica/primary/lost_page.h"
 
 namespace tidemark {
 namespace {
 
 // Both ends hold a repair in memory.
 constexpr size_t kMaxRepairBytes = size_t{256} << 20;
+constexpr size_t kProofPieceBytes = size_t{1} << 20;
+
+struct Found {
+  std::vector<std::string> chunks;
+  bool older = false;
+};
+
+Found find_repair(Replica& replica, const RepairRequest& request) {
+  const SealedPtr newest = replica.newest();
+  if (!newest) return {};
+  if (auto encoder = Encoder::for_damage(newest->snapshot, request.damage))
+    return {pack_whole(*encoder, replica, kMaxRepairBytes).value_or(std::vector<std::string>())};
+  if (!request.older_will_do || newest->position.version() >= request.damage.birth) return {};
+  const std::string proof =
+      prove_older_records(*newest->snapshot, newest->position, request.damage, kMaxCommitBytes);
+  Found found{.older = true};
+  for (size_t at = 0; at < proof.size(); at += kProofPieceBytes)
+    found.chunks.push_back(proof.substr(at, kProofPieceBytes));
+  return found;
+}
 
 }  // namespace
 
@@ -27,22 +48,18 @@ std::vector<std::string> unpack_repair(std::vector<std::string> chunks) {
 
 void answer_repair(const FleetContext& context, RepairRequest request,
                    std::function<void(RepairReply)> reply) {
-  using Chunks = std::vector<std::string>;
   context.offload(
-      context.workers,
-      [&context, damage = std::move(request.damage)] {
-        const SealedPtr newest = context.replica.newest();
-        auto encoder = newest ? Encoder::for_damage(newest->snapshot, damage) : std::nullopt;
-        return encoder ? pack_whole(*encoder, context.replica, kMaxRepairBytes).value_or(Chunks()) : Chunks();
-      },
-      [serial = request.serial, reply = std::move(reply)](std::expected<Chunks, Error> chunks) {
-        for (std::string& chunk : std::move(chunks).value_or(Chunks())) reply({serial, std::move(chunk)});
-        reply({serial, {}});
+      context.workers, [&context, request] { return find_repair(context.replica, request); },
+      [serial = request.serial, reply = std::move(reply)](std::expected<Found, Error> result) {
+        Found found = std::move(result).value_or(Found());
+        for (std::string& chunk : found.chunks) reply({serial, std::move(chunk)});
+        reply({serial, {}, found.older});
       });
 }
 
 void Mender::tick() {
-  if (grafting_ || context_.now() < due_) return;
+  const bool newcomer = !asked_ && source_.load() > last_round_.second && last_round_.first > 0;
+  if (grafting_ || (context_.now() < due_ && !newcomer)) return;
   if (asked_) ++failures_;
   ask();
 }
@@ -53,17 +70,28 @@ void Mender::ask() {
   bytes_ = 0;
   due_ = context_.now() + context_.tuning.report_interval;
   const std::vector<Damage> damage = context_.replica.damage();
-  if (damage.empty()) return;
-  // Each page is tried on every follower before the next page is, so that a lost one holds up no other.
-  const Damage& chosen = damage[failures_ / std::max(1U, source_.load()) % damage.size()];
-  if (!source_.send_to_one(RepairRequest{++serial_, chosen}, failures_)) return;
+  if (damage.empty()) {
+    last_round_ = {};
+    return;
+  }
+  const size_t holders = 1 + source_.load();
+  if (const std::pair round(damage.size(), source_.load()); std::exchange(last_round_, round) != round)
+    round_began_ = failures_;
+  // Each page is tried on every holder before the next page is, so that a lost one holds up no other.
+  const Damage& chosen = damage[failures_ / holders % damage.size()];
+  const RepairRequest request{++serial_, chosen, true};
+  if (const size_t turn = failures_ % holders; turn == 0) {
+    answer_repair(context_, request, [this](RepairReply reply) { take(std::move(reply)); });
+  } else if (!source_.send_to_one(request, turn)) {
+    return;
+  }
   asked_ = chosen;
   due_ = context_.now() + 4 * context_.tuning.silence_limit;
 }
 
 void Mender::take(RepairReply reply) {
   if (!asked_ || grafting_ || reply.serial != serial_) return;
-  if (reply.chunk.empty()) return chunks_.empty() ? give_up() : graft();
+  if (reply.chunk.empty()) return chunks_.empty() ? give_up() : reply.older ? rebuild() : graft();
   check_repair_size(bytes_ += reply.chunk.size());
   chunks_.push_back(std::move(reply.chunk));
   due_ = context_.now() + context_.tuning.drop_limit;
@@ -88,10 +116,45 @@ void Mender::graft() {
       });
 }
 
+void Mender::rebuild() {
+  grafting_ = true;
+  std::string proof;
+  for (const std::string& piece : std::exchange(chunks_, {})) proof += piece;
+  context_.offload(
+      context_.workers,
+      [this, page = *asked_, proof = std::move(proof)] { return primary_.rebuild(page, proof); },
+      [this, page = *asked_](std::expected<Commit, Error> commit) {
+        grafting_ = false;
+        give_up();
+        if (commit) return write_again(page, std::move(*commit));
+        if (std::exchange(last_failure_, commit.error().what()) != commit.error().what())
+          spdlog::warn("cannot rebuild a damaged page from a follower's older copy: {}",
+                       commit.error().what());
+      });
+}
+
+// It does not wait for the result, which may itself wait for followers that another page holds up.
+void Mender::write_again(const Damage& page, Commit commit) {
+  primary_.commit({std::move(commit)}, [this, page](const std::vector<CommitResult>& results) {
+    if (const auto& error = results.front().error) {
+      return spdlog::warn("cannot write a damaged page's records again: {}", error->what());
+    }
+    spdlog::info(
+        "version {} wrote the records of damaged page {} again, from a follower's older copy and the log",
+        results.front().version, page_name(page));
+    primary_.suspect(page.range.low);
+  });
+}
+
+// A page that nobody has is asked for less and less often, since each try costs a link and a search of the
+// log.
 void Mender::give_up() {
   ++failures_;
   asked_.reset();
-  due_ = context_.now() + context_.tuning.redial;
+  const size_t rounds =
+      (failures_ - round_began_) / (std::max<size_t>(last_round_.first, 1) * (1 + last_round_.second));
+  due_ = context_.now() +
+         std::min(context_.tuning.redial * (1 << std::min<size_t>(rounds, 8)), context_.tuning.drop_limit);
 }
 
 }  // namespace tidemark

@@ -1,9 +1,10 @@
 // A primary's damaged pages are mended from its followers, which need no trust: a page must have the hash
-// that its parent names. A follower mends its own by asking its source for a body with floor 0 on those
-// ranges.
+// that its parent names, and older records the root that the primary signed. A follower mends its own by
+// asking its source for a body with floor 0 on those ranges.
 #pragma once
 
 #include "fleet/source/source.h"
+#include "replica/primary/primary.h"
 
 namespace tidemark {
 
@@ -15,10 +16,11 @@ std::vector<std::string> unpack_repair(std::vector<std::string> chunks);
 void answer_repair(const FleetContext& context, RepairRequest request,
                    std::function<void(RepairReply)> reply);
 
-// On the primary. Asks one follower at a time for one damaged page, until there is none.
+// On the primary. Asks its own cache, and one follower at a time, for one damaged page, until there is none.
 class Mender {
  public:
-  Mender(const FleetContext& context, Source& source) : context_(context), source_(source) {}
+  Mender(const FleetContext& context, Primary& primary, Source& source)
+      : context_(context), primary_(primary), source_(source) {}
 
   void tick();
   void take(RepairReply reply);
@@ -26,9 +28,12 @@ class Mender {
  private:
   void ask();
   void graft();
+  void rebuild();
+  void write_again(const Damage& page, Commit commit);
   void give_up();
 
   const FleetContext& context_;
+  Primary& primary_;
   Source& source_;
   uint64_t serial_ = 0;
   size_t failures_ = 0;
@@ -37,6 +42,9 @@ class Mender {
   size_t bytes_ = 0;
   bool grafting_ = false;
   Instant due_;
+  std::pair<size_t, unsigned> last_round_;  // how many pages and followers there were
+  size_t round_began_ = 0;                  // at that many failures
+  std::string last_failure_;
 };
 
 }  // namespace tidemark

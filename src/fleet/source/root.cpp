@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/printable.h"
+#include "replica/primary/lost_page.h"
 
 namespace tidemark {
 
@@ -14,7 +15,7 @@ Root::Root(const FleetContext& context, Primary& primary, const std::string& add
       sync_followers_(sync_followers),
       revocations_(context),
       source_(context, revocations_, *this),
-      mender_(context, source_),
+      mender_(context, primary, source_),
       // The old primary must be reached within its roll call, whenever it starts.
       lookout_(context, source_.membership().known().primaries,
                {.unanswered = 2 * context.tuning.redial, .answered = context.tuning.drop_limit},
@@ -92,8 +93,10 @@ void Root::beat() {
   if (const SealedPtr newest = primary_.newest()) last_position_ = newest->position;
   // Asked for that many holders, every follower reports each version at once.
   const uint32_t holders = hand_over_ ? kMaxListItems : sync_followers_;
-  source_.broadcast(
-      {.heartbeat = primary_.heartbeat(), .footing = Footing::kInStep, .sync_followers = holders});
+  source_.broadcast({.heartbeat = primary_.heartbeat(),
+                     .footing = Footing::kInStep,
+                     .sync_followers = holders,
+                     .trouble = describe_lost_pages(primary_.damage())});
 }
 
 void Root::hand_over(std::move_only_function<void(HandOver::Lacking)> done) {

@@ -33,17 +33,22 @@ FollowerCondition condition_of(const LinkView& link, const ReplicaHealth& health
   if (health.condition == ReplicaHealth::Condition::kNoSpace)
     return {NodeState::kNoSpace, health.reason, lag};
   if (!link.divergence.empty()) return {NodeState::kDiverged, link.divergence, lag};
+  const auto held_up = [&](std::string reason) {
+    return reason.append(reason.empty() || link.trouble_above.empty() ? "" : "; ").append(link.trouble_above);
+  };
   if (!health.ready) {
     const bool explained = link.source.empty() && !link.trouble.empty();
-    return {NodeState::kLoading, explained ? health.reason + "; " + link.trouble : health.reason, lag};
+    return {NodeState::kLoading, held_up(explained ? health.reason + "; " + link.trouble : health.reason),
+            lag};
   }
-  if (link.source.empty()) return {NodeState::kOffline, link.trouble, lag};
+  if (link.source.empty()) return {NodeState::kOffline, held_up(link.trouble), lag};
   if (context.now() > link.hears_primary_until && link.transfer.kind == TransferKind::kNone) {
     return {NodeState::kOffline, fmt::format("its source, {}, has no word from the primary", link.source),
             lag};
   }
   const bool in_step = known && link.current_at && from_millis(lag) < context.tuning.in_step_lag + link.pace;
-  return {in_step ? NodeState::kInStep : NodeState::kCatchingUp, health.reason, lag};
+  if (in_step) return {NodeState::kInStep, health.reason, lag};
+  return {NodeState::kCatchingUp, held_up(health.reason), lag};
 }
 
 }  // namespace tidemark

@@ -21,10 +21,11 @@ struct LinkView {
   std::optional<Moment> committed_at;
   Version held = 0;  // the version that they are about
   TransferProgress transfer;
-  LinkFigures figures;     // as the source last gave them
-  std::string trouble;     // why it has no source
-  std::string divergence;  // set if its history is not the primary's
-  uint64_t refusals = 0;   // besides the engine's
+  LinkFigures figures;        // as the source last gave them
+  std::string trouble;        // why it has no source
+  std::string trouble_above;  // as in the last Pulse
+  std::string divergence;     // set if its history is not the primary's
+  uint64_t refusals = 0;      // besides the engine's
 };
 
 struct FollowerCondition {

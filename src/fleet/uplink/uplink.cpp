@@ -244,6 +244,7 @@ void Uplink::handle(Pulse& pulse) {
   if (pulse.footing != Footing::kInStep || (pulse.heartbeat && !behind)) excused_ = now;
   const bool holders_wanted_anew = pulse.sync_followers != above_.sync_followers;
   if (std::ranges::find(pulse.clones, run_) != pulse.clones.end()) take_new_id();
+  view_.trouble_above = pulse.trouble = plain_text(pulse.trouble);
   above_ = std::move(pulse);
   last_pulse_above_ = now;
   view_.depth = above_.path.size() + 1;

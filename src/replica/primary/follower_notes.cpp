@@ -61,6 +61,13 @@ std::vector<FollowerNote> FollowerNotes::all() {
   return all;
 }
 
+Version FollowerNotes::furthest() {
+  const std::lock_guard lock(mutex_);
+  Version furthest = 0;
+  for (const auto& [id, note] : notes_) furthest = std::max(furthest, note.shown.version);
+  return furthest;
+}
+
 void FollowerNotes::save() {
   if (const std::lock_guard lock(mutex_); !std::exchange(changed_, false)) return;
   std::string out;

@@ -20,6 +20,8 @@ class FollowerNotes {
   // Its own note, or else the furthest with its name.
   std::optional<FollowerNote> find(const Challenge& challenge);
   std::vector<FollowerNote> all();
+  // The newest version that any has shown, or 0.
+  Version furthest();
   // If anything has changed. One call at a time.
   void save();
 

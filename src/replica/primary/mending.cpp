@@ -12,6 +12,14 @@ LineagePtr lineage_in(const Label& label) { return Annex::of(label).value_or(Ann
 
 }  // namespace
 
+Error MendingStatus::refusal(std::string_view remedy) const {
+  if (!stuck) return {Code::kLoading, fmt::format("this primary is mending itself: {}", trouble)};
+  return {Code::kFenced,
+          fmt::format(
+              "this primary serves nothing: {}. It goes on by itself when one calls. If there is none, {}",
+              trouble, remedy)};
+}
+
 Mending::Mending(Store& store, Witness& witness, const PublicKey& key, const StoreOptions& options)
     : store_(store),
       witness_(witness),

@@ -16,6 +16,9 @@ struct MendingStatus {
   bool done = false;    // the store has everything that it can get, and takes changes
   bool stuck = false;   // the fleet has had its time, and has not sent what is missing
   std::string trouble;  // what that is
+
+  // What the primary answers until it is done.
+  [[nodiscard]] Error refusal(std::string_view remedy) const;
 };
 
 class Mending {

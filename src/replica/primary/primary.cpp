@@ -8,6 +8,7 @@
 #include "replica/node_files.h"
 #include "replica/primary/commit_pipeline.h"
 #include "replica/primary/follower_notes.h"
+#include "replica/primary/lost_page.h"
 #include "replica/primary/mending.h"
 #include "replica/start_up.h"
 
@@ -140,16 +141,14 @@ class PrimaryEngine final : public Primary, public Engine {
       look_at_data();
       return begin();
     }
-    const Error why =
-        status.stuck
-            ? Error(Code::kFenced,
-                    fmt::format("this primary serves nothing: {}. It goes on by itself when one "
-                                "calls. If there is none, {}",
-                                status.trouble, kRemedy))
-            : Error(Code::kLoading, fmt::format("this primary is mending itself: {}", status.trouble));
+    const Error why = status.refusal(kRemedy);
     if (std::string_view(why.what()) == refusal().what()) return;
     spdlog::log(status.stuck ? spdlog::level::err : spdlog::level::warn, "{}", why.what());
     withhold(why);
+  }
+
+  Commit rebuild(const Damage& page, Bytes proof) override {
+    return rebuild_lost_page(store(), database_key(), lineage_, page, proof);
   }
 
   void hear(std::string_view name, const Standing& standing) override {
@@ -202,17 +201,15 @@ class PrimaryEngine final : public Primary, public Engine {
   void begin() {
     if (!mending_ && decide_start(start_).action != Start::kFence) store().end_replay();
     const SnapshotPtr data = store().current();
-    lineage_ = *Annex::of(data->label()).value_or(Annex()).lineage;
-    Version last = data->version();
-    if (const Version spent = start_.witness.value_or(Testimony()).spent; spent > last) {
-      lineage_ = lineage_.with({Epoch::kSkipped, last, last + 1});
-      last = spent;
-      skips_to_ = spent + 1;
-    }
-    lineage_ = lineage_.with({environment().random.next(), last, last + 1});
+    const Version spent = start_.witness.value_or(Testimony()).spent;
+    lineage_ = Annex::of(data->label())
+                   .value_or(Annex())
+                   .lineage->with_run(environment().random.next(), data->version(), spent);
+    if (spent > data->version()) skips_to_ = spent + 1;
     begun_ = true;
     if (follow_decision() != Start::kFence) bear_witness(*data);
     seal();
+    keep_unshipped_log(store(), notes_.furthest(), tuning(), false);
     start_upkeep();
   }
 
@@ -317,6 +314,7 @@ class PrimaryEngine final : public Primary, public Engine {
   void prepare_to_stop() override {
     if (!showing()) return;
     const SnapshotPtr last = store().sync();
+    keep_unshipped_log(store(), notes_.furthest(), tuning(), true);
     store().relabel(label_for(database_key(), sign(*last), last->label().restore_id));
     store().sync();
   }
@@ -334,6 +332,7 @@ class PrimaryEngine final : public Primary, public Engine {
   }
 
   void review_role(const StoreStats& /*stats*/) override {
+    keep_unshipped_log(store(), notes_.furthest(), tuning(), false);
     const std::string why = hold_up();
     if (std::exchange(held_up_, !why.empty()) == !why.empty()) return;
     if (held_up_) {
@@ -346,6 +345,7 @@ class PrimaryEngine final : public Primary, public Engine {
   void add_role_health(ReplicaHealth& health) override {
     const std::string why = hold_up();
     health.awaiting_followers = !why.empty();
+    if (health.ready && health.damaged_ranges > 0) health.reason = describe_lost_pages(damage());
     if (health.reason.empty()) health.reason = why;
     // The store learns of room only by writing, and an idle primary writes nothing.
     const uint64_t needed = health.store.unsaved_bytes + options().store.log_segment_bytes;

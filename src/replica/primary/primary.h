@@ -49,6 +49,8 @@ class Primary : public virtual Replica {
   // confront() or stop_asking(), until that same thread tells it that the mending is done.
   virtual Mending* mending() = 0;
   virtual void note_mending(const MendingStatus& status) = 0;
+  // As rebuild_lost_page(). It reads the log, so call it on a thread that may wait.
+  virtual Commit rebuild(const Damage& page, Bytes proof) = 0;
   // Releases the acknowledgements that wait for followers, and moves the note. Cheap.
   virtual void hear(std::string_view name, const Standing& standing) = 0;
   virtual std::vector<FollowerNote> notes() = 0;

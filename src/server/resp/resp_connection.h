@@ -119,6 +119,8 @@ class RespConnection final : public Connection {
   void ticket(Arguments request);
   void delta(Arguments request);
   void token(Arguments request);
+  void damage(Arguments request);
+  void give_up(Arguments request);
 
   resp::RequestParser parser_;
   resp::Protocol protocol_ = resp::Protocol::kResp2;

@@ -1,5 +1,7 @@
-// The RESP commands behind the operator's tools: status, backups, delta files and tokens.
+// The RESP commands behind the operator's tools: status, backups, delta files, tokens and damage.
+#include "base/printable.h"
 #include "node/status.h"
+#include "replica/primary/lost_page.h"
 #include "server/resp/resp_connection.h"
 #include "server/status_report.h"
 
@@ -108,6 +110,39 @@ void RespConnection::token(Arguments request) {
   } else {
     fail(Code::kInvalid, "syntax error; write TOKEN ISSUE name or TOKEN REVOKE name");
   }
+}
+
+void RespConnection::damage(Arguments /*request*/) {
+  const std::vector<Damage> pages = context().node.damage();
+  resp::put_array(out(), pages.size());
+  for (const Damage& page : pages) {
+    resp::put_array(out(), 4);
+    for (const std::string& text : {page_name(page), page.range.low, page.range.high})
+      resp::put_bulk(out(), text);
+    resp::put_integer(out(), page.birth);
+  }
+}
+
+void RespConnection::give_up(Arguments request) {
+  const std::vector<Damage> pages = context().node.damage();
+  Commit commit;
+  for (size_t i = 1; i < request.size(); ++i) {
+    const auto page = std::ranges::find(pages, request[i], page_name);
+    if (page == pages.end()) {
+      fail(Code::kInvalid,
+           "{} is no damaged page of this node, perhaps since it was mended; nothing was given up",
+           printable(request[i].substr(0, 32)));
+    }
+    commit.clear_page(page->range, page->birth);
+  }
+  auto reply =
+      resume_with<Version>(or_error<Version>([this](Version made) { resp::put_integer(out(), made); }));
+  context().node.commit({std::move(commit)},
+                        [reply = std::move(reply)](std::vector<CommitResult> results) mutable {
+                          if (const auto& error = results.front().error)
+                            return reply(std::unexpected(*error));
+                          reply(results.front().version);
+                        });
 }
 
 }  // namespace tidemark::server

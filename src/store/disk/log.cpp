@@ -147,19 +147,22 @@ uint64_t Log::measure_torn_tail(Bytes rest) const {
   return zeros.find_first_not_of('\0') == Bytes::npos ? written : rest.size();
 }
 
-bool Log::search_beyond_end(const std::function<void(LogOffset, Bytes)>& visit) {
+bool Log::search(LogOffset start, const std::function<bool(LogOffset, Bytes)>& visit) {
+  std::unique_lock lock(segments_mutex_);
+  const std::deque<LogOffset> segments = segments_;
+  lock.unlock();
   bool readable = true;
-  for (auto segment = segments_.begin(); segment != segments_.end(); ++segment) {
-    if (segment + 1 != segments_.end() && segment[1] <= end_) continue;
+  for (auto segment = segments.begin(); segment != segments.end(); ++segment) {
+    if (segment + 1 != segments.end() && segment[1] <= start) continue;
     Salvaged file = salvage(*disk_.open(segment_path(stem_, *segment), Open::kRead));
-    readable &= file.unreadable_until == 0 || *segment + file.unreadable_until <= end_;
+    readable &= file.unreadable_until == 0 || *segment + file.unreadable_until <= start;
     // Trying to correct a header at every place would take too long.
     bool expected = true;
-    for (LogOffset offset = std::max<LogOffset>(end_, *segment); offset - *segment < file.content.size();) {
+    for (LogOffset offset = std::max(start, *segment); offset - *segment < file.content.size();) {
       const std::span rest = file.from(offset - *segment);
       const bool likely = expected || coder_.header_at({rest.data(), rest.size()}, offset);
       const auto record = likely ? coder_.read(rest, offset) : std::nullopt;
-      if (record) visit(offset, record->payload);
+      if (record && !visit(offset, record->payload)) return readable;
       offset += record ? record->header.size() : kRecordAlignment;
       expected = record.has_value();
     }
@@ -278,7 +281,7 @@ void Log::sync() {
 // By reference, because the lock guards the limit too.
 std::optional<Path> Log::take_file_before(const LogOffset& limit) {
   const std::lock_guard lock(segments_mutex_);
-  if (segments_.size() < 2 || segments_[1] > limit) return std::nullopt;
+  if (segments_.size() < 2 || segments_[1] > std::min(limit, kept_from_)) return std::nullopt;
   Path path = segment_path(stem_, segments_.front());
   segments_.pop_front();
   return path;
@@ -287,6 +290,16 @@ std::optional<Path> Log::take_file_before(const LogOffset& limit) {
 void Log::release(LogOffset start) {
   const std::lock_guard lock(segments_mutex_);
   surplus_before_ = std::exchange(needed_from_, start);
+}
+
+void Log::keep_from(LogOffset start) {
+  const std::lock_guard lock(segments_mutex_);
+  kept_from_ = start;
+}
+
+LogOffset Log::start() {
+  const std::lock_guard lock(segments_mutex_);
+  return segments_.empty() ? end() : segments_.front();
 }
 
 bool Log::remove_a_surplus_file() {

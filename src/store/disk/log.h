@@ -24,8 +24,9 @@ class Log {
   // taken. Throws kCorrupt if records that had been synced are missing.
   // Returns the size of the tail that cannot be read and may be torn: 0 if the log ends cleanly.
   uint64_t replay(LogOffset start, std::optional<LogOffset> stop, const Visit& visit);
-  // Shows each sound record from end() on, whatever lies between them. Returns whether the disk read it all.
-  bool search_beyond_end(const std::function<void(LogOffset, Bytes)>& visit);
+  // Shows each sound record from `start` on, whatever lies between them, until `visit` returns false. Returns
+  // whether the disk read it all. From any thread, though a file that is reused meanwhile makes it throw.
+  bool search(LogOffset start, const std::function<bool(LogOffset, Bytes)>& visit);
   // Drops all that follows end(), and makes all before it durable. Call once, after the last replay().
   void resume();
   // Begins a file at end() if there is none, as after a loss of them all.
@@ -38,6 +39,10 @@ class Log {
   // Nothing before `start` is needed any more. Such files are written over as the log grows, and those that
   // are still unused at the next call are surplus.
   void release(LogOffset start);
+  // Whatever has been released, the files from `start` on are neither written over nor removed.
+  void keep_from(LogOffset start);
+  // Where its first file begins.
+  [[nodiscard]] LogOffset start();
   // Returns whether there was one. Removing many at once holds up the log's syncs.
   bool remove_a_surplus_file();
   // As release(), and removes all that are surplus.
@@ -73,6 +78,7 @@ class Log {
   std::deque<LogOffset> segments_;
   LogOffset needed_from_ = 0;
   LogOffset surplus_before_ = 0;
+  LogOffset kept_from_ = UINT64_MAX;
   std::atomic<LogOffset> end_ = 0;
   std::atomic<LogOffset> synced_ = 0;
   std::atomic<uint64_t> corrected_ = 0;

@@ -197,6 +197,36 @@ void TreeEditor::erase_range(const KeyRange& range) {
   }
 }
 
+Ref TreeEditor::replace_by_empty(const Ref& ref, unsigned level) {
+  change_.drop_tree(ref);
+  Cell entry{.ref = make(0, {})};
+  for (unsigned above = 1; above <= level; ++above) entry.ref = make(above, {&entry, 1});
+  return entry.ref;
+}
+
+// No gap widens, since the neighbours keep their ranges.
+void TreeEditor::clear_page(const KeyRange& range, Version birth) {
+  put_in_place_.reset();
+  KeyRange reached;
+  if (reached == range && root_.birth == birth) {
+    root_ = replace_by_empty(root_, 0);
+    return;
+  }
+  Page* page = own(root_, {range.low, {}});
+  root_ = born_now(page);
+  while (!page->is_leaf()) {
+    const size_t index = page->child_for(range.low);
+    const Ref ref = page->ref(index);
+    reached = page->child_range(index, reached);
+    if (reached == range && ref.birth == birth)
+      return PageWriter(*page).set_ref(index, replace_by_empty(ref, page->level() - 1));
+    Page* child = own(ref, {range.low, {}});
+    PageWriter(*page).set_ref(index, born_now(child));
+    page = child;
+  }
+  fail(Code::kConflict, "that page has changed meanwhile; nothing was erased");
+}
+
 bool TreeEditor::ends_before(size_t depth, size_t child, Bytes end) const {
   if (end.empty()) return true;
   while (child + 1 == path_[depth].page->count()) {

@@ -22,6 +22,9 @@ class TreeEditor {
   // Returns whether the key was there.
   bool erase(Bytes key);
   void erase_range(const KeyRange& range);
+  // Puts an empty page in the place of the one with this range and birth, which it does not need to read.
+  // Throws kConflict if there is none.
+  void clear_page(const KeyRange& range, Version birth);
 
   // From now on edits this subtree of a larger tree, and throws Escaped if its top page would split or merge.
   struct Escaped {};
@@ -57,6 +60,7 @@ class TreeEditor {
   [[nodiscard]] Cells cells_at(size_t depth) const;
   const Page* sibling(size_t depth, bool right);
 
+  Ref replace_by_empty(const Ref& ref, unsigned level);
   bool try_restamp(Page& leaf, size_t index);
   void erase_cells(size_t first, size_t end);
   bool erase_subtrees_before(Bytes end);

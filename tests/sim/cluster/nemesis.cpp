@@ -42,7 +42,10 @@ Nemesis::Plan Nemesis::draw_plan(uint64_t seed) {
             &Nemesis::replace_primary,
             &Nemesis::hand_over_and_stop});
   add_some({&Nemesis::freeze, &Nemesis::drift_clock});
-  if (plan.settings.guarded_commits) add_some({&Nemesis::damage_what_a_follower_holds});
+  if (plan.settings.guarded_commits)
+    add_some({&Nemesis::damage_what_a_follower_holds, &Nemesis::damage_what_no_follower_holds});
+  if (std::ranges::count(plan.faults, &Nemesis::damage_what_no_follower_holds) > 0)
+    plan.settings.replica.unshipped_log_share = 1e6;
   return plan;
 }
 

@@ -52,6 +52,7 @@ class Nemesis {
   void fail_reads(Machine& machine);
   void damage_any_file(Machine& machine);
   void damage_what_a_follower_holds(Machine& holder);
+  void damage_what_no_follower_holds(Machine& machine);
   // People.
   void load(Machine& machine);
   void pin(Machine& machine);

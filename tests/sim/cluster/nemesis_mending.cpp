@@ -57,4 +57,43 @@ void Nemesis::damage_what_a_follower_holds(Machine& holder) {
   expect(mended, "the primary did not mend itself:{}", mended ? "" : cluster_.describe());
 }
 
+void Nemesis::damage_what_no_follower_holds(Machine& /*machine*/) {
+  Machine& primary = cluster_.primary();
+  const auto fit = [&](Machine& machine) {
+    return !machine.damaged && !machine.failing && !machine.full && machine.options.source.empty() &&
+           cluster_.version(machine) != 0;
+  };
+  const auto all_fit = [&] { return std::ranges::all_of(cluster_.machines, fit); };
+  if (cluster_.settings.sync_followers > 0 || !all_fit()) return;
+  // So that the followers' version is of this run, and the primary has heard of it.
+  const Version before = cluster_.version(primary);
+  cluster_.run_for(2s);
+  const bool level = cluster_.converge(5s) && cluster_.version(primary) > before + 1;
+  cluster_.run_for(3s);
+  cluster_.writer.resume();
+  if (!level || !all_fit()) return;
+  const uint64_t life = primary.life();
+  for (Machine& each : cluster_.machines) {
+    if (!each.is_primary) cluster_.stop(each, draw_stop());
+  }
+  cluster_.run_for(draw_span() / 2);
+  if (primary.life() == life && fit(primary)) {
+    cluster_.note("pages ruined before any follower had them", primary.name);
+    cluster_.stop(primary, Stop::kClean);
+    primary.damaged = true;
+    const Path data = kDataDirectory / "data";
+    const uint64_t size = primary.disk.open(data, Open::kRead)->size();
+    for (size_t left = random_.skewed(1, 4); left > 0; --left)
+      primary.disk.ruin(data, random_.between(uint64_t{cluster_.settings.geometry.page_size}, size));
+  }
+  cluster_.network.heal();
+  for (Machine& each : cluster_.machines) {
+    cluster_.network.set_conditions(each.name, {});
+    cluster_.start(each);
+  }
+  const bool converged = cluster_.converge_under_stalls(5min);
+  expect(converged, "a damaged page holds up the fleet:{}", converged ? "" : cluster_.describe());
+  cluster_.writer.resume();
+}
+
 }  // namespace tidemark::sim

@@ -1,0 +1,84 @@
+#include "replica/primary/lost_page.h"
+
+#include "base/printable.h"
+#include "transfer/range_proof.h"
+
+namespace tidemark {
+namespace {
+
+std::string bound_in_words(Bytes key, std::string_view if_open) {
+  constexpr size_t kShownBytes = 48;
+  if (key.empty()) return std::string(if_open);
+  return printable(key.substr(0, kShownBytes)) + (key.size() > kShownBytes ? "..." : "");
+}
+
+void apply(const Operation& operation, const KeyRange& within, Records& records) {
+  const auto& [kind, key, value] = operation;
+  if (kind == Operation::Kind::kPut && within.contains(key)) records[std::string(key)] = value;
+  if (kind == Operation::Kind::kErase && within.contains(key)) records.erase(std::string(key));
+  if (kind != Operation::Kind::kEraseRange && kind != Operation::Kind::kClearPage) return;
+  const KeyRange erased = operation.range();
+  auto record = records.lower_bound(erased.low);
+  while (record != records.end() && erased.contains(record->first)) record = records.erase(record);
+}
+
+}  // namespace
+
+std::string page_name(const Damage& page) {
+  return to_hex(bytes_of(sha256({bytes_of(page.hash), bytes_of(page.birth), page.range.low})).substr(0, 6));
+}
+
+std::string describe_lost_pages(const std::vector<Damage>& pages) {
+  if (pages.empty()) return {};
+  const Damage& page = *std::ranges::min_element(pages, {}, &Damage::birth);
+  return fmt::format(
+      "the primary's page {0}{1} is damaged on disk: its keys from {2} up to {3} answer CORRUPT, and a "
+      "follower "
+      "before version {4} cannot move on. The primary is asking its followers for them. If none can help, "
+      "`tidemark give-up PRIMARY {0}` deletes just those keys",
+      page_name(page), pages.size() > 1 ? fmt::format(" (one of {})", pages.size()) : "",
+      bound_in_words(page.range.low, "the first"), bound_in_words(page.range.high, "the end"), page.birth);
+}
+
+void keep_unshipped_log(Store& store, Version shipped, const ReplicaTuning& tuning, bool stopping) {
+  // Commits come first for the disk.
+  constexpr uint64_t kShareOfRoom = 16;
+  const bool needless = shipped == 0 || (stopping && shipped >= store.current()->version());
+  const StoreStats stats = store.stats();
+  const auto share =
+      static_cast<uint64_t>(tuning.unshipped_log_share * static_cast<double>(stats.used_bytes));
+  uint64_t room = 0;
+  try {
+    if (!needless && !stats.out_of_space) room = store.room_bytes();
+  } catch (const Error&) {  // NOLINT(bugprone-empty-catch): a disk that cannot say has none to spare
+  }
+  store.keep_old_log(shipped, std::min({tuning.unshipped_log_bytes, share, room / kShareOfRoom}));
+}
+
+std::string prove_older_records(const Snapshot& snapshot, const Position& position, const Damage& page,
+                                size_t most_bytes) {
+  std::string proof;
+  position.header.encode(proof);
+  prove_range(snapshot, page.range, most_bytes, proof);
+  return proof;
+}
+
+// A page is reborn whenever one of its keys changes, so the commits up to its birth are all that count.
+Commit rebuild_lost_page(Store& store, const PublicKey& key, const Lineage& lineage, const Damage& page,
+                         Bytes proof) {
+  ByteReader reader(proof);
+  const SignedHeader older = SignedHeader::decode(reader);
+  if (!older.signed_by(key) || !lineage.contains(older.point) || older.point.version >= page.birth)
+    fail(Code::kCorrupt, "version {} is not an earlier one of this history", older.point.version);
+  Records records = read_proven_range(reader.rest(), page.range, older.root_hash, store.geometry());
+  if (!store.read_old_commits(older.point.version, page.birth,
+                              [&](const Operation& operation) { apply(operation, page.range, records); })) {
+    fail(Code::kExpired, "the log no longer has every commit since version {}", older.point.version);
+  }
+  Commit commit;
+  commit.clear_page(page.range, page.birth);
+  for (const auto& [record_key, value] : records) commit.put(record_key, value);
+  return commit;
+}
+
+}  // namespace tidemark

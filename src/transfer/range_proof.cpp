@@ -1,0 +1,142 @@
+// A proof is the pages that a walk of the range loads, in that order.
+#include "transfer/range_proof.h"
+
+#include "page/page_pool.h"
+#include "page/page_writer.h"
+#include "store/tree/tree_builder.h"
+
+namespace tidemark {
+namespace {
+
+// Any place will do, since no hash covers it.
+constexpr uint64_t kNowhere = 1;
+
+void walk(const PageSource& pages, const Ref& ref, const KeyRange& range,
+          const std::function<void(std::string key, Bytes value)>& visit) {
+  const PageHandle page = pages.load(ref, Access::kOnce);
+  const size_t first = page->is_leaf() ? page->lower_bound(range.low) : page->child_for(range.low);
+  std::string buffer;
+  for (size_t i = first; i < page->count() && (range.high.empty() || page->key(i).compare(range.high) < 0);
+       ++i) {
+    if (page->is_leaf()) {
+      visit(page->key(i).str(), pages.value(page->cell(i), buffer, Access::kOnce));
+    } else {
+      walk(pages, page->ref(i), range, visit);
+    }
+  }
+}
+
+void put_ref(std::string& out, const Ref& ref) {
+  put_varint(out, ref.birth);
+  put_fixed(out, hash_of(ref));
+}
+
+Ref take_ref(ByteReader& reader) { return {reader.varint(), reader.fixed<Digest>(), kNowhere}; }
+
+class ProofWriter final : public PageSource {
+ public:
+  ProofWriter(const PageSource& pages, size_t most_bytes, std::string& out)
+      : pages_(pages), most_bytes_(most_bytes), out_(out) {}
+
+  [[nodiscard]] PageHandle load(const Ref& ref, Access access) const override {
+    PageHandle page = pages_.load(ref, access);
+    put_varint(out_, page->level());
+    put_varint(out_, page->count());
+    for (size_t i = 0; i < page->count(); ++i) put_entry(*page, i);
+    if (page->level() == Page::kValueLevel) put_sized(out_, page->value_bytes());
+    if (out_.size() > most_bytes_) fail(Code::kCorrupt, "a key range has more than {} bytes", most_bytes_);
+    return page;
+  }
+  void prefetch(const Ref& ref) const override { pages_.prefetch(ref); }
+  [[nodiscard]] Geometry geometry() const override { return pages_.geometry(); }
+
+ private:
+  void put_entry(const Page& page, size_t index) const {
+    if (page.level() != Page::kValueLevel) put_sized(out_, page.key(index).str());
+    if (!page.is_leaf()) return put_ref(out_, page.ref(index));
+    const Cell cell = page.cell(index);
+    put_varint(out_, cell.stamp);
+    put_varint(out_, cell.large_size);
+    if (cell.large()) return put_ref(out_, cell.ref);
+    put_varint(out_, cell.written);
+    put_sized(out_, cell.value);
+  }
+
+  const PageSource& pages_;
+  size_t most_bytes_;
+  std::string& out_;
+};
+
+class ProofReader final : public PageSource {
+ public:
+  ProofReader(ByteReader& reader, Geometry geometry) : reader_(reader), geometry_(geometry) {}
+
+  [[nodiscard]] PageHandle load(const Ref& ref, Access /*access*/) const override {
+    const auto level = static_cast<unsigned>(reader_.varint());
+    const uint64_t count = reader_.varint();
+    if (count > geometry_.page_size) fail(Code::kCorrupt, "a page of a proof has too many entries");
+    Cells cells(count);
+    for (Cell& cell : cells) cell = take_entry(level);
+    Page* page = PagePool::take(geometry_.page_size);
+    PageHandle handle = PageHandle::adopt(page);
+    fill(*page, level, cells);
+    if (page->hash() != ref.hash) fail(Code::kCorrupt, "a page of a proof does not have its parent's hash");
+    return handle;
+  }
+  void prefetch(const Ref& /*ref*/) const override {}
+  [[nodiscard]] Geometry geometry() const override { return geometry_; }
+
+ private:
+  [[nodiscard]] Cell take_entry(unsigned level) const {
+    Cell cell;
+    if (level != Page::kValueLevel) cell.key.head = reader_.sized();
+    if (level == 0) {
+      cell.stamp = reader_.varint();
+      cell.large_size = static_cast<uint32_t>(reader_.varint());
+    }
+    if (level > 0 || cell.large()) {
+      cell.ref = take_ref(reader_);
+    } else {
+      cell.written = reader_.varint();
+      cell.value = reader_.sized();
+    }
+    return cell;
+  }
+
+  void fill(Page& page, unsigned level, const Cells& cells) const {
+    if (level != Page::kValueLevel) {
+      TreeBuilder checked(*this, [&](const auto& write, Version /*birth*/) {
+        write(page);
+        return Ref();
+      });
+      checked.add_page(level, cells, 0, nullptr);
+      return;
+    }
+    std::vector<Ref> parts(cells.size());
+    std::ranges::transform(cells, parts.begin(), &Cell::ref);
+    const Bytes rest = reader_.sized();
+    if (parts.size() * sizeof(Ref) + rest.size() > PageWriter::value_capacity(geometry_.page_size))
+      fail(Code::kCorrupt, "a page of a proof is too large");
+    PageWriter(page).fill_value(parts, rest);
+  }
+
+  ByteReader& reader_;
+  Geometry geometry_;
+};
+
+}  // namespace
+
+void prove_range(const Snapshot& snapshot, const KeyRange& range, size_t most_bytes, std::string& out) {
+  walk(ProofWriter(snapshot.pages(), most_bytes, out), snapshot.root(), range,
+       [](const std::string&, Bytes) {});
+}
+
+Records read_proven_range(Bytes proof, const KeyRange& range, const Digest& root, Geometry geometry) {
+  ByteReader reader(proof);
+  Records records;
+  walk(ProofReader(reader, geometry), {0, root, kNowhere}, range,
+       [&](std::string key, Bytes value) { records.emplace(std::move(key), value); });
+  return records;
+}
+
+}  // namespace tidemark

@@ -1,0 +1,168 @@
+// A primary's page that is damaged before any follower has it.
+#include "replica/primary/lost_page.h"
+#include "fleet/fleet_rig.h"
+#include "replica/offline/offline.h"
+#include "store/spoil.h"
+
+namespace tidemark::fleet_test {
+namespace {
+
+// The primary feeds `relay`, which feeds `ship`. Both are away at first.
+class LostPage : public Fleet {
+ protected:
+  LostPage() {
+    first.options.replica.unshipped_log_share = 100;
+    restart_keeping(first.options.replica.unshipped_log_bytes);
+    load(2000);
+    send(put(TestStore::key(1001), world.random.bytes(30'000)));
+    ship.options.source = relay.address();
+    join(relay);
+    join(ship);
+    run_for(3s);
+    stop(ship);
+    stop(relay);
+  }
+
+  CommitResult send(const Commit& commit) {
+    return world.await<std::vector<CommitResult>>([&](auto done) { first.node->commit({commit}, done); })[0];
+  }
+  // Splits, merges and restamps the leaves around key 1000, over many files of the log and two checkpoints.
+  void change_much() {
+    for (int round = 0; round < 400; ++round) {
+      Commit commit = scatter(5, 2000);
+      const std::string near = TestStore::key(static_cast<int>(world.random.between(960, 1040)));
+      commit.put(near + "+", world.random.bytes(world.random.below(round % 20 == 0 ? 3000 : 200)));
+      if (round % 3 == 0 && near != TestStore::key(1001)) commit.erase(near);
+      if (round % 100 == 0) commit.erase_range(near + "+", near + "++");
+      ASSERT_FALSE(send(commit).error);
+      run_for(120ms);
+    }
+  }
+  // Leaves the primary running, with nothing cached.
+  void spoil(std::initializer_list<int> keys, unsigned level = 0) {
+    expected = contents(*first.node->view());
+    stop(first);
+    {
+      const Store store(first.environment, "/db", {});
+      for (const int number : keys)
+        spoil_page(first.disk, "/db", *store.current(), TestStore::key(number), level);
+    }
+    start_primary(first, sync_followers);
+    start(relay);
+    start(ship);
+  }
+  void expect_whole() {
+    ASSERT_TRUE(within(30s, [&] { return first.status().ready && all_in_step(100ms); }))
+        << first.status().state_reason;
+    run_for(1s);
+    EXPECT_TRUE(contents(*ship.node->view()) == expected);
+    EXPECT_EQ(first.status().damaged_ranges, 0);
+    write(50);
+    expect_all_exact();
+    for (const Host* host : {&first, &relay, &ship}) EXPECT_EQ(host->status().state_reason, "") << host->name;
+    EXPECT_EQ(ship.status().snapshots_applied, 0);
+    // Replay too does without the page.
+    const std::string root = first.status().root_hash;
+    lose_power(first);
+    const DirectoryReport report = verify_directory(first.environment, {"/db", "/state"});
+    EXPECT_THAT(report.problems, testing::IsEmpty());
+    EXPECT_EQ(to_hex(bytes_of(report.root_hash)), root);
+  }
+  void restart_keeping(uint64_t log_bytes) {
+    stop(first);
+    first.options.replica.unshipped_log_bytes = log_bytes;
+    start_primary(first);
+  }
+  size_t log_files() {
+    return std::ranges::count_if(first.disk.files("/db"),
+                                 [](const Path& file) { return file.stem() == "log"; });
+  }
+
+  Host& relay = add_relay("relay");
+  Host& ship = add("ship");
+  unsigned sync_followers = 0;
+  Model expected;
+};
+
+TEST_F(LostPage, LeavesAreRebuiltFromAnOlderCopyAndTheLog) {
+  change_much();
+  sync_followers = 1;
+  spoil({990, 1001, 1500});
+  expect_whole();
+}
+
+TEST_F(LostPage, SoIsAPageAboveThem) {
+  change_much();
+  spoil({1001}, 1);
+  expect_whole();
+}
+
+TEST_F(LostPage, AFollowerCannotForgeItsOlderCopy) {
+  const std::string value = *first.node->view()->get(TestStore::key(501));
+  send(put(TestStore::key(500), "new"));
+  int lies = 0;
+  tamper<RepairReply>([&](const auto&, const auto&, RepairReply& reply) {
+    if (const size_t at = reply.chunk.find(value); at != std::string::npos && lies++ < 2)
+      reply.chunk[at] ^= 1;
+  });
+  spoil({501});
+  expect_whole();
+  EXPECT_GT(lies, 2);
+}
+
+TEST_F(LostPage, OneThatIsStillCachedNeedsNoFollower) {
+  stop(first);
+  first.options.replica.scrub_bytes_per_second = 1 << 20;
+  first.options.replica.scrub_pause = 1s;
+  start_primary(first);
+  run_for(2s);
+  ASSERT_TRUE(first.node->view()->get(TestStore::key(500)));
+  spoil_page(first.disk, "/db", *first.node->view(), TestStore::key(500));
+  ASSERT_TRUE(within(5s, [&] { return first.status().repairs_applied == 1; }));
+  stop(first);
+  EXPECT_THAT(verify_directory(first.environment, {"/db", "/state"}).problems, testing::IsEmpty());
+}
+
+TEST_F(LostPage, WithoutTheLogEveryNodeSaysWhyAndExactlyItsKeysAreGivenUp) {
+  restart_keeping(100'000);
+  change_much();
+  send(put(TestStore::key(1000), "only the primary has this"));
+  spoil({1000});
+  run_for(60s);
+  const std::vector<Damage> damage = first.node->damage();
+  ASSERT_EQ(damage.size(), 1);
+  for (const Host* host : {&first, &relay, &ship}) {
+    EXPECT_THAT(host->status().state_reason, testing::HasSubstr("give-up PRIMARY " + page_name(damage[0])))
+        << host->name;
+  }
+
+  Commit stale;
+  stale.clear_page(damage[0].range, damage[0].birth - 1);
+  EXPECT_TRUE(send(stale).error);
+  Commit give_up;
+  give_up.clear_page(damage[0].range, damage[0].birth);
+  ASSERT_FALSE(send(give_up).error);
+  EXPECT_EQ(send(give_up).error.value().code(), Code::kConflict);
+  EXPECT_LT(
+      std::erase_if(expected, [&](const auto& record) { return damage[0].range.contains(record.first); }),
+      20);
+  expect_whole();
+}
+
+TEST_F(LostPage, TheLogIsKeptOnlyWhileNoFollowerHasItAndWithinItsLimit) {
+  change_much();
+  run_for(60s);
+  EXPECT_GT(log_files(), 4);
+  join(relay);
+  run_for(60s);
+  EXPECT_EQ(log_files(), 1);
+
+  stop(relay);
+  restart_keeping(100'000);
+  change_much();
+  run_for(60s);
+  EXPECT_EQ(log_files(), 1);
+}
+
+}  // namespace
+}  // namespace tidemark::fleet_test
