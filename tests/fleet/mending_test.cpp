@@ -237,6 +237,22 @@ TEST_F(Mend, APowerLossAtAnyWriteOfTheMendingLosesNothing) {
   EXPECT_GT(writes, 15);
 }
 
+TEST_F(Mend, AWitnessThatCannotBeWrittenOnlyDelaysIt) {
+  lose_power_after([&] {
+    commit(0, 20);
+    ASSERT_TRUE(in_step(ship));
+  });
+  ruin_record(10);
+  start_primary(first);
+  first.disk.set_fault_hook([](const DiskOperation& operation) {
+    const bool fails = operation.kind == DiskOperation::Kind::kWrite && operation.path.ends_with(".witness");
+    return fails ? DiskFault::kError : DiskFault::kNone;
+  });
+  EXPECT_FALSE(serves(5s));
+  first.disk.set_fault_hook({});
+  expect_whole();
+}
+
 TEST_F(Mend, AnUnreadableTailThatNoWitnessSawIsFoundAtAFollower) {
   lose_power_after([&] {
     commit(0, 3);

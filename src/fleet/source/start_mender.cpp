@@ -37,7 +37,12 @@ void StartMender::with_mending(Work work, Then then) {
 }
 
 bool StartMender::report(const MendingStatus& status) {
-  primary_.note_mending(status);
+  try {
+    primary_.note_mending(status);
+  } catch (const Error& error) {
+    give_up(error.what());
+    return false;
+  }
   if (!status.done) return true;
   callers_.clear();
   helper_.reset();

@@ -199,15 +199,17 @@ class PrimaryEngine final : public Primary, public Engine {
 
   // Once the store has all that it will get. A fenced primary's log stays as it is.
   void begin() {
-    if (!mending_ && decide_start(start_).action != Start::kFence) store().end_replay();
+    const bool fit = decide_start(start_).action != Start::kFence;
+    if (fit && !mending_) store().end_replay();
     const SnapshotPtr data = store().current();
     const Version spent = start_.witness.value_or(Testimony()).spent;
     lineage_ = Annex::of(data->label())
                    .value_or(Annex())
                    .lineage->with_run(environment().random.next(), data->version(), spent);
     if (spent > data->version()) skips_to_ = spent + 1;
+    if (fit) bear_witness(*data);
     begun_ = true;
-    if (follow_decision() != Start::kFence) bear_witness(*data);
+    follow_decision();
     seal();
     keep_unshipped_log(store(), notes_.furthest(), tuning(), false);
     start_upkeep();

@@ -47,6 +47,7 @@ class Primary : public virtual Replica {
   virtual void stop_asking() = 0;
   // Not null if the log could not be replayed to its end. The primary then refuses everything, and takes no
   // confront() or stop_asking(), until that same thread tells it that the mending is done.
+  // That can be repeated if it throws.
   virtual Mending* mending() = 0;
   virtual void note_mending(const MendingStatus& status) = 0;
   // As rebuild_lost_page(). It reads the log, so call it on a thread that may wait.
