@@ -2,6 +2,7 @@
 // With SCREENSHOTS set to a directory, it saves what it sees there.
 import assert from "node:assert/strict";
 import { chromium } from "playwright-core";
+import { checkGroup } from "./group_page.mjs";
 import { hourOfLag, largeFleet } from "./large_fleet.mjs";
 
 const [executablePath, scenario, url, ...rest] = process.argv.slice(2);
@@ -35,6 +36,11 @@ const scenarios = {
     await page.route("**/v1/status", (route) => route.abort());
     await page.getByText("The node has not answered").waitFor();
     assert.equal((await names()).length, 2);
+  },
+
+  async group() {
+    await checkGroup(page, url);
+    await screenshot("group");
   },
 
   async largeFleet() {

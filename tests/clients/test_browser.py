@@ -33,6 +33,10 @@ def test_twelve_hundred_followers(lab):
     browse("largeFleet", f"http://{lab.primary(http=True).http_address}/")
 
 
+def test_a_group(lab):
+    browse("group", f"http://{lab.primary(http=True).http_address}/")
+
+
 def test_a_page_from_another_origin(lab):
     victim, other = lab.primary(http=True), lab.primary(name="other", http=True)
     victim.put({"secret": "cargo"})

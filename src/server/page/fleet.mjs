@@ -3,6 +3,7 @@
 import { chartView } from "./chart.mjs";
 import { element, show } from "./dom.mjs";
 import { STATES, bytes, count, duration, stateBadge, stateName, transferProgress } from "./format.mjs";
+import { groupNotices, groupView } from "./group.mjs";
 import { findBranch, relayTree } from "./model.mjs";
 import { PAGE_ROWS, pagingView, tableView } from "./table.mjs";
 import { treeView } from "./tree.mjs";
@@ -33,7 +34,7 @@ const inState = (row, state) =>
 
 /** @type {(node: Status) => void} */
 function drawNode(node) {
-  const follows = node.role === "follower";
+  const follows = node.role !== "primary";
   /** @type {(name: string, value: import("./dom.mjs").Child) => Element | undefined} */
   const fact = (name, value) =>
     value ? element("div", {}, element("dt", {}, name), element("dd", {}, value)) : undefined;
@@ -98,7 +99,9 @@ function draw() {
     status?.damaged_ranges && `Damaged key ranges on this node: ${count(status.damaged_ranges)}.`;
   show(
     "notices",
-    [problem, status?.state_reason, damage].map((text) => (text ? element("p", {}, text) : undefined)),
+    [problem, status?.state_reason, damage, ...groupNotices(status)].map((text) =>
+      text ? element("p", {}, text) : undefined,
+    ),
   );
   if (!status) return;
   const tree = relayTree(status);
@@ -116,6 +119,7 @@ function draw() {
   const nothing = status.fleet.length > 0 ? "No follower matches." : "This node feeds no follower.";
 
   drawNode(status);
+  show("group", groupView(status));
   drawStates(status.fleet);
   drawChart(status.fleet);
   show("tree", treeView(tree, matching, chosen.branch));

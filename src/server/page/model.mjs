@@ -33,6 +33,7 @@
  * @property {number} damaged_ranges
  * @property {Transfer} transfer
  * @property {Follower[]} fleet
+ * @property {import("./group.mjs").Group} [group]
  */
 /**
  * A node that feeds others, or a group of followers that have no place in the tree.

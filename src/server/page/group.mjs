@@ -1,0 +1,59 @@
+// @ts-check
+// The members of the node's group, if it is in one.
+import { element } from "./dom.mjs";
+import { count, duration } from "./format.mjs";
+
+/**
+ * Only a primary reports the last three.
+ * @typedef {object} Member
+ * @property {string} name
+ * @property {string} role
+ * @property {string} address
+ * @property {boolean} counts
+ * @property {boolean} self
+ * @property {boolean} [reachable]
+ * @property {number} [version]
+ * @property {number} [last_contact_ms]
+ */
+/** @typedef {{name: string, has_majority: boolean, etcd_trouble: string}} Group */
+
+/**
+ * Words, and the state whose colour they take.
+ * @type {(member: Member, group: Group) => [string, string]}
+ */
+function condition(member, group) {
+  if (member.reachable === false) return [`silent for ${duration(member.last_contact_ms ?? 0)}`, "failed"];
+  if (!member.counts) return ["joining", "loading"];
+  if (!group.has_majority)
+    return [member.role === "primary" ? "primary, no majority" : member.role, "offline"];
+  return [member.role, member.role === "primary" || member.self || member.reachable ? "in_step" : "offline"];
+}
+
+/** @type {(status: {group?: Group, term?: number, members?: Member[]}) => import("./dom.mjs").Child[]} */
+export function groupView({ group, term, members = [] }) {
+  if (!group) return [];
+  const cards = members.map((member) => {
+    const [words, state] = condition(member, group);
+    return element(
+      "li",
+      {},
+      element("b", {}, element("bdi", { title: member.name }, member.name)),
+      element("span", { class: "state", "data-state": state }, words),
+      element("small", {}, member.address),
+      member.version !== undefined && element("small", {}, `synced ${count(member.version)}`),
+    );
+  });
+  return [
+    element("h2", {}, `Group ${group.name} `, element("small", {}, `term ${term}`)),
+    element("ul", {}, cards),
+  ];
+}
+
+/** @type {(status?: {group?: Group, role: string}) => string[]} */
+export function groupNotices(status) {
+  const notices = [];
+  if (status?.group?.etcd_trouble)
+    notices.push(`No takeover is possible, since etcd does not answer: ${status.group.etcd_trouble}`);
+  if (status?.role === "standby") notices.push("This is a standby. The primary's page shows the followers.");
+  return notices;
+}
