@@ -11,10 +11,11 @@ constexpr size_t kDroppedPerPage = 16;
 }  // namespace
 
 CheckpointRun::CheckpointRun(Tip& tip, PageFile& file, PageSink& sink, const Ref& saved_root,
-                             const SegmentSet& avoided)
+                             const SegmentSet& avoided, CopiedLeaves copied)
     : file_(file),
       pages_(tip.unsaved_pages()),
       tree_(tip.begin_checkpoint()),
+      copied_(std::move(copied)),
       saver_(file, sink, saved_root, avoided),
       dropped_(file.geometry()) {
   dropped_.leaked = tree_.leaked;
@@ -26,7 +27,7 @@ void CheckpointRun::step(size_t pages, const SpareThreads& threads) {
   if (!batch_.empty()) return save_batch(threads);
   const size_t end = std::min(tree_.dropped.size(), counted_ + pages * kDroppedPerPage);
   for (; counted_ < end; ++counted_)
-    dropped_.add(file_, tree_.dropped[counted_], [&](uint64_t record) { return saver_.builds_on(record); });
+    dropped_.add(file_, tree_.dropped[counted_], [&](uint64_t record) { return saver_.builds_on(record) || copied_.built_on.contains(record); });
 }
 
 void CheckpointRun::gather(size_t pages) {

@@ -5,6 +5,7 @@
 #include "io/spare_threads.h"
 #include "store/dropped_records.h"
 #include "store/page_saver.h"
+#include "store/sweep.h"
 #include "store/tip.h"
 
 namespace tidemark {
@@ -12,7 +13,7 @@ namespace tidemark {
 class CheckpointRun {
  public:
   // With the tip's lock. The other arguments are as for PageSaver.
-  CheckpointRun(Tip& tip, PageFile& file, PageSink& sink, const Ref& saved_root, const SegmentSet& avoided);
+  CheckpointRun(Tip& tip, PageFile& file, PageSink& sink, const Ref& saved_root, const SegmentSet& avoided, CopiedLeaves copied);
 
   [[nodiscard]] bool done() const {
     return stack_.empty() && batch_.empty() && counted_ == tree_.dropped.size();
@@ -25,6 +26,7 @@ class CheckpointRun {
   }
 
   [[nodiscard]] const Tip::Capture& tree() const { return tree_; }
+  [[nodiscard]] const CopiedLeaves& copied() const { return copied_; }
   [[nodiscard]] const DroppedRecords& dropped() const { return dropped_; }
 
  private:
@@ -39,6 +41,7 @@ class CheckpointRun {
   PageFile& file_;
   const uint64_t pages_;
   Tip::Capture tree_;
+  CopiedLeaves copied_;
   PageSaver saver_;
   std::vector<Visit> stack_;
   std::vector<Ref> batch_;

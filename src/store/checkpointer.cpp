@@ -109,7 +109,7 @@ void Checkpointer::begin() {
   const auto lock = parts_.tip.lock();
   const double fill = static_cast<double>(unsaved_bytes()) / static_cast<double>(unsaved_limit() + 1);
   // NOLINTNEXTLINE(modernize-make-unique): its first member cannot be moved
-  run_.reset(new Run{.pages = {parts_.tip, parts_.file, sink_, manifest_.root, cleaner_.victims()},
+  run_.reset(new Run{.pages = {parts_.tip, parts_.file, sink_, manifest_.root, cleaner_.victims(), cleaner_.take_copied()},
                      .ids = parts_.ids.capture(),
                      .log_end = parts_.log.end(),
                      .changes = parts_.tip.changes(),
@@ -143,6 +143,7 @@ void Checkpointer::finish() {
   next.log_start = run_->log_end;
   next.commit_ids = parts_.ids.save(run_->ids);
   last_segments_written_ = sink_.added().bytes() / parts_.file.layout().segment_bytes();
+  next.used.add(run_->pages.copied().use);
   const auto retired = replace_manifest(std::move(next), sink_.added(), run_->pages.dropped(), run_->hurried);
   {
     const auto lock = parts_.tip.lock();
@@ -170,6 +171,7 @@ std::vector<RetiredSegment> Checkpointer::replace_manifest(Manifest next, const 
   manifest_ = std::move(next);
   parts_.file.note_saved(manifest_.used);
   sink_.hand_over(manifest_.used);
+  if (run_) parts_.file.space().settle(run_->pages.copied().segments);
   log_start_ = manifest_.log_start;
   saved_version_ = manifest_.label.version;
   ++completed_;
@@ -217,6 +219,13 @@ void Checkpointer::shrink_files() {
   if (idle) drop_spare_log();
   parts_.log.remove_a_surplus_file();
   parts_.file.space().shrink(idle ? 0 : 1 + last_segments_written_);
+}
+
+SegmentUse Checkpointer::use_with_copies() const {
+  SegmentUse use = manifest_.used;
+  use.add(cleaner_.copied().use);
+  if (run_) use.add(run_->pages.copied().use);
+  return use;
 }
 
 std::vector<uint64_t> Checkpointer::pages_dropped() const {

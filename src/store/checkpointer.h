@@ -27,7 +27,8 @@ class Checkpointer {
 
   [[nodiscard]] bool running() const { return run_ || settling_; }
   [[nodiscard]] bool has_work() const {
-    return running() || parts_.tip.changes() != saved_changes_ || parts_.tip.unsaved_pages() != 0;
+    return running() || parts_.tip.changes() != saved_changes_ || parts_.tip.unsaved_pages() != 0 ||
+ cleaner_.copied().use.pages() != 0;
   }
   [[nodiscard]] bool due() const;
   // Begins a checkpoint, or goes on with one. Can be repeated after kNoSpace.
@@ -46,6 +47,8 @@ class Checkpointer {
   // Whether a checkpoint has begun and has not replaced the header, and the pages that it is about to drop.
   [[nodiscard]] bool writing() const { return run_ != nullptr; }
   [[nodiscard]] std::vector<uint64_t> pages_dropped() const;
+  // What the header uses, with the leaves that the cleaner has copied since.
+  [[nodiscard]] SegmentUse use_with_copies() const;
   [[nodiscard]] bool may_have_leaked() const {
     return manifest_.leaked || (run_ && run_->pages.dropped().leaked);
   }

@@ -1,15 +1,16 @@
-// Empties the segments that are mostly unused. A pass walks the tree in key order and makes an unsaved copy
-// of each page that needs one of them, which the next checkpoint then writes elsewhere. It frees nothing
-// itself, so a mistake here costs only space. For the thread that checkpoints.
+// Empties the segments that are mostly unused. A pass walks the tree in key order. For each page that needs
+// one of them it copies the records, or makes an unsaved page for the next checkpoint to write. It frees
+// nothing itself. For the thread that checkpoints.
 #pragma once
 
+#include "store/sweep.h"
 #include "store/tip.h"
 
 namespace tidemark {
 
 class Cleaner {
  public:
-  Cleaner(PageFile& file, Tip& tip) : file_(file), tip_(tip) {}
+  Cleaner(PageFile& file, Tip& tip) : file_(file), tip_(tip), copied_(file.geometry()) {}
 
   // Call between checkpoints. `pass_saved` says that the header is of a tree from after the last pass. Begins
   // another if there is too much waste, which with `tight` is less than usual.
@@ -20,15 +21,21 @@ class Cleaner {
   [[nodiscard]] bool may_go_on(uint64_t checkpoint_pages, bool room_to_spare) const;
   // Looks at about this many pages.
   void step(size_t pages);
+  [[nodiscard]] const CopiedLeaves& copied() const { return copied_; }
+  // For a checkpoint that has just captured the tip. It must settle their segments.
+  CopiedLeaves take_copied();
   // The segments that are being emptied.
   [[nodiscard]] const SegmentSet& victims() const { return victims_; }
   [[nodiscard]] uint64_t pages_moved() const { return pages_moved_; }
 
  private:
+  void close_sink();
   void choose_victims(const SegmentUse& used, const SegmentSet& candidates, uint64_t wanted_bytes);
 
   PageFile& file_;
   Tip& tip_;
+  std::unique_ptr<PageSink> sink_;
+  CopiedLeaves copied_;
   SegmentSet victims_;
   SegmentSet stuck_;  // a whole pass did not empty them, as when a page is damaged
   Version oldest_birth_ = 0;

@@ -12,8 +12,6 @@ constexpr size_t kLeafPatches = 2;
 constexpr size_t kInteriorPatches = 8;
 // A smaller patch is replaced by the next one, which then holds both changes.
 constexpr size_t kSmallPatch = 160;
-// A leaf is cold once it has not changed for this many commits for each page of the tree.
-constexpr size_t kCommitsPerPage = 2;
 // Of its whole record, the most that the patches of a leaf may come to.
 constexpr size_t kLeafPercent = 60;
 
@@ -78,9 +76,8 @@ void PageSaver::save(const Ref& ref) {
   static_cast<void>(page.hash());
   std::string flat;
   PageImage::flatten(page, flat);
-  // Only the cleaner and repairs save so old a page. It will be read more often than changed.
-  const bool cold =
-      page.ref_count() == 0 && ref.birth + kCommitsPerPage * file_.saved_pages() <= saved_root_.birth;
+  // Only the cleaner and repairs save an old leaf, and both want it to need none of its old records.
+  const bool cold = page.ref_count() == 0 && ref.birth <= saved_root_.birth;
   ChainPlaces earlier;
   std::optional<std::string> patch = cold ? std::nullopt : make_patch(page, flat, earlier);
   std::string record = patch ? std::move(*patch) : whole_record(file_.records().codec(), page, flat);

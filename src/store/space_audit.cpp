@@ -26,7 +26,7 @@ void audit_space(TreeCensus& census, PageFile& file, const Tip& tip, const Check
   accounted.add(census.saved_and_in_memory);
 
   const bool exact = census.complete && !dropped.leaked && !tip.leaked() && !checkpointer.may_have_leaked();
-  const SegmentUse& used = checkpointer.manifest().used;
+  const SegmentUse used = checkpointer.use_with_copies();
   require_none(census, used.lacking(accounted), {}, "hold more than the header says");
   if (exact) require_none(census, accounted.lacking(used), {}, "hold less than the header says");
   if (used.pages() < accounted.pages() || (exact && used.pages() != accounted.pages()))

@@ -34,45 +34,56 @@ uint64_t PageSink::add_whole(const Page& page, Version birth) {
 }
 
 uint64_t PageSink::add(Entry entry) {
-  write_until(most_closed_);
-  const FileLayout& layout = file_.layout();
   const bool twin = is_written_twice(entry.page);
   TIDEMARK_CHECK(!twin || entry.earlier.empty());
-  const size_t size = entry.record.size();
   const uint64_t flags = (twin ? Ref::kTwin : 0) | (entry.page.ref_count() == 0 ? Ref::kChildless : 0) |
                          (entry.earlier.empty() ? 0 : Ref::kPatch);
+  const Ref ref{.where = append(stream_for(entry, twin), entry.record, flags, entry.page.maker)};
+  if (!entry.cold) file_.records().cache().insert(ref.place(), entry.record);
+  file_.count_written(ref);
+  ChainPlaces chain{ref.where};
+  chain.insert(chain.end(), entry.earlier.begin(), entry.earlier.end());
+  const std::lock_guard lock(mutex_);
+  added_.add_page({chain.data(), chain.size()}, entry.birth);
+  return ref.where;
+}
 
+uint64_t PageSink::add_copy(StoredRecord record, Generation made) {
+  const Stream stream = Ref{.where = record.where}.patch() ? Stream::kBrief : Stream::kCold;
+  const Ref ref{.where = append(stream, record.bytes, record.where & (Ref::kChildless | Ref::kPatch), made)};
+  if (record.cached || ref.patch()) file_.records().cache().insert(ref.place(), record.bytes);
+  return ref.where;
+}
+
+uint64_t PageSink::append(Stream stream, std::string& record, uint64_t flags, Generation made) {
+  write_until(most_closed_);
+  const FileLayout& layout = file_.layout();
+  const bool twin = (flags & Ref::kTwin) != 0;
   std::unique_lock lock(mutex_);
-  Open& open = open_.at(static_cast<size_t>(stream_for(entry, twin)));
+  Open& open = open_.at(static_cast<size_t>(stream));
   // Each copy has blocks of its own, so that one bad block cannot take both, and either can be mended.
   if (twin) pad(open.batch);
-  while (open.batch.end() + (twin ? 2 * layout.whole_blocks(size) : size) > open.limit) {
-    const Segment segment = file_.space().take(entry.page.maker);
+  while (open.batch.end() + (twin ? 2 * layout.whole_blocks(record.size()) : record.size()) > open.limit) {
+    const Segment segment = file_.space().take(made);
     segments_.insert(segment);
     pad(open.batch);
     close(open, open.batch.bytes.size());
-    open = {{layout.segment(segment).offset}, layout.segment(segment).end(), entry.page.maker};
+    open = {{layout.segment(segment).offset}, layout.segment(segment).end(), made};
   }
-  if (entry.page.maker < open.made) {
-    open.made = entry.page.maker;
-    file_.space().set_made(layout.segment_at(open.batch.end()), open.made);
+  if (made < open.made) {
+    open.made = made;
+    file_.space().set_made(layout.segment_at(open.batch.end()), made);
   }
-  const Ref ref{.where = FileLayout::where({open.batch.end(), size}) | flags};
-  seal_record(entry.record, ref.place());
+  const Ref ref{.where = FileLayout::where({open.batch.end(), record.size()}) | flags};
+  seal_record(record, ref.place());
   for (unsigned copy = 0; copy < ref.copies(); ++copy) {
-    open.batch.bytes.append(entry.record);
+    open.batch.bytes.append(record);
     if (twin) pad(open.batch);
   }
   if (open.batch.bytes.size() >= kBatchBytes) close(open, kBatchBytes);
-  ChainPlaces chain{ref.where};
-  chain.insert(chain.end(), entry.earlier.begin(), entry.earlier.end());
-  added_.add_page({chain.data(), chain.size()}, entry.birth);
   const bool has_batch = !closed_.empty();
   lock.unlock();
-
   if (has_batch) writer_.request();
-  if (!entry.cold) file_.records().cache().insert(ref.place(), entry.record);
-  file_.count_written(ref);
   return ref.where;
 }
 
@@ -133,19 +144,21 @@ bool PageSink::owns(uint64_t where) const {
 }
 
 void PageSink::hand_over(const SegmentUse& used) {
-  const std::lock_guard lock(mutex_);
-  SegmentSet finished = std::exchange(segments_, {});
   for (Open& open : open_) {
-    const Segment segment = file_.layout().segment_at(open.batch.offset);
-    if (open.batch.offset < open.limit && used[segment].records != 0) {
-      segments_.insert(segment);
-    } else {
-      open = {};
-    }
+    if (used[file_.layout().segment_at(open.batch.offset)].records == 0) open = {};
   }
-  finished.erase(segments_);
-  file_.space().settle(finished);
+  file_.space().settle(take_full_segments());
   added_ = SegmentUse(file_.geometry());
+}
+
+SegmentSet PageSink::take_full_segments() {
+  const std::lock_guard lock(mutex_);
+  SegmentSet full = std::exchange(segments_, {});
+  for (const Open& open : open_) {
+    if (open.batch.offset < open.limit) segments_.insert(file_.layout().segment_at(open.batch.offset));
+  }
+  full.erase(segments_);
+  return full;
 }
 
 void PageSink::abandon() {

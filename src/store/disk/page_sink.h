@@ -25,6 +25,8 @@ class PageSink {
   // Both return the page's Ref::where. If they throw, it has no place and earlier ones are still pending.
   uint64_t add(Entry entry);
   uint64_t add_whole(const Page& page, Version birth);
+  // A copy of a childless page's record, which is left out of added().
+  uint64_t add_copy(StoredRecord record, Generation made);
   // Writes all that was added. The last block of each run is never written again.
   void flush();
   // Nothing more is written after this, so its segments can be given to others.
@@ -38,6 +40,8 @@ class PageSink {
   // After a flush, once a header has `used`. It keeps only the segments that it can still fill, and are in
   // use.
   void hand_over(const SegmentUse& used);
+  // After a flush. Gives up the segments that are full.
+  SegmentSet take_full_segments();
 
  private:
   // Records that are likely to be replaced at about the same time, or read together, share segments.
@@ -54,6 +58,7 @@ class PageSink {
   };
 
   static Stream stream_for(const Entry& entry, bool twin);
+  uint64_t append(Stream stream, std::string& record, uint64_t flags, Generation made);
   void pad(Batch& batch) const;
   void close(Open& open, size_t bytes);
   void write_until(size_t batches_left);

@@ -48,6 +48,8 @@ std::optional<std::string> patch_record(uint64_t earlier_where, Bytes earlier_fl
 
 uint64_t earlier_record(Bytes patch) { return after_checksum(patch).fixed<uint64_t>(); }
 
+void set_earlier_record(std::string& patch, uint64_t where) { store_fixed(&patch[sizeof(Checksum)], where); }
+
 void expand_patch(Bytes patch, Bytes earlier_flat, std::string& flat) {
   ByteReader reader(patch);
   reader.take(kPatchHeader);

@@ -15,6 +15,9 @@ std::string whole_record(PageCodec& codec, const Page& page, Bytes flat);
 std::optional<std::string> patch_record(uint64_t earlier_where, Bytes earlier_flat, Bytes flat,
                                         size_t most_bytes);
 
+// For a patch whose earlier record has been copied there.
+void set_earlier_record(std::string& patch, uint64_t where);
+
 // Sets the checksum, which ties the record to its place.
 void seal_record(std::span<char> record, Place place);
 bool is_sealed(Bytes record, Place place);

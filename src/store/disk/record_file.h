@@ -40,7 +40,8 @@ class RecordFile {
         cache_(most_cached_bytes),
         read_ahead_(file, layout_) {}
 
-  // False if a record is damaged, or needs a wait that the access forbids.
+  // Both are false if a record is damaged, or needs a wait that the access forbids.
+  bool read(StoredRecord& record, const Reading& reading);
   bool read_chain(uint64_t where, const Reading& reading, Chain& chain);
   // The Ref::where of each record in a chain. Reads only its patches, and throws kCorrupt if it cannot.
   ChainPlaces trace(uint64_t where, Access access = Access::kOnce);
@@ -61,7 +62,6 @@ class RecordFile {
   [[nodiscard]] DeviceReader device_reader(uint64_t window_bytes) const { return {file_, window_bytes}; }
 
  private:
-  bool read(StoredRecord& record, const Reading& reading);
   bool fill(Extent extent, const Reading& reading, std::span<char> into);
 
   File& file_;
