@@ -82,7 +82,7 @@ void Deployment::give_computer(NodeUnderTest& node, std::vector<std::string>& no
   node.command.insert(node.command.begin(), wrapper.begin(), wrapper.end());
   const auto sets_cache = [](const std::string& option) { return option.starts_with("--cache-mb"); };
   if (share_mb > 0 && std::ranges::none_of(node_options, sets_cache))
-    node_options.push_back(fmt::format("--cache-mb={:.0f}", std::max(8.0, times * share_mb / 2)));
+    node_options.push_back(fmt::format("--cache-mb={:.0f}", std::max(8.0, times * share_mb)));
 }
 
 NodeUnderTest& Deployment::add_own(const std::string& name, const std::string& role) {

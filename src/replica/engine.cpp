@@ -8,6 +8,9 @@
 namespace tidemark {
 namespace {
 
+// Behind a staged tree: one writes, and one syncs.
+constexpr unsigned kWritingThreads = 2;
+
 // What keeps the store from writing, and what to do about it.
 std::string trouble_in(const StoreStats& stats) {
   if (!stats.failure.empty()) return stats.failure;
@@ -31,6 +34,7 @@ Engine::Engine(Environment environment, Scheduler& scheduler, ReplicaOptions opt
       witness_(environment.disk, options_.state_directory, options_.directory),
       upkeep_(scheduler.make_executor("upkeep", 1)),
       savers_(scheduler.make_executor("save", 2)),
+      spare_threads_(scheduler.make_executor("spare", options_.tuning.rebuild_threads + kWritingThreads)),
       timers_(scheduler.make_executor("timeouts", 1)),
       holds_(environment.clock, options_),
       waiters_(environment.clock, *timers_,
@@ -46,6 +50,7 @@ void Engine::halt() {
   halt_role();
   upkeep_->stop();
   savers_->stop();
+  spare_threads_->stop();
   timers_->stop();
 }
 

@@ -51,6 +51,7 @@ class Engine : public virtual Replica {
   [[nodiscard]] const ReplicaTuning& tuning() const { return options_.tuning; }
   Witness& witness() { return witness_; }
   Store& store() { return *store_; }
+  SpareThreads spare_threads() { return {spare_threads_.get(), tuning().rebuild_threads}; }
   Executor& upkeep_executor() { return *upkeep_; }
 
   // Closes the store, if there is one, and takes the one that `open` gives. Only while nothing is shown.
@@ -90,6 +91,7 @@ class Engine : public virtual Replica {
   std::unique_ptr<Executor> upkeep_;
   // Apart from upkeep and from each other, so that no checkpoint or busy data disk makes the witness trail.
   std::unique_ptr<Executor> savers_;
+  std::unique_ptr<Executor> spare_threads_;
   std::unique_ptr<Executor> timers_;
   Holds holds_;
   VersionWaiters waiters_;

@@ -27,7 +27,9 @@ void CheckpointRun::step(size_t pages, const SpareThreads& threads) {
   if (!batch_.empty()) return save_batch(threads);
   const size_t end = std::min(tree_.dropped.size(), counted_ + pages * kDroppedPerPage);
   for (; counted_ < end; ++counted_)
-    dropped_.add(file_, tree_.dropped[counted_], [&](uint64_t record) { return saver_.builds_on(record) || copied_.built_on.contains(record); });
+    dropped_.add(file_, tree_.dropped[counted_], [&](uint64_t record) {
+      return saver_.builds_on(record) || copied_.built_on.contains(record);
+    });
 }
 
 void CheckpointRun::gather(size_t pages) {

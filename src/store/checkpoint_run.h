@@ -13,7 +13,8 @@ namespace tidemark {
 class CheckpointRun {
  public:
   // With the tip's lock. The other arguments are as for PageSaver.
-  CheckpointRun(Tip& tip, PageFile& file, PageSink& sink, const Ref& saved_root, const SegmentSet& avoided, CopiedLeaves copied);
+  CheckpointRun(Tip& tip, PageFile& file, PageSink& sink, const Ref& saved_root, const SegmentSet& avoided,
+                CopiedLeaves copied);
 
   [[nodiscard]] bool done() const {
     return stack_.empty() && batch_.empty() && counted_ == tree_.dropped.size();

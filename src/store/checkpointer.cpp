@@ -51,14 +51,8 @@ bool Checkpointer::overdue() const {
          log_bytes() >= 4 * parts_.options.checkpoint_log_bytes;
 }
 
-// Steps are short while the log is busy, unless changes are about to be held up.
-size_t Checkpointer::pages_this_step() const {
-  const size_t most = std::min<size_t>(parts_.options.pages_per_checkpoint_step,
-                                       kMostStepBytes / parts_.file.geometry().page_size);
-  const bool log_is_busy = parts_.log.end() != run_->log_end;
-  const bool pressed =
-      unsaved_bytes() >= unsaved_limit() / 8 * 7 || log_bytes() >= 2 * parts_.options.checkpoint_log_bytes;
-  return log_is_busy && !pressed ? std::max<size_t>(most / 2, 1) : most;
+bool Checkpointer::pressed() const {
+  return unsaved_bytes() >= unsaved_limit() / 4 * 3 || log_bytes() >= 2 * parts_.options.checkpoint_log_bytes;
 }
 
 bool Checkpointer::due() const {
@@ -109,18 +103,27 @@ void Checkpointer::begin() {
   const auto lock = parts_.tip.lock();
   const double fill = static_cast<double>(unsaved_bytes()) / static_cast<double>(unsaved_limit() + 1);
   // NOLINTNEXTLINE(modernize-make-unique): its first member cannot be moved
-  run_.reset(new Run{.pages = {parts_.tip, parts_.file, sink_, manifest_.root, cleaner_.victims(), cleaner_.take_copied()},
-                     .ids = parts_.ids.capture(),
-                     .log_end = parts_.log.end(),
-                     .changes = parts_.tip.changes(),
-                     .fill = std::clamp(fill, kFillWhenDue, 1.0),
-                     .after_a_pass = !cleaner_.walking(),
-                     .hurried = hurried_.exchange(false)});
+  run_.reset(new Run{
+      .pages = {parts_.tip, parts_.file, sink_, manifest_.root, cleaner_.victims(), cleaner_.take_copied()},
+      .ids = parts_.ids.capture(),
+      .log_end = parts_.log.end(),
+      .changes = parts_.tip.changes(),
+      .fill = std::clamp(fill, kFillWhenDue, 1.0),
+      .after_a_pass = !cleaner_.walking(),
+      .hurried = hurried_.exchange(false)});
   pace();
 }
 
 void Checkpointer::write_pages() {
-  run_->pages.step(pages_this_step(), parts_.options.spare_threads);
+  const StoreOptions& options = parts_.options;
+  const size_t most =
+      std::min<size_t>(options.pages_per_checkpoint_step, kMostStepBytes / parts_.file.geometry().page_size);
+  // Beside changes, steps are short and spend no processor time on sharing, until those are about to wait.
+  if (parts_.log.end() != run_->log_end && !pressed()) {
+    run_->pages.step(most / 2 + 1, {});
+  } else {
+    run_->pages.step(most, options.spare_threads);
+  }
   if (parts_.file.records().unsynced_bytes() >= kBytesPerSync) parts_.file.records().sync();
   pace();
 }

@@ -28,7 +28,7 @@ class Checkpointer {
   [[nodiscard]] bool running() const { return run_ || settling_; }
   [[nodiscard]] bool has_work() const {
     return running() || parts_.tip.changes() != saved_changes_ || parts_.tip.unsaved_pages() != 0 ||
- cleaner_.copied().use.pages() != 0;
+           cleaner_.copied().use.pages() != 0;
   }
   [[nodiscard]] bool due() const;
   // Begins a checkpoint, or goes on with one. Can be repeated after kNoSpace.
@@ -74,7 +74,7 @@ class Checkpointer {
   };
 
   [[nodiscard]] uint64_t unsaved_limit() const;
-  [[nodiscard]] size_t pages_this_step() const;
+  [[nodiscard]] bool pressed() const;
   void begin();
   void write_pages();
   void pace();

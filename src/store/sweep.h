@@ -16,7 +16,7 @@ struct CopiedLeaves {
 
   SegmentUse use;
   boost::unordered_flat_set<uint64_t> built_on;  // the records that stayed
-  SegmentSet segments;                            // to which nothing more is written
+  SegmentSet segments;                           // to which nothing more is written
 };
 
 class Sweep {

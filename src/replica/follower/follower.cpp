@@ -15,8 +15,6 @@
 namespace tidemark {
 namespace {
 
-constexpr unsigned kWritingThreads = 2;
-
 class FollowerEngine final : public Follower, public Engine, private Applier::Work {
  public:
   FollowerEngine(Environment environment, Scheduler& scheduler, ReplicaOptions options, const PublicKey& key,
@@ -24,7 +22,6 @@ class FollowerEngine final : public Follower, public Engine, private Applier::Wo
       : Engine(environment, scheduler, std::move(options), key),
         name_(std::move(name)),
         applier_(scheduler, environment.clock, *this),
-        stagers_(scheduler.make_executor("stage", tuning().rebuild_threads + kWritingThreads)),
         retry_alarm_(environment.clock, applier_.executor(), [this] { retry(); }) {
     recover_store();
     gate_ = std::make_unique<ShowGate>(environment, witness(), database_id_of(key), assembler_->tip(),
@@ -142,8 +139,6 @@ class FollowerEngine final : public Follower, public Engine, private Applier::Wo
   }
 
  private:
-  SpareThreads spare_threads() { return {stagers_.get(), tuning().rebuild_threads}; }
-
   StoreOptions store_options() {
     StoreOptions settings = options().store;
     settings.spare_threads = spare_threads();
@@ -332,10 +327,7 @@ class FollowerEngine final : public Follower, public Engine, private Applier::Wo
     count_repairs(damaged - std::min(damaged, damage().size()));
   }
 
-  void halt_role() override {
-    applier_.executor().stop();
-    stagers_->stop();
-  }
+  void halt_role() override { applier_.executor().stop(); }
 
   void prepare_to_stop() override {
     if (assembler_) assembler_->pause();
@@ -357,7 +349,6 @@ class FollowerEngine final : public Follower, public Engine, private Applier::Wo
 
   const std::string name_;
   Applier applier_;
-  std::unique_ptr<Executor> stagers_;
   Alarm retry_alarm_;
   Stall stall_;
   std::atomic<uint64_t> deltas_applied_ = 0;

@@ -169,6 +169,7 @@ class PrimaryEngine final : public Primary, public Engine {
   void open_store() {
     StoreOptions settings = with_step_replay(options().store);
     settings.keep_log_open = true;
+    settings.spare_threads = spare_threads();
     settings.before_publish = [this](const Snapshot& snapshot) {
       if (showing()) bear_witness(snapshot);
     };

@@ -79,7 +79,7 @@ void PageCache::erase_if(const std::function<bool(Place)>& unwanted) {
 
 void PageCache::reserve(size_t pages) {
   // Some room always stays, so that the upper levels are not read again for every key.
-  const size_t available = std::max(capacity_ - std::min(pages, capacity_), capacity_ / 16);
+  const size_t available = std::max(capacity_ - std::min(pages, capacity_), capacity_ / 32);
   const size_t limit = std::max<size_t>(available / shards_.size(), 1);
   if (shard_limit_.exchange(limit) <= limit || size_ <= limit * shards_.size() + capacity_ / 256) return;
   for (Shard& shard : shards_) {

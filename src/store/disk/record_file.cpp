@@ -42,8 +42,8 @@ ChainPlaces RecordFile::trace(uint64_t where, Access access) {
   ChainPlaces places{where};
   while (Ref{.where = places.back()}.patch()) {
     StoredRecord patch{.where = places.back()};
-    const bool cached = uses_cache(access) && cache_.peek(Ref{.where = patch.where}.place(),
-                                                          [&](Bytes bytes) { patch.bytes = bytes; });
+    const bool cached =
+        uses_cache(access) && cache_.find(Ref{.where = patch.where}.place(), patch.bytes, false);
     if (places.size() == kLongestChain || !(cached || read(patch, {access})))
       fail(Code::kCorrupt, "the data file is damaged at byte {}", layout_.extent(patch.where).offset);
     places.push_back(earlier_record(patch.bytes));
@@ -61,12 +61,12 @@ void RecordFile::expand(std::span<const StoredRecord> chain, std::string& flat) 
 }
 
 void RecordFile::prefetch(uint64_t where) {
-  for (size_t length = 0; length < kLongestChain; ++length) {
-    const Ref ref{.where = where};
-    const auto go_down = [&](Bytes record) { where = ref.patch() ? earlier_record(record) : where; };
-    if (!cache_.peek(ref.place(), go_down)) break;
-    if (!ref.patch()) return;
+  std::string patch;
+  for (size_t length = 0; length < kLongestChain && Ref{.where = where}.patch(); ++length) {
+    if (!cache_.find(Ref{.where = where}.place(), patch, false)) break;
+    where = earlier_record(patch);
   }
+  if (cache_.contains(Ref{.where = where}.place())) return;
   if (const Extent extent = layout_.extent(where); !read_ahead_.note(extent))
     file_.prefetch(extent.offset, extent.size);
 }

@@ -23,6 +23,7 @@ struct Device {
   uint64_t arrivals = cache_blocks;
   std::vector<uint64_t> arrived_at;
   uint64_t reads = 0;
+  uint64_t upkeep_reads = 0;  // those of checkpoints and cleaning
   uint64_t bytes_read = 0;
 
   bool has_block(uint64_t block) {
@@ -125,21 +126,24 @@ void measure(const std::vector<std::string>& words) {
   const auto commit = [&](const std::vector<Commit>& commits) {
     store->commit(commits);
     store->sync();
+    const uint64_t reads = device.reads;
     while (store->maintain()) continue;
+    device.upkeep_reads += device.reads - reads;
   };
   workload::Batch batch;
   while (shape->load(batch)) commit({commit_of(batch)});
   store->checkpoint();
 
   fmt::print(
-      "shifts  MB/s written  pages/s  moved/s  checkpoints/s  reads/s  MB/s read  cores  used MB  peak MB\n");
+      "shifts  MB/s written  pages/s  moved/s  checkpoints/s  reads/s  by upkeep  MB/s read  cores  used MB  "
+      "peak MB\n");
   const auto per_batch = static_cast<size_t>(std::max(1.0, shape->full_rate() / kBatchesPerSecond));
   const uint64_t batches = shape->shift_commits() / per_batch / kReportsPerShift;
   const double seconds = static_cast<double>(batches) / kBatchesPerSecond;
   for (int report = 1; report <= std::stod(words[5]) * kReportsPerShift; ++report) {
     const StoreStats before = store->stats();
     const double began = processor_seconds();
-    uint64_t peak = device.reads = device.bytes_read = 0;
+    uint64_t peak = device.reads = device.upkeep_reads = device.bytes_read = 0;
     for (uint64_t i = 0; i < batches; ++i) {
       std::vector<Commit> commits(per_batch);
       std::ranges::generate(commits, [&] { return shape->step(batch), commit_of(batch); });
@@ -151,10 +155,11 @@ void measure(const std::vector<std::string>& words) {
     const auto rate = [&](uint64_t StoreStats::* count) {
       return static_cast<double>(after.*count - before.*count) / seconds;
     };
-    fmt::print("{:6.1f} {:13.2f} {:8.0f} {:8.0f} {:14.2f} {:8.0f} {:10.1f} {:6.2f} {:8} {:8}\n",
+    fmt::print("{:6.1f} {:13.2f} {:8.0f} {:8.0f} {:14.2f} {:8.0f} {:10.0f} {:10.1f} {:6.2f} {:8} {:8}\n",
                1.0 * report / kReportsPerShift, rate(&StoreStats::bytes_written) / 1e6,
                rate(&StoreStats::pages_written), rate(&StoreStats::pages_moved),
                rate(&StoreStats::checkpoints), static_cast<double>(device.reads) / seconds,
+               static_cast<double>(device.upkeep_reads) / seconds,
                static_cast<double>(device.bytes_read) / 1e6 / seconds,
                (processor_seconds() - began) / seconds, after.used_bytes / 1'000'000, peak / 1'000'000);
     std::fflush(stdout);

@@ -1,0 +1,78 @@
+#include "store/disk/record_ring.h"
+
+namespace tidemark {
+namespace {
+
+// Bounds the wait of one insertion.
+constexpr size_t kMostBytesRenewed = 128 << 10;
+
+// A miss costs one read whatever the size, so a small record is worth keeping for longer.
+uint8_t turns_for(size_t size) { return static_cast<uint8_t>(std::clamp<size_t>(1800 / (size + 32), 1, 10)); }
+
+}  // namespace
+
+Bytes RecordRing::find(Place place, bool use) {
+  const auto found = offsets_.find(place);
+  if (found == offsets_.end()) return {};
+  char* const entry = &buffer_[found->second];
+  const size_t size = load_fixed<Header>(entry).size;
+  if (use) store_fixed(entry + offsetof(Header, turns), turns_for(size));
+  return {entry + sizeof(Header), size};
+}
+
+void RecordRing::insert(Place place, Bytes record) {
+  if (2 * (sizeof(Header) + record.size()) > capacity_ || contains(place)) return;
+  for (size_t renewed = 0; !has_room(record.size());) renewed += pop(renewed < kMostBytesRenewed);
+  const Header header{place, static_cast<uint16_t>(record.size()),
+                      static_cast<uint8_t>(turns_for(record.size()) - 1)};
+  offsets_.emplace(place, append(header, record.data()));
+}
+
+void RecordRing::erase_if(const std::function<bool(Place)>& unwanted) {
+  boost::unordered::erase_if(offsets_, [&](const auto& entry) { return unwanted(entry.first); });
+}
+
+void RecordRing::resize(size_t bytes) {
+  RecordRing old = std::exchange(*this, {});
+  buffer_ = std::make_unique_for_overwrite<char[]>(bytes);  // NOLINT(*-avoid-c-arrays): see buffer_
+  capacity_ = bytes;
+  offsets_.reserve(old.offsets_.size());
+  for (const auto& [place, offset] : old.offsets_) insert(place, old.find(place, false));
+}
+
+// A record is never split at the buffer's end.
+size_t RecordRing::skip_for(size_t record_bytes) const {
+  const size_t left = capacity_ - head_ % capacity_;
+  return left < sizeof(Header) + record_bytes ? left : 0;
+}
+
+bool RecordRing::has_room(size_t record_bytes) const {
+  return bytes() + skip_for(record_bytes) + sizeof(Header) + record_bytes <= capacity_;
+}
+
+size_t RecordRing::append(const Header& header, const char* record) {
+  const size_t skipped = skip_for(header.size);
+  if (skipped >= sizeof(Header)) store_fixed(&buffer_[head_ % capacity_], Header{});
+  const size_t offset = (head_ + skipped) % capacity_;
+  std::memmove(&buffer_[offset + sizeof(Header)], record, header.size);
+  store_fixed(&buffer_[offset], header);
+  head_ += skipped + sizeof(Header) + header.size;
+  return offset;
+}
+
+// Returns the bytes that go round again.
+size_t RecordRing::pop(bool second_chance) {
+  const size_t offset = tail_ % capacity_;
+  Header header = capacity_ - offset < sizeof(Header) ? Header{} : load_fixed<Header>(&buffer_[offset]);
+  tail_ += header.size == 0 ? capacity_ - offset : sizeof(Header) + header.size;
+  const auto found = header.size == 0 ? offsets_.end() : offsets_.find(Place{header.place});
+  if (found == offsets_.end() || found->second != offset) return 0;
+  if (!second_chance || header.turns-- == 0 || !has_room(header.size)) {
+    offsets_.erase(found);
+    return 0;
+  }
+  found->second = static_cast<uint32_t>(append(header, &buffer_[offset + sizeof(Header)]));
+  return header.size;
+}
+
+}  // namespace tidemark

@@ -1,0 +1,44 @@
+// Records in one circular buffer, which cannot fragment as a heap would. New ones go in at the head. One that
+// reaches the tail goes round again if it has been used, and is otherwise evicted.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <functional>
+#include <memory>
+
+#include "page/ref.h"
+
+namespace tidemark {
+
+class RecordRing {
+ public:
+  // Empty if it is not there. Valid until the next change.
+  Bytes find(Place place, bool use);
+  [[nodiscard]] bool contains(Place place) const { return offsets_.contains(place); }
+  void insert(Place place, Bytes record);
+  void erase(Place place) { offsets_.erase(place); }
+  void erase_if(const std::function<bool(Place)>& unwanted);
+  void resize(size_t bytes);
+  // With those of erased records that the tail has not reached.
+  [[nodiscard]] size_t bytes() const { return head_ - tail_; }
+
+ private:
+  struct [[gnu::packed]] Header {
+    Place place;
+    uint16_t size;  // 0 where the rest of the buffer is unused
+    uint8_t turns;  // that it may still go round
+  };
+
+  [[nodiscard]] size_t skip_for(size_t record_bytes) const;
+  [[nodiscard]] bool has_room(size_t record_bytes) const;
+  size_t append(const Header& header, const char* record);
+  size_t pop(bool second_chance);
+
+  std::unique_ptr<char[]> buffer_;  // NOLINT(*-avoid-c-arrays): a vector would touch all of it at once
+  size_t capacity_ = 0;
+  uint64_t head_ = 0;  // both count the bytes that have ever gone by
+  uint64_t tail_ = 0;
+  boost::unordered_flat_map<Place, uint32_t> offsets_;
+};
+
+}  // namespace tidemark
