@@ -1,1 +1,1 @@
-tidemark_layer(node tidemark_fleet)
+tidemark_layer(node tidemark_group)

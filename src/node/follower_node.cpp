@@ -2,6 +2,7 @@
 #include "fleet/uplink/uplink.h"
 #include "io/address.h"
 #include "node/replica_node.h"
+#include "replica/node_files.h"
 
 namespace tidemark {
 namespace {
@@ -10,6 +11,7 @@ Error read_only() { return {Code::kReadOnly, "this is a follower; send that to t
 
 std::shared_ptr<Follower> open_engine(Environment environment, Scheduler& scheduler,
                                       const FollowerNodeOptions& options, Purpose purpose) {
+  require_no_member(environment.disk, options.directory);
   const Token token = Token::parse(options.token);
   return Follower::open(environment, scheduler, replica_options(options), token.database_key(), options.name,
                         purpose);

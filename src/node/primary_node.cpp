@@ -1,5 +1,6 @@
 #include "fleet/source/root.h"
 #include "node/replica_node.h"
+#include "replica/node_files.h"
 
 namespace tidemark {
 namespace {
@@ -43,12 +44,7 @@ class PrimaryNode final : public ReplicaNode {
   }
 
   void issue_token(std::string name, Done<std::string> done) override {
-    on_loop(std::move(done), [this, name = std::move(name)] {
-      const Token token = primary_.key().issue(name, context().environment.random);
-      if (root_.revoked(token.identity()))
-        fail(Code::kInvalid, "the name {} has been revoked for good; choose another", name);
-      return token.text();
-    });
+    on_loop(std::move(done), [this, name = std::move(name)] { return root_.issue(name); });
   }
 
   void revoke_token(std::string name, Done<void> done) override {
@@ -96,6 +92,7 @@ std::unique_ptr<Node> open_primary(Environment environment, Scheduler& scheduler
   if (options.sync_followers > 0 && options.fleet_listen.empty()) {
     fail(Code::kInvalid, "commits cannot wait for followers on a primary that feeds none");
   }
+  require_no_member(environment.disk, options.directory);
   if (options.name.empty()) options.name = "primary";
   return std::make_unique<PrimaryNode>(environment, scheduler, network, options,
                                        Primary::open(environment, scheduler, replica_options(options),

@@ -58,7 +58,13 @@ class Engine : public virtual Replica {
   void replace_store(const std::function<std::unique_ptr<Store>()>& open);
   void start_upkeep();
 
-  [[nodiscard]] bool showing() const { return showing_.load(std::memory_order_acquire); }
+  [[nodiscard]] bool showing() const {
+    if (!showing_.load(std::memory_order_acquire)) return false;
+    const Instant until = show_until_;
+    return until == Instant::max() || environment_.clock.now() < until;
+  }
+  // Past that time, reads get the last error given to withhold(). It can be moved on.
+  void show_until(Instant until) { show_until_ = until; }
   // From now on, reads get the store's current version...
   void show();
   // ...or this error.
@@ -98,6 +104,7 @@ class Engine : public virtual Replica {
   Alarm upkeep_alarm_;
 
   std::atomic<bool> showing_ = false;
+  std::atomic<Instant> show_until_ = Instant::max();
   std::atomic<bool> published_ = false;  // since the last upkeep
   std::atomic<bool> halted_ = false;
   std::atomic<uint64_t> repairs_ = 0;

@@ -13,6 +13,15 @@ void require_database(Disk& disk, const Path& directory) {
   }
 }
 
+void require_no_member(Disk& disk, const Path& directory) {
+  if (!disk.exists(directory / kMemberFile)) return;
+  fail(Code::kInvalid,
+       "{} is a member's of a group, so start it with --etcd and --group. If the group's majority is gone "
+       "for good, "
+       "`tidemark restore --force` takes it out",
+       directory.string());
+}
+
 PrimaryKey read_primary_key(Disk& disk, const Path& file) {
   if (!disk.exists(file)) fail(Code::kInvalid, "the key file {} is missing", file.string());
   try {

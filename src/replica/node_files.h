@@ -9,9 +9,12 @@ namespace tidemark {
 constexpr std::string_view kKeyFile = "primary.key";
 constexpr std::string_view kFirstTokenFile = "join.token";
 constexpr std::string_view kRevocationsFile = "revocations";
+constexpr std::string_view kMemberFile = "member";
 
 // Throws kInvalid unless the directory holds a store.
 void require_database(Disk& disk, const Path& directory);
+// Throws kInvalid if the directory is a group member's, whose store nothing else may change.
+void require_no_member(Disk& disk, const Path& directory);
 // Throws kInvalid if the file is missing or holds no key.
 PrimaryKey read_primary_key(Disk& disk, const Path& file);
 // A damaged file is logged and read as empty: the node's peers bring the list back.

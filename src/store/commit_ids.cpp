@@ -84,6 +84,25 @@ size_t CommitIds::load(Bytes record) {
   return reader.rest().size() / IdWindow::kSlotBytes;
 }
 
+CommitIds::Pending CommitIds::read(Bytes record, Version up_to) {
+  Pending found;
+  const auto add = [&](const CommitId& id, const IdOutcome& outcome) {
+    if (outcome.version <= up_to) found.in_order_.emplace_back(id, outcome);
+  };
+  ByteReader reader(record);
+  if (record.size() % 2 == 0) {
+    while (!reader.done()) {
+      const auto entry = reader.fixed<FirstEntry>();
+      add(entry.id, {Kind::kAnyOperations, entry.version});
+    }
+  } else {
+    if (reader.fixed<uint8_t>() != kFormat) fail(Code::kInvalid, "the commit IDs have a newer format");
+    const auto before = reader.fixed<Version>();
+    IdWindow::read(before, reader.rest(), add);
+  }
+  return found;
+}
+
 std::optional<CommitResult> CommitIds::answer(const Commit& commit, Version tip,
                                               const Pending& pending) const {
   const CommitId& id = commit.id().value();  // NOLINT(bugprone-unchecked-optional-access)

@@ -37,6 +37,8 @@ class CommitIds {
   [[nodiscard]] std::optional<CommitResult> answer(const Commit& commit, Version tip,
                                                    const Pending& pending) const;
   void remember(const Pending& pending);
+  // The outcomes in a saved record, up to that version.
+  static Pending read(Bytes record, Version up_to);
   // Every commit that was sent at this version or a later one is remembered, and no version since is missing
   // from the store's history.
   [[nodiscard]] Version complete_since() const { return std::max(complete_since_, window_.dropped_before()); }

@@ -131,10 +131,24 @@ std::vector<CommitResult> Committer::commit(std::span<const Commit> commits, uin
   return results;
 }
 
+Rehearsal Committer::rehearse(std::span<const Commit> commits, uint64_t time_ms) {
+  std::vector<bool> refused(commits.size());
+  const auto lock = tip_.lock();
+  Rehearsal rehearsal{.results = std::vector<CommitResult>(commits.size()),
+                      .version = tip_.snapshot()->version()};
+  // Edits that are left to helpers are never made here, and puts alone have no result that needs them.
+  Helpers helpers{.count = 1, .edits_each = 0};
+  const auto erases = [](const Commit& commit) { return commit.count(Kind::kErase) != 0; };
+  if (!suits_helpers(commits, helpers, most_pages_) || std::ranges::any_of(commits, erases)) helpers = {};
+  while (!try_commit(commits, time_ms, rehearsal.results, refused, helpers, &rehearsal)) helpers = {};
+  return rehearsal;
+}
+
 // A commit that fails half way has altered pages that it shares with the others. It is marked as refused, and
 // the caller starts again without it. Work that helpers could not finish is started again without them.
 bool Committer::try_commit(std::span<const Commit> commits, uint64_t time_ms,
-                           std::vector<CommitResult>& results, std::vector<bool>& refused, Helpers helpers) {
+                           std::vector<CommitResult>& results, std::vector<bool>& refused, Helpers helpers,
+                           Rehearsal* rehearsal) {
   TreeChange change(file_, tip_.next_generation());
   TreeEditor editor(file_, change, tip_.snapshot()->root());
   Label label = tip_.snapshot()->label();
@@ -181,6 +195,12 @@ bool Committer::try_commit(std::span<const Commit> commits, uint64_t time_ms,
   }
   const bool committed = label.version != tip_.snapshot()->version();
   if (!committed && new_ids.empty()) return true;
+  if (rehearsal != nullptr) {
+    require_forward(tip_.snapshot()->label(), label);
+    rehearsal->record = std::move(record);
+    rehearsal->version = label.version;
+    return true;
+  }
   if (!shared_edits.empty() && !edit_in_parallel(file_, change, editor, shared_edits, helpers)) return false;
   require_forward(tip_.snapshot()->label(), label);
   log_.append(record);
@@ -255,7 +275,28 @@ void Committer::read_ahead(std::span<const Bytes> records) const {
   TreeReader(file_, tip_.snapshot()->root(), Access::kKeep).prefetch(keys);
 }
 
-void Committer::replay_commits(std::span<const Bytes> records) {
+void Committer::apply_record(Bytes record) {
+  const auto lock = tip_.lock();
+  if (!holds_commits(record)) fail(Code::kCorrupt, "a record holds no commits");
+  if (LoggedCommits(record).first <= tip_.snapshot()->version()) return;
+  read_ahead({&record, 1});
+  replay_commits({&record, 1}, record);
+}
+
+void Committer::forget_ids() {
+  const auto lock = tip_.lock();
+  ids_.clear(0);
+}
+
+void Committer::adopt_ids(Bytes record, Version complete_since) {
+  const auto lock = tip_.lock();
+  ids_.remember(CommitIds::read(record, tip_.snapshot()->version()));
+  ids_.skip_to(complete_since);
+  // As a change, so that the next checkpoint has work.
+  advance_label(Label(tip_.snapshot()->label()), Leap::kSkip);
+}
+
+void Committer::replay_commits(std::span<const Bytes> records, Bytes unlogged) {
   TreeChange change(file_, tip_.next_generation());
   TreeEditor editor(file_, change, tip_.snapshot()->root());
   Label label = tip_.snapshot()->label();
@@ -276,6 +317,7 @@ void Committer::replay_commits(std::span<const Bytes> records) {
     commits.for_each(begin_commit, [&](const Operation& operation) { apply(editor, operation, erased); });
     if (label.version >= commits.first) label.commit_time_ms = commits.time_ms;
   }
+  if (!unlogged.empty()) log_.append(unlogged);
   ids_.remember(new_ids);
   tip_.advance(change, editor.root(), label);
 }

@@ -16,6 +16,10 @@ class Committer {
       : file_(file), tip_(tip), log_(log), ids_(ids), most_pages_(most_pages) {}
 
   std::vector<CommitResult> commit(std::span<const Commit> commits, uint64_t time_ms, Helpers helpers);
+  Rehearsal rehearse(std::span<const Commit> commits, uint64_t time_ms);
+  void apply_record(Bytes record);
+  void forget_ids();
+  void adopt_ids(Bytes record, Version complete_since);
   void apply_step(Bytes payload, const Build& build);
   void relabel(const Label& label, Leap leap);
   // One that is not `logged` lasts only with a checkpoint.
@@ -38,13 +42,14 @@ class Committer {
   enum class Record : uint8_t { kOldCommits = 1, kStep = 2, kLabel = 3, kGraft = 4, kCommits = 5, kSkip = 6 };
 
   bool try_commit(std::span<const Commit> commits, uint64_t time_ms, std::vector<CommitResult>& results,
-                  std::vector<bool>& refused, Helpers helpers);
+                  std::vector<bool>& refused, Helpers helpers, Rehearsal* rehearsal = nullptr);
 
   static bool holds_commits(Bytes record);
   bool pass_over(Bytes record);
   size_t replay_together(std::span<const Bytes> records);
   void read_ahead(std::span<const Bytes> records) const;
-  void replay_commits(std::span<const Bytes> records);
+  // Logs `unlogged` before the tip moves, unless it is empty.
+  void replay_commits(std::span<const Bytes> records, Bytes unlogged = {});
   void replay_one(Bytes record, const StoreOptions& options);
   void replay_graft(ByteReader& reader);
   // Logs `record` as it is after `build`, unless it is empty.

@@ -52,6 +52,16 @@ void IdWindow::load(Version before, Bytes stored) {
   }
 }
 
+void IdWindow::read(Version before, Bytes stored,
+                    const std::function<void(const CommitId&, const IdOutcome&)>& visit) {
+  for (ByteReader reader(stored); !reader.done();) {
+    const auto slot = reader.fixed<Slot>();
+    before += slot.advance();
+    if (slot.kind != kGap)
+      visit({slot.id, slot.link}, {static_cast<IdOutcome::Kind>(slot.kind), before, slot.operations});
+  }
+}
+
 void IdWindow::push(Slot slot, std::string* stored) {
   if (stored != nullptr) put_fixed(*stored, slot);
   if (heads_.empty()) heads_.resize(std::bit_ceil(capacity_ / kSlotsPerBucket));

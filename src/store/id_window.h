@@ -5,6 +5,7 @@
 
 #include <boost/container/deque.hpp>
 #include <deque>
+#include <functional>
 #include <vector>
 
 #include "store/commit.h"
@@ -35,6 +36,9 @@ class IdWindow {
   void add(const CommitId& id, const IdOutcome& outcome, std::string* stored = nullptr);
   // Adds slots that were stored when newest() was `before`.
   void load(Version before, Bytes stored);
+  // Visits what load() would add, with as much of each id as a slot keeps.
+  static void read(Version before, Bytes stored,
+                   const std::function<void(const CommitId&, const IdOutcome&)>& visit);
   void clear();
 
   [[nodiscard]] bool empty() const { return slots_.empty(); }

@@ -170,6 +170,34 @@ std::vector<CommitResult> Store::commit(std::span<const Commit> commits, Helpers
   return impl_->committer.commit(commits, impl_->environment.clock.unix_micros() / 1000, helpers);
 }
 
+Rehearsal Store::rehearse(std::span<const Commit> commits) {
+  return impl_->committer.rehearse(commits, impl_->environment.clock.unix_micros() / 1000);
+}
+
+void Store::apply_record(Bytes record) {
+  if (record.empty()) return;
+  discard_staging();
+  impl_->committer.apply_record(record);
+}
+
+SavedIdRecord Store::saved_ids(uint64_t from) {
+  const std::lock_guard lock(impl_->checkpoint_mutex);
+  const Manifest& manifest = impl_->checkpointer.manifest();
+  const SavedIds& saved = manifest.commit_ids;
+  SavedIdRecord found{.complete_since = saved.complete_since};
+  // A log of its own, since replaying moves its end.
+  Log log(impl_->environment.disk, impl_->health, impl_->directory / kCommitIdsStem, ~manifest.log_salt, 0);
+  found.record = log.read_one(std::max(from, saved.start), saved.end);
+  found.next = log.end();
+  found.last = found.next == saved.end;
+  return found;
+}
+
+void Store::forget_ids() { impl_->committer.forget_ids(); }
+void Store::adopt_ids(Bytes record, Version complete_since) {
+  impl_->committer.adopt_ids(record, complete_since);
+}
+
 void Store::apply_step(Bytes payload, const std::function<Target(Draft&)>& build) {
   discard_staging();
   impl_->committer.apply_step(payload, build);

@@ -106,6 +106,21 @@ struct VerifyReport {
   std::vector<std::string> problems;  // empty if the store is sound
 };
 
+// What commits would do to the tip.
+struct Rehearsal {
+  std::vector<CommitResult> results;
+  std::string record;  // empty if they change nothing
+  Version version = 0;
+};
+
+// Some of the commit ids that the last checkpoint saved.
+struct SavedIdRecord {
+  std::string record;
+  uint64_t next = 0;
+  bool last = false;
+  Version complete_since = 0;
+};
+
 class Store {
  public:
   // Makes an empty tree, born at the label's version. Refuses a directory that holds a store.
@@ -133,6 +148,15 @@ class Store {
   // No result, not even a conflict, may be reported before a later sync() returns. If this throws, none
   // happened.
   std::vector<CommitResult> commit(std::span<const Commit> commits, Helpers helpers = {});
+  // As commit(), but changes nothing.
+  Rehearsal rehearse(std::span<const Commit> commits);
+  // Makes the commits that any store rehearsed on this same tip. Does nothing if the tip is past them.
+  void apply_record(Bytes record);
+  // To copy commit ids: begin at 0, and give each record to a store that has first forgotten its own. That
+  // one takes those up to its tip's version, and has them durably after a checkpoint.
+  SavedIdRecord saved_ids(uint64_t from);
+  void forget_ids();
+  void adopt_ids(Bytes record, Version complete_since);
   // Moves the tip to a tree that `build` makes in memory, and logs `payload`, from which
   // StoreOptions::replay_step can make it again. If `build` throws, it leaves no trace.
   void apply_step(Bytes payload, const std::function<Target(Draft&)>& build);

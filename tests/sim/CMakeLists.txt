@@ -3,7 +3,7 @@ if(TIDEMARK_SANITIZE MATCHES thread)
 endif()
 
 # An object library, so that its signatures are linked in place of the real ones.
-file(GLOB sources CONFIGURE_DEPENDS model/*.cpp store/*.cpp cluster/*.cpp)
+file(GLOB sources CONFIGURE_DEPENDS model/*.cpp store/*.cpp cluster/*.cpp group/*.cpp)
 add_library(tidemark_sim OBJECT ${sources})
 target_link_libraries(tidemark_sim PUBLIC tidemark_node tidemark_sim_network)
 target_link_options(tidemark_sim PUBLIC

@@ -15,6 +15,10 @@ TEST_F(Seeds, Cluster) {
   for (uint64_t seed = 0; seed < 60; ++seed) EXPECT_NO_THROW(run_cluster_seed(seed)) << "seed " << seed;
 }
 
+TEST_F(Seeds, Group) {
+  for (uint64_t seed = 0; seed < 40; ++seed) EXPECT_NO_THROW(run_group_seed(seed)) << "seed " << seed;
+}
+
 TEST_F(Seeds, Ships) {
   for (uint64_t seed = 0; seed < 8; ++seed) EXPECT_NO_THROW(run_ships_seed(seed)) << "seed " << seed;
 }

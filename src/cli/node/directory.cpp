@@ -6,6 +6,7 @@
 #include "cli/shell/files.h"
 #include "cli/shell/progress.h"
 #include "cli/shell/text.h"
+#include "group/leave.h"
 #include "net/tls_network.h"
 #include "node/restore_check.h"
 #include "node/status.h"
@@ -69,12 +70,17 @@ DirectoryReport verify(const Local& local) {
 }
 
 Restored restore(const RestoreCommand& command) try {
+  const Environment environment = system_environment();
+  if (command.force && environment.disk.exists(command.local.directory / kMemberFile)) {
+    group::leave_group(environment, replica_options(command.local));
+    fmt::print("It has left its group. Never start the other members on their old directories.\n");
+  }
   Progress progress("Restoring");
   RestoreChecks checks{.accept_damaged_pages = command.accept_damage};
   if (!command.force) checks.approve = [&](const RestorePlan& plan) { approve_restore(command, plan); };
   const auto backup = command.from.empty() ? std::nullopt : std::optional(command.from);
-  return restore_directory(system_environment(), replica_options(command.local), backup,
-                           reporting_to(progress), checks);
+  return restore_directory(environment, replica_options(command.local), backup, reporting_to(progress),
+                           checks);
 } catch (const Error& error) {
   if (error.code() != Code::kConflict) throw;
   fail(error.code(),

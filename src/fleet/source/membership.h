@@ -26,6 +26,12 @@ class Membership {
   void lead(bool synchronous);
   void enrol(const FollowerRow& row, Duration quiet);
 
+  // On a group's member that is not its primary, until lead(). It is given the list by take().
+  void stand_by() {
+    leads_ = false;
+    heard_.clear();
+  }
+
   // On a follower.
   void follow(std::vector<std::string> primaries);
   // Throws Error(kIo) if they do not fit the list that is held.

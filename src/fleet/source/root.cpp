@@ -32,6 +32,13 @@ Root::Root(const FleetContext& context, Primary& primary, const std::string& add
   });
 }
 
+std::string Root::issue(std::string_view name) {
+  const Token token = primary_.key().issue(name, context_.environment.random);
+  if (revoked(token.identity()))
+    fail(Code::kInvalid, "the name {} has been revoked for good; choose another", name);
+  return token.text();
+}
+
 void Root::feed(const std::string& address) {
   source_.membership().lead(sync_followers_ > 0);
   spdlog::info("feeding followers on {}", source_.listen(address));
@@ -137,6 +144,7 @@ void Root::take(const Member& member) {
 }
 
 std::optional<Refusal> Root::refusal() {
+  if (primary_.stands_by()) return Refusal{Code::kReadOnly, "that member is no longer the primary"};
   if (primary_.newest()) return std::nullopt;
   const ReplicaHealth health = primary_.health();
   if (health.condition != ReplicaHealth::Condition::kFenced) return std::nullopt;

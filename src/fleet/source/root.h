@@ -13,6 +13,8 @@ class Root final : private Upstream {
  public:
   Root(const FleetContext& context, Primary& primary, const std::string& address, unsigned sync_followers);
 
+  // The content of a token file. Throws kInvalid for a name that is bad or revoked.
+  std::string issue(std::string_view name);
   // As RevocationFile::revoke.
   void revoke(std::string_view name) { revocations_.revoke(name, primary_.key()); }
   [[nodiscard]] bool revoked(const Identity& identity) const { return revocations_.covers(identity); }

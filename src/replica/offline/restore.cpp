@@ -22,7 +22,9 @@ class Site {
   Site(Environment environment, const ReplicaOptions& options)
       : environment_(environment),
         options_(options),
-        witness_(environment.disk, options.state_directory, options.directory) {}
+        witness_(environment.disk, options.state_directory, options.directory) {
+    require_no_member(environment.disk, options.directory);
+  }
 
   // Reads the data as far as it is sound, and leaves the log as it is. Returns its history, if it has any
   // version.

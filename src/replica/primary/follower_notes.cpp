@@ -68,8 +68,7 @@ Version FollowerNotes::furthest() {
   return furthest;
 }
 
-void FollowerNotes::save() {
-  if (const std::lock_guard lock(mutex_); !std::exchange(changed_, false)) return;
+std::string FollowerNotes::encode() {
   std::string out;
   for (const FollowerNote& note : all()) {
     put_fixed(out, note.follower_id);
@@ -78,8 +77,13 @@ void FollowerNotes::save() {
     put_varint(out, note.restore_id);
     put_varint(out, note.unix_ms);
   }
+  return out;
+}
+
+void FollowerNotes::save() {
+  if (const std::lock_guard lock(mutex_); !std::exchange(changed_, false)) return;
   try {
-    replace_file(environment_.disk, path_, kEnvelope.wrap(out));
+    replace_file(environment_.disk, path_, kEnvelope.wrap(encode()));
   } catch (const Error&) {
     const std::lock_guard lock(mutex_);
     changed_ = true;
@@ -90,14 +94,21 @@ void FollowerNotes::save() {
 void FollowerNotes::load() {
   const auto content = read_wrapped(environment_.disk, path_, kEnvelope);
   if (!content) fail(Code::kCorrupt, "it is damaged");
-  for (ByteReader reader(*content); !reader.done();) {
-    const auto id = reader.fixed<uint64_t>();
-    FollowerNote& note = notes_[id];
-    note.follower_id = id;
-    note.name = reader.sized();
-    note.shown = reader.fixed<Point>();
-    note.restore_id = reader.varint();
-    note.unix_ms = reader.varint();
+  merge(*content);
+  changed_ = false;
+}
+
+void FollowerNotes::merge(Bytes encoded) {
+  const std::lock_guard lock(mutex_);
+  for (ByteReader reader(encoded); !reader.done();) {
+    FollowerNote note{reader.fixed<uint64_t>(), std::string(reader.sized()), reader.fixed<Point>(),
+                      reader.varint(), reader.varint()};
+    if (notes_.size() >= kMostNotes && !notes_.contains(note.follower_id)) continue;
+    FollowerNote& held = notes_[note.follower_id];
+    if (std::tie(note.restore_id, note.shown.version) <= std::tie(held.restore_id, held.shown.version))
+      continue;
+    held = std::move(note);
+    changed_ = true;
   }
 }
 

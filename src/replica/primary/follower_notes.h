@@ -12,6 +12,8 @@ namespace tidemark {
 class FollowerNotes {
  public:
   static constexpr std::string_view kFile = "followers";
+  // Leaves room below 2^53 for the ids that follow one that a follower reports.
+  static constexpr uint64_t kHighestRestoreId = kVersionLimit - kVersionLimit / 4;
 
   // Starts empty if the file is missing or damaged. `quorum` is the N of --sync-followers.
   FollowerNotes(Environment environment, const Path& directory, unsigned quorum);
@@ -22,6 +24,9 @@ class FollowerNotes {
   std::vector<FollowerNote> all();
   // The newest version that any has shown, or 0.
   Version furthest();
+  std::string encode();
+  // Takes those of another's encode() that are further. Throws Error(kCorrupt).
+  void merge(Bytes encoded);
   // If anything has changed. One call at a time.
   void save();
 

@@ -18,9 +18,6 @@ namespace {
 constexpr std::string_view kRemedy =
     "promote a follower with `tidemark promote`, or accept this data with `tidemark restore`";
 
-// Leaves room below 2^53 for the ids that follow one that a follower reports.
-constexpr uint64_t kHighestRestoreId = kVersionLimit - kVersionLimit / 4;
-
 // A longer wait for followers shows in the status.
 constexpr Duration kUsualFollowerWait = std::chrono::seconds(2);
 
@@ -153,7 +150,7 @@ class PrimaryEngine final : public Primary, public Engine {
 
   void hear(std::string_view name, const Standing& standing) override {
     if (!showing() || !standing.vouched || standing.held.none() || !explains(standing.held)) return;
-    if (standing.restore_id < kHighestRestoreId) notes_.note(name, standing);
+    if (standing.restore_id < FollowerNotes::kHighestRestoreId) notes_.note(name, standing);
     if (!lineage_.contains(standing.held)) return;
     if (const auto held = notes_.count(name, standing.follower_id, standing.held.version)) {
       followers_hold_ = *held;

@@ -43,6 +43,8 @@ class Primary : public virtual Replica {
   // header that this history neither has nor abandoned fences the primary, also across restarts.
   // Returns whether the primary is fenced.
   virtual bool confront(const SignedHeader& header) = 0;
+  // Whether it is a group's member that must feed no follower now.
+  virtual bool stands_by() { return false; }
   // It serves from now on, unless it is fenced. Call it and confront() from one thread.
   virtual void stop_asking() = 0;
   // Not null if the log could not be replayed to its end. The primary then refuses everything, and takes no

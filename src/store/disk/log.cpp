@@ -93,6 +93,19 @@ uint64_t Log::replay(LogOffset start, std::optional<LogOffset> stop, const Visit
   return 0;
 }
 
+std::string Log::read_one(LogOffset start, LogOffset stop) {
+  end_ = start;
+  if (start == stop) return {};
+  if (const auto next = std::ranges::upper_bound(segments_, start); next != segments_.begin()) {
+    Salvaged file = salvage(*disk_.open(segment_path(stem_, next[-1]), Open::kRead));
+    if (const auto record = coder_.read(file.from(start - next[-1]), start)) {
+      end_ += record->header.size();
+      return std::string(record->payload);
+    }
+  }
+  fail(Code::kCorrupt, "a file of {}.* is missing or damaged", stem_.string());
+}
+
 std::vector<LogRecord> Log::next_run(std::span<char> rest, LogOffset stop) const {
   std::vector<LogRecord> run;
   for (LogOffset offset = end_; offset < std::min(stop, end_ + kRunBytes);) {

@@ -27,6 +27,8 @@ class Log {
   // Shows each sound record from `start` on, whatever lies between them, until `visit` returns false. Returns
   // whether the disk read it all. From any thread, though a file that is reused meanwhile makes it throw.
   bool search(LogOffset start, const std::function<bool(LogOffset, Bytes)>& visit);
+  // As replay(), for one record alone. Empty if `start` is `stop`.
+  std::string read_one(LogOffset start, LogOffset stop);
   // Drops all that follows end(), and makes all before it durable. Call once, after the last replay().
   void resume();
   // Begins a file at end() if there is none, as after a loss of them all.

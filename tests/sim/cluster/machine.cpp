@@ -57,6 +57,12 @@ void Machine::boot() {
 
 void Machine::start() {
   boot();
+  if (coordinator != nullptr) {
+    node_ = open_member(environment(), *process_, *attachment_, *coordinator,
+                        {options, "region", Founding::of(settings_.geometry).key.text(), options.advertise,
+                         name + ":7400", "", group_tuning});
+    return;
+  }
   node_ = is_primary
               ? open_primary(environment(), *process_, *attachment_, {options, settings_.sync_followers})
               : open_follower(environment(), *process_, *attachment_, options);

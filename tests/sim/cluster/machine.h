@@ -63,6 +63,8 @@ class Machine {
   SimDisk disk;
   FaultyClock clock;
   bool is_primary = false;
+  Coordinator* coordinator = nullptr;  // if set, it is a member of a group, and has the primary's key
+  GroupTuning group_tuning;
   FollowerNodeOptions options;  // the directories, sizes and intervals come from the settings
 
   // The faults that it is under, which excuse some errors.

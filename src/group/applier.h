@@ -1,0 +1,105 @@
+// Takes commits to their acknowledgement on a group's primary, and committed entries into every member's
+// store:
+//   arrived -> rehearsed -> proposed -> synced by a majority -> applied -> published -> acknowledged
+// A rehearsal changes nothing, so the store never holds what a majority lacks. It needs the result of the
+// batch before, so one batch is proposed at a time. Thread-safe.
+#pragma once
+
+#include <deque>
+#include <mutex>
+
+#include "group/entry.h"
+#include "replica/primary/primary.h"
+
+namespace tidemark::group {
+
+// Makes its commits, in its epoch, unless the store has them. `epoch` remembers the store's between calls, or
+// is 0.
+void apply_entry(Store& store, const Entry& entry, uint64_t& epoch);
+
+class Applier {
+ public:
+  struct Hooks {
+    std::function<Store&()> store;
+    std::function<void(EntryPtr)> propose;
+    std::function<void(Index)> published;
+  };
+
+  Applier(Scheduler& scheduler, const ReplicaOptions& options, Index applied, Hooks hooks);
+  void stop();
+  // The one thread that changes the store.
+  [[nodiscard]] Executor& writer() const { return *writer_; }
+
+  void submit(std::vector<Commit> commits, CommitDone done);
+  // Takes commits, and proposes them once the entry that opened the term has been applied.
+  void open(Term term, uint64_t epoch, Index opening);
+  // Takes commits and holds them, until open() or close().
+  void pause();
+  // Ends every commit that is not known to be committed, and refuses later ones.
+  void close(const Error& why);
+  // Whether no batch is being rehearsed or proposed.
+  [[nodiscard]] bool settled();
+
+  // They are committed, and follow those given before.
+  void apply(Index first, std::vector<EntryPtr> entries);
+  // Leaves the store to other tasks of writer()...
+  void suspend();
+  // ...which have brought it up to this entry, if that is further.
+  void resume(Index applied);
+  // What keeps it from applying or publishing. It keeps trying.
+  [[nodiscard]] std::optional<Error> trouble();
+
+ private:
+  struct Call {
+    CommitDone done;
+    std::vector<CommitResult> results;
+    std::atomic<size_t> missing;
+  };
+  struct Waiting {
+    Commit commit;
+    std::shared_ptr<Call> call;
+    size_t place = 0;
+  };
+  using Batch = std::vector<Waiting>;
+  using Lock = std::unique_lock<std::mutex>;
+
+  [[nodiscard]] bool can_apply() const { return !suspended_ && !committed_.empty(); }
+  [[nodiscard]] bool can_rehearse() const;
+  void summon();
+  void work();
+  void apply_next(Lock& lock);
+  void rehearse(Lock& lock);
+  void publish_soon();
+  void publish();
+  static void end(const Batch& batch, const std::optional<Error>& error = {});
+
+  const ReplicaTuning& tuning_;
+  const size_t batch_edits_;
+  const Hooks hooks_;
+  const std::unique_ptr<Executor> writer_;
+  const std::unique_ptr<Executor> publisher_;
+
+  uint64_t store_epoch_ = 0;  // for the writer alone
+
+  std::mutex mutex_;
+  std::optional<Error> closed_ = Error(Code::kReadOnly, "this member is starting");
+  bool paused_ = false;
+  Term term_ = 0;
+  uint64_t epoch_ = 0;
+  Index opening_ = 0;
+  std::deque<Waiting> arrived_;
+  bool rehearsing_ = false;
+  EntryPtr proposed_;
+  Batch proposed_batch_;
+
+  std::deque<std::pair<Index, EntryPtr>> committed_;
+  Index applied_;
+  Batch unpublished_;
+  bool suspended_ = false;
+  bool summoned_ = false;
+  bool publishing_ = false;
+  std::optional<Error> apply_trouble_;
+  std::optional<Error> publish_trouble_;
+};
+
+}  // namespace tidemark::group

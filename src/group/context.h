@@ -1,0 +1,17 @@
+// What every part of one member's logic shares. All of it runs on the fleet's loop, unless it says otherwise.
+#pragma once
+
+#include "fleet/context.h"
+#include "group/tuning.h"
+
+namespace tidemark::group {
+
+struct GroupContext {
+  const FleetContext& fleet;
+  GroupTuning tuning;
+  std::string name;  // of the group
+
+  [[nodiscard]] Instant now() const { return fleet.now(); }
+};
+
+}  // namespace tidemark::group

@@ -1,0 +1,138 @@
+#include "group/copy_in.h"
+
+#include <spdlog/spdlog.h>
+
+#include "replica/annex.h"
+#include "replica/logged_step.h"
+#include "transfer/rebuilder.h"
+
+namespace tidemark::group {
+
+// For the applier's writer alone.
+struct CopyIn::Work {
+  struct Outcome {
+    std::optional<Floors> floors;
+    bool has_pages = false;
+    bool done = false;
+  };
+
+  MemberEngine& engine;
+  CopyStart start;
+  std::optional<Rebuilder> rebuilder;
+  std::optional<Ref> root;
+
+  static Outcome take(const CopyFailure& failure) { throw Error(Code::kIo, failure.reason); }
+
+  Outcome take(CopyStart& given) {
+    start = std::move(given);
+    Store& store = engine.store();
+    if (store.current()->version() != 0) store.sync();
+    Floors floors;
+    if (const auto held = engine.held()) {
+      const Relation relation = relate(*held, start.position);
+      if (relation == Relation::kSame || relation == Relation::kAncestor) {
+        floors = Floors(held->version());
+        for (const Damage& page : store.damage()) floors.set(page.range, 0);
+      } else if (relation != Relation::kAbandoned) {
+        fail(Code::kConflict,
+             "it holds version {}, which the primary lacks; if that stays so, empty its directory",
+             held->version());
+      }
+    }
+    engine.adopt_page_size(start.position.header.page_size);
+    engine.store().discard_staging();
+    rebuilder.emplace(engine.store().stage());
+    return {.floors = std::move(floors)};
+  }
+
+  Outcome take(const CopyPages& pages) {
+    if (!rebuilder) fail(Code::kCorrupt, "pages came out of turn");
+    try {
+      rebuilder->apply(unpack(pages.chunk));
+    } catch (const LocalDamage& damage) {
+      engine.store().suspect(damage.key());
+      throw;
+    }
+    if (!rebuilder->done()) return {};
+    root = rebuilder->root();
+    rebuilder.reset();
+    require_signed_root(*root, start.position.header);
+    return {.has_pages = true};
+  }
+
+  Outcome take(const CopyIds& ids) {
+    Store& store = engine.store();
+    if (const auto staged = std::exchange(root, std::nullopt)) {
+      store.finish_staging({*staged, label_for(engine.database_key(), start.position, start.restore_id)});
+      store.forget_ids();
+    }
+    store.adopt_ids(ids.record, ids.complete_since);
+    if (ids.last) store.checkpoint();
+    return {.done = ids.last};
+  }
+};
+
+CopyIn::CopyIn(Core& core, Contact primary)
+    : core_(core), primary_(std::move(primary)), work_(std::make_shared<Work>(core.engine)) {
+  state_->request.copy = core.context.fleet.environment.random.next();
+  // On the writer, so that it follows the end of any earlier copy.
+  core.engine.applier().writer().post([&applier = core.engine.applier()] { applier.suspend(); });
+  ask();
+}
+
+void CopyIn::ask() {
+  // Otherwise it is sent at a later tick.
+  if (!core_.log.promised()) return;
+  state_->asked = core_.context.now();
+  core_.send(primary_.fleet_address, state_->request);
+}
+
+void CopyIn::tick() {
+  if (!state_->working && core_.context.now() - state_->asked > 2 * core_.context.tuning.silence) ask();
+}
+
+void CopyIn::take(CopyPiece piece) {
+  State& state = *state_;
+  if (piece.copy != state.request.copy || piece.piece != state.request.piece || state.working) return;
+  if (const auto* start = std::get_if<CopyStart>(&piece.content)) state.base = start->base;
+  state.working = true;
+  core_.context.fleet.offload(
+      core_.engine.applier().writer(),
+      [work = work_, content = std::move(piece.content)]() mutable {
+        return std::visit([&](auto& chosen) { return work->take(chosen); }, content);
+      },
+      [this, wanted = std::weak_ptr(state_)](std::expected<Work::Outcome, Error> outcome) {
+        if (wanted.expired()) return;
+        if (!outcome) {
+          state_->failure = outcome.error().what();
+          return;
+        }
+        if (outcome->done) return finish();
+        if (outcome->has_pages) core_.log.promise([](MemberState& member) { member.copying = true; });
+        state_->working = false;
+        state_->asked = {};
+        state_->request = {state_->request.copy, state_->request.piece + 1, std::move(outcome->floors)};
+        ask();
+      });
+}
+
+void CopyIn::finish() {
+  const Base& base = state_->base;
+  if (base.version < core_.log.base().version) {
+    state_->failure = "the primary's version is older than this member's log";
+    return;
+  }
+  spdlog::info("took version {} from the primary", base.version);
+  core_.move_to(base);
+  core_.log.promise([](MemberState& member) { member.copying = false; });
+  core_.engine.applier().resume(base.index);
+  state_->done = true;
+}
+
+void CopyIn::abandon() {
+  // The rebuilder uses the staged tree, so it goes first.
+  core_.engine.applier().writer().post([work = std::move(work_)] { work->rebuilder.reset(); });
+  if (!core_.log.state().copying) core_.engine.applier().resume(0);
+}
+
+}  // namespace tidemark::group

@@ -1,0 +1,43 @@
+// A standby's side of one copy. The store keeps what it has until every page has come, and the member is
+// marked as `copying` from just before then until it has the commit ids too.
+#pragma once
+
+#include "group/core.h"
+
+namespace tidemark::group {
+
+class CopyIn {
+ public:
+  CopyIn(Core& core, Contact primary);
+
+  void tick();
+  void take(CopyPiece piece);
+  // It must be called before the copy is dropped, unless it is done().
+  void abandon();
+
+  [[nodiscard]] const Contact& primary() const { return primary_; }
+  [[nodiscard]] bool done() const { return state_->done; }
+  [[nodiscard]] const std::string& failure() const { return state_->failure; }
+
+ private:
+  struct Work;
+  // Shared with tasks, which do nothing once it is their alone.
+  struct State {
+    CopyRequest request;
+    Instant asked;
+    bool working = false;
+    bool done = false;
+    std::string failure;
+    Base base;
+  };
+
+  void ask();
+  void finish();
+
+  Core& core_;
+  const Contact primary_;
+  const std::shared_ptr<State> state_ = std::make_shared<State>();
+  std::shared_ptr<Work> work_;
+};
+
+}  // namespace tidemark::group

@@ -1,0 +1,33 @@
+// The primary's side of a copy, for a member that its log no longer reaches: a page delta or a snapshot, and
+// then the commit ids.
+#pragma once
+
+#include "group/core.h"
+
+namespace tidemark::group {
+
+class CopyOut {
+ public:
+  explicit CopyOut(Core& core) : core_(core) {}
+
+  void take(const Contact& from, CopyRequest request);
+  void tick();
+  [[nodiscard]] bool busy() const { return !copies_.empty(); }
+
+ private:
+  struct Work;
+  struct Copy {
+    uint64_t id = 0;
+    Instant asked;
+    std::shared_ptr<Work> work;     // which a worker has while there is no `last`
+    std::optional<CopyPiece> last;  // that was sent
+  };
+
+  // Throws Error.
+  std::shared_ptr<Copy> begin(uint64_t id);
+
+  Core& core_;
+  std::map<MemberId, std::shared_ptr<Copy>> copies_;
+};
+
+}  // namespace tidemark::group

@@ -1,0 +1,148 @@
+#include "group/group_log.h"
+
+#include <spdlog/spdlog.h>
+
+#include <ranges>
+
+namespace tidemark::group {
+namespace {
+
+constexpr uint64_t kEntryOverhead = 128;
+
+}  // namespace
+
+GroupLog::GroupLog(const GroupContext& context, MemberFiles& files, Executor& writer,
+                   std::function<void()> on_synced)
+    : context_(context),
+      files_(files),
+      writer_(writer),
+      on_synced_(std::move(on_synced)),
+      state_(files.state()) {
+  for (EntryPtr& entry : files.take_entries()) add(std::move(entry));
+  synced_ = handed_ = last();
+  keep_syncing_mark();
+}
+
+void GroupLog::keep_syncing_mark() {
+  context_.fleet.loop.post_after(context_.tuning.silence, [this] {
+    if (!std::exchange(mark_written_, false)) return keep_syncing_mark();
+    // Not on the writer, since no answer waits for it.
+    context_.fleet.offload(
+        context_.fleet.workers,
+        [this] {
+          files_.sync_mark();
+          return true;
+        },
+        [this](const std::expected<bool, Error>& /*synced*/) { keep_syncing_mark(); });
+  });
+}
+
+void GroupLog::promise(const std::function<void(MemberState&)>& change) {
+  change(state_);
+  ++promises_;
+  state_changed_ = true;
+  write();
+}
+
+const Config& GroupLog::config_at(Index index) const {
+  const auto later = std::ranges::upper_bound(configs_, index);
+  // NOLINTNEXTLINE(bugprone-unchecked-optional-access)
+  return later == configs_.begin() ? base().config : at(*std::prev(later))->config.value();
+}
+
+Base GroupLog::base_at(Index index) const {
+  return {index, term_at(index), version_at(index), config_at(index)};
+}
+
+uint64_t GroupLog::bytes_to(Index index) const {
+  return index <= base().index ? base_bytes_ : entries_.at(index - base().index - 1).bytes_so_far;
+}
+
+std::optional<Index> GroupLog::index_of(Version version) const {
+  const Index index = *std::ranges::lower_bound(std::views::iota(base().index, last()), version, {},
+                                                [this](Index each) { return version_at(each); });
+  return version_at(index) == version ? std::optional(index) : std::nullopt;
+}
+
+void GroupLog::add(EntryPtr entry) {
+  if (entry->config) configs_.push_back(last() + 1);
+  const uint64_t bytes = bytes_to(last()) + entry->record.size() + kEntryOverhead;
+  entries_.push_back({std::move(entry), bytes});
+}
+
+void GroupLog::put(Index index, EntryPtr entry) {
+  TIDEMARK_CHECK(index > base().index && index <= last() + 1);
+  entries_.resize(index - base().index - 1);
+  while (!configs_.empty() && configs_.back() >= index) configs_.pop_back();
+  synced_ = std::min(synced_, last());
+  handed_ = std::min(handed_, last());
+  add(std::move(entry));
+  write();
+}
+
+void GroupLog::trim(Index applied, uint64_t kept_bytes) {
+  applied = std::min(applied, synced_);
+  if (bytes_between(0, applied) <= kept_bytes + kept_bytes / 4) return;
+  Index index = base().index;
+  while (bytes_between(index, applied) > kept_bytes) ++index;
+  drop_up_to(index);
+}
+
+void GroupLog::drop_up_to(Index index) {
+  Base next = base_at(index);
+  base_bytes_ = bytes_to(index);
+  entries_.erase(entries_.begin(), entries_.begin() + static_cast<ptrdiff_t>(index - base().index));
+  while (!configs_.empty() && configs_.front() <= index) configs_.pop_front();
+  state_.base = std::move(next);
+  state_changed_ = true;
+  write();
+}
+
+void GroupLog::move_to(const Base& base) {
+  if (base.index <= state_.base.index || (base.index <= last() && term_at(base.index) == base.term)) return;
+  entries_.clear();
+  configs_.clear();
+  entries_dropped_ = true;
+  synced_ = handed_ = base.index;
+  promise([&](MemberState& state) { state.base = base; });
+}
+
+void GroupLog::write() {
+  if (writing_ || (!state_changed_ && handed_ == last())) return;
+  writing_ = true;
+  auto change = std::make_shared<MemberFiles::Change>();
+  if (std::exchange(state_changed_, false)) change->state = state_;
+  change->drop_entries = std::exchange(entries_dropped_, false);
+  change->first = handed_ + 1;
+  while (handed_ < last()) change->entries.push_back(at(++handed_));
+  hand_to_writer(std::move(change), promises_);
+}
+
+void GroupLog::hand_to_writer(std::shared_ptr<MemberFiles::Change> change, uint64_t promises) {
+  context_.fleet.offload(
+      writer_,
+      [this, change] {
+        files_.write(*change);
+        return true;
+      },
+      [this, change, promises](const std::expected<bool, Error>& written) {
+        if (written) {
+          trouble_.clear();
+          writing_ = false;
+          mark_written_ = true;
+          synced_ = handed_;
+          promises_synced_ = promises;
+          write();
+        } else {
+          if (trouble_.empty()) spdlog::error("cannot write the group's log: {}", written.error().what());
+          trouble_ = fmt::format("it cannot write the group's log: {}", written.error().what());
+          failed_ = written.error().code() != Code::kNoSpace;
+          if (!failed_)
+            context_.fleet.loop.post_after(context_.tuning.retry,
+                                           [=, this] { hand_to_writer(change, promises); });
+        }
+        on_synced_();
+      });
+}
+
+}  // namespace tidemark::group

@@ -1,0 +1,87 @@
+// A member's term, vote and entries. Changes show at once, and reach the disk in order on another thread.
+#pragma once
+
+#include "group/context.h"
+#include "group/member_files.h"
+
+namespace tidemark::group {
+
+class GroupLog {
+ public:
+  // `on_synced` is called after each write, and when the disk has failed.
+  GroupLog(const GroupContext& context, MemberFiles& files, Executor& writer,
+           std::function<void()> on_synced);
+
+  [[nodiscard]] const MemberState& state() const { return state_; }
+  [[nodiscard]] Term term() const { return state_.term; }
+  [[nodiscard]] const Base& base() const { return state_.base; }
+  // Whether state() is on disk, apart from its base. Until then the member must say nothing.
+  [[nodiscard]] bool promised() const { return promises_synced_ == promises_ && !failed_; }
+  // Why the last write failed, or nothing.
+  [[nodiscard]] const std::string& trouble() const { return trouble_; }
+  void promise(const std::function<void(MemberState&)>& change);
+
+  [[nodiscard]] Index last() const { return base().index + entries_.size(); }
+  [[nodiscard]] Index synced() const { return synced_; }
+  // From the base to last().
+  [[nodiscard]] Term term_at(Index index) const {
+    return index == base().index ? base().term : at(index)->term;
+  }
+  [[nodiscard]] Version version_at(Index index) const {
+    return index == base().index ? base().version : at(index)->version;
+  }
+  [[nodiscard]] const Config& config_at(Index index) const;
+  [[nodiscard]] Base base_at(Index index) const;
+  [[nodiscard]] const EntryPtr& at(Index index) const { return entries_.at(index - base().index - 1).entry; }
+  [[nodiscard]] const Config& config() const { return config_at(last()); }
+  [[nodiscard]] Index config_index() const { return configs_.empty() ? base().index : configs_.back(); }
+  // Of the entries after the first, up to the second. Those that the base stands for have none.
+  [[nodiscard]] uint64_t bytes_between(Index after, Index up_to) const {
+    return bytes_to(up_to) - bytes_to(after);
+  }
+  // The entry that made this version, or the base. Nothing if neither did.
+  [[nodiscard]] std::optional<Index> index_of(Version version) const;
+
+  // It replaces any entries from `index` on.
+  void put(Index index, EntryPtr entry);
+  // Lets go of the oldest entries up to `applied`, once there are clearly more than `kept_bytes` of those.
+  void trim(Index applied, uint64_t kept_bytes);
+  // The store has come to hold this. Later entries stay if they follow it.
+  void move_to(const Base& base);
+
+ private:
+  struct Held {
+    EntryPtr entry;
+    uint64_t bytes_so_far = 0;
+  };
+
+  [[nodiscard]] uint64_t bytes_to(Index index) const;
+  void add(EntryPtr entry);
+  void drop_up_to(Index index);
+  void write();
+  void hand_to_writer(std::shared_ptr<MemberFiles::Change> change, uint64_t promises);
+  void keep_syncing_mark();
+
+  const GroupContext& context_;
+  MemberFiles& files_;
+  Executor& writer_;
+  const std::function<void()> on_synced_;
+
+  MemberState state_;
+  std::deque<Held> entries_;
+  std::deque<Index> configs_;  // the entries that have one
+  uint64_t base_bytes_ = 0;
+
+  bool state_changed_ = false;
+  bool entries_dropped_ = false;
+  uint64_t promises_ = 0;
+  uint64_t promises_synced_ = 0;
+  Index synced_ = 0;
+  Index handed_ = 0;  // to the writer
+  bool writing_ = false;
+  bool mark_written_ = false;
+  bool failed_ = false;
+  std::string trouble_;
+};
+
+}  // namespace tidemark::group

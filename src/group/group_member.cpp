@@ -1,0 +1,211 @@
+#include "group/group_member.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/printable.h"
+
+namespace tidemark::group {
+
+GroupMember::GroupMember(GroupContext context, MemberEngine& engine, Coordinator& coordinator,
+                         FleetPort& port, Root& root, Contact self)
+    : context_(std::move(context)),
+      port_(port),
+      root_(root),
+      core_(context_, engine, coordinator, std::move(self),
+            {.received = [this](GroupMessage& message) { receive(message); },
+             .synced =
+                 [this] {
+                   election_.synced();
+                   advance();
+                 }}),
+      election_(core_, [this] { lead(); }),
+      standby_(core_) {
+  Executor& loop = context_.fleet.loop;
+  engine.set_listener({.propose =
+                           [this, &loop](EntryPtr entry) {
+                             loop.post([this, entry = std::move(entry)] {
+                               if (leader_) leader_->propose(entry);
+                             });
+                           },
+                       .published =
+                           [this, &loop](Index index) {
+                             loop.post([this, index] {
+                               core_.note_applied(index);
+                               advance();
+                             });
+                           }});
+  publish_view();
+  loop.post([this] { start(); });
+}
+
+void GroupMember::start() {
+  root_.source().membership().stand_by();
+  port_.open({.take_member = [this](std::unique_ptr<Link> link) { core_.peers.accept(std::move(link)); },
+              .turn_away = [this] { return turn_away(); }});
+  if (core_.engine.store().current()->version() < core_.log.base().version)
+    core_.log.promise([](MemberState& state) { state.copying = true; });
+  if (core_.log.state().copying) core_.engine.applier().suspend();
+  context_.fleet.repeat(context_.tuning.tick, [this] { tick(); });
+}
+
+void GroupMember::tick() {
+  core_.peers.tick();
+  consult_coordinator();
+  if (leader_) leader_->tick();
+  if (leader_ && leader_->should_give_way()) step_down(context_.tuning.patience);
+  if (standby_) {
+    standby_->tick();
+    seek_primary();
+    election_.tick();
+  }
+  advance();
+  if (leader_) share_fleet();
+  // A member that takes a copy needs the entries from its start on.
+  const size_t kept = context_.tuning.kept_bytes * (leader_ && leader_->copying() ? 4 : 1);
+  if (!core_.log.state().copying) core_.log.trim(core_.applied(), kept);
+  publish_view();
+}
+
+void GroupMember::advance() {
+  revoke_tokens();
+  if (leader_) {
+    leader_->advance();
+    if (auto successor = leader_->take_successor()) {
+      spdlog::info("handing over to {}", printable(successor->member.name));
+      if (successor_)
+        successor_->done(std::unexpected(Error(Code::kTimeout, "that standby did not take over")));
+      successor_ = std::move(successor);
+      successor_due_ = context_.now() + context_.tuning.patience;
+      step_down(context_.tuning.silence);
+      core_.send(successor_->member.fleet_address, TakeOver{successor_->term, core_.log.term()});
+    } else if (!serving_ && !core_.engine.stands_by()) {
+      spdlog::info("this member is the primary, in term {}", core_.log.term());
+      serving_ = true;
+      ++takeovers_;
+      root_.source().membership().lead(false);
+      publish_view();
+    }
+  }
+  if (standby_) standby_->advance();
+  if (!successor_) return;
+  if (standby_ && standby_->primary_serves() && standby_->primary()->id == successor_->member.id) {
+    publish_view();
+    successor_->done(successor_->member.name);
+  } else if (context_.now() > successor_due_) {
+    successor_->done(
+        std::unexpected(Error(Code::kTimeout, "that standby did not take over; see `tidemark status`")));
+  } else {
+    return;
+  }
+  successor_.reset();
+}
+
+void GroupMember::lead() {
+  if (standby_) standby_->stop_copy();
+  standby_.reset();
+  leader_.emplace(core_);
+  next_consultation_ = next_share_ = context_.now() + context_.tuning.silence;
+}
+
+void GroupMember::step_down(Duration wait) {
+  if (!leader_) return;
+  spdlog::info("this member is no longer the primary");
+  standby_.emplace(core_);
+  leader_->resign(standby_refusal());
+  leader_.reset();
+  election_.release(wait);
+  root_.source().membership().stand_by();
+  if (std::exchange(serving_, false)) ++demotions_;
+  publish_view();
+}
+
+void GroupMember::enter_term(Term term) {
+  if (term <= core_.log.term()) return;
+  step_down(context_.tuning.retry);
+  core_.log.promise([&](MemberState& state) {
+    state.term = term;
+    state.voted_for = 0;
+  });
+}
+
+void GroupMember::receive(GroupMessage& message) {
+  const Contact& from = message.from;
+  const Term term = message.term;
+  GroupLog& log = core_.log;
+  // So that a wiped member finds its way back while the coordinator is down.
+  if (log.state().group == 0 && !log.state().may_found && std::holds_alternative<Append>(message.content))
+    log.promise([&](MemberState& state) { state.group = message.group; });
+  if (message.group != log.state().group || message.group == 0 || from.id == core_.self.id) return;
+  core_.note(from);
+  std::visit(
+      [&]<class T>(T& content) {
+        if constexpr (std::same_as<T, Append> || std::same_as<T, VoteRequest>) {
+          take(from, term, content);
+        } else if constexpr (std::same_as<T, Vote>) {
+          enter_term(term);
+          if (standby_) election_.take(from, term, content);
+        } else if constexpr (std::same_as<T, Appended>) {
+          enter_term(term);
+          if (leader_ && term == log.term()) leader_->take(from, content);
+          advance();
+        } else if constexpr (std::same_as<T, Join> || std::same_as<T, CopyRequest>) {
+          if (leader_) leader_->take(from, std::move(content));
+        } else if constexpr (std::same_as<T, JoinRefusal> || std::same_as<T, CopyPiece>) {
+          if (standby_) standby_->take(std::move(content));
+        } else if constexpr (std::same_as<T, TakeOver>) {
+          if (standby_) election_.take(content);
+        } else {
+          if (standby_ && term == log.term()) take(std::move(content));
+        }
+      },
+      message.content);
+}
+
+void GroupMember::take(const Contact& from, Term term, const Append& append) {
+  if (append.to != core_.self.id) {
+    lead_ = from.fleet_address;
+    return;
+  }
+  // The answer's term tells it that it was deposed.
+  if (term < core_.log.term()) return core_.send(from.fleet_address, Appended());
+  enter_term(term);
+  TIDEMARK_CHECK(standby_.has_value());
+  election_.concede();
+  if (append.stamp != 0) election_.hear_primary();
+  const bool served = standby_->primary_serves();
+  standby_->take(from, append);
+  if (standby_->primary_serves() == served) return;
+  publish_view();
+  advance();
+}
+
+void GroupMember::take(const Contact& from, Term term, const VoteRequest& request) {
+  if (leader_ ? leader_->in_touch() : !election_.heeds(request)) return;
+  if (request.poll == 0) enter_term(term);
+  if (request.poll != 0 || term == core_.log.term()) election_.take(from, request);
+}
+
+std::optional<Error> GroupMember::not_primary() const {
+  return leader_ ? leader_->refusal() : standby_refusal();
+}
+
+void GroupMember::switchover(const std::string& to, Done<std::string> done) {
+  if (const auto why = not_primary()) return done(std::unexpected(*why));
+  if (leader_) leader_->switchover(to, std::move(done));
+}
+
+void GroupMember::remove(const std::string& name, Done<void> done) {
+  if (const auto why = not_primary()) return done(std::unexpected(*why));
+  if (!leader_) return;
+  leader_->remove(name, [this, done = std::move(done)](std::expected<void, Error> removed) mutable {
+    publish_view();
+    done(std::move(removed));
+  });
+}
+
+void GroupMember::revoke(const std::string& name, Done<void> done) {
+  if (const auto why = not_primary()) return done(std::unexpected(*why));
+  if (leader_) leader_->revoke(name, std::move(done));
+}
+
+}  // namespace tidemark::group

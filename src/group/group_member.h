@@ -1,0 +1,93 @@
+// One member of a group: it founds or joins the group, takes each message to the part that it is for, and
+// changes role. Calls are for the fleet's loop, unless they say otherwise.
+#pragma once
+
+#include "fleet/source/root.h"
+#include "group/election.h"
+#include "group/fleet_port.h"
+#include "group/leader.h"
+#include "group/standby.h"
+
+namespace tidemark::group {
+
+struct MemberView {
+  GroupStatus group;
+  bool primary = false;
+  std::string trouble;
+  bool fenced = false;
+  Duration lag{};
+  Duration silence{};
+  uint64_t copies = 0;
+};
+
+class GroupMember {
+ public:
+  // On any thread. `self` needs no id.
+  GroupMember(GroupContext context, MemberEngine& engine, Coordinator& coordinator, FleetPort& port,
+              Root& root, Contact self);
+
+  // As in Node.
+  void switchover(const std::string& to, Done<std::string> done);
+  void remove(const std::string& name, Done<void> done);
+  void revoke(const std::string& name, Done<void> done);
+  // Why this member cannot do what only the primary can, or nothing.
+  [[nodiscard]] std::optional<Error> not_primary() const;
+
+  // Both from any thread.
+  [[nodiscard]] MemberView view() const;
+  [[nodiscard]] uint64_t demotions() const { return demotions_; }
+
+ private:
+  void start();
+  void tick();
+  void advance();
+  void receive(GroupMessage& message);
+  void take(const Contact& from, Term term, const Append& append);
+  void take(const Contact& from, Term term, const VoteRequest& request);
+  void take(FleetNotes notes);
+  // If it is later than the member's.
+  void enter_term(Term term);
+  void lead();
+  void step_down(Duration wait);
+
+  // In group_member_joining.cpp.
+  void consult_coordinator();
+  void heed(const GroupRecord& record);
+  void found();
+  void seek_primary();
+
+  // In group_member_reports.cpp.
+  void share_fleet();
+  void revoke_tokens();
+  [[nodiscard]] Error standby_refusal() const;
+  [[nodiscard]] Message turn_away() const;
+  void publish_view();
+
+  const GroupContext context_;
+  FleetPort& port_;
+  Root& root_;
+  Core core_;
+  Election election_;
+  // Exactly one of the two.
+  std::optional<Leader> leader_;
+  std::optional<Standby> standby_;
+
+  std::optional<Leader::Successor> successor_;  // that has yet to take over
+  Instant successor_due_;
+  bool consulting_ = false;
+  bool founding_ = false;
+  std::string founding_failure_;
+  Instant next_consultation_;
+  Instant next_join_;
+  std::string lead_;  // the address of a primary that took this member for another
+  Instant next_share_;
+  size_t revoked_ = 0;  // how many of the config's names
+  bool serving_ = false;
+  uint64_t takeovers_ = 0;
+  std::atomic<uint64_t> demotions_ = 0;
+
+  mutable std::mutex view_mutex_;
+  MemberView view_;
+};
+
+}  // namespace tidemark::group

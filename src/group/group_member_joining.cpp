@@ -1,0 +1,83 @@
+// How a member finds its group, or founds it, and how the primary keeps the coordinator's record true.
+#include <spdlog/spdlog.h>
+
+#include "group/group_member.h"
+#include "replica/node_files.h"
+
+namespace tidemark::group {
+
+void GroupMember::consult_coordinator() {
+  if (consulting_ || context_.now() < next_consultation_ || !core_.log.promised()) return;
+  consulting_ = true;
+  core_.registry.update(
+      [this](GroupRecord& record) {
+        const MemberState& state = core_.log.state();
+        if (record.group == 0 && state.may_found && core_.log.last() == 0 &&
+            (state.group == 0 || state.group == state.id)) {
+          record = {state.id, 0, core_.self.name, {core_.self.fleet_address}};
+        } else if (core_.log.last() != 0 && record.group != 0 && record.group != state.group) {
+          fail(Code::kInvalid, "the name {} now belongs to another group", context_.name);
+        } else if (leader_ && leader_->in_touch() && !leader_->switching_over()) {
+          // It may have come from an old backup, or name a candidate that lost.
+          const Term term = std::max(record.term, state.term);
+          record = core_.record_for(core_.self);
+          record.term = term;
+        }
+      },
+      [this](const std::expected<GroupRecord, Error>& record) {
+        consulting_ = false;
+        const GroupTuning& tuning = context_.tuning;
+        next_consultation_ =
+            context_.now() + (core_.log.last() == 0 ? tuning.retry : tuning.coordinator_interval);
+        if (record) heed(*record);
+      });
+}
+
+void GroupMember::heed(const GroupRecord& record) {
+  if (core_.log.last() != 0 || record.group == 0 || founding_) return;
+  if (record.group != core_.log.state().group)
+    core_.log.promise([&](MemberState& state) { state.group = record.group; });
+  if (record.group == core_.self.id) found();
+}
+
+void GroupMember::found() {
+  founding_ = true;
+  const FleetContext& fleet = context_.fleet;
+  fleet.offload(
+      core_.engine.applier().writer(), [this] { return core_.engine.found_group(); },
+      [this, &fleet](const std::expected<Version, Error>& version) {
+        founding_ = false;
+        if (!version) {
+          if (founding_failure_.empty()) spdlog::error("{}", version.error().what());
+          founding_failure_ = version.error().what();
+          return;
+        }
+        founding_failure_.clear();
+        spdlog::info("founded the group {} at version {}", context_.name, *version);
+        const Revocations revoked =
+            read_revocations(fleet.environment.disk, fleet.directory, core_.engine.database_key());
+        // Index 1, so that no empty log can pass for its start.
+        core_.move_to({.index = 1,
+                       .version = *version,
+                       .config = {.members = {core_.self},
+                                  .revoked = {revoked.names().begin(), revoked.names().end()}}});
+        core_.engine.applier().resume(1);
+      });
+}
+
+void GroupMember::seek_primary() {
+  if (!standby_ || standby_->primary() != nullptr || context_.now() < next_join_ ||
+      core_.log.state().group == 0)
+    return;
+  if (!core_.log.promised()) return;
+  next_join_ = context_.now() + context_.tuning.retry;
+  const std::vector<std::string>& recorded = core_.registry.record().addresses;
+  std::set<std::string> addresses(recorded.begin(), recorded.end());
+  for (const Contact& member : core_.log.config().members)
+    addresses.insert(core_.latest(member).fleet_address);
+  if (!lead_.empty()) addresses.insert(lead_);
+  addresses.erase(core_.self.fleet_address);
+  for (const std::string& address : addresses) core_.send(address, Join());
+}
+
+}  // namespace tidemark::group

@@ -1,0 +1,197 @@
+#include "group/leader.h"
+
+#include <spdlog/spdlog.h>
+
+namespace tidemark::group {
+
+Leader::Leader(Core& core)
+    : core_(core),
+      log_(core.log),
+      tuning_(core.context.tuning),
+      epoch_(core.context.fleet.environment.random.next() | 1U),
+      opening_(log_.last() + 1),
+      copies_(core) {
+  for (const Contact& member : log_.config().members) {
+    if (member.id == core.self.id) continue;
+    others_[member.id] = {
+        .member = core.latest(member), .next = opening_, .probing = false, .heard = core.context.now()};
+  }
+  core.engine.applier().open(log_.term(), epoch_, opening_);
+  // As a config, so that no change of members begins before it is committed.
+  append({.config = log_.config()});
+}
+
+void Leader::resign(const Error& why) {
+  core_.engine.serve_nothing("this member was the primary, and has yet to hear from the next");
+  core_.engine.applier().close(why);
+  for (Change& change : std::exchange(changes_, {}))
+    change.done(std::unexpected(Error(Code::kTimeout, "the primary changed meanwhile; try again")));
+  if (const auto successor = std::exchange(successor_, nullptr)) successor->done(std::unexpected(why));
+}
+
+void Leader::append(Entry entry) {
+  entry.term = log_.term();
+  entry.version = log_.version_at(log_.last());
+  propose(std::make_shared<const Entry>(std::move(entry)));
+}
+
+void Leader::propose(EntryPtr entry) {
+  if (entry->term != log_.term()) return;
+  log_.put(log_.last() + 1, std::move(entry));
+  for (auto& [id, other] : others_) send(other, false);
+}
+
+void Leader::send(Progress& to, bool even_if_empty) {
+  if (!log_.promised()) return;
+  if (to.next <= log_.base().index) {
+    to.next = log_.base().index + 1;
+    to.probing = true;
+  }
+  Append append{.to = to.member.id,
+                .previous = to.next - 1,
+                .previous_term = log_.term_at(to.next - 1),
+                .oldest = to.next - 1 == log_.base().index,
+                .shown = core_.applied()};
+  // A member that has not answered in this term may be gone, and gets only the opening entry.
+  while (!to.probing && to.next <= (to.answered ? log_.last() : opening_) &&
+         (!to.answered || log_.bytes_between(to.synced, to.next - 1) < tuning_.window_bytes)) {
+    append.entries.push_back(log_.at(to.next++));
+  }
+  if (append.entries.empty() && !even_if_empty) return;
+  to.sent = core_.context.now();
+  to.told_shown = append.shown;
+  // Without a majority it asks for no promise, or those that still hear it could never replace it.
+  if (in_touch()) append.stamp = to.sent.time_since_epoch().count();
+  append.serving = !core_.engine.stands_by();
+  core_.send(to.member.fleet_address, std::move(append));
+}
+
+void Leader::send_to_all(const Content& content) {
+  for (const auto& [id, other] : others_) {
+    if (reachable(id)) core_.send(other.member.fleet_address, content);
+  }
+}
+
+void Leader::take(const Contact& from, const Appended& answer) {
+  const auto found = others_.find(from.id);
+  if (found == others_.end()) return;
+  Progress& other = found->second;
+  other.member = from;
+  other.answered = true;
+  other.heard = core_.context.now();
+  other.promised = std::max(other.promised, Instant(Duration(answer.stamp)));
+  other.synced = std::max(other.synced, std::min(answer.synced, log_.last()));
+  other.fit = answer.fit && !answer.retry_at;
+  other.version = answer.version;
+  const Index next =
+      answer.retry_at ? std::clamp(*answer.retry_at, log_.base().index, log_.last()) + 1 : other.next;
+  const bool moved = std::exchange(other.next, next) != next;
+  other.probing = answer.retry_at.has_value();
+  send(other, moved);
+  advance();
+}
+
+void Leader::advance() {
+  const Index held = log_.config().majority_has(
+      [&](MemberId id) { return id == core_.self.id ? log_.synced() : others_.at(id).synced; });
+  // An entry of an earlier term can be replaced although a majority has it, until one of this term follows
+  // it.
+  core_.commit(held >= opening_ ? held : 0);
+  review_changes();
+  review_duty();
+}
+
+bool Leader::reachable(MemberId id) const {
+  const auto other = others_.find(id);
+  return id == core_.self.id || (other != others_.end() && other->second.answered &&
+                                 core_.context.now() - other->second.heard < tuning_.silence);
+}
+
+bool Leader::close_behind(const Progress& progress) const {
+  return reachable(progress.member.id) && progress.fit &&
+         progress.synced >= std::max(opening_, log_.base().index) &&
+         log_.bytes_between(progress.synced, core_.committed()) <= tuning_.window_bytes;
+}
+
+bool Leader::in_touch() const {
+  const Instant now = core_.context.now();
+  return now - log_.config().majority_has([&](MemberId id) {
+    return id == core_.self.id ? now : others_.at(id).heard;
+  }) < tuning_.silence;
+}
+
+bool Leader::should_give_way() const {
+  if (!refusal_) return false;
+  const auto unfit = core_.unfit();
+  return unfit && (unfit->code() == Code::kFenced ||
+                   std::ranges::any_of(log_.config().members, [&](const Contact& member) {
+                     return member.id != core_.self.id && reachable(member.id) && others_.at(member.id).fit;
+                   }));
+}
+
+void Leader::review_duty() {
+  if (established()) {
+    const Instant promised = log_.config().majority_has(
+        [&](MemberId id) { return id == core_.self.id ? Instant::max() : others_.at(id).promised; });
+    // The rest of the promise covers clocks that run at different speeds.
+    if (promised != Instant())
+      core_.engine.serve_as_primary(promised == Instant::max() ? promised
+                                                               : promised + tuning_.silence / 5 * 4);
+  }
+  if (refusal_ && in_touch() && !core_.unfit()) {
+    spdlog::info("taking commits again");
+    refusal_.reset();
+    core_.engine.applier().open(log_.term(), epoch_, opening_);
+    if (successor_ && successor_->term != 0) core_.engine.applier().pause();
+  }
+}
+
+void Leader::tick() {
+  const Instant now = core_.context.now();
+  std::erase_if(others_, [&](const auto& each) {
+    // One that is being removed is told so.
+    return !log_.config().has(each.first) &&
+           (now - each.second.heard > tuning_.patience ||
+            std::ranges::count(log_.config_at(core_.committed()).removed, each.first) != 0);
+  });
+  for (auto& [id, other] : others_)
+    send(other, now - other.sent >= tuning_.heartbeat || other.told_shown < core_.applied());
+  copies_.tick();
+  review_switchover();
+  advance();
+
+  std::optional<Error> why = core_.unfit();
+  if (why) why = Error(why->code(), fmt::format("this primary takes no commits, since {}", why->what()));
+  if (!in_touch()) {
+    std::string silent;
+    for (const Contact& member : log_.config().members) {
+      if (!reachable(member.id)) silent += (silent.empty() ? "" : ", ") + member.name;
+    }
+    why = Error(Code::kReadOnly,
+                fmt::format("this primary has no majority, since it cannot reach {}; bring a member back, "
+                            "or see 'A majority is gone' in the manual",
+                            silent));
+  }
+  if (!why) return;
+  if (!refusal_) spdlog::error("{}", why->what());
+  refusal_ = why;
+  core_.engine.applier().close(*why);
+}
+
+std::vector<GroupRow> Leader::rows() const {
+  std::vector<GroupRow> rows;
+  const auto add = [&](const Contact& member, Version version, Duration silence) {
+    const bool self = member.id == core_.self.id;
+    rows.push_back({member.name, member.fleet_address, member.client_address, member.http_address, self,
+                    self && established(), log_.config().has(member.id), reachable(member.id), version,
+                    to_millis(silence)});
+  };
+  add(core_.self, log_.version_at(log_.synced()), {});
+  for (const auto& [id, other] : others_) {
+    if (log_.config().has(id) || reachable(id))
+      add(other.member, other.version, core_.context.now() - other.heard);
+  }
+  return rows;
+}
+
+}  // namespace tidemark::group

@@ -1,0 +1,98 @@
+// The primary's side of the log, for one term: it sends entries, counts who has synced them, and holds the
+// lease on reads. leader_changes.cpp has the changes of members and the switchover.
+#pragma once
+
+#include "group/copy_out.h"
+#include "group/core.h"
+#include "group/status.h"
+
+namespace tidemark::group {
+
+class Leader {
+ public:
+  explicit Leader(Core& core);
+  // Stops reads and commits, and ends all that waits. Only the destructor may follow.
+  void resign(const Error& why);
+
+  void tick();
+  // After the log was synced or applied further.
+  void advance();
+  void propose(EntryPtr entry);
+  void take(const Contact& from, const Appended& answer);
+  void take(const Contact& from, const Join& join);
+  void take(const Contact& from, CopyRequest request) { copies_.take(from, std::move(request)); }
+
+  // Whether a majority has answered lately.
+  [[nodiscard]] bool in_touch() const;
+  // Whether it has committed and applied an entry of its own.
+  [[nodiscard]] bool established() const { return core_.applied() >= opening_; }
+  [[nodiscard]] bool copying() const { return copies_.busy(); }
+  // Why it takes no commits, or nothing.
+  [[nodiscard]] const std::optional<Error>& refusal() const { return refusal_; }
+  [[nodiscard]] std::vector<GroupRow> rows() const;
+  void send_to_all(const Content& content);
+
+  // These end once the change is committed.
+  void remove(const std::string& name, Done<void> done);
+  void revoke(const std::string& name, Done<void> done);
+
+  struct Successor {
+    Contact member;
+    Term term = 0;
+    Done<std::string> done;
+  };
+  void switchover(const std::string& name, Done<std::string> done);
+  [[nodiscard]] bool switching_over() const { return successor_ != nullptr; }
+  // Once the successor has every entry. The caller then resigns, and tells it.
+  std::optional<Successor> take_successor();
+  // Whether it is unfit, and another member could do better.
+  [[nodiscard]] bool should_give_way() const;
+
+ private:
+  struct Progress {
+    Contact member;
+    Index next = 0;
+    Index synced = 0;
+    bool probing = true;  // for where its log agrees
+    bool answered = false;
+    bool fit = false;
+    Version version = 0;
+    Index told_shown = 0;
+    Instant sent;
+    Instant heard;
+    Instant promised;  // when the last stamp that came back was made
+  };
+  struct Change {
+    std::function<void(Config&)> edit;  // may throw
+    Done<void> done;
+    Instant deadline;
+    Index index = 0;  // once it is in the log
+  };
+
+  void append(Entry entry);
+  void send(Progress& to, bool even_if_empty);
+  void review_duty();
+  [[nodiscard]] bool reachable(MemberId id) const;
+  [[nodiscard]] bool close_behind(const Progress& progress) const;
+
+  // In leader_changes.cpp.
+  void review_changes();
+  [[nodiscard]] std::optional<Config> own_change() const;
+  [[nodiscard]] bool could_commit(const Config& config) const;
+  [[nodiscard]] const Contact* namesake(const Contact& joiner) const;
+  void review_switchover();
+
+  Core& core_;
+  GroupLog& log_;
+  const GroupTuning& tuning_;
+  const uint64_t epoch_;
+  const Index opening_;
+  std::map<MemberId, Progress> others_;  // those that count, and those that join
+  CopyOut copies_;
+  std::optional<Error> refusal_;
+  std::deque<Change> changes_;
+  std::shared_ptr<Successor> successor_;  // its term is 0 until it is claimed
+  Instant paused_until_;
+};
+
+}  // namespace tidemark::group

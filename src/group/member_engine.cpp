@@ -1,0 +1,273 @@
+#include "group/member_engine.h"
+
+#include <spdlog/spdlog.h>
+
+#include "fleet/context.h"
+#include "replica/annex.h"
+#include "replica/follower/follower_store.h"
+#include "replica/logged_step.h"
+#include "replica/node_files.h"
+#include "replica/start_up.h"
+
+namespace tidemark::group {
+namespace {
+
+ReplicaOptions with_directory(Disk& disk, ReplicaOptions options) {
+  disk.make_directory(options.directory);
+  return options;
+}
+
+}  // namespace
+
+MemberEngine::MemberEngine(Environment environment, Scheduler& scheduler, ReplicaOptions options,
+                           const PrimaryKey& key)
+    : Engine(environment, scheduler, with_directory(environment.disk, std::move(options)), key.public_key()),
+      key_(key),
+      notes_(environment, this->options().directory, 0),
+      sealer_(scheduler.make_executor("seal", 1)),
+      files_writer_(scheduler.make_prompt_executor("entries", 1)),
+      seal_alarm_(environment.clock, *sealer_, [this] { seal(); }) {
+  Disk& disk = environment.disk;
+  const Path& directory = this->options().directory;
+  const auto testimony = witness().read(database_id_of(database_key()));
+  const bool was_primary = testimony && testimony->primary;
+  const auto found = MemberFiles::peek(disk, directory);
+  open_store(found ? found->base.index != 0 : !was_primary && !disk.exists(directory / kKeyFile));
+  // First, or a crash would leave a follower's directory looking like a primary's.
+  files_.emplace(environment, directory, witness().path(), this->options().store.log_segment_bytes,
+                 was_primary && store().current()->version() != 0);
+  if (!was_primary) {
+    witness().save({.database = database_id_of(database_key()),
+                    .node_id = environment.random.next(),
+                    .shown = testimony.value_or(Testimony()).shown,
+                    .restore_id = testimony.value_or(Testimony()).restore_id,
+                    .primary = true});
+  }
+  if (!disk.exists(directory / kKeyFile)) replace_file(disk, directory / kKeyFile, key.text());
+
+  const auto published = [this](Index index) {
+    note_publish();
+    seal_alarm_.ring_by(sealed_at_.load() + tuning().seal_interval);
+    listener_.published(index);
+  };
+  applier_ = std::make_unique<Applier>(
+      scheduler, this->options(), files_->state().base.index,
+      Applier::Hooks{.store = [this]() -> Store& { return store(); },
+                     .propose = [this](EntryPtr entry) { listener_.propose(std::move(entry)); },
+                     .published = published});
+  seal();
+  start_upkeep();
+}
+
+StoreOptions MemberEngine::store_options() {
+  StoreOptions settings = with_step_replay(options().store);
+  settings.before_publish = [this](const Snapshot& snapshot) {
+    const Point point = lineage_of(snapshot.label())->point_at(snapshot.version());
+    witness().update([&](Testimony& testimony) {
+      if (point.version <= testimony.shown.version) return false;
+      testimony.shown = point;
+      testimony.just_restored = false;
+      return true;
+    });
+  };
+  return settings;
+}
+
+// What a `replaceable` store has lost, the group has.
+void MemberEngine::open_store(bool replaceable) {
+  const Path& directory = options().directory;
+  if (!Store::exists(environment().disk, directory)) Store::create(environment(), directory, {}, {});
+  StoreOptions settings = store_options();
+  settings.abandon_damaged_log = replaceable;
+  try {
+    replace_store([&] { return std::make_unique<Store>(environment(), directory, settings); });
+  } catch (const Error& error) {
+    if (error.code() != Code::kCorrupt) throw;
+    fail(Code::kCorrupt, "{} is damaged: {}; {}", directory.string(), error.what(),
+         replaceable ? "if the other members are sound, empty it and start this one again"
+                     : "start it as a single primary first, which mends what it can");
+  }
+  if (const auto annex = Annex::of(store().current()->label()); annex && annex->key != database_key())
+    fail(Code::kInvalid, "{} holds another database than the key's", directory.string());
+}
+
+void MemberEngine::adopt_page_size(uint32_t page_size) {
+  if (page_size == store().geometry().page_size) return;
+  if (store().current()->version() != 0) fail(Code::kInvalid, "its pages have another size than the group's");
+  replace_store(
+      [&] { return make_empty_store(environment(), options().directory, store_options(), {page_size}); });
+}
+
+LineagePtr MemberEngine::lineage_of(const Label& label) {
+  const std::lock_guard lock(lineage_mutex_);
+  if (annex_ != label.annex || !lineage_) {
+    const auto annex = Annex::of(label);
+    lineage_ = annex ? annex->lineage : std::make_shared<const Lineage>();
+    annex_ = label.annex;
+  }
+  return lineage_;
+}
+
+std::optional<Position> MemberEngine::held() {
+  const Label label = store().current()->label();
+  if (label.version == 0) return std::nullopt;
+  const LineagePtr lineage = lineage_of(label);
+  return Position{{.database = database_id_of(database_key()), .point = lineage->point_at(label.version)},
+                  lineage};
+}
+
+Point MemberEngine::current_point() {
+  const SnapshotPtr current = store().current();
+  return lineage_of(current->label())->point_at(current->version());
+}
+
+Version MemberEngine::found_group() {
+  const auto testimony = witness().read(database_id_of(database_key()));
+  const StartDecision decision =
+      decide_start({.primary = true, .witness = testimony, .witness_file = witness().path(), .data = held()});
+  if (decision.action != Start::kServe)
+    fail(Code::kFenced, "it cannot found a group, since {}", decision.reason);
+  Label label = store().sync()->label();
+  const Version spent = testimony.value_or(Testimony()).spent;
+  if (spent <= label.version) return label.version;
+  const Lineage lineage = lineage_of(label)
+                              ->with({Epoch::kSkipped, label.version, label.version + 1})
+                              .with({environment().random.next(), spent, spent + 1});
+  label.version = spent + 1;
+  label.annex = Annex{database_key(), std::make_shared<const Lineage>(lineage)}.encode();
+  store().relabel(label, Leap::kSkip);
+  return store().sync()->version();
+}
+
+void MemberEngine::serve_as_primary(Instant lease) {
+  show_until(lease);
+  if (leads_) return;
+  run_ = environment().random.next();
+  led_since_ = environment().clock.now();
+  withhold(Error(Code::kLoading,
+                 "this primary has lost touch with a majority of its group, so its data may be stale"));
+  leads_ = true;
+  show();
+}
+
+bool MemberEngine::serve_as_standby() {
+  const auto testimony = witness().read(database_id_of(database_key()));
+  if (testimony && testimony->shown.version > store().current()->version()) return false;
+  show_until(Instant::max());
+  show();
+  return true;
+}
+
+void MemberEngine::serve_nothing(const std::string& why) {
+  withhold(Error(Code::kLoading, why));
+  leads_ = false;
+}
+
+std::string MemberEngine::fence() {
+  const auto proof = witness().read(database_id_of(database_key())).value_or(Testimony()).header;
+  // If this member's clock stood still, the version may turn out to be its successor's.
+  if (!proof || explains(proof->point)) return {};
+  return fmt::format(
+      "a follower holds version {}, which this group lacks, so it has lost commits or was replaced",
+      proof->point.version);
+}
+
+void MemberEngine::commit(std::vector<Commit> commits, CommitDone done) {
+  // The store takes every version since its oldest id for one of this history.
+  if (const SealedPtr sealed = newest()) {
+    for (Commit& commit : commits) {
+      const auto since = commit.since();
+      if (since && sealed->position.lineage->point_at(*since).none()) commit.set_since(0);
+    }
+  }
+  applier_->submit(std::move(commits), std::move(done));
+}
+
+std::optional<Heartbeat> MemberEngine::heartbeat() {
+  Clock& clock = environment().clock;
+  Heartbeat beat{
+      .run = run_, .uptime_ms = to_millis(clock.now() - led_since_), .unix_ms = clock.unix_micros() / 1000};
+  // After the clock, so that no pause can make a follower think itself current.
+  if (stands_by()) return std::nullopt;
+  beat.newest = current_point();
+  beat.sign(key_);
+  return beat;
+}
+
+std::optional<Voucher> MemberEngine::vouch(const Challenge& challenge) {
+  if (stands_by()) return std::nullopt;
+  Voucher voucher{.nonce = challenge.nonce, .current = current_point()};
+  if (const auto note = notes_.find(challenge); note && explains(note->shown)) {
+    voucher.noted_id = note->follower_id;
+    voucher.noted = note->shown;
+    voucher.noted_restore_id = note->restore_id;
+  }
+  voucher.sign(key_);
+  return voucher;
+}
+
+bool MemberEngine::explains(const Point& point) {
+  const SnapshotPtr current = store().current();
+  const LineagePtr lineage = lineage_of(current->label());
+  return (point.version <= current->version() && lineage->contains(point)) || lineage->abandons(point);
+}
+
+bool MemberEngine::confront(const SignedHeader& header) {
+  // One that may have been deposed expects its followers to be ahead.
+  if (stands_by() || explains(header.point) || !header.signed_by(database_key())) return false;
+  try {
+    witness().update([&](Testimony& testimony) { return std::exchange(testimony.header, header) != header; });
+  } catch (const Error& error) {
+    spdlog::error("cannot note that this group was replaced: {}", error.what());
+  }
+  return true;
+}
+
+Commit MemberEngine::rebuild(const Damage& /*page*/, Bytes /*proof*/) {
+  fail(Code::kInvalid, "another member has that page; after `tidemark switchover` this one fetches it");
+}
+
+void MemberEngine::hear(std::string_view name, const Standing& standing) {
+  if (stands_by() || !standing.vouched || standing.held.none() || !explains(standing.held)) return;
+  if (standing.restore_id < FollowerNotes::kHighestRestoreId) notes_.note(name, standing);
+}
+
+void MemberEngine::seal_current(Done<SealedPtr> done) {
+  sealer_->post([this, done = std::move(done)]() mutable {
+    if (!showing()) return done(std::unexpected(refusal()));
+    seal();
+    done(newest());
+  });
+}
+
+// A standby seals too, so that it has no pages left to hash when it takes over.
+void MemberEngine::seal() {
+  SnapshotPtr snapshot = store().current();
+  if (const SealedPtr last = newest(); snapshot->version() == 0 || (last && last->snapshot == snapshot))
+    return;
+  sealed_at_ = environment().clock.now();
+  Position position = position_of(*snapshot, database_key(), *lineage_of(snapshot->label()));
+  position.header.sign(key_);
+  set_newest(std::make_shared<const Sealed>(std::move(snapshot), std::move(position)));
+}
+
+void MemberEngine::repair(Damage damage, std::vector<std::string> chunks, Done<void> done) {
+  applier_->writer().post(
+      [this, damage = std::move(damage), chunks = std::move(chunks), done = std::move(done)]() mutable {
+        if (!leads_) return done(std::unexpected(Error(Code::kReadOnly, "this is a standby")));
+        done(graft(damage, chunks));
+      });
+}
+
+void MemberEngine::halt_role() {
+  if (applier_) applier_->stop();
+  files_writer_->stop();
+  sealer_->stop();
+}
+
+void MemberEngine::add_role_health(ReplicaHealth& health) {
+  if (const auto trouble = applier_->trouble(); trouble && trouble->code() == Code::kNoSpace)
+    report_no_space(health, health.store.unsaved_bytes + options().store.log_segment_bytes);
+}
+
+}  // namespace tidemark::group

@@ -1,0 +1,96 @@
+// The engine of a group's member, primary or standby. Its store takes only committed entries, so a change of
+// role undoes nothing and opens nothing.
+#pragma once
+
+#include "group/applier.h"
+#include "group/member_files.h"
+#include "replica/engine.h"
+#include "replica/primary/follower_notes.h"
+
+namespace tidemark::group {
+
+class MemberEngine final : public Primary, public Engine {
+ public:
+  struct Listener {
+    std::function<void(EntryPtr)> propose;
+    std::function<void(Index)> published;
+  };
+
+  // Creates the directory if it is missing. Throws if it cannot be used.
+  MemberEngine(Environment environment, Scheduler& scheduler, ReplicaOptions options, const PrimaryKey& key);
+  ~MemberEngine() override { halt(); }
+
+  // Before the applier is given any work. Its calls come on any thread.
+  void set_listener(Listener listener) { listener_ = std::move(listener); }
+  [[nodiscard]] Applier& applier() { return *applier_; }
+  [[nodiscard]] MemberFiles& files() { return *files_; }
+  [[nodiscard]] Executor& files_writer() { return *files_writer_; }
+  [[nodiscard]] FollowerNotes& follower_notes() { return notes_; }
+  using Engine::showing;
+  using Engine::store;
+
+  // These three are for the fleet's loop. A primary answers reads and feeds followers until its lease ends.
+  void serve_as_primary(Instant lease);
+  // Returns false if its data lacks a version that it has shown.
+  bool serve_as_standby();
+  void serve_nothing(const std::string& why);
+  // Why it must never be the primary, or nothing.
+  [[nodiscard]] std::string fence();
+
+  // These are for the applier's writer. The first returns the group's first version, or throws kFenced.
+  Version found_group();
+  void adopt_page_size(uint32_t page_size);
+  [[nodiscard]] std::optional<Position> held();
+
+  void commit(std::vector<Commit> commits, CommitDone done) override;
+  void commit_on_this_thread(std::vector<Commit> commits, CommitDone done) override {
+    commit(std::move(commits), std::move(done));
+  }
+  [[nodiscard]] const PrimaryKey& key() const override { return key_; }
+  std::optional<Heartbeat> heartbeat() override;
+  std::optional<Voucher> vouch(const Challenge& challenge) override;
+  bool confront(const SignedHeader& header) override;
+  bool stands_by() override { return !leads_ || !showing(); }
+  void stop_asking() override {}
+  Mending* mending() override { return nullptr; }
+  void note_mending(const MendingStatus& /*status*/) override {}
+  Commit rebuild(const Damage& page, Bytes proof) override;
+  void hear(std::string_view name, const Standing& standing) override;
+  std::vector<FollowerNote> notes() override { return notes_.all(); }
+  void seal_current(Done<SealedPtr> done) override;
+  void repair(Damage damage, std::vector<std::string> chunks, Done<void> done) override;
+
+ private:
+  void open_store(bool replaceable);
+  [[nodiscard]] StoreOptions store_options();
+  // Empty for a store with no version.
+  LineagePtr lineage_of(const Label& label);
+  [[nodiscard]] Point current_point();
+  [[nodiscard]] bool explains(const Point& point);
+  void seal();
+
+  void halt_role() override;
+  void prepare_to_stop() override {}
+  void save_notes() override { notes_.save(); }
+  void add_role_health(ReplicaHealth& health) override;
+
+  const PrimaryKey key_;
+  FollowerNotes notes_;
+  std::unique_ptr<Executor> sealer_;
+  std::unique_ptr<Executor> files_writer_;
+  Alarm seal_alarm_;
+  std::atomic<Instant> sealed_at_;
+  std::optional<MemberFiles> files_;
+  Listener listener_;
+  std::unique_ptr<Applier> applier_;
+
+  std::atomic<bool> leads_ = false;
+  uint64_t run_ = 0;  // random for each time that it leads
+  Instant led_since_;
+
+  std::mutex lineage_mutex_;
+  std::shared_ptr<const std::string> annex_;
+  LineagePtr lineage_;  // in annex_
+};
+
+}  // namespace tidemark::group

@@ -1,0 +1,86 @@
+// A member's promises on disk: DIR/member, the entries in DIR/entries.*, and a mark beside the witness that
+// shows when those are an old copy. One thread at a time.
+#pragma once
+
+#include <deque>
+
+#include "group/entry.h"
+#include "io/environment.h"
+#include "store/disk/log.h"
+
+namespace tidemark::group {
+
+struct MemberState {
+  MemberId id = 0;
+  uint64_t group = 0;
+  bool may_found = false;  // its data was a single primary's
+  Term term = 0;
+  MemberId voted_for = 0;
+  bool copying = false;  // the store may lack commit ids, until a copy ends
+  Base base;
+
+  static auto fields(auto& v) {
+    return std::tie(v.id, v.group, v.may_found, v.term, v.voted_for, v.copying, v.base);
+  }
+};
+
+class MemberFiles {
+ public:
+  // The caller has locked the directory. Files that are missing, damaged or old give a member with a new id
+  // and no entries. It may found a group only if it is `a_primary` that has never been a member.
+  MemberFiles(Environment environment, const Path& directory, const Path& witness, uint64_t segment_bytes,
+              bool a_primary);
+  // Whether or not it is old.
+  static std::optional<MemberState> peek(Disk& disk, const Path& directory);
+  // Removes them all, so that the directory is no member's any more.
+  static void destroy(Disk& disk, const Path& directory, const Path& witness);
+
+  // As found. The entries follow the base.
+  [[nodiscard]] const MemberState& state() const { return saved_.state; }
+  std::vector<EntryPtr> take_entries() { return std::exchange(found_, {}); }
+
+  struct Change {
+    std::optional<MemberState> state;
+    bool drop_entries = false;  // even those past the new base
+    Index first = 0;            // entries from here on are replaced, if there are new ones
+    std::vector<EntryPtr> entries;
+  };
+  // Durably. It can be repeated after kNoSpace.
+  void write(const Change& change);
+  // The mark is written before each answer, and may trail after a power loss by the time between these calls.
+  void sync_mark() { live_mark_->sync(); }
+
+ private:
+  struct Saved {
+    MemberState state;
+    uint64_t sequence = 0;
+    uint32_t salt = 0;
+    LogOffset log_start = 0;
+
+    static auto fields(auto& v) { return std::tie(v.state, v.sequence, v.salt, v.log_start); }
+  };
+  struct Mark {
+    MemberId id = 0;
+    uint64_t sequence = 0;
+    LogOffset log_end = 0;
+  };
+
+  // Throws kCorrupt, in words, unless they hold every promise that this member has made.
+  void load();
+  void start_afresh(bool may_found);
+  void save_state();
+  [[nodiscard]] std::string mark() const;
+
+  Environment environment_;
+  Path directory_;
+  Path mark_path_;
+  uint64_t segment_bytes_;
+  Health health_;
+  Saved saved_;
+  std::optional<Log> log_;
+  std::deque<LogOffset> offsets_;  // of the entries after the base
+  std::vector<EntryPtr> found_;
+  std::unique_ptr<File> live_mark_;
+};
+
+}  // namespace tidemark::group

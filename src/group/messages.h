@@ -1,0 +1,140 @@
+// What members say to each other. Any message may be lost. docs/group-protocol.md has the rules.
+#pragma once
+
+#include <variant>
+
+#include "group/entry.h"
+#include "history/position.h"
+#include "replica/known_fleet.h"
+#include "transfer/floors.h"
+
+namespace tidemark::group {
+
+// From a member that hears no primary.
+struct Join {
+  static auto fields(auto& /*v*/) { return std::tie(); }
+};
+
+struct JoinRefusal {
+  std::string reason;
+
+  static auto fields(auto& v) { return std::tie(v.reason); }
+};
+
+struct VoteRequest {
+  uint64_t poll = 0;  // if set, it only asks whether a vote would be granted, and binds nobody
+  Term last_term = 0;
+  Index last_index = 0;
+  Term released = 0;  // the primary of this term has stopped answering reads
+
+  static auto fields(auto& v) { return std::tie(v.poll, v.last_term, v.last_index, v.released); }
+};
+
+struct Vote {
+  uint64_t poll = 0;
+  bool granted = false;
+
+  static auto fields(auto& v) { return std::tie(v.poll, v.granted); }
+};
+
+struct Append {
+  MemberId to = 0;
+  Index previous = 0;
+  Term previous_term = 0;
+  std::vector<EntryPtr> entries;
+  bool oldest = false;  // the primary has no earlier entries
+  Index shown = 0;      // committed, and readable on the primary
+  // The primary's clock. Sending it back is a promise to grant no term for a while. 0 if it has no majority.
+  uint64_t stamp = 0;
+  bool serving = false;
+
+  static auto fields(auto& v) {
+    return std::tie(v.to, v.previous, v.previous_term, v.entries, v.oldest, v.shown, v.stamp, v.serving);
+  }
+};
+
+struct Appended {
+  uint64_t stamp = 0;
+  Index synced = 0;               // and the same as the primary's log
+  std::optional<Index> retry_at;  // the last Append did not fit, and one that follows this index may
+  bool fit = false;               // it could take over
+  Version version = 0;            // at `synced`
+
+  static auto fields(auto& v) { return std::tie(v.stamp, v.synced, v.retry_at, v.fit, v.version); }
+};
+
+// A primary has stepped down, and has claimed this term for the receiver.
+struct TakeOver {
+  Term term = 0;
+  Term released = 0;
+
+  static auto fields(auto& v) { return std::tie(v.term, v.released); }
+};
+
+// A copy is a start, then pages, then commit ids. Asking for a piece again gives the same.
+struct CopyRequest {
+  uint64_t copy = 0;
+  uint64_t piece = 0;
+  std::optional<Floors> floors;  // with piece 1
+
+  static auto fields(auto& v) { return std::tie(v.copy, v.piece, v.floors); }
+};
+
+struct CopyStart {
+  Position position;
+  uint64_t restore_id = 0;
+  Base base;
+
+  static auto fields(auto& v) { return std::tie(v.position, v.restore_id, v.base); }
+};
+
+struct CopyPages {
+  std::string chunk;  // packed
+
+  static auto fields(auto& v) { return std::tie(v.chunk); }
+};
+
+struct CopyIds {
+  std::string record;
+  Version complete_since = 0;
+  bool last = false;
+
+  static auto fields(auto& v) { return std::tie(v.record, v.complete_since, v.last); }
+};
+
+struct CopyFailure {
+  std::string reason;
+
+  static auto fields(auto& v) { return std::tie(v.reason); }
+};
+
+struct CopyPiece {
+  uint64_t copy = 0;
+  uint64_t piece = 0;
+  std::variant<CopyFailure, CopyStart, CopyPages, CopyIds> content;
+
+  static auto fields(auto& v) { return std::tie(v.copy, v.piece, v.content); }
+};
+
+// What the primary knows of its followers, for whoever takes over.
+struct FleetNotes {
+  KnownFleet fleet;
+  std::string notes;  // FollowerNotes::encode()
+
+  static auto fields(auto& v) { return std::tie(v.fleet, v.notes); }
+};
+
+// New kinds go at the end.
+using Content = std::variant<Join, JoinRefusal, VoteRequest, Vote, Append, Appended, TakeOver, CopyRequest,
+                             CopyPiece, FleetNotes>;
+
+struct GroupMessage {
+  uint64_t group = 0;  // the id of its founder; 0 if the sender has yet to learn it
+  Contact from;
+  Term term = 0;
+  Content content;
+
+  static auto fields(auto& v) { return std::tie(v.group, v.from, v.term, v.content); }
+};
+
+}  // namespace tidemark::group

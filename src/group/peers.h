@@ -1,0 +1,49 @@
+// Carries messages between members. Each sends on links that it dials, and hears on those that it accepts.
+#pragma once
+
+#include <map>
+
+#include "group/context.h"
+#include "group/messages.h"
+
+namespace tidemark::group {
+
+class Peers {
+ public:
+  // Whether a link that begins so is a member's, and not a follower's.
+  static bool is_greeting(const Message& message);
+
+  Peers(const GroupContext& context, std::function<void(GroupMessage&)> received)
+      : context_(context), received_(std::move(received)) {}
+
+  // Drops it if that member cannot be reached, or does not read.
+  void send(const std::string& address, const GroupMessage& message);
+  // Takes a link that has sent a greeting, and has not been started.
+  void accept(std::unique_ptr<Link> link);
+  void tick();
+
+ private:
+  struct Outgoing {
+    std::unique_ptr<Link> link;  // null after a failure, until the next dial is due
+    Instant dialled;
+    Instant used;
+    std::optional<Instant> unanswered_since;
+    uint64_t bytes_sent = 0;
+  };
+  struct Incoming {
+    std::unique_ptr<Link> link;
+    Instant heard;
+    std::string pieces;
+  };
+
+  void dial(const std::string& address, Outgoing& out);
+  void take(uint64_t serial, Bytes piece);
+
+  const GroupContext& context_;
+  const std::function<void(GroupMessage&)> received_;
+  std::map<std::string, Outgoing> outgoing_;
+  std::map<uint64_t, Incoming> incoming_;
+  uint64_t next_serial_ = 0;
+};
+
+}  // namespace tidemark::group

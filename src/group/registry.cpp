@@ -1,0 +1,109 @@
+#include "group/registry.h"
+
+#include <spdlog/spdlog.h>
+
+#include <boost/json.hpp>
+
+namespace tidemark::group {
+
+namespace json = boost::json;
+
+Registry::Registry(const GroupContext& context, Coordinator& coordinator)
+    : context_(context),
+      coordinator_(coordinator),
+      database_(to_hex(bytes_of(database_id_of(context.fleet.replica.database_key())))) {
+  inbox_->loop = &context.fleet.loop;
+}
+
+Registry::~Registry() {
+  const std::lock_guard lock(inbox_->mutex);
+  inbox_->loop = nullptr;
+}
+
+template <class T>
+Done<T> Registry::on_loop(Done<T> done) {
+  return [inbox = inbox_, done = std::move(done)](std::expected<T, Error> result) mutable {
+    const std::lock_guard lock(inbox->mutex);
+    if (inbox->loop == nullptr) return;
+    inbox->loop->post(
+        [done = std::move(done), result = std::move(result)]() mutable { done(std::move(result)); });
+  };
+}
+
+GroupRecord Registry::parse(const Coordinator::Value& value) const {
+  if (value.revision == 0) return {};
+  GroupRecord record;
+  std::string database;
+  try {
+    const json::value stored = json::parse(value.bytes);
+    database = json::value_to<std::string>(stored.at("database"));
+    record = {stored.at("founder").to_number<uint64_t>(), stored.at("term").to_number<Term>(),
+              json::value_to<std::string>(stored.at("primary")),
+              json::value_to<std::vector<std::string>>(stored.at("members"))};
+  } catch (const std::exception&) {
+    fail(Code::kInvalid, "what etcd holds for the group {} is no group's record; delete it", context_.name);
+  }
+  if (database != database_)
+    fail(Code::kInvalid, "the group {} is of another database, {}; choose another name", context_.name,
+         database);
+  return record;
+}
+
+std::string Registry::text_of(const GroupRecord& record) const {
+  return json::serialize(json::object{{"database", database_},
+                                      {"founder", record.group},
+                                      {"term", record.term},
+                                      {"primary", record.primary},
+                                      {"members", json::value_from(record.addresses)}});
+}
+
+std::unexpected<Error> Registry::note(const Error& error) {
+  if (trouble_.empty()) spdlog::warn("the group cannot change its primary for now: {}", error.what());
+  trouble_ = error.what();
+  return std::unexpected(error);
+}
+
+void Registry::update(std::function<void(GroupRecord&)> change, Done<GroupRecord> done) {
+  coordinator_.read(
+      on_loop<Coordinator::Value>([this, change = std::move(change), done = std::move(done)](
+                                      const std::expected<Coordinator::Value, Error>& value) mutable {
+        if (!value) return done(note(value.error()));
+        GroupRecord next;
+        try {
+          next = record_ = parse(*value);
+          change(next);
+        } catch (const Error& error) {
+          return done(note(error));
+        }
+        trouble_.clear();
+        if (next == record_) return done(next);
+        coordinator_.swap(
+            value->revision, text_of(next),
+            on_loop<bool>(
+                [this, next, done = std::move(done)](const std::expected<bool, Error>& swapped) mutable {
+                  if (!swapped) return done(note(swapped.error()));
+                  if (*swapped) return done(record_ = next);
+                  done(std::unexpected(Error(Code::kConflict, "etcd's record changed meanwhile; try again")));
+                }));
+      }));
+}
+
+void Registry::claim(GroupRecord wanted, Done<Term> done) {
+  update(
+      [this, wanted = std::move(wanted)](GroupRecord& record) {
+        if (record.group != 0 && record.group != wanted.group) {
+          fail(Code::kInvalid,
+               "the name {} now belongs to another group; to join that, empty this member's directory",
+               context_.name);
+        }
+        const Term term = std::max(record.term, wanted.term) + 1;
+        record = wanted;
+        record.term = term;
+      },
+      [done = std::move(done)](const std::expected<GroupRecord, Error>& record) mutable {
+        if (!record) return done(std::unexpected(record.error()));
+        done(record->term);
+      });
+}
+
+}  // namespace tidemark::group

@@ -1,0 +1,58 @@
+// The group's record in the coordinator: which group has that name, its term, its primary, and where its
+// members are.
+#pragma once
+
+#include <mutex>
+
+#include "group/context.h"
+#include "group/coordinator.h"
+#include "group/entry.h"
+
+namespace tidemark::group {
+
+struct GroupRecord {
+  uint64_t group = 0;  // 0 if there is no record
+  Term term = 0;
+  std::string primary;
+  std::vector<std::string> addresses;
+
+  bool operator==(const GroupRecord&) const = default;
+};
+
+class Registry {
+ public:
+  Registry(const GroupContext& context, Coordinator& coordinator);
+  Registry(const Registry&) = delete;
+  ~Registry();
+
+  // Reads the record, and stores what `change` makes of it, if that differs. Ends with the stored record, or
+  // with kConflict if another member came between.
+  void update(std::function<void(GroupRecord&)> change, Done<GroupRecord> done);
+  // Takes a term above both the record's and `wanted.term`, for `wanted.primary`.
+  void claim(GroupRecord wanted, Done<Term> done);
+
+  // As last read.
+  [[nodiscard]] const GroupRecord& record() const { return record_; }
+  [[nodiscard]] const std::string& trouble() const { return trouble_; }
+
+ private:
+  struct Inbox {
+    std::mutex mutex;
+    Executor* loop = nullptr;  // null once the registry is gone
+  };
+
+  template <class T>
+  Done<T> on_loop(Done<T> done);
+  [[nodiscard]] GroupRecord parse(const Coordinator::Value& value) const;
+  [[nodiscard]] std::string text_of(const GroupRecord& record) const;
+  std::unexpected<Error> note(const Error& error);
+
+  const GroupContext& context_;
+  Coordinator& coordinator_;
+  const std::string database_;
+  const std::shared_ptr<Inbox> inbox_ = std::make_shared<Inbox>();
+  GroupRecord record_;
+  std::string trouble_;
+};
+
+}  // namespace tidemark::group

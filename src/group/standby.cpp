@@ -1,0 +1,126 @@
+#include "group/standby.h"
+
+#include <spdlog/spdlog.h>
+
+#include "fleet/frames.h"
+
+namespace tidemark::group {
+
+const Contact* Standby::primary() const {
+  return stamp_ != 0 && term_ == core_.log.term() && silence() < core_.context.tuning.silence ? &primary_
+                                                                                              : nullptr;
+}
+
+void Standby::take(const Contact& from, const Append& append) {
+  if (term_ != core_.log.term()) matched_ = answered_ = 0;
+  term_ = core_.log.term();
+  primary_ = from;
+  heard_ = core_.context.now();
+  stamp_ = append.stamp;
+  primary_serves_ = append.serving;
+  refused_.clear();
+  out_of_reach_ = false;
+  retry_at_ = put_entries(append);
+  if (append.serving && !goal_) goal_ = {append.shown, heard_};
+  core_.commit(std::min(append.shown, matched_));
+  // New entries are answered once they are synced, unless the disk keeps the primary waiting.
+  owes_answer_ |= append.entries.empty() || retry_at_ || matched_ <= core_.log.synced() ||
+                  heard_ - answered_at_ >= core_.context.tuning.heartbeat;
+  advance();
+}
+
+std::optional<Index> Standby::put_entries(const Append& append) {
+  GroupLog& log = core_.log;
+  // What is committed is the same in every log.
+  if (append.previous > log.last() ||
+      (append.previous > core_.committed() && log.term_at(append.previous) != append.previous_term)) {
+    out_of_reach_ = append.oldest;
+    return append.previous > log.last() ? log.last() : core_.committed();
+  }
+  Index index = append.previous;
+  for (const EntryPtr& entry : append.entries) {
+    // Its store is stuck, so it lets the primary go on without it.
+    if (log.bytes_between(core_.applied(), std::min(core_.committed(), log.last())) >
+        4 * core_.context.tuning.kept_bytes)
+      return log.last();
+    if (++index > log.last() || (index > core_.committed() && log.term_at(index) != entry->term))
+      log.put(index, entry);
+    matched_ = std::max(matched_, index);
+  }
+  matched_ = std::max(matched_, index);
+  return std::nullopt;
+}
+
+void Standby::answer() {
+  const GroupLog& log = core_.log;
+  if (!log.promised() || term_ != log.term() || primary_.id == 0) return;
+  answered_ = std::min(matched_, log.synced());
+  answered_at_ = core_.context.now();
+  owes_answer_ = false;
+  core_.send(primary_.fleet_address,
+             Appended{stamp_, answered_, retry_at_, !copy_ && !core_.unfit(), log.version_at(log.synced())});
+}
+
+void Standby::advance() {
+  core_.commit(0);
+  if (owes_answer_ || std::min(matched_, core_.log.synced()) > answered_) answer();
+  if (!goal_ || core_.applied() < goal_->first || core_.log.state().copying) return;
+  if (core_.engine.showing() || core_.engine.serve_as_standby()) current_at_ = goal_->second;
+  goal_.reset();
+}
+
+void Standby::take(CopyPiece piece) {
+  if (copy_) copy_->take(std::move(piece));
+}
+
+void Standby::stop_copy() {
+  if (copy_ && !copy_->done()) copy_->abandon();
+  copy_.reset();
+}
+
+void Standby::review_copy() {
+  const Instant now = core_.context.now();
+  const GroupTuning& tuning = core_.context.tuning;
+  if (copy_) {
+    if (copy_->done()) {
+      ++copies_;
+      copy_failure_.clear();
+      out_of_reach_ = false;
+      next_copy_ = now + tuning.retry;
+    } else if (!copy_->failure().empty()) {
+      if (copy_failure_ != copy_->failure())
+        spdlog::warn("cannot copy the primary's data: {}", plain_text(copy_->failure()));
+      copy_failure_ = copy_->failure();
+      next_copy_ = now + tuning.silence;
+    } else if (copy_->primary().id == primary_.id && silence() < tuning.silence) {
+      return copy_->tick();
+    }
+    return stop_copy();
+  }
+  if (now < next_copy_ || primary_.id == 0 || silence() >= tuning.silence) return;
+  const auto trouble = core_.engine.applier().trouble();
+  const bool damaged = (trouble && trouble->code() == Code::kCorrupt) ||
+                       (now >= next_repair_ && !core_.engine.damage().empty());
+  if (!out_of_reach_ && !core_.log.state().copying && !damaged) return copy_failure_.clear();
+  next_repair_ = now + 4 * tuning.patience;
+  copy_.emplace(core_, primary_);
+}
+
+void Standby::tick() { review_copy(); }
+
+std::string Standby::trouble() const {
+  if (!refused_.empty()) return "the primary refuses this member: " + plain_text(refused_);
+  if (!copy_failure_.empty())
+    return "this member cannot copy the primary's data: " + plain_text(copy_failure_);
+  if (copy_) return "this member is copying the primary's data";
+  if (primary() != nullptr) return {};
+  if (!core_.registry.trouble().empty())
+    return "this member hears no primary, and none can be chosen while etcd fails: " +
+           core_.registry.trouble();
+  if (core_.log.last() == 0) return "this member has yet to reach the group's primary";
+  return "this member hears no primary that has a majority; if that lasts, bring a member back, or see 'A "
+         "majority is "
+         "gone' in the manual";
+}
+
+}  // namespace tidemark::group

@@ -1,0 +1,62 @@
+// The side of a member that is not the primary: it takes entries, answers for those that it has synced, and
+// gets a copy when they do not reach back to its store.
+#pragma once
+
+#include "group/copy_in.h"
+
+namespace tidemark::group {
+
+class Standby {
+ public:
+  explicit Standby(Core& core) : core_(core) {}
+  // Before it is dropped.
+  void stop_copy();
+
+  void tick();
+  // After the log was synced or applied further.
+  void advance();
+  // From the primary of the member's term.
+  void take(const Contact& from, const Append& append);
+  void take(CopyPiece piece);
+  void take(const JoinRefusal& refusal) { refused_ = refusal.reason; }
+
+  // Null unless it has lately heard one that has a majority.
+  [[nodiscard]] const Contact* primary() const;
+  [[nodiscard]] bool primary_serves() const { return primary() != nullptr && primary_serves_; }
+  [[nodiscard]] Duration silence() const { return core_.context.now() - heard_; }
+  // Since it last had all that a primary showed.
+  [[nodiscard]] Duration lag() const { return core_.context.now() - current_at_; }
+  [[nodiscard]] uint64_t copies() const { return copies_; }
+  // Why it is not in step, or nothing.
+  [[nodiscard]] std::string trouble() const;
+
+ private:
+  // Returns where the primary should go on, if not after these.
+  std::optional<Index> put_entries(const Append& append);
+  void answer();
+  void review_copy();
+
+  Core& core_;
+  Contact primary_;
+  Term term_ = 0;  // of all that follows
+  Instant heard_ = core_.context.now();
+  uint64_t stamp_ = 0;
+  bool primary_serves_ = false;
+  Index matched_ = 0;
+  Index answered_ = 0;
+  Instant answered_at_;
+  bool owes_answer_ = false;
+  std::optional<Index> retry_at_;
+  bool out_of_reach_ = false;  // of the primary's log
+
+  std::optional<std::pair<Index, Instant>> goal_;  // what a primary showed, and when
+  Instant current_at_ = core_.context.now();
+  std::optional<CopyIn> copy_;
+  Instant next_copy_;
+  Instant next_repair_;
+  uint64_t copies_ = 0;
+  std::string copy_failure_;
+  std::string refused_;
+};
+
+}  // namespace tidemark::group

@@ -1,0 +1,132 @@
+#include "group/group_member.h"
+#include "io/address.h"
+#include "node/replica_node.h"
+
+namespace tidemark {
+namespace {
+
+using group::FleetPort;
+using group::MemberEngine;
+
+NodeState member_state(const ReplicaHealth& health, const group::MemberView& view,
+                       const FleetTuning& tuning) {
+  if (view.fenced) return NodeState::kFenced;
+  if (health.condition == ReplicaHealth::Condition::kFailed) return NodeState::kFailed;
+  if (health.condition == ReplicaHealth::Condition::kNoSpace) return NodeState::kNoSpace;
+  if (!health.ready) return NodeState::kLoading;
+  if (view.primary) return NodeState::kServing;
+  if (!view.group.has_majority) return NodeState::kOffline;
+  return view.lag > tuning.in_step_lag ? NodeState::kCatchingUp : NodeState::kInStep;
+}
+
+group::Contact contact_of(const MemberNodeOptions& options, const std::string& listening) {
+  const std::string& address = options.advertise.empty() ? listening : options.advertise;
+  return {.name = options.name.empty() ? address : options.name,
+          .fleet_address = address,
+          .client_address = options.client_address,
+          .http_address = options.http_address};
+}
+
+class MemberNode final : public ReplicaNode {
+ public:
+  MemberNode(Environment environment, Scheduler& scheduler, std::unique_ptr<FleetPort> port,
+             Coordinator& coordinator, const MemberNodeOptions& options,
+             const std::shared_ptr<MemberEngine>& engine)
+      : ReplicaNode(environment, scheduler, *port, options, engine, 0),
+        engine_(*engine),
+        port_(std::move(port)),
+        root_(context(), engine_, options.fleet_listen, 0),
+        member_({context(), options.group_tuning, options.group}, engine_, coordinator, *port_, root_,
+                contact_of(options, port_->address())) {}
+  ~MemberNode() override { stop(); }
+
+  void commit(std::vector<Commit> commits, CommitDone done) override {
+    engine_.commit(std::move(commits), std::move(done));
+  }
+
+  std::string ticket() override {
+    fail(Code::kInvalid, "this is a member of a group; make the ticket on the follower");
+  }
+  std::unique_ptr<Upload> apply_delta() override {
+    fail(Code::kInvalid, "this is a member of a group; apply the delta on the follower that made the ticket");
+  }
+
+  void issue_token(std::string name, Done<std::string> done) override {
+    context().loop.post([this, name = std::move(name), done = std::move(done)]() mutable {
+      done([&]() -> std::expected<std::string, Error> {
+        try {
+          if (const auto why = member_.not_primary()) return std::unexpected(*why);
+          return root_.issue(name);
+        } catch (const Error& error) {
+          return std::unexpected(error);
+        }
+      }());
+    });
+  }
+  void revoke_token(std::string name, Done<void> done) override {
+    context().loop.post([this, name = std::move(name), done = std::move(done)]() mutable {
+      member_.revoke(name, std::move(done));
+    });
+  }
+  void switchover(const std::string& to, Done<std::string> done) override {
+    context().loop.post(
+        [this, to, done = std::move(done)]() mutable { member_.switchover(to, std::move(done)); });
+  }
+  void remove_member(const std::string& name, Done<void> done) override {
+    context().loop.post(
+        [this, name, done = std::move(done)]() mutable { member_.remove(name, std::move(done)); });
+  }
+  uint64_t demotions() override { return member_.demotions(); }
+
+  // A primary gives its place to a standby if it can, and otherwise waits for its followers.
+  void hand_over(std::move_only_function<void(std::vector<std::string>)> done) override {
+    switchover(
+        {}, [this, done = std::move(done)](const std::expected<std::string, Error>& /*successor*/) mutable {
+          if (engine_.stands_by()) return done({});
+          root_.hand_over(std::move(done));
+        });
+  }
+
+  NodeStatus status(bool with_fleet) override {
+    const ReplicaHealth health = engine_.health();
+    group::MemberView view = member_.view();
+    NodeStatus status = common_status(health, &root_.source());
+    status.role = view.primary ? Role::kPrimary : Role::kStandby;
+    status.state = member_state(health, view, context().tuning);
+    if (!view.trouble.empty() && status.state != NodeState::kFailed && status.state != NodeState::kNoSpace)
+      status.state_reason = view.trouble;
+    status.lag_ms = to_millis(view.lag);
+    status.last_contact_ms = to_millis(view.silence);
+    status.snapshots_applied = view.copies;
+    if (const GroupRow* primary = view.group.primary(); primary != nullptr && !view.primary)
+      status.source = primary->fleet_address;
+    for (const GroupRow& row : view.group.members) {
+      if (row.self) status.name = row.name;
+    }
+    status.group = std::move(view.group);
+    if (with_fleet && view.primary) status.fleet = by_name(root_.rows());
+    return status;
+  }
+
+ private:
+  MemberEngine& engine_;
+  const std::unique_ptr<FleetPort> port_;
+  Root root_;
+  group::GroupMember member_;
+};
+
+}  // namespace
+
+std::unique_ptr<Node> open_member(Environment environment, Scheduler& scheduler, Network& network,
+                                  Coordinator& coordinator, MemberNodeOptions options) {
+  if (options.fleet_listen.empty()) fail(Code::kInvalid, "a member of a group needs a fleet address");
+  if (options.advertise.size() > kMaxLabelBytes) fail(Code::kInvalid, "the advertised address is too long");
+  if (!options.advertise.empty()) options.advertise = Address::parse(options.advertise).text();
+  if (options.name.empty()) options.name = options.advertise;
+  const auto engine = std::make_shared<MemberEngine>(environment, scheduler, replica_options(options),
+                                                     PrimaryKey::parse(options.key));
+  return std::make_unique<MemberNode>(environment, scheduler, std::make_unique<FleetPort>(network),
+                                      coordinator, options, engine);
+}
+
+}  // namespace tidemark

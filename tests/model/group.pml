@@ -1,0 +1,183 @@
+/* The group's terms, log and changes of members, as in docs/group-protocol.md. test_model.py runs it.
+ *
+ * Each step is one member taking one message, or acting alone. Any step may never happen, and nothing has a
+ * clock, so this covers every loss, pause and partition. A candidate takes any later term that it likes, which
+ * covers a coordinator restored from a backup. A write is part of the step that answers for it.
+ *
+ * IDS, TERMS and LENGTH bound the search. FIRST is the first config, as a set of ids. CHANGES lets members be
+ * added and removed, and WIPE lets one lose its disk. Each BUG_ plants one. */
+
+#define NOBODY IDS
+#define STANDBY 0
+#define CANDIDATE 1
+#define PRIMARY 2
+#define GONE 3
+
+#define bit_of(id) (1 << (id))
+#define size(set) (((set) & 1) + ((set) >> 1 & 1) + ((set) >> 2 & 1) + ((set) >> 3 & 1))
+#define config_of(id) m[id].config[m[id].last]
+#define majority(set, id) (2 * size((set) & config_of(id)) > size(config_of(id)))
+#define last_term(id) m[id].log[m[id].last]
+
+typedef Member {
+  byte role;
+  byte term;
+  byte voted_for = NOBODY;
+  byte last;
+  byte log[LENGTH + 1];    /* each entry's term; entry 0 is the base */
+  byte config[LENGTH + 1]; /* in force at each entry */
+  byte votes;              /* a candidate's */
+  byte opening;            /* a primary's first entry */
+  byte committed;          /* as a primary knows it */
+  byte synced[IDS]         /* likewise */
+}
+
+Member m[IDS];
+byte history[LENGTH + 1]; /* the term of each entry that any primary has committed */
+byte committed_in[LENGTH + 1];
+byte led;                 /* the terms that have had a primary */
+bool wiped;
+hidden byte k, held, at;
+
+inline stand_by(id) {
+  m[id].role = STANDBY; m[id].votes = 0; m[id].opening = 0; m[id].committed = 0;
+  for (k : 0 .. IDS - 1) { m[id].synced[k] = 0 }
+  skip
+}
+
+inline enter(id, later) {
+  if
+  :: later > m[id].term -> stand_by(id); m[id].term = later; m[id].voted_for = NOBODY
+  :: else
+  fi;
+  skip
+}
+
+inline cut(id, length) {
+  for (k : length + 1 .. LENGTH) { m[id].log[k] = 0; m[id].config[k] = 0 }
+  m[id].last = length
+}
+
+inline append(id, entry_term, entry_config) {
+  m[id].log[m[id].last + 1] = entry_term; m[id].config[m[id].last + 1] = entry_config;
+  m[id].last++
+}
+
+inline commit(id) {
+  m[id].synced[id] = m[id].last;
+  for (at : m[id].committed + 1 .. m[id].last) {
+    held = 0;
+    for (k : 0 .. IDS - 1) { held = held | (m[id].synced[k] >= at -> bit_of(k) : 0) }
+#ifndef BUG_EARLIER_TERM
+    held = (at >= m[id].opening -> held : 0);
+#endif
+    m[id].committed = (majority(held, id) -> at : m[id].committed)
+  }
+  for (at : 1 .. m[id].committed) {
+    /* No two members commit different entries. */
+    assert(history[at] == 0 || history[at] == m[id].log[at]);
+    committed_in[at] = (history[at] == 0 -> m[id].term : committed_in[at]);
+    history[at] = m[id].log[at]
+  }
+  skip
+}
+
+inline lead(id) {
+  /* A term has one primary, and it has all that earlier terms committed. */
+  assert(!(led & bit_of(m[id].term)));
+  led = led | bit_of(m[id].term);
+  for (at : 1 .. LENGTH) {
+    assert(history[at] == 0 || committed_in[at] > m[id].term || m[id].log[at] == history[at])
+  }
+  m[id].role = PRIMARY; m[id].votes = 0; m[id].opening = m[id].last + 1;
+  if
+  :: m[id].last < LENGTH -> append(id, m[id].term, config_of(id)); commit(id)
+  :: else
+  fi;
+  skip
+}
+
+#ifdef BUG_SHORT_LOG
+#define complete(a, b) true
+#else
+#define complete(a, b) (last_term(a) > last_term(b) || (last_term(a) == last_term(b) && m[a].last >= m[b].last))
+#endif
+
+#ifdef BUG_TWO_VOTES
+#define may_vote(b) true
+#else
+#define may_vote(b) (m[b].voted_for == NOBODY)
+#endif
+
+#ifdef BUG_EARLY_CHANGE
+#define may_change(a) (m[a].committed == m[a].last || m[a].last == m[a].opening)
+#else
+#define may_change(a) (m[a].committed >= m[a].opening && m[a].config[m[a].committed] == config_of(a))
+#endif
+
+#ifdef BUG_CANDIDATE_GOES_ON
+#define concede(b) skip
+#else
+#define concede(b) stand_by(b)
+#endif
+
+#define stand(a, t) \
+  :: d_step { m[a].role != GONE && (config_of(a) & bit_of(a)) && t > m[a].term && t <= TERMS -> \
+              enter(a, t); m[a].role = CANDIDATE; m[a].voted_for = a; m[a].votes = bit_of(a) }
+
+#define toward(a, b) \
+  :: d_step { m[a].role == CANDIDATE && m[b].role != GONE && m[a].term >= m[b].term -> \
+              enter(b, m[a].term); \
+              if \
+              :: may_vote(b) && complete(a, b) -> m[b].voted_for = a; m[a].votes = m[a].votes | bit_of(b) \
+              :: else \
+              fi } \
+  :: d_step { m[a].role == PRIMARY && m[b].role != GONE && m[a].term >= m[b].term -> \
+              enter(b, m[a].term); concede(b); \
+              at = 0; \
+              do \
+              :: at < m[a].last && at < m[b].last && m[a].log[at + 1] == m[b].log[at + 1] -> at++ \
+              :: else -> break \
+              od; \
+              if \
+              :: at < m[a].last -> cut(b, at); at++; append(b, m[a].log[at], m[a].config[at]) \
+              :: else \
+              fi; \
+              m[a].synced[b] = at; commit(a) } \
+  :: d_step { CHANGES && m[a].role == PRIMARY && m[a].last < LENGTH && may_change(a) -> \
+              append(a, m[a].term, config_of(a) ^ bit_of(b)); commit(a) }
+
+inline restart(id) {
+  stand_by(id);
+#ifdef BUG_UNSYNCED_TERM
+  m[id].term = last_term(id); m[id].voted_for = NOBODY
+#endif
+}
+
+/* It comes back as an id that no config has yet, which any other id stands for. */
+inline wipe(id) {
+  wiped = true; stand_by(id); cut(id, 0); m[id].term = 0; m[id].voted_for = NOBODY;
+#ifndef BUG_SAME_ID
+  m[id].role = GONE
+#endif
+}
+
+#define alone(a) \
+  stand(a, 1) stand(a, 2) stand(a, 3) stand(a, 4) \
+  :: d_step { m[a].role == CANDIDATE && majority(m[a].votes, a) -> lead(a) } \
+  :: d_step { m[a].role == PRIMARY && m[a].last < LENGTH -> append(a, m[a].term, config_of(a)); commit(a) } \
+  :: d_step { m[a].role != GONE -> restart(a) } \
+  :: d_step { WIPE && !wiped -> wipe(a) }
+
+init {
+  d_step { for (k : 0 .. IDS - 1) { m[k].config[0] = FIRST }; skip }
+end:
+  do
+  alone(0) toward(0, 1) toward(0, 2)
+  alone(1) toward(1, 0) toward(1, 2)
+  alone(2) toward(2, 0) toward(2, 1)
+#if IDS == 4
+  alone(3) toward(3, 0) toward(3, 1) toward(3, 2) toward(0, 3) toward(1, 3) toward(2, 3)
+#endif
+  od
+}

@@ -1,0 +1,230 @@
+// Random faults for a region. Any number of members may crash, but only one at a time loses its disk.
+#include "group/codec.h"
+#include "group/messages.h"
+#include "sim/group/region.h"
+#include "sim/seeds.h"
+
+namespace tidemark::sim {
+namespace {
+
+using namespace std::chrono_literals;
+
+class GroupNemesis {
+ public:
+  explicit GroupNemesis(Region& region) : region_(region), random_(region.random) {
+    region.network.set_tamper([this](const std::string& from, const std::string& /*to*/, Message message) {
+      return ambushes(from, *message) ? std::vector<Message>() : std::vector{std::move(message)};
+    });
+  }
+  GroupNemesis(const GroupNemesis&) = delete;
+  ~GroupNemesis() { region_.network.set_tamper({}); }
+
+  void strike() {
+    using Fault = void (GroupNemesis::*)();
+    static constexpr std::array<Fault, 17> kFaults{
+        &GroupNemesis::crash,         &GroupNemesis::crash,         &GroupNemesis::crash_in_a_write,
+        &GroupNemesis::crash_all,     &GroupNemesis::pause,         &GroupNemesis::isolate,
+        &GroupNemesis::block_one_way, &GroupNemesis::jump_clock,    &GroupNemesis::spoil_etcd,
+        &GroupNemesis::switch_over,   &GroupNemesis::lose_disk,     &GroupNemesis::replace,
+        &GroupNemesis::fill_disk,     &GroupNemesis::storm,         &GroupNemesis::storm,
+        &GroupNemesis::split_twice,   &GroupNemesis::copy_directory};
+    (this->*random_.pick(kFaults))();
+  }
+
+  void calm() {
+    region_.network.heal();
+    region_.coordinator.down = false;
+    region_.scheduler.end_stalls();
+    for (Machine& machine : region_.members) {
+      machine.disk.set_capacity(UINT64_MAX);
+      machine.full = false;
+    }
+  }
+
+ private:
+  Machine& victim() {
+    Machine* primary = region_.primary();
+    return primary != nullptr && random_.chance(0.6) ? *primary : random_.pick(region_.members);
+  }
+  Duration span() { return std::chrono::milliseconds(random_.skewed(10, 5000)); }
+  Stop any_stop() {
+    return random_.pick(std::array{Stop::kClean, Stop::kKill, Stop::kPowerLoss, Stop::kPowerLoss});
+  }
+  void later(Task task) { region_.scheduler.after(span(), std::move(task)); }
+
+  void crash() { region_.restart(victim(), any_stop(), span()); }
+  void crash_in_a_write() { victim().disk.fault_after(random_.skewed(0, 200), DiskFault::kHalt); }
+  void crash_all() {
+    for (Machine& machine : region_.members) region_.restart(machine, Stop::kPowerLoss, span());
+  }
+  void pause() {
+    Machine& machine = victim();
+    region_.note("pauses", machine.name);
+    machine.pause_for(span());
+  }
+  void isolate() {
+    const std::string name = victim().name;
+    region_.note("isolations", name);
+    region_.network.isolate(name);
+    later([&network = region_.network, name] { network.rejoin(name); });
+  }
+  void block_one_way() {
+    std::array<std::string, 2> ends{victim().name,
+                                    random_.chance(0.5) ? "*" : random_.pick(region_.members).name};
+    if (random_.chance(0.5)) std::swap(ends[0], ends[1]);
+    region_.note("one-way partitions", ends[0] + " to " + ends[1]);
+    region_.network.block(ends[0], ends[1]);
+    later([&network = region_.network, ends] { network.unblock(ends[0], ends[1]); });
+  }
+  void jump_clock() {
+    Machine& machine = victim();
+    region_.note("clock jumps", machine.name);
+    machine.clock.wall_error = random_.between(-1h, 1h);
+    machine.clock.drift(static_cast<int64_t>(random_.below(160)) - 80);
+  }
+  void spoil_etcd() {
+    SimCoordinator& coordinator = region_.coordinator;
+    if (random_.chance(0.5)) {
+      region_.note("etcd restores");
+      return coordinator.restore_backup();
+    }
+    region_.note("etcd outages");
+    coordinator.down = true;
+    later([&coordinator] { coordinator.down = false; });
+  }
+  void switch_over() {
+    Machine* primary = region_.primary();
+    if (primary == nullptr) return;
+    region_.note("switchovers asked for", primary->name);
+    primary->node()->switchover(random_.chance(0.5) ? "" : random_.pick(region_.members).name,
+                                [](const auto&) {});
+  }
+  void fill_disk() {
+    Machine& machine = victim();
+    region_.note("full disks", machine.name);
+    machine.full = true;
+    machine.disk.set_capacity(machine.disk.bytes_in_use());
+    later([&machine] { machine.disk.set_capacity(UINT64_MAX); });
+  }
+
+  void copy_directory() {
+    Machine& machine = victim();
+    if (machine.node() == nullptr || machine.disk.halted()) return;
+    region_.note("directories copied", machine.name);
+    old_copies_[&machine].copy_tree(machine.disk, kDataDirectory, kDataDirectory);
+  }
+  void lose_disk() {
+    if (!region_.whole()) return;
+    Machine& machine = victim();
+    region_.stop(machine, any_stop());
+    const auto old = old_copies_.find(&machine);
+    if (old != old_copies_.end() && random_.chance(0.7)) {
+      region_.note("old disks", machine.name);
+      machine.disk.copy_tree(old->second, kDataDirectory, kDataDirectory);
+    } else {
+      wipe(machine);
+    }
+    region_.restart(machine, Stop::kKill, span());
+  }
+  void wipe(Machine& machine) {
+    region_.note("wiped disks", machine.name);
+    machine.disk.remove_tree(kDataDirectory);
+    if (!random_.chance(0.5)) return;
+    machine.disk.remove_tree(kStateDirectory);
+    region_.forget_shown(machine);
+    old_copies_.erase(&machine);
+  }
+  void replace() {
+    Machine* primary = region_.primary();
+    if (primary == nullptr || !region_.whole()) return;
+    Machine& machine = *random_.pick(region_.standbys());
+    region_.note("removals", machine.name);
+    primary->node()->remove_member(machine.name, [](const auto&) {});
+    region_.run_for(span() / 10);
+    region_.stop(machine, any_stop());
+    wipe(machine);
+    region_.restart(machine, Stop::kKill, span());
+  }
+
+  // The old primary is left with one member, which the new one has used and which has restarted since.
+  void split_twice() {
+    Machine* old = region_.primary();
+    if (old == nullptr) return;
+    region_.note("double splits", old->name);
+    region_.network.isolate(old->name);
+    region_.run_for(random_.between(1s, 2500ms));
+    if (Machine* next = region_.primary()) region_.network.isolate(next->name);
+    for (Machine* machine : region_.standbys()) {
+      if (machine != old) region_.restart(*machine, Stop::kPowerLoss, 10ms);
+    }
+    region_.network.rejoin(old->name);
+    region_.run_for(random_.between(1s, 2500ms));
+    region_.network.heal();
+  }
+
+  // Primaries keep dying just as they send entries, which leaves logs that differ in several terms.
+  void storm() {
+    region_.note("storms");
+    ambushes_left_ = random_.between(2, 6);
+    first_ambush_ = true;
+    region_.run_until([&] { return ambushes_left_ == 0; }, 15s);
+    ambushes_left_ = 0;
+  }
+  bool ambushes(const std::string& from, Bytes message) {
+    if ((ambushes_left_ == 0 && doomed_.empty()) || !message.ends_with('\1')) return false;
+    group::GroupMessage decoded;
+    try {
+      decoded = group::decoded<group::GroupMessage>(message);
+    } catch (const Error&) {
+      return false;
+    }
+    const auto* append = std::get_if<group::Append>(&decoded.content);
+    if (append == nullptr || decoded.from.name != from) return false;
+    const bool opens = std::ranges::any_of(
+        append->entries, [&](const auto& entry) { return entry->config && entry->term == decoded.term; });
+    if (doomed_.contains(from)) return opens || !doomed_[from];
+    if (ambushes_left_ == 0 || append->entries.empty() || !(opens || first_ambush_)) return false;
+    --ambushes_left_;
+    doomed_[from] = !std::exchange(first_ambush_, false);
+    region_.scheduler.after(random_.between(5ms, 400ms), [this, from] {
+      doomed_.erase(from);
+      region_.restart(*std::ranges::find(region_.members, from, &Machine::name), Stop::kPowerLoss,
+                      random_.between(200ms, 1500ms));
+    });
+    return true;
+  }
+
+  Region& region_;
+  SeededRandom& random_;
+  std::map<const Machine*, SimDisk> old_copies_;
+  uint64_t ambushes_left_ = 0;
+  bool first_ambush_ = false;
+  std::map<std::string, bool> doomed_;  // with whether its older entries still get through
+};
+
+}  // namespace
+
+Tally run_group_seed(uint64_t seed) {
+  SeededRandom random(seed);
+  Region region(random.bits(), RegionSettings::draw(random));
+  GroupNemesis nemesis(region);
+  region.resume_clients();
+  if (random.chance(0.8)) region.run_for(3s);
+  for (uint64_t faults = random.between(3, 14); faults > 0; --faults) {
+    nemesis.strike();
+    region.run_for(std::chrono::milliseconds(random.skewed(0, 4000)));
+  }
+  region.run_for(6s);
+  nemesis.calm();
+  for (int seconds = 0; !region.whole(); ++seconds) {
+    expect(seconds < 120, "the group is not whole again:{}", seconds < 120 ? "" : region.describe());
+    region.run_for(1s);
+  }
+  region.converge();
+  for (Machine& machine : region.followers)
+    expect(machine.extra_snapshots() == 0, "{} took a snapshot", machine.name);
+  for (Machine& machine : region.members) region.stop(machine, Stop::kKill);
+  return region.tally;
+}
+
+}  // namespace tidemark::sim

@@ -1,0 +1,210 @@
+#include "sim/group/region.h"
+
+#include <spdlog/spdlog.h>
+
+namespace tidemark::sim {
+
+using namespace std::chrono_literals;
+
+RegionSettings RegionSettings::draw(SeededRandom& random) {
+  RegionSettings settings{Settings::draw(random)};
+  settings.sync_followers = 0;
+  settings.followers = random.below(3);
+  settings.members = random.pick(std::array{3, 3, 3, 5});
+  settings.clients = random.between(1, 5);
+  settings.timing.longest_wait = std::min<Duration>(settings.timing.longest_wait, 1ms);
+  settings.store.commit_id_window = 100'000;
+  settings.group.kept_bytes = random.skewed(4000, 1 << 20);
+  settings.group.window_bytes = random.chance(0.5) ? 100 : random.skewed(100, 1 << 16);
+  settings.group.piece_bytes = random.skewed(500, 1 << 16);
+  return settings;
+}
+
+Region::Region(uint64_t seed, RegionSettings chosen)
+    : settings(std::move(chosen)),
+      random(seed),
+      scheduler(clock, random.bits()),
+      network(scheduler, random.bits()),
+      coordinator(scheduler, random.bits()),
+      clients_(settings.clients) {
+  scheduler.set_timing(settings.timing);
+  const auto add = [&](std::deque<Machine>& machines, char letter) -> Machine& {
+    return machines.emplace_back(fmt::format("{}{}", letter, machines.size()), settings, scheduler, network,
+                                 random.bits(), [this](Machine& ran) { ran_.push_back(&ran); });
+  };
+  std::vector<std::string> addresses;
+  while (members.size() < settings.members) {
+    Machine& member = add(members, 'm');
+    member.is_primary = true;
+    member.coordinator = &coordinator;
+    member.group_tuning = settings.group;
+    addresses.push_back(member.options.fleet_listen = member.options.advertise = member.address());
+  }
+  while (followers.size() < settings.followers) add(followers, 'f').options.primaries = addresses;
+  members.front().disk.copy_tree(*Founding::of(settings.geometry).disk, "/", "/");
+  for (Machine& machine : members) start(machine);
+  for (Machine& machine : followers) start(machine);
+}
+
+Region::~Region() {
+  for (Machine& machine : members) machine.stop(Stop::kKill);
+  for (Machine& machine : followers) machine.stop(Stop::kKill);
+}
+
+void Region::run_for(Duration duration) {
+  run_until([] { return false; }, duration);
+}
+
+bool Region::run_until(const std::function<bool()>& done, Duration limit) {
+  return scheduler.run_until(
+      [&] {
+        while (!ran_.empty()) {
+          Machine& machine = *ran_.back();
+          ran_.pop_back();
+          if (machine.node() != nullptr && machine.disk.halted()) {
+            note("crashes inside a disk operation", machine.name);
+            restart(machine, random.chance(0.7) ? Stop::kPowerLoss : Stop::kKill, random.between(1ms, 2s));
+          }
+          observe(machine);
+        }
+        if (clock.now() >= next_read_) check_primary_reads();
+        return done();
+      },
+      limit);
+}
+
+SnapshotPtr Region::view(Machine& machine) {
+  if (machine.node() == nullptr || machine.disk.halted()) return nullptr;
+  try {
+    return machine.node()->view();
+  } catch (const Error& error) {
+    expect(error.code() == Code::kLoading, "{} answers {}", machine.name, error.what());
+    return nullptr;
+  }
+}
+
+void Region::observe(Machine& machine) {
+  const SnapshotPtr snapshot = view(machine);
+  if (!snapshot) return;
+  const Version version = snapshot->version();
+  const Version before = std::exchange(shown_[&machine], version);
+  if (version == before) return;
+  expect(version > before, "{} went back from version {} to {}", machine.name, before, version);
+  const Digest root = snapshot->root_hash();
+  expect(roots_.try_emplace(version, root).first->second == root, "{} shows another version {}", machine.name,
+         version);
+}
+
+// Also of a process that is frozen, whose first act on waking may be to answer a read.
+void Region::check_primary_reads() {
+  next_read_ = clock.now() + 20ms;
+  const Version least = std::max(acknowledged(), roots_.empty() ? 0 : roots_.rbegin()->first);
+  for (Machine& machine : members) {
+    const SnapshotPtr snapshot = view(machine);
+    if (!snapshot || snapshot->version() >= least) continue;
+    const uint64_t demotions = machine.node()->demotions();
+    if (machine.status().role != Role::kPrimary) continue;
+    const SnapshotPtr again = view(machine);
+    expect(!again || again->version() >= least || machine.node()->demotions() != demotions,
+           "a stale read: the primary {} shows version {}, after {} was seen", machine.name,
+           snapshot->version(), least);
+  }
+}
+
+void Region::start(Machine& machine) {
+  if (machine.node() != nullptr) return;
+  note("starts", machine.name);
+  try {
+    machine.start();
+  } catch (const Error& error) {
+    expect(machine.disk.halted() || machine.full, "{} does not start: {}", machine.name, error.what());
+    restart(machine, Stop::kPowerLoss, random.between(1ms, 1s));
+  }
+}
+
+void Region::stop(Machine& machine, Stop how) {
+  constexpr std::array kEvents{"clean stops", "kills", "power losses"};
+  note(kEvents[static_cast<size_t>(how)], machine.name);
+  if (how != Stop::kClean) machine.disk.halt();
+  if (machine.node() != nullptr && machine.is_primary) {
+    const NodeStatus status = machine.status();
+    tally["takeovers"] += status.group.value_or(GroupStatus()).takeovers;
+    tally["copies"] += status.snapshots_applied;
+  }
+  machine.stop(how);
+}
+
+void Region::restart(Machine& machine, Stop how, Duration downtime) {
+  stop(machine, how);
+  scheduler.after(downtime, [this, &machine, life = machine.life()] {
+    if (machine.life() == life) start(machine);
+  });
+}
+
+Machine* Region::primary() {
+  for (Machine& machine : members) {
+    if (view(machine) && machine.status().role == Role::kPrimary) return &machine;
+  }
+  return nullptr;
+}
+
+std::vector<Machine*> Region::standbys() {
+  const Machine* leader = primary();
+  std::vector<Machine*> others;
+  for (Machine& machine : members) {
+    if (&machine != leader) others.push_back(&machine);
+  }
+  return others;
+}
+
+bool Region::whole() {
+  return std::ranges::all_of(members, [&](Machine& machine) {
+    if (!view(machine)) return false;
+    const GroupStatus group = machine.status().group.value_or(GroupStatus());
+    return group.has_majority && group.counting() == members.size() && group.members.size() == members.size();
+  });
+}
+
+void Region::converge(Duration limit) {
+  clients_paused_ = true;
+  const auto level = [&] {
+    Machine* leader = primary();
+    const SnapshotPtr last = leader != nullptr ? view(*leader) : nullptr;
+    const auto has_it = [&](Machine& machine) {
+      const SnapshotPtr snapshot = view(machine);
+      return machine.node() == nullptr || (snapshot && snapshot->version() == last->version());
+    };
+    return last && std::ranges::none_of(clients_, &Client::running) && std::ranges::all_of(members, has_it) &&
+           std::ranges::all_of(followers, has_it);
+  };
+  for (const Instant end = clock.now() + limit; !level(); run_for(100ms))
+    expect(clock.now() < end, "the region did not converge:{}", clock.now() < end ? "" : describe());
+  for (std::deque<Machine>* machines : {&members, &followers}) {
+    for (Machine& machine : *machines) {
+      if (const SnapshotPtr snapshot = view(machine)) check_content(*snapshot);
+    }
+  }
+}
+
+std::string Region::describe() {
+  std::string text;
+  for (std::deque<Machine>* machines : {&members, &followers}) {
+    for (Machine& machine : *machines) {
+      const NodeStatus status =
+          machine.node() != nullptr ? machine.status() : NodeStatus{.state_reason = "down"};
+      const GroupStatus group = status.group.value_or(GroupStatus());
+      text += fmt::format(" [{} {} {} at {} term {} of {} {}]", machine.name, role_name(status.role),
+                          state_name(status.state), status.version, group.term, group.counting(),
+                          status.state_reason);
+    }
+  }
+  return text;
+}
+
+void Region::note(const std::string& event, std::string_view subject) {
+  ++tally[event];
+  spdlog::debug("{:.4f} {}: {}", std::chrono::duration<double>(clock.now() - SimClock().now()).count(), event,
+                subject);
+}
+
+}  // namespace tidemark::sim

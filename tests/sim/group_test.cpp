@@ -1,0 +1,238 @@
+#include "group/leave.h"
+#include "replica/offline/offline.h"
+#include "sim/group/region.h"
+#include "sim/scenario.h"
+
+namespace tidemark::sim {
+namespace {
+
+using testing::HasSubstr;
+
+class Group : public Scenario {
+ protected:
+  // Whole, and under load.
+  Region& begin() {
+    region_.emplace(1, settings);
+    region_->resume_clients();
+    EXPECT_TRUE(region_->run_until([&] { return region_->acknowledged() > 0; }));
+    become_whole();
+    region_->run_for(3s);
+    return *region_;
+  }
+  void become_whole() {
+    for (int tries = 0; tries < 300 && !region_->whole(); ++tries) region_->run_for(100ms);
+    ASSERT_TRUE(region_->whole()) << region_->describe();
+  }
+  template <class T>
+  std::expected<T, Error> await(const std::function<void(Done<T>)>& call) {
+    std::optional<std::expected<T, Error>> result;
+    call([&](std::expected<T, Error> given) { result = std::move(given); });
+    region_->run_until([&] { return result.has_value(); });
+    return result.value_or(std::unexpected(Error(Code::kTimeout, "no answer")));
+  }
+  CommitResult commit_on(Machine& machine) {
+    return await<CommitResult>([&](Done<CommitResult> done) {
+             machine.node()->commit(
+                 {Commit()}, [done = std::move(done)](auto results) mutable { done(results.front()); });
+           })
+        .value();
+  }
+  // Until a member other than `old` serves as the primary.
+  Duration time_to_resume(const Machine& old) {
+    const Instant began = region_->clock.now();
+    Machine* next = nullptr;
+    while (((next = region_->primary()) == nullptr || next == &old) && region_->clock.now() < began + 1min)
+      region_->run_for(5ms);
+    return region_->clock.now() - began;
+  }
+  static GroupStatus group_of(Machine& machine) { return machine.status().group.value_or(GroupStatus()); }
+
+  RegionSettings settings;
+
+ private:
+  std::optional<Region> region_;
+};
+
+TEST_F(Group, AStandbyTakesOverFromAPrimaryThatIsOffFrozenOrCutOff) {
+  Region& region = begin();
+  const std::array<std::function<void(Machine&)>, 4> faults{
+      [&](Machine& machine) { region.restart(machine, Stop::kPowerLoss, 4s); },
+      [&](Machine& machine) { machine.pause_for(4s); },
+      [&](Machine& machine) { region.network.isolate(machine.name); },
+      [&](Machine& machine) { region.network.block("*", machine.name); }};
+  for (const auto& fault : faults) {
+    Machine& old = *region.primary();
+    fault(old);
+    EXPECT_LT(time_to_resume(old), 2s);
+    const Version before = region.primary()->status().version;
+    region.run_for(3s);
+    EXPECT_GT(region.followers.front().status().version, before);
+    region.network.heal();
+    region.run_for(3s);
+    become_whole();
+  }
+  region.converge();
+  EXPECT_EQ(region.followers.front().extra_snapshots(), 0);
+}
+
+TEST_F(Group, OneMembersBadLinkDeposesNobody) {
+  Region& region = begin();
+  Machine& primary = *region.primary();
+  const uint64_t term = group_of(primary).term;
+  const std::string standby = region.standbys().front()->name;
+  for (const auto& [from, to] : {std::pair(primary.name, standby), {standby, primary.name}, {"*", standby}}) {
+    const Version before = region.acknowledged();
+    region.network.block(from, to);
+    region.run_for(10s);
+    EXPECT_GT(region.acknowledged(), before + 100);
+    region.network.heal();
+    region.run_for(3s);
+  }
+  EXPECT_EQ(group_of(primary).term, term);
+  region.converge();
+}
+
+TEST_F(Group, WhileTheCoordinatorIsDownItCommitsAndKeepsItsPrimary) {
+  Region& region = begin();
+  Machine& primary = *region.primary();
+  region.coordinator.down = true;
+  EXPECT_FALSE(await<std::string>([&](auto done) { primary.node()->switchover("", std::move(done)); }));
+  const Version before = region.acknowledged();
+  region.run_for(5s);
+  EXPECT_GT(region.acknowledged(), before + 100);
+  EXPECT_THAT(group_of(primary).coordinator_trouble, HasSubstr("does not answer"));
+
+  region.stop(primary, Stop::kPowerLoss);
+  region.run_for(5s);
+  EXPECT_EQ(region.primary(), nullptr);
+  region.coordinator.forget();
+  region.coordinator.down = false;
+  EXPECT_LT(time_to_resume(primary), 1s);
+  region.converge();
+}
+
+TEST_F(Group, ASwitchoverGoesToTheNamedStandby) {
+  Region& region = begin();
+  Machine& old = *region.primary();
+  Machine& next = *region.standbys().back();
+  const Instant began = region.clock.now();
+  EXPECT_EQ(
+      await<std::string>([&](auto done) { old.node()->switchover(next.name, std::move(done)); }).value(),
+      next.name);
+  EXPECT_LT(region.clock.now() - began, 100ms);
+  EXPECT_EQ(region.primary(), &next);
+  EXPECT_EQ(old.node()->demotions(), 1);
+  EXPECT_THAT(commit_on(old).error.value_or(Error(Code::kIo, "")).what(), HasSubstr(next.name + ":7400"));
+  EXPECT_FALSE(await<std::string>([&](auto done) { next.node()->switchover("nobody", std::move(done)); }));
+  region.converge();
+}
+
+TEST_F(Group, RevocationsAndAbsentFollowersOutliveThePrimary) {
+  Region& region = begin();
+  region.stop(region.followers.front(), Stop::kPowerLoss);
+  region.run_for(3s);
+  Machine& old = *region.primary();
+  EXPECT_TRUE(await<void>([&](auto done) { old.node()->revoke_token("lost", std::move(done)); }));
+  region.stop(old, Stop::kPowerLoss);
+  time_to_resume(old);
+
+  Node& next = *region.primary()->node();
+  EXPECT_FALSE(await<std::string>([&](auto done) { next.issue_token("lost", std::move(done)); }));
+  EXPECT_TRUE(await<std::string>([&](auto done) { next.issue_token("other", std::move(done)); }));
+  EXPECT_THAT(next.status(true).fleet, testing::ElementsAre(testing::Field(&FollowerRow::name, "f0")));
+}
+
+TEST_F(Group, ARemovedMemberStaysOutUntilItIsEmptied) {
+  Region& region = begin();
+  Machine& primary = *region.primary();
+  Machine& gone = *region.standbys().front();
+  EXPECT_FALSE(await<void>([&](auto done) { primary.node()->remove_member(primary.name, std::move(done)); }));
+  EXPECT_TRUE(await<void>([&](auto done) { primary.node()->remove_member(gone.name, std::move(done)); }));
+  region.run_for(10s);
+  EXPECT_EQ(group_of(primary).counting(), 2);
+  EXPECT_THAT(gone.status().state_reason, HasSubstr("was removed"));
+
+  region.stop(gone, Stop::kClean);
+  gone.disk.remove_tree(kDataDirectory);
+  region.start(gone);
+  become_whole();
+  region.converge();
+}
+
+TEST_F(Group, AWipedOrOldMemberMakesNoMajority) {
+  for (const bool wiped : {true, false}) {
+    Region& region = begin();
+    Machine& primary = *region.primary();
+    Machine& behind = *region.standbys().front();
+    Machine& forgetful = *region.standbys().back();
+    SimDisk old;
+    old.copy_tree(forgetful.disk, kDataDirectory, kDataDirectory);
+    region.stop(behind, Stop::kPowerLoss);
+    region.run_for(2s);
+
+    region.stop(primary, Stop::kPowerLoss);
+    region.stop(forgetful, Stop::kKill);
+    wiped ? forgetful.disk.remove_tree(kDataDirectory)
+          : forgetful.disk.copy_tree(old, kDataDirectory, kDataDirectory);
+    region.start(forgetful);
+    region.start(behind);
+    region.run_for(20s);
+    EXPECT_EQ(region.primary(), nullptr);
+
+    region.start(primary);
+    become_whole();
+    region.converge();
+  }
+}
+
+TEST_F(Group, AStandbyWithADamagedPageTakesItFromThePrimary) {
+  settings.store.cache_bytes = 16 << 10;
+  settings.replica.scrub_pause = 1s;
+  Region& region = begin();
+  region.converge();
+  Machine& standby = *region.standbys().front();
+  region.stop(standby, Stop::kClean);
+  for (const Path& file : standby.disk.files(kDataDirectory)) {
+    if (!file.filename().string().starts_with("data")) continue;
+    const uint64_t size = standby.disk.open(file, Open::kRead)->size();
+    for (uint64_t at = size / 2; at < size; at += 300) standby.disk.rot(file, at);
+  }
+  region.start(standby);
+  region.resume_clients();
+  region.run_for(30s);
+  EXPECT_GT(standby.status().snapshots_applied, 0);
+  EXPECT_EQ(standby.status().damaged_ranges, 0);
+  region.converge();
+}
+
+TEST_F(Group, WithItsMajorityGoneItRefusesAndOneMemberCanBeginAgain) {
+  Region& region = begin();
+  Machine& old = *region.primary();
+  const std::vector<Machine*> standbys = region.standbys();
+  Machine& survivor = *standbys.front();
+  region.stop(*standbys.back(), Stop::kPowerLoss);
+  region.run_for(1s);
+  region.stop(survivor, Stop::kPowerLoss);
+  region.run_for(2s);
+  EXPECT_THAT(commit_on(old).error.value_or(Error(Code::kIo, "")).what(), HasSubstr("no majority"));
+  EXPECT_THROW(old.node()->view(), Error);
+  region.stop(old, Stop::kPowerLoss);
+  region.stop_clients();
+
+  EXPECT_THROW(restore_directory(survivor.environment(), survivor.replica_options(), {}), Error);
+  group::leave_group(survivor.environment(), survivor.replica_options());
+  EXPECT_GE(restore_directory(survivor.environment(), survivor.replica_options(), {}).from,
+            region.acknowledged());
+  region.coordinator.forget();
+  for (Machine& machine : region.members) {
+    if (&machine != &survivor) machine.disk.remove_tree(kDataDirectory);
+    region.start(machine);
+  }
+  become_whole();
+  const CommitResult made = commit_on(*region.primary());
+  EXPECT_FALSE(made.error);
+  EXPECT_TRUE(region.run_until([&] { return region.followers.front().status().version >= made.version; }));
+}
+
+}  // namespace
+}  // namespace tidemark::sim
