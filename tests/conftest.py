@@ -21,6 +21,11 @@ def primary(lab):
 
 
 @pytest.fixture
+def group(lab):
+    return lab.group()
+
+
+@pytest.fixture
 def follower(lab, primary):
     node = lab.follower(primary)
     node.wait_state("in_step")

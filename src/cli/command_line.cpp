@@ -129,6 +129,7 @@ void add_node_commands(App& root) {
     add_text(app, "--proxy", "ADDR", command.proxy, "An HTTP proxy for every outgoing fleet link");
     add_time(app, "--seal-interval", command.node.replica.seal_interval,
              "How often followers get a new version");
+    add_grouping(app, command.grouping);
   }
   {
     auto [app, command] =
@@ -157,6 +158,9 @@ void add_node_commands(App& root) {
                     "tidemark cluster /tmp/trial --followers 3");
     add_local(app, command.local);
     add_count(app, "--followers", command.followers, 0, "How many followers");
+    app.add_option("--members", command.members, "3 or 5 for a group, which needs etcd on PATH (default 1)")
+        ->check(CLI::IsMember({1, 3, 5}).description(""))
+        ->type_name("N");
     add_text(app, "--listen", "ADDR", command.listen, "The primary's client address (default a free port)");
     add_text(app, "--http", "ADDR", command.http, "The primary's HTTP address (default none)");
     for (const std::string name :

@@ -5,6 +5,7 @@ import subprocess
 from pathlib import Path
 
 from .etcd import Etcd
+from .group import Group
 from .node import Node, free_address, release_addresses
 from .programs import run_program
 
@@ -50,9 +51,18 @@ class Lab:
         self._etcds.append(Etcd(self.directory, count, **options))
         return self._etcds[-1].start()
 
+    def group(self, *options, size=3, **more):
+        """Founds a group with an etcd of its own, and returns once every member counts."""
+        group = Group(self, self.etcd(more.pop("etcd_servers", 1)), options, **more)
+        group.found(self.primary(name="m1", start=False))
+        for number in range(2, size + 1):
+            group.join(f"m{number}")
+        group.wait_whole()
+        return group
+
     def primary(self, *options, name="primary", http=False, start=True, client_options=None):
         """Creates a database and serves it. `client_options` are redis-py's, such as a password."""
-        node = self._add("primary", name, options, http, client_options)
+        node = self.add("primary", name, options, http, client_options)
         node.fleet_address = free_address()
         self.run_on(node, "init")
         return node.start() if start else node
@@ -73,11 +83,11 @@ class Lab:
         name = name or f"follower{len(self.nodes)}"
         options += ("--name", name, "--primary", source or primary.fleet_address)
         options += ("--token-file", token_file or primary.token_file)
-        node = self._add("follower", name, options, http, client_options)
+        node = self.add("follower", name, options, http, client_options)
         node.fleet_address = free_address() if relay else None
         return node.start() if start else node
 
-    def _add(self, role, name, options, http, client_options):
+    def add(self, role, name, options, http, client_options):
         node = Node(BINARY, role, self.directory / name, options, client_options)
         node.http_address = free_address() if http else None
         self.nodes.append(node)

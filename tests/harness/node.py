@@ -1,5 +1,6 @@
 """One running primary or follower."""
 
+import json
 import resource
 import signal
 import socket
@@ -58,6 +59,10 @@ class Node:
         self.client_options = client_options or {}
         self.process = None
         self._client = None
+
+    @property
+    def name(self):
+        return self.directory.name
 
     @property
     def port(self):
@@ -169,6 +174,9 @@ class Node:
     def info(self):
         lines = self.call("INFO").decode().splitlines()
         return dict(line.split(":", 1) for line in lines if ":" in line)
+
+    def status(self):
+        return json.loads(self.call("STATUS", "FLEET"))
 
     def wait_state(self, *states):
         wait_until(lambda: self.info()["state"] in states, f"{self.directory.name} to be {states}")

@@ -1,9 +1,12 @@
-// A primary and its followers as child processes, for trying things out on one machine.
+// A primary or a group, and followers, as child processes, for trying things out on one machine.
+#include <fmt/ranges.h>
+
 #include <list>
 
+#include "cli/node/address_book.h"
 #include "cli/node/local.h"
 #include "client/client_socket.h"
-#include "io/free_address.h"
+#include "etcd/local_servers.h"
 #include "io/process.h"
 #include "replica/offline/offline.h"
 
@@ -11,15 +14,21 @@ namespace tidemark::cli {
 namespace {
 
 using namespace std::chrono_literals;
+using Words = std::vector<std::string>;
 
-struct Member {
-  Member(std::string name, std::string address, Path log, const std::vector<std::string>& command)
+constexpr auto kGroupName = "tidemark";
+constexpr int kNoSuchProgram = 127;
+
+struct Child {
+  Child(std::string name, std::string address, Path log, const Words& command)
       : name(std::move(name)),
         address(std::move(address)),
         log(std::move(log)),
         process(command, this->log) {}
 
   [[noreturn]] void fail_with_log(int code) const {
+    if (name == "etcd" && code == kNoSuchProgram)
+      fail(Code::kInvalid, "a group needs the program etcd on PATH; on Debian, it is in etcd-server");
     fmt::print(stderr, "{}\n", tail_of(log));
     fail(Code::kIo, "{} exited with code {}; its log is {}", name, code, log.string());
   }
@@ -44,96 +53,138 @@ class Cluster {
   explicit Cluster(const ClusterCommand& command) : command_(command) {}
 
   void run() {
-    const Local primary{command_.local.directory / "primary", command_.local.state_directory};
-    const Environment environment = system_environment();
-    if (!Store::exists(environment.disk, primary.directory))
-      init_database(environment, replica_options(primary));
-
-    const std::string fleet_address = free_address();
-    std::vector<std::string> options{"--fleet-listen", fleet_address};
-    if (!command_.http.empty()) options.insert(options.end(), {"--http", command_.http});
-    start("primary", "primary", command_.listen.empty() ? free_address() : command_.listen, options);
-    if (wait_until_listening()) {
-      for (unsigned number = 1; number <= command_.followers; ++number) {
-        start("follower", fmt::format("follower-{}", number), free_address(),
-              {"--primary", fleet_address, "--token-file", primary.directory / kFirstTokenFile,
-               "--fleet-listen", free_address()});
-      }
-      if (wait_until_listening()) {
-        print_addresses(fleet_address);
-        watch();
-      }
+    prepare_directory();
+    if (start_etcd() && start_primaries() && start_followers()) {
+      print_addresses();
+      watch();
     }
     stop();
   }
 
  private:
+  [[nodiscard]] bool is_group() const { return command_.members > 1; }
+  [[nodiscard]] Path path_of(const std::string& name) const { return command_.local.directory / name; }
+  [[nodiscard]] std::string primary_name(unsigned number) const {
+    return is_group() ? fmt::format("member-{}", number) : "primary";
+  }
+  // A group knows its members by their addresses, so they stay the same from run to run.
+  std::string address_for(const std::string& use) {
+    return is_group() ? book_.address_for(use) : free_address();
+  }
+
+  void prepare_directory() {
+    if (std::filesystem::exists(path_of(is_group() ? "primary" : "member-1"))) {
+      fail(Code::kInvalid, "{} holds a cluster {} --members; run it so again, or choose another directory",
+           command_.local.directory.string(), is_group() ? "without" : "with");
+    }
+    const Local first{path_of(primary_name(1)), command_.local.state_directory};
+    const Environment environment = system_environment();
+    if (!Store::exists(environment.disk, first.directory) && !std::filesystem::exists(path_of("etcd")))
+      init_database(environment, replica_options(first));
+  }
+
+  bool start_etcd() {
+    if (!is_group()) return true;
+    const etcd::LocalServer server{path_of("etcd"), address_for("etcd"), address_for("etcd-peer")};
+    etcd_.emplace("etcd", server.client_address, path_of("etcd.log"), server.command({server}));
+    return wait_until_listening(*etcd_);
+  }
+
+  bool start_primaries() {
+    for (unsigned number = 1; number <= command_.members; ++number) {
+      const std::string name = primary_name(number);
+      Words options{"--fleet-listen", fleet_addresses_.emplace_back(address_for(name + "-fleet"))};
+      if (!command_.http.empty())
+        options.insert(options.end(), {"--http", number == 1 ? command_.http : address_for(name + "-http")});
+      if (is_group()) {
+        options.insert(options.end(), {"--etcd", "http://" + etcd_->address, "--group", kGroupName,
+                                       "--key-file", path_of(primary_name(1)) / kKeyFile});
+      }
+      start("primary", name, number == 1 && !command_.listen.empty() ? command_.listen : address_for(name),
+            options);
+    }
+    return wait_until_all_listen();
+  }
+
+  bool start_followers() {
+    for (unsigned number = 1; number <= command_.followers; ++number) {
+      start("follower", fmt::format("follower-{}", number), free_address(),
+            {"--primary", fmt::to_string(fmt::join(fleet_addresses_, ",")), "--token-file",
+             path_of(primary_name(1)) / kFirstTokenFile, "--fleet-listen", free_address()});
+    }
+    return wait_until_all_listen();
+  }
+
   void start(const std::string& role, const std::string& name, const std::string& address,
-             const std::vector<std::string>& options) {
-    const Path directory = command_.local.directory / name;
-    std::vector<std::string> words{std::filesystem::read_symlink("/proc/self/exe"),
-                                   role,
-                                   directory,
-                                   "--name",
-                                   name,
-                                   "--listen",
-                                   address,
-                                   "--state-dir",
-                                   replica_options(command_.local).state_directory};
+             const Words& options) {
+    Words words{std::filesystem::read_symlink("/proc/self/exe"), role, path_of(name)};
+    words.insert(words.end(), {"--name", name, "--listen", address, "--state-dir",
+                               replica_options(command_.local).state_directory});
     words.insert(words.end(), options.begin(), options.end());
     words.insert(words.end(), command_.shared_options.begin(), command_.shared_options.end());
-    members_.emplace_back(name, address, directory.string() + ".log", words);
+    nodes_.emplace_back(name, address, path_of(name + ".log"), words);
   }
 
   // False if a signal to stop came first.
-  bool wait_until_listening() {
-    for (Member& member : members_) {
-      while (!member.is_listening()) {
-        if (signals_.wait_for(20ms)) return false;
-        if (const auto code = member.process.poll()) member.fail_with_log(*code);
-      }
+  bool wait_until_listening(Child& child) {
+    while (!child.is_listening()) {
+      if (signals_.wait_for(20ms)) return false;
+      if (const auto code = child.process.poll()) child.fail_with_log(*code);
     }
     return true;
   }
 
-  void print_addresses(const std::string& fleet_address) const {
-    for (const Member& member : members_) fmt::print("{:<13} {}\n", member.name, member.address);
-    fmt::print("{:<13} {}\n", "fleet-listen", fleet_address);
+  bool wait_until_all_listen() {
+    return std::ranges::all_of(nodes_, [this](Child& node) { return wait_until_listening(node); });
+  }
+
+  void print_addresses() const {
+    for (const Child& node : nodes_) fmt::print("{:<13} {}\n", node.name, node.address);
+    fmt::print("{:<13} {}\n", "fleet-listen", fmt::join(fleet_addresses_, ","));
     if (!command_.http.empty()) fmt::print("{:<13} {}\n", "http", command_.http);
+    if (etcd_) fmt::print("{:<13} http://{}\n{:<13} {}\n", "etcd", etcd_->address, "group", kGroupName);
     std::fflush(stdout);
     fmt::print(stderr, "Logs are in {}. Stop with Ctrl-C.\n", command_.local.directory.string());
+  }
+
+  static bool report_exit(Child& child) {
+    const auto code = child.process.poll();
+    if (code)
+      fmt::print(stderr, "{} exited with code {}; its log is {}\n", child.name, *code, child.log.string());
+    return code.has_value();
   }
 
   // The others go on when one ends, since killing a node is one of the things to try.
   void watch() {
     while (!signals_.wait_for(200ms)) {
-      members_.remove_if([](Member& member) {
-        const auto code = member.process.poll();
-        if (code)
-          fmt::print(stderr, "{} exited with code {}; its log is {}\n", member.name, *code,
-                     member.log.string());
-        return code.has_value();
-      });
-      if (members_.empty()) fail(Code::kIo, "every node has exited");
+      nodes_.remove_if(report_exit);
+      if (etcd_ && report_exit(*etcd_)) etcd_.reset();
+      if (nodes_.empty()) fail(Code::kIo, "every node has exited");
     }
   }
 
   void stop() {
-    // The primary first, which hands its last commits to the followers.
-    if (!members_.empty()) {
-      members_.front().process.signal(SIGTERM);
-      members_.front().process.wait();
+    // A primary hands its last commits to the followers, so they stop after it.
+    for (const bool followers : {false, true}) {
+      const auto is_due = [&](const Child& node) { return node.name.starts_with("follower") == followers; };
+      for (const Child& node : nodes_) {
+        if (is_due(node)) node.process.signal(SIGTERM);
+      }
+      for (Child& node : nodes_) {
+        if (is_due(node)) node.process.wait();
+      }
     }
-    for (const Member& member : members_) member.process.signal(SIGTERM);
-    for (Member& member : members_) member.process.wait();
-    for (Member& member : members_) {
-      if (const int code = member.process.wait(); code != 0) member.fail_with_log(code);
+    for (Child& node : nodes_) {
+      if (const int code = node.process.wait(); code != 0) node.fail_with_log(code);
     }
   }
 
   const ClusterCommand& command_;
   StopSignals signals_;
-  std::list<Member> members_;
+  AddressBook book_{path_of("addresses")};
+  Words fleet_addresses_;
+  std::optional<Child> etcd_;
+  std::list<Child> nodes_;
 };
 
 }  // namespace

@@ -4,6 +4,7 @@
 #include "cli/shell/files.h"
 #include "etcd/coordinator.h"
 #include "io/address.h"
+#include "replica/node_files.h"
 
 namespace tidemark::cli {
 namespace {
@@ -42,6 +43,14 @@ MemberNodeOptions member_options(const PrimaryCommand& command) {
   MemberNodeOptions options{NodeOptions(command.node)};
   place_node(options, command.serving.local);
   options.group = grouping.name;
+  Disk& disk = system_environment().disk;
+  const Path key_file = grouping.key_file.empty() ? options.directory / kKeyFile : grouping.key_file;
+  if (grouping.key_file.empty() && !disk.exists(key_file)) {
+    fail(Code::kInvalid,
+         "{} holds no key: give --key-file to join a group, or run 'tidemark init' to found one",
+         options.directory.string());
+  }
+  options.key = read_primary_key(disk, key_file).text();
   options.advertise = reachable(grouping.advertise, options.fleet_listen, "", "--advertise");
   const std::string host = Address::parse(options.advertise).host;
   options.client_address = reachable(grouping.advertise_client, server.listen, host, "--advertise-client");

@@ -7,7 +7,6 @@ namespace tidemark::cli {
 
 // Both throw kInvalid for options that cannot work.
 std::unique_ptr<Coordinator> coordinator_of(const Grouping& grouping);
-// All but the key.
 MemberNodeOptions member_options(const PrimaryCommand& command);
 
 }  // namespace tidemark::cli

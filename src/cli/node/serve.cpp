@@ -6,6 +6,7 @@
 #include <future>
 
 #include "cli/node/local.h"
+#include "cli/node/member.h"
 #include "cli/node/owner.h"
 #include "cli/node/surroundings.h"
 #include "cli/shell/files.h"
@@ -80,10 +81,26 @@ Token read_token(const Path& file) {
   }
 }
 
+TlsOptions links_of(const PrimaryCommand& command) {
+  return {.threads = std::clamp(usable_cores() / 2, 1U, 4U), .proxy = command.proxy};
+}
+
+void run_member(const PrimaryCommand& command) {
+  MemberNodeOptions options = member_options(command);
+  Surroundings surroundings(options.directory);
+  const Environment environment = surroundings.environment();
+  const PrimaryKey key = PrimaryKey::parse(options.key);
+  const auto coordinator = coordinator_of(command.grouping);
+  serve(surroundings, command.serving, key.own_token(), links_of(command), [&](Network& network) {
+    return open_member(environment, system_scheduler(), network, *coordinator, options);
+  });
+}
+
 }  // namespace
 
 void run_primary(const PrimaryCommand& command) {
   create_files_as_owner(command.serving.local);
+  if (!command.grouping.etcd.empty()) return run_member(command);
   Surroundings surroundings(command.serving.local.directory);
   const Environment environment = surroundings.environment();
   PrimaryNodeOptions options = command.node;
@@ -92,18 +109,16 @@ void run_primary(const PrimaryCommand& command) {
     fail(Code::kInvalid, "{} holds no database: create one with 'tidemark init'", options.directory.string());
   }
   const PrimaryKey key = read_primary_key(environment.disk, options.directory / kKeyFile);
-  serve(surroundings, command.serving, key.own_token(),
-        {.threads = std::clamp(usable_cores() / 2, 1U, 4U), .proxy = command.proxy}, [&](Network& network) {
-          auto node = open_primary(environment, system_scheduler(), network, options);
-          // Clients come in after the roll call, so an ordinary restart never answers them LOADING.
-          std::promise<void> asked;
-          const std::future<void> ended = asked.get_future();
-          node->wait_version(
-              0, 2 * options.fleet.roll_call,
-              [asked = std::move(asked)](const auto& /*label*/) mutable { asked.set_value(); });
-          ended.wait();
-          return node;
-        });
+  serve(surroundings, command.serving, key.own_token(), links_of(command), [&](Network& network) {
+    auto node = open_primary(environment, system_scheduler(), network, options);
+    // Clients come in after the roll call, so an ordinary restart never answers them LOADING.
+    std::promise<void> asked;
+    const std::future<void> ended = asked.get_future();
+    node->wait_version(0, 2 * options.fleet.roll_call,
+                       [asked = std::move(asked)](const auto& /*label*/) mutable { asked.set_value(); });
+    ended.wait();
+    return node;
+  });
 }
 
 void run_follower(const FollowerCommand& command) {
