@@ -5,8 +5,6 @@
 #include <bit>
 #include <new>
 
-#include "page/slabs.h"
-
 namespace tidemark {
 namespace {
 
@@ -89,9 +87,9 @@ void PagePool::give_back(const Page* page) {
   }
 }
 
-void PagePool::trim() {
+void PagePool::trim(unsigned idle_trims) {
   for (uint32_t size = Geometry::kSmallestPage; size <= Geometry::kLargestPage; size *= 2) {
-    slabs_for(size).trim();
+    slabs_for(size).trim(idle_trims);
   }
 }
 

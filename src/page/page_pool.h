@@ -3,6 +3,7 @@
 #pragma once
 
 #include "page/page.h"
+#include "page/slabs.h"
 
 namespace tidemark {
 
@@ -14,7 +15,7 @@ class PagePool {
   // Makes a page that only the caller holds as if it had just been taken.
   static Page* renew(Page* page) { return new (page) Page(page->size_); }
   // As Slabs::trim, for every size of page.
-  static void trim();
+  static void trim(unsigned idle_trims = Slabs::kIdleTrims);
 };
 
 }  // namespace tidemark

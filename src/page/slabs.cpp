@@ -61,14 +61,15 @@ size_t Slabs::grow() {
   return slabs_.size() - 1;
 }
 
-void Slabs::trim() {
+void Slabs::trim(unsigned idle_trims) {
+  const std::lock_guard trimming(trim_mutex_);
   std::unique_lock<std::mutex> lock(mutex_);
   ++trims_;
   for (size_t index = 0; index < slabs_.size(); ++index) {
     Slab& slab = slabs_[index];
     // A fuller slab is worth more as a huge page.
     const bool sparse = slab.free.size() * frame_size_ >= kSlabBytes / 2;
-    if (slab.trimmed || !sparse || trims_ - slab.drawn_at <= kIdleTrims) continue;
+    if (slab.trimmed || !sparse || trims_ - slab.drawn_at <= idle_trims) continue;
 
     // No other thread can take the frames meanwhile, and none has to wait.
     char* const start = slab.start;

@@ -25,8 +25,8 @@ class Slabs {
   void take(std::span<void*> frames);
   void give_back(std::span<void* const> frames);
   // Returns to the system the free memory of each slab that is at least half free, and has not been drawn on
-  // for kIdleTrims calls. Only one thread may call it.
-  void trim();
+  // for that many calls.
+  void trim(unsigned idle_trims = kIdleTrims);
 
  private:
   struct Slab {
@@ -41,6 +41,7 @@ class Slabs {
   void return_memory(char* start, std::vector<void*>& frames) const;
 
   const size_t frame_size_;
+  std::mutex trim_mutex_;
   BriefMutex mutex_;
   std::vector<Slab> slabs_;  // oldest first
   boost::dynamic_bitset<> has_free_;

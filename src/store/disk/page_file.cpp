@@ -8,6 +8,7 @@ namespace {
 
 // Further damage is found again by the scrub, once this much has been repaired.
 constexpr size_t kMaxSuspects = 4096;
+constexpr unsigned kTrimsAfterGrowth = 16;
 constexpr size_t kMostRotten = 16 * kMaxSuspects;
 
 // The share of the cache that is for records. A cache that is large for its database is better spent on
@@ -35,7 +36,13 @@ void PageFile::note_saved(const SegmentUse& used) {
   saved_pages_ = used.pages();
   saved_bytes_ = used.bytes();
   const double share = records_share(cache_bytes_, used.pages() * geometry_.page_size, used.bytes());
+  const size_t before = records_.cache().capacity();
   records_.cache().set_capacity(static_cast<size_t>(share * static_cast<double>(cache_bytes_)));
+  // Records are about to take memory that pages had, which the pool would otherwise keep for a minute.
+  if (records_.cache().capacity() > before) trims_left_ = kTrimsAfterGrowth;
+  if (trims_left_ == 0) return;
+  --trims_left_;
+  PagePool::trim(1);
 }
 
 void PageFile::count_written(const Ref& ref) {

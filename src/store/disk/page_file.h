@@ -71,6 +71,7 @@ class PageFile final : public PageSource {
   mutable std::set<Place> rotten_;
   mutable std::atomic<bool> any_rotten_ = false;
 
+  unsigned trims_left_ = 0;
   std::atomic<uint64_t> saved_pages_ = 0;
   std::atomic<uint64_t> saved_bytes_ = 0;
   alignas(64) mutable std::atomic<uint64_t> pages_read_ = 0;

@@ -49,7 +49,7 @@ void RecordCache::erase_if(const std::function<bool(Place)>& unwanted) {
 }
 
 void RecordCache::set_capacity(size_t bytes) {
-  if (std::max<size_t>(bytes, capacity_) - std::min<size_t>(bytes, capacity_) <= most_bytes_ / 32) return;
+  if (std::max<size_t>(bytes, capacity_) - std::min<size_t>(bytes, capacity_) <= most_bytes_ / 64) return;
   capacity_ = bytes;
   for (Shard& shard : shards_) {
     const std::lock_guard lock(shard.mutex);

@@ -12,10 +12,10 @@ uint8_t turns_for(size_t size) { return static_cast<uint8_t>(std::clamp<size_t>(
 }  // namespace
 
 Bytes RecordRing::find(Place place, bool use) {
-  const auto found = offsets_.find(place);
-  if (found == offsets_.end()) return {};
-  char* const entry = &buffer_[found->second];
-  const size_t size = load_fixed<Header>(entry).size;
+  const auto found = slots_.find(place);
+  if (found == slots_.end()) return {};
+  char* const entry = &buffer_[found->second.offset];
+  const size_t size = found->second.bytes - sizeof(Header);
   if (use) store_fixed(entry + offsetof(Header, turns), turns_for(size));
   return {entry + sizeof(Header), size};
 }
@@ -25,19 +25,33 @@ void RecordRing::insert(Place place, Bytes record) {
   for (size_t renewed = 0; !has_room(record.size());) renewed += pop(renewed < kMostBytesRenewed);
   const Header header{place, static_cast<uint16_t>(record.size()),
                       static_cast<uint8_t>(turns_for(record.size()) - 1)};
-  offsets_.emplace(place, append(header, record.data()));
+  const Slot slot{static_cast<uint32_t>(append(header, record.data())),
+                  static_cast<uint32_t>(sizeof(Header) + record.size())};
+  slots_.emplace(place, slot);
+  bytes_ += slot.bytes;
+}
+
+void RecordRing::erase(Place place) {
+  const auto found = slots_.find(place);
+  if (found == slots_.end()) return;
+  bytes_ -= found->second.bytes;
+  slots_.erase(found);
 }
 
 void RecordRing::erase_if(const std::function<bool(Place)>& unwanted) {
-  boost::unordered::erase_if(offsets_, [&](const auto& entry) { return unwanted(entry.first); });
+  boost::unordered::erase_if(slots_, [&](const auto& entry) {
+    const bool goes = unwanted(entry.first);
+    bytes_ -= goes ? entry.second.bytes : 0;
+    return goes;
+  });
 }
 
 void RecordRing::resize(size_t bytes) {
   RecordRing old = std::exchange(*this, {});
   buffer_ = std::make_unique_for_overwrite<char[]>(bytes);  // NOLINT(*-avoid-c-arrays): see buffer_
   capacity_ = bytes;
-  offsets_.reserve(old.offsets_.size());
-  for (const auto& [place, offset] : old.offsets_) insert(place, old.find(place, false));
+  slots_.reserve(old.slots_.size());
+  for (const auto& [place, slot] : old.slots_) insert(place, old.find(place, false));
 }
 
 // A record is never split at the buffer's end.
@@ -47,7 +61,7 @@ size_t RecordRing::skip_for(size_t record_bytes) const {
 }
 
 bool RecordRing::has_room(size_t record_bytes) const {
-  return bytes() + skip_for(record_bytes) + sizeof(Header) + record_bytes <= capacity_;
+  return head_ - tail_ + skip_for(record_bytes) + sizeof(Header) + record_bytes <= capacity_;
 }
 
 size_t RecordRing::append(const Header& header, const char* record) {
@@ -65,13 +79,15 @@ size_t RecordRing::pop(bool second_chance) {
   const size_t offset = tail_ % capacity_;
   Header header = capacity_ - offset < sizeof(Header) ? Header{} : load_fixed<Header>(&buffer_[offset]);
   tail_ += header.size == 0 ? capacity_ - offset : sizeof(Header) + header.size;
-  const auto found = header.size == 0 ? offsets_.end() : offsets_.find(Place{header.place});
-  if (found == offsets_.end() || found->second != offset) return 0;
-  if (!second_chance || header.turns-- == 0 || !has_room(header.size)) {
-    offsets_.erase(found);
+  const auto found = header.size == 0 ? slots_.end() : slots_.find(Place{header.place});
+  if (found == slots_.end() || found->second.offset != offset) return 0;
+  // Most records are soon erased. Closing their gaps costs a copy, and evicting others costs a read.
+  const bool full = bytes_ > capacity_ / 10 * 9;
+  if (!second_chance || (full && header.turns-- == 0) || !has_room(header.size)) {
+    erase(header.place);
     return 0;
   }
-  found->second = static_cast<uint32_t>(append(header, &buffer_[offset + sizeof(Header)]));
+  found->second.offset = static_cast<uint32_t>(append(header, &buffer_[offset + sizeof(Header)]));
   return header.size;
 }
 

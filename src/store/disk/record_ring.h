@@ -1,5 +1,5 @@
 // Records in one circular buffer, which cannot fragment as a heap would. New ones go in at the head. One that
-// reaches the tail goes round again if it has been used, and is otherwise evicted.
+// reaches the tail goes round again if it has been used or there is room, and is otherwise evicted.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -14,19 +14,23 @@ class RecordRing {
  public:
   // Empty if it is not there. Valid until the next change.
   Bytes find(Place place, bool use);
-  [[nodiscard]] bool contains(Place place) const { return offsets_.contains(place); }
+  [[nodiscard]] bool contains(Place place) const { return slots_.contains(place); }
   void insert(Place place, Bytes record);
-  void erase(Place place) { offsets_.erase(place); }
+  void erase(Place place);
   void erase_if(const std::function<bool(Place)>& unwanted);
   void resize(size_t bytes);
-  // With those of erased records that the tail has not reached.
-  [[nodiscard]] size_t bytes() const { return head_ - tail_; }
+  [[nodiscard]] size_t bytes() const { return bytes_; }
 
  private:
   struct [[gnu::packed]] Header {
     Place place;
     uint16_t size;  // 0 where the rest of the buffer is unused
     uint8_t turns;  // that it may still go round
+  };
+
+  struct Slot {
+    uint32_t offset;
+    uint32_t bytes;  // with the header
   };
 
   [[nodiscard]] size_t skip_for(size_t record_bytes) const;
@@ -36,9 +40,10 @@ class RecordRing {
 
   std::unique_ptr<char[]> buffer_;  // NOLINT(*-avoid-c-arrays): a vector would touch all of it at once
   size_t capacity_ = 0;
+  size_t bytes_ = 0;   // without erased records that the tail has not reached
   uint64_t head_ = 0;  // both count the bytes that have ever gone by
   uint64_t tail_ = 0;
-  boost::unordered_flat_map<Place, uint32_t> offsets_;
+  boost::unordered_flat_map<Place, Slot> slots_;
 };
 
 }  // namespace tidemark

@@ -1,0 +1,123 @@
+# Stored pages: patches, dictionaries and segments
+
+## The problem
+
+At the user's proportions (memory of 4% of the data) a follower of 0.1.0 received 0.25 MB/s and wrote 60, in 12,000
+separate writes a second. A changed cell pinned a 4 KiB page until the next checkpoint, so checkpoints came every few
+seconds, and each leaf was written whole, to the lowest free place, for one or two changes. The file was as large as the
+keys and values.
+
+## The roofline
+
+`freight` changes 21,900 leaves a second. With a checkpoint a second, about 14,000 of them are distinct.
+
+| What must be written | MB/s |
+|---|---:|
+| Each distinct leaf's change, at 60 B | 0.8 |
+| Its new hash, birth and place in the parent, 45 B that do not compress | 0.6 |
+| The steps themselves, in the log, in blocks of 4 KiB | 0.4 |
+| Each leaf whole after every sixth change, at 850 B | 2.0 |
+
+So about 4 MB/s, before any cleaning. Reads have a floor too. The booking index takes 900 uniformly random changes a
+second over more leaves than fit, and the rest of the hot data is about as large as the cache even when compressed.
+
+## Where the unsaved changes live
+
+| Option | Verdict |
+|---|---|
+| An evicted leaf becomes its stored page plus newer cells, in memory only | Not built. It needs a second kind of in-memory page behind every pointer, and a file of those cells with their hashes for a quick restart. That file is the next option. |
+| **Checkpoints stay frequent, and store a leaf as a patch on its earlier record** (b34a161) | Chosen. The tree, the editor, the rebuilder and recovery do not change. A cached patch is the unsaved change at its own size. |
+| Leaves go out every second, and interior pages and the header every ten | Not built. By the breakdown below it would save about 2.3 MB/s. A restart would then replay ten seconds of steps, some 100,000 reads on a disk that does 3,000 a second. |
+
+A patch is the byte patch that transfers already had for values, applied to a flat form of the page that has cell lengths
+in place of cell ends. The saver finds the earlier record by key in the last header's tree, so no page remembers where it
+came from.
+
+The one-owner rule turned out not to matter. A segment's use is a sum, and a record counts once for each page that builds
+on it. Writing a page adds its whole chain, and dropping one subtracts its whole chain. Two halves of a split may share a
+base. This replaced the bitmap, the per-page lists in `Lifetimes` and the birth groups.
+
+## A map of places
+
+Not built. Without one, moving a leaf rewrites its parent, but that is a patch of about 20 B on a parent that is mostly
+being written anyway: 0.3 MB/s in the breakdown. A map would take 8 B of memory for each page, 400 MB at 200 GB, and a log of
+its own.
+
+## Codec and block size
+
+23,000 real leaves after three shifts, one core of a busy machine. The ratio is against 4,096 bytes.
+
+| | Ratio | Pack, unpack, µs a block |
+|---|---:|---:|
+| lz4 | 2.49 | 6.6, 0.9 |
+| zstd -1 (fast) | 3.07 | 10.1, 3.0 |
+| zstd 1, the page's image | 3.74 | 16.3, 6.3 |
+| zstd 1, the flat form | 3.91 | 15.8, 6.3 |
+| zstd 3 | 3.87 | 19.2, 6.6 |
+| zstd 1, 4 leaves together | 4.83 | 46, 18 |
+| zstd 1, 16 leaves together | 5.32 | 175, 54 |
+| **zstd 1, a dictionary of 16 kB** | **4.89** | **11.6, 5.4** |
+| zstd 3, a dictionary of 16 kB | 4.89 | 16.7, 5.2 |
+| zstd 1, a dictionary of 110 kB | 4.73 | 13.4, 6.5 |
+
+lz4 cannot reach 0.4 of the data. Groups of leaves triple the cost of a miss for what a dictionary gives free. I expected
+the large dictionary to win, and it lost both ways.
+
+One dictionary for the database fails on a snapshot, which arrives in key order: it would be trained on the first table
+alone. So there is one of 8 kB for each first byte of the key, shared where another's does as well. They ride in the header,
+which is already checksummed and kept twice.
+
+## What each step gained
+
+`churn_measure`, which runs one store with a modelled system cache, on `freight` with a cache of 4% of the data. Small
+sizes overstate both rates, since Zipf's head is a smaller share there.
+
+| Step | Size | MB/s written | Reads/s | Peak file / keys and values |
+|---|---:|---:|---:|---:|
+| Patches, zstd, segments; the cleaner rewrites pages whole | 1,000 MB | 10.4 | 3,100 | 0.40 |
+| With dictionaries, the room that they save given to the cleaner, and moved leaves patched again | 600 MB | 8.2 | 3,750 | 0.40 |
+STEPS
+
+Bytes at 600 MB with dictionaries, over 81 s:
+
+| Record | Count | Mean bytes | MB |
+|---|---:|---:|---:|
+| Leaf, patch | 1,231,000 | 123 | 145 |
+| Leaf, whole | 156,000 | 847 | 126 |
+| Leaf, moved by the cleaner | 258,000 | 544 | 132 |
+| Parent of leaves, patch | 314,000 | 234 | 70 |
+| Parent of leaves, whole | 32,000 | 3,250 | 100 |
+| Parent of leaves, written only for the cleaner | 14,000 | 1,900 | 24 |
+| Higher pages, written twice | 14,000 | 2,580 | 33 each |
+
+## The settings
+
+Each changed alone, in that same run.
+
+| Setting | MB/s | Reads/s |
+|---|---:|---:|
+| Two patches on a leaf, eight on a parent, 60% of the cache for records | 8.23 | 3,748 |
+| One patch on a leaf | 9.58 | 3,360 |
+| Three | 8.30 | 4,030 |
+| Four, smaller | 7.86 | 4,461 |
+| Sixteen on a parent | 7.88 | 3,913 |
+| 75% for records | 9.81 | 2,935 |
+| 45% for records | 9.33 | 5,229 |
+| Moved leaves are not cached | 8.98 | 2,791 |
+
+Reads decide whether a follower is in step at all, and writes only how long its disk lasts, so the cache went to 70% records.
+
+## What failed
+
+- **I took the cleaner for a small cost,** since the hot data is a sixth of the file. It moved more leaves than were
+  rewritten for their own sake, and each move unpacked the leaf, read a base that was seldom cached, and then pushed a
+  wanted record out of the cache. It now copies records without unpacking them.
+- **Records on the heap** took about half as much again as their size. A follower with a cache of 120 MB was killed at its cap
+  of 208. They now lie in rings.
+- **A segment was dated by the checkpoint that wrote it.** A pin of one key then kept all 8 MB of the next checkpoint, and
+  `--pin-mb 4` ended it. A segment is now as old as its oldest page.
+- **Thread-local buffers** corrupted pages in the simulator, whose tasks share one thread and yield at locks.
+- **Superseded staged pages** share blocks with live ones, so freeing segments and punching holes still left 1.26 times a
+  fresh copy after short contacts. The sparsest staged segments are now rewritten.
+- The new layout showed a fault in amending: a repair's leaf that began in a damaged range asked the damaged parent
+  whether it could be amended, and the follower never converged.
