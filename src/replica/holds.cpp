@@ -110,8 +110,9 @@ uint64_t Holds::holders_part(const BytesByVersion& held_disk) const {
 double Holds::crowding(const StoreStats& stats, uint64_t disk_bytes, uint64_t free_disk_bytes) const {
   const StoreOptions& store = options_.store;
   const uint64_t ample = 2 * (store.cache_bytes + store.checkpoint_log_bytes);
-  const uint64_t pool =
-      disk_bytes + free_disk_bytes - std::min(disk_bytes + free_disk_bytes, stats.unsaved_bytes);
+  // A disk without a limit can report the largest number as free.
+  const uint64_t room = disk_bytes + std::min(free_disk_bytes, UINT64_MAX - disk_bytes);
+  const uint64_t pool = room - std::min(room, stats.unsaved_bytes);
   const uint64_t spare = pool - std::min(pool / 2, ample);
   return static_cast<double>(disk_bytes) / static_cast<double>(std::max<uint64_t>(spare, 1));
 }

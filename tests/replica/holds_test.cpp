@@ -63,6 +63,14 @@ TEST_F(HoldsTest, ABriefHoldEndsALoneHolderOnlyIfItLasts) {
   EXPECT_TRUE(ended);
 }
 
+TEST_F(HoldsTest, ADiskWithoutALimitEndsNobody) {
+  Holds holds(world.clock, head.options);
+  bool ended = false;
+  const auto lone = holds.hold(5, [&] { ended = true; }, false);
+  for (const uint64_t used : {0, 1000, 4000}) holds.review({}, {{5, 5000}}, UINT64_MAX - used);
+  EXPECT_FALSE(ended);
+}
+
 TEST_F(HoldsTest, TransfersOfOneVersionCountAsALoneHolder) {
   Holds holds(world.clock, head.options);
   bool ended = false;
