@@ -22,6 +22,27 @@ TEST_F(Restore, ATornCopyKeepsItsLogWhenItIsRefused) {
   EXPECT_EQ(head.shown().version, last);
 }
 
+TEST_F(Restore, OneThatIsRefusedLeavesATailThatLooksTorn) {
+  commit(head, put("last", "the mark" + std::string(100, '.')));
+  head.kill();
+  const auto files = [&] {
+    std::map<Path, std::string> contents;
+    for (const Path& each : head.disk.files("/m")) contents[each] = read_file(head.disk, each);
+    return contents;
+  };
+  for (const auto& [path, content] : files()) {
+    if (const size_t at = content.find("the mark"); at != std::string::npos) head.disk.ruin(path, at);
+  }
+  const auto before = files();
+  const RestoreChecks refuse{.approve = [&](const RestorePlan& plan) {
+    EXPECT_EQ(plan.kept.version, lost);
+    fail(Code::kConflict, "a follower has more");
+  }};
+  EXPECT_EQ(code_thrown_by([&] { restore_directory(head.environment, head.options, {}, {}, refuse); }),
+            Code::kConflict);
+  EXPECT_TRUE(files() == before);
+}
+
 TEST_F(Restore, ABackupWithSoundChecksumsAndOtherPagesLeavesTheDataAlone) {
   const auto chunks_of = [](const std::string& content, const std::function<void(BodyFileReader&)>& use) {
     BodyFileReader reader(

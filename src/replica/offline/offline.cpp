@@ -1,5 +1,7 @@
 #include "replica/offline/offline.h"
 
+#include <spdlog/spdlog.h>
+
 #include "history/witness.h"
 #include "replica/annex.h"
 #include "replica/logged_step.h"
@@ -40,7 +42,10 @@ DirectoryReport verify_directory(Environment environment, const ReplicaOptions& 
   // A primary must still see a tail that cannot be read when it starts.
   settings.keep_log_open = true;
   Store store(environment, options.directory, settings);
-  if (const auto gap = store.log_gap(); gap && !gap->torn) fail(Code::kCorrupt, "{}", gap->cause);
+  if (const auto gap = store.log_gap()) {
+    if (!gap->torn) fail(Code::kCorrupt, "{}", gap->cause);
+    spdlog::warn("{}, which a power loss would explain; the node asks the fleet when it starts", gap->cause);
+  }
   return verify_store(store, progress);
 }
 
