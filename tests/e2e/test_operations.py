@@ -336,6 +336,8 @@ def test_giving_up_a_page(lab, primary, steps):
     [[page, start, end, _]] = primary.call("DAMAGE")
     assert page.decode() in follower.info()["state_reason"]
     lab.run("give-up", primary.address, page.decode(), "0123456789ab", expect=2)
+    with pytest.raises(redis.ResponseError, match="CORRUPT"):
+        primary.call("COMMIT", "DELRANGE", "key/0500", "key/0501")
 
     assert start.decode() in follow(lab, steps, {"primary": primary}, PAGE=page.decode())
     follower.wait_version(primary.version())

@@ -116,9 +116,11 @@ def restore_follower(stage: Stage) -> None:
 def _rot(stage: Stage, path: Path, places: int) -> None:
     with path.open("r+b") as file:
         size = os.fstat(file.fileno()).st_size
-        for _ in range(places if size > 3 else 0):
-            file.seek(stage.random.randrange(size - 3))
-            file.write(b"rot")
+        # A log corrects up to four bad bytes by itself.
+        rot = b"rot" * (6 if path.stem in ("log", "ids") else 1)
+        for _ in range(places if size > len(rot) else 0):
+            file.seek(stage.random.randrange(size - len(rot)))
+            file.write(rot)
 
 
 def damage(stage: Stage) -> None:

@@ -179,7 +179,11 @@ void Nemesis::damage_any_file(Machine& machine) {
     machine.damaged = snapshots_excused_ = true;
     confirmations_hold_ = false;
     const uint64_t size = machine.disk.open(file, Open::kRead)->size();
-    if (file.extension() != ".key") machine.disk.rot(file, random_.below(size + 1));
+    if (file.extension() == ".key") continue;
+    // A log corrects a single bad byte by itself.
+    const bool corrects = file.stem() == "log" || file.stem() == "ids";
+    const uint64_t offset = random_.below(size + 1);
+    corrects&& offset % 4 != 0 ? machine.disk.ruin(file, offset) : machine.disk.rot(file, offset);
   }
   bring_back(machine);
 }
