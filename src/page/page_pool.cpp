@@ -87,6 +87,14 @@ void PagePool::give_back(const Page* page) {
   }
 }
 
+uint64_t PagePool::live_bytes() {
+  uint64_t bytes = 0;
+  for (uint32_t size = Geometry::kSmallestPage; size <= Geometry::kLargestPage; size *= 2) {
+    bytes += slabs_for(size).taken() * size;
+  }
+  return bytes;
+}
+
 void PagePool::trim(unsigned idle_trims) {
   for (uint32_t size = Geometry::kSmallestPage; size <= Geometry::kLargestPage; size *= 2) {
     slabs_for(size).trim(idle_trims);

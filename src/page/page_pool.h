@@ -16,6 +16,8 @@ class PagePool {
   static Page* renew(Page* page) { return new (page) Page(page->size_); }
   // As Slabs::trim, for every size of page.
   static void trim(unsigned idle_trims = Slabs::kIdleTrims);
+  // Of the images of the pages in use, and of a few that each thread has ready.
+  static uint64_t live_bytes();
 };
 
 }  // namespace tidemark

@@ -13,14 +13,26 @@ namespace {
 
 // A descent misses the TLB at every level without huge pages. A small node does not pay for them.
 constexpr size_t kPlainSlabs = 4;
-constexpr std::align_val_t kAlignment{Slabs::kSlabBytes};
 
 uintptr_t slab_address(const void* frame) { return reinterpret_cast<uintptr_t>(frame) / Slabs::kSlabBytes; }
+
+// Apart from the heap, whose figures would otherwise count free frames as live.
+char* map_slab() {
+  constexpr size_t kSize = Slabs::kSlabBytes;
+  void* mapped = mmap(nullptr, 2 * kSize, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (mapped == MAP_FAILED) throw std::bad_alloc();
+  // The highest that is aligned, so that the next one adjoins it and the kernel joins their mappings.
+  const size_t after = reinterpret_cast<uintptr_t>(mapped) % kSize;
+  char* start = static_cast<char*>(mapped) + kSize - after;
+  munmap(mapped, kSize - after);
+  if (after > 0) munmap(start + kSize, after);
+  return start;
+}
 
 }  // namespace
 
 Slabs::~Slabs() {
-  for (const Slab& slab : slabs_) ::operator delete(slab.start, kAlignment);
+  for (const Slab& slab : slabs_) munmap(slab.start, kSlabBytes);
 }
 
 void Slabs::take(std::span<void*> frames) {
@@ -50,8 +62,15 @@ void Slabs::give_back(std::span<void* const> frames) {
   }
 }
 
+size_t Slabs::taken() {
+  const std::lock_guard lock(mutex_);
+  size_t frames = 0;
+  for (const Slab& slab : slabs_) frames += kSlabBytes / frame_size_ - slab.free.size();
+  return frames;
+}
+
 size_t Slabs::grow() {
-  Slab slab{.start = static_cast<char*>(::operator new(kSlabBytes, kAlignment))};
+  Slab slab{.start = map_slab()};
   slab.free.resize(kSlabBytes / frame_size_);
   char* frame = slab.start;
   for (void*& free : slab.free | std::views::reverse) free = std::exchange(frame, frame + frame_size_);

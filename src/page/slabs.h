@@ -27,6 +27,8 @@ class Slabs {
   // Returns to the system the free memory of each slab that is at least half free, and has not been drawn on
   // for that many calls.
   void trim(unsigned idle_trims = kIdleTrims);
+  // The frames that were taken and not given back. A trim that is under way adds those of one slab.
+  size_t taken();
 
  private:
   struct Slab {

@@ -1,10 +1,13 @@
 #include "server/status_report.h"
 
+#include <malloc.h>
+
 #include <boost/json/serialize.hpp>
 #include <ctime>
 
 #include "node/status.h"
 #include "server/group_report.h"
+#include "page/page_pool.h"
 #include "server/json_text.h"
 #include "text/encodings.h"
 
@@ -59,6 +62,7 @@ Json describe(const StoreStats& store) {
           {"unsaved_bytes", store.unsaved_bytes},
           {"held_memory_bytes", store.held_memory_bytes},
           {"held_disk_bytes", store.held_disk_bytes},
+          {"commit_id_bytes", store.commit_id_bytes},
           {"pages_read", store.pages_read},
           {"pages_written", store.pages_written},
           {"page_bytes_written", store.bytes_written},
@@ -136,6 +140,14 @@ std::string status_json(Context& context, bool with_fleet) {
     for (const FollowerRow& row : status.fleet) fleet.push_back(describe(row));
   }
   return repaired_utf8(serialize(json));
+}
+
+std::string memory_json(Context& context) {
+  const struct mallinfo2 heap = mallinfo2();
+  return serialize(Json{{"heap_live_bytes", heap.uordblks + heap.hblkhd},
+                        {"heap_free_bytes", heap.fordblks},
+                        {"pool_live_bytes", PagePool::live_bytes()},
+                        {"store", describe(context.node.status(false).store)}});
 }
 
 std::string status_lines(Context& context) {

@@ -63,6 +63,7 @@ CommitIds::CommitIds(Log& log, const Manifest& manifest, size_t window,
     skip_to(manifest.label.version + 1);
   }
   log_.resume();
+  bytes_ = window_.bytes();
 }
 
 size_t CommitIds::load(Bytes record) {
@@ -127,6 +128,7 @@ void CommitIds::remember(const Pending& pending) {
     put_fixed(unsaved_, window_.newest());
   }
   for (const auto& [id, outcome] : pending.in_order_) window_.add(id, outcome, &unsaved_);
+  bytes_ = window_.bytes();
   if (unsaved_.size() >= kMostUnsavedBytes) piled_up_ = true;
 }
 
@@ -134,6 +136,7 @@ void CommitIds::clear(Version version) {
   complete_since_ = version;
   if (window_.empty()) return;
   window_.clear();
+  bytes_ = 0;
   std::string().swap(unsaved_);
   cleared_ = true;
 }

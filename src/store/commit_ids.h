@@ -49,6 +49,8 @@ class CommitIds {
 
   // Whether so many are unsaved that a checkpoint is due. It needs no lock.
   [[nodiscard]] bool piled_up() const { return piled_up_; }
+  // Of the window, in memory. It needs no lock either.
+  [[nodiscard]] size_t bytes() const { return bytes_; }
   Capture capture();
   // Returns what the next header must name. Can be repeated after kNoSpace.
   SavedIds save(Capture& capture);
@@ -70,6 +72,7 @@ class CommitIds {
   Version complete_since_;
   std::string unsaved_;  // the next record
   std::atomic<bool> piled_up_ = false;
+  std::atomic<size_t> bytes_ = 0;
   bool cleared_ = false;
 
   std::deque<SavedRecord> records_;

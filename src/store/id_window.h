@@ -42,6 +42,9 @@ class IdWindow {
   void clear();
 
   [[nodiscard]] bool empty() const { return slots_.empty(); }
+  [[nodiscard]] size_t bytes() const {
+    return slots_.size() * kSlotBytes + heads_.size() * sizeof(uint32_t) + marks_.size() * sizeof(Version);
+  }
   [[nodiscard]] Version newest() const { return newest_; }
   // No commit that was sent at this version or a later one has been dropped.
   [[nodiscard]] Version dropped_before() const { return dropped_before_; }

@@ -146,6 +146,7 @@ StoreStats Store::stats() const {
           .bad_page_reads = impl_->file.bad_reads(),
           .checkpoints = impl_->checkpointer.completed(),
           .saved_version = impl_->checkpointer.saved_version(),
+          .commit_id_bytes = impl_->ids.bytes(),
           .log_abandoned = impl_->log_abandoned,
           .out_of_space = impl_->health.out_of_space(),
           .failure = impl_->health.failure()};

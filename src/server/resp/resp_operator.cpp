@@ -31,7 +31,11 @@ void RespConnection::status(Arguments request) {
     resp::put_bulk(out(), status_json(context(), false));
     return;
   }
-  if (!is_word(request[1], "FLEET")) fail(Code::kInvalid, "syntax error; write STATUS [FLEET]");
+  if (is_word(request[1], "MEMORY")) {
+    reply_from_pool(Lane::kShort, [&context = context()](Reader&) { return as_bulk(memory_json(context)); });
+    return;
+  }
+  if (!is_word(request[1], "FLEET")) fail(Code::kInvalid, "syntax error; write STATUS [FLEET|MEMORY]");
   reply_from_pool(Lane::kShort,
                   [&context = context()](Reader&) { return as_bulk(status_json(context, true)); });
 }
