@@ -11,6 +11,7 @@ from . import driver
 from .checker import check
 from .keyspace import Keyspace
 from .level import TooShort, judge_usage
+from .memory import judge_memory
 from .record import Fault, Record, Setup
 from .recorder import Recorder
 from .usage import summarise_usage
@@ -45,6 +46,8 @@ def _parse() -> argparse.Namespace:
     run.add_argument("--page-size", type=int, default=4096)
     run.add_argument("--hold", type=float, default=2, help="seconds that a typical fault lasts")
     run.add_argument("--gap", type=float, default=0.5, help="seconds between faults")
+    run.add_argument("--quiet-every", type=int, default=0, help="commits between measurements of live memory")
+    run.add_argument("--quiet-points", type=int, default=0, help="go on until there have been this many")
     run.add_argument(
         "--disk-mb", type=int, default=0, help="mount a file system for each node; needs root and unshare -m"
     )
@@ -57,9 +60,13 @@ def _parse() -> argparse.Namespace:
     note.add_argument("kind", help="outage, healed, wipe, replace, old-copy, restore, promote, damage, ...")
     commands.add_parser("check", help="check a finished record").add_argument("directory", type=Path)
     usage = commands.add_parser("usage", help="sum up the memory, disk and lag of a run, and judge a soak")
+    usage.add_argument("--only-memory", action="store_true", help="judge a short run as if it took two hours")
     usage.add_argument("directory", type=Path)
     usage.add_argument("--period", type=int, default=600, help="seconds for each median in the summary")
-    return parser.parse_args()
+    options = parser.parse_args()
+    if options.command == "run" and options.quiet_points and not options.quiet_every:
+        parser.error("--quiet-points needs --quiet-every")
+    return options
 
 
 def _keyspace(options: argparse.Namespace) -> Keyspace:
@@ -83,6 +90,8 @@ def _run(options: argparse.Namespace) -> Record:
         patience_s=options.patience,
         disk_mb=options.disk_mb,
         page_size=options.page_size,
+        quiet_every=options.quiet_every,
+        quiet_points=options.quiet_points,
     )
     return driver.run(options.binary.resolve(), options.directory.resolve(), plan)
 
@@ -99,10 +108,11 @@ def _record(options: argparse.Namespace) -> Record:
     return record
 
 
-def _usage(path: Path, period_s: int) -> int:
-    print(summarise_usage(path, period_s), end="\n\n")
+def _usage(directory: Path, period_s: int, only_memory: bool) -> int:
+    print(summarise_usage(directory / "usage.csv", period_s), end="\n\n")
     try:
-        verdicts = judge_usage(path)
+        verdicts = [] if only_memory else judge_usage(directory / "usage.csv")
+        verdicts += judge_memory(directory)
     except TooShort as reason:
         print(reason)
         return 2
@@ -116,7 +126,7 @@ def main() -> int:
         Record(options.directory).append("run", Fault(time.monotonic(), options.node, options.kind))
         return 0
     if options.command == "usage":
-        return _usage(options.directory / "usage.csv", options.period)
+        return _usage(options.directory, options.period, options.only_memory)
     if options.command == "check":
         record = Record(options.directory)
     else:

@@ -24,6 +24,7 @@ from . import (
 )
 from .fleet import Fleet, Unexpected
 from .keyspace import Keyspace
+from .quiet_points import QuietPoints
 from .record import Fault, Finding, Record, Setup
 from .recorder import Recorder
 from .stage import Stage
@@ -118,6 +119,8 @@ class Plan:
     patience_s: float = 120
     disk_mb: int = 0
     page_size: int = 4096
+    quiet_every: int = 0  # Commits between the quiet points at which live memory is measured, if any.
+    quiet_points: int = 0  # The run goes on until it has had this many.
 
 
 def run(binary: Path, root: Path, plan: Plan) -> Record:
@@ -162,6 +165,8 @@ def _note_ended_pins(fleet: Fleet, record: Record, done: threading.Event) -> Non
 def _inflict(stage: Stage, plan: Plan) -> None:
     deadline = time.monotonic() + plan.seconds
     waiting = stage.random.sample(plan.faults, len(plan.faults))
+    quiet_points = QuietPoints(stage, plan.quiet_every)
+    faults_done = 0
     while True:
         stage.expect_commits("with every node up")
         stage.expect_caught_up(*stage.fleet.nodes)
@@ -169,10 +174,13 @@ def _inflict(stage: Stage, plan: Plan) -> None:
             if node.proxy and node.name in stage.fleet.network.direct_callers:
                 raise Unexpected("proxy", f"{node.name} dialled a source without its proxy")
         time.sleep(plan.gap_s)
-        if time.monotonic() >= deadline and (plan.seconds or not waiting):
+        quiet_points.measure_if_due(faults_done)
+        enough = time.monotonic() >= deadline and quiet_points.count >= plan.quiet_points
+        if enough and (plan.seconds or plan.quiet_points or not waiting):
             return
         waiting = waiting or stage.random.sample(plan.faults, len(plan.faults))
         if waiting:
             name = waiting.pop()
             print(f"{time.strftime('%T')} {time.monotonic():.3f} {name}", flush=True)
             SCENARIOS[name](stage)
+            faults_done += 1

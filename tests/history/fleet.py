@@ -16,6 +16,7 @@ from .proxy import Network
 from .resp import Connection
 
 MAX_CHILDREN = 2
+CACHE_MB = 32
 _COMMAND_TIMEOUT_S = 300
 
 
@@ -65,6 +66,10 @@ class Node:
     def status(self) -> dict[str, Any]:
         with Connection(self.address, 5.0) as link:
             return dict(json.loads(link.call("STATUS", "FLEET")))
+
+    def memory(self) -> dict[str, Any]:
+        with Connection(self.address, 5.0) as link:
+            return dict(json.loads(link.call("STATUS", "MEMORY")))
 
     def versions_below(self) -> dict[str, int]:
         return {row["name"]: row["version"] for row in self.status()["fleet"] if row["state"] != "absent"}
@@ -170,7 +175,7 @@ class Fleet:
         as_primary: bool = False,
         sync_followers: int | None = None,
         pace: str = "",
-        cache_mb: int = 32,
+        cache_mb: int = CACHE_MB,
         options: Sequence[str] = (),
         environment: dict[str, str] = {},
     ) -> None:

@@ -1,6 +1,6 @@
-"""Judges whether each node's memory, disk and lag stayed level in a soak.
+"""Judges whether each node's disk and lag stayed level in a soak. memory.py judges its memory.
 
-After a warm-up, each figure is reduced to one value for each ten minutes, and those values must meet the
+After a warm-up, each figure is reduced to its median in each ten minutes, and those values must meet the
 figure's limits. Seven values are too noisy to judge alone, but twelve dilute a rise that comes early and
 stays. So the first seven must also meet the limits, unless the later ones show that the rise was not kept.
 
@@ -43,11 +43,6 @@ def _hourly_slope(values: Values) -> Fraction:
     return slope * 3600 / _PERIOD_S
 
 
-def _memory_limits(values: Values) -> Iterator[_Limit]:
-    yield _Limit("MB gained an hour", _hourly_slope(values), 3)
-    yield _Limit("MB gained in all", values[-1] - values[0], 5)
-
-
 def _disk_limits(values: Values) -> Iterator[_Limit]:
     yield _Limit("MB gained an hour", _hourly_slope(values), mean(values) * 3 / 100)
     yield _Limit("MB gained in all", values[-1] - values[0], values[0] * 5 / 100)
@@ -66,17 +61,15 @@ def _lag_limits(values: Values) -> Iterator[_Limit]:
 
 class _Figure(NamedTuple):
     column: str
-    reduce: Callable[[Values], Fraction]
     limits: Callable[[Values], Iterator[_Limit]]
     most_kept: Callable[[Fraction], Fraction]
 
 
-# Memory goes by its floor, since its median follows the load. Memory or disk that never falls, and misses
-# a limit in the early periods, keeps at least 2.33 MB or 2.33%, so none escapes `most_kept`.
+# A disk that never shrinks, and misses a limit in the early periods, keeps at least 2.33%, so none escapes
+# `most_kept`.
 _FIGURES = {
-    "memory": _Figure("memory_mb", min, _memory_limits, lambda start: start + 2),
-    "disk": _Figure("disk_mb", median, _disk_limits, lambda start: start * 102 / 100),
-    "lag": _Figure("lag_ms", median, _lag_limits, _most_lag),
+    "disk": _Figure("disk_mb", _disk_limits, lambda start: start * 102 / 100),
+    "lag": _Figure("lag_ms", _lag_limits, _most_lag),
 }
 
 
@@ -123,7 +116,7 @@ def _judge_node(node: str, rows: list[dict[str, str]], end_s: int) -> Verdict:
         periods: dict[int, Values] = defaultdict(list)
         for row in judged:
             periods[int(row["seconds"]) // _PERIOD_S].append(Fraction(row[figure.column]))
-        _judge_figure(name, [figure.reduce(samples) for samples in periods.values()], verdict)
+        _judge_figure(name, [median(samples) for samples in periods.values()], verdict)
     return verdict
 
 

@@ -92,6 +92,7 @@ class Reader:
         self._read_keys(link)
         next_pin = time.monotonic() + (_PIN_MS / 1000 + 0.5 if self._pins else 0)
         while not stop.is_set():
+            self._survey.rest(stop)
             self._look_at_role(link)
             self._known_versions.append(self._survey.newest_version())
             if time.monotonic() > next_pin:

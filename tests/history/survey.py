@@ -6,6 +6,7 @@ An era runs from one version jump to the next. Nobody writes to a new era until 
 import bisect
 import multiprocessing
 import time
+from multiprocessing.synchronize import Event as Flag
 
 from .record import Era, Record
 from .resp import Connection, Refusal
@@ -24,6 +25,7 @@ class Survey:
         self._starts = multiprocessing.RawArray("q", _MOST_ERAS)
         self._primaries = multiprocessing.RawArray("q", [-1] * _MOST_ERAS)
         self._acknowledged = multiprocessing.RawArray("q", writers)
+        self._resting = multiprocessing.RawValue("b", 0)
         self._counts = multiprocessing.RawArray("q", writers)
 
     def era_starts(self) -> list[int]:
@@ -45,6 +47,14 @@ class Survey:
 
     def commit_count(self) -> int:
         return sum(self._counts[:])
+
+    def set_resting(self, resting: bool) -> None:
+        self._resting.value = resting
+
+    def rest(self, stop: Flag) -> None:
+        """Holds a client back during a quiet point. It keeps its connections."""
+        while self._resting.value and not stop.is_set():
+            time.sleep(0.05)
 
     def note_acknowledged(self, writer: int, version: int) -> None:
         self._acknowledged[writer] = max(version, self._acknowledged[writer])

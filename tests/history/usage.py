@@ -11,7 +11,7 @@ from pathlib import Path
 from .fleet import Fleet, Node
 
 _EVERY_S = 2.0
-_STORE_FIGURES = ["cached", "unsaved", "held_memory", "file", "log"]
+_STORE_FIGURES = ["cached", "unsaved", "held_memory", "commit_id", "file", "log"]
 _FIGURES = ["memory_mb", "disk_mb", "lag_ms", "descriptors", "threads"]
 _FIGURES += [f"{figure}_mb" for figure in _STORE_FIGURES]
 COLUMNS = ["seconds", "node", "pid", *_FIGURES]

@@ -82,6 +82,7 @@ class Writer:
                 if not self._pending:
                     if self._stop.is_set():
                         return
+                    self._survey.rest(self._stop)
                     self._pending.extend(self._workload.draw(self._wait_for_batch()))
                 self._exchange(link, node)
                 if self._random.random() < 0.02:
