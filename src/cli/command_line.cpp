@@ -230,6 +230,21 @@ void add_give_up_command(App& root) {
   add_access(app, command.remote);
 }
 
+void add_forget_commands(App& root) {
+  App& forget = *root.add_subcommand("forget", "Forget a machine that is gone for good")->require_subcommand(1);
+  const auto add_shared = [](App& app, ForgetCommand& command) {
+    add_text(app, "address,--address", "ADDR", command.remote.address, "The primary's client address");
+    add_access(app, command.remote);
+  };
+  auto [follower, scrapped] = add_command(forget, "follower", run_forget_follower,
+      "Take an absent follower off the fleet's list", "tidemark forget follower aurora");
+  add_text(follower, "name", "NAME", scrapped.name, "Its name or id")->required();
+  add_shared(follower, scrapped);
+  auto [old_primary, replaced] = add_command(forget, "old-primary", run_forget_old_primary,
+      "Stop dialling the primary that this one replaced", "tidemark forget old-primary");
+  add_shared(old_primary, replaced);
+}
+
 void add_token_commands(App& root) {
   App& token = *root.add_subcommand("token", "Issue or revoke a follower's token")->require_subcommand(1);
   const auto add_shared = [](App& app, TokenCommand& command) {
@@ -345,6 +360,7 @@ int run_command_line(int argc, const char* const* argv) {
   add_recovery_commands(root);
   add_give_up_command(root);
   add_token_commands(root);
+  add_forget_commands(root);
   add_group_commands(root);
   add_delta_commands(root);
   add_data_commands(root);

@@ -116,6 +116,11 @@ struct MakeDeltaCommand : FileCommand {
   Path ticket;
 };
 
+struct ForgetCommand {
+  Remote remote{.address = kPrimaryAddress};
+  std::string name;
+};
+
 struct TokenCommand {
   Remote remote{.address = kPrimaryAddress};
   std::string name;
@@ -170,6 +175,8 @@ void run_verify(const Local& local);
 void run_backup(const FileCommand& command);
 void run_restore(const RestoreCommand& command);
 void run_promote(const PromoteCommand& command);
+void run_forget_follower(const ForgetCommand& command);
+void run_forget_old_primary(const ForgetCommand& command);
 void run_issue_token(const TokenCommand& command);
 void run_revoke_token(const TokenCommand& command);
 void run_switchover(const GroupCommand& command);

@@ -62,6 +62,9 @@ struct FollowerRow {
   uint64_t bytes_sent = 0;
   TransferProgress transfer;
   LinkFigures link;  // from its source
+  // Set by the node that shows the row, and not sent.
+  uint64_t source_id = 0;  // 0 for the primary
+  bool silent = false;  // its report is overdue, though not yet for so long that it is absent
 };
 
 }  // namespace tidemark

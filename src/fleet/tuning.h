@@ -21,6 +21,7 @@ struct FleetTuning {
   Duration absent_after = Millis(10'000);
   Duration in_step_lag = Millis(2000);
   Duration roll_call = Millis(1000);        // the most that a starting primary waits to hear of a promotion
+  Duration eager_lookout = Millis(900'000);  // after each, a promoted primary dials the old one less often
   Duration hand_over_limit = Millis(5000);  // how long a stopping primary waits for its followers
 
   // Live steps

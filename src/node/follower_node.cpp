@@ -77,7 +77,7 @@ class FollowerNode final : public CopyNode {
 
   NodeStatus status(bool with_fleet) override {
     NodeStatus status = status_with(uplink_.view(), &uplink_.source());
-    if (with_fleet) status.fleet = by_name(uplink_.source().roster().rows());
+    if (with_fleet) status.fleet = by_name(uplink_.source().rows());
     return status;
   }
 

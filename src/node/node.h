@@ -57,6 +57,11 @@ class Node {
   // Ends once the revocation is durable here. It then spreads, and cuts the links that used such a token.
   virtual void revoke_token(std::string name, Done<void> done) = 0;
 
+  // Both need a primary, and end once it is durable there. The first takes an absent follower off the fleet's
+  // list. The second stops a promoted primary from dialling the one that it replaced.
+  virtual void forget_follower(const std::string& /*name_or_id*/, Done<void> done) { done(std::unexpected(no_primary())); }
+  virtual void forget_old_primary(Done<void> done) { done(std::unexpected(no_primary())); }
+
   // Call it once, when no more commits come and before the node is destroyed. A primary waits a bounded time
   // for its connected followers to hold its last version. Ends with the names of those that lack it.
   virtual void hand_over(std::move_only_function<void(std::vector<std::string>)> done) { done({}); }
@@ -79,6 +84,7 @@ class Node {
   virtual NodeStatus status(bool with_fleet) = 0;
 
  private:
+  static Error no_primary() { return {Code::kReadOnly, "this node is not the primary; ask the primary"}; }
   static Error no_group() { return {Code::kInvalid, "this node is not a member of a group"}; }
 };
 

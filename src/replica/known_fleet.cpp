@@ -27,7 +27,14 @@ void KnownFleet::encode(std::string& out) const {
     put_sized(out, member.address);
     put_varint(out, static_cast<uint64_t>(member.away));
     put_varint(out, member.serial);
+    put_varint(out, static_cast<uint64_t>(member.behind));
+    put_varint(out, static_cast<uint64_t>(member.replaced));
+    const LastReport& last = member.last;
+    for (const uint64_t number : {last.unix_ms, last.lag_ms, last.version, last.restore_id}) put_varint(out, number);
+    put_sized(out, last.token);
   }
+  put_varint(out, list.forgotten.size());
+  for (const uint64_t id : list.forgotten) put_fixed(out, id);
   put_varint(out, static_cast<uint64_t>(outlived_primary));
   put_varint(out, cut_off.size());
   for (const auto& [id, held] : cut_off) {
@@ -37,6 +44,7 @@ void KnownFleet::encode(std::string& out) const {
   put_varint(out, primaries.size());
   for (const std::string& address : primaries) put_sized(out, address);
   put_fixed(out, former_id);
+  put_varint(out, primary_heard_unix_ms);
 }
 
 KnownFleet KnownFleet::decode(ByteReader& reader) {
@@ -49,7 +57,11 @@ KnownFleet KnownFleet::decode(ByteReader& reader) {
     member.address = reader.sized();
     member.away = reader.varint() != 0;
     member.serial = reader.varint();
+    member.behind = reader.varint() != 0;
+    member.replaced = reader.varint() != 0;
+    member.last = {reader.varint(), reader.varint(), reader.varint(), reader.varint(), std::string(reader.sized())};
   }
+  for (uint64_t left = read_count(reader); left > 0; --left) known.list.forgotten.insert(reader.fixed<uint64_t>());
   known.outlived_primary = reader.varint() != 0;
   for (uint64_t left = read_count(reader); left > 0; --left) {
     const auto id = reader.fixed<uint64_t>();
@@ -57,6 +69,7 @@ KnownFleet KnownFleet::decode(ByteReader& reader) {
   }
   for (uint64_t left = read_count(reader); left > 0; --left) known.primaries.emplace_back(reader.sized());
   known.former_id = reader.fixed<uint64_t>();
+  known.primary_heard_unix_ms = reader.varint();
   return known;
 }
 

@@ -4,6 +4,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -22,11 +23,25 @@ struct ListMark {
   auto operator<=>(const ListMark&) const = default;
 };
 
+// What the primary last heard from a member. An older one can only overstate its lag.
+struct LastReport {
+  uint64_t unix_ms = 0;
+  uint64_t lag_ms = 0;
+  Version version = 0;
+  uint64_t restore_id = 0;
+  std::string token;
+
+  bool operator==(const LastReport&) const = default;
+};
+
 struct KnownMember {
   std::string name;
   std::string address;  // at which it relays, if it does
   bool away = false;    // the primary has not heard from it lately
   uint64_t serial = 0;  // of its last change
+  bool behind = false;  // by so much that a promoted node must not take it for having been in step
+  bool replaced = false;  // it is away and another has its name and address, so nobody waits for it
+  LastReport last;  // followers get it only along with another change
 
   bool operator==(const KnownMember&) const = default;
 };
@@ -36,6 +51,7 @@ struct MemberList {
   Version as_of = 0;                        // the primary's version at the last change
   bool synchronous = false;                 // acknowledgements wait for followers
   std::map<uint64_t, KnownMember> members;  // by follower id
+  std::set<uint64_t> forgotten;  // by an operator, before this edition
 
   [[nodiscard]] bool newer_than(const MemberList& other) const {
     return std::tie(as_of, mark) > std::tie(other.as_of, other.mark);
@@ -53,6 +69,8 @@ struct KnownFleet {
   std::vector<std::string> primaries;
   // On a promoted node, its id as a follower, which relays go on reporting for a while.
   uint64_t former_id = 0;
+  // As a follower, when it last had word from the primary.
+  uint64_t primary_heard_unix_ms = 0;
 
   void encode(std::string& out) const;
   // Throws Error(kCorrupt).

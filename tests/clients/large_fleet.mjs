@@ -13,6 +13,7 @@ export function largeFleet(primary) {
       name: relays ? `depot-${PORTS[n % 8]}-${n}` : `ship-${n}`,
       token: "join",
       source: parent?.name ?? primary.name,
+      source_id: parent?.id ?? "primary",
       relay: relays ? `depot${n}.test:7380` : "",
       state: "in_step",
       depth: (parent?.depth ?? 0) + 1,
@@ -35,8 +36,8 @@ export function largeFleet(primary) {
   rows[501].state = "diverged";
   rows[501].name = `<script>alert(1)</script>\u202e${"long ".repeat(40)}`;
   // Two relays that each still name the other as their source.
-  Object.assign(rows[1198], { relay: "a.test:1", source: "ship-1199", state: "in_step" });
-  Object.assign(rows[1199], { relay: "b.test:1", source: "ship-1198", state: "in_step" });
+  Object.assign(rows[1198], { relay: "a.test:1", source_id: "1199", state: "in_step" });
+  Object.assign(rows[1199], { relay: "b.test:1", source_id: "1198", state: "in_step" });
   return rows;
 }
 

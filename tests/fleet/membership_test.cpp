@@ -20,7 +20,7 @@ class ListOfMembers : public Fleet {
   static std::vector<std::string> listed(Host& host) {
     std::vector<std::string> lines;
     for (const auto& [id, member] : stored(host).list.members)
-      lines.push_back(member.name + " " + member.address + (member.away ? " away" : ""));
+      if (!member.replaced) lines.push_back(member.name + " " + member.address + (member.away ? " away" : ""));
     return lines;
   }
 
@@ -61,6 +61,49 @@ TEST_F(ListOfMembers, KeepsOneThatIsAwayAcrossARestartUntilItIsReplaced) {
   run_for(13s);
   EXPECT_THAT(listed(relay), UnorderedElementsAre("relay relay:7", "ship  away"));
   ship.disk.remove_tree("/");
+  join(ship);
+  run_for(3s);
+  EXPECT_THAT(listed(relay), UnorderedElementsAre("relay relay:7", "ship "));
+}
+
+TEST_F(ListOfMembers, ARestartDoesNotShrinkALag) {
+  network.block("primary", "relay");
+  write();
+  run_for(5min);
+  const uint64_t lag_ms = row_of(ship).lag_ms;
+  ASSERT_GT(lag_ms, 290'000);
+  lose_power(first);
+  start_primary(first);
+  EXPECT_GE(row_of(ship).lag_ms, lag_ms);
+}
+
+TEST_F(ListOfMembers, AnAbsentOneIsShownUntilItIsForgotten) {
+  run_for(2s);
+  stop(ship);
+  run_for(5min);
+  ASSERT_EQ(relay.status().fleet.size(), 1) << "a relay shows its dead followers";
+  EXPECT_GT(relay.status().fleet[0].lag_ms, 295'000);
+  lose_power(first);
+  stop(relay);
+  first.disk.remove_tree(first.options.directory / "fleet");
+  write_known_fleet(first.disk, first.options.directory, stored(relay));
+  first.disk.remove_tree(first.options.directory / "followers");
+  start_primary(first);
+  EXPECT_GT(row_of(ship).lag_ms, 295'000) << "a follower's list is all that a promoted node has";
+  EXPECT_LT(row_of(relay).lag_ms, 15'000);
+  join(relay);
+
+  const auto forget = [&](const char* name) {
+    return world.await<std::expected<void, Error>>([&](auto done) { first.node->forget_follower(name, done); });
+  };
+  run_for(1s);
+  EXPECT_FALSE(forget("relay"));
+  EXPECT_TRUE(forget("ship"));
+  lose_power(first);
+  start_primary(first);
+  run_for(3s);
+  EXPECT_EQ(first.status().fleet.size(), 1);
+  EXPECT_THAT(listed(relay), ElementsAre("relay relay:7"));
   join(ship);
   run_for(3s);
   EXPECT_THAT(listed(relay), UnorderedElementsAre("relay relay:7", "ship "));

@@ -64,6 +64,23 @@ TEST_F(SplitBrain, TheNewPrimaryFencesAnOldOneThatKnowsNoAddressWheneverItStarts
   EXPECT_EQ(heir.state(), NodeState::kServing);
 }
 
+TEST_F(SplitBrain, TheNewPrimaryLooksForTheOldOneUntilToldToStop) {
+  Host& heir = join(add("heir"));
+  lose_power(first);
+  SimDisk before;
+  before.copy_tree(first.disk, "/", "/");
+  promote(heir);
+  run_for(2h);
+  restart_old_primary();
+  EXPECT_TRUE(within(6s, [&] { return first.state() == NodeState::kFenced; }));
+  lose_power(first);
+  first.disk.copy_tree(before, "/", "/");
+  EXPECT_TRUE((world.await<std::expected<void, Error>>([&](auto done) { heir.node->forget_old_primary(done); })));
+  restart_old_primary();
+  EXPECT_FALSE(within(1min, [&] { return first.state() == NodeState::kFenced; }));
+  EXPECT_TRUE(read_known_fleet(heir.disk, heir.options.directory).primaries.empty());
+}
+
 TEST_F(SplitBrain, TheNewPrimaryFencesAnOldOneThatNeverStopped) {
   promote(join(add("heir")));
   EXPECT_TRUE(within(300ms, [&] { return first.state() == NodeState::kFenced; }));

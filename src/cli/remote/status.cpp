@@ -111,12 +111,18 @@ void print_group(const Json& node) {
 }
 
 void print_fleet(const boost::json::array& fleet) {
+  std::map<std::string, unsigned> namesakes;
+  for (const Json& row : fleet) ++namesakes[text_of(row.at("name"))];
   std::map<std::string, unsigned> counts;
   Table table{{"FOLLOWER", "STATE", "VERSION", "LAG", "LAST CONTACT", "SOURCE", "TOKEN", "RECEIVED", "LINK",
                "TRANSFER"}};
   for (const Json& row : fleet) {
-    ++counts[text_of(row.at("state"))];
-    table.push_back({text_of(row.at("name")), text_of(row.at("state")), text_of(row.at("version")),
+    const Json* silent = row.as_object().if_contains("silent");
+    const std::string state = silent != nullptr && *silent == true ? "silent" : text_of(row.at("state"));
+    ++counts[state];
+    std::string name = text_of(row.at("name"));
+    if (namesakes[name] > 1) name += fmt::format(" ({})", text_of(row.at("id")));
+    table.push_back({name, state, text_of(row.at("version")),
                      time_of(row.at("lag_ms")), time_of(row.at("last_contact_ms")) + " ago",
                      text_of(row.at("source")), text_of(row.at("token")), size_of(row.at("bytes_received")),
                      link_of(row), transfer_of(row.at("transfer"))});

@@ -18,7 +18,7 @@ Membership::Membership(const FleetContext& context, std::function<void()> change
       known_(read_known_fleet(context.environment.disk, context.directory)) {}
 
 Membership::~Membership() {
-  if (saved_revision_ == revision_) return;
+  if (saved_revision_ == revision_ && !reports_unsaved_) return;
   try {
     write_known_fleet(context_.environment.disk, context_.directory, known_);
   } catch (const Error& error) {
@@ -32,6 +32,7 @@ std::optional<Members> Membership::changes_since(const ListMark& held, bool cut_
   if (list.mark.edition == 0 || (same_edition ? held >= list.mark : cut_off && held.edition != 0)) return {};
   Members changes{.since = same_edition ? held.serial : 0,
                   .fleet = {.list = {list.mark, list.as_of, list.synchronous}}};
+  if (changes.since == 0) changes.fleet.list.forgotten = list.forgotten;
   for (const auto& [id, member] : list.members) {
     if (member.serial > changes.since) changes.fleet.list.members.emplace(id, member);
   }
@@ -48,8 +49,13 @@ void Membership::lead(bool synchronous) {
   known_.list.synchronous = synchronous;
   known_.outlived_primary = false;
   known_.cut_off.clear();
-  for (const auto& [id, member] : known_.list.members) {
-    if (!member.away) heard_[id] = context_.now();
+  const uint64_t listed_ms = std::exchange(known_.primary_heard_unix_ms, 0);
+  for (auto& [id, member] : known_.list.members) {
+    if (member.away) continue;
+    heard_[id] = context_.now();
+    // The old primary would have said if it had not been in step shortly before the end.
+    if (!member.behind && listed_ms != 0)
+      member.last.unix_ms = std::max(member.last.unix_ms, listed_ms - to_millis(context_.tuning.absent_after));
   }
   // The file may lack changes that followers were sent before a crash, so their serials cannot be used again.
   begin_edition();
@@ -60,6 +66,7 @@ void Membership::enrol(const FollowerRow& row, Duration quiet) {
   auto& members = known_.list.members;
   // One that came and went between two reports of its relay is first heard of as absent.
   if (row.state == NodeState::kAbsent && members.contains(row.id)) return;
+  if (known_.list.forgotten.erase(row.id) > 0) begin_edition();
   if (members.size() >= kMostKnownMembers && !members.contains(row.id)) {
     const auto oldest = std::ranges::min_element(
         members, {}, [](const auto& each) { return std::pair(!each.second.away, each.second.serial); });
@@ -69,13 +76,36 @@ void Membership::enrol(const FollowerRow& row, Duration quiet) {
   }
   heard_[row.id] = context_.now() + quiet;
   KnownMember& member = members[row.id];
-  if (member.serial != 0 && !member.away && member.name == row.name && member.address == row.relay) return;
+  const uint64_t heard_ms = unix_ms() - std::min(unix_ms(), row.last_contact_ms);
+  member.last = {heard_ms, row.lag_ms, row.version, row.restore_id, row.token};
+  reports_unsaved_ = true;
+  const bool behind = row.state != NodeState::kInStep && from_millis(row.lag_ms) > context_.tuning.absent_after;
+  if (member.serial != 0 && !member.away && member.name == row.name && member.address == row.relay &&
+      member.behind == behind) {
+    return;
+  }
   // After a crash the primary must know whom to ask.
   if (member.serial == 0 || member.address != row.relay) next_save_ = {};
-  member = {.name = row.name, .address = row.relay};
+  member = {.name = row.name, .address = row.relay, .behind = behind, .last = member.last};
   stamp(member);
   save_if_due();
   if (members.size() <= kSmallFleet) changed_();
+}
+
+void Membership::forget(uint64_t id) {
+  MemberList& list = known_.list;
+  heard_.erase(id);
+  list.members.erase(id);
+  if (list.forgotten.size() >= kMostKnownMembers) list.forgotten.erase(list.forgotten.begin());
+  list.forgotten.insert(id);
+  begin_edition();
+  changed_();
+}
+
+void Membership::when_saved(Done<void> done) {
+  awaiting_save_.emplace_back(++revision_, std::move(done));
+  next_save_ = {};
+  save_if_due();
 }
 
 void Membership::review_members() {
@@ -91,10 +121,14 @@ void Membership::review_members() {
     }
   }
   // A machine that was replaced comes back with its name and address, and another id.
-  const auto replaced = [&](const auto& each) {
-    return each.second.away && present.contains({each.second.name, each.second.address});
-  };
-  if (std::erase_if(known_.list.members, replaced) > 0) begin_edition();
+  for (auto& [id, member] : known_.list.members) {
+    if (member.away && present.contains({member.name, member.address}) && !std::exchange(member.replaced, true))
+      stamp(member);
+  }
+  if (now >= next_reports_save_ && std::exchange(reports_unsaved_, false)) {
+    next_reports_save_ = now + context_.tuning.absent_after;
+    ++revision_;
+  }
 }
 
 void Membership::stamp(KnownMember& member) {
@@ -127,6 +161,7 @@ void Membership::take(Members changes) {
         list.members, [&](const auto& each) { return !held.members.contains(each.first); });
     if (held.members.size() + added > kMostKnownMembers) fail(Code::kIo, "its list of members is too long");
     list.members.merge(held.members);
+    list.forgotten = std::move(held.forgotten);
   }
   held = std::move(list);
   ++revision_;
@@ -134,7 +169,12 @@ void Membership::take(Members changes) {
 }
 
 void Membership::note_contact(bool hears_primary) {
+  if (hears_primary) {
+    known_.primary_heard_unix_ms = unix_ms();
+    reports_unsaved_ = true;
+  }
   if (std::exchange(hears_primary_, hears_primary) == hears_primary) return;
+  contact_changed_ = context_.now();
   if (std::exchange(known_.outlived_primary, !hears_primary) == hears_primary) ++revision_;
 }
 
@@ -142,6 +182,12 @@ void Membership::note_cut_off(std::map<uint64_t, Point> held) {
   if (known_.cut_off == held) return;
   known_.cut_off = std::move(held);
   ++revision_;
+}
+
+bool Membership::accounts_for(uint64_t id) const {
+  if (!hears_primary_ || context_.now() - contact_changed_ <= 2 * context_.tuning.absent_after) return false;
+  const auto member = known_.list.members.find(id);
+  return member == known_.list.members.end() || !member->second.away;
 }
 
 void Membership::save_if_due() {
@@ -154,11 +200,18 @@ void Membership::save_if_due() {
         write_known_fleet(context.environment.disk, context.directory, known);
         return revision;
       },
-      [this](const std::expected<uint64_t, Error>& saved) {
+      [this, revision = revision_](const std::expected<uint64_t, Error>& saved) {
         saving_ = false;
         if (saved) saved_revision_ = *saved;
         if (!std::exchange(save_failed_, !saved) && !saved)
           spdlog::warn("cannot save the list of the fleet's members yet: {}", saved.error().what());
+        for (auto& [awaited, done] : std::exchange(awaiting_save_, {})) {
+          if (awaited > revision) {
+            awaiting_save_.emplace_back(awaited, std::move(done));
+          } else {
+            done(saved ? std::expected<void, Error>() : std::unexpected(saved.error()));
+          }
+        }
         save_if_due();
       });
 }

@@ -25,6 +25,9 @@ class Membership {
   // On a primary.
   void lead(bool synchronous);
   void enrol(const FollowerRow& row, Duration quiet);
+  void forget(uint64_t id);
+  // Ends once known() as it is now is on disk, or could not be written.
+  void when_saved(Done<void> done);
 
   // On a group's member that is not its primary, until lead(). It is given the list by take().
   void stand_by() {
@@ -38,12 +41,15 @@ class Membership {
   void take(Members changes);
   void note_contact(bool hears_primary);
   void note_cut_off(std::map<uint64_t, Point> held);
+  // Whether the list of a primary that has long been heard from shows that this follower is not missing.
+  [[nodiscard]] bool accounts_for(uint64_t id) const;
 
  private:
   void stamp(KnownMember& member);
   void begin_edition();
   void review_members();
   void save_if_due();
+  [[nodiscard]] uint64_t unix_ms() const { return context_.environment.clock.unix_micros() / 1000; }
 
   const FleetContext& context_;
   const std::function<void()> changed_;
@@ -53,11 +59,15 @@ class Membership {
   bool saving_ = false;
   bool save_failed_ = false;
   Instant next_save_;
+  std::vector<std::pair<uint64_t, Done<void>>> awaiting_save_;  // each with its revision
   bool hears_primary_ = false;
+  Instant contact_changed_;
 
   bool leads_ = false;
   std::map<uint64_t, Instant> heard_;  // plus its quiet time, for each member that is not away
   Instant next_review_;
+  bool reports_unsaved_ = false;
+  Instant next_reports_save_;
 };
 
 }  // namespace tidemark

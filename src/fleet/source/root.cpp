@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include <set>
-
 #include "base/printable.h"
 #include "replica/primary/lost_page.h"
 
@@ -16,19 +14,19 @@ Root::Root(const FleetContext& context, Primary& primary, const std::string& add
       revocations_(context),
       source_(context, revocations_, *this),
       mender_(context, primary, source_),
-      // The old primary must be reached within its roll call, whenever it starts.
-      lookout_(context, source_.membership().known().primaries,
-               {.unanswered = 2 * context.tuning.redial, .answered = context.tuning.drop_limit},
+      lookout_(std::in_place, context, source_.membership().known().primaries,
+               Lookout::Pauses{.unanswered = 2 * context.tuning.redial, .answered = context.tuning.drop_limit},
                [this](const std::string& /*address*/, const std::optional<Position>& position) {
                  if (position) confront(*position);
                }) {
   mend_log(address.empty() || roll().empty());
   if (!address.empty()) feed(address);
+  recall_followers();
   context.repeat(context.tuning.tick, [this] {
     if (start_mender_) start_mender_->tick();
     if (roll_call_) roll_call_->tick();
     review_roll_call();
-    if (primary_.newest()) lookout_.tick();
+    look_for_old_primary();
   });
 }
 
@@ -67,7 +65,12 @@ RollCall::Roll Root::roll() {
   RollCall::Roll roll;
   // A directory from 0.1.0 has only the notes.
   for (const FollowerNote& note : primary_.notes()) roll[note.follower_id];
-  for (const auto& [id, member] : source_.membership().known().list.members) roll[id] = member.address;
+  const MemberList& list = source_.membership().known().list;
+  for (const uint64_t id : list.forgotten) roll.erase(id);
+  for (const auto& [id, member] : list.members) {
+    roll[id] = member.address;
+    if (member.replaced) roll.erase(id);
+  }
   return roll;
 }
 
@@ -129,6 +132,8 @@ void Root::take(const Question& question) {
 }
 
 void Root::take(const Member& member) {
+  if (member.row.state == NodeState::kAbsent && source_.membership().known().list.forgotten.contains(member.row.id))
+    return source_.drop_row(member.row.id);
   if (sync_followers_ > 0 && member.row.relay.empty() &&
       !std::exchange(warned_of_unreachable_holder_, true)) {
     spdlog::warn(
@@ -149,33 +154,6 @@ std::optional<Refusal> Root::refusal() {
   const ReplicaHealth health = primary_.health();
   if (health.condition != ReplicaHealth::Condition::kFenced) return std::nullopt;
   return Refusal{Code::kFenced, "the primary is fenced: " + health.reason, last_position_};
-}
-
-std::vector<FollowerRow> Root::rows() {
-  std::vector<FollowerRow> rows = source_.roster().rows();
-  std::set<uint64_t> ids;
-  std::set<std::string> present;
-  for (const FollowerRow& row : rows) {
-    ids.insert(row.id);
-    if (row.state != NodeState::kAbsent) present.insert(row.name);
-  }
-  const uint64_t now_ms = context_.environment.clock.unix_micros() / 1000;
-  for (const FollowerNote& note : primary_.notes()) {
-    if (ids.contains(note.follower_id)) continue;
-    const uint64_t away_ms =
-        std::max(now_ms - std::min(now_ms, note.unix_ms), to_millis(context_.now() - started_));
-    rows.push_back({.id = note.follower_id,
-                    .name = note.name,
-                    .version = note.shown.version,
-                    .restore_id = note.restore_id,
-                    .lag_ms = away_ms,
-                    .last_contact_ms = away_ms});
-  }
-  // A machine that was replaced comes back with its name and another id.
-  std::erase_if(rows, [&](const FollowerRow& row) {
-    return row.state == NodeState::kAbsent && present.contains(row.name);
-  });
-  return rows;
 }
 
 }  // namespace tidemark

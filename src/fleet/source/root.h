@@ -22,7 +22,10 @@ class Root final : private Upstream {
   void hand_over(std::move_only_function<void(HandOver::Lacking)> done);
   [[nodiscard]] Source& source() { return source_; }
   // Every follower that the primary has known, across restarts. From any thread.
-  [[nodiscard]] std::vector<FollowerRow> rows();
+  [[nodiscard]] std::vector<FollowerRow> rows() { return source_.rows(); }
+  // As in Node.
+  void forget_follower(std::string_view name_or_id, Done<void> done);
+  void forget_old_primary(Done<void> done);
 
  private:
   void take(const Question& question) override;
@@ -40,6 +43,9 @@ class Root final : private Upstream {
   void review_roll_call();
   void confront(const Position& position);
   void vouch(const Challenge& challenge);
+  // In root_members.cpp.
+  void recall_followers();
+  void look_for_old_primary();
 
   const FleetContext& context_;
   Primary& primary_;
@@ -50,7 +56,7 @@ class Root final : private Upstream {
   Mender mender_;
   std::optional<RollCall> roll_call_;
   std::map<uint64_t, Challenge> unanswered_;  // by follower id, until the roll call ends
-  Lookout lookout_;                           // for the primary that this one replaced
+  std::optional<Lookout> lookout_;                           // for the primary that this one replaced
   std::optional<StartMender> start_mender_;
   std::optional<HandOver> hand_over_;
   std::optional<Position> last_position_;

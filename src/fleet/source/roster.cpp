@@ -66,10 +66,20 @@ std::vector<Member> Roster::take_changes() {
   return changes;
 }
 
-void Roster::forget_absent() {
+std::vector<FollowerRow> Roster::take_absent() {
   const Instant now = context_.now();
   const std::scoped_lock lock(mutex_);
-  std::erase_if(entries_, [&](const auto& each) { return is_overdue(each.second, now); });
+  std::vector<FollowerRow> rows;
+  for (const auto& [id, entry] : entries_) {
+    if (is_overdue(entry, now)) rows.push_back(row_of(entry, now));
+  }
+  for (const FollowerRow& row : rows) entries_.erase(row.id);
+  return rows;
+}
+
+void Roster::erase(uint64_t id) {
+  const std::scoped_lock lock(mutex_);
+  entries_.erase(id);
 }
 
 TreeNode Roster::node_of(const Entry& entry, Instant now) const {
@@ -179,20 +189,30 @@ std::map<uint64_t, Point> Roster::cut_off() const {
   return held;
 }
 
+FollowerRow Roster::row_of(const Entry& entry, Instant now) const {
+  const FleetTuning& tuning = context_.tuning;
+  const Member& member = entry.member;
+  FollowerRow row = aged(entry, now).row;
+  row.source_id = member.parent;
+  const bool absent = row.state == NodeState::kAbsent;
+  // A follower whose report is overdue may be asleep.
+  if (absent || now - entry.heard > 2 * tuning.report_interval) row.lag_ms += row.last_contact_ms;
+  const Duration on_the_way = from_millis(member.round_trip_ms) + tuning.tick * std::min(row.depth, kDeepestRelay);
+  row.silent = !absent && now - entry.heard > 2 * tuning.report_interval + from_millis(member.quiet_ms) + on_the_way;
+  if (row.silent && row.state == NodeState::kInStep) row.state = NodeState::kCatchingUp;
+  if (absent) {
+    row.transfer = {};
+    row.link = {};
+  }
+  return row;
+}
+
 std::vector<FollowerRow> Roster::rows() const {
   const Instant now = context_.now();
   const std::scoped_lock lock(mutex_);
   std::vector<FollowerRow> rows;
   rows.reserve(entries_.size());
-  for (const auto& [id, entry] : entries_) {
-    FollowerRow& row = rows.emplace_back(aged(entry, now).row);
-    // A follower whose report is overdue may be asleep.
-    if (row.state == NodeState::kAbsent || now - entry.heard > 2 * context_.tuning.report_interval)
-      row.lag_ms += row.last_contact_ms;
-    if (row.state != NodeState::kAbsent) continue;
-    row.transfer = {};
-    row.link = {};
-  }
+  for (const auto& [id, entry] : entries_) rows.push_back(row_of(entry, now));
   return rows;
 }
 

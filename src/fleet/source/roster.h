@@ -22,7 +22,9 @@ class Roster {
   void mark_absent(uint64_t id);
   // What has changed since the last call, to be reported upward.
   std::vector<Member> take_changes();
-  void forget_absent();
+  // Removes those that have long been absent, and returns their rows.
+  std::vector<FollowerRow> take_absent();
+  void erase(uint64_t id);
 
   // The followers that were heard from lately, but one, as if all that were sent somewhere had arrived.
   // It is valid until the roster changes.
@@ -54,6 +56,7 @@ class Roster {
   };
 
   [[nodiscard]] bool is_overdue(const Entry& entry, Instant now) const;
+  [[nodiscard]] FollowerRow row_of(const Entry& entry, Instant now) const;
   [[nodiscard]] Member aged(const Entry& entry, Instant now) const;
   [[nodiscard]] TreeNode node_of(const Entry& entry, Instant now) const;
   // The time that a follower takes to get where it was sent, and to be reported there.

@@ -305,6 +305,19 @@ bool Source::send_to_one(const Frame& frame, uint64_t turn) {
   return true;
 }
 
+void Source::drop_row(uint64_t id) {
+  roster_.erase(id);
+  absentees_.erase_if([&](uint64_t each, Duration /*age*/) { return each == id; });
+}
+
+void Source::review_absentees() {
+  for (FollowerRow& row : roster_.take_absent()) absentees_.add(std::move(row));
+  absentees_.erase_if([&](uint64_t id, Duration age) {
+    return membership_.known().list.forgotten.contains(id) ||
+           (age > context_.tuning.absent_after / 2 && membership_.accounts_for(id));
+  });
+}
+
 void Source::tick() {
   membership_.note_cut_off(pulse_.footing == Footing::kCutOff ? roster_.cut_off()
                                                               : std::map<uint64_t, Point>());

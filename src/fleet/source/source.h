@@ -6,6 +6,7 @@
 #include <deque>
 #include <map>
 
+#include "fleet/source/absentees.h"
 #include "fleet/source/clones.h"
 #include "fleet/source/copy_feed.h"
 #include "fleet/source/feed.h"
@@ -73,7 +74,12 @@ class Source {
   [[nodiscard]] unsigned bodies() const { return spools_.encoding(); }
   [[nodiscard]] Copier& copier() { return spools_.copier(); }
   [[nodiscard]] Membership& membership() { return membership_; }
-  // Both may be read from any thread.
+  [[nodiscard]] Absentees& absentees() { return absentees_; }
+  void drop_row(uint64_t id);
+  // A relay shows a follower that has left it until the primary's list says that it is elsewhere.
+  void review_absentees();
+  // These may be read from any thread.
+  [[nodiscard]] std::vector<FollowerRow> rows() const { return absentees_.with(roster_.rows()); }
   [[nodiscard]] Roster& roster() { return roster_; }
   [[nodiscard]] const Counts& counts() const { return counts_; }
 
@@ -136,6 +142,7 @@ class Source {
   RevocationFile& revocations_;
   Upstream& upstream_;
   Roster roster_;
+  Absentees absentees_{context_};
   Clones clones_{context_};
   Membership membership_;
   Spools spools_;

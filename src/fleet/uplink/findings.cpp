@@ -28,7 +28,7 @@ std::vector<KnownMember> Findings::unheard() const {
   for (const auto& [id, member] : list.members) {
     // A machine that was wiped has another id. Ships may share a private address, so the name must match too.
     const auto there = answered.find(member.address);
-    const bool replaced = there != answered.end() && there->second.name == member.name;
+    const bool replaced = member.replaced || (there != answered.end() && there->second.name == member.name);
     // It was behind when the primary was last seen. Commits that wait for followers need more certainty.
     const bool left_earlier = member.away && list_is_last && !list.synchronous;
     if (!heard.contains(id) && !cut_off.contains(id) && !replaced && !left_earlier) members.push_back(member);

@@ -326,7 +326,7 @@ void Uplink::tick() {
   }
   if (call_ && options_.addresses.size() > 1) lookout_.tick(call_->address);
   if (context_.now() - last_pulse_down_ > 2 * context_.tuning.heartbeat) pulse_down(std::nullopt);
-  source_.roster().forget_absent();
+  source_.review_absentees();
   source_.tick();
 }
 

@@ -4,7 +4,7 @@ import { chartView } from "./chart.mjs";
 import { element, show } from "./dom.mjs";
 import { STATES, bytes, count, duration, stateBadge, stateName, transferProgress } from "./format.mjs";
 import { groupNotices, groupView } from "./group.mjs";
-import { findBranch, relayTree } from "./model.mjs";
+import { asShown, findBranch, relayTree } from "./model.mjs";
 import { PAGE_ROWS, pagingView, tableView } from "./table.mjs";
 import { treeView } from "./tree.mjs";
 
@@ -13,12 +13,14 @@ import { treeView } from "./tree.mjs";
 /** @typedef {{time_ms: number, followers: number, median_ms: number, p99_ms: number, worst_ms: number}} Sample */
 
 const POLL_MS = 2000;
+const OVERDUE_MS = 4000;
 const PATIENCE_MS = 20000;
 
 const search = /** @type {HTMLInputElement} */ (document.getElementById("search"));
 const chosen = { state: "", branch: "", follower: "", page: 0, order: { column: "State", reversed: false } };
 /** @type {Status | undefined} */
-let status;
+let answer;
+let answeredAt = Date.now();
 /** @type {Sample[]} */
 let history = [];
 /**
@@ -26,7 +28,7 @@ let history = [];
  * @type {Map<number, Map<string, number>>}
  */
 const lagsByTime = new Map();
-let problem = "";
+let failure = "";
 
 /** @type {(row: Follower, state: string) => boolean} */
 const inState = (row, state) =>
@@ -94,7 +96,18 @@ function drawChart(fleet) {
   show("chart", chartView(lines, document.getElementById("chart")?.clientWidth ?? 0));
 }
 
+/** How old the last answer is, if the next has failed or is late, and otherwise 0. */
+function overdueMs() {
+  const age = Math.max(1, Date.now() - answeredAt);
+  return failure || age > OVERDUE_MS ? age : 0;
+}
+
 function draw() {
+  const overdue = overdueMs();
+  const status = answer && asShown(answer, overdue);
+  const since = new Date(answeredAt).toLocaleTimeString("en-GB");
+  const problem = overdue > 0 && `The node has not answered since ${since}${failure}. The figures below are older.`;
+  document.body.classList.toggle("overdue", overdue > 0);
   const damage =
     status?.damaged_ranges && `Damaged key ranges on this node: ${count(status.damaged_ranges)}.`;
   show(
@@ -152,11 +165,12 @@ function rememberLags(fleet) {
 
 async function poll() {
   try {
-    [status, history] = await Promise.all([get("v1/status"), get("v1/lag")]);
-    rememberLags(status?.fleet ?? []);
-    problem = "";
+    [answer, history] = await Promise.all([get("v1/status"), get("v1/lag")]);
+    answeredAt = Date.now();
+    rememberLags(answer?.fleet ?? []);
+    failure = "";
   } catch (error) {
-    problem ||= `The node has not answered since ${new Date().toLocaleTimeString("en-GB")} (${error}). The figures below are older.`;
+    failure = ` (${error})`;
   }
   setTimeout(poll, POLL_MS);
   draw();
@@ -172,7 +186,7 @@ document.addEventListener("click", ({ target }) => {
   if (follower) {
     chosen.follower = follower === chosen.follower ? "" : follower;
     if (control.tagName === "I") {
-      search.value = status?.fleet.find((row) => row.id === chosen.follower)?.name ?? "";
+      search.value = (answer && asShown(answer, 0))?.fleet.find((row) => row.id === chosen.follower)?.name ?? "";
       chosen.state = chosen.branch = "";
     }
   } else {
@@ -185,4 +199,6 @@ search.addEventListener("input", () => {
   draw();
 });
 addEventListener("resize", draw);
+// A request to a node that hangs neither fails nor returns.
+setInterval(() => overdueMs() > 0 && draw(), 500);
 poll();

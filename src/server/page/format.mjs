@@ -8,6 +8,8 @@ export const STATES = [
   "failed",
   "diverged",
   "no_space",
+  "unknown",
+  "silent",
   "loading",
   "catching_up",
   "offline",

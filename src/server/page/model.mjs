@@ -8,6 +8,8 @@
  * @property {string} name
  * @property {string} token
  * @property {string} source
+ * @property {string} source_id
+ * @property {boolean} silent
  * @property {string} relay
  * @property {string} state
  * @property {number} depth
@@ -40,6 +42,29 @@
  * @typedef {{id: string, name: string, fed: Follower[], below: Follower[], branches: Branch[]}} Branch
  */
 
+/**
+ * The status as the page shows it. Followers that share a name get their id beside it. If the node's answer is
+ * `overdueMs` old, every lag may have grown by that much, and no state is known but absence.
+ * @type {(status: Status, overdueMs: number) => Status}
+ */
+export function asShown(status, overdueMs) {
+  const byName = Map.groupBy(status.fleet, (row) => row.name);
+  /** @type {(row: Follower) => string} */
+  const nameOf = (row) => (byName.get(row.name)?.length === 1 ? row.name : `${row.name} (${row.id})`);
+  const names = new Map(status.fleet.map((row) => [row.id, nameOf(row)]));
+  /** @type {(state: string) => string} */
+  const known = (state) => (overdueMs > 0 && state !== "absent" ? "unknown" : state);
+  const fleet = status.fleet.map((row) => ({
+    ...row,
+    name: nameOf(row),
+    source: names.get(row.source_id) ?? row.source,
+    state: known(row.silent && row.state === "catching_up" ? "silent" : row.state),
+    lag_ms: row.lag_ms + overdueMs,
+    last_contact_ms: row.last_contact_ms + overdueMs,
+  }));
+  return { ...status, state: known(status.state), lag_ms: status.lag_ms + overdueMs, fleet };
+}
+
 /** @type {(status: Status) => Branch[]} */
 export function relayTree(status) {
   const connected = status.fleet.filter(({ state }) => state !== "absent" && state !== "offline");
@@ -47,18 +72,18 @@ export function relayTree(status) {
   /** @type {Map<string, Follower[]>} */
   const bySource = new Map();
   for (const row of connected) {
-    if (!bySource.has(row.source)) bySource.set(row.source, []);
-    bySource.get(row.source)?.push(row);
+    if (!bySource.has(row.source_id)) bySource.set(row.source_id, []);
+    bySource.get(row.source_id)?.push(row);
   }
 
-  // Names may repeat and reports may be stale, so each follower is placed once, whatever it says.
+  // Reports may be stale, so each follower is placed once, whatever it says.
   /** @type {(id: string, name: string, candidates: Follower[]) => Branch} */
   function grow(id, name, candidates) {
     const fed = candidates.filter((row) => !placed.has(row));
     for (const row of fed) placed.add(row);
     const branches = fed
       .filter((row) => row.relay)
-      .map((row) => grow(row.id, row.name, bySource.get(row.name) ?? []))
+      .map((row) => grow(row.id, row.name, bySource.get(row.id) ?? []))
       .filter((branch) => branch.fed.length > 0);
     return { id, name, fed, branches, below: [...fed, ...branches.flatMap((branch) => branch.below)] };
   }

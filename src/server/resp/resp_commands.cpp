@@ -61,13 +61,14 @@ const RespConnection::Command& RespConnection::find_command(Arguments request) c
       {"GROUP", "SWITCHOVER [name] | REMOVE name", 1, 2, kOwner, kOther, &Self::group},
 
       {"INFO", "", 0, kAny, kReader, kOther, &Self::info},
-      {"STATUS", "[FLEET]", 0, 1, kReader, kOther, &Self::status},
+      {"STATUS", "[FLEET|MEMORY]", 0, 1, kReader, kOther, &Self::status},
       {"BACKUP", "", 0, 0, kOwner, kOther, &Self::backup},
       {"NEXT", "", 0, 0, kOwner, kOther, &Self::next},
       {"TICKET", "", 0, 0, kOwner, kOther, &Self::ticket},
       {"DELTA", "MAKE ticket | BEGIN | WRITE bytes | FINISH", 1, 2, kOwner, kOther, &Self::delta},
       {"DAMAGE", "", 0, 0, kReader, kOther, &Self::damage},
       {"GIVEUP", "page ...", 1, kAny, kOwner, kOther, &Self::give_up},
+      {"FORGET", "FOLLOWER name|OLD-PRIMARY", 1, 2, kOwner, kOther, &Self::forget},
       {"TOKEN", "ISSUE|REVOKE name", 2, 2, kOwner, kOther, &Self::token},
   });
 

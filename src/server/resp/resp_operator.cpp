@@ -103,6 +103,17 @@ void RespConnection::delta(Arguments request) {
   }
 }
 
+void RespConnection::forget(Arguments request) {
+  auto reply = or_error<void>([this] { resp::put_status(out(), "OK"); });
+  if (request.size() == 3 && is_word(request[1], "FOLLOWER")) {
+    context().node.forget_follower(std::string(request[2]), resume_with<void>(std::move(reply)));
+  } else if (request.size() == 2 && is_word(request[1], "OLD-PRIMARY")) {
+    context().node.forget_old_primary(resume_with<void>(std::move(reply)));
+  } else {
+    fail(Code::kInvalid, "syntax error; write FORGET FOLLOWER name or FORGET OLD-PRIMARY");
+  }
+}
+
 void RespConnection::token(Arguments request) {
   std::string name(request[2]);
   if (is_word(request[1], "ISSUE")) {

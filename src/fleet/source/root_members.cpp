@@ -1,0 +1,76 @@
+// Whom a primary remembers when it starts, and how an operator makes it forget.
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+
+#include "base/printable.h"
+#include "fleet/source/root.h"
+
+namespace tidemark {
+
+void Root::recall_followers() {
+  const uint64_t now_ms = context_.environment.clock.unix_micros() / 1000;
+  const auto age_of = [&](uint64_t unix_ms) { return now_ms - std::min(now_ms, unix_ms); };
+  const MemberList& list = source_.membership().known().list;
+  // A directory from 0.1.0 has only the notes.
+  for (const FollowerNote& note : primary_.notes()) {
+    if (list.forgotten.contains(note.follower_id)) continue;
+    source_.absentees().add({.id = note.follower_id,
+                             .name = note.name,
+                             .version = note.shown.version,
+                             .restore_id = note.restore_id,
+                             .lag_ms = age_of(note.unix_ms),
+                             .last_contact_ms = age_of(note.unix_ms)});
+  }
+  for (const auto& [id, member] : list.members) {
+    const LastReport& last = member.last;
+    source_.absentees().add({.id = id,
+                             .name = member.name,
+                             .token = last.token,
+                             .relay = member.address,
+                             .version = last.version,
+                             .restore_id = last.restore_id,
+                             .lag_ms = last.lag_ms + age_of(last.unix_ms),
+                             .last_contact_ms = age_of(last.unix_ms)});
+  }
+}
+
+void Root::forget_follower(std::string_view name_or_id, Done<void> done) {
+  std::vector<uint64_t> absent;
+  bool connected = false;
+  for (const FollowerRow& row : rows()) {
+    if (row.name != name_or_id && fmt::format("{:016x}", row.id) != name_or_id) continue;
+    if (row.state == NodeState::kAbsent) absent.push_back(row.id);
+    connected = connected || row.state != NodeState::kAbsent;
+  }
+  if (absent.size() != 1) {
+    const std::string name = printable(name_or_id);
+    return done(std::unexpected(Error(
+        Code::kInvalid,
+        !absent.empty() ? fmt::format("several absent followers are named {}; give one of the ids {:016x}", name,
+                                      fmt::join(absent, ", "))
+        : connected     ? fmt::format("follower {} is connected; stop it, and wait until it is absent", name)
+                        : fmt::format("no follower has the name or id {}; see 'tidemark status'", name))));
+  }
+  spdlog::info("forgot follower {}, as an operator asked", printable(name_or_id));
+  source_.membership().forget(absent.front());
+  source_.drop_row(absent.front());
+  source_.membership().when_saved(std::move(done));
+}
+
+void Root::forget_old_primary(Done<void> done) {
+  lookout_.reset();
+  source_.membership().follow({});
+  source_.membership().when_saved(std::move(done));
+}
+
+// At first the old primary is reached within its roll call, whenever it starts. Its return grows less likely
+// with time, and it can still find out by asking a relay.
+void Root::look_for_old_primary() {
+  if (!lookout_ || !primary_.newest()) return;
+  const FleetTuning& tuning = context_.tuning;
+  const int64_t periods = 1 + ((context_.now() - started_) / tuning.eager_lookout);
+  lookout_->set_longest_pause(std::min(2 * tuning.redial * periods, tuning.drop_limit));
+  lookout_->tick();
+}
+
+}  // namespace tidemark
