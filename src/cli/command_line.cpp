@@ -231,17 +231,20 @@ void add_give_up_command(App& root) {
 }
 
 void add_forget_commands(App& root) {
-  App& forget = *root.add_subcommand("forget", "Forget a machine that is gone for good")->require_subcommand(1);
+  App& forget =
+      *root.add_subcommand("forget", "Forget a machine that is gone for good")->require_subcommand(1);
   const auto add_shared = [](App& app, ForgetCommand& command) {
     add_text(app, "address,--address", "ADDR", command.remote.address, "The primary's client address");
     add_access(app, command.remote);
   };
-  auto [follower, scrapped] = add_command(forget, "follower", run_forget_follower,
-      "Take an absent follower off the fleet's list", "tidemark forget follower aurora");
+  auto [follower, scrapped] =
+      add_command(forget, "follower", run_forget_follower, "Take an absent follower off the fleet's list",
+                  "tidemark forget follower aurora");
   add_text(follower, "name", "NAME", scrapped.name, "Its name or id")->required();
   add_shared(follower, scrapped);
-  auto [old_primary, replaced] = add_command(forget, "old-primary", run_forget_old_primary,
-      "Stop dialling the primary that this one replaced", "tidemark forget old-primary");
+  auto [old_primary, replaced] =
+      add_command(forget, "old-primary", run_forget_old_primary,
+                  "Stop dialling the primary that this one replaced", "tidemark forget old-primary");
   add_shared(old_primary, replaced);
 }
 

@@ -64,7 +64,7 @@ struct FollowerRow {
   LinkFigures link;  // from its source
   // Set by the node that shows the row, and not sent.
   uint64_t source_id = 0;  // 0 for the primary
-  bool silent = false;  // its report is overdue, though not yet for so long that it is absent
+  bool silent = false;     // its report is overdue, though not yet for so long that it is absent
 };
 
 }  // namespace tidemark

@@ -59,7 +59,9 @@ class Node {
 
   // Both need a primary, and end once it is durable there. The first takes an absent follower off the fleet's
   // list. The second stops a promoted primary from dialling the one that it replaced.
-  virtual void forget_follower(const std::string& /*name_or_id*/, Done<void> done) { done(std::unexpected(no_primary())); }
+  virtual void forget_follower(const std::string& /*name_or_id*/, Done<void> done) {
+    done(std::unexpected(no_primary()));
+  }
   virtual void forget_old_primary(Done<void> done) { done(std::unexpected(no_primary())); }
 
   // Call it once, when no more commits come and before the node is destroyed. A primary waits a bounded time

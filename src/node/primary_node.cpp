@@ -55,11 +55,14 @@ class PrimaryNode final : public ReplicaNode {
   }
 
   void forget_follower(const std::string& name_or_id, Done<void> done) override {
-    context().loop.post([this, name = name_or_id, done = std::move(done)]() mutable { root_.forget_follower(name, std::move(done)); });
+    context().loop.post([this, name = name_or_id, done = std::move(done)]() mutable {
+      root_.forget_follower(name, std::move(done));
+    });
   }
 
   void forget_old_primary(Done<void> done) override {
-    context().loop.post([this, done = std::move(done)]() mutable { root_.forget_old_primary(std::move(done)); });
+    context().loop.post(
+        [this, done = std::move(done)]() mutable { root_.forget_old_primary(std::move(done)); });
   }
 
   void hand_over(std::move_only_function<void(std::vector<std::string>)> done) override {

@@ -30,7 +30,8 @@ void KnownFleet::encode(std::string& out) const {
     put_varint(out, static_cast<uint64_t>(member.behind));
     put_varint(out, static_cast<uint64_t>(member.replaced));
     const LastReport& last = member.last;
-    for (const uint64_t number : {last.unix_ms, last.lag_ms, last.version, last.restore_id}) put_varint(out, number);
+    for (const uint64_t number : {last.unix_ms, last.lag_ms, last.version, last.restore_id})
+      put_varint(out, number);
     put_sized(out, last.token);
   }
   put_varint(out, list.forgotten.size());
@@ -59,9 +60,11 @@ KnownFleet KnownFleet::decode(ByteReader& reader) {
     member.serial = reader.varint();
     member.behind = reader.varint() != 0;
     member.replaced = reader.varint() != 0;
-    member.last = {reader.varint(), reader.varint(), reader.varint(), reader.varint(), std::string(reader.sized())};
+    member.last = {reader.varint(), reader.varint(), reader.varint(), reader.varint(),
+                   std::string(reader.sized())};
   }
-  for (uint64_t left = read_count(reader); left > 0; --left) known.list.forgotten.insert(reader.fixed<uint64_t>());
+  for (uint64_t left = read_count(reader); left > 0; --left)
+    known.list.forgotten.insert(reader.fixed<uint64_t>());
   known.outlived_primary = reader.varint() != 0;
   for (uint64_t left = read_count(reader); left > 0; --left) {
     const auto id = reader.fixed<uint64_t>();

@@ -36,12 +36,12 @@ struct LastReport {
 
 struct KnownMember {
   std::string name;
-  std::string address;  // at which it relays, if it does
-  bool away = false;    // the primary has not heard from it lately
-  uint64_t serial = 0;  // of its last change
-  bool behind = false;  // by so much that a promoted node must not take it for having been in step
+  std::string address;    // at which it relays, if it does
+  bool away = false;      // the primary has not heard from it lately
+  uint64_t serial = 0;    // of its last change
+  bool behind = false;    // by so much that a promoted node must not take it for having been in step
   bool replaced = false;  // it is away and another has its name and address, so nobody waits for it
-  LastReport last;  // followers get it only along with another change
+  LastReport last;        // followers get it only along with another change
 
   bool operator==(const KnownMember&) const = default;
 };
@@ -51,7 +51,7 @@ struct MemberList {
   Version as_of = 0;                        // the primary's version at the last change
   bool synchronous = false;                 // acknowledgements wait for followers
   std::map<uint64_t, KnownMember> members;  // by follower id
-  std::set<uint64_t> forgotten;  // by an operator, before this edition
+  std::set<uint64_t> forgotten;             // by an operator, before this edition
 
   [[nodiscard]] bool newer_than(const MemberList& other) const {
     return std::tie(as_of, mark) > std::tie(other.as_of, other.mark);

@@ -6,8 +6,8 @@
 #include <ctime>
 
 #include "node/status.h"
-#include "server/group_report.h"
 #include "page/page_pool.h"
+#include "server/group_report.h"
 #include "server/json_text.h"
 #include "text/encodings.h"
 

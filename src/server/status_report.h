@@ -12,7 +12,8 @@ std::string status_json(Context& context, bool with_fleet);
 std::string status_lines(Context& context);
 
 std::string_view software_version();
-// The process's memory. It walks the allocator's free lists under their locks, so it is not part of the status.
+// The process's memory. It walks the allocator's free lists under their locks, so it is not part of the
+// status.
 std::string memory_json(Context& context);
 
 }  // namespace tidemark::server

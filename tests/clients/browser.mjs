@@ -43,6 +43,48 @@ const scenarios = {
     await screenshot("group");
   },
 
+  async namesakes(primaryPid, shipPid, deadPid, relayUrl) {
+    const rows = (state) => page.locator(`tbody [data-state="${state}"]`);
+    await page.goto(url);
+    await rows("in_step").nth(3).waitFor();
+    assert.equal(new Set(await names()).size, 4);
+    assert.equal(await page.locator("#tree li li").count(), 2, "each relay is drawn");
+    const isCut = (all) => all.some((each) => each.scrollWidth > each.clientWidth + 1);
+    assert.equal(await page.locator("bdi").evaluateAll(isCut), false);
+    await screenshot("namesakes");
+
+    process.kill(Number(shipPid), "SIGSTOP");
+    await rows("silent").waitFor();
+    assert.match(await page.locator("tbody tr:first-child td").nth(2).textContent(), /^[\d.]+ s$/);
+    await screenshot("silent");
+    process.kill(Number(shipPid), "SIGCONT");
+    await rows("in_step").nth(3).waitFor();
+
+    process.kill(Number(deadPid), "SIGKILL");
+    await rows("absent").waitFor();
+    assert.equal((await names()).length, 4, "a live namesake does not hide it");
+
+    process.kill(Number(primaryPid), "SIGSTOP");
+    await page.getByText("The node has not answered").waitFor();
+    assert.doesNotMatch(await page.locator("#notices").textContent(), /Timeout/, "before the request ends");
+    assert.equal(await page.locator('.state[data-state="serving"]').count(), 0);
+    assert.equal(await rows("unknown").count(), 3);
+    await screenshot("hung");
+    process.kill(Number(primaryPid), "SIGCONT");
+    await rows("in_step").nth(2).waitFor();
+
+    await page.goto(relayUrl);
+    await page.locator("tbody td:nth-child(6)", { hasText: /^(1[2-9]|[2-5]\d) s$/ }).waitFor();
+    assert.equal(await rows("absent").count(), 1, "a relay keeps its dead follower");
+    await screenshot("relay");
+  },
+
+  async absentFor(leastSeconds) {
+    await page.goto(url);
+    const lag = await page.locator('tr:has([data-state="absent"]) td').nth(2).textContent();
+    assert.ok(lag.endsWith(" min") || (lag.endsWith(" s") && parseFloat(lag) >= Number(leastSeconds)), lag);
+  },
+
   async largeFleet() {
     const status = await (await fetch(`${url}v1/status`)).json();
     const fleet = largeFleet(status);

@@ -29,6 +29,41 @@ def test_a_real_fleet_behind_a_password(lab):
     browse("realFleet", f"http://operator:s3cret@{primary.http_address}/", MARKUP_NAME)
 
 
+def test_the_page_looks_no_healthier_than_the_fleet(lab):
+    def named(name, *options, **more):
+        node = lab.follower(primary, *options, start=False, **more)
+        node.options[node.options.index("--name") + 1] = name
+        node.start().wait_state("in_step")
+        return node
+
+    def lags():
+        return [
+            row["lag_ms"] for row in fetch(primary, "/v1/status").json["fleet"] if row["state"] == "absent"
+        ]
+
+    primary = lab.primary(http=True)
+    relays = [named("depot", relay=True, http=True) for _ in range(2)]
+    name = "north-atlantic-container-line-reefer-vessel-aurora"
+    ship, dead = (named(name, "--source", relay.fleet_address) for relay in relays)
+    url = f"http://{primary.http_address}/"
+    pids = [str(node.process.pid) for node in (primary, ship, dead)]
+    browse("namesakes", url, *pids, f"http://{relays[1].http_address}/")
+    dead.kill()
+
+    [before] = lags()
+    primary.kill()
+    primary.start()
+    wait_until(lambda: len(lags()) == 1)
+    browse("absentFor", url, str(before // 1000))
+
+    assert "is connected" in lab.run("forget", "follower", "depot", primary.address, expect=None).stderr
+    assert lab.run("status", primary.address).stdout.count(f"{name} (") == 2
+    lab.run("forget", "follower", name, primary.address)
+    lab.run("forget", "old-primary", primary.address)
+    assert not lags()
+    wait_until(lambda: not fetch(relays[1], "/v1/status").json["fleet"])
+
+
 def test_twelve_hundred_followers(lab):
     browse("largeFleet", f"http://{lab.primary(http=True).http_address}/")
 

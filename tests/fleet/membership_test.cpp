@@ -20,7 +20,8 @@ class ListOfMembers : public Fleet {
   static std::vector<std::string> listed(Host& host) {
     std::vector<std::string> lines;
     for (const auto& [id, member] : stored(host).list.members)
-      if (!member.replaced) lines.push_back(member.name + " " + member.address + (member.away ? " away" : ""));
+      if (!member.replaced)
+        lines.push_back(member.name + " " + member.address + (member.away ? " away" : ""));
     return lines;
   }
 
@@ -94,7 +95,8 @@ TEST_F(ListOfMembers, AnAbsentOneIsShownUntilItIsForgotten) {
   join(relay);
 
   const auto forget = [&](const char* name) {
-    return world.await<std::expected<void, Error>>([&](auto done) { first.node->forget_follower(name, done); });
+    return world.await<std::expected<void, Error>>(
+        [&](auto done) { first.node->forget_follower(name, done); });
   };
   run_for(1s);
   EXPECT_FALSE(forget("relay"));

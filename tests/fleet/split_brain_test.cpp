@@ -75,7 +75,8 @@ TEST_F(SplitBrain, TheNewPrimaryLooksForTheOldOneUntilToldToStop) {
   EXPECT_TRUE(within(6s, [&] { return first.state() == NodeState::kFenced; }));
   lose_power(first);
   first.disk.copy_tree(before, "/", "/");
-  EXPECT_TRUE((world.await<std::expected<void, Error>>([&](auto done) { heir.node->forget_old_primary(done); })));
+  EXPECT_TRUE(
+      (world.await<std::expected<void, Error>>([&](auto done) { heir.node->forget_old_primary(done); })));
   restart_old_primary();
   EXPECT_FALSE(within(1min, [&] { return first.state() == NodeState::kFenced; }));
   EXPECT_TRUE(read_known_fleet(heir.disk, heir.options.directory).primaries.empty());

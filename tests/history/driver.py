@@ -4,7 +4,7 @@ import threading
 import time
 from collections.abc import Callable
 from contextlib import ExitStack
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 from . import (
@@ -24,7 +24,7 @@ from . import (
 )
 from .fleet import Fleet, Unexpected
 from .keyspace import Keyspace
-from .quiet_points import QuietPoints
+from .quiet_points import EXACT_HEAP, QuietPoints
 from .record import Fault, Finding, Record, Setup
 from .recorder import Recorder
 from .stage import Stage
@@ -121,10 +121,12 @@ class Plan:
     page_size: int = 4096
     quiet_every: int = 0  # Commits between the quiet points at which live memory is measured, if any.
     quiet_points: int = 0  # The run goes on until it has had this many.
+    environment: dict[str, str] = field(default_factory=dict)  # For every node.
 
 
 def run(binary: Path, root: Path, plan: Plan) -> Record:
     fleet = Fleet(binary, root, plan.relays, plan.followers, plan.sync_followers)
+    fleet.environment = plan.environment | (EXACT_HEAP if plan.quiet_every else {})
     for node in fleet.nodes if plan.disk_mb else ():
         faults_machine.make_disk(node, plan.disk_mb)
     record = Record(root / "record")

@@ -117,6 +117,7 @@ class Fleet:
         self.binary, self.root, self.sync_followers = binary, root, sync_followers
         self.key = root / "primary.key"
         self.network = Network(lambda name: next((n.name for n in self._all() if n.owns(name)), None))
+        self.environment: dict[str, str] = {}  # For every node.
         self.nodes: list[Node] = []
         self._hidden: list[Node] = []
         self._reserved: list[socket.socket] = []
@@ -205,7 +206,10 @@ class Fleet:
         words += ["--proxy", node.proxy] if node.proxy else []
         with (node.home / "log").open("ab") as log:
             node.process = subprocess.Popen(
-                [self.binary, *words, *options], stdout=log, stderr=log, env=os.environ | environment
+                [self.binary, *words, *options],
+                stdout=log,
+                stderr=log,
+                env=os.environ | self.environment | environment,
             )
 
     def run(self, *words: str | Path, environment: dict[str, str] = {}) -> str:

@@ -7,6 +7,8 @@ from .fleet import Node
 from .stage import Stage
 
 FILE = "memory.csv"
+# glibc counts the free blocks in each thread's cache as live.
+EXACT_HEAP = {"GLIBC_TUNABLES": "glibc.malloc.tcache_count=0"}
 # Each has a bound of its own, and the test of resident size covers them.
 _STORE_FIGURES = ["cached_bytes", "unsaved_bytes", "held_memory_bytes", "commit_id_bytes"]
 _HEAP_FIGURES = ["heap_live_bytes", "heap_free_bytes", "pool_live_bytes"]
@@ -53,7 +55,9 @@ class QuietPoints:
         time.sleep(_LINGER_S)
         stage.expect_caught_up(*stage.fleet.nodes)
         for node in stage.fleet.nodes:
-            stage.expect("memory", f"{node.name} saves and lets go of every page", lambda: _has_saved_all(node))
+            stage.expect(
+                "memory", f"{node.name} saves and lets go of every page", lambda: _has_saved_all(node)
+            )
 
     def _write(self, faults_done: int) -> None:
         stage = self._stage
@@ -71,4 +75,6 @@ class QuietPoints:
                 assert node.process
                 # The scrub and the heartbeats go on, and can only add.
                 least = min(samples[node.name], key=lambda sample: sample["live_bytes"])
-                table.writerow(work | least | {"faults": faults_done, "node": node.name, "pid": node.process.pid})
+                table.writerow(
+                    work | least | {"faults": faults_done, "node": node.name, "pid": node.process.pid}
+                )

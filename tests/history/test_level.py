@@ -7,6 +7,7 @@ import sys
 from pathlib import Path
 
 import pytest
+from history import quiet_points
 from history.level import judge_usage
 from history.usage import COLUMNS
 
@@ -22,13 +23,19 @@ def soak(directory, seconds=8400, sampled=lambda minute: True, **added):
         table.writeheader()
         for second in range(2, seconds, 4):
             row = LEVEL | {"seconds": second}
-            row["memory_mb"] += noise.choice([0, 10, 40])
             row["disk_mb"] += noise.choice([0] * 9 + [30])
             row["lag_ms"] += noise.choice([0] * 9 + [3000])
             table.writerow(row | {"node": "n0"})
             if sampled(second // 60):
                 grown = {column: row[column] + int(add(second // 60)) for column, add in added.items()}
                 table.writerow(row | grown | {"node": "n1"})
+    with (directory / quiet_points.FILE).open("w", newline="") as file:
+        table = csv.DictWriter(file, quiet_points.COLUMNS, restval=0)
+        table.writeheader()
+        for point in range(10):
+            table.writerows(
+                {"node": node, "pid": 1, "commits": point, "faults": point} for node in ["n0", "n1"]
+            )
     return path
 
 
@@ -49,9 +56,9 @@ def usage(directory):
     "added",
     [
         pytest.param({}, id="level"),
-        pytest.param({"memory_mb": step(30, 15)}, id="warm-up"),
-        pytest.param({"memory_mb": step(5, 130)}, id="at the limit"),
-        pytest.param({"memory_mb": steady(1), "disk_mb": steady(1)}, id="within the limits"),
+        pytest.param({"disk_mb": step(30, 15)}, id="warm-up"),
+        pytest.param({"disk_mb": step(5, 130)}, id="at the limit"),
+        pytest.param({"disk_mb": steady(1)}, id="within the limits"),
     ],
 )
 def test_a_level_soak_passes(tmp_path, added):
@@ -61,9 +68,6 @@ def test_a_level_soak_passes(tmp_path, added):
 @pytest.mark.parametrize(
     "added, miss",
     [
-        ({"memory_mb": steady(4)}, "memory, MB gained an hour"),
-        ({"memory_mb": step(6, 130)}, "memory, MB gained in all"),
-        ({"memory_mb": step(3, 50)}, "memory in minutes 20 to 90"),
         ({"disk_mb": steady(4)}, "disk, MB gained an hour"),
         ({"disk_mb": step(6, 130)}, "disk, MB gained in all"),
         ({"disk_mb": step(3, 50)}, "disk in minutes 20 to 90"),
@@ -83,7 +87,7 @@ def test_only_the_doctored_node_fails(tmp_path, added, miss):
 
 
 def test_an_early_rise_that_is_given_back_is_only_noted(tmp_path):
-    _, verdict = judge_usage(soak(tmp_path, memory_mb=step(6, 70, 90)))
+    _, verdict = judge_usage(soak(tmp_path, disk_mb=step(6, 70, 90)))
     assert not verdict.misses
     assert "the rise was not kept" in str(verdict)
 
@@ -92,7 +96,7 @@ def test_an_early_rise_that_is_given_back_is_only_noted(tmp_path):
     "options, code, text",
     [
         ({}, 0, "n1: level"),
-        ({"memory_mb": steady(6)}, 1, "n1: NOT LEVEL"),
+        ({"disk_mb": steady(6)}, 1, "n1: NOT LEVEL"),
         ({"seconds": 8380}, 2, "Too short to judge"),
         ({"seconds": 0}, 2, "Too short to judge"),
     ],

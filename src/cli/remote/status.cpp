@@ -122,10 +122,10 @@ void print_fleet(const boost::json::array& fleet) {
     ++counts[state];
     std::string name = text_of(row.at("name"));
     if (namesakes[name] > 1) name += fmt::format(" ({})", text_of(row.at("id")));
-    table.push_back({name, state, text_of(row.at("version")),
-                     time_of(row.at("lag_ms")), time_of(row.at("last_contact_ms")) + " ago",
-                     text_of(row.at("source")), text_of(row.at("token")), size_of(row.at("bytes_received")),
-                     link_of(row), transfer_of(row.at("transfer"))});
+    table.push_back({name, state, text_of(row.at("version")), time_of(row.at("lag_ms")),
+                     time_of(row.at("last_contact_ms")) + " ago", text_of(row.at("source")),
+                     text_of(row.at("token")), size_of(row.at("bytes_received")), link_of(row),
+                     transfer_of(row.at("transfer"))});
   }
   fmt::print("\n");
   print_table(table);

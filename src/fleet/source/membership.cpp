@@ -55,7 +55,8 @@ void Membership::lead(bool synchronous) {
     heard_[id] = context_.now();
     // The old primary would have said if it had not been in step shortly before the end.
     if (!member.behind && listed_ms != 0)
-      member.last.unix_ms = std::max(member.last.unix_ms, listed_ms - to_millis(context_.tuning.absent_after));
+      member.last.unix_ms =
+          std::max(member.last.unix_ms, listed_ms - to_millis(context_.tuning.absent_after));
   }
   // The file may lack changes that followers were sent before a crash, so their serials cannot be used again.
   begin_edition();
@@ -79,7 +80,8 @@ void Membership::enrol(const FollowerRow& row, Duration quiet) {
   const uint64_t heard_ms = unix_ms() - std::min(unix_ms(), row.last_contact_ms);
   member.last = {heard_ms, row.lag_ms, row.version, row.restore_id, row.token};
   reports_unsaved_ = true;
-  const bool behind = row.state != NodeState::kInStep && from_millis(row.lag_ms) > context_.tuning.absent_after;
+  const bool behind =
+      row.state != NodeState::kInStep && from_millis(row.lag_ms) > context_.tuning.absent_after;
   if (member.serial != 0 && !member.away && member.name == row.name && member.address == row.relay &&
       member.behind == behind) {
     return;
@@ -122,7 +124,8 @@ void Membership::review_members() {
   }
   // A machine that was replaced comes back with its name and address, and another id.
   for (auto& [id, member] : known_.list.members) {
-    if (member.away && present.contains({member.name, member.address}) && !std::exchange(member.replaced, true))
+    if (member.away && present.contains({member.name, member.address}) &&
+        !std::exchange(member.replaced, true))
       stamp(member);
   }
   if (now >= next_reports_save_ && std::exchange(reports_unsaved_, false)) {

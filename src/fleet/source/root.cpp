@@ -14,11 +14,12 @@ Root::Root(const FleetContext& context, Primary& primary, const std::string& add
       revocations_(context),
       source_(context, revocations_, *this),
       mender_(context, primary, source_),
-      lookout_(std::in_place, context, source_.membership().known().primaries,
-               Lookout::Pauses{.unanswered = 2 * context.tuning.redial, .answered = context.tuning.drop_limit},
-               [this](const std::string& /*address*/, const std::optional<Position>& position) {
-                 if (position) confront(*position);
-               }) {
+      lookout_(
+          std::in_place, context, source_.membership().known().primaries,
+          Lookout::Pauses{.unanswered = 2 * context.tuning.redial, .answered = context.tuning.drop_limit},
+          [this](const std::string& /*address*/, const std::optional<Position>& position) {
+            if (position) confront(*position);
+          }) {
   mend_log(address.empty() || roll().empty());
   if (!address.empty()) feed(address);
   recall_followers();
@@ -132,7 +133,8 @@ void Root::take(const Question& question) {
 }
 
 void Root::take(const Member& member) {
-  if (member.row.state == NodeState::kAbsent && source_.membership().known().list.forgotten.contains(member.row.id))
+  if (member.row.state == NodeState::kAbsent &&
+      source_.membership().known().list.forgotten.contains(member.row.id))
     return source_.drop_row(member.row.id);
   if (sync_followers_ > 0 && member.row.relay.empty() &&
       !std::exchange(warned_of_unreachable_holder_, true)) {

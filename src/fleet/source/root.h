@@ -56,7 +56,7 @@ class Root final : private Upstream {
   Mender mender_;
   std::optional<RollCall> roll_call_;
   std::map<uint64_t, Challenge> unanswered_;  // by follower id, until the roll call ends
-  std::optional<Lookout> lookout_;                           // for the primary that this one replaced
+  std::optional<Lookout> lookout_;            // for the primary that this one replaced
   std::optional<StartMender> start_mender_;
   std::optional<HandOver> hand_over_;
   std::optional<Position> last_position_;

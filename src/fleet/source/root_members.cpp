@@ -11,27 +11,30 @@ void Root::recall_followers() {
   const uint64_t now_ms = context_.environment.clock.unix_micros() / 1000;
   const auto age_of = [&](uint64_t unix_ms) { return now_ms - std::min(now_ms, unix_ms); };
   const MemberList& list = source_.membership().known().list;
-  // A directory from 0.1.0 has only the notes.
-  for (const FollowerNote& note : primary_.notes()) {
-    if (list.forgotten.contains(note.follower_id)) continue;
-    source_.absentees().add({.id = note.follower_id,
-                             .name = note.name,
-                             .version = note.shown.version,
-                             .restore_id = note.restore_id,
-                             .lag_ms = age_of(note.unix_ms),
-                             .last_contact_ms = age_of(note.unix_ms)});
-  }
+  std::map<uint64_t, FollowerRow> rows;
   for (const auto& [id, member] : list.members) {
     const LastReport& last = member.last;
-    source_.absentees().add({.id = id,
-                             .name = member.name,
-                             .token = last.token,
-                             .relay = member.address,
-                             .version = last.version,
-                             .restore_id = last.restore_id,
-                             .lag_ms = last.lag_ms + age_of(last.unix_ms),
-                             .last_contact_ms = age_of(last.unix_ms)});
+    rows[id] = {.id = id,
+                .name = member.name,
+                .token = last.token,
+                .relay = member.address,
+                .version = last.version,
+                .restore_id = last.restore_id,
+                .lag_ms = last.lag_ms + age_of(last.unix_ms),
+                .last_contact_ms = age_of(last.unix_ms)};
   }
+  // The notes are saved more often, but have no lag. A directory from 0.1.0 has only them.
+  for (const FollowerNote& note : primary_.notes()) {
+    if (list.forgotten.contains(note.follower_id)) continue;
+    const uint64_t age_ms = age_of(note.unix_ms);
+    const FollowerRow noted{.id = note.follower_id, .name = note.name, .lag_ms = age_ms, .last_contact_ms = age_ms};
+    FollowerRow& row = rows.try_emplace(noted.id, noted).first->second;
+    if (age_ms > row.last_contact_ms) continue;
+    row.version = note.shown.version;
+    row.restore_id = note.restore_id;
+    row.last_contact_ms = age_ms;
+  }
+  for (auto& [id, row] : rows) source_.absentees().add(std::move(row));
 }
 
 void Root::forget_follower(std::string_view name_or_id, Done<void> done) {
@@ -46,8 +49,8 @@ void Root::forget_follower(std::string_view name_or_id, Done<void> done) {
     const std::string name = printable(name_or_id);
     return done(std::unexpected(Error(
         Code::kInvalid,
-        !absent.empty() ? fmt::format("several absent followers are named {}; give one of the ids {:016x}", name,
-                                      fmt::join(absent, ", "))
+        !absent.empty() ? fmt::format("several absent followers are named {}; give one of the ids {:016x}",
+                                      name, fmt::join(absent, ", "))
         : connected     ? fmt::format("follower {} is connected; stop it, and wait until it is absent", name)
                         : fmt::format("no follower has the name or id {}; see 'tidemark status'", name))));
   }

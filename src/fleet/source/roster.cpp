@@ -197,8 +197,10 @@ FollowerRow Roster::row_of(const Entry& entry, Instant now) const {
   const bool absent = row.state == NodeState::kAbsent;
   // A follower whose report is overdue may be asleep.
   if (absent || now - entry.heard > 2 * tuning.report_interval) row.lag_ms += row.last_contact_ms;
-  const Duration on_the_way = from_millis(member.round_trip_ms) + tuning.tick * std::min(row.depth, kDeepestRelay);
-  row.silent = !absent && now - entry.heard > 2 * tuning.report_interval + from_millis(member.quiet_ms) + on_the_way;
+  const Duration on_the_way =
+      from_millis(member.round_trip_ms) + tuning.tick * std::min(row.depth, kDeepestRelay);
+  row.silent =
+      !absent && now - entry.heard > 2 * tuning.report_interval + from_millis(member.quiet_ms) + on_the_way;
   if (row.silent && row.state == NodeState::kInStep) row.state = NodeState::kCatchingUp;
   if (absent) {
     row.transfer = {};

@@ -22,7 +22,9 @@ std::expected<Version, Error> Candidacy::conclude() try {
   // The new primary must know the followers that joined after this node last had the list.
   if (findings_.list.mark != known_.list.mark) {
     write_known_fleet(context_.environment.disk, context_.directory,
-                      {.list = findings_.list, .primaries = known_.primaries, .primary_heard_unix_ms = known_.primary_heard_unix_ms});
+                      {.list = findings_.list,
+                       .primaries = known_.primaries,
+                       .primary_heard_unix_ms = known_.primary_heard_unix_ms});
   }
   const auto own = held_position(follower_);
   const Kept kept = own ? Kept{own->lineage, own->version()} : Kept();

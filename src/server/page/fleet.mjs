@@ -106,7 +106,8 @@ function draw() {
   const overdue = overdueMs();
   const status = answer && asShown(answer, overdue);
   const since = new Date(answeredAt).toLocaleTimeString("en-GB");
-  const problem = overdue > 0 && `The node has not answered since ${since}${failure}. The figures below are older.`;
+  const problem =
+    overdue > 0 && `The node has not answered since ${since}${failure}. The figures below are older.`;
   document.body.classList.toggle("overdue", overdue > 0);
   const damage =
     status?.damaged_ranges && `Damaged key ranges on this node: ${count(status.damaged_ranges)}.`;
@@ -186,7 +187,8 @@ document.addEventListener("click", ({ target }) => {
   if (follower) {
     chosen.follower = follower === chosen.follower ? "" : follower;
     if (control.tagName === "I") {
-      search.value = (answer && asShown(answer, 0))?.fleet.find((row) => row.id === chosen.follower)?.name ?? "";
+      search.value =
+        (answer && asShown(answer, 0))?.fleet.find((row) => row.id === chosen.follower)?.name ?? "";
       chosen.state = chosen.branch = "";
     }
   } else {
