@@ -83,6 +83,7 @@ void GroupMember::advance() {
       serving_ = true;
       ++takeovers_;
       root_.source().membership().lead(false);
+      root_.recall_followers();
       publish_view();
     }
   }

@@ -68,6 +68,17 @@ class MemberNode final : public ReplicaNode {
       member_.revoke(name, std::move(done));
     });
   }
+  void forget_follower(const std::string& name_or_id, Done<void> done) override {
+    context().loop.post([this, name = name_or_id, done = std::move(done)]() mutable {
+      if (const auto why = member_.not_primary()) return done(std::unexpected(*why));
+      root_.forget_follower(name, std::move(done));
+    });
+  }
+  // Each member has its own addresses to dial.
+  void forget_old_primary(Done<void> done) override {
+    context().loop.post(
+        [this, done = std::move(done)]() mutable { root_.forget_old_primary(std::move(done)); });
+  }
   void switchover(const std::string& to, Done<std::string> done) override {
     context().loop.post(
         [this, to, done = std::move(done)]() mutable { member_.switchover(to, std::move(done)); });

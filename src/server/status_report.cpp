@@ -64,6 +64,7 @@ Json describe(const StoreStats& store) {
           {"unsaved_bytes", store.unsaved_bytes},
           {"held_memory_bytes", store.held_memory_bytes},
           {"held_disk_bytes", store.held_disk_bytes},
+          {"cache_spare_bytes", store.cache_spare_bytes},
           {"commit_id_bytes", store.commit_id_bytes},
           {"pages_read", store.pages_read},
           {"pages_written", store.pages_written},

@@ -147,6 +147,7 @@ StoreStats Store::stats() const {
           .checkpoints = impl_->checkpointer.completed(),
           .saved_version = impl_->checkpointer.saved_version(),
           .commit_id_bytes = impl_->ids.bytes(),
+          .cache_spare_bytes = impl_->file.records().cache().spare_bytes(),
           .log_abandoned = impl_->log_abandoned,
           .out_of_space = impl_->health.out_of_space(),
           .failure = impl_->health.failure()};

@@ -79,6 +79,7 @@ struct StoreStats {
   uint64_t checkpoints = 0;
   Version saved_version = 0;  // where recovery would begin to replay
   uint64_t commit_id_bytes = 0;
+  uint64_t cache_spare_bytes = 0;  // allocated for the cache, and not filled
   bool log_abandoned = false;
   bool out_of_space = false;  // the last attempt to write found the disk full
   std::string failure;        // why writes have stopped, if they have

@@ -10,7 +10,13 @@ FILE = "memory.csv"
 # glibc counts the free blocks in each thread's cache as live.
 EXACT_HEAP = {"GLIBC_TUNABLES": "glibc.malloc.tcache_count=0"}
 # Each has a bound of its own, and the test of resident size covers them.
-_STORE_FIGURES = ["cached_bytes", "unsaved_bytes", "held_memory_bytes", "commit_id_bytes"]
+_STORE_FIGURES = [
+    "cached_bytes",
+    "cache_spare_bytes",
+    "unsaved_bytes",
+    "held_memory_bytes",
+    "commit_id_bytes",
+]
 _HEAP_FIGURES = ["heap_live_bytes", "heap_free_bytes", "pool_live_bytes"]
 COLUMNS = ["seconds", "commits", "faults", "node", "pid", "live_bytes", *_HEAP_FIGURES, *_STORE_FIGURES]
 _LINGER_S = 16  # A source keeps a body for 15 s, and its steps and idle threads for less.

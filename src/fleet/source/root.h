@@ -26,6 +26,8 @@ class Root final : private Upstream {
   // As in Node.
   void forget_follower(std::string_view name_or_id, Done<void> done);
   void forget_old_primary(Done<void> done);
+  // Gives each follower in the list a row. Call it again on becoming a group's primary.
+  void recall_followers();
 
  private:
   void take(const Question& question) override;
@@ -44,7 +46,6 @@ class Root final : private Upstream {
   void confront(const Position& position);
   void vouch(const Challenge& challenge);
   // In root_members.cpp.
-  void recall_followers();
   void look_for_old_primary();
 
   const FleetContext& context_;

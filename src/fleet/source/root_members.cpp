@@ -11,6 +11,7 @@ void Root::recall_followers() {
   const uint64_t now_ms = context_.environment.clock.unix_micros() / 1000;
   const auto age_of = [&](uint64_t unix_ms) { return now_ms - std::min(now_ms, unix_ms); };
   const MemberList& list = source_.membership().known().list;
+  for (const uint64_t id : list.forgotten) source_.drop_row(id);
   std::map<uint64_t, FollowerRow> rows;
   for (const auto& [id, member] : list.members) {
     const LastReport& last = member.last;
@@ -27,7 +28,8 @@ void Root::recall_followers() {
   for (const FollowerNote& note : primary_.notes()) {
     if (list.forgotten.contains(note.follower_id)) continue;
     const uint64_t age_ms = age_of(note.unix_ms);
-    const FollowerRow noted{.id = note.follower_id, .name = note.name, .lag_ms = age_ms, .last_contact_ms = age_ms};
+    const FollowerRow noted{
+        .id = note.follower_id, .name = note.name, .lag_ms = age_ms, .last_contact_ms = age_ms};
     FollowerRow& row = rows.try_emplace(noted.id, noted).first->second;
     if (age_ms > row.last_contact_ms) continue;
     row.version = note.shown.version;

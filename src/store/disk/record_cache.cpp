@@ -58,6 +58,16 @@ void RecordCache::set_capacity(size_t bytes) {
   }
 }
 
+size_t RecordCache::spare_bytes() {
+  size_t bytes = 0;
+  for (Shard& shard : shards_) {
+    if (capacity_ == 0) break;
+    const std::lock_guard lock(shard.mutex);
+    bytes += shard.ring.spare_bytes();
+  }
+  return bytes;
+}
+
 size_t RecordCache::bytes() {
   size_t bytes = 0;
   for (Shard& shard : shards_) {

@@ -25,6 +25,8 @@ class RecordCache {
   void set_capacity(size_t bytes);
   [[nodiscard]] size_t capacity() const { return capacity_; }
   [[nodiscard]] size_t bytes();
+  // Allocated, and not filled.
+  [[nodiscard]] size_t spare_bytes();
 
  private:
   struct alignas(64) Shard {
