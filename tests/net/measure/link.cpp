@@ -21,7 +21,18 @@ int main(int argc, char** argv) {
   const auto pieces = static_cast<size_t>(body_bytes / kPieceBytes);
   for (size_t piece = 0; piece < pieces; ++piece) link.source().send(std::string(kPieceBytes, 'x'));
   const std::vector<std::string>& received = link.ship().received;
-  link.rig.run_until([&] { return received.size() == pieces; }, std::chrono::minutes(3));
+  // A follower can apply nothing during a stall, and may not be fast enough to make up for it.
+  double longest_stall = 0;
+  double last_arrival = 0;
+  size_t seen = 0;
+  link.rig.run_until(
+      [&] {
+        if (std::exchange(seen, received.size()) == received.size()) return seen == pieces;
+        if (last_arrival > 0) longest_stall = std::max(longest_stall, now() - last_arrival);
+        last_arrival = now();
+        return seen == pieces;
+      },
+      std::chrono::minutes(3));
   const double seconds = now() - start;
 
   const double first_step = now();
@@ -36,6 +47,6 @@ int main(int argc, char** argv) {
         return delays.count() == steps;
       },
       std::chrono::minutes(5));
-  fmt::print("{} {}: body {:.2f} s, {:.1f} Mbit/s; steps {}; {} connections\n", argv[1], argv[2], seconds,
-             body_bytes * 8 / 1e6 / seconds, delays.summary(), link.source().link->figures().connections);
+  fmt::print("{} {}: body {:.2f} s, {:.1f} Mbit/s, longest stall {:.2f} s; steps {}; {} connections\n", argv[1], argv[2], seconds,
+             body_bytes * 8 / 1e6 / seconds, longest_stall, delays.summary(), link.source().link->figures().connections);
 }
