@@ -21,16 +21,10 @@ class Gatherer::Side final : public TlsConnection::Owner {
       return true;
     }
     const auto gatherer = gatherer_.lock();
-    if (!gatherer) return false;
-    const bool room = gatherer->take(side, note);
-    // This connection has just shown that it works.
-    gatherer->ask_for_missing(requests_);
-    side.write();
-    return room;
+    return gatherer && gatherer->take(side, note);
   }
   void fill(TlsConnection& /*side*/, std::string& out) override {
     if (!std::exchange(joined_, true)) Note{Note::Kind::kJoin, id_}.append_to(out);
-    out += std::exchange(requests_, {});
   }
   void closed(TlsConnection& side, const Error& reason) override {
     const auto gatherer = gatherer_.lock();
@@ -42,7 +36,6 @@ class Gatherer::Side final : public TlsConnection::Owner {
  private:
   const std::weak_ptr<Gatherer> gatherer_;
   const uint64_t id_;
-  std::string requests_;
   bool joined_ = false;
   bool retired_ = false;
 };
@@ -57,8 +50,7 @@ bool Gatherer::take(TlsConnection& from, const Note& note) {
 void Gatherer::open_sides(const Note& invitation) {
   const auto main = main_.lock();
   if (!main || main->closed()) return;
-  auto [left, patience_ms] = ByteReader(invitation.bytes).fixed<Invitation>();
-  patience_ = std::chrono::milliseconds(patience_ms);
+  auto left = ByteReader(invitation.bytes).fixed<uint8_t>();
   for (; left > 0 && sides_.size() < kMaxSideConnections; --left) {
     const auto side = main->dial_beside(std::make_shared<Side>(weak_from_this(), invitation.number));
     side->set_meter(meter_);
@@ -67,35 +59,24 @@ void Gatherer::open_sides(const Note& invitation) {
 }
 
 bool Gatherer::take_segment(TlsConnection& from, const Note& segment) {
+  if (segment.number < next_segment_ || early_.contains(segment.number))
+    fail(Code::kCorrupt, "the peer sent a segment twice");
   if (segment.number > next_segment_) {
     if (early_.empty()) meter_->set_stalled(true);
-    if (early_.empty() || segment.number > early_.rbegin()->first)
-      leaders_.emplace_back(std::chrono::steady_clock::now(), segment.number);
-    if (early_.emplace(segment.number, segment.bytes).second) early_bytes_ += weight(segment.bytes);
-  } else if (segment.number == next_segment_) {
+    early_.emplace(segment.number, segment.bytes);
+    early_bytes_ += weight(segment.bytes);
+  } else {
     deliver(segment.bytes);
     while (const auto next = early_.extract(next_segment_)) {
       early_bytes_ -= weight(next.mapped());
       deliver(next.mapped());
     }
-    while (!leaders_.empty() && leaders_.front().second < next_segment_) leaders_.pop_front();
     meter_->set_stalled(!early_.empty());
     resume_readers();
   }
   if (!mailbox_full_ && (early_bytes_ < kMaxEarlyBytes || segment.number < next_segment_)) return true;
   paused_.emplace(segment.number, from.weak_from_this());
   return false;
-}
-
-void Gatherer::ask_for_missing(std::string& out) {
-  constexpr size_t kMaxRequestBytes = 4096;
-  const Instant overdue = std::chrono::steady_clock::now() - patience_;
-  asked_below_ = std::max(asked_below_, next_segment_);
-  for (; !leaders_.empty() && leaders_.front().first < overdue; leaders_.pop_front()) {
-    for (; asked_below_ < leaders_.front().second && out.size() < kMaxRequestBytes; ++asked_below_) {
-      if (!early_.contains(asked_below_)) Note{Note::Kind::kMissing, asked_below_}.append_to(out);
-    }
-  }
 }
 
 void Gatherer::deliver(Bytes bytes) {

@@ -27,7 +27,6 @@ class Gatherer : public std::enable_shared_from_this<Gatherer> {
 
   void open_sides(const Note& invitation);
   bool take_segment(TlsConnection& from, const Note& segment);
-  void ask_for_missing(std::string& out);
   void deliver(Bytes bytes);
   void resume_readers();
   void end_link(const Error& reason);
@@ -40,9 +39,6 @@ class Gatherer : public std::enable_shared_from_this<Gatherer> {
   std::map<uint64_t, std::string> early_;
   size_t early_bytes_ = 0;
   uint64_t next_segment_ = 0;
-  std::deque<std::pair<Instant, uint64_t>> leaders_;  // early segments that came before all later ones
-  uint64_t asked_below_ = 0;
-  Duration patience_{};
   FrameReader reader_;
   bool mailbox_full_ = false;
 };

@@ -9,18 +9,12 @@ namespace tidemark {
 
 constexpr size_t kMaxSideConnections = 47;
 
-struct Invitation {
-  uint32_t connections = 0;
-  uint32_t patience_ms = 0;  // before a segment that later ones have passed is missing
-};
-
 struct Note {
   enum class Kind : uint8_t {
     kSegment,  // of the stream of messages, numbered from 0. An empty one ends it.
-    kInvite,   // to open side connections and join them with this number. Its bytes are an Invitation.
+    kInvite,   // to open side connections, as many as its one byte says, and join them with this number
     kJoin,     // a side connection's first words
     kRetire,   // a side connection's last
-    kMissing,  // asks for a segment again, since its own connection may be waiting for a timeout
   };
 
   // Throws kCorrupt. It points into `message`.

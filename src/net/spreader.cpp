@@ -1,7 +1,5 @@
 #include "net/spreader.h"
 
-#include "fleet/context.h"
-
 namespace tidemark {
 namespace {
 
@@ -11,7 +9,6 @@ constexpr Duration kLeastRoundTrip = std::chrono::milliseconds(10);
 constexpr Duration kLongRoundTrip = std::chrono::milliseconds(400);
 constexpr size_t kFirstInvitation = 15;
 constexpr size_t kLeastPackets = 2;
-constexpr size_t kMaxRecentBytes = size_t{4} << 20;
 constexpr size_t kTlsOverhead = 22;
 // A link that carries less than this in a quiet period goes back to one connection.
 constexpr uint64_t kQuietBytes = 256 << 10;
@@ -24,10 +21,6 @@ class Spreader::Side final : public TlsConnection::Owner {
  public:
   void opened(TlsConnection& side) override { side.expect_word(); }
   bool noted(TlsConnection& side, const Note& note) override {
-    if (note.kind == Note::Kind::kMissing && spreader_) {
-      spreader_->send_again(note.number);
-      return true;
-    }
     if (note.kind != Note::Kind::kJoin || greeted_)
       fail(Code::kCorrupt, "the peer sent a note that is out of place");
     greeted_ = true;
@@ -145,12 +138,8 @@ void Spreader::fill(TlsConnection& connection, std::string& out) {
   lost_packets_ |= std::exchange(member.packets_resent, reading.packets_resent) != reading.packets_resent;
   least_round_trip_ = std::min(least_round_trip_, reading.least_round_trip);
   judge_period();
-  if (fill_with_missing(out)) return wake_one();
   if (writer_.empty()) {
-    if (std::exchange(end_is_due_, false)) {
-      Note{Note::Kind::kSegment, next_segment_}.append_to(out);
-      return remember({});
-    }
+    if (std::exchange(end_is_due_, false)) return Note{Note::Kind::kSegment, next_segment_++}.append_to(out);
     if (quiet_ && &connection != main_) {
       member.retired = true;
       std::erase(idle_, &connection);
@@ -168,36 +157,8 @@ void Spreader::fill(TlsConnection& connection, std::string& out) {
   mailbox_->count_sent(writer_.fill(bytes, size));
   bytes_in_period_ += bytes.size();
   if (!writer_.empty() && idle_.empty()) invite_if_held_back(reading, out);
-  Note{Note::Kind::kSegment, next_segment_, bytes}.append_to(out);
-  remember(std::move(bytes));
+  Note{Note::Kind::kSegment, next_segment_++, bytes}.append_to(out);
   if (!writer_.empty()) wake_one();
-}
-
-void Spreader::remember(std::string segment) {
-  const Instant now = std::chrono::steady_clock::now();
-  ++next_segment_;
-  recent_bytes_ += segment.size();
-  recent_.push_back({now, std::move(segment)});
-  for (; recent_bytes_ > kMaxRecentBytes || (now - recent_.front().at) / 8 > least_round_trip_;
-       recent_.pop_front())
-    recent_bytes_ -= recent_.front().bytes.size();
-}
-
-// One that is forgotten still comes on its own connection.
-void Spreader::send_again(uint64_t segment) {
-  const std::scoped_lock lock(mutex_);
-  if (segment >= next_segment_ || next_segment_ - segment > recent_.size()) return;
-  missing_.insert(segment);
-  wake_one();
-}
-
-bool Spreader::fill_with_missing(std::string& out) {
-  const uint64_t oldest = next_segment_ - recent_.size();
-  missing_.erase(missing_.begin(), missing_.lower_bound(oldest));
-  if (missing_.empty()) return false;
-  const uint64_t segment = missing_.extract(missing_.begin()).value();
-  Note{Note::Kind::kSegment, segment, recent_[segment - oldest].bytes}.append_to(out);
-  return true;
 }
 
 // Losses with no queue on the way are not congestion. With a queue, the link is full already.
@@ -218,10 +179,7 @@ void Spreader::invite_if_held_back(const TcpReading& reading, std::string& out) 
   lost_packets_ = quiet_ = false;
   // Three round trips for them to join, and as many to show what they can do.
   next_invitation_ = now + 6 * least_round_trip_;
-  // TCP mends most losses within this time by itself.
-  const Invitation invitation{static_cast<uint32_t>(count),
-                              static_cast<uint32_t>(to_millis(2 * least_round_trip_))};
-  Note{Note::Kind::kInvite, id_, bytes_of(invitation)}.append_to(out);
+  Note{Note::Kind::kInvite, id_, std::string(1, static_cast<char>(count))}.append_to(out);
 }
 
 void Spreader::judge_period() {

@@ -4,7 +4,6 @@
 
 #include <deque>
 #include <map>
-#include <set>
 
 #include "net/note.h"
 #include "net/tls_connection.h"
@@ -38,14 +37,6 @@ class Spreader : public std::enable_shared_from_this<Spreader> {
     bool retired = false;
   };
 
-  struct Sent {
-    Instant at;
-    std::string bytes;
-  };
-
-  void send_again(uint64_t segment);
-  bool fill_with_missing(std::string& out);
-  void remember(std::string segment);
   bool join(TlsConnection& side);
   void leave(TlsConnection& side, const Error& reason);
   void wake_one();
@@ -62,9 +53,6 @@ class Spreader : public std::enable_shared_from_this<Spreader> {
   std::deque<const TlsConnection*> idle_;
   FrameWriter writer_;
   uint64_t next_segment_ = 0;
-  std::deque<Sent> recent_;  // the last segments
-  size_t recent_bytes_ = 0;
-  std::set<uint64_t> missing_;
   size_t invited_ = 0;                           // and not yet joined
   Duration least_round_trip_ = Duration::max();  // a connection that began behind a queue cannot know it
   Instant next_invitation_;
