@@ -1,7 +1,6 @@
 #include "store/checkpointer.h"
 
 #include "page/page_image.h"
-#include "store/tree/inspector.h"
 
 namespace tidemark {
 namespace {
@@ -12,6 +11,8 @@ constexpr double kFillWhenDue = 4.0 / 7;
 constexpr uint64_t kMostStepBytes = 2 << 20;
 constexpr uint64_t kBytesPerSync = 256 << 10;
 constexpr size_t kPagesPerCleaning = 256;
+// A small tree is counted again before its header is written.
+constexpr size_t kPagesRecountedAtOnce = 1024;
 
 }  // namespace
 
@@ -80,10 +81,19 @@ void Checkpointer::step() {
 }
 
 bool Checkpointer::clean() {
-  if (parts_.health.failed() || parts_.health.out_of_space()) return false;
-  if (review_due_ && !run_) {
-    const bool tight = parts_.environment.disk.free_bytes(parts_.directory) < manifest_.used.bytes() / 4;
-    cleaner_.review(manifest_.used, pass_saved_, tight);
+  if (parts_.health.failed() || parts_.health.out_of_space()) {
+    recount_.reset();  // It keeps a snapshot.
+    return false;
+  }
+  if (recount_ && !recount_->done()) go_on_counting(kPagesPerCleaning);
+  return move_pages() || (recount_ && !recount_->done());
+}
+
+bool Checkpointer::move_pages() {
+  // A pass sees what a page needs only once the tip points to its stored copy.
+  if (review_due_ && !running()) {
+    cleaner_.review(manifest_.used, pass_saved_,
+                    parts_.environment.disk.free_bytes(parts_.directory) + parts_.file.space().spare_bytes());
     review_due_ = false;
   }
   const auto checkpoint_pages =
@@ -152,6 +162,7 @@ void Checkpointer::finish() {
     const auto lock = parts_.tip.lock();
     parts_.tip.end_checkpoint(tree, retired);
   }
+  if (recount_) recount_->hold(tree.snapshot);
   saved_changes_ = run_->changes;
   pass_saved_ = run_->after_a_pass;
   run_.reset();
@@ -167,10 +178,15 @@ std::vector<RetiredSegment> Checkpointer::replace_manifest(Manifest next, const 
   ++next.sequence;
   next.used.add(added);
   const bool all_removed = next.used.remove(dropped.use);
-  next.leaked |= dropped.leaked || !all_removed;
+  if (dropped.leaked || !all_removed) next.leaked = leaked_since_recount_ = true;
   next.dictionaries = parts_.file.records().codec().dictionaries();
   if (next.leaked) recount(next, hurried);
-  write_manifest(parts_.environment.disk, parts_.health, parts_.directory, next);
+  try {
+    write_manifest(parts_.environment.disk, parts_.health, parts_.directory, next);
+  } catch (const Error&) {
+    recount_.reset();
+    throw;
+  }
   manifest_ = std::move(next);
   parts_.file.note_saved(manifest_.used);
   sink_.hand_over(manifest_.used);
@@ -185,12 +201,24 @@ std::vector<RetiredSegment> Checkpointer::replace_manifest(Manifest next, const 
 // Finds the space that damage had hidden, once the whole tree can be walked again.
 void Checkpointer::recount(Manifest& next, bool hurried) {
   const Instant now = parts_.environment.clock.now();
-  if (!hurried && now < next_recount_) return;
+  if (!recount_ && (hurried || now >= next_recount_)) {
+    recount_.emplace(parts_.file, next.root, next.used);
+    recount_begun_ = now;
+    leaked_since_recount_ = false;
+    go_on_counting(kPagesRecountedAtOnce);
+  }
+  if (!recount_ || !recount_->done()) return;
+  next.leaked = !recount_->correct(next.used) || leaked_since_recount_;
+  recount_.reset();
+}
+
+void Checkpointer::go_on_counting(size_t pages) {
   try {
-    next.used = count_use(parts_.file, next.root);
-    next.leaked = false;
+    recount_->step(pages);
   } catch (const Error&) {
-    next_recount_ = now + 20 * (parts_.environment.clock.now() - now);
+    recount_.reset();
+    const Instant now = parts_.environment.clock.now();
+    next_recount_ = now + 20 * (now - recount_begun_);
   }
 }
 
@@ -211,6 +239,7 @@ void Checkpointer::adopt_staged(const Target& target, const SegmentUse& added, c
     parts_.ids.clear(target.label.version);
   }
   parts_.tip.advance_saved(target.root, target.label, retired);
+  if (recount_) recount_->hold(parts_.tip.snapshot());
   saved_changes_ = parts_.tip.changes();
   last_begun_ = parts_.environment.clock.now();
 }

@@ -5,6 +5,7 @@
 #include "store/checkpoint_run.h"
 #include "store/cleaner.h"
 #include "store/commit_ids.h"
+#include "store/recount.h"
 #include "store/store.h"
 #include "store/tip.h"
 
@@ -28,12 +29,12 @@ class Checkpointer {
   [[nodiscard]] bool running() const { return run_ || settling_; }
   [[nodiscard]] bool has_work() const {
     return running() || parts_.tip.changes() != saved_changes_ || parts_.tip.unsaved_pages() != 0 ||
-           cleaner_.copied().use.pages() != 0;
+           cleaner_.copied().use.pages() != 0 || cleaner_.copied().segments.size() != 0;
   }
   [[nodiscard]] bool due() const;
   // Begins a checkpoint, or goes on with one. Can be repeated after kNoSpace.
   void step();
-  // Takes a step of the cleaner, if one is due. It moves the tip, so there may be no staged tree.
+  // Takes a step of the cleaner and of a recount, if due. It moves the tip, so there may be no staged tree.
   bool clean();
   // Makes a staged tree the header's and the tip's. Nothing may be unsaved. All commit ids are forgotten,
   // unless the tree is on the log's own history and `lost_ids` is the newest version whose id is missing.
@@ -83,6 +84,8 @@ class Checkpointer {
   std::vector<RetiredSegment> replace_manifest(Manifest next, const SegmentUse& added,
                                                const DroppedRecords& dropped, bool hurried);
   void recount(Manifest& next, bool hurried);
+  void go_on_counting(size_t pages);
+  bool move_pages();
 
   Parts parts_;
   Manifest manifest_;
@@ -95,6 +98,9 @@ class Checkpointer {
   uint64_t saved_changes_ = 0;
   uint64_t last_segments_written_ = 0;
   Instant last_begun_;
+  std::optional<Recount> recount_;
+  bool leaked_since_recount_ = false;
+  Instant recount_begun_;
   Instant next_recount_;
   std::atomic<double> allowed_fill_ = 1;
   std::atomic<bool> hurried_ = false;

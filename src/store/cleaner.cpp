@@ -16,16 +16,18 @@ constexpr double kFullestVictim = 0.8;
 constexpr uint64_t kCostPerRecord = 100;
 // A leaf is cold once it has not changed for this many commits for each page of the tree.
 constexpr uint64_t kColdCommitsPerPage = 4;
+// By then the damage that kept a segment from being emptied may have been repaired.
+constexpr uint64_t kReviewsWhileStuck = 256;
 
 // Bare pages count as if they were compressed, so that they soon are.
 uint64_t needed_bytes(const SegmentUse::Entry& entry) { return entry.bare ? entry.bytes / 4 : entry.bytes; }
 
 }  // namespace
 
-void Cleaner::review(const SegmentUse& used, bool pass_saved, bool tight) {
+void Cleaner::review(const SegmentUse& used, bool pass_saved, uint64_t room_bytes) {
   moved_at_review_ = pages_moved_;
   victims_.keep_only(used.segments());
-  stuck_.keep_only(used.segments());
+  stuck_.keep_only(++reviews_ % kReviewsWhileStuck == 0 ? SegmentSet() : used.segments());
   if (victims_.size() == 0) walking_ = false;
   if (!walking_ && pass_saved) stuck_.insert(std::exchange(victims_, {}));
 
@@ -42,14 +44,20 @@ void Cleaner::review(const SegmentUse& used, bool pass_saved, bool tight) {
   // Pages that do not compress should take little more room than they would bare.
   const double saved =
       static_cast<double>(used.pages() * file_.geometry().page_size) / static_cast<double>(needed + 1) - 1;
+  const bool tight = room_bytes < used.bytes() / 4;
   const double share = tight ? kLeastWaste : std::clamp(saved, kLeastWaste, kUsualWaste);
   const auto allowed =
       static_cast<uint64_t>(share * static_cast<double>(needed)) + kIgnoredSegments * segment_bytes;
   pressed_ = waste > allowed + allowed / 4;
-  if (victims_.size() == 0 && waste > allowed) choose_victims(used, candidates, waste - allowed * 3 / 4);
+  if (victims_.size() != 0 || waste <= allowed) return;
+  // A pass leaves some waste of its own, so an idle store could go on for ever.
+  if (tip_.changes() == changes_at_pass_ && waste >= waste_at_pass_) return;
+  choose_victims(used, candidates, waste - allowed * 3 / 4, room_bytes);
+  if (walking_) std::tie(changes_at_pass_, waste_at_pass_) = std::pair(tip_.changes(), waste);
 }
 
-void Cleaner::choose_victims(const SegmentUse& used, const SegmentSet& candidates, uint64_t wanted_bytes) {
+void Cleaner::choose_victims(const SegmentUse& used, const SegmentSet& candidates, uint64_t wanted_bytes,
+                             uint64_t room_bytes) {
   const auto segment_bytes = static_cast<double>(file_.layout().segment_bytes());
   std::vector<std::pair<double, Segment>> by_cost;
   candidates.for_each([&](Segment segment) {
@@ -60,7 +68,16 @@ void Cleaner::choose_victims(const SegmentUse& used, const SegmentSet& candidate
   });
   std::ranges::sort(by_cost);
   oldest_birth_ = kVersionLimit;
+  // A segment's pages lie all over the tree, so it is free only when the pass ends. Until then they are on
+  // the disk twice.
+  uint64_t budget =
+      std::min(room_bytes, used.bytes() + 4 * kIgnoredSegments * file_.layout().segment_bytes()) / 4;
   for (const auto& [cost, segment] : by_cost) {
+    // A page may be written whole, even if the segment holds only a patch of it.
+    const uint64_t moved =
+        std::max(used[segment].bytes, used[segment].records * (used.bytes() / used.pages()));
+    if (moved > budget) continue;
+    budget -= moved;
     victims_.insert(segment);
     oldest_birth_ = std::min(oldest_birth_, used[segment].oldest_birth);
     const uint64_t gained = file_.layout().segment_bytes() - needed_bytes(used[segment]);

@@ -13,8 +13,8 @@ class Cleaner {
   Cleaner(PageFile& file, Tip& tip) : file_(file), tip_(tip), copied_(file.geometry()) {}
 
   // Call between checkpoints. `pass_saved` says that the header is of a tree from after the last pass. Begins
-  // another if there is too much waste, which with `tight` is less than usual.
-  void review(const SegmentUse& used, bool pass_saved, bool tight);
+  // another if there is too much waste, which is less than usual if the disk has little room.
+  void review(const SegmentUse& used, bool pass_saved, uint64_t room_bytes);
   [[nodiscard]] bool walking() const { return walking_; }
   // Whether it has a step to take before the next review. It adds only a share to a checkpoint of this size,
   // unless there is far too much waste and nobody else needs the room.
@@ -30,7 +30,8 @@ class Cleaner {
 
  private:
   void close_sink();
-  void choose_victims(const SegmentUse& used, const SegmentSet& candidates, uint64_t wanted_bytes);
+  void choose_victims(const SegmentUse& used, const SegmentSet& candidates, uint64_t wanted_bytes,
+                      uint64_t room_bytes);
 
   PageFile& file_;
   Tip& tip_;
@@ -42,6 +43,9 @@ class Cleaner {
   bool walking_ = false;
   bool pressed_ = false;
   std::string from_;
+  uint64_t changes_at_pass_ = 0;  // when the last one began
+  uint64_t waste_at_pass_ = UINT64_MAX;
+  uint64_t reviews_ = 0;
   uint64_t moved_at_review_ = 0;
   std::atomic<uint64_t> pages_moved_ = 0;
 };

@@ -73,7 +73,11 @@ void StagedTree::read_note(uint32_t format, ByteReader& reader) {
       format == 1 ? SegmentUse::of_bare_pages(bare_pages_, geometry()) : SegmentUse::read(reader, geometry());
   if (format != 1) home_.file.records().codec().learn(read_dictionaries(reader));
   progress_ = reader.rest();
-  home_.file.space().take_all(inherited_.segments());
+  shared_ = inherited_.segments();
+  shared_.keep_only(home_.saved.segments());
+  SegmentSet own = inherited_.segments();
+  own.erase(shared_);
+  home_.file.space().take_all(own);
 }
 
 void StagedTree::write_note(Bytes progress) {
@@ -216,13 +220,13 @@ Ref StagedTree::move_out_of(const SegmentSet& segments, const Ref& ref) {
   return moves ? Ref{ref.birth, ref.hash, sink_->add_whole(*copy, ref.birth)} : ref;
 }
 
-void StagedTree::release(const SegmentSet& segments) {
+void StagedTree::release(SegmentSet segments) {
+  segments.erase(shared_);
   segments.for_each([&](Segment segment) {
     if (home_.saved[segment].records == 0) home_.file.space().release(segment);
   });
-  SegmentSet in_header = segments;
-  in_header.keep_only(home_.saved.segments());
-  home_.file.space().settle(in_header);
+  segments.keep_only(home_.saved.segments());
+  home_.file.space().settle(segments);
 }
 
 StagedTree::Completion StagedTree::complete(const Ref& root) {

@@ -75,7 +75,7 @@ class StagedTree final : public Staging, private PageSource {
   void give_back(const SegmentSet& unused, const Reached& kept);
   void write_out(const Ref& ref) const;
   void write_note(Bytes progress);
-  void release(const SegmentSet& segments);
+  void release(SegmentSet segments);
   [[nodiscard]] PageHandle load(const Ref& ref, Access access) const override;
   void prefetch(const Ref& ref) const override;
   [[nodiscard]] Geometry geometry() const override { return home_.file.geometry(); }
@@ -85,6 +85,7 @@ class StagedTree final : public Staging, private PageSource {
   Generation made_;
   SegmentUse inherited_;   // what was written before this sink was made
   SegmentSet bare_pages_;  // by their index, the pages that 0.1.0 staged between the base's
+  SegmentSet shared_;      // those that hold both, which a reader of the base may need for longer
   std::unique_ptr<PageSink> sink_;
   TreeBuilder builder_;
   std::string progress_;

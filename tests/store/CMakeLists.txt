@@ -1,4 +1,5 @@
 tidemark_test(store tidemark_store tidemark_test_support)
+target_compile_definitions(store_test PRIVATE TIDEMARK_GOLDEN="${PROJECT_SOURCE_DIR}/tests/golden")
 
 add_executable(start_measure EXCLUDE_FROM_ALL measure/start.cpp)
 target_link_libraries(start_measure PRIVATE tidemark_store tidemark_test_support tidemark_workload)

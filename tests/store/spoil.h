@@ -23,7 +23,7 @@ inline void spoil_page(SimDisk& disk, const Path& directory, const Snapshot& sna
   const Ref ref = page_of(snapshot, key, level);
   ASSERT_EQ(ref.unsaved(), nullptr);
   for (unsigned copy = 0; copy < ref.copies(); ++copy)
-    disk.ruin(directory / "data", byte_of(ref, snapshot.pages().geometry(), copy));
+    disk.rot(directory / "data", byte_of(ref, snapshot.pages().geometry(), copy));
 }
 
 // The file of the log that holds these bytes, and where.

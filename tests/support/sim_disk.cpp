@@ -54,10 +54,10 @@ class SimDisk::Handle final : public File {
     content().evict();
   }
 
-  // About half of the file counts as being in memory.
+  // Unless all of it does, about half of the file counts as being in memory.
   bool read_if_in_memory(uint64_t offset, std::span<char> into) override {
     const std::scoped_lock lock(disk_.mutex_);
-    if (disk_.halted_ || !inode_ || std::popcount(offset) % 2 == 0) return false;
+    if (disk_.halted_ || !inode_ || (!disk_.all_in_memory_ && std::popcount(offset) % 2 == 0)) return false;
     const Bytes bytes = content().cached();
     return offset < bytes.size() && bytes.copy(into.data(), into.size(), offset) == into.size();
   }

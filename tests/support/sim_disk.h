@@ -80,6 +80,8 @@ class SimDisk final : public Disk {
   // Operations other than reads, so far.
   [[nodiscard]] uint64_t changes() const;
 
+  // No read has to wait, as on a machine with memory to spare.
+  void keep_all_in_memory() { all_in_memory_ = true; }
   // Reads now see what is really stored.
   void evict_cache();
   // Inverts some bits of one stored byte.
@@ -140,6 +142,7 @@ class SimDisk final : public Disk {
   uint64_t largest_file_ = uint64_t{4} << 30;
   uint64_t changes_ = 0;
   bool halted_ = false;
+  bool all_in_memory_ = false;
 };
 
 }  // namespace tidemark

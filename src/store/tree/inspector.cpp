@@ -72,13 +72,6 @@ Ref graft_below(Draft& draft, const Ref& ref, const KeyRange& range, const Damag
   return draft.add_page(page->level(), cells, ref.birth);
 }
 
-void count_below(PageFile& file, const Ref& ref, SegmentUse& use) {
-  file.count(ref, use);
-  if (ref.childless()) return;
-  const PageHandle page = file.load(ref, Access::kOnce);
-  for (size_t i = 0; i < page->ref_count(); ++i) count_below(file, page->ref(i), use);
-}
-
 }  // namespace
 
 Inspection inspect(PageFile& file, const Snapshot& snapshot, Bytes from, size_t pages) {
@@ -90,12 +83,6 @@ Inspection inspect(PageFile& file, const Snapshot& snapshot, Bytes from, size_t 
 Ref graft_subtree(Draft& draft, const Damage& damage, const Ref& replacement) {
   if (hash_of(replacement) != damage.hash) fail(Code::kCorrupt, "the page offered is not the damaged one");
   return graft_below(draft, draft.base().root(), {}, damage, replacement);
-}
-
-SegmentUse count_use(PageFile& file, const Ref& root) {
-  SegmentUse use(file.geometry());
-  count_below(file, root, use);
-  return use;
 }
 
 }  // namespace tidemark

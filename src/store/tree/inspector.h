@@ -17,7 +17,4 @@ Inspection inspect(PageFile& file, const Snapshot& snapshot, Bytes from, size_t 
 // A root equal to the base's in every hashed byte, with `replacement` in the damaged page's place.
 Ref graft_subtree(Draft& draft, const Damage& damage, const Ref& replacement);
 
-// What a saved tree needs. Throws kCorrupt if damage hides some of it.
-SegmentUse count_use(PageFile& file, const Ref& root);
-
 }  // namespace tidemark

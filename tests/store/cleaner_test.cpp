@@ -1,0 +1,169 @@
+#include "store/churn.h"
+
+namespace tidemark {
+namespace {
+
+void churn_and_clean(ChurnedStore& store) {
+  store.churn(25);
+  while (store->maintain()) {
+  }
+}
+
+TEST(Cleaner, KeepsTheFileBoundedUnderLongChurn) {
+  ChurnedStore store(1, 3000);
+  const uint64_t one_copy = data_bytes(store);
+  for (int round = 0; round < 1500; ++round) {
+    churn_and_clean(store);
+    ASSERT_LT(data_bytes(store), 1.9 * one_copy) << "in round " << round;
+  }
+  EXPECT_GT(store->stats().pages_moved, 0);
+  store.expect_whole();
+  store.crash();
+  store.expect_whole();
+}
+
+TEST(Cleaner, AnOldReaderKeepsNoMoreThanTheFileThatItBeganWith) {
+  ChurnedStore store(1, 3000);
+  uint64_t usual = 0;
+  for (int round = 0; round < 300; ++round) {
+    churn_and_clean(store);
+    usual = std::max(usual, data_bytes(store));
+  }
+  SnapshotPtr reader = store->current();
+  const Model read = store.model;
+  const uint64_t at_first = data_bytes(store);
+  for (int round = 0; round < 1000; ++round) {
+    churn_and_clean(store);
+    ASSERT_LT(data_bytes(store), at_first + 1.1 * usual) << "in round " << round;
+  }
+  for (const auto& [key, value] : read) ASSERT_EQ(reader->get(key, Access::kFromDisk), value);
+  reader.reset();
+  run_until_quiet(store);
+  EXPECT_LT(data_bytes(store), usual);
+  EXPECT_EQ(store->stats().held_disk_bytes, 0);
+  store.expect_whole();
+}
+
+// The pages of the checkpoint before a pass are still in memory, and may be patches on what it empties.
+TEST(Cleaner, LeavesNothingThatARestartWouldFind) {
+  ChurnedStore store(1, 3000);
+  store.options.cache_bytes = 4 << 20;
+  store.open();
+  for (int round = 0; round < 60; ++round) store.churn(25);
+  run_until_quiet(store);
+  for (int i = 0; i < 3000; i += 30) store.touch(i);
+  Commit purge;
+  for (int i = 0; i < 3000; i += 30) purge.erase_range(TestStore::key(i + 6), TestStore::key(i + 27));
+  store.commit(purge);
+  run_until_quiet(store);
+  const uint64_t at_rest = data_bytes(store);
+  store.open();
+  run_until_quiet(store);
+  EXPECT_GT(data_bytes(store), 0.9 * at_rest);
+}
+
+TEST(Cleaner, NeverFillsTheDisk) {
+  ChurnedStore store(1, 3000);
+  for (int round = 0; round < 100; ++round) store.churn(25);
+  const uint64_t before = data_bytes(store);
+  store.world.disk.set_capacity(store.world.disk.bytes_in_use() + before / 30);
+  run_until_quiet(store, [&] { ASSERT_FALSE(store->stats().out_of_space); });
+  EXPECT_LT(data_bytes(store), 0.6 * before);
+  store.expect_whole();
+}
+
+TEST(Cleaner, GoesOnWhenADiskThatFilledUnderItHasRoomAgain) {
+  for (int steps = 1; steps < 40; ++steps) {
+    ChurnedStore store(1, 600);
+    for (int round = 0; round < 40; ++round) store.churn(10);
+    const uint64_t before = data_bytes(store);
+    for (int step = 0; step < steps; ++step) store->maintain();
+    store.world.disk.set_fault_hook([](const DiskOperation& operation) {
+      return operation.kind == DiskOperation::Kind::kWrite ? DiskFault::kFull : DiskFault::kNone;
+    });
+    run_until_quiet(store);
+    store.world.disk.set_fault_hook({});
+    run_until_quiet(store);
+    ASSERT_FALSE(store->stats().out_of_space) << steps;
+    ASSERT_LT(data_bytes(store), 0.7 * before) << steps;
+    store.expect_whole();
+  }
+}
+
+// With pages this small, a pass leaves as much waste as the cleaner allows.
+TEST(Cleaner, ComesToRestWhenPassesGainNothing) {
+  ChurnedStore store(1, 30'000);
+  for (int round = 0; round < 30; ++round) store.churn(20);
+  run_until_quiet(store);
+  store.expect_whole();
+}
+
+TEST(Cleaner, LosesNothingWhereverThePowerFails) {
+  ChurnedStore origin(1, 600);
+  for (int round = 0; round < 40; ++round) origin.churn(10);
+  const uint64_t before = data_bytes(origin);
+  const Digest root = origin->current()->root_hash();
+  uint64_t changes = 0;
+  for (bool crashed = true; crashed && !HasFailure(); ++changes) {
+    SCOPED_TRACE(fmt::format("a crash after {} changes", changes));
+    TestStore store(changes);
+    store.world.disk.restart();
+    store.world.disk.copy_tree(origin.world.disk, "/db", "/db");
+    store.open();
+    store.world.disk.fault_after(changes, DiskFault::kHalt);
+    run_until_quiet(store);
+    crashed = store.world.disk.halted();
+    store.crash();
+    EXPECT_EQ(store->current()->root_hash(), root);
+    store.expect_sound();
+    run_until_quiet(store);
+    EXPECT_LT(data_bytes(store), 0.7 * before);
+    store.expect_sound();
+  }
+  EXPECT_GT(changes, 40);
+}
+
+TEST(Cleaner, GoesRoundADamagedPageAndReportsIt) {
+  ChurnedStore store(1, 3000);
+  for (int round = 0; round < 100; ++round) store.churn(25);
+  const uint64_t before = data_bytes(store);
+  for (int i = 0; i < 3000; i += 600)
+    spoil_page(store.world.disk, "/db", *store->current(), TestStore::key(i));
+  store.crash();
+  run_until_quiet(store);
+  EXPECT_LT(data_bytes(store), 0.7 * before);
+  EXPECT_FALSE(store->damage().empty());
+  EXPECT_EQ(store->current()->get(TestStore::key(300)), store.model[TestStore::key(300)]);
+}
+
+// A patch names the record that it builds on, so when one rots, only a count of the whole tree finds that.
+TEST(Recount, FindsWhatARottenPatchHidAndHoldsUpNoCheckpoint) {
+  const auto tree_bytes_after_a_purge = [](bool rot) {
+    ChurnedStore store(1, 60'000);
+    store.touch(50'007);
+    store->checkpoint();
+    EXPECT_TRUE(page_of(*store->current(), TestStore::key(50'007)).patch());
+    if (rot) spoil_page(store.world.disk, "/db", *store->current(), TestStore::key(50'007));
+    store.open();
+    Commit purge;
+    purge.erase_range(TestStore::key(49'900), TestStore::key(50'100));
+    store.commit(purge);
+    const uint64_t read_before = store->stats().pages_read;
+    store->checkpoint();
+    EXPECT_LT(store->stats().pages_read - read_before, store->stats().tree_bytes / 512 / 40);
+
+    for (int round = 0; round < 50; ++round) {
+      store->maintain();
+      for (int i = 0; i < 20; ++i) store.touch(1000 * round + 8 * i);
+      store->checkpoint();
+    }
+    store.expect_sound();
+    run_until_quiet(store);
+    EXPECT_EQ(store->stats().held_disk_bytes, 0);
+    return store->stats().tree_bytes;
+  };
+  EXPECT_EQ(tree_bytes_after_a_purge(true), tree_bytes_after_a_purge(false));
+}
+
+}  // namespace
+}  // namespace tidemark

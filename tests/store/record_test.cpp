@@ -1,0 +1,187 @@
+// Pages as the data file holds them: whole, as patches, and with dictionaries.
+#include "store/disk/record.h"
+
+#include "store/churn.h"
+#include "store/disk/manifest.h"
+
+namespace tidemark {
+namespace {
+
+Ref leaf_of(TestStore& store, int key) { return page_of(*store->current(), TestStore::key(key)); }
+
+std::vector<std::string> saved_dictionaries(TestStore& store) {
+  Health health;
+  return recover_manifest(store.world.disk, health, "/db").dictionaries;
+}
+
+// Alike enough for a dictionary, and too varied for one small page to compress by itself.
+std::string phrase(SeededRandom& random, char kind = 'a') {
+  SeededRandom words(random.below(12) + 100 * static_cast<uint64_t>(kind));
+  return words.bytes(50) + random.bytes(2);
+}
+
+TEST(Record, IsSealedToItsPlaceAndToEveryByte) {
+  const std::string flat = SeededRandom(1).bytes(400);
+  std::string record = patch_record(77, flat, flat + "more", 100).value();
+  seal_record(record, 1000);
+  EXPECT_TRUE(is_sealed(record, 1000));
+  EXPECT_FALSE(is_sealed(record, 1001));
+  for (size_t at = 0; at < record.size(); ++at) {
+    std::string other = record;
+    other[at] ^= 1;
+    EXPECT_FALSE(is_sealed(other, 1000));
+    EXPECT_FALSE(is_sealed(Bytes(record).substr(0, at), 1000));
+  }
+  EXPECT_EQ(earlier_record(record), 77);
+  std::string patched;
+  expand_patch(record, flat, patched);
+  EXPECT_EQ(patched, flat + "more");
+  EXPECT_EQ(code_thrown_by([&] { expand_patch(record, flat.substr(0, 100), patched); }), Code::kCorrupt);
+}
+
+TEST(Record, OfAnyPageSizeTakesLittleIfItCompressesAndNoMoreThanAPageIfNot) {
+  for (uint32_t page_size = 512; page_size <= Geometry::kLargestPage; page_size *= 2) {
+    for (const bool noise : {false, true}) {
+      TestStore store(1, {page_size});
+      Model model;
+      Commit all;
+      for (int i = 0; i < 2000; ++i) {
+        const size_t size = i % 500 == 0 ? 5 * page_size : 100;
+        all.put(TestStore::key(i),
+                model[TestStore::key(i)] = noise ? store.world.random.bytes(size) : std::string(size, 'v'));
+      }
+      store.commit(all);
+      store->checkpoint();
+      EXPECT_LE(store->stats().used_bytes, store->stats().tree_bytes / (noise ? 1 : 3)) << page_size;
+      store.crash();
+      EXPECT_TRUE(contents(*store->current()) == model);
+      store.expect_sound();
+    }
+  }
+}
+
+TEST(Patch, StoresASmallChangeAndNeverMakesALongChain) {
+  ChurnedStore store(1, 300);
+  const uint64_t whole = FileLayout({512}).extent(leaf_of(store, 100).where).size;
+  store.touch(100);
+  store->checkpoint();
+  ASSERT_TRUE(leaf_of(store, 100).patch());
+  EXPECT_LT(FileLayout({512}).extent(leaf_of(store, 100).where).size, whole / 5);
+
+  int reads = 0;
+  store.world.disk.set_fault_hook([&](const DiskOperation& operation) {
+    reads += operation.kind == DiskOperation::Kind::kRead ? 1 : 0;
+    return DiskFault::kNone;
+  });
+  for (int round = 0; round < 200; ++round) {
+    store.touch(98 + round % 5);
+    store->checkpoint();
+    const Ref leaf = leaf_of(store, 100);
+    reads = 0;
+    static_cast<void>(store->current()->pages().load(leaf, Access::kFromDisk));
+    ASSERT_LE(reads, 4);
+  }
+  store.crash();
+  store.expect_whole();
+}
+
+TEST(Patch, KeepsItsEarlierRecordForAnOldReader) {
+  ChurnedStore store(1, 300);
+  store.touch(100);
+  store->checkpoint();
+  ASSERT_TRUE(leaf_of(store, 100).patch());
+  const SnapshotPtr reader = store->current();
+  const Model read = store.model;
+  for (const char letter : {'a', 'b', 'c'}) {
+    store.fill(300, std::string(60, letter));
+    run_until_quiet(store);
+  }
+  for (const auto& [key, value] : read) ASSERT_EQ(reader->get(key, Access::kFromDisk), value);
+}
+
+TEST(Patch, IsDamagedWithItsEarlierRecord) {
+  ChurnedStore store(1, 300);
+  const Ref earlier = leaf_of(store, 100);
+  store.touch(100);
+  store->checkpoint();
+  ASSERT_TRUE(leaf_of(store, 100).patch());
+  store.world.disk.rot("/db/data", byte_of(earlier));
+  store.crash();
+  EXPECT_EQ(code_thrown_by([&] { return store->current()->get(TestStore::key(100)); }), Code::kCorrupt);
+  EXPECT_EQ(store->current()->get(TestStore::key(200)), store.model[TestStore::key(200)]);
+  EXPECT_EQ(store->damage().size(), 1);
+}
+
+TEST(Patch, IsNotBuiltOnARecordThatHasRotted) {
+  ChurnedStore store(1, 300);
+  spoil_page(store.world.disk, "/db", *store->current(), TestStore::key(100));
+  store.touch(100);
+  store->checkpoint();
+  store.crash();
+  store.expect_whole();
+}
+
+TEST(Patch, IsNotBuiltOnACachedRecordThatTheScrubHasFoundRotten) {
+  ChurnedStore store(1, 6000);
+  const Ref earlier = leaf_of(store, 100);
+  store.touch(100);
+  store->checkpoint();
+  ASSERT_TRUE(leaf_of(store, 100).patch());
+  store.world.disk.rot("/db/data", byte_of(earlier));
+  store->scrub(1000);
+  store.touch(100);
+  store->checkpoint();
+  store.crash();
+  store.expect_whole();
+}
+
+TEST(Dictionary, IsTrainedForEachKindOfKeyAndOutlivesAPowerLoss) {
+  TestStore store;
+  Model model;
+  for (const char kind : {'a', 'b'}) {
+    Commit all;
+    for (int i = 0; i < 8000; ++i)
+      all.put(kind + TestStore::key(i), model[kind + TestStore::key(i)] = phrase(store.world.random, kind));
+    store.commit(all);
+    store->checkpoint();
+    store.crash();
+  }
+  EXPECT_EQ(saved_dictionaries(store).size(), 2);
+  EXPECT_LT(store->stats().used_bytes, 0.5 * store->stats().tree_bytes);
+  EXPECT_TRUE(contents(*store->current()) == model);
+  store.expect_sound();
+}
+
+TEST(Dictionary, IsNotKeptForNoise) {
+  TestStore store(1, Geometry{});
+  Commit all;
+  for (int i = 0; i < 2000; ++i) all.put(TestStore::key(i), store.world.random.bytes(900));
+  store.commit(all);
+  store->checkpoint();
+  EXPECT_TRUE(saved_dictionaries(store).empty());
+}
+
+TEST(Dictionary, ThatOnlyStagedPagesUseIsKeptWithThem) {
+  TestStore store;
+  std::vector<std::string> values;
+  const auto add_leaf = [&](Staging& staging) {
+    values = {phrase(store.world.random), phrase(store.world.random)};
+    return staging.add_page(0,
+                            Cells{{.key = {"a", ""}, .value = values[0], .stamp = 2},
+                                  {.key = {"b", ""}, .value = values[1], .stamp = 2}},
+                            2);
+  };
+  Ref last;
+  for (int i = 0; i < 400; ++i) last = add_leaf(store->stage());
+  ASSERT_LT(FileLayout({512}).extent(last.where).size, 100);
+  store->stage().save("progress");
+  ASSERT_TRUE(saved_dictionaries(store).empty());
+  store.crash();
+  store->finish_staging({last, {.version = 2}});
+  store.crash();
+  EXPECT_EQ(contents(*store->current()), (Model{{"a", values[0]}, {"b", values[1]}}));
+  store.expect_sound();
+}
+
+}  // namespace
+}  // namespace tidemark
