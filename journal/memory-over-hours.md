@@ -194,3 +194,21 @@ commits/s (seeds 9850 to 9855), with no breach in 364 million commits. These are
 The pool no longer climbs, and three nodes look level. The relays do not yet, though neither their pool nor their least heap shows a trend.
 A relay's heap swings between 6 and 45 MB with the steps that it keeps and encodes. It reaches its floor only when it is cut off just before a
 trim, so one period's floor varies by about 3.5 MB. With that much noise, a level fleet would fail the test in roughly half of its runs.
+
+## Judging live bytes
+
+The test of the lowest resident size was replaced (558df76). The clients now rest until every node has saved its pages, and the test takes
+what the heap and the pool have in use, less the cache and the commit IDs. That is 3 to 5 MB. Its limit is 1.5 MB an hour.
+
+Runs of three nodes, three minutes and about 135,000 commits each stood for two hours, on a busy machine. They ran once before the record cache
+became rings, and once after. The figures are MB an hour, against commits.
+
+| Runs | Before | After |
+|---|---|---|
+| A planted leak of 3 MB an hour, on each node | 2.9 to 4.0: all fail | 3.2 to 3.4: all fail |
+| No leak, 29 of the 30 nodes of seeds 1 to 10 | under 1 | -0.13 to 0.74 |
+| No leak, the follower of seed 7 | 2.15: **fails** | 2.00: **fails** |
+
+That follower gains 3.5 MB in one step and keeps it, at the same point both times, so this is no noise. In the first run the cache grew by a megabyte
+at that point too. The guess is a buffer that keeps the size of the largest value, which a real soak's warm-up would cover. It has not been traced,
+and the limits were left as they were. No full soak has run under this test, so the allowances for resident size come from the older soaks above.
