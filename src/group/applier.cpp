@@ -11,7 +11,15 @@ constexpr size_t kLeastBatchEdits = 256;
 constexpr size_t kUsualPageBytes = 4096;
 constexpr size_t kMostEntriesAtOnce = 64;
 constexpr size_t kMostKeysAhead = 4096;
+constexpr size_t kMostProposals = 3;
+// A rehearsal goes through the records ahead of it, and makes their edits too if it reads the tree.
+constexpr size_t kMostBytesAhead = size_t{256} << 10;
+constexpr size_t kMostBytesAheadOfReaders = size_t{8} << 10;
 constexpr Duration kPoll = std::chrono::milliseconds(1);
+
+bool reads_tree(const Commit& commit) {
+  return commit.has_conditions() || commit.count(Operation::Kind::kErase) != 0;
+}
 
 // So that their leaves are read side by side.
 void prefetch(const Snapshot& snapshot, std::span<const Commit> commits) {
@@ -45,12 +53,13 @@ Applier::Applier(Scheduler& scheduler, const ReplicaOptions& options, Index appl
       batch_edits_(std::max(kLeastBatchEdits, options.store.cache_bytes / kUsualPageBytes / 64)),
       hooks_(std::move(hooks)),
       writer_(scheduler.make_prompt_executor("apply", 1)),
-      publisher_(scheduler.make_prompt_executor("publish", 1)),
-      applied_(applied) {}
+      saver_(scheduler.make_executor("sync", 1)),
+      applied_(applied),
+      saved_(applied) {}
 
 void Applier::stop() {
   writer_->stop();
-  publisher_->stop();
+  saver_->stop();
 }
 
 void Applier::submit(std::vector<Commit> commits, CommitDone done) {
@@ -63,14 +72,16 @@ void Applier::submit(std::vector<Commit> commits, CommitDone done) {
     lock.unlock();
     return call->done(std::move(call->results));
   }
-  for (size_t place = 0; place < commits.size(); ++place)
+  for (size_t place = 0; place < commits.size(); ++place) {
+    arrived_readers_ += reads_tree(commits[place]) ? 1 : 0;
     arrived_.push_back({std::move(commits[place]), call, place});
+  }
   summon();
 }
 
 void Applier::open(Term term, uint64_t epoch, Index opening) {
   const Lock lock(mutex_);
-  if (std::exchange(term_, term) != term) proposed_.reset();
+  if (std::exchange(term_, term) != term) proposed_.clear();
   epoch_ = epoch;
   opening_ = opening;
   closed_.reset();
@@ -86,9 +97,12 @@ void Applier::pause() {
 void Applier::close(const Error& why) {
   Lock lock(mutex_);
   closed_ = why;
-  const Batch proposed = std::exchange(proposed_batch_, {});
+  Batch proposed;
+  for (Proposal& proposal : proposed_)
+    std::ranges::move(std::exchange(proposal.batch, {}), std::back_inserter(proposed));
   const Batch arrived(std::make_move_iterator(arrived_.begin()), std::make_move_iterator(arrived_.end()));
   arrived_.clear();
+  arrived_readers_ = 0;
   lock.unlock();
   end(proposed, Error(Code::kTimeout,
                       fmt::format("this commit may or may not survive, so send it again with the same ID: {}",
@@ -98,7 +112,7 @@ void Applier::close(const Error& why) {
 
 bool Applier::settled() {
   const Lock lock(mutex_);
-  return !rehearsing_ && !proposed_;
+  return !rehearsing_ && proposed_.empty();
 }
 
 void Applier::apply(Index first, std::vector<EntryPtr> entries) {
@@ -121,18 +135,27 @@ void Applier::resume(Index applied) {
     suspended_ = false;
     store_epoch_ = 0;
     apply_trouble_.reset();
-    publish_soon();
+    unshown_ = true;
     summon();
   });
 }
 
+Index Applier::saved() {
+  const Lock lock(mutex_);
+  return saved_;
+}
+
 std::optional<Error> Applier::trouble() {
   const Lock lock(mutex_);
-  return apply_trouble_ ? apply_trouble_ : publish_trouble_;
+  return apply_trouble_ ? apply_trouble_ : save_trouble_;
 }
 
 bool Applier::can_rehearse() const {
-  return !closed_ && !paused_ && !suspended_ && !proposed_ && !arrived_.empty() && applied_ >= opening_;
+  if (closed_ || paused_ || suspended_ || arrived_.empty() || applied_ < opening_) return false;
+  size_t ahead = 0;
+  for (const Proposal& proposal : proposed_) ahead += proposal.entry->record.size();
+  return proposed_.size() < kMostProposals &&
+         ahead <= (arrived_readers_ > 0 ? kMostBytesAheadOfReaders : kMostBytesAhead);
 }
 
 void Applier::summon() {
@@ -154,6 +177,7 @@ void Applier::work() {
   Lock lock(mutex_);
   if (can_apply()) {
     apply_next(lock);
+    if (!apply_trouble_) show(lock);
     if (apply_trouble_) return again_after(tuning_.retry_interval);
   }
   apply_trouble_.reset();
@@ -167,7 +191,8 @@ void Applier::apply_next(Lock& lock) {
   size_t bytes = 0;
   for (const auto& [index, entry] : committed_ | std::views::take(kMostEntriesAtOnce)) {
     // Few enough that their pages fit in the cache.
-    if (!entries.empty() && (bytes += entry->record.size()) > 16 * batch_edits_) break;
+    if (bytes > 16 * batch_edits_) break;
+    bytes += entry->record.size();
     entries.push_back(entry);
   }
   lock.unlock();
@@ -183,28 +208,70 @@ void Applier::apply_next(Lock& lock) {
   for (const EntryPtr& entry : entries) {
     applied_ = committed_.front().first;
     committed_.pop_front();
-    if (entry != proposed_) continue;
-    proposed_.reset();
-    std::ranges::move(proposed_batch_, std::back_inserter(unpublished_));
-    proposed_batch_.clear();
+    if (proposed_.empty() || entry != proposed_.front().entry) continue;
+    std::ranges::move(proposed_.front().batch, std::back_inserter(unacknowledged_));
+    proposed_.pop_front();
   }
-  publish_soon();
+}
+
+void Applier::show(Lock& lock) {
+  const Index index = applied_;
+  const Batch batch = std::exchange(unacknowledged_, {});
+  if (!std::exchange(saving_, true)) saver_->post_after(tuning_.retry_interval, [this] { save(); });
+  lock.unlock();
+  std::optional<Error> failure;
+  try {
+    hooks_.store().make_current();
+    end(batch);
+    hooks_.published(index);
+  } catch (const Error& error) {
+    failure = error;
+    end(batch, Error(Code::kTimeout,
+                     fmt::format("this commit is made but cannot be read here, so send it again with the "
+                                 "same ID: {}",
+                                 error.what())));
+  }
+  lock.lock();
+  unshown_ = failure.has_value();
+  apply_trouble_ = failure;
+}
+
+void Applier::save() {
+  Lock lock(mutex_);
+  saving_ = false;
+  const Index index = applied_;
+  lock.unlock();
+  try {
+    hooks_.store().sync_log();
+    lock.lock();
+    saved_ = index;
+  } catch (const Error& error) {
+    lock.lock();
+    save_trouble_ = error;
+  }
 }
 
 void Applier::rehearse(Lock& lock) {
   Batch batch;
   std::vector<Commit> commits;
-  bool conditions = false;
+  bool reads = false;
   for (size_t bytes = 0, edits = 0; !arrived_.empty() && bytes < tuning_.batch_bytes && edits < batch_edits_;
        arrived_.pop_front()) {
     const Commit& commit = commits.emplace_back(std::move(arrived_.front().commit));
     bytes += commit.encoded().size();
     edits += 1 + commit.count(Operation::Kind::kPut) + commit.count(Operation::Kind::kErase);
-    conditions |= commit.has_conditions();
+    reads |= reads_tree(commit);
+    arrived_readers_ -= reads_tree(commit) ? 1 : 0;
     batch.push_back(std::move(arrived_.front()));
   }
   const Term term = term_;
   const uint64_t epoch = epoch_;
+  std::vector<EntryPtr> entries_ahead;
+  std::vector<Bytes> ahead;
+  for (const Proposal& proposal : proposed_) {
+    if (!proposal.entry->record.empty())
+      ahead.emplace_back(entries_ahead.emplace_back(proposal.entry)->record);
+  }
   rehearsing_ = true;
   lock.unlock();
 
@@ -212,8 +279,8 @@ void Applier::rehearse(Lock& lock) {
   std::optional<Error> failure;
   EntryPtr entry;
   try {
-    if (conditions) prefetch(*store.current(), commits);
-    Rehearsal rehearsal = store.rehearse(commits);
+    if (reads) prefetch(*store.current(), commits);
+    Rehearsal rehearsal = store.rehearse(commits, ahead);
     for (size_t i = 0; i < batch.size(); ++i)
       batch[i].call->results[batch[i].place] = std::move(rehearsal.results[i]);
     // Even if it changes nothing, since only a majority can tell that its answers are not stale.
@@ -227,10 +294,7 @@ void Applier::rehearse(Lock& lock) {
   if (!failure) failure = closed_;
   if (!failure && term != term_)
     failure = Error(Code::kReadOnly, "the primary changed meanwhile; send it again");
-  if (!failure) {
-    proposed_ = entry;
-    proposed_batch_ = std::exchange(batch, {});
-  }
+  if (!failure) proposed_.push_back({entry, std::exchange(batch, {})});
   lock.unlock();
   if (failure) {
     end(batch, failure);
@@ -238,36 +302,6 @@ void Applier::rehearse(Lock& lock) {
     hooks_.propose(std::move(entry));
   }
   lock.lock();
-}
-
-void Applier::publish_soon() {
-  if (!std::exchange(publishing_, true)) publisher_->post([this] { publish(); });
-}
-
-void Applier::publish() {
-  Lock lock(mutex_);
-  publishing_ = false;
-  const Index index = applied_;
-  Batch batch = std::exchange(unpublished_, {});
-  lock.unlock();
-  try {
-    hooks_.store().sync();
-  } catch (const Error& error) {
-    lock.lock();
-    publish_trouble_ = error;
-    if (!std::exchange(publishing_, true))
-      publisher_->post_after(tuning_.retry_interval, [this] { publish(); });
-    lock.unlock();
-    return end(batch, Error(Code::kTimeout,
-                            fmt::format("this commit is made but cannot be read here, so send it again "
-                                        "with the same ID: {}",
-                                        error.what())));
-  }
-  lock.lock();
-  publish_trouble_.reset();
-  lock.unlock();
-  end(batch);
-  hooks_.published(index);
 }
 
 void Applier::end(const Batch& batch, const std::optional<Error>& error) {

@@ -1,8 +1,8 @@
 // Takes commits to their acknowledgement on a group's primary, and committed entries into every member's
 // store:
-//   arrived -> rehearsed -> proposed -> synced by a majority -> applied -> published -> acknowledged
-// A rehearsal changes nothing, so the store never holds what a majority lacks. It needs the result of the
-// batch before, so one batch is proposed at a time. Thread-safe.
+//   arrived -> rehearsed -> proposed -> synced by a majority -> applied -> shown -> acknowledged
+// A rehearsal changes nothing, so the store never holds what a majority lacks. The store is synced only now
+// and then, since this member has synced each entry before it is applied. Thread-safe.
 #pragma once
 
 #include <deque>
@@ -46,7 +46,9 @@ class Applier {
   void suspend();
   // ...which have brought it up to this entry, if that is further.
   void resume(Index applied);
-  // What keeps it from applying or publishing. It keeps trying.
+  // The store has synced every entry up to this one.
+  [[nodiscard]] Index saved();
+  // What keeps it from applying or syncing. It keeps trying.
   [[nodiscard]] std::optional<Error> trouble();
 
  private:
@@ -61,23 +63,27 @@ class Applier {
     size_t place = 0;
   };
   using Batch = std::vector<Waiting>;
+  struct Proposal {
+    EntryPtr entry;
+    Batch batch;  // empty once it has been told that its outcome is unknown
+  };
   using Lock = std::unique_lock<std::mutex>;
 
-  [[nodiscard]] bool can_apply() const { return !suspended_ && !committed_.empty(); }
+  [[nodiscard]] bool can_apply() const { return !suspended_ && (unshown_ || !committed_.empty()); }
   [[nodiscard]] bool can_rehearse() const;
   void summon();
   void work();
   void apply_next(Lock& lock);
   void rehearse(Lock& lock);
-  void publish_soon();
-  void publish();
+  void show(Lock& lock);
+  void save();
   static void end(const Batch& batch, const std::optional<Error>& error = {});
 
   const ReplicaTuning& tuning_;
   const size_t batch_edits_;
   const Hooks hooks_;
   const std::unique_ptr<Executor> writer_;
-  const std::unique_ptr<Executor> publisher_;
+  const std::unique_ptr<Executor> saver_;
 
   uint64_t store_epoch_ = 0;  // for the writer alone
 
@@ -89,17 +95,19 @@ class Applier {
   Index opening_ = 0;
   std::deque<Waiting> arrived_;
   bool rehearsing_ = false;
-  EntryPtr proposed_;
-  Batch proposed_batch_;
+  size_t arrived_readers_ = 0;  // whose results depend on the tree
+  std::deque<Proposal> proposed_;
 
   std::deque<std::pair<Index, EntryPtr>> committed_;
   Index applied_;
-  Batch unpublished_;
+  Index saved_;
+  bool unshown_ = false;
+  Batch unacknowledged_;
   bool suspended_ = false;
   bool summoned_ = false;
-  bool publishing_ = false;
+  bool saving_ = false;
   std::optional<Error> apply_trouble_;
-  std::optional<Error> publish_trouble_;
+  std::optional<Error> save_trouble_;
 };
 
 }  // namespace tidemark::group

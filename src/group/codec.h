@@ -51,8 +51,8 @@ T get(ByteReader& in) {
   } else if constexpr (requires(T value) { value.index(); }) {
     return [&]<size_t... Kind>(uint64_t kind, std::index_sequence<Kind...>) {
       T value;
-      if (!((kind == Kind && (value = get<std::variant_alternative_t<Kind, T>>(in), true)) || ...))
-        fail(Code::kCorrupt, "a member sent a message of an unknown kind");
+      if (kind >= sizeof...(Kind)) fail(Code::kCorrupt, "a member sent a message of an unknown kind");
+      ((kind == Kind ? void(value = get<std::variant_alternative_t<Kind, T>>(in)) : void()), ...);
       return value;
     }(in.varint(), std::make_index_sequence<std::variant_size_v<T>>());
   } else if constexpr (requires(T value) { value.size(); }) {

@@ -20,6 +20,7 @@ struct CopyIn::Work {
   CopyStart start;
   std::optional<Rebuilder> rebuilder;
   std::optional<Ref> root;
+  bool whole = false;
 
   static Outcome take(const CopyFailure& failure) { throw Error(Code::kIo, failure.reason); }
 
@@ -39,6 +40,7 @@ struct CopyIn::Work {
              held->version());
       }
     }
+    whole = floors == Floors();
     engine.adopt_page_size(start.position.header.page_size);
     engine.store().discard_staging();
     rebuilder.emplace(engine.store().stage());
@@ -65,6 +67,7 @@ struct CopyIn::Work {
     if (const auto staged = std::exchange(root, std::nullopt)) {
       store.finish_staging({*staged, label_for(engine.database_key(), start.position, start.restore_id)});
       store.forget_ids();
+      engine.count_copy(whole);
     }
     store.adopt_ids(ids.record, ids.complete_since);
     if (ids.last) store.checkpoint();

@@ -35,7 +35,7 @@ class Core {
   [[nodiscard]] GroupRecord record_for(const Contact& primary) const;
 
   [[nodiscard]] Index committed() const { return committed_; }
-  // Durably, and readable.
+  // And readable.
   [[nodiscard]] Index applied() const { return applied_; }
   // Applies what is committed, as far as this member has synced it.
   void commit(Index index);

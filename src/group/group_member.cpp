@@ -62,7 +62,8 @@ void GroupMember::tick() {
   if (leader_) share_fleet();
   // A member that takes a copy needs the entries from its start on.
   const size_t kept = context_.tuning.kept_bytes * (leader_ && leader_->copying() ? 4 : 1);
-  if (!core_.log.state().copying) core_.log.trim(core_.applied(), kept);
+  if (!core_.log.state().copying)
+    core_.log.trim(std::min(core_.applied(), core_.engine.applier().saved()), kept);
   publish_view();
 }
 

@@ -17,7 +17,6 @@ struct MemberView {
   bool fenced = false;
   Duration lag{};
   Duration silence{};
-  uint64_t copies = 0;
 };
 
 class GroupMember {

@@ -81,7 +81,6 @@ void GroupMember::publish_view() {
     }
     view.lag = standby_->lag();
     view.silence = standby_->silence();
-    view.copies = standby_->copies();
     core_.engine.applier().close(standby_refusal());
     if (!core_.engine.showing())
       core_.engine.serve_nothing(view.trouble.empty() ? "this member is catching up with the primary"

@@ -266,6 +266,8 @@ void MemberEngine::halt_role() {
 }
 
 void MemberEngine::add_role_health(ReplicaHealth& health) {
+  health.snapshots_applied = snapshots_applied_;
+  health.deltas_applied = deltas_applied_;
   if (const auto trouble = applier_->trouble(); trouble && trouble->code() == Code::kNoSpace)
     report_no_space(health, health.store.unsaved_bytes + options().store.log_segment_bytes);
 }

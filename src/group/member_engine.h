@@ -41,6 +41,7 @@ class MemberEngine final : public Primary, public Engine {
   Version found_group();
   void adopt_page_size(uint32_t page_size);
   [[nodiscard]] std::optional<Position> held();
+  void count_copy(bool whole) { ++(whole ? snapshots_applied_ : deltas_applied_); }
 
   void commit(std::vector<Commit> commits, CommitDone done) override;
   void commit_on_this_thread(std::vector<Commit> commits, CommitDone done) override {
@@ -84,6 +85,8 @@ class MemberEngine final : public Primary, public Engine {
   Listener listener_;
   std::unique_ptr<Applier> applier_;
 
+  std::atomic<uint64_t> snapshots_applied_ = 0;
+  std::atomic<uint64_t> deltas_applied_ = 0;
   std::atomic<bool> leads_ = false;
   uint64_t run_ = 0;  // random for each time that it leads
   Instant led_since_;

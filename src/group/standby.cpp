@@ -83,7 +83,6 @@ void Standby::review_copy() {
   const GroupTuning& tuning = core_.context.tuning;
   if (copy_) {
     if (copy_->done()) {
-      ++copies_;
       copy_failure_.clear();
       out_of_reach_ = false;
       next_copy_ = now + tuning.retry;

@@ -26,7 +26,6 @@ class Standby {
   [[nodiscard]] Duration silence() const { return core_.context.now() - heard_; }
   // Since it last had all that a primary showed.
   [[nodiscard]] Duration lag() const { return core_.context.now() - current_at_; }
-  [[nodiscard]] uint64_t copies() const { return copies_; }
   // Why it is not in step, or nothing.
   [[nodiscard]] std::string trouble() const;
 
@@ -54,7 +53,6 @@ class Standby {
   std::optional<CopyIn> copy_;
   Instant next_copy_;
   Instant next_repair_;
-  uint64_t copies_ = 0;
   std::string copy_failure_;
   std::string refused_;
 };

@@ -108,7 +108,6 @@ class MemberNode final : public ReplicaNode {
       status.state_reason = view.trouble;
     status.lag_ms = to_millis(view.lag);
     status.last_contact_ms = to_millis(view.silence);
-    status.snapshots_applied = view.copies;
     if (const GroupRow* primary = view.group.primary(); primary != nullptr && !view.primary)
       status.source = primary->fleet_address;
     for (const GroupRow& row : view.group.members) {

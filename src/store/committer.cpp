@@ -1,6 +1,7 @@
 #include "store/committer.h"
 
 #include "store/conditions.h"
+#include "store/logged_commits.h"
 #include "store/tree/inspector.h"
 #include "store/tree/parallel_edit.h"
 #include "store/tree/subtree_record.h"
@@ -55,62 +56,27 @@ bool suits_helpers(std::span<const Commit> commits, Helpers helpers, size_t most
   return helpers.count > 0 && edits >= 2 * helpers.edits_each;
 }
 
-// A conflict is logged in a commit's form, with this as its id and no operations. It takes no version.
-struct LoggedConflict {
-  std::array<char, sizeof(CommitId)> id;
-  uint32_t operations;
-};
-
-// Adds a commit that has been run on `version`, to the log's next record and to the ids.
-void note_commit(const Commit& commit, Version version, std::string& record, CommitIds::Pending& ids) {
-  const auto& id = commit.id();
-  put_sized(record, id ? bytes_of(*id) : Bytes());
-  put_sized(record, commit.encoded());
-  if (id) ids.add(*id, {IdOutcome::Kind::kCommitted, version + 1, checksum_of(commit.encoded())});
-}
-
-// Without a `since`, an id may be used again after a conflict.
-void note_conflict(const Commit& commit, Version version, std::string& record, CommitIds::Pending& ids) {
-  const auto& id = commit.id();
-  if (!id || !commit.since()) return;
-  const LoggedConflict conflict{std::bit_cast<decltype(LoggedConflict::id)>(*id),
-                                checksum_of(commit.encoded())};
-  put_sized(record, bytes_of(conflict));
-  put_sized(record, {});
-  ids.add(*id, {IdOutcome::Kind::kConflict, version, conflict.operations});
-}
-
-// The reverse of both. Moves `version` on, if that was a commit.
-void recall_id(Bytes id, Bytes operations, Version& version, CommitIds::Pending& ids) {
-  if (id.size() == sizeof(LoggedConflict)) {
-    const auto conflict = load_fixed<LoggedConflict>(id.data());
-    ids.add(std::bit_cast<CommitId>(conflict.id), {IdOutcome::Kind::kConflict, version, conflict.operations});
-    return;
-  }
-  ++version;
-  if (!id.empty())
-    ids.add(ByteReader(id).fixed<CommitId>(),
-            {IdOutcome::Kind::kCommitted, version, checksum_of(operations)});
-}
-
-// Reads a record whose first byte says that it holds commits.
-struct LoggedCommits {
-  explicit LoggedCommits(Bytes record)
-      : reader(record.substr(1)), first(reader.fixed<Version>()), time_ms(reader.fixed<uint64_t>()) {}
-
-  void for_each(const auto& on_commit, const auto& on_operation) {
-    while (!reader.done()) {
-      const Bytes id = reader.sized();
-      ByteReader operations(reader.sized());
-      on_commit(id, operations.rest());
-      while (!operations.done()) on_operation(read_operation(operations));
+// Without an editor, it only follows their versions and ids.
+void run_records(std::span<const Bytes> records, TreeEditor* editor, Label& label, CommitIds::Pending& ids) {
+  std::string erased;
+  const auto begin_commit = [&](Bytes id, Bytes operations) {
+    recall_id(id, operations, label.version, ids);
+    if (editor != nullptr) editor->set_version(label.version);
+    erased.clear();
+  };
+  for (const Bytes record : records) {
+    LoggedCommits commits(record);
+    if (commits.first != label.version + 1) {
+      fail(Code::kCorrupt, "the log goes on at version {}, but the data is at version {}", commits.first,
+           label.version);
     }
+    // No limit on pages here: the commit may have been acknowledged under a larger cache.
+    commits.for_each(begin_commit, [&](const Operation& operation) {
+      if (editor != nullptr) apply(*editor, operation, erased);
+    });
+    if (label.version >= commits.first) label.commit_time_ms = commits.time_ms;
   }
-
-  ByteReader reader;
-  Version first;
-  uint64_t time_ms;
-};
+}
 
 }  // namespace
 
@@ -131,16 +97,16 @@ std::vector<CommitResult> Committer::commit(std::span<const Commit> commits, uin
   return results;
 }
 
-Rehearsal Committer::rehearse(std::span<const Commit> commits, uint64_t time_ms) {
+Rehearsal Committer::rehearse(std::span<const Commit> commits, std::span<const Bytes> ahead,
+                              uint64_t time_ms) {
   std::vector<bool> refused(commits.size());
   const auto lock = tip_.lock();
-  Rehearsal rehearsal{.results = std::vector<CommitResult>(commits.size()),
-                      .version = tip_.snapshot()->version()};
+  Rehearsal rehearsal{.results = std::vector<CommitResult>(commits.size())};
   // Edits that are left to helpers are never made here, and puts alone have no result that needs them.
   Helpers helpers{.count = 1, .edits_each = 0};
   const auto erases = [](const Commit& commit) { return commit.count(Kind::kErase) != 0; };
   if (!suits_helpers(commits, helpers, most_pages_) || std::ranges::any_of(commits, erases)) helpers = {};
-  while (!try_commit(commits, time_ms, rehearsal.results, refused, helpers, &rehearsal)) helpers = {};
+  while (!try_commit(commits, time_ms, rehearsal.results, refused, helpers, &rehearsal, ahead)) helpers = {};
   return rehearsal;
 }
 
@@ -148,11 +114,12 @@ Rehearsal Committer::rehearse(std::span<const Commit> commits, uint64_t time_ms)
 // the caller starts again without it. Work that helpers could not finish is started again without them.
 bool Committer::try_commit(std::span<const Commit> commits, uint64_t time_ms,
                            std::vector<CommitResult>& results, std::vector<bool>& refused, Helpers helpers,
-                           Rehearsal* rehearsal) {
+                           Rehearsal* rehearsal, std::span<const Bytes> ahead) {
   TreeChange change(file_, tip_.next_generation());
   TreeEditor editor(file_, change, tip_.snapshot()->root());
   Label label = tip_.snapshot()->label();
   CommitIds::Pending new_ids;
+  run_records(ahead, helpers.count > 0 ? nullptr : &editor, label, new_ids);
   std::vector<KeyEdit> shared_edits;
   std::string record;
   size_t bytes = 0;
@@ -161,6 +128,7 @@ bool Committer::try_commit(std::span<const Commit> commits, uint64_t time_ms,
   put_fixed(record, Record::kCommits);
   put_fixed(record, label.version + 1);
   put_fixed(record, time_ms);
+  const size_t empty_size = record.size();
 
   for (size_t i = 0; i < commits.size(); ++i) {
     if (refused[i]) continue;
@@ -193,14 +161,14 @@ bool Committer::try_commit(std::span<const Commit> commits, uint64_t time_ms,
     note_commit(commit, label.version, record, new_ids);
     result.version = ++label.version;
   }
-  const bool committed = label.version != tip_.snapshot()->version();
-  if (!committed && new_ids.empty()) return true;
   if (rehearsal != nullptr) {
     require_forward(tip_.snapshot()->label(), label);
-    rehearsal->record = std::move(record);
+    if (record.size() != empty_size) rehearsal->record = std::move(record);
     rehearsal->version = label.version;
     return true;
   }
+  if (record.size() == empty_size) return true;
+  const bool committed = label.version != tip_.snapshot()->version();
   if (!shared_edits.empty() && !edit_in_parallel(file_, change, editor, shared_edits, helpers)) return false;
   require_forward(tip_.snapshot()->label(), label);
   log_.append(record);
@@ -301,22 +269,7 @@ void Committer::replay_commits(std::span<const Bytes> records, Bytes unlogged) {
   TreeEditor editor(file_, change, tip_.snapshot()->root());
   Label label = tip_.snapshot()->label();
   CommitIds::Pending new_ids;
-  std::string erased;
-  const auto begin_commit = [&](Bytes id, Bytes operations) {
-    recall_id(id, operations, label.version, new_ids);
-    editor.set_version(label.version);
-    erased.clear();
-  };
-  for (const Bytes record : records) {
-    LoggedCommits commits(record);
-    if (commits.first != label.version + 1) {
-      fail(Code::kCorrupt, "the log goes on at version {}, but the data is at version {}", commits.first,
-           label.version);
-    }
-    // No limit on pages here: the commit may have been acknowledged under a larger cache.
-    commits.for_each(begin_commit, [&](const Operation& operation) { apply(editor, operation, erased); });
-    if (label.version >= commits.first) label.commit_time_ms = commits.time_ms;
-  }
+  run_records(records, &editor, label, new_ids);
   if (!unlogged.empty()) log_.append(unlogged);
   ids_.remember(new_ids);
   tip_.advance(change, editor.root(), label);

@@ -81,10 +81,10 @@ class Store::Impl {
     return true;
   }
 
-  SnapshotPtr publish() {
+  SnapshotPtr publish(bool durably = true) {
     const std::lock_guard lock(publish_mutex);
     Tip::State state = tip.state();
-    log.sync();
+    if (durably) log.sync();
     if (options.before_publish && state.changes != tip.published().changes)
       options.before_publish(*state.snapshot);
     tip.publish(std::move(state));
@@ -172,8 +172,8 @@ std::vector<CommitResult> Store::commit(std::span<const Commit> commits, Helpers
   return impl_->committer.commit(commits, impl_->environment.clock.unix_micros() / 1000, helpers);
 }
 
-Rehearsal Store::rehearse(std::span<const Commit> commits) {
-  return impl_->committer.rehearse(commits, impl_->environment.clock.unix_micros() / 1000);
+Rehearsal Store::rehearse(std::span<const Commit> commits, std::span<const Bytes> ahead) {
+  return impl_->committer.rehearse(commits, ahead, impl_->environment.clock.unix_micros() / 1000);
 }
 
 void Store::apply_record(Bytes record) {
@@ -181,6 +181,9 @@ void Store::apply_record(Bytes record) {
   discard_staging();
   impl_->committer.apply_record(record);
 }
+
+void Store::make_current() { impl_->publish(false); }
+void Store::sync_log() { impl_->log.sync(); }
 
 SavedIdRecord Store::saved_ids(uint64_t from) {
   const std::lock_guard lock(impl_->checkpoint_mutex);

@@ -150,10 +150,13 @@ class Store {
   // No result, not even a conflict, may be reported before a later sync() returns. If this throws, none
   // happened.
   std::vector<CommitResult> commit(std::span<const Commit> commits, Helpers helpers = {});
-  // As commit(), but changes nothing.
-  Rehearsal rehearse(std::span<const Commit> commits);
+  // As commit() would after the rehearsed records `ahead`, but changes nothing.
+  Rehearsal rehearse(std::span<const Commit> commits, std::span<const Bytes> ahead);
   // Makes the commits that any store rehearsed on this same tip. Does nothing if the tip is past them.
   void apply_record(Bytes record);
+  // The two halves of sync(), for a caller that has made its records durable elsewhere.
+  void make_current();
+  void sync_log();
   // To copy commit ids: begin at 0, and give each record to a store that has first forgotten its own. That
   // one takes those up to its tip's version, and has them durably after a checkpoint.
   SavedIdRecord saved_ids(uint64_t from);

@@ -200,7 +200,7 @@ TEST_F(Group, AStandbyWithADamagedPageTakesItFromThePrimary) {
   region.start(standby);
   region.resume_clients();
   region.run_for(30s);
-  EXPECT_GT(standby.status().snapshots_applied, 0);
+  EXPECT_GT(standby.status().deltas_applied, 0);
   EXPECT_EQ(standby.status().damaged_ranges, 0);
   region.converge();
 }

@@ -129,7 +129,8 @@ void Region::stop(Machine& machine, Stop how) {
   if (machine.node() != nullptr && machine.is_primary) {
     const NodeStatus status = machine.status();
     tally["takeovers"] += status.group.value_or(GroupStatus()).takeovers;
-    tally["copies"] += status.snapshots_applied;
+    tally["copies by snapshot"] += status.snapshots_applied;
+    tally["copies by delta"] += status.deltas_applied;
   }
   machine.stop(how);
 }

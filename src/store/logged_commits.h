@@ -1,0 +1,66 @@
+// How commits and their ids lie in a record of the log.
+#pragma once
+
+#include "store/commit_ids.h"
+
+namespace tidemark {
+
+// A conflict is logged in a commit's form, with this as its id and no operations. It takes no version.
+struct LoggedConflict {
+  std::array<char, sizeof(CommitId)> id;
+  uint32_t operations;
+};
+
+// Adds a commit that has been run on `version`, to the log's next record and to the ids.
+inline void note_commit(const Commit& commit, Version version, std::string& record, CommitIds::Pending& ids) {
+  const auto& id = commit.id();
+  put_sized(record, id ? bytes_of(*id) : Bytes());
+  put_sized(record, commit.encoded());
+  if (id) ids.add(*id, {IdOutcome::Kind::kCommitted, version + 1, checksum_of(commit.encoded())});
+}
+
+// Without a `since`, an id may be used again after a conflict.
+inline void note_conflict(const Commit& commit, Version version, std::string& record,
+                          CommitIds::Pending& ids) {
+  const auto& id = commit.id();
+  if (!id || !commit.since()) return;
+  const LoggedConflict conflict{std::bit_cast<decltype(LoggedConflict::id)>(*id),
+                                checksum_of(commit.encoded())};
+  put_sized(record, bytes_of(conflict));
+  put_sized(record, {});
+  ids.add(*id, {IdOutcome::Kind::kConflict, version, conflict.operations});
+}
+
+// The reverse of both. Moves `version` on, if that was a commit.
+inline void recall_id(Bytes id, Bytes operations, Version& version, CommitIds::Pending& ids) {
+  if (id.size() == sizeof(LoggedConflict)) {
+    const auto conflict = load_fixed<LoggedConflict>(id.data());
+    ids.add(std::bit_cast<CommitId>(conflict.id), {IdOutcome::Kind::kConflict, version, conflict.operations});
+    return;
+  }
+  ++version;
+  if (!id.empty())
+    ids.add(ByteReader(id).fixed<CommitId>(),
+            {IdOutcome::Kind::kCommitted, version, checksum_of(operations)});
+}
+
+// Reads a record whose first byte says that it holds commits.
+struct LoggedCommits {
+  explicit LoggedCommits(Bytes record)
+      : reader(record.substr(1)), first(reader.fixed<Version>()), time_ms(reader.fixed<uint64_t>()) {}
+
+  void for_each(const auto& on_commit, const auto& on_operation) {
+    while (!reader.done()) {
+      const Bytes id = reader.sized();
+      ByteReader operations(reader.sized());
+      on_commit(id, operations.rest());
+      while (!operations.done()) on_operation(read_operation(operations));
+    }
+  }
+
+  ByteReader reader;
+  Version first;
+  uint64_t time_ms;
+};
+
+}  // namespace tidemark
