@@ -80,6 +80,7 @@ class Leader {
   [[nodiscard]] std::optional<Config> own_change() const;
   [[nodiscard]] bool could_commit(const Config& config) const;
   [[nodiscard]] const Contact* namesake(const Contact& joiner) const;
+  void choose_successor();
   void review_switchover();
 
   Core& core_;
@@ -91,8 +92,9 @@ class Leader {
   CopyOut copies_;
   std::optional<Error> refusal_;
   std::deque<Change> changes_;
-  std::shared_ptr<Successor> successor_;  // its term is 0 until it is claimed
-  Instant paused_until_;
+  std::shared_ptr<Successor>
+      successor_;  // its id is 0 until it is chosen, and its term until that is claimed
+  Instant switch_by_;
 };
 
 }  // namespace tidemark::group

@@ -122,34 +122,47 @@ void Leader::revoke(const std::string& name, Done<void> done) {
 
 void Leader::switchover(const std::string& name, Done<std::string> done) {
   if (name == core_.self.name) return done(name);
-  const auto refuse = [&](const std::string& why) { done(std::unexpected(Error(Code::kInvalid, why))); };
-  if (successor_) return refuse("a switchover is under way");
+  if (successor_) return done(std::unexpected(Error(Code::kInvalid, "a switchover is under way")));
+  successor_ = std::make_shared<Successor>(Contact{.name = name}, 0, std::move(done));
+  switch_by_ = core_.context.now() + tuning_.patience;
+  choose_successor();
+}
+
+// It waits for one that answers to catch up.
+void Leader::choose_successor() {
+  const std::string name = successor_->member.name;
   const Progress* best = nullptr;
+  bool hopeful = false;
   for (const auto& [id, other] : others_) {
-    if (!log_.config().has(id) || !close_behind(other) || (!name.empty() && other.member.name != name))
-      continue;
+    if (!log_.config().has(id) || (!name.empty() && other.member.name != name)) continue;
+    hopeful |= core_.context.now() - other.heard < tuning_.silence;
+    if (!close_behind(other)) continue;
     if (best == nullptr || std::tie(other.synced, other.heard) > std::tie(best->synced, best->heard))
       best = &other;
   }
-  if (best == nullptr)
-    return refuse(name.empty() ? "no standby is in step"
-                               : fmt::format("no standby named {} is in step", printable(name)));
+  if (best == nullptr) {
+    if (hopeful && core_.context.now() < switch_by_) return;
+    const std::string which = name.empty() ? "" : " named " + printable(name);
+    return std::exchange(successor_, nullptr)
+        ->done(std::unexpected(Error(Code::kInvalid, fmt::format("no standby{} is in step", which))));
+  }
 
   // Before any commit waits, so that a coordinator that is slow or down costs them nothing.
-  successor_ = std::make_shared<Successor>(best->member, 0, std::move(done));
+  successor_->member = best->member;
   core_.registry.claim(core_.record_for(best->member),
                        [this, wanted = std::weak_ptr(successor_)](const std::expected<Term, Error>& term) {
                          if (wanted.expired()) return;
                          if (!term)
                            return std::exchange(successor_, nullptr)->done(std::unexpected(term.error()));
                          successor_->term = *term;
-                         paused_until_ = core_.context.now() + tuning_.silence;
+                         switch_by_ = core_.context.now() + tuning_.silence;
                          core_.engine.applier().pause();
                        });
 }
 
 void Leader::review_switchover() {
-  if (!successor_ || successor_->term == 0 || core_.context.now() < paused_until_) return;
+  if (successor_ && successor_->member.id == 0) return choose_successor();
+  if (!successor_ || successor_->term == 0 || core_.context.now() < switch_by_) return;
   if (!refusal_) core_.engine.applier().open(log_.term(), epoch_, opening_);
   std::exchange(successor_, nullptr)
       ->done(std::unexpected(

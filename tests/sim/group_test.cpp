@@ -127,6 +127,20 @@ TEST_F(Group, ASwitchoverGoesToTheNamedStandby) {
   region.converge();
 }
 
+TEST_F(Group, ASwitchoverWaitsForAStandbyThatHasJustStarted) {
+  Region& region = begin();
+  Machine& next = *region.standbys().back();
+  region.restart(next, Stop::kKill, 100ms);
+  region.run_for(150ms);
+  for (int turn = 0; turn < 3; ++turn) {
+    Machine& to = turn == 0 ? next : *region.standbys().front();
+    EXPECT_TRUE(await<std::string>(
+        [&](auto done) { region.primary()->node()->switchover(to.name, std::move(done)); }));
+    EXPECT_EQ(region.primary(), &to);
+  }
+  region.converge();
+}
+
 TEST_F(Group, RevocationsAndAbsentFollowersOutliveThePrimary) {
   Region& region = begin();
   region.stop(region.followers.front(), Stop::kPowerLoss);
