@@ -39,7 +39,7 @@ std::shared_ptr<CopyOut::Copy> CopyOut::begin(uint64_t id) {
 
 void CopyOut::take(const Contact& from, CopyRequest request) {
   const auto send = [&core = core_, address = from.fleet_address](CopyPiece piece) {
-    core.send(address, std::move(piece));
+    core.send(address, std::move(piece), Route::kSide);
   };
   const auto found = copies_.find(from.id);
   std::shared_ptr<Copy> copy =

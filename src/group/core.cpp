@@ -17,8 +17,8 @@ Core::Core(const GroupContext& shared, MemberEngine& own, Coordinator& coordinat
   self.id = log.state().id;
 }
 
-void Core::send(const std::string& address, Content content) {
-  if (log.promised()) peers.send(address, {log.state().group, self, log.term(), std::move(content)});
+void Core::send(const std::string& address, Content content, Route route) {
+  if (log.promised()) peers.send(address, {log.state().group, self, log.term(), std::move(content)}, route);
 }
 
 const Contact& Core::latest(const Contact& member) const {

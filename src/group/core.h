@@ -27,7 +27,7 @@ class Core {
   Contact self;
 
   // Says nothing while a promise has yet to reach the disk.
-  void send(const std::string& address, Content content);
+  void send(const std::string& address, Content content, Route route = Route::kMain);
   // As it last described itself, which may be newer than a config.
   [[nodiscard]] const Contact& latest(const Contact& member) const;
   void note(const Contact& member);

@@ -47,11 +47,8 @@ void Leader::send(Progress& to, bool even_if_empty) {
     to.next = log_.base().index + 1;
     to.probing = true;
   }
-  Append append{.to = to.member.id,
-                .previous = to.next - 1,
-                .previous_term = log_.term_at(to.next - 1),
-                .oldest = to.next - 1 == log_.base().index,
-                .shown = core_.applied()};
+  if (!even_if_empty && (to.probing || to.next > log_.last())) return;
+  Append append = append_after(to, to.next - 1);
   // A member that has not answered in this term may be gone, and gets only the opening entry.
   while (!to.probing && to.next <= (to.answered ? log_.last() : opening_) &&
          (!to.answered || log_.bytes_between(to.synced, to.next - 1) < tuning_.window_bytes)) {
@@ -60,10 +57,27 @@ void Leader::send(Progress& to, bool even_if_empty) {
   if (append.entries.empty() && !even_if_empty) return;
   to.sent = core_.context.now();
   to.told_shown = append.shown;
-  // Without a majority it asks for no promise, or those that still hear it could never replace it.
-  if (in_touch()) append.stamp = to.sent.time_since_epoch().count();
-  append.serving = !core_.engine.stands_by();
   core_.send(to.member.fleet_address, std::move(append));
+}
+
+Append Leader::append_after(const Progress& to, Index previous) const {
+  return {.to = to.member.id,
+          .previous = previous,
+          .previous_term = log_.term_at(previous),
+          .oldest = previous == log_.base().index,
+          .shown = core_.applied(),
+          // Without a majority it asks for no promise, or those that still hear it could never replace it.
+          .stamp = in_touch() ? static_cast<uint64_t>(core_.context.now().time_since_epoch().count()) : 0,
+          .serving = !core_.engine.stands_by()};
+}
+
+// Or a commit that takes long to send would pass for silence.
+void Leader::beat_past_entries(Progress& to) {
+  const Instant now = core_.context.now();
+  if (to.probing || to.synced < log_.base().index || now - to.beaten_past < tuning_.heartbeat) return;
+  if (to.next <= to.synced || log_.bytes_between(to.synced, to.next - 1) < tuning_.piece_bytes / 4) return;
+  to.beaten_past = now;
+  core_.send(to.member.fleet_address, append_after(to, to.synced), Route::kSide);
 }
 
 void Leader::send_to_all(const Content& content) {
@@ -154,8 +168,10 @@ void Leader::tick() {
            (now - each.second.heard > tuning_.patience ||
             std::ranges::count(log_.config_at(core_.committed()).removed, each.first) != 0);
   });
-  for (auto& [id, other] : others_)
+  for (auto& [id, other] : others_) {
     send(other, now - other.sent >= tuning_.heartbeat || other.told_shown < core_.applied());
+    beat_past_entries(other);
+  }
   copies_.tick();
   review_switchover();
   advance();

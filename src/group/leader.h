@@ -59,6 +59,7 @@ class Leader {
     Version version = 0;
     Index told_shown = 0;
     Instant sent;
+    Instant beaten_past;
     Instant heard;
     Instant promised;  // when the last stamp that came back was made
   };
@@ -71,6 +72,8 @@ class Leader {
 
   void append(Entry entry);
   void send(Progress& to, bool even_if_empty);
+  [[nodiscard]] Append append_after(const Progress& to, Index previous) const;
+  void beat_past_entries(Progress& to);
   void review_duty();
   [[nodiscard]] bool reachable(MemberId id) const;
   [[nodiscard]] bool close_behind(const Progress& progress) const;

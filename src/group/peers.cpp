@@ -27,10 +27,10 @@ void Peers::dial(const std::string& address, Outgoing& out) {
   out.link->send(std::make_shared<const std::string>(kGreeting));
 }
 
-void Peers::send(const std::string& address, const GroupMessage& message) {
+void Peers::send(const std::string& address, const GroupMessage& message, Route route) {
   const GroupTuning& tuning = context_.tuning;
   const Instant now = context_.now();
-  const auto [found, added] = outgoing_.try_emplace(address);
+  const auto [found, added] = outgoing_.try_emplace({address, route});
   Outgoing& out = found->second;
   if (added || (!out.link && now >= out.dialled + tuning.heartbeat)) dial(address, out);
   out.used = now;
@@ -65,8 +65,10 @@ void Peers::take(uint64_t serial, Bytes piece) {
     spdlog::warn("ignored a message from the member at {}: {}", in.link->peer_address(), error.what());
     return;
   }
-  if (const auto out = outgoing_.find(message.from.fleet_address); out != outgoing_.end())
-    out->second.unanswered_since.reset();
+  for (const Route route : {Route::kMain, Route::kSide}) {
+    const auto out = outgoing_.find({message.from.fleet_address, route});
+    if (out != outgoing_.end()) out->second.unanswered_since.reset();
+  }
   received_(message);
 }
 
@@ -75,12 +77,8 @@ void Peers::tick() {
   const Duration idle = context_.fleet.tuning.drop_limit;
   std::erase_if(incoming_, [&](const auto& each) { return now - each.second.heard > 2 * idle; });
   std::erase_if(outgoing_, [&](const auto& each) { return now - each.second.used > idle; });
-  for (auto& [address, out] : outgoing_) {
+  for (auto& [to, out] : outgoing_) {
     if (!out.link || !out.unanswered_since) continue;
-    // A long message is on its way.
-    const uint64_t sent = out.link->wire_bytes().sent;
-    if (std::exchange(out.bytes_sent, sent) != sent && out.link->unsent_bytes() > context_.tuning.piece_bytes)
-      out.unanswered_since = now;
     // After an outage a new connection gets through long before the old one's next retransmission.
     if (now - *out.unanswered_since > 2 * context_.tuning.silence) out.link.reset();
   }

@@ -8,6 +8,9 @@
 
 namespace tidemark::group {
 
+// Each has a link of its own, so that a long message on one holds up nothing on the other.
+enum class Route : uint8_t { kMain, kSide };
+
 class Peers {
  public:
   // Whether a link that begins so is a member's, and not a follower's.
@@ -17,7 +20,7 @@ class Peers {
       : context_(context), received_(std::move(received)) {}
 
   // Drops it if that member cannot be reached, or does not read.
-  void send(const std::string& address, const GroupMessage& message);
+  void send(const std::string& address, const GroupMessage& message, Route route);
   // Takes a link that has sent a greeting, and has not been started.
   void accept(std::unique_ptr<Link> link);
   void tick();
@@ -28,7 +31,6 @@ class Peers {
     Instant dialled;
     Instant used;
     std::optional<Instant> unanswered_since;
-    uint64_t bytes_sent = 0;
   };
   struct Incoming {
     std::unique_ptr<Link> link;
@@ -41,7 +43,7 @@ class Peers {
 
   const GroupContext& context_;
   const std::function<void(GroupMessage&)> received_;
-  std::map<std::string, Outgoing> outgoing_;
+  std::map<std::pair<std::string, Route>, Outgoing> outgoing_;
   std::map<uint64_t, Incoming> incoming_;
   uint64_t next_serial_ = 0;
 };

@@ -92,6 +92,24 @@ TEST_F(Group, OneMembersBadLinkDeposesNobody) {
   region.converge();
 }
 
+TEST_F(Group, ACommitThatTakesSecondsToSendDeposesNobody) {
+  Region& region = begin();
+  region.converge();
+  Machine& primary = *region.primary();
+  const uint64_t term = group_of(primary).term;
+  region.network.set_conditions(primary.name, {.bytes_per_second = 3'000'000});
+  Commit large;
+  large.put("large", std::string(size_t{12} << 20, 'x'));
+  std::optional<CommitResult> result;
+  primary.node()->commit({large}, [&](std::vector<CommitResult> results) { result = results.front(); });
+  for (int turns = 0; turns < 300 && !result; ++turns) {
+    region.run_for(100ms);
+    ASSERT_EQ(region.primary(), &primary);
+  }
+  EXPECT_NE(result.value_or(CommitResult()).version, 0);
+  EXPECT_EQ(group_of(primary).term, term);
+}
+
 TEST_F(Group, WhileTheCoordinatorIsDownItCommitsAndKeepsItsPrimary) {
   Region& region = begin();
   Machine& primary = *region.primary();
