@@ -26,6 +26,7 @@ struct CopyIn::Work {
 
   Outcome take(CopyStart& given) {
     start = std::move(given);
+    engine.adopt_page_size(start.position.header.page_size);
     Store& store = engine.store();
     if (store.current()->version() != 0) store.sync();
     Floors floors;
@@ -41,9 +42,8 @@ struct CopyIn::Work {
       }
     }
     whole = floors == Floors();
-    engine.adopt_page_size(start.position.header.page_size);
-    engine.store().discard_staging();
-    rebuilder.emplace(engine.store().stage());
+    store.discard_staging();
+    rebuilder.emplace(store.stage());
     return {.floors = std::move(floors)};
   }
 
@@ -135,7 +135,8 @@ void CopyIn::finish() {
 void CopyIn::abandon() {
   // The rebuilder uses the staged tree, so it goes first.
   core_.engine.applier().writer().post([work = std::move(work_)] { work->rebuilder.reset(); });
-  if (!core_.log.state().copying) core_.engine.applier().resume(0);
+  // Until its first copy the store may be replaced, so nothing else uses it.
+  if (core_.log.last() != 0 && !core_.log.state().copying) core_.engine.applier().resume(0);
 }
 
 }  // namespace tidemark::group

@@ -92,10 +92,13 @@ void MemberEngine::open_store(bool replaceable) {
 }
 
 void MemberEngine::adopt_page_size(uint32_t page_size) {
-  if (page_size == store().geometry().page_size) return;
-  if (store().current()->version() != 0) fail(Code::kInvalid, "its pages have another size than the group's");
+  if (!store_lost_ && page_size == store().geometry().page_size) return;
+  if (!store_lost_ && store().current()->version() != 0)
+    fail(Code::kInvalid, "its pages have another size than the group's");
+  store_lost_ = true;
   replace_store(
       [&] { return make_empty_store(environment(), options().directory, store_options(), {page_size}); });
+  store_lost_ = false;
 }
 
 LineagePtr MemberEngine::lineage_of(const Label& label) {

@@ -82,6 +82,7 @@ class MemberEngine final : public Primary, public Engine {
   Alarm seal_alarm_;
   std::atomic<Instant> sealed_at_;
   std::optional<MemberFiles> files_;
+  bool store_lost_ = false;  // an empty one could not be made again; for the applier's writer alone
   Listener listener_;
   std::unique_ptr<Applier> applier_;
 

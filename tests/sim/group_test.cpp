@@ -191,6 +191,23 @@ TEST_F(Group, ARemovedMemberStaysOutUntilItIsEmptied) {
   region.converge();
 }
 
+TEST_F(Group, AMemberWhoseDiskFillsAsItJoinsGoesOnOnceThereIsRoom) {
+  Region& region = begin();
+  Machine& joiner = *region.standbys().front();
+  region.stop(joiner, Stop::kClean);
+  joiner.disk.remove_tree(kDataDirectory);
+  region.start(joiner);
+  joiner.disk.set_fault_hook([](const DiskOperation& operation) {
+    const bool header = operation.kind == DiskOperation::Kind::kWrite && operation.path.contains("header");
+    return header ? DiskFault::kFull : DiskFault::kNone;
+  });
+  region.run_for(5s);
+  EXPECT_THAT(joiner.status().state_reason, HasSubstr("cannot copy"));
+  joiner.disk.set_fault_hook({});
+  become_whole();
+  region.converge();
+}
+
 TEST_F(Group, AWipedOrOldMemberMakesNoMajority) {
   for (const bool wiped : {true, false}) {
     Region& region = begin();
