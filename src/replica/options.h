@@ -43,7 +43,7 @@ struct ReplicaTuning {
   // Help to rebuild a staged body, or a step of at least this many pages, and on any node to compress a
   // checkpoint's pages. Sharing costs processor time.
   unsigned rebuild_threads = std::min(6U, usable_cores() / 2);
-  size_t shared_step_pages = 2048;
+  size_t shared_step_pages = 8192;
   size_t save_bytes = size_t{8} << 20;  // of a staged body, unpacked, between durable notes of its progress
 };
 
