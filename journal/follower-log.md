@@ -44,3 +44,5 @@ Steps are logged unpacked, about 2.6 MB/s, which keeps unpacking out of the rest
 At 5,000 MB on an idle machine (f79adc2, `tidemark bench requests --size-mb 5000 --seconds 17`), the follower
 served 1.10 s after a kill and the primary 0.79 s. That is one run, and the kill was not timed to fall just
 before a checkpoint.
+
+The shortcut has since been [removed](cheap-steps.md), and steps are logged packed.

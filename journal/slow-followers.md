@@ -41,3 +41,5 @@ now shows what it has every 100 ms.
 
 A relay that takes bodies has no steps to forward, so its children get bodies too. That is why the first switch needs a
 backlog of a whole 2 s, and not a hiccup.
+
+Bodies for late followers have since given way to [composed steps](cheap-steps.md).

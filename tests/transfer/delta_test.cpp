@@ -122,6 +122,35 @@ TEST(Delta, FreesSupersededPagesAndGivesBackTheLastOnes) {
   }
 }
 
+TEST(Delta, ALiveStepReadsAheadOnlyIfItMeetsTheDisk) {
+  TestStore primary;
+  Commit load;
+  Commit change;
+  for (int i = 0; i < 6000; ++i) {
+    load.put(fmt::format("{:05}", i), std::string(50, 'v'));
+    if (i % 60 == 0) change.put(fmt::format("{:05}", i), std::string(50, 'w'));
+  }
+  const SnapshotPtr base = primary.commit(load);
+  const SnapshotPtr target = primary.commit(change);
+  const Body step = drain(Encoder(target, base));
+  for (const bool in_memory : {false, true}) {
+    TestStore follower;
+    follower.stage_to(drain(Encoder(base, Floors(0))), *base);
+    follower.crash_and_reopen();
+    if (in_memory) follower.disk().keep_all_in_memory();
+    unsigned asked = 0;
+    follower.disk().set_prefetch_hook([&](uint64_t, uint64_t) { ++asked; });
+    follower->apply_step("step", [&](Draft& draft) {
+      Rebuilder rebuilder(draft);
+      rebuilder.apply(step.at(0));
+      return Target{rebuilder.root(), target->label()};
+    });
+    follower.disk().set_prefetch_hook({});
+    EXPECT_TRUE(in_memory ? asked == 0 : asked >= 90) << asked << " for 100 leaves";
+    EXPECT_EQ(follower->sync()->root_hash(), target->root_hash());
+  }
+}
+
 TEST(Delta, AnAbandonedBodyIsNotSentAgain) {
   History history(1);
   Commit load;
