@@ -68,6 +68,7 @@ void Cleaner::choose_victims(const SegmentUse& used, const SegmentSet& candidate
   });
   std::ranges::sort(by_cost);
   oldest_birth_ = kVersionLimit;
+  const uint64_t page_bytes = used.bytes() / std::max<uint64_t>(used.pages(), 1);
   // A segment's pages lie all over the tree, so it is free only when the pass ends. Until then they are on
   // the disk twice.
   uint64_t budget =
@@ -75,7 +76,7 @@ void Cleaner::choose_victims(const SegmentUse& used, const SegmentSet& candidate
   for (const auto& [cost, segment] : by_cost) {
     // A page may be written whole, even if the segment holds only a patch of it.
     const uint64_t moved =
-        std::max(used[segment].bytes, used[segment].records * (used.bytes() / used.pages()));
+        std::max(used[segment].bytes, used[segment].records * page_bytes);
     if (moved > budget) continue;
     budget -= moved;
     victims_.insert(segment);

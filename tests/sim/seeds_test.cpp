@@ -7,13 +7,20 @@ namespace {
 
 using Seeds = Scenario;
 
-TEST_F(Seeds, Store) {
-  for (uint64_t seed = 0; seed < 100; ++seed) EXPECT_NO_THROW(run_store_seed(seed)) << "seed " << seed;
+void run_and_reach_the_whole_store(Tally (*run)(uint64_t), uint64_t seeds) {
+  Tally all;
+  for (uint64_t seed = 0; seed < seeds; ++seed) {
+    Tally tally;
+    EXPECT_NO_THROW(tally = run(seed)) << "seed " << seed;
+    for (const auto& [event, count] : tally) all[event] += count;
+  }
+  for (const char* event : {"patched pages at the end", "dictionaries at the end", "pages moved"})
+    EXPECT_GT(all[event], 0) << event;
 }
 
-TEST_F(Seeds, Cluster) {
-  for (uint64_t seed = 0; seed < 60; ++seed) EXPECT_NO_THROW(run_cluster_seed(seed)) << "seed " << seed;
-}
+TEST_F(Seeds, Store) { run_and_reach_the_whole_store(run_store_seed, 100); }
+
+TEST_F(Seeds, Cluster) { run_and_reach_the_whole_store(run_cluster_seed, 60); }
 
 TEST_F(Seeds, Group) {
   for (uint64_t seed = 0; seed < 40; ++seed) EXPECT_NO_THROW(run_group_seed(seed)) << "seed " << seed;

@@ -32,11 +32,13 @@ using Targets = std::map<std::string, Target>;
 Targets client_targets();
 Targets fleet_targets();
 Targets file_targets();
+Targets store_targets();
 
 inline Targets all_targets() {
   Targets all = client_targets();
   all.merge(fleet_targets());
   all.merge(file_targets());
+  all.merge(store_targets());
   return all;
 }
 

@@ -180,6 +180,7 @@ void Cluster::stop(Machine& machine, Stop how) {
     tally["transfers refused"] += status.transfers_refused;
     tally["bodies encoded"] += status.bodies_encoded;
     tally["checkpoints"] += status.store.checkpoints;
+    tally["pages moved"] += status.store.pages_moved;
     tally["followers stopped below a relay"] += status.depth > 1 ? 1 : 0;
   }
   machine.stop(how);

@@ -2,6 +2,7 @@
 
 #include "replica/offline/offline.h"
 #include "sim/cluster/operator.h"
+#include "sim/model/data_file.h"
 #include "sim/seeds.h"
 
 namespace tidemark::sim {
@@ -152,6 +153,7 @@ void Nemesis::verify_a_copy(Machine& machine) {
 
 void Nemesis::verify(Machine& machine) {
   std::vector<std::string> problems = cluster_.verify(machine, draw_stop());
+  tally_stored_forms(machine.disk, kDataDirectory, cluster_.tally);
   // The cache can hide a bad page until the scrub comes by. A primary may have nobody to mend it from.
   if (machine.damaged && machine.is_primary) return;
   if (machine.damaged && !problems.empty()) {

@@ -1,5 +1,6 @@
 // The faults of processes, links and disks.
 #include "sim/cluster/nemesis.h"
+#include "sim/model/data_file.h"
 
 namespace tidemark::sim {
 
@@ -136,9 +137,8 @@ void Nemesis::damage_pages(Machine& machine) {
   snapshots_excused_ = true;
   if (random_.chance(0.5)) {
     cluster_.note("rotten pages", machine.name);
-    const uint64_t size = machine.disk.open(data, Open::kRead)->size();
     for (size_t left = random_.skewed(1, 8); left > 0; --left)
-      machine.disk.rot(data, random_.below(size + 1));
+      machine.disk.rot(data, draw_stored_byte(machine.disk, kDataDirectory, random_));
     return;
   }
   machine.disk.set_fault_hook(

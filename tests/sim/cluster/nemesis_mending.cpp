@@ -1,5 +1,6 @@
 // Damage to a primary that its fleet can make up for. No operator comes, and no commit may be lost.
 #include "sim/cluster/nemesis.h"
+#include "sim/model/data_file.h"
 
 namespace tidemark::sim {
 
@@ -45,9 +46,8 @@ void Nemesis::damage_what_a_follower_holds(Machine& holder) {
     cluster_.note("pages ruined under a replay", primary.name);
     primary.damaged = true;
     const Path data = kDataDirectory / "data";
-    const uint64_t size = primary.disk.open(data, Open::kRead)->size();
     for (size_t left = random_.skewed(1, 8); left > 0; --left)
-      primary.disk.ruin(data, random_.between(uint64_t{cluster_.settings.geometry.page_size}, size));
+      primary.disk.ruin(data, draw_stored_byte(primary.disk, kDataDirectory, random_));
   }
 
   cluster_.network.heal();
@@ -82,9 +82,8 @@ void Nemesis::damage_what_no_follower_holds(Machine& /*machine*/) {
     cluster_.stop(primary, Stop::kClean);
     primary.damaged = true;
     const Path data = kDataDirectory / "data";
-    const uint64_t size = primary.disk.open(data, Open::kRead)->size();
     for (size_t left = random_.skewed(1, 4); left > 0; --left)
-      primary.disk.ruin(data, random_.between(uint64_t{cluster_.settings.geometry.page_size}, size));
+      primary.disk.ruin(data, draw_stored_byte(primary.disk, kDataDirectory, random_));
   }
   cluster_.network.heal();
   for (Machine& each : cluster_.machines) {

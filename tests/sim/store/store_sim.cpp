@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "sim/model/data_file.h"
 #include "sim/model/sizes.h"
 #include "sim/seeds.h"
 
@@ -50,12 +51,19 @@ bool StoreSim::attempt(const Action& action) {
 
 void StoreSim::run() {
   const size_t calm = random_.between(5, 80);
+  const bool ages = random_.chance(0.3);
   for (size_t round = random_.between(3, 12); round > 0; --round) {
+    // Leaves patches, and waste for the cleaner to be busy with when the fault comes.
+    for (size_t left = ages ? random_.between(0, 30) : 0; left > 0; --left) {
+      commit();
+      checkpoint();
+    }
     work(random_.between(0, calm));
     disturb();
   }
   sync();
   verify();
+  tally_stored_forms(disk(), kDirectory, tally_);
   if (random_.chance(0.2)) compare_with_a_quiet_store();
   if (random_.chance(0.5)) damage_a_file();
 }
@@ -231,6 +239,7 @@ void StoreSim::stop(bool power_loss) {
   spdlog::debug(power_loss ? "power loss" : "kill");
   ++tally_[power_loss ? "power losses" : "kills"];
   if (store_) tally_["checkpoints"] += store_->stats().checkpoints;
+  if (store_) tally_["pages moved"] += store_->stats().pages_moved;
   held_.clear();
   store_.reset();
   power_loss ? disk().crash() : disk().restart();
@@ -297,7 +306,9 @@ void StoreSim::damage_a_file() {
   const Path file = random_.chance(0.5) ? kDirectory / "data" : Path(random_.pick(disk().files(kDirectory)));
   const uint64_t size = disk().open(file, Open::kRead)->size();
   spdlog::debug("rot in {}", file.string());
-  for (size_t left = random_.between(1, 4); left > 0; --left) disk().rot(file, random_.below(size + 1));
+  for (size_t left = random_.between(1, 4); left > 0; --left) {
+    disk().rot(file, file.filename() == "data" ? draw_stored_byte(disk(), kDirectory, random_) : random_.below(size + 1));
+  }
   if (recover()) work(40);
 }
 

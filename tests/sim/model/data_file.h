@@ -1,0 +1,14 @@
+// Looks into a machine's data file. It works on a copy, so no fault strikes and no task gets a turn.
+#pragma once
+
+#include "sim/model/history.h"
+#include "support/sim_disk.h"
+
+namespace tidemark::sim {
+
+// The offset of a byte that some record has, or had. Much of the file is holes and padding.
+uint64_t draw_stored_byte(const SimDisk& disk, const Path& directory, SeededRandom& random);
+// Counts the patches and dictionaries of the saved tree, as far as it can be read.
+void tally_stored_forms(const SimDisk& disk, const Path& directory, Tally& tally);
+
+}  // namespace tidemark::sim
