@@ -6,6 +6,7 @@ import time
 from collections.abc import Sequence
 from pathlib import Path
 
+from .data_file import draw_offsets
 from .fleet import Node, Unexpected
 from .recorder import served_version
 from .resp import Connection, Refusal
@@ -118,8 +119,12 @@ def _rot(stage: Stage, path: Path, places: int) -> None:
         size = os.fstat(file.fileno()).st_size
         # A log corrects up to four bad bytes by itself.
         rot = b"rot" * (6 if path.stem in ("log", "ids") else 1)
-        for _ in range(places if size > len(rot) else 0):
-            file.seek(stage.random.randrange(size - len(rot)))
+        if path.name == "data":
+            offsets = draw_offsets(path.parent, stage.random, places)
+        else:
+            offsets = [stage.random.randrange(size - len(rot)) for _ in range(places) if size > len(rot)]
+        for offset in offsets:
+            file.seek(offset)
             file.write(rot)
 
 
@@ -178,8 +183,7 @@ def _rot_shipped_pages(stage: Stage, primary: Node, places: int) -> None:
             return os.pread(file.fileno(), _LARGEST_PAGE + 2, place - place % _LARGEST_PAGE)
 
         while places:
-            size = os.fstat(file.fileno()).st_size
-            drawn = [stage.random.randrange(size - 3) for _ in range(places)]
+            drawn = draw_offsets(primary.data, stage.random, places)
             pages = [page_at(place) for place in drawn]
             goal = served_version(primary.address) or 0
             stage.expect(
@@ -187,10 +191,10 @@ def _rot_shipped_pages(stage: Stage, primary: Node, places: int) -> None:
                 f"a follower reaches version {goal}",
                 lambda: any((served_version(node.address) or 0) >= goal for node in stage.fleet.followers),
             )
-            for place, page in zip(drawn, pages):
-                if page_at(place) == page:
-                    os.pwrite(file.fileno(), b"rot", place)
-                    places -= 1
+            unchanged = [place for place, page in zip(drawn, pages) if page_at(place) == page]
+            for place in unchanged:
+                os.pwrite(file.fileno(), b"rot", place)
+            places -= places * len(unchanged) // len(drawn)
 
 
 def damage_files(stage: Stage) -> None:
