@@ -87,7 +87,7 @@ TEST_F(Space, ALongReaderCostsOneCopyAndItComesBack) {
   watch(primary);
   churn(cluster, 10);
   const uint64_t usual_peak = peak_;
-  const uint64_t one_copy = directory_bytes(primary);
+  const uint64_t one_copy = fresh_copy_bytes(cluster.view(primary));
   SnapshotPtr reader = cluster.view(primary);
   churn(cluster, 30);
   EXPECT_TRUE(cluster.audit(primary, *reader, true));

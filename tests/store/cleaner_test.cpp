@@ -62,6 +62,28 @@ TEST(Cleaner, LeavesNothingThatARestartWouldFind) {
   EXPECT_GT(data_bytes(store), 0.9 * at_rest);
 }
 
+TEST(Cleaner, GivesTheDiskBackAfterAScatteredPurgeWithPagesOfTheUsualSize) {
+  constexpr int kKeys = 60'000;
+  TestStore store(1, Geometry{});
+  store.options.cache_bytes = 16 << 20;
+  store.open();
+  for (int first = 0; first < kKeys; first += 1000) {
+    Commit some;
+    for (int i = first; i < first + 1000; ++i) some.put(TestStore::key(i), store.world.random.bytes(900));
+    store.commit(some);
+    store->make_room();
+  }
+  store->checkpoint();
+  Commit purge;
+  for (int i = 0; i < kKeys; i += 200) purge.erase_range(TestStore::key(i + 40), TestStore::key(i + 200));
+  store.commit(purge);
+  run_until_quiet(store);
+  // Beside the waste that the cleaner allows, a few segments are still being filled.
+  EXPECT_LT(data_bytes(store), 1.12 * store->stats().used_bytes + (11 << 20));
+  EXPECT_LT(store->stats().used_bytes, 1.1 * 900 * kKeys / 5);
+  store.expect_sound();
+}
+
 TEST(Cleaner, NeverFillsTheDisk) {
   ChurnedStore store(1, 3000);
   for (int round = 0; round < 100; ++round) store.churn(25);
