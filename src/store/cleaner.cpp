@@ -75,8 +75,7 @@ void Cleaner::choose_victims(const SegmentUse& used, const SegmentSet& candidate
       std::min(room_bytes, used.bytes() + 4 * kIgnoredSegments * file_.layout().segment_bytes()) / 4;
   for (const auto& [cost, segment] : by_cost) {
     // A page may be written whole, even if the segment holds only a patch of it.
-    const uint64_t moved =
-        std::max(used[segment].bytes, used[segment].records * page_bytes);
+    const uint64_t moved = std::max(used[segment].bytes, used[segment].records * page_bytes);
     if (moved > budget) continue;
     budget -= moved;
     victims_.insert(segment);

@@ -28,7 +28,8 @@ std::string with_our_checksums(const Path& file) {
   std::string content = read_file(system_environment().disk, file);
   const uint32_t checksum = crc32c("any");
   if (file.stem() == "header") store_fixed(&content[content.size() - sizeof checksum], checksum);
-  for (size_t at = kGeometry.page_size; file.stem() == "data" && at < content.size(); at += kGeometry.page_size)
+  for (size_t at = kGeometry.page_size; file.stem() == "data" && at < content.size();
+       at += kGeometry.page_size)
     store_fixed(&content[at], checksum);
   return file.stem() == "log" ? std::string(content.size(), '\0') : content;
 }

@@ -307,7 +307,8 @@ void StoreSim::damage_a_file() {
   const uint64_t size = disk().open(file, Open::kRead)->size();
   spdlog::debug("rot in {}", file.string());
   for (size_t left = random_.between(1, 4); left > 0; --left) {
-    disk().rot(file, file.filename() == "data" ? draw_stored_byte(disk(), kDirectory, random_) : random_.below(size + 1));
+    disk().rot(file, file.filename() == "data" ? draw_stored_byte(disk(), kDirectory, random_)
+                                               : random_.below(size + 1));
   }
   if (recover()) work(40);
 }
