@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Books a container slot exactly once, with redis-py.
 
-usage: book_shipment.py PRIMARY_ADDRESS SLOT BOOKING
+usage: book_shipment.py PRIMARY SLOT BOOKING
+PRIMARY is host:port, or for a group its name and its members: north@hq1:7379,hq2:7379,hq3:7379
 Prints a version at which the booking has the slot. Exits with 1 if another has it.
 """
 
@@ -56,12 +57,19 @@ def book(primary: redis.Redis, slot: str, booking: str) -> int:
                 raise
 
 
-def main(address: str, slot: str, booking: str) -> None:
-    primary = redis.Redis.from_url(
-        f"redis://{address}", password=os.environ.get("TIDEMARK_PASSWORD"), socket_timeout=5
-    )
+def connect(where: str) -> redis.Redis:
+    options = {"password": os.environ.get("TIDEMARK_PASSWORD"), "socket_timeout": 2}
+    group, _, addresses = where.rpartition("@")
+    if not group:
+        return redis.Redis.from_url(f"redis://{addresses}", **options)
+    # Each member answers as a Sentinel. After any error, redis-py asks them again where the primary is.
+    members = [address.rsplit(":", 1) for address in addresses.split(",")]
+    return redis.Sentinel(members, sentinel_kwargs=options, **options).master_for(group)
+
+
+def main(where: str, slot: str, booking: str) -> None:
     try:
-        print(book(primary, slot, booking))
+        print(book(connect(where), slot, booking))
     except redis.ResponseError as error:
         sys.exit(str(error))
 

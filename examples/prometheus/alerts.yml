@@ -77,3 +77,40 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} does not answer. Check the process and its log."
+
+  # For a group, scrape every member.
+  - name: tidemark-group
+    rules:
+      - alert: TidemarkGroupHasNoPrimary
+        expr: sum by (group) (tidemark_group_primary) == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "No member of {{ $labels.group }} that answers takes commits. Run tidemark status against one."
+
+      - alert: TidemarkMemberMissing
+        expr: max by (group, member) (tidemark_group_member_ready) == 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.member }} is no help to {{ $labels.group }}. Bring it back, or replace it."
+
+      - alert: TidemarkGroupTooSmall
+        expr: max by (group) (tidemark_group_members) < 3
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.group }} stops if it loses a member. Add one."
+
+      - alert: TidemarkEtcdDown
+        expr: tidemark_group_etcd_up == 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} cannot use etcd, so it cannot take over. Its status says why."
+
+      - alert: TidemarkPrimaryKeepsChanging
+        expr: sum by (group) (increase(tidemark_group_takeovers_total[1h])) > 5
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.group }} keeps changing its primary. Check the members' links, disks and logs."

@@ -10,7 +10,9 @@ namespace {
 constexpr size_t kWindowCommits = 16'384;
 constexpr size_t kWindowBytes = size_t{32} << 20;
 constexpr size_t kBurstBytes = size_t{256} << 10;
-constexpr double kLongestWait = 0.05;
+// Little enough for the sockets' buffers, so that no write to a frozen primary blocks.
+constexpr size_t kFollowingWindowBytes = size_t{256} << 10;
+constexpr double kLongestWait = 0.005;
 constexpr double kPatience = 120;
 
 }  // namespace
@@ -68,7 +70,7 @@ uint64_t Committer::run(double per_second, uint64_t commits) {
   const auto due = [&] { return per_second > 0 ? start + static_cast<double>(sent) / per_second : now(); };
   const auto may_send = [&] {
     return sent < commits && !stopping_ && in_flight_.size() < kWindowCommits &&
-           in_flight_bytes_ < kWindowBytes;
+           in_flight_bytes_ < (finder_ != nullptr ? kFollowingWindowBytes : kWindowBytes);
   };
   while (may_send() || !in_flight_.empty()) {
     for (size_t burst = 0; burst < kBurstBytes && may_send(); ++sent) {
@@ -95,6 +97,8 @@ uint64_t Committer::run(double per_second, uint64_t commits) {
 void Committer::exchange(double wait_limit) {
   if (in_flight_.empty()) last_progress_ = now();
   try {
+    if (finder_ != nullptr && finder_->endpoint().address != primary_.address)
+      fail(Code::kReadOnly, "{} is no longer the primary", primary_.name);
     for (; client_.wait_for_reply(as_duration(wait_limit)) && !in_flight_.empty(); wait_limit = 0) {
       receive_acknowledgement();
     }
@@ -125,6 +129,7 @@ void Committer::receive_acknowledgement() {
 void Committer::reconnect(const Error& cause) {
   const bool connected = await(kPatience, [&] {
     try {
+      if (finder_ != nullptr) primary_ = finder_->endpoint();
       client_ = primary_.connect();
       return true;
     } catch (const Error&) {

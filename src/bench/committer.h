@@ -8,6 +8,7 @@
 #include "bench/endpoint.h"
 #include "bench/feed.h"
 #include "bench/histogram.h"
+#include "bench/primary_finder.h"
 #include "bench/timeline.h"
 
 namespace tidemark::bench {
@@ -20,6 +21,9 @@ class Committer {
   // With `resend`, which needs a feed with IDs, it outlasts a restart of the primary.
   Committer(Endpoint primary, Feed& feed, Ledger& ledger, Timeline& timeline, bool resend);
   ~Committer() { stopping_ = true; }
+
+  // From now on it goes wherever the finder says. It must resend.
+  void follow(const PrimaryFinder& finder) { finder_ = &finder; }
 
   // Sends the whole load, and returns the bytes of its keys and values.
   uint64_t load();
@@ -59,6 +63,7 @@ class Committer {
   Ledger& ledger_;
   Timeline& timeline_;
   bool resend_;
+  const PrimaryFinder* finder_ = nullptr;
   Client client_;
   std::deque<InFlight> in_flight_;
   size_t in_flight_bytes_ = 0;

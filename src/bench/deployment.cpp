@@ -43,9 +43,12 @@ Deployment::Deployment(const Options& options)
     } else {
       add_given("primary", "primary", options.primary);
     }
+    for (const std::string& address : options.given_members) add_given(address, "member", address);
+    if (members().size() > 1) await_whole_group();
     primary().await_serving(kStartSeconds);
   } catch (...) {
     nodes_.clear();
+    etcd_.reset();
     std::filesystem::remove_all(scratch_);
     throw;
   }
@@ -58,6 +61,7 @@ Deployment::Deployment(const Options& options)
 
 Deployment::~Deployment() {
   nodes_.clear();
+  etcd_.reset();
   std::error_code ignored;
   if (!options_.keep) std::filesystem::remove_all(scratch_, ignored);
 }
@@ -105,7 +109,7 @@ void Deployment::start_primary() {
   token_file_ = node.directory / "join.token";
   append(node.command, {"--fleet-listen", fleet_address_});
   run_tool({"init", node.directory, state_option()});
-  node.start();
+  options_.members > 1 ? start_group() : node.start();
 }
 
 NodeUnderTest& Deployment::add_follower(const std::string& group, Route route) {

@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "bench/etcd_cluster.h"
 #include "bench/node.h"
 #include "bench/options.h"
 
@@ -26,6 +27,11 @@ class Deployment {
   std::deque<NodeUnderTest>& nodes() { return nodes_; }
   // All of them, or one group.
   std::vector<NodeUnderTest*> followers(std::string_view group = {});
+  // The primary as it was at the start, and its standbys. followers() has those too, as the group "member".
+  std::vector<NodeUnderTest*> members();
+  // Null unless the benchmark has started a group.
+  EtcdCluster* etcd() { return etcd_ ? &*etcd_ : nullptr; }
+  void await_whole_group();
   // Does not start it.
   NodeUnderTest& add_follower(const std::string& group, Route route);
 
@@ -36,6 +42,7 @@ class Deployment {
 
  private:
   void start_primary();
+  void start_group();
   void add_given(const std::string& name, const std::string& group, const std::string& address);
   // And a cache that fits it, unless the options name one.
   void give_computer(NodeUnderTest& node, std::vector<std::string>& node_options) const;
@@ -46,6 +53,7 @@ class Deployment {
   std::filesystem::path scratch_;
   std::string fleet_address_;
   std::filesystem::path token_file_;
+  std::optional<EtcdCluster> etcd_;
   std::deque<NodeUnderTest> nodes_;
 };
 

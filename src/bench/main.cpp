@@ -71,6 +71,19 @@ class Scenario {
     app_->add_option("--threads", options_.threads, "Threads that drive them")->check(positive());
     return with_seconds();
   }
+  Scenario& with_group() {
+    app_->add_option("--members", options_.members, "3 or 5 for a group, with three etcd servers from PATH")
+        ->check(CLI::IsMember({1, 3, 5}).description(""));
+    return *this;
+  }
+  Scenario& with_faults() {
+    app_->add_option("--fault", options_.fault,
+                     "What befalls the primary; with outside, the benchmark waits for it")
+        ->check(CLI::IsMember({"kill", "freeze", "switchover", "outside"}));
+    return with("--trials", &Options::trials, "Changes of primary")
+        .with("--with-etcd-leader", &Options::with_etcd_leader, "etcd's leader is lost at the same moment")
+        .with("--member", &Options::given_members, "With --primary, the running standbys");
+  }
   Scenario& with_given_nodes() {
     CLI::Option* primary = app_->add_option("--primary", options_.primary,
                                             "Use this running, empty primary instead of starting one");
@@ -200,6 +213,19 @@ void add_scenarios(CLI::App& app, std::deque<Scenario>& all) {
   add("commits", "Durable commits from clients that each wait for their reply", commit_rate, {})
       .with("--followers", &Options::followers, "Followers to start")
       .with_clients()
+      .with_group()
+      .with_given_nodes();
+  add("takeover", "The pause in commits when a group changes its primary, after --seconds of calm", takeover,
+      {.trace = {.size_mb = 100},
+       .members = 3,
+       .followers = 20,
+       .seconds = 10,
+       .hold_seconds = 1,
+       .follows_primary = true})
+      .with("--followers", &Options::followers, "Followers to start")
+      .with_group()
+      .with_faults()
+      .with_seconds()
       .with_given_nodes();
   add("reads", "Point reads on a follower that is applying the live stream", point_reads,
       {.sampled_keys = 800, .seconds = 10, .threads = usable_cores()})

@@ -22,6 +22,7 @@ struct Options {
   std::vector<std::string> primary_options;
   std::vector<std::string> follower_options;
   std::vector<std::string> wrapper;
+  unsigned members = 1;
   unsigned followers = 0;
   std::string link = "fast";
   std::string link_kind;  // "packets" or "stream"; empty for packets where they can be had
@@ -40,6 +41,7 @@ struct Options {
   std::filesystem::path token_file;
   std::filesystem::path password_file;
   std::vector<std::string> given_followers;  // ADDR or GROUP=ADDR
+  std::vector<std::string> given_members;    // besides the primary
   bool loaded = false;
   uint64_t skip = 0;
 
@@ -60,6 +62,11 @@ struct Options {
   double relay_kill_fraction = 0;
   bool kill_primary = false;
   std::vector<std::pair<std::string, std::string>> phases;  // names, and starts in Unix seconds
+
+  bool follows_primary = false;
+  std::string fault = "kill";
+  unsigned trials = 30;
+  bool with_etcd_leader = false;
 
   std::string listen;
   std::string target;

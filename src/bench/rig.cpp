@@ -20,7 +20,9 @@ uint64_t one_key_in(const Options& options) {
       1, keys / std::max(kFewestSampledKeys, options.trace.size_mb * options.sampled_keys));
 }
 
-bool resends(const Options& options) { return options.kill_primary || !options.phases.empty(); }
+bool resends(const Options& options) {
+  return options.follows_primary || options.kill_primary || !options.phases.empty();
+}
 
 }  // namespace
 

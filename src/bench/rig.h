@@ -40,6 +40,7 @@ class Rig {
   Ledger ledger;
   Timeline timeline;
   Feed feed;
+  std::optional<PrimaryFinder> finder;  // for a scenario in which a group changes its primary
   Committer committer;
   PeakSize primary_size;
 

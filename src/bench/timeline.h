@@ -23,6 +23,22 @@ class Timeline {
     return after == marks_.begin() ? 0 : std::prev(after)->version;
   }
 
+  struct Gap {
+    double start = 0;
+    double end = 0;
+  };
+  // The longest time without an acknowledgement, of those that ended in [from, to).
+  [[nodiscard]] Gap longest_gap(double from, double to) const {
+    const std::lock_guard lock(mutex_);
+    Gap longest;
+    auto mark = std::ranges::lower_bound(marks_, from, {}, &Mark::time);
+    for (; mark != marks_.end() && mark->time < to; ++mark) {
+      const double start = mark == marks_.begin() ? from : std::prev(mark)->time;
+      if (mark->time - start > longest.end - longest.start) longest = {start, mark->time};
+    }
+    return longest;
+  }
+
  private:
   static constexpr double kResolution = 1e-3;
   struct Mark {

@@ -11,7 +11,9 @@ SMALL = ("--size-mb", 2, "--rate", 1000)
 
 
 def bench(lab, *words, expect=0):
-    output = lab.run("bench", *words, "--dir", lab.directory, expect=expect).stdout
+    done = lab.run("bench", *words, "--dir", lab.directory, expect=None)
+    output = done.stdout
+    assert done.returncode == expect, output + done.stderr
     figures = dict(pair.split("=") for pair in output.splitlines()[-1].split()[1:])
     return figures, output
 
@@ -39,6 +41,36 @@ def test_a_follower_comes_back_by_delta(lab, away):
 def test_a_scenario_ends_with_its_figure(lab, words, figure):
     figures, _ = bench(lab, *words, *SMALL)
     assert figure in figures and figures["result"] == "ok"
+
+
+@pytest.mark.parametrize(
+    "fault", [["kill", "--with-etcd-leader"], ["freeze"], ["switchover"]], ids=lambda f: f[0]
+)
+def test_the_pause_at_a_takeover_is_measured(lab, fault):
+    figures, _ = bench(
+        lab, "takeover", *SMALL, "--followers=2", "--seconds=0.5", "--trials=2", "--fault", *fault
+    )
+    assert (figures["trials"], figures["wrong"], figures["result"]) == ("2", "0", "ok")
+    assert float(figures["pause_p50_ms"]) > (0 if fault == ["switchover"] else 500)
+
+
+def test_a_running_group_is_measured_through_a_fault_from_outside(lab, group):
+    primary, standbys = group.primary(), [member.address for member in group.standbys()]
+    nodes = ["--primary", primary.address, "--member", *standbys, "--follower", lab.follower(group).address]
+    words = [BINARY, "bench", "takeover", *map(str, SMALL), *nodes, "--dir", lab.directory]
+    words += ["--seconds=0.5", "--trials=1", "--fault=outside"]
+    with subprocess.Popen(words, stdout=subprocess.PIPE, text=True) as run:
+        assert any(f"NOW: make {primary.address} fail" in line for line in run.stdout)
+        primary.kill()
+        group.primary()
+        primary.start()
+        figures = dict(pair.split("=") for pair in run.stdout.readlines()[-1].split()[1:])
+    assert float(figures["pause_p50_ms"]) > 500 and figures["result"] == "ok"
+
+
+def test_a_group_s_commits_are_measured_beside_etcd_s(lab):
+    figures, _ = bench(lab, "commits", *SMALL, "--members=3", "--seconds=0.5", "--clients=40")
+    assert float(figures["per_second"]) > 0 and float(figures["etcd_per_second"]) > 0
 
 
 def test_the_convoy_says_what_limited_its_slowest_ship(lab):

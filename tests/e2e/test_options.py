@@ -10,7 +10,7 @@ from harness import ROOT, free_address, wait_until
 
 COMMANDS = (
     "init,primary,follower,cluster,status,verify,backup,restore,promote,token issue,token revoke,"
-    "delta ticket,delta make,delta apply,import,export,diff"
+    "delta ticket,delta make,delta apply,import,export,diff,switchover,group remove"
 ).split(",")
 
 
@@ -22,7 +22,7 @@ def test_each_command_has_an_example_and_is_in_the_manual(lab, command):
 
 @pytest.mark.parametrize("command", COMMANDS)
 def test_the_manual_lists_every_option(lab, command):
-    manual = "".join((ROOT / "docs" / page).read_text() for page in ("commands.md", "data.md"))
+    manual = "".join((ROOT / "docs" / page).read_text() for page in ("commands.md", "data.md", "group.md"))
     options = set(re.findall(r"--[a-z-]+", lab.run(*command.split(), "--help").stdout))
     assert [option for option in options if option not in manual] == []
 

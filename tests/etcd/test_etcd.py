@@ -107,8 +107,12 @@ def test_a_user_logs_in_again_when_its_token_lapses(lab, probe):
 
     ask = probe(etcd.urls, user="fleet", password="s3cret")
     assert answered(ask, "swap 0 first") == "true"
-    root = post("auth/authenticate", name="root", password="s3cret")["token"]
+    root, own = (
+        post("auth/authenticate", name=name, password="s3cret")["token"] for name in ("root", "fleet")
+    )
     post("auth/user/changepw", root, name="fleet", password="s3cret")
+    with pytest.raises(OSError, match="401"):
+        post("kv/range", own, key=encoded("/tidemark/probe"))
     assert answered(ask, "swap 2 second") == "true"
     etcd.kill()
     etcd.start()

@@ -7,6 +7,18 @@ import redis
 from .node import free_address, wait_until
 
 
+def _false_if_closed(condition):
+    """A primary closes its connections as it steps down."""
+
+    def guarded(*arguments):
+        try:
+            return condition(*arguments)
+        except redis.ConnectionError:
+            return False
+
+    return guarded
+
+
 class Group:
     NAME = "north"
 
@@ -49,11 +61,9 @@ class Group:
         return [member for member in self.members if member.running and not member.is_frozen()]
 
     def primary(self):
+        @_false_if_closed
         def leads(member):
-            try:
-                info = member.info()
-            except redis.ConnectionError:
-                return False
+            info = member.info()
             return (info["role"], info["state"], info["group_has_majority"]) == ("primary", "serving", "1")
 
         return wait_until(lambda: next(filter(leads, self._awake()), None), "a primary")
@@ -65,6 +75,7 @@ class Group:
     def wait_whole(self):
         """Until exactly these members count, and all are in touch with one primary."""
 
+        @_false_if_closed
         def whole():
             primary = self.primary()
             rows = [row for row in primary.status()["members"] if row["counts"]]

@@ -4,7 +4,8 @@ import os
 import subprocess
 from pathlib import Path
 
-from .etcd import Etcd
+from history.etcd import Etcd
+
 from .group import Group
 from .node import Node, free_address, release_addresses
 from .programs import run_program
@@ -48,12 +49,14 @@ class Lab:
         return cert, key
 
     def etcd(self, count=1, **options):
-        self._etcds.append(Etcd(self.directory, count, **options))
+        self._etcds.append(Etcd(self.directory, free_address, count, **options))
         return self._etcds[-1].start()
 
     def group(self, *options, size=3, **more):
-        """Founds a group with an etcd of its own, and returns once every member counts."""
+        """Founds a group with an etcd of its own, and returns once every member counts, if any."""
         group = Group(self, self.etcd(more.pop("etcd_servers", 1)), options, **more)
+        if size == 0:
+            return group
         group.found(self.primary(name="m1", start=False))
         for number in range(2, size + 1):
             group.join(f"m{number}")

@@ -29,6 +29,7 @@ def _parse() -> argparse.Namespace:
     load.add_argument("--writers", type=int, default=4)
     load.add_argument("--keys", type=int, default=250_000)
     load.add_argument("--sync-followers", type=int, default=0)
+    load.add_argument("--members", type=int, choices=[1, 3, 5], default=1, help="the first nodes are a group")
     load.add_argument("--patience", type=float, default=60, help="seconds after which a wait is a hang")
 
     parser = argparse.ArgumentParser(prog="python3 -m history", description=__doc__)
@@ -40,7 +41,7 @@ def _parse() -> argparse.Namespace:
     run.add_argument(
         "--faults",
         nargs="*",
-        choices=driver.SCENARIOS,
+        choices=driver.SCENARIOS | driver.GROUP_SCENARIOS,
         help="default: all, but faults of power, file systems and clocks only with --disk-mb",
     )
     run.add_argument("--page-size", type=int, default=4096)
@@ -75,7 +76,13 @@ def _keyspace(options: argparse.Namespace) -> Keyspace:
 
 def _run(options: argparse.Namespace) -> Record:
     possible = list(driver.SCENARIOS) if options.disk_mb else driver.UNPRIVILEGED
+    known = driver.GROUP_SCENARIOS if options.members > 1 else driver.SCENARIOS
+    if options.members > 1:
+        possible = list(known) if options.disk_mb else driver.GROUP_UNPRIVILEGED
+    if unfit := set(options.faults or ()) - set(known):
+        sys.exit(f"not faults for --members {options.members}: {' '.join(unfit)}")
     plan = driver.Plan(
+        members=options.members,
         faults=possible if options.faults is None else options.faults,
         seconds=options.seconds,
         seed=options.seed,
@@ -100,7 +107,8 @@ def _record(options: argparse.Namespace) -> Record:
     record = Record(options.directory)
     nodes = dict(node.split("=") for node in options.nodes)
     load = _keyspace(options), options.seed, options.rate, options.reads
-    record.begin(Setup(nodes, *load, options.sync_followers, options.patience, options.password_file))
+    setup = Setup(nodes, *load, options.sync_followers, options.patience, options.password_file)
+    record.begin(setup._replace(members=options.members))
     recorder = Recorder(record)
     with suppress(KeyboardInterrupt):  # SIGTERM ends the load early.
         time.sleep(options.seconds)

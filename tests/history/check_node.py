@@ -25,7 +25,8 @@ class NodeCheck:
         self._all_faults = record.faults()
         self._faults = [fault for fault in self._all_faults if fault.node == node]
         self._eras_led = {era.start for era in self._eras if era.node == node}
-        if node == next(iter(record.setup().nodes)):
+        self._in_group = record.setup().in_group(node)
+        if node == next(iter(record.setup().nodes)) or self._in_group:
             self._eras_led.add(0)
         self._logs_read = record.setup().logs_read
         self._last: Read | None = None
@@ -74,7 +75,10 @@ class NodeCheck:
         if read.asked_version and not self._lineage.leads_to(read.asked_version, read.version):
             self._fail(read.answered, "wait", f"WAITVERSION {read.asked_version} gave {read.version}")
         era = self._lineage.era_of(read.version)
-        if self.status and self.status.role == "primary" and era in self._eras_led:
+        # An HTTP read has a new connection, on which a member may be a standby.
+        as_primary = self.status and self.status.role == "primary"
+        if as_primary and era in self._eras_led and not (self._in_group and read.request == "HTTP"):
+            self._report.checked["reads held to the last acknowledgement"] += 1
             acknowledged = self._frontier.at(era, read.sent)
             if read.version < acknowledged:
                 self._fail(read.answered, "P1", f"at {read.version}, after acknowledging {acknowledged}")

@@ -60,6 +60,7 @@ class StateCheck:
         self._lane_versions: dict[int, int] = defaultdict(int)
         self._doubts: dict[int, list[Doubt]] = defaultdict(list)
         self._faults = record.faults()
+        self._has_group = record.setup().members > 1
         self._own_reads: list[Read] = []
         self._report = Report()
         self._acknowledged = Acknowledgements()
@@ -113,6 +114,8 @@ class StateCheck:
 
     def _check_refusal(self, refused: Refused) -> None:
         self._report.checked[f"refusals of commits: {refused.code}"] += 1
+        if self._has_group and refused.code in ("READONLY", "LOADING", "TIMEOUT"):
+            return  # The primary is changing. What became of the commit shows when it is resent.
         kinds, within_s = _CAUSES.get(refused.code, ((), 0.0))
         if not any(f.kind in kinds and 0 < refused.time - f.time < within_s for f in self._faults):
             self._report.fail(refused.time, "protocol", f"a sound commit was refused: {refused}")

@@ -13,6 +13,7 @@ from . import (
     contention,
     faults_clock,
     faults_disk,
+    faults_group,
     faults_links,
     faults_machine,
     faults_primary,
@@ -23,6 +24,7 @@ from . import (
     refusals,
 )
 from .fleet import Fleet, Unexpected
+from .group_fleet import GroupFleet
 from .keyspace import Keyspace
 from .quiet_points import EXACT_HEAP, QuietPoints
 from .record import Fault, Finding, Record, Setup
@@ -101,6 +103,10 @@ _PRIVILEGED: list[Scenario] = [
 ]
 SCENARIOS = {scenario.__name__: scenario for scenario in _UNPRIVILEGED + _PRIVILEGED}
 UNPRIVILEGED = [scenario.__name__ for scenario in _UNPRIVILEGED]
+GROUP_SCENARIOS = {
+    scenario.__name__: scenario for scenario in faults_group.UNPRIVILEGED + faults_group.PRIVILEGED
+}
+GROUP_UNPRIVILEGED = [scenario.__name__ for scenario in faults_group.UNPRIVILEGED]
 
 
 @dataclass
@@ -108,6 +114,7 @@ class Plan:
     faults: list[str]  # Each round runs them all, in a seeded order.
     seconds: float = 0  # Rounds repeat until this much time has passed.
     seed: int = 1
+    members: int = 1  # With more, the faults must be a group's.
     relays: int = 2
     followers: int = 2
     sync_followers: int = 0
@@ -125,14 +132,25 @@ class Plan:
 
 
 def run(binary: Path, root: Path, plan: Plan) -> Record:
-    fleet = Fleet(binary, root, plan.relays, plan.followers, plan.sync_followers)
+    if plan.members > 1:
+        fleet: Fleet = GroupFleet(binary, root, plan.members, plan.relays, plan.followers)
+    else:
+        fleet = Fleet(binary, root, plan.relays, plan.followers, plan.sync_followers)
     fleet.environment = plan.environment | (EXACT_HEAP if plan.quiet_every else {})
     for node in fleet.nodes if plan.disk_mb else ():
         faults_machine.make_disk(node, plan.disk_mb)
     record = Record(root / "record")
     addresses = {node.name: node.address for node in fleet.nodes}
     rates = plan.commits_per_s, plan.reads_per_s
-    setup = Setup(addresses, plan.keyspace, plan.seed, *rates, plan.sync_followers, plan.patience_s)
+    setup = Setup(
+        addresses,
+        plan.keyspace,
+        plan.seed,
+        *rates,
+        plan.sync_followers,
+        plan.patience_s,
+        members=plan.members,
+    )
     record.begin(setup._replace(http={node.name: node.http_address for node in fleet.nodes}, logs_read=True))
     recorder = Recorder(record)  # It forks, so it comes before any thread.
     done = threading.Event()
@@ -170,6 +188,8 @@ def _inflict(stage: Stage, plan: Plan) -> None:
     quiet_points = QuietPoints(stage, plan.quiet_every)
     faults_done = 0
     while True:
+        if plan.members > 1:
+            faults_group.expect_whole(stage)
         stage.expect_commits("with every node up")
         stage.expect_caught_up(*stage.fleet.nodes)
         for node in stage.fleet.nodes:
@@ -184,5 +204,5 @@ def _inflict(stage: Stage, plan: Plan) -> None:
         if waiting:
             name = waiting.pop()
             print(f"{time.strftime('%T')} {time.monotonic():.3f} {name}", flush=True)
-            SCENARIOS[name](stage)
+            (SCENARIOS | GROUP_SCENARIOS)[name](stage)
             faults_done += 1

@@ -3,6 +3,7 @@
 import os
 import sysconfig
 import time
+from collections.abc import Callable
 
 from .faults_primary import expect_fenced, expect_jump, forced_promotion, promote_alone, write_past
 from .fleet import Node, Unexpected
@@ -24,9 +25,9 @@ def _stopped_at(microseconds: int) -> dict[str, str]:
     return _faked(FAKETIME=time.strftime(f"%F %T.{rest:06}", time.gmtime(seconds)), TZ="UTC")
 
 
-def clock_jump(stage: Stage) -> None:
-    """A node's wall clock leaps by seconds or years, either way, while it runs and between its starts."""
-    node, offset = stage.any_node(), stage.fleet.root / "clock-offset"
+def leaping_clock(stage: Stage, node: Node) -> tuple[dict[str, str], Callable[[], None]]:
+    """An environment to start the node with, and a function that moves its clock."""
+    offset = stage.fleet.root / "clock-offset"
     faked = _faked(FAKETIME_TIMESTAMP_FILE=str(offset), FAKETIME_CACHE_DURATION="1")
 
     def leap() -> None:
@@ -35,6 +36,13 @@ def clock_jump(stage: Stage) -> None:
         draft.write_text(stage.random.choice("+-") + stage.random.choice(["5", "1h", "30d", "10y"]))
         draft.replace(offset)
 
+    return faked, leap
+
+
+def clock_jump(stage: Stage) -> None:
+    """A node's wall clock leaps by seconds or years, either way, while it runs and between its starts."""
+    node = stage.any_node()
+    faked, leap = leaping_clock(stage, node)
     with stage.outage(node is stage.fleet.primary):
         node.kill()
         leap()

@@ -47,7 +47,7 @@ def _cut_power(node: Node) -> None:
     _mount(node)
 
 
-def _lose_power(stage: Stage, nodes: list[Node]) -> None:
+def lose_power(stage: Stage, nodes: list[Node]) -> None:
     for node in nodes:
         stage.note(node, "power-loss")
         node.kill()
@@ -60,7 +60,7 @@ def power_loss(stage: Stage) -> None:
     node = stage.any_node()
     with stage.outage(node is stage.fleet.primary):
         for _ in range(stage.random.randint(1, 4)):
-            _lose_power(stage, [node])
+            lose_power(stage, [node])
             stage.fleet.start(node)
             time.sleep(stage.random.random() ** 2 * 2)
 
@@ -69,7 +69,7 @@ def blackout(stage: Stage) -> None:
     """Every node loses power. Each follower must then serve, alone, no less than it had shown."""
     fleet = stage.fleet
     with stage.outage():
-        _lose_power(stage, fleet.nodes)
+        lose_power(stage, fleet.nodes)
         for node in fleet.followers:
             stage.cut_off(node)
             fleet.start(node)
@@ -84,7 +84,7 @@ def restored_key(stage: Stage) -> None:
     """A primary loses power soon after a restore onto a new disk, whose key nobody else has synced."""
     revoked_backup(stage)
     with stage.outage():
-        _lose_power(stage, [stage.fleet.primary])
+        lose_power(stage, [stage.fleet.primary])
         stage.fleet.start(stage.fleet.primary)
 
 
@@ -154,5 +154,5 @@ def slow_disk(stage: Stage) -> None:
             stage.expect_commits("beside a slow disk")
             stage.expect_serving(node, "space", "reads on a slow disk")
             stage.hold()
-            _lose_power(stage, [node])
+            lose_power(stage, [node])
         stage.fleet.start(node)

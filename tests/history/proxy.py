@@ -44,6 +44,7 @@ class Network:
     def __init__(self, owner_of_socket: Callable[[str], str | None]) -> None:
         self.deaf: set[str] = set()
         self.mute: set[str] = set()
+        self.severed: set[tuple[str | None, str | None]] = set()  # Senders, and those who do not hear them.
         self.garbled: set[str] = set()
         self.bytes_per_s: dict[str, int] = {}
         self.received: Counter[str | None] = Counter()
@@ -61,6 +62,10 @@ class Network:
         address = self._serve(lambda near: self._take_call(near, node, port))
         self._fronts[address] = node, port
         return address
+
+    def route(self, caller: str, callee: str, port: int) -> str:
+        """An address for one caller alone. Looking up who calls would slow each of many short connections."""
+        return self._serve(lambda near: self._carry(near, caller, callee, port))
 
     def http_proxy(self, node: str) -> str:
         """Returns the address for that node's --proxy."""
@@ -137,7 +142,9 @@ class Network:
         with suppress(OSError):
             while True:
                 data = source.recv(1 << 17)
-                while sender in self.mute or self.has_gone_deaf(receiver):
+                while (
+                    sender in self.mute or self.has_gone_deaf(receiver) or (sender, receiver) in self.severed
+                ):
                     time.sleep(0.02)
                 if not data:
                     break

@@ -89,6 +89,10 @@ class Reader:
             self._read_pipelined,
             self._read_over_http,
         ]
+        if self._setup.in_group(self._node):
+            self.note_status(
+                link
+            )  # Its role holds for these connections, as it closes them on stepping down.
         self._read_keys(link)
         next_pin = time.monotonic() + (_PIN_MS / 1000 + 0.5 if self._pins else 0)
         while not stop.is_set():
@@ -110,6 +114,8 @@ class Reader:
     def _look_at_role(self, link: Connection) -> None:
         if self.note_status(link)["role"] == "primary":
             self._survey.note_primary(self._node, link)
+        elif self._setup.in_group(self._node):
+            pass  # It may take over before a probe arrives.
         elif not isinstance(link.call("COMMIT", "PUT", PROBE_KEY, "follower"), Refusal):
             self._note(Finding(time.monotonic(), "P2", f"follower {self._node} took a commit"))
 
@@ -240,7 +246,7 @@ class Reader:
             self._has_served = True
             return reply
         now = time.monotonic()
-        if reply.code == "LOADING" and self._has_served:
+        if reply.code == "LOADING" and self._has_served and not self._setup.in_group(self._node):
             self._note(Finding(now, "P5", f"{self._node} stopped serving without a restart: {reply}"))
         if request == "AT" and now < self._pinned_until.get(asked or 0, 0):
             request = "AT-IN-TIME-SHARED" if self._feeds_others(link) else "AT-IN-TIME"

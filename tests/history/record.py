@@ -28,6 +28,10 @@ class Setup(NamedTuple):
     password_file: str = ""
     http: dict[str, str] = {}  # Name to HTTP address, for nodes that have one and need no password.
     logs_read: bool = False  # Whether each logged end of pins is in the record, as the fault "pin-budget".
+    members: int = 1  # How many of the first nodes are a group.
+
+    def in_group(self, node: str) -> bool:
+        return self.members > 1 and node in list(self.nodes)[: self.members]
 
     def connect(self, node: str, timeout_s: float) -> Connection:
         return Connection(self.nodes[node], timeout_s, self.password_file)

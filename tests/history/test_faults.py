@@ -21,3 +21,14 @@ def test_the_promises_hold_under_faults(tmp_path, plan):
     assert not report.broken, f"{report}\nThe record and the nodes' logs are in {tmp_path}"
     assert report.checked["values compared"] > 1000 and report.checked["version jumps"] >= 2
     shutil.rmtree(tmp_path)
+
+
+@pytest.mark.parametrize("members", [3, 5])
+def test_a_group_keeps_its_promises_under_faults(tmp_path, members):
+    plan = driver.Plan(driver.GROUP_UNPRIVILEGED, seed=members, members=members, relays=1, followers=1)
+    report = check(driver.run(BINARY, tmp_path, plan))
+    assert not report.broken, f"{report}\nThe record and the nodes' logs are in {tmp_path}"
+    assert (
+        report.checked["reads held to the last acknowledgement"] > 100 and not report.checked["version jumps"]
+    )
+    shutil.rmtree(tmp_path)

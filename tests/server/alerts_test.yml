@@ -40,3 +40,25 @@ tests:
           - { labels: '{alertname="TidemarkCommitsStalled", instance="bad"}', value: 1 }
           - { labels: '{alertname="TidemarkWritesFailed", instance="bad"}', value: 1 }
           - { labels: '{alertname="TidemarkDown", instance="bad"}', value: 1 }
+  - interval: 1m
+    input_series:
+      - { series: 'tidemark_group_primary{group="bad", instance="a"}', values: 0+0x70 }
+      - { series: 'tidemark_group_primary{group="good", instance="a"}', values: 1+0x60 0+0x9 }
+      - { series: 'tidemark_group_primary{group="good", instance="b"}', values: 0+0x60 1+0x9 }
+      - { series: 'tidemark_group_member_ready{group="bad", member="c"}', values: 0+0x70 }
+      - { series: 'tidemark_group_member_ready{group="good", member="c"}', values: 1+0x60 0+0x9 }
+      - { series: 'tidemark_group_members{group="bad"}', values: 2+0x70 }
+      - { series: 'tidemark_group_members{group="good"}', values: 3+0x70 }
+      - { series: 'tidemark_group_etcd_up{group="bad"}', values: 0+0x70 }
+      - { series: 'tidemark_group_etcd_up{group="good"}', values: 1+0x70 }
+      - { series: 'tidemark_group_takeovers_total{group="bad"}', values: 0+1x70 }
+      - { series: 'tidemark_group_takeovers_total{group="good"}', values: 0+0x60 1+0x9 }
+    promql_expr_test:
+      - expr: count by (alertname, group) (ALERTS{alertstate="firing"})
+        eval_time: 65m
+        exp_samples:
+          - { labels: '{alertname="TidemarkGroupHasNoPrimary", group="bad"}', value: 1 }
+          - { labels: '{alertname="TidemarkMemberMissing", group="bad"}', value: 1 }
+          - { labels: '{alertname="TidemarkGroupTooSmall", group="bad"}', value: 1 }
+          - { labels: '{alertname="TidemarkEtcdDown", group="bad"}', value: 1 }
+          - { labels: '{alertname="TidemarkPrimaryKeepsChanging", group="bad"}', value: 1 }

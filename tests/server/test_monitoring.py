@@ -12,18 +12,19 @@ ODD_NAME = 'ship "Ærø"\\ a=1,b'
 def test_metrics_pass_promtool_and_are_documented(lab):
     primary = lab.primary(http=True)
     follower = lab.follower(primary, name=ODD_NAME, http=True)
+    member = lab.group(size=1).primary()
     follower.wait_version(primary.put({"a": "1"}))
     wait_until(lambda: fetch(primary, "/v1/status").json["fleet"])
     assert fetch(primary, "/v1/status").json["fleet"][0]["name"] == ODD_NAME
 
-    texts = [fetch(node, "/metrics").body.decode() for node in (primary, follower)]
+    texts = [fetch(node, "/metrics").body.decode() for node in (primary, follower, member)]
     for text in texts:
         run_program("promtool", "check", "metrics", input=text.encode())
     assert 'tidemark_fleet_follower_lag_seconds{follower="ship \\"Ærø\\"\\\\ a=1,b"' in texts[0]
     assert "\ntidemark_commit_duration_seconds_count 1\n" in texts[0]
     assert f"\ntidemark_version {primary.version()}\n" in texts[1]
 
-    offered = set(re.findall(r"# TYPE (\w+)", texts[0]))
+    offered = set(re.findall(r"# TYPE (\w+)", texts[0] + texts[2]))
     assert set(re.findall(r"tidemark_\w+", RULES.read_text())) <= offered
     assert set(re.findall(r"`(tidemark_\w+)", (ROOT / "docs" / "monitoring.md").read_text())) == offered
 

@@ -16,6 +16,7 @@ void bulk_load(Rig& rig);
 void import_and_export(Rig& rig);
 void other_requests(Rig& rig);
 void fleet(Rig& rig);
+void takeover(Rig& rig);
 void convoy(Rig& rig);
 
 // A part of other_requests.

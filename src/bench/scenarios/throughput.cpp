@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include "bench/crowd.h"
+#include "bench/etcd_puts.h"
 #include "bench/point_reads.h"
 #include "bench/scenarios/scenarios.h"
 
@@ -70,6 +71,16 @@ void report_floor(Rig& rig) {
   rig.report.headline("floor_p50_ms", (syncs.quantile(0.5) + round_trips.quantile(0.5)) * 1e3, 3);
 }
 
+void compare_with_etcd(Rig& rig, const EtcdCluster& etcd) {
+  const Options& options = rig.options;
+  const Histogram latencies = run_etcd_puts(
+      etcd.leader_address(),
+      {options.clients, options.threads, std::min(kWarmUpSeconds, options.seconds), options.seconds});
+  const double per_second = static_cast<double>(latencies.count()) / options.seconds;
+  rig.report.figure("puts to etcd's leader", "{:.0f} a second; {}", per_second, latencies.summary());
+  rig.report.headline("etcd_per_second", per_second, 0);
+}
+
 }  // namespace
 
 void commit_rate(Rig& rig) {
@@ -79,6 +90,7 @@ void commit_rate(Rig& rig) {
   measure(rig, rig.primary(), "durable commits",
           [&](unsigned thread) { return std::make_unique<Committing>(cursors[thread], rig.ledger); });
   if (rig.options.clients == 1) report_floor(rig);
+  if (const EtcdCluster* etcd = rig.deployment.etcd()) compare_with_etcd(rig, *etcd);
 }
 
 void point_reads(Rig& rig) {

@@ -5,7 +5,8 @@
 
 #include "cli/node/address_book.h"
 #include "cli/node/local.h"
-#include "client/client_socket.h"
+#include "cli/shell/files.h"
+#include "client/client.h"
 #include "etcd/local_servers.h"
 #include "io/process.h"
 #include "replica/offline/offline.h"
@@ -54,7 +55,7 @@ class Cluster {
 
   void run() {
     prepare_directory();
-    if (start_etcd() && start_primaries() && start_followers()) {
+    if (start_etcd() && start_primaries() && start_followers() && wait_for_group()) {
       print_addresses();
       watch();
     }
@@ -136,6 +137,36 @@ class Cluster {
 
   bool wait_until_all_listen() {
     return std::ranges::all_of(nodes_, [this](Child& node) { return wait_until_listening(node); });
+  }
+
+  [[nodiscard]] std::string shared_option(std::string_view name) const {
+    const auto found = std::ranges::find(command_.shared_options, name);
+    return found == command_.shared_options.end() ? "" : *std::next(found);
+  }
+
+  [[nodiscard]] bool sees_whole_group(const Child& member) const try {
+    const std::string password_file = shared_option("--password-file");
+    auto info = Client(member.address,
+                       {.password = read_password(
+                            password_file.empty() ? shared_option("--read-password-file") : password_file),
+                        .tls_ca_file = shared_option("--tls-cert")})
+                    .info();
+    return info["group_has_majority"] == "1" && info["group_members"] == std::to_string(command_.members);
+  } catch (const Error&) {
+    return true;  // There is no asking, as when its certificate is for another name.
+  }
+
+  // Until then, to kill the primary would be to stop the group.
+  bool wait_for_group() {
+    const auto is_unready = [this](const Child& node) {
+      return node.name.starts_with("member") && !sees_whole_group(node);
+    };
+    for (const Instant end = Instant::clock::now() + 30s; Instant::clock::now() < end;) {
+      if (std::ranges::none_of(nodes_, is_unready)) return true;
+      if (signals_.wait_for(20ms)) return false;
+    }
+    fmt::print(stderr, "Not every member counts yet; see 'tidemark status'.\n");
+    return true;
   }
 
   void print_addresses() const {

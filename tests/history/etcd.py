@@ -4,15 +4,16 @@ import json
 import subprocess
 import urllib.request
 
-from .node import free_address, wait_until
+from .recorder import wait_until
 
+_PATIENCE_S = 60
 _DIRECT = urllib.request.ProxyHandler({})
 
 
 class EtcdServer:
-    def __init__(self, directory, scheme, tls_context):
+    def __init__(self, directory, free_address, tls_context):
         self.directory = directory
-        self.url = f"{scheme}://{free_address()}"
+        self.url = f"{'https' if tls_context else 'http'}://{free_address()}"
         self.peer_url = f"http://{free_address()}"
         self.options = []
         self.process = None
@@ -52,9 +53,8 @@ class EtcdServer:
 class Etcd:
     """With `tls_context`, which is for the test's own calls, `options` must give the certificates."""
 
-    def __init__(self, directory, count=1, options=(), tls_context=None):
-        scheme = "https" if tls_context else "http"
-        self.servers = [EtcdServer(directory / f"etcd{n}", scheme, tls_context) for n in range(count)]
+    def __init__(self, directory, free_address, count=1, options=(), tls_context=None):
+        self.servers = [EtcdServer(directory / f"etcd{n}", free_address, tls_context) for n in range(count)]
         self.urls = ",".join(server.url for server in self.servers)
         peers = ",".join(f"{server.directory.name}={server.peer_url}" for server in self.servers)
         for server in self.servers:
@@ -65,7 +65,7 @@ class Etcd:
         for server in self.servers:
             if not server.process:
                 server.start()
-        wait_until(lambda: all(server.is_healthy() for server in self.servers), "etcd")
+        assert wait_until(lambda: all(server.is_healthy() for server in self.servers), _PATIENCE_S)
         return self
 
     def kill(self):
@@ -73,6 +73,11 @@ class Etcd:
             server.kill()
 
     def leader(self):
-        return wait_until(
-            lambda: next((s for s in self.servers if s.process and s.leads()), None), "a leader"
-        )
+        leaders = []
+
+        def found():
+            leaders.extend(server for server in self.servers if server.process and server.leads())
+            return leaders
+
+        assert wait_until(found, _PATIENCE_S)
+        return leaders[0]

@@ -1,0 +1,60 @@
+// The part of a deployment that is a group: the primary's standbys, and etcd.
+#include <boost/json/parse.hpp>
+
+#include "bench/clock.h"
+#include "bench/deployment.h"
+#include "io/free_address.h"
+
+namespace tidemark::bench {
+namespace {
+
+// Those that count and answer, if this is their primary.
+size_t ready_members(const Endpoint& member) try {
+  const auto status = boost::json::parse(member.connect().call({"STATUS"}).text);
+  if (!status.as_object().contains("members")) fail(Code::kInvalid, "{} is in no group", member.name);
+  if (status.at("role") != "primary") return 0;
+  return std::ranges::count_if(status.at("members").as_array(), [](const auto& row) {
+    return row.at("counts") == true && row.at("reachable") == true;
+  });
+} catch (const Error& error) {
+  // It may be starting, or closing its connections as it steps down.
+  if (error.code() != Code::kIo && error.code() != Code::kTimeout) throw;
+  return 0;
+}
+
+}  // namespace
+
+void Deployment::start_group() {
+  etcd_.emplace(scratch_);
+  const std::vector<std::string> joining{"--etcd", etcd_->urls(), "--group=bench", "--key-file",
+                                         primary().directory / "primary.key"};
+  for (unsigned number = 2; number <= options_.members; ++number) {
+    NodeUnderTest& node = add_own(fmt::format("member-{}", number), "primary");
+    node.group = "member";
+    node.command.insert(node.command.end(), {"--fleet-listen", free_address()});
+    fleet_address_ += "," + node.command.back();
+  }
+  for (NodeUnderTest* node : members()) {
+    node->command.insert(node->command.end(), joining.begin(), joining.end());
+    node->start();
+  }
+}
+
+std::vector<NodeUnderTest*> Deployment::members() {
+  std::vector<NodeUnderTest*> found = followers("member");
+  found.insert(found.begin(), &primary());
+  return found;
+}
+
+void Deployment::await_whole_group() {
+  const std::vector<NodeUnderTest*> all = members();
+  const auto sees_all = [&](const NodeUnderTest* node) {
+    node->check_alive();
+    return ready_members(node->endpoint) == all.size();
+  };
+  if (!await(options_.give_up_seconds, [&] { return std::ranges::any_of(all, sees_all); }, 0.05))
+    fail(Code::kTimeout, "the group's {} members do not all count after {} s", all.size(),
+         options_.give_up_seconds);
+}
+
+}  // namespace tidemark::bench
