@@ -254,6 +254,21 @@ TEST_F(Group, AStandbyWithADamagedPageTakesItFromThePrimary) {
   region.converge();
 }
 
+TEST_F(Group, APromotedFollowerFencesEveryMember) {
+  Region& region = begin();
+  region.converge();
+  region.stop(region.followers.front(), Stop::kClean);
+  Machine promoted("promoted", settings, region.scheduler, region.network, 1, [](Machine& /*ran*/) {});
+  promoted.disk.copy_tree(region.followers.front().disk, "/", "/");
+  promote_directory(promoted.environment(), promoted.replica_options(), Founding::of(settings.geometry).key);
+  promoted.is_primary = true;
+  promoted.start();
+  region.run_for(10s);
+  for (Machine& member : region.members)
+    EXPECT_EQ(member.status().state, NodeState::kFenced) << region.describe();
+  EXPECT_EQ(region.primary(), nullptr);
+}
+
 TEST_F(Group, WithItsMajorityGoneItRefusesAndOneMemberCanBeginAgain) {
   Region& region = begin();
   Machine& old = *region.primary();
