@@ -27,14 +27,25 @@ struct CopyOut::Work {
   }
 };
 
-std::shared_ptr<CopyOut::Copy> CopyOut::begin(uint64_t id) {
+// The standby may have all that this member had shown when it asked, and the newest seal can be older than
+// that.
+void CopyOut::begin_if_sealed(Copy& copy) {
   const SealedPtr sealed = core_.engine.newest();
-  const auto index = sealed ? core_.log.index_of(sealed->position.version()) : std::nullopt;
-  if (!index) fail(Code::kLoading, "the primary has no version to send yet");
-  auto work = std::make_shared<Work>(sealed->snapshot);
-  work->hold = core_.engine.hold(sealed->position.version(), [flag = work->let_go] { *flag = true; }, true);
-  const CopyStart start{sealed->position, sealed->snapshot->label().restore_id, core_.log.base_at(*index)};
-  return std::make_shared<Copy>(id, core_.context.now(), std::move(work), CopyPiece{id, 0, start});
+  if (copy.work || !sealed || sealed->position.version() < copy.least) return;
+  const Version version = sealed->position.version();
+  copy.work = std::make_shared<Work>();
+  try {
+    const auto index = core_.log.index_of(version);
+    if (!index) fail(Code::kLoading, "the primary has no version to send yet");
+    copy.work->hold = core_.engine.hold(version, [flag = copy.work->let_go] { *flag = true; }, true);
+    copy.work->snapshot = sealed->snapshot;
+    copy.last = {
+        copy.id, 0,
+        CopyStart{sealed->position, sealed->snapshot->label().restore_id, core_.log.base_at(*index)}};
+  } catch (const Error& error) {
+    copy.last = {copy.id, 0, CopyFailure{error.what()}};
+  }
+  core_.send(copy.address, *copy.last, Route::kSide);
 }
 
 void CopyOut::take(const Contact& from, CopyRequest request) {
@@ -42,14 +53,14 @@ void CopyOut::take(const Contact& from, CopyRequest request) {
     core.send(address, std::move(piece), Route::kSide);
   };
   const auto found = copies_.find(from.id);
-  std::shared_ptr<Copy> copy =
-      found != copies_.end() && found->second->id == request.copy ? found->second : nullptr;
-  try {
-    if (!copy && request.piece != 0) fail(Code::kExpired, "the primary has given that copy up");
-    if (!copy) copy = copies_[from.id] = begin(request.copy);
-  } catch (const Error& error) {
-    return send({request.copy, request.piece, CopyFailure{error.what()}});
+  if (found == copies_.end() || found->second->id != request.copy) {
+    if (request.piece != 0)
+      return send({request.copy, request.piece, CopyFailure{"the primary has given that copy up"}});
+    copies_[from.id] = std::make_shared<Copy>(request.copy, from.fleet_address,
+                                              core_.engine.store().current()->version(), core_.context.now());
+    return begin_if_sealed(*copies_[from.id]);
   }
+  const std::shared_ptr<Copy> copy = found->second;
   copy->asked = core_.context.now();
   if (!copy->last || request.piece < copy->last->piece) return;
   if (request.piece == copy->last->piece) return send(*copy->last);
@@ -72,9 +83,11 @@ void CopyOut::take(const Contact& from, CopyRequest request) {
 
 void CopyOut::tick() {
   std::erase_if(copies_, [&](const auto& each) {
-    return *each.second->work->let_go ||
-           core_.context.now() - each.second->asked > 4 * core_.context.tuning.patience;
+    const Copy& copy = *each.second;
+    return (copy.work && *copy.work->let_go) ||
+           core_.context.now() - copy.asked > 4 * core_.context.tuning.patience;
   });
+  for (const auto& [id, copy] : copies_) begin_if_sealed(*copy);
 }
 
 }  // namespace tidemark::group

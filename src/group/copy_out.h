@@ -18,13 +18,14 @@ class CopyOut {
   struct Work;
   struct Copy {
     uint64_t id = 0;
+    std::string address;
+    Version least = 0;
     Instant asked;
-    std::shared_ptr<Work> work;     // which a worker has while there is no `last`
+    std::shared_ptr<Work> work;     // null until it begins; a worker has it while there is no `last`
     std::optional<CopyPiece> last;  // that was sent
   };
 
-  // Throws Error.
-  std::shared_ptr<Copy> begin(uint64_t id);
+  void begin_if_sealed(Copy& copy);
 
   Core& core_;
   std::map<MemberId, std::shared_ptr<Copy>> copies_;

@@ -2,6 +2,7 @@
 #include "replica/offline/offline.h"
 #include "sim/group/region.h"
 #include "sim/scenario.h"
+#include "store/spoil.h"
 
 namespace tidemark::sim {
 namespace {
@@ -252,6 +253,29 @@ TEST_F(Group, AStandbyWithADamagedPageTakesItFromThePrimary) {
   EXPECT_GT(standby.status().deltas_applied, 0);
   EXPECT_EQ(standby.status().damaged_ranges, 0);
   region.converge();
+}
+
+TEST_F(Group, AStandbyThatIsInStepGetsACopyUnderLoad) {
+  settings.replica.seal_interval = 500ms;
+  settings.replica.scrub_pause = 1s;
+  settings.keys = 10;
+  Region& region = begin();
+  region.converge();
+  // Keys that no client writes, so that only the scrub meets their pages.
+  Commit cold;
+  for (int key = 0; key < 3000; ++key) cold.put(fmt::format("cold/{}", key), region.random.bytes(100));
+  region.primary()->node()->commit({cold}, [](const auto& /*results*/) {});
+  region.run_for(1s);
+  Machine& standby = *region.standbys().front();
+  region.stop(standby, Stop::kClean);
+  region.start(standby);
+  region.resume_clients();
+  region.run_for(3s);
+  spoil_page(standby.disk, kDataDirectory, *standby.node()->view(), "cold/1500");
+  standby.disk.evict_cache();
+  ASSERT_TRUE(region.run_until([&] { return standby.status().damaged_ranges > 0; }));
+  region.run_for(5s);
+  EXPECT_EQ(standby.status().damaged_ranges, 0);
 }
 
 TEST_F(Group, APromotedFollowerFencesEveryMember) {
