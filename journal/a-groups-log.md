@@ -41,6 +41,8 @@ group's logic shares the fleet's loop, and that hands each message to the networ
   second: etcd comes back from a backup and gives the term twice, the winner's entries change the loser's config, and the new
   member has not voted. The code had the same hole when the primary had no majority. A hundred seeds of the simulator had missed it.
 - **That one link to each standby is enough.** A 12 MiB commit at 3 MB/s kept the heartbeats waiting, and the primary lost its lease.
+- **That the loop may copy an entry.** The simulator charges nothing for that. On the busy machine the first commit of 64 MB deposed the
+  primary. With workers doing the copies, ten in a row kept the term, and none of 1,486 reads was refused.
 - **That members can share one epoch,** since their history never forks. It does if all machines are rolled back together, and
   followers could then not have told. Each term now opens one.
 - **That two writes in a row are one.** The simulator cut the power between a founder's first config and its group's id.

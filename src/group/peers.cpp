@@ -13,6 +13,37 @@ constexpr std::string_view kGreeting = "\x7fgroup 1";
 constexpr char kMore = 0;
 constexpr char kLast = 1;
 
+std::vector<Message> split(const GroupMessage& message, size_t piece_bytes) {
+  std::vector<Message> pieces;
+  std::string bytes = encoded(message);
+  size_t taken = 0;
+  for (; bytes.size() - taken > piece_bytes; taken += piece_bytes) {
+    std::string piece = bytes.substr(taken, piece_bytes + 1);
+    piece.back() = kMore;
+    pieces.push_back(std::make_shared<const std::string>(std::move(piece)));
+  }
+  if (taken != 0) bytes = bytes.substr(taken);
+  pieces.push_back(std::make_shared<const std::string>(std::move(bytes += kLast)));
+  return pieces;
+}
+
+// Throws Error(kCorrupt).
+GroupMessage join(const std::vector<Message>& pieces, size_t size) {
+  if (pieces.size() == 1) return decoded<GroupMessage>(*pieces.front());
+  std::string bytes;
+  bytes.reserve(size);
+  for (const Message& piece : pieces) bytes.append(*piece, 0, piece->size() - 1);
+  return decoded<GroupMessage>(bytes);
+}
+
+size_t entry_bytes(const GroupMessage& message) {
+  size_t bytes = 0;
+  if (const auto* append = std::get_if<Append>(&message.content)) {
+    for (const EntryPtr& entry : append->entries) bytes += entry->record.size();
+  }
+  return bytes;
+}
+
 }  // namespace
 
 bool Peers::is_greeting(const Message& message) { return *message == kGreeting; }
@@ -27,44 +58,70 @@ void Peers::dial(const std::string& address, Outgoing& out) {
   out.link->send(std::make_shared<const std::string>(kGreeting));
 }
 
-void Peers::send(const std::string& address, const GroupMessage& message, Route route) {
+void Peers::send(const std::string& address, GroupMessage message, Route route) {
   const GroupTuning& tuning = context_.tuning;
   const Instant now = context_.now();
   const auto [found, added] = outgoing_.try_emplace({address, route});
   Outgoing& out = found->second;
   if (added || (!out.link && now >= out.dialled + tuning.heartbeat)) dial(address, out);
   out.used = now;
-  if (!out.link || out.link->unsent_bytes() > 4 * tuning.window_bytes) return;
+  if (!out.link || out.encoding || out.link->unsent_bytes() > 4 * tuning.window_bytes) return;
   if (!out.unanswered_since) out.unanswered_since = now;
 
-  std::string bytes = encoded(message);
-  size_t sent = 0;
-  for (; bytes.size() - sent > tuning.piece_bytes; sent += tuning.piece_bytes)
-    out.link->send(std::make_shared<const std::string>(bytes.substr(sent, tuning.piece_bytes) + kMore));
-  bytes.erase(0, sent);
-  out.link->send(std::make_shared<const std::string>(std::move(bytes += kLast)));
+  if (entry_bytes(message) <= tuning.window_bytes) {
+    for (Message& piece : split(message, tuning.piece_bytes)) out.link->send(std::move(piece));
+    return;
+  }
+  // Copying the largest commit can take a second, for which the loop would send no heartbeat.
+  out.encoding = true;
+  context_.fleet.offload(
+      context_.fleet.workers,
+      [message = std::move(message), size = tuning.piece_bytes] { return split(message, size); },
+      [this, key = found->first](const std::expected<std::vector<Message>, Error>& pieces) {
+        const auto same = outgoing_.find(key);
+        if (same == outgoing_.end() || !std::exchange(same->second.encoding, false) || !same->second.link)
+          return;
+        for (const Message& piece : pieces.value()) same->second.link->send(piece);
+      });
 }
 
 void Peers::accept(std::unique_ptr<Link> link) {
   const uint64_t serial = next_serial_++;
   Incoming& in = incoming_[serial] = {.link = std::move(link), .heard = context_.now()};
-  in.link->start({.received = [this, serial](const Message& piece) { take(serial, *piece); },
+  in.link->start({.received = [this, serial](const Message& piece) { take(serial, piece); },
                   .closed = [this, serial](const Error& /*why*/) { incoming_.erase(serial); }});
 }
 
-void Peers::take(uint64_t serial, Bytes piece) {
+void Peers::take(uint64_t serial, const Message& piece) {
   Incoming& in = incoming_.at(serial);
   in.heard = context_.now();
-  if (piece.empty() || piece == kGreeting) return;
-  in.pieces += piece.substr(0, piece.size() - 1);
-  if (piece.back() == kMore) return;
-  GroupMessage message;
-  try {
-    message = decoded<GroupMessage>(std::exchange(in.pieces, {}));
-  } catch (const Error& error) {
-    spdlog::warn("ignored a message from the member at {}: {}", in.link->peer_address(), error.what());
+  if (piece->empty() || is_greeting(piece)) return;
+  in.pieces.push_back(piece);
+  in.bytes += piece->size();
+  if (piece->back() == kMore) return;
+
+  const size_t size = std::exchange(in.bytes, 0);
+  const auto decode = [pieces = std::exchange(in.pieces, {}), size]() -> std::optional<GroupMessage> {
+    try {
+      return join(pieces, size);
+    } catch (const Error& error) {
+      spdlog::warn("ignored a message from a member: {}", error.what());
+      return std::nullopt;
+    }
+  };
+  if (size <= std::max(context_.tuning.window_bytes, context_.tuning.piece_bytes)) {
+    if (auto message = decode()) deliver(*message);
     return;
   }
+  in.link->pause_reading();
+  context_.fleet.offload(context_.fleet.workers, decode, [this, serial](auto message) {
+    if (const auto same = incoming_.find(serial); same != incoming_.end())
+      same->second.link->resume_reading();
+    if (message && *message) deliver(**message);
+  });
+}
+
+void Peers::deliver(GroupMessage& message) {
   for (const Route route : {Route::kMain, Route::kSide}) {
     const auto out = outgoing_.find({message.from.fleet_address, route});
     if (out != outgoing_.end()) out->second.unanswered_since.reset();

@@ -20,7 +20,7 @@ class Peers {
       : context_(context), received_(std::move(received)) {}
 
   // Drops it if that member cannot be reached, or does not read.
-  void send(const std::string& address, const GroupMessage& message, Route route);
+  void send(const std::string& address, GroupMessage message, Route route);
   // Takes a link that has sent a greeting, and has not been started.
   void accept(std::unique_ptr<Link> link);
   void tick();
@@ -31,15 +31,18 @@ class Peers {
     Instant dialled;
     Instant used;
     std::optional<Instant> unanswered_since;
+    bool encoding = false;  // a long message, which no other may pass
   };
   struct Incoming {
     std::unique_ptr<Link> link;
     Instant heard;
-    std::string pieces;
+    std::vector<Message> pieces;
+    size_t bytes = 0;
   };
 
   void dial(const std::string& address, Outgoing& out);
-  void take(uint64_t serial, Bytes piece);
+  void take(uint64_t serial, const Message& piece);
+  void deliver(GroupMessage& message);
 
   const GroupContext& context_;
   const std::function<void(GroupMessage&)> received_;
