@@ -9,7 +9,7 @@ PYTHON ?= /usr/bin/python3
 BUILD_PACKAGES = g++ cmake ninja-build libboost1.81-dev libssl-dev libisal-dev libzstd-dev libfmt-dev \
   libspdlog-dev libcli11-dev libtomlplusplus-dev libsimdjson-dev libcsv-dev
 TEST_PACKAGES = git libgtest-dev libgmock-dev python3-pytest python3-redis redis-tools openssl chromium \
-  dpkg-dev file spin strace $(if $(shell command -v npm),,nodejs npm)
+  dpkg-dev e2fsprogs file mount spin strace $(if $(shell command -v npm),,nodejs npm)
 # For promtool and etcd. Installing these would leave servers running.
 UNPACKED = build/prometheus build/etcd-server
 LINT_PACKAGES = clang-format-19 clang-tidy-19 black flake8 mypy shellcheck

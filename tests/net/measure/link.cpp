@@ -47,6 +47,7 @@ int main(int argc, char** argv) {
         return delays.count() == steps;
       },
       std::chrono::minutes(5));
-  fmt::print("{} {}: body {:.2f} s, {:.1f} Mbit/s, longest stall {:.2f} s; steps {}; {} connections\n", argv[1], argv[2], seconds,
-             body_bytes * 8 / 1e6 / seconds, longest_stall, delays.summary(), link.source().link->figures().connections);
+  fmt::print("{} {}: body {:.2f} s, {:.1f} Mbit/s, longest stall {:.2f} s; steps {}; {} connections\n",
+             argv[1], argv[2], seconds, body_bytes * 8 / 1e6 / seconds, longest_stall, delays.summary(),
+             link.source().link->figures().connections);
 }
