@@ -11,6 +11,8 @@ constexpr double kFillWhenDue = 4.0 / 7;
 constexpr uint64_t kMostStepBytes = 2 << 20;
 constexpr uint64_t kBytesPerSync = 256 << 10;
 constexpr size_t kPagesPerCleaning = 256;
+// For each step of a checkpoint when the disk is short. Changes then wait for both.
+constexpr int kUrgentCleanings = 16;
 // A small tree is counted again before its header is written.
 constexpr size_t kPagesRecountedAtOnce = 1024;
 
@@ -44,7 +46,8 @@ uint64_t Checkpointer::unsaved_limit() const {
   const uint64_t least = std::min(cache / 8, parts_.options.unsaved_bytes / 7);
   const uint64_t shared = cache / 8 * 7;
   const uint64_t held = parts_.tip.lifetimes().held_pages() * parts_.file.geometry().page_size;
-  return std::min(shared - std::min(held, shared - least), std::max(parts_.options.unsaved_bytes, cache / 2));
+  return std::min({shared - std::min(held, shared - least), std::max(parts_.options.unsaved_bytes, cache / 2),
+                   cleaner_.most_unsaved_bytes()});
 }
 
 bool Checkpointer::overdue() const {
@@ -98,8 +101,10 @@ bool Checkpointer::move_pages() {
   }
   const auto checkpoint_pages =
       kFillWhenDue * static_cast<double>(unsaved_limit()) / parts_.file.geometry().page_size;
-  if (!cleaner_.may_go_on(static_cast<uint64_t>(checkpoint_pages), !due())) return false;
-  cleaner_.step(std::min(kPagesPerCleaning, parts_.options.pages_per_checkpoint_step));
+  const auto may_go_on = [&] { return cleaner_.may_go_on(static_cast<uint64_t>(checkpoint_pages), !due()); };
+  if (!may_go_on()) return false;
+  for (int left = cleaner_.urgent() && due() ? kUrgentCleanings : 1; left > 0 && may_go_on(); --left)
+    cleaner_.step(std::min(kPagesPerCleaning, parts_.options.pages_per_checkpoint_step));
   if (cleaner_.walking()) return true;
   // Its segments are free once a header has the tree as it is now.
   pass_saved_ = !has_work();

@@ -10,8 +10,10 @@ namespace {
 constexpr double kUsualWaste = 0.45;
 constexpr double kLeastWaste = 0.12;
 constexpr uint64_t kIgnoredSegments = 8;
-// A fuller segment costs more to empty than it gives back.
+// A fuller segment costs more to empty than it gives back, unless the disk is short.
 constexpr double kFullestVictim = 0.8;
+constexpr double kFullestUrgentVictim = 0.9;
+constexpr uint64_t kFewestUnsavedPages = 64;
 // What moving a record costs beside its bytes: above all, a change to its parent.
 constexpr uint64_t kCostPerRecord = 100;
 // A leaf is cold once it has not changed for this many commits for each page of the tree.
@@ -26,6 +28,7 @@ uint64_t needed_bytes(const SegmentUse::Entry& entry) { return entry.bare ? entr
 
 void Cleaner::review(const SegmentUse& used, bool pass_saved, uint64_t room_bytes) {
   moved_at_review_ = pages_moved_;
+  made_since_review_ = 0;
   victims_.keep_only(used.segments());
   stuck_.keep_only(++reviews_ % kReviewsWhileStuck == 0 ? SegmentSet() : used.segments());
   if (victims_.size() == 0) walking_ = false;
@@ -44,10 +47,14 @@ void Cleaner::review(const SegmentUse& used, bool pass_saved, uint64_t room_byte
   // Pages that do not compress should take little more room than they would bare.
   const double saved =
       static_cast<double>(used.pages() * file_.geometry().page_size) / static_cast<double>(needed + 1) - 1;
-  const bool tight = room_bytes < used.bytes() / 4;
-  const double share = tight ? kLeastWaste : std::clamp(saved, kLeastWaste, kUsualWaste);
-  const auto allowed =
-      static_cast<uint64_t>(share * static_cast<double>(needed)) + kIgnoredSegments * segment_bytes;
+  urgent_ = room_bytes < used.bytes() / 2;
+  const double share = urgent_ ? kLeastWaste : std::clamp(saved, kLeastWaste, kUsualWaste);
+  const auto allowed = static_cast<uint64_t>(share * static_cast<double>(needed)) +
+                       (urgent_ ? 1 : kIgnoredSegments) * segment_bytes;
+  // A pass can gain only a part of the room, and the checkpoints meanwhile must take less than that.
+  most_unsaved_bytes_ = urgent_ && waste > allowed
+                            ? std::max(room_bytes / 16, kFewestUnsavedPages * file_.geometry().page_size)
+                            : UINT64_MAX;
   pressed_ = waste > allowed + allowed / 4;
   if (victims_.size() != 0 || waste <= allowed) return;
   // A pass leaves some waste of its own, so an idle store could go on for ever.
@@ -64,20 +71,18 @@ void Cleaner::choose_victims(const SegmentUse& used, const SegmentSet& candidate
     const SegmentUse::Entry& entry = used[segment];
     const double fill = static_cast<double>(needed_bytes(entry)) / segment_bytes;
     const uint64_t cost = entry.bytes + entry.records * kCostPerRecord;
-    if (fill < kFullestVictim) by_cost.emplace_back(static_cast<double>(cost) / (1 - fill), segment);
+    if (fill < (urgent_ ? kFullestUrgentVictim : kFullestVictim))
+      by_cost.emplace_back(static_cast<double>(cost) / (1 - fill), segment);
   });
   std::ranges::sort(by_cost);
   oldest_birth_ = kVersionLimit;
-  const uint64_t page_bytes = used.bytes() / std::max<uint64_t>(used.pages(), 1);
   // A segment's pages lie all over the tree, so it is free only when the pass ends. Until then they are on
   // the disk twice.
   uint64_t budget =
       std::min(room_bytes, used.bytes() + 4 * kIgnoredSegments * file_.layout().segment_bytes()) / 4;
   for (const auto& [cost, segment] : by_cost) {
-    // A page may be written whole, even if the segment holds only a patch of it.
-    const uint64_t moved = std::max(used[segment].bytes, used[segment].records * page_bytes);
-    if (moved > budget) continue;
-    budget -= moved;
+    if (used[segment].bytes > budget) continue;
+    budget -= used[segment].bytes;
     victims_.insert(segment);
     oldest_birth_ = std::min(oldest_birth_, used[segment].oldest_birth);
     const uint64_t gained = file_.layout().segment_bytes() - needed_bytes(used[segment]);
@@ -89,6 +94,7 @@ void Cleaner::choose_victims(const SegmentUse& used, const SegmentSet& candidate
 }
 
 bool Cleaner::may_go_on(uint64_t checkpoint_pages, bool room_to_spare) const {
+  if (urgent_) return walking_ && made_since_review_ <= checkpoint_pages / 2;
   const uint64_t share = checkpoint_pages / (pressed_ ? 2 : 4);
   return walking_ && (pages_moved_ - moved_at_review_ <= share || (pressed_ && room_to_spare));
 }
@@ -97,13 +103,15 @@ void Cleaner::step(size_t pages) {
   const Tip::State state = tip_.state();
   const Version version = state.snapshot->version();
   if (!sink_) sink_ = std::make_unique<PageSink>(file_);
-  Sweep sweep(file_, *sink_,
-              {.victims = victims_,
-               .oldest_birth = oldest_birth_,
-               .cold_until = version - std::min(version, kColdCommitsPerPage * file_.saved_pages()),
-               .made = state.generation + 1,
-               .from = from_},
-              pages);
+  // Writing cold leaves whole takes room that the pass has not counted on.
+  Sweep sweep(
+      file_, *sink_,
+      {.victims = victims_,
+       .oldest_birth = oldest_birth_,
+       .cold_until = urgent_ ? 0 : version - std::min(version, kColdCommitsPerPage * file_.saved_pages()),
+       .made = state.generation + 1,
+       .from = from_},
+      pages);
   try {
     sweep.look(state.snapshot->root(), {});
     sink_->flush();
@@ -116,6 +124,7 @@ void Cleaner::step(size_t pages) {
     const auto lock = tip_.lock();
     TreeChange change(file_, tip_.next_generation());
     const Ref root = sweep.move(change, tip_.snapshot()->root(), copied_);
+    made_since_review_ += change.made().size();
     tip_.rearrange(change, root);
   }
   pages_moved_ += sweep.moving();

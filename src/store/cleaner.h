@@ -19,6 +19,10 @@ class Cleaner {
   // Whether it has a step to take before the next review. It adds only a share to a checkpoint of this size,
   // unless there is far too much waste and nobody else needs the room.
   [[nodiscard]] bool may_go_on(uint64_t checkpoint_pages, bool room_to_spare) const;
+  // Whether the disk is so short that changes must slow down to what it can keep up with.
+  [[nodiscard]] bool urgent() const { return urgent_; }
+  // Then also the most that may be unsaved. From any thread.
+  [[nodiscard]] uint64_t most_unsaved_bytes() const { return most_unsaved_bytes_; }
   // Looks at about this many pages.
   void step(size_t pages);
   [[nodiscard]] const CopiedLeaves& copied() const { return copied_; }
@@ -42,12 +46,15 @@ class Cleaner {
   Version oldest_birth_ = 0;
   bool walking_ = false;
   bool pressed_ = false;
+  bool urgent_ = false;
   std::string from_;
   uint64_t changes_at_pass_ = 0;  // when the last one began
   uint64_t waste_at_pass_ = UINT64_MAX;
   uint64_t reviews_ = 0;
   uint64_t moved_at_review_ = 0;
+  uint64_t made_since_review_ = 0;  // unsaved pages
   std::atomic<uint64_t> pages_moved_ = 0;
+  std::atomic<uint64_t> most_unsaved_bytes_ = UINT64_MAX;
 };
 
 }  // namespace tidemark

@@ -42,7 +42,11 @@ size_t Sweep::records_to_move(const ChainPlaces& chain) const {
 // Copying records needs no unpacking, and no read of those that stay.
 bool Sweep::try_copy(const Ref& ref, ChainPlaces chain, size_t count) {
   if (!ref.childless() || ref.bare() || (ref.patch() && ref.birth <= plan_.cold_until)) return false;
-  if (std::ranges::any_of(chain, [&](uint64_t where) { return file_.is_rotten(where); })) return false;
+  // Only a checksum covers a place, and one outside the file must not size the count.
+  const auto doubtful = [&](uint64_t where) {
+    return file_.is_rotten(where) || !file_.space().may_hold(file_.layout().segment_of(where));
+  };
+  if (std::ranges::any_of(chain, doubtful)) return false;
   Chain records(count);
   for (size_t i = 0; i < count; ++i) {
     records[i].where = chain[i];

@@ -94,6 +94,30 @@ TEST(Cleaner, NeverFillsTheDisk) {
   store.expect_whole();
 }
 
+TEST(Cleaner, KeepsUpWithChurnOnADiskWithLittleToSpare) {
+  constexpr int kKeys = 200'000;
+  TestStore store(1, Geometry{});
+  store.options.cache_bytes = 4 << 20;
+  store.options.pages_per_checkpoint_step = 1024;
+  store.open();
+  store.world.disk.keep_all_in_memory();
+  const auto write = [&](const auto& next_key) {
+    Commit some;
+    for (int i = 0; i < 50; ++i) some.put(TestStore::key(next_key()), store.world.random.bytes(300));
+    store->make_room();
+    store.commit(some);
+    store->maintain();
+  };
+  for (int key = 0; key < kKeys;) write([&] { return key++; });
+  store->checkpoint();
+  const uint64_t one_copy = data_bytes(store);
+  store.world.disk.set_capacity(one_copy / 10 * 16);
+  for (int round = 0; round < 1500; ++round) {
+    ASSERT_NO_THROW(write([&] { return static_cast<int>(store.world.random.below(kKeys)); })) << round;
+  }
+  store.expect_sound();
+}
+
 TEST(Cleaner, GoesOnWhenADiskThatFilledUnderItHasRoomAgain) {
   for (int steps = 1; steps < 40; ++steps) {
     ChurnedStore store(1, 600);

@@ -3,6 +3,7 @@
 
 #include "store/churn.h"
 #include "store/disk/manifest.h"
+#include "store/disk/record_ring.h"
 
 namespace tidemark {
 namespace {
@@ -58,6 +59,26 @@ TEST(Record, OfAnyPageSizeTakesLittleIfItCompressesAndNoMoreThanAPageIfNot) {
       store.expect_sound();
     }
   }
+}
+
+TEST(RecordRing, GivesOnlyWhatWasLastPutAtAPlace) {
+  SeededRandom random(1);
+  RecordRing ring;
+  std::map<Place, std::string> model;
+  int found = 0;
+  for (int step = 0; step < 200'000; ++step) {
+    if (step % 5000 == 0) ring.resize(random.skewed(0, 30'000));
+    const Place place = random.between(1, 100);
+    if (const Bytes record = ring.find(place, random.chance(0.5)); !record.empty()) {
+      ASSERT_EQ(record, model[place]);
+      ++found;
+    }
+    if (random.chance(0.5)) continue;
+    ring.erase(place);
+    model[place] = random.chance(0.2) ? "" : random.bytes(random.skewed(5, 600));
+    if (!model[place].empty()) ring.insert(place, model[place]);
+  }
+  EXPECT_GT(found, 10'000);
 }
 
 TEST(Patch, StoresASmallChangeAndNeverMakesALongChain) {

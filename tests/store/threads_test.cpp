@@ -1,6 +1,6 @@
 #include <thread>
 
-#include "store_fixture.h"
+#include "store/churn.h"
 
 namespace tidemark {
 namespace {
@@ -39,6 +39,32 @@ TEST(Threads, ReadersSealersAndCheckpointsSeeOnlyWholeVersions) {
   }
   EXPECT_TRUE(store->damage().empty());
   store.expect_sound();
+}
+
+TEST(Threads, TheCleanerTakesNothingFromUnderReadersOrCommits) {
+  const std::unique_ptr<Executor> spare = system_scheduler().make_executor("spare", 3);
+  ChurnedStore store(1, kKeys);
+  store.options.spare_threads = {spare.get(), 2};
+  store.open();
+  const auto read = [&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) {
+      const SnapshotPtr snapshot = store->current();
+      for (int key = 0; key < kKeys; key += 7)
+        ASSERT_TRUE(snapshot->get(TestStore::key(key), Access::kFromDisk));
+    }
+  };
+  const auto maintain = [&](const std::stop_token& stop) {
+    for (; !stop.stop_requested(); std::this_thread::yield()) store->maintain();
+  };
+  {
+    const std::array threads{std::jthread(read), std::jthread(read), std::jthread(maintain)};
+    while (store->stats().pages_moved < 500) {
+      store->make_room();
+      store.touch(static_cast<int>(store.world.random.below(kKeys)));
+    }
+  }
+  store.expect_whole();
+  spare->stop();
 }
 
 TEST(Threads, NoThreadGetsAnOlderVersionThanAnotherHasSeen) {
