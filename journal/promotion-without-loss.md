@@ -34,6 +34,21 @@ Wrong guesses:
   the next promotion was refused for it. The history checker found that. It now keeps its former id.
 - That "was in contact with the primary" means a heartbeat. The first pulse can lack one.
 
+## A follower that joins while the standby is cut off
+
+The stand-in failed on real processes. With `--sync-followers 1`, the standby's link went silent, a second follower joined
+and confirmed a commit, and the primary was killed. `promote` exited 0 without that commit.
+
+| Option | Why not, or why |
+|---|---|
+| `promote` refuses unless it saw the primary's end | A dead machine and a cut link look the same, so the usual failover would need `--force`. |
+| The newcomer calls the listed relays when it loses the primary | No help if it went down with the primary. |
+| **A newcomer counts only once an earlier member reports a list that has it** | Every list then leads to it, since `promote` needs word of each member. Chosen. |
+
+Only the last was built. Its price: when the only follower is gone for good, a new one under another name or address releases
+commits only after `tidemark forget`. Two gaps are left, each needing a further fault. The member that heard of the newcomer can lose
+power before it has saved its list, or have no `--fleet-listen`, so that `promote` gets its version but not its list.
+
 ## What a follower saves (e7978ef)
 
 The cells stamped since the histories parted would need only the old tree, but they miss deletions, and include

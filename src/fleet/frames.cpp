@@ -80,7 +80,9 @@ auto fields(Is<CopyEnd> auto& v) { return std::tie(v.serial); }
 // when they come from an older node. Step and Piece can have none, since both ends count their bytes.
 void added_fields(Is<Step> auto& v) = delete;
 void added_fields(Is<Piece> auto& v) = delete;
-auto added_fields(Is<Member> auto& v) { return std::tie(v.quiet_ms, v.run, v.row.link, v.anchored); }
+auto added_fields(Is<Member> auto& v) {
+  return std::tie(v.quiet_ms, v.run, v.row.link, v.anchored, v.members_held);
+}
 auto added_fields(Is<Pulse> auto& v) { return std::tie(v.clones, v.trouble); }
 auto added_fields(Is<RepairRequest> auto& v) { return std::tie(v.older_will_do); }
 auto added_fields(Is<RepairReply> auto& v) { return std::tie(v.older); }

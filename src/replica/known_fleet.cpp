@@ -29,6 +29,7 @@ void KnownFleet::encode(std::string& out) const {
     put_varint(out, member.serial);
     put_varint(out, static_cast<uint64_t>(member.behind));
     put_varint(out, static_cast<uint64_t>(member.replaced));
+    put_varint(out, static_cast<uint64_t>(member.newcomer));
     const LastReport& last = member.last;
     for (const uint64_t number : {last.unix_ms, last.lag_ms, last.version, last.restore_id})
       put_varint(out, number);
@@ -60,6 +61,7 @@ KnownFleet KnownFleet::decode(ByteReader& reader) {
     member.serial = reader.varint();
     member.behind = reader.varint() != 0;
     member.replaced = reader.varint() != 0;
+    member.newcomer = reader.varint() != 0;
     member.last = {reader.varint(), reader.varint(), reader.varint(), reader.varint(),
                    std::string(reader.sized())};
   }

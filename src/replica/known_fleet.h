@@ -41,6 +41,7 @@ struct KnownMember {
   uint64_t serial = 0;    // of its last change
   bool behind = false;    // by so much that a promoted node must not take it for having been in step
   bool replaced = false;  // it is away and another has its name and address, so nobody waits for it
+  bool newcomer = false;  // no earlier member has heard of it yet, so a promotion might not ask it
   LastReport last;        // followers get it only along with another change
 
   bool operator==(const KnownMember&) const = default;

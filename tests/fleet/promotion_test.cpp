@@ -20,6 +20,12 @@ class Succession : public Fleet {
     run_for(2s);
   }
 
+  void forget_heir() {
+    const auto forgotten = world.await<std::expected<void, Error>>(
+        [&](auto done) { first.node->forget_follower("heir", done); });
+    ASSERT_TRUE(forgotten) << forgotten.error().what();
+  }
+
   std::expected<Version, Error> catch_up(const std::vector<std::string>& peers = {}) {
     stop(heir);
     heir.network = network.attach("heir", Token::parse(heir.options.token));
@@ -160,9 +166,59 @@ TEST_F(Succession, AFollowerThatJoinedUnseenMayHaveConfirmedCommits) {
   wait_for_followers();
   stop(heir);
   join(depot);
+  forget_heir();
   write();
   lose_power(first);
   EXPECT_THAT(refusal(), HasSubstr("a follower that joined later"));
+}
+
+class Newcomer : public Succession {
+ protected:
+  // `depot` joins while the heir, which runs on, is cut off. Only it gets the next commit.
+  Newcomer() {
+    wait_for_followers();
+    network.isolate("heir");
+    join(depot);
+    commit();
+  }
+
+  void commit() {
+    Commit change;
+    change.put("key", "value");
+    acknowledged = false;
+    first.node->commit({change}, [this](const auto& results) { acknowledged = !results.front().error; });
+    run_for(15s);
+  }
+  void TearDown() override { stop(first); }
+
+  bool acknowledged = false;
+};
+
+TEST_F(Newcomer, ConfirmsNothingThatAPromotionWouldNotFind) {
+  ASSERT_TRUE(in_step(depot));
+  EXPECT_FALSE(acknowledged);
+  EXPECT_THAT(first.status().state_reason, HasSubstr("tidemark forget"));
+  stop(first);
+  start_primary(first, 1);
+  commit();
+  EXPECT_FALSE(acknowledged) << "after a restart";
+}
+
+TEST_F(Newcomer, CountsForGoodOnceAnEarlierMemberHasHeardOfIt) {
+  network.heal();
+  run_for(10s);
+  network.isolate("heir");
+  commit();
+  ASSERT_TRUE(acknowledged);
+  lose_power(first);
+  lose_power(depot);
+  network.heal();
+  EXPECT_THAT(refusal(), HasSubstr("no word of follower \"depot\""));
+}
+
+TEST_F(Newcomer, CountsOnceTheEarlierMembersAreForgotten) {
+  forget_heir();
+  EXPECT_TRUE(within(2s, [&] { return acknowledged; }));
 }
 
 TEST_F(Succession, AnOnlyFollowerThatSawThePrimaryGoNeedsNobody) {

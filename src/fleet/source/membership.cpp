@@ -50,7 +50,11 @@ void Membership::lead(bool synchronous) {
   known_.outlived_primary = false;
   known_.cut_off.clear();
   const uint64_t listed_ms = std::exchange(known_.primary_heard_unix_ms, 0);
+  newcomers_.clear();
   for (auto& [id, member] : known_.list.members) {
+    // A list that lacks one of the old primary's newcomers has this node, and so leads to that one.
+    if (listed_ms != 0) member.newcomer = false;
+    if (member.newcomer) newcomers_.insert(id);
     if (member.away) continue;
     heard_[id] = context_.now();
     // The old primary would have said if it had not been in step shortly before the end.
@@ -72,9 +76,11 @@ void Membership::enrol(const FollowerRow& row, Duration quiet) {
     const auto oldest = std::ranges::min_element(
         members, {}, [](const auto& each) { return std::pair(!each.second.away, each.second.serial); });
     heard_.erase(oldest->first);
+    newcomers_.erase(oldest->first);
     members.erase(oldest);
     begin_edition();
   }
+  if (!members.contains(row.id) && is_newcomer(row)) newcomers_.insert(row.id);
   heard_[row.id] = context_.now() + quiet;
   KnownMember& member = members[row.id];
   const uint64_t heard_ms = unix_ms() - std::min(unix_ms(), row.last_contact_ms);
@@ -88,15 +94,53 @@ void Membership::enrol(const FollowerRow& row, Duration quiet) {
   }
   // After a crash the primary must know whom to ask.
   if (member.serial == 0 || member.address != row.relay) next_save_ = {};
-  member = {.name = row.name, .address = row.relay, .behind = behind, .last = member.last};
+  member = {.name = row.name,
+            .address = row.relay,
+            .behind = behind,
+            .newcomer = newcomers_.contains(row.id),
+            .last = member.last};
   stamp(member);
   save_if_due();
   if (members.size() <= kSmallFleet) changed_();
 }
 
+// One that takes an established member's name and address is asked in its place.
+bool Membership::is_newcomer(const FollowerRow& row) const {
+  const auto& members = known_.list.members;
+  return !members.empty() && std::ranges::none_of(members, [&](const auto& each) {
+    return !each.second.newcomer && each.second.name == row.name && each.second.address == row.relay;
+  });
+}
+
+void Membership::introduce_to(const Member& member) {
+  if (newcomers_.empty() || !established(member.row.id)) return;
+  // One that is of 0.1.0, or below such a relay, gets no list, and so is promoted only with --peers.
+  if (member.run == 0) return establish_newcomers(UINT64_MAX);
+  if (member.members_held.edition == known_.list.mark.edition)
+    establish_newcomers(member.members_held.serial);
+}
+
+bool Membership::established(uint64_t id) const {
+  const auto member = known_.list.members.find(id);
+  return member != known_.list.members.end() && !member->second.newcomer;
+}
+
+void Membership::establish_newcomers(uint64_t up_to_serial) {
+  std::erase_if(newcomers_, [&](uint64_t id) {
+    KnownMember& member = known_.list.members.at(id);
+    if (member.serial > up_to_serial) return false;
+    member.newcomer = false;
+    ++revision_;
+    // A change of the list makes it report again, and this time its version counts.
+    if (known_.list.synchronous) stamp(member);
+    return true;
+  });
+}
+
 void Membership::forget(uint64_t id) {
   MemberList& list = known_.list;
   heard_.erase(id);
+  newcomers_.erase(id);
   list.members.erase(id);
   if (list.forgotten.size() >= kMostKnownMembers) list.forgotten.erase(list.forgotten.begin());
   list.forgotten.insert(id);
@@ -128,6 +172,8 @@ void Membership::review_members() {
         !std::exchange(member.replaced, true))
       stamp(member);
   }
+  // The members that had not heard of them have all been forgotten.
+  if (newcomers_.size() == known_.list.members.size()) establish_newcomers(UINT64_MAX);
   if (now >= next_reports_save_ && std::exchange(reports_unsaved_, false)) {
     next_reports_save_ = now + context_.tuning.absent_after;
     ++revision_;

@@ -25,6 +25,10 @@ class Membership {
   // On a primary.
   void lead(bool synchronous);
   void enrol(const FollowerRow& row, Duration quiet);
+  // Takes in how much of the list that member has, and so which newcomers it has heard of.
+  void introduce_to(const Member& member);
+  // Whether every promotion that is not forced must get word of this follower.
+  [[nodiscard]] bool established(uint64_t id) const;
   void forget(uint64_t id);
   // Ends once known() as it is now is on disk, or could not be written.
   void when_saved(Done<void> done);
@@ -33,6 +37,7 @@ class Membership {
   void stand_by() {
     leads_ = false;
     heard_.clear();
+    newcomers_.clear();
   }
 
   // On a follower.
@@ -46,6 +51,8 @@ class Membership {
 
  private:
   void stamp(KnownMember& member);
+  [[nodiscard]] bool is_newcomer(const FollowerRow& row) const;
+  void establish_newcomers(uint64_t up_to_serial);
   void begin_edition();
   void review_members();
   void save_if_due();
@@ -65,6 +72,7 @@ class Membership {
 
   bool leads_ = false;
   std::map<uint64_t, Instant> heard_;  // plus its quiet time, for each member that is not away
+  std::set<uint64_t> newcomers_;
   Instant next_review_;
   bool reports_unsaved_ = false;
   Instant next_reports_save_;

@@ -116,8 +116,15 @@ void Root::hand_over(std::move_only_function<void(HandOver::Lacking)> done) {
   beat();
 }
 
+// A commit that only a newcomer holds would be lost by promoting a follower that has not heard of it.
+void Root::hear(std::string_view name, const Standing& standing) {
+  if (sync_followers_ == 0 || source_.membership().established(standing.follower_id))
+    return primary_.hear(name, standing);
+  primary_.note(name, standing);
+}
+
 void Root::take(const Holder& holder) {
-  primary_.hear(holder.name, holder.standing);
+  hear(holder.name, holder.standing);
   if (hand_over_) hand_over_->hear(holder.standing);
 }
 
@@ -147,7 +154,8 @@ void Root::take(const Member& member) {
   if (member.row.state == NodeState::kAbsent) return;
   if (roll_call_) roll_call_->hear(member.row.id);
   review_roll_call();
-  primary_.hear(member.row.name, member.standing);
+  source_.membership().introduce_to(member);
+  hear(member.row.name, member.standing);
 }
 
 std::optional<Refusal> Root::refusal() {

@@ -45,6 +45,7 @@ class Root final : private Upstream {
   void review_roll_call();
   void confront(const Position& position);
   void vouch(const Challenge& challenge);
+  void hear(std::string_view name, const Standing& standing);
   // In root_members.cpp.
   void look_for_old_primary();
 

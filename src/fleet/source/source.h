@@ -74,6 +74,7 @@ class Source {
   [[nodiscard]] unsigned bodies() const { return spools_.encoding(); }
   [[nodiscard]] Copier& copier() { return spools_.copier(); }
   [[nodiscard]] Membership& membership() { return membership_; }
+  [[nodiscard]] const Membership& membership() const { return membership_; }
   [[nodiscard]] Absentees& absentees() { return absentees_; }
   void drop_row(uint64_t id);
   // A relay shows a follower that has left it until the primary's list says that it is elsewhere.

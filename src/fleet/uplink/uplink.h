@@ -128,7 +128,7 @@ class Uplink final : private Seeker::Client, private Call::Owner, private Upstre
   Instant last_report_;
   Instant last_pulse_down_;
   // Its state, children and bodies, and its version if it is quiet.
-  std::tuple<NodeState, unsigned, unsigned, Version> reported_{};
+  std::tuple<NodeState, unsigned, unsigned, Version, ListMark> reported_{};
   TopHolders holders_;
   bool holders_due_ = false;
 

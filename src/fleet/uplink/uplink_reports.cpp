@@ -73,7 +73,8 @@ Member Uplink::describe(const FollowerCondition& condition) const {
           .round_trip_ms = call_ ? to_millis(call_->round_trip) : 0,
           .quiet_ms = to_millis(quiet()),
           .run = run_,
-          .anchored = seeker_.anchored()};
+          .anchored = seeker_.anchored(),
+          .members_held = source_.membership().known().list.mark};
 }
 
 void Uplink::take_new_id() {
@@ -92,8 +93,10 @@ void Uplink::take_new_id() {
 void Uplink::report(const FollowerCondition& condition) {
   const Instant now = context_.now();
   Report report{source_.roster().take_changes()};
+  // Acknowledgements may be waiting for word that a newcomer is known here.
+  const MemberList& list = source_.membership().known().list;
   const std::tuple summary(condition.state, source_.load(), source_.bodies(),
-                           quiet() > Duration() ? view_.held : 0);
+                           quiet() > Duration() ? view_.held : 0, list.synchronous ? list.mark : ListMark());
   const bool settled = condition.state == NodeState::kInStep && view_.transfer.kind == TransferKind::kNone &&
                        !follower_.challenge();
   const Duration interval = std::max(context_.tuning.report_interval, settled ? quiet() : Duration());

@@ -83,7 +83,6 @@ class PrimaryEngine final : public Primary, public Engine {
     if (!newest()) return std::nullopt;
     Clock& clock = environment().clock;
     Heartbeat beat{
-
         .run = lineage_.epochs().back().id,
         .uptime_ms = static_cast<uint64_t>((clock.now() - started_) / std::chrono::milliseconds(1)),
         .unix_ms = clock.unix_micros() / 1000};
@@ -148,10 +147,13 @@ class PrimaryEngine final : public Primary, public Engine {
     return rebuild_lost_page(store(), database_key(), lineage_, page, proof);
   }
 
-  void hear(std::string_view name, const Standing& standing) override {
-    if (!showing() || !standing.vouched || standing.held.none() || !explains(standing.held)) return;
+  bool note(std::string_view name, const Standing& standing) override {
+    if (!showing() || !standing.vouched || standing.held.none() || !explains(standing.held)) return false;
     if (standing.restore_id < FollowerNotes::kHighestRestoreId) notes_.note(name, standing);
-    if (!lineage_.contains(standing.held)) return;
+    return true;
+  }
+  void hear(std::string_view name, const Standing& standing) override {
+    if (!note(name, standing) || !lineage_.contains(standing.held)) return;
     if (const auto held = notes_.count(name, standing.follower_id, standing.held.version)) {
       followers_hold_ = *held;
       waiting_since_ = environment().clock.now();
@@ -327,7 +329,7 @@ class PrimaryEngine final : public Primary, public Engine {
     if (waiting == 0 || environment().clock.now() <= waiting_since_.load() + kUsualFollowerWait) return {};
     return fmt::format(
         "{} commits are unacknowledged, since too few followers have them; bring a follower back, or "
-        "restart with --sync-followers below {}",
+        "add one and 'tidemark forget' those that are gone, or restart with --sync-followers below {}",
         waiting, sync_followers_);
   }
 

@@ -56,6 +56,8 @@ class Primary : public virtual Replica {
   virtual Commit rebuild(const Damage& page, Bytes proof) = 0;
   // Releases the acknowledgements that wait for followers, and moves the note. Cheap.
   virtual void hear(std::string_view name, const Standing& standing) = 0;
+  // Only moves the note, where acknowledgements wait for followers. Returns whether the report is credible.
+  virtual bool note(std::string_view /*name*/, const Standing& /*standing*/) { return false; }
   virtual std::vector<FollowerNote> notes() = 0;
 };
 
