@@ -1,5 +1,7 @@
 #include "replica/start_up.h"
 
+#include <spdlog/spdlog.h>
+
 namespace tidemark {
 namespace {
 
@@ -15,7 +17,7 @@ std::string lacks_shown(const StartFacts& facts) {
 
 StartDecision decide_for_primary(const StartFacts& facts) {
   const std::optional<Testimony>& witness = facts.witness;
-  if (facts.damage == StoreDamage::kWhole) return {Start::kExit, "its headers or commit IDs are damaged"};
+  if (facts.damage == StoreDamage::kWhole) return {Start::kExit, "its headers are damaged"};
   if (!witness && !facts.original.empty()) {
     return {Start::kFence, fmt::format("its directory is a copy of {0}, which keeps the witness; if it was "
                                        "to be moved, rename or remove {0} and start again",
@@ -90,6 +92,12 @@ Doubt doubt_of(const std::optional<Testimony>& witness, const std::optional<Posi
   if (!witness) return Doubt::kNeedsVoucher;
   if (witness->doubt != Doubt::kNone) return witness->doubt;
   return has_all_shown(*witness, data) ? Doubt::kNone : Doubt::kWasBehind;
+}
+
+void report_lost_ids(const Error& damage) {
+  spdlog::error(
+      "some commit IDs are lost: {}. No commit is, and a resend with SINCE gets UNKNOWN; check the disk",
+      damage.what());
 }
 
 }  // namespace tidemark

@@ -49,4 +49,7 @@ StartDecision decide_start(const StartFacts& facts);
 // Why this data may lack a version that the node has shown.
 Doubt doubt_of(const std::optional<Testimony>& witness, const std::optional<Position>& data);
 
+// No other node has them, so there is nothing to do but go on.
+void report_lost_ids(const Error& damage);
+
 }  // namespace tidemark

@@ -53,17 +53,37 @@ void CommitIds::Pending::add(const CommitId& id, const IdOutcome& outcome) {
 CommitIds::CommitIds(Log& log, const Manifest& manifest, size_t window,
                      const std::function<void(const Error&)>& accept_damage)
     : log_(log), window_slots_(window), window_(window), complete_since_(manifest.commit_ids.complete_since) {
-  try {
-    log_.replay(manifest.commit_ids.start, manifest.commit_ids.end, [&](std::span<const Bytes> payloads) {
-      note_saved(log_.end(), load(payloads.front()));
-      return size_t{1};
-    });
-  } catch (const Error& error) {
-    accept_damage(error);
-    skip_to(manifest.label.version + 1);
+  const SavedIds& saved = manifest.commit_ids;
+  bool after_hole = false;
+  for (LogOffset from = saved.start;;) {
+    try {
+      // The log goes on from the saved end even past a hole, so that no new record can pass for a lost one.
+      log_.replay(from, saved.end, [&](std::span<const Bytes> payloads) {
+        note_saved(log_.end(), load(payloads.front()));
+        if (std::exchange(after_hole, false)) skip_to(window_.newest() + 1);
+        return size_t{1};
+      });
+      break;
+    } catch (const Error& error) {
+      accept_damage(error);
+      after_hole = true;
+      // The next header then begins after the hole.
+      records_.clear();
+      saved_slots_ = 0;
+      from = next_record(log_.end(), saved.end);
+    }
   }
+  if (after_hole) skip_to(manifest.label.version + 1);
   log_.resume();
-  bytes_ = window_.bytes();
+}
+
+LogOffset CommitIds::next_record(LogOffset hole, LogOffset end) {
+  LogOffset next = end;
+  log_.search(hole, [&](LogOffset offset, Bytes /*record*/) {
+    if (offset > hole) next = std::min(offset, end);
+    return offset <= hole;
+  });
+  return next;
 }
 
 size_t CommitIds::load(Bytes record) {

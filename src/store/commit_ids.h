@@ -29,7 +29,7 @@ class CommitIds {
     bool cleared = false;
   };
 
-  // If some cannot be read, it forgets those and the ones saved after them, unless `accept_damage` throws.
+  // If some cannot be read, it forgets those, unless `accept_damage` throws.
   CommitIds(Log& log, const Manifest& manifest, size_t window,
             const std::function<void(const Error&)>& accept_damage);
 
@@ -62,6 +62,8 @@ class CommitIds {
     size_t slots;
   };
 
+  // The first sound one between the two, or else `end`.
+  LogOffset next_record(LogOffset hole, LogOffset end);
   // Returns its number of slots.
   size_t load(Bytes record);
   void note_saved(LogOffset start, size_t slots);

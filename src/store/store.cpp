@@ -24,21 +24,21 @@ class Store::Impl {
         tip(file, opened.root, opened.label),
         log(outside.disk, health, path / kLogStem, opened.log_salt, options.log_segment_bytes),
         id_log(outside.disk, health, path / kCommitIdsStem, ~opened.log_salt, options.log_segment_bytes),
-        ids(id_log, opened, options.commit_id_window, [this](const Error& error) { accept_damage(error); }),
+        ids(id_log, opened, options.commit_id_window, [this](const Error& error) { lose_ids(error); }),
         committer(file, tip, log, ids, options.most_commit_pages(opened.geometry)),
         recovery(std::in_place, log, committer, tip, options),
         checkpointer({outside, path, options, health, file, tip, log, ids}, std::move(opened)) {}
 
   // Throws the error, unless recovery may go on without what it could not read.
-  void accept_damage(const Error& error) const {
-    if (error.code() != Code::kCorrupt || !options.abandon_damaged_log) throw error;
-    if (options.before_abandoning) options.before_abandoning(error);
+  void lose_ids(const Error& error) const {
+    if (error.code() != Code::kCorrupt || !(options.abandon_damaged_log || options.on_lost_ids)) throw error;
+    if (options.on_lost_ids) options.on_lost_ids(error);
   }
 
   void recover() {
     recovery->replay(checkpointer.manifest().log_start);
     if (const auto& gap = recovery->gap(); gap && !gap->torn && !options.keep_log_open) {
-      accept_damage(Error(Code::kCorrupt, gap->cause));
+      if (!options.abandon_damaged_log) throw Error(Code::kCorrupt, gap->cause);
       log_abandoned = true;
     }
     if (!options.keep_log_open) end_replay();

@@ -47,8 +47,8 @@ struct StoreOptions {
   bool abandon_damaged_log = false;
   // Whether to open at a gap in the log instead, and leave the log as it is: see Store::log_gap().
   bool keep_log_open = false;
-  // Called with the damage before any of that is given up. If it throws, none is.
-  std::function<void(const Error&)> before_abandoning;
+  // If set, damaged commit ids are forgotten, and it is told. A resend with a SINCE then gets kUnknown.
+  std::function<void(const Error&)> on_lost_ids;
   // Called with each durable snapshot just before it becomes current, one call at a time. If it throws, the
   // snapshot does not become current until a later sync().
   std::function<void(const Snapshot&)> before_publish;

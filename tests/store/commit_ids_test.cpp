@@ -128,6 +128,49 @@ TEST(CommitId, ThoseLostToDamageAreUnknown) {
   in_every_state(store, [&] { EXPECT_EQ(code_of(store.commit(with_id("x", "v", 1))), Code::kUnknown); });
 }
 
+TEST(CommitId, DamageAnywhereCostsOnlyItsOwnAndNoResendAppliesTwice) {
+  constexpr int kCommits = 12;
+  for (uint64_t trial = 0; trial < 60; ++trial) {
+    TestStore store(trial);
+    store.options.log_segment_bytes = 200;
+    store.open();
+    const auto send = [&](int i) { return store.commit(with_id(std::to_string(i), "v", 1 + i)); };
+    for (int i = 0; i < kCommits; ++i) {
+      send(i);
+      store->checkpoint();
+    }
+    std::vector<Path> files = store.world.disk.files("/db");
+    std::erase_if(files, [](const Path& file) { return file.stem() != "ids"; });
+    ASSERT_GT(files.size(), 2);
+    const Path file = files[trial % files.size()];
+    const bool removed = trial >= 48;
+    removed ? store.world.disk.remove(file) : store.world.disk.ruin(file, 3 * trial);
+    store.world.disk.sync_directory("/db");
+    int reports = 0;
+    store.options.on_lost_ids = [&](const Error&) { ++reports; };
+    store.crash();
+    ASSERT_GT(reports, 0) << trial;
+    int known = 0;
+    for (int round = 0; round < 3; ++round) {
+      for (int i = 0; i < kCommits; ++i) {
+        const CommitResult again = send(i);
+        ASSERT_TRUE(again.error ? again.error->code() == Code::kUnknown : again.version == Version(2 + i));
+        known += round == 0 && !again.error ? 1 : 0;
+      }
+      const Commit fresh = with_id(fmt::format("new {}", round), "v", store->current()->version());
+      const CommitResult first = store.commit(fresh);
+      ASSERT_FALSE(first.error) << trial;
+      if (round == 1) {
+        store->checkpoint();
+        store.options.on_lost_ids = nullptr;
+      }
+      store.crash();
+      EXPECT_EQ(store.commit(fresh).version, first.version);
+    }
+    EXPECT_GE(known, kCommits - (removed ? 4 : 2)) << trial;
+  }
+}
+
 TEST(IdWindow, AgreesWithAListWhateverTheStepsBetweenVersions) {
   SeededRandom random(1);
   for (const size_t slots : {1, 2, 300, 1000}) {

@@ -28,15 +28,10 @@ class Site {
 
   // Reads the data as far as it is sound, and leaves the log as it is. Returns its history, if it has any
   // version.
-  std::optional<Annex> open(bool may_forget_ids = true) {
+  std::optional<Annex> open() {
     StoreOptions settings = with_step_replay(options_.store);
     settings.keep_log_open = true;
-    settings.abandon_damaged_log = true;
-    settings.before_abandoning = [this, may_forget_ids](const Error& damage) {
-      if (!may_forget_ids)
-        fail(Code::kConflict, "the IDs of acknowledged commits may be lost: {}", damage.what());
-      accept_damage(damage.what());
-    };
+    settings.on_lost_ids = report_lost_ids;
     store_ = std::make_unique<Store>(environment_, options_.directory, settings);
     const Label label = store_->current()->label();
     last_restore_id_ = label.restore_id;
@@ -192,24 +187,18 @@ bool holds_key_of(const PublicKey& key, Disk& disk, const Path& directory) {
   return true;
 }
 
-Annex open_with_data(Site& site, const Path& directory, bool may_forget_ids = true) {
-  auto annex = site.open(may_forget_ids);
+Annex open_with_data(Site& site, const Path& directory) {
+  auto annex = site.open();
   if (!annex) fail(Code::kInvalid, "{} holds no version yet; restore it from a backup", directory.string());
   site.identify(annex->key);
   return std::move(*annex);
-}
-
-// Only a primary's are of any use.
-bool may_forget_ids(Disk& disk, const Path& directory, const RestoreChecks& checks) {
-  return !checks.approve || !disk.exists(directory / kKeyFile);
 }
 
 Restored restore_in_place(Environment environment, const ReplicaOptions& options,
                           const RestoreProgress& progress, const RestoreChecks& checks) {
   require_database(environment.disk, options.directory);
   Site site(environment, options);
-  const Annex annex =
-      open_with_data(site, options.directory, may_forget_ids(environment.disk, options.directory, checks));
+  const Annex annex = open_with_data(site, options.directory);
   const bool primary = holds_key_of(annex.key, environment.disk, options.directory);
   Label label = site.label();
   const Version from = label.version;
@@ -232,7 +221,7 @@ Restored restore_from(Environment environment, const ReplicaOptions& options, Ba
   if (has_data) {
     std::optional<Annex> old;
     try {
-      old = site.open(may_forget_ids(environment.disk, options.directory, checks));
+      old = site.open();
     } catch (const Error& error) {
       // Damage is a good reason for a restore.
       if (error.code() != Code::kCorrupt) throw;

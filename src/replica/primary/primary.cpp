@@ -94,7 +94,6 @@ class PrimaryEngine final : public Primary, public Engine {
 
   std::optional<Voucher> vouch(const Challenge& challenge) override {
     if (!showing()) return std::nullopt;
-
     Voucher voucher{.nonce = challenge.nonce, .current = lineage_.point_at(store().current()->version())};
     notes_.discount(challenge, voucher.current.version);
     if (const auto note = notes_.find(challenge); note && explains(note->shown)) {
@@ -168,6 +167,7 @@ class PrimaryEngine final : public Primary, public Engine {
   void open_store() {
     StoreOptions settings = with_step_replay(options().store);
     settings.keep_log_open = true;
+    settings.on_lost_ids = report_lost_ids;
     settings.spare_threads = spare_threads();
     settings.before_publish = [this](const Snapshot& snapshot) {
       if (showing()) bear_witness(snapshot);

@@ -182,6 +182,7 @@ void Nemesis::damage_any_file(Machine& machine) {
     if (file.extension() == ".key") continue;
     // A log corrects a single bad byte by itself.
     const bool corrects = file.stem() == "log" || file.stem() == "ids";
+    if (corrects && machine.is_primary) cluster_.auditor.log_harmed();
     const uint64_t offset = random_.below(size + 1);
     corrects&& offset % 4 != 0 ? machine.disk.ruin(file, offset) : machine.disk.rot(file, offset);
   }
