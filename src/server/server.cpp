@@ -29,16 +29,21 @@ unsigned network_threads(Role role, const ServerOptions& options) {
                                  : std::min(count, kMostFollowerThreads);
 }
 
+size_t open_file_limit() {
+  rlimit files{};
+  checked(getrlimit(RLIMIT_NOFILE, &files), "read the open-file limit");
+  return files.rlim_cur;
+}
+
 // Clients must not use up the descriptors that the store and the fleet need.
 ServerLimits fit_to_process(ServerLimits limits) {
   if (limits.max_connections == 0 || limits.max_buffered_bytes == 0 || limits.stall_timeout.count() <= 0) {
     fail(Code::kInvalid, "the limits on connections, buffers and stalls must be above zero");
   }
-  rlimit files{};
-  checked(getrlimit(RLIMIT_NOFILE, &files), "read the open-file limit");
-  const size_t for_clients = files.rlim_cur - std::min<size_t>(files.rlim_cur / 2, 4096);
+  const size_t files = open_file_limit();
+  const size_t for_clients = files - std::min<size_t>(files / 2, 4096);
   if (for_clients < limits.max_connections) {
-    spdlog::info("the open-file limit of {} allows {} client connections; raise it for more", files.rlim_cur,
+    spdlog::info("the open-file limit of {} allows {} client connections; raise it for more", files,
                  for_clients);
     limits.max_connections = for_clients;
   }
@@ -112,7 +117,7 @@ class Server::Impl {
     const size_t open = context_.open_connections;
     const size_t allowed = context_.limits.max_connections;
     if (open >= allowed) warn_of_full_server();
-    if (open >= allowed + kTurnedAwayAtOnce) {
+    if (open >= allowed + most_turned_away_) {
       first_->counters().add(Count::kRefusedAtConnectionLimit);
       if (!tls) Stream(std::move(socket), nullptr).write(Protocol::kServerFull);
       return;
@@ -169,6 +174,8 @@ class Server::Impl {
 
   Context context_;
   const bool takes_commits_ = context_.node.status(false).role != Role::kFollower;
+  // Each holds a descriptor until it has read its refusal.
+  const size_t most_turned_away_ = std::min(kTurnedAwayAtOnce, open_file_limit() / 32);
   std::mutex tls_mutex_;
   TlsContext tls_;
   Listener resp_;
