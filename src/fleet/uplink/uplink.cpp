@@ -177,6 +177,8 @@ void Uplink::received(Call& call, Frame& frame, const Message& message) {
           revocations_.merge(record.list);
         } else if constexpr (std::same_as<T, Members>) {
           source_.membership().take(std::move(record));
+          // This follower may stop before its next tick, and a newcomer would then confirm nothing.
+          if (source_.membership().known().list.synchronous) report(publish());
         } else if constexpr (std::same_as<T, RepairRequest>) {
           if (!call.link->peer().is_primary || std::exchange(answering_repair_, true)) return;
           answer_repair(context_, std::move(record), [this](RepairReply reply) {
