@@ -1,4 +1,5 @@
 #include "store/churn.h"
+#include "store/disk/record.h"
 
 namespace tidemark {
 namespace {
@@ -183,6 +184,22 @@ TEST(Cleaner, GoesRoundADamagedPageAndReportsIt) {
 }
 
 // A patch names the record that it builds on, so when one rots, only a count of the whole tree finds that.
+TEST(Cleaner, CopiesNoPatchThatPointsOutOfTheFile) {
+  ChurnedStore store(1, 3000);
+  store.touch(2999);
+  for (int round = 0; round < 100; ++round) store.churn(25);
+  const Ref leaf = page_of(*store->current(), TestStore::key(2999));
+  ASSERT_TRUE(leaf.patch());
+  const Extent extent = FileLayout({512}).extent(leaf.where);
+  std::string patch = read_file(store.world.disk, "/db/data").substr(extent.offset, extent.size);
+  set_earlier_record(patch, FileLayout::where({FileLayout::kLargestFile - 100, 100}));
+  seal_record(patch, leaf.place());
+  store.world.disk.open("/db/data", Open::kExisting)->write(extent.offset, patch);
+  store.open();
+  run_until_quiet(store);
+  EXPECT_EQ(store->damage().size(), 1);
+}
+
 TEST(Recount, FindsWhatARottenPatchHidAndHoldsUpNoCheckpoint) {
   const auto tree_bytes_after_a_purge = [](bool rot) {
     ChurnedStore store(1, 60'000);
