@@ -51,3 +51,5 @@ group's logic shares the fleet's loop, and that hands each message to the networ
 
 - Reads on the primary rest on a lease. A round to a majority for each read would need no clock, but `Node::view` cannot wait.
 - A copy sends the whole window of IDs, and one piece at a time. It has not been tried beyond the sizes of the tests.
+  With a fixed amount of entries kept for it, one seed in 3,000 never caught up; the amount now doubles twice. Keeping the IDs across a
+  delta would make each further round cheaper.

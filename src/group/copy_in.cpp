@@ -69,7 +69,7 @@ struct CopyIn::Work {
       store.forget_ids();
       engine.count_copy(whole);
     }
-    store.adopt_ids(ids.record, ids.complete_since);
+    for (const std::string& record : ids.records) store.adopt_ids(record, ids.complete_since);
     if (ids.last) store.checkpoint();
     return {.done = ids.last};
   }

@@ -3,6 +3,12 @@
 #include "fleet/source/encoding.h"
 
 namespace tidemark::group {
+namespace {
+
+constexpr size_t kFirstKeepTimes = 4;
+constexpr size_t kMostKeepTimes = 16;
+
+}  // namespace
 
 struct CopyOut::Work {
   SnapshotPtr snapshot;
@@ -21,9 +27,15 @@ struct CopyOut::Work {
       // It saves every id up to the copy's version.
       engine.store().checkpoint();
     }
-    SavedIdRecord saved = engine.store().saved_ids(next_ids.value_or(0));
-    next_ids = saved.next;
-    return CopyIds{std::move(saved.record), saved.complete_since, saved.last};
+    CopyIds ids;
+    for (size_t taken = 0; !ids.last && taken < bytes;) {
+      SavedIdRecord saved = engine.store().saved_ids(next_ids.value_or(0));
+      next_ids = saved.next;
+      ids.complete_since = saved.complete_since;
+      ids.last = saved.last;
+      taken += ids.records.emplace_back(std::move(saved.record)).size();
+    }
+    return ids;
   }
 };
 
@@ -56,8 +68,13 @@ void CopyOut::take(const Contact& from, CopyRequest request) {
   if (found == copies_.end() || found->second->id != request.copy) {
     if (request.piece != 0)
       return send({request.copy, request.piece, CopyFailure{"the primary has given that copy up"}});
-    copies_[from.id] = std::make_shared<Copy>(request.copy, from.fleet_address,
-                                              core_.engine.store().current()->version(), core_.context.now());
+    // It needs another so soon because the log passed the last.
+    const bool again = found != copies_.end() && found->second->last &&
+                       std::holds_alternative<CopyIds>(found->second->last->content);
+    const size_t times = !again ? kFirstKeepTimes : std::min(2 * found->second->keep_times, kMostKeepTimes);
+    copies_[from.id] =
+        std::make_shared<Copy>(request.copy, from.fleet_address, core_.engine.store().current()->version(),
+                               core_.context.now(), times);
     return begin_if_sealed(*copies_[from.id]);
   }
   const std::shared_ptr<Copy> copy = found->second;
@@ -79,6 +96,14 @@ void CopyOut::take(const Contact& from, CopyRequest request) {
         same->last = {same->id, piece, content ? std::move(*content) : CopyFailure{content.error().what()}};
         send(*same->last);
       });
+}
+
+size_t CopyOut::kept_bytes() const {
+  size_t times = 1;
+  for (const auto& [id, copy] : copies_) {
+    times = std::max(times, copy->keep_times);
+  }
+  return times * core_.context.tuning.kept_bytes;
 }
 
 void CopyOut::tick() {

@@ -12,7 +12,8 @@ class CopyOut {
 
   void take(const Contact& from, CopyRequest request);
   void tick();
-  [[nodiscard]] bool busy() const { return !copies_.empty(); }
+  // Of entries, so that a member finds those that follow its copy.
+  [[nodiscard]] size_t kept_bytes() const;
 
  private:
   struct Work;
@@ -21,6 +22,7 @@ class CopyOut {
     std::string address;
     Version least = 0;
     Instant asked;
+    size_t keep_times = 0;          // the usual amount of entries
     std::shared_ptr<Work> work;     // null until it begins; a worker has it while there is no `last`
     std::optional<CopyPiece> last;  // that was sent
   };

@@ -60,8 +60,7 @@ void GroupMember::tick() {
   }
   advance();
   if (leader_) share_fleet();
-  // A member that takes a copy needs the entries from its start on.
-  const size_t kept = context_.tuning.kept_bytes * (leader_ && leader_->copying() ? 4 : 1);
+  const size_t kept = leader_ ? leader_->kept_bytes() : context_.tuning.kept_bytes;
   if (!core_.log.state().copying)
     core_.log.trim(std::min(core_.applied(), core_.engine.applier().saved()), kept);
   publish_view();

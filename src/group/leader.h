@@ -26,7 +26,7 @@ class Leader {
   [[nodiscard]] bool in_touch() const;
   // Whether it has committed and applied an entry of its own.
   [[nodiscard]] bool established() const { return core_.applied() >= opening_; }
-  [[nodiscard]] bool copying() const { return copies_.busy(); }
+  [[nodiscard]] size_t kept_bytes() const { return copies_.kept_bytes(); }
   // Why it takes no commits, or nothing.
   [[nodiscard]] const std::optional<Error>& refusal() const { return refusal_; }
   [[nodiscard]] std::vector<GroupRow> rows() const;

@@ -95,11 +95,11 @@ struct CopyPages {
 };
 
 struct CopyIds {
-  std::string record;
+  std::vector<std::string> records;
   Version complete_since = 0;
   bool last = false;
 
-  static auto fields(auto& v) { return std::tie(v.record, v.complete_since, v.last); }
+  static auto fields(auto& v) { return std::tie(v.records, v.complete_since, v.last); }
 };
 
 struct CopyFailure {

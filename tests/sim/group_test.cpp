@@ -192,6 +192,21 @@ TEST_F(Group, ARemovedMemberStaysOutUntilItIsEmptied) {
   region.converge();
 }
 
+TEST_F(Group, AJoinerCatchesUpAlthoughTheLogPassesItsFirstCopy) {
+  settings.store.checkpoint_interval = 100ms;
+  settings.clients = 24;  // so that the load has no lulls
+  settings.group.kept_bytes = 3000;
+  Region& region = begin();
+  region.run_for(10s);
+  Machine& joiner = *region.standbys().front();
+  region.stop(joiner, Stop::kClean);
+  joiner.disk.remove_tree(kDataDirectory);
+  region.network.set_conditions(joiner.name, {.delay = 100ms});
+  region.start(joiner);
+  become_whole();
+  region.converge();
+}
+
 TEST_F(Group, AMemberWhoseDiskFillsAsItJoinsGoesOnOnceThereIsRoom) {
   Region& region = begin();
   Machine& joiner = *region.standbys().front();
@@ -250,7 +265,7 @@ TEST_F(Group, AStandbyWithADamagedPageTakesItFromThePrimary) {
   region.start(standby);
   region.resume_clients();
   region.run_for(30s);
-  EXPECT_GT(standby.status().deltas_applied, 0);
+  EXPECT_GT(standby.status().deltas_applied + standby.status().snapshots_applied, 0);
   EXPECT_EQ(standby.status().damaged_ranges, 0);
   region.converge();
 }

@@ -24,7 +24,7 @@ BUGS = {
     ),
     "a short log gets votes": ("election.cpp", "const bool complete =", "const bool complete = true ||"),
     "the lease outlasts the promise": ("leader.cpp", "tuning_.silence / 5 * 4", "tuning_.silence * 2"),
-    "a copy leaves out the commit IDs": ("copy_in.cpp", "store.adopt_ids(ids.record,", "store.adopt_ids({},"),
+    "a copy leaves out the commit IDs": ("copy_in.cpp", "store.adopt_ids(record,", "store.adopt_ids({},"),
 }
 
 

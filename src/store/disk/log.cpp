@@ -97,8 +97,14 @@ std::string Log::read_one(LogOffset start, LogOffset stop) {
   end_ = start;
   if (start == stop) return {};
   if (const auto next = std::ranges::upper_bound(segments_, start); next != segments_.begin()) {
-    Salvaged file = salvage(*disk_.open(segment_path(stem_, next[-1]), Open::kRead));
-    if (const auto record = coder_.read(file.from(start - next[-1]), start)) {
+    const auto file = disk_.open(segment_path(stem_, next[-1]), Open::kRead);
+    std::string bytes(sizeof(RecordHeader), '\0');
+    file->read(start - next[-1], bytes);
+    // A header with bad bytes may yet be corrected.
+    const auto header = coder_.header_at(bytes, start);
+    bytes.resize(header ? header->size() : file->size());
+    file->read(start - next[-1], bytes);
+    if (const auto record = coder_.read(bytes, start)) {
       end_ += record->header.size();
       return std::string(record->payload);
     }
