@@ -166,6 +166,25 @@ def test_a_promotion_with_peers_can_be_run_again_until_the_first_commit(lab, pri
         assert "has been a primary's" in lab.run_on(node, *words, expect=2).stderr
 
 
+@procedure("A machine that is gone for good")
+def test_forgetting_a_follower(lab, primary, steps):
+    def listed():
+        return sorted((row["name"], row["state"]) for row in primary.status()["fleet"])
+
+    lab.follower(primary, name="depot")
+    wreck = lab.follower(primary, name="wreck")
+    wait_until(lambda: listed() == [("depot", "in_step"), ("wreck", "in_step")])
+    wreck.kill()
+    wait_until(lambda: ("wreck", "absent") in listed())
+    lab.run("forget", "follower", "wreck", primary.address)
+    assert listed() == [("depot", "in_step")]
+    primary.stop()
+    primary.start()
+    wait_until(lambda: listed() == [("depot", "in_step")])
+    wreck.start()
+    wait_until(lambda: ("wreck", "in_step") in listed())
+
+
 @pytest.mark.sanitized
 @procedure("Commits that were abandoned")
 def test_bringing_back_abandoned_commits(lab, primary, steps):
