@@ -84,6 +84,22 @@ TEST_F(Shape, RelaysThatAreFullLateOrMayBeDeadComeLast) {
   EXPECT_THAT(sent_to({.id = 9, .resumes_at = 0}), ElementsAre(0));
 }
 
+TEST_F(Shape, ARelayThatLoadsThreeFollowersSendsEmptyOnesToThem) {
+  source.capacity = 8;
+  depth = 1;
+  add(1, 0).footing = Footing::kCatchingUp;
+  add(2, 0).footing = Footing::kCatchingUp;
+  EXPECT_THAT(sent_to({.id = 9, .empty = true}), ElementsAre(0));
+  add(3, 0, 0).footing = Footing::kCatchingUp;
+  EXPECT_THAT(sent_to({.id = 9, .empty = true}), ElementsAre(1, 2));
+  EXPECT_THAT(sent_to({.id = 9}), ElementsAre(0));
+  EXPECT_THAT(sent_to({.id = 9, .empty = true, .resumes_at = 0}), ElementsAre(0));
+
+  node(1).round_trip_ms = 600;
+  node(2).lossy = true;
+  EXPECT_THAT(sent_to({.id = 9, .empty = true}), ElementsAre(0));
+}
+
 TEST_F(Shape, NobodyIsSentBelowItselfOrBelowARelayThatFailedIt) {
   chain(3);
   add(4, 0);

@@ -56,6 +56,7 @@ std::optional<Redirect> Source::turn_away(const Hello& hello) {
       .approach = hello.approach,
       .patient = hello.patient,
       .relays = hello.member.capacity > 0,
+      .empty = row.version == 0,
       .round_trip_ms = to_millis(from_millis(hello.member.round_trip_ms)) + pulse_.round_trip_ms,
       .avoid = hello.avoid,
       .feeds_the_source = std::ranges::find(pulse_.path, row.id) != pulse_.path.end(),

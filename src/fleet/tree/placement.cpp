@@ -6,6 +6,9 @@ namespace tidemark {
 namespace {
 
 constexpr size_t kSourcesOffered = 3;
+// Snapshots flow through all levels at once, so a level costs little, while each copy that a relay sends slows
+// its whole branch. See journal/the-convoy.md.
+constexpr ptrdiff_t kMostLoading = 3;
 
 bool can_feed(const PlacedNode& relay, const Applicant& applicant) {
   if (applicant.patient && (relay.footing != Footing::kInStep || !relay.has_room())) return false;
@@ -26,6 +29,17 @@ bool is_of_use(Footing footing, const Applicant& applicant) {
   if (applicant.patient || applicant.approach == Approach::kRemembered) return false;
   return footing == Footing::kCatchingUp ||
          (applicant.approach != Approach::kRedirected && !applicant.gains_nothing_now);
+}
+
+// The relays below that an empty applicant should load from, if this one has enough to send already.
+std::vector<const PlacedNode*> share_the_loading(const FleetTree& tree, const Applicant& applicant) {
+  const PlacedNode& source = tree.source();
+  if (!applicant.empty || source.depth == 0) return {};
+  if (std::ranges::count(tree.children(source), Footing::kCatchingUp, &PlacedNode::footing) < kMostLoading)
+    return {};
+  std::vector<const PlacedNode*> relays = choose_sources(tree, applicant, false);
+  std::erase_if(relays, [&](const PlacedNode* relay) { return relay == &source || !relay->has_room(); });
+  return relays;
 }
 
 }  // namespace
@@ -70,6 +84,7 @@ Placement place(const FleetTree& tree, const Applicant& applicant) {
   if (applicant.feeds_the_source) return {};
   if (applicant.approach >= Approach::kInsisting || applicant.resumes_at == source.id) return {.taken = true};
   if (!is_of_use(source.footing, applicant)) return {};
+  if (auto relays = share_the_loading(tree, applicant); !relays.empty()) return {.relays = std::move(relays)};
 
   const TreeNode as_child{.capacity = applicant.relays ? 1U : 0U, .round_trip_ms = applicant.round_trip_ms};
   if (source.has_room() || (extends(source, as_child) && owes_a_place(tree, source))) return {.taken = true};

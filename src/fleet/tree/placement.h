@@ -10,6 +10,7 @@ struct Applicant {
   Approach approach = Approach::kConfigured;
   bool patient = false;  // it has a source, and moves only to one that is in step and has room
   bool relays = false;
+  bool empty = false;
   uint64_t round_trip_ms = 0;  // from the primary, by way of this source
   std::span<const std::string> avoid;
   std::optional<uint64_t> resumes_at;  // the node that has the rest of a body of which it holds a part
