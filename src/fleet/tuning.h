@@ -28,6 +28,7 @@ struct FleetTuning {
   size_t step_bytes = size_t{4} << 20;  // a larger change, unpacked, travels as a body
   size_t ring_bytes = size_t{8} << 20;  // of recent steps
   Duration ring_reach = Millis(4000);   // a follower that is further behind gets a body
+  Duration ring_keep = Millis(20'000);  // unless its link has shown that it can take all the steps at once
 
   // Bodies
   size_t chunk_bytes = size_t{1} << 20;    // of a chunk before packing

@@ -85,6 +85,25 @@ TEST_F(Fleet, ASeedFillsALongLink) {
   EXPECT_GT(received(ship) / to_seconds(world.clock.now() - start), 0.9 * kSlowLink.bytes_per_second);
 }
 
+class AfterALongBody : public Fleet {
+ protected:
+  uint64_t bodies_with_churn(unsigned keys) {
+    load(6000);
+    churn(keys);
+    network.set_conditions("ship", kSlowLink);
+    Host& ship = add("ship");
+    start(ship);
+    EXPECT_FALSE(in_step(ship, 6s));
+    EXPECT_TRUE(in_step(ship, 60s));
+    expect_all_exact();
+    return primary->status().bodies_encoded;
+  }
+};
+
+TEST_F(AfterALongBody, StepsFollowIfTheLinkHasRoomForThem) { EXPECT_EQ(bodies_with_churn(1), 1); }
+
+TEST_F(AfterALongBody, AnotherBodyFollowsIfItHasNot) { EXPECT_GT(bodies_with_churn(10), 1); }
+
 class Resume : public Fleet {
  protected:
   // The bytes that a seed takes when `interrupt` strikes every three seconds, over those of the data.

@@ -131,7 +131,8 @@ bool Feed::send_first() {
 
 bool Feed::send_step() {
   if (!position_ || spacing_ != Duration::zero()) return false;
-  const LiveStep* step = lane_->step_from(position_->point());
+  // Steps cost this node nothing and need no staging, so a link with room for them gets older ones too.
+  const LiveStep* step = lane_->step_from(position_->point(), flow_.bytes_in(context_.tuning.in_step_lag));
   if (step == nullptr) return false;
   // A step goes out whole, and a body in pieces.
   if (!flow_.cap_allows(step->frame->size(), std::max<Duration>(lane_->pace(), kLongestBurst))) return false;

@@ -57,9 +57,12 @@ void Flow::take(const Ack& ack, Instant now) {
   sample_received_ = received_;
 }
 
+uint64_t Flow::bytes_in(Duration time) const {
+  return static_cast<uint64_t>(bytes_per_second_ * to_seconds(time));
+}
+
 bool Flow::in_flight_within(Duration time) const {
-  return static_cast<double>(sent_ - received_) <=
-         bytes_per_second_ * to_seconds(time) + 2.0 * static_cast<double>(tuning_.piece_bytes);
+  return sent_ - received_ <= bytes_in(time) + 2 * tuning_.piece_bytes;
 }
 
 bool Flow::link_has_room() const {

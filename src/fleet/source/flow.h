@@ -31,6 +31,8 @@ class Flow {
   [[nodiscard]] bool keeps_up(Instant now) const;
   // Whether the link could carry more than it has been given.
   [[nodiscard]] bool underfed() const;
+  // What the link has lately carried in such a time.
+  [[nodiscard]] uint64_t bytes_in(Duration time) const;
   // Whether the link, or the follower's cap, is so slow that the slowest packing saves time.
   [[nodiscard]] bool narrow() const;
   // Under the follower's cap on bytes.

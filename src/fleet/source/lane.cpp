@@ -10,16 +10,21 @@ namespace tidemark {
 Lane::Lane(const FleetContext& context, Duration pace, bool forwarding, std::function<void()> changed)
     : context_(context), pace_(pace), forwarding_(forwarding), changed_(std::move(changed)) {}
 
-const LiveStep* Lane::step_from(const Point& base) const {
+bool Lane::in_reach(const Entry& entry) const {
+  return context_.now() - entry.added <= context_.tuning.ring_reach + pace_;
+}
+
+const LiveStep* Lane::step_from(const Point& base, uint64_t affordable_bytes) const {
   const auto found = steps_.find(base.version);
   if (found == steps_.end() || found->second.step.base != base) return nullptr;
-  return context_.now() - found->second.added <= context_.tuning.ring_reach + pace_ ? &found->second.step
-                                                                                    : nullptr;
+  const Entry& entry = found->second;
+  return in_reach(entry) || churn_bytes_ - entry.churn_before <= affordable_bytes ? &entry.step : nullptr;
 }
 
 const LiveStep* Lane::step_after(Version version) const {
   for (auto found = steps_.lower_bound(version); found != steps_.end(); ++found) {
-    if (found->second.step.target.version() > version) return &found->second.step;
+    const Entry& entry = found->second;
+    if (entry.step.target.version() > version && in_reach(entry)) return &entry.step;
   }
   return nullptr;
 }
@@ -93,12 +98,12 @@ void Lane::count_gap(Version to) {
 
 void Lane::add(LiveStep step) {
   count_gap(step.base.version);
-  churn_bytes_ += step.frame->size();
+  const uint64_t churn_before = std::exchange(churn_bytes_, churn_bytes_ + step.frame->size());
   counted_ = step.target.version();
   Entry& entry = steps_[step.base.version];
   if (entry.step.frame) bytes_ -= entry.step.frame->size();
   bytes_ += step.frame->size();
-  entry = {std::move(step), context_.now()};
+  entry = {std::move(step), context_.now(), churn_before};
   changed_();
   trim();
 }
@@ -109,7 +114,7 @@ void Lane::forget_steps() {
 }
 
 void Lane::trim() {
-  const Instant oldest = context_.now() - context_.tuning.ring_reach - pace_;
+  const Instant oldest = context_.now() - std::max(context_.tuning.ring_reach, context_.tuning.ring_keep) - pace_;
   while (!steps_.empty() && (bytes_ > context_.tuning.ring_bytes || steps_.begin()->second.added < oldest)) {
     bytes_ -= steps_.begin()->second.step.frame->size();
     steps_.erase(steps_.begin());

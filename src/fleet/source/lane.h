@@ -22,11 +22,12 @@ class Lane : public std::enable_shared_from_this<Lane> {
 
   [[nodiscard]] const SealedPtr& head() const { return head_; }
   [[nodiscard]] Duration pace() const { return pace_; }
-  // Null if there is none, or if it is older than the ring's reach and a pace.
-  [[nodiscard]] const LiveStep* step_from(const Point& base) const;
-  // The first that begins at that version or later, or null.
+  // Null if there is none, or if it is older than the ring's reach and a pace, and the steps from there on
+  // come to more than those bytes.
+  [[nodiscard]] const LiveStep* step_from(const Point& base, uint64_t affordable_bytes) const;
+  // The first within the ring's reach that begins at that version or later, or null.
   [[nodiscard]] const LiveStep* step_after(Version version) const;
-  // How long a relay has had a step beyond its head without applying it, up to the ring's reach.
+  // How long a relay has had a step beyond its head without applying it, while the ring keeps it.
   [[nodiscard]] Duration lateness() const;
 
   // About what a follower has been sent, in all, to keep up with the lane. It wraps around.
@@ -43,8 +44,10 @@ class Lane : public std::enable_shared_from_this<Lane> {
   struct Entry {
     LiveStep step;
     Instant added;
+    uint64_t churn_before = 0;
   };
 
+  [[nodiscard]] bool in_reach(const Entry& entry) const;
   void encode_step();
   void trim();
   void count_gap(Version to);
