@@ -102,6 +102,11 @@ class Convoy {
 
   void seed() {
     const std::span<const Observed> all(followers_);
+    if (std::ranges::all_of(all, [](const Observed& each) { return each.log->at(now()).time > 0; })) {
+      report_.step("the followers are running already, so their seeding is not measured");
+      start(all);
+      return;
+    }
     report_.step("{}start one follower, {}", cue(), all.front().node->name());
     const auto [alone_from, alone_to] = start(all.first(1));
     report_.figure("one follower seeded in", "{:.1f} s", alone_to - alone_from);
