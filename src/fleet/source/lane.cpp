@@ -114,7 +114,8 @@ void Lane::forget_steps() {
 }
 
 void Lane::trim() {
-  const Instant oldest = context_.now() - std::max(context_.tuning.ring_reach, context_.tuning.ring_keep) - pace_;
+  const Instant oldest =
+      context_.now() - std::max(context_.tuning.ring_reach, context_.tuning.ring_keep) - pace_;
   while (!steps_.empty() && (bytes_ > context_.tuning.ring_bytes || steps_.begin()->second.added < oldest)) {
     bytes_ -= steps_.begin()->second.step.frame->size();
     steps_.erase(steps_.begin());

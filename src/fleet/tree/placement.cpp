@@ -6,8 +6,8 @@ namespace tidemark {
 namespace {
 
 constexpr size_t kSourcesOffered = 3;
-// Snapshots flow through all levels at once, so a level costs little, while each copy that a relay sends slows
-// its whole branch. See journal/the-convoy.md.
+// Snapshots flow through all levels at once, so a level costs little, while each copy that a relay sends
+// slows its whole branch. See journal/the-convoy.md.
 constexpr ptrdiff_t kMostLoading = 3;
 
 bool can_feed(const PlacedNode& relay, const Applicant& applicant) {
