@@ -46,7 +46,9 @@ void Lifetimes::hand_over(Lease* holder, const std::vector<RetiredSegment>& segm
 
 void Lifetimes::count(Version version, uint64_t more, uint64_t fewer) {
   const std::lock_guard lock(by_version_mutex_);
-  if ((segments_by_version_[version] += more - fewer) == 0) segments_by_version_.erase(version);
+  uint64_t& segments = segments_by_version_[version];
+  segments += more - fewer;
+  if (segments == 0) segments_by_version_.erase(version);
 }
 
 std::vector<std::pair<Version, uint64_t>> Lifetimes::held_segments_by_version() const {
