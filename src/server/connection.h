@@ -56,8 +56,9 @@ class Connection : public Watcher, public std::enable_shared_from_this<Connectio
   // An empty buffer, with the memory of the last reply if that has been sent. The caller must claim it.
   std::string take_spare_output();
 
-  // As Node::view(), but never a standby's for a client that may take this node for the primary.
-  SnapshotPtr current_view();
+  // As Node::view() or Node::pin(), but never a standby's for a client that may take this node for the
+  // primary.
+  SnapshotPtr current_view(std::optional<Duration> pin = {});
 
   // Sends the replies owed, and takes no more requests.
   void close_after_replies();
@@ -118,6 +119,7 @@ class Connection : public Watcher, public std::enable_shared_from_this<Connectio
   void wait_until(Version version, Instant deadline, Done<Label> then);
   void watch_until(const ChangesQuery& query, Instant deadline, Done<void> then);
   bool leave_if_demoted();
+  std::optional<Error> refusal_if_demoted();
   void note_moved(size_t bytes);
   void note_progress();
   template <class Work>

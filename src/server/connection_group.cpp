@@ -10,9 +10,15 @@ bool Connection::leave_if_demoted() {
   return true;
 }
 
-SnapshotPtr Connection::current_view() {
-  SnapshotPtr view = context().node.view();
-  if (leave_if_demoted()) fail(Code::kLoading, "this member has stopped being the primary; connect again");
+std::optional<Error> Connection::refusal_if_demoted() {
+  if (demotions_ == context().node.demotions()) return std::nullopt;
+  close_after_replies();
+  return Error(Code::kLoading, "this member has stopped being the primary; connect again");
+}
+
+SnapshotPtr Connection::current_view(std::optional<Duration> pin) {
+  SnapshotPtr view = pin ? context().node.pin(*pin) : context().node.view();
+  if (const auto refusal = refusal_if_demoted()) throw Error(*refusal);
   return view;
 }
 

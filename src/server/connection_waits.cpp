@@ -23,6 +23,7 @@ void Connection::wait_until(Version version, Instant deadline, Done<Label> then)
   const Duration left = time_until(deadline);
   auto renew = [this, version, deadline, last = left <= kWaitSlice,
                 then = std::move(then)](std::expected<Label, Error> label) mutable {
+    if (auto refusal = refusal_if_demoted()) label = std::unexpected(std::move(*refusal));
     if (label || label.error().code() != Code::kTimeout || last || peer_ended_) {
       then(std::move(label));
     } else {

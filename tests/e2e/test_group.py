@@ -168,6 +168,18 @@ def test_a_primary_that_steps_down_closes_its_clients_and_tells_subscribers(lab,
         wait_until(lambda: listener.get_message(timeout=60)["data"] == news)
 
 
+def test_a_wait_that_began_on_the_primary_is_not_answered_by_a_standby(lab, group):
+    old = group.primary()
+    waiting = redis.Connection("127.0.0.1", old.port, socket_timeout=60)
+    waiting.send_packed_command(waiting.pack_commands([["PING"], ["WAITVERSION", old.version() + 5, 60_000]]))
+    waiting.read_response()
+    lab.run("switchover", old.address)
+    for _ in range(10):
+        group.primary().put({"a": "1"})
+    with pytest.raises(redis.BusyLoadingError, match="stopped being the primary"):
+        waiting.read_response()
+
+
 def test_a_running_fleet_becomes_a_group_without_a_reload(lab):
     primary = lab.primary(name="m1")
     primary.put(records(5000))

@@ -206,8 +206,7 @@ void HttpConnection::reply_to_commit(const CommitResult& result) {
 void HttpConnection::post_pin(const HttpHead& head) {
   const HttpQuery query(head.target, {"ttl_ms"});
   const auto ttl = query.get("ttl_ms");
-  const Label label =
-      context().node.pin(ttl ? require_milliseconds(*ttl, "ttl_ms", 1) : kDefaultPin)->label();
+  const Label label = current_view(ttl ? require_milliseconds(*ttl, "ttl_ms", 1) : kDefaultPin)->label();
   HttpResponse response{.body = fmt::format("{{\"version\":{},\"restore_id\":{},\"commit_time_ms\":{}}}\n",
                                             label.version, label.restore_id, label.commit_time_ms)};
   response.add_label(label);

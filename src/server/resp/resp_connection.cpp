@@ -135,9 +135,7 @@ void RespConnection::read_at(const SnapshotPtr& snapshot, Arguments request) {
   });
 }
 
-void RespConnection::pin(Arguments request) {
-  put_label(out(), context().node.pin(pin_ttl(request))->label());
-}
+void RespConnection::pin(Arguments request) { put_label(out(), current_view(pin_ttl(request))->label()); }
 
 void RespConnection::wait_version(Arguments request) {
   const Version version = require_number(request[1], "the version");
