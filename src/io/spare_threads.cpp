@@ -5,6 +5,8 @@
 #include <mutex>
 #include <vector>
 
+#include "io/cores.h"
+
 namespace tidemark {
 namespace {
 
@@ -62,6 +64,13 @@ void SpareThreads::share(size_t jobs, const std::function<void(size_t)>& job) co
   for (size_t hand = 1; hand < hands; ++hand) executor->post([shared, hand] { shared->work(hand); });
   shared->work(0);
   if (const std::exception_ptr failure = shared->finish()) std::rethrow_exception(failure);
+}
+
+SpareThreads system_spare_threads() {
+  static const unsigned count = std::min(8U, usable_cores()) - 1;
+  // Never destroyed, since a store may live until the process exits. Two more threads write behind a staged tree.
+  static Executor* const executor = system_scheduler().make_executor("spare", count + 2).release();
+  return {executor, count};
 }
 
 }  // namespace tidemark

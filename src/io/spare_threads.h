@@ -17,4 +17,7 @@ struct SpareThreads {
   void share(size_t jobs, const std::function<void(size_t)>& job) const;
 };
 
+// Real ones, shared by all of the process that has no executors of its own.
+SpareThreads system_spare_threads();
+
 }  // namespace tidemark

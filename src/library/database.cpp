@@ -1,6 +1,5 @@
 #include "tidemark/database.h"
 
-#include "io/cores.h"
 #include "io/executor.h"
 #include "library/commit_groups.h"
 
@@ -37,13 +36,6 @@ auto with_public_errors(const auto& call) {
   }
 }
 
-// Never destroyed, since a view can keep its store until the process exits. Idle threads end by themselves.
-SpareThreads checkpoint_threads() {
-  static const unsigned count = std::min(4U, usable_cores() / 2);
-  static Executor* const executor = system_scheduler().make_executor("spare", count + 1).release();
-  return {executor, count};
-}
-
 std::shared_ptr<Store> open_store(const Path& directory, const DatabaseOptions& options) {
   const Environment environment = system_environment();
   if (options.create_if_missing && !Store::exists(environment.disk, directory)) {
@@ -55,7 +47,7 @@ std::shared_ptr<Store> open_store(const Path& directory, const DatabaseOptions& 
   auto store = std::make_shared<Store>(
       environment, directory,
       StoreOptions{.cache_bytes = options.cache_bytes,
-                   .spare_threads = checkpoint_threads(),
+                   .spare_threads = system_spare_threads(),
                    .replay_step = [foreign](Draft&, Bytes) -> Target { throw DatabaseError(foreign); }});
   // A node's label holds its history, which a commit from here would fork. A new follower is at version 0.
   const Label label = store->current()->label();

@@ -11,7 +11,7 @@ namespace tidemark::cli {
 ReplicaOptions replica_options(const Local& local) {
   return {.directory = local.directory,
           .state_directory = state_directory_or_default(local.state_directory),
-          .store = {.cache_bytes = size_t{128} << 20}};
+          .store = {.cache_bytes = size_t{128} << 20, .spare_threads = system_spare_threads()}};
 }
 
 void place_node(NodeOptions& options, const Local& local) {

@@ -69,13 +69,13 @@ DirectoryReport BackupFile::verify(Environment environment, const Path& scratch,
   const EmptyStore empty(environment, scratch, {position().header.page_size});
   const SnapshotPtr base = empty.snapshot();
   HashingDraft draft(*base, on_record);
-  const Ref root = rebuild(draft);
+  const Ref root = rebuild(draft, {});
   return {{draft.page_count(), draft.keys(), draft.key_value_bytes()}, position().version(), root.hash};
 }
 
-Ref BackupFile::stage_into(Store& store) { return rebuild(store.stage()); }
+Ref BackupFile::stage_into(Store& store, SpareThreads threads) { return rebuild(store.stage(), threads); }
 
-Ref BackupFile::rebuild(Draft& draft) {
+Ref BackupFile::rebuild(Draft& draft, SpareThreads threads) {
   BodyFileReader reader(source_from(*file_), BodyFileKind::kBackup);
   Rebuilder rebuilder(draft);
   // unpack is pure, so these threads change nothing but the time taken.
@@ -87,7 +87,7 @@ Ref BackupFile::rebuild(Draft& draft) {
       if (packed) unpacking.push_back(std::async(std::launch::async, unpack, std::move(*packed)));
       continue;
     }
-    rebuilder.apply(unpacking.front().get());
+    rebuilder.apply(unpacking.front().get(), threads);
     unpacking.pop_front();
     report(reader.bytes_read() + (size_ - reader.bytes_read()) / kCheckShare);
   }

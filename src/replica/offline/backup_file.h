@@ -18,10 +18,10 @@ class BackupFile {
   // `on_record` has seen every record, in key order. It needs a few KB in `scratch` meanwhile.
   DirectoryReport verify(Environment environment, const Path& scratch, const Visitor& on_record = {});
   // Stages the tree in an empty store, and returns its root, checked against the signed one.
-  Ref stage_into(Store& store);
+  Ref stage_into(Store& store, SpareThreads threads);
 
  private:
-  Ref rebuild(Draft& draft);
+  Ref rebuild(Draft& draft, SpareThreads threads);
   void report(uint64_t bytes_done) const;
 
   std::unique_ptr<File> file_;

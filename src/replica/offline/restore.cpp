@@ -134,7 +134,7 @@ class Site {
     Revocations revoked = read_revocations(environment_.disk, options_.directory, key_);
     if (revoked.merge(backup.revocations().encode(), key_))
       replace_file(environment_.disk, options_.directory / kRevocationsFile, revoked.encode());
-    store_->finish_staging({backup.stage_into(*store_), label});
+    store_->finish_staging({backup.stage_into(*store_, options_.store.spare_threads), label});
   }
 
   Restored testify(bool primary, Version from) {

@@ -1,5 +1,7 @@
 #include "store/tree/verifier.h"
 
+#include <deque>
+
 #include "base/printable.h"
 #include "page/page_image.h"
 
@@ -8,12 +10,24 @@ namespace {
 
 constexpr size_t kMaxProblems = 100;
 
+// A page of this level has thousands of leaves below it.
+constexpr unsigned kPartLevel = 2;
+constexpr uint64_t kPagesPerReport = 1024;
+
+struct Part {
+  Ref ref;
+  KeyRange range;
+  Version newest;
+};
+
 class Verifier {
  public:
-  Verifier(PageFile& file, bool writing, std::function<void(uint64_t)> progress)
-      : census(file.geometry()), file_(file), writing_(writing), progress_(std::move(progress)) {}
+  // With `parts`, it leaves the subtrees of kPartLevel there instead of walking them.
+  Verifier(PageFile& file, bool writing, const std::function<void()>& on_pages, std::vector<Part>* parts = nullptr)
+      : census(file.geometry()), file_(file), writing_(writing), on_pages_(on_pages), parts_(parts) {}
 
   void walk(const Ref& ref, const KeyRange& range, std::optional<unsigned> level, Version newest) {
+    if (parts_ != nullptr && level == kPartLevel) return parts_->push_back({ref, range, newest});
     const PageHandle page = enter(ref, range, newest);
     if (!page) return;
     if (page->level() > kMaxLevel || page->level() != level.value_or(page->level())) {
@@ -49,7 +63,7 @@ class Verifier {
   }
 
   PageHandle enter(const Ref& ref, const KeyRange& range, Version newest) {
-    if (++census.report.pages % 1024 == 0 && progress_) progress_(census.report.pages);
+    if (++census.report.pages % kPagesPerReport == 0) on_pages_();
     if (ref.birth > newest) complain(range, "was born after its parent");
     const Page* unsaved = ref.unsaved();
     census.unsaved_pages += unsaved != nullptr ? 1 : 0;
@@ -92,16 +106,45 @@ class Verifier {
 
   PageFile& file_;
   bool writing_;
-  std::function<void(uint64_t)> progress_;
+  const std::function<void()>& on_pages_;
+  std::vector<Part>* parts_;
 };
+
+void add(TreeCensus& all, TreeCensus& part) {
+  all.report.pages += part.report.pages;
+  all.report.keys += part.report.keys;
+  all.report.key_value_bytes += part.report.key_value_bytes;
+  for (std::string& problem : part.report.problems) {
+    if (all.report.problems.size() < kMaxProblems) all.report.problems.push_back(std::move(problem));
+  }
+  all.stored.add(part.stored);
+  all.saved_and_in_memory.add(part.saved_and_in_memory);
+  all.unsaved_pages += part.unsaved_pages;
+  all.complete &= part.complete;
+}
 
 }  // namespace
 
-TreeCensus verify_tree(PageFile& file, const Snapshot& snapshot, bool writing,
+TreeCensus verify_tree(PageFile& file, const Snapshot& snapshot, bool writing, const SpareThreads& threads,
                        const std::function<void(uint64_t)>& progress) {
-  Verifier verifier(file, writing, progress);
-  verifier.walk(snapshot.root(), {}, std::nullopt, snapshot.version());
-  return std::move(verifier.census);
+  std::mutex mutex;
+  uint64_t pages = 0;
+  const std::function<void()> on_pages = [&] {
+    const std::lock_guard lock(mutex);
+    if (progress) progress(pages += kPagesPerReport);
+  };
+  std::vector<Part> parts;
+  Verifier top(file, writing, on_pages, &parts);
+  top.walk(snapshot.root(), {}, std::nullopt, snapshot.version());
+  // Each count is as long as the file has segments, so there are few.
+  std::deque<Verifier> shares;
+  while (shares.size() < std::min(parts.size(), 4 * threads.count + 1)) shares.emplace_back(file, writing, on_pages);
+  threads.share(shares.size(), [&](size_t share) {
+    for (size_t i = share * parts.size() / shares.size(); i < (share + 1) * parts.size() / shares.size(); ++i)
+      shares[share].walk(parts[i].ref, parts[i].range, kPartLevel, parts[i].newest);
+  });
+  for (Verifier& share : shares) add(top.census, share.census);
+  return std::move(top.census);
 }
 
 }  // namespace tidemark

@@ -17,7 +17,7 @@ struct TreeCensus {
 };
 
 // With `writing`, a checkpoint is under way, and the pages that it has saved are not counted.
-TreeCensus verify_tree(PageFile& file, const Snapshot& snapshot, bool writing,
+TreeCensus verify_tree(PageFile& file, const Snapshot& snapshot, bool writing, const SpareThreads& threads,
                        const std::function<void(uint64_t)>& progress);
 
 }  // namespace tidemark
