@@ -11,8 +11,9 @@ bool Sweep::look(const Ref& ref, const Key& low) {
   try {
     const ChainPlaces chain = ref.unsaved() == nullptr ? file_.records().trace(ref.where) : ChainPlaces();
     const size_t count = records_to_move(chain);
+    // Even finding that a leaf stays may have taken a read of its patches.
+    if (pages_left_ > 0 && (count > 0 || ref.patch() || !ref.childless())) --pages_left_;
     if (count == 0 && ref.childless()) return true;
-    pages_left_ -= pages_left_ > 0 ? 1 : 0;
     moving_ += count > 0 ? 1 : 0;
     if (count > 0 && try_copy(ref, chain, count)) return true;
     page = file_.load(ref, Access::kOnce);
