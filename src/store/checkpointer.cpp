@@ -21,7 +21,7 @@ constexpr size_t kPagesRecountedAtOnce = 1024;
 Checkpointer::Checkpointer(Parts parts, Manifest manifest)
     : parts_(std::move(parts)),
       manifest_(std::move(manifest)),
-      sink_(parts_.file),
+      sink_(parts_.file, parts_.options.spare_threads.executor),
       cleaner_(parts_.file, parts_.tip),
       last_begun_(parts_.environment.clock.now()),
       log_start_(manifest_.log_start),
@@ -134,12 +134,10 @@ void Checkpointer::write_pages() {
   const size_t most =
       std::min<size_t>(options.pages_per_checkpoint_step, kMostStepBytes / parts_.file.geometry().page_size);
   // Beside changes, steps are short and spend no processor time on sharing, until those are about to wait.
-  if (parts_.log.end() != run_->log_end && !pressed()) {
-    run_->pages.step(most / 2 + 1, {});
-  } else {
-    run_->pages.step(most, options.spare_threads);
-  }
-  if (parts_.file.records().unsynced_bytes() >= kBytesPerSync) parts_.file.records().sync();
+  const bool gentle = parts_.log.end() != run_->log_end && !pressed();
+  run_->pages.step(gentle ? most / 2 + 1 : most, gentle ? SpareThreads() : options.spare_threads);
+  // Otherwise the sink syncs beside the next steps, unless the disk falls behind.
+  if (parts_.file.records().unsynced_bytes() >= (gentle ? kBytesPerSync : 2 * kMostStepBytes)) parts_.file.records().sync();
   pace();
 }
 

@@ -10,7 +10,6 @@ namespace {
 
 constexpr size_t kBatchBytes = 256 << 10;
 constexpr size_t kBatchesBehind = 16;
-constexpr uint64_t kSegmentsPerSync = 4;
 
 }  // namespace
 
@@ -39,7 +38,7 @@ uint64_t PageSink::add(Entry entry) {
   const uint64_t flags = (twin ? Ref::kTwin : 0) | (entry.page.ref_count() == 0 ? Ref::kChildless : 0) |
                          (entry.earlier.empty() ? 0 : Ref::kPatch);
   const Ref ref{.where = append(stream_for(entry, twin), entry.record, flags, entry.page.maker)};
-  if (!entry.cold) file_.records().cache().insert(ref.place(), entry.record);
+  if (!entry.cold) file_.records().keep(ref.where, entry.record);
   file_.count_written(ref);
   ChainPlaces chain{ref.where};
   chain.insert(chain.end(), entry.earlier.begin(), entry.earlier.end());
@@ -51,7 +50,7 @@ uint64_t PageSink::add(Entry entry) {
 uint64_t PageSink::add_copy(StoredRecord record, Generation made) {
   const Stream stream = Ref{.where = record.where}.patch() ? Stream::kBrief : Stream::kCold;
   const Ref ref{.where = append(stream, record.bytes, record.where & (Ref::kChildless | Ref::kPatch), made)};
-  if (record.cached || ref.patch()) file_.records().cache().insert(ref.place(), record.bytes);
+  if (record.cached || ref.patch()) file_.records().keep(ref.where, record.bytes);
   return ref.where;
 }
 
@@ -111,7 +110,7 @@ void PageSink::write_until(size_t batches_left) {
     if (batch == nullptr) return;
     file_.records().write(batch->offset, batch->bytes);
     file_.space().grew_to(batch->end());
-    if (file_.records().unsynced_bytes() >= kSegmentsPerSync * file_.layout().segment_bytes())
+    if (file_.records().unsynced_bytes() >= file_.layout().segment_bytes())
       syncer_.request();
     const std::lock_guard lock(mutex_);
     closed_.pop_front();

@@ -73,9 +73,14 @@ void RecordFile::prefetch(uint64_t where) {
 
 void RecordFile::keep(std::span<const StoredRecord> records) {
   for (const StoredRecord& record : records) {
-    if (const Ref ref{.where = record.where}; !record.cached && !ref.bare())
-      cache_.insert(ref.place(), record.bytes);
+    if (!record.cached) keep(record.where, record.bytes);
   }
+}
+
+// A leaf that hardly compresses would be no cheaper here than as a page.
+void RecordFile::keep(uint64_t where, Bytes record) {
+  const Ref ref{.where = where};
+  if (!ref.bare() && (!ref.childless() || record.size() <= page_size_ / 4 * 3)) cache_.insert(ref.place(), record);
 }
 
 void RecordFile::write(uint64_t offset, Bytes bytes) {

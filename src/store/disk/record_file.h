@@ -35,7 +35,7 @@ class RecordFile {
   RecordFile(File& file, Health& health, Geometry geometry, size_t most_cached_bytes)
       : file_(file),
         health_(health),
-        layout_(geometry),
+        page_size_(geometry.page_size), layout_(geometry),
         codec_(geometry),
         cache_(most_cached_bytes),
         read_ahead_(file, layout_) {}
@@ -50,6 +50,7 @@ class RecordFile {
   // Starts reading the first record of the chain that is not cached.
   void prefetch(uint64_t where);
   void keep(std::span<const StoredRecord> records);
+  void keep(uint64_t where, Bytes record);
 
   void write(uint64_t offset, Bytes bytes);
   void sync();
@@ -66,6 +67,7 @@ class RecordFile {
 
   File& file_;
   Health& health_;
+  size_t page_size_;
   FileLayout layout_;
   PageCodec codec_;
   RecordCache cache_;
