@@ -68,7 +68,8 @@ void SpareThreads::share(size_t jobs, const std::function<void(size_t)>& job) co
 
 SpareThreads system_spare_threads() {
   static const unsigned count = std::min(8U, usable_cores()) - 1;
-  // Never destroyed, since a store may live until the process exits. Two more threads write behind a staged tree.
+  // Never destroyed, since a store may live until the process exits. Two more threads write behind a staged
+  // tree.
   static Executor* const executor = system_scheduler().make_executor("spare", count + 2).release();
   return {executor, count};
 }

@@ -137,7 +137,8 @@ void Checkpointer::write_pages() {
   const bool gentle = parts_.log.end() != run_->log_end && !pressed();
   run_->pages.step(gentle ? most / 2 + 1 : most, gentle ? SpareThreads() : options.spare_threads);
   // Otherwise the sink syncs beside the next steps, unless the disk falls behind.
-  if (parts_.file.records().unsynced_bytes() >= (gentle ? kBytesPerSync : 2 * kMostStepBytes)) parts_.file.records().sync();
+  if (parts_.file.records().unsynced_bytes() >= (gentle ? kBytesPerSync : 2 * kMostStepBytes))
+    parts_.file.records().sync();
   pace();
 }
 

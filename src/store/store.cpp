@@ -355,8 +355,8 @@ VerifyReport Store::verify(const std::function<void(uint64_t)>& progress) {
   const std::lock_guard lock(impl_->checkpoint_mutex);
   const auto tip_lock = impl_->tip.lock();
   impl_->file.drop_cached_copies();
-  TreeCensus census =
-      verify_tree(impl_->file, *impl_->tip.snapshot(), impl_->checkpointer.writing(), impl_->options.spare_threads, progress);
+  TreeCensus census = verify_tree(impl_->file, *impl_->tip.snapshot(), impl_->checkpointer.writing(),
+                                  impl_->options.spare_threads, progress);
   audit_space(census, impl_->file, impl_->tip, impl_->checkpointer);
   return std::move(census.report);
 }

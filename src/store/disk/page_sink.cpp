@@ -110,8 +110,7 @@ void PageSink::write_until(size_t batches_left) {
     if (batch == nullptr) return;
     file_.records().write(batch->offset, batch->bytes);
     file_.space().grew_to(batch->end());
-    if (file_.records().unsynced_bytes() >= file_.layout().segment_bytes())
-      syncer_.request();
+    if (file_.records().unsynced_bytes() >= file_.layout().segment_bytes()) syncer_.request();
     const std::lock_guard lock(mutex_);
     closed_.pop_front();
   }

@@ -80,7 +80,8 @@ void RecordFile::keep(std::span<const StoredRecord> records) {
 // A leaf that hardly compresses would be no cheaper here than as a page.
 void RecordFile::keep(uint64_t where, Bytes record) {
   const Ref ref{.where = where};
-  if (!ref.bare() && (!ref.childless() || record.size() <= page_size_ / 4 * 3)) cache_.insert(ref.place(), record);
+  if (!ref.bare() && (!ref.childless() || record.size() <= page_size_ / 4 * 3))
+    cache_.insert(ref.place(), record);
 }
 
 void RecordFile::write(uint64_t offset, Bytes bytes) {

@@ -35,7 +35,8 @@ class RecordFile {
   RecordFile(File& file, Health& health, Geometry geometry, size_t most_cached_bytes)
       : file_(file),
         health_(health),
-        page_size_(geometry.page_size), layout_(geometry),
+        page_size_(geometry.page_size),
+        layout_(geometry),
         codec_(geometry),
         cache_(most_cached_bytes),
         read_ahead_(file, layout_) {}

@@ -23,7 +23,8 @@ struct Part {
 class Verifier {
  public:
   // With `parts`, it leaves the subtrees of kPartLevel there instead of walking them.
-  Verifier(PageFile& file, bool writing, const std::function<void()>& on_pages, std::vector<Part>* parts = nullptr)
+  Verifier(PageFile& file, bool writing, const std::function<void()>& on_pages,
+           std::vector<Part>* parts = nullptr)
       : census(file.geometry()), file_(file), writing_(writing), on_pages_(on_pages), parts_(parts) {}
 
   void walk(const Ref& ref, const KeyRange& range, std::optional<unsigned> level, Version newest) {
@@ -138,7 +139,8 @@ TreeCensus verify_tree(PageFile& file, const Snapshot& snapshot, bool writing, c
   top.walk(snapshot.root(), {}, std::nullopt, snapshot.version());
   // Each count is as long as the file has segments, so there are few.
   std::deque<Verifier> shares;
-  while (shares.size() < std::min(parts.size(), 4 * threads.count + 1)) shares.emplace_back(file, writing, on_pages);
+  while (shares.size() < std::min(parts.size(), 4 * threads.count + 1))
+    shares.emplace_back(file, writing, on_pages);
   threads.share(shares.size(), [&](size_t share) {
     for (size_t i = share * parts.size() / shares.size(); i < (share + 1) * parts.size() / shares.size(); ++i)
       shares[share].walk(parts[i].ref, parts[i].range, kPartLevel, parts[i].newest);
