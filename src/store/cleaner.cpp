@@ -111,7 +111,7 @@ void Cleaner::step(size_t pages) {
        .cold_until = urgent_ ? 0 : version - std::min(version, kColdCommitsPerPage * file_.saved_pages()),
        .made = state.generation + 1,
        .from = from_},
-      pages);
+      pressed_ ? 2 * pages : pages);
   try {
     sweep.look(state.snapshot->root(), {});
     sink_->flush();

@@ -8,7 +8,7 @@ namespace {
 
 // A longer chain saves writes, and costs a read for each patch when it is not cached. The pages above the
 // leaves nearly always are. Both are measured in journal/stored-pages.md.
-constexpr size_t kLeafPatches = 2;
+constexpr size_t kLeafPatches = 1;
 constexpr size_t kInteriorPatches = 8;
 // A smaller patch is replaced by the next one, which then holds both changes.
 constexpr size_t kSmallPatch = 160;

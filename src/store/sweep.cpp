@@ -4,6 +4,11 @@
 #include "store/disk/record.h"
 
 namespace tidemark {
+namespace {
+
+constexpr size_t kTracesPerPage = 8;
+
+}  // namespace
 
 bool Sweep::look(const Ref& ref, const Key& low) {
   if (ref.birth < plan_.oldest_birth) return true;
@@ -11,8 +16,9 @@ bool Sweep::look(const Ref& ref, const Key& low) {
   try {
     const ChainPlaces chain = ref.unsaved() == nullptr ? file_.records().trace(ref.where) : ChainPlaces();
     const size_t count = records_to_move(chain);
-    // Even finding that a leaf stays may have taken a read of its patches.
-    if (pages_left_ > 0 && (count > 0 || ref.patch() || !ref.childless())) --pages_left_;
+    // Even finding that a leaf stays may have taken a read of its patches, though most are cached.
+    const bool counts = count > 0 || !ref.childless() || (ref.patch() && ++traced_ % kTracesPerPage == 0);
+    if (counts && pages_left_ > 0) --pages_left_;
     if (count == 0 && ref.childless()) return true;
     moving_ += count > 0 ? 1 : 0;
     if (count > 0 && try_copy(ref, chain, count)) return true;

@@ -59,6 +59,7 @@ class Sweep {
   PageSink& sink_;
   Plan plan_;
   size_t pages_left_;
+  size_t traced_ = 0;
   size_t moving_ = 0;
   std::optional<std::string> until_;
   boost::unordered_flat_map<uint64_t, Seen> seen_;

@@ -16,7 +16,7 @@ constexpr size_t kMostRotten = 16 * kMaxSuspects;
 double records_share(uint64_t cache_bytes, uint64_t page_bytes, uint64_t stored_bytes) {
   const double wanted = (static_cast<double>(stored_bytes) / static_cast<double>(cache_bytes + 1) - 1.5) / 4;
   const bool compresses = 2 * stored_bytes < page_bytes;
-  return std::clamp(wanted, 0.0, compresses ? 0.7 : 0.15);
+  return std::clamp(wanted, 0.0, compresses ? 0.8 : 0.15);
 }
 
 }  // namespace
@@ -35,6 +35,7 @@ PageFile::PageFile(File& file, Health& health, Geometry geometry, size_t cache_b
 void PageFile::note_saved(const SegmentUse& used) {
   saved_pages_ = used.pages();
   saved_bytes_ = used.bytes();
+  records_.set_usual_bytes(used.bytes() / std::max<uint64_t>(used.pages(), 1));
   const double share = records_share(cache_bytes_, used.pages() * geometry_.page_size, used.bytes());
   const size_t before = records_.cache().capacity();
   records_.cache().set_capacity(static_cast<size_t>(share * static_cast<double>(cache_bytes_)));

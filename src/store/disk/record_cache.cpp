@@ -27,11 +27,11 @@ bool RecordCache::contains(Place place) {
   return shard.ring.contains(place);
 }
 
-void RecordCache::insert(Place place, Bytes record) {
+void RecordCache::offer(Place place, Bytes record, double chance) {
   if (capacity_ == 0) return;
   Shard& shard = shard_of(place);
   const std::lock_guard lock(shard.mutex);
-  shard.ring.insert(place, record);
+  shard.ring.offer(place, record, chance);
 }
 
 void RecordCache::erase(Place place) {

@@ -18,7 +18,8 @@ class RecordCache {
   // With `use`, the record stays for longer.
   bool find(Place place, std::string& record, bool use = true);
   [[nodiscard]] bool contains(Place place);
-  void insert(Place place, Bytes record);
+  // As RecordRing::offer.
+  void offer(Place place, Bytes record, double chance = 1);
   void erase(Place place);
   void erase_if(const std::function<bool(Place)>& unwanted);
   // A small change is ignored, since any copies all records. One call at a time.

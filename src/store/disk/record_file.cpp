@@ -1,5 +1,6 @@
 #include "store/disk/record_file.h"
 
+#include <cmath>
 #include <ranges>
 
 #include "store/disk/record.h"
@@ -77,11 +78,15 @@ void RecordFile::keep(std::span<const StoredRecord> records) {
   }
 }
 
-// A leaf that hardly compresses would be no cheaper here than as a page.
 void RecordFile::keep(uint64_t where, Bytes record) {
   const Ref ref{.where = where};
-  if (!ref.bare() && (!ref.childless() || record.size() <= page_size_ / 4 * 3))
-    cache_.insert(ref.place(), record);
+  if (ref.bare()) return;
+  if (!ref.childless() || ref.patch()) return cache_.offer(ref.place(), record);
+  // A leaf that hardly compresses would be no cheaper here than as a page.
+  if (record.size() > page_size_ / 4 * 3) return;
+  // One that is larger than most pushes out several, so it has to be asked for often.
+  const double share = 1.125 * static_cast<double>(usual_bytes_) / static_cast<double>(record.size());
+  cache_.offer(ref.place(), record, std::min(1.0, std::pow(share, 4)));
 }
 
 void RecordFile::write(uint64_t offset, Bytes bytes) {

@@ -52,6 +52,7 @@ class RecordFile {
   void prefetch(uint64_t where);
   void keep(std::span<const StoredRecord> records);
   void keep(uint64_t where, Bytes record);
+  void set_usual_bytes(uint64_t bytes) { usual_bytes_ = bytes; }
 
   void write(uint64_t offset, Bytes bytes);
   void sync();
@@ -73,7 +74,8 @@ class RecordFile {
   PageCodec codec_;
   RecordCache cache_;
   ReadAhead read_ahead_;
-  std::mutex sync_mutex_;  // an error is reported to only one of two syncs that overlap
+  std::mutex sync_mutex_;                  // an error is reported to only one of two syncs that overlap
+  std::atomic<uint64_t> usual_bytes_ = 0;  // of a page
   std::atomic<uint64_t> unsynced_bytes_ = 0;
   std::atomic<uint64_t> bytes_written_ = 0;
 };

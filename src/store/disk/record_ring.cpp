@@ -7,7 +7,7 @@ namespace {
 constexpr size_t kMostBytesRenewed = 128 << 10;
 
 // A miss costs one read whatever the size, so a small record is worth keeping for longer.
-uint8_t turns_for(size_t size) { return static_cast<uint8_t>(std::clamp<size_t>(1800 / (size + 32), 1, 10)); }
+uint8_t turns_for(size_t size) { return static_cast<uint8_t>(std::clamp<size_t>(4000 / (size + 32), 1, 15)); }
 
 }  // namespace
 
@@ -18,6 +18,16 @@ Bytes RecordRing::find(Place place, bool use) {
   const size_t size = found->second.bytes - sizeof(Header);
   if (use) store_fixed(entry + offsetof(Header, turns), turns_for(size));
   return {entry + sizeof(Header), size};
+}
+
+void RecordRing::offer(Place place, Bytes record, double chance) {
+  if (contains(place)) return;
+  if (bytes_ > capacity_ / 8 * 7) {
+    credit_ += chance;
+    if (credit_ < 1) return;
+    credit_ -= 1;
+  }
+  insert(place, record);
 }
 
 void RecordRing::insert(Place place, Bytes record) {
@@ -82,7 +92,7 @@ size_t RecordRing::pop(bool second_chance) {
   const auto found = header.size == 0 ? slots_.end() : slots_.find(Place{header.place});
   if (found == slots_.end() || found->second.offset != offset) return 0;
   // Most records are soon erased. Closing their gaps costs a copy, and evicting others costs a read.
-  const bool full = bytes_ > capacity_ / 10 * 9;
+  const bool full = bytes_ > capacity_ / 16 * 15;
   if (!second_chance || (full && header.turns-- == 0) || !has_room(header.size)) {
     erase(header.place);
     return 0;

@@ -16,6 +16,8 @@ class RecordRing {
   Bytes find(Place place, bool use);
   [[nodiscard]] bool contains(Place place) const { return slots_.contains(place); }
   void insert(Place place, Bytes record);
+  // Once it is nearly full, it takes only that share of such records.
+  void offer(Place place, Bytes record, double chance);
   void erase(Place place);
   void erase_if(const std::function<bool(Place)>& unwanted);
   void resize(size_t bytes);
@@ -41,6 +43,7 @@ class RecordRing {
 
   std::unique_ptr<char[]> buffer_;  // NOLINT(*-avoid-c-arrays): a vector would touch all of it at once
   size_t capacity_ = 0;
+  double credit_ = 0;
   size_t bytes_ = 0;   // without erased records that the tail has not reached
   uint64_t head_ = 0;  // both count the bytes that have ever gone by
   uint64_t tail_ = 0;
