@@ -57,3 +57,8 @@ against 1.8 to 2.1.
 Spreading cannot tell a slow start's overshoot from a radio's losses, so without BBR a clean link is spread too, and its 48 connections then
 overflow the queue. A whole catch-up there took 4.2 to 6.7 s, against 4.4 s in the one run on a single Reno connection. A cap on the bytes in
 flight over all connections, from the measured rate, is the next thing to try.
+
+Whether a link can be spread is decided at its handshake. `bench live --link lossy-ship` seeds over a fast link and shapes it afterwards, so
+without BBR it stays on one connection: lag p99 was 2.8 to 12.4 s in five runs at 1333b0c, on a busy machine. With a reconnection after the
+shaping it was 0.43 and 0.54 s. A tunnel that moves from a port's network to a satellite would do the same to a ship. The cure needs a link
+that can begin to spread in mid-stream, and a least round trip that forgets the old route.
