@@ -132,6 +132,14 @@ def _promote(stage: Stage, heir: Node, peers: list[Node]) -> None:
     stage.run_maybe_twice("promote", *heir.directories, "--key-file", stage.fleet.key, "--peers", addresses)
 
 
+def _restart_leaves(stage: Stage, leaves: list[Node], relaying: bool) -> None:
+    for leaf in leaves:
+        leaf.kill()
+        leaf.relays = relaying
+        stage.fleet.start(leaf)
+        stage.expect_serving(leaf, "P5", "after a plain restart, with the primary down")
+
+
 def _is_fenced_unserved(node: Node) -> bool:
     state = node.info()["state"]
     if state == "serving":
@@ -158,13 +166,11 @@ def promote(stage: Stage) -> None:
         except Unexpected as refusal:
             if not any(leaf.name in str(refusal).split(" gave status")[1] for leaf in leaves):
                 raise
-            for leaf in leaves:  # One is ahead of every relay: let the heir reach it, as the refusal says.
-                leaf.kill()
-                leaf.relays = True
-                fleet.start(leaf)
-                leaf.relays = False
-                stage.expect_serving(leaf, "P5", "after a plain restart, with the primary down")
+            # One is ahead of every relay: let the heir reach it, as the refusal says.
+            _restart_leaves(stage, leaves, relaying=True)
             _promote(stage, heir, peers + leaves)
+            # Later faults count on a leaf having nobody below it.
+            _restart_leaves(stage, leaves, relaying=False)
         fleet.primary = heir
         expect_jump(stage, shown)
     if stage.random.random() < 0.6:
