@@ -180,7 +180,10 @@ def test_files_that_are_not_being_written_come_back_without_a_stop(lab):
 @pytest.mark.sanitized
 def test_a_directory_put_in_place_of_a_running_nodes_is_left_alone(lab):
     node = lab.primary()
+    node.process.send_signal(signal.SIGSTOP)  # or it may rename a file under the copy
+    wait_until(node.is_frozen)
     shutil.copytree(node.directory, lab.directory / "old")
+    node.process.send_signal(signal.SIGCONT)
     node.put(CARGO)
     node.directory.rename(lab.directory / "moved")
     (lab.directory / "old").rename(node.directory)
