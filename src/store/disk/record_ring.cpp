@@ -3,11 +3,19 @@
 namespace tidemark {
 namespace {
 
+constexpr size_t kMappedBytes = 2 << 20;  // the threshold that the server gives malloc
+constexpr size_t kWorthMapping = 64 << 10;
 // Bounds the wait of one insertion.
 constexpr size_t kMostBytesRenewed = 128 << 10;
 
 // A miss costs one read whatever the size, so a small record is worth keeping for longer.
 uint8_t turns_for(size_t size) { return static_cast<uint8_t>(std::clamp<size_t>(4000 / (size + 32), 1, 15)); }
+
+// A smaller buffer would come from the heap, and stay there when the ring outgrows it. The part that is never
+// touched costs nothing.
+size_t buffer_bytes(size_t capacity) {
+  return capacity < kWorthMapping ? capacity : std::max(capacity, kMappedBytes);
+}
 
 }  // namespace
 
@@ -56,9 +64,12 @@ void RecordRing::erase_if(const std::function<bool(Place)>& unwanted) {
   });
 }
 
+size_t RecordRing::spare_bytes() const { return buffer_bytes(capacity_) - bytes_; }
+
 void RecordRing::resize(size_t bytes) {
   RecordRing old = std::exchange(*this, {});
-  buffer_ = std::make_unique_for_overwrite<char[]>(bytes);  // NOLINT(*-avoid-c-arrays): see buffer_
+  buffer_ =
+      std::make_unique_for_overwrite<char[]>(buffer_bytes(bytes));  // NOLINT(*-avoid-c-arrays): see buffer_
   capacity_ = bytes;
   slots_.reserve(old.slots_.size());
   for (const auto& [place, slot] : old.slots_) insert(place, old.find(place, false));

@@ -22,7 +22,7 @@ class RecordRing {
   void erase_if(const std::function<bool(Place)>& unwanted);
   void resize(size_t bytes);
   [[nodiscard]] size_t bytes() const { return bytes_; }
-  [[nodiscard]] size_t spare_bytes() const { return capacity_ - bytes(); }
+  [[nodiscard]] size_t spare_bytes() const;
 
  private:
   struct [[gnu::packed]] Header {
