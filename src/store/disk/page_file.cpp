@@ -16,7 +16,7 @@ constexpr size_t kMostRotten = 16 * kMaxSuspects;
 double records_share(uint64_t cache_bytes, uint64_t page_bytes, uint64_t stored_bytes) {
   const double wanted = (static_cast<double>(stored_bytes) / static_cast<double>(cache_bytes + 1) - 1.5) / 4;
   const bool compresses = 2 * stored_bytes < page_bytes;
-  return std::clamp(wanted, 0.0, compresses ? 0.8 : 0.15);
+  return std::clamp(wanted, 0.0, compresses ? 0.7 : 0.15);
 }
 
 }  // namespace
