@@ -76,7 +76,11 @@ sizes overstate both rates, since Zipf's head is a smaller share there.
 |---|---:|---:|---:|---:|
 | Patches, zstd, segments; the cleaner rewrites pages whole | 1,000 MB | 10.4 | 3,100 | 0.40 |
 | With dictionaries, the room that they save given to the cleaner, and moved leaves patched again | 600 MB | 8.2 | 3,750 | 0.40 |
-STEPS
+| The cleaner copies records (394aa65), and 70% of the cache is for records | 1,000 MB | 8.7 | 2,790 | 0.37 |
+| Records in rings, which count their real memory (9cd9029) | 1,000 MB | 8.0 | 4,020 | 0.37 |
+
+The first two rows are of b34a161 before and after its dictionaries. A row changes only what it names, but sizes differ, so
+compare within a size. The heap's figure is flattering: it used a third more memory than it counted.
 
 Bytes at 600 MB with dictionaries, over 81 s:
 
@@ -107,6 +111,26 @@ Each changed alone, in that same run.
 
 Reads decide whether a follower is in step at all, and writes only how long its disk lasts, so the cache went to 70% records.
 
+That was not enough. At 12 GB with 108bb37 the follower held on at 2,000 MB and not at full size: it sat at the disk's limit,
+2 to 15 s behind. Once late it got worse, because its reads pushed the records that it would patch out of the system's cache,
+and it wrote pages whole. A second round, at 500 MB, looked only at what the cache keeps:
+
+| Setting | MB/s | Reads/s |
+|---|---:|---:|
+| As it was | 9.25 | 3,915 |
+| 80% for records | 10.42 | 3,256 |
+| That, and finer steps in how long a small record stays | 10.25 | 2,621 |
+| 80%, and a full ring takes a larger record than usual only now and then | 10.27 | 2,766 |
+| The same with a threshold below the usual size | 10.71 | 4,331 |
+| Both | 10.40 | 2,333 |
+| Both, and one patch on a leaf (b79137b) | 11.11 | 1,649 |
+| That with patches of up to 400 B, not 160 | 11.48 | 2,342 |
+
+The booking index's leaves are twice the usual size and are asked for least, so the clock had been spending a fifth of its
+memory on them. With b79137b the follower at 12 GB needed about 1,200 reads a second, and wrote 9 MB/s. But at 2,000 MB its
+16 MB for pages made checkpoints so frequent that a catch-up took 25 s, where it had taken 9. So the share went back to 70%
+(a49b3be).
+
 ## What failed
 
 - **I took the cleaner for a small cost,** since the hot data is a sixth of the file. It moved more leaves than were
@@ -121,3 +145,19 @@ Reads decide whether a follower is in step at all, and writes only how long its 
   fresh copy after short contacts. The sparsest staged segments are now rewritten.
 - The new layout showed a fault in amending: a repair's leaf that began in a damaged range asked the damaged parent
   whether it could be amended, and the follower never converged.
+- **A ring that grew left its old buffer in the heap,** and one primary in three was killed while it loaded 12 GB. I first
+  blamed the page pool, and made it trim sooner; the heap's own figures then showed the rest (abd07b0).
+- A review found eight more faults, all in the cleaner and the recount. The worst was that a pass frees nothing until it
+  ends, so converting a 0.1.0 file could fill a disk.
+
+## What is still open
+
+- **Processor time.** A changed leaf is unpacked twice, once for the step and once as the base of its patch. Making the patch
+  when the leaf is replaced, while both are at hand, would save about 0.1 cores of 0.85.
+- **Writes.** Parents and the top of the tree are about a third. The third option above is the way to 6 MB/s.
+- **A catch-up compresses every staged leaf whole,** which is most of its processor time on one core. Staging patches would not.
+- **Data that does not compress** pays for cleaning and gains nothing in room. Under uniform overwrites the file peaks at up to
+  1.8 times one copy, and a disk of 1.4 copies filled and stayed full. 0.1.0 reused single places, and had no such limit.
+- **A point read that misses the cache** now unpacks a page, which takes about 6 µs.
+- The header lists every segment, about 10 B each, so it costs the file's size and not what changed.
+- Page sizes other than 4 KiB, and a packaged allocator, were not compared.
