@@ -23,6 +23,11 @@ def stage(number):
     yield [("PUT", b"large/\xff%d" % number, b"".join(document(n, 0) for n in range(150)))]
 
 
+def conflicting(token):
+    """Fails until the key `gate` is `open`."""
+    return "COMMIT", "ID", token, "SINCE", 2, "IF", "gate", "open", "PUT", "passed", "1"
+
+
 def contents_after(stages):
     pairs = {}
     for operation, *words in (op for n in range(stages) for commit in stage(n) for op in commit):

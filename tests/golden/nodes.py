@@ -1,20 +1,42 @@
 """Where a node's golden files go."""
 
+import gzip
 import hashlib
 import shutil
 from pathlib import Path
 
 FILES = Path(__file__).parent
+# A larger file is mostly holes or zeros, and is kept gzipped.
+_LARGEST_PLAIN = 64 << 10
+
+
+def witness_name(directory):
+    return hashlib.sha256(bytes(directory) + b"/").hexdigest()[:32] + ".witness"
 
 
 def witness_of(node):
-    name = hashlib.sha256(bytes(node.directory.resolve()) + b"/").hexdigest()[:32]
-    return node.state_dir / f"{name}.witness"
+    return node.state_dir / witness_name(node.directory.resolve())
 
 
-def lay_out(node, release):
+def save(node, release, name):
+    shutil.copytree(node.directory, release / name)
+    for path in list((release / name).iterdir()):
+        if path.is_file() and path.stat().st_size > _LARGEST_PLAIN:
+            Path(f"{path}.gz").write_bytes(gzip.compress(path.read_bytes(), mtime=0))
+            path.unlink()
+    witness = witness_of(node)
+    for path in node.state_dir.glob(f"{witness.name}*"):
+        shutil.copy(path, release / (name + path.name.removeprefix(witness.stem)))
+
+
+def lay_out(node, release, name=None):
+    name = name or node.role
     shutil.rmtree(node.directory, ignore_errors=True)
-    shutil.copytree(release / node.role, node.directory)
+    shutil.copytree(release / name, node.directory)
+    for path in list(node.directory.glob("*.gz")):
+        path.with_suffix("").write_bytes(gzip.decompress(path.read_bytes()))
+        path.unlink()
     node.state_dir.mkdir(exist_ok=True)
-    shutil.copy(release / f"{node.role}.witness", witness_of(node))
+    for path in release.glob(f"{name}.witness*"):
+        shutil.copy(path, node.state_dir / (witness_of(node).stem + path.name.removeprefix(name)))
     return node

@@ -1,6 +1,6 @@
 """Writes the golden files of a new release: PYTHONPATH=tests python3 -m golden.write_golden VERSION
 
-It needs build/tidemark and build/replica_test.
+It needs build/tidemark, build/replica_test and etcd.
 Files of earlier releases are never written again. The key and token in them are made here, for nothing else.
 """
 
@@ -12,8 +12,11 @@ import sys
 import tempfile
 from pathlib import Path
 
-from golden.commits import as_csv, exported, imported, stage
-from golden.nodes import FILES, lay_out, witness_of
+import pytest
+import redis
+
+from golden.commits import as_csv, conflicting, exported, imported, stage
+from golden.nodes import FILES, lay_out, save
 from harness import BINARY, Lab, wait_until
 
 
@@ -21,6 +24,11 @@ def commit_stage(primary, number):
     for index, commit in enumerate(stage(number)):
         version = primary.call("COMMIT", "ID", f"{number}/{index}", *(word for op in commit for word in op))
     return version
+
+
+def meet_conflict(primary, token):
+    with pytest.raises(redis.ResponseError, match="CONFLICT"):
+        primary.call(*conflicting(token))
 
 
 def write(lab, out):
@@ -34,6 +42,7 @@ def write(lab, out):
     behind.stop()
     lab.run("token", "issue", "revoked", "--output", out / "revoked.token", primary.address)
     primary.call("TOKEN", "REVOKE", "revoked")
+    meet_conflict(primary, "saved")
 
     # A clean stop leaves a checkpoint and saved commit IDs. What follows it stays in the logs.
     primary.stop()
@@ -45,14 +54,14 @@ def write(lab, out):
     for number in (1, 2):
         version = commit_stage(primary, number)
         follower.wait_version(version)
+    meet_conflict(primary, "logged")
     lab.run("delta", "make", primary.address, out / "ticket", out / "delta")
     (out / "expected.json").write_text(
         json.dumps({"version": version, "root_hash": follower.info()["root_hash"]}) + "\n"
     )
     for node in (follower, primary):
         node.kill()
-        shutil.copytree(node.directory, out / node.role)
-        shutil.copy(witness_of(node), out / f"{node.role}.witness")
+        save(node, out, node.role)
     subprocess.run(
         [
             BINARY.with_name("replica_test"),
@@ -62,6 +71,23 @@ def write(lab, out):
         env={**os.environ, "TIDEMARK_GOLDEN_OUT": str(out / "interrupted")},
         check=True,
     )
+
+
+def write_member(lab, release):
+    """The only member of its group, so that its files name no address for a test to dial."""
+    group = lab.group(size=0)
+    member = group.found(lab.primary(name="member", start=False))
+    commit_stage(group.primary(), 0)
+    logs = {path: path.read_bytes() for path in member.directory.glob("log.*")}
+    for number in (1, 2):
+        version = commit_stage(member, number)
+    reached = {"version": version, "term": int(member.info()["term"])}
+    (release / "member.json").write_text(json.dumps(reached) + "\n")
+    member.kill()
+    # As after a power loss: the last commits were synced only as entries.
+    for path, content in logs.items():
+        path.write_bytes(content)
+    save(member, release, "member")
 
 
 def write_backup_with_revocations(lab, release):
@@ -99,5 +125,6 @@ if __name__ == "__main__":
             write(lab, release)
             write_backup_with_revocations(lab, release)
             write_unfinished(lab, release)
+            write_member(lab, release)
         finally:
             lab.close()

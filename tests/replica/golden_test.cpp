@@ -1,13 +1,16 @@
 // The stored formats that only an interruption leaves behind: a graft or steps in the log, and `staging`.
-// Also a log that meets every rule of the tree's shape. Those of every release must still be put to use.
-// tests/golden has the files, and tests the other formats.
+// Also a log that meets every rule of the tree's shape, and every kind of record of the data file. Those of
+// every release must still be put to use. tests/golden has the files, and tests the other formats.
 #include <filesystem>
 #include <fstream>
 
 #include "replica/logged_step.h"
 #include "replica/node_files.h"
 #include "replica/rig.h"
+#include "store/disk/manifest.h"
 #include "store/random_commits.h"
+#include "store/scrub_note.h"
+#include "store/spoil.h"
 
 namespace tidemark {
 namespace {
@@ -17,6 +20,8 @@ namespace fs = std::filesystem;
 constexpr int kKeys = 400;
 constexpr int kSteps = 10;
 constexpr int kKeysPerStep = 20;
+constexpr int kPackedKeys = 2000;  // enough leaves to train a dictionary
+constexpr int kEveryNthIsEdited = 50;
 
 class Golden : public Rig {
  protected:
@@ -25,6 +30,11 @@ class Golden : public Rig {
     for (int i = 0; i < kKeys; ++i)
       model[TestStore::key(i)] = fmt::format("write {:<40}", i < kKeysPerStep ? 1 + kSteps : 1);
     return model;
+  }
+
+  static std::string document(int number, bool edited) {
+    return fmt::format(R"({{"state":"{}","seal":"{:016x}"}})", edited ? "landed" : "at sea",
+                       (number + 1) * 0x9e3779b97f4a7c15);
   }
 
   static void save(Machine& machine, const Path& out) {
@@ -51,6 +61,16 @@ class Golden : public Rig {
     std::vector<Path> found;
     for (const Path& release : fs::directory_iterator(TIDEMARK_GOLDEN)) {
       if (fs::exists(release / "expected.json")) found.push_back(release / "interrupted");
+    }
+    EXPECT_FALSE(found.empty());
+    return found;
+  }
+
+  // For what 0.1.0 did not have.
+  static std::vector<Path> samples_of(std::string_view name) {
+    std::vector<Path> found;
+    for (const Path& release : releases()) {
+      if (release.parent_path().filename() != "0.1.0") found.push_back(release / name);
     }
     EXPECT_FALSE(found.empty());
     return found;
@@ -105,6 +125,119 @@ TEST_F(Golden, DISABLED_WriteShapes) {
   ASSERT_EQ(head.node().health().store.checkpoints, 0);
   replace_file(head.disk, "/m/root", to_hex(bytes_of(head.node().view()->root_hash())));
   save(head, Path(out) / "shapes");
+}
+
+TEST_F(Golden, DISABLED_WritePacked) {
+  const char* out = std::getenv("TIDEMARK_GOLDEN_OUT");
+  ASSERT_NE(out, nullptr);
+  for (const int stride : {1, kEveryNthIsEdited}) {
+    Commit all;
+    for (int i = 0; i < kPackedKeys; i += stride) all.put(TestStore::key(i), document(i, stride > 1));
+    ASSERT_FALSE(commit(head, all).error);
+    head.stop();
+    start_primary(head);
+  }
+  head.stop();
+  ASSERT_FALSE(Store(head.environment, head.options.directory, {}).scrub(200));
+  save(head, Path(out) / "packed");
+}
+
+// A power loss takes the last commit, version 3, from both the log and the witness.
+TEST_F(Golden, DISABLED_WriteSkip) {
+  const char* out = std::getenv("TIDEMARK_GOLDEN_OUT");
+  ASSERT_NE(out, nullptr);
+  write(3);
+  const Path log = head.options.directory / "log.0000000000000000";
+  SimDisk before;
+  before.copy_tree(head.disk, "/m", "/m");
+  ASSERT_EQ(write(3), 3);
+  head.lose_power();
+  head.disk.copy_tree(before, "/m/state", "/m/state");
+  const std::string was = read_file(before, log);
+  const std::string is = read_file(head.disk, log);
+  head.disk.ruin(log, std::ranges::mismatch(was, is).in2 - is.begin() + 40);
+  start_primary(head);
+  ASSERT_EQ(head.shown().version, 2);
+  save(head, Path(out) / "spent");
+  start_primary(head);
+  ASSERT_FALSE(commit(head, put("after", "the skip")).error);
+  save(head, Path(out) / "skipped");
+}
+
+TEST_F(Golden, DISABLED_WriteClearedPage) {
+  const char* out = std::getenv("TIDEMARK_GOLDEN_OUT");
+  ASSERT_NE(out, nullptr);
+  write(kKeys);
+  rot_leaf(head, kKeys / 2);
+  start_primary(head);
+  world.scheduler.run_for(2s);
+  const Damage damage = head.node().damage().at(0);
+  Commit clearing;
+  clearing.clear_page(damage.range, damage.birth);
+  ASSERT_FALSE(commit(head, clearing).error);
+  ASSERT_LT(head.node().health().store.saved_version, head.shown().version);
+  replace_file(head.disk, "/m/root", to_hex(bytes_of(head.node().view()->root_hash())));
+  save(head, Path(out) / "cleared");
+}
+
+TEST_F(Golden, AClearedPageIsReplayedToTheSameRoot) {
+  for (const Path& sample : samples_of("cleared")) {
+    lay_out(head, sample);
+    start_primary(head);
+    EXPECT_EQ(to_hex(bytes_of(head.node().view()->root_hash())), read_file(head.disk, "/m/root"));
+    EXPECT_FALSE(head.data().contains(TestStore::key(kKeys / 2)));
+    expect_sound(head);
+  }
+}
+
+TEST_F(Golden, RecordsPatchesAndDictionariesAreRead) {
+  Model model;
+  for (int i = 0; i < kPackedKeys; ++i) model[TestStore::key(i)] = document(i, i % kEveryNthIsEdited == 0);
+  for (const Path& sample : samples_of("packed")) {
+    lay_out(head, sample);
+    Health health;
+    EXPECT_FALSE(recover_manifest(head.disk, health, head.options.directory).dictionaries.empty());
+    start_primary(head);
+    EXPECT_EQ(head.data(), model);
+    int patches = 0;
+    for (int i = 0; i < kPackedKeys; i += kEveryNthIsEdited)
+      patches += page_of(*head.node().view(), TestStore::key(i)).patch() ? 1 : 0;
+    EXPECT_GT(patches, 0);
+    write(kKeys);
+    head.stop();
+    expect_sound(head);
+  }
+}
+
+TEST_F(Golden, AScrubGoesOnFromItsNote) {
+  for (const Path& sample : samples_of("packed")) {
+    lay_out(head, sample);
+    const std::string noted = read_scrub_note(head.disk, head.options.directory);
+    ASSERT_FALSE(noted.empty());
+    Store(head.environment, head.options.directory, {}).scrub(10);
+    EXPECT_GT(read_scrub_note(head.disk, head.options.directory), noted);
+  }
+}
+
+TEST_F(Golden, VersionsThatTheWitnessCallsSpentAreSkipped) {
+  for (const Path& sample : samples_of("spent")) {
+    lay_out(head, sample);
+    start_primary(head);
+    EXPECT_EQ(head.shown().version, 2);
+    EXPECT_GT(write(), 3);
+  }
+}
+
+TEST_F(Golden, ASkipInTheLogIsReplayed) {
+  for (const Path& sample : samples_of("skipped")) {
+    lay_out(head, sample);
+    start_primary(head);
+    EXPECT_EQ(head.data().at("after"), "the skip");
+    EXPECT_EQ(head.shown().restore_id, 0);
+    const auto lost = wait_version(head, 3);
+    ASSERT_FALSE(lost);
+    EXPECT_EQ(lost.error().code(), Code::kAbandoned);
+  }
 }
 
 // If this fails, the tree format has changed, and followers would no longer hold the pages that recovery
