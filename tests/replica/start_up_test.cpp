@@ -102,6 +102,19 @@ TEST_F(StartUp, AWholeMachineRolledBackIsCaughtByThePrimarysNote) {
   EXPECT_EQ(ship_a.data(), head.data());
 }
 
+// It may have shown more than the note says, so reaching the note is not enough.
+TEST_F(StartUp, AWholeMachineRolledBackIsCaughtWhenStepsOvertakeItsVoucher) {
+  ship_a.copy("/old", "/m");
+  start_follower(ship_a);
+  ship(head, ship_a);
+  write();
+  vouch(head, ship_a);
+  EXPECT_EQ(ship_a.refusal(), Code::kLoading);
+  ship(head, ship_a);
+  EXPECT_EQ(ship_a.data(), head.data());
+  EXPECT_EQ(ship_a.shown().restore_id, 0);
+}
+
 TEST_F(StartUp, AWholeMachineRolledBackWhileCutOffReportsARestoreOnReconnection) {
   ship_a.copy("/old", "/m");
   start_offline();

@@ -23,6 +23,7 @@ ShowGate::ShowGate(Environment environment, Witness& witness, const DatabaseId& 
   }
   node_id_ = testimony->node_id;
   promised_ = {testimony->shown, testimony->restore_id};
+  started_at_ = std::max(testimony->shown.version, data ? data->version() : 0);
   asking_ = !testimony->just_restored;
   doubt_ = doubt_of(testimony, data);
   // Once it has caught up with the witness, a later start could not tell.
@@ -122,17 +123,21 @@ void ShowGate::heed_note(const Voucher& voucher, const std::optional<Position>& 
   const bool further = noted.point.version > known.point.version;
   const bool restored_since = noted.restore_id > promised_.restore_id;
   const bool abandoned = tip && tip->lineage->abandons(noted.point);
-  if (!further && !restored_since && !abandoned) return;
+  // Steps can overtake the voucher and pass the note, which trails what was shown.
+  const bool was_behind = !opened_at_ && !abandoned && (further || noted.point.version > started_at_);
+  if (!further && !was_behind && !restored_since && !abandoned) return;
 
   Mark next{promised_.point, std::max(promised_.restore_id, noted.restore_id)};
   if (opened_at_ || abandoned || (own && restored_since)) {
     next.restore_id = next_restore_id(next.restore_id, environment_);
   }
-  if (!opened_at_ && further && !abandoned) {
-    next.point = noted.point;
+  if (was_behind) {
     knows_last_shown_ = false;
     if (doubt_ == Doubt::kNone) doubt_ = Doubt::kWasBehind;
     witness_.raise(doubt_);
+  }
+  if (was_behind && further) {
+    next.point = noted.point;
     witness_.update([&](Testimony& testimony) {
       testimony.shown = next.point;
       testimony.restore_id = next.restore_id;
@@ -142,7 +147,7 @@ void ShowGate::heed_note(const Voucher& voucher, const std::optional<Position>& 
   }
   if (own) {
     spdlog::warn("this machine was rolled back: it had shown version {}, and started at {}; {}",
-                 noted.point.version, known.point.version,
+                 noted.point.version, started_at_,
                  opened_at_ ? fmt::format("reporting that as restore {}", next.restore_id)
                             : "catching up before answering");
   }

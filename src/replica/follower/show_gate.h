@@ -53,6 +53,7 @@ class ShowGate {
   Environment environment_;
   Witness& witness_;
   uint64_t node_id_ = 0;
+  Version started_at_ = 0;
   Mark promised_;
   Doubt doubt_ = Doubt::kNone;     // as in the witness
   bool knows_last_shown_ = false;  // the data and the witness are both sure to reach it
