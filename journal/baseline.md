@@ -41,7 +41,7 @@ counts the bytes given to write calls.
 
 ## The release against it
 
-[docs/performance.md](../docs/performance.md#against-the-baseline) has three alternate runs at 7a07592. The same was run twice before,
+[docs/performance.md](figures-of-0.1.0.md#against-the-baseline) has three alternate runs at 7a07592. The same was run twice before,
 as fixes came in, with seeds 311 and 412:
 
 | | Baseline | 124719e | Baseline | 4d6b83f |
