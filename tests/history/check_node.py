@@ -168,7 +168,9 @@ class NodeCheck:
             refused.time - 60, refused.time, "backup"
         )
         logged = self._suffered(refused.time - 3, refused.time + 1, "pin-budget")
-        return bool(shared and (logged or not self._logs_read))
+        # A full disk ends even a lone pin.
+        crowded = self._suffered(refused.time - 60, refused.time, "full-disk")
+        return bool((shared or crowded) and (logged or not self._logs_read))
 
     def _check_status(self, status: Status) -> None:
         if status.state == "in_step":

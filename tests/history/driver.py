@@ -178,7 +178,7 @@ def _note_ended_pins(fleet: Fleet, record: Record, done: threading.Event) -> Non
         logs = {n.name: stack.enter_context((n.home / "log").open(errors="replace")) for n in fleet.nodes}
         while not done.wait(0.1):
             for name, log in logs.items():
-                if "over the budget; ended" in log.read():
+                if "oldest pins, backups or transfers early" in log.read():
                     record.append("run", Fault(time.monotonic(), name, "pin-budget"))
 
 

@@ -181,6 +181,17 @@ def test_a_source_may_end_a_pin_early_only_over_budget(tmp_path):
     assert broken_promises(tmp_path / "logged", history) == set()
 
 
+def test_a_lone_pin_may_end_early_only_on_a_full_disk(tmp_path):
+    history = sound_history()
+    history["node-f"]["pinned"] = Refused(4.6, "AT-IN-TIME", "EXPIRED", "", 2)
+    history["run"]["logged"] = Fault(4.5, "f", "pin-budget")
+    assert broken_promises(tmp_path / "roomy", history) == {"pins"}
+    history["run"]["full"] = Fault(4.4, "f", "full-disk")
+    assert broken_promises(tmp_path / "full", history) == set()
+    del history["run"]["logged"]
+    assert broken_promises(tmp_path / "silent", history) == {"pins"}
+
+
 def test_a_stall_is_excused_only_by_an_outage(tmp_path):
     history = sound_history()
     assert broken_promises(tmp_path / "stall", history, stall_limit_s=5) == {"P7"}

@@ -54,7 +54,9 @@ void Region::send(Client& client) {
   Node* node = members[client.member].node();
   scheduler.after(node != nullptr ? random.between(300ms, 3s) : Duration(10ms), try_another);
   if (node == nullptr) return;
+  const SimDisk* disk = &members[client.member].disk;
   node->commit({client.commit}, [=, this, &client, token = client.token](std::vector<CommitResult> results) {
+    const bool unreadable = disk->halted();  // A page that cannot be read counts as damaged.
     scheduler.after({}, [=, this, &client, result = results.front()] {
       if (!result.error) {
         // However late it comes, and from whichever member.
@@ -66,7 +68,7 @@ void Region::send(Client& client) {
       } else {
         const Code code = result.error->code();
         expect(code != Code::kUnknown && code != Code::kIdReused && code != Code::kInvalid &&
-                   code != Code::kCorrupt,
+                   (code != Code::kCorrupt || unreadable),
                "{} was refused: {}", token, result.error->what());
         return scheduler.after(random.between(1ms, 40ms), try_another);
       }
