@@ -393,7 +393,7 @@ void SimDisk::change_entry(EntryChange change) {
 
 uint64_t SimDisk::room() const {
   constexpr uint64_t kPlenty = uint64_t{1} << 50;
-  return capacity_ ? std::min(kPlenty, *capacity_ - std::min(*capacity_, bytes_in_use())) : kPlenty;
+  return capacity_ ? *capacity_ - std::min(*capacity_, bytes_in_use()) : kPlenty;
 }
 
 }  // namespace tidemark
