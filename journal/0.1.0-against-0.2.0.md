@@ -36,4 +36,11 @@ likely cause of all three; none was profiled here. The [earlier 3.5 s](figures-o
 
 Only 13b3b21 ran the other cases in [the manual](../docs/performance.md), once each. Against 0.1.0's figures from other machines, `import`, `export`,
 `backup`, `restore` and `verify` are all slower. `load --workload uniform --size-mb 1000` came last, and the run's time limit ended it after about
-two minutes. 0.1.0 had taken 37 s in `/dev/shm`.
+two minutes. So it ran again with `--dir /dev/shm` on a shared machine, once for each build, the first two side by side. This is the largest loss, and it is
+unexplained: the new store writes less, and takes over twice the processor time.
+
+| Random keys, incompressible values | MB/s | Directory to keys and values | Processor, s | Written, GB |
+|---|---:|---:|---:|---:|
+| 0.1.0 | 23 | 1.55 | 196 | 30 |
+| e62e506 | 8 | 1.83 | 446 | 10 |
+| 22ec2c6 | 8 | 1.91 | 486 | 15 |
