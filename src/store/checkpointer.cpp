@@ -95,8 +95,9 @@ bool Checkpointer::clean() {
 bool Checkpointer::move_pages() {
   // A pass sees what a page needs only once the tip points to its stored copy.
   if (review_due_ && !running()) {
-    cleaner_.review(manifest_.used, pass_saved_,
-                    parts_.environment.disk.free_bytes(parts_.directory) + parts_.file.space().spare_bytes());
+    cleaner_.review(
+        manifest_.used, pass_saved_,
+        parts_.environment.disk.free_bytes_plus(parts_.directory, parts_.file.space().spare_bytes()));
     review_due_ = false;
   }
   const auto checkpoint_pages =

@@ -155,7 +155,7 @@ StoreStats Store::stats() const {
 
 uint64_t Store::room_bytes() const {
   const uint64_t room =
-      impl_->environment.disk.free_bytes(impl_->directory) + impl_->file.space().spare_bytes();
+      impl_->environment.disk.free_bytes_plus(impl_->directory, impl_->file.space().spare_bytes());
   return room - std::min(room, bytes_to_store(impl_->tip.unsaved_pages()));
 }
 

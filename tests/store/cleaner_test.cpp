@@ -95,6 +95,15 @@ TEST(Cleaner, NeverFillsTheDisk) {
   store.expect_whole();
 }
 
+TEST(Cleaner, CountsOnPlentyOfRoomWhereTheDiskReportsNoLimit) {
+  ChurnedStore store(1, 3000);
+  store.world.disk.set_capacity(UINT64_MAX);
+  for (int round = 0; round < 100; ++round) {
+    store.churn(25);
+    ASSERT_GT(store->room_bytes(), uint64_t{1} << 60) << round;
+  }
+}
+
 TEST(Cleaner, KeepsUpWithChurnOnADiskWithLittleToSpare) {
   constexpr int kKeys = 200'000;
   TestStore store(1, Geometry{});
