@@ -19,7 +19,7 @@ GroupMember::GroupMember(GroupContext context, MemberEngine& engine, Coordinator
                    advance();
                  }}),
       election_(core_, [this] { lead(); }),
-      standby_(core_) {
+      standby_(std::in_place, core_, context_.now()) {
   Executor& loop = context_.fleet.loop;
   engine.set_listener({.propose =
                            [this, &loop](EntryPtr entry) {
@@ -111,7 +111,7 @@ void GroupMember::lead() {
 void GroupMember::step_down(Duration wait) {
   if (!leader_) return;
   spdlog::info("this member is no longer the primary");
-  standby_.emplace(core_);
+  standby_.emplace(core_, leader_->last_sure());
   leader_->resign(standby_refusal());
   leader_.reset();
   election_.release(wait);

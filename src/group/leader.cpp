@@ -143,10 +143,14 @@ bool Leader::should_give_way() const {
                    }));
 }
 
+Instant Leader::promised() const {
+  return log_.config().majority_has(
+      [&](MemberId id) { return id == core_.self.id ? Instant::max() : others_.at(id).promised; });
+}
+
 void Leader::review_duty() {
   if (established()) {
-    const Instant promised = log_.config().majority_has(
-        [&](MemberId id) { return id == core_.self.id ? Instant::max() : others_.at(id).promised; });
+    const Instant promised = this->promised();
     // The rest of the promise covers clocks that run at different speeds.
     if (promised != Instant())
       core_.engine.serve_as_primary(promised == Instant::max() ? promised

@@ -24,6 +24,8 @@ class Leader {
 
   // Whether a majority has answered lately.
   [[nodiscard]] bool in_touch() const;
+  // When it last knew that there was no later primary.
+  [[nodiscard]] Instant last_sure() const { return std::clamp(promised(), began_, core_.context.now()); }
   // Whether it has committed and applied an entry of its own.
   [[nodiscard]] bool established() const { return core_.applied() >= opening_; }
   [[nodiscard]] size_t kept_bytes() const { return copies_.kept_bytes(); }
@@ -75,6 +77,7 @@ class Leader {
   [[nodiscard]] Append append_after(const Progress& to, Index previous) const;
   void beat_past_entries(Progress& to);
   void review_duty();
+  [[nodiscard]] Instant promised() const;  // by a majority
   [[nodiscard]] bool reachable(MemberId id) const;
   [[nodiscard]] bool close_behind(const Progress& progress) const;
 
@@ -91,6 +94,7 @@ class Leader {
   const GroupTuning& tuning_;
   const uint64_t epoch_;
   const Index opening_;
+  const Instant began_ = core_.context.now();
   std::map<MemberId, Progress> others_;  // those that count, and those that join
   CopyOut copies_;
   std::optional<Error> refusal_;

@@ -5,6 +5,11 @@
 #include "fleet/frames.h"
 
 namespace tidemark::group {
+namespace {
+
+constexpr int kClocksDriftOneIn = 1000;
+
+}  // namespace
 
 const Contact* Standby::primary() const {
   return stamp_ != 0 && term_ == core_.log.term() && silence() < core_.context.tuning.silence ? &primary_
@@ -12,21 +17,40 @@ const Contact* Standby::primary() const {
 }
 
 void Standby::take(const Contact& from, const Append& append) {
-  if (term_ != core_.log.term()) matched_ = answered_ = 0;
+  if (term_ != core_.log.term()) {
+    matched_ = answered_ = 0;
+    current_at_ = core_.context.now() - lag();
+    clock_gap_.reset();
+    goal_.reset();
+    reached_.reset();
+  }
   term_ = core_.log.term();
   primary_ = from;
+  compare_clocks(append.stamp);
   heard_ = core_.context.now();
   stamp_ = append.stamp;
   primary_serves_ = append.serving;
   refused_.clear();
   out_of_reach_ = false;
   retry_at_ = put_entries(append);
-  if (append.serving && !goal_) goal_ = {append.shown, heard_};
+  if (append.serving && append.stamp != 0 && !goal_) goal_ = {append.shown, append.stamp};
   core_.commit(std::min(append.shown, matched_));
   // New entries are answered once they are synced, unless the disk keeps the primary waiting.
   owes_answer_ |= append.entries.empty() || retry_at_ || matched_ <= core_.log.synced() ||
                   heard_ - answered_at_ >= core_.context.tuning.heartbeat;
   advance();
+}
+
+// An append may have waited in a queue for seconds, so its arrival does not date it.
+void Standby::compare_clocks(uint64_t stamp) {
+  const Instant now = core_.context.now();
+  if (clock_gap_) *clock_gap_ += (now - heard_) / kClocksDriftOneIn;
+  if (stamp != 0) clock_gap_ = std::min(clock_gap_.value_or(Duration::max()), now - Instant(Duration(stamp)));
+}
+
+Duration Standby::lag() const {
+  return core_.context.now() -
+         (reached_ && clock_gap_ ? Instant(Duration(*reached_)) + *clock_gap_ : current_at_);
 }
 
 std::optional<Index> Standby::put_entries(const Append& append) {
@@ -65,7 +89,7 @@ void Standby::advance() {
   core_.commit(0);
   if (owes_answer_ || std::min(matched_, core_.log.synced()) > answered_) answer();
   if (!goal_ || core_.applied() < goal_->first || core_.log.state().copying) return;
-  if (core_.engine.showing() || core_.engine.serve_as_standby()) current_at_ = goal_->second;
+  if (core_.engine.showing() || core_.engine.serve_as_standby()) reached_ = goal_->second;
   goal_.reset();
 }
 

@@ -8,7 +8,8 @@ namespace tidemark::group {
 
 class Standby {
  public:
-  explicit Standby(Core& core) : core_(core) {}
+  // `current_at` is when its data was last known to be the newest.
+  Standby(Core& core, Instant current_at) : core_(core), current_at_(current_at) {}
   // Before it is dropped.
   void stop_copy();
 
@@ -25,13 +26,14 @@ class Standby {
   [[nodiscard]] bool primary_serves() const { return primary() != nullptr && primary_serves_; }
   [[nodiscard]] Duration silence() const { return core_.context.now() - heard_; }
   // Since it last had all that a primary showed.
-  [[nodiscard]] Duration lag() const { return core_.context.now() - current_at_; }
+  [[nodiscard]] Duration lag() const;
   // Why it is not in step, or nothing.
   [[nodiscard]] std::string trouble() const;
 
  private:
   // Returns where the primary should go on, if not after these.
   std::optional<Index> put_entries(const Append& append);
+  void compare_clocks(uint64_t stamp);
   void answer();
   void review_copy();
 
@@ -48,8 +50,11 @@ class Standby {
   std::optional<Index> retry_at_;
   bool out_of_reach_ = false;  // of the primary's log
 
-  std::optional<std::pair<Index, Instant>> goal_;  // what a primary showed, and when
-  Instant current_at_ = core_.context.now();
+  // What to add to a stamp for the time at which it was made: the least that any append has suggested.
+  std::optional<Duration> clock_gap_;
+  std::optional<std::pair<Index, uint64_t>> goal_;  // what the primary showed, and its stamp
+  std::optional<uint64_t> reached_;                 // the stamp of the last goal
+  Instant current_at_;                              // before any in this term
   std::optional<CopyIn> copy_;
   Instant next_copy_;
   Instant next_repair_;

@@ -76,6 +76,41 @@ TEST_F(Group, AStandbyTakesOverFromAPrimaryThatIsOffFrozenOrCutOff) {
   EXPECT_EQ(region.followers.front().extra_snapshots(), 0);
 }
 
+TEST_F(Group, AStandbyNeverUnderstatesItsLagBehindAQueueOrAfterItWasThePrimary) {
+  Region& region = begin();
+  std::map<Version, Instant> made;
+  const auto watch = [&](Machine& machine, Duration span) {
+    Duration worst{};
+    for (const Instant end = region.clock.now() + span; region.clock.now() < end;) {
+      region.run_for(5ms);
+      made.emplace(region.acknowledged(), region.clock.now());
+      const NodeStatus status = machine.status();
+      const auto next = made.upper_bound(status.version);
+      if (status.role != Role::kStandby || status.state == NodeState::kLoading || next == made.end())
+        continue;
+      const Duration outdated = region.clock.now() - next->second;
+      worst = std::max(worst, outdated);
+      if (status.state != NodeState::kInStep) continue;
+      EXPECT_LT(outdated, std::chrono::milliseconds(status.lag_ms) + 500ms);
+      if (HasFailure()) break;
+    }
+    return worst;
+  };
+  Machine& standby = *region.standbys().front();
+  region.network.set_conditions(standby.name, {.bytes_per_second = 6000});
+  EXPECT_GT(watch(standby, 10s), 2s);
+  region.network.set_conditions(standby.name, {});
+  region.run_for(10s);
+  become_whole();
+  EXPECT_EQ(standby.status().state, NodeState::kInStep);
+
+  Machine& old = *region.primary();
+  old.pause_for(6s);
+  watch(old, 12s);
+  EXPECT_EQ(old.status().state, NodeState::kInStep);
+  EXPECT_LT(old.status().lag_ms, 500U);
+}
+
 TEST_F(Group, OneMembersBadLinkDeposesNobody) {
   Region& region = begin();
   Machine& primary = *region.primary();
