@@ -57,7 +57,58 @@ The kill comes first, so that no node sees errors from a dead file system, and a
 `slow_disk` holds each sync back for 200 ms, so that most kills come between a write and its sync. Sectors are not torn
 or reordered; that is left to the simulator.
 
-## The latest check (57e7dfd)
+## The latest check (f6359b7)
+
+**This code did not pass.** No history had a wrong read, a lost acknowledged commit or an unreported step backward, but there
+were the findings below. The checker had written no `src`. No run was repeated, **and the later fixes have had no such check.**
+
+Each machine had eight virtual cores and a 32 MB cache. 15,000 commits a second were offered; with outages, the runs on separate
+machines averaged 5,800 to 12,800, so none shows that rate held.
+
+| Run | Commits | Values compared | Result |
+|---|---:|---:|---|
+| Four machines, a single primary, 7 minutes, 226 MB of data | 3.3 million | 10.7 million | Passed |
+| The same, a group of three and a follower | 2.4 million | 11.3 million | `lag`, `protocol`, `pins`\* |
+| Four machines, `--sync-followers 1`, 200 s | 2.6 million | 2.5 million | Passed |
+| The same, a group | 1.6 million | 2.5 million | Passed |
+| One machine, a single primary: seeds 22119, 22133, 22135, 22137 and 23137, 250 scenarios | 18.4 million | 36.1 million | `pins`\* in two |
+| Seeds 23119, 23133 and 23135, stopped by their findings after 33 | 2.2 million | 2.9 million | `commands` in two, `damage` |
+| One machine, groups of three and five: seeds 22132, 22134 and 22136, 264 scenarios | 9.2 million | 18.7 million | `lag` in one |
+
+The first two had power losses of one machine and of all, pauses, kills, slow and full disks, a wipe, an old copy and an early backup,
+and the first a lossy link. The next two had power losses and partitions, some one-way, and the third a promotion. Each ended with one
+root hash on all four.
+
+\* The checker's own fault: a full disk ends even a lone pin, as the manual says, and the log line had been reworded (8d2757e).
+
+| Simulator | First seeds | Seeds | Failed |
+|---|---|---:|---:|
+| `store` | 34800000 | 225,000 | 0 |
+| `cluster` | 34900000, 35000000, 35100000, 35200000 | 88,000 | 20 |
+| `group` | 35300000, 35400000, 35500000 | 73,500 | 7 |
+| `ships` | 35600000 | 2,272 | 3 |
+
+| Finding | Seeds | Cause | Fix |
+|---|---|---|---|
+| A standby said `in_step` while up to 6.7 s behind. | 22134 | It dated the primary's word by its arrival. | 5d62479 |
+| A follower stayed `no_space` on a disk that reports no limit. | 11, as 34901584 | A sum wrapped. It was first taken for the simulator's fault, and hidden by a cap there (8d2757e, 4540842). | fe37107 |
+| A commit got `CORRUPT` in a group. | 7, as 35400176 | The simulator's: that disk had just halted. | 8d2757e |
+| Ships' transfers filled the primary's disk, and a commit was refused (`P7`). | 35600110, 35600554, 35601414 | Not traced | Open |
+| A segment's count was too low after a lost write. | 35001089 | `RecordFile::trace` trusted a stale patch of the same place and size, whose CRC holds. | Open |
+| A group's primary with a full disk answered `ERR`, not `NOSPACE`. | | `Core::unfit` gives one code for all trouble with the log. | Open |
+| `promote` refused for want of a follower that was there. | 23119, 23133 | Probably its earlier id: it had lost its witness under 15 s before. | Open |
+| Two rotten pages of a follower were not mended in 60 s. | 23135, `--keys 1500000` | Unknown. It found them, but `live_damage` restarts it after each second. | Open |
+| A level follower still said `diverged` after a restore. | 34917604, 35213622, 35218464 | Not traced | Open |
+| With `--sync-followers 1`, commits waited for good after a promotion. | 34908396, 34919497, 35010656 | Probably the rule for newcomers: the only follower was the wiped old primary, and the simulator does not `forget`. | Open |
+| A reply's list of erased keys differed from the model's, after a mend. | 35015481 | Not traced; it may be the model's. | Open |
+| A ruined page of a primary held up its follower. | 34919162 | Not traced | Open |
+
+A standby that had been down for about 30 s was still 53 s behind a minute later, and behind when the load ended: it applies
+entries little faster than a saturated primary makes them.
+
+Not run: data larger than the machine's memory, an upgrade from 0.1.0 under load, the fuzzers, a soak, and clock jumps on separate machines.
+
+## The check of 57e7dfd
 
 There was no breach, and no run was repeated. **This code has had no soak**: see [what is still open](memory-over-hours.md#what-is-still-open).
 
