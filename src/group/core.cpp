@@ -63,7 +63,7 @@ void Core::move_to(const Base& base) {
 }
 
 std::optional<Error> Core::unfit() const {
-  if (!log.trouble().empty()) return Error(Code::kIo, log.trouble());
+  if (!log.trouble().empty()) return Error(log.failed() ? Code::kIo : Code::kNoSpace, log.trouble());
   if (log.last() == 0 || log.state().copying)
     return Error(Code::kLoading, "it has yet to copy the group's data");
   if (std::string fence = engine.fence(); !fence.empty()) return Error(Code::kFenced, std::move(fence));

@@ -19,6 +19,8 @@ class GroupLog {
   [[nodiscard]] bool promised() const { return promises_synced_ == promises_ && !failed_; }
   // Why the last write failed, or nothing.
   [[nodiscard]] const std::string& trouble() const { return trouble_; }
+  // Whether that is for good, and not a full disk.
+  [[nodiscard]] bool failed() const { return failed_; }
   void promise(const std::function<void(MemberState&)>& change);
 
   [[nodiscard]] Index last() const { return base().index + entries_.size(); }

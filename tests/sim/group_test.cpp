@@ -259,6 +259,23 @@ TEST_F(Group, AMemberWhoseDiskFillsAsItJoinsGoesOnOnceThereIsRoom) {
   region.converge();
 }
 
+TEST_F(Group, APrimaryThatCannotWriteItsLogForLackOfRoomSaysSo) {
+  settings.members = 1;  // or another would take over
+  Region& region = begin();
+  Machine& primary = *region.primary();
+  primary.disk.set_fault_hook([](const DiskOperation& operation) {
+    const bool entries = operation.kind == DiskOperation::Kind::kWrite && operation.path.contains("entries");
+    return entries ? DiskFault::kFull : DiskFault::kNone;
+  });
+  region.run_for(3s);
+  const CommitResult refused = commit_on(primary);
+  ASSERT_TRUE(refused.error);
+  EXPECT_EQ(refused.error->code(), Code::kNoSpace);
+  primary.disk.set_fault_hook({});
+  become_whole();
+  region.converge();
+}
+
 TEST_F(Group, AWipedOrOldMemberMakesNoMajority) {
   for (const bool wiped : {true, false}) {
     Region& region = begin();
