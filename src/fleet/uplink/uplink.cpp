@@ -219,6 +219,7 @@ void Uplink::handle(BodyStart& start) {
       relate(newest->position, start.offer.target) == Relation::kAbandoned &&
       abandoned_ != newest->position.point() && start.offer.target.authentic(follower_.database_key())) {
     abandoned_ = newest->position.point();
+    view_.divergence.clear();  // The source may have answered before it had a version to name.
     ++bases_refused_;
     source_.withhold(abandoned_);
     spdlog::warn("a restore or promotion abandoned version {}, so this follower takes a snapshot",
