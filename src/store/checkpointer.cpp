@@ -255,7 +255,7 @@ void Checkpointer::shrink_files() {
   const bool idle = parts_.environment.clock.now() - last_begun_ >= 2 * parts_.options.checkpoint_interval;
   if (idle) drop_spare_log();
   parts_.log.remove_a_surplus_file();
-  parts_.file.space().shrink(idle ? 0 : 1 + last_segments_written_);
+  parts_.file.space().shrink(idle || parts_.health.out_of_space() ? 0 : 1 + last_segments_written_);
 }
 
 SegmentUse Checkpointer::use_with_copies() const {

@@ -275,6 +275,8 @@ bool Store::maintain() {
   const std::unique_lock lock(impl_->checkpoint_mutex, std::try_to_lock);
   if (!lock) return false;
   try {
+    // Free segments may be all the room there is, and the step may need it for another file.
+    if (impl_->health.out_of_space() && !impl_->staging) impl_->checkpointer.shrink_files();
     if (impl_->take_step()) return true;
     if (!impl_->staging) impl_->checkpointer.shrink_files();
   } catch (const Error&) {  // NOLINT(bugprone-empty-catch): Health has it, for stats() and the next change

@@ -95,6 +95,28 @@ TEST(Cleaner, NeverFillsTheDisk) {
   store.expect_whole();
 }
 
+TEST(Cleaner, GivesBackWhatAReaderKeptWhileACheckpointFindsTheDiskFull) {
+  ChurnedStore store(1, 3000);
+  std::vector<SnapshotPtr> readers;
+  for (int round = 0; round < 30; ++round) {
+    store.churn(100);
+    store->checkpoint();
+    readers.push_back(store->current());
+  }
+  store.world.disk.set_fault_hook([](const DiskOperation& operation) {
+    const bool header = operation.kind == DiskOperation::Kind::kWrite && operation.path.contains("header");
+    return header ? DiskFault::kFull : DiskFault::kNone;
+  });
+  ASSERT_EQ(code_thrown_by([&] { store.churn(1); }), Code::kNoSpace);
+  const uint64_t before = store.world.disk.bytes_in_use();
+  readers.clear();
+  for (int step = 0; step < 50; ++step) store->maintain();
+  EXPECT_LT(store.world.disk.bytes_in_use(), before);
+  store.world.disk.set_fault_hook({});
+  store->checkpoint();
+  store.expect_sound();
+}
+
 TEST(Cleaner, CountsOnPlentyOfRoomWhereTheDiskReportsNoLimit) {
   ChurnedStore store(1, 3000);
   store.world.disk.set_capacity(UINT64_MAX);

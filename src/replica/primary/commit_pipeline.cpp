@@ -16,6 +16,8 @@ constexpr size_t kMostEditsOnCaller = 32;
 constexpr size_t kCrowdedSync = 24;
 constexpr int kBatchesPerTask = 64;
 constexpr Duration kPoll = std::chrono::milliseconds(1);
+// Transfers, pins and spools give a full disk back, but not at once.
+constexpr int kPollsForRoom = 500;
 
 Error outcome_unknown(Code code, std::string_view cause) {
   return {code,
@@ -202,14 +204,17 @@ void CommitPipeline::write_batch(Lock& lock) {
   std::optional<Error> failure;
   if (store_.needs_checkpoint_first()) {
     const StoreStats stats = store_.stats();
-    if (stats.out_of_space) {
+    if (stats.out_of_space && polls_while_full_ >= kPollsForRoom) {
       failure.emplace(Code::kNoSpace, "the disk is full; free some room, then send the commit again");
-    } else if (stats.failure.empty()) {
+    } else if (stats.out_of_space || stats.failure.empty()) {
       const bool helped = store_.maintain();
+      if (stats.out_of_space) ++polls_while_full_;
       lock.lock();
       resume_after(helped ? Duration::zero() : kPoll, writing_);
       return;
     }
+  } else {
+    polls_while_full_ = 0;
   }
 
   lock.lock();

@@ -97,6 +97,7 @@ class CommitPipeline {
   Version held_ = 0;
   bool summoned_ = false;
   bool writing_ = false;
+  int polls_while_full_ = 0;  // only the writer's
   bool syncing_ = false;
   std::optional<Error> closed_;
 };
