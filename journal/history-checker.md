@@ -571,3 +571,18 @@ first relay 7, against 51 and 45 before. An hour cannot tell whether that stops.
 In a 14-minute soak at dbaf9f0, a follower said `in_step` with a lag of 22 ms while it lacked commits acknowledged 3.2 s
 earlier. The primary had been frozen between those replies and its next seal, and its first heartbeat afterwards named the
 last sealed version as the newest. A heartbeat now names the newest durable version, read after the clock.
+
+## What became of the last findings
+
+| Finding | Cause | Fix |
+|---|---|---|
+| A standby understated its lag | It dated an append by its arrival, and a deposed primary began at no lag | 5d62479: by the primary's stamp, less the smallest gap seen |
+| A follower stuck at `no_space` | A sum wrapped on a disk that reports no limit | fe37107 |
+| Transfers cost the primary a commit (P7) | The data file kept the free segments that they had left, and the failing checkpoint came before the step that returns them | 1d8c49b |
+| `ERR` for a group's full disk; a stale `diverged` | One line each | The two commits before 1d8c49b |
+
+For P7 I first guessed that holders were ended too slowly, and ended them all at once. The seeds still failed, with nothing held and
+two thirds of the file free. A commit now also waits half a second for room before it is refused.
+
+Still open: the segment count after a lost write (cluster seed 35001089), the hang of `--sync-followers 1` until the dead follower is
+forgotten (34908396), seed 35015481, the refused `promote`, and the slow mending in history seed 23135.

@@ -150,6 +150,23 @@ memory on them. With b79137b the follower at 12 GB needed about 1,200 reads a se
 - A review found eight more faults, all in the cleaner and the recount. The worst was that a pass frees nothing until it
   ends, so converting a 0.1.0 file could fill a disk.
 
+## The whole case, at the end
+
+The full runs are in [the manual](../docs/performance.md#the-field-case). Against the targets, at 12,000 MB:
+
+| | Target | Measured |
+|---|---:|---:|
+| Back in step | 25 s, 107 MB | 92 and 111 s, 122 and 126 MB |
+| Lag p99, following | 600 ms | 381 and 540 ms, but 0.9 and 1.7 s soon after a return |
+| Cores, and MB/s written | 0.5, 6 | 1.0 to 1.1, 7.7 to 9.7 |
+| Room, and after a week (1,000 MB) | 0.4 | 0.32 to 0.34, and 0.43 |
+| Serves after a crash | 5 s | 4.5 to 11.9 s |
+| Uniform overwrites: MB/s, and lag p99 | 30, in step | 62, 3.8 s |
+
+**I tuned on short runs and on following, and ran the whole case last.** An earlier build (108bb37) first got level in 39 s, but did not
+stay so. At 2,000 MB a return took 9.4 s at 9cd9029 and 17.4 s at a49b3be, and uniform overwrites had written 32 MB/s on an older build. In between, the cleaner
+was given more to do and the benchmark's cache was changed. I have not separated those causes, nor profiled the slow return.
+
 ## What is still open
 
 - **Processor time.** A changed leaf is unpacked twice, once for the step and once as the base of its patch. Making the patch
