@@ -37,6 +37,8 @@ TEST_F(Seeds, ThatOnceFailed) {
   EXPECT_NO_THROW(run_cluster_seed(9155923));   // a damaged primary, asked again with no pause
   EXPECT_NO_THROW(run_cluster_seed(10016007));  // neighbouring empty subtrees with one hash
   EXPECT_NO_THROW(run_cluster_seed(12091056));  // four bodies for one encoder, under long stalls
+  EXPECT_NO_THROW(run_cluster_seed(34901584));  // a disk that reports no limit
+  EXPECT_NO_THROW(run_cluster_seed(35213622));  // still "diverged" after a restore
 }
 
 TEST_F(Seeds, ARunDependsOnItsSeedAlone) {
