@@ -156,16 +156,20 @@ The full runs are in [the manual](../docs/performance.md#the-field-case). Agains
 
 | | Target | Measured |
 |---|---:|---:|
-| Back in step | 25 s, 107 MB | 92 and 111 s, 122 and 126 MB |
-| Lag p99, following | 600 ms | 381 and 540 ms, but 0.9 and 1.7 s soon after a return |
-| Cores, and MB/s written | 0.5, 6 | 1.0 to 1.1, 7.7 to 9.7 |
+| Back in step | 25 s, 107 MB | 111 s in one whole run and not by 120 s in the other; 60 to 92 s after less following; 115 to 129 MB |
+| Lag p99, following | 600 ms | 0.38 and 1.25 s in the whole runs, and up to 3.3 s after a return |
+| Cores, and MB/s written | 0.5, 6 | 1.0 to 1.1, 8.2 to 9.7 |
 | Room, and after a week (1,000 MB) | 0.4 | 0.32 to 0.34, and 0.43 |
-| Serves after a crash | 5 s | 4.5 to 11.9 s |
+| Serves after a crash | 5 s | up to 11.9 s |
 | Uniform overwrites: MB/s, and lag p99 | 30, in step | 62, 3.8 s |
 
 **I tuned on short runs and on following, and ran the whole case last.** An earlier build (108bb37) first got level in 39 s, but did not
 stay so. At 2,000 MB a return took 9.4 s at 9cd9029 and 17.4 s at a49b3be, and uniform overwrites had written 32 MB/s on an older build. In between, the cleaner
-was given more to do and the benchmark's cache was changed. I have not separated those causes, nor profiled the slow return.
+was given more to do and the benchmark's cache was changed. I have not separated those causes. At 1d8c49b the 2,000 MB return took 13.0 s.
+
+Once the body was applied, the follower read about 3,000 times a second, which is its disk's limit, on 1.0 to 1.2 of its 2 cores. So cold reads are the next
+thing to cut. The whole run that passed gave records more of the cache (b79137b) and read 1,490 times a second while following, against 2,160 in
+the one that failed (a49b3be). That is one run each on different machines, but a49b3be may have been a mistake.
 
 ## What is still open
 
