@@ -227,14 +227,14 @@ All but the two about memory now have a test, in `tests/e2e` or `tests/server`:
 | Backups, exports, tickets and delta files have mode 0600; the state directory's last default | As stated | `test_credentials.py`; `test_options.py` |
 
 **`--pin-mb` could end a pin that was well within it. This is fixed.** At 9078ad4, with `--pin-mb 4 --cache-mb 16`, a lone pin that kept
-4 KiB got `EXPIRED` within about a second of writes to other keys. `Holds::spent` went by `held_disk_bytes`, which just after a checkpoint
+4 KiB got `EXPIRED` within about a second of writes to other keys. `HoldBudget::spent` went by `held_disk_bytes`, which just after a checkpoint
 also counts pages that only the node's own snapshots hold. Under flat-out overwrites that reached 12 MiB with a cache of 16 and 33 with 64,
 and once 109 with 512. No pin ended under the default budget, and no read was wrong.
 
 A dropped place waits with the newest snapshot that can reach it. `Lifetimes` now also counts the waiting places by version, and the budget
 takes only the versions of pins and holds. When a place is freed has not changed. A place that a newer snapshot also keeps counts once that
 is released; until then, ending the holder would not free it. The memory figure still includes the node's own snapshots, so it no longer
-ends a lone holder when `--pin-mb` is set, as it never did by default. `test_budgets.py` and `holds_test.cpp` have the tests.
+ends a lone holder when `--pin-mb` is set, as it never did by default. `test_budgets.py` and `hold_budget_test.cpp` have the tests.
 
 Not tried: systemd's restart of a unit, and a fleet of mixed releases, since there is only one.
 

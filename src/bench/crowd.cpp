@@ -15,11 +15,11 @@ namespace {
 constexpr int kPatienceMs = 60'000;
 
 // Asio's loop would add a failed read to every request, and leave less of the machine to the server.
-class Lane {
+class ClientLoop {
  public:
-  Lane() = default;
-  Lane(const Lane&) = delete;
-  ~Lane() { close(epoll_); }
+  ClientLoop() = default;
+  ClientLoop(const ClientLoop&) = delete;
+  ~ClientLoop() { close(epoll_); }
 
   void add(const Endpoint& node, std::unique_ptr<Conversation> conversation) {
     Member& member = members_.emplace_back(node.connect(), std::move(conversation));
@@ -74,17 +74,17 @@ class Lane {
 
 Histogram run_crowd(const Endpoint& node, const CrowdPlan& plan,
                     const std::function<std::unique_ptr<Conversation>(unsigned thread)>& make) {
-  std::deque<Lane> lanes(std::min(plan.threads, plan.clients));
+  std::deque<ClientLoop> loops(std::min(plan.threads, plan.clients));
   for (unsigned client = 0; client < plan.clients; ++client) {
-    const auto thread = static_cast<unsigned>(client % lanes.size());
-    lanes[thread].add(node, make(thread));
+    const auto thread = static_cast<unsigned>(client % loops.size());
+    loops[thread].add(node, make(thread));
   }
   const double measure_from = now() + plan.warm_up_seconds;
   std::vector<std::future<Histogram>> threads;
-  threads.reserve(lanes.size());
-  for (Lane& lane : lanes) {
+  threads.reserve(loops.size());
+  for (ClientLoop& loop : loops) {
     threads.push_back(
-        std::async(std::launch::async, &Lane::run, &lane, measure_from, measure_from + plan.seconds));
+        std::async(std::launch::async, &ClientLoop::run, &loop, measure_from, measure_from + plan.seconds));
   }
   Histogram latencies;
   for (auto& thread : threads) latencies.merge(thread.get());

@@ -28,9 +28,9 @@ auto fields(Is<FollowerRow> auto& v) {
                   v.bytes_received, v.bytes_sent, v.transfer);
 }
 auto fields(Is<Member> auto& v) {
-  return std::tie(v.row, v.standing, v.parent, v.capacity, v.children, v.bodies, v.round_trip_ms);
+  return std::tie(v.row, v.progress, v.parent, v.capacity, v.children, v.bodies, v.round_trip_ms);
 }
-auto fields(Is<Holder> auto& v) { return std::tie(v.name, v.standing); }
+auto fields(Is<Confirmation> auto& v) { return std::tie(v.name, v.progress); }
 auto fields(Is<Hello> auto& v) {
   return std::tie(v.protocol, v.run, v.member, v.approach, v.patient, v.avoid, v.pace_ms,
                   v.max_bytes_per_second, v.ask, v.question);
@@ -45,10 +45,10 @@ auto fields(Is<Ack> auto& v) { return std::tie(v.serial, v.received, v.applied, 
 auto fields(Is<Report> auto& v) { return std::tie(v.members); }
 auto fields(Is<Ping> auto& v) { return std::tie(v.stamp); }
 auto fields(Is<Proof> auto& v) { return std::tie(v.stamp, v.heartbeat, v.waited_ms, v.link); }
-auto fields(Is<Holders> auto& v) { return std::tie(v.holders); }
+auto fields(Is<Confirmations> auto& v) { return std::tie(v.confirmations); }
 auto fields(Is<Question> auto& v) { return std::tie(v.evidence, v.challenge); }
 auto fields(Is<Pulse> auto& v) {
-  return std::tie(v.heartbeat, v.path, v.footing, v.sync_followers, v.round_trip_ms);
+  return std::tie(v.heartbeat, v.path, v.follow_state, v.sync_followers, v.round_trip_ms);
 }
 auto fields(Is<NewLineage> auto& v) { return std::tie(v.lineage); }
 auto fields(Is<Step> auto& v) { return std::tie(v.base, v.target, v.chunks); }
@@ -113,7 +113,7 @@ constexpr auto kLargest<TransferKind> = TransferKind::kRepair;
 template <>
 constexpr auto kLargest<Approach> = Approach::kPromoting;
 template <>
-constexpr auto kLargest<Footing> = Footing::kCutOff;
+constexpr auto kLargest<FollowState> = FollowState::kCutOff;
 
 template <class T>
 concept Number = std::is_integral_v<T> || std::is_enum_v<T>;
@@ -157,16 +157,16 @@ uint64_t get_up_to(ByteReader& reader, uint64_t largest) {
   return number;
 }
 
-// The row does not repeat on the wire what the standing says.
+// The row does not repeat on the wire what the progress says.
 void complete(Member& member) {
   FollowerRow& row = member.row;
   if (std::max({row.name.size(), row.token.size(), row.source.size(), row.relay.size()}) > kMaxLabelBytes) {
     fail(Code::kCorrupt, "a follower's name or address is longer than {} bytes", kMaxLabelBytes);
   }
   member.quiet_ms = std::min<uint64_t>(member.quiet_ms, kLongestQuiet / std::chrono::milliseconds(1));
-  row.id = member.standing.follower_id;
-  row.version = member.standing.held.version;
-  row.restore_id = member.standing.restore_id;
+  row.id = member.progress.follower_id;
+  row.version = member.progress.held.version;
+  row.restore_id = member.progress.restore_id;
 }
 
 // Its addresses come back in hellos, which must fit a message.

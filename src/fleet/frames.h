@@ -30,7 +30,7 @@ struct Protocol {
 // A follower, as the nodes above it know it.
 struct Member {
   FollowerRow row;
-  Standing standing;
+  FollowerProgress progress;
   uint64_t parent = 0;    // its source's id
   uint32_t capacity = 0;  // how many followers it offers to feed
   uint32_t children = 0;
@@ -97,14 +97,14 @@ struct Ping {
   uint64_t stamp = 0;  // comes back unchanged in a Ping from the source
 };
 
-struct Holder {
+struct Confirmation {
   std::string name;
-  Standing standing;
+  FollowerProgress progress;
 };
 
 // The most advanced followers at or below the sender, for acknowledgements that wait for followers.
-struct Holders {
-  std::vector<Holder> holders;
+struct Confirmations {
+  std::vector<Confirmation> confirmations;
 };
 
 struct RepairReply {
@@ -145,12 +145,12 @@ struct Answer {
   std::optional<Position> position;
 };
 
-enum class Footing : uint8_t { kInStep, kCatchingUp, kCutOff };
+enum class FollowState : uint8_t { kInStep, kCatchingUp, kCutOff };
 
 struct Pulse {
   std::optional<Heartbeat> heartbeat;
   std::vector<uint64_t> path;  // the relays from the primary down to the sender
-  Footing footing = Footing::kCutOff;
+  FollowState follow_state = FollowState::kCutOff;
   uint32_t sync_followers = 0;
   uint64_t round_trip_ms = 0;  // as in Member
   std::vector<uint64_t>
@@ -277,7 +277,7 @@ struct StepToPass {
 
 // A frame's first byte is its place in this list, so new kinds go at the end.
 using Frame =
-    std::variant<Hello, Refusal, Welcome, Redirect, Ask, Answer, Ack, Report, Ping, Holders, Question,
+    std::variant<Hello, Refusal, Welcome, Redirect, Ask, Answer, Ack, Report, Ping, Confirmations, Question,
                  Voucher, Pulse, NewLineage, Step, BodyStart, Piece, BodyLost, RepairRequest, RepairReply,
                  Revoked, Waiting, Members, Proof, MendRequest, MendReply, CopyRequest, CopyStart, CopyCredit,
                  CopyPiece, CopyEnd, Move, StepToPass>;

@@ -20,9 +20,10 @@ struct FleetTuning {
   Duration report_interval = Millis(1000);  // of status up the tree
   Duration absent_after = Millis(10'000);
   Duration in_step_lag = Millis(2000);
-  Duration roll_call = Millis(1000);         // the most that a starting primary waits to hear of a promotion
-  Duration eager_lookout = Millis(900'000);  // after each, a promoted primary dials the old one less often
-  Duration hand_over_limit = Millis(5000);   // how long a stopping primary waits for its followers
+  Duration roll_call = Millis(1000);  // the most that a starting primary waits to hear of a promotion
+  Duration eager_rival_probe =
+      Millis(900'000);                      // after each, a promoted primary dials the old one less often
+  Duration hand_over_limit = Millis(5000);  // how long a stopping primary waits for its followers
 
   // Live steps
   size_t step_bytes = size_t{4} << 20;  // a larger change, unpacked, travels as a body

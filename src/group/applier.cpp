@@ -2,7 +2,7 @@
 
 #include <ranges>
 
-#include "replica/annex.h"
+#include "replica/stored_history.h"
 
 namespace tidemark::group {
 namespace {
@@ -12,7 +12,7 @@ constexpr size_t kUsualPageBytes = 4096;
 constexpr size_t kMostEntriesAtOnce = 64;
 constexpr size_t kMostKeysAhead = 4096;
 constexpr size_t kMostProposals = 3;
-// A rehearsal goes through the records ahead of it, and makes their edits too if it reads the tree.
+// A dry run goes through the records ahead of it, and makes their edits too if it reads the tree.
 constexpr size_t kMostBytesAhead = size_t{256} << 10;
 constexpr size_t kMostBytesAheadOfReaders = size_t{8} << 10;
 constexpr Duration kPoll = std::chrono::milliseconds(1);
@@ -36,10 +36,10 @@ void apply_entry(Store& store, const Entry& entry, uint64_t& epoch) {
   if (entry.record.empty()) return;
   if (entry.epoch != epoch) {
     Label label = store.sync()->label();
-    if (const auto annex = Annex::of(label); annex && entry.version > label.version) {
-      if (annex->lineage->epochs().back().id != entry.epoch) {
-        const Lineage lineage = annex->lineage->with({entry.epoch, label.version, label.version + 1});
-        label.annex = Annex{annex->key, std::make_shared<const Lineage>(lineage)}.encode();
+    if (const auto history = StoredHistory::of(label); history && entry.version > label.version) {
+      if (history->lineage->epochs().back().id != entry.epoch) {
+        const Lineage lineage = history->lineage->with({entry.epoch, label.version, label.version + 1});
+        label.history = StoredHistory{history->key, std::make_shared<const Lineage>(lineage)}.encode();
         store.relabel(label);
       }
       epoch = entry.epoch;
@@ -280,11 +280,11 @@ void Applier::rehearse(Lock& lock) {
   EntryPtr entry;
   try {
     if (reads) prefetch(*store.current(), commits);
-    Rehearsal rehearsal = store.rehearse(commits, ahead);
+    DryRun dry_run = store.rehearse(commits, ahead);
     for (size_t i = 0; i < batch.size(); ++i)
-      batch[i].call->results[batch[i].place] = std::move(rehearsal.results[i]);
+      batch[i].call->results[batch[i].place] = std::move(dry_run.results[i]);
     // Even if it changes nothing, since only a majority can tell that its answers are not stale.
-    entry = std::make_shared<const Entry>(term, rehearsal.version, std::move(rehearsal.record), epoch);
+    entry = std::make_shared<const Entry>(term, dry_run.version, std::move(dry_run.record), epoch);
   } catch (const Error& error) {
     failure = error;
   }

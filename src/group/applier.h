@@ -1,7 +1,7 @@
 // Takes commits to their acknowledgement on a group's primary, and committed entries into every member's
 // store:
 //   arrived -> rehearsed -> proposed -> synced by a majority -> applied -> shown -> acknowledged
-// A rehearsal changes nothing, so the store never holds what a majority lacks. The store is synced only now
+// A dry run changes nothing, so the store never holds what a majority lacks. The store is synced only now
 // and then, since this member has synced each entry before it is applied. Thread-safe.
 #pragma once
 

@@ -2,8 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
-#include "replica/annex.h"
 #include "replica/logged_step.h"
+#include "replica/stored_history.h"
 #include "transfer/rebuilder.h"
 
 namespace tidemark::group {

@@ -3,11 +3,11 @@
 #include <spdlog/spdlog.h>
 
 #include "fleet/context.h"
-#include "replica/annex.h"
 #include "replica/follower/follower_store.h"
 #include "replica/logged_step.h"
 #include "replica/node_files.h"
 #include "replica/start_up.h"
+#include "replica/stored_history.h"
 
 namespace tidemark::group {
 namespace {
@@ -29,8 +29,8 @@ MemberEngine::MemberEngine(Environment environment, Scheduler& scheduler, Replic
       seal_alarm_(environment.clock, *sealer_, [this] { seal(); }) {
   Disk& disk = environment.disk;
   const Path& directory = this->options().directory;
-  const auto testimony = witness().read(database_id_of(database_key()));
-  const bool was_primary = testimony && testimony->primary;
+  const auto witnessed = witness().read(database_id_of(database_key()));
+  const bool was_primary = witnessed && witnessed->primary;
   const auto found = MemberFiles::peek(disk, directory);
   open_store(found ? found->base.index != 0 : !was_primary && !disk.exists(directory / kKeyFile));
   // First, or a crash would leave a follower's directory looking like a primary's.
@@ -39,8 +39,8 @@ MemberEngine::MemberEngine(Environment environment, Scheduler& scheduler, Replic
   if (!was_primary) {
     witness().save({.database = database_id_of(database_key()),
                     .node_id = environment.random.next(),
-                    .shown = testimony.value_or(Testimony()).shown,
-                    .restore_id = testimony.value_or(Testimony()).restore_id,
+                    .shown = witnessed.value_or(WitnessRecord()).shown,
+                    .restore_id = witnessed.value_or(WitnessRecord()).restore_id,
                     .primary = true});
   }
   if (!disk.exists(directory / kKeyFile)) replace_file(disk, directory / kKeyFile, key.text());
@@ -63,10 +63,10 @@ StoreOptions MemberEngine::store_options() {
   StoreOptions settings = with_step_replay(options().store);
   settings.before_publish = [this](const Snapshot& snapshot) {
     const Point point = lineage_of(snapshot.label())->point_at(snapshot.version());
-    witness().update([&](Testimony& testimony) {
-      if (point.version <= testimony.shown.version) return false;
-      testimony.shown = point;
-      testimony.just_restored = false;
+    witness().update([&](WitnessRecord& witnessed) {
+      if (point.version <= witnessed.shown.version) return false;
+      witnessed.shown = point;
+      witnessed.just_restored = false;
       return true;
     });
   };
@@ -87,7 +87,8 @@ void MemberEngine::open_store(bool replaceable) {
          replaceable ? "if the other members are sound, empty it and start this one again"
                      : "start it as a single primary first, which mends what it can");
   }
-  if (const auto annex = Annex::of(store().current()->label()); annex && annex->key != database_key())
+  if (const auto history = StoredHistory::of(store().current()->label());
+      history && history->key != database_key())
     fail(Code::kInvalid, "{} holds another database than the key's", directory.string());
 }
 
@@ -103,10 +104,10 @@ void MemberEngine::adopt_page_size(uint32_t page_size) {
 
 LineagePtr MemberEngine::lineage_of(const Label& label) {
   const std::lock_guard lock(lineage_mutex_);
-  if (annex_ != label.annex || !lineage_) {
-    const auto annex = Annex::of(label);
-    lineage_ = annex ? annex->lineage : std::make_shared<const Lineage>();
-    annex_ = label.annex;
+  if (history_ != label.history || !lineage_) {
+    const auto history = StoredHistory::of(label);
+    lineage_ = history ? history->lineage : std::make_shared<const Lineage>();
+    history_ = label.history;
   }
   return lineage_;
 }
@@ -125,19 +126,19 @@ Point MemberEngine::current_point() {
 }
 
 Version MemberEngine::found_group() {
-  const auto testimony = witness().read(database_id_of(database_key()));
+  const auto witnessed = witness().read(database_id_of(database_key()));
   const StartDecision decision =
-      decide_start({.primary = true, .witness = testimony, .witness_file = witness().path(), .data = held()});
+      decide_start({.primary = true, .witness = witnessed, .witness_file = witness().path(), .data = held()});
   if (decision.action != Start::kServe)
     fail(Code::kFenced, "it cannot found a group, since {}", decision.reason);
   Label label = store().sync()->label();
-  const Version spent = testimony.value_or(Testimony()).spent;
+  const Version spent = witnessed.value_or(WitnessRecord()).spent;
   if (spent <= label.version) return label.version;
   const Lineage lineage = lineage_of(label)
                               ->with({Epoch::kSkipped, label.version, label.version + 1})
                               .with({environment().random.next(), spent, spent + 1});
   label.version = spent + 1;
-  label.annex = Annex{database_key(), std::make_shared<const Lineage>(lineage)}.encode();
+  label.history = StoredHistory{database_key(), std::make_shared<const Lineage>(lineage)}.encode();
   store().relabel(label, Leap::kSkip);
   return store().sync()->version();
 }
@@ -154,8 +155,8 @@ void MemberEngine::serve_as_primary(Instant lease) {
 }
 
 bool MemberEngine::serve_as_standby() {
-  const auto testimony = witness().read(database_id_of(database_key()));
-  if (testimony && testimony->shown.version > store().current()->version()) return false;
+  const auto witnessed = witness().read(database_id_of(database_key()));
+  if (witnessed && witnessed->shown.version > store().current()->version()) return false;
   show_until(Instant::max());
   show();
   return true;
@@ -167,7 +168,7 @@ void MemberEngine::serve_nothing(const std::string& why) {
 }
 
 std::string MemberEngine::fence() {
-  const auto proof = witness().read(database_id_of(database_key())).value_or(Testimony()).header;
+  const auto proof = witness().read(database_id_of(database_key())).value_or(WitnessRecord()).header;
   // If this member's clock stood still, the version may turn out to be its successor's.
   if (!proof || explains(proof->point)) return {};
   return fmt::format(
@@ -219,7 +220,8 @@ bool MemberEngine::confront(const SignedHeader& header) {
   // One that may have been deposed expects its followers to be ahead.
   if (stands_by() || explains(header.point) || !header.signed_by(database_key())) return false;
   try {
-    witness().update([&](Testimony& testimony) { return std::exchange(testimony.header, header) != header; });
+    witness().update(
+        [&](WitnessRecord& witnessed) { return std::exchange(witnessed.header, header) != header; });
   } catch (const Error& error) {
     spdlog::error("cannot note that this group was replaced: {}", error.what());
   }
@@ -230,9 +232,9 @@ Commit MemberEngine::rebuild(const Damage& /*page*/, Bytes /*proof*/) {
   fail(Code::kInvalid, "another member has that page; after `tidemark switchover` this one fetches it");
 }
 
-void MemberEngine::hear(std::string_view name, const Standing& standing) {
-  if (stands_by() || !standing.vouched || standing.held.none() || !explains(standing.held)) return;
-  if (standing.restore_id < FollowerNotes::kHighestRestoreId) notes_.note(name, standing);
+void MemberEngine::hear(std::string_view name, const FollowerProgress& progress) {
+  if (stands_by() || !progress.vouched || progress.held.none() || !explains(progress.held)) return;
+  if (progress.restore_id < FollowerNotes::kHighestRestoreId) notes_.note(name, progress);
 }
 
 void MemberEngine::seal_current(Done<SealedPtr> done) {

@@ -56,7 +56,7 @@ class MemberEngine final : public Primary, public Engine {
   Mending* mending() override { return nullptr; }
   void note_mending(const MendingStatus& /*status*/) override {}
   Commit rebuild(const Damage& page, Bytes proof) override;
-  void hear(std::string_view name, const Standing& standing) override;
+  void hear(std::string_view name, const FollowerProgress& progress) override;
   std::vector<FollowerNote> notes() override { return notes_.all(); }
   void seal_current(Done<SealedPtr> done) override;
   void repair(Damage damage, std::vector<std::string> chunks, Done<void> done) override;
@@ -93,7 +93,7 @@ class MemberEngine final : public Primary, public Engine {
   Instant led_since_;
 
   std::mutex lineage_mutex_;
-  std::shared_ptr<const std::string> annex_;
+  std::shared_ptr<const std::string> history_;
   LineagePtr lineage_;  // in annex_
 };
 

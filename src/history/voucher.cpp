@@ -77,23 +77,23 @@ Voucher Voucher::decode(ByteReader& reader) {
           .signature = reader.fixed<Signature>()};
 }
 
-void Standing::encode(std::string& out) const {
+void FollowerProgress::encode(std::string& out) const {
   const std::string message = message_of(follower_id, held, restore_id, vouched);
   out.append(message).append(bytes_of(crc32c(message)));
 }
 
-Standing Standing::decode(ByteReader& reader) {
+FollowerProgress FollowerProgress::decode(ByteReader& reader) {
   const Bytes start = reader.rest();
   expect_format(reader, kMessageFormat, "a follower's standing");
-  const Standing standing{.follower_id = reader.fixed<uint64_t>(),
-                          .held = reader.fixed<Point>(),
-                          .restore_id = reader.fixed<uint64_t>(),
-                          .vouched = reader.fixed<uint8_t>() != 0};
+  const FollowerProgress progress{.follower_id = reader.fixed<uint64_t>(),
+                                  .held = reader.fixed<Point>(),
+                                  .restore_id = reader.fixed<uint64_t>(),
+                                  .vouched = reader.fixed<uint8_t>() != 0};
   // It is not signed, and a relay's bad memory must not release acknowledgements or poison the primary's
   // note.
   const uint32_t checksum = crc32c(start.substr(0, start.size() - reader.rest().size()));
   if (reader.fixed<uint32_t>() != checksum) fail(Code::kCorrupt, "a follower's standing is garbled");
-  return standing;
+  return progress;
 }
 
 }  // namespace tidemark

@@ -48,14 +48,14 @@ struct Voucher {
 };
 
 // What a follower tells the primary of itself, again and again.
-struct Standing {
+struct FollowerProgress {
   uint64_t follower_id = 0;  // stays the same while it keeps its witness
   Point held;                // durably
   uint64_t restore_id = 0;
   bool vouched = false;  // it has had its voucher and serves, so the primary's note of it may move
 
   void encode(std::string& out) const;
-  static Standing decode(ByteReader& reader);
+  static FollowerProgress decode(ByteReader& reader);
 };
 
 }  // namespace tidemark

@@ -15,44 +15,44 @@ constexpr size_t kBlocks = 2 * kSlots;  // block b is a copy of slot b % kSlots
 constexpr size_t kBlockBytes = 4096;
 constexpr size_t kRecordBytes = 512;  // one sector
 
-std::string encode_slot(uint64_t sequence, const Testimony& testimony) {
+std::string encode_slot(uint64_t sequence, const WitnessRecord& witnessed) {
   std::string out;
   out.reserve(kRecordBytes);
   put_fixed(out, sequence);
-  put_fixed(out, testimony.database);
-  put_fixed(out, testimony.node_id);
-  put_fixed(out, testimony.shown);
-  put_fixed(out, testimony.restore_id);
-  put_fixed(out, testimony.fenced_by);
-  put_fixed(out, testimony.primary);
-  put_fixed(out, testimony.doubt);
-  put_fixed(out, testimony.just_restored);
-  put_fixed(out, testimony.header.has_value());
-  if (testimony.header) testimony.header->encode(out);
-  put_fixed(out, testimony.spent);
+  put_fixed(out, witnessed.database);
+  put_fixed(out, witnessed.node_id);
+  put_fixed(out, witnessed.shown);
+  put_fixed(out, witnessed.restore_id);
+  put_fixed(out, witnessed.fenced_by);
+  put_fixed(out, witnessed.primary);
+  put_fixed(out, witnessed.doubt);
+  put_fixed(out, witnessed.just_restored);
+  put_fixed(out, witnessed.header.has_value());
+  if (witnessed.header) witnessed.header->encode(out);
+  put_fixed(out, witnessed.spent);
   TIDEMARK_CHECK(out.size() <= kRecordBytes - kEnvelope.overhead());
   out.resize(kRecordBytes - kEnvelope.overhead());
   return kEnvelope.wrap(out);
 }
 
-std::optional<std::pair<uint64_t, Testimony>> decode_slot(Bytes slot, const Path& path) {
+std::optional<std::pair<uint64_t, WitnessRecord>> decode_slot(Bytes slot, const Path& path) {
   const auto record =
       kEnvelope.unwrap(slot.substr(0, kRecordBytes), fmt::format("the witness {}", path.string()));
   if (!record) return {};
   ByteReader reader(*record);
   const auto sequence = reader.fixed<uint64_t>();
-  Testimony testimony;
-  testimony.database = reader.fixed<DatabaseId>();
-  testimony.node_id = reader.fixed<uint64_t>();
-  testimony.shown = reader.fixed<Point>();
-  testimony.restore_id = reader.fixed<uint64_t>();
-  testimony.fenced_by = reader.fixed<Version>();
-  testimony.primary = reader.fixed<uint8_t>() != 0;
-  testimony.doubt = reader.fixed<Doubt>();
-  testimony.just_restored = reader.fixed<uint8_t>() != 0;
-  if (reader.fixed<uint8_t>() != 0) testimony.header = SignedHeader::decode(reader);
-  testimony.spent = reader.fixed<Version>();  // format 1 has zeros here
-  return {{sequence, testimony}};
+  WitnessRecord witnessed;
+  witnessed.database = reader.fixed<DatabaseId>();
+  witnessed.node_id = reader.fixed<uint64_t>();
+  witnessed.shown = reader.fixed<Point>();
+  witnessed.restore_id = reader.fixed<uint64_t>();
+  witnessed.fenced_by = reader.fixed<Version>();
+  witnessed.primary = reader.fixed<uint8_t>() != 0;
+  witnessed.doubt = reader.fixed<Doubt>();
+  witnessed.just_restored = reader.fixed<uint8_t>() != 0;
+  if (reader.fixed<uint8_t>() != 0) witnessed.header = SignedHeader::decode(reader);
+  witnessed.spent = reader.fixed<Version>();  // format 1 has zeros here
+  return {{sequence, witnessed}};
 }
 
 // Returns the block that cannot be read, if any. Two could hide both copies of the newest slot, so they
@@ -101,7 +101,7 @@ Witness::Witness(Disk& disk, const Path& state_directory, const Path& directory)
     : disk_(disk), directory_(directory), path_(witness_path(disk, state_directory, directory)) {
   disk.make_directory(state_directory);
   load(path_);
-  const auto former = testimony_ ? std::nullopt : former_path(disk, directory);
+  const auto former = witnessed_ ? std::nullopt : former_path(disk, directory);
   const Path former_file = former ? path_.parent_path() / witness_name(*former) : Path();
   if (former && disk.exists(former_file)) {
     if (left_behind(disk, *former, directory)) {
@@ -132,46 +132,46 @@ void Witness::load(const Path& file) {
   for (size_t index = 0; index < kBlocks; ++index) {
     const auto found = decode_slot(Bytes(blocks).substr(index * kBlockBytes), file);
     if (!found || found->first <= sequence_) continue;
-    std::tie(sequence_, testimony_) = *found;
+    std::tie(sequence_, witnessed_) = *found;
     live_slot_ = (index + 1) % kSlots;
   }
   // The newest slot may have one sound copy, or be only in the cache after a failed sync. Whole blocks,
   // because the kernel would have to read one to change a part.
-  std::string block = testimony_ ? encode_slot(sequence_, *testimony_) : "";
+  std::string block = witnessed_ ? encode_slot(sequence_, *witnessed_) : "";
   block.resize(kBlockBytes);
   for (size_t index = 0; index < kBlocks; ++index) {
-    const bool newest = testimony_ && (index + 1) % kSlots == live_slot_;
+    const bool newest = witnessed_ && (index + 1) % kSlots == live_slot_;
     if (newest || index == unreadable) file_->write(index * kBlockBytes, block);
   }
   file_->sync();
 }
 
-std::optional<Testimony> Witness::read(const DatabaseId& database) const {
+std::optional<WitnessRecord> Witness::read(const DatabaseId& database) const {
   const std::lock_guard lock(mutex_);
-  return testimony_ && testimony_->database == database ? testimony_ : std::nullopt;
+  return witnessed_ && witnessed_->database == database ? witnessed_ : std::nullopt;
 }
 
-void Witness::save(const Testimony& testimony) {
+void Witness::save(const WitnessRecord& witnessed) {
   const std::scoped_lock lock(syncing_, mutex_);
-  write_durably(testimony);
+  write_durably(witnessed);
   note_path(disk_, directory_);
 }
 
-void Witness::update(const std::function<bool(Testimony&)>& change) {
-  const auto lasting = [](const Testimony& of) {
+void Witness::update(const std::function<bool(WitnessRecord&)>& change) {
+  const auto lasting = [](const WitnessRecord& of) {
     return std::tuple(of.node_id, of.restore_id, of.primary, of.doubt, of.fenced_by, of.spent);
   };
-  const auto changed = [&]() -> std::optional<Testimony> {
-    std::optional<Testimony> next = testimony_;
+  const auto changed = [&]() -> std::optional<WitnessRecord> {
+    std::optional<WitnessRecord> next = witnessed_;
     return next && change(*next) ? next : std::nullopt;
   };
   {
     const std::lock_guard lock(mutex_);
     const auto next = changed();
     if (!next) return;
-    if (lasting(*next) == lasting(testimony_.value_or(*next))) {
+    if (lasting(*next) == lasting(witnessed_.value_or(*next))) {
       write(*next);
-      testimony_ = next;
+      witnessed_ = next;
       return;
     }
   }
@@ -180,16 +180,16 @@ void Witness::update(const std::function<bool(Testimony&)>& change) {
 }
 
 void Witness::raise(Doubt doubt) {
-  update([&](Testimony& testimony) {
-    return testimony.doubt != Doubt::kNeedsVoucher && std::exchange(testimony.doubt, doubt) != doubt;
+  update([&](WitnessRecord& witnessed) {
+    return witnessed.doubt != Doubt::kNeedsVoucher && std::exchange(witnessed.doubt, doubt) != doubt;
   });
 }
 
 void Witness::sync() {
   const std::lock_guard syncing(syncing_);
   std::unique_lock lock(mutex_);
-  if (live_ == Live::kSynced || !testimony_) return;
-  if (live_ == Live::kInDoubt) write(*testimony_);
+  if (live_ == Live::kSynced || !witnessed_) return;
+  if (live_ == Live::kInDoubt) write(*witnessed_);
   live_ = Live::kSynced;
   const size_t written = std::exchange(live_slot_, (live_slot_ + 1) % kSlots);
   lock.unlock();
@@ -204,9 +204,9 @@ void Witness::sync() {
   }
 }
 
-void Witness::write(const Testimony& testimony) {
+void Witness::write(const WitnessRecord& witnessed) {
   live_ = Live::kInDoubt;
-  const std::string record = encode_slot(++sequence_, testimony);
+  const std::string record = encode_slot(++sequence_, witnessed);
   for (int left = 2; left > 0; --left) {
     file_->write((live_slot_ + next_copy_ * kSlots) * kBlockBytes, record);
     next_copy_ ^= 1;
@@ -214,13 +214,13 @@ void Witness::write(const Testimony& testimony) {
   live_ = Live::kWritten;
 }
 
-void Witness::write_durably(const Testimony& testimony) {
-  write(testimony);
+void Witness::write_durably(const WitnessRecord& witnessed) {
+  write(witnessed);
   live_ = Live::kInDoubt;
   file_->sync();
   live_slot_ = (live_slot_ + 1) % kSlots;
   live_ = Live::kSynced;
-  testimony_ = testimony;
+  witnessed_ = witnessed;
 }
 
 }  // namespace tidemark

@@ -21,7 +21,7 @@ enum class Doubt : uint8_t {
   kWasBehind = 2,     // the data once lacked `shown`, which may trail, and no voucher has come since
 };
 
-struct Testimony {
+struct WitnessRecord {
   DatabaseId database{};
   uint64_t node_id = 0;
   Point shown;  // the newest
@@ -44,12 +44,12 @@ class Witness {
   Witness(Disk& disk, const Path& state_directory, const Path& directory);
 
   // Nothing if it is missing, unreadable or about another database.
-  [[nodiscard]] std::optional<Testimony> read(const DatabaseId& database) const;
+  [[nodiscard]] std::optional<WitnessRecord> read(const DatabaseId& database) const;
   // Durably. If it throws, read() is as before, and the disk may have either.
-  void save(const Testimony& testimony);
-  // Writes what `change` makes of the testimony, if it returns true. Durable after the next sync(), or at
-  // once if more than the version shown has changed.
-  void update(const std::function<bool(Testimony&)>& change);
+  void save(const WitnessRecord& witnessed);
+  // Writes what `change` makes of the witness record, if it returns true. Durable after the next sync(), or
+  // at once if more than the version shown has changed.
+  void update(const std::function<bool(WitnessRecord&)>& change);
   void sync();
   // Durably, and never in place of kNeedsVoucher. Call it before giving up data, which leaves no trace in the
   // directory.
@@ -61,8 +61,8 @@ class Witness {
 
  private:
   void load(const Path& file);
-  void write(const Testimony& testimony);
-  void write_durably(const Testimony& testimony);
+  void write(const WitnessRecord& witnessed);
+  void write_durably(const WitnessRecord& witnessed);
 
   Disk& disk_;
   Path directory_;
@@ -71,7 +71,7 @@ class Witness {
   std::unique_ptr<File> file_;
   std::mutex syncing_;  // taken before mutex_
   mutable std::mutex mutex_;
-  std::optional<Testimony> testimony_;
+  std::optional<WitnessRecord> witnessed_;
   uint64_t sequence_ = 0;
   size_t live_slot_ = 0;
   size_t next_copy_ = 0;  // stays on a copy whose write failed, so that the other is not torn too

@@ -13,38 +13,38 @@ namespace {
 // A helper may start after the owner has returned. It then finds no index left, and touches nothing else.
 class SharedWork {
  public:
-  SharedWork(size_t jobs, const std::function<void(size_t)>& job, size_t hands)
-      : jobs_(jobs), job_(&job), hands_(hands) {}
+  SharedWork(size_t jobs, const std::function<void(size_t)>& job, size_t helpers)
+      : jobs_(jobs), job_(&job), helpers_(helpers) {}
 
-  void work(size_t hand_index) {
-    Hand& hand = hands_[hand_index];
-    const std::lock_guard lock(hand.working);
+  void work(size_t helper_index) {
+    Helper& helper = helpers_[helper_index];
+    const std::lock_guard lock(helper.working);
     for (size_t index = next_++; index < jobs_; index = next_++) {
       try {
         (*job_)(index);
       } catch (...) {
-        hand.failed_job = index;
-        hand.failure = std::current_exception();
+        helper.failed_job = index;
+        helper.failure = std::current_exception();
         next_ = jobs_;
       }
     }
   }
 
-  // Waits on locks and not on a condition, so that a simulation can interleave the hands.
+  // Waits on locks and not on a condition, so that a simulation can interleave the helpers.
   std::exception_ptr finish() {
     std::exception_ptr first;
     size_t first_job = jobs_;
-    for (Hand& hand : hands_) {
-      const std::lock_guard lock(hand.working);
-      std::exception_ptr failure = std::exchange(hand.failure, nullptr);
-      if (failure && hand.failed_job < first_job)
-        std::tie(first, first_job) = std::pair(failure, hand.failed_job);
+    for (Helper& helper : helpers_) {
+      const std::lock_guard lock(helper.working);
+      std::exception_ptr failure = std::exchange(helper.failure, nullptr);
+      if (failure && helper.failed_job < first_job)
+        std::tie(first, first_job) = std::pair(failure, helper.failed_job);
     }
     return first;
   }
 
  private:
-  struct Hand {
+  struct Helper {
     std::mutex working;
     size_t failed_job = 0;
     std::exception_ptr failure;
@@ -53,15 +53,16 @@ class SharedWork {
   const size_t jobs_;
   const std::function<void(size_t)>* job_;
   std::atomic<size_t> next_ = 0;
-  std::vector<Hand> hands_;
+  std::vector<Helper> helpers_;
 };
 
 }  // namespace
 
 void SpareThreads::share(size_t jobs, const std::function<void(size_t)>& job) const {
-  const size_t hands = std::clamp<size_t>(jobs, 1, count + 1);
-  const auto shared = std::make_shared<SharedWork>(jobs, job, hands);
-  for (size_t hand = 1; hand < hands; ++hand) executor->post([shared, hand] { shared->work(hand); });
+  const size_t helpers = std::clamp<size_t>(jobs, 1, count + 1);
+  const auto shared = std::make_shared<SharedWork>(jobs, job, helpers);
+  for (size_t helper = 1; helper < helpers; ++helper)
+    executor->post([shared, helper] { shared->work(helper); });
   shared->work(0);
   if (const std::exception_ptr failure = shared->finish()) std::rethrow_exception(failure);
 }

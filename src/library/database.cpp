@@ -51,7 +51,7 @@ std::shared_ptr<Store> open_store(const Path& directory, const DatabaseOptions& 
                    .replay_step = [foreign](Draft&, Bytes) -> Target { throw DatabaseError(foreign); }});
   // A node's label holds its history, which a commit from here would fork. A new follower is at version 0.
   const Label label = store->current()->label();
-  if (label.version == 0 || !label.annex->empty()) throw DatabaseError(foreign);
+  if (label.version == 0 || !label.history->empty()) throw DatabaseError(foreign);
   return store;
 }
 

@@ -1,4 +1,4 @@
-#include "fleet/uplink/candidacy.h"
+#include "fleet/uplink/promotion_check.h"
 #include "fleet/uplink/uplink.h"
 #include "io/address.h"
 #include "node/replica_node.h"
@@ -34,7 +34,7 @@ class CopyNode : public ReplicaNode {
  protected:
   CopyNode(Environment environment, Scheduler& scheduler, Network& network,
            const FollowerNodeOptions& options, const std::shared_ptr<Follower>& follower)
-      : ReplicaNode(environment, scheduler, network, options, follower, follower->standing().follower_id),
+      : ReplicaNode(environment, scheduler, network, options, follower, follower->progress().follower_id),
         follower_(*follower) {}
 
   [[nodiscard]] Follower& follower() const { return follower_; }
@@ -92,7 +92,7 @@ class CandidateNode final : public CopyNode {
                 Done<Version> done)
       : CopyNode(environment, scheduler, network, options,
                  open_engine(environment, scheduler, options, Purpose::kPromotion)),
-        candidacy_(context(), follower(), std::move(peers), patience, std::move(done)) {}
+        promotion_check_(context(), follower(), std::move(peers), patience, std::move(done)) {}
   ~CandidateNode() override { stop(); }
 
   NodeStatus status(bool /*with_fleet*/) override {
@@ -102,7 +102,7 @@ class CandidateNode final : public CopyNode {
   }
 
  private:
-  Candidacy candidacy_;
+  PromotionCheck promotion_check_;
 };
 
 }  // namespace

@@ -28,12 +28,12 @@ Slabs& slabs_for(uint32_t page_size) {
   return *pools[std::countr_zero(page_size)];
 }
 
-// A few frames at one thread's hand, so that it takes the pool's lock once for many pages.
-class Hand {
+// A few frames kept by one thread, so that it takes the pool's lock once for many pages.
+class ThreadCache {
  public:
-  Hand() = default;
-  Hand(const Hand&) = delete;
-  ~Hand() { put_back(count_); }
+  ThreadCache() = default;
+  ThreadCache(const ThreadCache&) = delete;
+  ~ThreadCache() { put_back(count_); }
 
   void* take(uint32_t page_size) {
     switch_to(page_size);
@@ -70,18 +70,18 @@ class Hand {
   std::array<void*, 2 * kBatch> frames_{};
 };
 
-thread_local Hand hand;
+thread_local ThreadCache thread_cache;
 
 }  // namespace
 
 Page* PagePool::take(uint32_t page_size) {
-  return new (kPooled ? hand.take(page_size) : ::operator new(sizeof(Page) + page_size, kAlignment))
+  return new (kPooled ? thread_cache.take(page_size) : ::operator new(sizeof(Page) + page_size, kAlignment))
       Page(page_size);
 }
 
 void PagePool::give_back(const Page* page) {
   if (kPooled) {
-    hand.give_back(const_cast<Page*>(page), page->size_);
+    thread_cache.give_back(const_cast<Page*>(page), page->size_);
   } else {
     ::operator delete(const_cast<Page*>(page), kAlignment);
   }

@@ -36,7 +36,7 @@ Engine::Engine(Environment environment, Scheduler& scheduler, ReplicaOptions opt
       savers_(scheduler.make_executor("save", 2)),
       spare_threads_(scheduler.make_executor("spare", options_.tuning.rebuild_threads + kWritingThreads)),
       timers_(scheduler.make_executor("timeouts", 1)),
-      holds_(environment.clock, options_),
+      hold_budget_(environment.clock, options_),
       waiters_(environment.clock, *timers_,
                [this]() -> VersionWaiters::Showing {
                  if (showing()) return store_->current()->label();
@@ -75,7 +75,7 @@ SnapshotPtr Engine::view() {
 
 SnapshotPtr Engine::pin(Duration ttl) {
   SnapshotPtr snapshot = view();
-  holds_.pin(snapshot, ttl);
+  hold_budget_.pin(snapshot, ttl);
   return snapshot;
 }
 
@@ -83,7 +83,7 @@ SnapshotPtr Engine::pinned(Version version) { return renew_pin(version, {}); }
 
 SnapshotPtr Engine::renew_pin(Version version, Duration ttl) {
   if (!showing()) throw refusal();
-  return holds_.pinned(version, ttl);
+  return hold_budget_.pinned(version, ttl);
 }
 
 void Engine::wait_version(Version version, Duration timeout, Done<Label> done) {
@@ -145,7 +145,7 @@ void Engine::on_sealed(std::function<void(SealedPtr)> listener) {
 }
 
 std::shared_ptr<void> Engine::hold(Version version, Task let_go, bool transfer) {
-  return holds_.hold(version, std::move(let_go), transfer);
+  return hold_budget_.hold(version, std::move(let_go), transfer);
 }
 
 void Engine::suspect(std::string key) {
@@ -245,7 +245,7 @@ void Engine::keep_up() {
   if (more && now < next_review_) return;
   const StoreStats stats = store_->stats();
   if (stats.held_disk_bytes > 0) measure_free_disk();
-  holds_.review(stats, store_->held_disk_by_version(), free_disk_bytes_);
+  hold_budget_.review(stats, store_->held_disk_by_version(), free_disk_bytes_);
   if (now < next_review_) return;
   next_review_ = now + tuning().idle_upkeep_interval;
 

@@ -6,7 +6,7 @@
 #include <shared_mutex>
 
 #include "history/witness.h"
-#include "replica/holds.h"
+#include "replica/hold_budget.h"
 #include "replica/version_waiters.h"
 
 namespace tidemark {
@@ -99,7 +99,7 @@ class Engine : public virtual Replica {
   std::unique_ptr<Executor> savers_;
   std::unique_ptr<Executor> spare_threads_;
   std::unique_ptr<Executor> timers_;
-  Holds holds_;
+  HoldBudget hold_budget_;
   VersionWaiters waiters_;
   Alarm upkeep_alarm_;
 

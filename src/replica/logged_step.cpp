@@ -1,7 +1,7 @@
 #include "replica/logged_step.h"
 
 #include "history/format.h"
-#include "replica/annex.h"
+#include "replica/stored_history.h"
 #include "transfer/instruction.h"
 #include "transfer/rebuilder.h"
 
@@ -35,12 +35,12 @@ Target build_step(Draft& draft, Bytes step, SpareThreads threads, uint64_t share
   expect_format(reader, old ? kOldStepFormat : kStepFormat, "a step in the log");
   const uint64_t restore_id = reader.varint();
   const SignedHeader header = SignedHeader::decode(reader);
-  Annex annex;
+  StoredHistory history;
   if (reader.fixed<uint8_t>() != 0) {
-    annex.key.bytes = reader.fixed<decltype(annex.key.bytes)>();
-    annex.lineage = std::make_shared<const Lineage>(Lineage::decode(reader));
-  } else if (auto of_base = Annex::of(draft.base().label())) {
-    annex = std::move(*of_base);
+    history.key.bytes = reader.fixed<decltype(history.key.bytes)>();
+    history.lineage = std::make_shared<const Lineage>(Lineage::decode(reader));
+  } else if (auto of_base = StoredHistory::of(draft.base().label())) {
+    history = std::move(*of_base);
   } else {
     fail(Code::kCorrupt, "a step in the log has no base");
   }
@@ -55,7 +55,7 @@ Target build_step(Draft& draft, Bytes step, SpareThreads threads, uint64_t share
     rebuilder->apply(packed ? Bytes(unpack(chunk)) : chunk, shared ? threads : SpareThreads());
   }
   if (!rebuilder->done()) fail(Code::kCorrupt, "a body ends before its root");
-  return {rebuilder->root(), label_for(annex.key, {header, annex.lineage}, restore_id)};
+  return {rebuilder->root(), label_for(history.key, {header, history.lineage}, restore_id)};
 }
 
 void require_signed_root(const Ref& root, const SignedHeader& header) {

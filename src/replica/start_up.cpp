@@ -5,7 +5,7 @@
 namespace tidemark {
 namespace {
 
-bool has_all_shown(const Testimony& witness, const std::optional<Position>& data) {
+bool has_all_shown(const WitnessRecord& witness, const std::optional<Position>& data) {
   return data && data->includes(witness.shown);
 }
 
@@ -16,7 +16,7 @@ std::string lacks_shown(const StartFacts& facts) {
 }
 
 StartDecision decide_for_primary(const StartFacts& facts) {
-  const std::optional<Testimony>& witness = facts.witness;
+  const std::optional<WitnessRecord>& witness = facts.witness;
   if (facts.damage == StoreDamage::kWhole) return {Start::kExit, "its headers are damaged"};
   if (!witness && !facts.original.empty()) {
     return {Start::kFence, fmt::format("its directory is a copy of {0}, which keeps the witness; if it was "
@@ -52,7 +52,7 @@ StartDecision decide_for_primary(const StartFacts& facts) {
 }
 
 StartDecision decide_for_follower(const StartFacts& facts) {
-  const std::optional<Testimony>& witness = facts.witness;
+  const std::optional<WitnessRecord>& witness = facts.witness;
   const bool was_follower = witness && !witness->primary;
   if (facts.damage == StoreDamage::kLog) return {Start::kCutLog, "going back to the last sound version"};
   if (facts.damage == StoreDamage::kWhole) {
@@ -88,7 +88,7 @@ StartDecision decide_start(const StartFacts& facts) {
   return facts.primary ? decide_for_primary(facts) : decide_for_follower(facts);
 }
 
-Doubt doubt_of(const std::optional<Testimony>& witness, const std::optional<Position>& data) {
+Doubt doubt_of(const std::optional<WitnessRecord>& witness, const std::optional<Position>& data) {
   if (!witness) return Doubt::kNeedsVoucher;
   if (witness->doubt != Doubt::kNone) return witness->doubt;
   return has_all_shown(*witness, data) ? Doubt::kNone : Doubt::kWasBehind;

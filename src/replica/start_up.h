@@ -19,7 +19,7 @@ enum class StoreDamage : uint8_t {
 
 struct StartFacts {
   bool primary = false;  // the role that it starts in
-  std::optional<Testimony> witness;
+  std::optional<WitnessRecord> witness;
   Path witness_file;  // for messages
   Path original;      // likewise, as in Witness
   StoreDamage damage = StoreDamage::kNone;
@@ -47,7 +47,7 @@ struct StartDecision {
 StartDecision decide_start(const StartFacts& facts);
 
 // Why this data may lack a version that the node has shown.
-Doubt doubt_of(const std::optional<Testimony>& witness, const std::optional<Position>& data);
+Doubt doubt_of(const std::optional<WitnessRecord>& witness, const std::optional<Position>& data);
 
 // No other node has them, so there is nothing to do but go on.
 void report_lost_ids(const Error& damage);

@@ -1,6 +1,6 @@
 #include "replica/version_waiters.h"
 
-#include "replica/annex.h"
+#include "replica/stored_history.h"
 
 namespace tidemark {
 
@@ -56,9 +56,9 @@ std::optional<VersionWaiters::Showing> VersionWaiters::answer(Version version, c
                                                showing ? fmt::format("this node is at {}", showing->version)
                                                        : showing.error().what()));
   }
-  if (annex_ != showing->annex) {
-    annex_ = showing->annex;
-    lineage_ = Annex::of(*showing).value_or(Annex()).lineage;
+  if (history_ != showing->history) {
+    history_ = showing->history;
+    lineage_ = StoredHistory::of(*showing).value_or(StoredHistory()).lineage;
   }
   if (version != 0 && lineage_->point_at(version).none()) {
     return refusal(

@@ -37,7 +37,7 @@ class VersionWaiters {
   std::map<Ticket, Waiter> waiters_;
   std::set<std::pair<Instant, Ticket>> deadlines_;
   uint64_t tickets_ = 0;
-  std::shared_ptr<const std::string> annex_;  // what lineage_ was decoded from
+  std::shared_ptr<const std::string> history_;  // what lineage_ was decoded from
   LineagePtr lineage_;
 };
 

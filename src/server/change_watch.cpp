@@ -1,6 +1,6 @@
 #include "server/change_watch.h"
 
-#include "replica/annex.h"
+#include "replica/stored_history.h"
 #include "store/changes.h"
 
 namespace tidemark::server {

@@ -36,8 +36,8 @@ void CommitQueue::submit(bool may_wait) {
   const auto commit = may_wait ? &Node::commit_on_this_thread : &Node::commit;
   // The inner task runs only while the loop does, so it may point into the queue.
   (context_.node.*commit)(std::exchange(commits_, {}),
-                          [this, &batch, mailbox = mailbox_](std::vector<CommitResult> results) {
-                            mailbox->post([this, &batch, results = std::move(results)]() mutable {
+                          [this, &batch, task_queue = task_queue_](std::vector<CommitResult> results) {
+                            task_queue->post([this, &batch, results = std::move(results)]() mutable {
                               batch.results = std::move(results);
                               hand_out_results();
                             });

@@ -6,7 +6,7 @@
 #include <optional>
 
 #include "server/context.h"
-#include "server/mailbox.h"
+#include "server/task_queue.h"
 
 namespace tidemark::server {
 
@@ -14,8 +14,8 @@ class Connection;
 
 class CommitQueue {
  public:
-  CommitQueue(Context& context, Counters& counters, std::shared_ptr<Mailbox> mailbox)
-      : context_(context), counters_(counters), mailbox_(std::move(mailbox)) {}
+  CommitQueue(Context& context, Counters& counters, std::shared_ptr<TaskQueue> task_queue)
+      : context_(context), counters_(counters), task_queue_(std::move(task_queue)) {}
 
   // Returns the memory that the commit is taken to hold until Connection::finish_commit.
   size_t add(Commit commit, std::shared_ptr<Connection> owner);
@@ -43,7 +43,7 @@ class CommitQueue {
 
   Context& context_;
   Counters& counters_;
-  std::shared_ptr<Mailbox> mailbox_;
+  std::shared_ptr<TaskQueue> task_queue_;
   std::vector<Commit> commits_;  // of this turn
   std::vector<Owner> owners_;
   size_t bytes_ = 0;

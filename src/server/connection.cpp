@@ -262,28 +262,28 @@ void Connection::resume(const std::function<void()>& then) {
   });
 }
 
-std::optional<Lane> Connection::try_read_on_loop(const std::function<void(Reader&)>& read) {
+std::optional<ReadTier> Connection::try_read_on_loop(const std::function<void(Reader&)>& read) {
   counters().add(Count::kReads);
   const size_t reply_start = output_.size();
-  Lane lane = Lane::kLoop;
+  ReadTier tier = ReadTier::kLoop;
   try {
-    Reader reader(context().budget, lane);
+    Reader reader(context().budget, tier);
     read(reader);
     turn_lookups_ += reader.lookups();
     return std::nullopt;
   } catch (const NotCached&) {
-    lane = Lane::kShort;
+    tier = ReadTier::kShort;
   } catch (const TooLong&) {
-    lane = Lane::kLong;
+    tier = ReadTier::kLong;
   }
   output_.resize(reply_start);
   counters().add(Count::kPooledReads);
-  return lane;
+  return tier;
 }
 
-void Connection::run_job(Lane lane, Job job, Done<void> then) {
+void Connection::run_job(ReadTier tier, Job job, Done<void> then) {
   post_job(
-      context(), lane, std::move(job),
+      context(), tier, std::move(job),
       resume_with<ReaderPtr>([then = std::move(then)](const std::expected<ReaderPtr, Error>& ran) mutable {
         then(ran ? std::expected<void, Error>() : std::unexpected(ran.error()));
       }));

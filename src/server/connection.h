@@ -73,26 +73,27 @@ class Connection : public Watcher, public std::enable_shared_from_this<Connectio
   template <class T>
   Done<T> resume_with(Done<T> then) {
     ++tasks_;
-    return [mailbox = loop_.mailbox(), weak = weak_from_this(),
+    return [task_queue = loop_.task_queue(), weak = weak_from_this(),
             then = std::move(then)](std::expected<T, Error> result) mutable {
-      mailbox->post([weak = std::move(weak), then = std::move(then), result = std::move(result)]() mutable {
-        if (const auto self = weak.lock()) self->resume([&] { then(std::move(result)); });
-      });
+      task_queue->post(
+          [weak = std::move(weak), then = std::move(then), result = std::move(result)]() mutable {
+            if (const auto self = weak.lock()) self->resume([&] { then(std::move(result)); });
+          });
     };
   }
 
-  // `work` must own what it uses, apart from the context. It may be run again in the next lane.
+  // `work` must own what it uses, apart from the context. It may be run again in the next tier.
   template <class T>
-  void run_on_pool(Lane lane, std::move_only_function<T(Reader&)> work, Done<T> then) {
+  void run_on_pool(ReadTier tier, std::move_only_function<T(Reader&)> work, Done<T> then) {
     auto made = std::make_shared<std::optional<T>>();
     run_job(
-        lane, [made, work = std::move(work)](Reader& reader) mutable { *made = work(reader); },
+        tier, [made, work = std::move(work)](Reader& reader) mutable { *made = work(reader); },
         [made, then = std::move(then)](const std::expected<void, Error>& ran) mutable {
           then(ran ? std::expected<T, Error>(std::move(**made)) : std::unexpected(ran.error()));
         });
   }
-  // If the read is cold or long, leaves the output as it was and returns the lane to run it in.
-  std::optional<Lane> try_read_on_loop(const std::function<void(Reader&)>& read);
+  // If the read is cold or long, leaves the output as it was and returns the tier to run it in.
+  std::optional<ReadTier> try_read_on_loop(const std::function<void(Reader&)>& read);
   void wait_for_version(Version version, std::chrono::milliseconds timeout, Done<Label> then);
   // Until the node has reached the request's version and, if it blocks, the range has changed or time is up.
   // `then` may run before it returns. Throws as Node::view().
@@ -113,7 +114,7 @@ class Connection : public Watcher, public std::enable_shared_from_this<Connectio
   void settle();
   void release_spare_memory(size_t kept_bytes);
   void resume(const std::function<void()>& then);
-  void run_job(Lane lane, Job job, Done<void> then);
+  void run_job(ReadTier tier, Job job, Done<void> then);
   void schedule();
   void close();
   void wait_until(Version version, Instant deadline, Done<Label> then);

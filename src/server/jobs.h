@@ -9,8 +9,8 @@ namespace tidemark::server {
 using Job = std::move_only_function<void(Reader&)>;
 using ReaderPtr = std::unique_ptr<Reader>;
 
-// A job that turns out too long for its lane runs again in the next. `done` gets the job's reader, which
+// A job that turns out too long for its tier runs again in the next. `done` gets the job's reader, which
 // keeps the memory of the result claimed on its way back.
-void post_job(Context& context, Lane lane, Job job, Done<ReaderPtr> done);
+void post_job(Context& context, ReadTier tier, Job job, Done<ReaderPtr> done);
 
 }  // namespace tidemark::server

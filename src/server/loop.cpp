@@ -12,12 +12,12 @@ namespace tidemark::server {
 using std::chrono::milliseconds;
 
 Loop::Loop(Context& context, Counters& counters, bool may_wait)
-    : context_(context), counters_(counters), may_wait_(may_wait), commits_(context, counters, mailbox_) {}
+    : context_(context), counters_(counters), may_wait_(may_wait), commits_(context, counters, task_queue_) {}
 
 Loop::~Loop() {
   stop();
   std::vector<Task> dropped;
-  mailbox_->collect(dropped);
+  task_queue_->collect(dropped);
 }
 
 void Loop::start() {
@@ -33,7 +33,7 @@ void Loop::start() {
 }
 
 void Loop::stop() {
-  mailbox_->close();
+  task_queue_->close();
   if (thread_.joinable()) thread_.join();
 }
 
@@ -61,7 +61,7 @@ void Loop::submit_commits() {
 }
 
 void Loop::adopt(std::shared_ptr<Connection> connection) {
-  mailbox_->post([this, connection = std::move(connection)] {
+  task_queue_->post([this, connection = std::move(connection)] {
     connections_.emplace(connection.get(), connection);
     counters_.add(Count::kConnections);
     connection->start();
@@ -82,9 +82,9 @@ void Loop::check_soon() { next_check_ = std::min(next_check_, now_ + millisecond
 void Loop::run() {
   std::vector<Task> tasks;
   while (true) {
-    poller_->wait(scheduled_.empty() && mailbox_->try_sleep() ? time_to_next_check() : milliseconds(0));
+    poller_->wait(scheduled_.empty() && task_queue_->try_sleep() ? time_to_next_check() : milliseconds(0));
     now_ = std::chrono::steady_clock::now();
-    if (!mailbox_->collect(tasks)) return;
+    if (!task_queue_->collect(tasks)) return;
     for (Task& task : tasks) task();
     tasks.clear();
     poller_->dispatch();

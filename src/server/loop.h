@@ -22,7 +22,7 @@ class Loop {
   void stop();
 
   // These may be called from any thread.
-  [[nodiscard]] const std::shared_ptr<Mailbox>& mailbox() const { return mailbox_; }
+  [[nodiscard]] const std::shared_ptr<TaskQueue>& task_queue() const { return task_queue_; }
   [[nodiscard]] size_t load() const { return load_.load(std::memory_order_relaxed); }
   // False while the loop may be waiting for the disk. Otherwise adopt() or give_room_back() must follow.
   bool make_room();
@@ -57,7 +57,7 @@ class Loop {
   Counters& counters_;
   const bool may_wait_;
   std::shared_ptr<Poller> poller_ = std::make_shared<Poller>();
-  std::shared_ptr<Mailbox> mailbox_ = std::make_shared<Mailbox>(poller_);
+  std::shared_ptr<TaskQueue> task_queue_ = std::make_shared<TaskQueue>(poller_);
   CommitQueue commits_;
   std::unique_ptr<char[]> read_buffer_ = std::make_unique_for_overwrite<char[]>(kReadBufferBytes);
   std::unordered_map<Connection*, std::shared_ptr<Connection>> connections_;

@@ -1,7 +1,7 @@
 #include "server/reader.h"
 
 #include "page/geometry.h"
-#include "replica/annex.h"
+#include "replica/stored_history.h"
 
 namespace tidemark::server {
 namespace {
@@ -40,9 +40,9 @@ bool Reader::append_value(const Snapshot& snapshot, Bytes key, const BeforeValue
 
 void Reader::read_ahead_of(const Snapshot& snapshot, std::span<const Bytes> keys,
                            const std::function<void(Bytes key)>& visit) const {
-  if (keys.size() > kShortLookups && lane_ != Lane::kLong) throw TooLong();
+  if (keys.size() > kShortLookups && tier_ != ReadTier::kLong) throw TooLong();
   for (size_t index = 0, asked = 1; index < keys.size(); ++index) {
-    for (; lane_ != Lane::kLoop && asked < std::min(keys.size(), index + kKeysAhead); ++asked) {
+    for (; tier_ != ReadTier::kLoop && asked < std::min(keys.size(), index + kKeysAhead); ++asked) {
       snapshot.prefetch(keys[asked]);
     }
     visit(keys[index]);
@@ -95,16 +95,16 @@ Changes Reader::changes(const Snapshot& snapshot, ChangesQuery query) {
 }
 
 Access Reader::access(bool walk) const {
-  if (lane_ == Lane::kLoop) return Access::kOfferIfPrompt;
+  if (tier_ == ReadTier::kLoop) return Access::kOfferIfPrompt;
   return walk ? Access::kOnce : Access::kOffer;
 }
 
 void Reader::count_lookup() {
-  if (++lookups_ > kShortLookups && lane_ != Lane::kLong) throw TooLong();
+  if (++lookups_ > kShortLookups && tier_ != ReadTier::kLong) throw TooLong();
 }
 
 void Reader::make_room(size_t bytes, size_t copies) {
-  if (bytes_ + bytes > short_bytes_ && lane_ != Lane::kLong) throw TooLong();
+  if (bytes_ + bytes > short_bytes_ && tier_ != ReadTier::kLong) throw TooLong();
   if (bytes_ + bytes > kMaxReplyBytes) {
     fail(Code::kInvalid, "the reply would be larger than the limit of {} MiB; ask for fewer keys at once",
          kMaxReplyBytes / kMiB);

@@ -21,14 +21,14 @@ struct ChangesRequest {
 // A blocked client keeps its bounds, so they are refused if longer than any key needs.
 KeyRange changes_range(Bytes start, Bytes end);
 
-enum class Lane : uint8_t { kLoop, kShort, kLong };
+enum class ReadTier : uint8_t { kLoop, kShort, kLong };
 
-// Thrown in every lane but the last, as NotCached is in the first.
+// Thrown in every tier but the last, as NotCached is in the first.
 struct TooLong {};
 
 class Reader {
  public:
-  Reader(Budget& budget, Lane lane) : claim_(budget), lane_(lane) {}
+  Reader(Budget& budget, ReadTier tier) : claim_(budget), tier_(tier) {}
 
   // As Snapshot::append_value.
   bool append_value(const Snapshot& snapshot, Bytes key, const BeforeValue& before, std::string& out);
@@ -57,7 +57,7 @@ class Reader {
   [[nodiscard]] Access access(bool walk) const;
 
   Claim claim_;
-  Lane lane_;
+  ReadTier tier_;
   size_t bytes_ = 0;
   size_t claimed_ = kAllowanceBytes;
   size_t lookups_ = 0;

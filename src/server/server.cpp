@@ -153,8 +153,9 @@ class Server::Impl {
   }
 
   void spread(const PrimaryChange& change) {
-    first_->mailbox()->post([this, change] {
-      for (const auto& loop : loops_) loop->mailbox()->post([&loop = *loop, change] { loop.spread(change); });
+    first_->task_queue()->post([this, change] {
+      for (const auto& loop : loops_)
+        loop->task_queue()->post([&loop = *loop, change] { loop.spread(change); });
     });
   }
 

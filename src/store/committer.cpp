@@ -43,7 +43,8 @@ void list_edits(const Commit& commit, Version version, std::string& erased, std:
   }
 }
 
-// Conditions and ranges reach across lanes. Lanes count no pages, so they get no commit near the limit.
+// Conditions and ranges reach across parts. Parts count no pages, so they get no commit near the
+// limit.
 bool suits_helpers(std::span<const Commit> commits, Helpers helpers, size_t most_pages) {
   size_t edits = 0;
   for (const Commit& commit : commits) {
@@ -91,30 +92,29 @@ std::vector<CommitResult> Committer::commit(std::span<const Commit> commits, uin
   std::vector<CommitResult> results(commits.size());
   std::vector<bool> refused(commits.size());
   const auto lock = tip_.lock();
-  if (!suits_helpers(commits, helpers, most_pages_) || !has_lanes(file_, tip_.snapshot()->root()))
+  if (!suits_helpers(commits, helpers, most_pages_) || !has_parts(file_, tip_.snapshot()->root()))
     helpers = {};
   while (!try_commit(commits, time_ms, results, refused, helpers)) helpers = {};
   return results;
 }
 
-Rehearsal Committer::rehearse(std::span<const Commit> commits, std::span<const Bytes> ahead,
-                              uint64_t time_ms) {
+DryRun Committer::rehearse(std::span<const Commit> commits, std::span<const Bytes> ahead, uint64_t time_ms) {
   std::vector<bool> refused(commits.size());
   const auto lock = tip_.lock();
-  Rehearsal rehearsal{.results = std::vector<CommitResult>(commits.size())};
+  DryRun dry_run{.results = std::vector<CommitResult>(commits.size())};
   // Edits that are left to helpers are never made here, and puts alone have no result that needs them.
   Helpers helpers{.count = 1, .edits_each = 0};
   const auto erases = [](const Commit& commit) { return commit.count(Kind::kErase) != 0; };
   if (!suits_helpers(commits, helpers, most_pages_) || std::ranges::any_of(commits, erases)) helpers = {};
-  while (!try_commit(commits, time_ms, rehearsal.results, refused, helpers, &rehearsal, ahead)) helpers = {};
-  return rehearsal;
+  while (!try_commit(commits, time_ms, dry_run.results, refused, helpers, &dry_run, ahead)) helpers = {};
+  return dry_run;
 }
 
 // A commit that fails half way has altered pages that it shares with the others. It is marked as refused, and
 // the caller starts again without it. Work that helpers could not finish is started again without them.
 bool Committer::try_commit(std::span<const Commit> commits, uint64_t time_ms,
                            std::vector<CommitResult>& results, std::vector<bool>& refused, Helpers helpers,
-                           Rehearsal* rehearsal, std::span<const Bytes> ahead) {
+                           DryRun* dry_run, std::span<const Bytes> ahead) {
   TreeChange change(file_, tip_.next_generation());
   TreeEditor editor(file_, change, tip_.snapshot()->root());
   Label label = tip_.snapshot()->label();
@@ -161,10 +161,10 @@ bool Committer::try_commit(std::span<const Commit> commits, uint64_t time_ms,
     note_commit(commit, label.version, record, new_ids);
     result.version = ++label.version;
   }
-  if (rehearsal != nullptr) {
+  if (dry_run != nullptr) {
     require_forward(tip_.snapshot()->label(), label);
-    if (record.size() != empty_size) rehearsal->record = std::move(record);
-    rehearsal->version = label.version;
+    if (record.size() != empty_size) dry_run->record = std::move(record);
+    dry_run->version = label.version;
     return true;
   }
   if (record.size() == empty_size) return true;

@@ -16,7 +16,7 @@ class Committer {
       : file_(file), tip_(tip), log_(log), ids_(ids), most_pages_(most_pages) {}
 
   std::vector<CommitResult> commit(std::span<const Commit> commits, uint64_t time_ms, Helpers helpers);
-  Rehearsal rehearse(std::span<const Commit> commits, std::span<const Bytes> ahead, uint64_t time_ms);
+  DryRun rehearse(std::span<const Commit> commits, std::span<const Bytes> ahead, uint64_t time_ms);
   void apply_record(Bytes record);
   void forget_ids();
   void adopt_ids(Bytes record, Version complete_since);
@@ -42,7 +42,7 @@ class Committer {
   enum class Record : uint8_t { kOldCommits = 1, kStep = 2, kLabel = 3, kGraft = 4, kCommits = 5, kSkip = 6 };
 
   bool try_commit(std::span<const Commit> commits, uint64_t time_ms, std::vector<CommitResult>& results,
-                  std::vector<bool>& refused, Helpers helpers, Rehearsal* rehearsal = nullptr,
+                  std::vector<bool>& refused, Helpers helpers, DryRun* dry_run = nullptr,
                   std::span<const Bytes> ahead = {});
 
   static bool holds_commits(Bytes record);

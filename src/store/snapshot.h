@@ -17,7 +17,7 @@ struct Label {
   uint64_t commit_time_ms = 0;
   uint64_t restore_id = 0;
   // Opaque to the store, which carries it from commit to commit: the layers above keep history here.
-  std::shared_ptr<const std::string> annex = std::make_shared<const std::string>();
+  std::shared_ptr<const std::string> history = std::make_shared<const std::string>();
 };
 
 enum class Direction : uint8_t { kForward, kBackward };

@@ -172,7 +172,7 @@ std::vector<CommitResult> Store::commit(std::span<const Commit> commits, Helpers
   return impl_->committer.commit(commits, impl_->environment.clock.unix_micros() / 1000, helpers);
 }
 
-Rehearsal Store::rehearse(std::span<const Commit> commits, std::span<const Bytes> ahead) {
+DryRun Store::rehearse(std::span<const Commit> commits, std::span<const Bytes> ahead) {
   return impl_->committer.rehearse(commits, ahead, impl_->environment.clock.unix_micros() / 1000);
 }
 

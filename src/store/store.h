@@ -109,7 +109,7 @@ struct VerifyReport {
 };
 
 // What commits would do to the tip.
-struct Rehearsal {
+struct DryRun {
   std::vector<CommitResult> results;
   std::string record;  // empty if they change nothing
   Version version = 0;
@@ -151,7 +151,7 @@ class Store {
   // happened.
   std::vector<CommitResult> commit(std::span<const Commit> commits, Helpers helpers = {});
   // As commit() would after the rehearsed records `ahead`, but changes nothing.
-  Rehearsal rehearse(std::span<const Commit> commits, std::span<const Bytes> ahead);
+  DryRun rehearse(std::span<const Commit> commits, std::span<const Bytes> ahead);
   // Makes the commits that any store rehearsed on this same tip. Does nothing if the tip is past them.
   void apply_record(Bytes record);
   // The two halves of sync(), for a caller that has made its records durable elsewhere.

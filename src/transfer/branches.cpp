@@ -1,6 +1,6 @@
 #include "transfer/branches.h"
 
-#include "transfer/scout.h"
+#include "transfer/bounds_walker.h"
 
 namespace tidemark {
 namespace {
@@ -34,35 +34,35 @@ std::vector<Extent> measure(const ChunkParts& chunk, Geometry geometry) {
 
 }  // namespace
 
-std::vector<Bough> find_boughs(const ChunkParts& chunk, const RebuildState& state, Holdings& holdings,
-                               Geometry geometry, size_t count) {
+std::vector<BranchList> find_branch_lists(const ChunkParts& chunk, const RebuildState& state,
+                                          HeldPages& held_pages, Geometry geometry, size_t count) {
   const size_t most_pages = chunk.header.pages / count + 1;
-  std::vector<Bough> boughs;
-  size_t pages = most_pages;  // in the last bough
+  std::vector<BranchList> branch_lists;
+  size_t pages = most_pages;  // in the last branch list
   try {
     const std::vector<Extent> extents = measure(chunk, geometry);
-    Scout scout(state, holdings, 0);
+    BoundsWalker walker(state, held_pages, 0);
     size_t openings = 0;
     for (InstructionReader reader(chunk); !reader.done() && openings < extents.size();) {
       const Instruction instruction = reader.next();
-      scout.follow(instruction);
+      walker.follow(instruction);
       if (!opens_page(instruction.op)) continue;
       const Extent extent = extents[openings++];
-      if (extent.instructions == 0 || (extent.pages > most_pages && scout.level() > 0)) continue;
+      if (extent.instructions == 0 || (extent.pages > most_pages && walker.level() > 0)) continue;
 
       const InstructionReader inside = reader.first(extent.instructions);
       for (size_t i = 0; i < extent.instructions; ++i) openings += opens_page(reader.next().op) ? 1 : 0;
       if (pages + extent.pages > most_pages) {
-        boughs.emplace_back();
+        branch_lists.emplace_back();
         pages = 0;
       }
       pages += extent.pages;
-      boughs.back().push_back({{scout.level(), {scout.cursor(), scout.high()}}, inside, reader});
-      scout.follow({Op::kClose});
+      branch_lists.back().push_back({{walker.level(), {walker.cursor(), walker.high()}}, inside, reader});
+      walker.follow({Op::kClose});
     }
   } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the rebuild meets the same fault, and reports it
   }
-  return boughs;
+  return branch_lists;
 }
 
 }  // namespace tidemark

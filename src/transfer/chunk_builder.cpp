@@ -2,13 +2,13 @@
 
 #include <ranges>
 
-#include "transfer/scout.h"
+#include "transfer/bounds_walker.h"
 
 namespace tidemark {
 namespace {
 
 // Several for each thread, since their costs differ.
-constexpr size_t kBoughsEach = 4;
+constexpr size_t kListsEach = 4;
 
 void require(bool condition, Bytes problem) {
   if (!condition) fail(Code::kCorrupt, "a body {}", problem);
@@ -34,7 +34,7 @@ ChunkBuilder::ChunkBuilder(Draft& draft, Job& job, RebuildState& state)
       geometry_(draft_.pages().geometry()),
       state_(state),
       chunk_(job.chunk),
-      holdings_(draft_, job.base, job.remnants),
+      held_pages_(draft_, job.base, job.partial_trees),
       amender_(draft, state),
       pages_(job.pages) {}
 
@@ -43,15 +43,18 @@ void ChunkBuilder::run(Draft& draft, const Ref& base, RebuildState& state, const
   if (state.done || chunk.header.index != state.chunks) {
     fail(Code::kCorrupt, "chunk {} of a body arrived after {} chunks", chunk.header.index, state.chunks);
   }
-  Job job{chunk, base, std::span(state.remnants).first(chunk.header.exact_base ? 0 : state.remnants.size())};
+  Job job{chunk, base,
+          std::span(state.partial_trees).first(chunk.header.exact_base ? 0 : state.partial_trees.size())};
   ChunkBuilder trunk(draft, job, state);
-  std::vector<Bough> boughs;
+  std::vector<BranchList> branch_lists;
   if (threads.count > 0) {
-    read_ahead(InstructionReader(chunk), state, trunk.holdings_, 1);
-    boughs = find_boughs(chunk, state, trunk.holdings_, trunk.geometry_, kBoughsEach * (threads.count + 1));
-    threads.share(boughs.size(), [&](size_t index) {
+    read_ahead(InstructionReader(chunk), state, trunk.held_pages_, 1);
+    branch_lists =
+        find_branch_lists(chunk, state, trunk.held_pages_, trunk.geometry_, kListsEach * (threads.count + 1));
+    threads.share(branch_lists.size(), [&](size_t index) {
       RebuildState own;
-      draft.build_part([&](Draft& part) { ChunkBuilder(part, job, own).build_bough(boughs[index]); });
+      draft.build_part(
+          [&](Draft& part) { ChunkBuilder(part, job, own).build_branch_list(branch_lists[index]); });
     });
   } else if (chunk.header.exact_base) {
     // A live step's pages are most often in memory, and then reading ahead costs as much as building them.
@@ -59,24 +62,24 @@ void ChunkBuilder::run(Draft& draft, const Ref& base, RebuildState& state, const
   } else {
     trunk.read_all_ahead(InstructionReader(chunk));
   }
-  trunk.build_trunk(boughs);
+  trunk.build_trunk(branch_lists);
 }
 
 void ChunkBuilder::read_all_ahead(const InstructionReader& reader) {
   amender_.spill();
   amender_.set_prompt(false);
-  read_ahead(reader, state_, holdings_, 1);
-  read_ahead(reader, state_, holdings_, 0);
+  read_ahead(reader, state_, held_pages_, 1);
+  read_ahead(reader, state_, held_pages_, 0);
 }
 
-void ChunkBuilder::build_bough(Bough& bough) {
+void ChunkBuilder::build_branch_list(BranchList& branch_list) {
   may_amend_ = false;
-  for (const Branch& branch : bough) {
+  for (const Branch& branch : branch_list) {
     begin_branch(branch);
-    read_ahead(branch.inside, state_, holdings_, 0);
+    read_ahead(branch.inside, state_, held_pages_, 0);
   }
   may_amend_ = true;
-  for (Branch& branch : bough) {
+  for (Branch& branch : branch_list) {
     begin_branch(branch);
     for (InstructionReader reader = branch.inside; !reader.done();) execute(reader);
     branch.subtree.ref = state_.open.front().cells.at(0).ref;
@@ -92,10 +95,10 @@ void ChunkBuilder::begin_branch(const Branch& branch) {
   open({Op::kOpenLast}, branch.inside);
 }
 
-void ChunkBuilder::build_trunk(std::span<const Bough> boughs) {
-  may_amend_ = boughs.empty();
+void ChunkBuilder::build_trunk(std::span<const BranchList> branch_lists) {
+  may_amend_ = branch_lists.empty();
   InstructionReader reader(chunk_);
-  for (const Branch& branch : boughs | std::views::join) {
+  for (const Branch& branch : branch_lists | std::views::join) {
     while (reader.left() > branch.inside.left() + branch.after.left()) execute(reader);
     require(top().level == branch.subtree.level && top().range == branch.subtree.range,
             "has bounds out of order");
@@ -166,14 +169,14 @@ void ChunkBuilder::open(const Instruction& instruction, const InstructionReader&
   const bool amends = may_amend_ && rest.page_uses_held();
   if (amends && amender_.active() && amender_.open(instruction)) return;
   const OpenPage& parent = open_parent();
-  std::string high = holdings_.high_bound(instruction, parent.level - 1, state_.cursor, parent.range.high);
+  std::string high = held_pages_.high_bound(instruction, parent.level - 1, state_.cursor, parent.range.high);
   require(ends_within(high, parent.range), "has a page that ends after its parent");
   OpenPage page{parent.level - 1, {state_.cursor, std::move(high)}};
   if (!spare_cells_.empty()) {
     page.cells = std::move(spare_cells_.back());
     spare_cells_.pop_back();
   }
-  const Subtree* held = amends ? holdings_.same_range(page.level, page.range) : nullptr;
+  const Subtree* held = amends ? held_pages_.same_range(page.level, page.range) : nullptr;
   state_.open.push_back(std::move(page));
   if (held != nullptr) amender_.begin(*held);
 }
@@ -192,7 +195,7 @@ void ChunkBuilder::close(std::optional<Version> birth) {
     require(filled(page), "leaves part of a page's range out");
     page.cells.front().key = {};
   }
-  const auto twin = holdings_.twin_page(page.level, page.range, *birth);
+  const auto twin = held_pages_.twin_page(page.level, page.range, *birth);
   attach(draft_.add_page(page.level, page.cells, *birth, pointer_to(twin)));
 }
 
@@ -209,12 +212,12 @@ void ChunkBuilder::attach(const Ref& ref) {
 void ChunkBuilder::copy(std::optional<uint64_t> given) {
   if (amender_.active() && amender_.copy(given)) return;
   OpenPage& page = top();
-  const uint64_t count = given ? *given : holdings_.entries_left(page.level, state_.cursor);
+  const uint64_t count = given ? *given : held_pages_.entries_left(page.level, state_.cursor);
   require(count > 0 && count <= geometry_.page_size, "copies an impossible number of entries");
   if (page.level == 0) {
-    holdings_.copy_cells(count, state_.cursor, page);
+    held_pages_.copy_cells(count, state_.cursor, page);
   } else {
-    holdings_.copy_pages(open_parent().level - 1, count, state_.cursor, &page);
+    held_pages_.copy_pages(open_parent().level - 1, count, state_.cursor, &page);
   }
   require(ends_within(state_.cursor, page.range), "copies entries from beyond a page's range");
 }
@@ -234,7 +237,7 @@ void ChunkBuilder::change_held_cell(Op op, const Record& record) {
   std::optional<Cell> held = amender_.in_leaf() ? amender_.next_cell(key) : std::nullopt;
   if (!held) {
     OpenPage& leaf = open_leaf();
-    held = holdings_.next_cell(std::max<Bytes>(key, state_.cursor), leaf);
+    held = held_pages_.next_cell(std::max<Bytes>(key, state_.cursor), leaf);
   }
   if (op == Op::kRestamp) {
     require(record.stamp <= chunk_.header.target, "has an impossible stamp");
@@ -277,7 +280,7 @@ void ChunkBuilder::add_cell(Bytes key, Bytes value, Version stamp) {
     count_pages(pages_of_value(value.size(), geometry_));
     const Version birth = cell.written != 0 ? std::exchange(cell.written, 0) : stamp;
     cell.large_size = static_cast<uint32_t>(value.size());
-    cell.ref = draft_.add_value(value, birth, pointer_to(holdings_.twin_value(key, birth)));
+    cell.ref = draft_.add_value(value, birth, pointer_to(held_pages_.twin_value(key, birth)));
   }
   leaf.cells.push_back(cell);
   move_past(state_.cursor, cell.key);

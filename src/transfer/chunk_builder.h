@@ -21,14 +21,14 @@ class ChunkBuilder {
   struct Job {
     const ChunkParts& chunk;
     const Ref& base;
-    std::span<const Remnant> remnants;
+    std::span<const PartialTree> partial_trees;
     std::atomic<uint64_t> pages = 0;
   };
 
   ChunkBuilder(Draft& draft, Job& job, RebuildState& state);
-  void build_bough(Bough& bough);
+  void build_branch_list(BranchList& branch_list);
   void begin_branch(const Branch& branch);
-  void build_trunk(std::span<const Bough> boughs);
+  void build_trunk(std::span<const BranchList> branch_lists);
   void read_all_ahead(const InstructionReader& reader);
   // Carries out the next instruction.
   void execute(InstructionReader& reader);
@@ -61,7 +61,7 @@ class ChunkBuilder {
   Geometry geometry_;
   RebuildState& state_;
   const ChunkParts& chunk_;
-  Holdings holdings_;
+  HeldPages held_pages_;
   Amender amender_;
   bool may_amend_ = true;
   FieldPatcher field_patcher_;

@@ -14,14 +14,14 @@ inline bool is_held(Version version, Version floor) { return floor != 0 && versi
 
 class Floors {
  public:
-  explicit Floors(Version everywhere = 0) : steps_{{"", everywhere}} {}
+  explicit Floors(Version everywhere = 0) : spans_{{"", everywhere}} {}
 
   // The bounds must be those of pages that the receiver holds, such as a Damage's.
   void set(const KeyRange& range, Version floor);
 
   [[nodiscard]] Version at(Bytes key) const;
   [[nodiscard]] Version lowest(Bytes low = {}, Bytes high = {}) const;
-  [[nodiscard]] bool uniform() const { return steps_.size() == 1; }
+  [[nodiscard]] bool uniform() const { return spans_.size() == 1; }
   [[nodiscard]] std::vector<KeyRange> ranges_at(Version floor) const;
 
   void encode(std::string& out) const;
@@ -31,14 +31,14 @@ class Floors {
   bool operator==(const Floors&) const = default;
 
  private:
-  struct Step {
+  struct Span {
     std::string from;
     Version floor = 0;
-    bool operator==(const Step&) const = default;
+    bool operator==(const Span&) const = default;
   };
-  [[nodiscard]] size_t step_at(Bytes key) const;
+  [[nodiscard]] size_t span_at(Bytes key) const;
 
-  std::vector<Step> steps_;  // ascending from the empty key; neighbours differ in floor
+  std::vector<Span> spans_;  // ascending from the empty key; neighbours differ in floor
 };
 
 }  // namespace tidemark

@@ -63,7 +63,7 @@ const Subtree* HeldTree::find(unsigned level, Bytes key) {
   }
   for (; at > level; --at) {
     const Page& parent = *page(at);
-    Step& child = path_[at - 1];
+    PathEntry& child = path_[at - 1];
     enter_child(path_[at].subtree, parent, parent.child_for(key), child.subtree);
     child.page = {};
     bottom_ = at - 1;
@@ -96,13 +96,13 @@ std::optional<Cell> HeldTree::cell(Bytes key) {
 }
 
 const PageHandle& HeldTree::page(unsigned level) {
-  Step& step = path_[level];
-  if (!step.page) {
+  PathEntry& entry = path_[level];
+  if (!entry.page) {
     // Interior pages are few, and are needed once for reading ahead and again for copying.
     const Access access = level == 0 ? Access::kOnce : Access::kKeep;
-    step.page = load_on_path(pages_, step.subtree.ref, access, step.subtree.range.low);
+    entry.page = load_on_path(pages_, entry.subtree.ref, access, entry.subtree.range.low);
   }
-  return step.page;
+  return entry.page;
 }
 
 }  // namespace tidemark

@@ -55,7 +55,7 @@ class HeldTree {
   [[nodiscard]] const PageSource& pages() const { return pages_; }
 
  private:
-  struct Step {
+  struct PathEntry {
     Subtree subtree;
     PageHandle page;
   };
@@ -65,8 +65,8 @@ class HeldTree {
 
   const PageSource& pages_;
   std::vector<Subtree> subtrees_;
-  std::vector<Step> path_;  // by level, up to the root of the subtree in use
-  unsigned bottom_ = 0;     // the lowest level that is on the path
+  std::vector<PathEntry> path_;  // by level, up to the root of the subtree in use
+  unsigned bottom_ = 0;          // the lowest level that is on the path
 };
 
 }  // namespace tidemark

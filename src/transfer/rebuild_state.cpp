@@ -55,11 +55,11 @@ std::string RebuildState::save() const {
     put_varint(out, page.cells.size());
     for (const Cell& cell : page.cells) put_cell(out, cell);
   }
-  put_varint(out, remnants.size());
-  for (const Remnant& remnant : remnants) {
-    put_varint(out, remnant.target);
-    put_varint(out, remnant.subtrees.size());
-    for (const Subtree& subtree : remnant.subtrees) {
+  put_varint(out, partial_trees.size());
+  for (const PartialTree& partial_tree : partial_trees) {
+    put_varint(out, partial_tree.target);
+    put_varint(out, partial_tree.subtrees.size());
+    for (const Subtree& subtree : partial_tree.subtrees) {
       put_span(out, subtree.level, subtree.range);
       put_fixed(out, subtree.ref);
     }
@@ -83,14 +83,14 @@ RebuildState RebuildState::load(Bytes saved) {
     read_span(reader, page.level, page.range);
     for (uint64_t cells = reader.varint(); cells > 0; --cells) page.cells.push_back(read_cell(reader));
   }
-  for (uint64_t remnants = reader.varint(); remnants > 0; --remnants) {
-    Remnant& remnant = state.remnants.emplace_back(reader.varint());
+  for (uint64_t partial_trees = reader.varint(); partial_trees > 0; --partial_trees) {
+    PartialTree& partial_tree = state.partial_trees.emplace_back(reader.varint());
     for (uint64_t subtrees = reader.varint(); subtrees > 0; --subtrees) {
-      Subtree& subtree = remnant.subtrees.emplace_back();
+      Subtree& subtree = partial_tree.subtrees.emplace_back();
       read_span(reader, subtree.level, subtree.range);
       subtree.ref = reader.fixed<Ref>();
     }
-    if (remnant.subtrees.empty()) fail(Code::kCorrupt, "a saved transfer is malformed");
+    if (partial_tree.subtrees.empty()) fail(Code::kCorrupt, "a saved transfer is malformed");
   }
   return state;
 }
@@ -100,8 +100,9 @@ bool RebuildState::can_be_resumed() const {
   return (!done || (!open.empty() && !open.front().cells.empty())) &&
          std::ranges::all_of(open,
                              [&](const OpenPage& page) { return std::ranges::all_of(page.cells, stored); }) &&
-         std::ranges::all_of(remnants,
-                             [&](const Remnant& each) { return std::ranges::all_of(each.subtrees, stored); });
+         std::ranges::all_of(partial_trees, [&](const PartialTree& each) {
+           return std::ranges::all_of(each.subtrees, stored);
+         });
 }
 
 void RebuildState::for_each_root(const std::function<void(Ref&)>& visit) {
@@ -110,8 +111,8 @@ void RebuildState::for_each_root(const std::function<void(Ref&)>& visit) {
       if (page.level > 0 || cell.large()) visit(cell.ref);
     }
   }
-  for (Remnant& remnant : remnants) {
-    for (Subtree& subtree : remnant.subtrees) visit(subtree.ref);
+  for (PartialTree& partial_tree : partial_trees) {
+    for (Subtree& subtree : partial_tree.subtrees) visit(subtree.ref);
   }
 }
 
@@ -119,29 +120,29 @@ const std::string& RebuildState::finished_until() const {
   return !open.empty() && open.back().level == 0 ? open.back().range.low : cursor;
 }
 
-bool RebuildState::has_passed(const Remnant& remnant) const {
-  return done || remnant.subtrees.back().range.ends_by(finished_until());
+bool RebuildState::has_passed(const PartialTree& partial_tree) const {
+  return done || partial_tree.subtrees.back().range.ends_by(finished_until());
 }
 
 void RebuildState::abandon(Version target) {
-  Remnant remnant{target};
+  PartialTree partial_tree{target};
   for (size_t depth = 0; depth < open.size() && open[depth].level > 0; ++depth) {
     const OpenPage& page = open[depth];
     const std::string& end = depth + 1 < open.size() ? open[depth + 1].range.low : cursor;
     for (size_t i = 0; i < page.cells.size(); ++i) {
       KeyRange range{i == 0 ? page.range.low : page.cells[i].key.str(),
                      i + 1 < page.cells.size() ? page.cells[i + 1].key.str() : end};
-      remnant.subtrees.push_back({page.level - 1, std::move(range), page.cells[i].ref});
+      partial_tree.subtrees.push_back({page.level - 1, std::move(range), page.cells[i].ref});
     }
   }
-  if (!remnant.subtrees.empty()) {
-    const std::string& end = remnant.end();
-    std::erase_if(remnants, [&](const Remnant& older) {
+  if (!partial_tree.subtrees.empty()) {
+    const std::string& end = partial_tree.end();
+    std::erase_if(partial_trees, [&](const PartialTree& older) {
       return end.empty() || (!older.end().empty() && older.end() <= end);
     });
-    remnants.insert(remnants.begin(), std::move(remnant));
+    partial_trees.insert(partial_trees.begin(), std::move(partial_tree));
   }
-  *this = {.remnants = std::move(remnants)};
+  *this = {.partial_trees = std::move(partial_trees)};
 }
 
 }  // namespace tidemark

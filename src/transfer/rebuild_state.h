@@ -4,7 +4,7 @@
 #include <forward_list>
 #include <vector>
 
-#include "transfer/remnant.h"
+#include "transfer/partial_tree.h"
 
 namespace tidemark {
 
@@ -30,7 +30,7 @@ struct RebuildState {
   std::string cursor;
   // From the top down. The first stands above the root, and takes it as its only entry.
   std::vector<OpenPage> open;
-  std::vector<Remnant> remnants;  // newest first; each reaches further than the one before
+  std::vector<PartialTree> partial_trees;  // newest first; each reaches further than the one before
 
   [[nodiscard]] std::string save() const;
   // The result views `saved`. Throws Error(kCorrupt), or Error(kInvalid) for an unknown format.
@@ -42,9 +42,9 @@ struct RebuildState {
   void for_each_root(const std::function<void(Ref&)>& visit);
   // The finished pages cover the keys below this, unless it is done.
   [[nodiscard]] const std::string& finished_until() const;
-  [[nodiscard]] bool has_passed(const Remnant& remnant) const;
+  [[nodiscard]] bool has_passed(const PartialTree& partial_tree) const;
 
-  // Turns the finished pages into a remnant.
+  // Turns the finished pages into a partial tree.
   void abandon(Version target);
 };
 

@@ -18,8 +18,8 @@ class Rebuilder::Impl {
   void keep(const RebuildState& state) {
     chunks = state.chunks;
     root = state.done ? std::optional(state.open.at(0).cells.at(0).ref) : std::nullopt;
-    bodies_ahead =
-        std::ranges::count_if(state.remnants, [&](const Remnant& each) { return !state.has_passed(each); });
+    bodies_ahead = std::ranges::count_if(state.partial_trees,
+                                         [&](const PartialTree& each) { return !state.has_passed(each); });
     saved = state.save();
   }
 
@@ -62,11 +62,11 @@ void Rebuilder::abandon_body(Version target) {
 }
 
 Floors Rebuilder::floors(Floors base) const {
-  // A remnant may point to damaged pages of the base without having read them.
+  // A partial tree may point to damaged pages of the base without having read them.
   const auto damaged = base.uniform() ? std::vector<KeyRange>{} : base.ranges_at(0);
   const RebuildState state = RebuildState::load(impl_->saved);
-  for (const Remnant& remnant : state.remnants | std::views::reverse)
-    base.set({"", remnant.end()}, remnant.target);
+  for (const PartialTree& partial_tree : state.partial_trees | std::views::reverse)
+    base.set({"", partial_tree.end()}, partial_tree.target);
   for (const KeyRange& range : damaged) base.set(range, 0);
   return base;
 }
@@ -86,11 +86,11 @@ void Rebuilder::move_roots(std::span<const Ref> roots) {
 
 void Rebuilder::drop_passed() {
   RebuildState state = RebuildState::load(impl_->saved);
-  std::erase_if(state.remnants, [&](const Remnant& each) { return state.has_passed(each); });
+  std::erase_if(state.partial_trees, [&](const PartialTree& each) { return state.has_passed(each); });
   Bytes covered = state.finished_until();
-  for (Remnant& remnant : state.remnants) {
-    remnant.drop_before(impl_->draft.pages(), covered);
-    covered = remnant.end();
+  for (PartialTree& partial_tree : state.partial_trees) {
+    partial_tree.drop_before(impl_->draft.pages(), covered);
+    covered = partial_tree.end();
   }
   impl_->keep(state);
 }
@@ -98,9 +98,9 @@ void Rebuilder::drop_passed() {
 void Rebuilder::drop_last(uint64_t pages, Version base) {
   drop_passed();
   RebuildState state = RebuildState::load(impl_->saved);
-  for (auto& remnants = state.remnants; pages > 0 && !remnants.empty();) {
-    pages -= std::min(pages, remnants.back().drop_last(impl_->draft.pages(), pages, base));
-    if (remnants.back().subtrees.empty()) remnants.pop_back();
+  for (auto& partial_trees = state.partial_trees; pages > 0 && !partial_trees.empty();) {
+    pages -= std::min(pages, partial_trees.back().drop_last(impl_->draft.pages(), pages, base));
+    if (partial_trees.back().subtrees.empty()) partial_trees.pop_back();
   }
   impl_->keep(state);
 }

@@ -63,7 +63,7 @@ class Dispatch final : public Workload {
 
  private:
   // What an order's indexes are sorted by. It follows from the revision, so the old entries can be found.
-  struct Standing {
+  struct SortFields {
     std::string_view stage;
     uint64_t due;
     uint64_t yard;
@@ -75,14 +75,14 @@ class Dispatch final : public Workload {
     return facts_of(parameters_.seed, id, 0).below(50'000);
   }
 
-  [[nodiscard]] Standing standing(uint64_t id) const {
+  [[nodiscard]] SortFields sort_fields(uint64_t id) const {
     SplitMix facts{facts_of(parameters_.seed, id, 1).next() ^ revisions_[id]};
     return {kStages[(id + revisions_[id]) % kStages.size()], 29'800'000 + facts.below(43'200),
             facts.below(200), facts.below(10'000)};
   }
 
   [[nodiscard]] std::array<std::string, 3> index_keys(uint64_t id) const {
-    const Standing now = standing(id);
+    const SortFields now = sort_fields(id);
     return {fmt::format(FMT_COMPILE("by-stage/{}/{:010}"), now.stage, id),
             fmt::format(FMT_COMPILE("by-customer/{:05}/{}/{:010}"), customer(id), now.due, id),
             fmt::format(FMT_COMPILE("by-yard/{:03}/{:04}/{:010}"), now.yard, now.slot, id)};
@@ -99,7 +99,7 @@ class Dispatch final : public Workload {
     SplitMix facts = facts_of(parameters_.seed, id, 2);
     const uint64_t reference = facts.next();
     const uint64_t sizes = facts.next();
-    const Standing now = standing(id);
+    const SortFields now = sort_fields(id);
     SplitMix document{facts_of(parameters_.seed, id, 3).next() ^ revisions_[id]};
     const std::array digest{document.next(), document.next(), document.next(), document.next()};
     batch.put(

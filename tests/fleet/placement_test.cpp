@@ -75,8 +75,8 @@ TEST_F(Shape, RelaysThatAreFullLateOrMayBeDeadComeLast) {
   source.capacity = 4;
   add(1, 0).load = 2;
   add(2, 0).unsure = true;
-  add(3, 0).footing = Footing::kCatchingUp;
-  add(4, 0).footing = Footing::kCutOff;
+  add(3, 0).follow_state = FollowState::kCatchingUp;
+  add(4, 0).follow_state = FollowState::kCutOff;
   add(5, 2);
   EXPECT_THAT(sent_to({.id = 9}), ElementsAre(3, 2, 5));
   EXPECT_THAT(sent_to({.id = 9, .patient = true}), ElementsAre(2, 5));
@@ -87,10 +87,10 @@ TEST_F(Shape, RelaysThatAreFullLateOrMayBeDeadComeLast) {
 TEST_F(Shape, ARelayThatLoadsThreeFollowersSendsEmptyOnesToThem) {
   source.capacity = 8;
   depth = 1;
-  add(1, 0).footing = Footing::kCatchingUp;
-  add(2, 0).footing = Footing::kCatchingUp;
+  add(1, 0).follow_state = FollowState::kCatchingUp;
+  add(2, 0).follow_state = FollowState::kCatchingUp;
   EXPECT_THAT(sent_to({.id = 9, .empty = true}), ElementsAre(0));
-  add(3, 0, 0).footing = Footing::kCatchingUp;
+  add(3, 0, 0).follow_state = FollowState::kCatchingUp;
   EXPECT_THAT(sent_to({.id = 9, .empty = true}), ElementsAre(1, 2));
   EXPECT_THAT(sent_to({.id = 9}), ElementsAre(0));
   EXPECT_THAT(sent_to({.id = 9, .empty = true, .resumes_at = 0}), ElementsAre(0));
@@ -118,11 +118,11 @@ TEST_F(Shape, ReportsThatFormNoTreeAreLeftOut) {
 }
 
 TEST_F(Shape, ASourceThatIsNotInStepTakesOnlyThoseThatItCanHelp) {
-  source.footing = Footing::kCatchingUp;
+  source.follow_state = FollowState::kCatchingUp;
   EXPECT_THAT(sent_to({.id = 9, .approach = Approach::kRedirected}), ElementsAre(0));
   EXPECT_THAT(sent_to({.id = 9, .approach = Approach::kRemembered}), IsEmpty());
   EXPECT_THAT(sent_to({.id = 9, .patient = true}), IsEmpty());
-  source.footing = Footing::kCutOff;
+  source.follow_state = FollowState::kCutOff;
   EXPECT_THAT(sent_to({.id = 9}), ElementsAre(0));
   EXPECT_THAT(sent_to({.id = 9, .gains_nothing_now = true}), IsEmpty());
   EXPECT_THAT(sent_to({.id = 9, .approach = Approach::kRedirected}), IsEmpty());
@@ -191,9 +191,9 @@ TEST_F(Shape, NobodyIsLiftedToARelayThatIsItselfOnlyOnItsWay) {
 
 TEST_F(Shape, NoBranchIsLiftedDuringATransferOrAgainstItsWill) {
   chain(3);
-  node(3).footing = Footing::kCatchingUp;
+  node(3).follow_state = FollowState::kCatchingUp;
   EXPECT_EQ(settle(), 0);
-  node(3).footing = Footing::kInStep;
+  node(3).follow_state = FollowState::kInStep;
   node(2).movable = node(3).movable = false;
   EXPECT_EQ(settle(), 0);
 }

@@ -30,7 +30,7 @@ TEST_F(Judging, ASilentSourceIsReplacedAndAtLastDropped) {
 
 TEST_F(Judging, ALateRelayIsLeftOnlyIfThatCanHelp) {
   EXPECT_EQ(course(), Course::kStay);
-  facts.footing = Footing::kCatchingUp;
+  facts.follow_state = FollowState::kCatchingUp;
   EXPECT_EQ(course(), Course::kLookForBetter);
   const SourceFacts starved = facts;
   for (const auto& change : std::initializer_list<std::function<void()>>{
@@ -43,7 +43,7 @@ TEST_F(Judging, ALateRelayIsLeftOnlyIfThatCanHelp) {
 }
 
 TEST_F(Judging, TheHighestOfALateBranchGoesFirstAndEachFutileMoveDoublesTheWait) {
-  facts.footing = Footing::kCatchingUp;
+  facts.follow_state = FollowState::kCatchingUp;
   const Duration highest = patience();
   facts.futile_moves = 2;
   EXPECT_EQ(patience(), 4 * highest);
@@ -53,7 +53,7 @@ TEST_F(Judging, TheHighestOfALateBranchGoesFirstAndEachFutileMoveDoublesTheWait)
 }
 
 TEST_F(Judging, ARelayThatIsCutOffIsLeftAsSoonHoweverOftenThatHappens) {
-  facts.footing = Footing::kCutOff;
+  facts.follow_state = FollowState::kCutOff;
   facts.futile_moves = 100;
   EXPECT_EQ(course(), Course::kLookForAny);
   EXPECT_EQ(patience(), kTuning.silence_limit);

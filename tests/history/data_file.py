@@ -23,8 +23,8 @@ def needed_bytes(directory: Path) -> dict[int, int]:
     header = io.BytesIO((directory / "header.0").read_bytes())
     assert header.read(12) == b"TIDEHEAD\x02\0\0\0"
     header.seek(4 + 8 + 4 + 4 + 24, os.SEEK_CUR)
-    annex = _varint(header)
-    header.seek(annex + 48 + 8 + 16 + 8 + 1, os.SEEK_CUR)
+    history = _varint(header)
+    header.seek(history + 48 + 8 + 16 + 8 + 1, os.SEEK_CUR)
     _varint(header)
     needed = {}
     for segment in range(_varint(header)):

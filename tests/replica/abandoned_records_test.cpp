@@ -82,7 +82,7 @@ TEST_F(Restore, WheneverThePowerFailsAFollowerHasTheAbandonedVersionOrItsRecords
     ship_b.lose_power();
     ship_b.disk.set_fault_hook({});
     start_follower(ship_b);
-    if (ship_b.follower->standing().held.version != lost) {
+    if (ship_b.follower->progress().held.version != lost) {
       ASSERT_EQ(std::ranges::count(saved_by(ship_b), '\n'), 300) << operations;
     }
     ship_b.kill();

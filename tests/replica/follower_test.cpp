@@ -261,7 +261,7 @@ TEST_F(FollowerTest, ServesItsBaseOnAFullDiskAndGoesOnByItself) {
 }
 
 TEST_F(FollowerTest, HasItsIdThoughItCannotWriteTheWitnessAtItsStart) {
-  const uint64_t id = ship_a.follower->standing().follower_id;
+  const uint64_t id = ship_a.follower->progress().follower_id;
   ship_a.stop();
   ship_a.disk.set_fault_hook([](const DiskOperation& operation) {
     const bool slot = operation.kind == DiskOperation::Kind::kWrite && operation.size == 512 &&
@@ -270,7 +270,7 @@ TEST_F(FollowerTest, HasItsIdThoughItCannotWriteTheWitnessAtItsStart) {
   });
   start_follower(ship_a);
   EXPECT_EQ(ship_a.node().health().condition, Condition::kNoSpace);
-  EXPECT_EQ(ship_a.follower->standing().follower_id, id);
+  EXPECT_EQ(ship_a.follower->progress().follower_id, id);
 }
 
 TEST_F(FollowerTest, ReportsTheRoomThatTheWholeBodyNeeds) {

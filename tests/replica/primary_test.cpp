@@ -126,7 +126,7 @@ TEST_F(PrimaryTest, HoldsAcknowledgementsUntilEnoughFollowersHaveTheCommit) {
   ship(head, ship_a);
   vouch(head, ship_a);
   vouch(head, ship_a);
-  Standing elsewhere = ship_a.follower->standing();
+  FollowerProgress elsewhere = ship_a.follower->progress();
   ++elsewhere.follower_id;
   ++elsewhere.held.epoch;
   head.primary->hear("c", elsewhere);
@@ -166,11 +166,11 @@ TEST_F(PrimaryTest, CountsAFollowerThatLostItsWitnessOnceAndLiveNamesakesTwice) 
     vouch(head, ship_a);
   };
   commit_and_ship();
-  const Standing before = ship_a.follower->standing();
+  const FollowerProgress before = ship_a.follower->progress();
   ship_a.kill();
   ship_a.disk.remove_tree("/m/state");
   start_follower(ship_a);
-  head.primary->hear("a", ship_a.follower->standing());
+  head.primary->hear("a", ship_a.follower->progress());
   vouch(head, ship_a);
   head.primary->hear("a", before);
   commit_and_ship();

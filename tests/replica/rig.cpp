@@ -116,7 +116,7 @@ void Rig::vouch(Machine& primary, Machine& follower) {
     follower.follower->take_voucher(primary.primary->vouch(*challenge).value());
     want(follower);
   }
-  primary.primary->hear(follower.name, follower.follower->standing());
+  primary.primary->hear(follower.name, follower.follower->progress());
 }
 
 std::string Rig::drain(std::expected<std::unique_ptr<Download>, Error> download) {

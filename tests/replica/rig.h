@@ -64,7 +64,7 @@ class Rig : public testing::Test {
   // The first outcome other than kTaken, of chunks `first` up to `end`.
   Verdict send(Machine& to, const Body& body, size_t first = 0, size_t end = SIZE_MAX);
   Verdict ship(Machine& from, Machine& to) { return send(to, body_for(want(to), from)); }
-  // The follower's challenge, if it has one, and then its standing.
+  // The follower's challenge, if it has one, and then its progress.
   void vouch(Machine& primary, Machine& follower);
 
   std::string drain(std::expected<std::unique_ptr<Download>, Error> download);

@@ -14,9 +14,9 @@ Position at(Version version, uint64_t epoch = kEpoch) {
   return {{.point = {epoch, version}}, std::make_shared<const Lineage>(Lineage().with({epoch, 0, 1}))};
 }
 
-Testimony of_follower(Doubt doubt = Doubt::kNone) { return {.shown = kShown, .doubt = doubt}; }
+WitnessRecord of_follower(Doubt doubt = Doubt::kNone) { return {.shown = kShown, .doubt = doubt}; }
 
-Testimony of_primary(Doubt doubt = Doubt::kNone, Version fenced_by = 0) {
+WitnessRecord of_primary(Doubt doubt = Doubt::kNone, Version fenced_by = 0) {
   return {.shown = kShown, .primary = true, .doubt = doubt, .fenced_by = fenced_by};
 }
 
@@ -38,9 +38,9 @@ void check(bool primary, std::vector<Row> rows) {
 }
 
 TEST(StartTable, Follower) {
-  const Testimony sound = of_follower();
-  const Testimony was_behind = of_follower(Doubt::kWasBehind);
-  const Testimony lost_log = of_follower(Doubt::kNeedsVoucher);
+  const WitnessRecord sound = of_follower();
+  const WitnessRecord was_behind = of_follower(Doubt::kWasBehind);
+  const WitnessRecord lost_log = of_follower(Doubt::kNeedsVoucher);
   check(false,
         {
             {{.witness = sound, .data = at(20), .asking = true}, Start::kAsk, "asking the primary"},
@@ -69,7 +69,7 @@ TEST(StartTable, Follower) {
 }
 
 TEST(StartTable, Primary) {
-  const Testimony sound = of_primary();
+  const WitnessRecord sound = of_primary();
   check(
       true,
       {

@@ -93,7 +93,7 @@ TEST_F(StartUp, AWholeMachineRolledBackIsCaughtByThePrimarysNote) {
   start_primary(head);
   ship_a.copy("/old", "/m");
   start_follower(ship_a);
-  head.primary->hear("a", ship_a.follower->standing());
+  head.primary->hear("a", ship_a.follower->progress());
   vouch(head, ship_a);
   ship_a.lose_power();
   start_offline();
@@ -121,7 +121,7 @@ TEST_F(StartUp, AWholeMachineRolledBackWhileCutOffReportsARestoreOnReconnection)
   EXPECT_EQ(ship_a.shown().version, old_version);
   write();
   ship(head, ship_a);
-  head.primary->hear("a", ship_a.follower->standing());
+  head.primary->hear("a", ship_a.follower->progress());
   vouch(head, ship_a);
   const uint64_t restore_id = ship_a.shown().restore_id;
   EXPECT_NE(restore_id, 0);

@@ -43,7 +43,7 @@ TEST(Threads, EveryAcknowledgedCommitIsOnTheFollowerWhileOthersReadPinAndCheckpo
     uint64_t index = 0;
     for (Encoder encoder(target->snapshot, Floors(base.version)); !encoder.done();) {
       follower->receive(offer, index++, encoder.next().raw,
-                        [&](const Outcome&) { primary->hear("a", follower->standing()); });
+                        [&](const Outcome&) { primary->hear("a", follower->progress()); });
     }
     base = target->position.point();
   };

@@ -19,8 +19,8 @@ TEST(Witness, TrailsButSurvivesPowerLossAndFailedSyncs) {
       Witness witness(world.disk, "/state", "/db");
       witness.save({.shown = {1, written}});
       for (uint64_t left = world.random.below(30); left > 0; --left) {
-        const auto advance = [&](Testimony& testimony) {
-          return (testimony.shown.version = written + 1) > 0;
+        const auto advance = [&](WitnessRecord& witnessed) {
+          return (witnessed.shown.version = written + 1) > 0;
         };
         witness.update(advance);
         ++written;
@@ -37,9 +37,9 @@ TEST(Witness, TrailsButSurvivesPowerLossAndFailedSyncs) {
       }
     }
     world.disk.crash();
-    const auto testimony = Witness(world.disk, "/state", "/db").read({});
-    ASSERT_TRUE(testimony) << seed;
-    EXPECT_GE(testimony->shown.version, synced) << seed;
+    const auto witnessed = Witness(world.disk, "/state", "/db").read({});
+    ASSERT_TRUE(witnessed) << seed;
+    EXPECT_GE(witnessed->shown.version, synced) << seed;
   }
 }
 
@@ -79,7 +79,7 @@ TEST(Witness, KeepsItsFenceThroughOneUnreadableSlotAndRefusesTwo) {
   }
 }
 
-bool advance(Testimony& testimony) { return ++testimony.shown.version > 0; }
+bool advance(WitnessRecord& witnessed) { return ++witnessed.shown.version > 0; }
 
 TEST(Witness, KeepsItsNewestVersionThroughAnyOneBadBlock) {
   for (const bool readable : {false, true}) {
@@ -166,7 +166,7 @@ bool loses_a_state(uint64_t seed, unsigned faults) {
   std::optional<uint64_t> unreadable;
   const auto show = [&] {
     const Version version = ++next;
-    const auto change = [&](Testimony& testimony) { return (testimony.shown.version = version) > 0; };
+    const auto change = [&](WitnessRecord& witnessed) { return (witnessed.shown.version = version) > 0; };
     if (!code_thrown_by([&] { witness->update(change); })) written = version;
   };
   disk.set_fault_hook([&](const DiskOperation& operation) {
@@ -211,7 +211,7 @@ bool loses_a_state(uint64_t seed, unsigned faults) {
     }
     calm = run == 5;
     if (code_thrown_by([&] { witness.emplace(disk, "/state", "/db"); })) continue;
-    const Version found = witness->read({}).value_or(Testimony()).shown.version;
+    const Version found = witness->read({}).value_or(WitnessRecord()).shown.version;
     if (found < written) return true;
     durable = written = found;
   }

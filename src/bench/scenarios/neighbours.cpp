@@ -18,7 +18,7 @@ constexpr size_t kPipelineDepth = 200;
 constexpr Bytes kLargeKey = "~large";
 
 // One request, or one pipeline, of a heavy reader.
-using Burden = std::function<void(Client&)>;
+using HeavyRequest = std::function<void(Client&)>;
 
 class Neighbourhood {
  public:
@@ -42,15 +42,15 @@ class Neighbourhood {
   }
 
   // Each heavy reader calls `make` once, and then its result without a pause.
-  void measure_delay(std::string_view name, const std::function<Burden(uint64_t seed)>& make) {
+  void measure_delay(std::string_view name, const std::function<HeavyRequest(uint64_t seed)>& make) {
     const Options& options = rig_.options;
     const double end = now() + options.seconds;
     std::vector<std::future<uint64_t>> heavy;
     for (unsigned index = 0; make && index < options.clients; ++index) {
       heavy.push_back(std::async(std::launch::async, [end, client = node_.endpoint.connect(),
-                                                      burden = make(seeds_.next())]() mutable {
+                                                      heavy_request = make(seeds_.next())]() mutable {
         uint64_t rounds = 0;
-        for (; now() < end; ++rounds) burden(client);
+        for (; now() < end; ++rounds) heavy_request(client);
         return rounds;
       }));
     }
@@ -65,7 +65,7 @@ class Neighbourhood {
     rig_.report.headline(fmt::format("{}_p99_ms", name), latencies.p99_ms(), 2);
   }
 
-  [[nodiscard]] Burden wide_reads(uint64_t seed, size_t depth) const {
+  [[nodiscard]] HeavyRequest wide_reads(uint64_t seed, size_t depth) const {
     return [this, depth, random = workload::SplitMix{seed}](Client& client) mutable {
       std::vector<Bytes> words(1 + kKeysPerRead, "READ");
       for (size_t request = 0; request < depth; ++request) {

@@ -8,7 +8,7 @@
 #include "cli/node/local.h"
 #include "cli/node/member.h"
 #include "cli/node/owner.h"
-#include "cli/node/surroundings.h"
+#include "cli/node/server_process.h"
 #include "cli/shell/files.h"
 #include "io/cores.h"
 #include "net/tls_network.h"
@@ -47,7 +47,7 @@ void reload(Server& server, const Serving& serving) {
   }
 }
 
-void serve(Surroundings& surroundings, const Serving& serving, const Token& token, TlsOptions tls,
+void serve(ServerProcess& process, const Serving& serving, const Token& token, TlsOptions tls,
            const std::function<std::unique_ptr<Node>(Network&)>& open) {
   spdlog::set_level(spdlog::level::from_str(serving.log_level));
   const ServerOptions options = with_passwords(serving);
@@ -61,7 +61,7 @@ void serve(Surroundings& surroundings, const Serving& serving, const Token& toke
     spdlog::info("the fleet page is at http{}://{}/", options.tls_cert.empty() ? "" : "s",
                  server->http_address());
   tell_systemd_ready();
-  const int signal = surroundings.attend([&] { reload(*server, serving); });
+  const int signal = process.attend([&] { reload(*server, serving); });
   spdlog::info("stopping");
   server.reset();  // so that nothing is acknowledged after the hand-over
   std::promise<void> handed_over;
@@ -87,11 +87,11 @@ TlsOptions links_of(const PrimaryCommand& command) {
 
 void run_member(const PrimaryCommand& command) {
   MemberNodeOptions options = member_options(command);
-  Surroundings surroundings(options.directory);
-  const Environment environment = surroundings.environment();
+  ServerProcess process(options.directory);
+  const Environment environment = process.environment();
   const PrimaryKey key = PrimaryKey::parse(options.key);
   const auto coordinator = coordinator_of(command.grouping);
-  serve(surroundings, command.serving, key.own_token(), links_of(command), [&](Network& network) {
+  serve(process, command.serving, key.own_token(), links_of(command), [&](Network& network) {
     return open_member(environment, system_scheduler(), network, *coordinator, options);
   });
 }
@@ -101,15 +101,15 @@ void run_member(const PrimaryCommand& command) {
 void run_primary(const PrimaryCommand& command) {
   create_files_as_owner(command.serving.local);
   if (!command.grouping.etcd.empty()) return run_member(command);
-  Surroundings surroundings(command.serving.local.directory);
-  const Environment environment = surroundings.environment();
+  ServerProcess process(command.serving.local.directory);
+  const Environment environment = process.environment();
   PrimaryNodeOptions options = command.node;
   place_node(options, command.serving.local);
   if (!Store::exists(environment.disk, options.directory)) {
     fail(Code::kInvalid, "{} holds no database: create one with 'tidemark init'", options.directory.string());
   }
   const PrimaryKey key = read_primary_key(environment.disk, options.directory / kKeyFile);
-  serve(surroundings, command.serving, key.own_token(), links_of(command), [&](Network& network) {
+  serve(process, command.serving, key.own_token(), links_of(command), [&](Network& network) {
     auto node = open_primary(environment, system_scheduler(), network, options);
     // Clients come in after the roll call, so an ordinary restart never answers them LOADING.
     std::promise<void> asked;
@@ -127,9 +127,9 @@ void run_follower(const FollowerCommand& command) {
   FollowerNodeOptions options = command.node;
   place_node(options, command.serving.local);
   options.token = token.text();
-  Surroundings surroundings(options.directory);
-  serve(surroundings, command.serving, token, {.proxy = command.joining.proxy}, [&](Network& network) {
-    return open_follower(surroundings.environment(), system_scheduler(), network, options);
+  ServerProcess process(options.directory);
+  serve(process, command.serving, token, {.proxy = command.joining.proxy}, [&](Network& network) {
+    return open_follower(process.environment(), system_scheduler(), network, options);
   });
 }
 

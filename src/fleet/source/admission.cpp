@@ -12,9 +12,9 @@
 namespace tidemark {
 namespace {
 
-// A lane holds its head for a whole pace, and encodes for its own followers alone.
-constexpr size_t kMaxPacedLanes = 4;
-constexpr Duration kLongestLanePace = std::chrono::seconds(10);
+// A chain holds its head for a whole pace, and encodes for its own followers alone.
+constexpr size_t kMaxPacedChains = 4;
+constexpr Duration kLongestChainPace = std::chrono::seconds(10);
 
 }  // namespace
 
@@ -37,7 +37,7 @@ FleetTree Source::subtree(uint64_t except) const {
                       .capacity = context_.tuning.max_children,
                       .load = load(),
                       .round_trip_ms = pulse_.round_trip_ms,
-                      .footing = pulse_.footing};
+                      .follow_state = pulse_.follow_state};
   return roster_.subtree(self, pulse_.path.size(), except, [&](const Member& member) {
     if (member.parent == context_.id) return free_to_go.contains(member.row.id);
     return !member.anchored && member.row.state == NodeState::kInStep;
@@ -100,9 +100,9 @@ void Source::admit(Child& child, Hello& hello) {
   }
 
   const Duration pace = from_millis(hello.pace_ms);
-  const auto lane = lane_for(pace);
+  const auto chain = chain_for(pace);
   child.feed =
-      std::make_unique<Feed>(context_, *child.link, spools_, lane, lane == live_ ? pace : Duration::zero(),
+      std::make_unique<Feed>(context_, *child.link, spools_, chain, chain == live_ ? pace : Duration::zero(),
                              hello, [this, serial = child.serial](Instant when) {
                                context_.loop.post_after(when - context_.now(), [this, serial] {
                                  if (Child* woken = find(serial)) woken->feed->pump();
@@ -124,7 +124,7 @@ void Source::send_members(Child& child) {
     if (std::exchange(child.members_held, list.mark) == list.mark) list.members.clear();
     child.link->send(encode_frame(std::move(all)));
   } else if (auto changes =
-                 membership_.changes_since(child.members_held, pulse_.footing == Footing::kCutOff)) {
+                 membership_.changes_since(child.members_held, pulse_.follow_state == FollowState::kCutOff)) {
     child.members_held = changes->fleet.list.mark;
     child.link->send(encode_frame(std::move(*changes)));
   }
@@ -136,12 +136,12 @@ void Source::spread_members() {
   }
 }
 
-std::shared_ptr<Lane> Source::lane_for(Duration pace) {
-  if (pace == Duration::zero() || pace > kLongestLanePace) return live_;
-  if (!paced_.contains(pace) && paced_.size() == kMaxPacedLanes) return live_;
-  auto& lane = paced_[pace];
-  if (!lane) lane = std::make_shared<Lane>(context_, pace, false, [this] { pump_all(); });
-  return lane;
+std::shared_ptr<StepChain> Source::chain_for(Duration pace) {
+  if (pace == Duration::zero() || pace > kLongestChainPace) return live_;
+  if (!paced_.contains(pace) && paced_.size() == kMaxPacedChains) return live_;
+  auto& chain = paced_[pace];
+  if (!chain) chain = std::make_shared<StepChain>(context_, pace, false, [this] { pump_all(); });
+  return chain;
 }
 
 void Source::advise() {
@@ -167,7 +167,8 @@ void Source::deliver(const Move& move) {
 
 // A relay may not follow its own follower, so one that is cut off lets go of those that it could learn from.
 void Source::shed_children_ahead() {
-  if (pulse_.footing != Footing::kCutOff || context_.now() - last_fed_ < context_.tuning.drop_limit / 2)
+  if (pulse_.follow_state != FollowState::kCutOff ||
+      context_.now() - last_fed_ < context_.tuning.drop_limit / 2)
     return;
   const Version held = version();
   for (auto& [serial, child] : children_) {

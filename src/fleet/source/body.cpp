@@ -97,13 +97,15 @@ std::optional<uint64_t> Body::estimated_bytes() const {
 
 uint64_t Body::wanted() const {
   uint64_t wanted = 0;
-  for (const SeatPtr& seat : seats_) {
-    if (!seat->left) wanted = std::max(wanted, seat->next + seat->ahead);
+  for (const BookmarkPtr& bookmark : bookmarks_) {
+    if (!bookmark->left) wanted = std::max(wanted, bookmark->next + bookmark->ahead);
   }
   return wanted;
 }
 
-bool Body::narrow() const { return !seats_.empty() && std::ranges::all_of(seats_, &Seat::narrow); }
+bool Body::narrow() const {
+  return !bookmarks_.empty() && std::ranges::all_of(bookmarks_, &Bookmark::narrow);
+}
 
 const Body::Part* Body::part(uint64_t chunk) const {
   const auto found = parts_.find(chunk);
@@ -126,46 +128,50 @@ std::optional<std::string> Body::read(const Part& part, uint64_t from, size_t si
   return std::nullopt;
 }
 
-Body::SeatPtr Body::take_seat(Seat seat) {
+Body::BookmarkPtr Body::add_bookmark(Bookmark bookmark) {
   context_.loop.post([&space = space_] { space.consumed(); });
-  return seats_.emplace_back(std::make_shared<Seat>(seat));
+  return bookmarks_.emplace_back(std::make_shared<Bookmark>(bookmark));
 }
 
-void Body::pass(const SeatPtr& seat, uint64_t chunk) {
-  seat->needed = chunk + 1;
+void Body::pass(const BookmarkPtr& bookmark, uint64_t chunk) {
+  bookmark->needed = chunk + 1;
   last_used_ = context_.now();
-  if (complete_ && seat->needed == ready_) seats_.remove(seat);
+  if (complete_ && bookmark->needed == ready_) bookmarks_.remove(bookmark);
   drop_unneeded();
 }
 
 void Body::forget_absent(uint64_t follower) {
-  seats_.remove_if([&](const SeatPtr& seat) { return seat->left && seat->follower == follower; });
+  bookmarks_.remove_if(
+      [&](const BookmarkPtr& bookmark) { return bookmark->left && bookmark->follower == follower; });
 }
 
 void Body::review(Duration keep) {
   if (!passing_.empty()) keep = std::min(keep, context_.tuning.drop_limit);
-  seats_.remove_if([&](const SeatPtr& seat) { return seat->left && context_.now() - *seat->left > keep; });
+  bookmarks_.remove_if(
+      [&](const BookmarkPtr& bookmark) { return bookmark->left && context_.now() - *bookmark->left > keep; });
   drop_unneeded();
 }
 
 std::optional<Instant> Body::unused_since() const {
-  return seats_.empty() ? std::optional(last_used_) : std::nullopt;
+  return bookmarks_.empty() ? std::optional(last_used_) : std::nullopt;
 }
 
 // Twice its lead, so that two readers of one speed are not parted by a hiccup.
-bool Body::near(const Seat& seat, uint64_t chunk) const {
-  return seat.needed <= chunk && chunk < seat.next + 2 * seat.ahead;
+bool Body::near(const Bookmark& bookmark, uint64_t chunk) const {
+  return bookmark.needed <= chunk && chunk < bookmark.next + 2 * bookmark.ahead;
 }
 
 void Body::drop_unneeded() {
   for (auto chunk = passing_.begin(); chunk != passing_.end() && *chunk < ready_;) {
     const uint64_t index = *chunk++;
-    const bool needed = std::ranges::any_of(seats_, [&](const SeatPtr& seat) { return near(*seat, index); });
-    const bool unsent = std::ranges::all_of(seats_, [&](const SeatPtr& seat) { return seat->next <= index; });
-    if (!needed && (!unsent || seats_.empty())) drop(parts_.find(index));
+    const bool needed =
+        std::ranges::any_of(bookmarks_, [&](const BookmarkPtr& bookmark) { return near(*bookmark, index); });
+    const bool unsent =
+        std::ranges::all_of(bookmarks_, [&](const BookmarkPtr& bookmark) { return bookmark->next <= index; });
+    if (!needed && (!unsent || bookmarks_.empty())) drop(parts_.find(index));
   }
-  if (seats_.empty()) return;
-  const uint64_t needed = (*std::ranges::min_element(seats_, {}, &Seat::needed))->needed;
+  if (bookmarks_.empty()) return;
+  const uint64_t needed = (*std::ranges::min_element(bookmarks_, {}, &Bookmark::needed))->needed;
   while (!has_room() && !parts_.empty() && parts_.begin()->first < needed) drop(parts_.begin());
 }
 
@@ -173,8 +179,10 @@ void Body::shrink(uint64_t bytes) {
   const uint64_t goal = stored_bytes_ - std::min(stored_bytes_, bytes);
   for (auto after = parts_.end(); after != parts_.begin() && stored_bytes_ > goal;) {
     const auto part = std::prev(after);
-    const auto sending = [&](const SeatPtr& seat) { return !seat->left && near(*seat, part->first); };
-    if (part->second.memory || std::ranges::any_of(seats_, sending)) {
+    const auto sending = [&](const BookmarkPtr& bookmark) {
+      return !bookmark->left && near(*bookmark, part->first);
+    };
+    if (part->second.memory || std::ranges::any_of(bookmarks_, sending)) {
       after = part;
       continue;
     }

@@ -54,7 +54,7 @@ class Body : public std::enable_shared_from_this<Body> {
 
   // One follower's claim on the chunks from `needed` on. It outlives the link, so that the follower can
   // resume.
-  struct Seat {
+  struct Bookmark {
     uint64_t follower = 0;
     uint64_t needed = 0;
     uint64_t next = 0;   // to be sent
@@ -62,7 +62,7 @@ class Body : public std::enable_shared_from_this<Body> {
     bool narrow = false;
     std::optional<Instant> left;
   };
-  using SeatPtr = std::shared_ptr<Seat>;
+  using BookmarkPtr = std::shared_ptr<Bookmark>;
 
   Body(const FleetContext& context, SpoolSpace& space, Plan plan);
   Body(const Body&) = delete;
@@ -104,29 +104,29 @@ class Body : public std::enable_shared_from_this<Body> {
   // Nothing, and the body is lost, if the spool cannot be read.
   std::optional<std::string> read(const Part& part, uint64_t from, size_t size);
   void hurry() { hurried_ = true; }
-  SeatPtr take_seat(Seat seat);
-  // The seat's follower no longer needs the chunks up to and including this one.
-  void pass(const SeatPtr& seat, uint64_t chunk);
-  void give_up(const SeatPtr& seat) { seats_.remove(seat); }
+  BookmarkPtr add_bookmark(Bookmark bookmark);
+  // The bookmark's follower no longer needs the chunks up to and including this one.
+  void pass(const BookmarkPtr& bookmark, uint64_t chunk);
+  void give_up(const BookmarkPtr& bookmark) { bookmarks_.remove(bookmark); }
   void reader_moved() const { space_.consumed(); }
   [[nodiscard]] uint64_t most_ahead() const { return 2 * uint64_t{context_.tuning.workers} + 2; }
 
   // For its owner.
 
   void forget_absent(uint64_t follower);
-  // Ends the seats that have been left for longer than `keep`, and drops what nobody needs.
+  // Ends the bookmarks that have been left for longer than `keep`, and drops what nobody needs.
   void review(Duration keep);
   // Drops up to that many bytes from the end, but nothing that a connected reader is about to send.
   void shrink(uint64_t bytes);
   [[nodiscard]] uint64_t stored_bytes() const { return stored_bytes_; }
-  // Since when it has had no seat, if it has none.
+  // Since when it has had no bookmark, if it has none.
   [[nodiscard]] std::optional<Instant> unused_since() const;
 
  private:
   using Parts = std::map<uint64_t, Part>;
 
   void store(uint64_t chunk, Part part, bool passing);
-  [[nodiscard]] bool near(const Seat& seat, uint64_t chunk) const;
+  [[nodiscard]] bool near(const Bookmark& bookmark, uint64_t chunk) const;
   void drop_unneeded();
   void drop(Parts::iterator part);
   void lose(std::string_view why);
@@ -151,7 +151,7 @@ class Body : public std::enable_shared_from_this<Body> {
   bool hurried_ = false;
   bool disk_full_ = false;
   bool ends_ = false;  // the last chunk has been added
-  std::list<SeatPtr> seats_;
+  std::list<BookmarkPtr> bookmarks_;
   Instant last_used_;
 };
 

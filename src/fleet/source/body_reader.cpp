@@ -6,14 +6,14 @@ BodyReader::BodyReader(const FleetContext& context, std::shared_ptr<Body> body, 
                        uint64_t first_chunk, bool narrow)
     : context_(context),
       body_(std::move(body)),
-      seat_(body_->take_seat(
+      bookmark_(body_->add_bookmark(
           {.follower = follower, .needed = first_chunk, .next = first_chunk, .narrow = narrow})) {}
 
 std::optional<Piece> BodyReader::next(size_t most_bytes, bool idle) {
-  const Body::Part* part = body_->part(seat_->next);
+  const Body::Part* part = body_->part(bookmark_->next);
   if (part == nullptr) {
-    if (idle && !std::exchange(waited_, true) && seat_->ahead < body_->most_ahead()) {
-      seat_->ahead = std::min(2 * seat_->ahead, body_->most_ahead());
+    if (idle && !std::exchange(waited_, true) && bookmark_->ahead < body_->most_ahead()) {
+      bookmark_->ahead = std::min(2 * bookmark_->ahead, body_->most_ahead());
       body_->reader_moved();
     }
     return std::nullopt;
@@ -26,7 +26,7 @@ std::optional<Piece> BodyReader::next(size_t most_bytes, bool idle) {
   piece.bytes = std::move(*bytes);
   offset_ = ends_chunk ? 0 : offset_ + size;
   if (ends_chunk) {
-    ++seat_->next;
+    ++bookmark_->next;
     waited_ = false;
     body_->reader_moved();
   }

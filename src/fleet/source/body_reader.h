@@ -1,4 +1,5 @@
-// One follower's way through a body, a piece at a time. Its seat is kept for a while after it is destroyed.
+// One follower's way through a body, a piece at a time. Its bookmark is kept for a while after it is
+// destroyed.
 #pragma once
 
 #include "fleet/frames.h"
@@ -11,25 +12,25 @@ class BodyReader {
   BodyReader(const FleetContext& context, std::shared_ptr<Body> body, uint64_t follower, uint64_t first_chunk,
              bool narrow);
   BodyReader(const BodyReader&) = delete;
-  ~BodyReader() { seat_->left = context_.now(); }
+  ~BodyReader() { bookmark_->left = context_.now(); }
 
   // Nothing if the chunk is not ready yet, or is lost(). `idle` says that the link has nothing else to carry.
   std::optional<Piece> next(size_t most_bytes, bool idle);
-  [[nodiscard]] bool lost() const { return !body_->has_or_awaits(seat_->next); }
+  [[nodiscard]] bool lost() const { return !body_->has_or_awaits(bookmark_->next); }
   // The follower no longer needs the chunks up to and including this one.
-  void pass(uint64_t chunk) { body_->pass(seat_, chunk); }
+  void pass(uint64_t chunk) { body_->pass(bookmark_, chunk); }
   // The follower will not come back to this body.
-  void give_up() { body_->give_up(seat_); }
+  void give_up() { body_->give_up(bookmark_); }
 
   // The chunk that the next piece is of.
-  [[nodiscard]] uint64_t chunk() const { return seat_->next; }
+  [[nodiscard]] uint64_t chunk() const { return bookmark_->next; }
   [[nodiscard]] bool between_chunks() const { return offset_ == 0; }
   [[nodiscard]] Body& body() const { return *body_; }
 
  private:
   const FleetContext& context_;
   const std::shared_ptr<Body> body_;
-  const Body::SeatPtr seat_;
+  const Body::BookmarkPtr bookmark_;
   uint64_t offset_ = 0;
   bool waited_ = true;  // for this chunk. Every link is idle at first, which says nothing about its speed.
 };

@@ -18,8 +18,8 @@ void Copier::attach(Link* link) {
   settle();
 }
 
-void Copier::set_footing(const Pulse& pulse) {
-  cut_off_ = pulse.footing == Footing::kCutOff;
+void Copier::set_follow_state(const Pulse& pulse) {
+  cut_off_ = pulse.follow_state == FollowState::kCutOff;
   round_trip_ms_ = pulse.round_trip_ms;
 }
 

@@ -21,7 +21,7 @@ class Copier {
   // The link to this relay's source, or null if copies cannot come by it. Those under way are cut short.
   void attach(Link* link);
   // From this node's own pulses.
-  void set_footing(const Pulse& pulse);
+  void set_follow_state(const Pulse& pulse);
 
   // Asks for a copy, unless the caller has `asked` already or is better served here. Returns whether it
   // should wait. One request is out at a time, since its answer often serves the next as well.

@@ -42,11 +42,11 @@ void CopyFeed::pump() {
 
 void CopyFeed::begin(Copy& copy) {
   const CopyRequest& request = copy.request;
-  if (request.resumed && lane_.head() &&
-      relate(request.resumed->target, lane_.head()->position) == Relation::kAbandoned) {
+  if (request.resumed && chain_.head() &&
+      relate(request.resumed->target, chain_.head()->position) == Relation::kAbandoned) {
     return end(copy);
   }
-  Need need = need_of(context_.tuning, lane_.head(), request.base, request.held);
+  Need need = need_of(context_.tuning, chain_.head(), request.base, request.held);
   need.narrow = request.narrow;
   auto body =
       request.resumed ? spools_.resumable({*request.resumed, request.chunk, Floors()}) : spools_.find(need);

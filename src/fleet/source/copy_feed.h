@@ -5,15 +5,15 @@
 #include <list>
 
 #include "fleet/source/body_reader.h"
-#include "fleet/source/lane.h"
 #include "fleet/source/spools.h"
+#include "fleet/source/step_chain.h"
 
 namespace tidemark {
 
 class CopyFeed {
  public:
-  CopyFeed(const FleetContext& context, Link& link, Spools& spools, const Lane& lane, uint64_t relay)
-      : context_(context), link_(link), spools_(spools), lane_(lane), relay_(relay) {}
+  CopyFeed(const FleetContext& context, Link& link, Spools& spools, const StepChain& chain, uint64_t relay)
+      : context_(context), link_(link), spools_(spools), chain_(chain), relay_(relay) {}
 
   void take(CopyRequest request);
   void take(const CopyCredit& credit);
@@ -38,7 +38,7 @@ class CopyFeed {
   const FleetContext& context_;
   Link& link_;
   Spools& spools_;
-  const Lane& lane_;
+  const StepChain& chain_;
   const uint64_t relay_;
   std::list<Copy> copies_;  // the next to send is first
 };

@@ -11,12 +11,12 @@ constexpr std::chrono::seconds kLongestBurst(1);
 
 }  // namespace
 
-Feed::Feed(const FleetContext& context, Link& link, Spools& spools, std::shared_ptr<Lane> lane,
+Feed::Feed(const FleetContext& context, Link& link, Spools& spools, std::shared_ptr<StepChain> chain,
            Duration spacing, const Hello& hello, std::function<void(Instant)> wake)
     : context_(context),
       link_(link),
       spools_(spools),
-      lane_(std::move(lane)),
+      chain_(std::move(chain)),
       spacing_(spacing),
       follower_(hello.member.row.id),
       name_(printable(hello.member.row.name)),
@@ -53,9 +53,9 @@ void Feed::take(const Ack& ack) {
 
 // The version that the follower has part of may never come here, and an earlier one is better than none.
 void Feed::source_cut_off() {
-  if (!want_ || !want_->base || !want_->partial || !lane_->head()) return;
+  if (!want_ || !want_->base || !want_->partial || !chain_->head()) return;
   if (context_.now() - asked_ < context_.tuning.ring_reach) return;
-  if (relate(want_->partial->offer.target, lane_->head()->position) == Relation::kAhead)
+  if (relate(want_->partial->offer.target, chain_->head()->position) == Relation::kAhead)
     want_->partial.reset();
 }
 
@@ -90,9 +90,9 @@ bool Feed::send_next() {
 // followers. They take only what its own data leaves of the link.
 void Feed::pass_steps() {
   if (!has_followers_ || link_.protocol() < 2 || flow_.narrow() || !flow_.link_has_room()) return;
-  if (lane_->pace() != Duration::zero() || spacing_ != Duration::zero() || flow_.capped()) return;
+  if (chain_->pace() != Duration::zero() || spacing_ != Duration::zero() || flow_.capped()) return;
   for (const LiveStep* step = nullptr;
-       (step = lane_->step_after(steps_sent_)) != nullptr && link_takes_more();) {
+       (step = chain_->step_after(steps_sent_)) != nullptr && link_takes_more();) {
     link_.send(encode_frame(StepToPass{*step->target.lineage, std::get<Step>(decode_frame(*step->frame))}));
     steps_sent_ = step->target.version();
   }
@@ -101,7 +101,7 @@ void Feed::pass_steps() {
 // The first transfer after an Ask must fit whatever the follower has staged or lost.
 bool Feed::send_first() {
   if (const std::optional<Partial>& partial = want_->partial) {
-    const SealedPtr& target = lane_->head();
+    const SealedPtr& target = chain_->head();
     const Relation relation = target ? relate(partial->offer.target, target->position) : Relation::kAhead;
     const bool same_body = !fresh_ && relation != Relation::kAbandoned && partial->offer.body_id != kNoBodyId;
     if (auto body = same_body ? spools_.resumable(*partial) : nullptr) {
@@ -132,10 +132,10 @@ bool Feed::send_first() {
 bool Feed::send_step() {
   if (!position_ || spacing_ != Duration::zero()) return false;
   // Steps cost this node nothing and need no staging, so a link with room for them gets older ones too.
-  const LiveStep* step = lane_->step_from(position_->point(), flow_.bytes_in(context_.tuning.in_step_lag));
+  const LiveStep* step = chain_->step_from(position_->point(), flow_.bytes_in(context_.tuning.in_step_lag));
   if (step == nullptr) return false;
   // A step goes out whole, and a body in pieces.
-  if (!flow_.cap_allows(step->frame->size(), std::max<Duration>(lane_->pace(), kLongestBurst))) return false;
+  if (!flow_.cap_allows(step->frame->size(), std::max<Duration>(chain_->pace(), kLongestBurst))) return false;
   const Digest& lineage = step->target.header.lineage_hash;
   if (std::exchange(lineage_sent_, lineage) != lineage)
     link_.send(encode_frame(NewLineage{*step->target.lineage}));
@@ -148,7 +148,7 @@ bool Feed::send_step() {
 bool Feed::send_body(const std::optional<Floors>& floors) {
   if (context_.now() < next_body_) return false;
   const bool repair = want_ && want_->damaged();
-  Need need = need_of(context_.tuning, lane_->head(), position_, held_);
+  Need need = need_of(context_.tuning, chain_->head(), position_, held_);
   const bool level = repair && need.head && position_ && position_->point() == need.head->position.point();
   const bool own_delta = floors && (level || (need.floors && need.floors->lowest() != 0));
   if (own_delta) need.floors = floors;
@@ -156,7 +156,7 @@ bool Feed::send_body(const std::optional<Floors>& floors) {
   need.recent = need.recent || level;
   // With nothing newer here, there may still be a body that this relay is receiving.
   const bool due = need.floors.has_value();
-  if (!due && lane_->pace() != Duration::zero()) return false;
+  if (!due && chain_->pace() != Duration::zero()) return false;
   const bool recent = need.recent;
   auto body = due ? queue_for(std::move(need)) : spools_.find(need);
   if (!body) return due && wait_for_body();

@@ -1,22 +1,23 @@
 // The data that a source sends to one follower. It keeps track of where the follower will stand once all that
-// was sent has been applied, and goes on from there: by the lane's next step if there is one, else by a body.
+// was sent has been applied, and goes on from there: by the chain's next step if there is one, else by a
+// body.
 #pragma once
 
 #include <deque>
 
 #include "fleet/source/body_reader.h"
 #include "fleet/source/flow.h"
-#include "fleet/source/lane.h"
 #include "fleet/source/spools.h"
+#include "fleet/source/step_chain.h"
 
 namespace tidemark {
 
 class Feed {
  public:
-  // `spacing` is the least time between bodies, for a pace that has no lane of its own.
+  // `spacing` is the least time between bodies, for a pace that has no chain of its own.
   // `wake` has pump() called at the given time.
-  Feed(const FleetContext& context, Link& link, Spools& spools, std::shared_ptr<Lane> lane, Duration spacing,
-       const Hello& hello, std::function<void(Instant)> wake);
+  Feed(const FleetContext& context, Link& link, Spools& spools, std::shared_ptr<StepChain> chain,
+       Duration spacing, const Hello& hello, std::function<void(Instant)> wake);
   Feed(const Feed&) = delete;
 
   void take(Ask ask);
@@ -26,7 +27,7 @@ class Feed {
   void set_has_followers(bool has) { has_followers_ = has; }
   // The next body is due now.
   void lift_pace() { next_body_ = {}; }
-  // Sends what can be sent now. Call it when the link has drained, or the lane or a body has changed.
+  // Sends what can be sent now. Call it when the link has drained, or the chain or a body has changed.
   void pump();
 
   // Whether it is following steps, so that it loses nothing by moving to another source.
@@ -65,7 +66,7 @@ class Feed {
   const FleetContext& context_;
   Link& link_;
   Spools& spools_;
-  const std::shared_ptr<Lane> lane_;
+  const std::shared_ptr<StepChain> chain_;
   const Duration spacing_;
   const uint64_t follower_;
   const std::string name_;

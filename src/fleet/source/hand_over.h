@@ -14,7 +14,7 @@ class HandOver {
   using Lacking = std::vector<std::string>;
   HandOver(const FleetContext& context, Source& source, std::move_only_function<void(Lacking)> done);
 
-  void hear(const Standing& standing) { held_[standing.follower_id] = standing.held.version; }
+  void hear(const FollowerProgress& progress) { held_[progress.follower_id] = progress.held.version; }
 
  private:
   void check();

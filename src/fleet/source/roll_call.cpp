@@ -22,11 +22,11 @@ RollCall::RollCall(const FleetContext& context, Roll roll, std::function<void(co
     : context_(context),
       deadline_(context.now() + context.tuning.roll_call),
       missing_(std::move(roll)),
-      lookout_(context, addresses_in(missing_),
-               {.unanswered = context.tuning.redial, .answered = 2 * context.tuning.roll_call},
-               [this, found = std::move(found)](const std::string& address, const auto& position) {
-                 std::erase_if(missing_, [&](const auto& each) { return each.second == address; });
-                 if (position) found(*position);
-               }) {}
+      rival_probe_(context, addresses_in(missing_),
+                   {.unanswered = context.tuning.redial, .answered = 2 * context.tuning.roll_call},
+                   [this, found = std::move(found)](const std::string& address, const auto& position) {
+                     std::erase_if(missing_, [&](const auto& each) { return each.second == address; });
+                     if (position) found(*position);
+                   }) {}
 
 }  // namespace tidemark

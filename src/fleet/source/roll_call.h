@@ -5,7 +5,7 @@
 
 #include <map>
 
-#include "fleet/uplink/lookout.h"
+#include "fleet/uplink/rival_probe.h"
 
 namespace tidemark {
 
@@ -18,7 +18,7 @@ class RollCall {
 
   // That follower has called, or a relay has reported it.
   void hear(uint64_t follower_id) { missing_.erase(follower_id); }
-  void tick() { lookout_.tick(); }
+  void tick() { rival_probe_.tick(); }
   // Whether all have been heard from, or the time is up.
   [[nodiscard]] bool over() const { return missing_.empty() || context_.now() >= deadline_; }
   [[nodiscard]] size_t missing() const { return missing_.size(); }
@@ -27,7 +27,7 @@ class RollCall {
   const FleetContext& context_;
   const Instant deadline_;
   Roll missing_;
-  Lookout lookout_;
+  RivalProbe rival_probe_;
 };
 
 }  // namespace tidemark

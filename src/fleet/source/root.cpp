@@ -14,9 +14,9 @@ Root::Root(const FleetContext& context, Primary& primary, const std::string& add
       revocations_(context),
       source_(context, revocations_, *this),
       mender_(context, primary, source_),
-      lookout_(
+      rival_probe_(
           std::in_place, context, source_.membership().known().primaries,
-          Lookout::Pauses{.unanswered = 2 * context.tuning.redial, .answered = context.tuning.drop_limit},
+          RivalProbe::Pauses{.unanswered = 2 * context.tuning.redial, .answered = context.tuning.drop_limit},
           [this](const std::string& /*address*/, const std::optional<Position>& position) {
             if (position) confront(*position);
           }) {
@@ -102,11 +102,11 @@ void Root::vouch(const Challenge& challenge) {
 
 void Root::beat() {
   if (const SealedPtr newest = primary_.newest()) last_position_ = newest->position;
-  // Asked for that many holders, every follower reports each version at once.
-  const uint32_t holders = hand_over_ ? kMaxListItems : sync_followers_;
+  // Asked for that many confirmations, every follower reports each version at once.
+  const uint32_t confirmations = hand_over_ ? kMaxListItems : sync_followers_;
   source_.broadcast({.heartbeat = primary_.heartbeat(),
-                     .footing = Footing::kInStep,
-                     .sync_followers = holders,
+                     .follow_state = FollowState::kInStep,
+                     .sync_followers = confirmations,
                      .trouble = describe_lost_pages(primary_.damage())});
 }
 
@@ -117,15 +117,15 @@ void Root::hand_over(std::move_only_function<void(HandOver::Lacking)> done) {
 }
 
 // A commit that only a newcomer holds would be lost by promoting a follower that has not heard of it.
-void Root::hear(std::string_view name, const Standing& standing) {
-  if (sync_followers_ == 0 || source_.membership().established(standing.follower_id))
-    return primary_.hear(name, standing);
-  primary_.note(name, standing);
+void Root::hear(std::string_view name, const FollowerProgress& progress) {
+  if (sync_followers_ == 0 || source_.membership().established(progress.follower_id))
+    return primary_.hear(name, progress);
+  primary_.note(name, progress);
 }
 
-void Root::take(const Holder& holder) {
-  hear(holder.name, holder.standing);
-  if (hand_over_) hand_over_->hear(holder.standing);
+void Root::take(const Confirmation& confirmation) {
+  hear(confirmation.name, confirmation.progress);
+  if (hand_over_) hand_over_->hear(confirmation.progress);
 }
 
 void Root::seek_proof() {
@@ -144,7 +144,7 @@ void Root::take(const Member& member) {
       source_.membership().known().list.forgotten.contains(member.row.id))
     return source_.drop_row(member.row.id);
   if (sync_followers_ > 0 && member.row.relay.empty() &&
-      !std::exchange(warned_of_unreachable_holder_, true)) {
+      !std::exchange(warned_of_unreachable_confirmation_, true)) {
     spdlog::warn(
         "follower {} counts toward --sync-followers but has no --fleet-listen, so a promotion cannot "
         "fetch from it",
@@ -155,7 +155,7 @@ void Root::take(const Member& member) {
   if (roll_call_) roll_call_->hear(member.row.id);
   review_roll_call();
   source_.membership().introduce_to(member);
-  hear(member.row.name, member.standing);
+  hear(member.row.name, member.progress);
 }
 
 std::optional<Refusal> Root::refusal() {

@@ -31,7 +31,7 @@ class Root final : private Upstream {
 
  private:
   void take(const Question& question) override;
-  void take(const Holder& holder) override;
+  void take(const Confirmation& confirmation) override;
   void take(const Member& member) override;
   void take(RepairReply reply) override { mender_.take(std::move(reply)); }
   std::optional<Refusal> refusal() override;
@@ -45,7 +45,7 @@ class Root final : private Upstream {
   void review_roll_call();
   void confront(const Position& position);
   void vouch(const Challenge& challenge);
-  void hear(std::string_view name, const Standing& standing);
+  void hear(std::string_view name, const FollowerProgress& progress);
   // In root_members.cpp.
   void look_for_old_primary();
 
@@ -58,11 +58,11 @@ class Root final : private Upstream {
   Mender mender_;
   std::optional<RollCall> roll_call_;
   std::map<uint64_t, Challenge> unanswered_;  // by follower id, until the roll call ends
-  std::optional<Lookout> lookout_;            // for the primary that this one replaced
+  std::optional<RivalProbe> rival_probe_;     // for the primary that this one replaced
   std::optional<StartMender> start_mender_;
   std::optional<HandOver> hand_over_;
   std::optional<Position> last_position_;
-  bool warned_of_unreachable_holder_ = false;
+  bool warned_of_unreachable_confirmation_ = false;
 };
 
 }  // namespace tidemark

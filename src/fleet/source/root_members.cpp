@@ -63,7 +63,7 @@ void Root::forget_follower(std::string_view name_or_id, Done<void> done) {
 }
 
 void Root::forget_old_primary(Done<void> done) {
-  lookout_.reset();
+  rival_probe_.reset();
   source_.membership().follow({});
   source_.membership().when_saved(std::move(done));
 }
@@ -71,11 +71,11 @@ void Root::forget_old_primary(Done<void> done) {
 // At first the old primary is reached within its roll call, whenever it starts. Its return grows less likely
 // with time, and it can still find out by asking a relay.
 void Root::look_for_old_primary() {
-  if (!lookout_ || !primary_.newest()) return;
+  if (!rival_probe_ || !primary_.newest()) return;
   const FleetTuning& tuning = context_.tuning;
-  const int64_t periods = 1 + ((context_.now() - started_) / tuning.eager_lookout);
-  lookout_->set_longest_pause(std::min(2 * tuning.redial * periods, tuning.drop_limit));
-  lookout_->tick();
+  const int64_t periods = 1 + ((context_.now() - started_) / tuning.eager_rival_probe);
+  rival_probe_->set_longest_pause(std::min(2 * tuning.redial * periods, tuning.drop_limit));
+  rival_probe_->tick();
 }
 
 }  // namespace tidemark

@@ -97,9 +97,9 @@ TreeNode Roster::node_of(const Entry& entry, Instant now) const {
           .capacity = row.relay.empty() ? 0 : member.capacity,
           .load = member.children + static_cast<uint32_t>(promised),
           .round_trip_ms = member.round_trip_ms,
-          .footing = in_step && row.transfer.kind == TransferKind::kNone ? Footing::kInStep
-                     : advancing                                         ? Footing::kCatchingUp
-                                                                         : Footing::kCutOff,
+          .follow_state = in_step && row.transfer.kind == TransferKind::kNone ? FollowState::kInStep
+                          : advancing                                         ? FollowState::kCatchingUp
+                                                                              : FollowState::kCutOff,
           .unsure = now - entry.heard > due + tuning.tick * std::min(row.depth, kDeepestRelay),
           .lossy = entry.losses.lossy(),
           .movable = entry.times_advised == 0 || now - entry.advised > journey() * (1 << entry.times_advised),
@@ -126,8 +126,9 @@ FleetTree Roster::subtree(TreeNode source, unsigned depth, uint64_t except,
         member.parent == source.id || (above != entries_.end() && above->second.member.run != 0);
     node.movable = node.movable && reached && takes_advice(member);
     // It would lead others down a branch that ends in a snapshot.
-    const Point& held = member.standing.held;
-    if (newest && !held.none() && newest->position.lineage->abandons(held)) node.footing = Footing::kCutOff;
+    const Point& held = member.progress.held;
+    if (newest && !held.none() && newest->position.lineage->abandons(held))
+      node.follow_state = FollowState::kCutOff;
     if (entry.times_advised == 0 || now - entry.advised >= journey() || node.parent != entry.advised_from)
       continue;
     being_left.insert(std::exchange(node.parent, entry.advised_to));
@@ -184,7 +185,7 @@ std::map<uint64_t, Point> Roster::cut_off() const {
   for (const auto& [id, entry] : entries_) {
     const NodeState state = entry.member.row.state;
     const bool fed = state == NodeState::kInStep || state == NodeState::kCatchingUp;
-    if (!fed && state != NodeState::kAbsent && entry.heard >= oldest) held[id] = entry.member.standing.held;
+    if (!fed && state != NodeState::kAbsent && entry.heard >= oldest) held[id] = entry.member.progress.held;
   }
   return held;
 }

@@ -32,7 +32,7 @@ Source::Source(const FleetContext& context, RevocationFile& revocations, Upstrea
       roster_(context),
       membership_(context, [this] { spread_members(); }),
       spools_(context, roster_, [this] { pump_all(); }),
-      live_(std::make_shared<Lane>(context, Duration::zero(), context.id != 0, [this] { pump_all(); })) {
+      live_(std::make_shared<StepChain>(context, Duration::zero(), context.id != 0, [this] { pump_all(); })) {
   revocations.on_growth([this] { refuse_revoked(); });
 }
 
@@ -90,8 +90,8 @@ void Source::receive(Child& child, const Message& message) try {
           child.feed->take(record);
         } else if constexpr (requires { child.copies->take(record); }) {
           child.copies->take(record);
-        } else if constexpr (std::same_as<T, Holders>) {
-          for (const Holder& holder : record.holders) upstream_.take(holder);
+        } else if constexpr (std::same_as<T, Confirmations>) {
+          for (const Confirmation& confirmation : record.confirmations) upstream_.take(confirmation);
         } else if constexpr (std::same_as<T, RepairReply>) {
           upstream_.take(std::move(record));
         } else if constexpr (std::same_as<T, Revoked>) {
@@ -191,7 +191,7 @@ void Source::note(Child& child, Member member) {
 
 // With the primary gone, it may alone hold acknowledged commits, which a promotion must hear of.
 void Source::note_if_ahead(const Child& caller, Member member) {
-  if (pulse_.footing != Footing::kCutOff || member.row.version <= version()) return;
+  if (pulse_.follow_state != FollowState::kCutOff || member.row.version <= version()) return;
   member.parent = 0;
   member.row.token = caller.link->peer().name;
   member.row.last_contact_ms = 0;
@@ -243,15 +243,15 @@ void Source::sealed() {
   if (!listening_) return;
   SealedPtr newest = context_.replica.newest();
   if (newest && newest->position.point() == withheld_) newest.reset();
-  // A lane's other owners are the feeds that follow it.
+  // A chain's other owners are the feeds that follow it.
   live_->advance(newest, live_.use_count() > 1);
-  for (auto& [pace, lane] : paced_) lane->advance(newest, lane.use_count() > 1);
+  for (auto& [pace, chain] : paced_) chain->advance(newest, chain.use_count() > 1);
   // A forwarded step that this node has long had and not applied means that bodies are starving its readers.
   spools_.set_yielding(live_->lateness() > context_.tuning.heartbeat);
 }
 
 void Source::lift_paces() {
-  for (auto& [pace, lane] : paced_) lane->lift_pace();
+  for (auto& [pace, chain] : paced_) chain->lift_pace();
   for (auto& [serial, child] : children_) {
     if (child.feed) child.feed->lift_pace();
   }
@@ -281,12 +281,12 @@ void Source::forget_forwarded() {
 }
 
 void Source::broadcast(const Pulse& pulse) {
-  copier().set_footing(pulse);
-  const bool news = pulse.footing != pulse_.footing;
+  copier().set_follow_state(pulse);
+  const bool news = pulse.follow_state != pulse_.follow_state;
   pulse_ = pulse;
   clones_.name_in(pulse_);
   pulsed_ = context_.now();
-  if (pulse.footing != Footing::kCutOff) last_fed_ = pulsed_;
+  if (pulse.follow_state != FollowState::kCutOff) last_fed_ = pulsed_;
   if (children_.empty()) return;
   const Message message = encode_frame(pulse_);
   for (auto& [serial, child] : children_) {
@@ -319,8 +319,8 @@ void Source::review_absentees() {
 }
 
 void Source::tick() {
-  membership_.note_cut_off(pulse_.footing == Footing::kCutOff ? roster_.cut_off()
-                                                              : std::map<uint64_t, Point>());
+  membership_.note_cut_off(pulse_.follow_state == FollowState::kCutOff ? roster_.cut_off()
+                                                                       : std::map<uint64_t, Point>());
   membership_.tick();
   if (!listening_) return;
   spread_members();
@@ -328,14 +328,14 @@ void Source::tick() {
   const auto refusal = children_.empty() ? std::nullopt : upstream_.refusal();
   for (auto& [serial, child] : children_) {
     if (refusal && child.feed) close(child, *refusal);
-    if (child.feed && pulse_.footing == Footing::kCutOff) child.feed->source_cut_off();
+    if (child.feed && pulse_.follow_state == FollowState::kCutOff) child.feed->source_cut_off();
     if (now - child.heard <= context_.tuning.drop_limit + from_millis(child.member.quiet_ms)) continue;
     if (child.feed) spdlog::info("follower {} has gone silent", printable(child.member.row.name));
     close(child);
   }
   std::erase_if(routes_,
                 [&](const auto& route) { return now - route.second.asked > context_.tuning.drop_limit; });
-  std::erase_if(paced_, [](const auto& lane) { return lane.second.use_count() == 1; });
+  std::erase_if(paced_, [](const auto& chain) { return chain.second.use_count() == 1; });
   spools_.tick();
   sealed();
   pump_all();

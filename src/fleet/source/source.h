@@ -22,7 +22,7 @@ class Upstream {
   virtual ~Upstream() = default;
   // Any voucher comes back through Source::deliver.
   virtual void take(const Question& question) = 0;
-  virtual void take(const Holder& holder) = 0;
+  virtual void take(const Confirmation& confirmation) = 0;
   // A follower has sent a ping. The answer comes through Source::prove.
   virtual void seek_proof() = 0;
   // After the roster has taken it.
@@ -132,7 +132,7 @@ class Source {
   void admit(Child& child, Hello& hello);
   void send_members(Child& child);
   void spread_members();
-  std::shared_ptr<Lane> lane_for(Duration pace);
+  std::shared_ptr<StepChain> chain_for(Duration pace);
   [[nodiscard]] bool counts_toward_load(const Child& child) const;
   [[nodiscard]] FleetTree subtree(uint64_t except = 0) const;
   [[nodiscard]] Version version() const;
@@ -147,8 +147,8 @@ class Source {
   Clones clones_{context_};
   Membership membership_;
   Spools spools_;
-  std::shared_ptr<Lane> live_;
-  std::map<Duration, std::shared_ptr<Lane>> paced_;
+  std::shared_ptr<StepChain> live_;
+  std::map<Duration, std::shared_ptr<StepChain>> paced_;
   Point withheld_;
   Pulse pulse_;
   Instant pulsed_;

@@ -31,7 +31,7 @@ class Spools {
   // No follower may begin or resume any body that is here now.
   void retire_all();
   void tick();
-  // As in Lane. It tells how stale a snapshot has grown.
+  // As in StepChain. It tells how stale a snapshot has grown.
   void note_churn(uint64_t bytes) { churn_bytes_ = bytes; }
   // A relay needs its processor for live steps: each body gets one chunk a tick.
   void set_yielding(bool yielding);

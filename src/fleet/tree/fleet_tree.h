@@ -19,7 +19,7 @@ struct TreeNode {
   uint32_t capacity = 0;       // 0 if it offers to feed nobody
   uint32_t load = 0;           // the followers that it feeds, and those that have been sent to it
   uint64_t round_trip_ms = 0;  // from the primary
-  Footing footing = Footing::kInStep;
+  FollowState follow_state = FollowState::kInStep;
   bool unsure = false;  // its report is late, so it may be dead; or it was only sent here, and may not come
   bool lossy = false;   // its link from its source
   bool movable = true;  // it would take advice, and has had none lately

@@ -11,23 +11,23 @@ constexpr size_t kSourcesOffered = 3;
 constexpr ptrdiff_t kMostLoading = 3;
 
 bool can_feed(const PlacedNode& relay, const Applicant& applicant) {
-  if (applicant.patient && (relay.footing != Footing::kInStep || !relay.has_room())) return false;
-  return relay.capacity > 0 && relay.footing != Footing::kCutOff && relay.depth <= kDeepestRelay &&
+  if (applicant.patient && (relay.follow_state != FollowState::kInStep || !relay.has_room())) return false;
+  return relay.capacity > 0 && relay.follow_state != FollowState::kCutOff && relay.depth <= kDeepestRelay &&
          !much_slower(relay.round_trip_ms, applicant.round_trip_ms);
 }
 
 auto rank(const PlacedNode& relay, const Applicant& applicant) {
   const uint32_t overload = relay.has_room() ? 0 : 1 + relay.load - relay.capacity;
   return std::tuple(relay.id != applicant.resumes_at, overload, relay.path_unsure,
-                    relay.footing != Footing::kInStep, relay.round_trip_ms / 50, relay.depth, relay.load,
-                    relay.id);
+                    relay.follow_state != FollowState::kInStep, relay.round_trip_ms / 50, relay.depth,
+                    relay.load, relay.id);
 }
 
 // Whether a source in that state is worth moving to.
-bool is_of_use(Footing footing, const Applicant& applicant) {
-  if (footing == Footing::kInStep) return true;
+bool is_of_use(FollowState follow_state, const Applicant& applicant) {
+  if (follow_state == FollowState::kInStep) return true;
   if (applicant.patient || applicant.approach == Approach::kRemembered) return false;
-  return footing == Footing::kCatchingUp ||
+  return follow_state == FollowState::kCatchingUp ||
          (applicant.approach != Approach::kRedirected && !applicant.gains_nothing_now);
 }
 
@@ -35,7 +35,8 @@ bool is_of_use(Footing footing, const Applicant& applicant) {
 std::vector<const PlacedNode*> share_the_loading(const FleetTree& tree, const Applicant& applicant) {
   const PlacedNode& source = tree.source();
   if (!applicant.empty || source.depth == 0) return {};
-  if (std::ranges::count(tree.children(source), Footing::kCatchingUp, &PlacedNode::footing) < kMostLoading)
+  if (std::ranges::count(tree.children(source), FollowState::kCatchingUp, &PlacedNode::follow_state) <
+      kMostLoading)
     return {};
   std::vector<const PlacedNode*> relays = choose_sources(tree, applicant, false);
   std::erase_if(relays, [&](const PlacedNode* relay) { return relay == &source || !relay->has_room(); });
@@ -83,7 +84,7 @@ Placement place(const FleetTree& tree, const Applicant& applicant) {
   if (applicant.approach == Approach::kPromoting) return {.taken = true};
   if (applicant.feeds_the_source) return {};
   if (applicant.approach >= Approach::kInsisting || applicant.resumes_at == source.id) return {.taken = true};
-  if (!is_of_use(source.footing, applicant)) return {};
+  if (!is_of_use(source.follow_state, applicant)) return {};
   if (auto relays = share_the_loading(tree, applicant); !relays.empty()) return {.relays = std::move(relays)};
 
   const TreeNode as_child{.capacity = applicant.relays ? 1U : 0U, .round_trip_ms = applicant.round_trip_ms};

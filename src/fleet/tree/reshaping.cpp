@@ -71,7 +71,7 @@ std::vector<BranchFacts> branches_of(const FleetTree& tree, unsigned wanted_dept
       branch.too_deep[n] += node.depth > wanted_depth + n ? 1 : 0;
       above.too_deep[n] += branch.too_deep[n];
     }
-    branch.in_step = branch.in_step && node.footing == Footing::kInStep;
+    branch.in_step = branch.in_step && node.follow_state == FollowState::kInStep;
     above.in_step = above.in_step && branch.in_step;
   }
   return branches;
@@ -85,7 +85,7 @@ std::vector<const PlacedNode*> openings(const FleetTree& tree) {
                                std::ranges::any_of(tree.children(node), [&](const PlacedNode& child) {
                                  return child.movable && !extends(node, child);
                                });
-    if (node.footing == Footing::kInStep && !node.path_unsure && !node.path_lossy &&
+    if (node.follow_state == FollowState::kInStep && !node.path_unsure && !node.path_lossy &&
         (node.has_room() || can_make_room)) {
       open.push_back(&node);
     }

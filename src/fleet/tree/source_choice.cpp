@@ -29,11 +29,11 @@ SourceVerdict judge_source(const SourceFacts& facts, const FleetTuning& tuning) 
   // Any other relay may have to wait for the same body.
   const Duration wait = facts.making_a_body ? doubled(tuning.drop_limit / 2, facts.futile_moves) : Duration();
   const bool fed = facts.without_data <= allowed + wait;
-  if (fed && (facts.footing == Footing::kInStep || facts.in_transfer)) return {};
+  if (fed && (facts.follow_state == FollowState::kInStep || facts.in_transfer)) return {};
 
-  if (facts.footing == Footing::kInStep) return {Course::kLookForAny, tuning.redial};
+  if (facts.follow_state == FollowState::kInStep) return {Course::kLookForAny, tuning.redial};
   // A relay that has lost its own source gets time to find one, so that its branch stays whole.
-  if (facts.footing == Footing::kCutOff || facts.without_data >= tuning.spool_keep)
+  if (facts.follow_state == FollowState::kCutOff || facts.without_data >= tuning.spool_keep)
     return {Course::kLookForAny, tuning.silence_limit};
   // The highest of a late branch goes first, which cures the rest.
   return {Course::kLookForBetter, doubled(tuning.silence_limit * (1 + facts.depth) / 2, facts.futile_moves)};

@@ -15,7 +15,7 @@ struct SourceFacts {
   unsigned futile_moves = 0;  // since it was last in step
   // Its source
   unsigned depth = 0;  // 0 for the primary
-  Footing footing = Footing::kInStep;
+  FollowState follow_state = FollowState::kInStep;
   Duration round_trip{};
   Duration silence{};       // beyond what a quiet link allows
   Duration without_data{};  // since data last arrived or was being applied

@@ -6,7 +6,7 @@
 
 namespace tidemark {
 
-struct Respondent {
+struct SurveyedNode {
   struct Follower {
     std::string name;
     Point held;
@@ -25,9 +25,9 @@ struct Findings {
   MemberList list;            // the newest that any node had
   bool list_is_last = false;  // a node that kept up with it was running when it lost the primary
   std::vector<std::string> named;
-  std::map<std::string, Respondent> answered;  // by address
-  std::map<std::string, std::string> silent;   // why, by address
-  std::map<uint64_t, Point> cut_off;           // as in KnownFleet
+  std::map<std::string, SurveyedNode> answered;  // by address
+  std::map<std::string, std::string> silent;     // why, by address
+  std::map<uint64_t, Point> cut_off;             // as in KnownFleet
 
   // The members that may hold later versions, and of which there is no word.
   [[nodiscard]] std::vector<KnownMember> unheard() const;

@@ -1,14 +1,14 @@
 #include "fleet/uplink/link_view.h"
 
-#include "replica/annex.h"
+#include "replica/stored_history.h"
 
 namespace tidemark {
 namespace {
 
 // A version is shown a moment before the uplink hears of it, and what it knew does not hold across a jump.
 bool knows_of(const LinkView& link, const Label& shown) {
-  const auto annex = shown.version > link.held ? Annex::of(shown) : std::nullopt;
-  return !annex || annex->lineage->latest_jump() <= link.held;
+  const auto history = shown.version > link.held ? StoredHistory::of(shown) : std::nullopt;
+  return !history || history->lineage->latest_jump() <= link.held;
 }
 
 uint64_t lag_ms(const LinkView& link, bool known, const Label& shown, Clock& clock) {

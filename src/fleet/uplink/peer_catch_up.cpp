@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "replica/annex.h"
+#include "replica/stored_history.h"
 
 namespace tidemark {
 namespace {
@@ -21,10 +21,11 @@ bool is_ahead(const Position& peer, const std::optional<Position>& own) {
 std::optional<Position> held_position(Follower& follower) {
   if (const SealedPtr newest = follower.newest()) return newest->position;
   const Label label = follower.health().label;
-  const auto annex = Annex::of(label);
-  if (!annex) return std::nullopt;
-  return Position{{.database = database_id_of(annex->key), .point = annex->lineage->point_at(label.version)},
-                  annex->lineage};
+  const auto history = StoredHistory::of(label);
+  if (!history) return std::nullopt;
+  return Position{
+      {.database = database_id_of(history->key), .point = history->lineage->point_at(label.version)},
+      history->lineage};
 }
 
 PeerCatchUp::PeerCatchUp(const FleetContext& context, Follower& follower, const Findings& findings,
@@ -33,15 +34,15 @@ PeerCatchUp::PeerCatchUp(const FleetContext& context, Follower& follower, const 
       follower_(follower),
       patience_(patience),
       done_(std::move(done)),
-      inflow_(context, follower,
-              {.acknowledge = [this](const Ack& ack) { call_->send(ack); },
-               .step_arrived = [](const LiveStep&) {},
-               .failed =
-                   [this](const Outcome& outcome) {
-                     if (!welcomed_) return;
-                     if (inflow_.failures_in_a_row() < kMaxFailures) return ask();
-                     give_up(outcome.reason);
-                   }}) {
+      receiver_(context, follower,
+                {.acknowledge = [this](const Ack& ack) { call_->send(ack); },
+                 .step_arrived = [](const LiveStep&) {},
+                 .failed =
+                     [this](const Outcome& outcome) {
+                       if (!welcomed_) return;
+                       if (receiver_.failures_in_a_row() < kMaxFailures) return ask();
+                       give_up(outcome.reason);
+                     }}) {
   for (const auto& [address, node] : findings.answered) {
     if (node.position) peers_.push_back({address, *node.position});
   }
@@ -52,7 +53,7 @@ PeerCatchUp::PeerCatchUp(const FleetContext& context, Follower& follower, const 
 void PeerCatchUp::opened(Call& call) {
   call.send(Hello{.run = context_.environment.random.next(),
                   .member = {.row = {.name = context_.name, .state = NodeState::kCatchingUp},
-                             .standing = follower_.standing()},
+                             .progress = follower_.progress()},
                   .approach = Approach::kPromoting});
 }
 
@@ -63,10 +64,10 @@ void PeerCatchUp::received(Call& /*call*/, Frame& frame, const Message& message)
           fail(record.code, "{}", plain_text(record.reason));
         } else if constexpr (std::same_as<T, Welcome>) {
           if (!std::exchange(welcomed_, true)) ask();
-        } else if constexpr (requires { this->inflow_.take(record, message); }) {
-          inflow_.take(record, message);
-        } else if constexpr (requires { this->inflow_.take(record); }) {
-          inflow_.take(record);
+        } else if constexpr (requires { this->receiver_.take(record, message); }) {
+          receiver_.take(record, message);
+        } else if constexpr (requires { this->receiver_.take(record); }) {
+          receiver_.take(record);
         } else if constexpr (std::same_as<T, BodyLost>) {
           fail(Code::kIo, "it could not finish the transfer");
         }
@@ -82,7 +83,7 @@ void PeerCatchUp::give_up(std::string_view why) {
 }
 
 void PeerCatchUp::next_peer() {
-  inflow_.stop_taking();
+  receiver_.stop_taking();
   call_.reset();
   welcomed_ = false;
   peers_.pop_back();
@@ -99,24 +100,24 @@ void PeerCatchUp::tick() {
                  peers_.back().position.version());
     deadline_ = now + patience_;
     call_ = Call::dial(context_, peers_.back().address, Approach::kPromoting, *this);
-  } else if (now > std::max(deadline_, inflow_.last_progress() + patience_)) {
+  } else if (now > std::max(deadline_, receiver_.last_progress() + patience_)) {
     give_up("it has stopped sending");
   } else if (welcomed_) {
     call_->send(Ping{});
-    inflow_.acknowledge();
+    receiver_.acknowledge();
   }
 }
 
 void PeerCatchUp::ask() {
   deadline_ = context_.now() + patience_;
-  inflow_.prepare_ask([this, call = std::weak_ptr(call_)](Ask ask) {
+  receiver_.prepare_ask([this, call = std::weak_ptr(call_)](Ask ask) {
     if (call.expired()) return;
     // The rest of a body that only the lost primary had will never come.
     const Position& peer = peers_.back().position;
     if (ask.want && ask.want->partial && !peer.includes(ask.want->partial->offer.target.point()))
       ask.want->partial.reset();
     call_->send(ask);
-    inflow_.expect(ask);
+    receiver_.expect(ask);
   });
 }
 

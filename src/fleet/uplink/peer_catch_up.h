@@ -3,8 +3,8 @@
 #pragma once
 
 #include "fleet/uplink/call.h"
+#include "fleet/uplink/feed_receiver.h"
 #include "fleet/uplink/findings.h"
-#include "fleet/uplink/inflow.h"
 
 namespace tidemark {
 
@@ -36,7 +36,7 @@ class PeerCatchUp final : private Call::Owner {
   Follower& follower_;
   const Duration patience_;
   Task done_;
-  Inflow inflow_;
+  FeedReceiver receiver_;
   std::vector<Peer> peers_;  // the most advanced last
   CallPtr call_;             // to the last
   bool welcomed_ = false;

@@ -41,7 +41,7 @@ void Survey::dial_members() {
 void Survey::opened(Call& call) {
   call.send(Hello{.run = environment_.random.next(),
                   .member = {.row = {.name = plan_.own_name, .state = NodeState::kCatchingUp},
-                             .standing = {.follower_id = plan_.own_id}},
+                             .progress = {.follower_id = plan_.own_id}},
                   .approach = Approach::kPromoting,
                   .members_held = found_.list.mark});
 }
@@ -56,14 +56,14 @@ void Survey::received(Call& call, Frame& frame, const Message& /*message*/) {
   } else if (const auto* pulse = std::get_if<Pulse>(&frame)) {
     if (!pulse->path.empty()) peer.node.id = pulse->path.back();
     if (pulse->heartbeat) peer.heartbeat = environment_.clock.now();
-    peer.cut_off = pulse->footing == Footing::kCutOff && !pulse->heartbeat;
+    peer.cut_off = pulse->follow_state == FollowState::kCutOff && !pulse->heartbeat;
   } else if (auto* members = std::get_if<Members>(&frame)) {
     take(peer, members->fleet);
   } else if (const auto* report = std::get_if<Report>(&frame)) {
     if (report->members.size() != 1 || found_.answered.contains(call.address))
       fail(Code::kCorrupt, "its report is out of place");
     const Member& furthest = report->members.front();
-    peer.node.furthest = {furthest.row.name, furthest.standing.held};
+    peer.node.furthest = {furthest.row.name, furthest.progress.held};
   } else if (const auto* answer = std::get_if<Answer>(&frame)) {
     const auto& known = peer.node.position;
     if (answer->position && !(known && known->header == answer->position->header)) {

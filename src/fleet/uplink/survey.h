@@ -27,7 +27,7 @@ class Survey final : private Call::Owner {
  private:
   struct Peer {
     CallPtr call;
-    Respondent node;
+    SurveyedNode node;
     bool cut_off = false;  // so says its last pulse
     bool settled = false;  // it has answered since, so its version is its last
     std::optional<Instant> heartbeat;

@@ -25,21 +25,21 @@ Uplink::Uplink(const FleetContext& context, Follower& follower, UplinkOptions op
       run_(context.environment.random.next()),
       revocations_(context),
       source_(context, revocations_, *this),
-      inflow_(context, follower,
-              {.acknowledge =
-                   [this](Ack ack) {
-                     ack.round_trip_ms = to_millis(call_->round_trip);
-                     call_->link->send(encode_frame(ack));
-                   },
-               .step_arrived = [this](LiveStep step) { source_.forward(std::move(step)); },
-               .body_began = [this](const BodyStart* start) { source_.forward(start); },
-               .piece_arrived = [this](const Piece& piece) { source_.copier().receive(piece); },
-               .failed = [this](const Outcome& outcome) { transfer_failed(outcome); }}),
-      seeker_(context, *this, options_.addresses, options_.tied),
-      lookout_(context, options_.addresses,
-               {.unanswered = std::max(context.tuning.drop_limit, options_.pace),
-                .answered = std::max(3 * context.tuning.drop_limit, options_.pace)},
-               std::bind_front(&Uplink::found_elsewhere, this)),
+      receiver_(context, follower,
+                {.acknowledge =
+                     [this](Ack ack) {
+                       ack.round_trip_ms = to_millis(call_->round_trip);
+                       call_->link->send(encode_frame(ack));
+                     },
+                 .step_arrived = [this](LiveStep step) { source_.forward(std::move(step)); },
+                 .body_began = [this](const BodyStart* start) { source_.forward(start); },
+                 .piece_arrived = [this](const Piece& piece) { source_.copier().receive(piece); },
+                 .failed = [this](const Outcome& outcome) { transfer_failed(outcome); }}),
+      finder_(context, *this, options_.addresses, options_.tied),
+      rival_probe_(context, options_.addresses,
+                   {.unanswered = std::max(context.tuning.drop_limit, options_.pace),
+                    .answered = std::max(3 * context.tuning.drop_limit, options_.pace)},
+                   std::bind_front(&Uplink::found_elsewhere, this)),
       view_{.pace = options_.pace,
             .started = context.now(),
             .last_contact = context.now(),
@@ -59,14 +59,14 @@ Uplink::Uplink(const FleetContext& context, Follower& follower, UplinkOptions op
   context.loop.post([this] {
     follower_.on_sealed([this](const SealedPtr&) { context_.loop.post([this] { sealed(); }); });
     sealed();
-    seeker_.search({}, false);
+    finder_.search({}, false);
     context_.repeat(context_.tuning.tick, [this] { tick(); });
   });
 }
 
 void Uplink::prepare_hello(std::move_only_function<void(Hello)> done) {
   if (call_ && !std::exchange(paused_, true)) call_->link->pause_reading();
-  inflow_.prepare_ask([this, done = std::move(done)](Ask ask) mutable {
+  receiver_.prepare_ask([this, done = std::move(done)](Ask ask) mutable {
     done({.run = run_,
           .member = describe(publish()),
           .pace_ms = to_millis(options_.pace),
@@ -89,7 +89,7 @@ void Uplink::joined(CallPtr call, const Hello& hello, const Welcome& welcome) {
   paused_ = false;
   above_ = {};
   source_jump_ = 0;
-  lookout_.look_again();
+  rival_probe_.look_again();
   wire_received_ = 0;
   if (std::exchange(next_look_, std::nullopt)) ++futile_moves_;
   last_report_ = {};
@@ -98,9 +98,9 @@ void Uplink::joined(CallPtr call, const Hello& hello, const Welcome& welcome) {
   view_.trouble.clear();
   trouble_logged_.clear();
   next_trouble_log_ = {};
-  holders_.clear();
+  confirmations_.clear();
   ++ask_token_;
-  inflow_.expect(hello.ask);
+  receiver_.expect(hello.ask);
   const bool sparing = options_.pace != Duration::zero() || options_.max_bytes_per_second != 0;
   source_.copier().attach(sparing ? nullptr : call_->link.get());
   revocations_.send_to(*call_->link);
@@ -158,19 +158,19 @@ void Uplink::received(Call& call, Frame& frame, const Message& message) {
       [&]<class T>(T& record) {
         if constexpr (requires { this->handle(record); }) {
           handle(record);
-        } else if constexpr (requires { this->inflow_.take(record, message); }) {
-          inflow_.take(record, message);
-        } else if constexpr (requires { this->inflow_.take(record); }) {
-          inflow_.take(record);
+        } else if constexpr (requires { this->receiver_.take(record, message); }) {
+          receiver_.take(record, message);
+        } else if constexpr (requires { this->receiver_.take(record); }) {
+          receiver_.take(record);
         } else if constexpr (requires { this->source_.copier().take(record); }) {
           source_.copier().take(record);
         } else if constexpr (std::same_as<T, BodyLost>) {
           // It counts as no failure here, and the next body may be lost as quickly.
-          if (inflow_.taking()) ask_again(context_.tuning.redial);
+          if (receiver_.taking()) ask_again(context_.tuning.redial);
         } else if constexpr (std::same_as<T, Voucher>) {
           vouched(record);
         } else if constexpr (std::same_as<T, Redirect>) {
-          seeker_.follow(record);
+          finder_.follow(record);
         } else if constexpr (std::same_as<T, Move>) {
           source_.deliver(record);
         } else if constexpr (std::same_as<T, Revoked>) {
@@ -193,10 +193,10 @@ void Uplink::received(Call& call, Frame& frame, const Message& message) {
 }
 
 void Uplink::handle(const Answer& answer) {
-  inflow_.take(answer);
+  receiver_.take(answer);
   if (answer.position) note_history(*answer.position);
   const SealedPtr newest = follower_.newest();
-  if (!newest && !inflow_.forked()) view_.divergence.clear();
+  if (!newest && !receiver_.forked()) view_.divergence.clear();
   if (!answer.position || !newest) return;
   const Relation relation = relate(newest->position, *answer.position);
   if (relation == Relation::kSame || relation == Relation::kAncestor) view_.divergence.clear();
@@ -226,7 +226,7 @@ void Uplink::handle(BodyStart& start) {
                  abandoned_.version);
   }
   note_history(start.offer.target);
-  inflow_.take(start);
+  receiver_.take(start);
 }
 
 void Uplink::handle(Pulse& pulse) {
@@ -238,21 +238,21 @@ void Uplink::handle(Pulse& pulse) {
   if (pulse.heartbeat && freshness_.take(*pulse.heartbeat, moment())) {
     // A source of protocol 1 sends no proofs. The next best is its first heartbeat after an echo.
     const auto stamp = std::exchange(echoed_, std::nullopt);
-    if (stamp && pulse.footing == Footing::kInStep) prove({*stamp, *pulse.heartbeat});
+    if (stamp && pulse.follow_state == FollowState::kInStep) prove({*stamp, *pulse.heartbeat});
     view_.hears_primary_until = now + quiet() + context_.tuning.silence_limit + 4 * call_->round_trip;
   } else {
     pulse.heartbeat.reset();
   }
-  const bool behind = pulse.heartbeat && pulse.heartbeat->newest.version > follower_.standing().held.version;
-  if (pulse.footing != Footing::kInStep || (pulse.heartbeat && !behind)) excused_ = now;
-  const bool holders_wanted_anew = pulse.sync_followers != above_.sync_followers;
+  const bool behind = pulse.heartbeat && pulse.heartbeat->newest.version > follower_.progress().held.version;
+  if (pulse.follow_state != FollowState::kInStep || (pulse.heartbeat && !behind)) excused_ = now;
+  const bool confirmations_wanted_anew = pulse.sync_followers != above_.sync_followers;
   if (std::ranges::find(pulse.clones, run_) != pulse.clones.end()) take_new_id();
   view_.trouble_above = pulse.trouble = plain_text(pulse.trouble);
   above_ = std::move(pulse);
   last_pulse_above_ = now;
   view_.depth = above_.path.size() + 1;
-  if (holders_wanted_anew) holders_.clear();
-  if (above_.sync_followers > 0) take(Holder{context_.name, follower_.standing()});
+  if (confirmations_wanted_anew) confirmations_.clear();
+  if (above_.sync_followers > 0) take(Confirmation{context_.name, follower_.progress()});
   pulse_down(above_.heartbeat);
 }
 
@@ -278,14 +278,14 @@ void Uplink::drop_source(const std::string& why, bool at_fault) {
   spdlog::warn("lost the source {}, and looking for one: {}", lost->address, why);
   paused_ = false;
   ++ask_token_;
-  inflow_.stop_taking();
+  receiver_.stop_taking();
   source_.copier().attach(nullptr);
-  if (at_fault) seeker_.shun(lost->address);
+  if (at_fault) finder_.shun(lost->address);
   // A link that fails as soon as it opens must not be redialled in a tight loop.
   const FleetTuning& tuning = context_.tuning;
   const bool brief = context_.now() - lost->dialled < tuning.report_interval;
-  const Duration pause = tuning.redial * std::clamp(inflow_.failures_in_a_row(), 1U, 10U);
-  seeker_.search(lost->address, false, brief ? context_.jittered(pause) : Duration());
+  const Duration pause = tuning.redial * std::clamp(receiver_.failures_in_a_row(), 1U, 10U);
+  finder_.search(lost->address, false, brief ? context_.jittered(pause) : Duration());
   pulse_down(std::nullopt);
 }
 
@@ -306,15 +306,15 @@ void Uplink::transfer_failed(const Outcome& outcome) {
 
 void Uplink::ask_again(Duration least_delay) {
   // The first try is at once, unless the source has only just been asked.
-  const unsigned failures = std::min(inflow_.failures_in_a_row(), 10U);
+  const unsigned failures = std::min(receiver_.failures_in_a_row(), 10U);
   const Duration delay = std::max(least_delay, context_.tuning.redial * (failures == 0 ? 1 : failures - 1));
-  inflow_.stop_taking();
+  receiver_.stop_taking();
   context_.loop.post_after(delay, [this, token = ++ask_token_] {
     if (token != ask_token_) return;
-    inflow_.prepare_ask([this, token](const Ask& ask) {
+    receiver_.prepare_ask([this, token](const Ask& ask) {
       if (token != ask_token_) return;
       call_->link->send(encode_frame(ask));
-      inflow_.expect(ask);
+      receiver_.expect(ask);
     });
   });
 }
@@ -323,11 +323,11 @@ void Uplink::tick() {
   if (call_) review_source();
   const FollowerCondition condition = publish();
   if (call_) {
-    inflow_.acknowledge();
+    receiver_.acknowledge();
     report(condition);
     watch_own_health(condition);
   }
-  if (call_ && options_.addresses.size() > 1) lookout_.tick(call_->address);
+  if (call_ && options_.addresses.size() > 1) rival_probe_.tick(call_->address);
   if (context_.now() - last_pulse_down_ > 2 * context_.tuning.heartbeat) pulse_down(std::nullopt);
   source_.review_absentees();
   source_.tick();
@@ -339,10 +339,10 @@ void Uplink::watch_own_health(const FollowerCondition& condition) {
   const bool full = condition.state == NodeState::kNoSpace;
   if (full_disk_.time_to_try(full, above_.heartbeat ? above_.heartbeat->newest.version : 0, now))
     follower_.make_way();
-  if (inflow_.holding() && follower_.health().takes_data) return ask_again();
+  if (receiver_.holding() && follower_.health().takes_data) return ask_again();
   if (full || condition.state == NodeState::kFailed) return;
-  const bool in_transfer = inflow_.transfer().kind != TransferKind::kNone;
-  if (inflow_.taking() && !in_transfer && now >= next_repair_) {
+  const bool in_transfer = receiver_.transfer().kind != TransferKind::kNone;
+  if (receiver_.taking() && !in_transfer && now >= next_repair_) {
     next_repair_ = now + tuning.report_interval;
     if (follower_.health().damaged_ranges > 0) {
       next_repair_ += 2 * tuning.silence_limit + 4 * call_->round_trip;

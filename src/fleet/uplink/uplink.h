@@ -4,16 +4,16 @@
 
 #include <mutex>
 
-#include "fleet/holders.h"
 #include "fleet/source/source.h"
+#include "fleet/top_confirmations.h"
 #include "fleet/tree/source_choice.h"
+#include "fleet/uplink/feed_receiver.h"
 #include "fleet/uplink/freshness.h"
 #include "fleet/uplink/full_disk.h"
-#include "fleet/uplink/inflow.h"
 #include "fleet/uplink/link_view.h"
-#include "fleet/uplink/lookout.h"
 #include "fleet/uplink/mend_answer.h"
-#include "fleet/uplink/seeker.h"
+#include "fleet/uplink/rival_probe.h"
+#include "fleet/uplink/source_finder.h"
 
 namespace tidemark {
 
@@ -26,7 +26,7 @@ struct UplinkOptions {
   uint64_t max_bytes_per_second = 0;
 };
 
-class Uplink final : private Seeker::Client, private Call::Owner, private Upstream {
+class Uplink final : private SourceFinder::Client, private Call::Owner, private Upstream {
  public:
   Uplink(const FleetContext& context, Follower& follower, UplinkOptions options);
 
@@ -81,7 +81,7 @@ class Uplink final : private Seeker::Client, private Call::Owner, private Upstre
 
   // What it tells others, in uplink_reports.cpp.
   void take(const Question& question) override;
-  void take(const Holder& holder) override;
+  void take(const Confirmation& confirmation) override;
   void sealed();
   void take_new_id();
   void report(const FollowerCondition& condition);
@@ -98,9 +98,9 @@ class Uplink final : private Seeker::Client, private Call::Owner, private Upstre
   const uint64_t run_;
   RevocationFile revocations_;
   Source source_;
-  Inflow inflow_;
-  Seeker seeker_;
-  Lookout lookout_;
+  FeedReceiver receiver_;
+  SourceFinder finder_;
+  RivalProbe rival_probe_;
   Freshness freshness_;
   FullDisk full_disk_;
 
@@ -129,8 +129,8 @@ class Uplink final : private Seeker::Client, private Call::Owner, private Upstre
   Instant last_pulse_down_;
   // Its state, children and bodies, and its version if it is quiet.
   std::tuple<NodeState, unsigned, unsigned, Version, ListMark> reported_{};
-  TopHolders holders_;
-  bool holders_due_ = false;
+  TopConfirmations confirmations_;
+  bool confirmations_due_ = false;
 
   LinkView view_;
   std::string trouble_logged_;

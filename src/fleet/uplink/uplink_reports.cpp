@@ -12,8 +12,8 @@ void Uplink::share_view() {
   view_.current_at = freshness_.current_at();
   view_.committed_at = freshness_.committed_at();
   view_.pace = options_.pace + quiet();
-  view_.transfer = inflow_.transfer();
-  view_.refusals = bases_refused_ + inflow_.refusals();
+  view_.transfer = receiver_.transfer();
+  view_.refusals = bases_refused_ + receiver_.refusals();
   const std::scoped_lock lock(mutex_);
   published_ = view_;
 }
@@ -28,7 +28,7 @@ void Uplink::sealed() {
     freshness_.reach(newest->position, moment());
     view_.held = newest->position.version();
   }
-  if (above_.sync_followers > 0) take(Holder{context_.name, follower_.standing()});
+  if (above_.sync_followers > 0) take(Confirmation{context_.name, follower_.progress()});
   source_.sealed();
   share_view();
 }
@@ -37,13 +37,13 @@ void Uplink::take(const Question& question) {
   if (call_) call_->send(question);
 }
 
-void Uplink::take(const Holder& holder) {
+void Uplink::take(const Confirmation& confirmation) {
   const size_t wanted = std::min<size_t>(above_.sync_followers, kMaxListItems);
-  if (holder.name.size() > kMaxLabelBytes || !holders_.offer(holder, wanted)) return;
-  if (std::exchange(holders_due_, true)) return;
+  if (confirmation.name.size() > kMaxLabelBytes || !confirmations_.offer(confirmation, wanted)) return;
+  if (std::exchange(confirmations_due_, true)) return;
   context_.loop.post([this] {
-    holders_due_ = false;
-    if (call_) call_->send(Holders{holders_.list()});
+    confirmations_due_ = false;
+    if (call_) call_->send(Confirmations{confirmations_.list()});
   });
 }
 
@@ -66,14 +66,14 @@ Member Uplink::describe(const FollowerCondition& condition) const {
                   .bytes_received = bytes.received,
                   .bytes_sent = bytes.sent,
                   .transfer = view_.transfer},
-          .standing = follower_.standing(),
+          .progress = follower_.progress(),
           .capacity = offers ? context_.tuning.max_children : 0,
           .children = source_.load(),
           .bodies = source_.bodies(),
           .round_trip_ms = call_ ? to_millis(call_->round_trip) : 0,
           .quiet_ms = to_millis(quiet()),
           .run = run_,
-          .anchored = seeker_.anchored(),
+          .anchored = finder_.anchored(),
           .members_held = source_.membership().known().list.mark};
 }
 
@@ -120,7 +120,7 @@ void Uplink::pulse_down(const std::optional<Heartbeat>& heartbeat) {
                                              view_.transfer.kind != TransferKind::kNone);
   // The pulse that comes with a welcome may have no heartbeat.
   const bool hears_primary =
-      last_pulse_down_ <= view_.hears_primary_until || above_.footing == Footing::kInStep;
+      last_pulse_down_ <= view_.hears_primary_until || above_.follow_state == FollowState::kInStep;
   source_.membership().note_contact(!view_.source.empty() && hears_primary);
   const bool advancing = state == NodeState::kCatchingUp || state == NodeState::kLoading;
   Pulse pulse = above_;
@@ -128,9 +128,9 @@ void Uplink::pulse_down(const std::optional<Heartbeat>& heartbeat) {
   // A relay without a source has no ancestors, so any node outside its subtree may become its follower.
   if (!call_) pulse.path.clear();
   pulse.path.push_back(context_.id);
-  pulse.footing = state == NodeState::kInStep ? Footing::kInStep
-                  : fed && advancing          ? Footing::kCatchingUp
-                                              : Footing::kCutOff;
+  pulse.follow_state = state == NodeState::kInStep ? FollowState::kInStep
+                       : fed && advancing          ? FollowState::kCatchingUp
+                                                   : FollowState::kCutOff;
   if (call_) pulse.round_trip_ms += to_millis(call_->round_trip);
   source_.broadcast(pulse);
 }

@@ -5,15 +5,15 @@ namespace tidemark {
 
 SourceFacts Uplink::source_facts(NodeState state) const {
   const Instant now = context_.now();
-  const Instant last_data = inflow_.last_progress();
+  const Instant last_data = receiver_.last_progress();
   const bool of_primary = call_->link->peer().is_primary;
   return {.state = state,
           .pace = options_.pace,
-          .in_transfer = inflow_.transfer().kind != TransferKind::kNone,
+          .in_transfer = receiver_.transfer().kind != TransferKind::kNone,
           .backlog = now - idle_,
           .futile_moves = futile_moves_,
           .depth = of_primary ? 0 : std::max<unsigned>(above_.path.size(), 1),
-          .footing = above_.footing,
+          .follow_state = above_.follow_state,
           .round_trip = call_->round_trip,
           .silence = now - view_.last_contact - quiet(),
           .without_data = now - last_data,
@@ -25,7 +25,7 @@ void Uplink::review_source() {
   const Instant now = context_.now();
   const uint64_t received = call_->link->wire_bytes().received;
   if (std::exchange(wire_received_, received) != received) view_.last_contact = now;
-  if (inflow_.last_progress() < now) idle_ = now;
+  if (receiver_.last_progress() < now) idle_ = now;
   const NodeState state = publish().state;
   if (state == NodeState::kNoSpace || state == NodeState::kFailed) excused_ = now;
   if (state == NodeState::kInStep) futile_moves_ = 0;
@@ -36,9 +36,9 @@ void Uplink::review_source() {
     if (paused_) return;  // it is not reading, since it is greeting another
     view_.source.clear();
     set_trouble(fmt::format("its source, {}, has gone silent", call_->address));
-    return seeker_.search(call_->address, true);
+    return finder_.search(call_->address, true);
   }
-  if (seeker_.searching()) seeker_.stop();
+  if (finder_.searching()) finder_.stop();
   view_.source = call_->address;
   if (verdict.course == Course::kStay) return next_look_.reset();
   look_around(verdict);
@@ -53,8 +53,8 @@ void Uplink::look_around(const SourceVerdict& verdict) {
   if (now < *next_look_) return;
   next_look_ = now + context_.jittered(pause_after_looks(++looks_, context_.tuning));
   const bool patient = verdict.course == Course::kLookForBetter;
-  if (!patient) seeker_.shun(call_->address);
-  seeker_.probe(call_->address, patient);
+  if (!patient) finder_.shun(call_->address);
+  finder_.probe(call_->address, patient);
 }
 
 }  // namespace tidemark

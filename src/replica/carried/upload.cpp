@@ -89,7 +89,7 @@ class Import : public std::enable_shared_from_this<Import> {
     }
     const auto heard = [self = shared_from_this()](const Outcome& outcome) {
       if (outcome.verdict == Verdict::kTaken) return self->workers_.post([self] { self->feed(); });
-      self->end(result_of(outcome, self->follower_.standing().held.version));
+      self->end(result_of(outcome, self->follower_.progress().held.version));
     };
     follower_.receive(offer_, chunks_++, std::move(chunk), heard, Channel::kFile);
   }

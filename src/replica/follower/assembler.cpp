@@ -4,8 +4,8 @@
 
 #include <algorithm>
 
-#include "replica/annex.h"
 #include "replica/follower/abandoned_records.h"
+#include "replica/stored_history.h"
 
 namespace tidemark {
 namespace {
@@ -31,10 +31,10 @@ Assembler::Assembler(Disk& disk, Store& store, const PublicKey& key, const Repli
       restore_ids_(std::move(restore_ids)) {
   const SnapshotPtr current = store.current();
   restore_id_ = current->label().restore_id;
-  if (const auto annex = Annex::of(current->label())) {
-    tip_signed_ = annex->header.has_value();
-    tip_ = position_of(*current, key, *annex->lineage);
-    if (annex->header) tip_->header = *annex->header;
+  if (const auto history = StoredHistory::of(current->label())) {
+    tip_signed_ = history->header.has_value();
+    tip_ = position_of(*current, key, *history->lineage);
+    if (history->header) tip_->header = *history->header;
   }
   if (store.has_staging()) resume_staging();
 }

@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "replica/annex.h"
 #include "replica/engine.h"
 #include "replica/follower/applier.h"
 #include "replica/follower/assembler.h"
@@ -11,6 +10,7 @@
 #include "replica/follower/stall.h"
 #include "replica/logged_step.h"
 #include "replica/node_files.h"
+#include "replica/stored_history.h"
 
 namespace tidemark {
 namespace {
@@ -27,7 +27,7 @@ class FollowerEngine final : public Follower, public Engine, private Applier::Wo
     gate_ = std::make_unique<ShowGate>(environment, witness(), database_id_of(key), assembler_->tip(),
                                        assembler_->restore_id());
     // The node takes its id from this once, and the first settle() may fail on a full disk.
-    standing_.follower_id = gate_->node_id();
+    progress_.follower_id = gate_->node_id();
     applier_.settle();
     if (!showing()) spdlog::info("{}", refusal().what());
     applier_.executor().post_after(tuning().ask_patience, [this] { give_up_asking(); });
@@ -70,7 +70,7 @@ class FollowerEngine final : public Follower, public Engine, private Applier::Wo
   std::optional<Challenge> challenge() override {
     const std::lock_guard lock(mutex_);
     if (!nonce_) return std::nullopt;
-    return Challenge{*nonce_, standing_.follower_id, name_};
+    return Challenge{*nonce_, progress_.follower_id, name_};
   }
 
   void take_voucher(const Voucher& voucher) override {
@@ -105,17 +105,17 @@ class FollowerEngine final : public Follower, public Engine, private Applier::Wo
   }
 
   std::optional<SignedHeader> evidence() override {
-    const auto testimony = witness().read(database_id_of(database_key()));
+    const auto witnessed = witness().read(database_id_of(database_key()));
     const SealedPtr held = newest();
-    if (!testimony || !testimony->header || (held && held->position.includes(testimony->header->point))) {
+    if (!witnessed || !witnessed->header || (held && held->position.includes(witnessed->header->point))) {
       return std::nullopt;
     }
-    return testimony->header;
+    return witnessed->header;
   }
 
-  Standing standing() override {
+  FollowerProgress progress() override {
     const std::lock_guard lock(mutex_);
-    return standing_;
+    return progress_;
   }
 
   void seal_current(Done<SealedPtr> done) override {
@@ -143,9 +143,9 @@ class FollowerEngine final : public Follower, public Engine, private Applier::Wo
     StoreOptions settings = options().store;
     settings.spare_threads = spare_threads();
     settings.before_publish = [this](const Snapshot& snapshot) {
-      const auto annex = Annex::of(snapshot.label());
-      if (!gate_ || !annex || !annex->header) return;
-      ShowGate::bear_witness(witness(), *annex->header, *annex->lineage, snapshot.label().restore_id);
+      const auto history = StoredHistory::of(snapshot.label());
+      if (!gate_ || !history || !history->header) return;
+      ShowGate::bear_witness(witness(), *history->header, *history->lineage, snapshot.label().restore_id);
     };
     return with_step_replay(settings);
   }
@@ -316,7 +316,7 @@ class FollowerEngine final : public Follower, public Engine, private Applier::Wo
     {
       const std::lock_guard lock(mutex_);
       nonce_ = gate_->nonce();
-      standing_ = {gate_->node_id(), tip ? tip->point() : Point(), assembler_->restore_id(),
+      progress_ = {gate_->node_id(), tip ? tip->point() : Point(), assembler_->restore_id(),
                    gate_->vouched()};
     }
     if (tip && assembler_->tip_signed()) set_newest(std::make_shared<const Sealed>(std::move(current), *tip));
@@ -364,7 +364,7 @@ class FollowerEngine final : public Follower, public Engine, private Applier::Wo
   bool body_stalled_ = false;
 
   std::mutex mutex_;
-  Standing standing_;
+  FollowerProgress progress_;
   std::optional<uint64_t> nonce_;
   std::weak_ptr<void> file_turn_;
 };

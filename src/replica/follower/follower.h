@@ -59,7 +59,7 @@ class Follower : public virtual Replica {
   // The newest header that this node ever showed, if its data lacks that version. For Primary::confront.
   virtual std::optional<SignedHeader> evidence() = 0;
   // For Primary::hear. It is up to date when on_sealed's listener or an outcome's callback runs.
-  virtual Standing standing() = 0;
+  virtual FollowerProgress progress() = 0;
 };
 
 }  // namespace tidemark

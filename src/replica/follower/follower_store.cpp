@@ -2,9 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
-#include "replica/annex.h"
 #include "replica/logged_step.h"
 #include "replica/start_up.h"
+#include "replica/stored_history.h"
 
 namespace tidemark {
 namespace {
@@ -13,14 +13,14 @@ std::unique_ptr<Store> open_checked(Environment environment, const Path& directo
                                     const StoreOptions& options, const PublicKey& key) {
   auto store = std::make_unique<Store>(environment, directory, options);
   const SnapshotPtr current = store->current();
-  const auto annex = Annex::of(current->label());
-  if (annex && annex->key != key) {
+  const auto history = StoredHistory::of(current->label());
+  if (history && history->key != key) {
     fail(Code::kInvalid,
          "{} holds database {}, but the token is for database {}; use the right token or another directory",
-         directory.string(), to_hex(bytes_of(database_id_of(annex->key))),
+         directory.string(), to_hex(bytes_of(database_id_of(history->key))),
          to_hex(bytes_of(database_id_of(key))));
   }
-  if (annex && annex->header) require_signed_root(current->root(), *annex->header);
+  if (history && history->header) require_signed_root(current->root(), *history->header);
   return store;
 }
 
@@ -38,14 +38,14 @@ std::unique_ptr<Store> open_follower_store(Environment environment, const Path& 
       return open_checked(environment, directory, attempt, key);
     } catch (const Error& error) {
       if (error.code() != Code::kCorrupt) throw;
-      const auto testimony = witness.read(database_id_of(key));
-      const StartDecision decision = decide_start({.witness = testimony, .damage = damage});
+      const auto witnessed = witness.read(database_id_of(key));
+      const StartDecision decision = decide_start({.witness = witnessed, .damage = damage});
       const std::string what =
           fmt::format("{} is damaged: {}; {}", directory.string(), error.what(), decision.reason);
       if (decision.action == Start::kExit) throw Error(Code::kCorrupt, what);
       spdlog::error("{}; check the disk", what);
       attempt.abandon_damaged_log = decision.action == Start::kCutLog;
-      if (testimony) witness.raise(Doubt::kNeedsVoucher);
+      if (witnessed) witness.raise(Doubt::kNeedsVoucher);
     }
   }
   return make_empty_store(environment, directory, options, {});

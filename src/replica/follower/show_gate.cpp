@@ -9,23 +9,23 @@ namespace tidemark {
 ShowGate::ShowGate(Environment environment, Witness& witness, const DatabaseId& database,
                    const std::optional<Position>& data, uint64_t data_restore_id)
     : environment_(environment), witness_(witness), nonce_(environment.random.next()) {
-  std::optional<Testimony> testimony = witness.read(database);
-  knows_last_shown_ = doubt_of(testimony, data) == Doubt::kNone;
-  if (!testimony || testimony->primary) {
-    testimony = Testimony{.database = database,
-                          .node_id = environment.random.next(),
-                          .shown = testimony ? testimony->shown
-                                   : data    ? data->point()
-                                             : Point(),
-                          .restore_id = testimony ? testimony->restore_id : data_restore_id,
-                          .doubt = Doubt::kNeedsVoucher};
-    witness.save(*testimony);
+  std::optional<WitnessRecord> witnessed = witness.read(database);
+  knows_last_shown_ = doubt_of(witnessed, data) == Doubt::kNone;
+  if (!witnessed || witnessed->primary) {
+    witnessed = WitnessRecord{.database = database,
+                              .node_id = environment.random.next(),
+                              .shown = witnessed ? witnessed->shown
+                                       : data    ? data->point()
+                                                 : Point(),
+                              .restore_id = witnessed ? witnessed->restore_id : data_restore_id,
+                              .doubt = Doubt::kNeedsVoucher};
+    witness.save(*witnessed);
   }
-  node_id_ = testimony->node_id;
-  promised_ = {testimony->shown, testimony->restore_id};
-  started_at_ = std::max(testimony->shown.version, data ? data->version() : 0);
-  asking_ = !testimony->just_restored;
-  doubt_ = doubt_of(testimony, data);
+  node_id_ = witnessed->node_id;
+  promised_ = {witnessed->shown, witnessed->restore_id};
+  started_at_ = std::max(witnessed->shown.version, data ? data->version() : 0);
+  asking_ = !witnessed->just_restored;
+  doubt_ = doubt_of(witnessed, data);
   // Once it has caught up with the witness, a later start could not tell.
   witness.raise(doubt_);
   // A power loss can come between a restore id reaching the store and its reaching the witness.
@@ -36,15 +36,15 @@ ShowGate::ShowGate(Environment environment, Witness& witness, const DatabaseId& 
 
 void ShowGate::bear_witness(Witness& witness, const SignedHeader& header, const Lineage& lineage,
                             uint64_t restore_id) {
-  witness.update([&](Testimony& testimony) {
-    const Point& shown = testimony.shown;
+  witness.update([&](WitnessRecord& witnessed) {
+    const Point& shown = witnessed.shown;
     const bool follows = shown.version <= header.point.version && lineage.contains(shown);
-    const bool replaces = lineage.abandons(shown) && restore_id > testimony.restore_id;
-    if (!replaces && !(follows && restore_id >= testimony.restore_id)) return false;
-    testimony.shown = header.point;
-    testimony.restore_id = restore_id;
-    testimony.header = header;
-    testimony.just_restored = false;
+    const bool replaces = lineage.abandons(shown) && restore_id > witnessed.restore_id;
+    if (!replaces && !(follows && restore_id >= witnessed.restore_id)) return false;
+    witnessed.shown = header.point;
+    witnessed.restore_id = restore_id;
+    witnessed.header = header;
+    witnessed.just_restored = false;
     return true;
   });
 }
@@ -79,7 +79,7 @@ std::optional<std::string> ShowGate::try_open(const std::optional<Position>& cur
     vouched_current_.reset();
     nonce_ = environment_.random.next();
   }
-  StartDecision decision = decide_start({.witness = Testimony{.shown = promised_.point, .doubt = doubt_},
+  StartDecision decision = decide_start({.witness = WitnessRecord{.shown = promised_.point, .doubt = doubt_},
                                          .data = current,
                                          .asking = asking_,
                                          .vouched = vouched_current_});
@@ -93,7 +93,7 @@ void ShowGate::end_doubt(const Position& current) {
   if (doubt_ == Doubt::kNone || !vouched_current_) return;
   if (!current.includes(*vouched_current_) && !current.lineage->abandons(*vouched_current_)) return;
   witness_.update(
-      [](Testimony& testimony) { return std::exchange(testimony.doubt, Doubt::kNone) != Doubt::kNone; });
+      [](WitnessRecord& witnessed) { return std::exchange(witnessed.doubt, Doubt::kNone) != Doubt::kNone; });
   doubt_ = Doubt::kNone;
   knows_last_shown_ = true;
 }
@@ -109,7 +109,7 @@ void ShowGate::take_voucher(const Voucher& voucher, const std::optional<Position
 
 void ShowGate::take_new_id() {
   const uint64_t id = environment_.random.next();
-  witness_.update([&](Testimony& testimony) { return std::exchange(testimony.node_id, id) != id; });
+  witness_.update([&](WitnessRecord& witnessed) { return std::exchange(witnessed.node_id, id) != id; });
   node_id_ = id;
   nonce_ = environment_.random.next();
 }
@@ -138,9 +138,9 @@ void ShowGate::heed_note(const Voucher& voucher, const std::optional<Position>& 
   }
   if (was_behind && further) {
     next.point = noted.point;
-    witness_.update([&](Testimony& testimony) {
-      testimony.shown = next.point;
-      testimony.restore_id = next.restore_id;
+    witness_.update([&](WitnessRecord& witnessed) {
+      witnessed.shown = next.point;
+      witnessed.restore_id = next.restore_id;
       return true;
     });
     witness_.sync();

@@ -3,8 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "history/witness.h"
-#include "replica/annex.h"
 #include "replica/logged_step.h"
+#include "replica/stored_history.h"
 
 namespace tidemark {
 
@@ -28,7 +28,7 @@ DatabaseId init_database(Environment environment, const ReplicaOptions& options,
   Store::create(environment, directory, geometry,
                 {.version = 1,
                  .commit_time_ms = environment.clock.unix_micros() / 1000,
-                 .annex = Annex{key.public_key(), lineage}.encode()});
+                 .history = StoredHistory{key.public_key(), lineage}.encode()});
   replace_file(disk, directory / kKeyFile, key.text());
   replace_file(disk, directory / kFirstTokenFile, key.issue("join", environment.random).text());
   witness.save({.database = database, .shown = lineage->point_at(1), .primary = true});
@@ -58,12 +58,12 @@ DirectoryReport verify_store(Store& store, const RestoreProgress& progress) {
   };
   DirectoryReport report{store.verify(on_pages), current->version(), current->root_hash()};
   // A store that the library made has no history to check.
-  const auto annex = current->label().annex->empty() ? std::nullopt : Annex::of(current->label());
-  if (annex && annex->header) {
-    if (!Position{*annex->header, annex->lineage}.authentic(annex->key)) {
+  const auto history = current->label().history->empty() ? std::nullopt : StoredHistory::of(current->label());
+  if (history && history->header) {
+    if (!Position{*history->header, history->lineage}.authentic(history->key)) {
       report.problems.emplace_back("the header is not signed by the database's key");
     }
-    if (annex->header->root_hash != report.root_hash) {
+    if (history->header->root_hash != report.root_hash) {
       report.problems.emplace_back("the root hash is not the one that the primary signed");
     }
   }

@@ -5,21 +5,21 @@
 #include <algorithm>
 
 #include "history/witness.h"
-#include "replica/annex.h"
 #include "replica/follower/follower_store.h"
 #include "replica/known_fleet.h"
 #include "replica/logged_step.h"
 #include "replica/offline/backup_file.h"
 #include "replica/offline/offline.h"
 #include "replica/start_up.h"
+#include "replica/stored_history.h"
 
 namespace tidemark {
 namespace {
 
 // A stopped node's directory, and what is known of its past.
-class Site {
+class StoppedNode {
  public:
-  Site(Environment environment, const ReplicaOptions& options)
+  StoppedNode(Environment environment, const ReplicaOptions& options)
       : environment_(environment),
         options_(options),
         witness_(environment.disk, options.state_directory, options.directory) {
@@ -28,7 +28,7 @@ class Site {
 
   // Reads the data as far as it is sound, and leaves the log as it is. Returns its history, if it has any
   // version.
-  std::optional<Annex> open() {
+  std::optional<StoredHistory> open() {
     StoreOptions settings = with_step_replay(options_.store);
     settings.keep_log_open = true;
     settings.on_lost_ids = report_lost_ids;
@@ -36,9 +36,9 @@ class Site {
     const Label label = store_->current()->label();
     last_restore_id_ = label.restore_id;
     highest_ = label.version;
-    auto annex = Annex::of(label);
-    if (annex) held_ = annex->lineage->point_at(label.version);
-    return annex;
+    auto history = StoredHistory::of(label);
+    if (history) held_ = history->lineage->point_at(label.version);
+    return history;
   }
 
   // Gives up what could not be replayed. It must come before any other change of the store.
@@ -59,21 +59,21 @@ class Site {
 
   [[nodiscard]] RestorePlan plan_restore(const Kept& kept) const {
     RestorePlan plan{.key = key_, .kept = kept};
-    plan.witnessed = testimony_ && testimony_->primary && testimony_->doubt == Doubt::kNone;
-    const Point shown = testimony_ && testimony_->shown.version >= held_.version ? testimony_->shown : held_;
+    plan.witnessed = witnessed_ && witnessed_->primary && witnessed_->doubt == Doubt::kNone;
+    const Point shown = witnessed_ && witnessed_->shown.version >= held_.version ? witnessed_->shown : held_;
     if (kept.loses(shown)) plan.losses.push_back(fmt::format("this node has had version {}", shown.version));
     if (const auto gap = store_ ? store_->log_gap() : std::nullopt; gap && !gap->torn)
       plan.losses.push_back(gap->cause);
-    if (testimony_ && testimony_->fenced_by != 0)
-      plan.losses.push_back(fmt::format("another node has shown it version {}", testimony_->fenced_by));
+    if (witnessed_ && witnessed_->fenced_by != 0)
+      plan.losses.push_back(fmt::format("another node has shown it version {}", witnessed_->fenced_by));
     return plan;
   }
 
   // A primary is not one of its own followers.
   void leave_members() {
-    if (!testimony_) return;
+    if (!witnessed_) return;
     KnownFleet known = read_known_fleet(environment_.disk, options_.directory);
-    known.former_id = testimony_->node_id;
+    known.former_id = witnessed_->node_id;
     known.list.members.erase(known.former_id);
     write_known_fleet(environment_.disk, options_.directory, known);
   }
@@ -81,10 +81,10 @@ class Site {
   // Takes in the witness, once it is clear which database this is.
   void identify(const PublicKey& key) {
     key_ = key;
-    testimony_ = witness_.read(database_id_of(key));
-    if (!testimony_) return;
-    last_restore_id_ = std::max(last_restore_id_, testimony_->restore_id);
-    highest_ = std::max({highest_, testimony_->shown.version, testimony_->fenced_by});
+    witnessed_ = witness_.read(database_id_of(key));
+    if (!witnessed_) return;
+    last_restore_id_ = std::max(last_restore_id_, witnessed_->restore_id);
+    highest_ = std::max({highest_, witnessed_->shown.version, witnessed_->fenced_by});
   }
 
   // Throws unless the clock is ahead of every version known, so that no number will name two states.
@@ -104,7 +104,7 @@ class Site {
     return {.version = jump.first,
             .commit_time_ms = jump.first / 1000,
             .restore_id = restore_id,
-            .annex = Annex{key_, std::make_shared<const Lineage>(lineage.with(jump))}.encode()};
+            .history = StoredHistory{key_, std::make_shared<const Lineage>(lineage.with(jump))}.encode()};
   }
 
   [[nodiscard]] uint64_t new_restore_id() const { return next_restore_id(last_restore_id_, environment_); }
@@ -113,7 +113,7 @@ class Site {
   // restore id reaching the store and its reaching the witness.
   [[nodiscard]] uint64_t restore_id_to_keep(const LineagePtr& lineage) const {
     const Position data{{.point = lineage->point_at(version())}, lineage};
-    return doubt_of(testimony_, data) == Doubt::kNone ? last_restore_id_ : new_restore_id();
+    return doubt_of(witnessed_, data) == Doubt::kNone ? last_restore_id_ : new_restore_id();
   }
 
   void relabel(const Label& label) {
@@ -125,7 +125,7 @@ class Site {
 
   void fill(BackupFile& backup, const Label& label) {
     // A primary's new data is past a jump, or else empty.
-    if (testimony_ && !testimony_->primary) witness_.raise(Doubt::kNeedsVoucher);
+    if (witnessed_ && !witnessed_->primary) witness_.raise(Doubt::kNeedsVoucher);
     store_.reset();
     environment_.disk.make_directory(options_.directory);
     store_ = make_empty_store(environment_, options_.directory, with_step_replay(options_.store),
@@ -139,12 +139,12 @@ class Site {
 
   Restored testify(bool primary, Version from) {
     const Label label = store_->current()->label();
-    const Annex annex = Annex::of(label).value_or(Annex());
+    const StoredHistory history = StoredHistory::of(label).value_or(StoredHistory());
     witness_.save({.database = database_id_of(key_),
-                   .node_id = testimony_ ? testimony_->node_id : environment_.random.next(),
-                   .shown = annex.lineage->point_at(label.version),
+                   .node_id = witnessed_ ? witnessed_->node_id : environment_.random.next(),
+                   .shown = history.lineage->point_at(label.version),
                    .restore_id = label.restore_id,
-                   .header = annex.header,
+                   .header = history.header,
                    .primary = primary,
                    .just_restored = true});
     return {primary, from, label.version, label.restore_id};
@@ -164,7 +164,7 @@ class Site {
   Witness witness_;
   std::unique_ptr<Store> store_;
   PublicKey key_;
-  std::optional<Testimony> testimony_;
+  std::optional<WitnessRecord> witnessed_;
   uint64_t last_restore_id_ = 0;
   Version highest_ = 0;
   Point held_;  // by the data that was opened
@@ -187,55 +187,56 @@ bool holds_key_of(const PublicKey& key, Disk& disk, const Path& directory) {
   return true;
 }
 
-Annex open_with_data(Site& site, const Path& directory) {
-  auto annex = site.open();
-  if (!annex) fail(Code::kInvalid, "{} holds no version yet; restore it from a backup", directory.string());
-  site.identify(annex->key);
-  return std::move(*annex);
+StoredHistory open_with_data(StoppedNode& stopped, const Path& directory) {
+  auto history = stopped.open();
+  if (!history) fail(Code::kInvalid, "{} holds no version yet; restore it from a backup", directory.string());
+  stopped.identify(history->key);
+  return std::move(*history);
 }
 
 Restored restore_in_place(Environment environment, const ReplicaOptions& options,
                           const RestoreProgress& progress, const RestoreChecks& checks) {
   require_database(environment.disk, options.directory);
-  Site site(environment, options);
-  const Annex annex = open_with_data(site, options.directory);
-  const bool primary = holds_key_of(annex.key, environment.disk, options.directory);
-  Label label = site.label();
+  StoppedNode stopped(environment, options);
+  const StoredHistory history = open_with_data(stopped, options.directory);
+  const bool primary = holds_key_of(history.key, environment.disk, options.directory);
+  Label label = stopped.label();
   const Version from = label.version;
-  label.restore_id = site.new_restore_id();
-  if (primary) label = site.jumped(*annex.lineage, site.plan_jump(from), label.restore_id);
-  if (!checks.accept_damaged_pages) site.require_sound(progress);
-  if (primary && checks.approve) checks.approve(site.plan_restore({annex.lineage, from}));
-  site.end_replay();
-  site.relabel(label);
-  return site.testify(primary, from);
+  label.restore_id = stopped.new_restore_id();
+  if (primary) label = stopped.jumped(*history.lineage, stopped.plan_jump(from), label.restore_id);
+  if (!checks.accept_damaged_pages) stopped.require_sound(progress);
+  if (primary && checks.approve) checks.approve(stopped.plan_restore({history.lineage, from}));
+  stopped.end_replay();
+  stopped.relabel(label);
+  return stopped.testify(primary, from);
 }
 
 Restored restore_from(Environment environment, const ReplicaOptions& options, BackupFile& backup,
                       const RestoreChecks& checks) {
   const Position& position = backup.position();
   const bool primary = holds_key_of(backup.key(), environment.disk, options.directory);
-  Site site(environment, options);
+  StoppedNode stopped(environment, options);
   const bool has_data =
       environment.disk.exists(options.directory) && Store::exists(environment.disk, options.directory);
   if (has_data) {
-    std::optional<Annex> old;
+    std::optional<StoredHistory> old;
     try {
-      old = site.open();
+      old = stopped.open();
     } catch (const Error& error) {
       // Damage is a good reason for a restore.
       if (error.code() != Code::kCorrupt) throw;
     }
     if (old) require_same_database(old->key, options.directory.string(), backup.key(), "the backup");
   }
-  site.identify(backup.key());
-  const uint64_t restore_id = site.new_restore_id();
-  const Label label = primary ? site.jumped(*position.lineage, site.plan_jump(position.version()), restore_id)
-                              : label_for(backup.key(), position, restore_id);
-  if (primary && checks.approve) checks.approve(site.plan_restore({position.lineage, position.version()}));
+  stopped.identify(backup.key());
+  const uint64_t restore_id = stopped.new_restore_id();
+  const Label label =
+      primary ? stopped.jumped(*position.lineage, stopped.plan_jump(position.version()), restore_id)
+              : label_for(backup.key(), position, restore_id);
+  if (primary && checks.approve) checks.approve(stopped.plan_restore({position.lineage, position.version()}));
   if (has_data) backup.verify(environment, options.state_directory);
-  site.fill(backup, label);
-  return site.testify(primary, position.version());
+  stopped.fill(backup, label);
+  return stopped.testify(primary, position.version());
 }
 
 }  // namespace
@@ -250,14 +251,14 @@ Restored restore_directory(Environment environment, const ReplicaOptions& option
 
 bool promotion_began(Environment environment, const ReplicaOptions& options, const PublicKey& key) {
   if (!holds_key_of(key, environment.disk, options.directory)) return false;
-  const auto testimony =
+  const auto witnessed =
       Witness(environment.disk, options.state_directory, options.directory).read(database_id_of(key));
-  if (testimony && !testimony->primary) {
-    Site site(environment, options);
-    const auto annex = site.open();
-    return annex && !annex->header && annex->lineage->latest_jump() == site.version();
+  if (witnessed && !witnessed->primary) {
+    StoppedNode stopped(environment, options);
+    const auto history = stopped.open();
+    return history && !history->header && history->lineage->latest_jump() == stopped.version();
   }
-  if (testimony && testimony->just_restored) return true;
+  if (witnessed && witnessed->just_restored) return true;
   fail(Code::kInvalid,
        "{} has been a primary's. Start it with 'tidemark primary'; or, to catch it up with peers first, "
        "move {} out of it and promote it again",
@@ -266,19 +267,19 @@ bool promotion_began(Environment environment, const ReplicaOptions& options, con
 
 Restored promote_directory(Environment environment, const ReplicaOptions& options, const PrimaryKey& key) {
   require_database(environment.disk, options.directory);
-  Site site(environment, options);
-  const Annex annex = open_with_data(site, options.directory);
-  require_same_database(key.public_key(), "the key", annex.key, options.directory.string());
-  site.end_replay();
-  site.identify(annex.key);  // again, since a log that was cut leaves a doubt in the witness
-  const Version from = site.version();
+  StoppedNode stopped(environment, options);
+  const StoredHistory history = open_with_data(stopped, options.directory);
+  require_same_database(key.public_key(), "the key", history.key, options.directory.string());
+  stopped.end_replay();
+  stopped.identify(history.key);  // again, since a log that was cut leaves a doubt in the witness
+  const Version from = stopped.version();
   const Label label =
-      site.jumped(*annex.lineage, site.plan_jump(from), site.restore_id_to_keep(annex.lineage));
+      stopped.jumped(*history.lineage, stopped.plan_jump(from), stopped.restore_id_to_keep(history.lineage));
   // The key comes first, so that no follower can start on a version that no primary has signed.
   replace_file(environment.disk, options.directory / kKeyFile, key.text());
-  site.relabel(label);
-  site.leave_members();
-  return site.testify(true, from);
+  stopped.relabel(label);
+  stopped.leave_members();
+  return stopped.testify(true, from);
 }
 
 }  // namespace tidemark

@@ -24,20 +24,20 @@ FollowerNotes::FollowerNotes(Environment environment, const Path& directory, uns
   }
 }
 
-void FollowerNotes::note(std::string_view name, const Standing& standing) {
+void FollowerNotes::note(std::string_view name, const FollowerProgress& progress) {
   const std::lock_guard lock(mutex_);
-  if (notes_.size() >= kMostNotes && !notes_.contains(standing.follower_id)) {
+  if (notes_.size() >= kMostNotes && !notes_.contains(progress.follower_id)) {
     notes_.erase(std::ranges::min_element(notes_, {}, [](const auto& note) { return note.second.unix_ms; }));
   }
-  FollowerNote& note = notes_[standing.follower_id];
-  note.follower_id = standing.follower_id;
+  FollowerNote& note = notes_[progress.follower_id];
+  note.follower_id = progress.follower_id;
   note.name = name.substr(0, kLongestName);
   note.unix_ms = environment_.clock.unix_micros() / 1000;
-  if (std::tie(standing.restore_id, standing.held.version) <= std::tie(note.restore_id, note.shown.version)) {
+  if (std::tie(progress.restore_id, progress.held.version) <= std::tie(note.restore_id, note.shown.version)) {
     return;
   }
-  note.shown = standing.held;
-  note.restore_id = standing.restore_id;
+  note.shown = progress.held;
+  note.restore_id = progress.restore_id;
   changed_ = true;
 }
 
@@ -116,16 +116,16 @@ std::optional<Version> FollowerNotes::count(std::string_view name, uint64_t foll
   if (quorum_ == 0) return std::nullopt;
   const std::lock_guard lock(mutex_);
   if (held <= quorum_held_) return std::nullopt;
-  const auto same = [&](const Holder& holder) {
-    return holder.follower_id == follower_id ||
-           (holder.name == name && std::min(holder.held, held) <= last_newcomer_at_);
+  const auto same = [&](const Confirmed& confirmed) {
+    return confirmed.follower_id == follower_id ||
+           (confirmed.name == name && std::min(confirmed.held, held) <= last_newcomer_at_);
   };
-  if (std::ranges::any_of(leaders_,
-                          [&](const Holder& holder) { return same(holder) && holder.held >= held; })) {
+  if (std::ranges::any_of(
+          leaders_, [&](const Confirmed& confirmed) { return same(confirmed) && confirmed.held >= held; })) {
     return std::nullopt;
   }
   std::erase_if(leaders_, same);
-  leaders_.insert(std::ranges::upper_bound(leaders_, held, std::greater(), &Holder::held),
+  leaders_.insert(std::ranges::upper_bound(leaders_, held, std::greater(), &Confirmed::held),
                   {follower_id, std::string(name), held});
   if (leaders_.size() < quorum_) return std::nullopt;
   leaders_.resize(quorum_);
@@ -136,8 +136,8 @@ std::optional<Version> FollowerNotes::count(std::string_view name, uint64_t foll
 void FollowerNotes::discount(const Challenge& challenge, Version current) {
   const std::lock_guard lock(mutex_);
   if (!notes_.contains(challenge.follower_id)) last_newcomer_at_ = current;
-  std::erase_if(leaders_, [&](const Holder& holder) {
-    return holder.follower_id == challenge.follower_id || holder.name == challenge.name;
+  std::erase_if(leaders_, [&](const Confirmed& confirmed) {
+    return confirmed.follower_id == challenge.follower_id || confirmed.name == challenge.name;
   });
 }
 

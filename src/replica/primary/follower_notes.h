@@ -18,7 +18,7 @@ class FollowerNotes {
   // Starts empty if the file is missing or damaged. `quorum` is the N of --sync-followers.
   FollowerNotes(Environment environment, const Path& directory, unsigned quorum);
 
-  void note(std::string_view name, const Standing& standing);
+  void note(std::string_view name, const FollowerProgress& progress);
   // Its own note, or else the furthest with its name.
   std::optional<FollowerNote> find(const Challenge& challenge);
   std::vector<FollowerNote> all();
@@ -36,7 +36,7 @@ class FollowerNotes {
   void discount(const Challenge& challenge, Version current);
 
  private:
-  struct Holder {
+  struct Confirmed {
     uint64_t follower_id = 0;
     std::string name;
     Version held = 0;
@@ -50,7 +50,7 @@ class FollowerNotes {
   std::mutex mutex_;
   std::map<uint64_t, FollowerNote> notes_;
   bool changed_ = false;
-  std::vector<Holder> leaders_;  // the furthest `quorum_` of them, in descending order
+  std::vector<Confirmed> leaders_;  // the furthest `quorum_` of them, in descending order
   Version quorum_held_ = 0;
   // Up to this version, two ids with one name may be one follower, before and after it lost its witness.
   Version last_newcomer_at_ = 0;

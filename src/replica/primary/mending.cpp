@@ -8,7 +8,9 @@
 namespace tidemark {
 namespace {
 
-LineagePtr lineage_in(const Label& label) { return Annex::of(label).value_or(Annex()).lineage; }
+LineagePtr lineage_in(const Label& label) {
+  return StoredHistory::of(label).value_or(StoredHistory()).lineage;
+}
 
 }  // namespace
 
@@ -24,7 +26,7 @@ Mending::Mending(Store& store, Witness& witness, const PublicKey& key, const Sto
     : store_(store),
       witness_(witness),
       key_(key),
-      shown_(witness.read(database_id_of(key)).value_or(Testimony()).shown),
+      shown_(witness.read(database_id_of(key)).value_or(WitnessRecord()).shown),
       versions_in_a_file_(options.log_segment_bytes / 2),
       stuck_(!store.log_gap()) {}
 
@@ -166,8 +168,8 @@ void Mending::give_up_tail() {
   // The witness is synced far more often than a file of the log fills.
   const Version spent = version + std::max(gap ? gap->most_versions : 0,
                                            may_be_torn() && !took_versions_ ? 0 : versions_in_a_file_);
-  witness_.update([&](Testimony& testimony) {
-    return std::exchange(testimony.spent, std::max(testimony.spent, spent)) < spent;
+  witness_.update([&](WitnessRecord& witnessed) {
+    return std::exchange(witnessed.spent, std::max(witnessed.spent, spent)) < spent;
   });
   finish();
   spdlog::warn(

@@ -6,7 +6,7 @@
 #include <memory>
 
 #include "history/witness.h"
-#include "replica/annex.h"
+#include "replica/stored_history.h"
 #include "store/store.h"
 #include "transfer/rebuilder.h"
 

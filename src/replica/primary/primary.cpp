@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "replica/annex.h"
 #include "replica/engine.h"
 #include "replica/logged_step.h"
 #include "replica/node_files.h"
@@ -11,6 +10,7 @@
 #include "replica/primary/lost_page.h"
 #include "replica/primary/mending.h"
 #include "replica/start_up.h"
+#include "replica/stored_history.h"
 
 namespace tidemark {
 namespace {
@@ -111,8 +111,8 @@ class PrimaryEngine final : public Primary, public Engine {
     if (start_.witness) start_.witness->fenced_by = header.point.version;
     follow_decision();
     try {
-      witness().update([&](Testimony& testimony) {
-        testimony.fenced_by = std::max(testimony.fenced_by, header.point.version);
+      witness().update([&](WitnessRecord& witnessed) {
+        witnessed.fenced_by = std::max(witnessed.fenced_by, header.point.version);
         return true;
       });
     } catch (const Error& error) {
@@ -146,14 +146,14 @@ class PrimaryEngine final : public Primary, public Engine {
     return rebuild_lost_page(store(), database_key(), lineage_, page, proof);
   }
 
-  bool note(std::string_view name, const Standing& standing) override {
-    if (!showing() || !standing.vouched || standing.held.none() || !explains(standing.held)) return false;
-    if (standing.restore_id < FollowerNotes::kHighestRestoreId) notes_.note(name, standing);
+  bool note(std::string_view name, const FollowerProgress& progress) override {
+    if (!showing() || !progress.vouched || progress.held.none() || !explains(progress.held)) return false;
+    if (progress.restore_id < FollowerNotes::kHighestRestoreId) notes_.note(name, progress);
     return true;
   }
-  void hear(std::string_view name, const Standing& standing) override {
-    if (!note(name, standing) || !lineage_.contains(standing.held)) return;
-    if (const auto held = notes_.count(name, standing.follower_id, standing.held.version)) {
+  void hear(std::string_view name, const FollowerProgress& progress) override {
+    if (!note(name, progress) || !lineage_.contains(progress.held)) return;
+    if (const auto held = notes_.count(name, progress.follower_id, progress.held.version)) {
       followers_hold_ = *held;
       waiting_since_ = environment().clock.now();
       pipeline_->release(*held);
@@ -182,10 +182,10 @@ class PrimaryEngine final : public Primary, public Engine {
     }
 
     const Label label = store().current()->label();
-    const auto annex = Annex::of(label);
+    const auto history = StoredHistory::of(label);
     const std::string directory = options().directory.string();
-    if (!annex) fail(Code::kInvalid, "{} holds no version; run `tidemark restore --from` again", directory);
-    if (annex->key != database_key()) {
+    if (!history) fail(Code::kInvalid, "{} holds no version; run `tidemark restore --from` again", directory);
+    if (history->key != database_key()) {
       fail(Code::kInvalid, "{}/{} is the key of another database; put the right one there", directory,
            kKeyFile);
     }
@@ -194,7 +194,8 @@ class PrimaryEngine final : public Primary, public Engine {
   void look_at_data() {
     const SnapshotPtr data = store().current();
     start_.damage = store().log_gap() ? StoreDamage::kLog : StoreDamage::kNone;
-    start_.data = position_of(*data, database_key(), *Annex::of(data->label()).value_or(Annex()).lineage);
+    start_.data = position_of(*data, database_key(),
+                              *StoredHistory::of(data->label()).value_or(StoredHistory()).lineage);
   }
 
   // Once the store has all that it will get. A fenced primary's log stays as it is.
@@ -202,9 +203,9 @@ class PrimaryEngine final : public Primary, public Engine {
     const bool fit = decide_start(start_).action != Start::kFence;
     if (fit && !mending_) store().end_replay();
     const SnapshotPtr data = store().current();
-    const Version spent = start_.witness.value_or(Testimony()).spent;
-    lineage_ = Annex::of(data->label())
-                   .value_or(Annex())
+    const Version spent = start_.witness.value_or(WitnessRecord()).spent;
+    lineage_ = StoredHistory::of(data->label())
+                   .value_or(StoredHistory())
                    .lineage->with_run(environment().random.next(), data->version(), spent);
     if (spent > data->version()) skips_to_ = spent + 1;
     if (fit) bear_witness(*data);
@@ -228,17 +229,17 @@ class PrimaryEngine final : public Primary, public Engine {
   void log_epoch() {
     if (epoch_logged_) return;
     Label label = store().current()->label();
-    label.annex = Annex{database_key(), std::make_shared<const Lineage>(lineage_)}.encode();
+    label.history = StoredHistory{database_key(), std::make_shared<const Lineage>(lineage_)}.encode();
     label.version = std::max(label.version, skips_to_);
     store().relabel(label, skips_to_ != 0 ? Leap::kSkip : Leap::kJump);
     epoch_logged_ = true;
   }
 
   void bear_witness(const Snapshot& snapshot) {
-    witness().update([&](Testimony& testimony) {
-      if (snapshot.version() <= testimony.shown.version) return false;
-      testimony.shown = lineage_.point_at(snapshot.version());
-      testimony.just_restored = false;
+    witness().update([&](WitnessRecord& witnessed) {
+      if (snapshot.version() <= witnessed.shown.version) return false;
+      witnessed.shown = lineage_.point_at(snapshot.version());
+      witnessed.just_restored = false;
       return true;
     });
   }

@@ -55,9 +55,9 @@ class Primary : public virtual Replica {
   // As rebuild_lost_page(). It reads the log, so call it on a thread that may wait.
   virtual Commit rebuild(const Damage& page, Bytes proof) = 0;
   // Releases the acknowledgements that wait for followers, and moves the note. Cheap.
-  virtual void hear(std::string_view name, const Standing& standing) = 0;
+  virtual void hear(std::string_view name, const FollowerProgress& progress) = 0;
   // Only moves the note, where acknowledgements wait for followers. Returns whether the report is credible.
-  virtual bool note(std::string_view /*name*/, const Standing& /*standing*/) { return false; }
+  virtual bool note(std::string_view /*name*/, const FollowerProgress& /*progress*/) { return false; }
   virtual std::vector<FollowerNote> notes() = 0;
 };
 

@@ -92,14 +92,14 @@ void HttpConnection::route(const HttpHead& head, std::string body) {
   } else if (path == "/v1/pin") {
     post_pin(head);
   } else if (path == "/v1/status") {
-    respond_from_pool(Lane::kShort,
+    respond_from_pool(ReadTier::kShort,
                       [&shared, with_fleet = HttpQuery(head.target, {"fleet"}).flag("fleet", true)](Reader&) {
                         return HttpResponse{.body = status_json(shared, with_fleet) + "\n"};
                       });
   } else if (path == "/v1/lag") {
     respond({.body = shared.lag_history.to_json() + "\n"});
   } else if (path == "/metrics") {
-    respond_from_pool(Lane::kShort, [&shared](Reader&) {
+    respond_from_pool(ReadTier::kShort, [&shared](Reader&) {
       return HttpResponse{.content_type = kMetricsType, .body = metrics(shared)};
     });
   } else if (path == "/healthz") {
@@ -165,9 +165,9 @@ void HttpConnection::read_when_ready(const HttpQuery& query, Read read) {
 }
 
 void HttpConnection::read_now(const SnapshotPtr& snapshot, Read read) {
-  const auto lane = try_read_on_loop([&](Reader& reader) { respond(read(*snapshot, reader)); });
-  if (!lane) return;
-  respond_from_pool(*lane,
+  const auto tier = try_read_on_loop([&](Reader& reader) { respond(read(*snapshot, reader)); });
+  if (!tier) return;
+  respond_from_pool(*tier,
                     [snapshot, read = std::move(read)](Reader& reader) { return read(*snapshot, reader); });
 }
 
@@ -179,7 +179,7 @@ void HttpConnection::post_commit(std::string body) {
   Claim claim(context().budget);
   claim.set(body.size());
   run_on_pool<Commit>(
-      Lane::kLong,
+      ReadTier::kLong,
       [body = std::move(body), claim = std::move(claim)](Reader& reader) {
         reader.charge(body.size());
         return parse_json_commit(body);

@@ -118,9 +118,9 @@ void HttpConnection::send_response(std::string bytes) {
   if (!framing_.keep_alive) close_after_replies();
 }
 
-void HttpConnection::respond_from_pool(Lane lane, std::move_only_function<HttpResponse(Reader&)> work) {
+void HttpConnection::respond_from_pool(ReadTier tier, std::move_only_function<HttpResponse(Reader&)> work) {
   run_on_pool<std::string>(
-      lane,
+      tier,
       [work = std::move(work), framing = framing_](Reader& reader) mutable {
         return work(reader).serialize(framing);
       },

@@ -29,7 +29,7 @@ class HttpConnection final : public Connection {
   void accept_head();
   void respond(const HttpResponse& response);
   void send_response(std::string bytes);
-  void respond_from_pool(Lane lane, std::move_only_function<HttpResponse(Reader&)> work);
+  void respond_from_pool(ReadTier tier, std::move_only_function<HttpResponse(Reader&)> work);
   template <class Work>
   void or_error(const Work& work) {
     try {

@@ -108,8 +108,8 @@ const SnapshotPtr& RespConnection::view() {
   return view_;
 }
 
-void RespConnection::reply_from_pool(Lane lane, std::move_only_function<std::string(Reader&)> work) {
-  run_on_pool<std::string>(lane, std::move(work), or_error<std::string>([this](std::string reply) {
+void RespConnection::reply_from_pool(ReadTier tier, std::move_only_function<std::string(Reader&)> work) {
+  run_on_pool<std::string>(tier, std::move(work), or_error<std::string>([this](std::string reply) {
                              append_output(std::move(reply));
                            }));
 }
@@ -121,13 +121,13 @@ void RespConnection::read(Arguments request) {
 
 void RespConnection::read_at(const SnapshotPtr& snapshot, Arguments request) {
   const auto read = [&](Reader& reader) { answer_read(*snapshot, request, reader, protocol_, out()); };
-  const auto lane = try_read_on_loop(std::ref(read));
-  if (!lane) return;
+  const auto tier = try_read_on_loop(std::ref(read));
+  if (!tier) return;
 
   Claim claim(context().budget);
   std::string spare = take_spare_output();
   claim.require(OwnedArguments::memory_for(request) + spare.capacity());
-  reply_from_pool(*lane, [snapshot, owned = OwnedArguments(request), claim = std::move(claim),
+  reply_from_pool(*tier, [snapshot, owned = OwnedArguments(request), claim = std::move(claim),
                           spare = std::move(spare), protocol = protocol_](Reader& reader) mutable {
     std::string reply = std::exchange(spare, {});
     answer_read(*snapshot, owned.get(), reader, protocol, reply);
@@ -178,10 +178,10 @@ void RespConnection::exec(Arguments /*request*/) {
     return;
   }
   Node& node = context().node;
-  const auto lane =
+  const auto tier =
       try_read_on_loop([&](Reader& reader) { transaction->answer(node, *view(), reader, protocol_, out()); });
-  if (!lane) return;
-  reply_from_pool(*lane, [&node, view = view(), transaction = std::move(transaction),
+  if (!tier) return;
+  reply_from_pool(*tier, [&node, view = view(), transaction = std::move(transaction),
                           protocol = protocol_](Reader& reader) {
     std::string reply;
     transaction->answer(node, *view, reader, protocol, reply);

@@ -66,7 +66,7 @@ class RespConnection final : public Connection {
   void submit(Commit commit, WriteReply reply, std::unique_ptr<Transaction> transaction);
   const SnapshotPtr& view();
   void read_at(const SnapshotPtr& snapshot, Arguments request);
-  void reply_from_pool(Lane lane, std::move_only_function<std::string(Reader&)> work);
+  void reply_from_pool(ReadTier tier, std::move_only_function<std::string(Reader&)> work);
   void log_in(Bytes password);
   void start_download(const std::function<void(Done<std::unique_ptr<Download>>)>& start);
 

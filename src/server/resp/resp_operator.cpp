@@ -32,11 +32,12 @@ void RespConnection::status(Arguments request) {
     return;
   }
   if (is_word(request[1], "MEMORY")) {
-    reply_from_pool(Lane::kShort, [&context = context()](Reader&) { return as_bulk(memory_json(context)); });
+    reply_from_pool(ReadTier::kShort,
+                    [&context = context()](Reader&) { return as_bulk(memory_json(context)); });
     return;
   }
   if (!is_word(request[1], "FLEET")) fail(Code::kInvalid, "syntax error; write STATUS [FLEET|MEMORY]");
-  reply_from_pool(Lane::kShort,
+  reply_from_pool(ReadTier::kShort,
                   [&context = context()](Reader&) { return as_bulk(status_json(context, true)); });
 }
 

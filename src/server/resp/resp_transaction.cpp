@@ -6,7 +6,7 @@ void Transaction::queue_write(Arguments request) {
   if (spoiled_) return;
   writes_ = true;
   refuse_mix();
-  steps_.emplace_back(add_write(commit_, request));
+  queued_.emplace_back(add_write(commit_, request));
   make_room(0);
 }
 
@@ -15,18 +15,18 @@ void Transaction::queue_read(Arguments request) {
   reads_ = true;
   refuse_mix();
   make_room(OwnedArguments::memory_for(request));
-  steps_.emplace_back(OwnedArguments(request));
+  queued_.emplace_back(OwnedArguments(request));
 }
 
 void Transaction::queue_reply(std::string reply) {
   if (spoiled_) return;
   make_room(reply.size());
-  steps_.emplace_back(std::move(reply));
+  queued_.emplace_back(std::move(reply));
 }
 
 void Transaction::make_room(size_t bytes) {
-  step_bytes_ += sizeof(Step) + bytes;
-  if (step_bytes_ > kMaxRequestBytes) {
+  queued_bytes_ += sizeof(Queued) + bytes;
+  if (queued_bytes_ > kMaxRequestBytes) {
     fail(Code::kInvalid, "the transaction is larger than the limit of {} MiB; split it",
          kMaxRequestBytes / kMiB);
   }
@@ -42,37 +42,37 @@ void Transaction::refuse_mix() const {
 
 void Transaction::spoil() {
   spoiled_ = true;
-  steps_ = std::vector<Step>();
-  step_bytes_ = 0;
+  queued_ = std::vector<Queued>();
+  queued_bytes_ = 0;
   take_commit();
 }
 
 Commit Transaction::take_commit() {
-  claim_.set(step_bytes_);
+  claim_.set(queued_bytes_);
   return std::exchange(commit_, {});
 }
 
 void Transaction::answer(const CommitResult& result, std::string& out) const {
-  resp::put_array(out, steps_.size());
+  resp::put_array(out, queued_.size());
   Bytes erased = result.erased;
-  for (const Step& step : steps_) {
-    if (const auto* reply = std::get_if<WriteReply>(&step)) {
+  for (const Queued& queued : queued_) {
+    if (const auto* reply = std::get_if<WriteReply>(&queued)) {
       put_write_reply(out, *reply, result.version, erased);
     } else {
-      out += std::get<std::string>(step);
+      out += std::get<std::string>(queued);
     }
   }
 }
 
 void Transaction::answer(Node& node, const Snapshot& view, Reader& reader, resp::Protocol protocol,
                          std::string& out) const {
-  resp::put_array(out, steps_.size());
-  for (const Step& step : steps_) {
-    if (const auto* request = std::get_if<OwnedArguments>(&step)) {
+  resp::put_array(out, queued_.size());
+  for (const Queued& queued : queued_) {
+    if (const auto* request = std::get_if<OwnedArguments>(&queued)) {
       const SnapshotPtr pinned = pinned_for(node, request->get());
       answer_read(pinned ? *pinned : view, request->get(), reader, protocol, out);
     } else {
-      out += std::get<std::string>(step);
+      out += std::get<std::string>(queued);
     }
   }
 }

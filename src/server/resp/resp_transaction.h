@@ -31,17 +31,17 @@ class Transaction {
               std::string& out) const;
 
  private:
-  using Step = std::variant<WriteReply, OwnedArguments, std::string>;
+  using Queued = std::variant<WriteReply, OwnedArguments, std::string>;
 
   // For one more step, and what it owns.
   void make_room(size_t bytes);
   void refuse_mix() const;
-  [[nodiscard]] size_t memory() const { return step_bytes_ + commit_.encoded().size(); }
+  [[nodiscard]] size_t memory() const { return queued_bytes_ + commit_.encoded().size(); }
 
   Claim claim_;
   Commit commit_;
-  std::vector<Step> steps_;
-  size_t step_bytes_ = 0;
+  std::vector<Queued> queued_;
+  size_t queued_bytes_ = 0;
   bool writes_ = false;
   bool reads_ = false;
   bool spoiled_ = false;

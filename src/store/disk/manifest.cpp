@@ -55,7 +55,7 @@ void write_label(std::string& out, const Label& label) {
   put_fixed(out, label.version);
   put_fixed(out, label.commit_time_ms);
   put_fixed(out, label.restore_id);
-  put_sized(out, *label.annex);
+  put_sized(out, *label.history);
 }
 
 Label read_label(ByteReader& reader) {
@@ -63,7 +63,7 @@ Label read_label(ByteReader& reader) {
   label.version = reader.fixed<Version>();
   label.commit_time_ms = reader.fixed<uint64_t>();
   label.restore_id = reader.fixed<uint64_t>();
-  label.annex = std::make_shared<const std::string>(reader.sized());
+  label.history = std::make_shared<const std::string>(reader.sized());
   return label;
 }
 

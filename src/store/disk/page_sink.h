@@ -4,7 +4,7 @@
 
 #include <deque>
 
-#include "store/disk/errand.h"
+#include "store/disk/optional_task.h"
 #include "store/disk/page_file.h"
 
 namespace tidemark {
@@ -74,8 +74,8 @@ class PageSink {
   SegmentUse added_;
   SegmentSet segments_;
 
-  Errand syncer_;
-  Errand writer_;
+  OptionalTask syncer_;
+  OptionalTask writer_;
 };
 
 }  // namespace tidemark

@@ -36,7 +36,7 @@ class TreeEditor {
   [[nodiscard]] TreeReader reader() const { return {file_, root_, Access::kKeep}; }
 
  private:
-  struct Step {
+  struct PathEntry {
     Page* page;
     size_t index;  // the child taken, or in the leaf the key's position
   };
@@ -78,7 +78,7 @@ class TreeEditor {
   Ref root_;
   Version version_ = 0;
   bool confined_ = false;
-  std::vector<Step> path_;
+  std::vector<PathEntry> path_;
   std::optional<Version> put_in_place_;  // set while the path still leads to the cell that this version put
   std::string scratch_;
   std::vector<PageHandle> viewed_;  // pages whose cells the current operation is moving

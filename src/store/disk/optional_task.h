@@ -1,5 +1,5 @@
 // Work that a spare thread may do ahead of its owner. The owner must be able to do the same work itself, so
-// it never waits for an errand to start, and it meets any Error again there.
+// it never waits for an optional task to start, and it meets any Error again there.
 #pragma once
 
 #include <atomic>
@@ -9,13 +9,13 @@
 
 namespace tidemark {
 
-class Errand {
+class OptionalTask {
  public:
   // Without an executor the work is never run.
-  Errand(Executor* executor, std::function<void()> work)
+  OptionalTask(Executor* executor, std::function<void()> work)
       : executor_(executor), shared_(std::make_shared<Shared>(std::move(work))) {}
-  Errand(const Errand&) = delete;
-  ~Errand() { cancel(); }
+  OptionalTask(const OptionalTask&) = delete;
+  ~OptionalTask() { cancel(); }
 
   // Runs the work once more, unless a run is already waiting to start.
   void request() {

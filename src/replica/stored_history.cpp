@@ -1,43 +1,43 @@
-#include "replica/annex.h"
+#include "replica/stored_history.h"
 
 #include "history/format.h"
 
 namespace tidemark {
 namespace {
 
-constexpr uint8_t kAnnexFormat = 1;
+constexpr uint8_t kHistoryFormat = 1;
 
 }  // namespace
 
-std::shared_ptr<const std::string> Annex::encode() const {
+std::shared_ptr<const std::string> StoredHistory::encode() const {
   std::string out;
-  put_fixed(out, kAnnexFormat);
+  put_fixed(out, kHistoryFormat);
   put_fixed(out, key.bytes);
   lineage->encode(out);
   if (header) header->encode(out);
   return std::make_shared<const std::string>(std::move(out));
 }
 
-std::optional<Annex> Annex::of(const Label& label) {
+std::optional<StoredHistory> StoredHistory::of(const Label& label) {
   if (label.version == 0) return std::nullopt;
-  if (label.annex->empty()) {
+  if (label.history->empty()) {
     fail(Code::kInvalid, "this store was made by the library, and has no history to replicate");
   }
-  ByteReader reader(*label.annex);
-  expect_format(reader, kAnnexFormat, "the store's history");
-  Annex annex;
-  annex.key.bytes = reader.fixed<decltype(annex.key.bytes)>();
-  annex.lineage = std::make_shared<const Lineage>(Lineage::decode(reader));
+  ByteReader reader(*label.history);
+  expect_format(reader, kHistoryFormat, "the store's history");
+  StoredHistory history;
+  history.key.bytes = reader.fixed<decltype(history.key.bytes)>();
+  history.lineage = std::make_shared<const Lineage>(Lineage::decode(reader));
   if (!reader.done()) {
     const SignedHeader header = SignedHeader::decode(reader);
-    if (header.point.version == label.version) annex.header = header;
+    if (header.point.version == label.version) history.header = header;
   }
-  return annex;
+  return history;
 }
 
 void require_on_history(const Label& label, Version version) {
-  const auto annex = Annex::of(label);
-  if (version == 0 || (annex && !annex->lineage->point_at(version).none())) return;
+  const auto history = StoredHistory::of(label);
+  if (version == 0 || (history && !history->lineage->point_at(version).none())) return;
   fail(Code::kAbandoned,
        "version {} was dropped from history, as by a restore or promotion; start again from 0", version);
 }
@@ -46,7 +46,7 @@ Label label_for(const PublicKey& key, const Position& position, uint64_t restore
   return {.version = position.version(),
           .commit_time_ms = position.header.commit_time_ms,
           .restore_id = restore_id,
-          .annex = Annex{key, position.lineage, position.header}.encode()};
+          .history = StoredHistory{key, position.lineage, position.header}.encode()};
 }
 
 Position position_of(const Snapshot& snapshot, const PublicKey& key, const Lineage& lineage) {

@@ -1,14 +1,14 @@
-#include "transfer/scout.h"
+#include "transfer/bounds_walker.h"
 
 namespace tidemark {
 
-Scout::Scout(const RebuildState& state, Holdings& holdings, unsigned wanted)
-    : holdings_(holdings), wanted_(wanted), cursor_(state.cursor) {
+BoundsWalker::BoundsWalker(const RebuildState& state, HeldPages& held_pages, unsigned wanted)
+    : held_pages_(held_pages), wanted_(wanted), cursor_(state.cursor) {
   for (const OpenPage& page : state.open) highs_.at(page.level) = page.range.high;
   if (!state.open.empty()) level_ = state.open.back().level;
 }
 
-bool Scout::follow(const Instruction& instruction) {
+bool BoundsWalker::follow(const Instruction& instruction) {
   if (opens_page(instruction.op)) {
     open(instruction);
   } else if (closes_page(instruction.op)) {
@@ -25,28 +25,28 @@ bool Scout::follow(const Instruction& instruction) {
   return false;
 }
 
-void Scout::open(const Instruction& instruction) {
+void BoundsWalker::open(const Instruction& instruction) {
   if (level_ == 0) fail(Code::kCorrupt, "a body has a page with no place in the tree");
   if (--level_ < wanted_) return;
-  highs_[level_] = holdings_.high_bound(instruction, level_, cursor_, highs_[level_ + 1]);
+  highs_[level_] = held_pages_.high_bound(instruction, level_, cursor_, highs_[level_ + 1]);
   used_held_ = false;
 }
 
-bool Scout::use_held(const Instruction& instruction) {
+bool BoundsWalker::use_held(const Instruction& instruction) {
   if (level_ <= wanted_) return !std::exchange(used_held_, true);
   if (instruction.op == Op::kCopyRest) {
     cursor_ = highs_[level_];
   } else {
-    holdings_.copy_pages(level_ - 1, instruction.number, cursor_, nullptr);
+    held_pages_.copy_pages(level_ - 1, instruction.number, cursor_, nullptr);
   }
   return false;
 }
 
-void read_ahead(InstructionReader instructions, const RebuildState& state, Holdings& holdings,
+void read_ahead(InstructionReader instructions, const RebuildState& state, HeldPages& held_pages,
                 unsigned level) {
   try {
-    for (Scout scout(state, holdings, level); !instructions.done();) {
-      if (scout.follow(instructions.next())) holdings.prefetch(level, scout.cursor());
+    for (BoundsWalker walker(state, held_pages, level); !instructions.done();) {
+      if (walker.follow(instructions.next())) held_pages.prefetch(level, walker.cursor());
     }
   } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the rebuild meets the same fault, and reports it
   }

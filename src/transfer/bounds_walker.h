@@ -2,14 +2,14 @@
 // above the level.
 #pragma once
 
-#include "transfer/holdings.h"
+#include "transfer/held_pages.h"
 #include "transfer/instruction.h"
 
 namespace tidemark {
 
-class Scout {
+class BoundsWalker {
  public:
-  Scout(const RebuildState& state, Holdings& holdings, unsigned wanted);
+  BoundsWalker(const RebuildState& state, HeldPages& held_pages, unsigned wanted);
 
   // Returns whether the instruction is the first to copy from a held page of the wanted level, which is then
   // the one at the cursor. Throws as a rebuild does.
@@ -24,7 +24,7 @@ class Scout {
   void open(const Instruction& instruction);
   bool use_held(const Instruction& instruction);
 
-  Holdings& holdings_;
+  HeldPages& held_pages_;
   unsigned wanted_;
   unsigned level_ = 0;
   std::string cursor_;
@@ -34,7 +34,7 @@ class Scout {
 
 // Asks the disk for the held pages of one level that the instructions will copy from, so that their reads
 // overlap. It leaves any fault in the instructions, or in those pages, for the rebuild to find.
-void read_ahead(InstructionReader instructions, const RebuildState& state, Holdings& holdings,
+void read_ahead(InstructionReader instructions, const RebuildState& state, HeldPages& held_pages,
                 unsigned level);
 
 }  // namespace tidemark

@@ -1,4 +1,4 @@
-#include "fleet/uplink/lookout.h"
+#include "fleet/uplink/rival_probe.h"
 
 #include <algorithm>
 
@@ -9,13 +9,13 @@ constexpr size_t kMostVisitsAtOnce = 4;
 
 }  // namespace
 
-Lookout::Lookout(const FleetContext& context, const std::vector<std::string>& addresses, Pauses pauses,
-                 Found found)
+RivalProbe::RivalProbe(const FleetContext& context, const std::vector<std::string>& addresses, Pauses pauses,
+                       Found found)
     : context_(context), pauses_(pauses), found_(std::move(found)), posts_(addresses.size()) {
   for (size_t index = 0; index < addresses.size(); ++index) posts_[index].address = addresses[index];
 }
 
-void Lookout::tick(std::string_view except) {
+void RivalProbe::tick(std::string_view except) {
   const Instant now = context_.now();
   for (Post& post : posts_) {
     std::erase_if(post.visits,
@@ -24,14 +24,14 @@ void Lookout::tick(std::string_view except) {
   }
 }
 
-void Lookout::look_again(Duration within) {
+void RivalProbe::look_again(Duration within) {
   for (Post& post : posts_) {
     post.due = std::min(post.due, context_.now() + within);
     post.pause = {};
   }
 }
 
-void Lookout::visit(Post& post) {
+void RivalProbe::visit(Post& post) {
   post.pause = std::min(std::max(2 * post.pause, 2 * context_.tuning.redial), pauses_.unanswered);
   post.due = context_.now() + context_.jittered(post.pause);
   // Visits overlap, since a dial to a machine that is off hangs on after it is back. The oldest is kept, in

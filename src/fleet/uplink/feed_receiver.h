@@ -3,12 +3,12 @@
 #pragma once
 
 #include "fleet/frames.h"
-#include "fleet/source/lane.h"
-#include "fleet/uplink/intake.h"
+#include "fleet/source/step_chain.h"
+#include "fleet/uplink/chunk_unpacker.h"
 
 namespace tidemark {
 
-class Inflow {
+class FeedReceiver {
  public:
   struct Events {
     std::function<void(Ack)> acknowledge;
@@ -20,7 +20,7 @@ class Inflow {
     std::function<void(const Outcome&)> failed;
   };
 
-  Inflow(const FleetContext& context, Follower& follower, Events events);
+  FeedReceiver(const FleetContext& context, Follower& follower, Events events);
 
   // Gives what to ask for, once all that has arrived has been applied. No data may be taken meanwhile.
   void prepare_ask(std::move_only_function<void(Ask)> done);
@@ -46,10 +46,10 @@ class Inflow {
   [[nodiscard]] bool forked() const { return forked_history_ == source_history_; }
   [[nodiscard]] const TransferProgress& transfer() const { return transfer_; }
   // When data last arrived or was being applied.
-  [[nodiscard]] Instant last_progress() const { return intake_.idle() ? last_progress_ : context_.now(); }
+  [[nodiscard]] Instant last_progress() const { return unpacker_.idle() ? last_progress_ : context_.now(); }
   [[nodiscard]] unsigned failures_in_a_row() const { return failures_; }
   // Refusals that the engine does not see.
-  [[nodiscard]] uint64_t refusals() const { return intake_.garbled(); }
+  [[nodiscard]] uint64_t refusals() const { return unpacker_.garbled(); }
 
  private:
   // A body that has all come, and is still being applied.
@@ -67,7 +67,7 @@ class Inflow {
   const FleetContext& context_;
   Follower& follower_;
   const Events events_;
-  Intake intake_;
+  ChunkUnpacker unpacker_;
 
   uint64_t last_serial_ = 0;
   std::optional<uint64_t> expected_;

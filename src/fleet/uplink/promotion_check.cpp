@@ -1,9 +1,9 @@
-#include "fleet/uplink/candidacy.h"
+#include "fleet/uplink/promotion_check.h"
 
 namespace tidemark {
 
-Candidacy::Candidacy(const FleetContext& context, Follower& follower, std::vector<std::string> peers,
-                     Duration patience, Done<Version> done)
+PromotionCheck::PromotionCheck(const FleetContext& context, Follower& follower,
+                               std::vector<std::string> peers, Duration patience, Done<Version> done)
     : context_(context),
       follower_(follower),
       patience_(patience),
@@ -13,12 +13,12 @@ Candidacy::Candidacy(const FleetContext& context, Follower& follower, std::vecto
               {follower.database_key(), context.id, context.name, known_, std::move(peers), patience},
               [this](Findings findings) { catch_up(std::move(findings)); }) {}
 
-void Candidacy::catch_up(Findings findings) {
+void PromotionCheck::catch_up(Findings findings) {
   findings_ = std::move(findings);
   catch_up_.emplace(context_, follower_, findings_, patience_, [this] { done_(conclude()); });
 }
 
-std::expected<Version, Error> Candidacy::conclude() try {
+std::expected<Version, Error> PromotionCheck::conclude() try {
   // The new primary must know the followers that joined after this node last had the list.
   if (findings_.list.mark != known_.list.mark) {
     write_known_fleet(context_.environment.disk, context_.directory,

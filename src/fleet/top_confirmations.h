@@ -9,27 +9,27 @@
 
 namespace tidemark {
 
-class TopHolders {
+class TopConfirmations {
  public:
   // Returns whether it is among the `wanted` most advanced now, and is news.
-  bool offer(const Holder& holder, size_t wanted) {
-    const auto version = [](const Holder& each) { return each.standing.held.version; };
-    auto place = std::ranges::find(top_, holder.standing.follower_id,
-                                   [](const Holder& each) { return each.standing.follower_id; });
+  bool offer(const Confirmation& confirmation, size_t wanted) {
+    const auto version = [](const Confirmation& each) { return each.progress.held.version; };
+    auto place = std::ranges::find(top_, confirmation.progress.follower_id,
+                                   [](const Confirmation& each) { return each.progress.follower_id; });
     if (place == top_.end() && top_.size() < wanted) {
-      top_.push_back(holder);
+      top_.push_back(confirmation);
       return true;
     }
     if (place == top_.end()) place = std::ranges::min_element(top_, {}, version);
-    if (place == top_.end() || version(*place) >= version(holder)) return false;
-    *place = holder;
+    if (place == top_.end() || version(*place) >= version(confirmation)) return false;
+    *place = confirmation;
     return true;
   }
   void clear() { top_.clear(); }
-  [[nodiscard]] const std::vector<Holder>& list() const { return top_; }
+  [[nodiscard]] const std::vector<Confirmation>& list() const { return top_; }
 
  private:
-  std::vector<Holder> top_;
+  std::vector<Confirmation> top_;
 };
 
 }  // namespace tidemark

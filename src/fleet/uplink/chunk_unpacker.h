@@ -10,7 +10,7 @@
 
 namespace tidemark {
 
-class Intake {
+class ChunkUnpacker {
  public:
   struct Arrival {
     OfferPtr offer;
@@ -20,8 +20,8 @@ class Intake {
     std::vector<std::string> step;  // in place of `bytes`: a live step, which the engine unpacks
   };
 
-  Intake(const FleetContext& context, Follower& follower,
-         std::function<void(Outcome, uint64_t mark)> finished);
+  ChunkUnpacker(const FleetContext& context, Follower& follower,
+                std::function<void(Outcome, uint64_t mark)> finished);
 
   void add(Arrival arrival);
   // Drops what has not been handed over, and the outcomes of what has.

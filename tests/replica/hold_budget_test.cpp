@@ -1,5 +1,5 @@
 // Pins, backups and transfers, which keep old versions within one budget.
-#include "replica/holds.h"
+#include "replica/hold_budget.h"
 
 #include "replica/rig.h"
 
@@ -50,7 +50,7 @@ TEST_F(HoldsTest, PinsAloneNeverKeepABackupWaitingAndNothingATransfer) {
 }
 
 TEST_F(HoldsTest, ABriefHoldEndsALoneHolderOnlyIfItLasts) {
-  Holds holds(world.clock, head.options);
+  HoldBudget holds(world.clock, head.options);
   bool ended = false;
   const auto lone = holds.hold(1, [&] { ended = true; }, false);
   const StoreStats overrun{.held_memory_bytes = 2 * head.options.store.cache_bytes + (uint64_t{128} << 20)};
@@ -64,7 +64,7 @@ TEST_F(HoldsTest, ABriefHoldEndsALoneHolderOnlyIfItLasts) {
 }
 
 TEST_F(HoldsTest, ADiskWithoutALimitEndsNobody) {
-  Holds holds(world.clock, head.options);
+  HoldBudget holds(world.clock, head.options);
   bool ended = false;
   const auto lone = holds.hold(5, [&] { ended = true; }, false);
   for (const uint64_t used : {0, 1000, 4000}) holds.review({}, {{5, 5000}}, UINT64_MAX - used);
@@ -72,7 +72,7 @@ TEST_F(HoldsTest, ADiskWithoutALimitEndsNobody) {
 }
 
 TEST_F(HoldsTest, TransfersOfOneVersionCountAsALoneHolder) {
-  Holds holds(world.clock, head.options);
+  HoldBudget holds(world.clock, head.options);
   bool ended = false;
   const auto one = holds.hold(1, [&] { ended = true; }, true);
   const auto other = holds.hold(1, [&] { ended = true; }, true);
@@ -116,7 +116,7 @@ TEST_F(HoldsTest, APinIsChargedForWhatANewerSnapshotLeavesToIt) {
 
 TEST_F(HoldsTest, AChosenBudgetEndsALoneHolderOnlyForItsOwnDisk) {
   head.options.tuning.hold_budget_bytes = 1000;
-  Holds holds(world.clock, head.options);
+  HoldBudget holds(world.clock, head.options);
   bool ended = false;
   const auto lone = holds.hold(5, [&] { ended = true; }, false);
   const StoreStats overrun{.held_memory_bytes = 2 * head.options.store.cache_bytes + (uint64_t{128} << 20)};

@@ -8,7 +8,7 @@
 
 namespace tidemark {
 
-struct Annex {
+struct StoredHistory {
   PublicKey key;
   LineagePtr lineage;
   // A follower's always has one. A primary's has one only for the version at which it last stopped cleanly.
@@ -16,7 +16,7 @@ struct Annex {
 
   [[nodiscard]] std::shared_ptr<const std::string> encode() const;
   // Nothing for a store that has never had a version. Drops a header that is for another version.
-  static std::optional<Annex> of(const Label& label);
+  static std::optional<StoredHistory> of(const Label& label);
 };
 
 // Throws kAbandoned unless a version, which is not past the label's, is 0 or on its history.

@@ -8,9 +8,9 @@
 
 namespace tidemark {
 
-class Holdings {
+class HeldPages {
  public:
-  Holdings(const Draft& draft, const Ref& base, std::span<const Remnant> remnants);
+  HeldPages(const Draft& draft, const Ref& base, std::span<const PartialTree> partial_trees);
 
   // These pass `count` adjoining entries, from the cursor on, append them to the page, and move the cursor.
   // For pages, the first must start exactly at the cursor, and `parent` may be null.
@@ -34,7 +34,7 @@ class Holdings {
 
  private:
   HeldTree& tree(size_t index);
-  HeldTree& base() { return tree(remnant_count_); }
+  HeldTree& base() { return tree(partial_tree_count_); }
   // The first tree that has a page at `level` around `key`, having found it.
   HeldTree* tree_with(unsigned level, Bytes key);
   HeldTree& require_tree_with(unsigned level, Bytes key);
@@ -45,7 +45,7 @@ class Holdings {
 
   const Draft& draft_;
   Ref base_;
-  size_t remnant_count_;
+  size_t partial_tree_count_;
   std::vector<HeldTree> trees_;  // the base is added when first needed, since its root may be damaged
 };
 

@@ -5,7 +5,7 @@
 
 namespace tidemark {
 
-struct Remnant {
+struct PartialTree {
   Version target = 0;
   std::vector<Subtree> subtrees;  // they adjoin, in key order
 

@@ -1,4 +1,4 @@
-#include "fleet/uplink/inflow.h"
+#include "fleet/uplink/feed_receiver.h"
 
 #include <spdlog/spdlog.h>
 
@@ -19,15 +19,15 @@ void ask_for_snapshot(Ask& ask) {
 
 }  // namespace
 
-Inflow::Inflow(const FleetContext& context, Follower& follower, Events events)
+FeedReceiver::FeedReceiver(const FleetContext& context, Follower& follower, Events events)
     : context_(context),
       follower_(follower),
       events_(std::move(events)),
-      intake_(context, follower, [this](const Outcome& outcome, uint64_t mark) { finished(outcome, mark); }) {
-}
+      unpacker_(context, follower,
+                [this](const Outcome& outcome, uint64_t mark) { finished(outcome, mark); }) {}
 
-void Inflow::prepare_ask(std::move_only_function<void(Ask)> done) {
-  intake_.when_idle([this, done = std::move(done)]() mutable {
+void FeedReceiver::prepare_ask(std::move_only_function<void(Ask)> done) {
+  unpacker_.when_idle([this, done = std::move(done)]() mutable {
     follower_.want([this, done = std::move(done)](Want want) mutable {
       context_.loop.post([this, done = std::move(done), want = std::move(want)]() mutable {
         const ReplicaHealth health = follower_.health();
@@ -45,16 +45,16 @@ void Inflow::prepare_ask(std::move_only_function<void(Ask)> done) {
   });
 }
 
-void Inflow::expect(const Ask& ask) {
+void FeedReceiver::expect(const Ask& ask) {
   stop_taking();
-  intake_.clear();
+  unpacker_.clear();
   expected_ = ask.serial;
   holding_ = !ask.want;
   counts_ = acknowledged_ = {.serial = ask.serial};
   last_progress_ = context_.now();
 }
 
-void Inflow::stop_taking() {
+void FeedReceiver::stop_taking() {
   taking_ = false;
   holding_ = false;
   expected_.reset();
@@ -65,37 +65,37 @@ void Inflow::stop_taking() {
   arrived_.clear();
 }
 
-void Inflow::take(const Answer& answer) {
+void FeedReceiver::take(const Answer& answer) {
   if (expected_ != answer.serial) return;
   expected_.reset();
   taking_ = true;
   if (answer.position) source_history_ = answer.position->header.lineage_hash;
 }
 
-void Inflow::take(NewLineage& lineage) {
+void FeedReceiver::take(NewLineage& lineage) {
   if (taking_) lineage_ = std::make_shared<const Lineage>(std::move(lineage.lineage));
 }
 
-void Inflow::take(Step& step, const Message& message) {
+void FeedReceiver::take(Step& step, const Message& message) {
   if (!taking_) return;
   if (!lineage_ || body_ || step.chunks.empty() || step.base.none())
     fail(Code::kCorrupt, "a step is out of place");
   const Position target{step.target, lineage_};
   events_.step_arrived({step.base, target, message});
   count(message->size());
-  intake_.add({.offer = std::make_shared<const Offer>(Offer{target, step.base}),
-               .mark = counts_.received,
-               .step = std::move(step.chunks)});
+  unpacker_.add({.offer = std::make_shared<const Offer>(Offer{target, step.base}),
+                 .mark = counts_.received,
+                 .step = std::move(step.chunks)});
 }
 
-void Inflow::take(StepToPass& passed) {
+void FeedReceiver::take(StepToPass& passed) {
   const Point base = passed.step.base;
   if (passed.step.chunks.empty() || base.none()) fail(Code::kCorrupt, "a step is out of place");
   const Position target{passed.step.target, std::make_shared<const Lineage>(std::move(passed.lineage))};
   events_.step_arrived({base, target, encode_frame(std::move(passed.step))});
 }
 
-void Inflow::take(BodyStart& start) {
+void FeedReceiver::take(BodyStart& start) {
   if (!taking_) return;
   if (body_) fail(Code::kCorrupt, "a body begins inside another");
   events_.body_began(&start);
@@ -108,7 +108,7 @@ void Inflow::take(BodyStart& start) {
   transfer_began_ = context_.now();
 }
 
-void Inflow::take(Piece& piece, const Message& message) {
+void FeedReceiver::take(Piece& piece, const Message& message) {
   if (!taking_) return;
   if (!body_ || chunk_.size() + piece.bytes.size() > kMaxChunkBytes)
     fail(Code::kCorrupt, "a piece is out of place");
@@ -126,10 +126,10 @@ void Inflow::take(Piece& piece, const Message& message) {
     body_.reset();
     arrived_.push_back({counts_.received, transfer_, transfer_began_, context_.now()});
   }
-  intake_.add({std::move(offer), index_++, std::exchange(chunk_, {}), counts_.received});
+  unpacker_.add({std::move(offer), index_++, std::exchange(chunk_, {}), counts_.received});
 }
 
-void Inflow::count(size_t bytes) {
+void FeedReceiver::count(size_t bytes) {
   counts_.received += bytes;
   if (counts_.received - counts_.applied > context_.tuning.window_bytes + 2 * kMaxChunkBytes) {
     fail(Code::kCorrupt, "it sent more than the window allows");
@@ -138,7 +138,7 @@ void Inflow::count(size_t bytes) {
   acknowledge(context_.tuning.piece_bytes);
 }
 
-void Inflow::acknowledge(uint64_t least_bytes) {
+void FeedReceiver::acknowledge(uint64_t least_bytes) {
   const uint64_t owed =
       std::max(counts_.received - acknowledged_.received, counts_.applied - acknowledged_.applied);
   if (!taking_ || owed < least_bytes) return;
@@ -146,7 +146,7 @@ void Inflow::acknowledge(uint64_t least_bytes) {
   events_.acknowledge(counts_);
 }
 
-void Inflow::finish_body() {
+void FeedReceiver::finish_body() {
   const Arrived& body = arrived_.front();
   const bool small =
       body.transfer.kind == TransferKind::kDelta && body.transfer.bytes_done < context_.tuning.ring_bytes;
@@ -158,7 +158,7 @@ void Inflow::finish_body() {
   if (arrived_.empty() && !body_) transfer_ = {};
 }
 
-void Inflow::finished(const Outcome& outcome, uint64_t mark) {
+void FeedReceiver::finished(const Outcome& outcome, uint64_t mark) {
   last_progress_ = context_.now();
   const Verdict verdict = outcome.verdict;
   if (verdict != Verdict::kTaken && verdict != Verdict::kApplied && verdict != Verdict::kDuplicate) {
@@ -169,7 +169,7 @@ void Inflow::finished(const Outcome& outcome, uint64_t mark) {
     // A pause would let the source fill its window with chunks that are of no use now, in place of steps.
     failures_ = outcome.part_kept || verdict == Verdict::kNoSpace ? 1 : failures_ + 1;
     stop_taking();
-    intake_.clear();
+    unpacker_.clear();
     return events_.failed(outcome);
   }
   // Whatever was wrong, the body now under way was encoded after it.

@@ -8,7 +8,7 @@
 
 namespace tidemark {
 
-class Seeker final : private Call::Owner {
+class SourceFinder final : private Call::Owner {
  public:
   class Client {
    public:
@@ -24,8 +24,8 @@ class Seeker final : private Call::Owner {
     [[nodiscard]] virtual bool trusts(const Identity& peer) const = 0;
   };
 
-  // A `tied` seeker has one address and is sent nowhere else.
-  Seeker(const FleetContext& context, Client& client, std::vector<std::string> addresses, bool tied);
+  // A `tied` finder has one address and is sent nowhere else.
+  SourceFinder(const FleetContext& context, Client& client, std::vector<std::string> addresses, bool tied);
 
   // Goes on until it has a source, or stop(). `last` is the address of the one that was lost, which is
   // tried first unless it has gone `silent`.

@@ -1,4 +1,4 @@
-#include "cli/node/surroundings.h"
+#include "cli/node/server_process.h"
 
 #include <malloc.h>
 #include <spdlog/spdlog.h>
@@ -30,19 +30,19 @@ sigset_t hold_back_signals() {
 
 }  // namespace
 
-Surroundings::Surroundings(const Path& directory)
+ServerProcess::ServerProcess(const Path& directory)
     : signals_(hold_back_signals()), guard_(directory), disk_(make_guarded_disk(guard_)) {
   fill_descriptor_reserve();
 }
 
-Surroundings::~Surroundings() { review_files(true); }
+ServerProcess::~ServerProcess() { review_files(true); }
 
-Environment Surroundings::environment() const {
+Environment ServerProcess::environment() const {
   const Environment system = system_environment();
   return {*disk_, system.clock, system.random};
 }
 
-int Surroundings::attend(const std::function<void()>& reload) {
+int ServerProcess::attend(const std::function<void()>& reload) {
   for (unsigned review = 1;; ++review) {
     const int signal = sigtimedwait(&signals_, nullptr, &kReviewEvery);
     if (signal == SIGHUP) {
@@ -62,7 +62,7 @@ int Surroundings::attend(const std::function<void()>& reload) {
   }
 }
 
-void Surroundings::review_files(bool last) {
+void ServerProcess::review_files(bool last) {
   for (const Path& path : guard_.review(last))
     spdlog::warn("{} was deleted, and has been put back", path.string());
   if (std::string failure = guard_.failure(); failure != reported_) {

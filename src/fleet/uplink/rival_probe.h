@@ -8,16 +8,17 @@
 
 namespace tidemark {
 
-class Lookout {
+class RivalProbe {
  public:
   struct Pauses {
     Duration unanswered;  // the longest: they double up to it, from twice FleetTuning::redial
     Duration answered;
   };
-  // It must not destroy the lookout.
+  // It must not destroy the rival probe.
   using Found = std::function<void(const std::string& address, const std::optional<Position>&)>;
 
-  Lookout(const FleetContext& context, const std::vector<std::string>& addresses, Pauses pauses, Found found);
+  RivalProbe(const FleetContext& context, const std::vector<std::string>& addresses, Pauses pauses,
+             Found found);
 
   // Begins the visits that are due, but for one to `except`.
   void tick(std::string_view except = {});

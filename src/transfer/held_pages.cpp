@@ -1,4 +1,4 @@
-#include "transfer/holdings.h"
+#include "transfer/held_pages.h"
 
 namespace tidemark {
 namespace {
@@ -25,38 +25,39 @@ uint64_t copy_entries(const Subtree& from, const PageHandle& page, uint64_t limi
 
 }  // namespace
 
-Holdings::Holdings(const Draft& draft, const Ref& base, std::span<const Remnant> remnants)
-    : draft_(draft), base_(base), remnant_count_(remnants.size()) {
-  trees_.reserve(remnant_count_ + 1);
-  for (const Remnant& remnant : remnants) trees_.emplace_back(draft.pages(), remnant.subtrees);
+HeldPages::HeldPages(const Draft& draft, const Ref& base, std::span<const PartialTree> partial_trees)
+    : draft_(draft), base_(base), partial_tree_count_(partial_trees.size()) {
+  trees_.reserve(partial_tree_count_ + 1);
+  for (const PartialTree& partial_tree : partial_trees)
+    trees_.emplace_back(draft.pages(), partial_tree.subtrees);
 }
 
-HeldTree& Holdings::tree(size_t index) {
+HeldTree& HeldPages::tree(size_t index) {
   if (index == trees_.size())
     trees_.emplace_back(draft_.base().pages(), std::vector{whole_tree(draft_.base().pages(), base_)});
   return trees_[index];
 }
 
-HeldTree* Holdings::tree_with(unsigned level, Bytes key) {
-  for (size_t index = 0; index <= remnant_count_; ++index) {
+HeldTree* HeldPages::tree_with(unsigned level, Bytes key) {
+  for (size_t index = 0; index <= partial_tree_count_; ++index) {
     if (tree(index).find(level, key) != nullptr) return &tree(index);
   }
   return nullptr;
 }
 
-HeldTree& Holdings::require_tree_with(unsigned level, Bytes key) {
+HeldTree& HeldPages::require_tree_with(unsigned level, Bytes key) {
   HeldTree* held = tree_with(level, key);
   if (held == nullptr) not_held("page");
   return *held;
 }
 
-const Subtree& Holdings::page_at(unsigned level, Bytes key) {
+const Subtree& HeldPages::page_at(unsigned level, Bytes key) {
   return require_tree_with(level, key).found(level);
 }
 
 // Each tree by itself, since one tree's bounds could step over another's page.
-std::string Holdings::start_of_tagged(uint64_t tag, unsigned level, Bytes after, Bytes before) {
-  for (size_t index = 0; index <= remnant_count_; ++index) {
+std::string HeldPages::start_of_tagged(uint64_t tag, unsigned level, Bytes after, Bytes before) {
+  for (size_t index = 0; index <= partial_tree_count_; ++index) {
     for (std::string key(after); const Subtree* held = tree(index).find_after(level, key);) {
       key = held->range.low;
       if (!before.empty() && key >= before) break;
@@ -66,8 +67,8 @@ std::string Holdings::start_of_tagged(uint64_t tag, unsigned level, Bytes after,
   not_held("page");
 }
 
-std::string Holdings::high_bound(const Instruction& opening, unsigned level, Bytes cursor,
-                                 Bytes parent_high) {
+std::string HeldPages::high_bound(const Instruction& opening, unsigned level, Bytes cursor,
+                                  Bytes parent_high) {
   if (opening.op == Op::kOpenLast) return std::string(parent_high);
   if (opening.op == Op::kOpenAsHeld) return page_at(level, cursor).range.high;
   std::string high = opening.op == Op::kOpen ? opening.bound.from(cursor)
@@ -76,25 +77,25 @@ std::string Holdings::high_bound(const Instruction& opening, unsigned level, Byt
   return high;
 }
 
-const Subtree* Holdings::same_range(unsigned level, const KeyRange& range) {
+const Subtree* HeldPages::same_range(unsigned level, const KeyRange& range) {
   try {
-    const Subtree* found = remnant_count_ == 0 ? base().find(level, range.low) : nullptr;
+    const Subtree* found = partial_tree_count_ == 0 ? base().find(level, range.low) : nullptr;
     return found != nullptr && found->range == range ? found : nullptr;
   } catch (const LocalDamage&) {
     return nullptr;  // A page of a repair may begin in the damaged range, and copy only from beyond it.
   }
 }
 
-void Holdings::prefetch(unsigned level, Bytes key) {
+void HeldPages::prefetch(unsigned level, Bytes key) {
   if (HeldTree* held = tree_with(level, key)) held->pages().prefetch(held->found(level).ref);
 }
 
-uint64_t Holdings::entries_left(unsigned level, Bytes cursor) {
+uint64_t HeldPages::entries_left(unsigned level, Bytes cursor) {
   const Page& page = *require_tree_with(level, cursor).page(level);
   return page.count() - (level == 0 ? page.lower_bound(cursor) : page.child_for(cursor));
 }
 
-std::pair<const Page&, size_t> Holdings::find_cell(Bytes key, OpenPage& leaf) {
+std::pair<const Page&, size_t> HeldPages::find_cell(Bytes key, OpenPage& leaf) {
   for (std::string beyond;; key = beyond) {
     HeldTree& held = require_tree_with(0, key);
     const PageHandle& page = held.page(0);
@@ -107,12 +108,12 @@ std::pair<const Page&, size_t> Holdings::find_cell(Bytes key, OpenPage& leaf) {
   }
 }
 
-Cell Holdings::next_cell(Bytes key, OpenPage& leaf) {
+Cell HeldPages::next_cell(Bytes key, OpenPage& leaf) {
   const auto [page, index] = find_cell(key, leaf);
   return page.cell(index);
 }
 
-void Holdings::copy_cells(uint64_t count, std::string& cursor, OpenPage& leaf) {
+void HeldPages::copy_cells(uint64_t count, std::string& cursor, OpenPage& leaf) {
   while (count > 0) {
     const auto [page, first] = find_cell(cursor, leaf);
     const size_t end = first + std::min<uint64_t>(count, page.count() - first);
@@ -122,7 +123,7 @@ void Holdings::copy_cells(uint64_t count, std::string& cursor, OpenPage& leaf) {
   }
 }
 
-void Holdings::copy_pages(unsigned level, uint64_t count, std::string& cursor, OpenPage* parent) {
+void HeldPages::copy_pages(unsigned level, uint64_t count, std::string& cursor, OpenPage* parent) {
   if (count > draft_.pages().geometry().page_size / sizeof(Ref)) not_held("run of pages");
   while (count > 0) {
     count -= copy_some_pages(level, count, cursor, parent);
@@ -130,8 +131,8 @@ void Holdings::copy_pages(unsigned level, uint64_t count, std::string& cursor, O
   }
 }
 
-uint64_t Holdings::copy_some_pages(unsigned level, uint64_t limit, std::string& cursor, OpenPage* parent) {
-  for (size_t index = 0; index <= remnant_count_; ++index) {
+uint64_t HeldPages::copy_some_pages(unsigned level, uint64_t limit, std::string& cursor, OpenPage* parent) {
+  for (size_t index = 0; index <= partial_tree_count_; ++index) {
     HeldTree& held = tree(index);
     if (const Subtree* above = held.find(level + 1, cursor)) {
       if (const uint64_t count = copy_entries(*above, held.page(level + 1), limit, cursor, parent))
@@ -145,7 +146,7 @@ uint64_t Holdings::copy_some_pages(unsigned level, uint64_t limit, std::string& 
   not_held("page");
 }
 
-std::optional<Ref> Holdings::twin_page(unsigned level, const KeyRange& range, Version birth) {
+std::optional<Ref> HeldPages::twin_page(unsigned level, const KeyRange& range, Version birth) {
   if (birth > draft_.base().version()) return std::nullopt;
   try {
     const Subtree* found = base().find(level, range.low);
@@ -156,7 +157,7 @@ std::optional<Ref> Holdings::twin_page(unsigned level, const KeyRange& range, Ve
   }
 }
 
-std::optional<Ref> Holdings::twin_value(Bytes key, Version birth) {
+std::optional<Ref> HeldPages::twin_value(Bytes key, Version birth) {
   if (birth > draft_.base().version()) return std::nullopt;
   try {
     const std::optional<Cell> cell = base().cell(key);

@@ -1,4 +1,4 @@
-#include "fleet/uplink/seeker.h"
+#include "fleet/uplink/source_finder.h"
 
 #include <algorithm>
 
@@ -13,10 +13,11 @@ constexpr size_t kMaxLeads = 8;
 
 }  // namespace
 
-Seeker::Seeker(const FleetContext& context, Client& client, std::vector<std::string> addresses, bool tied)
+SourceFinder::SourceFinder(const FleetContext& context, Client& client, std::vector<std::string> addresses,
+                           bool tied)
     : context_(context), client_(client), addresses_(std::move(addresses)), tied_(tied) {}
 
-void Seeker::search(const std::string& last, bool silent, Duration delay) {
+void SourceFinder::search(const std::string& last, bool silent, Duration delay) {
   if (std::exchange(mode_, Mode::kSearch) == Mode::kSearch) return;
   patient_ = false;
   began_ = context_.now();
@@ -28,12 +29,12 @@ void Seeker::search(const std::string& last, bool silent, Duration delay) {
   if (!greeting_) dial_after(delay);
 }
 
-bool Seeker::shuns(const std::string& address) const {
+bool SourceFinder::shuns(const std::string& address) const {
   return std::ranges::any_of(
       shunned_, [&](const Shunned& each) { return each.address == address && each.until >= context_.now(); });
 }
 
-void Seeker::probe(const std::string& current, bool patient) {
+void SourceFinder::probe(const std::string& current, bool patient) {
   if (mode_ != Mode::kIdle || tied_) return;
   mode_ = Mode::kOnce;
   patient_ = patient;
@@ -43,7 +44,7 @@ void Seeker::probe(const std::string& current, bool patient) {
   dial_after({});
 }
 
-void Seeker::follow(const Redirect& advice) {
+void SourceFinder::follow(const Redirect& advice) {
   if (advice.addresses.empty()) return probe({}, true);
   if (mode_ != Mode::kIdle || tied_) return;
   mode_ = Mode::kOnce;
@@ -53,11 +54,11 @@ void Seeker::follow(const Redirect& advice) {
   dial_after({});
 }
 
-void Seeker::stop() {
+void SourceFinder::stop() {
   if (!greeting_) reset();
 }
 
-void Seeker::reset() {
+void SourceFinder::reset() {
   mode_ = Mode::kIdle;
   leads_.clear();
   dials_.clear();
@@ -66,20 +67,20 @@ void Seeker::reset() {
   ++timer_;
 }
 
-void Seeker::shun(const std::string& address, bool only_unready) {
+void SourceFinder::shun(const std::string& address, bool only_unready) {
   if (only_unready && shuns(address)) return;
   std::erase_if(shunned_, [&](const Shunned& each) { return each.address == address; });
   if (shunned_.size() == kMaxShunned) shunned_.pop_front();
   shunned_.push_back({address, context_.now() + context_.tuning.drop_limit, only_unready});
 }
 
-void Seeker::dial_after(Duration delay) {
+void SourceFinder::dial_after(Duration delay) {
   context_.loop.post_after(delay, [this, timer = ++timer_] {
     if (timer == timer_) dial();
   });
 }
 
-std::optional<Seeker::Lead> Seeker::next_lead() {
+std::optional<SourceFinder::Lead> SourceFinder::next_lead() {
   if (!leads_.empty()) {
     Lead lead = std::move(leads_.front());
     leads_.pop_front();
@@ -96,7 +97,7 @@ std::optional<Seeker::Lead> Seeker::next_lead() {
   return Lead{next.address ? addresses_[*next.address] : last_, next.approach};
 }
 
-void Seeker::dial() {
+void SourceFinder::dial() {
   const Instant now = context_.now();
   std::erase_if(shunned_, [&](const Shunned& each) { return each.until < now; });
   auto lead = next_lead();
@@ -114,7 +115,7 @@ void Seeker::dial() {
   dial_after(context_.jittered(std::max(2 * redial, std::min(handshake, 2 * context_.tuning.silence_limit))));
 }
 
-void Seeker::opened(Call& call) {
+void SourceFinder::opened(Call& call) {
   if (!client_.trusts(call.link->peer())) {
     return closed(call, Error(Code::kNoAuth, "its token has been revoked"));
   }
@@ -133,7 +134,7 @@ void Seeker::opened(Call& call) {
   });
 }
 
-void Seeker::greet(Hello hello) {
+void SourceFinder::greet(Hello hello) {
   hello.approach = greeting_->approach;
   hello.patient = patient_;
   hello.member.round_trip_ms = to_millis(round_trip_);
@@ -150,7 +151,7 @@ void Seeker::greet(Hello hello) {
   });
 }
 
-void Seeker::received(Call& call, Frame& frame, const Message& /*message*/) {
+void SourceFinder::received(Call& call, Frame& frame, const Message& /*message*/) {
   if (const auto* refusal = std::get_if<Refusal>(&frame)) {
     client_.refused(call, *refusal);
     shun(call.address);
@@ -169,7 +170,7 @@ void Seeker::received(Call& call, Frame& frame, const Message& /*message*/) {
   client_.joined(std::exchange(greeting_, nullptr), hello, *welcome);
 }
 
-void Seeker::redirected(const Redirect& redirect) {
+void SourceFinder::redirected(const Redirect& redirect) {
   const bool configured = greeting_->approach == Approach::kConfigured;
   if (configured && !redirect.addresses.empty()) ++redirects_;
   if (greeting_->approach == Approach::kRedirected && redirect.addresses.empty())
@@ -180,21 +181,21 @@ void Seeker::redirected(const Redirect& redirect) {
   end_greeting(promising ? Duration() : context_.jittered(context_.tuning.redial));
 }
 
-void Seeker::add_leads(const Redirect& redirect) {
+void SourceFinder::add_leads(const Redirect& redirect) {
   for (size_t i = std::min(redirect.addresses.size(), kMaxLeads); i-- > 0;) {
     leads_.push_front({redirect.addresses[i], Approach::kRedirected});
   }
   if (leads_.size() > kMaxLeads) leads_.resize(kMaxLeads);
 }
 
-void Seeker::end_greeting(Duration delay) {
+void SourceFinder::end_greeting(Duration delay) {
   greeting_.reset();
   hello_.reset();
   client_.carry_on();
   dial_after(delay);
 }
 
-void Seeker::closed(Call& call, const Error& error) {
+void SourceFinder::closed(Call& call, const Error& error) {
   const bool greeting = greeting_.get() == &call;
   if (!greeting && std::erase_if(dials_, [&](const auto& each) { return each.get() == &call; }) == 0) return;
   if (std::ranges::find(addresses_, call.address) != addresses_.end()) {

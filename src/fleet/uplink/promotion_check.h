@@ -6,11 +6,11 @@
 
 namespace tidemark {
 
-class Candidacy {
+class PromotionCheck {
  public:
   // As catch_up_from_peers.
-  Candidacy(const FleetContext& context, Follower& follower, std::vector<std::string> peers,
-            Duration patience, Done<Version> done);
+  PromotionCheck(const FleetContext& context, Follower& follower, std::vector<std::string> peers,
+                 Duration patience, Done<Version> done);
 
  private:
   void catch_up(Findings findings);

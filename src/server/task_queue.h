@@ -10,9 +10,9 @@
 
 namespace tidemark::server {
 
-class Mailbox {
+class TaskQueue {
  public:
-  explicit Mailbox(std::shared_ptr<Poller> poller) : poller_(std::move(poller)) {}
+  explicit TaskQueue(std::shared_ptr<Poller> poller) : poller_(std::move(poller)) {}
 
   // Drops the task once closed.
   void post(Task task) {

@@ -1,4 +1,4 @@
-#include "transfer/remnant.h"
+#include "transfer/partial_tree.h"
 
 #include "transfer/instruction.h"
 
@@ -30,7 +30,7 @@ uint64_t value_pages(const PageSource& pages, const Subtree& leaf, Version floor
 
 }  // namespace
 
-void Remnant::drop_before(const PageSource& pages, Bytes key) {
+void PartialTree::drop_before(const PageSource& pages, Bytes key) {
   while (true) {
     std::erase_if(subtrees, [&](const Subtree& subtree) { return subtree.range.ends_by(key); });
     if (subtrees.front().level == 0 || subtrees.front().range.low >= key) return;
@@ -39,7 +39,7 @@ void Remnant::drop_before(const PageSource& pages, Bytes key) {
   }
 }
 
-uint64_t Remnant::drop_last(const PageSource& pages, uint64_t count, Version floor) {
+uint64_t PartialTree::drop_last(const PageSource& pages, uint64_t count, Version floor) {
   uint64_t dropped = 0;
   // A source counts on every page within the keys that are left, so one that goes must take some keys along.
   for (bool opened = false; (dropped < count || opened) && !subtrees.empty();) {

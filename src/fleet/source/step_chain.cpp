@@ -1,4 +1,4 @@
-#include "fleet/source/lane.h"
+#include "fleet/source/step_chain.h"
 
 #include <spdlog/spdlog.h>
 
@@ -7,21 +7,22 @@
 
 namespace tidemark {
 
-Lane::Lane(const FleetContext& context, Duration pace, bool forwarding, std::function<void()> changed)
+StepChain::StepChain(const FleetContext& context, Duration pace, bool forwarding,
+                     std::function<void()> changed)
     : context_(context), pace_(pace), forwarding_(forwarding), changed_(std::move(changed)) {}
 
-bool Lane::in_reach(const Entry& entry) const {
+bool StepChain::in_reach(const Entry& entry) const {
   return context_.now() - entry.added <= context_.tuning.ring_reach + pace_;
 }
 
-const LiveStep* Lane::step_from(const Point& base, uint64_t affordable_bytes) const {
+const LiveStep* StepChain::step_from(const Point& base, uint64_t affordable_bytes) const {
   const auto found = steps_.find(base.version);
   if (found == steps_.end() || found->second.step.base != base) return nullptr;
   const Entry& entry = found->second;
   return in_reach(entry) || churn_bytes_ - entry.churn_before <= affordable_bytes ? &entry.step : nullptr;
 }
 
-const LiveStep* Lane::step_after(Version version) const {
+const LiveStep* StepChain::step_after(Version version) const {
   for (auto found = steps_.lower_bound(version); found != steps_.end(); ++found) {
     const Entry& entry = found->second;
     if (entry.step.target.version() > version && in_reach(entry)) return &entry.step;
@@ -29,12 +30,12 @@ const LiveStep* Lane::step_after(Version version) const {
   return nullptr;
 }
 
-Duration Lane::lateness() const {
+Duration StepChain::lateness() const {
   const auto next = head_ ? steps_.lower_bound(head_->position.version()) : steps_.end();
   return next == steps_.end() ? Duration() : context_.now() - next->second.added;
 }
 
-void Lane::advance(const SealedPtr& newest, bool following) {
+void StepChain::advance(const SealedPtr& newest, bool following) {
   const Instant now = context_.now();
   // Steps down an abandoned branch would cost a follower on the common part a snapshot.
   if (head_ &&
@@ -60,7 +61,7 @@ void Lane::advance(const SealedPtr& newest, bool following) {
   changed_();
 }
 
-void Lane::encode_step() {
+void StepChain::encode_step() {
   encoding_ = true;
   due_ = context_.now() + pace_;
   context_.offload(
@@ -72,31 +73,31 @@ void Lane::encode_step() {
         return encode_frame(Step{base->position.point(), target->position.header, std::move(*chunks)});
       },
       [weak = weak_from_this(), target = newest_](std::expected<Message, Error> frame) {
-        const auto lane = weak.lock();
-        if (!lane) return;
-        const Point base = lane->head_->position.point();
-        lane->encoding_ = false;
-        lane->head_ = target;
+        const auto chain = weak.lock();
+        if (!chain) return;
+        const Point base = chain->head_->position.point();
+        chain->encoding_ = false;
+        chain->head_ = target;
         if (!frame) spdlog::warn("could not encode a step for followers: {}", frame.error().what());
         // Without a step the chain has a gap, which followers cross with a body.
         if (frame && *frame) {
-          lane->add({base, target->position, std::move(*frame)});
+          chain->add({base, target->position, std::move(*frame)});
         } else {
-          lane->count_gap(target->position.version());
-          lane->changed_();
+          chain->count_gap(target->position.version());
+          chain->changed_();
         }
-        lane->advance(SealedPtr(lane->newest_), false);
+        chain->advance(SealedPtr(chain->newest_), false);
       });
 }
 
 // The change was too large for a step, or nobody was following. It could be of any size, so it counts as
 // huge.
-void Lane::count_gap(Version to) {
+void StepChain::count_gap(Version to) {
   if (to > counted_) churn_bytes_ += uint64_t{1} << 44;
   counted_ = std::max(counted_, to);
 }
 
-void Lane::add(LiveStep step) {
+void StepChain::add(LiveStep step) {
   count_gap(step.base.version);
   const uint64_t churn_before = std::exchange(churn_bytes_, churn_bytes_ + step.frame->size());
   counted_ = step.target.version();
@@ -108,12 +109,12 @@ void Lane::add(LiveStep step) {
   trim();
 }
 
-void Lane::forget_steps() {
+void StepChain::forget_steps() {
   steps_.clear();
   bytes_ = 0;
 }
 
-void Lane::trim() {
+void StepChain::trim() {
   const Instant oldest =
       context_.now() - std::max(context_.tuning.ring_reach, context_.tuning.ring_keep) - pace_;
   while (!steps_.empty() && (bytes_ > context_.tuning.ring_bytes || steps_.begin()->second.added < oldest)) {

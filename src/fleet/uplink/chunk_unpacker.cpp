@@ -1,4 +1,4 @@
-#include "fleet/uplink/intake.h"
+#include "fleet/uplink/chunk_unpacker.h"
 
 #include "transfer/chunk.h"
 
@@ -11,17 +11,17 @@ constexpr size_t kMostUnpacking = 2;
 
 }  // namespace
 
-Intake::Intake(const FleetContext& context, Follower& follower,
-               std::function<void(Outcome, uint64_t)> finished)
+ChunkUnpacker::ChunkUnpacker(const FleetContext& context, Follower& follower,
+                             std::function<void(Outcome, uint64_t)> finished)
     : context_(context), follower_(follower), finished_(std::move(finished)) {}
 
-void Intake::add(Arrival arrival) {
+void ChunkUnpacker::add(Arrival arrival) {
   const bool ready = !arrival.step.empty();
   queue_.push_back(std::make_shared<Item>(Item{std::move(arrival), ready}));
   advance();
 }
 
-void Intake::clear() {
+void ChunkUnpacker::clear() {
   for (const auto& item : queue_) {
     if (item->unpacked) raw_bytes_ -= item->arrival.bytes.size();
   }
@@ -31,12 +31,12 @@ void Intake::clear() {
   advance();
 }
 
-void Intake::when_idle(Task task) {
+void ChunkUnpacker::when_idle(Task task) {
   waiting_.push_back(std::move(task));
   advance();
 }
 
-void Intake::advance() {
+void ChunkUnpacker::advance() {
   while (!queue_.empty() && queue_.front()->unpacked) {
     const std::shared_ptr<Item> item = queue_.front();
     if (item->error) {
@@ -58,7 +58,7 @@ void Intake::advance() {
   for (Task& task : std::exchange(waiting_, {})) context_.loop.post(std::move(task));
 }
 
-void Intake::unpack_item(const std::shared_ptr<Item>& item) {
+void ChunkUnpacker::unpack_item(const std::shared_ptr<Item>& item) {
   ++unpacking_;
   context_.offload(
       context_.workers, [packed = std::exchange(item->arrival.bytes, {})] { return unpack(packed); },
@@ -77,7 +77,7 @@ void Intake::unpack_item(const std::shared_ptr<Item>& item) {
       });
 }
 
-void Intake::hand_over(Arrival arrival) {
+void ChunkUnpacker::hand_over(Arrival arrival) {
   ++handed_over_;
   auto done = [this, size = arrival.bytes.size(), mark = arrival.mark,
                generation = generation_](Outcome outcome) {

@@ -11,12 +11,12 @@
 namespace tidemark::cli {
 
 // Make it before any thread, so that all hold back its signals, and destroy it after the node.
-class Surroundings {
+class ServerProcess {
  public:
-  explicit Surroundings(const Path& directory);
-  Surroundings(const Surroundings&) = delete;
+  explicit ServerProcess(const Path& directory);
+  ServerProcess(const ServerProcess&) = delete;
   // A last chance for files that were deleted.
-  ~Surroundings();
+  ~ServerProcess();
 
   // The real one, with the directory's files guarded.
   [[nodiscard]] Environment environment() const;

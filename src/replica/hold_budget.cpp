@@ -1,4 +1,4 @@
-#include "replica/holds.h"
+#include "replica/hold_budget.h"
 
 #include <spdlog/spdlog.h>
 
@@ -17,14 +17,14 @@ constexpr Duration kBrief = std::chrono::seconds(5);
 
 }  // namespace
 
-void Holds::pin(const SnapshotPtr& snapshot, Duration ttl) {
+void HoldBudget::pin(const SnapshotPtr& snapshot, Duration ttl) {
   const std::lock_guard lock(mutex_);
   if (!pins_.contains(snapshot->version())) require_room();
   Pin& pin = pins_[snapshot->version()];
   pin = {snapshot, std::max(pin.expiry, deadline_in(clock_, ttl))};
 }
 
-SnapshotPtr Holds::pinned(Version version, Duration renewal) {
+SnapshotPtr HoldBudget::pinned(Version version, Duration renewal) {
   const std::lock_guard lock(mutex_);
   const auto found = pins_.find(version);
   if (found == pins_.end() || found->second.expiry <= clock_.now()) {
@@ -34,28 +34,28 @@ SnapshotPtr Holds::pinned(Version version, Duration renewal) {
   return found->second.snapshot;
 }
 
-std::shared_ptr<void> Holds::hold(Version version, Task let_go, bool transfer) {
+std::shared_ptr<void> HoldBudget::hold(Version version, Task let_go, bool transfer) {
   const std::lock_guard lock(mutex_);
-  std::erase_if(holds_, [](const auto& hold) { return hold.second.let_go.expired(); });
+  std::erase_if(hold_budget_, [](const auto& hold) { return hold.second.let_go.expired(); });
   // A pin can last a week, and a backup must not wait for that.
-  if (!transfer && !holds_.empty()) require_room();
+  if (!transfer && !hold_budget_.empty()) require_room();
   auto token = std::make_shared<Task>(std::move(let_go));
-  holds_.emplace(version, Hold{token, clock_.now() + (transfer ? kBrief : Duration()), transfer});
+  hold_budget_.emplace(version, Hold{token, clock_.now() + (transfer ? kBrief : Duration()), transfer});
   return token;
 }
 
-void Holds::review(const StoreStats& stats, const BytesByVersion& held_disk, uint64_t free_disk_bytes) {
+void HoldBudget::review(const StoreStats& stats, const BytesByVersion& held_disk, uint64_t free_disk_bytes) {
   std::vector<std::shared_ptr<Task>> evicted;
   {
     const std::lock_guard lock(mutex_);
     std::erase_if(pins_, [now = clock_.now()](const auto& pin) { return pin.second.expiry <= now; });
-    std::erase_if(holds_, [](const auto& hold) { return hold.second.let_go.expired(); });
+    std::erase_if(hold_budget_, [](const auto& hold) { return hold.second.let_go.expired(); });
     const size_t holders = versions_held();
     const uint64_t disk_bytes = holders_part(held_disk);
     const double share = std::max(holders == 0 ? 0 : spent(stats, disk_bytes, holders),
                                   crowding(stats, disk_bytes, free_disk_bytes));
     // A transfer loses little by being ended, so nobody is refused for its sake.
-    refusing_ = share > kRefuseAbove && (oldest_is_pin() || !holds_.begin()->second.transfer);
+    refusing_ = share > kRefuseAbove && (oldest_is_pin() || !hold_budget_.begin()->second.transfer);
     if (share <= 1) return;
 
     // Only a few at a time: the next review shows what that freed.
@@ -63,7 +63,7 @@ void Holds::review(const StoreStats& stats, const BytesByVersion& held_disk, uin
     for (size_t left = count; left > 0; --left) {
       if (oldest_is_pin()) {
         pins_.erase(pins_.begin());
-      } else if (auto let_go = holds_.extract(holds_.begin()).mapped().let_go.lock()) {
+      } else if (auto let_go = hold_budget_.extract(hold_budget_.begin()).mapped().let_go.lock()) {
         evicted.push_back(std::move(let_go));
       }
     }
@@ -76,38 +76,38 @@ void Holds::review(const StoreStats& stats, const BytesByVersion& held_disk, uin
 }
 
 // Holders of one version keep the same pages, so they count as one.
-size_t Holds::versions_held() const {
+size_t HoldBudget::versions_held() const {
   size_t versions = pins_.size();
   std::optional<Version> counted;
-  for (const auto& [version, hold] : holds_) {
+  for (const auto& [version, hold] : hold_budget_) {
     if (hold.counts_from > clock_.now() || pins_.contains(version)) continue;
     if (std::exchange(counted, version) != version) ++versions;
   }
   return versions;
 }
 
-bool Holds::oldest_is_pin() const {
-  return holds_.empty() || (!pins_.empty() && pins_.begin()->first <= holds_.begin()->first);
+bool HoldBudget::oldest_is_pin() const {
+  return hold_budget_.empty() || (!pins_.empty() && pins_.begin()->first <= hold_budget_.begin()->first);
 }
 
-void Holds::require_room() const {
+void HoldBudget::require_room() const {
   if (refusing_ || pins_.size() >= kMostPins) {
     fail(Code::kNoSpace, "the budget for old versions is spent; try again when a pin or a backup has ended");
   }
 }
 
-uint64_t Holds::holders_part(const BytesByVersion& held_disk) const {
+uint64_t HoldBudget::holders_part(const BytesByVersion& held_disk) const {
   uint64_t total = 0;
   auto pin = pins_.begin();
   for (const auto& [version, bytes] : held_disk) {
     while (pin != pins_.end() && pin->first < version) ++pin;
-    if ((pin != pins_.end() && pin->first == version) || holds_.contains(version)) total += bytes;
+    if ((pin != pins_.end() && pin->first == version) || hold_budget_.contains(version)) total += bytes;
   }
   return total;
 }
 
 // Commits keep what the next checkpoint needs, and half of the rest or two more checkpoints' worth.
-double Holds::crowding(const StoreStats& stats, uint64_t disk_bytes, uint64_t free_disk_bytes) const {
+double HoldBudget::crowding(const StoreStats& stats, uint64_t disk_bytes, uint64_t free_disk_bytes) const {
   const StoreOptions& store = options_.store;
   const uint64_t ample = 2 * (store.cache_bytes + store.checkpoint_log_bytes);
   // A disk without a limit can report the largest number as free.
@@ -117,7 +117,7 @@ double Holds::crowding(const StoreStats& stats, uint64_t disk_bytes, uint64_t fr
   return static_cast<double>(disk_bytes) / static_cast<double>(std::max<uint64_t>(spare, 1));
 }
 
-double Holds::spent(const StoreStats& stats, uint64_t disk_bytes, size_t holders) const {
+double HoldBudget::spent(const StoreStats& stats, uint64_t disk_bytes, size_t holders) const {
   const auto share = [](uint64_t part, uint64_t whole) {
     return static_cast<double>(part) / static_cast<double>(whole);
   };

@@ -9,9 +9,9 @@
 
 namespace tidemark {
 
-class Holds {
+class HoldBudget {
  public:
-  Holds(Clock& clock, const ReplicaOptions& options) : clock_(clock), options_(options) {}
+  HoldBudget(Clock& clock, const ReplicaOptions& options) : clock_(clock), options_(options) {}
 
   // These three are as in Replica.
   void pin(const SnapshotPtr& snapshot, Duration ttl);
@@ -47,7 +47,7 @@ class Holds {
   const ReplicaOptions& options_;
   std::mutex mutex_;
   std::map<Version, Pin> pins_;
-  std::multimap<Version, Hold> holds_;
+  std::multimap<Version, Hold> hold_budget_;
   bool refusing_ = false;
 };
 

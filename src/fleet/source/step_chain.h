@@ -1,5 +1,5 @@
 // A chain of recent steps, each encoded once against the version before it and sent to many followers as the
-// same bytes. A body always ends at the lane's head, so that its receiver can join the chain there.
+// same bytes. A body always ends at the chain's head, so that its receiver can join the chain there.
 #pragma once
 
 #include <functional>
@@ -15,10 +15,10 @@ struct LiveStep {
   Message frame;
 };
 
-class Lane : public std::enable_shared_from_this<Lane> {
+class StepChain : public std::enable_shared_from_this<StepChain> {
  public:
-  // With a pace, it makes a step at most that often. A `forwarding` lane makes none, and is given them.
-  Lane(const FleetContext& context, Duration pace, bool forwarding, std::function<void()> changed);
+  // With a pace, it makes a step at most that often. A `forwarding` chain makes none, and is given them.
+  StepChain(const FleetContext& context, Duration pace, bool forwarding, std::function<void()> changed);
 
   [[nodiscard]] const SealedPtr& head() const { return head_; }
   [[nodiscard]] Duration pace() const { return pace_; }
@@ -30,7 +30,7 @@ class Lane : public std::enable_shared_from_this<Lane> {
   // How long a relay has had a step beyond its head without applying it, while the ring keeps it.
   [[nodiscard]] Duration lateness() const;
 
-  // About what a follower has been sent, in all, to keep up with the lane. It wraps around.
+  // About what a follower has been sent, in all, to keep up with the chain. It wraps around.
   [[nodiscard]] uint64_t churn_bytes() const { return churn_bytes_; }
 
   // Moves the head toward `newest`, if it is time. Steps are made only if someone is `following`.

@@ -14,8 +14,8 @@ void Uplink::found_elsewhere(const std::string& address, const std::optional<Pos
   if (!call_ || !position || position->lineage->latest_jump() <= source_jump_) return;
   spdlog::info("{} is on a later history than {}, so this follower moves", address, call_->address);
   take(Question{.evidence = {position->header}});
-  seeker_.follow({{address}});
-  lookout_.look_again(context_.tuning.report_interval);
+  finder_.follow({{address}});
+  rival_probe_.look_again(context_.tuning.report_interval);
 }
 
 }  // namespace tidemark
