@@ -186,6 +186,7 @@ std::vector<RetiredSegment> Checkpointer::replace_manifest(Manifest next, const 
   if (dropped.leaked || !all_removed) next.leaked = leaked_since_recount_ = true;
   next.dictionaries = parts_.file.records().codec().dictionaries();
   if (next.leaked) recount(next, hurried);
+  parts_.file.records().salts().add_to(next.used);
   try {
     write_manifest(parts_.environment.disk, parts_.health, parts_.directory, next);
   } catch (const Error&) {

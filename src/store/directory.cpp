@@ -82,13 +82,15 @@ void Store::create(Environment environment, const Path& directory, Geometry geom
   file.records().sync();
   disk.open(Log::segment_path(directory / kLogStem, 0), Open::kCreate);
   disk.sync_directory(directory);
+  SegmentUse used = sink.added();
+  file.records().salts().add_to(used);
   write_manifest(disk, health, directory,
                  {.geometry = geometry,
                   .log_salt = environment.random.next<uint32_t>(),
                   .label = label,
                   .root = root,
                   .commit_ids = {.complete_since = label.version},
-                  .used = sink.added()});
+                  .used = std::move(used)});
 }
 
 void Store::destroy(Disk& disk, const Path& directory) {

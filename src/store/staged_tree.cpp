@@ -72,6 +72,7 @@ void StagedTree::read_note(uint32_t format, ByteReader& reader) {
   inherited_ =
       format == 1 ? SegmentUse::of_bare_pages(bare_pages_, geometry()) : SegmentUse::read(reader, geometry());
   if (format != 1) home_.file.records().codec().learn(read_dictionaries(reader));
+  home_.file.records().salts().learn(inherited_);
   progress_ = reader.rest();
   shared_ = inherited_.segments();
   shared_.keep_only(home_.saved.segments());
@@ -83,7 +84,9 @@ void StagedTree::read_note(uint32_t format, ByteReader& reader) {
 void StagedTree::write_note(Bytes progress) {
   std::string content(bytes_of(base_->root()));
   bare_pages_.write(content);
-  staged().write(content);
+  SegmentUse use = staged();
+  home_.file.records().salts().add_to(use);
+  use.write(content);
   write_dictionaries(content, home_.file.records().codec().dictionaries());
   content.append(progress);
   home_.health.attempt(Health::Writer::kPages,

@@ -20,7 +20,7 @@ class Store::Impl {
         options(std::move(chosen)),
         data(std::move(locked)),
         opened(recover_manifest(outside.disk, health, path)),
-        file(*data, health, opened.geometry, options.cache_bytes, opened.used),
+        file(*data, health, opened.geometry, options.cache_bytes, opened.used, outside.random.next<Salt>()),
         tip(file, opened.root, opened.label),
         log(outside.disk, health, path / kLogStem, opened.log_salt, options.log_segment_bytes),
         id_log(outside.disk, health, path / kCommitIdsStem, ~opened.log_salt, options.log_segment_bytes),

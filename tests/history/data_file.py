@@ -29,7 +29,7 @@ def needed_bytes(directory: Path) -> dict[int, int]:
     needed = {}
     for segment in range(_varint(header)):
         if _varint(header) > 1:
-            needed[segment], _ = _varint(header), _varint(header)
+            needed[segment], _, _ = _varint(header), _varint(header), header.read(4)
     return needed
 
 

@@ -39,6 +39,8 @@ TEST_F(Seeds, ThatOnceFailed) {
   EXPECT_NO_THROW(run_cluster_seed(12091056));  // four bodies for one encoder, under long stalls
   EXPECT_NO_THROW(run_cluster_seed(34901584));  // a disk that reports no limit
   EXPECT_NO_THROW(run_cluster_seed(35213622));  // still "diverged" after a restore
+  EXPECT_NO_THROW(run_cluster_seed(35001089));  // a lost write left an older patch in the same place
+  EXPECT_NO_THROW(run_cluster_seed(35015481));  // unguarded commits behind one of unknown outcome
 }
 
 TEST_F(Seeds, ARunDependsOnItsSeedAlone) {

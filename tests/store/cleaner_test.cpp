@@ -1,4 +1,5 @@
 #include "store/churn.h"
+#include "store/disk/manifest.h"
 #include "store/disk/record.h"
 
 namespace tidemark {
@@ -177,8 +178,8 @@ TEST(Cleaner, ComesToRestWhenPassesGainNothing) {
 }
 
 TEST(Cleaner, LosesNothingWhereverThePowerFails) {
-  ChurnedStore origin(1, 600);
-  for (int round = 0; round < 40; ++round) origin.churn(10);
+  ChurnedStore origin(1, 900);
+  for (int round = 0; round < 60; ++round) origin.churn(10);
   const uint64_t before = data_bytes(origin);
   const Digest root = origin->current()->root_hash();
   uint64_t changes = 0;
@@ -224,11 +225,41 @@ TEST(Cleaner, CopiesNoPatchThatPointsOutOfTheFile) {
   const Extent extent = FileLayout({512}).extent(leaf.where);
   std::string patch = read_file(store.world.disk, "/db/data").substr(extent.offset, extent.size);
   set_earlier_record(patch, FileLayout::where({FileLayout::kLargestFile - 100, 100}));
-  seal_record(patch, leaf.place());
+  Health health;
+  const SegmentUse used = recover_manifest(store.world.disk, health, "/db").used;
+  seal_record(patch, leaf.place(), used[FileLayout({512}).segment_of(leaf.where)].salt);
   store.world.disk.open("/db/data", Open::kExisting)->write(extent.offset, patch);
   store.open();
   run_until_quiet(store);
   EXPECT_EQ(store->damage().size(), 1);
+}
+
+// Dropping a page counts what its patch builds on, and no hash checks that.
+TEST(Recount, APatchThatALostWriteLeftInPlaceFreesNothingOfOtherPages) {
+  ChurnedStore store(1, 3000);
+  std::map<uint64_t, std::string> written;
+  int key = 0;
+  for (;; key = (key + 37) % 2800) {
+    ASSERT_LT(store->stats().checkpoints, 5000) << "no place was used twice";
+    store.touch(100 + key);
+    store->checkpoint();
+    while (store->maintain()) continue;
+    const Ref leaf = page_of(*store->current(), TestStore::key(100 + key));
+    if (!leaf.patch()) continue;
+    const Extent extent = FileLayout({512}).extent(leaf.where);
+    const std::string patch = read_file(store.world.disk, "/db/data").substr(extent.offset, extent.size);
+    const std::string& older = written.emplace(leaf.where, patch).first->second;
+    if (earlier_record(older) == earlier_record(patch)) continue;
+    store.world.disk.open("/db/data", Open::kExisting)->write(extent.offset, older);
+    break;
+  }
+  store.open();
+  Commit purge;
+  purge.erase_range(TestStore::key(key), TestStore::key(key + 200));
+  store.commit(purge);
+  store.model.erase(store.model.find(TestStore::key(key)), store.model.find(TestStore::key(key + 200)));
+  store->checkpoint();
+  store.expect_whole();
 }
 
 TEST(Recount, FindsWhatARottenPatchHidAndHoldsUpNoCheckpoint) {

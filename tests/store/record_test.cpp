@@ -21,17 +21,18 @@ std::string phrase(SeededRandom& random, char kind = 'a') {
   return words.bytes(50) + random.bytes(2);
 }
 
-TEST(Record, IsSealedToItsPlaceAndToEveryByte) {
+TEST(Record, IsSealedToItsPlaceItsSaltAndEveryByte) {
   const std::string flat = SeededRandom(1).bytes(400);
   std::string record = patch_record(77, flat, flat + "more", 100).value();
-  seal_record(record, 1000);
-  EXPECT_TRUE(is_sealed(record, 1000));
-  EXPECT_FALSE(is_sealed(record, 1001));
+  seal_record(record, 1000, 5);
+  EXPECT_TRUE(is_sealed(record, 1000, 5));
+  EXPECT_FALSE(is_sealed(record, 1001, 5));
+  EXPECT_FALSE(is_sealed(record, 1000, 6));
   for (size_t at = 0; at < record.size(); ++at) {
     std::string other = record;
     other[at] ^= 1;
-    EXPECT_FALSE(is_sealed(other, 1000));
-    EXPECT_FALSE(is_sealed(Bytes(record).substr(0, at), 1000));
+    EXPECT_FALSE(is_sealed(other, 1000, 5));
+    EXPECT_FALSE(is_sealed(Bytes(record).substr(0, at), 1000, 5));
   }
   EXPECT_EQ(earlier_record(record), 77);
   std::string patched;

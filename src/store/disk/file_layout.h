@@ -9,6 +9,8 @@ namespace tidemark {
 
 // A segment's index in the data file.
 using Segment = uint64_t;
+// Tells one filling of a segment from the others.
+using Salt = uint32_t;
 
 struct Extent {
   uint64_t offset = 0;

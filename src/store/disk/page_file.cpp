@@ -21,14 +21,16 @@ double records_share(uint64_t cache_bytes, uint64_t page_bytes, uint64_t stored_
 
 }  // namespace
 
-PageFile::PageFile(File& file, Health& health, Geometry geometry, size_t cache_bytes, const SegmentUse& used)
+PageFile::PageFile(File& file, Health& health, Geometry geometry, size_t cache_bytes, const SegmentUse& used,
+                   Salt first_salt)
     : file_(file),
       health_(health),
       geometry_(geometry),
       cache_bytes_(cache_bytes),
       cache_(cache_bytes / (geometry.page_size + sizeof(Page))),
-      records_(file, health, geometry, cache_bytes),
+      records_(file, health, geometry, cache_bytes, first_salt),
       space_(file, health, FileLayout(geometry), used.segments(), std::bind_front(&PageFile::forget, this)) {
+  records_.salts().learn(used);
   note_saved(used);
 }
 

@@ -12,7 +12,8 @@ namespace tidemark {
 
 class PageFile final : public PageSource {
  public:
-  PageFile(File& file, Health& health, Geometry geometry, size_t cache_bytes, const SegmentUse& used);
+  PageFile(File& file, Health& health, Geometry geometry, size_t cache_bytes, const SegmentUse& used,
+           Salt first_salt = 0);
 
   [[nodiscard]] PageHandle load(const Ref& ref, Access access) const override;
   // As with Access::kFromDisk, in fewer reads.

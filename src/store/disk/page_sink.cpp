@@ -64,6 +64,7 @@ uint64_t PageSink::append(Stream stream, std::string& record, uint64_t flags, Ge
   if (twin) pad(open.batch);
   while (open.batch.end() + (twin ? 2 * layout.whole_blocks(record.size()) : record.size()) > open.limit) {
     const Segment segment = file_.space().take(made);
+    file_.records().salts().renew(segment);
     segments_.insert(segment);
     pad(open.batch);
     close(open, open.batch.bytes.size());
@@ -74,7 +75,7 @@ uint64_t PageSink::append(Stream stream, std::string& record, uint64_t flags, Ge
     file_.space().set_made(layout.segment_at(open.batch.end()), made);
   }
   const Ref ref{.where = FileLayout::where({open.batch.end(), record.size()}) | flags};
-  seal_record(record, ref.place());
+  file_.records().seal(record, ref.place());
   for (unsigned copy = 0; copy < ref.copies(); ++copy) {
     open.batch.bytes.append(record);
     if (twin) pad(open.batch);

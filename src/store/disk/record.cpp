@@ -10,8 +10,8 @@ using Checksum = uint32_t;
 constexpr size_t kWholeHeader = sizeof(Checksum) + sizeof(PageCodec::Method);
 constexpr size_t kPatchHeader = sizeof(Checksum) + sizeof(uint64_t);
 
-Checksum checksum_of(Bytes record, Place place) {
-  return crc32c(record.substr(sizeof(Checksum)), crc32c(bytes_of(place)));
+Checksum checksum_of(Bytes record, Place place, Salt salt) {
+  return crc32c(record.substr(sizeof(Checksum)), crc32c(bytes_of(place), salt));
 }
 
 ByteReader after_checksum(Bytes record) {
@@ -57,12 +57,13 @@ void expand_patch(Bytes patch, Bytes earlier_flat, std::string& flat) {
     fail(Code::kCorrupt, "a patch in the data file does not fit its page");
 }
 
-void seal_record(std::span<char> record, Place place) {
-  store_fixed(record.data(), checksum_of({record.data(), record.size()}, place));
+void seal_record(std::span<char> record, Place place, Salt salt) {
+  store_fixed(record.data(), checksum_of({record.data(), record.size()}, place, salt));
 }
 
-bool is_sealed(Bytes record, Place place) {
-  return record.size() >= kWholeHeader && load_fixed<Checksum>(record.data()) == checksum_of(record, place);
+bool is_sealed(Bytes record, Place place, Salt salt) {
+  return record.size() >= kWholeHeader &&
+         load_fixed<Checksum>(record.data()) == checksum_of(record, place, salt);
 }
 
 }  // namespace tidemark

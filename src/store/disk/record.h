@@ -5,6 +5,7 @@
 #include <optional>
 #include <span>
 
+#include "store/disk/file_layout.h"
 #include "store/disk/page_codec.h"
 
 namespace tidemark {
@@ -18,9 +19,9 @@ std::optional<std::string> patch_record(uint64_t earlier_where, Bytes earlier_fl
 // For a patch whose earlier record has been copied there.
 void set_earlier_record(std::string& patch, uint64_t where);
 
-// Sets the checksum, which ties the record to its place.
-void seal_record(std::span<char> record, Place place);
-bool is_sealed(Bytes record, Place place);
+// Sets the checksum, which ties the record to its place and to the salt of its segment.
+void seal_record(std::span<char> record, Place place, Salt salt);
+bool is_sealed(Bytes record, Place place, Salt salt);
 
 // These throw kCorrupt if the record makes no sense.
 void expand_whole(const PageCodec& codec, Bytes record, std::string& flat);

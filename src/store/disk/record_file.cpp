@@ -28,7 +28,8 @@ bool RecordFile::read(StoredRecord& record, const Reading& reading) {
   if (reading.access == Access::kCachedOnly) return false;
   const Extent extent = layout_.extent(record.where, reading.copy);
   record.bytes.resize(extent.size);
-  return fill(extent, reading, record.bytes) && (ref.bare() || is_sealed(record.bytes, ref.place()));
+  return fill(extent, reading, record.bytes) &&
+         (ref.bare() || is_sealed(record.bytes, ref.place(), salts_.of(layout_.segment_of(ref.where))));
 }
 
 bool RecordFile::read_chain(uint64_t where, const Reading& reading, Chain& chain) {
@@ -87,6 +88,10 @@ void RecordFile::keep(uint64_t where, Bytes record) {
   // One that is larger than most pushes out several, so it has to be asked for often.
   const double share = 1.125 * static_cast<double>(usual_bytes_) / static_cast<double>(record.size());
   cache_.offer(ref.place(), record, std::min(1.0, std::pow(share, 4)));
+}
+
+void RecordFile::seal(std::span<char> record, Place place) const {
+  seal_record(record, place, salts_.of(layout_.segment_of(place)));
 }
 
 void RecordFile::write(uint64_t offset, Bytes bytes) {

@@ -8,6 +8,7 @@
 #include "store/disk/page_codec.h"
 #include "store/disk/read_ahead.h"
 #include "store/disk/record_cache.h"
+#include "store/disk/segment_salts.h"
 #include "store/page_source.h"
 
 namespace tidemark {
@@ -32,12 +33,13 @@ class RecordFile {
  public:
   static constexpr size_t kLongestChain = 32;
 
-  RecordFile(File& file, Health& health, Geometry geometry, size_t most_cached_bytes)
+  RecordFile(File& file, Health& health, Geometry geometry, size_t most_cached_bytes, Salt first_salt)
       : file_(file),
         health_(health),
         page_size_(geometry.page_size),
         layout_(geometry),
         codec_(geometry),
+        salts_(first_salt),
         cache_(most_cached_bytes),
         read_ahead_(file, layout_) {}
 
@@ -54,6 +56,7 @@ class RecordFile {
   void keep(uint64_t where, Bytes record);
   void set_usual_bytes(uint64_t bytes) { usual_bytes_ = bytes; }
 
+  void seal(std::span<char> record, Place place) const;
   void write(uint64_t offset, Bytes bytes);
   void sync();
   [[nodiscard]] uint64_t unsynced_bytes() const { return unsynced_bytes_; }
@@ -61,6 +64,7 @@ class RecordFile {
 
   [[nodiscard]] const FileLayout& layout() const { return layout_; }
   PageCodec& codec() { return codec_; }
+  SegmentSalts& salts() { return salts_; }
   RecordCache& cache() { return cache_; }
   [[nodiscard]] DeviceReader device_reader(uint64_t window_bytes) const { return {file_, window_bytes}; }
 
@@ -72,6 +76,7 @@ class RecordFile {
   size_t page_size_;
   FileLayout layout_;
   PageCodec codec_;
+  SegmentSalts salts_;
   RecordCache cache_;
   ReadAhead read_ahead_;
   std::mutex sync_mutex_;                  // an error is reported to only one of two syncs that overlap

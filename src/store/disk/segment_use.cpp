@@ -10,7 +10,8 @@ void SegmentUse::add(Segment segment, const Entry& more) {
            .records = entry.records + more.records,
            .oldest_birth =
                entry.records == 0 ? more.oldest_birth : std::min(entry.oldest_birth, more.oldest_birth),
-           .bare = entry.bare || more.bare};
+           .bare = entry.bare || more.bare,
+           .salt = entry.records == 0 ? more.salt : entry.salt};
   bytes_ += more.bytes;
 }
 
@@ -92,6 +93,7 @@ void SegmentUse::write(std::string& out) const {
     if (entry.records == 0) continue;
     put_varint(out, entry.bytes);
     put_varint(out, entry.oldest_birth);
+    put_fixed(out, entry.salt);
   }
 }
 
@@ -100,7 +102,9 @@ SegmentUse SegmentUse::read(ByteReader& reader, Geometry geometry) {
   use.pages_ = reader.varint();
   for (Segment segment = 0, count = reader.varint(); segment < count; ++segment) {
     const uint64_t first = reader.varint();
-    if (first / 2 != 0) use.add(segment, {reader.varint(), first / 2, reader.varint(), first % 2 != 0});
+    if (first / 2 == 0) continue;
+    use.add(segment, {reader.varint(), first / 2, reader.varint(), first % 2 != 0});
+    use.set_salt(segment, reader.fixed<Salt>());
   }
   return use;
 }

@@ -16,6 +16,7 @@ class SegmentUse {
     uint64_t records = 0;
     Version oldest_birth = 0;  // no page that needs the segment is older
     bool bare = false;         // as 0.1.0 wrote it
+    Salt salt = 0;             // only as last set or read
   };
 
   explicit SegmentUse(Geometry geometry) : layout_(geometry) {}
@@ -25,6 +26,7 @@ class SegmentUse {
   bool remove_page(std::span<const uint64_t> chain);
   void add(const SegmentUse& other);
   bool remove(const SegmentUse& other);
+  void set_salt(Segment segment, Salt salt) { entries_.at(segment).salt = salt; }
 
   [[nodiscard]] const Entry& operator[](Segment segment) const;
   [[nodiscard]] SegmentSet segments() const;

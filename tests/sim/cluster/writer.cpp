@@ -78,7 +78,9 @@ void Writer::send(std::vector<StateId> ids, bool again) {
   std::vector<Commit> commits;
   for (const StateId id : ids) {
     Commit& commit = commits.emplace_back(cluster_.history[id].commit);
-    if (!again && commit.id() && id % 3 != 0) since_[id] = seen_;
+    // With a SINCE it may be refused, and only guards would stop the commits that were drawn on top of it.
+    const bool may_have_since = cluster_.settings.guarded_commits || !cluster_.auditor.may_lack_ids();
+    if (!again && commit.id() && id % 3 != 0 && may_have_since) since_[id] = seen_;
     if (since_.contains(id)) commit.set_since(since_[id]);
   }
   ++calls_in_flight_;
