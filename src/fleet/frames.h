@@ -7,11 +7,11 @@
 #include <variant>
 #include <vector>
 
-#include "fleet/follower_row.h"
 #include "fleet/network.h"
 #include "history/voucher.h"
 #include "replica/known_fleet.h"
 #include "replica/offer.h"
+#include "status/follower_row.h"
 #include "store/store.h"
 
 namespace tidemark {

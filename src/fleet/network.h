@@ -11,9 +11,9 @@
 #include <memory>
 #include <string>
 
-#include "fleet/link_figures.h"
 #include "history/credentials.h"
 #include "io/executor.h"
+#include "status/link_figures.h"
 
 namespace tidemark {
 

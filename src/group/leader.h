@@ -4,7 +4,7 @@
 
 #include "group/copy_out.h"
 #include "group/core.h"
-#include "group/status.h"
+#include "status/group_status.h"
 
 namespace tidemark::group {
 

@@ -21,7 +21,7 @@ ReplicaOptions with_directory(Disk& disk, ReplicaOptions options) {
 
 MemberEngine::MemberEngine(Environment environment, Scheduler& scheduler, ReplicaOptions options,
                            const PrimaryKey& key)
-    : Engine(environment, scheduler, with_directory(environment.disk, std::move(options)), key.public_key()),
+    : Primary(environment, scheduler, with_directory(environment.disk, std::move(options)), key.public_key()),
       key_(key),
       notes_(environment, this->options().directory, 0),
       sealer_(scheduler.make_executor("seal", 1)),
@@ -270,11 +270,11 @@ void MemberEngine::halt_role() {
   sealer_->stop();
 }
 
-void MemberEngine::add_role_health(ReplicaHealth& health) {
-  health.snapshots_applied = snapshots_applied_;
-  health.deltas_applied = deltas_applied_;
+void MemberEngine::add_role_status(NodeStatus& status) {
+  status.snapshots_applied = snapshots_applied_;
+  status.deltas_applied = deltas_applied_;
   if (const auto trouble = applier_->trouble(); trouble && trouble->code() == Code::kNoSpace)
-    report_no_space(health, health.store.unsaved_bytes + options().store.log_segment_bytes);
+    report_no_space(status, status.store.unsaved_bytes + options().store.log_segment_bytes);
 }
 
 }  // namespace tidemark::group

@@ -4,12 +4,12 @@
 
 #include "group/applier.h"
 #include "group/member_files.h"
-#include "replica/engine.h"
 #include "replica/primary/follower_notes.h"
+#include "replica/primary/primary.h"
 
 namespace tidemark::group {
 
-class MemberEngine final : public Primary, public Engine {
+class MemberEngine final : public Primary {
  public:
   struct Listener {
     std::function<void(EntryPtr)> propose;
@@ -26,8 +26,8 @@ class MemberEngine final : public Primary, public Engine {
   [[nodiscard]] MemberFiles& files() { return *files_; }
   [[nodiscard]] Executor& files_writer() { return *files_writer_; }
   [[nodiscard]] FollowerNotes& follower_notes() { return notes_; }
-  using Engine::showing;
-  using Engine::store;
+  using Replica::showing;
+  using Replica::store;
 
   // These three are for the fleet's loop. A primary answers reads and feeds followers until its lease ends.
   void serve_as_primary(Instant lease);
@@ -73,7 +73,7 @@ class MemberEngine final : public Primary, public Engine {
   void halt_role() override;
   void prepare_to_stop() override {}
   void save_notes() override { notes_.save(); }
-  void add_role_health(ReplicaHealth& health) override;
+  void add_role_status(NodeStatus& status) override;
 
   const PrimaryKey key_;
   FollowerNotes notes_;
@@ -94,7 +94,7 @@ class MemberEngine final : public Primary, public Engine {
 
   std::mutex lineage_mutex_;
   std::shared_ptr<const std::string> history_;
-  LineagePtr lineage_;  // in annex_
+  LineagePtr lineage_;  // in history_
 };
 
 }  // namespace tidemark::group

@@ -2,6 +2,7 @@
 // So a task never sleeps or waits for another task: it does a bounded piece of work and posts the rest.
 #pragma once
 
+#include <expected>
 #include <functional>
 
 #include "io/environment.h"
@@ -9,6 +10,8 @@
 namespace tidemark {
 
 using Task = std::move_only_function<void()>;
+template <class T>
+using Done = std::move_only_function<void(std::expected<T, Error>)>;
 
 class Executor {
  public:

@@ -8,12 +8,10 @@ namespace {
 using group::FleetPort;
 using group::MemberEngine;
 
-NodeState member_state(const ReplicaHealth& health, const group::MemberView& view,
-                       const FleetTuning& tuning) {
+NodeState member_state(const NodeStatus& status, const group::MemberView& view, const FleetTuning& tuning) {
   if (view.fenced) return NodeState::kFenced;
-  if (health.condition == ReplicaHealth::Condition::kFailed) return NodeState::kFailed;
-  if (health.condition == ReplicaHealth::Condition::kNoSpace) return NodeState::kNoSpace;
-  if (!health.ready) return NodeState::kLoading;
+  if (status.state == NodeState::kFailed || status.state == NodeState::kNoSpace) return status.state;
+  if (!status.ready) return NodeState::kLoading;
   if (view.primary) return NodeState::kServing;
   if (!view.group.has_majority) return NodeState::kOffline;
   return view.lag > tuning.in_step_lag ? NodeState::kCatchingUp : NodeState::kInStep;
@@ -99,11 +97,10 @@ class MemberNode final : public ReplicaNode {
   }
 
   NodeStatus status(bool with_fleet) override {
-    const ReplicaHealth health = engine_.health();
+    NodeStatus status = common_status(&root_.source());
     group::MemberView view = member_.view();
-    NodeStatus status = common_status(health, &root_.source());
     status.role = view.primary ? Role::kPrimary : Role::kStandby;
-    status.state = member_state(health, view, context().tuning);
+    status.state = member_state(status, view, context().tuning);
     if (!view.trouble.empty() && status.state != NodeState::kFailed && status.state != NodeState::kNoSpace)
       status.state_reason = view.trouble;
     status.lag_ms = to_millis(view.lag);

@@ -10,27 +10,16 @@
 
 #include "io/environment.h"
 #include "replica/carried/carried.h"
-#include "store/store.h"
+#include "replica/replica.h"
 
 namespace tidemark {
-
-struct NodeStatus;
 
 class Node {
  public:
   virtual ~Node() = default;
 
-  // The version to read at; its label has the restore id. Throws kLoading or kFenced.
-  virtual SnapshotPtr view() = 0;
-  // Keeps view() readable through pinned() for `ttl`. Throws kNoSpace if the budget for old pages is spent.
-  virtual SnapshotPtr pin(Duration ttl) = 0;
-  // Throws kExpired.
-  virtual SnapshotPtr pinned(Version version) = 0;
-  // Keeps a pinned version for at least `ttl` from now. Throws kExpired.
-  virtual SnapshotPtr renew_pin(Version version, Duration ttl) = 0;
-  // Ends with a version at or past the one given, or with kTimeout, kAbandoned or kFenced.
-  virtual void wait_version(Version version, Duration timeout,
-                            std::move_only_function<void(std::expected<Label, Error>)> done) = 0;
+  // For reads, pins and waits.
+  virtual Replica& replica() = 0;
 
   // Each commit stands alone. They take effect in the order of the calls, and have a result each.
   // The caller bounds how much it has outstanding.
@@ -80,8 +69,6 @@ class Node {
   // take it for the primary still, so close its connection. Cheap.
   virtual uint64_t demotions() { return 0; }
 
-  // The pages that are known to be damaged.
-  virtual std::vector<Damage> damage() { return {}; }
   // Always answers. The fleet's rows are left out unless asked for.
   virtual NodeStatus status(bool with_fleet) = 0;
 

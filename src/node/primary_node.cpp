@@ -5,21 +5,6 @@
 namespace tidemark {
 namespace {
 
-NodeState primary_state(ReplicaHealth::Condition condition) {
-  switch (condition) {
-    case ReplicaHealth::Condition::kLoading:
-      return NodeState::kLoading;
-    case ReplicaHealth::Condition::kFenced:
-      return NodeState::kFenced;
-    case ReplicaHealth::Condition::kNoSpace:
-      return NodeState::kNoSpace;
-    case ReplicaHealth::Condition::kFailed:
-      return NodeState::kFailed;
-    default:
-      return NodeState::kServing;
-  }
-}
-
 class PrimaryNode final : public ReplicaNode {
  public:
   PrimaryNode(Environment environment, Scheduler& scheduler, Network& network,
@@ -70,10 +55,7 @@ class PrimaryNode final : public ReplicaNode {
   }
 
   NodeStatus status(bool with_fleet) override {
-    const ReplicaHealth health = primary_.health();
-    NodeStatus status = common_status(health, &root_.source());
-    status.state = primary_state(health.condition);
-    status.awaiting_followers = health.awaiting_followers;
+    NodeStatus status = common_status(&root_.source());
     if (with_fleet) status.fleet = by_name(root_.rows());
     return status;
   }

@@ -56,25 +56,13 @@ void ReplicaNode::stop() {
   }
 }
 
-NodeStatus ReplicaNode::common_status(const ReplicaHealth& health, const Source* source) const {
+NodeStatus ReplicaNode::common_status(const Source* source) const {
   const WireBytes bytes = context_.network.wire_bytes();
-  NodeStatus status{.name = context_.name,
-                    .state_reason = health.reason,
-                    .ready = health.ready,
-                    .database_id = to_hex(bytes_of(database_id_of(replica_->database_key()))),
-                    .version = health.label.version,
-                    .restore_id = health.label.restore_id,
-                    .commit_time_ms = health.label.commit_time_ms,
-                    .deltas_applied = health.deltas_applied,
-                    .snapshots_applied = health.snapshots_applied,
-                    .transfers_refused = health.transfers_refused,
-                    .repairs_applied = health.repairs_applied,
-                    .fleet_bytes_received = bytes.received,
-                    .fleet_bytes_sent = bytes.sent,
-                    .damaged_ranges = health.damaged_ranges,
-                    .free_disk_bytes = health.free_disk_bytes,
-                    .needed_disk_bytes = health.needed_disk_bytes,
-                    .store = health.store};
+  NodeStatus status = replica_->status();
+  status.name = context_.name;
+  status.database_id = to_hex(bytes_of(database_id_of(replica_->database_key())));
+  status.fleet_bytes_received = bytes.received;
+  status.fleet_bytes_sent = bytes.sent;
   status.abandoned_file = newest_abandoned_file(context_.environment.disk, context_.directory);
   if (const SealedPtr newest = replica_->newest()) {
     status.sealed_version = newest->position.version();

@@ -5,7 +5,6 @@
 #include "fleet/context.h"
 #include "fleet/source/source.h"
 #include "node/open.h"
-#include "node/status.h"
 
 namespace tidemark {
 
@@ -14,14 +13,7 @@ ReplicaOptions replica_options(const NodeOptions& options);
 
 class ReplicaNode : public Node {
  public:
-  SnapshotPtr view() final { return replica_->view(); }
-  SnapshotPtr pin(Duration ttl) final { return replica_->pin(ttl); }
-  SnapshotPtr pinned(Version version) final { return replica_->pinned(version); }
-  SnapshotPtr renew_pin(Version version, Duration ttl) final { return replica_->renew_pin(version, ttl); }
-  void wait_version(Version version, Duration timeout, Done<Label> done) final {
-    replica_->wait_version(version, timeout, std::move(done));
-  }
-  std::vector<Damage> damage() final { return replica_->damage(); }
+  Replica& replica() final { return *replica_; }
   void backup(Done<std::unique_ptr<Download>> done) final;
   void make_delta(std::string ticket, Done<std::unique_ptr<Download>> done) final {
     start_delta_file(*replica_, *workers_, ticket, std::move(done));
@@ -35,7 +27,7 @@ class ReplicaNode : public Node {
   void stop();
   [[nodiscard]] const FleetContext& context() const { return context_; }
   // The fields that do not depend on the role. `source` may be null.
-  [[nodiscard]] NodeStatus common_status(const ReplicaHealth& health, const Source* source) const;
+  [[nodiscard]] NodeStatus common_status(const Source* source) const;
 
  private:
   const std::shared_ptr<Replica> replica_;

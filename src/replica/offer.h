@@ -54,11 +54,11 @@ enum class Verdict : uint8_t {
   kBadHeader,    // the signature or the lineage is wrong: the source is at fault
   kBadBody,      // it does not rebuild to the signed root: ask once more, elsewhere, then for a snapshot
   kLocalDamage,  // a page held here is bad: ask again, as the floors have changed
-  kNoSpace,      // ask again once health() no longer says so; the follower retries by itself
+  kNoSpace,      // ask again once status() no longer says so; the follower retries by itself
   kOtherDatabase,
   kStaleBranch,  // the source is on a branch that this follower's history abandoned: look elsewhere
   kDiverged,     // the histories fork; the follower keeps what it has
-  kFailed,       // a write or sync failed; see health()
+  kFailed,       // a write or sync failed; see status()
 };
 
 struct Outcome {

@@ -1,22 +1,24 @@
 // What a primary and a follower have in common: a store, its upkeep, and the versions that may be shown.
 // Every call is thread-safe and returns promptly. Callbacks run once, on any thread, perhaps before the call
 // returns, and must not block. Release every snapshot before the replica.
+// A role's constructor opens the store and then calls start_upkeep(); its destructor calls halt().
 #pragma once
 
+#include <atomic>
 #include <expected>
 #include <functional>
 #include <memory>
+#include <shared_mutex>
 #include <string>
 #include <vector>
 
 #include "history/position.h"
-#include "io/executor.h"
-#include "replica/options.h"
+#include "history/witness.h"
+#include "replica/hold_budget.h"
+#include "replica/version_waiters.h"
+#include "status/node_status.h"
 
 namespace tidemark {
-
-template <class T>
-using Done = std::move_only_function<void(std::expected<T, Error>)>;
 
 // A version that can be shipped.
 struct Sealed {
@@ -26,64 +28,137 @@ struct Sealed {
 
 using SealedPtr = std::shared_ptr<const Sealed>;
 
-struct ReplicaHealth {
-  enum class Condition : uint8_t { kSound, kLoading, kFenced, kNoSpace, kFailed };
-
-  Condition condition = Condition::kSound;
-  std::string reason;  // what happened and what to do; empty if all is well
-  bool ready = false;  // whether view() answers
-  Label label;         // of the version held, shown or not; version 0 if there is none
-  StoreStats store;
-  uint64_t damaged_ranges = 0;
-  uint64_t free_disk_bytes = 0;
-  uint64_t needed_disk_bytes = 0;   // with kNoSpace, an estimate
-  bool takes_data = true;           // false while a follower waits to repeat a write
-  bool awaiting_followers = false;  // acknowledgements have waited unusually long for them
-  // Since the start.
-  uint64_t deltas_applied = 0;
-  uint64_t snapshots_applied = 0;
-  uint64_t transfers_refused = 0;  // by this node as a receiver
-  uint64_t repairs_applied = 0;
-};
-
 class Replica {
  public:
   // Without stop(), as safe as a crash.
   virtual ~Replica() = default;
   // Ends all tasks, so that no callback runs later, and checkpoints. Call it from none of the callbacks.
-  virtual void stop() = 0;
+  void stop();
   // The same, but writes nothing more.
-  virtual void halt() = 0;
+  void halt();
 
-  // As in Node.
-  virtual SnapshotPtr view() = 0;
-  virtual SnapshotPtr pin(Duration ttl) = 0;
-  virtual SnapshotPtr pinned(Version version) = 0;
-  // Keeps a pinned version for at least `ttl` more. Throws kExpired.
-  virtual SnapshotPtr renew_pin(Version version, Duration ttl) = 0;
-  virtual void wait_version(Version version, Duration timeout, Done<Label> done) = 0;
+  // The version to read at; its label has the restore id. Throws kLoading or kFenced.
+  virtual SnapshotPtr view();
+  // Keeps view() readable through pinned() for `ttl`. Throws kNoSpace if the budget for old pages is spent.
+  SnapshotPtr pin(Duration ttl);
+  // Also keeps it for at least `renewal` from now. Throws kExpired.
+  SnapshotPtr pinned(Version version, Duration renewal = {});
+  // Ends with a version at or past the one given, or with kTimeout, kAbandoned or kFenced.
+  void wait_version(Version version, Duration timeout, Done<Label> done);
 
-  [[nodiscard]] virtual const PublicKey& database_key() const = 0;
-  virtual ReplicaHealth health() = 0;
+  [[nodiscard]] const PublicKey& database_key() const { return database_key_; }
+  // What the store and the role know. The state is kServing if all is well here; the node adds the rest.
+  NodeStatus status();
 
   // Null on an empty follower and on a fenced primary. A follower that is still loading has one.
-  virtual SealedPtr newest() = 0;
+  SealedPtr newest();
   // Ends with a version at or past every commit acknowledged so far, or as view() would fail.
   virtual void seal_current(Done<SealedPtr> done) = 0;
   // Called with each later newest(), in order, one call at a time. There is one listener.
-  virtual void on_sealed(std::function<void(SealedPtr)> listener) = 0;
+  void on_sealed(std::function<void(SealedPtr)> listener);
 
   // Counts a snapshot that is kept for long in the budget for old pages, until the result is dropped. If the
   // budget is overrun or the disk short, the oldest holder's `let_go` is called. Throws kNoSpace if it is
   // spent already, unless the hold is for a `transfer` or the only one beside the pins.
-  virtual std::shared_ptr<void> hold(Version version, Task let_go, bool transfer) = 0;
+  std::shared_ptr<void> hold(Version version, Task let_go, bool transfer);
 
   // For LocalDamage::key().
-  virtual void suspect(std::string key) = 0;
+  void suspect(std::string key);
   // As last looked at. A follower's is also in its Want.
-  virtual std::vector<Damage> damage() = 0;
+  std::vector<Damage> damage();
   // Mends one damaged page from the raw chunks of another node's Encoder::for_damage, or ends with an Error.
   virtual void repair(Damage damage, std::vector<std::string> chunks, Done<void> done) = 0;
+
+ protected:
+  Replica(Environment environment, Scheduler& scheduler, ReplicaOptions options, const PublicKey& key);
+
+  // Stops the role's own executors.
+  virtual void halt_role() = 0;
+  // The role's last writes, once no task runs.
+  virtual void prepare_to_stop() = 0;
+  // At each note interval, on a thread of its own.
+  virtual void save_notes() {}
+  // The role's share of upkeep, at each idle interval.
+  virtual void review_role(const StoreStats& /*stats*/) {}
+  virtual void add_role_status(NodeStatus& status) = 0;
+  static void report_no_space(NodeStatus& status, uint64_t needed_bytes);
+
+  [[nodiscard]] const Environment& environment() const { return environment_; }
+  [[nodiscard]] const ReplicaOptions& options() const { return options_; }
+  [[nodiscard]] const ReplicaTuning& tuning() const { return options_.tuning; }
+  Witness& witness() { return witness_; }
+  Store& store() { return *store_; }
+  SpareThreads spare_threads() { return {spare_threads_.get(), tuning().rebuild_threads}; }
+  Executor& upkeep_executor() { return *upkeep_; }
+
+  // Closes the store, if there is one, and takes the one that `open` gives. Only while nothing is shown.
+  void replace_store(const std::function<std::unique_ptr<Store>()>& open);
+  void start_upkeep();
+
+  [[nodiscard]] bool showing() const {
+    if (!showing_.load(std::memory_order_acquire)) return false;
+    const Instant until = show_until_;
+    return until == Instant::max() || environment_.clock.now() < until;
+  }
+  // Past that time, reads get the last error given to withhold(). It can be moved on.
+  void show_until(Instant until) { show_until_ = until; }
+  // From now on, reads get the store's current version...
+  void show();
+  // ...or this error.
+  void withhold(Error why);
+  Error refusal();
+  // After each change of the store's current version.
+  void note_publish();
+  // One call at a time. The listener hears of it if the version is new.
+  void set_newest(SealedPtr sealed);
+
+  // Mends the tip, and makes that current. A checkpoint follows at once.
+  std::expected<void, Error> graft(const Damage& damage, const std::vector<std::string>& chunks);
+  void review_damage();
+  void count_repairs(uint64_t ranges) { repairs_ += ranges; }
+
+ private:
+  void keep_up();
+  void measure_free_disk();
+  void refresh_newest();
+  void scrub(Instant now);
+  void keep_saving(Instant due, Duration interval, const std::function<void()>& save);
+
+  Environment environment_;
+  ReplicaOptions options_;
+  PublicKey database_key_;
+  Witness witness_;
+  // Taken by the calls that can run while a follower is empty, when its store may be replaced.
+  std::shared_mutex store_mutex_;
+  std::unique_ptr<Store> store_;
+  std::unique_ptr<Executor> upkeep_;
+  // Apart from upkeep and from each other, so that no checkpoint or busy data disk makes the witness trail.
+  std::unique_ptr<Executor> savers_;
+  std::unique_ptr<Executor> spare_threads_;
+  std::unique_ptr<Executor> timers_;
+  HoldBudget hold_budget_;
+  VersionWaiters waiters_;
+  Alarm upkeep_alarm_;
+
+  std::atomic<bool> showing_ = false;
+  std::atomic<Instant> show_until_ = Instant::max();
+  std::atomic<bool> published_ = false;  // since the last upkeep
+  std::atomic<bool> halted_ = false;
+  std::atomic<uint64_t> repairs_ = 0;
+  std::atomic<uint64_t> free_disk_bytes_ = 0;
+
+  std::mutex mutex_;
+  Error refusal_{Code::kLoading, "this node is starting"};
+  SealedPtr newest_;
+  std::vector<Damage> damage_;
+
+  std::mutex listener_mutex_;
+  std::function<void(SealedPtr)> listener_;
+
+  // For the upkeep executor alone.
+  Instant next_review_;
+  Instant scrubbed_until_;
+  std::string reported_trouble_;
 };
 
 }  // namespace tidemark

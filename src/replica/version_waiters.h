@@ -1,11 +1,13 @@
 // The clients that wait for a version. Thread-safe.
 #pragma once
 
+#include <expected>
 #include <map>
 #include <set>
 
+#include "history/position.h"
 #include "replica/alarm.h"
-#include "replica/replica.h"
+#include "store/snapshot.h"
 
 namespace tidemark {
 

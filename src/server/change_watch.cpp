@@ -28,7 +28,7 @@ void ChangeWatch::add(Version since, KeyRange range, Duration timeout, Done<bool
   });
 }
 
-SnapshotPtr ChangeWatch::view() const try { return node_.view(); } catch (const Error&) {
+SnapshotPtr ChangeWatch::view() const try { return node_.replica().view(); } catch (const Error&) {
   return nullptr;
 }
 
@@ -50,7 +50,7 @@ void ChangeWatch::look(Waiter& waiter, const SnapshotPtr& view) try {
 
 void ChangeWatch::sweep_after(Version version, Duration rest) {
   thread_->post_after(rest, [this, version] {
-    node_.wait_version(version + 1, kLongestGap, [this, thread = thread_](const auto& /*reached*/) {
+    node_.replica().wait_version(version + 1, kLongestGap, [this, thread = thread_](const auto& /*reached*/) {
       thread->post([this] { sweep(); });
     });
   });

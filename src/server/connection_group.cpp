@@ -17,7 +17,7 @@ std::optional<Error> Connection::refusal_if_demoted() {
 }
 
 SnapshotPtr Connection::current_view(std::optional<Duration> pin) {
-  SnapshotPtr view = pin ? context().node.pin(*pin) : context().node.view();
+  SnapshotPtr view = pin ? context().node.replica().pin(*pin) : context().node.replica().view();
   if (const auto refusal = refusal_if_demoted()) throw Error(*refusal);
   return view;
 }

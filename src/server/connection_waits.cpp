@@ -30,12 +30,12 @@ void Connection::wait_until(Version version, Instant deadline, Done<Label> then)
       wait_until(version, deadline, std::move(then));
     }
   };
-  context().node.wait_version(version, std::min<Duration>(left, kWaitSlice),
-                              resume_with<Label>(std::move(renew)));
+  context().node.replica().wait_version(version, std::min<Duration>(left, kWaitSlice),
+                                        resume_with<Label>(std::move(renew)));
 }
 
 void Connection::wait_for_changes(const ChangesRequest& request, Done<void> then) {
-  const bool reached = context().node.view()->version() >= request.query.since;
+  const bool reached = context().node.replica().view()->version() >= request.query.since;
   if (reached && !request.block) return then({});
   const Instant deadline = std::chrono::steady_clock::now() + request.block.value_or(kDefaultChangesWait);
   if (reached) return watch_until(request.query, deadline, std::move(then));

@@ -3,7 +3,7 @@
 
 #include <boost/json/object.hpp>
 
-#include "node/status.h"
+#include "status/node_status.h"
 
 namespace tidemark::server {
 

@@ -1,6 +1,6 @@
 #include "server/group_watch.h"
 
-#include "node/status.h"
+#include "status/node_status.h"
 
 namespace tidemark::server {
 

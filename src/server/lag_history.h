@@ -6,7 +6,7 @@
 #include <mutex>
 #include <string>
 
-#include "node/status.h"
+#include "status/node_status.h"
 
 namespace tidemark::server {
 

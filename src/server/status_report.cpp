@@ -5,10 +5,10 @@
 #include <boost/json/serialize.hpp>
 #include <ctime>
 
-#include "node/status.h"
 #include "page/page_pool.h"
 #include "server/group_report.h"
 #include "server/json_text.h"
+#include "status/node_status.h"
 #include "text/encodings.h"
 
 namespace tidemark::server {
@@ -91,9 +91,9 @@ Json describe(const Context& context, const NodeStatus& status) {
           {"state_reason", status.state_reason},
           {"ready", status.ready},
           {"database_id", status.database_id},
-          {"version", status.version},
-          {"restore_id", status.restore_id},
-          {"commit_time_ms", status.commit_time_ms},
+          {"version", status.label.version},
+          {"restore_id", status.label.restore_id},
+          {"commit_time_ms", status.label.commit_time_ms},
           {"sealed_version", status.sealed_version},
           {"root_hash", status.root_hash},
           {"lag_ms", status.lag_ms},

@@ -21,7 +21,7 @@ class Clocks : public Fleet {
     for (const Instant end = world.clock.now() + span; world.clock.now() < end; run_for(10ms)) {
       committed_.emplace(first.version(), world.clock.now());
       const NodeStatus status = ship.status();
-      const auto next = committed_.upper_bound(status.version);
+      const auto next = committed_.upper_bound(status.label.version);
       if (!check || next == committed_.end()) continue;
       const uint64_t stale_ms = to_millis(world.clock.now() - next->second);
       ASSERT_GE(status.lag_ms + 300, stale_ms) << state_name(status.state);

@@ -50,7 +50,7 @@ TEST_F(Fleet, AFollowerJustOutOfStepDoesNotWaitForALongBackup) {
   start_primary(first);
   Host& ship = join(add("ship"));
   backup = stall_a_backup();
-  ASSERT_EQ(code_thrown_by([&] { first.node->pin(1s); }), Code::kNoSpace);
+  ASSERT_EQ(code_thrown_by([&] { first.node->replica().pin(1s); }), Code::kNoSpace);
   stop(ship);
   write();
   run_for(6s);

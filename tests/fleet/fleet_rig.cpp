@@ -140,12 +140,12 @@ void Fleet::expect_all_exact(Duration limit) {
   churn(0);
   run_for(100ms);
   EXPECT_TRUE(all_in_step(limit));
-  const Model expected = contents(*primary->node->view());
+  const Model expected = contents(*primary->node->replica().view());
   for (const Host& host : hosts) {
     if (!host.node) continue;
     ASSERT_EQ(host.status().root_hash, primary->status().root_hash)
         << host.name << ": " << host.status().state_reason;
-    EXPECT_TRUE(contents(*host.node->view()) == expected) << host.name;
+    EXPECT_TRUE(contents(*host.node->replica().view()) == expected) << host.name;
   }
 }
 

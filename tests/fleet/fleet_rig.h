@@ -5,8 +5,8 @@
 
 #include "fleet/frames.h"
 #include "node/open.h"
-#include "node/status.h"
 #include "simnet/sim_network.h"
+#include "status/node_status.h"
 #include "store/store_fixture.h"
 #include "support/faulty_clock.h"
 
@@ -22,7 +22,7 @@ struct Host {
   [[nodiscard]] std::string address() const { return name + ":7"; }
   [[nodiscard]] NodeStatus status() const { return node->status(true); }
   [[nodiscard]] NodeState state() const { return node->status(false).state; }
-  [[nodiscard]] Version version() const { return node->status(false).version; }
+  [[nodiscard]] Version version() const { return node->status(false).label.version; }
 
   std::string name;
   SimDisk disk;

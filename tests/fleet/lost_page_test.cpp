@@ -40,7 +40,7 @@ class LostPage : public Fleet {
   }
   // Leaves the primary running, with nothing cached.
   void spoil(std::initializer_list<int> keys, unsigned level = 0) {
-    expected = contents(*first.node->view());
+    expected = contents(*first.node->replica().view());
     stop(first);
     {
       const Store store(first.environment, "/db", {});
@@ -55,7 +55,7 @@ class LostPage : public Fleet {
     ASSERT_TRUE(within(30s, [&] { return first.status().ready && all_in_step(100ms); }))
         << first.status().state_reason;
     run_for(1s);
-    EXPECT_TRUE(contents(*ship.node->view()) == expected);
+    EXPECT_TRUE(contents(*ship.node->replica().view()) == expected);
     EXPECT_EQ(first.status().damaged_ranges, 0);
     write(50);
     expect_all_exact();
@@ -98,7 +98,7 @@ TEST_F(LostPage, SoIsAPageAboveThem) {
 }
 
 TEST_F(LostPage, AFollowerCannotForgeItsOlderCopy) {
-  const std::string value = *first.node->view()->get(TestStore::key(501));
+  const std::string value = *first.node->replica().view()->get(TestStore::key(501));
   send(put(TestStore::key(500), "new"));
   int lies = 0;
   tamper<RepairReply>([&](const auto&, const auto&, RepairReply& reply) {
@@ -116,8 +116,8 @@ TEST_F(LostPage, OneThatIsStillCachedNeedsNoFollower) {
   first.options.replica.scrub_pause = 1s;
   start_primary(first);
   run_for(2s);
-  ASSERT_TRUE(first.node->view()->get(TestStore::key(500)));
-  spoil_page(first.disk, "/db", *first.node->view(), TestStore::key(500));
+  ASSERT_TRUE(first.node->replica().view()->get(TestStore::key(500)));
+  spoil_page(first.disk, "/db", *first.node->replica().view(), TestStore::key(500));
   ASSERT_TRUE(within(5s, [&] { return first.status().repairs_applied == 1; }));
   stop(first);
   EXPECT_THAT(verify_directory(first.environment, {"/db", "/state"}).problems, testing::IsEmpty());
@@ -129,7 +129,7 @@ TEST_F(LostPage, WithoutTheLogEveryNodeSaysWhyAndExactlyItsKeysAreGivenUp) {
   send(put(TestStore::key(1000), "only the primary has this"));
   spoil({1000});
   run_for(60s);
-  const std::vector<Damage> damage = first.node->damage();
+  const std::vector<Damage> damage = first.node->replica().damage();
   ASSERT_EQ(damage.size(), 1);
   for (const Host* host : {&first, &relay, &ship}) {
     EXPECT_THAT(host->status().state_reason, testing::HasSubstr("give-up PRIMARY " + page_name(damage[0])))

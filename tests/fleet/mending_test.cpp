@@ -17,7 +17,7 @@ class Mend : public Fleet {
     stop(first);
     start_primary(first);
     EXPECT_TRUE(serves() && in_step(ship));
-    expected = contents(*first.node->view());
+    expected = contents(*first.node->replica().view());
   }
 
   CommitResult send(const Commit& commit) {
@@ -61,18 +61,18 @@ class Mend : public Fleet {
     first.disk.ruin(file, at);
   }
   void spoil(int number, unsigned level = 0) {
-    spoil_page(first.disk, "/db", *first.node->view(), TestStore::key(number), level);
+    spoil_page(first.disk, "/db", *first.node->replica().view(), TestStore::key(number), level);
   }
   bool serves(Duration limit = 10s) {
     return within(limit, [&] { return first.status().ready; });
   }
   void expect_whole() {
     ASSERT_TRUE(serves()) << first.status().state_reason;
-    EXPECT_TRUE(contents(*first.node->view()) == expected);
-    EXPECT_EQ(first.status().restore_id, 0);
+    EXPECT_TRUE(contents(*first.node->replica().view()) == expected);
+    EXPECT_EQ(first.status().label.restore_id, 0);
     EXPECT_GT(write(), versions.rbegin()->second);
     expect_all_exact();
-    EXPECT_EQ(ship.status().restore_id, 0);
+    EXPECT_EQ(ship.status().label.restore_id, 0);
     EXPECT_LE(ship.status().snapshots_applied, 1);
     lose_power(first);
     EXPECT_THAT(verify_directory(first.environment, {"/db", "/state"}).problems, testing::IsEmpty());
@@ -231,7 +231,7 @@ TEST_F(Mend, APowerLossAtAnyWriteOfTheMendingLosesNothing) {
     lose_power(first);
     start_primary(first);
     ASSERT_TRUE(serves()) << writes << ": " << first.status().state_reason;
-    ASSERT_TRUE(contents(*first.node->view()) == expected) << writes;
+    ASSERT_TRUE(contents(*first.node->replica().view()) == expected) << writes;
     kill();
   }
   EXPECT_GT(writes, 15);
@@ -281,7 +281,7 @@ TEST_F(Mend, AnUnreadableTailThatNobodyHasNeedsNoOperatorAndItsVersionsAreNeverU
   ASSERT_TRUE(in_step(ship));
   for (const Host* host : {&first, &ship}) {
     const auto waited = world.await<std::expected<Label, Error>>(
-        [&](auto done) { host->node->wait_version(versions[2], 1s, done); });
+        [&](auto done) { host->node->replica().wait_version(versions[2], 1s, done); });
     EXPECT_EQ(waited.error().code(), Code::kAbandoned);
   }
   expect_whole();

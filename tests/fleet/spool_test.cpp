@@ -91,9 +91,9 @@ TEST_F(Spooling, ASpoolGivesWayWhenTheDiskFillsLater) {
 TEST_F(Spooling, APinAndABackupGiveWayToCommitsAndSaySo) {
   begin_with(0);
   first.disk.set_capacity(first.disk.bytes_in_use() * 8 / 5);
-  const Version pinned = first.node->pin(24h)->version();
+  const Version pinned = first.node->replica().pin(24h)->version();
   rewrite_every_page();
-  EXPECT_EQ(code_thrown_by([&] { first.node->pinned(pinned); }), Code::kExpired);
+  EXPECT_EQ(code_thrown_by([&] { first.node->replica().pinned(pinned); }), Code::kExpired);
 
   auto backup = world.await<std::expected<std::unique_ptr<Download>, Error>>(
       [&](auto done) { first.node->backup(done); });

@@ -28,7 +28,7 @@ class Chain : public Fleet {
   }
   // Damages the stored copies of the leaf that holds this key.
   void rot_leaf(Host& host, int number) {
-    const std::string value = *host.node->view()->get(TestStore::key(number));
+    const std::string value = *host.node->replica().view()->get(TestStore::key(number));
     stop(host);
     const std::string data = read_file(host.disk, "/db/data");
     for (size_t at = data.find(value); at != std::string::npos; at = data.find(value, at + 1)) {
@@ -37,7 +37,7 @@ class Chain : public Fleet {
     host.disk.evict_cache();
   }
   static bool readable(const Host& host, int number) {
-    return !code_thrown_by([&] { (void)host.node->view()->get(TestStore::key(number)); });
+    return !code_thrown_by([&] { (void)host.node->replica().view()->get(TestStore::key(number)); });
   }
 
   Host& relay = add_relay("relay");
@@ -111,7 +111,7 @@ TEST_F(Chain, AfterARestoreAbandonedFollowersTakeASnapshotAndSaySo) {
   expect_all_exact();
   for (const Host& host : hosts) {
     EXPECT_EQ(host.status().snapshots_applied, 2) << host.name;
-    EXPECT_NE(host.status().restore_id, 0) << host.name;
+    EXPECT_NE(host.status().label.restore_id, 0) << host.name;
     EXPECT_EQ(host.status().transfers_refused, 1) << host.name;
   }
 }
@@ -186,7 +186,7 @@ class Restored : public Chain {
     start(ship);
     expect_all_exact();
     EXPECT_EQ(ship.status().snapshots_applied, 0);
-    EXPECT_EQ(ship.status().restore_id, 0);
+    EXPECT_EQ(ship.status().label.restore_id, 0);
   }
 };
 
@@ -242,7 +242,7 @@ TEST_F(Chain, APromotionFirstCatchesUpFromTheMostAdvancedPeer) {
   write();
   expect_all_exact();
   EXPECT_EQ(relay.status().snapshots_applied + behind.status().snapshots_applied, 0);
-  EXPECT_EQ(ship.status().restore_id, 0);
+  EXPECT_EQ(ship.status().label.restore_id, 0);
 }
 
 // Only `ship` has the dead primary's last version, and it is no peer.

@@ -15,11 +15,11 @@ TEST_F(DamageTest, TheScrubFindsItAndAPrimaryIsRepairedFromAFollower) {
   rot_leaf(head, 700);
   start_primary(head);
   world.scheduler.run_for(5s);
-  EXPECT_EQ(head.node().health().damaged_ranges, 1);
+  EXPECT_EQ(head.node().status().damaged_ranges, 1);
   EXPECT_EQ(code_thrown_by([&] { backup(head); }), Code::kCorrupt);
   EXPECT_TRUE(head.node().view()->get(TestStore::key(0)));
   EXPECT_TRUE(repair(head, ship_a));
-  EXPECT_EQ(head.node().health().damaged_ranges, 0);
+  EXPECT_EQ(head.node().status().damaged_ranges, 0);
   EXPECT_EQ(contents(*head.node().newest()->snapshot), ship_a.data());
   world.scheduler.run_for(1s);
   head.lose_power();
@@ -35,7 +35,7 @@ TEST_F(DamageTest, AFollowerIsRepairedAtTheSameVersionByGraftOrByFloors) {
     EXPECT_TRUE(graft ? repair(ship_a, head).has_value() : ship(head, ship_a) == Verdict::kApplied);
     EXPECT_FALSE(want(ship_a).damaged());
     EXPECT_EQ(ship_a.data(), head.data());
-    EXPECT_EQ(ship_a.node().health().snapshots_applied, 0);
+    EXPECT_EQ(ship_a.node().status().snapshots_applied, 0);
   }
   ship_a.stop();
   expect_sound(ship_a);
@@ -53,7 +53,7 @@ TEST_F(DamageTest, ABodyThatMeetsDamageIsAskedForAgainWithoutASnapshot) {
   EXPECT_EQ(ship(head, ship_a), Verdict::kApplied);
   vouch(head, ship_a);
   EXPECT_EQ(ship_a.data(), head.data());
-  EXPECT_EQ(ship_a.node().health().snapshots_applied, 0);
+  EXPECT_EQ(ship_a.node().status().snapshots_applied, 0);
 }
 
 TEST_F(DamageTest, AFollowerThatLostPartOfItsLogWaitsForAVoucher) {
@@ -78,7 +78,7 @@ TEST_F(DamageTest, AFollowerWhoseDataFileIsGoneStartsAgain) {
   ship_a.stop();
   ship_a.disk.remove("/m/db/data");
   join(ship_a);
-  EXPECT_EQ(ship_a.node().health().snapshots_applied, 1);
+  EXPECT_EQ(ship_a.node().status().snapshots_applied, 1);
 }
 
 }  // namespace

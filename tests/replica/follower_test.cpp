@@ -59,22 +59,22 @@ TEST_F(FollowerTest, SharesOneSyncAmongQueuedStepsAndTellsOutcomesOnlyOnceTheyAr
 }
 
 TEST_F(FollowerTest, CountsNoBodyAheadOfItsVersion) {
-  const ReplicaHealth before = ship_a.node().health();
+  const NodeStatus before = ship_a.node().status();
   write();
   int syncs = 0;
   ship_a.disk.set_fault_hook([&](const DiskOperation& operation) {
     if (operation.kind != DiskOperation::Kind::kSync) return DiskFault::kNone;
-    const ReplicaHealth health = ship_a.node().health();
-    if (health.label.version == before.label.version) {
+    const NodeStatus status = ship_a.node().status();
+    if (status.label.version == before.label.version) {
       ++syncs;
-      EXPECT_EQ(health.deltas_applied, before.deltas_applied);
+      EXPECT_EQ(status.deltas_applied, before.deltas_applied);
     }
     return DiskFault::kNone;
   });
   EXPECT_EQ(ship(head, ship_a), Verdict::kApplied);
   ship_a.disk.set_fault_hook({});
   EXPECT_GT(syncs, 0);
-  EXPECT_EQ(ship_a.node().health().deltas_applied, before.deltas_applied + 1);
+  EXPECT_EQ(ship_a.node().status().deltas_applied, before.deltas_applied + 1);
 }
 
 TEST_F(FollowerTest, StagesNoMorePagesThanWereSignedFor) {
@@ -119,7 +119,7 @@ TEST_F(FollowerTest, RefusesWhatIsNotProvenAndStaysAsItWas) {
     EXPECT_EQ(send(ship_a, good), Verdict::kDuplicate);
     EXPECT_EQ(send(ship_a, later), Verdict::kDuplicate);
   }
-  EXPECT_EQ(ship_a.node().health().transfers_refused, 12);
+  EXPECT_EQ(ship_a.node().status().transfers_refused, 12);
   EXPECT_EQ(ship_a.data(), head.data());
   expect_sound(ship_a);
 }
@@ -247,13 +247,13 @@ TEST_F(FollowerTest, ServesItsBaseOnAFullDiskAndGoesOnByItself) {
     ship_a.disk.set_capacity(ship_a.disk.bytes_in_use());
     EXPECT_EQ(ship(head, ship_a), Verdict::kNoSpace);
     world.scheduler.run_for(5s);
-    EXPECT_EQ(ship_a.node().health().condition, Condition::kNoSpace);
-    EXPECT_GT(ship_a.node().health().needed_disk_bytes, 0);
+    EXPECT_EQ(ship_a.node().status().state, NodeState::kNoSpace);
+    EXPECT_GT(ship_a.node().status().needed_disk_bytes, 0);
     EXPECT_EQ(ship_a.data(), before);
 
     ship_a.disk.set_capacity(1 << 30);
     world.scheduler.run_for(1s);
-    EXPECT_EQ(ship_a.node().health().condition, Condition::kSound);
+    EXPECT_EQ(ship_a.node().status().state, NodeState::kServing);
     ship(head, ship_a);
     EXPECT_EQ(ship_a.data(), head.data());
   }
@@ -269,7 +269,7 @@ TEST_F(FollowerTest, HasItsIdThoughItCannotWriteTheWitnessAtItsStart) {
     return slot ? DiskFault::kFull : DiskFault::kNone;
   });
   start_follower(ship_a);
-  EXPECT_EQ(ship_a.node().health().condition, Condition::kNoSpace);
+  EXPECT_EQ(ship_a.node().status().state, NodeState::kNoSpace);
   EXPECT_EQ(ship_a.follower->progress().follower_id, id);
 }
 
@@ -278,7 +278,7 @@ TEST_F(FollowerTest, ReportsTheRoomThatTheWholeBodyNeeds) {
   start_follower(ship_b);
   ship_b.disk.set_capacity(500 << 10);
   ASSERT_EQ(ship(head, ship_b), Verdict::kNoSpace);
-  const auto reported = static_cast<double>(ship_b.node().health().needed_disk_bytes);
+  const auto reported = static_cast<double>(ship_b.node().status().needed_disk_bytes);
   ship_b.disk.set_capacity(1 << 30);
   world.scheduler.run_for(1s);
   ASSERT_EQ(ship(head, ship_b), Verdict::kApplied);

@@ -122,7 +122,7 @@ TEST_F(Golden, DISABLED_WriteShapes) {
   RandomCommits commits(1, {512});
   Model model = head.data();
   for (int i = 0; i < 400; ++i) commit(head, commits.next(model));
-  ASSERT_EQ(head.node().health().store.checkpoints, 0);
+  ASSERT_EQ(head.node().status().store.checkpoints, 0);
   replace_file(head.disk, "/m/root", to_hex(bytes_of(head.node().view()->root_hash())));
   save(head, Path(out) / "shapes");
 }
@@ -175,7 +175,7 @@ TEST_F(Golden, DISABLED_WriteClearedPage) {
   Commit clearing;
   clearing.clear_page(damage.range, damage.birth);
   ASSERT_FALSE(commit(head, clearing).error);
-  ASSERT_LT(head.node().health().store.saved_version, head.shown().version);
+  ASSERT_LT(head.node().status().store.saved_version, head.shown().version);
   replace_file(head.disk, "/m/root", to_hex(bytes_of(head.node().view()->root_hash())));
   save(head, Path(out) / "cleared");
 }
@@ -254,7 +254,7 @@ TEST_F(Golden, AGraftInTheLogIsReplayed) {
   for (const Path& release : releases()) {
     start_head(release);
     EXPECT_EQ(head.data(), expected());
-    EXPECT_GT(head.node().health().store.unsaved_bytes, 0);
+    EXPECT_GT(head.node().status().store.unsaved_bytes, 0);
     expect_sound(head);
   }
 }

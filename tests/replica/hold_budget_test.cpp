@@ -22,12 +22,12 @@ TEST_F(HoldsTest, KeepsAPinForItsTime) {
   const Model before = contents(*head.node().pin(60s));
   write(100);
   world.scheduler.run_for(50s);
-  head.node().renew_pin(version, 20s);
+  head.node().pinned(version, 20s);
   world.scheduler.run_for(15s);
   EXPECT_EQ(contents(*head.node().pinned(version)), before);
   world.scheduler.run_for(10s);
   EXPECT_EQ(code_thrown_by([&] { head.node().pinned(version); }), Code::kExpired);
-  EXPECT_EQ(head.node().health().store.held_disk_bytes, 0);
+  EXPECT_EQ(head.node().status().store.held_disk_bytes, 0);
 }
 
 TEST_F(HoldsTest, PinsAloneNeverKeepABackupWaitingAndNothingATransfer) {
@@ -37,7 +37,7 @@ TEST_F(HoldsTest, PinsAloneNeverKeepABackupWaitingAndNothingATransfer) {
     head.node().pin(24h);
     write(1000, Values::kNoise);
     world.scheduler.run_for(30s);
-    return head.node().health().store.held_disk_bytes;
+    return head.node().status().store.held_disk_bytes;
   };
   restart_with_budget(cost_of_a_pin() * 8 / 7);
   cost_of_a_pin();
@@ -93,7 +93,7 @@ TEST_F(HoldsTest, APinIsNotChargedForWhatOtherSnapshotsKeep) {
   const SnapshotPtr reader = head.node().view();
   write(3000);
   world.scheduler.run_for(30s);
-  ASSERT_GT(head.node().health().store.held_disk_bytes, 2 * kBudget);
+  ASSERT_GT(head.node().status().store.held_disk_bytes, 2 * kBudget);
   EXPECT_EQ(code_thrown_by([&] { head.node().pinned(version); }), std::nullopt);
   EXPECT_EQ(code_thrown_by([&] { head.node().pin(1s); }), std::nullopt);
 }
@@ -111,7 +111,7 @@ TEST_F(HoldsTest, APinIsChargedForWhatANewerSnapshotLeavesToIt) {
   reader.reset();
   world.scheduler.run_for(1s);
   EXPECT_EQ(code_thrown_by([&] { head.node().pinned(version); }), Code::kExpired);
-  EXPECT_EQ(head.node().health().store.held_disk_bytes, 0);
+  EXPECT_EQ(head.node().status().store.held_disk_bytes, 0);
 }
 
 TEST_F(HoldsTest, AChosenBudgetEndsALoneHolderOnlyForItsOwnDisk) {
@@ -136,7 +136,7 @@ TEST_F(HoldsTest, KeepsPinsAndBackupsWithinTheBudget) {
     code_thrown_by([&] { head.node().pin(24h); });
     write(1000, Values::kNoise);
     world.scheduler.run_for(30s);
-    ASSERT_LE(head.node().health().store.held_disk_bytes, 200 << 10);
+    ASSERT_LE(head.node().status().store.held_disk_bytes, 200 << 10);
   }
   EXPECT_EQ(code_thrown_by([&] { head.node().pinned(first); }), Code::kExpired);
   EXPECT_EQ(code_thrown_by([&] { drain(std::move(stalled)); }), Code::kExpired);

@@ -57,7 +57,7 @@ TEST_F(PrimaryTest, LosesNoAcknowledgedCommitAndNoFollowerAtAnyPowerLoss) {
     }
     ASSERT_FALSE(head.primary->confront(sealed(ship_a)->position.header));
   }
-  EXPECT_EQ(ship_a.node().health().snapshots_applied, 1);
+  EXPECT_EQ(ship_a.node().status().snapshots_applied, 1);
   expect_sound(head);
 }
 
@@ -78,7 +78,7 @@ TEST_F(PrimaryTest, RefusesCommitsOnAFullDiskAndResumes) {
   head.disk.set_capacity(head.disk.bytes_in_use());
   const Commit large = put("large", std::string(100'000, 'x'));
   EXPECT_EQ(commit(head, large).error->code(), Code::kNoSpace);
-  EXPECT_EQ(head.node().health().condition, Condition::kNoSpace);
+  EXPECT_EQ(head.node().status().state, NodeState::kNoSpace);
   head.kill();
   start_primary(head);
   EXPECT_EQ(head.data().size(), 100);
@@ -86,7 +86,7 @@ TEST_F(PrimaryTest, RefusesCommitsOnAFullDiskAndResumes) {
 
   head.disk.set_capacity(1 << 30);
   world.scheduler.run_for(3s);
-  EXPECT_EQ(head.node().health().condition, Condition::kSound);
+  EXPECT_EQ(head.node().status().state, NodeState::kServing);
   EXPECT_FALSE(commit(head, large).error);
 }
 
@@ -99,7 +99,7 @@ TEST_F(PrimaryTest, StopsWritingAfterAFailedSyncAndGoesOnReading) {
   head.disk.set_fault_hook({});
   EXPECT_TRUE(commit(head, put("a", "c")).error);
   EXPECT_EQ(head.shown().version, version);
-  EXPECT_EQ(head.node().health().condition, Condition::kFailed);
+  EXPECT_EQ(head.node().status().state, NodeState::kFailed);
 }
 
 TEST_F(PrimaryTest, SlowsCommitsDownWhileTheCacheIsFullOfUnsavedPages) {
@@ -108,7 +108,7 @@ TEST_F(PrimaryTest, SlowsCommitsDownWhileTheCacheIsFullOfUnsavedPages) {
   start_primary(head);
   for (int i = 0; i < 300; ++i) {
     ASSERT_FALSE(commit(head, put(TestStore::key(i), std::string(4000, 'x'))).error);
-    ASSERT_LT(head.node().health().store.unsaved_bytes, 72 << 10);
+    ASSERT_LT(head.node().status().store.unsaved_bytes, 72 << 10);
   }
 }
 
@@ -144,13 +144,13 @@ TEST_F(PrimaryTest, SaysWhenCommitsHaveWaitedLongForFollowers) {
   for (int round = 0; round < 2; ++round) {
     head.primary->commit({put("a", "b")}, [](auto) {});
     world.scheduler.run_for(1s);
-    EXPECT_EQ(head.node().health().reason, "");
+    EXPECT_EQ(head.node().status().state_reason, "");
     world.scheduler.run_for(2s);
-    EXPECT_THAT(head.node().health().reason, testing::HasSubstr("1 commits are unacknowledged"));
+    EXPECT_THAT(head.node().status().state_reason, testing::HasSubstr("1 commits are unacknowledged"));
     ship(head, ship_a);
     vouch(head, ship_a);
     world.scheduler.run_for(10s);
-    EXPECT_EQ(head.node().health().reason, "");
+    EXPECT_EQ(head.node().status().state_reason, "");
   }
 }
 

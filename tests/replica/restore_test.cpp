@@ -11,7 +11,7 @@ TEST_F(Restore, AFollowerServesAtOnceUnderANewIdAndGoesOnByDelta) {
   vouch(head, ship_b);
   ship(head, ship_b);
   EXPECT_EQ(ship_b.data(), head.data());
-  EXPECT_EQ(ship_b.node().health().snapshots_applied, 0);
+  EXPECT_EQ(ship_b.node().status().snapshots_applied, 0);
   EXPECT_NE(restored.restore_id, 0);
   EXPECT_EQ(ship_b.shown().restore_id, restored.restore_id);
 }
@@ -37,7 +37,7 @@ TEST_F(Restore, APrimaryJumpsAndOnlyAbandonedFollowersReportIt) {
     EXPECT_EQ(follower->data(), head.data());
   }
   EXPECT_EQ(ship_a.shown().restore_id, 0);
-  EXPECT_EQ(ship_a.node().health().snapshots_applied, 1);
+  EXPECT_EQ(ship_a.node().status().snapshots_applied, 1);
   EXPECT_NE(ship_b.shown().restore_id, 0);
   for (Machine* machine : {&head, &ship_a, &ship_b}) {
     EXPECT_TRUE(wait_version(*machine, kept));
@@ -261,7 +261,7 @@ TEST_F(Restore, ACopyOfAStoppedPrimaryFollowsByDelta) {
   start_primary(head);
   write();
   join(copy);
-  EXPECT_EQ(copy.node().health().snapshots_applied, 0);
+  EXPECT_EQ(copy.node().status().snapshots_applied, 0);
 }
 
 }  // namespace

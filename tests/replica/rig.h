@@ -10,7 +10,6 @@
 namespace tidemark {
 
 using namespace std::chrono_literals;
-using Condition = ReplicaHealth::Condition;
 
 struct Machine {
   Machine(SimEnvironment& world, std::string name);

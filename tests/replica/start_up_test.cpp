@@ -149,7 +149,7 @@ TEST_F(StartUp, APrimaryBehindItsWitnessOrWithoutOneServesNothing) {
     start_primary(head);
     EXPECT_EQ(head.refusal(), Code::kFenced);
     EXPECT_EQ(commit(head, put("a", "b")).error->code(), Code::kFenced);
-    EXPECT_THAT(head.node().health().reason, testing::HasSubstr("tidemark restore"));
+    EXPECT_THAT(head.node().status().state_reason, testing::HasSubstr("tidemark restore"));
     EXPECT_FALSE(head.node().newest() || head.primary->heartbeat() || head.primary->vouch({}));
     head.stop();
     head.copy("/latest/db", "/m/db");
@@ -194,7 +194,7 @@ TEST_F(StartUp, AMovedDirectoryKeepsItsWitnessAndACopyDoesNot) {
   head.options.directory = "/m/moved";
   start_primary(head);
   EXPECT_EQ(head.refusal(), Code::kFenced);
-  EXPECT_THAT(head.primary->health().reason, testing::HasSubstr("a copy of /m/db"));
+  EXPECT_THAT(head.primary->status().state_reason, testing::HasSubstr("a copy of /m/db"));
 
   head.stop();
   head.disk.remove_tree("/m/db");
@@ -223,7 +223,7 @@ TEST_F(StartUp, AnOldCopyAtAnotherPathIsStillBehindItsWitness) {
   start_primary(head);
   start_offline();
   for (Machine* machine : {&head, &ship_a}) {
-    EXPECT_THAT(machine->node().health().reason, testing::HasSubstr("which it has shown before"));
+    EXPECT_THAT(machine->node().status().state_reason, testing::HasSubstr("which it has shown before"));
   }
 }
 

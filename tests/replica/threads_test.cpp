@@ -63,7 +63,7 @@ TEST(Threads, EveryAcknowledgedCommitIsOnTheFollowerWhileOthersReadPinAndCheckpo
         ASSERT_FALSE(results[0].error);
         EXPECT_EQ(follower->view()->get(std::to_string(writer)), std::to_string(i));
         EXPECT_GE(primary->pin(1ms)->version(), results[0].version);
-        EXPECT_TRUE(follower->health().ready && primary->health().ready && primary->heartbeat());
+        EXPECT_TRUE(follower->status().ready && primary->status().ready && primary->heartbeat());
       }
     });
   }

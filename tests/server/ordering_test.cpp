@@ -120,7 +120,7 @@ TEST_F(Ordering, ManyFloodsOfTinyCommitsShareOneBoundAndLoseNothing) {
     while (flood.wait_for(1ms) != std::future_status::ready) node.finish_commits();
     flood.get();
   }
-  EXPECT_EQ(node.view()->version(), kClients * kEach + 1);
+  EXPECT_EQ(node.replica().view()->version(), kClients * kEach + 1);
 }
 
 TEST_F(Ordering, ResultsAfterTheClientOrTheServerHasGoneAreHarmless) {

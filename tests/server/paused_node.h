@@ -5,7 +5,7 @@
 #include <mutex>
 
 #include "node/node.h"
-#include "node/status.h"
+#include "status/node_status.h"
 #include "store/store_fixture.h"
 
 namespace tidemark {
@@ -15,6 +15,8 @@ class PausedNode final : public Node {
   TestStore store{1, Geometry{}};
 
   std::atomic<int> threads_held = 0;
+
+  Replica& replica() override { return replica_; }
 
   void wait_for_commits(size_t count) {
     std::unique_lock lock(mutex_);
@@ -44,11 +46,7 @@ class PausedNode final : public Node {
     calls_.push_back({std::move(commits), std::move(done)});
     changed_.notify_all();
   }
-  SnapshotPtr view() override {
-    ++views_;
-    return store->current();
-  }
-  [[nodiscard]] size_t views() const { return views_; }
+  [[nodiscard]] size_t views() const { return replica_.views; }
   NodeStatus status(bool /*with_fleet*/) override { return {}; }
   void commit_on_this_thread(std::vector<Commit> commits,
                              std::move_only_function<void(std::vector<CommitResult>)> done) override {
@@ -58,10 +56,6 @@ class PausedNode final : public Node {
     changed_.wait(lock, [&] { return waiting_ == 0; });
   }
 
-  SnapshotPtr pin(Duration /*ttl*/) override { unused(); }
-  SnapshotPtr pinned(Version /*version*/) override { unused(); }
-  SnapshotPtr renew_pin(Version version, Duration /*ttl*/) override { return pinned(version); }
-  void wait_version(Version /*version*/, Duration /*timeout*/, Done<Label> /*done*/) override { unused(); }
   void backup(Done<std::unique_ptr<Download>> /*done*/) override { unused(); }
   std::string ticket() override { unused(); }
   void make_delta(std::string /*ticket*/, Done<std::unique_ptr<Download>> /*done*/) override { unused(); }
@@ -75,13 +69,39 @@ class PausedNode final : public Node {
     std::move_only_function<void(std::vector<CommitResult>)> done;
   };
 
+  class StoreViewer final : public Replica {
+   public:
+    StoreViewer(SimEnvironment& world, TestStore& store)
+        : Replica(world, system_scheduler(), {"/db", "/state"}, {}), store_(store) {}
+    ~StoreViewer() override { halt(); }
+
+    SnapshotPtr view() override {
+      ++views;
+      return store_->current();
+    }
+    void seal_current(Done<SealedPtr> /*done*/) override { unused(); }
+    void repair(Damage /*damage*/, std::vector<std::string> /*chunks*/, Done<void> /*done*/) override {
+      unused();
+    }
+
+    std::atomic<size_t> views = 0;
+
+   private:
+    void halt_role() override {}
+    void prepare_to_stop() override {}
+    void add_role_status(NodeStatus& /*status*/) override {}
+
+    TestStore& store_;
+  };
+
   [[noreturn]] static void unused() { fail(Code::kInvalid, "this test node cannot do that"); }
 
   std::mutex mutex_;
   std::condition_variable changed_;
   std::vector<Call> calls_;
   size_t waiting_ = 0;
-  std::atomic<size_t> views_ = 0;
+  SimEnvironment world_{1};
+  StoreViewer replica_{world_, store};
 };
 
 }  // namespace tidemark

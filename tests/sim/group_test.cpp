@@ -65,9 +65,9 @@ TEST_F(Group, AStandbyTakesOverFromAPrimaryThatIsOffFrozenOrCutOff) {
     Machine& old = *region.primary();
     fault(old);
     EXPECT_LT(time_to_resume(old), 2s);
-    const Version before = region.primary()->status().version;
+    const Version before = region.primary()->status().label.version;
     region.run_for(3s);
-    EXPECT_GT(region.followers.front().status().version, before);
+    EXPECT_GT(region.followers.front().status().label.version, before);
     region.network.heal();
     region.run_for(3s);
     become_whole();
@@ -85,7 +85,7 @@ TEST_F(Group, AStandbyNeverUnderstatesItsLagBehindAQueueOrAfterItWasThePrimary) 
       region.run_for(5ms);
       made.emplace(region.acknowledged(), region.clock.now());
       const NodeStatus status = machine.status();
-      const auto next = made.upper_bound(status.version);
+      const auto next = made.upper_bound(status.label.version);
       if (status.role != Role::kStandby || status.state == NodeState::kLoading || next == made.end())
         continue;
       const Duration outdated = region.clock.now() - next->second;
@@ -338,7 +338,7 @@ TEST_F(Group, AStandbyThatIsInStepGetsACopyUnderLoad) {
   region.start(standby);
   region.resume_clients();
   region.run_for(3s);
-  spoil_page(standby.disk, kDataDirectory, *standby.node()->view(), "cold/1500");
+  spoil_page(standby.disk, kDataDirectory, *standby.node()->replica().view(), "cold/1500");
   standby.disk.evict_cache();
   ASSERT_TRUE(region.run_until([&] { return standby.status().damaged_ranges > 0; }));
   region.run_for(5s);
@@ -370,7 +370,7 @@ TEST_F(Group, WithItsMajorityGoneItRefusesAndOneMemberCanBeginAgain) {
   region.stop(survivor, Stop::kPowerLoss);
   region.run_for(2s);
   EXPECT_THAT(commit_on(old).error.value_or(Error(Code::kIo, "")).what(), HasSubstr("no majority"));
-  EXPECT_THROW(old.node()->view(), Error);
+  EXPECT_THROW(old.node()->replica().view(), Error);
   region.stop(old, Stop::kPowerLoss);
   region.stop_clients();
 
@@ -386,7 +386,8 @@ TEST_F(Group, WithItsMajorityGoneItRefusesAndOneMemberCanBeginAgain) {
   become_whole();
   const CommitResult made = commit_on(*region.primary());
   EXPECT_FALSE(made.error);
-  EXPECT_TRUE(region.run_until([&] { return region.followers.front().status().version >= made.version; }));
+  EXPECT_TRUE(
+      region.run_until([&] { return region.followers.front().status().label.version >= made.version; }));
 }
 
 }  // namespace

@@ -45,7 +45,7 @@ class Histories : public Scenario {
     EXPECT_EQ(cluster.primary().status().state, NodeState::kFenced);
     EXPECT_EQ(cluster.version(follower), 8000);
     EXPECT_EQ(follower.status().deltas_applied + follower.status().snapshots_applied, 0);
-    EXPECT_EQ(follower.status().restore_id, 0);
+    EXPECT_EQ(follower.status().label.restore_id, 0);
 
     cluster.stop(cluster.primary(), Stop::kClean);
     ASSERT_TRUE(restore(cluster, cluster.primary(), {}));
@@ -54,7 +54,7 @@ class Histories : public Scenario {
     follower.audited = true;
     converge();
     EXPECT_EQ(follower.status().snapshots_applied, 1);
-    EXPECT_NE(follower.status().restore_id, 0);
+    EXPECT_NE(follower.status().label.restore_id, 0);
   }
 };
 
@@ -101,14 +101,14 @@ TEST_F(Histories, AFollowerAheadOfARestoredPrimaryReportsARestoreInsteadOfWaitin
   cluster.start(on_the_common_part);
   commit_for(1s);
   converge(10s);
-  EXPECT_NE(ahead.status().restore_id, 0);
+  EXPECT_NE(ahead.status().label.restore_id, 0);
   EXPECT_EQ(ahead.status().snapshots_applied, 2);
-  EXPECT_EQ(on_the_common_part.status().restore_id, 0);
+  EXPECT_EQ(on_the_common_part.status().label.restore_id, 0);
   EXPECT_EQ(on_the_common_part.status().snapshots_applied, 0);
 
   std::optional<Code> answer;
-  ahead.node()->wait_version(abandoned, 1min,
-                             [&](auto result) { answer = result ? Code::kInvalid : result.error().code(); });
+  ahead.node()->replica().wait_version(
+      abandoned, 1min, [&](auto result) { answer = result ? Code::kInvalid : result.error().code(); });
   cluster.run_for(1s);
   EXPECT_EQ(answer, Code::kAbandoned);
 }

@@ -9,8 +9,8 @@
 #include "group/leave.h"
 #include "net/tls_network.h"
 #include "node/restore_check.h"
-#include "node/status.h"
 #include "replica/offline/backup_file.h"
+#include "status/node_status.h"
 
 namespace tidemark::cli {
 namespace {

@@ -114,8 +114,9 @@ void run_primary(const PrimaryCommand& command) {
     // Clients come in after the roll call, so an ordinary restart never answers them LOADING.
     std::promise<void> asked;
     const std::future<void> ended = asked.get_future();
-    node->wait_version(0, 2 * options.fleet.roll_call,
-                       [asked = std::move(asked)](const auto& /*label*/) mutable { asked.set_value(); });
+    node->replica().wait_version(
+        0, 2 * options.fleet.roll_call,
+        [asked = std::move(asked)](const auto& /*label*/) mutable { asked.set_value(); });
     ended.wait();
     return node;
   });

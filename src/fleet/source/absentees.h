@@ -5,7 +5,7 @@
 #include <mutex>
 
 #include "fleet/context.h"
-#include "fleet/follower_row.h"
+#include "status/follower_row.h"
 
 namespace tidemark {
 

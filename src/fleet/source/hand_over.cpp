@@ -46,7 +46,7 @@ HandOver::HandOver(const FleetContext& context, Source& source, std::move_only_f
 
 void HandOver::check() {
   // Read each time: commits that were under way still take versions, and are sealed as usual.
-  const Version version = context_.replica.health().label.version;
+  const Version version = context_.replica.status().label.version;
   source_.lift_paces();
 
   size_t holders = 0;

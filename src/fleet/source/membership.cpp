@@ -189,7 +189,7 @@ void Membership::stamp(KnownMember& member) {
 void Membership::begin_edition() {
   MemberList& list = known_.list;
   list.mark.edition = std::max<uint64_t>(list.mark.edition + 1, context_.environment.clock.unix_micros());
-  list.as_of = context_.replica.health().label.version;
+  list.as_of = context_.replica.status().label.version;
   ++revision_;
 }
 

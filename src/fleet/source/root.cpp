@@ -161,9 +161,9 @@ void Root::take(const Member& member) {
 std::optional<Refusal> Root::refusal() {
   if (primary_.stands_by()) return Refusal{Code::kReadOnly, "that member is no longer the primary"};
   if (primary_.newest()) return std::nullopt;
-  const ReplicaHealth health = primary_.health();
-  if (health.condition != ReplicaHealth::Condition::kFenced) return std::nullopt;
-  return Refusal{Code::kFenced, "the primary is fenced: " + health.reason, last_position_};
+  const NodeStatus status = primary_.status();
+  if (status.state != NodeState::kFenced) return std::nullopt;
+  return Refusal{Code::kFenced, "the primary is fenced: " + status.state_reason, last_position_};
 }
 
 }  // namespace tidemark

@@ -187,7 +187,7 @@ void Spools::set_yielding(bool yielding) {
 }
 
 uint64_t Spools::set_budget() {
-  const ReplicaHealth health = context_.replica.health();
+  const NodeStatus status = context_.replica.status();
   uint64_t free = 0;
   try {
     free = context_.environment.disk.free_bytes(context_.directory);
@@ -196,7 +196,7 @@ uint64_t Spools::set_budget() {
   }
   // Spools leave commits what the next checkpoint needs, and half of the rest.
   const uint64_t pool = space_.bytes - space_.memory_bytes + free;
-  const uint64_t spare = (pool - std::min(pool, health.store.unsaved_bytes)) / 2;
+  const uint64_t spare = (pool - std::min(pool, status.store.unsaved_bytes)) / 2;
   const uint64_t chosen = context_.tuning.spool_budget_bytes;
   space_.budget = std::min(spare, chosen != 0 ? chosen : std::max(kLeastBudget, tree_bytes_));
   return spare;

@@ -3,7 +3,7 @@
 
 #include <algorithm>
 
-#include "fleet/follower_row.h"
+#include "status/follower_row.h"
 
 namespace tidemark {
 

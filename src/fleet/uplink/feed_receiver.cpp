@@ -30,10 +30,10 @@ void FeedReceiver::prepare_ask(std::move_only_function<void(Ask)> done) {
   unpacker_.when_idle([this, done = std::move(done)]() mutable {
     follower_.want([this, done = std::move(done)](Want want) mutable {
       context_.loop.post([this, done = std::move(done), want = std::move(want)]() mutable {
-        const ReplicaHealth health = follower_.health();
+        const NodeStatus status = follower_.status();
         const SealedPtr newest = follower_.newest();
         Ask ask{.serial = ++last_serial_, .held = newest ? newest->position.version() : 0, .fresh = fresh_};
-        if (health.takes_data) ask.want = std::move(want);
+        if (status.takes_data) ask.want = std::move(want);
         if (ask.want && !ask.want->base && forked()) {
           ask.want.reset();
           ++failures_;

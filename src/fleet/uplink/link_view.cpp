@@ -23,32 +23,40 @@ uint64_t lag_ms(const LinkView& link, bool known, const Label& shown, Clock& clo
   return heard ? age_ms : std::max(age_ms, to_millis(now.steady - link.started));
 }
 
-}  // namespace
-
-FollowerCondition condition_of(const LinkView& link, const ReplicaHealth& health,
-                               const FleetContext& context) {
-  const bool known = knows_of(link, health.label);
-  const uint64_t lag = lag_ms(link, known, health.label, context.environment.clock);
-  if (health.condition == ReplicaHealth::Condition::kFailed) return {NodeState::kFailed, health.reason, lag};
-  if (health.condition == ReplicaHealth::Condition::kNoSpace)
-    return {NodeState::kNoSpace, health.reason, lag};
-  if (!link.divergence.empty()) return {NodeState::kDiverged, link.divergence, lag};
+// For a replica whose disk is in order.
+std::pair<NodeState, std::string> state_and_reason(const NodeStatus& status, const LinkView& link, bool known,
+                                                   const FleetContext& context) {
+  const std::string& own = status.state_reason;
+  if (!link.divergence.empty()) return {NodeState::kDiverged, link.divergence};
   const auto held_up = [&](std::string reason) {
     return reason.append(reason.empty() || link.trouble_above.empty() ? "" : "; ").append(link.trouble_above);
   };
-  if (!health.ready) {
+  if (!status.ready) {
     const bool explained = link.source.empty() && !link.trouble.empty();
-    return {NodeState::kLoading, held_up(explained ? health.reason + "; " + link.trouble : health.reason),
-            lag};
+    return {NodeState::kLoading, held_up(explained ? own + "; " + link.trouble : own)};
   }
-  if (link.source.empty()) return {NodeState::kOffline, held_up(link.trouble), lag};
-  if (context.now() > link.hears_primary_until && link.transfer.kind == TransferKind::kNone) {
-    return {NodeState::kOffline, fmt::format("its source, {}, has no word from the primary", link.source),
-            lag};
-  }
-  const bool in_step = known && link.current_at && from_millis(lag) < context.tuning.in_step_lag + link.pace;
-  if (in_step) return {NodeState::kInStep, health.reason, lag};
-  return {NodeState::kCatchingUp, held_up(health.reason), lag};
+  if (link.source.empty()) return {NodeState::kOffline, held_up(link.trouble)};
+  if (context.now() > link.hears_primary_until && link.transfer.kind == TransferKind::kNone)
+    return {NodeState::kOffline, fmt::format("its source, {}, has no word from the primary", link.source)};
+  if (known && link.current_at && from_millis(status.lag_ms) < context.tuning.in_step_lag + link.pace)
+    return {NodeState::kInStep, own};
+  return {NodeState::kCatchingUp, held_up(own)};
+}
+
+}  // namespace
+
+void add_link_status(NodeStatus& status, const LinkView& link, const FleetContext& context) {
+  const bool known = knows_of(link, status.label);
+  status.role = Role::kFollower;
+  status.lag_ms = lag_ms(link, known, status.label, context.environment.clock);
+  if (status.state != NodeState::kFailed && status.state != NodeState::kNoSpace)
+    std::tie(status.state, status.state_reason) = state_and_reason(status, link, known, context);
+  status.last_contact_ms = to_millis(context.now() - link.last_contact);
+  status.source = link.source;
+  status.depth = link.depth;
+  status.transfer = link.transfer;
+  if (!link.source.empty()) status.link = link.figures;
+  status.transfers_refused += link.refusals;
 }
 
 }  // namespace tidemark

@@ -5,8 +5,8 @@
 #include <string>
 
 #include "fleet/context.h"
-#include "fleet/follower_row.h"
 #include "fleet/moment.h"
+#include "status/follower_row.h"
 
 namespace tidemark {
 
@@ -28,13 +28,7 @@ struct LinkView {
   uint64_t refusals = 0;      // besides the engine's
 };
 
-struct FollowerCondition {
-  NodeState state = NodeState::kLoading;
-  std::string reason;
-  uint64_t lag_ms = 0;
-};
-
-FollowerCondition condition_of(const LinkView& link, const ReplicaHealth& health,
-                               const FleetContext& context);
+// Turns a replica's status into its follower's.
+void add_link_status(NodeStatus& status, const LinkView& link, const FleetContext& context);
 
 }  // namespace tidemark

@@ -20,7 +20,7 @@ bool is_ahead(const Position& peer, const std::optional<Position>& own) {
 
 std::optional<Position> held_position(Follower& follower) {
   if (const SealedPtr newest = follower.newest()) return newest->position;
-  const Label label = follower.health().label;
+  const Label label = follower.status().label;
   const auto history = StoredHistory::of(label);
   if (!history) return std::nullopt;
   return Position{

@@ -321,11 +321,11 @@ void Uplink::ask_again(Duration least_delay) {
 
 void Uplink::tick() {
   if (call_) review_source();
-  const FollowerCondition condition = publish();
+  const NodeStatus status = publish();
   if (call_) {
     receiver_.acknowledge();
-    report(condition);
-    watch_own_health(condition);
+    report(status);
+    watch_own_health(status);
   }
   if (call_ && options_.addresses.size() > 1) rival_probe_.tick(call_->address);
   if (context_.now() - last_pulse_down_ > 2 * context_.tuning.heartbeat) pulse_down(std::nullopt);
@@ -333,18 +333,18 @@ void Uplink::tick() {
   source_.tick();
 }
 
-void Uplink::watch_own_health(const FollowerCondition& condition) {
+void Uplink::watch_own_health(const NodeStatus& status) {
   const Instant now = context_.now();
   const FleetTuning& tuning = context_.tuning;
-  const bool full = condition.state == NodeState::kNoSpace;
+  const bool full = status.state == NodeState::kNoSpace;
   if (full_disk_.time_to_try(full, above_.heartbeat ? above_.heartbeat->newest.version : 0, now))
     follower_.make_way();
-  if (receiver_.holding() && follower_.health().takes_data) return ask_again();
-  if (full || condition.state == NodeState::kFailed) return;
+  if (receiver_.holding() && follower_.status().takes_data) return ask_again();
+  if (full || status.state == NodeState::kFailed) return;
   const bool in_transfer = receiver_.transfer().kind != TransferKind::kNone;
   if (receiver_.taking() && !in_transfer && now >= next_repair_) {
     next_repair_ = now + tuning.report_interval;
-    if (follower_.health().damaged_ranges > 0) {
+    if (follower_.status().damaged_ranges > 0) {
       next_repair_ += 2 * tuning.silence_limit + 4 * call_->round_trip;
       ask_again();
     }

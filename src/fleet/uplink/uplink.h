@@ -55,7 +55,7 @@ class Uplink final : private SourceFinder::Client, private Call::Owner, private 
   void transfer_failed(const Outcome& outcome);
   void ask_again(Duration least_delay = {});
   void tick();
-  void watch_own_health(const FollowerCondition& condition);
+  void watch_own_health(const NodeStatus& status);
   void set_trouble(std::string trouble);
   void set_divergence(std::string divergence);
 
@@ -84,13 +84,13 @@ class Uplink final : private SourceFinder::Client, private Call::Owner, private 
   void take(const Confirmation& confirmation) override;
   void sealed();
   void take_new_id();
-  void report(const FollowerCondition& condition);
+  void report(const NodeStatus& status);
   void pulse_down(const std::optional<Heartbeat>& heartbeat);
-  [[nodiscard]] Member describe(const FollowerCondition& condition) const;
+  [[nodiscard]] Member describe(const NodeStatus& status) const;
   [[nodiscard]] Question own_question() const;
   void share_view();
   // Also shares the view.
-  FollowerCondition publish();
+  NodeStatus publish();
 
   const FleetContext& context_;
   Follower& follower_;

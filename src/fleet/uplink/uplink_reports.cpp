@@ -18,9 +18,11 @@ void Uplink::share_view() {
   published_ = view_;
 }
 
-FollowerCondition Uplink::publish() {
+NodeStatus Uplink::publish() {
   share_view();
-  return condition_of(view_, follower_.health(), context_);
+  NodeStatus status = follower_.status();
+  add_link_status(status, view_, context_);
+  return status;
 }
 
 void Uplink::sealed() {
@@ -53,7 +55,7 @@ Question Uplink::own_question() const {
   return question;
 }
 
-Member Uplink::describe(const FollowerCondition& condition) const {
+Member Uplink::describe(const NodeStatus& status) const {
   const WireBytes bytes = context_.network.wire_bytes();
   // A follower that holds itself back would hold back whoever was sent to it.
   const bool offers =
@@ -61,8 +63,8 @@ Member Uplink::describe(const FollowerCondition& condition) const {
   return {.row = {.name = context_.name,
                   .source = view_.source,
                   .relay = options_.listen.empty() ? "" : options_.advertise,
-                  .state = condition.state,
-                  .lag_ms = condition.lag_ms,
+                  .state = status.state,
+                  .lag_ms = status.lag_ms,
                   .bytes_received = bytes.received,
                   .bytes_sent = bytes.sent,
                   .transfer = view_.transfer},
@@ -90,25 +92,25 @@ void Uplink::take_new_id() {
   });
 }
 
-void Uplink::report(const FollowerCondition& condition) {
+void Uplink::report(const NodeStatus& status) {
   const Instant now = context_.now();
   Report report{source_.roster().take_changes()};
   // Acknowledgements may be waiting for word that a newcomer is known here.
   const MemberList& list = source_.membership().known().list;
-  const std::tuple summary(condition.state, source_.load(), source_.bodies(),
+  const std::tuple summary(status.state, source_.load(), source_.bodies(),
                            quiet() > Duration() ? view_.held : 0, list.synchronous ? list.mark : ListMark());
-  const bool settled = condition.state == NodeState::kInStep && view_.transfer.kind == TransferKind::kNone &&
+  const bool settled = status.state == NodeState::kInStep && view_.transfer.kind == TransferKind::kNone &&
                        !follower_.challenge();
   const Duration interval = std::max(context_.tuning.report_interval, settled ? quiet() : Duration());
   const bool due = now - last_report_ >= interval - context_.tuning.tick / 2;
-  if (std::exchange(reported_, summary) != summary || due) report.members.push_back(describe(condition));
+  if (std::exchange(reported_, summary) != summary || due) report.members.push_back(describe(status));
   if (!report.members.empty()) call_->send(report);
   if (due || proof_wanted_) ping();
   if (!due) return;
 
   last_report_ = now;
   // The evidence is in the witness, which can be busy with the disk.
-  if (condition.state == NodeState::kInStep && !follower_.challenge()) return;
+  if (status.state == NodeState::kInStep && !follower_.challenge()) return;
   if (const Question question = own_question(); question.challenge || !question.evidence.empty())
     take(question);
 }

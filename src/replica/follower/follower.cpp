@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "replica/engine.h"
 #include "replica/follower/applier.h"
 #include "replica/follower/assembler.h"
 #include "replica/follower/follower_store.h"
@@ -15,11 +14,11 @@
 namespace tidemark {
 namespace {
 
-class FollowerEngine final : public Follower, public Engine, private Applier::Work {
+class FollowerEngine final : public Follower, private Applier::Work {
  public:
   FollowerEngine(Environment environment, Scheduler& scheduler, ReplicaOptions options, const PublicKey& key,
                  std::string name)
-      : Engine(environment, scheduler, std::move(options), key),
+      : Follower(environment, scheduler, std::move(options), key),
         name_(std::move(name)),
         applier_(scheduler, environment.clock, *this),
         retry_alarm_(environment.clock, applier_.executor(), [this] { retry(); }) {
@@ -333,17 +332,17 @@ class FollowerEngine final : public Follower, public Engine, private Applier::Wo
     if (assembler_) assembler_->pause();
   }
 
-  void add_role_health(ReplicaHealth& health) override {
-    health.deltas_applied = deltas_applied_;
-    health.snapshots_applied = snapshots_applied_;
-    health.transfers_refused = transfers_refused_;
+  void add_role_status(NodeStatus& status) override {
+    status.deltas_applied = deltas_applied_;
+    status.snapshots_applied = snapshots_applied_;
+    status.transfers_refused = transfers_refused_;
     const auto [trouble, takes_data, needed_bytes] = stall_.report();
-    health.takes_data = takes_data && health.store.failure.empty();
+    status.takes_data = takes_data && status.store.failure.empty();
     if (trouble && trouble->verdict == Verdict::kFailed) {
-      health.condition = ReplicaHealth::Condition::kFailed;
-      health.reason = trouble->reason;
-    } else if (trouble || (health.store.out_of_space && health.store.unsaved_bytes > 0)) {
-      report_no_space(health, needed_bytes + health.store.unsaved_bytes);
+      status.state = NodeState::kFailed;
+      status.state_reason = trouble->reason;
+    } else if (trouble || (status.store.out_of_space && status.store.unsaved_bytes > 0)) {
+      report_no_space(status, needed_bytes + status.store.unsaved_bytes);
     }
   }
 

@@ -21,7 +21,7 @@ enum class Channel : uint8_t { kNetwork, kFile };
 // Only a directory that is being promoted may hold the primary's key.
 enum class Purpose : uint8_t { kFollowing, kPromotion };
 
-class Follower : public virtual Replica {
+class Follower : public Replica {
  public:
   // Creates the directory if it is missing. Throws if it cannot be used, or holds another database.
   static std::unique_ptr<Follower> open(Environment environment, Scheduler& scheduler, ReplicaOptions options,
@@ -60,6 +60,9 @@ class Follower : public virtual Replica {
   virtual std::optional<SignedHeader> evidence() = 0;
   // For Primary::hear. It is up to date when on_sealed's listener or an outcome's callback runs.
   virtual FollowerProgress progress() = 0;
+
+ protected:
+  using Replica::Replica;
 };
 
 }  // namespace tidemark

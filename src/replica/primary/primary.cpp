@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "replica/engine.h"
 #include "replica/logged_step.h"
 #include "replica/node_files.h"
 #include "replica/primary/commit_pipeline.h"
@@ -21,11 +20,11 @@ constexpr std::string_view kRemedy =
 // A longer wait for followers shows in the status.
 constexpr Duration kUsualFollowerWait = std::chrono::seconds(2);
 
-class PrimaryEngine final : public Primary, public Engine {
+class PrimaryEngine final : public Primary {
  public:
   PrimaryEngine(Environment environment, Scheduler& scheduler, ReplicaOptions options, const PrimaryKey& key,
                 unsigned sync_followers, bool asking)
-      : Engine(environment, scheduler, std::move(options), key.public_key()),
+      : Primary(environment, scheduler, std::move(options), key.public_key()),
         key_(key),
         sync_followers_(sync_followers),
         started_(environment.clock.now()),
@@ -345,16 +344,16 @@ class PrimaryEngine final : public Primary, public Engine {
     }
   }
 
-  void add_role_health(ReplicaHealth& health) override {
+  void add_role_status(NodeStatus& status) override {
     const std::string why = hold_up();
-    health.awaiting_followers = !why.empty();
-    if (health.ready && health.damaged_ranges > 0) health.reason = describe_lost_pages(damage());
-    if (health.reason.empty()) health.reason = why;
+    status.awaiting_followers = !why.empty();
+    if (status.ready && status.damaged_ranges > 0) status.state_reason = describe_lost_pages(damage());
+    if (status.state_reason.empty()) status.state_reason = why;
     // The store learns of room only by writing, and an idle primary writes nothing.
-    const uint64_t needed = health.store.unsaved_bytes + options().store.log_segment_bytes;
+    const uint64_t needed = status.store.unsaved_bytes + options().store.log_segment_bytes;
     const bool lately = environment().clock.now() < refused_for_space_.load() + tuning().note_interval;
-    if (health.store.out_of_space && (lately || health.free_disk_bytes < needed))
-      report_no_space(health, needed);
+    if (status.store.out_of_space && (lately || status.free_disk_bytes < needed))
+      report_no_space(status, needed);
   }
 
   const PrimaryKey key_;

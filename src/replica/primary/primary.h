@@ -22,7 +22,7 @@ struct FollowerNote {
   uint64_t unix_ms = 0;  // when it last reported
 };
 
-class Primary : public virtual Replica {
+class Primary : public Replica {
  public:
   // Reads DIR/primary.key. Throws if the directory cannot be used. If the data is behind its witness, has
   // none, or was fenced before, the result is fenced. One that is `asking` its fleet shows and ships nothing,
@@ -59,6 +59,9 @@ class Primary : public virtual Replica {
   // Only moves the note, where acknowledgements wait for followers. Returns whether the report is credible.
   virtual bool note(std::string_view /*name*/, const FollowerProgress& /*progress*/) { return false; }
   virtual std::vector<FollowerNote> notes() = 0;
+
+ protected:
+  using Replica::Replica;
 };
 
 }  // namespace tidemark

@@ -1,11 +1,11 @@
 // What each HTTP path does. docs/http.md describes them.
 #include <boost/beast/core/string.hpp>
 
-#include "node/status.h"
 #include "server/http/fleet_page.h"
 #include "server/http/http_connection.h"
 #include "server/http/http_guard.h"
 #include "server/http/json_commit.h"
+#include "status/node_status.h"
 
 #include "server/http/metrics.h"
 #include "server/numbers.h"
@@ -146,7 +146,8 @@ void HttpConnection::read_when_ready(const HttpQuery& query, Read read) {
   const auto least = query.get("min_version");
   if (at && least) fail(Code::kInvalid, "give either at or min_version");
   if (!least) {
-    read_now(at ? context().node.pinned(require_number(*at, "at")) : current_view(), std::move(read));
+    read_now(at ? context().node.replica().pinned(require_number(*at, "at")) : current_view(),
+             std::move(read));
     return;
   }
   const auto timeout = query.get("timeout_ms");

@@ -48,7 +48,7 @@ void HttpConnection::get_changes(const HttpHead& head) {
     return read_changes(snapshot, reader, asked);
   };
   if (const auto at = query.get("at"))
-    return read_now(context().node.pinned(require_number(*at, "at")), std::move(read));
+    return read_now(context().node.replica().pinned(require_number(*at, "at")), std::move(read));
   wait_for_changes(request, [this, read = std::move(read)](const std::expected<void, Error>& waited) {
     or_error([&] {
       if (!waited) throw Error(waited.error());

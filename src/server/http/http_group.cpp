@@ -1,7 +1,7 @@
 // How an HTTP client or a load balancer finds a group's primary.
-#include "node/status.h"
 #include "server/http/http_connection.h"
 #include "server/json_text.h"
+#include "status/node_status.h"
 
 namespace tidemark::server {
 

@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
-#include "node/status.h"
 #include "server/json_text.h"
 #include "server/status_report.h"
+#include "status/node_status.h"
 
 namespace tidemark::server {
 namespace {
@@ -62,10 +62,11 @@ void add_node(Exposition& out, const NodeStatus& node) {
   out.family("state", "gauge", "1 for the state that the node is in, else 0.");
   out.by_state([&](NodeState state) { return state == node.state ? 1 : 0; });
   out.gauge("ready", node.ready ? 1 : 0, "1 if the node answers reads.");
-  out.gauge("version", node.version, "The version that reads see.");
+  out.gauge("version", node.label.version, "The version that reads see.");
   out.gauge("sealed_version", node.sealed_version, "The newest version with a signed root.");
-  out.gauge("restore_id", node.restore_id, "Changes at each restore.");
-  out.gauge("commit_timestamp_seconds", seconds(node.commit_time_ms), "When that version was committed.");
+  out.gauge("restore_id", node.label.restore_id, "Changes at each restore.");
+  out.gauge("commit_timestamp_seconds", seconds(node.label.commit_time_ms),
+            "When that version was committed.");
   out.gauge("lag_seconds", seconds(node.lag_ms), "How long ago this version was known to be the newest.");
   out.gauge("last_contact_seconds", seconds(node.last_contact_ms), "Since a follower heard from a source.");
   out.gauge("relay_depth", node.depth, "Hops from the primary.");

@@ -3,8 +3,8 @@
 #include <fnmatch.h>
 
 #include "io/address.h"
-#include "node/status.h"
 #include "server/resp/resp_connection.h"
+#include "status/node_status.h"
 
 namespace tidemark::server {
 namespace {
@@ -79,13 +79,13 @@ void RespConnection::role(Arguments /*request*/) {
     put_words(reply, {"slave", address.host});
     resp::put_integer(reply, address.port);
     resp::put_bulk(reply, node.state == NodeState::kInStep ? "connected" : "connect");
-    resp::put_integer(reply, node.version);
+    resp::put_integer(reply, node.label.version);
     return;
   }
   const auto is_standby = [](const GroupRow& row) { return !row.self && row.reachable; };
   resp::put_array(reply, 3);
   resp::put_bulk(reply, "master");
-  resp::put_integer(reply, node.version);
+  resp::put_integer(reply, node.label.version);
   resp::put_array(reply, std::ranges::count_if(group.members, is_standby));
   for (const GroupRow& row : group.members) {
     if (!is_standby(row)) continue;

@@ -1,9 +1,9 @@
 // The RESP commands behind the operator's tools: status, backups, delta files, tokens and damage.
 #include "base/printable.h"
-#include "node/status.h"
 #include "replica/primary/lost_page.h"
 #include "server/resp/resp_connection.h"
 #include "server/status_report.h"
+#include "status/node_status.h"
 
 namespace tidemark::server {
 namespace {
@@ -129,7 +129,7 @@ void RespConnection::token(Arguments request) {
 }
 
 void RespConnection::damage(Arguments /*request*/) {
-  const std::vector<Damage> pages = context().node.damage();
+  const std::vector<Damage> pages = context().node.replica().damage();
   resp::put_array(out(), pages.size());
   for (const Damage& page : pages) {
     resp::put_array(out(), 4);
@@ -140,7 +140,7 @@ void RespConnection::damage(Arguments /*request*/) {
 }
 
 void RespConnection::give_up(Arguments request) {
-  const std::vector<Damage> pages = context().node.damage();
+  const std::vector<Damage> pages = context().node.replica().damage();
   Commit commit;
   for (size_t i = 1; i < request.size(); ++i) {
     const auto page = std::ranges::find(pages, request[i], page_name);

@@ -59,13 +59,13 @@ SnapshotPtr pinned_for(Node& node, Arguments request) {
   if (!is_word(request[0], "AT")) return nullptr;
   const Version version = require_number(request[1], "the version");
   if (is_word(request[2], "PIN") && request.size() <= 4)
-    return node.renew_pin(version, pin_ttl(request.subspan(2)));
+    return node.replica().pinned(version, pin_ttl(request.subspan(2)));
   if (!is_word(request[2], "READ") && !is_word(request[2], "RANGE") && !is_word(request[2], "CHANGES")) {
     fail(
         Code::kInvalid,
         "write AT version READ ..., AT version RANGE ..., AT version CHANGES ... or AT version PIN [ttl_ms]");
   }
-  return node.pinned(version);
+  return node.replica().pinned(version);
 }
 
 Duration pin_ttl(Arguments request) {

@@ -129,7 +129,7 @@ void Cluster::read_at_random() {
 SnapshotPtr Cluster::view(Machine& machine) {
   if (machine.node() == nullptr || machine.disk.halted()) return nullptr;
   try {
-    return machine.node()->view();
+    return machine.node()->replica().view();
   } catch (const Error& error) {
     expect(error.code() == (machine.is_primary ? Code::kFenced : Code::kLoading) ||
                error.code() == Code::kLoading,
@@ -260,7 +260,7 @@ Cluster::Gains Cluster::gains_since(Furthest& furthest) {
   for (Machine& machine : machines) {
     if (machine.held || machine.is_primary) continue;
     const NodeStatus status = machine.node() != nullptr ? machine.status() : NodeStatus();
-    const std::pair reached(status.version, status.transfer.bytes_done);
+    const std::pair reached(status.label.version, status.transfer.bytes_done);
     if (reached > furthest[&machine]) {
       if (status.transfer.bytes_done > 0) busy_sources.insert(status.source);
       furthest[&machine] = reached;
@@ -297,7 +297,7 @@ std::string Cluster::describe() {
     }
     const NodeStatus status = machine.status();
     text += fmt::format(" [{} {} at {} from {} damage {} {}]", machine.name, state_name(status.state),
-                        status.version, status.source, status.damaged_ranges, status.state_reason);
+                        status.label.version, status.source, status.damaged_ranges, status.state_reason);
   }
   return text;
 }

@@ -21,7 +21,7 @@ void LagCheck::look() {
       continue;
     const Instant asked = cluster_.clock.now();
     const NodeStatus status = machine.status();
-    const auto next = committed_by_.upper_bound(status.version);
+    const auto next = committed_by_.upper_bound(status.label.version);
     if (status.state != NodeState::kInStep || next == committed_by_.end()) continue;
     ++cluster_.tally["lags checked"];
     const uint64_t stale_ms = to_millis(asked - next->second);

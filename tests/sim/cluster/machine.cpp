@@ -66,7 +66,7 @@ void Machine::start() {
   node_ = is_primary
               ? open_primary(environment(), *process_, *attachment_, {options, settings_.sync_followers})
               : open_follower(environment(), *process_, *attachment_, options);
-  began_with_copy_ |= !is_primary && status().version != 0;
+  began_with_copy_ |= !is_primary && status().label.version != 0;
 }
 
 void Machine::start_catching_up(std::vector<std::string> peers, Done<Version> done) {

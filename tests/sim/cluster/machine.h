@@ -2,9 +2,9 @@
 #pragma once
 
 #include "node/open.h"
-#include "node/status.h"
 #include "sim/cluster/settings.h"
 #include "simnet/sim_network.h"
+#include "status/node_status.h"
 #include "support/faulty_clock.h"
 #include "support/sim_disk.h"
 
@@ -49,7 +49,7 @@ class Machine {
   [[nodiscard]] uint64_t extra_snapshots() const;
   // Shown or not, by any of its processes.
   [[nodiscard]] Version newest_held() const {
-    return std::max(earlier_version_, node_ ? status().version : 0);
+    return std::max(earlier_version_, node_ ? status().label.version : 0);
   }
   [[nodiscard]] std::string address() const { return name + ":7401"; }
   Environment environment() { return {disk, clock, random_}; }

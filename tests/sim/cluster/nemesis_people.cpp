@@ -30,7 +30,7 @@ void Nemesis::pin(Machine& machine) {
   const uint64_t budget = cluster_.settings.replica.hold_budget_bytes;
   Version version = 0;
   try {
-    version = machine.node()->pin(span)->version();
+    version = machine.node()->replica().pin(span)->version();
   } catch (const Error& error) {
     return expect(error.code() == Code::kNoSpace && (budget != 0 || machine.full), "PIN failed: {}",
                   error.what());
@@ -41,7 +41,7 @@ void Nemesis::pin(Machine& machine) {
                                                                      life = machine.life()] {
     if (machine.life() != life) return;
     try {
-      const SnapshotPtr pinned = machine.node()->pinned(version);
+      const SnapshotPtr pinned = machine.node()->replica().pinned(version);
       expect(pinned->version() == version, "AT {} read version {}", version, pinned->version());
       cluster_.note("pins read", machine.name);
       cluster_.audit(machine, *pinned, true);
@@ -58,7 +58,7 @@ void Nemesis::pin(Machine& machine) {
 void Nemesis::wait_for_version(Machine& machine) {
   if (machine.node() == nullptr) return;
   const Version wanted = cluster_.auditor.newest_acknowledged();
-  machine.node()->wait_version(
+  machine.node()->replica().wait_version(
       wanted, draw_span(), [=, this, &machine, life = machine.life()](std::expected<Label, Error> result) {
         cluster_.scheduler.after({}, [=, this, &machine] {
           if (!result || machine.life() != life || machine.disk.halted()) return;

@@ -76,7 +76,7 @@ bool Region::run_until(const std::function<bool()>& done, Duration limit) {
 SnapshotPtr Region::view(Machine& machine) {
   if (machine.node() == nullptr || machine.disk.halted()) return nullptr;
   try {
-    return machine.node()->view();
+    return machine.node()->replica().view();
   } catch (const Error& error) {
     expect(error.code() == Code::kLoading, "{} answers {}", machine.name, error.what());
     return nullptr;
@@ -195,7 +195,7 @@ std::string Region::describe() {
           machine.node() != nullptr ? machine.status() : NodeStatus{.state_reason = "down"};
       const GroupStatus group = status.group.value_or(GroupStatus());
       text += fmt::format(" [{} {} {} at {} term {} of {} {}]", machine.name, role_name(status.role),
-                          state_name(status.state), status.version, group.term, group.counting(),
+                          state_name(status.state), status.label.version, group.term, group.counting(),
                           status.state_reason);
     }
   }

@@ -5,14 +5,14 @@
 #include <string>
 #include <string_view>
 
-#include "fleet/link_figures.h"
 #include "page/ref.h"
+#include "status/link_figures.h"
 
 namespace tidemark {
 
 // The values are sent between nodes.
 enum class NodeState : uint8_t {
-  kServing,     // a primary
+  kServing,     // a primary; or any sound replica, before its links are looked at
   kFenced,      // a primary that lost commits or was replaced
   kLoading,     // either role: it answers no reads yet
   kCatchingUp,  // has a source, and serves a version over 2 s old (plus its pace)

@@ -1,4 +1,4 @@
-#include "replica/engine.h"
+#include "replica/replica.h"
 
 #include <spdlog/spdlog.h>
 
@@ -27,7 +27,7 @@ void try_to_save(const std::function<void()>& save) {
 
 }  // namespace
 
-Engine::Engine(Environment environment, Scheduler& scheduler, ReplicaOptions options, const PublicKey& key)
+Replica::Replica(Environment environment, Scheduler& scheduler, ReplicaOptions options, const PublicKey& key)
     : environment_(environment),
       options_(std::move(options)),
       database_key_(key),
@@ -45,7 +45,7 @@ Engine::Engine(Environment environment, Scheduler& scheduler, ReplicaOptions opt
       upkeep_alarm_(environment.clock, *upkeep_, [this] { keep_up(); }),
       scrubbed_until_(environment.clock.now()) {}
 
-void Engine::halt() {
+void Replica::halt() {
   halted_ = true;
   halt_role();
   upkeep_->stop();
@@ -54,7 +54,7 @@ void Engine::halt() {
   timers_->stop();
 }
 
-void Engine::stop() {
+void Replica::stop() {
   if (halted_) return;
   halt();
   on_sealed({});
@@ -68,87 +68,83 @@ void Engine::stop() {
   try_to_save([this] { save_notes(); });
 }
 
-SnapshotPtr Engine::view() {
+SnapshotPtr Replica::view() {
   if (!showing()) throw refusal();
   return store_->current();
 }
 
-SnapshotPtr Engine::pin(Duration ttl) {
+SnapshotPtr Replica::pin(Duration ttl) {
   SnapshotPtr snapshot = view();
   hold_budget_.pin(snapshot, ttl);
   return snapshot;
 }
 
-SnapshotPtr Engine::pinned(Version version) { return renew_pin(version, {}); }
-
-SnapshotPtr Engine::renew_pin(Version version, Duration ttl) {
+SnapshotPtr Replica::pinned(Version version, Duration renewal) {
   if (!showing()) throw refusal();
-  return hold_budget_.pinned(version, ttl);
+  return hold_budget_.pinned(version, renewal);
 }
 
-void Engine::wait_version(Version version, Duration timeout, Done<Label> done) {
+void Replica::wait_version(Version version, Duration timeout, Done<Label> done) {
   waiters_.add(version, timeout, std::move(done));
 }
 
-ReplicaHealth Engine::health() {
-  ReplicaHealth health;
-  health.ready = showing();
+NodeStatus Replica::status() {
+  NodeStatus status{.state = NodeState::kServing, .ready = showing()};
   {
     const std::shared_lock lock(store_mutex_);
-    if (store_) health.store = store_->stats();
+    if (store_) status.store = store_->stats();
   }
   if (std::string failure = environment_.disk.failure(); !failure.empty())
-    health.store.failure = std::move(failure);
-  health.damaged_ranges = damage().size();
-  health.repairs_applied = repairs_;
-  health.free_disk_bytes = free_disk_bytes_;
-  if (health.damaged_ranges > 0) {
-    health.reason = fmt::format(
+    status.store.failure = std::move(failure);
+  status.damaged_ranges = damage().size();
+  status.repairs_applied = repairs_;
+  status.free_disk_bytes = free_disk_bytes_;
+  if (status.damaged_ranges > 0) {
+    status.state_reason = fmt::format(
         "{} key ranges are damaged on disk, and answer CORRUPT until another node has "
         "sent them again",
-        health.damaged_ranges);
+        status.damaged_ranges);
   }
-  if (!health.ready) {
+  if (!status.ready) {
     const Error why = refusal();
-    health.condition =
-        why.code() == Code::kFenced ? ReplicaHealth::Condition::kFenced : ReplicaHealth::Condition::kLoading;
-    health.reason = why.what();
+    status.state = why.code() == Code::kFenced ? NodeState::kFenced : NodeState::kLoading;
+    status.state_reason = why.what();
   }
-  if (health.condition != ReplicaHealth::Condition::kFenced) {
-    add_role_health(health);
-    if (!health.store.failure.empty()) {
-      health.condition = ReplicaHealth::Condition::kFailed;
-      health.reason = health.store.failure;
+  if (status.state != NodeState::kFenced) {
+    add_role_status(status);
+    if (!status.store.failure.empty()) {
+      status.state = NodeState::kFailed;
+      status.state_reason = status.store.failure;
     }
   }
   // Last, so that no transfer is counted ahead of its version.
   const std::shared_lock lock(store_mutex_);
-  if (store_) health.label = store_->current()->label();
-  return health;
+  if (store_) status.label = store_->current()->label();
+  return status;
 }
 
-void Engine::report_no_space(ReplicaHealth& health, uint64_t needed_bytes) {
-  health.condition = ReplicaHealth::Condition::kNoSpace;
-  health.needed_disk_bytes = needed_bytes;
-  health.reason = fmt::format("the disk is full; free about {} MiB, and this node goes on by itself",
-                              1 + (needed_bytes >> 20));
+void Replica::report_no_space(NodeStatus& status, uint64_t needed_bytes) {
+  status.state = NodeState::kNoSpace;
+  status.needed_disk_bytes = needed_bytes;
+  status.state_reason = fmt::format("the disk is full; free about {} MiB, and this node goes on by itself",
+                                    1 + (needed_bytes >> 20));
 }
 
-SealedPtr Engine::newest() {
+SealedPtr Replica::newest() {
   const std::lock_guard lock(mutex_);
   return refusal_.code() == Code::kFenced ? nullptr : newest_;
 }
 
-void Engine::on_sealed(std::function<void(SealedPtr)> listener) {
+void Replica::on_sealed(std::function<void(SealedPtr)> listener) {
   const std::lock_guard lock(listener_mutex_);
   listener_ = std::move(listener);
 }
 
-std::shared_ptr<void> Engine::hold(Version version, Task let_go, bool transfer) {
+std::shared_ptr<void> Replica::hold(Version version, Task let_go, bool transfer) {
   return hold_budget_.hold(version, std::move(let_go), transfer);
 }
 
-void Engine::suspect(std::string key) {
+void Replica::suspect(std::string key) {
   upkeep_->post([this, key = std::move(key)] {
     const std::shared_lock lock(store_mutex_);
     if (!store_) return;
@@ -157,19 +153,19 @@ void Engine::suspect(std::string key) {
   });
 }
 
-std::vector<Damage> Engine::damage() {
+std::vector<Damage> Replica::damage() {
   const std::lock_guard lock(mutex_);
   return damage_;
 }
 
-void Engine::replace_store(const std::function<std::unique_ptr<Store>()>& open) {
+void Replica::replace_store(const std::function<std::unique_ptr<Store>()>& open) {
   TIDEMARK_CHECK(!showing());
   const std::unique_lock lock(store_mutex_);
   store_.reset();
   store_ = open();
 }
 
-void Engine::start_upkeep() {
+void Replica::start_upkeep() {
   if (witness_.read(database_id_of(database_key_))) note_path(environment_.disk, options_.directory);
   measure_free_disk();
   upkeep_alarm_.ring_within(tuning().upkeep_interval);
@@ -178,12 +174,12 @@ void Engine::start_upkeep() {
   keep_saving(first, tuning().note_interval, [this] { save_notes(); });
 }
 
-void Engine::show() {
+void Replica::show() {
   showing_.store(true, std::memory_order_release);
   waiters_.wake();
 }
 
-void Engine::withhold(Error why) {
+void Replica::withhold(Error why) {
   {
     const std::lock_guard lock(mutex_);
     refusal_ = std::move(why);
@@ -192,12 +188,12 @@ void Engine::withhold(Error why) {
   waiters_.wake();
 }
 
-void Engine::note_publish() {
+void Replica::note_publish() {
   waiters_.wake();
   if (!published_.exchange(true)) upkeep_alarm_.ring_within(tuning().upkeep_interval);
 }
 
-void Engine::set_newest(SealedPtr sealed) {
+void Replica::set_newest(SealedPtr sealed) {
   SealedPtr before;
   {
     const std::lock_guard lock(mutex_);
@@ -208,7 +204,7 @@ void Engine::set_newest(SealedPtr sealed) {
   if (listener_) listener_(std::move(sealed));
 }
 
-std::expected<void, Error> Engine::graft(const Damage& damage, const std::vector<std::string>& chunks) {
+std::expected<void, Error> Replica::graft(const Damage& damage, const std::vector<std::string>& chunks) {
   try {
     const std::vector<Bytes> body(chunks.begin(), chunks.end());
     store_->graft(damage, [&](Draft& draft) { return rebuild_whole(draft, body); });
@@ -224,7 +220,7 @@ std::expected<void, Error> Engine::graft(const Damage& damage, const std::vector
   }
 }
 
-void Engine::review_damage() {
+void Replica::review_damage() {
   std::vector<Damage> found = store_->damage();
   const std::lock_guard lock(mutex_);
   if (found.size() > damage_.size()) {
@@ -234,7 +230,7 @@ void Engine::review_damage() {
   damage_ = std::move(found);
 }
 
-void Engine::keep_up() {
+void Replica::keep_up() {
   const std::shared_lock lock(store_mutex_);
   if (!store_) return;
   published_ = false;
@@ -265,14 +261,14 @@ void Engine::keep_up() {
 }
 
 // After a checkpoint or a repair the same version has other pages, and the old ones should be let go.
-void Engine::refresh_newest() {
+void Replica::refresh_newest() {
   const std::lock_guard lock(mutex_);
   SnapshotPtr current = store_->current();
   if (!newest_ || newest_->snapshot == current || newest_->position.version() != current->version()) return;
   newest_ = std::make_shared<const Sealed>(std::move(current), newest_->position);
 }
 
-void Engine::measure_free_disk() {
+void Replica::measure_free_disk() {
   try {
     free_disk_bytes_ = environment_.disk.free_bytes(options_.directory);
   } catch (const Error&) {
@@ -280,7 +276,7 @@ void Engine::measure_free_disk() {
   }
 }
 
-void Engine::scrub(Instant now) {
+void Replica::scrub(Instant now) {
   if (tuning().scrub_bytes_per_second == 0 || now <= scrubbed_until_) return;
   const std::chrono::duration<double> owed =
       std::min(now - scrubbed_until_, 2 * tuning().idle_upkeep_interval);
@@ -289,7 +285,7 @@ void Engine::scrub(Instant now) {
   scrubbed_until_ = pass_ended ? now + tuning().scrub_pause : now;
 }
 
-void Engine::keep_saving(Instant due, Duration interval, const std::function<void()>& save) {
+void Replica::keep_saving(Instant due, Duration interval, const std::function<void()>& save) {
   savers_->post_after(std::max(due - environment_.clock.now(), Duration::zero()), [=, this] {
     const Instant began = environment_.clock.now();
     try_to_save(save);
@@ -297,7 +293,7 @@ void Engine::keep_saving(Instant due, Duration interval, const std::function<voi
   });
 }
 
-Error Engine::refusal() {
+Error Replica::refusal() {
   const std::lock_guard lock(mutex_);
   return refusal_;
 }

@@ -1,12 +1,13 @@
-// Everything that a node reports of itself. Counts run from the start of the process.
+// Everything that a node reports of itself. Replica::status() begins it, and the node adds what its links
+// know. Counts run from the start of the process.
 #pragma once
 
 #include <optional>
 #include <string>
 #include <vector>
 
-#include "fleet/follower_row.h"
-#include "group/status.h"
+#include "status/follower_row.h"
+#include "status/group_status.h"
 #include "store/store.h"
 
 namespace tidemark {
@@ -26,9 +27,7 @@ struct NodeStatus {
   bool ready = false;        // whether it answers reads
   std::string database_id;   // in hex; empty until a new follower has learnt it
 
-  Version version = 0;
-  uint64_t restore_id = 0;
-  uint64_t commit_time_ms = 0;
+  Label label;  // of the version held, shown or not; version 0 if there is none
   Version sealed_version = 0;
   std::string root_hash;  // of sealed_version, in hex
 
@@ -48,6 +47,7 @@ struct NodeStatus {
   uint64_t fleet_bytes_received = 0;
   uint64_t fleet_bytes_sent = 0;
 
+  bool takes_data = true;           // false while a follower waits to repeat a write
   bool awaiting_followers = false;  // commits are stalled, since fewer than --sync-followers have them
 
   uint64_t direct_followers = 0;  // fed by this node
