@@ -2,9 +2,11 @@
 #include "fleet/frames.h"
 #include "fuzz/targets/specimen.h"
 #include "net/framing.h"
+#include "net/note.h"
 #include "sim/model/history.h"
 #include "support/sim_environment.h"
 #include "transfer/encoder.h"
+#include "transfer/range_proof.h"
 #include "transfer/rebuilder.h"
 
 namespace tidemark::fuzz {
@@ -21,8 +23,15 @@ void parse_frame(Bytes input) {
 
 void parse_stream(Bytes input) {
   FrameReader reader;
-  while (reader.take(input)) {
+  while (const Message message = reader.take(input)) {
+    if (reader.took_note()) Note::decode(*message);
   }
+}
+
+Samples streams() {
+  std::string note;
+  Note{Note::Kind::kSegment, 3, "ab"}.append_to(note);
+  return {std::string("\2\0\0\0ab\0\0\0\0\1", 11), note};
 }
 
 // A running node, and a peer with a token that sends it the input's frames, each after its size.
@@ -69,6 +78,11 @@ class Receiver {
     if (!root) fail(Code::kCorrupt, "the body was refused");
   }
 
+  void check_proof(Bytes input) const {
+    TIDEMARK_CHECK(read_proven_range(input, {}, base_root_, kGeometry) == proven_);
+  }
+
+  std::string proof;  // of all the base's keys
   Samples bodies;
   Samples packed;
 
@@ -96,7 +110,6 @@ class Receiver {
   };
 
   Receiver() {
-    constexpr Geometry kGeometry{512};
     sim::History history(3, kGeometry, 60);
     const auto open = [&](std::optional<Store>& store, const Path& directory) {
       Store::create(world_, directory, kGeometry, {.version = 1});
@@ -109,6 +122,9 @@ class Receiver {
     for (Store* each : {&*source, &*store_}) each->commit({&history[state].commit, 1});
     store_->checkpoint();
     const SnapshotPtr base = source->sync();
+    base_root_ = base->root_hash();
+    prove_range(*base, {}, SIZE_MAX, proof);
+    proven_ = read_proven_range(proof, {}, base_root_, kGeometry);
     for (const double share : {0.02, 0.1, 0.5}) {
       state = history.draw_commit(history.draw_load(state, false, share), false);
       source->commit(std::array{history[history[state].parent].commit, history[state].commit});
@@ -128,6 +144,9 @@ class Receiver {
     }
   }
 
+  static constexpr Geometry kGeometry{512};
+  Digest base_root_{};
+  Records proven_;
   SimEnvironment world_;
   std::optional<Store> store_;
 };
@@ -141,7 +160,10 @@ Targets fleet_targets() {
        {[] { return Samples{Specimen::get().upward}; }, [](Bytes input) { converse(input, true); }}},
       {"uplink",
        {[] { return Samples{Specimen::get().downward}; }, [](Bytes input) { converse(input, false); }}},
-      {"stream", {[] { return Samples{std::string("\2\0\0\0ab\0\0\0\0\1", 11)}; }, parse_stream}},
+      {"stream", {streams, parse_stream}},
+      {"proof",
+       {[] { return Samples{Receiver::get().proof}; },
+        [](Bytes input) { Receiver::get().check_proof(input); }}},
       {"body", {[] { return Receiver::get().bodies; }, [](Bytes input) { Receiver::get().rebuild(input); }}},
       {"packed", {[] { return Receiver::get().packed; }, unpack}},
   };

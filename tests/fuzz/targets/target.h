@@ -33,12 +33,14 @@ Targets client_targets();
 Targets fleet_targets();
 Targets file_targets();
 Targets store_targets();
+Targets group_targets();
 
 inline Targets all_targets() {
   Targets all = client_targets();
   all.merge(fleet_targets());
   all.merge(file_targets());
   all.merge(store_targets());
+  all.merge(group_targets());
   return all;
 }
 
