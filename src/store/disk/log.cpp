@@ -14,6 +14,8 @@ constexpr size_t kMaxPayloadBytes = size_t{1} << 30;
 constexpr uint64_t kGrowthBytes = uint64_t{64} << 10;
 // A write that ended inside a block which the kernel no longer caches would have to read that block first.
 constexpr size_t kBlockBytes = 4096;
+constexpr uint64_t kKeptBufferBytes = 4 * kGrowthBytes;
+constexpr uint64_t kLargestKeptBufferBytes = uint64_t{8} << 20;
 // A thousand keys or more, whose reads keep a disk busy. The pages that a run replaces stay until it ends.
 constexpr size_t kRunBytes = size_t{256} << 10;
 
@@ -265,7 +267,9 @@ void Log::append(Bytes payload) {
   record_.resize(end_of_zeros(offset + size + (grows ? growth : 0)) - offset);
   write_record();
   end_ += size;
-  if (record_.capacity() > segment_bytes_) std::string().swap(record_);
+  // A run of large records shares the buffer, but one alone must not leave it large for good.
+  if (record_.capacity() > std::clamp<uint64_t>(4 * size, kKeptBufferBytes, kLargestKeptBufferBytes))
+    std::string().swap(record_);
 }
 
 void Log::write_record() {
