@@ -74,6 +74,8 @@ boost::json::object Gateway::call(Bytes path, const boost::json::object& request
     if (!token.empty()) return post(path, request, token, is_wanted);
   } catch (const Error& error) {
     // A token lapses with time, a restart of etcd, or a change to any of its users.
+    // Not only after a refusal: an etcd that was restored from a backup never answers a later token.
+    if (const std::scoped_lock lock(mutex_); token_ == token) token_.clear();
     if (error.code() != Code::kNoAuth) throw;
   }
   const auto granted =

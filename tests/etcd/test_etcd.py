@@ -1,6 +1,7 @@
 """The coordinator against real etcd servers."""
 
 import base64
+import shutil
 import signal
 import ssl
 import subprocess
@@ -94,8 +95,8 @@ def test_both_ends_show_certificates(lab, probe):
     assert "https" in answered(probe(etcd.urls.replace("https", "http")), "read")
 
 
-def test_a_user_logs_in_again_when_its_token_lapses(lab, probe):
-    etcd = lab.etcd(options=["--bcrypt-cost", "4"])
+def etcd_with_users(lab, *options):
+    etcd = lab.etcd(options=["--bcrypt-cost", "4", *options])
     post = etcd.servers[0].post
     for name in "root", "fleet":
         post("auth/user/add", name=name, password="s3cret")
@@ -104,7 +105,12 @@ def test_a_user_logs_in_again_when_its_token_lapses(lab, probe):
     keys = {"permType": "READWRITE", "key": encoded("/tidemark/"), "range_end": encoded("/tidemark0")}
     post("auth/role/grant", name="fleet", perm=keys)
     post("auth/enable")
+    return etcd
 
+
+def test_a_user_logs_in_again_when_its_token_lapses(lab, probe):
+    etcd = etcd_with_users(lab)
+    post = etcd.servers[0].post
     ask = probe(etcd.urls, user="fleet", password="s3cret")
     assert answered(ask, "swap 0 first") == "true"
     root, own = (
@@ -119,3 +125,35 @@ def test_a_user_logs_in_again_when_its_token_lapses(lab, probe):
     assert answered(ask, "read") == "3 second"
     assert "authentication failed" in answered(probe(etcd.urls, user="fleet", password="wrong"), "read")
     assert "user name is empty" in answered(probe(etcd.urls), "read")
+
+
+def test_a_user_logs_in_again_when_etcd_comes_back_from_a_backup(lab, probe):
+    """etcd holds a request back until its log is as long as when it gave the token."""
+    etcd = etcd_with_users(lab)
+    server = etcd.servers[0]
+    backup = server.directory.with_name("backup")
+    etcd.kill()
+    shutil.copytree(server.directory, backup)
+    etcd.start()
+    for _ in range(20):
+        server.post("auth/authenticate", name="root", password="s3cret")
+    ask = probe(etcd.urls, user="fleet", password="s3cret")
+    assert answered(ask, "swap 0 first") == "true"
+
+    etcd.kill()
+    shutil.rmtree(server.directory)
+    backup.rename(server.directory)
+    etcd.start()
+    assert answered(ask, "read") == "0"
+
+
+def test_a_signed_token_is_renewed_after_a_change_to_any_user(lab, probe):
+    secret = lab.directory / "secret"
+    secret.write_text("only for this test")
+    etcd = etcd_with_users(lab, "--auth-token", f"jwt,priv-key={secret},sign-method=HS256")
+    post = etcd.servers[0].post
+    ask = probe(etcd.urls, user="fleet", password="s3cret")
+    assert answered(ask, "swap 0 first") == "true"
+    root = post("auth/authenticate", name="root", password="s3cret")["token"]
+    post("auth/user/add", root, name="other", password="s3cret")
+    assert answered(ask, "read") == "2 first"
