@@ -19,7 +19,7 @@ _STORE_FIGURES = [
 ]
 _HEAP_FIGURES = ["heap_live_bytes", "heap_free_bytes", "pool_live_bytes"]
 COLUMNS = ["seconds", "commits", "faults", "node", "pid", "live_bytes", *_HEAP_FIGURES, *_STORE_FIGURES]
-_LINGER_S = 16  # A source keeps a body for 15 s, and its steps and idle threads for less.
+_LINGER_S = 22  # A source keeps its steps for 20 s and a pace, and a body and idle threads for less.
 
 
 def _sample(node: Node) -> dict[str, int]:
