@@ -210,6 +210,13 @@ void add_scenarios(CLI::App& app, std::deque<Scenario>& all) {
       .with_link()
       .with_seconds()
       .with_given_nodes();
+  add("peak", "Lag under more load than followers can apply, and after it", peak,
+      {.followers = 1, .seconds = 30, .hold_seconds = 10})
+      .with("--followers", &Options::followers, "Followers to start")
+      .with("--times", &Options::peak, "The peak, as a multiple of the full load")
+      .with("--hold", &Options::hold_seconds, "Seconds that a follower must stay in step")
+      .with_seconds()
+      .with_given_nodes();
   add("commits", "Durable commits from clients that each wait for their reply", commit_rate, {})
       .with("--followers", &Options::followers, "Followers to start")
       .with_clients()

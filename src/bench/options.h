@@ -48,6 +48,7 @@ struct Options {
   double seconds = 20;
   double hold_seconds = 60;
   double give_up_seconds = 120;
+  double peak = 3;  // times the full load
   double shifts = 1;
   double age_shifts = 0;
   double follow_shifts = 1;

@@ -30,6 +30,7 @@ def test_a_follower_comes_back_by_delta(lab, away):
     [
         (("seed", "--hold", 0, "--workload", "uniform"), "snapshot_mb"),
         (("live", "--seconds", 1, "--workload", "churn"), "lag_p99_ms"),
+        (("peak", "--seconds", 1, "--hold", 1), "slowest_s"),
         (("commits", "--seconds", 0.5, "--clients", 8, "--workload", "long-keys"), "per_second"),
         (("reads", "--seconds", 0.5, "--clients", 8, "--workload", "purge"), "per_second"),
         (("import", "--workload", "uniform"), "unsorted_mb_s"),

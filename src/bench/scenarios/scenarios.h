@@ -9,6 +9,7 @@ void catch_up(Rig& rig);
 void field(Rig& rig);
 void seed_over_link(Rig& rig);
 void live_lag(Rig& rig);
+void peak(Rig& rig);
 void commit_rate(Rig& rig);
 void point_reads(Rig& rig);
 void neighbours(Rig& rig);
