@@ -15,8 +15,10 @@ namespace {
 constexpr unsigned kMostPrimaryWorkers = 8;
 constexpr unsigned kMostFollowerWorkers = 2;
 
-FleetTuning with_workers(FleetTuning tuning, unsigned most) {
-  if (tuning.workers == 0) tuning.workers = std::clamp(usable_cores() / 2, 1U, most);
+FleetTuning fleet_tuning(const NodeOptions& options, unsigned most_workers) {
+  FleetTuning tuning = options.fleet;
+  if (tuning.workers == 0) tuning.workers = std::clamp(usable_cores() / 2, 1U, most_workers);
+  if (tuning.backlog_bytes == 0) tuning.backlog_bytes = options.store.cache_bytes / 8;
   return tuning;
 }
 
@@ -32,7 +34,7 @@ ReplicaOptions replica_options(const NodeOptions& options) {
 ReplicaNode::ReplicaNode(Environment environment, Scheduler& scheduler, Network& network,
                          const NodeOptions& options, std::shared_ptr<Replica> replica, uint64_t id)
     : replica_(std::move(replica)),
-      tuning_(with_workers(options.fleet, id == 0 ? kMostPrimaryWorkers : kMostFollowerWorkers)),
+      tuning_(fleet_tuning(options, id == 0 ? kMostPrimaryWorkers : kMostFollowerWorkers)),
       loop_(scheduler.make_executor("fleet", 1)),
       steps_(scheduler.make_executor("fleet-steps", 1)),
       workers_(scheduler.make_executor("fleet-work", tuning_.workers)),

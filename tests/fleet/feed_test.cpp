@@ -88,6 +88,8 @@ TEST_F(Fleet, ASeedFillsALongLink) {
 class AfterALongBody : public Fleet {
  protected:
   uint64_t bodies_with_churn(unsigned keys) {
+    stop(first);
+    start_primary(first);
     load(6000);
     churn(keys);
     network.set_conditions("ship", kSlowLink);
@@ -103,6 +105,22 @@ class AfterALongBody : public Fleet {
 TEST_F(AfterALongBody, StepsFollowIfTheLinkHasRoomForThem) { EXPECT_EQ(bodies_with_churn(1), 1); }
 
 TEST_F(AfterALongBody, AnotherBodyFollowsIfItHasNot) { EXPECT_GT(bodies_with_churn(10), 1); }
+
+TEST_F(AfterALongBody, TheStepsThatItNeedsOutstayTheRing) {
+  first.options.fleet.ring_keep = first.options.fleet.ring_reach;
+  first.options.fleet.ring_bytes = 10'000;
+  EXPECT_EQ(bodies_with_churn(1), 1);
+}
+
+TEST_F(AfterALongBody, ButOnlyAsFarAsMemoryAllows) {
+  first.options.fleet.ring_bytes = first.options.fleet.backlog_bytes = 10'000;
+  EXPECT_GT(bodies_with_churn(1), 1);
+}
+
+TEST_F(AfterALongBody, ADeltaFollowsIfTheStepsMakeFarMorePages) {
+  first.options.fleet.step_pages_per_delta_page = 2;
+  EXPECT_EQ(bodies_with_churn(1), 2);
+}
 
 class Resume : public Fleet {
  protected:

@@ -3,11 +3,14 @@
 #include <spdlog/spdlog.h>
 
 #include "base/printable.h"
+#include "transfer/delta_size.h"
 
 namespace tidemark {
 namespace {
 
 constexpr std::chrono::seconds kLongestBurst(1);
+// Old steps go only over a link that carries them this many times as fast as they were made.
+constexpr int kLeastLinkLead = 4;
 
 }  // namespace
 
@@ -36,6 +39,7 @@ void Feed::take(Ask ask) {
   position_ = want_ ? want_->base : std::nullopt;
   lineage_sent_ = {};
   copy_asked_ = false;
+  steps_preferred_until_ = {};
   if (want_ && !want_->partial) spools_.forget_absent(follower_);
   pump();
 }
@@ -60,6 +64,7 @@ void Feed::source_cut_off() {
 }
 
 void Feed::pump() {
+  if (active_ && position_ && spacing_ == Duration::zero()) chain_->keep_from(position_->version());
   while (active_) {
     if (!link_takes_more()) return;
     if (const Instant allowed = flow_.next_send(); allowed > context_.now()) {
@@ -131,9 +136,8 @@ bool Feed::send_first() {
 
 bool Feed::send_step() {
   if (!position_ || spacing_ != Duration::zero()) return false;
-  // Steps cost this node nothing and need no staging, so a link with room for them gets older ones too.
-  const LiveStep* step = chain_->step_from(position_->point(), flow_.bytes_in(context_.tuning.in_step_lag));
-  if (step == nullptr) return false;
+  const LiveStep* step = chain_->step_from(position_->point());
+  if (step == nullptr || !(chain_->in_reach(*step) || prefers_steps_from(*step))) return false;
   // A step goes out whole, and a body in pieces.
   if (!flow_.cap_allows(step->frame->size(), std::max<Duration>(chain_->pace(), kLongestBurst))) return false;
   const Digest& lineage = step->target.header.lineage_hash;
@@ -142,6 +146,23 @@ bool Feed::send_step() {
   send_data(step->frame);
   position_ = step->target;
   steps_sent_ = std::max(steps_sent_, position_->version());
+  return true;
+}
+
+// Steps cost this node nothing and need no staging, and each body is followed by the commits made meanwhile.
+// So a delta has to be far quicker, on the link or at the follower: journal/the-convoy.md.
+bool Feed::prefers_steps_from(const LiveStep& step) {
+  const FleetTuning& tuning = context_.tuning;
+  if (context_.now() < steps_preferred_until_) return true;
+  const std::optional<Backlog> backlog = chain_->backlog_from(step);
+  if (!backlog) return false;
+  const Duration allowed = std::max(tuning.in_step_lag, backlog->age / kLeastLinkLead);
+  if (!flow_.waits_to_be_applied() && backlog->bytes > flow_.bytes_in(allowed)) return false;
+  if (backlog->pages > 0) {
+    const auto pages = estimate_delta_pages(*chain_->head()->snapshot, step.base.version);
+    if (pages && *pages * tuning.step_pages_per_delta_page < backlog->pages) return false;
+  }
+  steps_preferred_until_ = context_.now() + tuning.report_interval;
   return true;
 }
 

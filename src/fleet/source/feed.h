@@ -51,6 +51,8 @@ class Feed {
   bool send_body(const std::optional<Floors>& floors);
   bool send_piece();
 
+  // For a step that is beyond the ring's reach.
+  bool prefers_steps_from(const LiveStep& step);
   void pass_steps();
   // If not, pump() is called once it does.
   bool link_takes_more();
@@ -85,6 +87,7 @@ class Feed {
   Digest lineage_sent_{};
   Instant asked_;
   Instant next_body_;
+  Instant steps_preferred_until_;
   std::optional<Instant> queued_at_;
   Instant next_excuse_;
   Instant wake_asked_;

@@ -29,6 +29,8 @@ class Flow {
   [[nodiscard]] bool link_has_room() const;
   // Whether the follower has applied all that is not recent. Until then, a body would go stale in its queue.
   [[nodiscard]] bool keeps_up(Instant now) const;
+  // Whether so much has arrived and waits that the follower is the limit, and the link's speed is unknown.
+  [[nodiscard]] bool waits_to_be_applied() const { return received_ - applied_ >= tuning_.window_bytes / 2; }
   // Whether the link could carry more than it has been given.
   [[nodiscard]] bool underfed() const;
   // What the link has lately carried in such a time.

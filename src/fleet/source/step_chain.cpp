@@ -2,30 +2,49 @@
 
 #include <spdlog/spdlog.h>
 
-#include "fleet/frames.h"
 #include "fleet/source/encoding.h"
 
 namespace tidemark {
+
+LiveStep LiveStep::of(const Step& step, LineagePtr lineage, Message frame) {
+  LiveStep live{step.base, {step.target, std::move(lineage)}, std::move(frame)};
+  try {
+    for (const std::string& chunk : step.chunks) live.pages += describe_chunk(chunk).pages;
+  } catch (const Error&) {  // NOLINT(bugprone-empty-catch): whoever applies it refuses it
+  }
+  return live;
+}
 
 StepChain::StepChain(const FleetContext& context, Duration pace, bool forwarding,
                      std::function<void()> changed)
     : context_(context), pace_(pace), forwarding_(forwarding), changed_(std::move(changed)) {}
 
-bool StepChain::in_reach(const Entry& entry) const {
-  return context_.now() - entry.added <= context_.tuning.ring_reach + pace_;
+const LiveStep* StepChain::step_from(const Point& base) const {
+  const auto found = steps_.find(base.version);
+  return found == steps_.end() || found->second.step.base != base ? nullptr : &found->second.step;
 }
 
-const LiveStep* StepChain::step_from(const Point& base, uint64_t affordable_bytes) const {
-  const auto found = steps_.find(base.version);
-  if (found == steps_.end() || found->second.step.base != base) return nullptr;
-  const Entry& entry = found->second;
-  return in_reach(entry) || churn_bytes_ - entry.churn_before <= affordable_bytes ? &entry.step : nullptr;
+bool StepChain::in_reach(const LiveStep& step) const {
+  return context_.now() - steps_.at(step.base.version).added <= context_.tuning.ring_reach + pace_;
+}
+
+std::optional<Backlog> StepChain::backlog_from(const LiveStep& first) const {
+  Backlog backlog{.age = context_.now() - steps_.at(first.base.version).added};
+  for (Version at = first.base.version; head_ && at < head_->position.version();) {
+    const auto next = steps_.find(at);
+    // A relay's steps are unchecked, so one may lead backward.
+    if (next == steps_.end() || next->second.step.target.version() <= at) return std::nullopt;
+    backlog.bytes += next->second.step.frame->size();
+    backlog.pages += next->second.step.pages;
+    at = next->second.step.target.version();
+  }
+  return backlog;
 }
 
 const LiveStep* StepChain::step_after(Version version) const {
   for (auto found = steps_.lower_bound(version); found != steps_.end(); ++found) {
     const Entry& entry = found->second;
-    if (entry.step.target.version() > version && in_reach(entry)) return &entry.step;
+    if (entry.step.target.version() > version && in_reach(entry.step)) return &entry.step;
   }
   return nullptr;
 }
@@ -66,22 +85,22 @@ void StepChain::encode_step() {
   due_ = context_.now() + pace_;
   context_.offload(
       pace_ == Duration::zero() ? context_.steps : context_.workers,
-      [&context = context_, base = head_, target = newest_]() -> Message {
+      [&context = context_, base = head_, target = newest_]() -> std::optional<LiveStep> {
         Encoder encoder(target->snapshot, base->snapshot, {.bytes = context.tuning.chunk_bytes});
         auto chunks = pack_whole(encoder, context.replica, context.tuning.step_bytes);
-        if (!chunks) return nullptr;
-        return encode_frame(Step{base->position.point(), target->position.header, std::move(*chunks)});
+        if (!chunks) return std::nullopt;
+        const Step step{base->position.point(), target->position.header, std::move(*chunks)};
+        return LiveStep::of(step, target->position.lineage, encode_frame(step));
       },
-      [weak = weak_from_this(), target = newest_](std::expected<Message, Error> frame) {
+      [weak = weak_from_this(), target = newest_](std::expected<std::optional<LiveStep>, Error> step) {
         const auto chain = weak.lock();
         if (!chain) return;
-        const Point base = chain->head_->position.point();
         chain->encoding_ = false;
         chain->head_ = target;
-        if (!frame) spdlog::warn("could not encode a step for followers: {}", frame.error().what());
+        if (!step) spdlog::warn("could not encode a step for followers: {}", step.error().what());
         // Without a step the chain has a gap, which followers cross with a body.
-        if (frame && *frame) {
-          chain->add({base, target->position, std::move(*frame)});
+        if (step && *step) {
+          chain->add(std::move(**step));
         } else {
           chain->count_gap(target->position.version());
           chain->changed_();
@@ -99,14 +118,20 @@ void StepChain::count_gap(Version to) {
 
 void StepChain::add(LiveStep step) {
   count_gap(step.base.version);
-  const uint64_t churn_before = std::exchange(churn_bytes_, churn_bytes_ + step.frame->size());
+  churn_bytes_ += step.frame->size();
   counted_ = step.target.version();
   Entry& entry = steps_[step.base.version];
   if (entry.step.frame) bytes_ -= entry.step.frame->size();
   bytes_ += step.frame->size();
-  entry = {std::move(step), context_.now(), churn_before};
+  entry.step = std::move(step);
+  entry.added = context_.now();
   changed_();
   trim();
+}
+
+void StepChain::keep_from(Version base) {
+  const auto found = steps_.find(base);
+  if (found != steps_.end()) found->second.kept_until = context_.now() + context_.tuning.ring_reach;
 }
 
 void StepChain::forget_steps() {
@@ -115,11 +140,14 @@ void StepChain::forget_steps() {
 }
 
 void StepChain::trim() {
-  const Instant oldest =
-      context_.now() - std::max(context_.tuning.ring_reach, context_.tuning.ring_keep) - pace_;
-  while (!steps_.empty() && (bytes_ > context_.tuning.ring_bytes || steps_.begin()->second.added < oldest)) {
-    bytes_ -= steps_.begin()->second.step.frame->size();
-    steps_.erase(steps_.begin());
+  const FleetTuning& tuning = context_.tuning;
+  const Instant now = context_.now();
+  const Instant oldest = now - std::max(tuning.ring_reach, tuning.ring_keep) - pace_;
+  for (; !steps_.empty(); steps_.erase(steps_.begin())) {
+    const Entry& first = steps_.begin()->second;
+    if (bytes_ <= tuning.ring_bytes && first.added >= oldest) return;
+    if (bytes_ <= tuning.backlog_bytes && first.kept_until > now) return;
+    bytes_ -= first.step.frame->size();
   }
 }
 

@@ -6,13 +6,25 @@
 #include <map>
 
 #include "fleet/context.h"
+#include "fleet/frames.h"
 
 namespace tidemark {
 
 struct LiveStep {
+  // `frame` is that step, encoded.
+  static LiveStep of(const Step& step, LineagePtr lineage, Message frame);
+
   Point base;
   Position target;
   Message frame;
+  uint64_t pages = 0;  // that it makes
+};
+
+// The steps from some version up to the head.
+struct Backlog {
+  Duration age{};  // of the first
+  uint64_t bytes = 0;
+  uint64_t pages = 0;
 };
 
 class StepChain : public std::enable_shared_from_this<StepChain> {
@@ -22,9 +34,12 @@ class StepChain : public std::enable_shared_from_this<StepChain> {
 
   [[nodiscard]] const SealedPtr& head() const { return head_; }
   [[nodiscard]] Duration pace() const { return pace_; }
-  // Null if there is none, or if it is older than the ring's reach and a pace, and the steps from there on
-  // come to more than those bytes.
-  [[nodiscard]] const LiveStep* step_from(const Point& base, uint64_t affordable_bytes) const;
+  // Null if there is none.
+  [[nodiscard]] const LiveStep* step_from(const Point& base) const;
+  // Whether it is no older than the ring's reach and a pace.
+  [[nodiscard]] bool in_reach(const LiveStep& step) const;
+  // Nothing if a step on the way is missing.
+  [[nodiscard]] std::optional<Backlog> backlog_from(const LiveStep& first) const;
   // The first within the ring's reach that begins at that version or later, or null.
   [[nodiscard]] const LiveStep* step_after(Version version) const;
   // How long a relay has had a step beyond its head without applying it, while the ring keeps it.
@@ -38,16 +53,17 @@ class StepChain : public std::enable_shared_from_this<StepChain> {
   // The next step is due now.
   void lift_pace() { due_ = {}; }
   void add(LiveStep step);
+  // A follower will go on from there, so those steps outstay the ring for a moment, as far as memory allows.
+  void keep_from(Version base);
   void forget_steps();
 
  private:
   struct Entry {
     LiveStep step;
     Instant added;
-    uint64_t churn_before = 0;
+    Instant kept_until;
   };
 
-  [[nodiscard]] bool in_reach(const Entry& entry) const;
   void encode_step();
   void trim();
   void count_gap(Version to);

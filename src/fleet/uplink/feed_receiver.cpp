@@ -81,7 +81,7 @@ void FeedReceiver::take(Step& step, const Message& message) {
   if (!lineage_ || body_ || step.chunks.empty() || step.base.none())
     fail(Code::kCorrupt, "a step is out of place");
   const Position target{step.target, lineage_};
-  events_.step_arrived({step.base, target, message});
+  events_.step_arrived(LiveStep::of(step, lineage_, message));
   count(message->size());
   unpacker_.add({.offer = std::make_shared<const Offer>(Offer{target, step.base}),
                  .mark = counts_.received,
@@ -89,10 +89,10 @@ void FeedReceiver::take(Step& step, const Message& message) {
 }
 
 void FeedReceiver::take(StepToPass& passed) {
-  const Point base = passed.step.base;
-  if (passed.step.chunks.empty() || base.none()) fail(Code::kCorrupt, "a step is out of place");
-  const Position target{passed.step.target, std::make_shared<const Lineage>(std::move(passed.lineage))};
-  events_.step_arrived({base, target, encode_frame(std::move(passed.step))});
+  const Step& step = passed.step;
+  if (step.chunks.empty() || step.base.none()) fail(Code::kCorrupt, "a step is out of place");
+  events_.step_arrived(
+      LiveStep::of(step, std::make_shared<const Lineage>(std::move(passed.lineage)), encode_frame(step)));
 }
 
 void FeedReceiver::take(BodyStart& start) {

@@ -42,6 +42,7 @@ Settings Settings::draw(SeededRandom& random) {
   fleet.ring_bytes = random.skewed(2000, 1 << 20);
   fleet.ring_reach = millis(200, 4000);
   fleet.ring_keep = 5 * fleet.ring_reach;
+  fleet.backlog_bytes = 4 * fleet.ring_bytes;
   fleet.chunk_bytes = random.skewed(500, 1 << 16);
   fleet.piece_bytes = random.skewed(256, 1 << 16);
   fleet.window_bytes = random.skewed(4096, 1 << 20);
