@@ -86,7 +86,7 @@ auto added_fields(Is<Member> auto& v) {
 auto added_fields(Is<Pulse> auto& v) { return std::tie(v.clones, v.trouble); }
 auto added_fields(Is<RepairRequest> auto& v) { return std::tie(v.older_will_do); }
 auto added_fields(Is<RepairReply> auto& v) { return std::tie(v.older); }
-auto added_fields(Is<Hello> auto& v) { return std::tie(v.members_held); }
+auto added_fields(Is<Hello> auto& v) { return std::tie(v.members_held, v.cache_bytes); }
 
 template <class T>
 concept Extended = requires(T& record) { added_fields(record); };

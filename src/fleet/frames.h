@@ -79,6 +79,7 @@ struct Hello {
   Ask ask;
   Question question;
   ListMark members_held;
+  uint64_t cache_bytes = 0;  // 0 if it does not say
 };
 
 // Counts the bytes of Step and Piece frames since the Ask.

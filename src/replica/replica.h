@@ -47,6 +47,7 @@ class Replica {
   void wait_version(Version version, Duration timeout, Done<Label> done);
 
   [[nodiscard]] const PublicKey& database_key() const { return database_key_; }
+  [[nodiscard]] const ReplicaOptions& options() const { return options_; }
   // What the store and the role know. The state is kServing if all is well here; the node adds the rest.
   NodeStatus status();
 
@@ -84,7 +85,6 @@ class Replica {
   static void report_no_space(NodeStatus& status, uint64_t needed_bytes);
 
   [[nodiscard]] const Environment& environment() const { return environment_; }
-  [[nodiscard]] const ReplicaOptions& options() const { return options_; }
   [[nodiscard]] const ReplicaTuning& tuning() const { return options_.tuning; }
   Witness& witness() { return witness_; }
   Store& store() { return *store_; }

@@ -87,13 +87,14 @@ TEST_F(Fleet, ASeedFillsALongLink) {
 
 class AfterALongBody : public Fleet {
  protected:
-  uint64_t bodies_with_churn(unsigned keys) {
+  uint64_t bodies_with_churn(unsigned keys, size_t cache_bytes = 4 << 20) {
     stop(first);
     start_primary(first);
     load(6000);
     churn(keys);
     network.set_conditions("ship", kSlowLink);
     Host& ship = add("ship");
+    ship.options.store.cache_bytes = cache_bytes;
     start(ship);
     EXPECT_FALSE(in_step(ship, 6s));
     EXPECT_TRUE(in_step(ship, 60s));
@@ -120,6 +121,11 @@ TEST_F(AfterALongBody, ButOnlyAsFarAsMemoryAllows) {
 TEST_F(AfterALongBody, ADeltaFollowsIfTheStepsMakeFarMorePages) {
   first.options.fleet.step_pages_per_delta_page = 2;
   EXPECT_EQ(bodies_with_churn(1), 2);
+}
+
+TEST_F(AfterALongBody, ASmallerGainWillDoIfTheFollowerReadsItsDisk) {
+  first.options.store.checkpoint_log_bytes = 64 << 10;
+  EXPECT_GT(bodies_with_churn(1, 128 << 10), 1);
 }
 
 class Resume : public Fleet {

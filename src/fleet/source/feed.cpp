@@ -11,6 +11,9 @@ namespace {
 constexpr std::chrono::seconds kLongestBurst(1);
 // Old steps go only over a link that carries them this many times as fast as they were made.
 constexpr int kLeastLinkLead = 4;
+// A follower with more data than this reads its disk at random for steps, and in key order for a delta.
+constexpr uint64_t kMostDataPerCache = 3;
+constexpr unsigned kGainFromDisk = 2;
 
 }  // namespace
 
@@ -22,6 +25,7 @@ Feed::Feed(const FleetContext& context, Link& link, Spools& spools, std::shared_
       chain_(std::move(chain)),
       spacing_(spacing),
       follower_(hello.member.row.id),
+      cache_bytes_(hello.cache_bytes),
       name_(printable(hello.member.row.name)),
       wake_(std::move(wake)),
       flow_(context.tuning, hello.max_bytes_per_second, from_millis(hello.member.round_trip_ms)),
@@ -160,7 +164,10 @@ bool Feed::prefers_steps_from(const LiveStep& step) {
   if (!flow_.waits_to_be_applied() && backlog->bytes > flow_.bytes_in(allowed)) return false;
   if (backlog->pages > 0) {
     const auto pages = estimate_delta_pages(*chain_->head()->snapshot, step.base.version);
-    if (pages && *pages * tuning.step_pages_per_delta_page < backlog->pages) return false;
+    const bool reads_its_disk =
+        cache_bytes_ != 0 && context_.replica.status().store.used_bytes / kMostDataPerCache > cache_bytes_;
+    const unsigned gain = reads_its_disk ? kGainFromDisk : tuning.step_pages_per_delta_page;
+    if (pages && *pages * gain < backlog->pages) return false;
   }
   steps_preferred_until_ = context_.now() + tuning.report_interval;
   return true;

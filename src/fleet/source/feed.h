@@ -71,6 +71,7 @@ class Feed {
   const std::shared_ptr<StepChain> chain_;
   const Duration spacing_;
   const uint64_t follower_;
+  const uint64_t cache_bytes_;
   const std::string name_;
   const std::function<void(Instant)> wake_;
   Flow flow_;

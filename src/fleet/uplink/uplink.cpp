@@ -73,7 +73,8 @@ void Uplink::prepare_hello(std::move_only_function<void(Hello)> done) {
           .max_bytes_per_second = options_.max_bytes_per_second,
           .ask = std::move(ask),
           .question = own_question(),
-          .members_held = source_.membership().known().list.mark});
+          .members_held = source_.membership().known().list.mark,
+          .cache_bytes = context_.replica.options().store.cache_bytes});
   });
 }
 
