@@ -84,20 +84,33 @@ TEST_F(Shape, RelaysThatAreFullLateOrMayBeDeadComeLast) {
   EXPECT_THAT(sent_to({.id = 9, .resumes_at = 0}), ElementsAre(0));
 }
 
-TEST_F(Shape, ARelayThatLoadsThreeFollowersSendsEmptyOnesToThem) {
+TEST_F(Shape, ARelayThatLoadsTwoFollowersSendsEmptyOnesToThem) {
+  const Applicant empty{.id = 9, .empty = true, .needs_a_body = true};
   source.capacity = 8;
   depth = 1;
   add(1, 0).follow_state = FollowState::kCatchingUp;
+  EXPECT_THAT(sent_to(empty), ElementsAre(0));
   add(2, 0).follow_state = FollowState::kCatchingUp;
-  EXPECT_THAT(sent_to({.id = 9, .empty = true}), ElementsAre(0));
-  add(3, 0, 0).follow_state = FollowState::kCatchingUp;
-  EXPECT_THAT(sent_to({.id = 9, .empty = true}), ElementsAre(1, 2));
+  EXPECT_THAT(sent_to(empty), ElementsAre(1, 2));
   EXPECT_THAT(sent_to({.id = 9}), ElementsAre(0));
-  EXPECT_THAT(sent_to({.id = 9, .empty = true, .resumes_at = 0}), ElementsAre(0));
+  EXPECT_THAT(sent_to({.id = 9, .needs_a_body = true}), ElementsAre(0));
+  EXPECT_THAT(sent_to({.id = 9, .empty = true, .needs_a_body = true, .resumes_at = 0}), ElementsAre(0));
 
   node(1).round_trip_ms = 600;
   node(2).lossy = true;
-  EXPECT_THAT(sent_to({.id = 9, .empty = true}), ElementsAre(0));
+  EXPECT_THAT(sent_to(empty), ElementsAre(0));
+}
+
+TEST_F(Shape, AReturningCrowdIsSpreadSoThatNoRelaySendsManyCopies) {
+  source.capacity = 8;
+  for (uint64_t id = 1; id <= 8; ++id) add(id, 0, 8);
+  // Two relays have all the free places of the first level.
+  for (uint64_t id = 9; id <= 60; ++id) add(id, id <= 56 ? 1 + (id - 9) / 8 : 7 + id % 2, 8);
+  for (uint64_t id = 100; id < 130; ++id)
+    add(id, sent_to({.id = id, .needs_a_body = true}).at(0), 0).follow_state = FollowState::kCatchingUp;
+  const FleetTree after = tree();
+  for (const PlacedNode& relay : after.places().subspan(1)) EXPECT_LE(relay.late_branches, 3) << relay.id;
+  EXPECT_EQ(deepest(), 3);
 }
 
 TEST_F(Shape, NobodyIsSentBelowItselfOrBelowARelayThatFailedIt) {

@@ -57,6 +57,7 @@ std::optional<Redirect> Source::turn_away(const Hello& hello) {
       .patient = hello.patient,
       .relays = hello.member.capacity > 0,
       .empty = row.version == 0,
+      .needs_a_body = row.version == 0 || from_millis(row.lag_ms) > context_.tuning.ring_keep,
       .round_trip_ms = to_millis(from_millis(hello.member.round_trip_ms)) + pulse_.round_trip_ms,
       .avoid = hello.avoid,
       .feeds_the_source = std::ranges::find(pulse_.path, row.id) != pulse_.path.end(),

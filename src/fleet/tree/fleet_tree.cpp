@@ -1,6 +1,7 @@
 #include "fleet/tree/fleet_tree.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace tidemark {
 
@@ -20,6 +21,10 @@ FleetTree::FleetTree(const TreeNode& source, unsigned depth, std::vector<TreeNod
       place.path_lossy = node.lossy || places_[i].path_lossy;
       places_.push_back(place);
     }
+  }
+  for (PlacedNode& place : places_ | std::views::reverse) {
+    const size_t unseen = place.load - std::min<size_t>(place.load, place.children);
+    place.late_branches = unseen + std::ranges::count_if(children(place), &PlacedNode::late);
   }
 }
 

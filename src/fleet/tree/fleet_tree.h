@@ -41,6 +41,10 @@ struct PlacedNode : TreeNode {
   size_t children = 0;
   bool path_unsure = false;  // both count the node itself
   bool path_lossy = false;
+  // Its followers that are not in step, have one below that is not, or have yet to come.
+  uint32_t late_branches = 0;
+
+  [[nodiscard]] bool late() const { return follow_state != FollowState::kInStep || late_branches > 0; }
 };
 
 class FleetTree {

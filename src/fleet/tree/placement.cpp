@@ -6,9 +6,9 @@ namespace tidemark {
 namespace {
 
 constexpr size_t kSourcesOffered = 3;
-// Snapshots flow through all levels at once, so a level costs little, while each copy that a relay sends
-// slows its whole branch. See journal/the-convoy.md.
-constexpr ptrdiff_t kMostLoading = 3;
+// Bodies flow through all levels at once, so a level costs little, while each copy that a relay sends slows
+// its whole branch. See journal/the-convoy.md.
+constexpr uint32_t kEasyCopies = 2;
 
 bool can_feed(const PlacedNode& relay, const Applicant& applicant) {
   if (applicant.patient && (relay.follow_state != FollowState::kInStep || !relay.has_room())) return false;
@@ -16,11 +16,23 @@ bool can_feed(const PlacedNode& relay, const Applicant& applicant) {
          !much_slower(relay.round_trip_ms, applicant.round_trip_ms);
 }
 
-auto rank(const PlacedNode& relay, const Applicant& applicant) {
+// With the applicant there, the most copies of a body that any relay would send which has to send one more.
+uint32_t copies(const FleetTree& tree, const PlacedNode& relay, const Applicant& applicant) {
+  uint32_t most = kEasyCopies;
+  for (const PlacedNode* on = &relay; applicant.needs_a_body && on->depth > 0; on = &tree.above(*on)) {
+    most = std::max(most, on->late_branches + 1);
+    if (on->late() || on == &tree.source()) break;
+  }
+  return most;
+}
+
+auto rank(const FleetTree& tree, const PlacedNode& relay, const Applicant& applicant) {
   const uint32_t overload = relay.has_room() ? 0 : 1 + relay.load - relay.capacity;
-  return std::tuple(relay.id != applicant.resumes_at, overload, relay.path_unsure,
-                    relay.follow_state != FollowState::kInStep, relay.round_trip_ms / 50, relay.depth,
-                    relay.load, relay.id);
+  // A relay that is loading has the very snapshot that an empty follower needs.
+  const bool behind = relay.follow_state != FollowState::kInStep && !applicant.empty;
+  return std::tuple(relay.id != applicant.resumes_at, overload, relay.path_unsure, behind,
+                    relay.round_trip_ms / 50, copies(tree, relay, applicant), relay.depth, relay.load,
+                    relay.id);
 }
 
 // Whether a source in that state is worth moving to.
@@ -31,15 +43,15 @@ bool is_of_use(FollowState follow_state, const Applicant& applicant) {
          (applicant.approach != Approach::kRedirected && !applicant.gains_nothing_now);
 }
 
-// The relays below that an empty applicant should load from, if this one has enough to send already.
-std::vector<const PlacedNode*> share_the_loading(const FleetTree& tree, const Applicant& applicant) {
-  const PlacedNode& source = tree.source();
-  if (!applicant.empty || source.depth == 0) return {};
-  if (std::ranges::count(tree.children(source), FollowState::kCatchingUp, &PlacedNode::follow_state) <
-      kMostLoading)
-    return {};
+// The relays below from which the applicant's body would cost fewer copies than from this source.
+std::vector<const PlacedNode*> spread_bodies(const FleetTree& tree, const Applicant& applicant) {
+  const uint32_t here = copies(tree, tree.source(), applicant);
+  if (here == kEasyCopies) return {};
   std::vector<const PlacedNode*> relays = choose_sources(tree, applicant, false);
-  std::erase_if(relays, [&](const PlacedNode* relay) { return relay == &source || !relay->has_room(); });
+  std::erase_if(relays, [&](const PlacedNode* relay) {
+    return !relay->has_room() || copies(tree, *relay, applicant) >= here ||
+           (relay->follow_state != FollowState::kInStep && !applicant.empty);
+  });
   return relays;
 }
 
@@ -74,7 +86,7 @@ std::vector<const PlacedNode*> choose_sources(const FleetTree& tree, const Appli
 
   const size_t count = std::min(chosen.size(), kSourcesOffered);
   std::ranges::partial_sort(chosen, chosen.begin() + static_cast<ptrdiff_t>(count), {},
-                            [&](const PlacedNode* relay) { return rank(*relay, applicant); });
+                            [&](const PlacedNode* relay) { return rank(tree, *relay, applicant); });
   chosen.resize(count);
   return chosen;
 }
@@ -85,7 +97,7 @@ Placement place(const FleetTree& tree, const Applicant& applicant) {
   if (applicant.feeds_the_source) return {};
   if (applicant.approach >= Approach::kInsisting || applicant.resumes_at == source.id) return {.taken = true};
   if (!is_of_use(source.follow_state, applicant)) return {};
-  if (auto relays = share_the_loading(tree, applicant); !relays.empty()) return {.relays = std::move(relays)};
+  if (auto relays = spread_bodies(tree, applicant); !relays.empty()) return {.relays = std::move(relays)};
 
   const TreeNode as_child{.capacity = applicant.relays ? 1U : 0U, .round_trip_ms = applicant.round_trip_ms};
   if (source.has_room() || (extends(source, as_child) && owes_a_place(tree, source))) return {.taken = true};

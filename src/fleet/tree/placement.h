@@ -11,6 +11,7 @@ struct Applicant {
   bool patient = false;  // it has a source, and moves only to one that is in step and has room
   bool relays = false;
   bool empty = false;
+  bool needs_a_body = false;   // it is empty, or far behind
   uint64_t round_trip_ms = 0;  // from the primary, by way of this source
   std::span<const std::string> avoid;
   std::optional<uint64_t> resumes_at;  // the node that has the rest of a body of which it holds a part
