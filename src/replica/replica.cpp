@@ -8,6 +8,8 @@
 namespace tidemark {
 namespace {
 
+constexpr std::chrono::seconds kLongestScrubDelay(10);
+
 // Behind a staged tree: one writes, and one syncs.
 constexpr unsigned kWritingThreads = 2;
 
@@ -278,6 +280,7 @@ void Replica::measure_free_disk() {
 
 void Replica::scrub(Instant now) {
   if (tuning().scrub_bytes_per_second == 0 || now <= scrubbed_until_) return;
+  if (store_->behind() && now < scrubbed_until_ + kLongestScrubDelay) return;
   const std::chrono::duration<double> owed =
       std::min(now - scrubbed_until_, 2 * tuning().idle_upkeep_interval);
   const double bytes = owed.count() * static_cast<double>(tuning().scrub_bytes_per_second);

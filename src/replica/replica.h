@@ -109,6 +109,7 @@ class Replica {
   Error refusal();
   // After each change of the store's current version.
   void note_publish();
+  void hasten_upkeep() { upkeep_alarm_.ring_within(Duration::zero()); }
   // One call at a time. The listener hears of it if the version is new.
   void set_newest(SealedPtr sealed);
 

@@ -15,6 +15,7 @@ constexpr size_t kPagesPerCleaning = 256;
 constexpr int kUrgentCleanings = 16;
 // A small tree is counted again before its header is written.
 constexpr size_t kPagesRecountedAtOnce = 1024;
+constexpr std::chrono::seconds kBehindFor(1);
 
 }  // namespace
 
@@ -54,6 +55,8 @@ bool Checkpointer::overdue() const {
   return static_cast<double>(unsaved_bytes()) >= allowed_fill_ * static_cast<double>(unsaved_limit()) ||
          log_bytes() >= 4 * parts_.options.checkpoint_log_bytes;
 }
+
+void Checkpointer::note_behind() { behind_until_ = parts_.environment.clock.now() + kBehindFor; }
 
 bool Checkpointer::pressed() const {
   return unsaved_bytes() >= unsaved_limit() / 4 * 3 || log_bytes() >= 2 * parts_.options.checkpoint_log_bytes;

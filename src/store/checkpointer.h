@@ -56,6 +56,8 @@ class Checkpointer {
 
   // These may be called from any thread.
   void hurry() { hurried_ = true; }
+  void note_behind();
+  [[nodiscard]] bool behind() const { return parts_.environment.clock.now() < behind_until_.load(); }
   [[nodiscard]] bool overdue() const;
   [[nodiscard]] uint64_t unsaved_bytes() const;
   [[nodiscard]] uint64_t log_bytes() const;
@@ -104,6 +106,7 @@ class Checkpointer {
   Instant next_recount_;
   std::atomic<double> allowed_fill_ = 1;
   std::atomic<bool> hurried_ = false;
+  std::atomic<Instant> behind_until_{};
   std::atomic<LogOffset> log_start_;
   std::atomic<Version> saved_version_;
   std::atomic<uint64_t> completed_ = 0;

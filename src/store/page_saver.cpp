@@ -40,8 +40,10 @@ std::optional<Ref> PageSaver::predecessor(const Page& page) const {
 }
 
 // It never waits for the disk, since writing the page whole costs less than that.
-std::optional<std::string> PageSaver::make_patch(const Page& page, Bytes flat, ChainPlaces& earlier) try {
+std::optional<std::string> PageSaver::make_patch(const Page& page, Bytes flat, ChainPlaces& earlier,
+                                                 std::optional<Version>& age) try {
   const std::optional<Ref> old = predecessor(page);
+  if (old) age = file_.records().age_of(page, old->birth);
   Chain whole_chain;
   if (!old || old->bare() || !file_.records().read_chain(old->where, {Access::kKeepIfPrompt}, whole_chain))
     return std::nullopt;
@@ -60,7 +62,7 @@ std::optional<std::string> PageSaver::make_patch(const Page& page, Bytes flat, C
   file_.records().expand(chain, earlier_flat);
   auto patch = patch_record(chain.front().where, earlier_flat, flat, room);
   if (!patch) return std::nullopt;
-  file_.records().keep(chain);
+  file_.records().keep(chain, age);
   for (const StoredRecord& record : chain) earlier.push_back(record.where);
   const std::lock_guard lock(mutex_);
   built_on_.insert(earlier.begin(), earlier.end());
@@ -79,9 +81,11 @@ void PageSaver::save(const Ref& ref) {
   // Only the cleaner and repairs save an old leaf, and both want it to need none of its old records.
   const bool cold = page.ref_count() == 0 && ref.birth <= saved_root_.birth;
   ChainPlaces earlier;
-  std::optional<std::string> patch = cold ? std::nullopt : make_patch(page, flat, earlier);
+  std::optional<Version> age;
+  std::optional<std::string> patch = cold ? std::nullopt : make_patch(page, flat, earlier, age);
   std::string record = patch ? std::move(*patch) : whole_record(file_.records().codec(), page, flat);
-  page.saved_where = sink_.add({page, ref.birth, std::move(record), {earlier.data(), earlier.size()}, cold});
+  page.saved_where =
+      sink_.add({page, ref.birth, std::move(record), {earlier.data(), earlier.size()}, cold, age});
 }
 
 }  // namespace tidemark

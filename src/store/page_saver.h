@@ -21,7 +21,8 @@ class PageSaver {
 
  private:
   [[nodiscard]] std::optional<Ref> predecessor(const Page& page) const;
-  std::optional<std::string> make_patch(const Page& page, Bytes flat, ChainPlaces& earlier);
+  std::optional<std::string> make_patch(const Page& page, Bytes flat, ChainPlaces& earlier,
+                                        std::optional<Version>& age);
 
   PageFile& file_;
   PageSink& sink_;

@@ -110,7 +110,10 @@ void StagedTree::write_out(const Ref& ref) const {
 
 PageHandle StagedTree::load(const Ref& ref, Access access) const {
   write_out(ref);
-  return home_.file.load(ref, access);
+  PageHandle page = home_.file.load(ref, access);
+  // A body reads the leaves that it replaces.
+  if (ref.childless()) home_.file.records().expire(ref.where);
+  return page;
 }
 
 void StagedTree::prefetch(const Ref& ref) const { home_.file.prefetch(ref); }

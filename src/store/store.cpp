@@ -284,8 +284,8 @@ bool Store::maintain() {
   return false;
 }
 
-void Store::make_room() {
-  if (!needs_checkpoint_first()) return;
+bool Store::make_room() {
+  if (!needs_checkpoint_first()) return false;
   // The lock is not fair, and maintain() would keep it until the checkpoint's end.
   impl_->making_room = true;
   const std::lock_guard lock(impl_->checkpoint_mutex);
@@ -293,7 +293,11 @@ void Store::make_room() {
   while (needs_checkpoint_first()) {
     if (!impl_->take_step()) impl_->save_tip();
   }
+  return true;
 }
+
+void Store::note_behind() { impl_->checkpointer.note_behind(); }
+bool Store::behind() const { return has_staging() || impl_->checkpointer.behind(); }
 
 bool Store::needs_checkpoint_first() const { return impl_->checkpointer.overdue(); }
 

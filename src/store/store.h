@@ -192,8 +192,12 @@ class Store {
   bool maintain();
   // Whether changes should wait for maintain(), because unsaved pages fill the cache.
   [[nodiscard]] bool needs_checkpoint_first() const;
-  // Does checkpoint work itself until they need not.
-  void make_room();
+  // Does checkpoint work itself until they need not. Returns whether it did, and so turned maintain() away.
+  bool make_room();
+  // Says that changes are queueing up. For a moment, work that can wait leaves the disk to them.
+  void note_behind();
+  // Then, or while there is a staged tree.
+  [[nodiscard]] bool behind() const;
   // Saves the tip and empties the log before returning.
   void checkpoint();
 

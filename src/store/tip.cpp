@@ -54,6 +54,7 @@ void Tip::adopt(TreeChange& change) {
 
 void Tip::advance(TreeChange& change, const Ref& root, const Label& label) {
   adopt(change);
+  file_.records().cache().pass_time(label.version - snapshot_->version());
   ++changes_;
   move_to(root, label);
   collect();

@@ -1,8 +1,10 @@
 // Pages as the data file holds them: whole, as patches, and with dictionaries.
 #include "store/disk/record.h"
 
+#include <ranges>
 #include "store/churn.h"
 #include "store/disk/manifest.h"
+
 #include "store/disk/record_ring.h"
 
 namespace tidemark {
@@ -77,9 +79,53 @@ TEST(RecordRing, GivesOnlyWhatWasLastPutAtAPlace) {
     if (random.chance(0.5)) continue;
     ring.erase(place);
     model[place] = random.chance(0.2) ? "" : random.bytes(random.skewed(5, 600));
-    if (!model[place].empty()) ring.insert(place, model[place]);
+    if (!model[place].empty()) ring.offer(place, model[place], random.between(0, 1000));
   }
   EXPECT_GT(found, 10'000);
+}
+
+// Offers records of 500 bytes at these places, and counts those that are there.
+void offer_all(RecordRing& ring, Place first, Place end, RecordRing::Time age) {
+  for (Place place = first; place < end; ++place) ring.offer(place, std::string(500, 'r'), age);
+}
+
+int held(const RecordRing& ring, Place first, Place end) {
+  return static_cast<int>(
+      std::ranges::count_if(std::views::iota(first, end), [&](Place place) { return ring.contains(place); }));
+}
+
+TEST(RecordRing, KeepsTheYoungestWhateverTheirOrder) {
+  RecordRing ring;
+  ring.resize(1 << 20);
+  offer_all(ring, 10'000, 15'000, 9000);
+  offer_all(ring, 1000, 2000, 100);
+  offer_all(ring, 20'000, 30'000, 5000);
+  EXPECT_GT(held(ring, 1000, 2000), 950);
+  EXPECT_LT(held(ring, 10'000, 15'000), 50);
+}
+
+TEST(RecordRing, GivesUpExpiredRecordsFirst) {
+  RecordRing ring;
+  ring.resize(1 << 20);
+  offer_all(ring, 1000, 2900, 100);
+  for (Place place = 1000; place < 2000; ++place) ring.expire(place);
+  offer_all(ring, 5000, 5800, 9000);
+  EXPECT_GT(held(ring, 2000, 2900), 850);
+  EXPECT_GT(held(ring, 5000, 5800), 750);
+}
+
+TEST(RecordRing, TurnsToWhatIsReadAgainAndAgain) {
+  RecordRing ring;
+  ring.resize(1 << 20);
+  offer_all(ring, 1000, 4000, 100);
+  SeededRandom random(1);
+  for (RecordRing::Time time = 0, reads = 0; reads < 50'000; ++reads) {
+    const Place place = random.chance(0.8) ? random.between(5000, 5999) : random.between(10'000, 1'000'000);
+    if (!ring.find(place, true).empty()) continue;
+    ring.set_time(++time / 4);
+    offer_all(ring, place, place + 1, RecordRing::kUnknown);
+  }
+  EXPECT_GT(held(ring, 5000, 6000), 950);
 }
 
 TEST(Patch, StoresASmallChangeAndNeverMakesALongChain) {

@@ -14,6 +14,8 @@
 namespace tidemark {
 namespace {
 
+constexpr size_t kStepsWhenBehind = 8;
+
 class FollowerEngine final : public Follower, private Applier::Work {
  public:
   FollowerEngine(Environment environment, Scheduler& scheduler, ReplicaOptions options, const PublicKey& key,
@@ -169,10 +171,16 @@ class FollowerEngine final : public Follower, private Applier::Work {
     return !file_turn_.expired();
   }
 
+  // The rest of that checkpoint goes on beside the changes.
+  void make_room() {
+    if (store().make_room()) hasten_upkeep();
+  }
+
   size_t compose(std::span<const PackedStep> steps) override {
+    if (steps.size() >= kStepsWhenBehind) store().note_behind();
     if (file_has_the_turn() || stall_.outcome()) return 0;
     try {
-      store().make_room();
+      make_room();
     } catch (const Error& error) {
       stall(error);
       return 0;
@@ -187,7 +195,7 @@ class FollowerEngine final : public Follower, private Applier::Work {
       return {Verdict::kSkipped, "a delta file is being applied"};
     if (stall_.outcome()) return *stall_.outcome();
     try {
-      store().make_room();
+      make_room();
       if (index == 0 && !assembler_->tip()) adopt_page_size(*offer);
     } catch (const Error& error) {
       return stall(error);
@@ -252,7 +260,7 @@ class FollowerEngine final : public Follower, private Applier::Work {
     stall_.lift();
     try {
       if (!assembler_) recover_store();
-      store().make_room();
+      make_room();
       if (std::exchange(body_stalled_, false)) {
         stall_.set_full_at({});
         account(assembler_->retry());

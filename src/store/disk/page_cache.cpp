@@ -9,6 +9,8 @@ namespace {
 constexpr size_t kVisitPages = 256;
 // Or unless there are more offers than a leaf has keys.
 constexpr uint16_t kVisitOffers = 512;
+// An interior page is needed for many leaves, and is dearer to read, so the hand looks at it less often.
+constexpr size_t kLapsForInterior = 8;
 
 }  // namespace
 
@@ -58,7 +60,8 @@ void PageCache::add(Shard& shard, Place place, PageHandle page) {
   if (shard.index.contains(place)) return;
   shrink(shard, shard_limit_ - 1);
   shard.index.emplace(place, static_cast<uint32_t>(shard.slots.size()));
-  shard.slots.push_back({place, std::move(page)});
+  const bool interior = !page->is_leaf() && page->level() != Page::kValueLevel;
+  shard.slots.push_back({place, std::move(page), interior});
   ++size_;
 }
 
@@ -100,7 +103,11 @@ void PageCache::remove(Shard& shard, size_t slot) {
 
 void PageCache::shrink(Shard& shard, size_t pages) {
   while (shard.slots.size() > pages) {
-    if (++shard.hand >= shard.slots.size()) shard.hand = 0;
+    if (++shard.hand >= shard.slots.size()) {
+      shard.hand = 0;
+      ++shard.laps;
+    }
+    if (shard.slots[shard.hand].interior && (shard.laps + shard.hand) % kLapsForInterior != 0) continue;
     if (!shard.slots[shard.hand].page->recently_used.exchange(false, std::memory_order_relaxed)) {
       remove(shard, shard.hand);
     }

@@ -29,6 +29,7 @@ class PageCache {
   struct Slot {
     Place place;
     PageHandle page;
+    bool interior;
   };
   // A page that was offered and not taken. Place 0 is no page.
   struct Refusal {
@@ -41,6 +42,7 @@ class PageCache {
     boost::unordered_flat_map<Place, uint32_t> index;
     std::vector<Slot> slots;
     size_t hand = 0;
+    size_t laps = 0;
     std::vector<Refusal> refusals;  // by a hash of the place
     uint16_t refused = 0;
   };

@@ -37,7 +37,6 @@ PageFile::PageFile(File& file, Health& health, Geometry geometry, size_t cache_b
 void PageFile::note_saved(const SegmentUse& used) {
   saved_pages_ = used.pages();
   saved_bytes_ = used.bytes();
-  records_.set_usual_bytes(used.bytes() / std::max<uint64_t>(used.pages(), 1));
   const double share = records_share(cache_bytes_, used.pages() * geometry_.page_size, used.bytes());
   const size_t before = records_.cache().capacity();
   records_.cache().set_capacity(static_cast<size_t>(share * static_cast<double>(cache_bytes_)));
@@ -120,7 +119,7 @@ PageHandle PageFile::load(const Ref& ref, Access access) const {
     cache_.offer(ref.place(), page);
   }
   // A walk keeps patches, which are small, since dropping their page needs them again.
-  records_.keep({chain.data(), access == Access::kOnce ? chain.size() - 1 : chain.size()});
+  records_.keep({chain.data(), access == Access::kOnce ? chain.size() - 1 : chain.size()}, std::nullopt);
   return page;
 }
 

@@ -38,7 +38,9 @@ uint64_t PageSink::add(Entry entry) {
   const uint64_t flags = (twin ? Ref::kTwin : 0) | (entry.page.ref_count() == 0 ? Ref::kChildless : 0) |
                          (entry.earlier.empty() ? 0 : Ref::kPatch);
   const Ref ref{.where = append(stream_for(entry, twin), entry.record, flags, entry.page.maker)};
-  if (!entry.cold) file_.records().keep(ref.where, entry.record);
+  if (!entry.cold)
+    file_.records().keep(ref.where, entry.record,
+                         entry.age ? entry.age : file_.records().age_of(entry.page, entry.birth));
   file_.count_written(ref);
   ChainPlaces chain{ref.where};
   chain.insert(chain.end(), entry.earlier.begin(), entry.earlier.end());
@@ -50,7 +52,9 @@ uint64_t PageSink::add(Entry entry) {
 uint64_t PageSink::add_copy(StoredRecord record, Generation made) {
   const Stream stream = Ref{.where = record.where}.patch() ? Stream::kBrief : Stream::kCold;
   const Ref ref{.where = append(stream, record.bytes, record.where & (Ref::kChildless | Ref::kPatch), made)};
-  if (record.cached || ref.patch()) file_.records().keep(ref.where, record.bytes);
+  if (record.cached || ref.patch())
+    file_.records().keep(ref.where, record.bytes,
+                         file_.records().cache().age(Ref{.where = record.where}.place()));
   return ref.where;
 }
 

@@ -17,7 +17,8 @@ class PageSink {
     Version birth;
     std::string record;
     std::span<const uint64_t> earlier;
-    bool cold = false;  // it has not changed for long, and is only being moved
+    bool cold = false;             // it has not changed for long, and is only being moved
+    std::optional<Version> age{};  // for the cache, if more is known than the page shows
   };
 
   explicit PageSink(PageFile& file, Executor* spare_threads = nullptr);

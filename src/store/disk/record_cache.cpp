@@ -5,16 +5,23 @@ namespace {
 
 // Large enough for huge pages.
 constexpr size_t kShardBytes = size_t{8} << 20;
+constexpr unsigned kVersionsPerTick = 4;
 
 }  // namespace
 
 RecordCache::RecordCache(size_t most_bytes)
     : most_bytes_(most_bytes), shards_(most_bytes / kShardBytes + 1) {}
 
+std::unique_lock<std::mutex> RecordCache::enter(Shard& shard) const {
+  std::unique_lock lock(shard.mutex);
+  shard.ring.set_time(static_cast<RecordRing::Time>(time_ / kVersionsPerTick));
+  return lock;
+}
+
 bool RecordCache::find(Place place, std::string& record, bool use) {
   if (capacity_ == 0) return false;
   Shard& shard = shard_of(place);
-  const std::lock_guard lock(shard.mutex);
+  const auto lock = enter(shard);
   const Bytes found = shard.ring.find(place, use);
   record.assign(found);
   return !found.empty();
@@ -27,11 +34,29 @@ bool RecordCache::contains(Place place) {
   return shard.ring.contains(place);
 }
 
-void RecordCache::offer(Place place, Bytes record, double chance) {
+void RecordCache::offer(Place place, Bytes record, std::optional<Version> age) {
+  if (capacity_ == 0) return;
+  if (!age) pass_time(1);
+  Shard& shard = shard_of(place);
+  const auto lock = enter(shard);
+  shard.ring.offer(
+      place, record,
+      age ? std::min<Version>(*age / kVersionsPerTick, RecordRing::kOldest / 2) : RecordRing::kUnknown);
+}
+
+std::optional<Version> RecordCache::age(Place place) {
+  if (capacity_ == 0) return std::nullopt;
+  Shard& shard = shard_of(place);
+  const auto lock = enter(shard);
+  const RecordRing::Time age = shard.ring.age(place);
+  return age == RecordRing::kUnknown ? std::nullopt : std::optional(Version{age} * kVersionsPerTick);
+}
+
+void RecordCache::expire(Place place) {
   if (capacity_ == 0) return;
   Shard& shard = shard_of(place);
-  const std::lock_guard lock(shard.mutex);
-  shard.ring.offer(place, record, chance);
+  const auto lock = enter(shard);
+  shard.ring.expire(place);
 }
 
 void RecordCache::erase(Place place) {

@@ -5,6 +5,7 @@
 #include <atomic>
 #include <functional>
 #include <mutex>
+#include <optional>
 #include <vector>
 
 #include "store/disk/record_ring.h"
@@ -18,8 +19,12 @@ class RecordCache {
   // With `use`, the record stays for longer.
   bool find(Place place, std::string& record, bool use = true);
   [[nodiscard]] bool contains(Place place);
-  // As RecordRing::offer.
-  void offer(Place place, Bytes record, double chance = 1);
+  // As in RecordRing, with an age in versions. Without one, the record is only being read.
+  void offer(Place place, Bytes record, std::optional<Version> age);
+  [[nodiscard]] std::optional<Version> age(Place place);
+  void expire(Place place);
+  // Its clock counts versions, and reads that miss, so that it goes on when nothing is written.
+  void pass_time(Version versions) { time_ += std::min(versions, kLongestPause); }
   void erase(Place place);
   void erase_if(const std::function<bool(Place)>& unwanted);
   // A small change is ignored, since any copies all records. One call at a time.
@@ -35,11 +40,16 @@ class RecordCache {
     RecordRing ring;
   };
 
+  // After a jump in versions, what was hot still is.
+  static constexpr Version kLongestPause = 1 << 20;
+
+  std::unique_lock<std::mutex> enter(Shard& shard) const;
   Shard& shard_of(Place place) { return shards_[(place * 0x9e3779b97f4a7c15 >> 32) * shards_.size() >> 32]; }
 
   size_t most_bytes_;
   std::vector<Shard> shards_;
   std::atomic<size_t> capacity_ = 0;
+  alignas(64) std::atomic<uint64_t> time_ = 0;
 };
 
 }  // namespace tidemark

@@ -1,11 +1,17 @@
 #include "store/disk/record_file.h"
 
-#include <cmath>
 #include <ranges>
 
 #include "store/disk/record.h"
 
 namespace tidemark {
+namespace {
+
+constexpr size_t kChangesInAge = 4;
+// Stamps miss the changes that overwrite one key. A single interval says less, so it counts only if short.
+constexpr Version kAgePerInterval = 12;
+
+}  // namespace
 
 bool RecordFile::fill(Extent extent, const Reading& reading, std::span<char> into) {
   const Access access = reading.access;
@@ -23,7 +29,7 @@ bool RecordFile::fill(Extent extent, const Reading& reading, std::span<char> int
 bool RecordFile::read(StoredRecord& record, const Reading& reading) {
   const Ref ref{.where = record.where};
   record.cached = !ref.bare() && uses_cache(reading.access) && reading.copy == 0 &&
-                  cache_.find(ref.place(), record.bytes);
+                  cache_.find(ref.place(), record.bytes, reading.access != Access::kOnce);
   if (record.cached) return true;
   if (reading.access == Access::kCachedOnly) return false;
   const Extent extent = layout_.extent(record.where, reading.copy);
@@ -73,21 +79,41 @@ void RecordFile::prefetch(uint64_t where) {
     file_.prefetch(extent.offset, extent.size);
 }
 
-void RecordFile::keep(std::span<const StoredRecord> records) {
+Version RecordFile::age_of(const Page& page, Version last) {
+  std::array<Version, kChangesInAge> latest{};  // newest first
+  for (size_t i = 0; i < (page.is_leaf() ? page.count() : page.ref_count()); ++i) {
+    Version version = page.is_leaf() ? page.stamp(i) : page.ref(i).birth;
+    for (size_t rank = 0; rank < latest.size() && version > latest.back() && version != latest.at(rank);
+         ++rank) {
+      if (version > latest.at(rank)) std::swap(version, latest.at(rank));
+    }
+  }
+  const Version now = std::max({newest_.load(std::memory_order_relaxed), latest.front(), last});
+  if (now > newest_.load(std::memory_order_relaxed)) newest_.store(now, std::memory_order_relaxed);
+  return std::min<Version>(now - latest.back(), kAgePerInterval * (now - last));
+}
+
+void RecordFile::keep(std::span<const StoredRecord> records, std::optional<Version> age) {
   for (const StoredRecord& record : records) {
-    if (!record.cached) keep(record.where, record.bytes);
+    if (age || !record.cached) keep(record.where, record.bytes, age);
   }
 }
 
-void RecordFile::keep(uint64_t where, Bytes record) {
+void RecordFile::keep(uint64_t where, Bytes record, std::optional<Version> age) {
   const Ref ref{.where = where};
-  if (ref.bare()) return;
-  if (!ref.childless() || ref.patch()) return cache_.offer(ref.place(), record);
   // A leaf that hardly compresses would be no cheaper here than as a page.
-  if (record.size() > page_size_ / 4 * 3) return;
-  // One that is larger than most pushes out several, so it has to be asked for often.
-  const double share = 1.125 * static_cast<double>(usual_bytes_) / static_cast<double>(record.size());
-  cache_.offer(ref.place(), record, std::min(1.0, std::pow(share, 4)));
+  if (ref.bare() || (ref.childless() && !ref.patch() && record.size() > page_size_ / 4 * 3)) return;
+  cache_.offer(ref.place(), record, age);
+}
+
+void RecordFile::expire(uint64_t where) {
+  std::string patch;
+  for (size_t length = 0; length < kLongestChain; ++length, where = earlier_record(patch)) {
+    const Ref ref{.where = where};
+    // Patches stay, since dropping the page needs them.
+    if (!ref.patch()) return cache_.expire(ref.place());
+    if (!cache_.find(ref.place(), patch, false)) return;
+  }
 }
 
 void RecordFile::seal(std::span<char> record, Place place) const {

@@ -52,9 +52,14 @@ class RecordFile {
   void expand(std::span<const StoredRecord> chain, std::string& flat) const;
   // Starts reading the first record of the chain that is not cached.
   void prefetch(uint64_t where);
-  void keep(std::span<const StoredRecord> records);
-  void keep(uint64_t where, Bytes record);
-  void set_usual_bytes(uint64_t bytes) { usual_bytes_ = bytes; }
+  // Offers them to the cache: see RecordCache::offer.
+  void keep(std::span<const StoredRecord> records, std::optional<Version> age);
+  void keep(uint64_t where, Bytes record, std::optional<Version> age);
+  // Makes the cached records of a page that is being replaced the first to go.
+  void expire(uint64_t where);
+  // The span of versions that holds the page's last few changes. `last` is a version at which it changed,
+  // before any change that is being saved now.
+  [[nodiscard]] Version age_of(const Page& page, Version last);
 
   void seal(std::span<char> record, Place place) const;
   void write(uint64_t offset, Bytes bytes);
@@ -79,8 +84,8 @@ class RecordFile {
   SegmentSalts salts_;
   RecordCache cache_;
   ReadAhead read_ahead_;
-  std::mutex sync_mutex_;                  // an error is reported to only one of two syncs that overlap
-  std::atomic<uint64_t> usual_bytes_ = 0;  // of a page
+  std::mutex sync_mutex_;            // an error is reported to only one of two syncs that overlap
+  std::atomic<Version> newest_ = 0;  // birth
   std::atomic<uint64_t> unsynced_bytes_ = 0;
   std::atomic<uint64_t> bytes_written_ = 0;
 };

@@ -8,8 +8,14 @@ constexpr size_t kWorthMapping = 64 << 10;
 // Bounds the wait of one insertion.
 constexpr size_t kMostBytesRenewed = 128 << 10;
 
-// A miss costs one read whatever the size, so a small record is worth keeping for longer.
-uint8_t turns_for(size_t size) { return static_cast<uint8_t>(std::clamp<size_t>(4000 / (size + 32), 1, 15)); }
+// The cutoff is the cost above which this share of a sample's bytes lie. A smaller share chooses better, and
+// copies more records for each that goes.
+constexpr size_t kSampled = 256;
+constexpr size_t kEvictableShare = 8;
+constexpr unsigned kOffersPerReview = 256;
+constexpr size_t kIndexBytes = 24;
+// A patch is used as often as the whole record below it, so it gets the age of one.
+constexpr size_t kUsualBytes = 1024;
 
 // A smaller buffer would come from the heap, and stay there when the ring outgrows it. The part that is never
 // touched costs nothing.
@@ -19,34 +25,67 @@ size_t buffer_bytes(size_t capacity) {
 
 }  // namespace
 
+uint64_t RecordRing::cost(Time age, size_t bytes) {
+  return age >= kOldest ? UINT64_MAX : (uint64_t{age} + 1) * (bytes + kIndexBytes);
+}
+
 Bytes RecordRing::find(Place place, bool use) {
   const auto found = slots_.find(place);
   if (found == slots_.end()) return {};
-  char* const entry = &buffer_[found->second.offset];
-  const size_t size = found->second.bytes - sizeof(Header);
-  if (use) store_fixed(entry + offsetof(Header, turns), turns_for(size));
-  return {entry + sizeof(Header), size};
+  Slot& slot = found->second;
+  if (use) slot.since = now_ - age_of(slot) / 2;
+  return {&buffer_[slot.offset + sizeof(Header)], slot.bytes - sizeof(Header)};
 }
 
-void RecordRing::offer(Place place, Bytes record, double chance) {
-  if (contains(place)) return;
-  if (bytes_ > capacity_ / 8 * 7) {
-    credit_ += chance;
-    if (credit_ < 1) return;
-    credit_ -= 1;
+// The index is in the order of a hash, so its first entries are a fair sample.
+void RecordRing::review_cutoff() {
+  std::vector<std::pair<uint64_t, size_t>> sample;
+  size_t bytes = 0;
+  for (const auto& [place, slot] : slots_) {
+    sample.emplace_back(cost(age_of(slot), slot.bytes), slot.bytes);
+    bytes += slot.bytes;
+    if (sample.size() == kSampled) break;
   }
-  insert(place, record);
+  std::ranges::sort(sample, std::greater());
+  for (size_t above = 0; const auto& [its_cost, its_bytes] : sample) {
+    cutoff_ = its_cost;
+    above += its_bytes;
+    if (above >= bytes / kEvictableShare) break;
+  }
+  offers_until_review_ = std::min<size_t>(kOffersPerReview, slots_.size() / kEvictableShare);
 }
 
-void RecordRing::insert(Place place, Bytes record) {
-  if (2 * (sizeof(Header) + record.size()) > capacity_ || contains(place)) return;
+void RecordRing::offer(Place place, Bytes record, Time age) {
+  if (const auto found = slots_.find(place); found != slots_.end()) {
+    if (age != kUnknown) found->second.since = now_ - age;
+    return;
+  }
+  if (offers_until_review_-- == 0) review_cutoff();
+  const size_t bytes = sizeof(Header) + record.size();
+  if (age == kUnknown)
+    age = std::min<uint64_t>(cutoff_ / (std::max<size_t>(bytes, kUsualBytes) + kIndexBytes), kOldest / 2);
+  else if (bytes_ > capacity_ / 8 * 7 && cost(age, bytes) > cutoff_)
+    return;
+  insert(place, record, age);
+}
+
+void RecordRing::insert(Place place, Bytes record, Time age) {
+  if (2 * (sizeof(Header) + record.size()) > capacity_) return;
   for (size_t renewed = 0; !has_room(record.size());) renewed += pop(renewed < kMostBytesRenewed);
-  const Header header{place, static_cast<uint16_t>(record.size()),
-                      static_cast<uint8_t>(turns_for(record.size()) - 1)};
-  const Slot slot{static_cast<uint32_t>(append(header, record.data())),
-                  static_cast<uint32_t>(sizeof(Header) + record.size())};
+  const Slot slot{static_cast<uint32_t>(append({place, static_cast<uint16_t>(record.size())}, record.data())),
+                  static_cast<uint16_t>(sizeof(Header) + record.size()), now_ - age};
   slots_.emplace(place, slot);
   bytes_ += slot.bytes;
+}
+
+RecordRing::Time RecordRing::age(Place place) const {
+  const auto found = slots_.find(place);
+  return found == slots_.end() ? kUnknown : age_of(found->second);
+}
+
+void RecordRing::expire(Place place) {
+  if (const auto found = slots_.find(place); found != slots_.end()) found->second.since = now_ - kOldest;
+  if (offers_until_review_ > 0) --offers_until_review_;
 }
 
 void RecordRing::erase(Place place) {
@@ -71,8 +110,10 @@ void RecordRing::resize(size_t bytes) {
   buffer_ =
       std::make_unique_for_overwrite<char[]>(buffer_bytes(bytes));  // NOLINT(*-avoid-c-arrays): see buffer_
   capacity_ = bytes;
+  now_ = old.now_;
+  cutoff_ = old.cutoff_;
   slots_.reserve(old.slots_.size());
-  for (const auto& [place, slot] : old.slots_) insert(place, old.find(place, false));
+  for (const auto& [place, slot] : old.slots_) insert(place, old.find(place, false), age_of(slot));
 }
 
 // A record is never split at the buffer's end.
@@ -98,13 +139,13 @@ size_t RecordRing::append(const Header& header, const char* record) {
 // Returns the bytes that go round again.
 size_t RecordRing::pop(bool second_chance) {
   const size_t offset = tail_ % capacity_;
-  Header header = capacity_ - offset < sizeof(Header) ? Header{} : load_fixed<Header>(&buffer_[offset]);
+  const Header header = capacity_ - offset < sizeof(Header) ? Header{} : load_fixed<Header>(&buffer_[offset]);
   tail_ += header.size == 0 ? capacity_ - offset : sizeof(Header) + header.size;
   const auto found = header.size == 0 ? slots_.end() : slots_.find(Place{header.place});
   if (found == slots_.end() || found->second.offset != offset) return 0;
   // Most records are soon erased. Closing their gaps costs a copy, and evicting others costs a read.
-  const bool full = bytes_ > capacity_ / 16 * 15;
-  if (!second_chance || (full && header.turns-- == 0) || !has_room(header.size)) {
+  const uint64_t its_cost = cost(age_of(found->second), found->second.bytes);
+  if (!second_chance || (full() && its_cost >= cutoff_) || !has_room(header.size)) {
     erase(header.place);
     return 0;
   }

@@ -1,5 +1,8 @@
 // Records in one circular buffer, which cannot fragment as a heap would. New ones go in at the head. One that
-// reaches the tail goes round again if it has been used or there is room, and is otherwise evicted.
+// reaches the tail goes round again, unless the ring is full and it is among the least worth keeping.
+//
+// A miss costs one read whatever the size, so what counts is a record's size times its age: how far back
+// one must look to find its last few uses.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -12,12 +15,22 @@ namespace tidemark {
 
 class RecordRing {
  public:
-  // Empty if it is not there. Valid until the next change.
+  // Of the caller's clock. It may wrap.
+  using Time = uint32_t;
+  static constexpr Time kOldest = Time{1} << 30;
+  // For a record that is being read. It is taken, and is the first to go unless it is used again.
+  static constexpr Time kUnknown = kOldest + 1;
+
+  void set_time(Time now) { now_ = now; }
+  // Empty if it is not there. Valid until the next change. A use halves the age.
   Bytes find(Place place, bool use);
   [[nodiscard]] bool contains(Place place) const { return slots_.contains(place); }
-  void insert(Place place, Bytes record);
-  // Once it is nearly full, it takes only that share of such records.
-  void offer(Place place, Bytes record, double chance);
+  // Sets the age of a record that is there. A full ring refuses one that it would only evict.
+  void offer(Place place, Bytes record, Time age);
+  // kUnknown if it is not there.
+  [[nodiscard]] Time age(Place place) const;
+  // Makes it the first to go.
+  void expire(Place place);
   void erase(Place place);
   void erase_if(const std::function<bool(Place)>& unwanted);
   void resize(size_t bytes);
@@ -28,14 +41,19 @@ class RecordRing {
   struct [[gnu::packed]] Header {
     Place place;
     uint16_t size;  // 0 where the rest of the buffer is unused
-    uint8_t turns;  // that it may still go round
   };
 
   struct Slot {
     uint32_t offset;
-    uint32_t bytes;  // with the header
+    uint16_t bytes;  // with the header
+    Time since;
   };
 
+  [[nodiscard]] bool full() const { return bytes_ > capacity_ / 16 * 15; }
+  [[nodiscard]] Time age_of(const Slot& slot) const { return std::min<Time>(now_ - slot.since, kOldest); }
+  static uint64_t cost(Time age, size_t bytes);
+  void review_cutoff();
+  void insert(Place place, Bytes record, Time age);
   [[nodiscard]] size_t skip_for(size_t record_bytes) const;
   [[nodiscard]] bool has_room(size_t record_bytes) const;
   size_t append(const Header& header, const char* record);
@@ -43,10 +61,12 @@ class RecordRing {
 
   std::unique_ptr<char[]> buffer_;  // NOLINT(*-avoid-c-arrays): a vector would touch all of it at once
   size_t capacity_ = 0;
-  double credit_ = 0;
   size_t bytes_ = 0;   // without erased records that the tail has not reached
   uint64_t head_ = 0;  // both count the bytes that have ever gone by
   uint64_t tail_ = 0;
+  Time now_ = 0;
+  uint64_t cutoff_ = 0;  // a record that costs this much is not worth keeping
+  unsigned offers_until_review_ = 0;
   boost::unordered_flat_map<Place, Slot> slots_;
 };
 
