@@ -30,6 +30,8 @@ std::string encode_slot(uint64_t sequence, const WitnessRecord& witnessed) {
   put_fixed(out, witnessed.header.has_value());
   if (witnessed.header) witnessed.header->encode(out);
   put_fixed(out, witnessed.spent);
+  put_fixed(out, witnessed.unvouched_start);
+  put_fixed(out, witnessed.unvouched_served);
   TIDEMARK_CHECK(out.size() <= kRecordBytes - kEnvelope.overhead());
   out.resize(kRecordBytes - kEnvelope.overhead());
   return kEnvelope.wrap(out);
@@ -51,7 +53,9 @@ std::optional<std::pair<uint64_t, WitnessRecord>> decode_slot(Bytes slot, const 
   witnessed.doubt = reader.fixed<Doubt>();
   witnessed.just_restored = reader.fixed<uint8_t>() != 0;
   if (reader.fixed<uint8_t>() != 0) witnessed.header = SignedHeader::decode(reader);
-  witnessed.spent = reader.fixed<Version>();  // format 1 has zeros here
+  witnessed.spent = reader.fixed<Version>();  // format 1 has zeros from here on
+  witnessed.unvouched_start = reader.fixed<Version>();
+  witnessed.unvouched_served = reader.fixed<Version>();
   return {{sequence, witnessed}};
 }
 

@@ -32,6 +32,10 @@ struct WitnessRecord {
   bool just_restored = false;  // until a follower next starts, or a primary commits
   Version fenced_by = 0;       // a version that a follower proved and this primary lacks
   Version spent = 0;  // up to here, versions may have gone to commits that were lost with the end of the log
+  // Since a follower's last voucher, over any number of runs: the version at which it began, and the first
+  // that it served. The next voucher may show that its machine had been rolled back then.
+  Version unvouched_start = 0;
+  Version unvouched_served = 0;
 };
 
 // A restore id that the node never had, and above the one given, so that the later of two can be told.

@@ -115,6 +115,49 @@ TEST_F(StartUp, AWholeMachineRolledBackIsCaughtWhenStepsOvertakeItsVoucher) {
   EXPECT_EQ(ship_a.shown().restore_id, 0);
 }
 
+TEST_F(StartUp, AWholeMachineRolledBackReportsARestoreIfItServedPastTheNoteBeforeItsVoucher) {
+  ship_a.copy("/old", "/m");
+  start_follower(ship_a);
+  ship(head, ship_a);
+  write();
+  world.scheduler.run_for(10s);
+  ASSERT_EQ(ship_a.shown().restore_id, 0);
+  vouch(head, ship_a);
+  EXPECT_NE(ship_a.shown().restore_id, 0);
+}
+
+TEST_F(StartUp, AWholeMachineRolledBackReportsOneRestoreThoughItCaughtUpAndRestartedBeforeItsVoucher) {
+  ship_a.copy("/old", "/m");
+  start_offline();
+  ASSERT_EQ(ship_a.shown().version, old_version);
+  ship(head, ship_a);
+  world.scheduler.run_for(1s);
+  ship_a.lose_power();
+  start_follower(ship_a);
+  vouch(head, ship_a);
+  const uint64_t restore_id = ship_a.shown().restore_id;
+  EXPECT_NE(restore_id, 0);
+  write();
+  ship(head, ship_a);
+  vouch(head, ship_a);
+  ship_a.lose_power();
+  start_offline();
+  vouch(head, ship_a);
+  EXPECT_EQ(ship_a.shown().restore_id, restore_id);
+}
+
+TEST_F(StartUp, AFollowerThatWasNotRolledBackReportsNothingHoweverLateItsVouchersCome) {
+  for (const bool vouched : {false, true, true, false, true}) {
+    start_offline();
+    if (vouched) vouch(head, ship_a);
+    write();
+    ship(head, ship_a);
+    head.primary->hear("a", ship_a.follower->progress());
+    EXPECT_EQ(ship_a.shown().restore_id, 0);
+    ship_a.lose_power();
+  }
+}
+
 TEST_F(StartUp, AWholeMachineRolledBackWhileCutOffReportsARestoreOnReconnection) {
   ship_a.copy("/old", "/m");
   start_offline();

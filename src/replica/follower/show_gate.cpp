@@ -24,6 +24,8 @@ ShowGate::ShowGate(Environment environment, Witness& witness, const DatabaseId& 
   node_id_ = witnessed->node_id;
   promised_ = {witnessed->shown, witnessed->restore_id};
   started_at_ = std::max(witnessed->shown.version, data ? data->version() : 0);
+  if (witnessed->unvouched_start != 0) started_at_ = std::min(started_at_, witnessed->unvouched_start);
+  first_served_ = witnessed->unvouched_served;
   asking_ = !witnessed->just_restored;
   doubt_ = doubt_of(witnessed, data);
   // Once it has caught up with the witness, a later start could not tell.
@@ -83,14 +85,36 @@ std::optional<std::string> ShowGate::try_open(const std::optional<Position>& cur
                                          .data = current,
                                          .asking = asking_,
                                          .vouched = vouched_current_});
-  if (!current || decision.action != Start::kServe) return std::move(decision.reason);
+  const bool opens = current && decision.action == Start::kServe;
+  if (!vouched_current_) {
+    const Version served = first_served_ == 0 && opens ? current->version() : first_served_;
+    note_unvouched(started_at_, served);
+    first_served_ = served;
+  }
+  if (!opens) return std::move(decision.reason);
   end_doubt(*current);
   opened_at_ = promised_;
   return std::nullopt;
 }
 
+void ShowGate::note_unvouched(Version start, Version served) {
+  witness_.update([&](WitnessRecord& witnessed) {
+    const bool changed = witnessed.unvouched_start != start || witnessed.unvouched_served != served;
+    witnessed.unvouched_start = start;
+    witnessed.unvouched_served = served;
+    return changed;
+  });
+}
+
 void ShowGate::end_doubt(const Position& current) {
-  if (doubt_ == Doubt::kNone || !vouched_current_) return;
+  if (!vouched_current_) return;
+  // The voucher's restore id is durable by now. This must be too, before the primary's note moves on.
+  if (!voucher_settled_) {
+    note_unvouched(0, 0);
+    witness_.sync();
+    voucher_settled_ = true;
+  }
+  if (doubt_ == Doubt::kNone) return;
   if (!current.includes(*vouched_current_) && !current.lineage->abandons(*vouched_current_)) return;
   witness_.update(
       [](WitnessRecord& witnessed) { return std::exchange(witnessed.doubt, Doubt::kNone) != Doubt::kNone; });
@@ -124,13 +148,14 @@ void ShowGate::heed_note(const Voucher& voucher, const std::optional<Position>& 
   const bool restored_since = noted.restore_id > promised_.restore_id;
   const bool abandoned = tip && tip->lineage->abandons(noted.point);
   // Steps can overtake the voucher and pass the note, which trails what was shown.
-  const bool was_behind = !opened_at_ && !abandoned && (further || noted.point.version > started_at_);
-  if (!further && !was_behind && !restored_since && !abandoned) return;
+  const bool rolled_back = !abandoned && (further || noted.point.version > started_at_);
+  const bool was_behind = rolled_back && !opened_at_;
+  const bool served_old = rolled_back && first_served_ != 0 && first_served_ < voucher.current.version;
+  if (!further && !was_behind && !served_old && !restored_since && !abandoned) return;
 
   Mark next{promised_.point, std::max(promised_.restore_id, noted.restore_id)};
-  if (opened_at_ || abandoned || (own && restored_since)) {
-    next.restore_id = next_restore_id(next.restore_id, environment_);
-  }
+  const bool reports = opened_at_ || served_old || abandoned || (own && restored_since);
+  if (reports) next.restore_id = next_restore_id(next.restore_id, environment_);
   if (was_behind) {
     knows_last_shown_ = false;
     if (doubt_ == Doubt::kNone) doubt_ = Doubt::kWasBehind;
@@ -148,8 +173,8 @@ void ShowGate::heed_note(const Voucher& voucher, const std::optional<Position>& 
   if (own) {
     spdlog::warn("this machine was rolled back: it had shown version {}, and started at {}; {}",
                  noted.point.version, started_at_,
-                 opened_at_ ? fmt::format("reporting that as restore {}", next.restore_id)
-                            : "catching up before answering");
+                 reports ? fmt::format("reporting that as restore {}", next.restore_id)
+                         : "catching up before answering");
   }
   promised_ = next;
 }

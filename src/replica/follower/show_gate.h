@@ -48,12 +48,15 @@ class ShowGate {
   };
 
   [[nodiscard]] bool may_leave_history(const Position& target) const;
+  void note_unvouched(Version start, Version served);
   void heed_note(const Voucher& voucher, const std::optional<Position>& tip);
 
   Environment environment_;
   Witness& witness_;
   uint64_t node_id_ = 0;
-  Version started_at_ = 0;
+  Version started_at_ = 0;  // these two as WitnessRecord's unvouched_start and unvouched_served
+  Version first_served_ = 0;
+  bool voucher_settled_ = false;
   Mark promised_;
   Doubt doubt_ = Doubt::kNone;     // as in the witness
   bool knows_last_shown_ = false;  // the data and the witness are both sure to reach it
