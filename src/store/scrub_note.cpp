@@ -7,21 +7,28 @@ constexpr Envelope kEnvelope{"TIDESCRB"};
 
 }  // namespace
 
-std::string read_scrub_note(Disk& disk, const Path& directory) {
+ScrubNote read_scrub_note(Disk& disk, const Path& directory) {
   try {
-    return read_wrapped(disk, directory / kScrubFile, kEnvelope).value_or("");
+    const std::string content = read_wrapped(disk, directory / kScrubFile, kEnvelope).value_or("");
+    ByteReader reader(content);
+    ScrubNote note{.resume_at = std::string(reader.sized())};
+    while (!reader.done()) note.damaged.emplace_back(reader.sized());
+    return note;
   } catch (const Error&) {
     return {};
   }
 }
 
-void write_scrub_note(Disk& disk, const Path& directory, Bytes key) {
+void write_scrub_note(Disk& disk, const Path& directory, const ScrubNote& note) {
   try {
-    if (key.empty()) return disk.remove(directory / kScrubFile);
-    const std::string note = kEnvelope.wrap(key);
+    if (note == ScrubNote()) return disk.remove(directory / kScrubFile);
+    std::string content;
+    put_sized(content, note.resume_at);
+    for (const std::string& key : note.damaged) put_sized(content, key);
+    content = kEnvelope.wrap(content);
     const auto file = disk.open(directory / kScrubFile, Open::kCreate);
-    file->write(0, note);
-    file->truncate(note.size());
+    file->write(0, content);
+    file->truncate(content.size());
   } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the next call tries again
   }
 }

@@ -1,6 +1,8 @@
-// How far the scrub has got, so that a node that often restarts still reaches its last keys. The note is
-// never synced, and losing it costs only time.
+// How far the scrub has got and what damage is known, so that a node that often restarts still reaches its
+// last keys, and still mends what it found. The note is never synced, and losing it costs only time.
 #pragma once
+
+#include <vector>
 
 #include "io/disk.h"
 
@@ -8,8 +10,14 @@ namespace tidemark {
 
 constexpr const char* kScrubFile = "scrub";
 
-// The key to go on from, or the empty key.
-std::string read_scrub_note(Disk& disk, const Path& directory);
-void write_scrub_note(Disk& disk, const Path& directory, Bytes key);
+struct ScrubNote {
+  std::string resume_at;
+  std::vector<std::string> damaged;  // a key in each range
+
+  bool operator==(const ScrubNote&) const = default;
+};
+
+ScrubNote read_scrub_note(Disk& disk, const Path& directory);
+void write_scrub_note(Disk& disk, const Path& directory, const ScrubNote& note);
 
 }  // namespace tidemark

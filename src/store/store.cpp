@@ -91,6 +91,13 @@ class Store::Impl {
     return tip.current();
   }
 
+  // With inspect_mutex.
+  void update_scrub_note(ScrubNote note) {
+    if (note == scrub_note) return;
+    write_scrub_note(environment.disk, directory, note);
+    scrub_note = std::move(note);
+  }
+
   Environment environment;
   Path directory;
   StoreOptions options;
@@ -115,13 +122,14 @@ class Store::Impl {
 
   std::mutex publish_mutex;
   std::mutex inspect_mutex;
-  std::string scrub_from = read_scrub_note(environment.disk, directory);
+  ScrubNote scrub_note = read_scrub_note(environment.disk, directory);
 };
 
 Store::Store(Environment environment, const Path& directory, StoreOptions options)
     : impl_(std::make_unique<Impl>(environment, directory, std::move(options),
                                    lock_store(environment.disk, directory))) {
   impl_->recover();
+  for (const std::string& key : impl_->scrub_note.damaged) suspect(key);
 }
 
 Store::~Store() = default;
@@ -308,12 +316,9 @@ void Store::checkpoint() {
 
 bool Store::scrub(size_t pages) {
   const std::lock_guard lock(impl_->inspect_mutex);
-  const Inspection found = inspect(impl_->file, *current(), impl_->scrub_from, pages);
+  const Inspection found = inspect(impl_->file, *current(), impl_->scrub_note.resume_at, pages);
   for (const Damage& damage : found.damage) suspect(damage.range.low);
-  if (std::string next = found.resume_at.value_or(""); next != impl_->scrub_from) {
-    write_scrub_note(impl_->environment.disk, impl_->directory, next);
-    impl_->scrub_from = std::move(next);
-  }
+  impl_->update_scrub_note({found.resume_at.value_or(""), impl_->scrub_note.damaged});
   return !found.resume_at;
 }
 
@@ -323,13 +328,16 @@ std::vector<Damage> Store::damage() {
   const std::lock_guard lock(impl_->inspect_mutex);
   const SnapshotPtr snapshot = current();
   std::vector<Damage> found;
+  ScrubNote note{impl_->scrub_note.resume_at};
   for (const std::string& key : impl_->file.take_suspects()) {
     if (!found.empty() && found.back().range.contains(key)) continue;
     for (Damage& damage : inspect(impl_->file, *snapshot, key, 0).damage) {
       suspect(key);
+      note.damaged.push_back(key);
       found.push_back(std::move(damage));
     }
   }
+  impl_->update_scrub_note(std::move(note));
   return found;
 }
 

@@ -212,10 +212,10 @@ TEST_F(Golden, RecordsPatchesAndDictionariesAreRead) {
 TEST_F(Golden, AScrubGoesOnFromItsNote) {
   for (const Path& sample : samples_of("packed")) {
     lay_out(head, sample);
-    const std::string noted = read_scrub_note(head.disk, head.options.directory);
+    const std::string noted = read_scrub_note(head.disk, head.options.directory).resume_at;
     ASSERT_FALSE(noted.empty());
     Store(head.environment, head.options.directory, {}).scrub(10);
-    EXPECT_GT(read_scrub_note(head.disk, head.options.directory), noted);
+    EXPECT_GT(read_scrub_note(head.disk, head.options.directory).resume_at, noted);
   }
 }
 

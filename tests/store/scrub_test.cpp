@@ -1,3 +1,4 @@
+#include "store/spoil.h"
 #include "store_fixture.h"
 
 namespace tidemark {
@@ -21,6 +22,18 @@ TEST(Scrub, FindsDamageThatTheSystemsCacheHides) {
   ASSERT_EQ(store->current()->get(TestStore::key(7)), "value");
   store->scrub(1000);
   EXPECT_THAT(store->damage(), testing::Not(testing::IsEmpty()));
+}
+
+TEST(Scrub, WhatItFoundIsKnownAtOnceAfterARestart) {
+  TestStore store;
+  store.fill(3000, "value");
+  store->checkpoint();
+  spoil_page(store.world.disk, "/db", *store->current(), TestStore::key(7), 0);
+  store.open();
+  while (!store->scrub(20)) continue;
+  ASSERT_EQ(store->damage().size(), 1);
+  store.open();
+  EXPECT_EQ(store->damage().size(), 1);
 }
 
 TEST(Scrub, SoDoesVerify) {
