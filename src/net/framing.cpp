@@ -34,6 +34,14 @@ size_t FrameWriter::fill(std::string& out, size_t limit) {
   return message_bytes;
 }
 
+std::deque<Message> FrameWriter::take_unbegun() {
+  std::deque<Message> unbegun = std::exchange(queue_, {});
+  if (offset_ == 0) return unbegun;
+  queue_.push_back(std::move(unbegun.front()));
+  unbegun.pop_front();
+  return unbegun;
+}
+
 Message FrameReader::take(Bytes& bytes) {
   if (!top_up(length_, sizeof(Length), bytes)) return nullptr;
   const auto length = load_fixed<Length>(length_.data());

@@ -14,6 +14,8 @@ class FrameWriter {
  public:
   [[nodiscard]] bool empty() const { return queue_.empty(); }
   void add(Message message) { queue_.push_back(std::move(message)); }
+  // Takes out the messages of which no byte has been written.
+  std::deque<Message> take_unbegun();
   // Appends the stream's next bytes to `out`, up to `limit` in all. Returns how many were of messages.
   size_t fill(std::string& out, size_t limit);
 

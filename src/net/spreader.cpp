@@ -47,20 +47,21 @@ class Spreader::Side final : public TlsConnection::Owner {
   bool refused_ = false;
 };
 
-bool Spreader::suits(TlsConnection& main) {
-  return main.protocol() > 1 &&
-         main.read_tcp().least_round_trip >= (uses_bbr(main) ? kLongRoundTrip : kLeastRoundTrip);
+bool Spreader::suits(TlsConnection& main, Duration least_round_trip) {
+  return least_round_trip >= (uses_bbr(main) ? kLongRoundTrip : kLeastRoundTrip) && main.protocol() > 1;
 }
 
 void Spreader::greet(TlsConnection& side) { side.set_owner(std::make_shared<Side>()); }
 
-Spreader::Spreader(TlsConnection& main, std::shared_ptr<Mailbox> mailbox, std::shared_ptr<LinkMeter> meter)
+Spreader::Spreader(TlsConnection& main, std::shared_ptr<Mailbox> mailbox, std::shared_ptr<LinkMeter> meter,
+                   const RouteMeter& route)
     : context_(main.context()),
       main_(&main),
       mailbox_(std::move(mailbox)),
       meter_(std::move(meter)),
       id_(system_environment().random.next()),
-      members_{{&main, {main.weak_from_this()}}} {
+      members_{{&main, {main.weak_from_this()}}},
+      route_(route) {
   main.keep_no_queue();
 }
 
@@ -136,7 +137,12 @@ void Spreader::fill(TlsConnection& connection, std::string& out) {
   Member& member = members_.at(&connection);
   if (closed_ || member.retired) return;
   lost_packets_ |= std::exchange(member.packets_resent, reading.packets_resent) != reading.packets_resent;
-  least_round_trip_ = std::min(least_round_trip_, reading.least_round_trip);
+  if (members_.size() == 1) {
+    route_.add(reading, std::chrono::steady_clock::now());
+    least_round_trip_ = route_.least_round_trip(reading);
+  } else if (&connection != main_) {
+    least_round_trip_ = std::min(least_round_trip_, reading.least_round_trip);
+  }
   judge_period();
   if (writer_.empty()) {
     if (std::exchange(end_is_due_, false)) return Note{Note::Kind::kSegment, next_segment_++}.append_to(out);

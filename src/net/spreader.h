@@ -6,18 +6,20 @@
 #include <map>
 
 #include "net/note.h"
+#include "net/route_meter.h"
 #include "net/tls_connection.h"
 
 namespace tidemark {
 
 class Spreader : public std::enable_shared_from_this<Spreader> {
  public:
-  // Whether a link that has just been accepted needs one.
-  static bool suits(TlsConnection& main);
+  // Whether an accepted link with that least round trip needs one.
+  static bool suits(TlsConnection& main, Duration least_round_trip);
   // For a side connection that has just been accepted.
   static void greet(TlsConnection& side);
 
-  Spreader(TlsConnection& main, std::shared_ptr<Mailbox> mailbox, std::shared_ptr<LinkMeter> meter);
+  Spreader(TlsConnection& main, std::shared_ptr<Mailbox> mailbox, std::shared_ptr<LinkMeter> meter,
+           const RouteMeter& route);
   ~Spreader();
 
   void add(Message message);
@@ -51,6 +53,7 @@ class Spreader : public std::enable_shared_from_this<Spreader> {
   std::mutex mutex_;  // guards all below
   std::map<const TlsConnection*, Member> members_;
   std::deque<const TlsConnection*> idle_;
+  RouteMeter route_;  // of the main connection
   FrameWriter writer_;
   uint64_t next_segment_ = 0;
   size_t invited_ = 0;                           // and not yet joined

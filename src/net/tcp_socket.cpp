@@ -20,6 +20,7 @@ TcpReading read_tcp(int socket) {
           .round_trip = std::chrono::microseconds(info.tcpi_rtt),
           .least_round_trip = std::chrono::microseconds(info.tcpi_min_rtt),
           .packet_bytes = info.tcpi_snd_mss,
+          .packets_in_flight = in_flight,
           .packets_allowed = info.tcpi_snd_cwnd - std::min(info.tcpi_snd_cwnd, in_flight)};
 }
 

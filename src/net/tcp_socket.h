@@ -13,6 +13,7 @@ struct TcpReading {
   Duration round_trip{};
   Duration least_round_trip{};
   size_t packet_bytes = 0;
+  size_t packets_in_flight = 0;
   size_t packets_allowed = 0;  // by congestion control, to be sent right now
 };
 

@@ -6,6 +6,8 @@
 namespace tidemark {
 namespace {
 
+constexpr Duration kReadingInterval = std::chrono::milliseconds(5);
+
 // The owner of a link's first connection, which is usually its only one.
 class MainEnd final : public TlsConnection::Owner {
  public:
@@ -19,13 +21,13 @@ class MainEnd final : public TlsConnection::Owner {
   }
   void resume(TlsConnection& main) { gatherer_ ? gatherer_->resume() : main.resume_reading(); }
   void finish(TlsConnection& main) {
+    finished_ = true;
     if (spreader_) spreader_->finish();
     main.linger();
   }
 
   void opened(TlsConnection& main) override {
-    if (!main.dialled() && Spreader::suits(main))
-      spreader_ = std::make_shared<Spreader>(main, mailbox_, meter_);
+    if (!main.dialled() && Spreader::suits(main, main.read_tcp().least_round_trip)) begin_spreading(main);
     mailbox_->open(main.peer(), main.peer_address(), main.dialled(), main.protocol());
   }
   bool received(Message message) override { return mailbox_->receive(std::move(message)); }
@@ -35,8 +37,9 @@ class MainEnd final : public TlsConnection::Owner {
     return gatherer_->take(main, note);
   }
   void fill(TlsConnection& main, std::string& out) override {
-    if (spreader_) return spreader_->fill(main, out);
-    if (being_written_ > 0) mailbox_->count_sent(being_written_);
+    if (being_written_ > 0) mailbox_->count_sent(std::exchange(being_written_, 0));
+    if (!spreader_ && !main.dialled() && !finished_ && !writer_.empty()) watch_route(main);
+    if (spreader_ && writer_.empty()) return spreader_->fill(main, out);
     being_written_ = writer_.fill(out, TlsConnection::kRecordBytes);
   }
   void closed(TlsConnection& /*main*/, const Error& reason) override {
@@ -47,8 +50,28 @@ class MainEnd final : public TlsConnection::Owner {
   }
 
  private:
+  // A tunnel can move from a port's network to a satellite while the connection lasts.
+  void watch_route(TlsConnection& main) {
+    const Instant now = std::chrono::steady_clock::now();
+    if (now < next_reading_) return;
+    next_reading_ = now + kReadingInterval;
+    const TcpReading reading = main.read_tcp();
+    route_.add(reading, now);
+    const bool held_back = reading.packets_allowed == 0 && reading.packets_resent > 0;
+    if (held_back && Spreader::suits(main, route_.least_round_trip(reading))) begin_spreading(main);
+  }
+
+  // A message that has begun is finished first, without segments.
+  void begin_spreading(TlsConnection& main) {
+    spreader_ = std::make_shared<Spreader>(main, mailbox_, meter_, route_);
+    for (Message& message : writer_.take_unbegun()) spreader_->add(std::move(message));
+  }
+
   const std::shared_ptr<Mailbox> mailbox_;
   const std::shared_ptr<LinkMeter> meter_;
+  RouteMeter route_;
+  Instant next_reading_;
+  bool finished_ = false;
   FrameWriter writer_;
   size_t being_written_ = 0;
   std::shared_ptr<Spreader> spreader_;

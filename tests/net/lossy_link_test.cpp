@@ -15,6 +15,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
+constexpr auto kLossy = "100/20,loss:3";
+
 class LossyLink : public testing::Test {
  protected:
   void SetUp() override {
@@ -22,10 +24,11 @@ class LossyLink : public testing::Test {
   }
 
   // Returns once the link has taken more connections.
-  void spread(TlsOptions options = {}) {
+  void spread(TlsOptions options = {}, const std::string& first_route = kLossy) {
     options.congestion_control = "reno";
     options.threads = 3;
-    link_.emplace("100/20,loss:3", options);
+    link_.emplace(first_route, options);
+    link_->way->set_shape(bench::parse_link_shape(kLossy));
     const auto keep_busy = [&] {
       if (source().link->unsent_bytes() < 100'000) send(random_.skewed(0, 100'000));
       return connections() > 1;
@@ -61,6 +64,12 @@ TEST_F(LossyLink, SpreadsOverConnectionsAndKeepsTheOrderToItsLastWords) {
   source().link.reset();
   ASSERT_TRUE(run_until([&] { return ship().closed.has_value(); }));
   EXPECT_TRUE(ship().received == sent_);
+}
+
+TEST_F(LossyLink, BeginsToSpreadInMidStreamWhenItsRouteLengthens) {
+  spread({}, "1000/0");
+  for (int count = 0; count < 50; ++count) send(random_.skewed(0, 100'000));
+  expect_all_received();
 }
 
 TEST_F(LossyLink, APausedReaderHoldsUpEveryConnection) {
