@@ -87,6 +87,7 @@ class GroupMember {
 
   mutable std::mutex view_mutex_;
   MemberView view_;
+  Instant viewed_at_ = context_.now();
 };
 
 }  // namespace tidemark::group

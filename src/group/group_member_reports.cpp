@@ -89,11 +89,18 @@ void GroupMember::publish_view() {
   std::ranges::stable_sort(rows, {}, &GroupRow::name);
   const std::lock_guard lock(view_mutex_);
   view_ = std::move(view);
+  viewed_at_ = context_.now();
 }
 
 MemberView GroupMember::view() const {
   const std::lock_guard lock(view_mutex_);
-  return view_;
+  MemberView view = view_;
+  if (view.primary) return view;
+  // The loop may have stood still since, as in a suspend.
+  const Duration age = context_.now() - viewed_at_;
+  view.lag += age;
+  view.silence += age;
+  return view;
 }
 
 }  // namespace tidemark::group

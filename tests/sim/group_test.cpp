@@ -109,6 +109,16 @@ TEST_F(Group, AStandbyNeverUnderstatesItsLagBehindAQueueOrAfterItWasThePrimary) 
   watch(old, 12s);
   EXPECT_EQ(old.status().state, NodeState::kInStep);
   EXPECT_LT(old.status().lag_ms, 500U);
+
+  // A status can come before a frozen standby has noticed the time, and a new term's first word has waited.
+  become_whole();
+  Machine& primary = *region.primary();
+  Machine& late = *region.standbys().front();
+  region.network.set_conditions(late.name, {.bytes_per_second = 6000});
+  late.pause_for(3s);
+  const std::string heir = region.standbys().back()->name;
+  ASSERT_TRUE(await<std::string>([&](auto done) { primary.node()->switchover(heir, std::move(done)); }));
+  watch(late, 10s);
 }
 
 TEST_F(Group, OneMembersBadLinkDeposesNobody) {
