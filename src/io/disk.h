@@ -61,9 +61,10 @@ class Disk {
   // Absolute and free of links, whether or not it exists.
   virtual Path canonical(const Path& path) = 0;
   virtual uint64_t free_bytes(const Path& directory) = 0;
-  // With room that the caller has besides. A disk without a limit reports the largest number.
+  // With room that the caller has besides. A disk without a limit reports the largest number, to which
+  // nothing could be added.
   uint64_t free_bytes_plus(const Path& directory, uint64_t spare) {
-    return std::min(free_bytes(directory), UINT64_MAX - spare) + spare;
+    return std::min(free_bytes(directory), UINT64_MAX / 2) + spare;
   }
   // Why it refuses all changes to the node's files, and what to do about it. Empty while it does not.
   [[nodiscard]] virtual std::string failure() const { return {}; }

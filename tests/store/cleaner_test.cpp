@@ -124,6 +124,7 @@ TEST(Cleaner, CountsOnPlentyOfRoomWhereTheDiskReportsNoLimit) {
   for (int round = 0; round < 100; ++round) {
     store.churn(25);
     ASSERT_GT(store->room_bytes(), uint64_t{1} << 60) << round;
+    ASSERT_LT(store->room_bytes(), UINT64_MAX - (uint64_t{1} << 60)) << "a follower adds its staged pages";
   }
 }
 
