@@ -81,17 +81,24 @@ def test_only_signals_to_stop_end_a_server(lab):
 
 
 def test_the_log_gets_its_next_file_when_connections_hold_every_descriptor(lab):
-    node = lab.primary(start=False)
-    node.start(preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_NOFILE, (128, 128)))
+    node = lab.primary()
     node.put({"a": "1"})
-    # Its own caps keep connections from taking all of the limit that it started with.
-    resource.prlimit(node.process.pid, resource.RLIMIT_NOFILE, (100, 100))
+    first_log = newest_log(node)
+
+    def descriptors():
+        return {int(name) for name in os.listdir(f"/proc/{node.process.pid}/fd")}
+
+    # Its own caps keep connections from taking all of the limit that it started with. What it needs for
+    # itself grows with the cores.
+    limit = max(descriptors()) + 20
+    resource.prlimit(node.process.pid, resource.RLIMIT_NOFILE, (limit, limit))
     host, _, port = node.fleet_address.rpartition(":")
     crowd = [Wire(node.address) for _ in range(60)]
     crowd += [socket.create_connection((host, int(port))) for _ in range(100)]
-    wait_until(lambda: len(os.listdir(f"/proc/{node.process.pid}/fd")) == 100)
     for key in "bcd":
+        wait_until(lambda: descriptors() >= set(range(limit)))
         node.put({key: b"x" * (9 * MIB)})
+    assert newest_log(node) != first_log
     assert node.info()["state"] == "serving"
 
 
