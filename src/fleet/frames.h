@@ -39,7 +39,7 @@ struct Member {
   uint64_t quiet_ms = 0;  // if set, it may report and ping only this often, and gets a pulse for each ping
   uint64_t run = 0;       // as in Hello
   bool anchored = false;  // its addresses lead to a relay, below which it must stay
-  ListMark members_held;
+  ListMark members_held;  // on its disk
 };
 
 // From a follower.

@@ -39,9 +39,10 @@ void KnownFleet::encode(std::string& out) const {
   for (const uint64_t id : list.forgotten) put_fixed(out, id);
   put_varint(out, static_cast<uint64_t>(outlived_primary));
   put_varint(out, cut_off.size());
-  for (const auto& [id, held] : cut_off) {
+  for (const auto& [id, caller] : cut_off) {
     put_fixed(out, id);
-    put_fixed(out, held);
+    put_fixed(out, caller.held);
+    put_fixed(out, caller.list);
   }
   put_varint(out, primaries.size());
   for (const std::string& address : primaries) put_sized(out, address);
@@ -70,7 +71,7 @@ KnownFleet KnownFleet::decode(ByteReader& reader) {
   known.outlived_primary = reader.varint() != 0;
   for (uint64_t left = read_count(reader); left > 0; --left) {
     const auto id = reader.fixed<uint64_t>();
-    known.cut_off[id] = reader.fixed<Point>();
+    known.cut_off[id] = {reader.fixed<Point>(), reader.fixed<ListMark>()};
   }
   for (uint64_t left = read_count(reader); left > 0; --left) known.primaries.emplace_back(reader.sized());
   known.former_id = reader.fixed<uint64_t>();

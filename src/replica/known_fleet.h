@@ -60,17 +60,25 @@ struct MemberList {
   bool operator==(const MemberList&) const = default;
 };
 
+// A follower that calls a relay because it has lost the primary.
+struct CutOffCaller {
+  Point held;
+  ListMark list;
+
+  bool operator==(const CutOffCaller&) const = default;
+};
+using CutOffCallers = std::map<uint64_t, CutOffCaller>;  // by follower id
+
 struct KnownFleet {
   MemberList list;
   // It was running when it last lost the primary, so its list is not old merely because it was stopped.
   bool outlived_primary = false;
-  // What the followers hold that call this node because they have lost the primary too, by id.
-  std::map<uint64_t, Point> cut_off;
+  CutOffCallers cut_off;
   // The addresses at which it looked for the primary when it was last a follower.
   std::vector<std::string> primaries;
   // On a promoted node, its id as a follower, which relays go on reporting for a while.
   uint64_t former_id = 0;
-  // As a follower, when it last had word from the primary.
+  // As a follower, when it last had word from the primary. A promoted node clears it at its first follower.
   uint64_t primary_heard_unix_ms = 0;
 
   void encode(std::string& out) const;

@@ -20,6 +20,15 @@ class Succession : public Fleet {
     run_for(2s);
   }
 
+  void commit() {
+    Commit change;
+    change.put("key", "value");
+    acknowledged = false;
+    primary->node->commit({change}, [this](const auto& results) { acknowledged = !results.front().error; });
+    run_for(15s);
+  }
+  void TearDown() override { stop(*primary); }
+
   void forget_heir() {
     const auto forgotten = world.await<std::expected<void, Error>>(
         [&](auto done) { first.node->forget_follower("heir", done); });
@@ -64,6 +73,7 @@ class Succession : public Fleet {
   Host& heir = add_relay("heir");
   Host& depot = add_relay("depot");
   Host& ship = add("ship");
+  bool acknowledged = false;
 };
 
 TEST_F(Succession, AStaleHeirFetchesFromAMemberThatNobodyNamed) {
@@ -181,17 +191,6 @@ class Newcomer : public Succession {
     join(depot);
     commit();
   }
-
-  void commit() {
-    Commit change;
-    change.put("key", "value");
-    acknowledged = false;
-    first.node->commit({change}, [this](const auto& results) { acknowledged = !results.front().error; });
-    run_for(15s);
-  }
-  void TearDown() override { stop(first); }
-
-  bool acknowledged = false;
 };
 
 TEST_F(Newcomer, ConfirmsNothingThatAPromotionWouldNotFind) {
@@ -219,6 +218,130 @@ TEST_F(Newcomer, CountsForGoodOnceAnEarlierMemberHasHeardOfIt) {
 TEST_F(Newcomer, CountsOnceTheEarlierMembersAreForgotten) {
   forget_heir();
   EXPECT_TRUE(within(2s, [&] { return acknowledged; }));
+}
+
+TEST_F(Newcomer, IsNotIntroducedByAMemberThatHasNotSavedItsList) {
+  bool failing = true;
+  heir.disk.set_fault_hook([&](const DiskOperation& operation) {
+    return failing && operation.path.starts_with("/db/fleet") ? DiskFault::kFull : DiskFault::kNone;
+  });
+  network.heal();
+  run_for(10s);
+  network.isolate("heir");
+  commit();
+  EXPECT_FALSE(acknowledged);
+  failing = false;
+  network.heal();
+  run_for(10s);
+  network.isolate("heir");
+  commit();
+  EXPECT_TRUE(acknowledged);
+  heir.disk.set_fault_hook({});
+}
+
+TEST_F(Succession, AFollowerConfirmsNothingUntilThePrimaryHasSavedItsName) {
+  wait_for_followers();
+  first.disk.set_fault_hook([](const DiskOperation& operation) {
+    return operation.path.starts_with("/db/fleet") ? DiskFault::kFull : DiskFault::kNone;
+  });
+  join(depot);
+  run_for(2s);
+  stop(heir);
+  commit();
+  EXPECT_FALSE(acknowledged);
+  first.disk.set_fault_hook({});
+  join(heir);
+  run_for(3s);
+  stop(heir);
+  commit();
+  EXPECT_TRUE(acknowledged);
+}
+
+TEST_F(Succession, AMemberThatCannotBeDialledMayAloneKnowOfTheNewcomerThatConfirmedACommit) {
+  ship.options.primaries.push_back(heir.address());
+  join(ship);
+  wait_for_followers();
+  network.isolate("heir");
+  run_for(30s);
+  join(depot);
+  run_for(2s);
+  network.isolate("ship");
+  commit();
+  ASSERT_TRUE(acknowledged);
+  lose_power(first);
+  lose_power(depot);
+  network.heal();
+  run_for(5s);
+  EXPECT_THAT(refusal(), HasSubstr("\"ship\" knows of later changes"));
+}
+
+TEST_F(Succession, NorDoesAMemberThatWasWipedSinceThePrimaryWentAnswerForWhatItKnew) {
+  join(depot);
+  wait_for_followers();
+  network.isolate("heir");
+  run_for(30s);
+  Host& late = join(add_relay("late"));
+  run_for(2s);
+  network.isolate("depot");
+  commit();
+  ASSERT_TRUE(acknowledged);
+  for (Host* host : {&first, &depot, &late}) lose_power(*host);
+  depot.disk.remove_tree("/");
+  network.heal();
+  start(depot);
+  run_for(5s);
+  EXPECT_THAT(refusal(), HasSubstr("no word of follower \"depot\""));
+}
+
+TEST_F(Succession, APromotedNodesFirstFollowerCountsThoughTheOldMembersAreGone) {
+  join(depot);
+  wait_for_followers();
+  lose_power(first);
+  lose_power(depot);
+  stop(heir);
+  promote_directory(heir.environment, {"/db", "/state"}, *key);
+  start_primary(heir, 1);
+  run_for(5s);
+  stop(heir);
+  start_primary(heir, 1);
+  ship.options.primaries = {heir.address()};
+  join(ship);
+  commit();
+  EXPECT_TRUE(acknowledged);
+
+  lose_power(heir);
+  start(depot);
+  run_for(3s);
+  EXPECT_TRUE(std::ranges::any_of(read_known_fleet(depot.disk, "/db").list.members, [](const auto& each) {
+    return each.second.name == "heir";
+  })) << "so promoting it needs word of the lost primary";
+}
+
+TEST_F(Succession, AFollowerThatHasJustTakenANewIdIsNotMissedUnderItsOldOne) {
+  ship.options.primaries.push_back(heir.address());
+  stop(join(ship));
+  ship.disk.remove_tree("/state");
+  join(ship);
+  run_for(500ms);
+  lose_power(first);
+  run_for(5s);
+  EXPECT_EQ(refusal(), "none");
+}
+
+TEST_F(Succession, ButOneThatIsBehindDoesNotStandForANamesakeThatLeft) {
+  join(ship);
+  load(2000);
+  ASSERT_TRUE(in_step(ship));
+  stop(ship);
+  Host& twin = add("twin");
+  twin.options.name = "ship";
+  twin.options.max_bytes_per_second = 1000;
+  twin.options.primaries.push_back(heir.address());
+  start(twin);
+  run_for(2s);
+  lose_power(first);
+  run_for(5s);
+  EXPECT_THAT(refusal(), HasSubstr("no word of follower \"ship\""));
 }
 
 TEST_F(Succession, AnOnlyFollowerThatSawThePrimaryGoNeedsNobody) {

@@ -100,6 +100,29 @@ TEST_F(Chain, EvidenceFromBehindARelayFencesAPrimaryThatLostCommits) {
   EXPECT_THAT(relay.status().state_reason, testing::HasSubstr("fenced"));
 }
 
+TEST_F(Chain, AFollowerIsNoLongerDivergedOnceThePrimaryHasItsDataBackThoughNoAnswerSaysSo) {
+  SimDisk right;
+  roll_back_primary_after([&] {
+    write(50);
+    ASSERT_TRUE(all_in_step());
+    stop(first);
+    for (const char* path : {"/db", "/state"}) right.copy_tree(first.disk, path, path);
+    start_primary(first);
+  });
+  network.isolate("relay");
+  start_primary(first);
+  run_for(2s);
+  network.heal();
+  ASSERT_TRUE(within(5s, [&] { return relay.state() == NodeState::kDiverged; }));
+  stop(first);
+  for (const char* path : {"/db", "/state"}) first.disk.copy_tree(right, path, path);
+  // As from a primary that is still calling its roll.
+  tamper<Answer>([](const auto&, const auto&, Answer& answer) { answer.position.reset(); });
+  start_primary(first);
+  write();
+  EXPECT_TRUE(in_step(relay));
+}
+
 TEST_F(Chain, AfterARestoreAbandonedFollowersTakeASnapshotAndSaySo) {
   roll_back_primary_after([&] {
     write(50);

@@ -28,6 +28,8 @@ Membership::~Membership() {
 
 std::optional<Members> Membership::changes_since(const ListMark& held, bool cut_off) const {
   const MemberList& list = known_.list;
+  // After a crash the primary must know everybody who holds one of its lists.
+  if (!unsaved_.empty()) return {};
   const bool same_edition = held.edition == list.mark.edition;
   if (list.mark.edition == 0 || (same_edition ? held >= list.mark : cut_off && held.edition != 0)) return {};
   Members changes{.since = same_edition ? held.serial : 0,
@@ -49,7 +51,7 @@ void Membership::lead(bool synchronous) {
   known_.list.synchronous = synchronous;
   known_.outlived_primary = false;
   known_.cut_off.clear();
-  const uint64_t listed_ms = std::exchange(known_.primary_heard_unix_ms, 0);
+  const uint64_t listed_ms = known_.primary_heard_unix_ms;
   newcomers_.clear();
   for (auto& [id, member] : known_.list.members) {
     // A list that lacks one of the old primary's newcomers has this node, and so leads to that one.
@@ -70,17 +72,26 @@ void Membership::enrol(const FollowerRow& row, Duration quiet) {
   if (row.id == 0 || row.id == known_.former_id) return;
   auto& members = known_.list.members;
   // One that came and went between two reports of its relay is first heard of as absent.
-  if (row.state == NodeState::kAbsent && members.contains(row.id)) return;
+  if (row.state == NodeState::kAbsent && members.contains(row.id)) {
+    if (heard_.contains(row.id)) left_[row.id] = context_.replica.status().label.version;
+    return;
+  }
+  left_.erase(row.id);
+  replace_those_left(row);
   if (known_.list.forgotten.erase(row.id) > 0) begin_edition();
   if (members.size() >= kMostKnownMembers && !members.contains(row.id)) {
     const auto oldest = std::ranges::min_element(
         members, {}, [](const auto& each) { return std::pair(!each.second.away, each.second.serial); });
     heard_.erase(oldest->first);
     newcomers_.erase(oldest->first);
+    left_.erase(oldest->first);
     members.erase(oldest);
     begin_edition();
   }
-  if (!members.contains(row.id) && is_newcomer(row)) newcomers_.insert(row.id);
+  // A promoted node's first follower needs no introduction: every other list still leads to that node.
+  const bool first = std::exchange(known_.primary_heard_unix_ms, 0) != 0;
+  if (!members.contains(row.id) && !first && is_newcomer(row)) newcomers_.insert(row.id);
+  if (known_.list.synchronous && (first || !members.contains(row.id))) unsaved_[row.id] = revision_ + 1;
   heard_[row.id] = context_.now() + quiet;
   KnownMember& member = members[row.id];
   const uint64_t heard_ms = unix_ms() - std::min(unix_ms(), row.last_contact_ms);
@@ -88,12 +99,12 @@ void Membership::enrol(const FollowerRow& row, Duration quiet) {
   reports_unsaved_ = true;
   const bool behind =
       row.state != NodeState::kInStep && from_millis(row.lag_ms) > context_.tuning.absent_after;
-  if (member.serial != 0 && !member.away && member.name == row.name && member.address == row.relay &&
-      member.behind == behind) {
+  if (!first && member.serial != 0 && !member.away && !member.replaced && member.name == row.name &&
+      member.address == row.relay && member.behind == behind) {
     return;
   }
   // After a crash the primary must know whom to ask.
-  if (member.serial == 0 || member.address != row.relay) next_save_ = {};
+  if (first || member.serial == 0 || member.address != row.relay) next_save_ = {};
   member = {.name = row.name,
             .address = row.relay,
             .behind = behind,
@@ -102,6 +113,17 @@ void Membership::enrol(const FollowerRow& row, Duration quiet) {
   stamp(member);
   save_if_due();
   if (members.size() <= kSmallFleet) changed_();
+}
+
+// A follower that lost its witness is back within seconds under a new id, and soon holds all that it held.
+void Membership::replace_those_left(const FollowerRow& row) {
+  std::erase_if(left_, [&](const auto& left) {
+    KnownMember& member = known_.list.members.at(left.first);
+    if (member.name != row.name || member.address != row.relay || row.version < left.second) return false;
+    member.replaced = true;
+    stamp(member);
+    return true;
+  });
 }
 
 // One that takes an established member's name and address is asked in its place.
@@ -122,7 +144,7 @@ void Membership::introduce_to(const Member& member) {
 
 bool Membership::established(uint64_t id) const {
   const auto member = known_.list.members.find(id);
-  return member != known_.list.members.end() && !member->second.newcomer;
+  return member != known_.list.members.end() && !member->second.newcomer && !unsaved_.contains(id);
 }
 
 void Membership::establish_newcomers(uint64_t up_to_serial) {
@@ -141,6 +163,7 @@ void Membership::forget(uint64_t id) {
   MemberList& list = known_.list;
   heard_.erase(id);
   newcomers_.erase(id);
+  left_.erase(id);
   list.members.erase(id);
   if (list.forgotten.size() >= kMostKnownMembers) list.forgotten.erase(list.forgotten.begin());
   list.forgotten.insert(id);
@@ -158,10 +181,11 @@ void Membership::review_members() {
   const Instant now = context_.now();
   next_review_ = now + context_.tuning.report_interval;
   std::erase_if(heard_, [&](const auto& each) { return now - each.second > context_.tuning.absent_after; });
+  std::erase_if(left_, [&](const auto& each) { return !heard_.contains(each.first); });
   std::set<std::pair<std::string_view, std::string_view>> present;
   for (auto& [id, member] : known_.list.members) {
     if (heard_.contains(id)) {
-      present.emplace(member.name, member.address);
+      if (!member.replaced) present.emplace(member.name, member.address);
     } else if (!std::exchange(member.away, true)) {
       stamp(member);
     }
@@ -214,6 +238,11 @@ void Membership::take(Members changes) {
   }
   held = std::move(list);
   ++revision_;
+  // Acknowledgements may be waiting for word that a newcomer is known here.
+  if (held.synchronous) {
+    next_save_ = {};
+    save_if_due();
+  }
   if (held.members.size() <= kSmallFleet) changed_();
 }
 
@@ -227,9 +256,9 @@ void Membership::note_contact(bool hears_primary) {
   if (std::exchange(known_.outlived_primary, !hears_primary) == hears_primary) ++revision_;
 }
 
-void Membership::note_cut_off(std::map<uint64_t, Point> held) {
-  if (known_.cut_off == held) return;
-  known_.cut_off = std::move(held);
+void Membership::note_cut_off(CutOffCallers callers) {
+  if (known_.cut_off == callers) return;
+  known_.cut_off = std::move(callers);
   ++revision_;
 }
 
@@ -237,6 +266,14 @@ bool Membership::accounts_for(uint64_t id) const {
   if (!hears_primary_ || context_.now() - contact_changed_ <= 2 * context_.tuning.absent_after) return false;
   const auto member = known_.list.members.find(id);
   return member == known_.list.members.end() || !member->second.away;
+}
+
+void Membership::note_saved(uint64_t revision, ListMark mark) {
+  saved_revision_ = revision;
+  std::erase_if(unsaved_, [&](const auto& each) { return each.second <= revision; });
+  if (std::exchange(saved_mark_, mark) == mark || !known_.list.synchronous) return;
+  changed_();
+  if (saved_) saved_();
 }
 
 void Membership::save_if_due() {
@@ -249,9 +286,9 @@ void Membership::save_if_due() {
         write_known_fleet(context.environment.disk, context.directory, known);
         return revision;
       },
-      [this, revision = revision_](const std::expected<uint64_t, Error>& saved) {
+      [this, revision = revision_, mark = known_.list.mark](const std::expected<uint64_t, Error>& saved) {
         saving_ = false;
-        if (saved) saved_revision_ = *saved;
+        if (saved) note_saved(revision, mark);
         if (!std::exchange(save_failed_, !saved) && !saved)
           spdlog::warn("cannot save the list of the fleet's members yet: {}", saved.error().what());
         for (auto& [awaited, done] : std::exchange(awaiting_save_, {})) {

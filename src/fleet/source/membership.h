@@ -16,6 +16,8 @@ class Membership {
   ~Membership();
 
   [[nodiscard]] const KnownFleet& known() const { return known_; }
+  // Of the list on disk, which alone a promotion can rely on.
+  [[nodiscard]] ListMark saved_mark() const { return saved_mark_; }
   // Grows with each change of known().
   [[nodiscard]] uint64_t revision() const { return revision_; }
   // What a follower with that list lacks. A source that is `cut_off` cannot tell if its edition is the later.
@@ -38,20 +40,26 @@ class Membership {
     leads_ = false;
     heard_.clear();
     newcomers_.clear();
+    left_.clear();
+    unsaved_.clear();
   }
 
   // On a follower.
   void follow(std::vector<std::string> primaries);
+  // It is called when a change of a synchronous list has reached the disk.
+  void on_saved(std::function<void()> saved) { saved_ = std::move(saved); }
   // Throws Error(kIo) if they do not fit the list that is held.
   void take(Members changes);
   void note_contact(bool hears_primary);
-  void note_cut_off(std::map<uint64_t, Point> held);
+  void note_cut_off(CutOffCallers callers);
   // Whether the list of a primary that has long been heard from shows that this follower is not missing.
   [[nodiscard]] bool accounts_for(uint64_t id) const;
 
  private:
   void stamp(KnownMember& member);
   [[nodiscard]] bool is_newcomer(const FollowerRow& row) const;
+  void replace_those_left(const FollowerRow& row);
+  void note_saved(uint64_t revision, ListMark mark);
   void establish_newcomers(uint64_t up_to_serial);
   void begin_edition();
   void review_members();
@@ -60,9 +68,11 @@ class Membership {
 
   const FleetContext& context_;
   const std::function<void()> changed_;
+  std::function<void()> saved_;
   KnownFleet known_;
   uint64_t revision_ = 1;
   uint64_t saved_revision_ = 1;
+  ListMark saved_mark_ = known_.list.mark;
   bool saving_ = false;
   bool save_failed_ = false;
   Instant next_save_;
@@ -73,6 +83,10 @@ class Membership {
   bool leads_ = false;
   std::map<uint64_t, Instant> heard_;  // plus its quiet time, for each member that is not away
   std::set<uint64_t> newcomers_;
+  // The members whose links have closed and that are not away yet, with the primary's version then.
+  std::map<uint64_t, Version> left_;
+  // In a synchronous list, the members that a crash would still erase, with the revision that added them.
+  std::map<uint64_t, uint64_t> unsaved_;
   Instant next_review_;
   bool reports_unsaved_ = false;
   Instant next_reports_save_;

@@ -36,12 +36,13 @@ bool Roster::update(const Member& member) {
   return true;
 }
 
-void Roster::mark_absent(uint64_t id) {
+std::optional<Member> Roster::mark_absent(uint64_t id) {
   const std::scoped_lock lock(mutex_);
   const auto found = entries_.find(id);
-  if (found == entries_.end() || found->second.member.parent != context_.id) return;
+  if (found == entries_.end() || found->second.member.parent != context_.id) return {};
   found->second.member.row.state = NodeState::kAbsent;
   found->second.changed = true;
+  return found->second.member;
 }
 
 bool Roster::is_overdue(const Entry& entry, Instant now) const {
@@ -179,15 +180,16 @@ std::optional<Member> Roster::furthest(uint64_t except) const {
   return found;
 }
 
-std::map<uint64_t, Point> Roster::cut_off() const {
+CutOffCallers Roster::cut_off() const {
   const Instant oldest = context_.now() - context_.tuning.absent_after;
-  std::map<uint64_t, Point> held;
+  CutOffCallers callers;
   for (const auto& [id, entry] : entries_) {
     const NodeState state = entry.member.row.state;
     const bool fed = state == NodeState::kInStep || state == NodeState::kCatchingUp;
-    if (!fed && state != NodeState::kAbsent && entry.heard >= oldest) held[id] = entry.member.progress.held;
+    if (!fed && state != NodeState::kAbsent && entry.heard >= oldest)
+      callers[id] = {entry.member.progress.held, entry.member.members_held};
   }
-  return held;
+  return callers;
 }
 
 FollowerRow Roster::row_of(const Entry& entry, Instant now) const {

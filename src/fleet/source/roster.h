@@ -18,8 +18,8 @@ class Roster {
 
   // Returns false if it is older than what is known, as after the follower has changed its source.
   bool update(const Member& member);
-  // Its link to this node has closed.
-  void mark_absent(uint64_t id);
+  // Its link to this node has closed. Returns its entry, unless it is known to have another source.
+  std::optional<Member> mark_absent(uint64_t id);
   // What has changed since the last call, to be reported upward.
   std::vector<Member> take_changes();
   // Removes those that have long been absent, and returns their rows.
@@ -37,8 +37,8 @@ class Roster {
 
   // The follower with the highest version that is not absent, other than that one.
   [[nodiscard]] std::optional<Member> furthest(uint64_t except) const;
-  // What the followers hold that are present and have no word from the primary, by id.
-  [[nodiscard]] std::map<uint64_t, Point> cut_off() const;
+  // The followers that are present and have no word from the primary.
+  [[nodiscard]] CutOffCallers cut_off() const;
   [[nodiscard]] std::vector<FollowerRow> rows() const;
 
  private:

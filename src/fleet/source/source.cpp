@@ -203,7 +203,7 @@ void Source::close(Child& child, const std::optional<Frame>& farewell) {
   if (std::exchange(child.closing, true)) return;
   if (farewell) child.link->send(encode_frame(*farewell));
   if (child.feed) {
-    roster_.mark_absent(child.member.row.id);
+    if (const auto absent = roster_.mark_absent(child.member.row.id)) upstream_.take(*absent);
     child.feed.reset();
     child.copies.reset();
     --counts_.followers;
@@ -319,8 +319,7 @@ void Source::review_absentees() {
 }
 
 void Source::tick() {
-  membership_.note_cut_off(pulse_.follow_state == FollowState::kCutOff ? roster_.cut_off()
-                                                                       : std::map<uint64_t, Point>());
+  membership_.note_cut_off(pulse_.follow_state == FollowState::kCutOff ? roster_.cut_off() : CutOffCallers());
   membership_.tick();
   if (!listening_) return;
   spread_members();

@@ -19,6 +19,11 @@ std::string some_of(const std::vector<std::string>& items) {
   return text;
 }
 
+std::string name_of(const MemberList& list, uint64_t id) {
+  const auto member = list.members.find(id);
+  return member != list.members.end() ? member->second.name : fmt::format("{:016x}", id);
+}
+
 }  // namespace
 
 std::vector<KnownMember> Findings::unheard() const {
@@ -27,8 +32,10 @@ std::vector<KnownMember> Findings::unheard() const {
   std::vector<KnownMember> members;
   for (const auto& [id, member] : list.members) {
     // A machine that was wiped has another id. Ships may share a private address, so the name must match too.
+    // One that was wiped after the primary went may have lost the only list that names a newcomer.
     const auto there = answered.find(member.address);
-    const bool replaced = member.replaced || (there != answered.end() && there->second.name == member.name);
+    const bool replaced = member.replaced || (there != answered.end() && there->second.name == member.name &&
+                                              (!list.synchronous || list.members.contains(there->second.id)));
     // It was behind when the primary was last seen. Commits that wait for followers need more certainty.
     const bool left_earlier = member.away && list_is_last && !list.synchronous;
     if (!heard.contains(id) && !cut_off.contains(id) && !replaced && !left_earlier) members.push_back(member);
@@ -52,10 +59,7 @@ std::vector<std::string> Findings::losses(const Kept& kept) const {
     if (node.position) look_at(node.name, node.position->point());
     look_at(node.furthest.name, node.furthest.held);
   }
-  for (const auto& [id, held] : cut_off) {
-    const auto member = list.members.find(id);
-    look_at(member != list.members.end() ? member->second.name : fmt::format("{:016x}", id), held);
-  }
+  for (const auto& [id, caller] : cut_off) look_at(name_of(list, id), caller.held);
 
   std::vector<std::string> words;
   if (running) words.push_back(*running);
@@ -96,6 +100,13 @@ std::vector<std::string> Findings::gaps() const {
   if (!unknown.empty()) words.push_back("there is no word of " + some_of(unknown));
   if (list.mark.edition == 0 && named.empty())
     words.emplace_back("this node has no list of the followers to ask");
+  for (const auto& [id, caller] : cut_off) {
+    if (!list.synchronous || caller.list <= list.mark) continue;
+    words.push_back(
+        fmt::format("follower {} knows of later changes to the fleet, and cannot be asked for them",
+                    printable(name_of(list, id))));
+    break;
+  }
   if (list.synchronous && !list_is_last) {
     words.emplace_back(
         "no node that could be asked was running when the primary went, so a follower that joined later may "

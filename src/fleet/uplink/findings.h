@@ -27,7 +27,7 @@ struct Findings {
   std::vector<std::string> named;
   std::map<std::string, SurveyedNode> answered;  // by address
   std::map<std::string, std::string> silent;     // why, by address
-  std::map<uint64_t, Point> cut_off;             // as in KnownFleet
+  CutOffCallers cut_off;
 
   // The members that may hold later versions, and of which there is no word.
   [[nodiscard]] std::vector<KnownMember> unheard() const;

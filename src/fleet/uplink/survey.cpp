@@ -139,8 +139,10 @@ Findings Survey::findings() const {
     // The last change of the list may have been on its way still.
     const bool fed_until_then = peer.node.position && peer.node.position->version() >= found.list.as_of;
     found.list_is_last |= peer.outlived_primary && (peer.list == found.list.mark || fed_until_then);
-    for (const auto& [id, held] : peer.callers) {
-      if (held.version >= found.cut_off[id].version) found.cut_off[id] = held;
+    for (const auto& [id, caller] : peer.callers) {
+      CutOffCaller& known = found.cut_off[id];
+      if (caller.held.version >= known.held.version) known.held = caller.held;
+      known.list = std::max(known.list, caller.list);
     }
   }
   return found;

@@ -33,7 +33,7 @@ class Survey final : private Call::Owner {
     std::optional<Instant> heartbeat;
     ListMark list;
     bool outlived_primary = false;
-    std::map<uint64_t, Point> callers;
+    CutOffCallers callers;
   };
 
   void opened(Call& call) override;

@@ -50,6 +50,10 @@ Uplink::Uplink(const FleetContext& context, Follower& follower, UplinkOptions op
     if (!trusts(call_->link->peer())) return drop_source("its token has been revoked", true);
     revocations_.send_to(*call_->link);
   });
+  // This follower may stop before its next tick, and a newcomer would then confirm nothing.
+  source_.membership().on_saved([this] {
+    if (call_) report(publish());
+  });
   source_.membership().follow(options_.addresses);
   if (!options_.listen.empty()) {
     const std::string address = source_.listen(options_.listen);
@@ -178,8 +182,6 @@ void Uplink::received(Call& call, Frame& frame, const Message& message) {
           revocations_.merge(record.list);
         } else if constexpr (std::same_as<T, Members>) {
           source_.membership().take(std::move(record));
-          // This follower may stop before its next tick, and a newcomer would then confirm nothing.
-          if (source_.membership().known().list.synchronous) report(publish());
         } else if constexpr (std::same_as<T, RepairRequest>) {
           if (!call.link->peer().is_primary || std::exchange(answering_repair_, true)) return;
           answer_repair(context_, std::move(record), [this](RepairReply reply) {
@@ -244,7 +246,12 @@ void Uplink::handle(Pulse& pulse) {
   } else {
     pulse.heartbeat.reset();
   }
-  const bool behind = pulse.heartbeat && pulse.heartbeat->newest.version > follower_.progress().held.version;
+  // It is on the running primary's own branch, though the source may have answered before it could say so.
+  const Point held = follower_.progress().held;
+  if (pulse.heartbeat && pulse.heartbeat->newest.epoch == held.epoch &&
+      pulse.heartbeat->newest.version >= held.version)
+    view_.divergence.clear();
+  const bool behind = pulse.heartbeat && pulse.heartbeat->newest.version > held.version;
   if (pulse.follow_state != FollowState::kInStep || (pulse.heartbeat && !behind)) excused_ = now;
   const bool confirmations_wanted_anew = pulse.sync_followers != above_.sync_followers;
   if (std::ranges::find(pulse.clones, run_) != pulse.clones.end()) take_new_id();
@@ -343,12 +350,9 @@ void Uplink::watch_own_health(const NodeStatus& status) {
   if (receiver_.holding() && follower_.status().takes_data) return ask_again();
   if (full || status.state == NodeState::kFailed) return;
   const bool in_transfer = receiver_.transfer().kind != TransferKind::kNone;
-  if (receiver_.taking() && !in_transfer && now >= next_repair_) {
-    next_repair_ = now + tuning.report_interval;
-    if (follower_.status().damaged_ranges > 0) {
-      next_repair_ += 2 * tuning.silence_limit + 4 * call_->round_trip;
-      ask_again();
-    }
+  if (receiver_.taking() && !in_transfer && now >= next_repair_ && status.damaged_ranges > 0) {
+    next_repair_ = now + tuning.report_interval + 2 * tuning.silence_limit + 4 * call_->round_trip;
+    ask_again();
   }
 }
 

@@ -76,7 +76,7 @@ Member Uplink::describe(const NodeStatus& status) const {
           .quiet_ms = to_millis(quiet()),
           .run = run_,
           .anchored = finder_.anchored(),
-          .members_held = source_.membership().known().list.mark};
+          .members_held = source_.membership().saved_mark()};
 }
 
 void Uplink::take_new_id() {
@@ -98,7 +98,8 @@ void Uplink::report(const NodeStatus& status) {
   // Acknowledgements may be waiting for word that a newcomer is known here.
   const MemberList& list = source_.membership().known().list;
   const std::tuple summary(status.state, source_.load(), source_.bodies(),
-                           quiet() > Duration() ? view_.held : 0, list.synchronous ? list.mark : ListMark());
+                           quiet() > Duration() ? view_.held : 0,
+                           list.synchronous ? source_.membership().saved_mark() : ListMark());
   const bool settled = status.state == NodeState::kInStep && view_.transfer.kind == TransferKind::kNone &&
                        !follower_.challenge();
   const Duration interval = std::max(context_.tuning.report_interval, settled ? quiet() : Duration());
