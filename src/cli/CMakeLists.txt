@@ -2,10 +2,16 @@ find_package(CLI11 REQUIRED)
 find_package(simdjson REQUIRED)
 find_package(tomlplusplus REQUIRED)
 
+# A library, so that the fuzzers can link it.
+file(GLOB readers CONFIGURE_DEPENDS records/*.cpp shell/files.cpp shell/text.cpp)
+add_library(tidemark_records STATIC ${readers})
+target_link_libraries(tidemark_records PUBLIC tidemark_text tidemark_page tidemark_io simdjson::simdjson csv)
+
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
+list(REMOVE_ITEM sources ${readers})
 add_executable(tidemark ${sources})
 add_dependencies(tidemark tidemark-bench)
 target_compile_definitions(tidemark PRIVATE TIDEMARK_VERSION="${PROJECT_VERSION}")
 target_link_libraries(tidemark PRIVATE
   tidemark_client tidemark_etcd tidemark_server tidemark_text tidemark_net tidemark_node spdlog::spdlog
-  CLI11::CLI11 Boost::headers simdjson::simdjson tomlplusplus::tomlplusplus csv)
+  tidemark_records CLI11::CLI11 Boost::headers tomlplusplus::tomlplusplus)

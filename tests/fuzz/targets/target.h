@@ -34,6 +34,7 @@ Targets fleet_targets();
 Targets file_targets();
 Targets store_targets();
 Targets group_targets();
+Targets import_targets();
 
 inline Targets all_targets() {
   Targets all = client_targets();
@@ -41,6 +42,7 @@ inline Targets all_targets() {
   all.merge(file_targets());
   all.merge(store_targets());
   all.merge(group_targets());
+  all.merge(import_targets());
   return all;
 }
 
