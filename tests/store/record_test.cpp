@@ -229,6 +229,16 @@ TEST(Dictionary, IsNotKeptForNoise) {
   EXPECT_TRUE(saved_dictionaries(store).empty());
 }
 
+TEST(Record, IsCompressedAgainSoonAfterARunOfNoise) {
+  TestStore store(1, Geometry{});
+  Commit all;
+  for (int i = 0; i < 2000; ++i)
+    all.put(TestStore::key(i), i < 400 ? store.world.random.bytes(900) : std::string(900, 'v'));
+  store.commit(all);
+  store->checkpoint();
+  EXPECT_LT(store->stats().used_bytes, 400 * 900 * 3 / 2);
+}
+
 TEST(Dictionary, ThatOnlyStagedPagesUseIsKeptWithThem) {
   TestStore store;
   std::vector<std::string> values;

@@ -1,6 +1,7 @@
 #include "store/disk/page_codec.h"
 
 #include <zdict.h>
+#define ZSTD_STATIC_LINKING_ONLY  // for two constants, which Packers guards
 #include <zstd.h>
 
 namespace tidemark {
@@ -13,6 +14,10 @@ constexpr PageCodec::Method kFirstDictionary = 2;
 // Higher levels and larger dictionaries are slower and no better on single pages: journal/stored-pages.md.
 constexpr int kLevel = 1;
 constexpr size_t kLargestDictionary = 8192;
+// A small table is cheap to copy for each page, which then needs one search and not two:
+// journal/cheap-staging.md.
+constexpr int kHashLog = 10;
+constexpr int kShortestMatch = 6;
 constexpr size_t kSampleBytes = 512 << 10;
 constexpr size_t kMostSamples = 160;
 constexpr size_t kEveryNthIsTested = 5;
@@ -21,22 +26,60 @@ constexpr uint64_t kShortestPause = 8192;
 constexpr uint64_t kLongestPause = 1 << 20;
 // Sampling moves on to another kind if this many pages go by without one of its own.
 constexpr uint64_t kPatience = 4096;
+// Once so many pages of a kind in a row have not shrunk, only one in so many is tried.
+constexpr uint32_t kMostFailures = 16;
 
 template <auto kFree>
 struct Free {
   void operator()(auto* object) const { kFree(object); }
 };
 
-// Returns the size, or that of `flat` if it does not repay unpacking the page at every read.
-size_t pack(const ZSTD_CDict* dictionary, Bytes flat, char* to) {
-  thread_local const std::unique_ptr<ZSTD_CCtx, Free<ZSTD_freeCCtx>> context(ZSTD_createCCtx());
-  const size_t most = flat.size() / 8 * 7;
-  const size_t size =
-      dictionary != nullptr
-          ? ZSTD_compress_usingCDict(context.get(), to, most, flat.data(), flat.size(), dictionary)
-          : ZSTD_compressCCtx(context.get(), to, most, flat.data(), flat.size(), kLevel);
-  return ZSTD_isError(size) == 0 ? size : flat.size();
-}
+// Contexts that have digested one dictionary, or none. There are as many as have been needed at once.
+class Packers {
+ public:
+  explicit Packers(Bytes dictionary = {}) : dictionary_(dictionary) {}
+
+  // Returns the size, or that of `flat` if it does not repay unpacking the page at every read.
+  size_t pack(Bytes flat, char* to) {
+    Context context = take();
+    const size_t size = ZSTD_compress2(context.get(), to, flat.size() / 8 * 7, flat.data(), flat.size());
+    const std::lock_guard lock(mutex_);
+    idle_.push_back(std::move(context));
+    return ZSTD_isError(size) == 0 ? size : flat.size();
+  }
+
+ private:
+  using Context = std::unique_ptr<ZSTD_CCtx, Free<ZSTD_freeCCtx>>;
+
+  Context take() {
+    const std::lock_guard lock(mutex_);
+    if (idle_.empty()) return make();
+    Context context = std::move(idle_.back());
+    idle_.pop_back();
+    return context;
+  }
+
+  [[nodiscard]] Context make() const {
+    Context context(ZSTD_createCCtx());
+    const auto set = [&](ZSTD_cParameter parameter, int value) {
+      TIDEMARK_CHECK(ZSTD_isError(ZSTD_CCtx_setParameter(context.get(), parameter, value)) == 0);
+    };
+    set(ZSTD_c_compressionLevel, kLevel);
+    set(ZSTD_c_hashLog, kHashLog);
+    set(ZSTD_c_minMatch, kShortestMatch);
+    if (dictionary_.empty()) return context;
+    set(ZSTD_c_dictIDFlag, 0);
+    // Another release may give this parameter's number another meaning.
+    if (ZSTD_versionNumber() == ZSTD_VERSION_NUMBER) set(ZSTD_c_forceAttachDict, ZSTD_dictForceCopy);
+    TIDEMARK_CHECK(
+        ZSTD_isError(ZSTD_CCtx_loadDictionary(context.get(), dictionary_.data(), dictionary_.size())) == 0);
+    return context;
+  }
+
+  Bytes dictionary_;
+  std::mutex mutex_;
+  std::vector<Context> idle_;
+};
 
 // Empty if the samples give nothing to learn.
 std::string train(const std::vector<std::string>& samples, size_t bytes) {
@@ -47,6 +90,10 @@ std::string train(const std::vector<std::string>& samples, size_t bytes) {
     joined.append(samples[i]);
     sizes.push_back(samples[i].size());
   }
+  // Finding that they are noise takes a hundredth of the time of training on them.
+  std::string packed(joined.size() / 8 * 7, '\0');
+  if (ZSTD_isError(ZSTD_compress(packed.data(), packed.size(), joined.data(), joined.size(), kLevel)) != 0)
+    return {};
   std::string dictionary(bytes, '\0');
   const size_t size = ZDICT_trainFromBuffer(dictionary.data(), bytes, joined.data(), sizes.data(),
                                             static_cast<unsigned>(sizes.size()));
@@ -58,18 +105,16 @@ std::string train(const std::vector<std::string>& samples, size_t bytes) {
 
 struct PageCodec::Dictionary {
   explicit Dictionary(std::string content)
-      : bytes(std::move(content)),
-        packer(ZSTD_createCDict(bytes.data(), bytes.size(), kLevel)),
-        unpacker(ZSTD_createDDict(bytes.data(), bytes.size())) {
-    if (!packer || !unpacker) fail(Code::kCorrupt, "a dictionary of the data file is damaged");
+      : bytes(std::move(content)), packers(bytes), unpacker(ZSTD_createDDict(bytes.data(), bytes.size())) {
+    if (!unpacker) fail(Code::kCorrupt, "a dictionary of the data file is damaged");
   }
 
   std::string bytes;
-  std::unique_ptr<ZSTD_CDict, Free<ZSTD_freeCDict>> packer;
+  mutable Packers packers;
   std::unique_ptr<ZSTD_DDict, Free<ZSTD_freeDDict>> unpacker;
 };
 
-PageCodec::PageCodec(Geometry geometry) : geometry_(geometry) {}
+PageCodec::PageCodec(Geometry geometry) : geometry_(geometry), empty_(std::make_unique<Dictionary>("")) {}
 PageCodec::~PageCodec() = default;
 
 const PageCodec::Dictionary* PageCodec::dictionary_of(Method method) const {
@@ -77,21 +122,28 @@ const PageCodec::Dictionary* PageCodec::dictionary_of(Method method) const {
   return method >= kFirstDictionary && index < count_ ? dictionaries_.at(index).get() : nullptr;
 }
 
+size_t PageCodec::pack(const Dictionary* dictionary, Bytes flat, char* to) const {
+  return (dictionary != nullptr ? dictionary : empty_.get())->packers.pack(flat, to);
+}
+
 PageCodec::Method PageCodec::compress(const Page& page, Bytes flat, std::string& out) {
-  Method method = kPlain;
+  Kind* kind = nullptr;
   // The pages above the leaves are mostly hashes.
   if (page.level() == Page::kValueLevel || (page.is_leaf() && page.count() > 0)) {
-    Kind& kind = page.is_leaf() ? kinds_.at(static_cast<uint8_t>(page.key(0)[0]) % (kinds_.size() - 1))
-                                : kinds_.back();
+    kind = page.is_leaf() ? &kinds_.at(static_cast<uint8_t>(page.key(0)[0]) % (kinds_.size() - 1))
+                          : &kinds_.back();
     ++pages_;
-    if (kind.pages++ >= kind.next_trial) sample(kind, flat);
-    method = kind.method;
+    if (kind->pages++ >= kind->next_trial) sample(*kind, flat);
   }
-  const Dictionary* dictionary = dictionary_of(method);
+  const Method method = kind != nullptr ? kind->method.load() : kPlain;
+  const uint32_t failures = kind != nullptr ? kind->failures.load() : 0;
   const size_t start = out.size();
   out.resize(start + flat.size());
-  const size_t size = pack(dictionary != nullptr ? dictionary->packer.get() : nullptr, flat, &out[start]);
+  const bool tries = failures < kMostFailures || failures % kMostFailures == 0;
+  const size_t size = tries ? pack(dictionary_of(method), flat, &out[start]) : flat.size();
   out.resize(start + size);
+  if (kind != nullptr && (failures != 0 || size == flat.size()))
+    kind->failures = size < flat.size() ? 0 : failures + 1;
   if (size < flat.size()) return method;
   flat.copy(&out[start], size);
   return kNone;
@@ -135,7 +187,7 @@ PageCodec::Method PageCodec::choose(const std::vector<std::string>& samples) {
   const auto bytes_with = [&](const Dictionary* dictionary) {
     size_t bytes = 0;
     for (size_t i = 0; i < samples.size(); i += kEveryNthIsTested)
-      bytes += pack(dictionary != nullptr ? dictionary->packer.get() : nullptr, samples[i], scratch.data());
+      bytes += pack(dictionary, samples[i], scratch.data());
     return bytes;
   };
   std::pair best(bytes_with(nullptr), kPlain);

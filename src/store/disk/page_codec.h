@@ -35,17 +35,20 @@ class PageCodec {
   struct Dictionary;
   struct Kind {
     std::atomic<Method> method = 1;
+    std::atomic<uint32_t> failures = 0;  // pages in a row that were stored as they are
     std::atomic<uint64_t> pages = 0;
     std::atomic<uint64_t> next_trial = 0;
   };
 
   [[nodiscard]] const Dictionary* dictionary_of(Method method) const;
+  size_t pack(const Dictionary* dictionary, Bytes flat, char* to) const;
   void sample(Kind& kind, Bytes flat);
   Method choose(const std::vector<std::string>& samples);
   Method add(std::unique_ptr<Dictionary> dictionary);
 
   Geometry geometry_;
   std::array<std::unique_ptr<Dictionary>, kMostDictionaries> dictionaries_;
+  std::unique_ptr<Dictionary> empty_;
   std::atomic<size_t> count_ = 0;
   std::array<Kind, 65> kinds_;  // the last is for large values
   std::atomic<uint64_t> pages_ = 0;
