@@ -36,6 +36,12 @@ constexpr Operands operands_of(Op op) {
   }
 }
 
+constexpr auto kOperands = [] {
+  std::array<Operands, static_cast<size_t>(Op::kCount)> table;
+  for (size_t op = 0; op < table.size(); ++op) table[op] = operands_of(static_cast<Op>(op));
+  return table;
+}();
+
 }  // namespace
 
 void put_header(std::string& out, const ChunkHeader& header) {
@@ -157,14 +163,18 @@ bool InstructionReader::page_uses_held() const {
   return false;
 }
 
-Instruction InstructionReader::next() {
+inline Instruction InstructionReader::read(bool cell_records) {
   Instruction instruction{static_cast<Op>(sections_[kOps].fixed<uint8_t>())};
   if (instruction.op >= Op::kCount) fail(Code::kCorrupt, "a chunk has an unknown instruction");
-  const Operands operands = operands_of(instruction.op);
+  const Operands& operands = kOperands[static_cast<size_t>(instruction.op)];
   if (operands.number != kSections) instruction.number = sections_[operands.number].varint();
   if (operands.bound) instruction.bound = {sections_[kBounds].varint(), sections_[kBounds].sized()};
-  if (operands.record) instruction.record = read_record(sections_[kRecords]);
+  if (cell_records ? operands.record : instruction.op == Op::kBegin)
+    instruction.record = read_record(sections_[kRecords]);
   return instruction;
 }
+
+[[gnu::flatten]] Instruction InstructionReader::next() { return read(true); }
+Instruction InstructionReader::skim() { return read(false); }
 
 }  // namespace tidemark

@@ -112,12 +112,16 @@ class InstructionReader {
   [[nodiscard]] size_t left() const { return sections_[kOps].rest().size(); }
   [[nodiscard]] bool done() const { return left() == 0; }
   Instruction next();
+  // Likewise, but leaves out the record of a cell, and next() must not follow.
+  Instruction skim();
   // Just after an opening: whether that page, or one below it, takes anything from a held page.
   [[nodiscard]] bool page_uses_held() const;
   // A reader of only the next `count` instructions.
   [[nodiscard]] InstructionReader first(size_t count) const;
 
  private:
+  Instruction read(bool cell_records);
+
   std::array<ByteReader, kSections> sections_;
 };
 

@@ -4,6 +4,7 @@
 #include <random>
 
 #include "transfer/instruction.h"
+#include "transfer/pack/digits.h"
 #include "transfer/pack/series.h"
 
 namespace tidemark {
@@ -32,6 +33,32 @@ size_t round_trip(const Numbers& series, RelatedSeries related = {}) {
   RangeDecoder in(bytes);
   EXPECT_EQ(read_series(in, series.size(), related), series);
   return bytes.size();
+}
+
+TEST(Digits, AreThoseOfFormat) {
+  std::mt19937_64 random(1);
+  for (uint64_t round = 0; round < 300'000; ++round) {
+    const uint64_t number =
+        round < 20'000 ? round * (round % 2 == 0 ? 1 : 10'000) : random() >> random() % 64;
+    const size_t least = 1 + random() % 20;
+    const auto written = [&](Radix radix) {
+      std::array<char, 32> text{};
+      return std::string(text.data(), write_number(text.data(), number, radix, least));
+    };
+    ASSERT_EQ(written(Radix::kDecimal), fmt::format("{:0{}}", number, least));
+    ASSERT_EQ(written(Radix::kLowerHex), fmt::format("{:0{}x}", number, least));
+    ASSERT_EQ(written(Radix::kUpperHex), fmt::format("{:0{}X}", number, least));
+  }
+}
+
+TEST(SharedTotal, DividesExactly) {
+  std::mt19937_64 random(1);
+  for (int round = 0; round < 300'000; ++round) {
+    const uint64_t total = 1 + (random() >> (40 + random() % 24));
+    const uint64_t range =
+        round % 3 == 0 ? ~uint64_t{0} - random() % 3 : random() / total * total - random() % 2;
+    ASSERT_EQ(range / SharedTotal(total), range / total);
+  }
 }
 
 TEST(Series, AnyNumbersSurvive) {

@@ -1,7 +1,5 @@
 #include "transfer/pack/column.h"
 
-#include <fmt/compile.h>
-
 #include <algorithm>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <optional>
@@ -57,18 +55,6 @@ Radix choose_radix(std::span<const Bytes> fields) {
   }
   const size_t hex = covered[1] >= covered[2] ? 1 : 2;
   return static_cast<Radix>(covered[hex] > covered[0] * 3 / 2 ? hex : 0);
-}
-
-char* write_number(char* out, uint64_t number, Radix radix, size_t least_digits) {
-  if (radix == Radix::kDecimal) {
-    const auto digits = static_cast<size_t>(fmt::detail::count_digits(number));
-    for (; least_digits > digits; --least_digits) *out++ = '0';
-    return fmt::format_to(out, FMT_COMPILE("{}"), number);
-  }
-  const size_t digits = std::max<size_t>(least_digits, (std::bit_width(number) + 3) / 4);
-  const Bytes symbols = kDigits[static_cast<size_t>(radix)];
-  for (size_t i = digits; i-- > 0; number >>= 4) out[i] = symbols[number & 15];
-  return out + digits;
 }
 
 struct FormHash {
@@ -230,19 +216,13 @@ void ColumnReader::read_strings(PackedReader& in, size_t rows, bool sorted) {
   text_ = in.text(total);
 }
 
-char* ColumnReader::write(size_t row, char* out) {
-  if (forms_.empty()) return write_string(row, out);
-  const Form& form = forms_[form_of_.empty() ? 0 : form_of_[row]];
-  if (!form.prefix.empty()) out = std::ranges::copy(form.prefix, out).out;
-  return has_number(form) ? write_number(out, numbers_[row], radix_, form.digits) : out;
-}
-
 char* ColumnReader::write_string(size_t row, char* out) {
   const size_t shared = shared_.empty() ? 0 : shared_[row];
-  Bytes field = text_.substr(0, sizes_[row] - shared);
+  const Bytes field = text_.substr(0, sizes_[row] - shared);
   text_.remove_prefix(field.size());
-  if (!shared_.empty()) field = previous_.erase(shared).append(field);
-  return std::ranges::copy(field, out).out;
+  if (shared_.empty()) return copy_with_slack(field, out);
+  previous_.erase(shared).append(field);
+  return out + previous_.copy(out, previous_.size());
 }
 
 }  // namespace tidemark

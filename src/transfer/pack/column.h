@@ -2,12 +2,11 @@
 // as one of a few forms, each some text and perhaps a number after it, or else as strings.
 #pragma once
 
+#include "transfer/pack/digits.h"
 #include "transfer/pack/series.h"
 #include "transfer/pack/streams.h"
 
 namespace tidemark {
-
-enum class Radix : uint8_t { kDecimal, kLowerHex, kUpperHex };
 
 struct Form {
   Bytes prefix;
@@ -27,8 +26,14 @@ class ColumnReader {
   [[nodiscard]] const Numbers& series() const { return numbers_; }
   // No field is longer.
   [[nodiscard]] size_t longest() const { return longest_; }
-  // Writes a row's field, and returns its end. Rows are taken in order.
-  char* write(size_t row, char* out);
+  // Writes a row's field, and returns its end. Rows are taken in order. It may spoil the next kCopySlack
+  // bytes.
+  char* write(size_t row, char* out) {
+    if (forms_.empty()) return write_string(row, out);
+    const Form& form = forms_[form_of_.empty() ? 0 : form_of_[row]];
+    out = copy_with_slack(form.prefix, out);
+    return form.digits == 0 ? out : write_number(out, numbers_[row], radix_, form.digits);
+  }
 
  private:
   void read_strings(PackedReader& in, size_t rows, bool sorted);

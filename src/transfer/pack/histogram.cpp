@@ -129,7 +129,7 @@ void put_by_histogram(RangeEncoder& out, std::span<const uint64_t> numbers) {
   }
 }
 
-Numbers read_by_histogram(RangeDecoder& in, size_t count) {
+[[gnu::flatten]] Numbers read_by_histogram(RangeDecoder& in, size_t count) {
   if (count == 0) return {};
   const Scale scale{static_cast<uint64_t>(in.signed_number()), in.number()};
   Numbers numbers(count, scale.least);
@@ -140,11 +140,22 @@ Numbers read_by_histogram(RangeDecoder& in, size_t count) {
   for (size_t i = 0; bins.size() > 1 && i < bins.size(); ++i) {
     bin_at.insert(bin_at.end(), bins[i].count, static_cast<uint16_t>(i));
   }
+  std::vector<SharedTotal> widths;  // 1 where it is too wide for one choice
+  widths.reserve(bins.size());
+  for (const Bin& bin : bins)
+    widths.emplace_back(bin.high - bin.low < kMaxRangeTotal ? bin.high - bin.low + 1 : 1);
+  const SharedTotal total(count);
+  // A copy that the numbers cannot alias stays in registers.
+  RangeDecoder decoder = in;
   for (uint64_t& number : numbers) {
-    const Bin& bin = bins[bins.size() == 1 ? 0 : bin_at[in.peek_slot(count)]];
-    if (bins.size() > 1) in.take_slots(bin.first_slot, bin.count);
-    number += scale.step * (bin.low + in.uniform(bin.high - bin.low));
+    const size_t index = bins.size() == 1 ? 0 : bin_at[decoder.peek_slot(total)];
+    const Bin& bin = bins[index];
+    if (bins.size() > 1) decoder.take_slots(bin.first_slot, bin.count);
+    const uint64_t within =
+        widths[index] > 1 ? decoder.one_of(widths[index]) : decoder.uniform(bin.high - bin.low);
+    number += scale.step * (bin.low + within);
   }
+  in = decoder;
   return numbers;
 }
 

@@ -44,13 +44,28 @@ class RangeEncoder {
   std::vector<uint32_t> words_;
 };
 
+// For a total that many choices share. Divisions are most of a decoder's time, and this saves every other.
+class SharedTotal {
+ public:
+  explicit SharedTotal(uint64_t total = 1) : total_(total), inverse_(~uint64_t{0} / total) {}
+  operator uint64_t() const { return total_; }  // NOLINT(*-explicit-*): it stands in for a number
+  friend uint64_t operator/(uint64_t range, const SharedTotal& by) {
+    const auto nearly = static_cast<uint64_t>(static_cast<unsigned __int128>(range) * by.inverse_ >> 64);
+    return nearly + (range - nearly * by.total_ >= by.total_ ? 1 : 0);
+  }
+
+ private:
+  uint64_t total_;
+  uint64_t inverse_;
+};
+
 // Bad input gives arbitrary choices within the totals asked for, or Error(kCorrupt).
 class RangeDecoder {
  public:
   explicit RangeDecoder(Bytes bytes);
 
   // The slot chosen. Follow it with take_slots for the run of slots that holds it.
-  uint64_t peek_slot(uint64_t total) {
+  uint64_t peek_slot(const auto& total) {
     unit_ = range_ / total;
     const uint64_t slot = offset_ / unit_;
     if (slot >= total) malformed();
@@ -63,11 +78,16 @@ class RangeDecoder {
     offset_ = offset_ << 32 | words_.fixed<uint32_t>();
     range_ <<= 32;
   }
+  uint64_t one_of(const auto& total) {
+    const uint64_t slot = peek_slot(total);
+    take_slots(slot, 1);
+    return slot;
+  }
   // From bad input, a result can pass a `most` of kMaxRangeTotal or more.
   uint64_t uniform(uint64_t most) {
     uint64_t value = 0;
     unsigned shift = 0;
-    for (; most >= kMaxRangeTotal; shift += 20, most >>= 20) value |= one_of(1 << 20) << shift;
+    for (; most >= kMaxRangeTotal; shift += 20, most >>= 20) value |= one_of(uint64_t{1} << 20) << shift;
     return most == 0 ? value : value | one_of(most + 1) << shift;
   }
   uint64_t number(uint64_t most = ~uint64_t{0});
@@ -76,12 +96,6 @@ class RangeDecoder {
   [[noreturn]] static void malformed();
 
  private:
-  uint64_t one_of(uint64_t total) {
-    const uint64_t slot = peek_slot(total);
-    take_slots(slot, 1);
-    return slot;
-  }
-
   ByteReader words_;
   uint64_t offset_ = 0;
   uint64_t range_ = ~uint64_t{0};

@@ -14,6 +14,7 @@ namespace {
 
 constexpr size_t kFewestRows = 12;  // a smaller table costs more to describe than it saves
 constexpr size_t kMostRelated = 16;
+constexpr size_t kRecordsPerTurn = 64;  // reading the clock costs a third of a record
 
 // What a packed chunk may claim. The encoder's limit on a chunk's bytes keeps it within these.
 constexpr size_t kMaxRecords = kMaxChunkItems / 4;
@@ -189,16 +190,15 @@ class TableReader {
   }
 
   void append_next(std::string& out, std::string& scratch) {
-    put_varint(out, stamps_[row_]);
+    const size_t row = row_++;
+    put_varint(out, stamps_[row]);
     for (Part& part : parts_) {
-      if (scratch.size() < part.longest) scratch.resize(part.longest);
-      char* end = std::ranges::copy(part.constants[0], scratch.data()).out;
-      for (size_t i = 0; i < part.columns.size(); ++i) {
-        end = std::ranges::copy(part.constants[i + 1], part.columns[i].write(row_, end)).out;
-      }
+      if (scratch.size() < part.longest + kCopySlack) scratch.resize(part.longest + kCopySlack);
+      const Bytes* constant = part.constants.data();
+      char* end = copy_with_slack(*constant, scratch.data());
+      for (ColumnReader& column : part.columns) end = copy_with_slack(*++constant, column.write(row, end));
       put_sized(out, {scratch.data(), end});
     }
-    ++row_;
   }
 
  private:
@@ -230,9 +230,9 @@ void read_records(PackedReader& in, std::string& out) {
   tables.reserve(rows.size());
   for (const size_t table_rows : rows) tables.emplace_back(in, table_rows, fields_left);
   std::string scratch;
-  for (const uint64_t index : table_of) {
-    give_way();
-    tables[index].append_next(out, scratch);
+  for (size_t i = 0; i < count; ++i) {
+    if (i % kRecordsPerTurn == 0) give_way();
+    tables[table_of[i]].append_next(out, scratch);
     if (out.size() > kMaxChunkBytes) RangeDecoder::malformed();
   }
 }

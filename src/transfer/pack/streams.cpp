@@ -48,9 +48,9 @@ PackedReader::PackedReader(ByteReader packed, size_t most_text) : numbers(packed
   const Bytes frame = packed.rest();
   const auto size = ZSTD_getFrameContentSize(frame.data(), frame.size());
   if (size > most_text) RangeDecoder::malformed();
-  text_.resize(size);
+  text_.resize(size + kCopySlack);
   if (ZSTD_decompress(text_.data(), size, frame.data(), frame.size()) != size) RangeDecoder::malformed();
-  rest_ = ByteReader(text_);
+  rest_ = ByteReader(Bytes(text_).substr(0, size));
 }
 
 size_t estimate_compressed(Bytes bytes) {

@@ -25,6 +25,15 @@ class PackedWriter {
   std::vector<size_t> breaks_;
 };
 
+// Most texts are a few bytes, for which a call of memcpy costs more than copying too many.
+constexpr size_t kCopySlack = 32;
+// Both the text and its copy must be followed by kCopySlack bytes. Returns the copy's end.
+inline char* copy_with_slack(Bytes text, char* out) {
+  std::memcpy(out, text.data(), kCopySlack);
+  if (text.size() > kCopySlack) std::memcpy(out, text.data(), text.size());
+  return out + text.size();
+}
+
 // Throws Error(kCorrupt).
 class PackedReader {
  public:
@@ -33,7 +42,7 @@ class PackedReader {
 
   RangeDecoder numbers;
 
-  // The result lasts as long as the reader.
+  // The result lasts as long as the reader, and is followed by kCopySlack bytes.
   Bytes text(uint64_t size) { return rest_.take(size); }
   Bytes sized_text() { return text(numbers.number()); }
 
