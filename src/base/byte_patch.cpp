@@ -1,5 +1,6 @@
 #include "base/byte_patch.h"
 
+#include <utility>
 #include <vector>
 
 namespace tidemark {
@@ -37,10 +38,38 @@ size_t match_at(Bytes old_value, size_t from, Bytes rest) {
   return common_prefix(old_value.substr(from), rest);
 }
 
+// A patch repeats: new bytes, the length of a copy, and how far it starts from where it would if the new
+// bytes had overwritten as many old ones. It ends with new bytes.
+struct Piece {
+  Bytes fresh;
+  uint64_t from = 0;  // of the copy that follows
+  uint64_t size = 0;
+};
+
+// `old_end` is that of the last copy.
+void put_piece(std::string& patch, const Piece& piece, uint64_t& old_end) {
+  const uint64_t expected = std::exchange(old_end, piece.from + piece.size) + piece.fresh.size();
+  put_sized(patch, piece.fresh);
+  put_varint(patch, piece.size);
+  put_varint(patch, piece.from >= expected ? 2 * (piece.from - expected) : 2 * (expected - piece.from) - 1);
+}
+
+// Returns false as soon as `visit` does.
+bool for_each_piece(Bytes patch, const auto& visit) {
+  ByteReader reader(patch);
+  for (uint64_t from = 0;;) {
+    const Bytes fresh = reader.sized();
+    if (reader.done()) return visit(Piece{fresh});
+    const uint64_t size = reader.varint();
+    const uint64_t shift = reader.varint();
+    from += fresh.size() + (shift % 2 == 0 ? shift / 2 : ~(shift / 2));
+    if (!visit(Piece{fresh, from, size})) return false;
+    from += size;
+  }
+}
+
 }  // namespace
 
-// The patch repeats: new bytes, the length of a copy, and how far it starts from where it would if the new
-// bytes had overwritten as many old ones. It ends with new bytes.
 bool make_byte_patch(Bytes old_value, Bytes new_value, size_t most_bytes, std::string& patch) {
   const BlockIndex index(old_value);
   patch.clear();
@@ -62,12 +91,8 @@ bool make_byte_patch(Bytes old_value, Bytes new_value, size_t most_bytes, std::s
       continue;
     }
     for (; at > sent && from > 0 && new_value[at - 1] == old_value[from - 1]; --at, --from) ++size;
-    const size_t expected = old_end + (at - sent);
-    put_sized(patch, new_value.substr(sent, at - sent));
-    put_varint(patch, size);
-    put_varint(patch, from >= expected ? 2 * (from - expected) : 2 * (expected - from) - 1);
+    put_piece(patch, {new_value.substr(sent, at - sent), from, size}, old_end);
     sent = at += size;
-    old_end = from + size;
   }
   put_sized(patch, new_value.substr(sent));
   return patch.size() <= most_bytes;
@@ -75,21 +100,44 @@ bool make_byte_patch(Bytes old_value, Bytes new_value, size_t most_bytes, std::s
 
 bool apply_byte_patch(Bytes old_value, Bytes patch, size_t most_bytes, std::string& value) {
   value.clear();
-  ByteReader reader(patch);
-  for (uint64_t from = 0;;) {
-    const Bytes fresh = reader.sized();
-    if (value.size() + fresh.size() > most_bytes) return false;
-    value.append(fresh);
-    if (reader.done()) return true;
-    const uint64_t size = reader.varint();
-    const uint64_t shift = reader.varint();
-    from += fresh.size() + (shift % 2 == 0 ? shift / 2 : ~(shift / 2));
-    if (from > old_value.size() || size > old_value.size() - from || value.size() + size > most_bytes) {
+  return for_each_piece(patch, [&](const Piece& piece) {
+    if (piece.from > old_value.size() || piece.size > old_value.size() - piece.from ||
+        value.size() + piece.fresh.size() + piece.size > most_bytes) {
       return false;
     }
-    value.append(old_value.substr(from, size));
-    from += size;
-  }
+    value.append(piece.fresh).append(old_value.substr(piece.from, piece.size));
+    return true;
+  });
+}
+
+std::string join_byte_patches(Bytes first, Bytes second) {
+  std::vector<Piece> between;
+  for_each_piece(first, [&](const Piece& piece) { return between.push_back(piece), true; });
+  std::string patch;
+  std::string fresh;
+  uint64_t old_end = 0;
+  for_each_piece(second, [&](Piece wanted) {
+    fresh.append(wanted.fresh);
+    // Takes what is wanted of the next `size` bytes that the first patch makes: where that starts, and its
+    // size.
+    const auto overlap = [&](uint64_t size) {
+      const uint64_t skipped = std::min(wanted.from, size);
+      const uint64_t taken = std::min(wanted.size, size - skipped);
+      wanted.from -= skipped;
+      wanted.size -= taken;
+      return std::pair(skipped, taken);
+    };
+    for (const Piece& piece : between) {
+      const auto [fresh_start, fresh_size] = overlap(piece.fresh.size());
+      fresh.append(piece.fresh.substr(fresh_start, fresh_size));
+      const auto [start, size] = overlap(piece.size);
+      if (size != 0) put_piece(patch, {std::exchange(fresh, {}), piece.from + start, size}, old_end);
+    }
+    if (wanted.size != 0) fail(Code::kCorrupt, "a patch does not fit the one before it");
+    return true;
+  });
+  put_sized(patch, fresh);
+  return patch;
 }
 
 }  // namespace tidemark

@@ -10,5 +10,7 @@ bool make_byte_patch(Bytes old_value, Bytes new_value, size_t most_bytes, std::s
 // False if the patch does not fit the old value, or makes more than `most_bytes`. Throws kCorrupt if it is
 // cut.
 [[nodiscard]] bool apply_byte_patch(Bytes old_value, Bytes patch, size_t most_bytes, std::string& value);
+// One patch that has the effect of `first` and then `second`. Throws kCorrupt if they do not fit each other.
+std::string join_byte_patches(Bytes first, Bytes second);
 
 }  // namespace tidemark

@@ -38,6 +38,10 @@ class Draft {
   // Gives `build` a draft of its own, whose pages join this one's if it returns. Several threads may call
   // this at once.
   virtual void build_part(const std::function<void(Draft&)>& build) = 0;
+  // Likewise for one thread that is about to add many pages, which a part of its own may do faster.
+  virtual void build_many(const std::function<void(Draft&)>& build) { build(*this); }
+  // A part's Ref lasts until a page points to it, or the part ends. This gives one that outlasts the part.
+  virtual Ref lasting(const Ref& ref) { return ref; }
 };
 
 // A draft whose pages go straight into free places of the data file, so that it can be of any size.

@@ -20,11 +20,7 @@ void remove_note(const StagedTree::Home& home) {
 }  // namespace
 
 StagedTree::StagedTree(Home home, SnapshotPtr base, Generation made)
-    : home_(std::move(home)),
-      base_(std::move(base)),
-      made_(made),
-      inherited_(home_.file.geometry()),
-      builder_(make_builder()) {
+    : home_(std::move(home)), base_(std::move(base)), made_(made), inherited_(home_.file.geometry()) {
   TIDEMARK_CHECK(base_->root().unsaved() == nullptr);
   renew_sink();
 }
@@ -33,18 +29,9 @@ void StagedTree::renew_sink() {
   sink_ = std::make_unique<PageSink>(home_.file, home_.spare_threads.executor);
 }
 
-TreeBuilder StagedTree::make_builder() {
-  return {*this, [this](const auto& fill, Version birth) {
-            Page* page = PagePool::take(geometry().page_size);
-            const PageHandle owner = PageHandle::adopt(page);
-            fill(*page);
-            page->maker = made_;
-            const Ref ref{birth, page->hash(), sink_->add_whole(*page, birth)};
-            // Finishing walks every new page that has pointers.
-            if (page->ref_count() > 0 && page->level() != Page::kValueLevel)
-              home_.file.cache().insert(ref.place(), owner);
-            return ref;
-          }};
+void StagedTree::build_part(const std::function<void(Draft&)>& build) {
+  StagedPart part = make_part();
+  build(part);
 }
 
 std::unique_ptr<StagedTree> StagedTree::resume(const Home& home, const SnapshotPtr& base) {
@@ -159,7 +146,7 @@ void StagedTree::give_back(const SegmentSet& unused, const Reached& kept) {
 
 void StagedTree::reach(const Ref& ref, Reached& reached) const {
   if (!is_staged(ref) || (!ref.childless() && !reached.parents.insert(ref.where).second)) return;
-  home_.file.count(ref, reached.use);
+  reached.use.add_page({&ref.where, 1}, ref.birth);
   const FileLayout& layout = home_.file.layout();
   const uint64_t end = layout.extent(ref.where, ref.copies() - 1).end();
   for (uint64_t block = layout.extent(ref.where).offset / layout.block_bytes();
@@ -244,14 +231,16 @@ StagedTree::Completion StagedTree::complete(const Ref& root) {
   const auto account = [&](const auto& walk) {
     TreeChange change(home_.file, 0);
     Completion part{SegmentUse(geometry()), DroppedRecords(geometry())};
+    boost::unordered_flat_set<uint64_t> built_on;
     walk(change, [&](const Ref& ref) {
       TIDEMARK_CHECK(ref.unsaved() == nullptr);
       if (!is_staged(ref)) return false;
-      home_.file.count(ref, part.kept);
+      const ChainPlaces chain = home_.file.count(ref, part.kept);
+      built_on.insert(chain.begin() + 1, chain.end());
       return true;
     });
     for (const uint64_t where : change.dropped())
-      part.dropped.add(home_.file, where, [](uint64_t) { return false; });
+      part.dropped.add(home_.file, where, [&](uint64_t record) { return built_on.contains(record); });
     const std::lock_guard lock(mutex);
     all.kept.add(part.kept);
     all.dropped.use.add(part.dropped.use);

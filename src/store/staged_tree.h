@@ -7,7 +7,7 @@
 #include "io/spare_threads.h"
 #include "store/disk/page_sink.h"
 #include "store/dropped_records.h"
-#include "store/tree/tree_builder.h"
+#include "store/staged_part.h"
 
 namespace tidemark {
 
@@ -31,16 +31,17 @@ class StagedTree final : public Staging, private PageSource {
   [[nodiscard]] const PageSource& pages() const override { return *this; }
   Ref add_page(unsigned level, std::span<const Cell> cells, Version birth,
                const Ref* held = nullptr) override {
-    return builder_.add_page(level, cells, birth, held);
+    return saved_ref(make_part().add_page(level, cells, birth, held));
   }
   Ref add_value(Bytes value, Version birth, const Ref* held = nullptr) override {
-    return builder_.add_value(value, birth, held);
+    return saved_ref(make_part().add_value(value, birth, held));
   }
-  Ref amend_page(const Ref& /*held*/, const Page& page, std::span<const Amendment> amendments,
+  Ref amend_page(const Ref& held, const Page& page, std::span<const Amendment> amendments,
                  Version birth) override {
-    return builder_.amend_page(page, amendments, birth);
+    return saved_ref(make_part().amend_page(held, page, amendments, birth));
   }
-  void build_part(const std::function<void(Draft&)>& build) override { build(*this); }
+  void build_part(const std::function<void(Draft&)>& build) override;
+  void build_many(const std::function<void(Draft&)>& build) override { build_part(build); }
   void save(Bytes progress) override;
   void save_only(std::span<const Ref> roots, Bytes progress) override;
   std::optional<std::vector<Ref>> compact(std::span<const Ref> roots) override;
@@ -64,7 +65,7 @@ class StagedTree final : public Staging, private PageSource {
     boost::unordered_flat_set<uint64_t> parents{};
   };
 
-  TreeBuilder make_builder();
+  StagedPart make_part() { return {*this, home_.file, *sink_, made_}; }
   void read_note(uint32_t format, ByteReader& reader);
   void renew_sink();
   [[nodiscard]] SegmentUse staged() const;
@@ -83,11 +84,11 @@ class StagedTree final : public Staging, private PageSource {
   Home home_;
   SnapshotPtr base_;
   Generation made_;
+  // The staged records, without the base's that they build on. Those stay for as long as the base does.
   SegmentUse inherited_;   // what was written before this sink was made
   SegmentSet bare_pages_;  // by their index, the pages that 0.1.0 staged between the base's
   SegmentSet shared_;      // those that hold both, which a reader of the base may need for longer
   std::unique_ptr<PageSink> sink_;
-  TreeBuilder builder_;
   std::string progress_;
 };
 

@@ -82,7 +82,7 @@ void ChunkBuilder::build_branch_list(BranchList& branch_list) {
   for (Branch& branch : branch_list) {
     begin_branch(branch);
     for (InstructionReader reader = branch.inside; !reader.done();) execute(reader);
-    branch.subtree.ref = state_.open.front().cells.at(0).ref;
+    branch.subtree.ref = draft_.lasting(state_.open.front().cells.at(0).ref);
     hash_of(branch.subtree.ref);  // on this thread, too
   }
 }

@@ -41,7 +41,10 @@ Rebuilder::~Rebuilder() = default;
 void Rebuilder::apply(Bytes raw, SpareThreads threads, const std::function<void(const Ref&)>& check_root) {
   const ChunkParts chunk = ChunkParts::split(raw);
   RebuildState state = RebuildState::load(impl_->saved);
-  ChunkBuilder::run(impl_->draft, impl_->base, state, chunk, threads);
+  impl_->draft.build_many([&](Draft& part) {
+    ChunkBuilder::run(part, impl_->base, state, chunk, threads);
+    state.for_each_root([&](Ref& root) { root = part.lasting(root); });
+  });
   if (state.done && check_root) check_root(state.open.at(0).cells.at(0).ref);
   impl_->keep(state);
 }

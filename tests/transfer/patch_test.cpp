@@ -51,6 +51,35 @@ TEST(BytePatch, FollowsInsertionsDeletionsAndMoves) {
   }
 }
 
+TEST(BytePatch, TwoJoinedDoWhatTheyDoInARow) {
+  std::mt19937_64 random(3);
+  const auto edit = [&](std::string& value) {
+    const std::string before = value;
+    for (uint64_t edits = random() % 4; edits > 0; --edits)
+      value.replace(random() % (value.size() + 1), random() % 60, noise(random, random() % 70));
+    if (random() % 4 == 0)
+      std::ranges::rotate(value, value.begin() + static_cast<ptrdiff_t>(random() % (value.size() + 1)));
+    std::string patch;
+    EXPECT_TRUE(make_byte_patch(before, value, 10'000, patch));
+    return patch;
+  };
+  for (int round = 0; round < 2000; ++round) {
+    const std::string oldest = noise(random, random() % 2000);
+    std::string value = oldest;
+    std::string patch = edit(value);
+    for (int step = 0; step < 4; ++step) {
+      patch = join_byte_patches(patch, edit(value));
+      ASSERT_TRUE(patched_value(oldest, patch) == value);
+    }
+  }
+  const std::string long_value = noise(random, 500);
+  std::string short_one;
+  std::string copy;
+  ASSERT_TRUE(make_byte_patch("", "short", 100, short_one) &&
+              make_byte_patch(long_value, long_value, 100, copy));
+  EXPECT_THROW(join_byte_patches(short_one, copy), Error);
+}
+
 TEST(BytePatch, DeclinesUnrelatedBytes) {
   std::mt19937_64 random(2);
   std::string patch;

@@ -20,8 +20,8 @@ PageSink::PageSink(PageFile& file, Executor* spare_threads)
       syncer_(spare_threads, [this] { file_.records().sync(); }),
       writer_(spare_threads, [this] { write_until(0); }) {}
 
-PageSink::Stream PageSink::stream_for(const Entry& entry, bool twin) {
-  if (twin || !entry.earlier.empty()) return Stream::kBrief;
+PageSink::Stream PageSink::stream_for(const Entry& entry, bool brief) {
+  if (brief) return Stream::kBrief;
   if (entry.page.ref_count() > 0) return Stream::kPointers;
   return entry.cold ? Stream::kCold : Stream::kLeaves;
 }
@@ -32,12 +32,21 @@ uint64_t PageSink::add_whole(const Page& page, Version birth) {
   return add({page, birth, whole_record(file_.records().codec(), page, flat)});
 }
 
+uint64_t PageSink::add_patch(const Page& page, Version birth, std::string record) {
+  return add({page, birth, std::move(record)}, true);
+}
+
 uint64_t PageSink::add(Entry entry) {
+  const bool patch = !entry.earlier.empty();
+  return add(std::move(entry), patch);
+}
+
+uint64_t PageSink::add(Entry entry, bool patch) {
   const bool twin = is_written_twice(entry.page);
-  TIDEMARK_CHECK(!twin || entry.earlier.empty());
+  TIDEMARK_CHECK(!twin || !patch);
   const uint64_t flags = (twin ? Ref::kTwin : 0) | (entry.page.ref_count() == 0 ? Ref::kChildless : 0) |
-                         (entry.earlier.empty() ? 0 : Ref::kPatch);
-  const Ref ref{.where = append(stream_for(entry, twin), entry.record, flags, entry.page.maker)};
+                         (patch ? Ref::kPatch : 0);
+  const Ref ref{.where = append(stream_for(entry, twin || patch), entry.record, flags, entry.page.maker)};
   if (!entry.cold)
     file_.records().keep(ref.where, entry.record,
                          entry.age ? entry.age : file_.records().age_of(entry.page, entry.birth));

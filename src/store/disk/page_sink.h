@@ -23,9 +23,11 @@ class PageSink {
 
   explicit PageSink(PageFile& file, Executor* spare_threads = nullptr);
 
-  // Both return the page's Ref::where. If they throw, it has no place and earlier ones are still pending.
+  // These return the page's Ref::where. If they throw, it has no place and earlier ones are still pending.
   uint64_t add(Entry entry);
   uint64_t add_whole(const Page& page, Version birth);
+  // The records that it builds on are left out of added().
+  uint64_t add_patch(const Page& page, Version birth, std::string record);
   // A copy of a childless page's record, which is left out of added().
   uint64_t add_copy(StoredRecord record, Generation made);
   // Writes all that was added. The last block of each run is never written again.
@@ -58,7 +60,8 @@ class PageSink {
     Generation made = 0;  // of its oldest page
   };
 
-  static Stream stream_for(const Entry& entry, bool twin);
+  static Stream stream_for(const Entry& entry, bool brief);
+  uint64_t add(Entry entry, bool patch);
   uint64_t append(Stream stream, std::string& record, uint64_t flags, Generation made);
   void pad(Batch& batch) const;
   void close(Open& open, size_t bytes);

@@ -46,6 +46,12 @@ std::optional<std::string> patch_record(uint64_t earlier_where, Bytes earlier_fl
   return record + patch;
 }
 
+std::optional<std::string> joined_patch_record(Bytes earlier, Bytes later, size_t most_bytes) {
+  std::string record(earlier.substr(0, kPatchHeader));
+  record += join_byte_patches(earlier.substr(kPatchHeader), later.substr(kPatchHeader));
+  return record.size() <= most_bytes ? std::optional(std::move(record)) : std::nullopt;
+}
+
 uint64_t earlier_record(Bytes patch) { return after_checksum(patch).fixed<uint64_t>(); }
 
 void set_earlier_record(std::string& patch, uint64_t where) { store_fixed(&patch[sizeof(Checksum)], where); }

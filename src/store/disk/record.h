@@ -16,6 +16,9 @@ std::string whole_record(PageCodec& codec, const Page& page, Bytes flat);
 std::optional<std::string> patch_record(uint64_t earlier_where, Bytes earlier_flat, Bytes flat,
                                         size_t most_bytes);
 
+// One patch that does the work of two in a row. Nothing, likewise.
+std::optional<std::string> joined_patch_record(Bytes earlier, Bytes later, size_t most_bytes);
+
 // For a patch whose earlier record has been copied there.
 void set_earlier_record(std::string& patch, uint64_t where);
 

@@ -1,0 +1,81 @@
+#include "store/staged_part.h"
+
+#include "page/page_pool.h"
+#include "page/page_writer.h"
+#include "store/disk/record.h"
+
+namespace tidemark {
+namespace {
+
+// A larger patch saves little time, and takes room in the cache for as long as its page does.
+constexpr size_t kPatchesPerPage = 8;
+constexpr size_t kPatchesPerWholeRecord = 3;
+
+size_t new_bytes(const Page& page, std::span<const Amendment> amendments) {
+  size_t bytes = 0;
+  for (const Amendment& each : amendments) bytes += each.cell ? cell_size(page.level(), *each.cell) : 0;
+  return bytes;
+}
+
+}  // namespace
+
+StagedPart::StagedPart(Draft& whole, PageFile& file, PageSink& sink, Generation made)
+    : whole_(whole),
+      file_(file),
+      sink_(sink),
+      made_(made),
+      builder_(whole.pages(),
+               [this](const auto& fill, Version birth) { return keep(fill, birth, nullptr); }) {}
+
+Ref StagedPart::amend_page(const Ref& held, const Page& page, std::span<const Amendment> amendments,
+                           Version birth) {
+  if (held.bare() || is_written_twice(page) || new_bytes(page, amendments) > page.size() / kPatchesPerPage)
+    return builder_.amend_page(page, amendments, birth);
+  const Amended amended{held, page};
+  return TreeBuilder(pages(),
+                     [this, &amended](const auto& fill, Version born) { return keep(fill, born, &amended); })
+      .amend_page(page, amendments, birth);
+}
+
+Ref StagedPart::keep(const std::function<void(Page&)>& fill, Version birth, const Amended* held) {
+  Page* page = PagePool::take(file_.geometry().page_size);
+  PageHandle owner = PageHandle::adopt(page);
+  fill(*page);
+  page->maker = made_;
+  if (page->ref_count() > 0) static_cast<void>(page->hash());
+  PageImage::flatten(*page, flat_);
+  std::optional<std::string> patch = held != nullptr ? patch_on(*held) : std::nullopt;
+  page->saved_where = patch ? sink_.add_patch(*page, birth, std::move(*patch))
+                            : sink_.add({*page, birth, whole_record(file_.records().codec(), *page, flat_)});
+  const Ref unsaved = Ref::to_unsaved(page, birth);
+  if (page->ref_count() == 0) {
+    without_parent_.emplace(page, std::move(owner));
+    return unsaved;
+  }
+  for (size_t i = 0; i < page->ref_count(); ++i) {
+    const Ref child = page->ref(i);
+    if (child.unsaved() == nullptr) continue;
+    PageWriter(*page).set_ref(i, saved_ref(child));
+    without_parent_.erase(child.unsaved());
+  }
+  const Ref ref = saved_ref(unsaved);
+  // Finishing walks every new page that has pointers.
+  if (page->level() != Page::kValueLevel) file_.cache().insert(ref.place(), owner);
+  return ref;
+}
+
+// It takes the place of the held page's newest patch, so that reading the page takes no more than before.
+std::optional<std::string> StagedPart::patch_on(const Amended& held) {
+  StoredRecord replaced{.where = held.ref.where};
+  if (held.ref.patch() && !file_.records().read(replaced, {Access::kOnce})) return std::nullopt;
+  const Ref earlier{.where = held.ref.patch() ? earlier_record(replaced.bytes) : held.ref.where};
+  if (file_.is_rotten(earlier.where) || file_.is_rotten(held.ref.where)) return std::nullopt;
+  size_t most_bytes = held.page.size() / kPatchesPerPage;
+  if (!earlier.patch())
+    most_bytes = std::min(most_bytes, file_.layout().extent(earlier.where).size / kPatchesPerWholeRecord);
+  PageImage::flatten(held.page, held_flat_);
+  std::optional<std::string> patch = patch_record(held.ref.where, held_flat_, flat_, most_bytes);
+  return patch && held.ref.patch() ? joined_patch_record(replaced.bytes, *patch, most_bytes) : patch;
+}
+
+}  // namespace tidemark

@@ -1,0 +1,52 @@
+// One thread's share of a staged tree. It writes each page as it is made: as a patch on the page that it
+// amends if the change is small, and otherwise whole.
+//
+// A page without pointers stays in memory until its parent is made, which hashes all of them side by side.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "page/page_image.h"
+#include "store/disk/page_sink.h"
+#include "store/tree/tree_builder.h"
+
+namespace tidemark {
+
+class StagedPart final : public Draft {
+ public:
+  // No generation before `made` has a staged page.
+  StagedPart(Draft& whole, PageFile& file, PageSink& sink, Generation made);
+
+  [[nodiscard]] const Snapshot& base() const override { return whole_.base(); }
+  [[nodiscard]] const PageSource& pages() const override { return whole_.pages(); }
+  Ref add_page(unsigned level, std::span<const Cell> cells, Version birth, const Ref* held) override {
+    return builder_.add_page(level, cells, birth, held);
+  }
+  Ref add_value(Bytes value, Version birth, const Ref* held) override {
+    return builder_.add_value(value, birth, held);
+  }
+  Ref amend_page(const Ref& held, const Page& page, std::span<const Amendment> amendments,
+                 Version birth) override;
+  void build_part(const std::function<void(Draft&)>& build) override { whole_.build_part(build); }
+  Ref lasting(const Ref& ref) override { return saved_ref(ref); }
+
+ private:
+  struct Amended {
+    const Ref& ref;
+    const Page& page;
+  };
+
+  Ref keep(const std::function<void(Page&)>& fill, Version birth, const Amended* held);
+  std::optional<std::string> patch_on(const Amended& held);
+
+  Draft& whole_;
+  PageFile& file_;
+  PageSink& sink_;
+  Generation made_;
+  TreeBuilder builder_;
+  boost::unordered_flat_map<const Page*, PageHandle> without_parent_;
+  std::string flat_;
+  std::string held_flat_;
+};
+
+}  // namespace tidemark
