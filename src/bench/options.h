@@ -42,6 +42,7 @@ struct Options {
   std::filesystem::path password_file;
   std::vector<std::string> given_followers;  // ADDR or GROUP=ADDR
   std::vector<std::string> given_members;    // besides the primary
+  std::string etcd_leader;
   bool loaded = false;
   uint64_t skip = 0;
 

@@ -29,6 +29,7 @@ class Trials {
   }
 
   void run_one(unsigned number) {
+    if (options_.fault == "outside") return_to_first_member();
     const PrimaryFinder::Sighting old = finder_.latest();
     NodeUnderTest& victim = *rig_.deployment.members()[old.member];
     EtcdCluster* etcd = options_.with_etcd_leader ? rig_.deployment.etcd() : nullptr;
@@ -60,6 +61,16 @@ class Trials {
   }
 
  private:
+  // So that a script can make the same machine fail in every trial.
+  void return_to_first_member() {
+    if (finder_.latest().member == 0) return;
+    const Endpoint& primary = rig_.deployment.members()[finder_.latest().member]->endpoint;
+    primary.connect().call({"GROUP", "SWITCHOVER", rig_.primary().info()["name"]});
+    await(options_.give_up_seconds, [&] { return finder_.latest().member == 0; });
+    const uint64_t steps = rig_.committer.steps();
+    await(options_.give_up_seconds, [&] { return rig_.committer.steps() > steps; });
+  }
+
   void inflict(NodeUnderTest& victim) const {
     if (options_.fault == "switchover") victim.endpoint.connect().call({"GROUP", "SWITCHOVER"});
     if (options_.fault == "outside")

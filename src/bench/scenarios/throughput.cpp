@@ -71,11 +71,10 @@ void report_floor(Rig& rig) {
   rig.report.headline("floor_p50_ms", (syncs.quantile(0.5) + round_trips.quantile(0.5)) * 1e3, 3);
 }
 
-void compare_with_etcd(Rig& rig, const EtcdCluster& etcd) {
+void compare_with_etcd(Rig& rig, const std::string& leader) {
   const Options& options = rig.options;
   const Histogram latencies = run_etcd_puts(
-      etcd.leader_address(),
-      {options.clients, options.threads, std::min(kWarmUpSeconds, options.seconds), options.seconds});
+      leader, {options.clients, options.threads, std::min(kWarmUpSeconds, options.seconds), options.seconds});
   const double per_second = static_cast<double>(latencies.count()) / options.seconds;
   rig.report.figure("puts to etcd's leader", "{:.0f} a second; {}", per_second, latencies.summary());
   rig.report.headline("etcd_per_second", per_second, 0);
@@ -90,7 +89,8 @@ void commit_rate(Rig& rig) {
   measure(rig, rig.primary(), "durable commits",
           [&](unsigned thread) { return std::make_unique<Committing>(cursors[thread], rig.ledger); });
   if (rig.options.clients == 1) report_floor(rig);
-  if (const EtcdCluster* etcd = rig.deployment.etcd()) compare_with_etcd(rig, *etcd);
+  if (const EtcdCluster* etcd = rig.deployment.etcd()) compare_with_etcd(rig, etcd->leader_address());
+  if (!rig.options.etcd_leader.empty()) compare_with_etcd(rig, rig.options.etcd_leader);
 }
 
 void point_reads(Rig& rig) {
