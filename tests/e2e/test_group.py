@@ -245,6 +245,10 @@ def test_a_group_that_has_lost_its_majority_is_founded_again(lab, group):
     assert "majority is gone" in wait_until(
         lambda: "majority" in (why := last.info()["state_reason"]) and why
     )
+    depot.stop()
+    refused = lab.run_on(depot, "promote", "--key-file", group.key_file, "--patience", "2s", expect=6)
+    assert f'the standby at "{last.fleet_address}" is still running' in refused.stderr
+    depot.start()
     last.stop()
     assert "--force" in lab.run_on(last, "restore", expect=2).stderr
     lab.run_on(last, "restore", "--force", "--patience", "1s")

@@ -62,7 +62,14 @@ std::vector<std::string> Findings::losses(const Kept& kept) const {
   for (const auto& [id, caller] : cut_off) look_at(name_of(list, id), caller.held);
 
   std::vector<std::string> words;
-  if (running) words.push_back(*running);
+  if (running) {
+    words.push_back(*running);
+  } else if (!standby.empty()) {
+    words.push_back(
+        fmt::format("the standby at {} is still running, and may have commits that no follower has "
+                    "(see 'A majority is gone' in the manual)",
+                    printable(standby)));
+  }
   if (ahead.empty()) return words;
   std::vector<std::pair<std::string, Version>> furthest_first(ahead.begin(), ahead.end());
   std::ranges::stable_sort(furthest_first, std::greater(), [](const auto& each) { return each.second; });

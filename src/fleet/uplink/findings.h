@@ -28,6 +28,7 @@ struct Findings {
   std::map<std::string, SurveyedNode> answered;  // by address
   std::map<std::string, std::string> silent;     // why, by address
   CutOffCallers cut_off;
+  std::string standby;  // the address of one that runs, if the primary is a group's
 
   // The members that may hold later versions, and of which there is no word.
   [[nodiscard]] std::vector<KnownMember> unheard() const;

@@ -53,6 +53,9 @@ void Survey::received(Call& call, Frame& frame, const Message& /*message*/) {
   if (const auto* welcome = std::get_if<Welcome>(&frame)) {
     peer.node.name = welcome->name;
     peer.node.is_primary = call.link->peer().is_primary;
+  } else if (std::holds_alternative<Redirect>(frame) && call.link->peer().is_primary) {
+    // Nobody else turns this approach away.
+    found_.standby = call.address;
   } else if (const auto* pulse = std::get_if<Pulse>(&frame)) {
     if (!pulse->path.empty()) peer.node.id = pulse->path.back();
     if (pulse->heartbeat) peer.heartbeat = environment_.clock.now();
