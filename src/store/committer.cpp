@@ -23,11 +23,13 @@ void apply(TreeEditor& editor, const Operation& operation, std::string& erased) 
   if (kind == Kind::kClearPage) editor.clear_page(operation.range(), operation.page_birth());
 }
 
+// Here and below, `only` is null unless the other edits are to be left out.
 void apply_within(size_t most_pages, const TreeChange& change, TreeEditor& editor, const Commit& commit,
-                  std::string& erased) {
+                  std::string& erased, const ReadSet* only) {
   const size_t made_before = change.made().size();
   for (ByteReader reader(commit.encoded()); !reader.done();) {
-    apply(editor, read_operation(reader), erased);
+    const Operation operation = read_operation(reader);
+    if (only == nullptr || only->is_changed_by(operation)) apply(editor, operation, erased);
     if (change.made().size() - made_before > most_pages) {
       fail(Code::kInvalid, "the commit changes more than {} pages, which is the limit; split it", most_pages);
     }
@@ -57,12 +59,25 @@ bool suits_helpers(std::span<const Commit> commits, Helpers helpers, size_t most
   return helpers.count > 0 && edits >= 2 * helpers.edits_each;
 }
 
-// Without an editor, it only follows their versions and ids.
-void run_records(std::span<const Bytes> records, TreeEditor* editor, Label& label, CommitIds::Pending& ids) {
+// Whether only making every edit shows its result: it may be near the limit on pages, or name a page.
+bool needs_every_edit(const Commit& commit, size_t most_pages) {
+  const size_t edits =
+      commit.count(Kind::kPut) + commit.count(Kind::kErase) + 2 * commit.count(Kind::kEraseRange);
+  return edits * kPagesPerEdit > most_pages || commit.count(Kind::kClearPage) != 0;
+}
+
+// Returns false if it met an edit that needs all the others.
+bool run_records(std::span<const Bytes> records, TreeEditor& editor, Label& label, CommitIds::Pending& ids,
+                 const ReadSet* only = nullptr) {
   std::string erased;
+  bool complete = true;
   const auto begin_commit = [&](Bytes id, Bytes operations) {
-    recall_id(id, operations, label.version, ids);
-    if (editor != nullptr) editor->set_version(label.version);
+    if (only == nullptr || only->has_id(id)) {
+      recall_id(id, operations, label.version, ids);
+    } else if (id.size() != sizeof(LoggedConflict)) {
+      ++label.version;
+    }
+    editor.set_version(label.version);
     erased.clear();
   };
   for (const Bytes record : records) {
@@ -73,10 +88,15 @@ void run_records(std::span<const Bytes> records, TreeEditor* editor, Label& labe
     }
     // No limit on pages here: the commit may have been acknowledged under a larger cache.
     commits.for_each(begin_commit, [&](const Operation& operation) {
-      if (editor != nullptr) apply(*editor, operation, erased);
+      if (only != nullptr && operation.kind == Kind::kClearPage) {
+        complete = false;
+      } else if (only == nullptr || only->is_changed_by(operation)) {
+        apply(editor, operation, erased);
+      }
     });
     if (label.version >= commits.first) label.commit_time_ms = commits.time_ms;
   }
+  return complete;
 }
 
 }  // namespace
@@ -102,11 +122,11 @@ DryRun Committer::rehearse(std::span<const Commit> commits, std::span<const Byte
   std::vector<bool> refused(commits.size());
   const auto lock = tip_.lock();
   DryRun dry_run{.results = std::vector<CommitResult>(commits.size())};
-  // Edits that are left to helpers are never made here, and puts alone have no result that needs them.
-  Helpers helpers{.count = 1, .edits_each = 0};
-  const auto erases = [](const Commit& commit) { return commit.count(Kind::kErase) != 0; };
-  if (!suits_helpers(commits, helpers, most_pages_) || std::ranges::any_of(commits, erases)) helpers = {};
-  while (!try_commit(commits, time_ms, dry_run.results, refused, helpers, &dry_run, ahead)) helpers = {};
+  const ReadSet reads(commits);
+  const auto needs_all = [this](const Commit& commit) { return needs_every_edit(commit, most_pages_); };
+  const bool all = std::ranges::any_of(commits, needs_all);
+  const ReadSet* only = all ? nullptr : &reads;
+  while (!try_commit(commits, time_ms, dry_run.results, refused, {}, &dry_run, ahead, only)) only = nullptr;
   return dry_run;
 }
 
@@ -114,12 +134,12 @@ DryRun Committer::rehearse(std::span<const Commit> commits, std::span<const Byte
 // the caller starts again without it. Work that helpers could not finish is started again without them.
 bool Committer::try_commit(std::span<const Commit> commits, uint64_t time_ms,
                            std::vector<CommitResult>& results, std::vector<bool>& refused, Helpers helpers,
-                           DryRun* dry_run, std::span<const Bytes> ahead) {
+                           DryRun* dry_run, std::span<const Bytes> ahead, const ReadSet* only) {
   TreeChange change(file_, tip_.next_generation());
   TreeEditor editor(file_, change, tip_.snapshot()->root());
   Label label = tip_.snapshot()->label();
   CommitIds::Pending new_ids;
-  run_records(ahead, helpers.count > 0 ? nullptr : &editor, label, new_ids);
+  if (!run_records(ahead, editor, label, new_ids, only)) return false;
   std::vector<KeyEdit> shared_edits;
   std::string record;
   size_t bytes = 0;
@@ -151,7 +171,7 @@ bool Committer::try_commit(std::span<const Commit> commits, uint64_t time_ms,
       if (helpers.count > 0) {
         list_edits(commit, label.version + 1, result.erased, shared_edits);
       } else {
-        apply_within(most_pages_, change, editor, commit, result.erased);
+        apply_within(most_pages_, change, editor, commit, result.erased, only);
       }
     } catch (const Error& error) {
       result = {.error = error};
@@ -269,7 +289,7 @@ void Committer::replay_commits(std::span<const Bytes> records, Bytes unlogged) {
   TreeEditor editor(file_, change, tip_.snapshot()->root());
   Label label = tip_.snapshot()->label();
   CommitIds::Pending new_ids;
-  run_records(records, &editor, label, new_ids);
+  run_records(records, editor, label, new_ids);
   if (!unlogged.empty()) log_.append(unlogged);
   ids_.remember(new_ids);
   tip_.advance(change, editor.root(), label);

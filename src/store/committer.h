@@ -2,6 +2,7 @@
 #pragma once
 
 #include "store/commit_ids.h"
+#include "store/read_set.h"
 #include "store/store.h"
 #include "store/tip.h"
 #include "store/tree/tree_editor.h"
@@ -43,7 +44,7 @@ class Committer {
 
   bool try_commit(std::span<const Commit> commits, uint64_t time_ms, std::vector<CommitResult>& results,
                   std::vector<bool>& refused, Helpers helpers, DryRun* dry_run = nullptr,
-                  std::span<const Bytes> ahead = {});
+                  std::span<const Bytes> ahead = {}, const ReadSet* only = nullptr);
 
   static bool holds_commits(Bytes record);
   bool pass_over(Bytes record);

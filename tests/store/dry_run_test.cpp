@@ -1,0 +1,56 @@
+#include <deque>
+
+#include "store_fixture.h"
+#include "support/seeded_random.h"
+
+namespace tidemark {
+namespace {
+
+// Few keys and ids, so that most commits depend on one that is ahead.
+Commit contended_commit(SeededRandom& random) {
+  const auto key = [&] { return TestStore::key(static_cast<int>(random.below(40))); };
+  const auto value = [&] { return std::string(60, static_cast<char>('a' + random.below(2))); };
+  Commit commit;
+  if (random.chance(0.5)) commit.set_id(std::to_string(random.below(1500)));
+  if (commit.id() && random.chance(0.5)) commit.set_since(1);
+  for (uint64_t left = random.between(1, 4); left > 0; --left) {
+    const uint64_t kind = random.below(20);
+    if (kind < 11) commit.put(key(), value());
+    if (kind >= 11 && kind < 15) commit.erase(key());
+    if (kind == 15) commit.erase_range(random.chance(0.1) ? "" : key(), random.chance(0.1) ? "" : key());
+    if (kind == 16 || kind == 17) commit.require_absent(key());
+    if (kind > 17) commit.require(key(), value());
+  }
+  return commit;
+}
+
+auto outcome(const CommitResult& result) {
+  return std::tuple(result.version, result.erased, std::string(result.error ? result.error->what() : ""));
+}
+
+TEST(DryRun, AnswersAsACommitWouldWhateverIsAhead) {
+  SeededRandom random(1);
+  TestStore single;
+  TestStore member;
+  std::deque<std::string> ahead;
+  size_t conflicts = 0;
+  for (int round = 0; round < 1500; ++round) {
+    std::vector<Commit> batch(random.between(1, 4));
+    for (Commit& commit : batch) commit = contended_commit(random);
+    const auto expected = single->commit(batch);
+    const DryRun dry_run = member->rehearse(batch, std::vector<Bytes>(ahead.begin(), ahead.end()));
+    for (size_t i = 0; i < batch.size(); ++i) {
+      ASSERT_EQ(outcome(dry_run.results[i]), outcome(expected[i])) << "round " << round;
+      conflicts += expected[i].error && expected[i].error->code() == Code::kConflict ? 1 : 0;
+    }
+    if (!dry_run.record.empty()) ahead.push_back(dry_run.record);
+    for (const size_t kept = random.skewed(0, 200); ahead.size() > kept; ahead.pop_front())
+      member->apply_record(ahead.front());
+  }
+  for (const std::string& record : ahead) member->apply_record(record);
+  EXPECT_EQ(member->sync()->root_hash(), single->sync()->root_hash());
+  EXPECT_GT(conflicts, 100);
+}
+
+}  // namespace
+}  // namespace tidemark
