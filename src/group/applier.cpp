@@ -11,10 +11,9 @@ constexpr size_t kLeastBatchEdits = 256;
 constexpr size_t kUsualPageBytes = 4096;
 constexpr size_t kMostEntriesAtOnce = 64;
 constexpr size_t kMostKeysAhead = 4096;
-constexpr size_t kMostProposals = 3;
-// A dry run goes through the records ahead of it, and makes their edits too if it reads the tree.
-constexpr size_t kMostBytesAhead = size_t{256} << 10;
-constexpr size_t kMostBytesAheadOfReaders = size_t{8} << 10;
+// Enough to fill a round trip of tens of milliseconds. A dry run reads through all that are ahead of it.
+constexpr size_t kMostProposals = 64;
+constexpr size_t kMostBytesAhead = size_t{2} << 20;
 constexpr Duration kPoll = std::chrono::milliseconds(1);
 
 bool reads_tree(const Commit& commit) {
@@ -72,10 +71,8 @@ void Applier::submit(std::vector<Commit> commits, CommitDone done) {
     lock.unlock();
     return call->done(std::move(call->results));
   }
-  for (size_t place = 0; place < commits.size(); ++place) {
-    arrived_readers_ += reads_tree(commits[place]) ? 1 : 0;
+  for (size_t place = 0; place < commits.size(); ++place)
     arrived_.push_back({std::move(commits[place]), call, place});
-  }
   summon();
 }
 
@@ -85,13 +82,29 @@ void Applier::open(Term term, uint64_t epoch, Index opening) {
   epoch_ = epoch;
   opening_ = opening;
   closed_.reset();
-  paused_ = false;
+  paused_ = held_ = false;
   summon();
 }
 
 void Applier::pause() {
   const Lock lock(mutex_);
   paused_ = true;
+}
+
+void Applier::hold(bool held) {
+  const Lock lock(mutex_);
+  held_ = held;
+  summon();
+}
+
+Applier::Queue Applier::queue() {
+  const Lock lock(mutex_);
+  Queue queue{.commits = arrived_.size()};
+  for (const Proposal& proposal : proposed_) {
+    queue.commits += proposal.batch.size();
+    queue.bytes += proposal.entry->record.size();
+  }
+  return queue;
 }
 
 void Applier::close(const Error& why) {
@@ -102,12 +115,17 @@ void Applier::close(const Error& why) {
     std::ranges::move(std::exchange(proposal.batch, {}), std::back_inserter(proposed));
   const Batch arrived(std::make_move_iterator(arrived_.begin()), std::make_move_iterator(arrived_.end()));
   arrived_.clear();
-  arrived_readers_ = 0;
   lock.unlock();
   end(proposed, Error(Code::kTimeout,
                       fmt::format("this commit may or may not survive, so send it again with the same ID: {}",
                                   why.what())));
   end(arrived, why);
+}
+
+void Applier::note_log_synced() {
+  const Lock lock(mutex_);
+  unsynced_ = false;
+  summon();
 }
 
 bool Applier::settled() {
@@ -151,11 +169,13 @@ std::optional<Error> Applier::trouble() {
 }
 
 bool Applier::can_rehearse() const {
-  if (closed_ || paused_ || suspended_ || arrived_.empty() || applied_ < opening_) return false;
+  if (closed_ || paused_ || held_ || suspended_ || arrived_.empty() || applied_ < opening_) return false;
+  // As on a single primary, a batch is what arrives during one sync.
+  if (proposed_.empty()) return true;
+  if (unsynced_ || proposed_.size() >= kMostProposals) return false;
   size_t ahead = 0;
   for (const Proposal& proposal : proposed_) ahead += proposal.entry->record.size();
-  return proposed_.size() < kMostProposals &&
-         ahead <= (arrived_readers_ > 0 ? kMostBytesAheadOfReaders : kMostBytesAhead);
+  return ahead <= kMostBytesAhead;
 }
 
 void Applier::summon() {
@@ -261,7 +281,6 @@ void Applier::rehearse(Lock& lock) {
     bytes += commit.encoded().size();
     edits += 1 + commit.count(Operation::Kind::kPut) + commit.count(Operation::Kind::kErase);
     reads |= reads_tree(commit);
-    arrived_readers_ -= reads_tree(commit) ? 1 : 0;
     batch.push_back(std::move(arrived_.front()));
   }
   const Term term = term_;
@@ -294,7 +313,10 @@ void Applier::rehearse(Lock& lock) {
   if (!failure) failure = closed_;
   if (!failure && term != term_)
     failure = Error(Code::kReadOnly, "the primary changed meanwhile; send it again");
-  if (!failure) proposed_.push_back({entry, std::exchange(batch, {})});
+  if (!failure) {
+    proposed_.push_back({entry, std::exchange(batch, {})});
+    unsynced_ = true;
+  }
   lock.unlock();
   if (failure) {
     end(batch, failure);

@@ -35,8 +35,18 @@ class Applier {
   void open(Term term, uint64_t epoch, Index opening);
   // Takes commits and holds them, until open() or close().
   void pause();
+  // As pause(), but only until the next call.
+  void hold(bool held);
   // Ends every commit that is not known to be committed, and refuses later ones.
   void close(const Error& why);
+  // The group's log has finished a write.
+  void note_log_synced();
+  // What has arrived and is not yet applied.
+  struct Queue {
+    size_t commits = 0;
+    size_t bytes = 0;  // of the proposed ones
+  };
+  [[nodiscard]] Queue queue();
   // Whether no batch is being rehearsed or proposed.
   [[nodiscard]] bool settled();
 
@@ -90,12 +100,13 @@ class Applier {
   std::mutex mutex_;
   std::optional<Error> closed_ = Error(Code::kReadOnly, "this member is starting");
   bool paused_ = false;
+  bool held_ = false;
   Term term_ = 0;
   uint64_t epoch_ = 0;
   Index opening_ = 0;
   std::deque<Waiting> arrived_;
   bool rehearsing_ = false;
-  size_t arrived_readers_ = 0;  // whose results depend on the tree
+  bool unsynced_ = false;  // the last proposal, on this member
   std::deque<Proposal> proposed_;
 
   std::deque<std::pair<Index, EntryPtr>> committed_;

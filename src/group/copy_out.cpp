@@ -5,8 +5,7 @@
 namespace tidemark::group {
 namespace {
 
-constexpr size_t kFirstKeepTimes = 4;
-constexpr size_t kMostKeepTimes = 16;
+constexpr unsigned kMostInARow = 3;
 
 }  // namespace
 
@@ -69,12 +68,11 @@ void CopyOut::take(const Contact& from, CopyRequest request) {
     if (request.piece != 0)
       return send({request.copy, request.piece, CopyFailure{"the primary has given that copy up"}});
     // It needs another so soon because the log passed the last.
-    const bool again = found != copies_.end() && found->second->last &&
-                       std::holds_alternative<CopyIds>(found->second->last->content);
-    const size_t times = !again ? kFirstKeepTimes : std::min(2 * found->second->keep_times, kMostKeepTimes);
+    const bool again = found != copies_.end() && found->second->has_its_pages();
+    const unsigned count = again ? std::min(found->second->in_a_row + 1, kMostInARow) : 1;
     copies_[from.id] =
         std::make_shared<Copy>(request.copy, from.fleet_address, core_.engine.store().current()->version(),
-                               core_.context.now(), times);
+                               core_.context.now(), count);
     return begin_if_sealed(*copies_[from.id]);
   }
   const std::shared_ptr<Copy> copy = found->second;
@@ -100,10 +98,18 @@ void CopyOut::take(const Contact& from, CopyRequest request) {
 
 size_t CopyOut::kept_bytes() const {
   size_t times = 1;
-  for (const auto& [id, copy] : copies_) {
-    times = std::max(times, copy->keep_times);
-  }
+  for (const auto& [id, copy] : copies_) times = std::max(times, size_t{2} << copy->in_a_row);
   return times * core_.context.tuning.kept_bytes;
+}
+
+void CopyOut::keep_entries_for(MemberId member) {
+  const auto found = copies_.find(member);
+  if (found != copies_.end() && found->second->has_its_pages()) found->second->asked = core_.context.now();
+}
+
+unsigned CopyOut::in_a_row(MemberId member) const {
+  const auto found = copies_.find(member);
+  return found == copies_.end() ? 0 : found->second->in_a_row;
 }
 
 void CopyOut::tick() {

@@ -14,6 +14,10 @@ class CopyOut {
   void tick();
   // Of entries, so that a member finds those that follow its copy.
   [[nodiscard]] size_t kept_bytes() const;
+  // It has yet to apply them.
+  void keep_entries_for(MemberId member);
+  // How many copies it has lately needed, up to three.
+  [[nodiscard]] unsigned in_a_row(MemberId member) const;
 
  private:
   struct Work;
@@ -22,9 +26,13 @@ class CopyOut {
     std::string address;
     Version least = 0;
     Instant asked;
-    size_t keep_times = 0;          // the usual amount of entries
+    unsigned in_a_row = 1;
     std::shared_ptr<Work> work;     // null until it begins; a worker has it while there is no `last`
     std::optional<CopyPiece> last;  // that was sent
+
+    [[nodiscard]] bool has_its_pages() const {
+      return last && std::holds_alternative<CopyIds>(last->content);
+    }
   };
 
   void begin_if_sealed(Copy& copy);

@@ -37,6 +37,8 @@ class GroupLog {
   [[nodiscard]] const EntryPtr& at(Index index) const { return entries_.at(index - base().index - 1).entry; }
   [[nodiscard]] const Config& config() const { return config_at(last()); }
   [[nodiscard]] Index config_index() const { return configs_.empty() ? base().index : configs_.back(); }
+  // Counted from some earlier entry, which stays the same.
+  [[nodiscard]] uint64_t bytes_to(Index index) const;
   // Of the entries after the first, up to the second. Those that the base stands for have none.
   [[nodiscard]] uint64_t bytes_between(Index after, Index up_to) const {
     return bytes_to(up_to) - bytes_to(after);
@@ -57,7 +59,6 @@ class GroupLog {
     uint64_t bytes_so_far = 0;
   };
 
-  [[nodiscard]] uint64_t bytes_to(Index index) const;
   void add(EntryPtr entry);
   void drop_up_to(Index index);
   void write();

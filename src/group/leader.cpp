@@ -97,6 +97,7 @@ void Leader::take(const Contact& from, const Appended& answer) {
   other.synced = std::max(other.synced, std::min(answer.synced, log_.last()));
   other.fit = answer.fit && !answer.retry_at;
   other.version = answer.version;
+  other.applied = std::min(answer.applied, log_.last());
   const Index next =
       answer.retry_at ? std::clamp(*answer.retry_at, log_.base().index, log_.last()) + 1 : other.next;
   const bool moved = std::exchange(other.next, next) != next;
@@ -121,10 +122,39 @@ bool Leader::reachable(MemberId id) const {
                                  core_.context.now() - other->second.heard < tuning_.silence);
 }
 
+// The entry that is being applied does not count, since it may be of any size.
+bool Leader::has_backlog(Index applied, Index up_to) const {
+  return applied < up_to && log_.bytes_between(applied + 1, up_to) > tuning_.backlog_bytes;
+}
+
+void Leader::wait_for_those_behind() {
+  unsigned divisor = 1;
+  for (const auto& [id, other] : others_) {
+    const unsigned copies = copies_.in_a_row(id);
+    if (!reachable(id) || (!other.fit && copies == 0) || !has_backlog(other.applied, core_.applied()))
+      continue;
+    copies_.keep_entries_for(id);
+    const bool far = log_.bytes_between(other.applied, core_.applied()) > tuning_.kept_bytes / 4;
+    divisor = std::max({divisor, far ? 4U : 2U, 1U << copies});
+  }
+  Applier& applier = core_.engine.applier();
+  const Applier::Queue queue = applier.queue();
+  applier.hold(throttle_.holds(
+      {core_.context.now(), log_.bytes_to(log_.last()),
+       queue.commits >= tuning_.queued_commits || queue.bytes >= tuning_.backlog_bytes, divisor}));
+  if (throttle_.active() && !std::exchange(told_of_throttle_, true))
+    spdlog::info("commits arrive faster than a member can catch up, so they are slowed while it is behind");
+}
+
 bool Leader::close_behind(const Progress& progress) const {
   return reachable(progress.member.id) && progress.fit &&
          progress.synced >= std::max(opening_, log_.base().index) &&
          log_.bytes_between(progress.synced, core_.committed()) <= tuning_.window_bytes;
+}
+
+bool Leader::could_succeed(const Progress& progress) const {
+  return log_.config().has(progress.member.id) && close_behind(progress) &&
+         !has_backlog(progress.applied, core_.applied());
 }
 
 bool Leader::in_touch() const {
@@ -177,6 +207,8 @@ void Leader::tick() {
     beat_past_entries(other);
   }
   copies_.tick();
+  wait_for_those_behind();
+  pass_on_if_behind();
   review_switchover();
   advance();
 

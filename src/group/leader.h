@@ -4,6 +4,7 @@
 
 #include "group/copy_out.h"
 #include "group/core.h"
+#include "group/throttle.h"
 #include "status/group_status.h"
 
 namespace tidemark::group {
@@ -55,6 +56,7 @@ class Leader {
     Contact member;
     Index next = 0;
     Index synced = 0;
+    Index applied = 0;
     bool probing = true;  // for where its log agrees
     bool answered = false;
     bool fit = false;
@@ -79,7 +81,10 @@ class Leader {
   void review_duty();
   [[nodiscard]] Instant promised() const;  // by a majority
   [[nodiscard]] bool reachable(MemberId id) const;
+  [[nodiscard]] bool has_backlog(Index applied, Index up_to) const;
   [[nodiscard]] bool close_behind(const Progress& progress) const;
+  [[nodiscard]] bool could_succeed(const Progress& progress) const;
+  void wait_for_those_behind();
 
   // In leader_changes.cpp.
   void review_changes();
@@ -88,6 +93,7 @@ class Leader {
   [[nodiscard]] const Contact* namesake(const Contact& joiner) const;
   void choose_successor();
   void review_switchover();
+  void pass_on_if_behind();
 
   Core& core_;
   GroupLog& log_;
@@ -97,6 +103,8 @@ class Leader {
   const Instant began_ = core_.context.now();
   std::map<MemberId, Progress> others_;  // those that count, and those that join
   CopyOut copies_;
+  Throttle throttle_{tuning_.silence};
+  bool told_of_throttle_ = false;
   std::optional<Error> refusal_;
   std::deque<Change> changes_;
   std::shared_ptr<Successor>

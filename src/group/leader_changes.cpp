@@ -136,7 +136,7 @@ void Leader::choose_successor() {
   for (const auto& [id, other] : others_) {
     if (!log_.config().has(id) || (!name.empty() && other.member.name != name)) continue;
     hopeful |= core_.context.now() - other.heard < tuning_.silence;
-    if (!close_behind(other)) continue;
+    if (!could_succeed(other)) continue;
     if (best == nullptr || std::tie(other.synced, other.heard) > std::tie(best->synced, best->heard))
       best = &other;
   }
@@ -158,6 +158,15 @@ void Leader::choose_successor() {
                          switch_by_ = core_.context.now() + tuning_.silence;
                          core_.engine.applier().pause();
                        });
+}
+
+// The longest log wins a term, although its member may need many seconds to apply it.
+void Leader::pass_on_if_behind() {
+  if (established() || successor_ || core_.context.now() - began_ < tuning_.retry) return;
+  for (const auto& [id, other] : others_) {
+    if (could_succeed(other) && has_backlog(core_.applied(), other.applied))
+      return switchover(other.member.name, [](const std::expected<std::string, Error>& /*successor*/) {});
+  }
 }
 
 void Leader::review_switchover() {

@@ -59,8 +59,9 @@ struct Appended {
   std::optional<Index> retry_at;  // the last Append did not fit, and one that follows this index may
   bool fit = false;               // it could take over
   Version version = 0;            // at `synced`
+  Index applied = 0;
 
-  static auto fields(auto& v) { return std::tie(v.stamp, v.synced, v.retry_at, v.fit, v.version); }
+  static auto fields(auto& v) { return std::tie(v.stamp, v.synced, v.retry_at, v.fit, v.version, v.applied); }
 };
 
 // A primary has stepped down, and has claimed this term for the receiver.

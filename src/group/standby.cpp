@@ -81,8 +81,8 @@ void Standby::answer() {
   answered_ = std::min(matched_, log.synced());
   answered_at_ = core_.context.now();
   owes_answer_ = false;
-  core_.send(primary_.fleet_address,
-             Appended{stamp_, answered_, retry_at_, !copy_ && !core_.unfit(), log.version_at(log.synced())});
+  core_.send(primary_.fleet_address, Appended{stamp_, answered_, retry_at_, !copy_ && !core_.unfit(),
+                                              log.version_at(log.synced()), core_.applied()});
 }
 
 void Standby::advance() {

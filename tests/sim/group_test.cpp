@@ -252,6 +252,41 @@ TEST_F(Group, AJoinerCatchesUpAlthoughTheLogPassesItsFirstCopy) {
   region.converge();
 }
 
+TEST_F(Group, AMemberThatWinsWithMuchLeftToApplyPassesTheTermOn) {
+  settings.timing.longest_wait = 4ms;
+  settings.store.cache_bytes = 1 << 20;
+  settings.group.backlog_bytes = 100'000;
+  Region& region = begin();
+  region.converge();
+  Machine& old = *region.primary();
+  Machine& late = *region.standbys().front();
+  Machine& ready = *region.standbys().back();
+  const auto commit = [&] {
+    Commit large;
+    large.put("large", region.random.bytes(5000));
+    old.node()->commit({large}, [](const auto& /*results*/) {});
+  };
+  region.network.isolate(late.name);
+  for (int count = 0; count < 3000; ++count, region.run_for(20ms)) commit();
+  region.network.rejoin(late.name);
+  ASSERT_TRUE(region.run_until([&] {
+    return std::ranges::all_of(group_of(old).members, [&](const GroupRow& row) {
+      return row.version == old.status().label.version;
+    });
+  }));
+  // Only the late one gets the last commit, so the other cannot win.
+  region.network.block(old.name, ready.name);
+  const Version last = old.status().label.version + 1;
+  commit();
+  ASSERT_TRUE(region.run_until([&] { return old.status().label.version == last; }));
+  region.stop(old, Stop::kPowerLoss);
+
+  time_to_resume(old);
+  EXPECT_EQ(region.primary(), &ready);
+  EXPECT_LT(late.status().label.version, last);
+  EXPECT_EQ(ready.status().label.version, last);
+}
+
 TEST_F(Group, AMemberWhoseDiskFillsAsItJoinsGoesOnOnceThereIsRoom) {
   Region& region = begin();
   Machine& joiner = *region.standbys().front();

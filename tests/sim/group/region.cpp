@@ -16,6 +16,8 @@ RegionSettings RegionSettings::draw(SeededRandom& random) {
   settings.store.commit_id_window = 100'000;
   settings.group.kept_bytes = random.skewed(4000, 1 << 20);
   settings.group.window_bytes = random.chance(0.5) ? 100 : random.skewed(100, 1 << 16);
+  settings.group.backlog_bytes = random.skewed(500, 1 << 20);
+  settings.group.queued_commits = random.between(1, 8);
   settings.group.piece_bytes = random.skewed(500, 1 << 16);
   return settings;
 }
