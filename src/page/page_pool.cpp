@@ -5,13 +5,15 @@
 #include <bit>
 #include <new>
 
+#include "base/without.h"
+
 namespace tidemark {
 namespace {
 
 #ifdef __SANITIZE_ADDRESS__
 constexpr bool kPooled = false;  // so that a page used after it was freed is caught
 #else
-constexpr bool kPooled = true;
+const bool kPooled = !without("slabs");
 #endif
 
 constexpr std::align_val_t kAlignment{alignof(Page)};
