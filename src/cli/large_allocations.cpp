@@ -7,8 +7,6 @@
 #include <cstdlib>
 #include <new>
 
-#include "base/without.h"
-
 // The sanitizers bring their own, which check more.
 #if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
 
@@ -18,7 +16,7 @@ void* operator new(size_t size) {
   constexpr size_t kLarge = size_t{4} << 20;
   auto* block = static_cast<char*>(std::malloc(size));
   if (block == nullptr) throw std::bad_alloc();
-  if (size >= kLarge && !tidemark::without("huge")) {
+  if (size >= kLarge) {
     const size_t into_page = reinterpret_cast<uintptr_t>(block) % static_cast<size_t>(getpagesize());
     madvise(block - into_page, size + into_page, MADV_HUGEPAGE);
   }

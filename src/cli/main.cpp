@@ -9,7 +9,6 @@
 #include <cstring>
 #include <filesystem>
 
-#include "base/without.h"
 #include "cli/command_line.h"
 #include "cli/exit_code.h"
 #include "cli/shell/text.h"
@@ -55,11 +54,11 @@ void prepare_process() {
 
   // Each thread's arena keeps this much free at its top, for good, and in time every arena sees a peak. Left
   // alone, glibc would raise both to tens of MB after the first large value.
-  if (!without("mallopt")) mallopt(M_MMAP_THRESHOLD, 2 << 20);
-  if (!without("mallopt")) mallopt(M_TRIM_THRESHOLD, 512 << 10);
+  mallopt(M_MMAP_THRESHOLD, 2 << 20);
+  mallopt(M_TRIM_THRESHOLD, 512 << 10);
   // Each burst of threads would add arenas, up to eight for each core, and each keeps memory that no trim
   // returns. Fewer than this slowed commits.
-  if (!without("mallopt")) mallopt(M_ARENA_MAX, 16);
+  mallopt(M_ARENA_MAX, 16);
 
   rlimit open_files{};
   getrlimit(RLIMIT_NOFILE, &open_files);

@@ -5,15 +5,13 @@
 #include <bit>
 #include <new>
 
-#include "base/without.h"
-
 namespace tidemark {
 namespace {
 
 #ifdef __SANITIZE_ADDRESS__
 constexpr bool kPooled = false;  // so that a page used after it was freed is caught
 #else
-const bool kPooled = !without("slabs");
+constexpr bool kPooled = true;
 #endif
 
 constexpr std::align_val_t kAlignment{alignof(Page)};

@@ -5,7 +5,6 @@
 
 #include <cstring>
 
-#include "base/without.h"
 #include "io/descriptor_reserve.h"
 #include "io/posix_disk.h"
 #include "page/page_pool.h"
@@ -58,7 +57,7 @@ int ServerProcess::attend(const std::function<void()>& reload) {
     // A burst leaves free memory in the page pool and in glibc's arenas, which return it only when asked.
     if (review % kReviewsPerTrim == 0) {
       PagePool::trim();
-      if (!without("trim")) malloc_trim(0);
+      malloc_trim(0);
     }
   }
 }
