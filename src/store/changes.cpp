@@ -25,7 +25,8 @@ class ChangeWalk {
   [[nodiscard]] PageHandle load(const Ref& ref, const KeyRange& own) const try {
     return snapshot_.pages().load(ref, access_);
   } catch (const Error&) {
-    snapshot_.warm(own.low, access_);  // which notes the damage, for repair
+    snapshot_.warm({Operation::Kind::kRequireAbsent, own.low},
+                   access_);  // which notes the damage, for repair
     throw;
   }
 

@@ -27,9 +27,9 @@ void Snapshot::scan(const KeyRange& range, Direction direction, const Visitor& v
 
 void Snapshot::prefetch(Bytes key) const { TreeReader(file_, root_, Access::kKeep).prefetch(key); }
 
-bool Snapshot::warm(Bytes key, Access access) const {
+bool Snapshot::warm(const Operation& operation, Access access) const {
   try {
-    static_cast<void>(TreeReader(file_, root_, access).leaf_for(key));
+    TreeReader(file_, root_, access).warm(operation);
   } catch (const NotCached&) {
     return false;
   } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the commit will report it

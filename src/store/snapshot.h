@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 
+#include "store/commit.h"
 #include "store/page_source.h"
 #include "store/tree/top_pages.h"
 
@@ -56,9 +57,9 @@ class Snapshot {
             const BeforeLarge& before_large = {}) const;
   // Starts reading the leaf that holds `key`. It waits only for the pages above it.
   void prefetch(Bytes key) const;
-  // Loads the leaf that holds `key`, so that a commit need not wait for it. Ignores damage.
+  // Loads the leaves that an operation will need, so that its commit need not wait for them. Ignores damage.
   // With kCachedOnly, returns false if that would need the disk.
-  bool warm(Bytes key, Access access) const;
+  bool warm(const Operation& operation, Access access) const;
 
  private:
   PageFile& file_;

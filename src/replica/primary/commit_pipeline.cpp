@@ -93,7 +93,7 @@ void CommitPipeline::enqueue(std::vector<Commit> commits, CommitDone done, Calle
     entry->bytes += commit.encoded().size();
     entry->edits += edits_in(commit);
   }
-  const std::vector<Bytes> cold = cold_keys(*entry);
+  const std::vector<Operation> cold = cold_operations(*entry);
   const size_t loads = entry->loads_left = std::min<size_t>(cold.size(), tuning_.loader_threads);
 
   Lock lock(mutex_);
@@ -136,33 +136,36 @@ void CommitPipeline::close(const Error& why) {
   end(unwritten, why);
 }
 
-std::vector<Bytes> CommitPipeline::cold_keys(const Entry& entry) const {
-  std::vector<Bytes> keys;
-  keys.reserve(entry.edits);
+std::vector<Operation> CommitPipeline::cold_operations(const Entry& entry) const {
+  std::vector<Operation> operations;
+  operations.reserve(entry.edits);
   for (const Commit& commit : entry.commits) {
-    for (ByteReader reader(commit.encoded()); !reader.done();) keys.push_back(read_operation(reader).key);
+    for (ByteReader reader(commit.encoded()); !reader.done();) operations.push_back(read_operation(reader));
   }
-  if (keys.size() > most_loads_) {
+  if (operations.size() > most_loads_) {
     // Either they share leaves, and a spread of them finds most, or their leaves do not fit in the cache.
-    for (size_t i = 0; i < most_loads_; ++i) keys[i] = keys[i * keys.size() / most_loads_];
-    keys.resize(most_loads_);
+    for (size_t i = 0; i < most_loads_; ++i) operations[i] = operations[i * operations.size() / most_loads_];
+    operations.resize(most_loads_);
   }
   const SnapshotPtr current = store_.current();
-  if (keys.size() <= kMostProbes) {
-    std::erase_if(keys, [&](Bytes key) { return current->warm(key, Access::kKeepIfPrompt); });
-    return keys;
+  if (operations.size() <= kMostProbes) {
+    std::erase_if(operations, [&](const Operation& operation) {
+      return current->warm(operation, Access::kKeepIfPrompt);
+    });
+    return operations;
   }
   // A sample decides for all: a sorted load finds its few leaves in memory, and an unsorted one does not.
   for (size_t probe = 0; probe < kMostProbes; ++probe) {
-    if (!current->warm(keys[probe * keys.size() / kMostProbes], Access::kCachedOnly)) return keys;
+    if (!current->warm(operations[probe * operations.size() / kMostProbes], Access::kCachedOnly))
+      return operations;
   }
   return {};
 }
 
-void CommitPipeline::load(const std::shared_ptr<Entry>& entry, std::vector<Bytes> keys) {
-  loaders_->post([this, entry, keys = std::move(keys)] {
+void CommitPipeline::load(const std::shared_ptr<Entry>& entry, std::vector<Operation> operations) {
+  loaders_->post([this, entry, operations = std::move(operations)] {
     const SnapshotPtr current = store_.current();
-    for (const Bytes key : keys) current->warm(key, Access::kKeep);
+    for (const Operation& operation : operations) current->warm(operation, Access::kKeep);
     Lock lock(mutex_);
     --entry->loads_left;
     summon(lock);

@@ -53,8 +53,8 @@ class CommitPipeline {
   using Lock = std::unique_lock<std::mutex>;
 
   void enqueue(std::vector<Commit> commits, CommitDone done, Caller caller);
-  [[nodiscard]] std::vector<Bytes> cold_keys(const Entry& entry) const;
-  void load(const std::shared_ptr<Entry>& entry, std::vector<Bytes> keys);
+  [[nodiscard]] std::vector<Operation> cold_operations(const Entry& entry) const;
+  void load(const std::shared_ptr<Entry>& entry, std::vector<Operation> operations);
 
   [[nodiscard]] bool can_write() const;
   [[nodiscard]] bool can_sync() const { return !syncing_ && !written_.empty(); }

@@ -17,6 +17,9 @@ std::vector<std::span<const Cell>> split_cells(unsigned level, std::span<const C
 // `next_stamp` is that of the first cell after this leaf, or 0.
 bool continues_run(std::span<const Cell> cells, size_t index, Version next_stamp);
 
+// Whether a page that has shrunk to this size shares cells with a sibling.
+inline bool is_sparse(size_t used, size_t page_size) { return used < page_size / 2; }
+
 // The shortest key that is above `left` and not above `right`.
 Key separator(const Key& left, const Key& right);
 

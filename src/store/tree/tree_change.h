@@ -1,6 +1,7 @@
 // The pages that one move of the tip makes and drops. Unless it is adopted, the pages that it made are freed.
 #pragma once
 
+#include <algorithm>
 #include <vector>
 
 #include "store/generation.h"
@@ -22,11 +23,15 @@ class TreeChange {
   }
   // The page's bytes stay as they are until recycle().
   void drop(const Ref& ref);
-  // Drops the page and all below it, except where `stays` says so.
+  // Drops the page and all below it, except where `stays` says so. Returns whether the page itself went.
   template <class Stays>
-  void drop_tree(const Ref& ref, const Stays& stays);
+  bool drop_tree(const Ref& ref, const Stays& stays);
   void drop_tree(const Ref& ref) {
     drop_tree(ref, [](const Ref&) { return false; });
+  }
+  // Starts reading a page that is about to be dropped, if that will need it.
+  void prefetch_to_drop(const Ref& ref) const {
+    if (!ref.childless()) pages_.prefetch(ref);
   }
   // Lets make_page() reuse the change's own dropped pages.
   void recycle();
@@ -54,8 +59,8 @@ class TreeChange {
 };
 
 template <class Stays>
-void TreeChange::drop_tree(const Ref& ref, const Stays& stays) {
-  if (stays(ref)) return;
+bool TreeChange::drop_tree(const Ref& ref, const Stays& stays) {
+  if (stays(ref)) return false;
   if (!ref.childless()) {
     PageHandle page;
     try {
@@ -64,9 +69,16 @@ void TreeChange::drop_tree(const Ref& ref, const Stays& stays) {
       if (error.code() != Code::kCorrupt) throw;
       leaked_ = true;
     }
-    for (size_t i = 0; page && i < page->ref_count(); ++i) drop_tree(page->ref(i), stays);
+    const size_t count = page ? page->ref_count() : 0;
+    for (size_t i = 0, run = 0, asked = 0; i < count; ++i) {
+      run = drop_tree(page->ref(i), stays) ? run + 1 : 0;
+      // The window grows with the run of dropped children, so little is read in vain where most stay.
+      for (asked = std::max(asked, i + 1); asked < std::min(count, i + 1 + 8 * run); ++asked)
+        prefetch_to_drop(page->ref(asked));
+    }
   }
   drop(ref);
+  return true;
 }
 
 }  // namespace tidemark

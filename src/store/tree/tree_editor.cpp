@@ -7,11 +7,6 @@
 #include "store/tree/page_split.h"
 
 namespace tidemark {
-namespace {
-
-bool is_sparse(size_t used, size_t page_size) { return used < page_size / 2; }
-
-}  // namespace
 
 const Page& TreeEditor::load(const Ref& ref, const Key& key) {
   try {
@@ -241,8 +236,10 @@ bool TreeEditor::erase_subtrees_before(Bytes end) {
     const auto [page, index] = path_[depth];
     if (index + 1 == page->count()) continue;
     size_t kept = index + 1;
-    for (; kept < page->count() && ends_before(depth, kept, end); ++kept) change_.drop_tree(page->ref(kept));
+    for (; kept < page->count() && ends_before(depth, kept, end); ++kept)
+      change_.prefetch_to_drop(page->ref(kept));
     if (kept == index + 1) return false;
+    for (size_t i = index + 1; i < kept; ++i) change_.drop_tree(page->ref(i));
     Cells cells = cells_at(depth);
     cells.erase(cells.begin() + static_cast<ptrdiff_t>(index + 1),
                 cells.begin() + static_cast<ptrdiff_t>(kept));

@@ -2,9 +2,32 @@
 
 #include <boost/unordered/unordered_flat_set.hpp>
 
+#include "page/page_writer.h"
 #include "store/tree/large_value.h"
+#include "store/tree/page_split.h"
 
 namespace tidemark {
+namespace {
+
+using Kind = Operation::Kind;
+
+// Whether the leaf is likely to overflow or to become sparse, and so to share cells with a sibling.
+bool needs_siblings(const Page& leaf, const Operation& operation, Geometry geometry) {
+  if (operation.kind != Kind::kPut && operation.kind != Kind::kErase)
+    return operation.kind == Kind::kEraseRange;
+  size_t used = leaf.used_bytes();
+  if (operation.kind == Kind::kPut) {
+    Cell cell{.key = {operation.key, {}}, .value = operation.value};
+    if (geometry.is_large(cell.key.size(), cell.value.size()))
+      cell.large_size = static_cast<uint32_t>(cell.value.size());
+    used += cell_size(0, cell);
+  }
+  if (const size_t index = leaf.lower_bound(operation.key); leaf.holds(index, operation.key))
+    used -= std::min(used, cell_size(0, leaf.cell(index)));
+  return used > leaf.size() || (used < leaf.used_bytes() && is_sparse(used, leaf.size()));
+}
+
+}  // namespace
 
 PageHandle TreeReader::load(const Ref& ref, const Key& key) const {
   try {
@@ -38,6 +61,22 @@ PageHandle TreeReader::leaf_for(Bytes key) const {
   page = load_top(TopPages::slot_of_child(child), page->ref(child), key);
   while (!page->is_leaf()) page = load(page->ref(page->child_for(key)), {key, {}});
   return page;
+}
+
+void TreeReader::warm(const Operation& operation) const {
+  warm_leaf(operation.key, operation);
+  if (operation.kind == Kind::kEraseRange && !operation.value.empty()) warm_leaf(operation.value, operation);
+}
+
+void TreeReader::warm_leaf(Bytes key, const Operation& operation) const {
+  PageHandle parent = load(root_, {key, {}});
+  if (parent->is_leaf()) return;
+  while (parent->level() > 1) parent = load(parent->ref(parent->child_for(key)), {key, {}});
+  const size_t index = parent->child_for(key);
+  if (!needs_siblings(*load(parent->ref(index), {key, {}}), operation, file_.geometry())) return;
+  // Not load(), which would blame this key for a sibling's damage.
+  if (index + 1 < parent->count()) static_cast<void>(file_.load(parent->ref(index + 1), access_));
+  if (index > 0) static_cast<void>(file_.load(parent->ref(index - 1), access_));
 }
 
 void TreeReader::prefetch(Bytes key) const {

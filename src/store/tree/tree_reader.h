@@ -1,6 +1,7 @@
 // Reads of the tree under one root. Each notes the key at which it met damage before throwing kCorrupt.
 #pragma once
 
+#include "store/commit.h"
 #include "store/disk/page_file.h"
 #include "store/snapshot.h"
 
@@ -12,6 +13,8 @@ class TreeReader {
       : file_(file), root_(root), access_(access), top_(top) {}
 
   [[nodiscard]] PageHandle leaf_for(Bytes key) const;
+  // Loads the leaves that a TreeEditor is likely to read for this operation.
+  void warm(const Operation& operation) const;
   void prefetch(Bytes key) const;
   // Goes down a level at a time, so that the reads of the pages above the leaves overlap too.
   void prefetch(std::span<const Bytes> keys) const;
@@ -26,6 +29,7 @@ class TreeReader {
   using CellVisitor = std::function<bool(const Cell&)>;
   [[nodiscard]] PageHandle load(const Ref& ref, const Key& key) const;
   [[nodiscard]] PageHandle load_top(size_t slot, const Ref& ref, Bytes key) const;
+  void warm_leaf(Bytes key, const Operation& operation) const;
   void append_large(const Cell& cell, std::string& out) const;
   [[nodiscard]] bool walk(const Ref& ref, const Key& low, const KeyRange& range, Direction direction,
                           const CellVisitor& visit) const;
