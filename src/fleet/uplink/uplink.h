@@ -75,7 +75,7 @@ class Uplink final : private SourceFinder::Client, private Call::Owner, private 
   void check_signature(const Heartbeat& heartbeat) const;
   [[nodiscard]] Moment moment() const { return Moment::now(context_.environment.clock); }
 
-  // Its other addresses, in uplink_lookout.cpp.
+  // Its other addresses, in uplink_rivals.cpp.
   void note_history(const Position& position);
   void found_elsewhere(const std::string& address, const std::optional<Position>& position);
 
