@@ -1,6 +1,7 @@
 // Every size and interval of the fleet's logic. The defaults suit production; a simulation shrinks them.
 #pragma once
 
+#include <algorithm>
 #include <chrono>
 #include <cstdint>
 
@@ -44,6 +45,14 @@ struct FleetTuning {
   Duration spool_linger = Millis(15'000);  // for followers that may yet share it
   Duration spool_keep = Millis(600'000);   // for a follower that was cut off part way
   unsigned max_encoders = 4;               // long bodies that links are waiting for, and as many short ones
+
+  // For a body's chunks, it grows with the follower's cache. The link can then run ahead through the parts
+  // of a delta that are small and slow to apply.
+  [[nodiscard]] uint64_t body_window_bytes(uint64_t cache_bytes) const {
+    constexpr double kCacheBytesPerWindow = 192 << 20;
+    const double windows = std::max(1.0, static_cast<double>(cache_bytes) / kCacheBytesPerWindow);
+    return static_cast<uint64_t>(windows * static_cast<double>(window_bytes));
+  }
 
   // Tree
   unsigned max_children = 8;  // beyond this, newcomers are sent to a relay further down, if there is one

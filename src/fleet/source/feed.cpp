@@ -89,7 +89,10 @@ bool Feed::link_takes_more() {
 
 // A follower composes the steps that it is late with, so it gets them for as long as it has room.
 bool Feed::send_next() {
-  if (!flow_.window_open() || !flow_.link_has_room()) return false;
+  if (!flow_.window_open(context_.tuning.window_bytes) || !flow_.link_has_room()) return false;
+  // Only when it is nearly through a body can one tell whether steps will do for the rest.
+  if (unapplied_.size() > 1 && unapplied_.at(1).end <= flow_.applied() + flow_.queued() && reads_its_disk())
+    return false;
   if (!want_ && send_step()) return true;
   if (!flow_.keeps_up(context_.now())) return false;
   return want_ ? send_first() : send_body(std::nullopt);
@@ -164,13 +167,15 @@ bool Feed::prefers_steps_from(const LiveStep& step) {
   if (!flow_.waits_to_be_applied() && backlog->bytes > flow_.bytes_in(allowed)) return false;
   if (backlog->pages > 0) {
     const auto pages = estimate_delta_pages(*chain_->head()->snapshot, step.base.version);
-    const bool reads_its_disk =
-        cache_bytes_ != 0 && context_.replica.status().store.used_bytes / kMostDataPerCache > cache_bytes_;
-    const unsigned gain = reads_its_disk ? kGainFromDisk : tuning.step_pages_per_delta_page;
+    const unsigned gain = reads_its_disk() ? kGainFromDisk : tuning.step_pages_per_delta_page;
     if (pages && *pages * gain < backlog->pages) return false;
   }
   steps_preferred_until_ = context_.now() + tuning.report_interval;
   return true;
+}
+
+bool Feed::reads_its_disk() const {
+  return cache_bytes_ != 0 && context_.replica.status().store.used_bytes / kMostDataPerCache > cache_bytes_;
 }
 
 bool Feed::send_body(const std::optional<Floors>& floors) {
@@ -219,7 +224,8 @@ void Feed::start_body(std::shared_ptr<Body> body, BodyStart start) {
 
 bool Feed::send_piece() {
   // A chunk that has begun is sent whole, since only whole chunks are applied.
-  if (sending_->between_chunks() && !flow_.window_open()) return false;
+  if (sending_->between_chunks() && !flow_.window_open(context_.tuning.body_window_bytes(cache_bytes_)))
+    return false;
   const uint64_t chunk = sending_->chunk();
   std::optional<Piece> piece = sending_->next(flow_.piece_bytes(), flow_.underfed());
   if (!piece && sending_->lost()) {

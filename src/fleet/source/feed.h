@@ -53,6 +53,7 @@ class Feed {
 
   // For a step that is beyond the ring's reach.
   bool prefers_steps_from(const LiveStep& step);
+  [[nodiscard]] bool reads_its_disk() const;
   void pass_steps();
   // If not, pump() is called once it does.
   bool link_takes_more();

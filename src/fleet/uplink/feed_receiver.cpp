@@ -131,7 +131,8 @@ void FeedReceiver::take(Piece& piece, const Message& message) {
 
 void FeedReceiver::count(size_t bytes) {
   counts_.received += bytes;
-  if (counts_.received - counts_.applied > context_.tuning.window_bytes + 2 * kMaxChunkBytes) {
+  const uint64_t window = context_.tuning.body_window_bytes(context_.replica.options().store.cache_bytes);
+  if (counts_.received - counts_.applied > window + 2 * kMaxChunkBytes) {
     fail(Code::kCorrupt, "it sent more than the window allows");
   }
   last_progress_ = context_.now();
