@@ -40,7 +40,8 @@ void Prefetcher::drain() {
     while (++next != ranges.end() && next->offset <= end + kLongestGap &&
            next->offset + next->size <= start + kLongestJoin)
       end = std::max(end, next->offset + next->size);
-    ::posix_fadvise(descriptor_, static_cast<off_t>(start), static_cast<off_t>(end - start), POSIX_FADV_WILLNEED);
+    ::posix_fadvise(descriptor_, static_cast<off_t>(start), static_cast<off_t>(end - start),
+                    POSIX_FADV_WILLNEED);
   }
   executor_->post_after(kPause, [this] { drain(); });
 }

@@ -4,12 +4,19 @@
 
 #include <atomic>
 #include <cstdint>
+#include <memory>
 #include <span>
 
 #include "page/cell.h"
 #include "page/geometry.h"
 
 namespace tidemark {
+
+// How an unsaved leaf differs from the stored one that it replaced.
+struct PageOrigin {
+  Version birth;
+  std::string patch;  // a record that builds on the stored one
+};
 
 class alignas(64) Page {
  public:
@@ -70,7 +77,7 @@ class alignas(64) Page {
   static constexpr uint16_t kWrittenFlag = 0x4000;
   static constexpr unsigned kStampBits = 53;
 
-  explicit Page(uint32_t size) : size_(size) {}
+  explicit Page(uint32_t size) : size_(static_cast<uint16_t>(size)) {}
   [[nodiscard]] char* image() const { return const_cast<char*>(reinterpret_cast<const char*>(this + 1)); }
   [[nodiscard]] Layout& layout() const { return *reinterpret_cast<Layout*>(image()); }
   [[nodiscard]] Bytes prefix() const { return {image() + sizeof(Layout), layout().prefix}; }
@@ -88,15 +95,16 @@ class alignas(64) Page {
 
   enum class Hashing : uint8_t { kNotYet, kStoring, kDone };
   mutable Digest hash_{};
-  mutable std::atomic<Hashing> hashing_ = Hashing::kNotYet;
   mutable std::atomic<uint32_t> holders_ = 1;
-  uint32_t size_;
+  uint16_t size_;
+  mutable std::atomic<Hashing> hashing_ = Hashing::kNotYet;
 
  public:
   // The store's bookkeeping.
   mutable std::atomic<bool> recently_used = false;
   mutable std::atomic<uint64_t> saved_where = 0;  // as Ref::where, once a checkpoint has written the page
   uint64_t maker = 0;                             // the edit that made the page, which alone may change it
+  std::unique_ptr<const PageOrigin> origin;
 };
 
 static_assert(sizeof(Page) == 64 && sizeof(Ref) == 48);

@@ -34,6 +34,10 @@ void PageImage::flatten(const Page& page, std::string& flat) {
 }
 
 bool PageImage::from_flat(Bytes flat, const Ref& ref, Page& page) {
+  return unflatten(flat, page) && matches(page, ref);
+}
+
+bool PageImage::unflatten(Bytes flat, Page& page) {
   if (flat.size() < kFlatHeader || flat.size() + kSaved > page.size()) return false;
   const auto [keys, refs, prefix] = load_fixed<FlatCounts>(flat.data() + 1);
   const Bytes content = flat.substr(kFlatHeader);
@@ -53,7 +57,7 @@ bool PageImage::from_flat(Bytes flat, const Ref& ref, Page& page) {
     store_fixed(slot, flagged_end);
     end = flagged_end & (Page::kWrittenFlag - 1);
   }
-  return matches(page, ref);
+  return true;
 }
 
 bool PageImage::from_bare(Bytes image, const Ref& ref, Page& page) {

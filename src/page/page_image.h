@@ -17,6 +17,8 @@ class PageImage {
 
   // These fill the page, and return whether it is the one that `ref` names. If not, nothing may look at it.
   static bool from_flat(Bytes flat, const Ref& ref, Page& page);
+  // Without that check, for a flat form that is known to be some page's. False if it does not fit.
+  static bool unflatten(Bytes flat, Page& page);
   // From the image of a whole page, which is what 0.1.0 stored.
   static bool from_bare(Bytes image, const Ref& ref, Page& page);
 

@@ -80,8 +80,10 @@ Page* PagePool::take(uint32_t page_size) {
 }
 
 void PagePool::give_back(const Page* page) {
+  const uint32_t size = page->size_;
+  page->~Page();
   if (kPooled) {
-    thread_cache.give_back(const_cast<Page*>(page), page->size_);
+    thread_cache.give_back(const_cast<Page*>(page), size);
   } else {
     ::operator delete(const_cast<Page*>(page), kAlignment);
   }

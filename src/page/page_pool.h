@@ -13,7 +13,11 @@ class PagePool {
   static Page* take(uint32_t page_size);
   static void give_back(const Page* page);
   // Makes a page that only the caller holds as if it had just been taken.
-  static Page* renew(Page* page) { return new (page) Page(page->size_); }
+  static Page* renew(Page* page) {
+    const uint32_t size = page->size_;
+    page->~Page();
+    return new (page) Page(size);
+  }
   // As Slabs::trim, for every size of page.
   static void trim(unsigned idle_trims = Slabs::kIdleTrims);
   // Of the images of the pages in use, and of a few that each thread has ready.

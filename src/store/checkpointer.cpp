@@ -51,6 +51,11 @@ uint64_t Checkpointer::unsaved_limit() const {
                    cleaner_.most_unsaved_bytes()});
 }
 
+uint64_t Checkpointer::memory_for_a_change() const {
+  const uint64_t limit = unsaved_limit();
+  return std::max(limit - std::min(limit, unsaved_bytes()), parts_.file.page_budget_bytes() / 8);
+}
+
 bool Checkpointer::overdue() const {
   return static_cast<double>(unsaved_bytes()) >= allowed_fill_ * static_cast<double>(unsaved_limit()) ||
          log_bytes() >= 4 * parts_.options.checkpoint_log_bytes;

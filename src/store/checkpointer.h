@@ -60,6 +60,7 @@ class Checkpointer {
   [[nodiscard]] bool behind() const { return parts_.environment.clock.now() < behind_until_.load(); }
   [[nodiscard]] bool overdue() const;
   [[nodiscard]] uint64_t unsaved_bytes() const;
+  [[nodiscard]] uint64_t memory_for_a_change() const;
   [[nodiscard]] uint64_t log_bytes() const;
   [[nodiscard]] uint64_t pages_moved() const { return cleaner_.pages_moved(); }
   [[nodiscard]] Version saved_version() const { return saved_version_; }

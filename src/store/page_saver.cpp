@@ -7,13 +7,20 @@ namespace tidemark {
 namespace {
 
 // A longer chain saves writes, and costs a read for each patch when it is not cached. The pages above the
-// leaves nearly always are. Both are measured in journal/stored-pages.md.
-constexpr size_t kLeafPatches = 1;
+// leaves nearly always are, and a leaf gets one patch. Both are measured in journal/stored-pages.md.
 constexpr size_t kInteriorPatches = 8;
 // A smaller patch is replaced by the next one, which then holds both changes.
 constexpr size_t kSmallPatch = 160;
 // Of its whole record, the most that the patches of a leaf may come to.
 constexpr size_t kLeafPercent = 60;
+
+bool is_replaced(const Page& page, size_t patch_bytes, size_t whole_bytes) {
+  return patch_bytes < std::max(kSmallPatch, page.is_leaf() ? whole_bytes / 5 : 0);
+}
+
+size_t room_for_patches(const Page& page, size_t whole_bytes) {
+  return page.is_leaf() ? whole_bytes * kLeafPercent / 100 : whole_bytes;
+}
 
 // Most pages of a bulk load have no predecessor, and trying to patch them would double their cost.
 bool is_mostly_new(const Page& leaf, Version saved) {
@@ -39,53 +46,87 @@ std::optional<Ref> PageSaver::predecessor(const Page& page) const {
   return std::nullopt;
 }
 
+bool PageSaver::is_unfit(uint64_t where) const {
+  return avoided_.contains(file_.layout().segment_of(where)) || file_.is_rotten(where);
+}
+
 // It never waits for the disk, since writing the page whole costs less than that.
-std::optional<std::string> PageSaver::make_patch(const Page& page, Bytes flat, ChainPlaces& earlier,
-                                                 std::optional<Version>& age) try {
-  const std::optional<Ref> old = predecessor(page);
-  if (old) age = file_.records().age_of(page, old->birth);
+std::optional<PageSaver::Record> PageSaver::make_patch(const Page& page, const Ref& old, Bytes flat) const {
   Chain whole_chain;
-  if (!old || old->bare() || !file_.records().read_chain(old->where, {Access::kKeepIfPrompt}, whole_chain))
+  if (old.bare() || !file_.records().read_chain(old.where, {Access::kKeepIfPrompt}, whole_chain))
     return std::nullopt;
   std::span<const StoredRecord> chain(whole_chain.data(), whole_chain.size());
-  const auto unfit = [&](const StoredRecord& record) {
-    return avoided_.contains(file_.layout().segment_of(record.where)) || file_.is_rotten(record.where);
-  };
-  if (unfit(chain.back())) return std::nullopt;
-  if (std::ranges::any_of(chain, unfit)) chain = chain.last(1);
-  if (chain.size() > 1 && chain.front().bytes.size() < kSmallPatch) chain = chain.subspan(1);
-  if (chain.size() > (page.is_leaf() ? kLeafPatches : kInteriorPatches)) return std::nullopt;
+  if (is_unfit(chain.back().where)) return std::nullopt;
+  if (std::ranges::any_of(chain, std::bind_front(&PageSaver::is_unfit, this), &StoredRecord::where))
+    chain = chain.last(1);
+  if (chain.size() > 1 && is_replaced(page, chain.front().bytes.size(), chain.back().bytes.size()))
+    chain = chain.subspan(1);
+  if (chain.size() > (page.is_leaf() ? 1 : kInteriorPatches)) return std::nullopt;
 
-  size_t room = chain.back().bytes.size() * (page.is_leaf() ? kLeafPercent : 100) / 100;
+  size_t room = room_for_patches(page, chain.back().bytes.size());
   for (const StoredRecord& patch : chain.first(chain.size() - 1)) room -= std::min(room, patch.bytes.size());
   thread_local std::string earlier_flat;
   file_.records().expand(chain, earlier_flat);
-  auto patch = patch_record(chain.front().where, earlier_flat, flat, room);
-  if (!patch) return std::nullopt;
-  file_.records().keep(chain, age);
-  for (const StoredRecord& record : chain) earlier.push_back(record.where);
-  const std::lock_guard lock(mutex_);
-  built_on_.insert(earlier.begin(), earlier.end());
+  auto record = patch_record(chain.front().where, earlier_flat, flat, room);
+  if (!record) return std::nullopt;
+  Record patch{std::move(*record)};
+  for (const StoredRecord& earlier : chain) patch.earlier.push_back(earlier.where);
   return patch;
-} catch (const NotCached&) {
-  return std::nullopt;
-} catch (const Error&) {
-  return std::nullopt;
+}
+
+// The same, without unpacking anything.
+std::optional<PageSaver::Record> PageSaver::take_patch(const Page& leaf) const {
+  std::optional<std::string> record = leaf.origin->patch;
+  StoredRecord old{.where = earlier_record(*record)};
+  const bool patched = Ref{.where = old.where}.patch();
+  if (patched && (file_.is_rotten(old.where) || !file_.records().read(old, {Access::kKeepIfPrompt})))
+    return std::nullopt;
+  const Ref whole{.where = patched ? earlier_record(old.bytes) : old.where};
+  const size_t whole_bytes = file_.layout().extent(whole.where).size;
+  if (whole.patch() || is_unfit(whole.where) ||
+      (patched && !is_replaced(leaf, old.bytes.size(), whole_bytes)))
+    return std::nullopt;
+  const size_t room = room_for_patches(leaf, whole_bytes);
+  if (patched) record = joined_patch_record(old.bytes, *record, room);
+  if (!record || record->size() > room) return std::nullopt;
+  return Record{std::move(*record), {whole.where}};
 }
 
 void PageSaver::save(const Ref& ref) {
   const Page& page = *ref.unsaved();
   static_cast<void>(page.hash());
-  std::string flat;
-  PageImage::flatten(page, flat);
   // Only the cleaner and repairs save an old leaf, and both want it to need none of its old records.
   const bool cold = page.ref_count() == 0 && ref.birth <= saved_root_.birth;
-  ChainPlaces earlier;
+  const bool has_patch = page.origin && !cold;
+  std::string flat;
+  if (!has_patch) PageImage::flatten(page, flat);
   std::optional<Version> age;
-  std::optional<std::string> patch = cold ? std::nullopt : make_patch(page, flat, earlier, age);
-  std::string record = patch ? std::move(*patch) : whole_record(file_.records().codec(), page, flat);
-  page.saved_where =
-      sink_.add({page, ref.birth, std::move(record), {earlier.data(), earlier.size()}, cold, age});
+  std::optional<Record> record;
+  try {
+    if (has_patch) {
+      age = file_.records().age_of(page, page.origin->birth);
+      record = take_patch(page);
+    } else if (const std::optional<Ref> old = cold ? std::nullopt : predecessor(page)) {
+      age = file_.records().age_of(page, old->birth);
+      record = make_patch(page, *old, flat);
+    }
+  } catch (const NotCached&) {  // NOLINT(bugprone-empty-catch): it is written whole
+  } catch (const Error&) {      // NOLINT(bugprone-empty-catch): likewise
+  }
+  if (!record) {
+    if (has_patch) PageImage::flatten(page, flat);
+    record.emplace(whole_record(file_.records().codec(), page, flat));
+  } else {
+    for (const uint64_t earlier : record->earlier) file_.records().renew(earlier, *age);
+    const std::lock_guard lock(mutex_);
+    built_on_.insert(record->earlier.begin(), record->earlier.end());
+  }
+  page.saved_where = sink_.add({page,
+                                ref.birth,
+                                std::move(record->bytes),
+                                {record->earlier.data(), record->earlier.size()},
+                                cold,
+                                age});
 }
 
 }  // namespace tidemark

@@ -20,9 +20,15 @@ class PageSaver {
   [[nodiscard]] bool builds_on(uint64_t where) const { return built_on_.contains(where); }
 
  private:
+  struct Record {
+    std::string bytes;
+    ChainPlaces earlier{};  // none if it is whole
+  };
+
   [[nodiscard]] std::optional<Ref> predecessor(const Page& page) const;
-  std::optional<std::string> make_patch(const Page& page, Bytes flat, ChainPlaces& earlier,
-                                        std::optional<Version>& age);
+  [[nodiscard]] bool is_unfit(uint64_t where) const;
+  [[nodiscard]] std::optional<Record> make_patch(const Page& page, const Ref& old, Bytes flat) const;
+  [[nodiscard]] std::optional<Record> take_patch(const Page& leaf) const;
 
   PageFile& file_;
   PageSink& sink_;

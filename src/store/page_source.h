@@ -7,18 +7,25 @@
 namespace tidemark {
 
 enum class Access : uint8_t {
-  kKeep,           // keep the page cached
-  kOnce,           // for long walks: use the cache, but do not push hot pages out of it
-  kCachedOnly,     // throw NotCached instead of reading the disk
-  kKeepIfPrompt,   // as kKeep if the operating system has the page in memory, else as kCachedOnly
-  kOffer,          // for clients: a full cache takes a leaf only when it is asked for a second time
-  kOfferIfPrompt,  // as kOffer if the operating system has the page in memory, else as kCachedOnly
-  kFromFile,       // read and check the stored copy, even if the page is cached
-  kFromDisk,       // likewise, and not from the operating system's cache, which may hide a rotten disk
+  kKeep,             // keep the page cached
+  kOnce,             // for long walks: use the cache, but do not push hot pages out of it
+  kCachedOnly,       // throw NotCached instead of reading the disk
+  kKeepIfPrompt,     // as kKeep if the operating system has the page in memory, else as kCachedOnly
+  kOffer,            // for clients: a full cache takes a leaf only when it is asked for a second time
+  kOfferIfPrompt,    // as kOffer if the operating system has the page in memory, else as kCachedOnly
+  kToAmend,          // as kOnce, for a leaf whose successor is about to be checked, which checks it too
+  kToAmendIfPrompt,  // likewise, but as kCachedOnly if the operating system does not have it in memory
+  kFromFile,         // read and check the stored copy, even if the page is cached
+  kFromDisk,         // likewise, and not from the operating system's cache, which may hide a rotten disk
 };
 
 constexpr bool waits_for_disk(Access access) {
-  return access != Access::kCachedOnly && access != Access::kKeepIfPrompt && access != Access::kOfferIfPrompt;
+  return access != Access::kCachedOnly && access != Access::kKeepIfPrompt &&
+         access != Access::kOfferIfPrompt && access != Access::kToAmendIfPrompt;
+}
+
+constexpr bool amends(Access access) {
+  return access == Access::kToAmend || access == Access::kToAmendIfPrompt;
 }
 
 constexpr bool uses_cache(Access access) {

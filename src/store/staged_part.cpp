@@ -44,7 +44,7 @@ Ref StagedPart::keep(const std::function<void(Page&)>& fill, Version birth, cons
   page->maker = made_;
   if (page->ref_count() > 0) static_cast<void>(page->hash());
   PageImage::flatten(*page, flat_);
-  std::optional<std::string> patch = held != nullptr ? patch_on(*held) : std::nullopt;
+  std::optional<std::string> patch = held != nullptr ? patch_on(*held, *page, birth) : std::nullopt;
   page->saved_where = patch ? sink_.add_patch(*page, birth, std::move(*patch))
                             : sink_.add({*page, birth, whole_record(file_.records().codec(), *page, flat_)});
   const Ref unsaved = Ref::to_unsaved(page, birth);
@@ -65,7 +65,7 @@ Ref StagedPart::keep(const std::function<void(Page&)>& fill, Version birth, cons
 }
 
 // It takes the place of the held page's newest patch, so that reading the page takes no more than before.
-std::optional<std::string> StagedPart::patch_on(const Amended& held) {
+std::optional<std::string> StagedPart::patch_on(const Amended& held, const Page& page, Version birth) {
   StoredRecord replaced{.where = held.ref.where};
   if (held.ref.patch() && !file_.records().read(replaced, {Access::kOnce})) return std::nullopt;
   const Ref earlier{.where = held.ref.patch() ? earlier_record(replaced.bytes) : held.ref.where};
@@ -75,7 +75,9 @@ std::optional<std::string> StagedPart::patch_on(const Amended& held) {
     most_bytes = std::min(most_bytes, file_.layout().extent(earlier.where).size / kPatchesPerWholeRecord);
   PageImage::flatten(held.page, held_flat_);
   std::optional<std::string> patch = patch_record(held.ref.where, held_flat_, flat_, most_bytes);
-  return patch && held.ref.patch() ? joined_patch_record(replaced.bytes, *patch, most_bytes) : patch;
+  if (patch && held.ref.patch()) patch = joined_patch_record(replaced.bytes, *patch, most_bytes);
+  if (patch && page.is_leaf()) file_.records().renew(earlier.where, file_.records().age_of(page, birth));
+  return patch;
 }
 
 }  // namespace tidemark

@@ -37,7 +37,7 @@ class StagedPart final : public Draft {
   };
 
   Ref keep(const std::function<void(Page&)>& fill, Version birth, const Amended* held);
-  std::optional<std::string> patch_on(const Amended& held);
+  std::optional<std::string> patch_on(const Amended& held, const Page& page, Version birth);
 
   Draft& whole_;
   PageFile& file_;

@@ -98,8 +98,11 @@ void StagedTree::write_out(const Ref& ref) const {
 PageHandle StagedTree::load(const Ref& ref, Access access) const {
   write_out(ref);
   PageHandle page = home_.file.load(ref, access);
-  // A body reads the leaves that it replaces.
-  if (ref.childless()) home_.file.records().expire(ref.where);
+  if (!ref.childless()) return page;
+  // A body reads the leaves that it replaces. Once it has passed one, only counting it remains.
+  home_.file.records().expire(ref.where);
+  const Ref passed{.where = lately_read_.at(leaves_read_++ % lately_read_.size()).exchange(ref.where)};
+  if (passed.patch()) home_.file.records().cache().cut(passed.place());
   return page;
 }
 

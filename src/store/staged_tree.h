@@ -90,6 +90,8 @@ class StagedTree final : public Staging, private PageSource {
   SegmentSet shared_;      // those that hold both, which a reader of the base may need for longer
   std::unique_ptr<PageSink> sink_;
   std::string progress_;
+  mutable std::array<std::atomic<uint64_t>, 1024> lately_read_{};
+  mutable std::atomic<size_t> leaves_read_ = 0;
 };
 
 }  // namespace tidemark

@@ -167,6 +167,8 @@ uint64_t Store::room_bytes() const {
   return room - std::min(room, bytes_to_store(impl_->tip.unsaved_pages()));
 }
 
+uint64_t Store::memory_for_a_change() const { return impl_->checkpointer.memory_for_a_change(); }
+
 uint64_t Store::bytes_to_store(uint64_t pages) const { return pages * impl_->file.usual_record_bytes(); }
 
 BytesByVersion Store::held_disk_by_version() const {

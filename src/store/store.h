@@ -141,6 +141,8 @@ class Store {
   [[nodiscard]] StoreStats stats() const;
   // What more the disk could take, once the unsaved pages have been written.
   [[nodiscard]] uint64_t room_bytes() const;
+  // The memory that the next change can take for its pages, with little or nothing beyond the cache.
+  [[nodiscard]] uint64_t memory_for_a_change() const;
   // What this many pages are likely to take on the disk.
   [[nodiscard]] uint64_t bytes_to_store(uint64_t pages) const;
   // Divides StoreStats::held_disk_bytes. A page counts for the newest snapshot that keeps it.

@@ -16,8 +16,8 @@ void Amender::begin(const Subtree& held) {
 }
 
 bool Amender::enter(const Ref& held, unsigned level, const Key& low, const Key& high) {
-  const Access waiting = level == 0 ? Access::kOnce : Access::kKeep;
-  const Access prompt = level == 0 ? Access::kOfferIfPrompt : Access::kKeepIfPrompt;
+  const Access waiting = level != 0 ? Access::kKeep : live_ ? Access::kToAmend : Access::kOnce;
+  const Access prompt = level == 0 ? Access::kToAmendIfPrompt : Access::kKeepIfPrompt;
   Visit& visit = path_[depth_];
   try {
     visit.page = load_on_path(draft_.pages(), held, prompt_ ? prompt : waiting, low);

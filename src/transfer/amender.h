@@ -19,7 +19,10 @@ class Amender {
   [[nodiscard]] bool active() const { return depth_ > 0; }
   [[nodiscard]] bool in_leaf() const { return active() && path_[depth_ - 1].page->is_leaf(); }
   // With `prompt`, it does not begin a page that it would have to wait for, and notes that.
-  void set_prompt(bool prompt) { prompt_ = prompt; }
+  void set_prompt(bool prompt) {
+    prompt_ = prompt;
+    live_ = live_ || prompt;
+  }
   [[nodiscard]] bool met_the_disk() const { return prompt_ && met_the_disk_; }
 
   // For the page that was just opened, whose range is that of `held`. Throws LocalDamage, as does open().
@@ -71,6 +74,7 @@ class Amender {
   std::string low_;
   Ref result_;
   bool prompt_ = false;
+  bool live_ = false;  // a step, which began promptly. If it fails, the body that follows checks every page.
   bool met_the_disk_ = false;
 };
 

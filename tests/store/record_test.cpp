@@ -108,7 +108,7 @@ TEST(RecordRing, GivesUpExpiredRecordsFirst) {
   RecordRing ring;
   ring.resize(1 << 20);
   offer_all(ring, 1000, 2900, 100);
-  for (Place place = 1000; place < 2000; ++place) ring.expire(place);
+  for (Place place = 1000; place < 2000; ++place) ring.set_age(place, RecordRing::kOldest);
   offer_all(ring, 5000, 5800, 9000);
   EXPECT_GT(held(ring, 2000, 2900), 850);
   EXPECT_GT(held(ring, 5000, 5800), 750);

@@ -227,7 +227,8 @@ Outcome Assembler::guarded(const std::function<Outcome()>& work) {
 // Its pages must also be sure of room at the next checkpoint, or the log could never be let go.
 bool Assembler::fits_the_log(uint64_t bytes, uint64_t pages, uint64_t room) const {
   const ReplicaTuning& tuning = options_.tuning;
-  const uint64_t memory = std::max<uint64_t>(kLeastStepMemory, options_.store.cache_bytes / 8);
+  const uint64_t memory = std::max(
+      kLeastStepMemory, std::min<uint64_t>(options_.store.cache_bytes / 8, store_.memory_for_a_change()));
   const uint64_t page_size = store_.geometry().page_size;
   return bytes <= tuning.step_bytes && pages <= std::min<uint64_t>(tuning.step_pages, memory / page_size) &&
          2 * (pages + kReservedPages) * page_size + bytes <= room;

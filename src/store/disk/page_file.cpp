@@ -77,6 +77,9 @@ PageHandle PageFile::read_copy(const Ref& ref, const Reading& reading, Chain& ch
   } catch (const Error&) {
     return {};
   }
+  if (amends(reading.access) && ref.childless())
+    return PageImage::unflatten(flat, *page) && page->is_leaf() && page->ref_count() == 0 ? handle
+                                                                                          : PageHandle();
   return PageImage::from_flat(flat, ref, *page) ? handle : PageHandle();
 }
 
@@ -103,7 +106,8 @@ PageHandle PageFile::load(const Ref& ref, Access access) const {
   if (const Page* page = ref.unsaved()) return PageHandle::borrow(page);
   if (uses_cache(access)) {
     if (PageHandle page = cache_.find(ref.place()); page && page->hash() == ref.hash) {
-      if (access != Access::kOnce && !page->recently_used.load(std::memory_order_relaxed)) {
+      if (access != Access::kOnce && !amends(access) &&
+          !page->recently_used.load(std::memory_order_relaxed)) {
         page->recently_used.store(true, std::memory_order_relaxed);
       }
       return page;
@@ -115,11 +119,11 @@ PageHandle PageFile::load(const Ref& ref, Access access) const {
   const bool interior = !page->is_leaf() && page->level() != Page::kValueLevel;
   if (interior || access == Access::kKeep || access == Access::kKeepIfPrompt) {
     cache_.insert(ref.place(), page);
-  } else if (access != Access::kOnce) {
+  } else if (access != Access::kOnce && !amends(access)) {
     cache_.offer(ref.place(), page);
   }
   // A walk keeps patches, which are small, since dropping their page needs them again.
-  records_.keep({chain.data(), access == Access::kOnce ? chain.size() - 1 : chain.size()}, std::nullopt);
+  records_.keep({chain.data(), access == Access::kOnce ? chain.size() - 1 : chain.size()});
   return page;
 }
 

@@ -12,6 +12,21 @@ constexpr unsigned kDoublings = 2;
 
 }  // namespace
 
+ReadAhead::ReadAhead(File& file, FileLayout layout, uint64_t cache_bytes)
+    : file_(file), layout_(layout), room_(static_cast<int64_t>(cache_bytes / 2)) {}
+
+void ReadAhead::use_room(uint64_t bytes) {
+  if (room_.load(std::memory_order_relaxed) > 0) room_ -= static_cast<int64_t>(bytes);
+}
+
+Extent ReadAhead::widen(Extent record) {
+  if (room_.load(std::memory_order_relaxed) <= 0) return record;
+  use_room(record.size / 4);
+  const uint64_t width = std::min(kFirstWindow, layout_.segment_bytes());
+  const uint64_t start = record.offset / width * width;
+  return {start, (record.end() + width - 1) / width * width - start};
+}
+
 bool ReadAhead::note(Extent record) {
   constexpr auto kRelaxed = std::memory_order_relaxed;
   const Segment segment = layout_.segment_at(record.offset);

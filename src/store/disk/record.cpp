@@ -8,7 +8,7 @@ namespace {
 
 using Checksum = uint32_t;
 constexpr size_t kWholeHeader = sizeof(Checksum) + sizeof(PageCodec::Method);
-constexpr size_t kPatchHeader = sizeof(Checksum) + sizeof(uint64_t);
+static_assert(kPatchHeaderBytes == sizeof(Checksum) + sizeof(uint64_t));
 
 Checksum checksum_of(Bytes record, Place place, Salt salt) {
   return crc32c(record.substr(sizeof(Checksum)), crc32c(bytes_of(place), salt));
@@ -39,7 +39,8 @@ void expand_whole(const PageCodec& codec, Bytes record, std::string& flat) {
 std::optional<std::string> patch_record(uint64_t earlier_where, Bytes earlier_flat, Bytes flat,
                                         size_t most_bytes) {
   std::string patch;
-  if (most_bytes <= kPatchHeader || !make_byte_patch(earlier_flat, flat, most_bytes - kPatchHeader, patch))
+  if (most_bytes <= kPatchHeaderBytes ||
+      !make_byte_patch(earlier_flat, flat, most_bytes - kPatchHeaderBytes, patch))
     return std::nullopt;
   std::string record(sizeof(Checksum), '\0');
   put_fixed(record, earlier_where);
@@ -47,8 +48,8 @@ std::optional<std::string> patch_record(uint64_t earlier_where, Bytes earlier_fl
 }
 
 std::optional<std::string> joined_patch_record(Bytes earlier, Bytes later, size_t most_bytes) {
-  std::string record(earlier.substr(0, kPatchHeader));
-  record += join_byte_patches(earlier.substr(kPatchHeader), later.substr(kPatchHeader));
+  std::string record(earlier.substr(0, kPatchHeaderBytes));
+  record += join_byte_patches(earlier.substr(kPatchHeaderBytes), later.substr(kPatchHeaderBytes));
   return record.size() <= most_bytes ? std::optional(std::move(record)) : std::nullopt;
 }
 
@@ -58,7 +59,7 @@ void set_earlier_record(std::string& patch, uint64_t where) { store_fixed(&patch
 
 void expand_patch(Bytes patch, Bytes earlier_flat, std::string& flat) {
   ByteReader reader(patch);
-  reader.take(kPatchHeader);
+  reader.take(kPatchHeaderBytes);
   if (!apply_byte_patch(earlier_flat, reader.rest(), Geometry::kLargestPage, flat))
     fail(Code::kCorrupt, "a patch in the data file does not fit its page");
 }

@@ -10,6 +10,9 @@
 
 namespace tidemark {
 
+// The start of a patch, which is enough for earlier_record().
+constexpr size_t kPatchHeaderBytes = 12;
+
 // Never larger than a page.
 std::string whole_record(PageCodec& codec, const Page& page, Bytes flat);
 // Nothing if it would have more than `most_bytes`.

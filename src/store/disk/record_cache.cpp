@@ -1,11 +1,18 @@
 #include "store/disk/record_cache.h"
 
+#include "store/disk/record.h"
+
 namespace tidemark {
 namespace {
 
 // Large enough for huge pages.
 constexpr size_t kShardBytes = size_t{8} << 20;
 constexpr unsigned kVersionsPerTick = 4;
+
+RecordRing::Time ticks_in(Version age) {
+  if (age == RecordCache::kExpired) return RecordRing::kOldest;
+  return static_cast<RecordRing::Time>(std::min<Version>(age / kVersionsPerTick, RecordRing::kOldest / 2));
+}
 
 }  // namespace
 
@@ -39,9 +46,7 @@ void RecordCache::offer(Place place, Bytes record, std::optional<Version> age) {
   if (!age) pass_time(1);
   Shard& shard = shard_of(place);
   const auto lock = enter(shard);
-  shard.ring.offer(
-      place, record,
-      age ? std::min<Version>(*age / kVersionsPerTick, RecordRing::kOldest / 2) : RecordRing::kUnknown);
+  shard.ring.offer(place, record, age ? ticks_in(*age) : RecordRing::kUnknown);
 }
 
 std::optional<Version> RecordCache::age(Place place) {
@@ -52,11 +57,27 @@ std::optional<Version> RecordCache::age(Place place) {
   return age == RecordRing::kUnknown ? std::nullopt : std::optional(Version{age} * kVersionsPerTick);
 }
 
-void RecordCache::expire(Place place) {
-  if (capacity_ == 0) return;
+bool RecordCache::set_age(Place place, size_t record_bytes, Version age) {
+  if (capacity_ == 0) return false;
   Shard& shard = shard_of(place);
   const auto lock = enter(shard);
-  shard.ring.expire(place);
+  return !shard.ring.set_age(place, ticks_in(age)) && age != kExpired &&
+         shard.ring.wants(record_bytes, ticks_in(age));
+}
+
+std::optional<uint64_t> RecordCache::earlier_of(Place patch) {
+  if (capacity_ == 0) return std::nullopt;
+  Shard& shard = shard_of(patch);
+  const std::lock_guard lock(shard.mutex);
+  const Bytes start = shard.ring.find_start(patch);
+  return start.empty() ? std::nullopt : std::optional(earlier_record(start));
+}
+
+void RecordCache::cut(Place patch) {
+  if (capacity_ == 0) return;
+  Shard& shard = shard_of(patch);
+  const std::lock_guard lock(shard.mutex);
+  shard.ring.cut(patch, kPatchHeaderBytes);
 }
 
 void RecordCache::erase(Place place) {

@@ -22,7 +22,12 @@ class RecordCache {
   // As in RecordRing, with an age in versions. Without one, the record is only being read.
   void offer(Place place, Bytes record, std::optional<Version> age);
   [[nodiscard]] std::optional<Version> age(Place place);
-  void expire(Place place);
+  static constexpr Version kExpired = UINT64_MAX;
+  // Returns whether the record is absent and would be taken.
+  bool set_age(Place place, size_t record_bytes, Version age);
+  // Of a patch: the record that it builds on. That is all that stays of one that has been cut.
+  std::optional<uint64_t> earlier_of(Place patch);
+  void cut(Place patch);
   // Its clock counts versions, and reads that miss, so that it goes on when nothing is written.
   void pass_time(Version versions) { time_ += std::min(versions, kLongestPause); }
   void erase(Place place);

@@ -16,8 +16,15 @@ constexpr Version kAgePerInterval = 12;
 bool RecordFile::fill(Extent extent, const Reading& reading, std::span<char> into) {
   const Access access = reading.access;
   if (!waits_for_disk(access)) return file_.read_if_in_memory(extent.offset, into);
-  if (access == Access::kOnce || access == Access::kFromFile) read_ahead_.note(extent);
+  const bool asked = (access == Access::kOnce || access == Access::kToAmend || access == Access::kFromFile) &&
+                     read_ahead_.note(extent);
   try {
+    if (const Extent wide = asked || !uses_cache(access) ? extent : widen(extent); wide.size != extent.size) {
+      std::string bytes(wide.size, '\0');
+      const size_t skipped = extent.offset - wide.offset;
+      return file_.read(wide.offset, bytes) >= skipped + into.size() &&
+             bytes.copy(into.data(), into.size(), skipped) == into.size();
+    }
     if (access != Access::kFromDisk) return file_.read(extent.offset, into) == into.size();
     if (reading.device == nullptr) return file_.read_from_device(extent.offset, into) == into.size();
     return reading.device->read(extent).copy(into.data(), into.size()) == into.size();
@@ -50,11 +57,11 @@ ChainPlaces RecordFile::trace(uint64_t where, Access access) {
   ChainPlaces places{where};
   while (Ref{.where = places.back()}.patch()) {
     StoredRecord patch{.where = places.back()};
-    const bool cached =
-        uses_cache(access) && cache_.find(Ref{.where = patch.where}.place(), patch.bytes, false);
+    const auto cached =
+        uses_cache(access) ? cache_.earlier_of(Ref{.where = patch.where}.place()) : std::nullopt;
     if (places.size() == kLongestChain || !(cached || read(patch, {access})))
       fail(Code::kCorrupt, "the data file is damaged at byte {}", layout_.extent(patch.where).offset);
-    places.push_back(earlier_record(patch.bytes));
+    places.push_back(cached ? *cached : earlier_record(patch.bytes));
   }
   return places;
 }
@@ -75,8 +82,9 @@ void RecordFile::prefetch(uint64_t where) {
     where = earlier_record(patch);
   }
   if (cache_.contains(Ref{.where = where}.place())) return;
-  if (const Extent extent = layout_.extent(where); !read_ahead_.note(extent))
-    file_.prefetch(extent.offset, extent.size);
+  if (read_ahead_.note(layout_.extent(where))) return;
+  const Extent wide = widen(layout_.extent(where));
+  file_.prefetch(wide.offset, wide.size);
 }
 
 Version RecordFile::age_of(const Page& page, Version last) {
@@ -93,26 +101,39 @@ Version RecordFile::age_of(const Page& page, Version last) {
   return std::min<Version>(now - latest.back(), kAgePerInterval * (now - last));
 }
 
-void RecordFile::keep(std::span<const StoredRecord> records, std::optional<Version> age) {
+void RecordFile::keep(std::span<const StoredRecord> records) {
   for (const StoredRecord& record : records) {
-    if (age || !record.cached) keep(record.where, record.bytes, age);
+    if (!record.cached) keep(record.where, record.bytes, std::nullopt);
   }
 }
 
-void RecordFile::keep(uint64_t where, Bytes record, std::optional<Version> age) {
+// A leaf that hardly compresses would be no cheaper here than as a page.
+bool RecordFile::is_worth_caching(uint64_t where) const {
   const Ref ref{.where = where};
-  // A leaf that hardly compresses would be no cheaper here than as a page.
-  if (ref.bare() || (ref.childless() && !ref.patch() && record.size() > page_size_ / 4 * 3)) return;
-  cache_.offer(ref.place(), record, age);
+  return !ref.bare() && (!ref.childless() || ref.patch() || layout_.extent(where).size <= page_size_ / 4 * 3);
+}
+
+void RecordFile::keep(uint64_t where, Bytes record, std::optional<Version> age) {
+  if (!is_worth_caching(where)) return;
+  cache_.offer(Ref{.where = where}.place(), record, age);
+  read_ahead_.use_room(record.size());
+}
+
+void RecordFile::renew(uint64_t where, Version age) {
+  if (!cache_.set_age(Ref{.where = where}.place(), layout_.extent(where).size, age) ||
+      !is_worth_caching(where))
+    return;
+  if (StoredRecord record{.where = where}; read(record, {Access::kKeepIfPrompt}))
+    keep(where, record.bytes, age);
 }
 
 void RecordFile::expire(uint64_t where) {
-  std::string patch;
-  for (size_t length = 0; length < kLongestChain; ++length, where = earlier_record(patch)) {
+  for (size_t length = 0; length < kLongestChain; ++length) {
     const Ref ref{.where = where};
-    // Patches stay, since dropping the page needs them.
-    if (!ref.patch()) return cache_.expire(ref.place());
-    if (!cache_.find(ref.place(), patch, false)) return;
+    if (!ref.patch()) return static_cast<void>(cache_.set_age(ref.place(), 0, RecordCache::kExpired));
+    const std::optional<uint64_t> earlier = cache_.earlier_of(ref.place());
+    if (!earlier) return;
+    where = *earlier;
   }
 }
 

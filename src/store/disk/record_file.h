@@ -41,7 +41,7 @@ class RecordFile {
         codec_(geometry),
         salts_(first_salt),
         cache_(most_cached_bytes),
-        read_ahead_(file, layout_) {}
+        read_ahead_(file, layout_, most_cached_bytes) {}
 
   // Both are false if a record is damaged, or needs a wait that the access forbids.
   bool read(StoredRecord& record, const Reading& reading);
@@ -53,9 +53,11 @@ class RecordFile {
   // Starts reading the first record of the chain that is not cached.
   void prefetch(uint64_t where);
   // Offers them to the cache: see RecordCache::offer.
-  void keep(std::span<const StoredRecord> records, std::optional<Version> age);
+  void keep(std::span<const StoredRecord> records);
   void keep(uint64_t where, Bytes record, std::optional<Version> age);
-  // Makes the cached records of a page that is being replaced the first to go.
+  // Gives a record that a new patch builds on its page's age, and caches it if that needs no wait.
+  void renew(uint64_t where, Version age);
+  // Makes the whole record of a page that is being replaced the first to leave the cache.
   void expire(uint64_t where);
   // The span of versions that holds the page's last few changes. `last` is a version at which it changed,
   // before any change that is being saved now.
@@ -74,6 +76,9 @@ class RecordFile {
   [[nodiscard]] DeviceReader device_reader(uint64_t window_bytes) const { return {file_, window_bytes}; }
 
  private:
+  // A cache that is large for its database has no room for records, and its misses are few.
+  Extent widen(Extent record) { return cache_.capacity() == 0 ? record : read_ahead_.widen(record); }
+  [[nodiscard]] bool is_worth_caching(uint64_t where) const;
   bool fill(Extent extent, const Reading& reading, std::span<char> into);
 
   File& file_;

@@ -29,12 +29,39 @@ uint64_t RecordRing::cost(Time age, size_t bytes) {
   return age >= kOldest ? UINT64_MAX : (uint64_t{age} + 1) * (bytes + kIndexBytes);
 }
 
+RecordRing::Time RecordRing::age_of(const Slot& slot) const {
+  return std::min<Time>(now_ - load_fixed<Time>(&buffer_[slot.offset + offsetof(Header, since)]), kOldest);
+}
+
+void RecordRing::set_age(const Slot& slot, Time age) {
+  store_fixed<Time>(&buffer_[slot.offset + offsetof(Header, since)], now_ - age);
+}
+
 Bytes RecordRing::find(Place place, bool use) {
   const auto found = slots_.find(place);
-  if (found == slots_.end()) return {};
-  Slot& slot = found->second;
-  if (use) slot.since = now_ - age_of(slot) / 2;
+  if (found == slots_.end() || found->second.cut) return {};
+  const Slot& slot = found->second;
+  if (use) set_age(slot, age_of(slot) / 2);
   return {&buffer_[slot.offset + sizeof(Header)], slot.bytes - sizeof(Header)};
+}
+
+bool RecordRing::contains(Place place) const {
+  const auto found = slots_.find(place);
+  return found != slots_.end() && !found->second.cut;
+}
+
+Bytes RecordRing::find_start(Place place) const {
+  const auto found = slots_.find(place);
+  if (found == slots_.end()) return {};
+  return {&buffer_[found->second.offset + sizeof(Header)], found->second.bytes - sizeof(Header)};
+}
+
+void RecordRing::cut(Place place, size_t bytes) {
+  const auto found = slots_.find(place);
+  if (found == slots_.end() || sizeof(Header) + bytes >= found->second.bytes) return;
+  bytes_ -= found->second.bytes - (sizeof(Header) + bytes);
+  found->second.bytes = static_cast<uint16_t>(sizeof(Header) + bytes);
+  found->second.cut = true;
 }
 
 // The index is in the order of a hash, so its first entries are a fair sample.
@@ -56,24 +83,26 @@ void RecordRing::review_cutoff() {
 }
 
 void RecordRing::offer(Place place, Bytes record, Time age) {
-  if (const auto found = slots_.find(place); found != slots_.end()) {
-    if (age != kUnknown) found->second.since = now_ - age;
-    return;
-  }
-  if (offers_until_review_-- == 0) review_cutoff();
-  const size_t bytes = sizeof(Header) + record.size();
+  if (set_age(place, age) || !wants(record.size(), age)) return;
   if (age == kUnknown)
-    age = std::min<uint64_t>(cutoff_ / (std::max<size_t>(bytes, kUsualBytes) + kIndexBytes), kOldest / 2);
-  else if (bytes_ > capacity_ / 8 * 7 && cost(age, bytes) > cutoff_)
-    return;
+    age = std::min<uint64_t>(cutoff_ / (std::max(sizeof(Header) + record.size(), kUsualBytes) + kIndexBytes),
+                             kOldest / 2);
+  erase(place);
   insert(place, record, age);
+}
+
+bool RecordRing::wants(size_t record_bytes, Time age) {
+  if (offers_until_review_-- == 0) review_cutoff();
+  return age == kUnknown || bytes_ <= capacity_ / 8 * 7 ||
+         cost(age, sizeof(Header) + record_bytes) <= cutoff_;
 }
 
 void RecordRing::insert(Place place, Bytes record, Time age) {
   if (2 * (sizeof(Header) + record.size()) > capacity_) return;
   for (size_t renewed = 0; !has_room(record.size());) renewed += pop(renewed < kMostBytesRenewed);
-  const Slot slot{static_cast<uint32_t>(append({place, static_cast<uint16_t>(record.size())}, record.data())),
-                  static_cast<uint16_t>(sizeof(Header) + record.size()), now_ - age};
+  const Slot slot{
+      static_cast<uint32_t>(append({place, static_cast<uint16_t>(record.size()), now_ - age}, record.data())),
+      static_cast<uint16_t>(sizeof(Header) + record.size()), false};
   slots_.emplace(place, slot);
   bytes_ += slot.bytes;
 }
@@ -83,9 +112,12 @@ RecordRing::Time RecordRing::age(Place place) const {
   return found == slots_.end() ? kUnknown : age_of(found->second);
 }
 
-void RecordRing::expire(Place place) {
-  if (const auto found = slots_.find(place); found != slots_.end()) found->second.since = now_ - kOldest;
-  if (offers_until_review_ > 0) --offers_until_review_;
+bool RecordRing::set_age(Place place, Time age) {
+  const auto found = slots_.find(place);
+  if (found == slots_.end() || found->second.cut) return false;
+  if (age != kUnknown) set_age(found->second, age);
+  if (age == kOldest && offers_until_review_ > 0) --offers_until_review_;
+  return true;
 }
 
 void RecordRing::erase(Place place) {
@@ -113,7 +145,9 @@ void RecordRing::resize(size_t bytes) {
   now_ = old.now_;
   cutoff_ = old.cutoff_;
   slots_.reserve(old.slots_.size());
-  for (const auto& [place, slot] : old.slots_) insert(place, old.find(place, false), age_of(slot));
+  for (const auto& [place, slot] : old.slots_) {
+    if (!slot.cut) insert(place, old.find(place, false), old.age_of(slot));
+  }
 }
 
 // A record is never split at the buffer's end.
@@ -139,10 +173,11 @@ size_t RecordRing::append(const Header& header, const char* record) {
 // Returns the bytes that go round again.
 size_t RecordRing::pop(bool second_chance) {
   const size_t offset = tail_ % capacity_;
-  const Header header = capacity_ - offset < sizeof(Header) ? Header{} : load_fixed<Header>(&buffer_[offset]);
+  Header header = capacity_ - offset < sizeof(Header) ? Header{} : load_fixed<Header>(&buffer_[offset]);
   tail_ += header.size == 0 ? capacity_ - offset : sizeof(Header) + header.size;
   const auto found = header.size == 0 ? slots_.end() : slots_.find(Place{header.place});
   if (found == slots_.end() || found->second.offset != offset) return 0;
+  header.size = static_cast<uint16_t>(found->second.bytes - sizeof(Header));
   // Most records are soon erased. Closing their gaps costs a copy, and evicting others costs a read.
   const uint64_t its_cost = cost(age_of(found->second), found->second.bytes);
   if (!second_chance || (full() && its_cost >= cutoff_) || !has_room(header.size)) {

@@ -24,13 +24,19 @@ class RecordRing {
   void set_time(Time now) { now_ = now; }
   // Empty if it is not there. Valid until the next change. A use halves the age.
   Bytes find(Place place, bool use);
-  [[nodiscard]] bool contains(Place place) const { return slots_.contains(place); }
+  [[nodiscard]] bool contains(Place place) const;
+  // As find(), without a use, and for a record that has been cut too.
+  [[nodiscard]] Bytes find_start(Place place) const;
+  // Keeps only its first bytes. It then counts as absent, except for find_start().
+  void cut(Place place, size_t bytes);
   // Sets the age of a record that is there. A full ring refuses one that it would only evict.
   void offer(Place place, Bytes record, Time age);
+  // Whether it would take such a record.
+  bool wants(size_t record_bytes, Time age);
   // kUnknown if it is not there.
   [[nodiscard]] Time age(Place place) const;
-  // Makes it the first to go.
-  void expire(Place place);
+  // Returns whether it is there. With kOldest it is the first to go.
+  bool set_age(Place place, Time age);
   void erase(Place place);
   void erase_if(const std::function<bool(Place)>& unwanted);
   void resize(size_t bytes);
@@ -41,16 +47,18 @@ class RecordRing {
   struct [[gnu::packed]] Header {
     Place place;
     uint16_t size;  // 0 where the rest of the buffer is unused
+    Time since;
   };
 
   struct Slot {
     uint32_t offset;
     uint16_t bytes;  // with the header
-    Time since;
+    bool cut;
   };
 
   [[nodiscard]] bool full() const { return bytes_ > capacity_ / 16 * 15; }
-  [[nodiscard]] Time age_of(const Slot& slot) const { return std::min<Time>(now_ - slot.since, kOldest); }
+  [[nodiscard]] Time age_of(const Slot& slot) const;
+  void set_age(const Slot& slot, Time age);
   static uint64_t cost(Time age, size_t bytes);
   void review_cutoff();
   void insert(Place place, Bytes record, Time age);

@@ -2,19 +2,33 @@
 
 #include <boost/unordered/unordered_flat_set.hpp>
 
+#include "page/page_image.h"
 #include "page/page_pool.h"
 #include "page/page_writer.h"
+#include "store/disk/record.h"
 #include "store/tree/large_value.h"
 #include "store/tree/tree_diff.h"
 
 namespace tidemark {
 namespace {
 
+constexpr size_t kPatchesPerPage = 8;
+
 bool ascending(const Key& a, const Key& b) {
   if (a.head.data() == b.head.data() && a.head.size() == b.head.size()) return a.tail < b.tail;
   const size_t shared = common_prefix(a, b);
   return shared < b.size() &&
          (shared == a.size() || static_cast<uint8_t>(a[shared]) < static_cast<uint8_t>(b[shared]));
+}
+
+// Both pages are at hand now. The checkpoint would have to unpack the old one again.
+std::unique_ptr<PageOrigin> origin_of(const Page& leaf, const Ref& held, const Page& held_leaf) {
+  thread_local std::string before;
+  thread_local std::string after;
+  PageImage::flatten(held_leaf, before);
+  PageImage::flatten(leaf, after);
+  auto patch = patch_record(held.where, before, after, leaf.size() / kPatchesPerPage);
+  return patch ? std::make_unique<PageOrigin>(held.birth, std::move(*patch)) : nullptr;
 }
 
 template <class Compare>
@@ -99,6 +113,8 @@ MemoryDraft::MemoryDraft(const Snapshot& base, TreeChange& change)
 Ref MemoryDraft::amend_page(const Ref& held, const Page& page, std::span<const Amendment> amendments,
                             Version birth) {
   const Ref ref = builder_.amend_page(page, amendments, birth);
+  if (page.is_leaf() && held.unsaved() == nullptr && !held.bare())
+    change_.own_page(ref)->origin = origin_of(*ref.unsaved(), held, page);
   added_.pop_back();
   amended_.push_back(held);
   return ref;
