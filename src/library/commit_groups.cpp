@@ -47,7 +47,7 @@ void CommitGroups::lead(Group& group) try {
 }
 
 std::vector<CommitResult> CommitGroups::make_durable(std::span<const Commit> commits) try {
-  if (store_.needs_checkpoint_first()) store_.checkpoint();
+  store_.make_room();
   std::vector<CommitResult> results = store_.commit(commits);
   store_.sync();
   return results;

@@ -4,7 +4,7 @@ namespace tidemark {
 namespace {
 
 // Enough work to repay waking a thread.
-constexpr size_t kPagesPerJob = 16;
+constexpr size_t kPagesPerJob = 12;
 // Counting a dropped page is that much quicker than saving one.
 constexpr size_t kDroppedPerPage = 16;
 
@@ -25,11 +25,22 @@ CheckpointRun::CheckpointRun(Tip& tip, PageFile& file, PageSink& sink, const Ref
 void CheckpointRun::step(size_t pages, const SpareThreads& threads) {
   if (batch_.empty()) gather(pages);
   if (!batch_.empty()) return save_batch(threads);
-  const size_t end = std::min(tree_.dropped.size(), counted_ + pages * kDroppedPerPage);
-  for (; counted_ < end; ++counted_)
-    dropped_.add(file_, tree_.dropped[counted_], [&](uint64_t record) {
-      return saver_.builds_on(record) || copied_.built_on.contains(record);
-    });
+  count_dropped(std::min(tree_.dropped.size() - counted_, pages * kDroppedPerPage), threads);
+}
+
+void CheckpointRun::count_dropped(size_t pages, const SpareThreads& threads) {
+  const auto still_needed = [&](uint64_t record) {
+    return saver_.builds_on(record) || copied_.built_on.contains(record);
+  };
+  std::vector parts(threads.count, DroppedRecords(file_.geometry()));
+  const size_t jobs = parts.size() + 1;
+  threads.share(jobs, [&](size_t job) {
+    DroppedRecords& part = job < parts.size() ? parts[job] : dropped_;
+    for (size_t i = job * pages / jobs; i < (job + 1) * pages / jobs; ++i)
+      part.add(file_, tree_.dropped[counted_ + i], still_needed);
+  });
+  for (const DroppedRecords& part : parts) dropped_.add(part);
+  counted_ += pages;
 }
 
 void CheckpointRun::gather(size_t pages) {
@@ -54,14 +65,20 @@ void CheckpointRun::save_batch(const SpareThreads& threads) {
     }
     return page.saved_where == 0;
   };
-  const auto save_ready = [&](size_t from, size_t count) {
-    for (size_t i = from; i < std::min(batch_.size(), from + count); ++i) {
+  const auto save_ready = [&](size_t from, size_t end) {
+    for (size_t i = from; i < end; ++i) {
       if (is_ready(*batch_[i].unsaved())) saver_.save(batch_[i]);
     }
   };
   if (threads.count > 0) {
-    threads.share((batch_.size() + kPagesPerJob - 1) / kPagesPerJob,
-                  [&](size_t job) { save_ready(job * kPagesPerJob, kPagesPerJob); });
+    // A parent whose children are in two jobs is left for this thread alone.
+    std::vector<size_t> starts{0};
+    for (size_t end = 1; end <= batch_.size(); ++end) {
+      const bool after_parent = batch_[end - 1].unsaved()->ref_count() > 0;
+      if (end == batch_.size() || end - starts.back() >= (after_parent ? 1 : 4) * kPagesPerJob)
+        starts.push_back(end);
+    }
+    threads.share(starts.size() - 1, [&](size_t job) { save_ready(starts[job], starts[job + 1]); });
   }
   save_ready(0, batch_.size());
   saved_ += batch_.size();

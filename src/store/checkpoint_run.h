@@ -36,6 +36,7 @@ class CheckpointRun {
     size_t next_child;
   };
 
+  void count_dropped(size_t pages, const SpareThreads& threads);
   void gather(size_t pages);
   void save_batch(const SpareThreads& threads);
 

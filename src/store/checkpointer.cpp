@@ -11,8 +11,6 @@ constexpr double kFillWhenDue = 4.0 / 7;
 constexpr uint64_t kMostStepBytes = 2 << 20;
 constexpr uint64_t kBytesPerSync = 256 << 10;
 constexpr size_t kPagesPerCleaning = 256;
-// For each step of a checkpoint when the disk is short. Changes then wait for both.
-constexpr int kUrgentCleanings = 16;
 // A small tree is counted again before its header is written.
 constexpr size_t kPagesRecountedAtOnce = 1024;
 constexpr std::chrono::seconds kBehindFor(1);
@@ -23,7 +21,7 @@ Checkpointer::Checkpointer(Parts parts, Manifest manifest)
     : parts_(std::move(parts)),
       manifest_(std::move(manifest)),
       sink_(parts_.file, parts_.options.spare_threads.executor),
-      cleaner_(parts_.file, parts_.tip),
+      cleaner_(parts_.file, parts_.tip, parts_.environment.clock),
       last_begun_(parts_.environment.clock.now()),
       log_start_(manifest_.log_start),
       saved_version_(manifest_.label.version) {
@@ -42,13 +40,16 @@ uint64_t Checkpointer::log_bytes() const {
 // Pages in memory that old snapshots keep come out of the same cache. Some room always stays, so that a pin
 // can make checkpoints frequent but cannot stop changes. A snapshot can keep all that was unsaved when it was
 // taken, so in a large cache that is only half, and the other half does for the changes made meanwhile.
-uint64_t Checkpointer::unsaved_limit() const {
+uint64_t Checkpointer::memory_for_unsaved() const {
   const uint64_t cache = parts_.file.page_budget_bytes();
   const uint64_t least = std::min(cache / 8, parts_.options.unsaved_bytes / 7);
   const uint64_t shared = cache / 8 * 7;
   const uint64_t held = parts_.tip.lifetimes().held_pages() * parts_.file.geometry().page_size;
-  return std::min({shared - std::min(held, shared - least), std::max(parts_.options.unsaved_bytes, cache / 2),
-                   cleaner_.most_unsaved_bytes()});
+  return std::min(shared - std::min(held, shared - least), std::max(parts_.options.unsaved_bytes, cache / 2));
+}
+
+uint64_t Checkpointer::unsaved_limit() const {
+  return std::min(memory_for_unsaved(), cleaner_.most_unsaved_bytes());
 }
 
 uint64_t Checkpointer::memory_for_a_change() const {
@@ -94,10 +95,19 @@ void Checkpointer::step() {
 bool Checkpointer::clean() {
   if (parts_.health.failed() || parts_.health.out_of_space()) {
     recount_.reset();  // It keeps a snapshot.
+    cleaner_.rest();
     return false;
   }
   if (recount_ && !recount_->done()) go_on_counting(kPagesPerCleaning);
   return move_pages() || (recount_ && !recount_->done());
+}
+
+// The pages that it changes take room from those of commits.
+bool Checkpointer::cleaning_is_due() {
+  const uint64_t pages = memory_for_unsaved() / parts_.file.geometry().page_size;
+  using enum Cleaner::Changes;
+  const auto changes = behind() ? kBehind : parts_.tip.changes() == saved_changes_ ? kNone : kSteady;
+  return cleaner_.step_is_due(changes, due() ? pages / 6 : UINT64_MAX);
 }
 
 bool Checkpointer::move_pages() {
@@ -108,12 +118,8 @@ bool Checkpointer::move_pages() {
         parts_.environment.disk.free_bytes_plus(parts_.directory, parts_.file.space().spare_bytes()));
     review_due_ = false;
   }
-  const auto checkpoint_pages =
-      kFillWhenDue * static_cast<double>(unsaved_limit()) / parts_.file.geometry().page_size;
-  const auto may_go_on = [&] { return cleaner_.may_go_on(static_cast<uint64_t>(checkpoint_pages), !due()); };
-  if (!may_go_on()) return false;
-  for (int left = cleaner_.urgent() && due() ? kUrgentCleanings : 1; left > 0 && may_go_on(); --left)
-    cleaner_.step(std::min(kPagesPerCleaning, parts_.options.pages_per_checkpoint_step));
+  if (!cleaning_is_due()) return false;
+  cleaner_.step(std::min(kPagesPerCleaning, parts_.options.pages_per_checkpoint_step), pressed() ? parts_.options.spare_threads : SpareThreads());
   if (cleaner_.walking()) return true;
   // Its segments are free once a header has the tree as it is now.
   pass_saved_ = !has_work();

@@ -2,40 +2,50 @@
 
 #include <algorithm>
 
+#include "store/knob.h"
+
 namespace tidemark {
 namespace {
 
-// Waste is measured against what the tree needs. More of it means fewer pages to move:
-// journal/stored-pages.md.
+// Waste is measured against what the tree needs. More of it means fewer pages to move: journal/cleaning.md.
 constexpr double kUsualWaste = 0.45;
+constexpr double kTightWaste = 0.2;
 constexpr double kLeastWaste = 0.12;
 constexpr uint64_t kIgnoredSegments = 8;
 // A fuller segment costs more to empty than it gives back, unless the disk is short.
 constexpr double kFullestVictim = 0.8;
-constexpr double kFullestUrgentVictim = 0.9;
+constexpr double kFullestUrgentVictim = 0.95;
+// Changes wait rather than take the room that the cleaner needs to make more.
+constexpr uint64_t kReservedSegments = 6;
 constexpr uint64_t kFewestUnsavedPages = 64;
-// What moving a record costs beside its bytes: above all, a change to its parent.
-constexpr uint64_t kCostPerRecord = 100;
 // A leaf is cold once it has not changed for this many commits for each page of the tree.
 constexpr uint64_t kColdCommitsPerPage = 4;
 // By then the damage that kept a segment from being emptied may have been repaired.
 constexpr uint64_t kReviewsWhileStuck = 256;
+constexpr uint64_t kMostVainPasses = 4;
+// So that a pass also ends under a trickle of changes.
+constexpr Duration kLongestPause = std::chrono::milliseconds(500);
 
-// Bare pages count as if they were compressed, so that they soon are.
-uint64_t needed_bytes(const SegmentUse::Entry& entry) { return entry.bare ? entry.bytes / 4 : entry.bytes; }
+uint64_t share_of(uint64_t bytes, double share) {
+  return static_cast<uint64_t>(share * static_cast<double>(bytes));
+}
+
+double ratio(uint64_t bytes, uint64_t other) {
+  return static_cast<double>(bytes) / static_cast<double>(other + 1);
+}
 
 }  // namespace
 
 void Cleaner::review(const SegmentUse& used, bool pass_saved, uint64_t room_bytes) {
-  moved_at_review_ = pages_moved_;
   made_since_review_ = 0;
-  victims_.keep_only(used.segments());
+  victims_.segments.keep_only(used.segments());
   stuck_.keep_only(++reviews_ % kReviewsWhileStuck == 0 ? SegmentSet() : used.segments());
-  if (victims_.size() == 0) walking_ = false;
-  if (!walking_ && pass_saved) stuck_.insert(std::exchange(victims_, {}));
+  if (victims_.segments.size() == 0) walking_ = false;
+  if (!walking_ && pass_saved) stuck_.insert(std::exchange(victims_.segments, {}));
 
   SegmentSet candidates = file_.space().settled();
   candidates.keep_only(used.segments());
+  chooser_.observe(used, candidates, bytes_saved());
   candidates.erase(stuck_);
   const uint64_t segment_bytes = file_.layout().segment_bytes();
   uint64_t needed = 0;
@@ -44,76 +54,84 @@ void Cleaner::review(const SegmentUse& used, bool pass_saved, uint64_t room_byte
     needed += needed_bytes(used[segment]);
     waste += segment_bytes - std::min(segment_bytes, needed_bytes(used[segment]));
   });
-  // Pages that do not compress should take little more room than they would bare.
-  const double saved =
-      static_cast<double>(used.pages() * file_.geometry().page_size) / static_cast<double>(needed + 1) - 1;
-  urgent_ = room_bytes < used.bytes() / 2;
-  const double share = urgent_ ? kLeastWaste : std::clamp(saved, kLeastWaste, kUsualWaste);
-  const auto allowed = static_cast<uint64_t>(share * static_cast<double>(needed)) +
-                       (urgent_ ? 1 : kIgnoredSegments) * segment_bytes;
-  // A pass can gain only a part of the room, and the checkpoints meanwhile must take less than that.
-  most_unsaved_bytes_ = urgent_ && waste > allowed
-                            ? std::max(room_bytes / 16, kFewestUnsavedPages * file_.geometry().page_size)
-                            : UINT64_MAX;
-  pressed_ = waste > allowed + allowed / 4;
-  if (victims_.size() != 0 || waste <= allowed) return;
-  // A pass leaves some waste of its own, so an idle store could go on for ever.
-  if (tip_.changes() == changes_at_pass_ && waste >= waste_at_pass_) return;
-  choose_victims(used, candidates, waste - allowed * 3 / 4, room_bytes);
-  if (walking_) std::tie(changes_at_pass_, waste_at_pass_) = std::pair(tip_.changes(), waste);
+  uint64_t allowed = allowed_waste(used, needed);
+  pressed_ = waste > share_of(allowed, KNOB(PRESS, 1.75));
+  urgent_ = room_bytes < waste;
+  if (urgent_) allowed = std::min(allowed, (waste + room_bytes) / 2);
+  if (KNOB(REV,0)) fmt::print(stderr, "needed {} waste {} allowed {} room {} victims {} urgent {} stuck {} held {} file {} t {}\n", needed, waste, allowed, room_bytes, victims_.segments.size(), urgent_, stuck_.size(), tip_.lifetimes().held_segments() * segment_bytes, file_.space().file_bytes(), clock_.now().time_since_epoch().count() / 1000000);
+  if (victims_.segments.size() == 0 && waste > allowed && may_gain(waste))
+    begin_pass(used, candidates, waste - share_of(allowed, KNOB(DOWN, 0.75)), room_bytes);
+
+  // A pass gains only a part of the room, and the checkpoints between two passes must take less than that.
+  const uint64_t page_size = file_.geometry().page_size;
+  const double share = urgent_ ? std::min(2 * ratio(waste, needed), 1.0) / 16 : 0.5;
+  const bool last_room = urgent_ && victims_.segments.size() != 0 && room_bytes < kReservedSegments * segment_bytes;
+  most_unsaved_bytes_ = last_room ? 0 : std::max(share_of(room_bytes, share), kFewestUnsavedPages * page_size);
+  room_for_pages_ = room_bytes / 8 / page_size;
 }
 
-void Cleaner::choose_victims(const SegmentUse& used, const SegmentSet& candidates, uint64_t wanted_bytes,
-                             uint64_t room_bytes) {
-  const auto segment_bytes = static_cast<double>(file_.layout().segment_bytes());
-  std::vector<std::pair<double, Segment>> by_cost;
-  candidates.for_each([&](Segment segment) {
-    const SegmentUse::Entry& entry = used[segment];
-    const double fill = static_cast<double>(needed_bytes(entry)) / segment_bytes;
-    const uint64_t cost = entry.bytes + entry.records * kCostPerRecord;
-    if (fill < (urgent_ ? kFullestUrgentVictim : kFullestVictim))
-      by_cost.emplace_back(static_cast<double>(cost) / (1 - fill), segment);
-  });
-  std::ranges::sort(by_cost);
-  oldest_birth_ = kVersionLimit;
-  // A segment's pages lie all over the tree, so it is free only when the pass ends. Until then they are on
-  // the disk twice.
-  uint64_t budget =
-      std::min(room_bytes, used.bytes() + 4 * kIgnoredSegments * file_.layout().segment_bytes()) / 4;
-  for (const auto& [cost, segment] : by_cost) {
-    if (used[segment].bytes > budget) continue;
-    budget -= used[segment].bytes;
-    victims_.insert(segment);
-    oldest_birth_ = std::min(oldest_birth_, used[segment].oldest_birth);
-    const uint64_t gained = file_.layout().segment_bytes() - needed_bytes(used[segment]);
-    if (gained >= wanted_bytes) break;
-    wanted_bytes -= gained;
+// A pass leaves some waste of its own, so an idle store could go on for ever.
+bool Cleaner::may_gain(uint64_t waste) {
+  if (std::exchange(changes_at_pass_, tip_.changes()) != tip_.changes() || waste < least_waste_) {
+    least_waste_ = waste;
+    vain_passes_ = 0;
   }
-  walking_ = victims_.size() != 0;
+  return vain_passes_++ < kMostVainPasses;
+}
+
+void Cleaner::rest() {
+  if (holds_changes()) most_unsaved_bytes_ = kFewestUnsavedPages * file_.geometry().page_size;
+}
+
+uint64_t Cleaner::allowed_waste(const SegmentUse& used, uint64_t needed) const {
+  // The file should be a third of its pages' size, or if they do not compress so well, at least no larger.
+  const double bare = ratio(used.pages() * file_.geometry().page_size, needed);
+  const double share = std::min(std::clamp(bare * KNOB(GOAL, 1.0 / 3) - 1, KNOB(TIGHT, kTightWaste), KNOB(USUAL, kUsualWaste)), std::max(bare - 1, KNOB(LEAST, kLeastWaste)));
+  return share_of(needed, share) +
+         KNOB(IGN, kIgnoredSegments) * file_.layout().segment_bytes();
+}
+
+void Cleaner::begin_pass(const SegmentUse& used, const SegmentSet& candidates, uint64_t wanted_bytes,
+                         uint64_t room_bytes) {
+  // A segment's pages may lie all over the tree, and it is free only when all have moved. Until then they are
+  // on the disk twice, and if a snapshot keeps the segment, for longer.
+  const uint64_t segment_bytes = file_.layout().segment_bytes();
+  const uint64_t room = room_bytes - std::min(room_bytes, tip_.lifetimes().held_segments() * segment_bytes);
+  const uint64_t most_bytes = std::min(room / 3, used.bytes() / 4 + kIgnoredSegments * segment_bytes);
+  victims_ = chooser_.choose(used, candidates,
+                             {wanted_bytes, most_bytes, urgent_ ? kFullestUrgentVictim : KNOB(FULLEST, kFullestVictim)});
+  pace_ = ratio(std::min(share_of(victims_.gained_bytes, KNOB(PACE, 0.5)), room_bytes / 4), victims_.bytes);
+  paid_until_ = bytes_saved();
+  walking_ = victims_.segments.size() != 0;
   from_.clear();
 }
 
-bool Cleaner::may_go_on(uint64_t checkpoint_pages, bool room_to_spare) const {
-  if (urgent_) return walking_ && made_since_review_ <= checkpoint_pages / 2;
-  const uint64_t share = checkpoint_pages / (pressed_ ? 2 : 4);
-  return walking_ && (pages_moved_ - moved_at_review_ <= share || (pressed_ && room_to_spare));
+bool Cleaner::step_is_due(Changes changes, uint64_t most_pages) {
+  if (!walking_ || made_since_review_ > (urgent_ ? std::min(most_pages, room_for_pages_) : most_pages))
+    return false;
+  // Making up for the pause later would only put the changes behind again.
+  if (changes == Changes::kBehind && !urgent_ && !pressed_) paid_until_ = std::max(paid_until_, bytes_saved());
+  return bytes_saved() > paid_until_ || changes == Changes::kNone || holds_changes() ||
+         (changes == Changes::kSteady && clock_.now() - last_step_ >= kLongestPause);
 }
 
-void Cleaner::step(size_t pages) {
+void Cleaner::step(size_t pages, const SpareThreads& threads) {
   const Tip::State state = tip_.state();
   const Version version = state.snapshot->version();
+  last_step_ = clock_.now();
+  const uint64_t written = file_.records().bytes_written();
   if (!sink_) sink_ = std::make_unique<PageSink>(file_);
   // Writing cold leaves whole takes room that the pass has not counted on.
   Sweep sweep(
       file_, *sink_,
-      {.victims = victims_,
-       .oldest_birth = oldest_birth_,
-       .cold_until = urgent_ ? 0 : version - std::min(version, kColdCommitsPerPage * file_.saved_pages()),
+      {.victims = victims_.segments,
+       .oldest_birth = victims_.oldest_birth,
+       .cold_until = urgent_ ? 0 : version - std::min(version, uint64_t(KNOB(COLD, kColdCommitsPerPage) * file_.saved_pages())),
        .made = state.generation + 1,
        .from = from_},
-      pressed_ ? 2 * pages : pages);
+      pressed_ ? 4 * pages : pages);
   try {
-    sweep.look(state.snapshot->root(), {});
+    sweep.look(state.snapshot->root(), threads);
     sink_->flush();
   } catch (const Error&) {
     // No page needs what is still pending, and no later write may wait for room for it.
@@ -127,6 +145,8 @@ void Cleaner::step(size_t pages) {
     made_since_review_ += change.made().size();
     tip_.rearrange(change, root);
   }
+  bytes_copied_ += file_.records().bytes_written() - written;
+  paid_until_ += share_of(sweep.bytes_left_behind(), pace_);
   pages_moved_ += sweep.moving();
   walking_ = sweep.until().has_value();
   from_ = sweep.until().value_or("");
@@ -138,7 +158,6 @@ void Cleaner::close_sink() {
 }
 
 CopiedLeaves Cleaner::take_copied() {
-  if (!walking_) close_sink();
   if (sink_) copied_.segments.insert(sink_->take_full_segments());
   return std::exchange(copied_, CopiedLeaves(file_.geometry()));
 }

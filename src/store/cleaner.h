@@ -1,58 +1,85 @@
 // Empties the segments that are mostly unused. A pass walks the tree in key order. For each page that needs
-// one of them it copies the records, or makes an unsaved page for the next checkpoint to write. It frees
+// one of them it writes new records, or makes an unsaved page for the next checkpoint to write. It frees
 // nothing itself. For the thread that checkpoints.
 #pragma once
 
+#include "io/environment.h"
 #include "store/sweep.h"
 #include "store/tip.h"
+#include "store/victim_chooser.h"
 
 namespace tidemark {
 
 class Cleaner {
  public:
-  Cleaner(PageFile& file, Tip& tip) : file_(file), tip_(tip), copied_(file.geometry()) {}
+  enum class Changes : uint8_t {
+    kNone,    // a pass goes at full speed
+    kSteady,  // it keeps pace with what the checkpoints write
+    kBehind,  // it does so only if the disk has too little room or far too much waste
+  };
+
+  Cleaner(PageFile& file, Tip& tip, Clock& clock)
+      : file_(file), tip_(tip), clock_(clock), chooser_(file.layout()), copied_(file.geometry()) {}
 
   // Call between checkpoints. `pass_saved` says that the header is of a tree from after the last pass. Begins
   // another if there is too much waste, which is less than usual if the disk has little room.
   void review(const SegmentUse& used, bool pass_saved, uint64_t room_bytes);
   [[nodiscard]] bool walking() const { return walking_; }
-  // Whether it has a step to take before the next review. It adds only a share to a checkpoint of this size,
-  // unless there is far too much waste and nobody else needs the room.
-  [[nodiscard]] bool may_go_on(uint64_t checkpoint_pages, bool room_to_spare) const;
-  // Whether the disk is so short that changes must slow down to what it can keep up with.
-  [[nodiscard]] bool urgent() const { return urgent_; }
-  // Then also the most that may be unsaved. From any thread.
-  [[nodiscard]] uint64_t most_unsaved_bytes() const { return most_unsaved_bytes_; }
+  // Between two reviews it leaves about `most_pages` for the checkpoints to write.
+  bool step_is_due(Changes changes, uint64_t most_pages);
   // Looks at about this many pages.
-  void step(size_t pages);
+  void step(size_t pages, const SpareThreads& threads);
+  // Whether the disk is so short that checkpoints, and so changes, must wait for the steps that are due.
+  [[nodiscard]] bool urgent() const { return urgent_; }
+  // Whether changes must wait until the pass has freed its victims.
+  [[nodiscard]] bool holds_changes() const { return most_unsaved_bytes_ == 0; }
+  // Call in place of a step if nothing can be written.
+  void rest();
+
   [[nodiscard]] const CopiedLeaves& copied() const { return copied_; }
   // For a checkpoint that has just captured the tip. It must settle their segments.
   CopiedLeaves take_copied();
   // The segments that are being emptied.
-  [[nodiscard]] const SegmentSet& victims() const { return victims_; }
+  [[nodiscard]] const SegmentSet& victims() const { return victims_.segments; }
+
+  // These may be called from any thread.
+  // What the disk has room to save.
+  [[nodiscard]] uint64_t most_unsaved_bytes() const { return most_unsaved_bytes_; }
   [[nodiscard]] uint64_t pages_moved() const { return pages_moved_; }
 
  private:
+  [[nodiscard]] uint64_t allowed_waste(const SegmentUse& used, uint64_t needed) const;
+  void begin_pass(const SegmentUse& used, const SegmentSet& candidates, uint64_t wanted_bytes,
+                  uint64_t room_bytes);
+  bool may_gain(uint64_t waste);
   void close_sink();
-  void choose_victims(const SegmentUse& used, const SegmentSet& candidates, uint64_t wanted_bytes,
-                      uint64_t room_bytes);
+  // By the checkpoints.
+  [[nodiscard]] uint64_t bytes_saved() const { return file_.records().bytes_written() - bytes_copied_; }
 
   PageFile& file_;
   Tip& tip_;
+  Clock& clock_;
+  VictimChooser chooser_;
   std::unique_ptr<PageSink> sink_;
   CopiedLeaves copied_;
-  SegmentSet victims_;
+  Victims victims_;
   SegmentSet stuck_;  // a whole pass did not empty them, as when a page is damaged
-  Version oldest_birth_ = 0;
   bool walking_ = false;
   bool pressed_ = false;
   bool urgent_ = false;
   std::string from_;
+
+  double pace_ = 0;         // what the checkpoints may write for each byte that leaves a victim
+  uint64_t paid_until_ = 0;  // no step is due before bytes_saved() passes this
+  uint64_t bytes_copied_ = 0;
+  Instant last_step_;
+
   uint64_t changes_at_pass_ = 0;  // when the last one began
-  uint64_t waste_at_pass_ = UINT64_MAX;
+  uint64_t least_waste_ = UINT64_MAX;  // since the last change
+  uint64_t vain_passes_ = 0;  // since then
   uint64_t reviews_ = 0;
-  uint64_t moved_at_review_ = 0;
   uint64_t made_since_review_ = 0;  // unsaved pages
+  uint64_t room_for_pages_ = 0;
   std::atomic<uint64_t> pages_moved_ = 0;
   std::atomic<uint64_t> most_unsaved_bytes_ = UINT64_MAX;
 };

@@ -20,6 +20,11 @@ struct DroppedRecords {
     }
   }
 
+  void add(const DroppedRecords& other) {
+    use.add(other.use);
+    leaked |= other.leaked;
+  }
+
   SegmentUse use;
   bool leaked = false;  // damage hid some
 };

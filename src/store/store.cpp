@@ -76,9 +76,16 @@ class Store::Impl {
   bool take_step() {
     if (const auto tip_lock = tip.try_lock()) tip.collect();
     const bool cleaned = !staging && checkpointer.clean();
-    if (!checkpointer.due()) return cleaned;
+    if (!checkpointer.due() || (cleaned && checkpointer.cleaning_goes_first())) return cleaned;
     checkpointer.step();
     return true;
+  }
+
+  // With checkpoint_mutex. The cleaner rests while a tree is staged, which on a late follower is always.
+  void clean_what_cannot_wait() {
+    do {
+      checkpointer.note_behind();
+    } while (take_step() && (checkpointer.cleaning_is_due() || checkpointer.overdue()));
   }
 
   SnapshotPtr publish(bool durably = true) {
@@ -246,6 +253,7 @@ Staging& Store::stage() {
   if (impl_->staging) {
     impl_->staging->rebase(impl_->tip.state().snapshot);
   } else {
+    impl_->clean_what_cannot_wait();
     impl_->save_tip();
     impl_->set_staging(std::make_unique<StagedTree>(impl_->staging_home(), impl_->tip.state().snapshot,
                                                     impl_->tip.state().generation + 1));
@@ -264,6 +272,7 @@ SnapshotPtr Store::finish_staging(const Target& target) {
     std::optional<Version> lost_ids;
     if (impl_->recovery) lost_ids = impl_->recovery->newest_unlogged(target.label.version);
     impl_->checkpointer.adopt_staged(target, kept, dropped, lost_ids);
+    impl_->checkpointer.note_behind();
     const auto finished = std::move(impl_->staging);
     impl_->set_staging(nullptr);
     finished->remove();

@@ -5,6 +5,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <boost/unordered/unordered_flat_set.hpp>
 
+#include "io/spare_threads.h"
 #include "store/disk/page_sink.h"
 #include "store/tree/tree_change.h"
 
@@ -32,14 +33,16 @@ class Sweep {
   Sweep(PageFile& file, PageSink& sink, Plan plan, size_t pages)
       : file_(file), sink_(sink), plan_(plan), pages_left_(pages) {}
 
-  // Returns whether to go on. The copies are pending in the sink.
-  bool look(const Ref& ref, const Key& low);
+  // The copies are then pending in the sink.
+  void look(const Ref& root, const SpareThreads& threads);
   // The same subtree, with the pages that move in their new places, and copies of those above them.
   Ref move(TreeChange& change, const Ref& ref, CopiedLeaves& copied) const;
 
   // Unset if the walk reached the last key.
   [[nodiscard]] const std::optional<std::string>& until() const { return until_; }
   [[nodiscard]] size_t moving() const { return moving_; }
+  // Of the victims' records that those pages had.
+  [[nodiscard]] uint64_t bytes_left_behind() const { return bytes_left_behind_; }
 
  private:
   struct Seen {
@@ -51,18 +54,32 @@ class Sweep {
     size_t copied;  // from its front
   };
 
-  [[nodiscard]] size_t records_to_move(const ChainPlaces& chain) const;
-  bool try_copy(const Ref& ref, ChainPlaces chain, size_t count);
+  struct Leaf {
+    Ref ref;
+    Key low;
+  };
+
+  // Both return whether to go on.
+  bool look_at(const Ref& ref, const Key& low);
   bool look_below(const Page& page, const Key& low);
+  void count_page() { pages_left_ -= pages_left_ > 0 ? 1 : 0; }
+  void despite_damage(const Key& low, const auto& work);
+  [[nodiscard]] bool lies_in_victim(uint64_t where) const;
+  size_t records_to_move(const ChainPlaces& chain);
+  void copy_leaf(const Ref& ref);
+  bool try_copy(ChainPlaces& chain, size_t count);
+  uint64_t write_whole(const Ref& ref, uint64_t old_whole);
 
   PageFile& file_;
   PageSink& sink_;
   Plan plan_;
   size_t pages_left_;
-  size_t traced_ = 0;
-  size_t moving_ = 0;
+  std::atomic<size_t> moving_ = 0;
+  std::atomic<uint64_t> bytes_left_behind_ = 0;
   std::optional<std::string> until_;
   boost::unordered_flat_map<uint64_t, Seen> seen_;
+  std::vector<Leaf> leaves_;  // childless pages that may have to move
+  std::mutex mutex_;
   boost::unordered_flat_map<uint64_t, Copy> copies_;
 };
 

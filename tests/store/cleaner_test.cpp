@@ -128,28 +128,56 @@ TEST(Cleaner, CountsOnPlentyOfRoomWhereTheDiskReportsNoLimit) {
   }
 }
 
-TEST(Cleaner, KeepsUpWithChurnOnADiskWithLittleToSpare) {
-  constexpr int kKeys = 200'000;
-  TestStore store(1, Geometry{});
-  store.options.cache_bytes = 4 << 20;
-  store.options.pages_per_checkpoint_step = 1024;
-  store.open();
-  store.world.disk.keep_all_in_memory();
-  const auto write = [&](const auto& next_key) {
+// Random overwrites of values that do not compress, with no time to spare for upkeep.
+class Overwrites : public testing::Test {
+ protected:
+  static constexpr int kKeys = 200'000;
+
+  Overwrites() {
+    store.options.cache_bytes = 4 << 20;
+    store.options.pages_per_checkpoint_step = 1024;
+    store.open();
+    store.world.disk.keep_all_in_memory();
+    for (int key = 0; key < kKeys;) write([&] { return key++; });
+    store->checkpoint();
+    one_copy = data_bytes(store);
+  }
+
+  void write(const std::function<int()>& next_key) {
     Commit some;
     for (int i = 0; i < 50; ++i) some.put(TestStore::key(next_key()), store.world.random.bytes(300));
     store->make_room();
     store.commit(some);
     store->maintain();
-  };
-  for (int key = 0; key < kKeys;) write([&] { return key++; });
-  store->checkpoint();
-  const uint64_t one_copy = data_bytes(store);
-  store.world.disk.set_capacity(one_copy / 10 * 16);
+  }
+  void overwrite() {
+    write([&] { return static_cast<int>(store.world.random.below(kKeys)); });
+  }
+
+  TestStore store{1, Geometry{}};
+  uint64_t one_copy = 0;
+};
+
+TEST_F(Overwrites, NeverFillADiskWithLittleToSpare) {
+  store.world.disk.set_capacity(one_copy / 10 * 13);
   for (int round = 0; round < 1500; ++round) {
-    ASSERT_NO_THROW(write([&] { return static_cast<int>(store.world.random.below(kKeys)); })) << round;
+    ASSERT_NO_THROW(overwrite()) << round;
+    ASSERT_FALSE(store->stats().out_of_space) << round;
   }
   store.expect_sound();
+}
+
+TEST_F(Overwrites, ThatAreBehindMakeTheCleanerWaitUntilThereIsFarTooMuchWaste) {
+  const auto late_overwrite = [&] {
+    store->note_behind();
+    overwrite();
+  };
+  while (data_bytes(store) < 1.2 * store->stats().used_bytes + (14 << 20)) late_overwrite();
+  EXPECT_EQ(store->stats().pages_moved, 0);
+  for (int round = 0; round < 800; ++round) {
+    late_overwrite();
+    ASSERT_LT(data_bytes(store), 1.9 * one_copy) << round;
+  }
 }
 
 TEST(Cleaner, GoesOnWhenADiskThatFilledUnderItHasRoomAgain) {
@@ -238,14 +266,16 @@ TEST(Cleaner, CopiesNoPatchThatPointsOutOfTheFile) {
 // Dropping a page counts what its patch builds on, and no hash checks that.
 TEST(Recount, APatchThatALostWriteLeftInPlaceFreesNothingOfOtherPages) {
   ChurnedStore store(1, 3000);
+  store.options.cache_bytes = 4 << 20;  // for all pages, and so for no records
+  store.open();
   std::map<uint64_t, std::string> written;
   int key = 0;
-  for (;; key = (key + 37) % 2800) {
+  for (;; key = (key + 37) % 3000) {
     ASSERT_LT(store->stats().checkpoints, 5000) << "no place was used twice";
-    store.touch(100 + key);
+    store.touch(key);
     store->checkpoint();
     while (store->maintain()) continue;
-    const Ref leaf = page_of(*store->current(), TestStore::key(100 + key));
+    const Ref leaf = page_of(*store->current(), TestStore::key(key));
     if (!leaf.patch()) continue;
     const Extent extent = FileLayout({512}).extent(leaf.where);
     const std::string patch = read_file(store.world.disk, "/db/data").substr(extent.offset, extent.size);
@@ -254,11 +284,7 @@ TEST(Recount, APatchThatALostWriteLeftInPlaceFreesNothingOfOtherPages) {
     store.world.disk.open("/db/data", Open::kExisting)->write(extent.offset, older);
     break;
   }
-  store.open();
-  Commit purge;
-  purge.erase_range(TestStore::key(key), TestStore::key(key + 200));
-  store.commit(purge);
-  store.model.erase(store.model.find(TestStore::key(key)), store.model.find(TestStore::key(key + 200)));
+  store.touch(key);
   store->checkpoint();
   store.expect_whole();
 }

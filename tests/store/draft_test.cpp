@@ -107,6 +107,25 @@ TEST_F(Drafts, StagingSharesThePagesThatAreTheSame) {
   expect_copy();
 }
 
+TEST_F(Drafts, TheFileStaysBoundedWhenOneStagedTreeFollowsAnother) {
+  SeededRandom random(1);
+  Commit all;
+  for (int i = 0; i < 3000; ++i) all.put(TestStore::key(i), random.bytes(40));
+  source.commit(all);
+  copy->finish_staging(copy_source(copy->stage()));
+  const uint64_t one_copy = copy.world.disk.bytes_in_use("/db/data");
+  for (int round = 0; round < 200; ++round) {
+    Commit some;
+    for (int i = 0; i < 20; ++i) some.put(TestStore::key(static_cast<int>(random.below(3000))), random.bytes(40));
+    source.commit(some);
+    Staging& staging = copy->stage();
+    const Ref held = staging.base().root();
+    copy->finish_staging(copy_source(staging, &held));
+    ASSERT_LT(copy.world.disk.bytes_in_use("/db/data"), 2.3 * one_copy) << round;
+  }
+  expect_copy();
+}
+
 TEST_F(Drafts, StagingFreesThePlacesOfLeavesThatWereCutOffTheFile) {
   // Unused copies leave room at the file's start, into which the path to the last leaf then moves.
   for (int i = 0; i < 3; ++i) copy_source(copy->stage());

@@ -4,6 +4,7 @@
 
 #include "page/page_image.h"
 #include "store/disk/record.h"
+#include "store/knob.h"
 
 namespace tidemark {
 namespace {
@@ -20,8 +21,9 @@ PageSink::PageSink(PageFile& file, Executor* spare_threads)
       syncer_(spare_threads, [this] { file_.records().sync(); }),
       writer_(spare_threads, [this] { write_until(0); }) {}
 
-PageSink::Stream PageSink::stream_for(const Entry& entry, bool brief) {
-  if (brief) return Stream::kBrief;
+PageSink::Stream PageSink::stream_for(const Entry& entry, bool patch) {
+  if (patch) return KNOB(SEP, 1) ? Stream::kPatches : Stream::kTop;
+  if (is_written_twice(entry.page)) return Stream::kTop;
   if (entry.page.ref_count() > 0) return Stream::kPointers;
   return entry.cold ? Stream::kCold : Stream::kLeaves;
 }
@@ -46,7 +48,7 @@ uint64_t PageSink::add(Entry entry, bool patch) {
   TIDEMARK_CHECK(!twin || !patch);
   const uint64_t flags = (twin ? Ref::kTwin : 0) | (entry.page.ref_count() == 0 ? Ref::kChildless : 0) |
                          (patch ? Ref::kPatch : 0);
-  const Ref ref{.where = append(stream_for(entry, twin || patch), entry.record, flags, entry.page.maker)};
+  const Ref ref{.where = append(stream_for(entry, patch), entry.record, flags, entry.page.maker)};
   if (!entry.cold)
     file_.records().keep(ref.where, entry.record,
                          entry.age ? entry.age : file_.records().age_of(entry.page, entry.birth));
@@ -59,7 +61,7 @@ uint64_t PageSink::add(Entry entry, bool patch) {
 }
 
 uint64_t PageSink::add_copy(StoredRecord record, Generation made) {
-  const Stream stream = Ref{.where = record.where}.patch() ? Stream::kBrief : Stream::kCold;
+  const Stream stream = Ref{.where = record.where}.patch() ? Stream::kPatches : Stream::kCold;
   const Ref ref{.where = append(stream, record.bytes, record.where & (Ref::kChildless | Ref::kPatch), made)};
   if (record.cached || ref.patch())
     file_.records().keep(ref.where, record.bytes,

@@ -48,7 +48,7 @@ class PageSink {
 
  private:
   // Records that are likely to be replaced at about the same time, or read together, share segments.
-  enum class Stream : uint8_t { kBrief, kPointers, kLeaves, kCold, kCount };
+  enum class Stream : uint8_t { kTop, kPatches, kPointers, kLeaves, kCold, kCount };
   struct Batch {
     uint64_t offset = 0;
     std::string bytes;
@@ -60,7 +60,7 @@ class PageSink {
     Generation made = 0;  // of its oldest page
   };
 
-  static Stream stream_for(const Entry& entry, bool brief);
+  static Stream stream_for(const Entry& entry, bool patch);
   uint64_t add(Entry entry, bool patch);
   uint64_t append(Stream stream, std::string& record, uint64_t flags, Generation made);
   void pad(Batch& batch) const;

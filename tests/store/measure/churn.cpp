@@ -1,5 +1,5 @@
 // What a store asks of its disk under a workload, per second of the workload's own time:
-//   churn_measure DIR WORKLOAD SIZE_MB CACHE_MB SYSTEM_CACHE_MB SHIFTS [PAGE_SIZE]
+//   churn_measure DIR WORKLOAD SIZE_MB CACHE_MB SYSTEM_CACHE_MB SHIFTS [PAGE_SIZE [EARLIER_SHIFTS]]
 // The system's cache is modelled, so the counts do not depend on this machine's memory or load.
 #include <sys/resource.h>
 #include <sys/stat.h>
@@ -15,6 +15,7 @@ namespace {
 
 constexpr uint64_t kBlock = 4096;
 constexpr int kBatchesPerSecond = 25;
+constexpr int kStepsPerBatch = 12;  // of upkeep, which in a node runs beside the changes
 constexpr int kReportsPerShift = 2;
 
 // With a cache that drops the block that came in first.
@@ -121,18 +122,30 @@ void measure(const std::vector<std::string>& words) {
   Store::destroy(disk, directory);
   Store::create(environment, directory,
                 {words.size() > 6 ? static_cast<uint32_t>(std::stoul(words[6])) : 4096}, {.version = 1});
+  // The load and the earlier shifts would be slow with the cache that is measured.
   auto store = std::make_unique<Store>(environment, directory,
-                                       StoreOptions{.cache_bytes = std::stoull(words[3]) << 20});
+                                       StoreOptions{.cache_bytes = 3 * std::stoull(words[2]) << 20});
   const auto commit = [&](const std::vector<Commit>& commits) {
     store->commit(commits);
     store->sync();
     const uint64_t reads = device.reads;
-    while (store->maintain()) continue;
+    for (int step = 0; step < kStepsPerBatch && store->maintain(); ++step) continue;
+    store->make_room();
     device.upkeep_reads += device.reads - reads;
   };
   workload::Batch batch;
   while (shape->load(batch)) commit({commit_of(batch)});
+  const auto next_commits = [&](size_t count) {
+    std::vector<Commit> commits(count);
+    std::ranges::generate(commits, [&] { return shape->step(batch), commit_of(batch); });
+    return commits;
+  };
+  const uint64_t earlier = words.size() > 7 ? std::stoull(words[7]) * shape->shift_commits() : 0;
+  for (uint64_t done = 0; done < earlier; done += 10'000) commit(next_commits(10'000));
   store->checkpoint();
+  store.reset();
+  store = std::make_unique<Store>(environment, directory,
+                                  StoreOptions{.cache_bytes = std::stoull(words[3]) << 20});
 
   fmt::print(
       "shifts  MB/s written  pages/s  moved/s  checkpoints/s  reads/s  by upkeep  MB/s read  cores  used MB  "
@@ -145,10 +158,8 @@ void measure(const std::vector<std::string>& words) {
     const double began = processor_seconds();
     uint64_t peak = device.reads = device.upkeep_reads = device.bytes_read = 0;
     for (uint64_t i = 0; i < batches; ++i) {
-      std::vector<Commit> commits(per_batch);
-      std::ranges::generate(commits, [&] { return shape->step(batch), commit_of(batch); });
       clock.advance(std::chrono::milliseconds(1000 / kBatchesPerSecond));
-      commit(commits);
+      commit(next_commits(per_batch));
       peak = std::max(peak, allocated_bytes(directory / kDataFile));
     }
     const StoreStats after = store->stats();
@@ -165,7 +176,7 @@ void measure(const std::vector<std::string>& words) {
     std::fflush(stdout);
   }
   const VerifyReport report = store->verify();
-  fmt::print("{} MB of keys and values; {} problems\n", report.key_value_bytes / 1'000'000,
+  fmt::print("{} MB of keys and values in {} MB of pages; {} problems\n", report.key_value_bytes / 1'000'000, store->stats().tree_bytes / 1'000'000,
              report.problems.size());
   store.reset();
   Store::destroy(disk, directory);
