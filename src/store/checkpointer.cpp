@@ -118,8 +118,12 @@ bool Checkpointer::move_pages() {
         parts_.environment.disk.free_bytes_plus(parts_.directory, parts_.file.space().spare_bytes()));
     review_due_ = false;
   }
-  if (!cleaning_is_due()) return false;
-  cleaner_.step(std::min(kPagesPerCleaning, parts_.options.pages_per_checkpoint_step), pressed() ? parts_.options.spare_threads : SpareThreads());
+  if (!cleaning_is_due()) {
+    if (!has_work()) cleaner_.rest();
+    return false;
+  }
+  cleaner_.step(std::min(kPagesPerCleaning, parts_.options.pages_per_checkpoint_step),
+                pressed() ? parts_.options.spare_threads : SpareThreads());
   if (cleaner_.walking()) return true;
   // Its segments are free once a header has the tree as it is now.
   pass_saved_ = !has_work();

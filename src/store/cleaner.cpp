@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "store/knob.h"
-
 namespace tidemark {
 namespace {
 
@@ -12,6 +10,14 @@ constexpr double kUsualWaste = 0.45;
 constexpr double kTightWaste = 0.2;
 constexpr double kLeastWaste = 0.12;
 constexpr uint64_t kIgnoredSegments = 8;
+// Of the directory, against its pages in memory. The log and the open segments take some of that.
+constexpr double kWantedSize = 0.31;
+constexpr uint64_t kOtherSegments = 32;
+// Against the waste that is allowed.
+constexpr double kLeftByPass = 0.75;
+constexpr double kFarTooMuch = 1.75;
+// By the checkpoints, against what the pass frees.
+constexpr double kWrittenDuringPass = 0.5;
 // A fuller segment costs more to empty than it gives back, unless the disk is short.
 constexpr double kFullestVictim = 0.8;
 constexpr double kFullestUrgentVictim = 0.95;
@@ -55,18 +61,19 @@ void Cleaner::review(const SegmentUse& used, bool pass_saved, uint64_t room_byte
     waste += segment_bytes - std::min(segment_bytes, needed_bytes(used[segment]));
   });
   uint64_t allowed = allowed_waste(used, needed);
-  pressed_ = waste > share_of(allowed, KNOB(PRESS, 1.75));
+  pressed_ = waste > share_of(allowed, kFarTooMuch);
   urgent_ = room_bytes < waste;
   if (urgent_) allowed = std::min(allowed, (waste + room_bytes) / 2);
-  if (KNOB(REV,0)) fmt::print(stderr, "needed {} waste {} allowed {} room {} victims {} urgent {} stuck {} held {} file {} t {}\n", needed, waste, allowed, room_bytes, victims_.segments.size(), urgent_, stuck_.size(), tip_.lifetimes().held_segments() * segment_bytes, file_.space().file_bytes(), clock_.now().time_since_epoch().count() / 1000000);
   if (victims_.segments.size() == 0 && waste > allowed && may_gain(waste))
-    begin_pass(used, candidates, waste - share_of(allowed, KNOB(DOWN, 0.75)), room_bytes);
+    begin_pass(used, candidates, waste - share_of(allowed, kLeftByPass), room_bytes);
 
   // A pass gains only a part of the room, and the checkpoints between two passes must take less than that.
   const uint64_t page_size = file_.geometry().page_size;
   const double share = urgent_ ? std::min(2 * ratio(waste, needed), 1.0) / 16 : 0.5;
-  const bool last_room = urgent_ && victims_.segments.size() != 0 && room_bytes < kReservedSegments * segment_bytes;
-  most_unsaved_bytes_ = last_room ? 0 : std::max(share_of(room_bytes, share), kFewestUnsavedPages * page_size);
+  const bool last_room =
+      urgent_ && victims_.segments.size() != 0 && room_bytes < kReservedSegments * segment_bytes;
+  most_unsaved_bytes_ =
+      last_room ? 0 : std::max(share_of(room_bytes, share), kFewestUnsavedPages * page_size);
   room_for_pages_ = room_bytes / 8 / page_size;
 }
 
@@ -84,11 +91,13 @@ void Cleaner::rest() {
 }
 
 uint64_t Cleaner::allowed_waste(const SegmentUse& used, uint64_t needed) const {
-  // The file should be a third of its pages' size, or if they do not compress so well, at least no larger.
+  // Pages that compress too little for the wanted size should at least take little more than they would bare.
   const double bare = ratio(used.pages() * file_.geometry().page_size, needed);
-  const double share = std::min(std::clamp(bare * KNOB(GOAL, 1.0 / 3) - 1, KNOB(TIGHT, kTightWaste), KNOB(USUAL, kUsualWaste)), std::max(bare - 1, KNOB(LEAST, kLeastWaste)));
-  return share_of(needed, share) +
-         KNOB(IGN, kIgnoredSegments) * file_.layout().segment_bytes();
+  const uint64_t segment_bytes = file_.layout().segment_bytes();
+  const double wanted = bare * kWantedSize - ratio(kOtherSegments * segment_bytes, needed);
+  const double share =
+      std::min(std::clamp(wanted - 1, kTightWaste, kUsualWaste), std::max(bare - 1, kLeastWaste));
+  return share_of(needed, share) + kIgnoredSegments * segment_bytes;
 }
 
 void Cleaner::begin_pass(const SegmentUse& used, const SegmentSet& candidates, uint64_t wanted_bytes,
@@ -99,8 +108,9 @@ void Cleaner::begin_pass(const SegmentUse& used, const SegmentSet& candidates, u
   const uint64_t room = room_bytes - std::min(room_bytes, tip_.lifetimes().held_segments() * segment_bytes);
   const uint64_t most_bytes = std::min(room / 3, used.bytes() / 4 + kIgnoredSegments * segment_bytes);
   victims_ = chooser_.choose(used, candidates,
-                             {wanted_bytes, most_bytes, urgent_ ? kFullestUrgentVictim : KNOB(FULLEST, kFullestVictim)});
-  pace_ = ratio(std::min(share_of(victims_.gained_bytes, KNOB(PACE, 0.5)), room_bytes / 4), victims_.bytes);
+                             {wanted_bytes, most_bytes, urgent_ ? kFullestUrgentVictim : kFullestVictim});
+  pace_ =
+      ratio(std::min(share_of(victims_.gained_bytes, kWrittenDuringPass), room_bytes / 4), victims_.bytes);
   paid_until_ = bytes_saved();
   walking_ = victims_.segments.size() != 0;
   from_.clear();
@@ -110,7 +120,8 @@ bool Cleaner::step_is_due(Changes changes, uint64_t most_pages) {
   if (!walking_ || made_since_review_ > (urgent_ ? std::min(most_pages, room_for_pages_) : most_pages))
     return false;
   // Making up for the pause later would only put the changes behind again.
-  if (changes == Changes::kBehind && !urgent_ && !pressed_) paid_until_ = std::max(paid_until_, bytes_saved());
+  if (changes == Changes::kBehind && !urgent_ && !pressed_)
+    paid_until_ = std::max(paid_until_, bytes_saved());
   return bytes_saved() > paid_until_ || changes == Changes::kNone || holds_changes() ||
          (changes == Changes::kSteady && clock_.now() - last_step_ >= kLongestPause);
 }
@@ -126,7 +137,7 @@ void Cleaner::step(size_t pages, const SpareThreads& threads) {
       file_, *sink_,
       {.victims = victims_.segments,
        .oldest_birth = victims_.oldest_birth,
-       .cold_until = urgent_ ? 0 : version - std::min(version, uint64_t(KNOB(COLD, kColdCommitsPerPage) * file_.saved_pages())),
+       .cold_until = urgent_ ? 0 : version - std::min(version, kColdCommitsPerPage * file_.saved_pages()),
        .made = state.generation + 1,
        .from = from_},
       pressed_ ? 4 * pages : pages);

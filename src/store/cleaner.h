@@ -33,7 +33,7 @@ class Cleaner {
   [[nodiscard]] bool urgent() const { return urgent_; }
   // Whether changes must wait until the pass has freed its victims.
   [[nodiscard]] bool holds_changes() const { return most_unsaved_bytes_ == 0; }
-  // Call in place of a step if nothing can be written.
+  // Call when neither a step nor a checkpoint is coming, so that changes do not wait for them.
   void rest();
 
   [[nodiscard]] const CopiedLeaves& copied() const { return copied_; }
@@ -69,14 +69,14 @@ class Cleaner {
   bool urgent_ = false;
   std::string from_;
 
-  double pace_ = 0;         // what the checkpoints may write for each byte that leaves a victim
+  double pace_ = 0;          // what the checkpoints may write for each byte that leaves a victim
   uint64_t paid_until_ = 0;  // no step is due before bytes_saved() passes this
   uint64_t bytes_copied_ = 0;
   Instant last_step_;
 
-  uint64_t changes_at_pass_ = 0;  // when the last one began
+  uint64_t changes_at_pass_ = 0;       // when the last one began
   uint64_t least_waste_ = UINT64_MAX;  // since the last change
-  uint64_t vain_passes_ = 0;  // since then
+  uint64_t vain_passes_ = 0;           // since then
   uint64_t reviews_ = 0;
   uint64_t made_since_review_ = 0;  // unsaved pages
   uint64_t room_for_pages_ = 0;

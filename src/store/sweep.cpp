@@ -2,7 +2,6 @@
 
 #include <ranges>
 
-#include "store/knob.h"
 #include "page/page_image.h"
 #include "page/page_writer.h"
 #include "store/disk/record.h"
@@ -80,10 +79,10 @@ void Sweep::copy_leaf(const Ref& ref) {
   size_t count = records_to_move(chain);
   if (count == 0) return;
   // If its whole record moves, that may as well take in the patch.
-  const bool merges = ref.patch() && ((KNOB(FOLD, 1) && count == chain.size()) || ref.birth <= plan_.cold_until);
+  const bool merges = ref.patch() && (count == chain.size() || ref.birth <= plan_.cold_until);
   if (merges || ref.bare() || !try_copy(chain, count)) {
     chain.front() = write_whole(ref, chain.back());
-chain.resize(1);
+    chain.resize(1);
     count = 1;
   }
   const std::lock_guard lock(mutex_);
@@ -114,8 +113,8 @@ uint64_t Sweep::write_whole(const Ref& ref, uint64_t old_whole) {
   std::string flat;
   PageImage::flatten(*page, flat);
   const bool cached = file_.records().cache().contains(Ref{.where = old_whole}.place());
-  return sink_.add_copy({old_whole | Ref::kChildless, whole_record(file_.records().codec(), *page, flat), cached},
-                        plan_.made);
+  return sink_.add_copy(
+      {old_whole | Ref::kChildless, whole_record(file_.records().codec(), *page, flat), cached}, plan_.made);
 }
 
 bool Sweep::look_below(const Page& page, const Key& low) {

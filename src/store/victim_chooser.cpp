@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <cmath>
 
-#include "store/knob.h"
-
 namespace tidemark {
 namespace {
 
@@ -31,9 +29,8 @@ double VictimChooser::cost_of_emptying(const SegmentUse::Entry& entry, const Sig
   const double decay = (std::max(std::log(first.bytes / bytes), 0.0) + kAssumedDecay) /
                        static_cast<double>(now_ - first.when + segment_bytes_);
   const double fill = static_cast<double>(needed_bytes(entry)) / static_cast<double>(segment_bytes_);
-  const double work = 1 + static_cast<double>(entry.records) * KNOB(REC, kCostPerRecord) / bytes;
-  if (KNOB(GREEDY, 0)) return work * bytes / (1 - fill);
-  return work * std::pow(decay, KNOB(POW, 1)) / ((1 - fill) / fill + std::log(fill));
+  const double work = 1 + static_cast<double>(entry.records) * kCostPerRecord / bytes;
+  return work * decay / ((1 - fill) / fill + std::log(fill));
 }
 
 Victims VictimChooser::choose(const SegmentUse& used, const SegmentSet& candidates, const Wish& wish) const {
@@ -52,18 +49,6 @@ Victims VictimChooser::choose(const SegmentUse& used, const SegmentSet& candidat
     victims.gained_bytes += segment_bytes_ - needed_bytes(entry);
     victims.oldest_birth = std::min(victims.oldest_birth, entry.oldest_birth);
     if (victims.gained_bytes >= wish.gained_bytes) break;
-  }
-  if (KNOB(DUMP, 0)) {
-    // by mean record size
-    struct C { uint64_t n = 0, bytes = 0, vn = 0, vbytes = 0, vrec = 0; } c[3];
-    candidates.for_each([&](Segment s) {
-      const auto mean = used[s].bytes / used[s].records;
-      C& x = c[mean < KNOB(DUMP, 0) ? 0 : mean < 2500 ? 1 : 2];
-      ++x.n, x.bytes += used[s].bytes;
-      if (victims.segments.contains(s)) ++x.vn, x.vbytes += used[s].bytes, x.vrec += used[s].records;
-    });
-    for (C& x : c) fmt::print(stderr, "| {} segs fill {:.2f} victims {} fill {:.2f} rec {} ", x.n, x.bytes / 1048576.0 / (x.n + 1e-9), x.vn, x.vbytes / 1048576.0 / (x.vn + 1e-9), x.vrec);
-    fmt::print(stderr, "\n");
   }
   return victims;
 }

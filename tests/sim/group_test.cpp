@@ -267,7 +267,7 @@ TEST_F(Group, AMemberThatWinsWithMuchLeftToApplyPassesTheTermOn) {
     old.node()->commit({large}, [](const auto& /*results*/) {});
   };
   region.network.isolate(late.name);
-  for (int count = 0; count < 3000; ++count, region.run_for(20ms)) commit();
+  for (int count = 0; count < 8000; ++count, region.run_for(20ms)) commit();
   region.network.rejoin(late.name);
   ASSERT_TRUE(region.run_until([&] {
     return std::ranges::all_of(group_of(old).members, [&](const GroupRow& row) {

@@ -116,7 +116,8 @@ TEST_F(Drafts, TheFileStaysBoundedWhenOneStagedTreeFollowsAnother) {
   const uint64_t one_copy = copy.world.disk.bytes_in_use("/db/data");
   for (int round = 0; round < 200; ++round) {
     Commit some;
-    for (int i = 0; i < 20; ++i) some.put(TestStore::key(static_cast<int>(random.below(3000))), random.bytes(40));
+    for (int i = 0; i < 20; ++i)
+      some.put(TestStore::key(static_cast<int>(random.below(3000))), random.bytes(40));
     source.commit(some);
     Staging& staging = copy->stage();
     const Ref held = staging.base().root();

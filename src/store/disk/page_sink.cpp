@@ -4,7 +4,6 @@
 
 #include "page/page_image.h"
 #include "store/disk/record.h"
-#include "store/knob.h"
 
 namespace tidemark {
 namespace {
@@ -22,7 +21,7 @@ PageSink::PageSink(PageFile& file, Executor* spare_threads)
       writer_(spare_threads, [this] { write_until(0); }) {}
 
 PageSink::Stream PageSink::stream_for(const Entry& entry, bool patch) {
-  if (patch) return KNOB(SEP, 1) ? Stream::kPatches : Stream::kTop;
+  if (patch) return Stream::kPatches;
   if (is_written_twice(entry.page)) return Stream::kTop;
   if (entry.page.ref_count() > 0) return Stream::kPointers;
   return entry.cold ? Stream::kCold : Stream::kLeaves;

@@ -176,8 +176,8 @@ void measure(const std::vector<std::string>& words) {
     std::fflush(stdout);
   }
   const VerifyReport report = store->verify();
-  fmt::print("{} MB of keys and values in {} MB of pages; {} problems\n", report.key_value_bytes / 1'000'000, store->stats().tree_bytes / 1'000'000,
-             report.problems.size());
+  fmt::print("{} MB of keys and values in {} MB of pages; {} problems\n", report.key_value_bytes / 1'000'000,
+             store->stats().tree_bytes / 1'000'000, report.problems.size());
   store.reset();
   Store::destroy(disk, directory);
 }
