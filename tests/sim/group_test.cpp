@@ -253,7 +253,6 @@ TEST_F(Group, AJoinerCatchesUpAlthoughTheLogPassesItsFirstCopy) {
 }
 
 TEST_F(Group, AMemberThatWinsWithMuchLeftToApplyPassesTheTermOn) {
-  settings.timing.longest_wait = 4ms;
   settings.store.cache_bytes = 1 << 20;
   settings.group.backlog_bytes = 100'000;
   Region& region = begin();
@@ -267,7 +266,13 @@ TEST_F(Group, AMemberThatWinsWithMuchLeftToApplyPassesTheTermOn) {
     old.node()->commit({large}, [](const auto& /*results*/) {});
   };
   region.network.isolate(late.name);
-  for (int count = 0; count < 8000; ++count, region.run_for(20ms)) commit();
+  for (int count = 0; count < 3000; ++count, region.run_for(20ms)) commit();
+  // It takes entries at once, and needs half a minute to apply them.
+  late.disk.set_fault_hook([&](const DiskOperation& operation) {
+    if (operation.kind == DiskOperation::Kind::kWrite && operation.path.contains("/log."))
+      region.scheduler.sleep(10ms);
+    return DiskFault::kNone;
+  });
   region.network.rejoin(late.name);
   ASSERT_TRUE(region.run_until([&] {
     return std::ranges::all_of(group_of(old).members, [&](const GroupRow& row) {
@@ -285,6 +290,7 @@ TEST_F(Group, AMemberThatWinsWithMuchLeftToApplyPassesTheTermOn) {
   EXPECT_EQ(region.primary(), &ready);
   EXPECT_LT(late.status().label.version, last);
   EXPECT_EQ(ready.status().label.version, last);
+  late.disk.set_fault_hook({});
 }
 
 TEST_F(Group, AMemberWhoseDiskFillsAsItJoinsGoesOnOnceThereIsRoom) {
