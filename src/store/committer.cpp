@@ -14,6 +14,7 @@ using Kind = Operation::Kind;
 
 // Bounds the memory that reading ahead takes for one huge commit.
 constexpr size_t kMostKeysAhead = 65'536;
+constexpr size_t kKeysPerJob = 32;
 
 void apply(TreeEditor& editor, const Operation& operation, std::string& erased) {
   const auto& [kind, key, value] = operation;
@@ -239,12 +240,12 @@ bool Committer::pass_over(Bytes record) {
 
 // One change for many records copies the pages that they share only once. Returns how many it took. If one of
 // them fails, none has happened, and they go singly so that the log can be cut at the right one.
-size_t Committer::replay_together(std::span<const Bytes> records) {
+size_t Committer::replay_together(std::span<const Bytes> records, const SpareThreads& threads) {
   if (replay_singly_) return 0;
   records = {records.begin(), std::ranges::find_if_not(records, holds_commits)};
   if (records.empty()) return 0;
   try {
-    read_ahead(records);
+    read_ahead(records, threads);
     replay_commits(records);
     return records.size();
   } catch (const Error&) {
@@ -254,20 +255,27 @@ size_t Committer::replay_together(std::span<const Bytes> records) {
 }
 
 // Or a start after a power loss would wait for each leaf in turn.
-void Committer::read_ahead(std::span<const Bytes> records) const {
+void Committer::read_ahead(std::span<const Bytes> records, const SpareThreads& threads) const {
   std::vector<Bytes> keys;
   const auto note_key = [&](const Operation& operation) {
     if (keys.size() < kMostKeysAhead) keys.push_back(operation.key);
   };
   for (const Bytes record : records) LoggedCommits(record).for_each([](Bytes, Bytes) {}, note_key);
-  TreeReader(file_, tip_.snapshot()->root(), Access::kKeep).prefetch(keys);
+  const TreeReader reader(file_, tip_.snapshot()->root(), Access::kKeep);
+  reader.prefetch(keys);
+  if (threads.count == 0) return;
+  // A patch hides the place of the record below it, and each leaf has to be unpacked.
+  threads.share((keys.size() + kKeysPerJob - 1) / kKeysPerJob, [&](size_t job) {
+    for (size_t i = job * kKeysPerJob; i < std::min(keys.size(), (job + 1) * kKeysPerJob); ++i)
+      static_cast<void>(reader.contains(keys[i]));
+  });
 }
 
 void Committer::apply_record(Bytes record) {
   const auto lock = tip_.lock();
   if (!holds_commits(record)) fail(Code::kCorrupt, "a record holds no commits");
   if (LoggedCommits(record).first <= tip_.snapshot()->version()) return;
-  read_ahead({&record, 1});
+  read_ahead({&record, 1}, {});
   replay_commits({&record, 1}, record);
 }
 
@@ -357,7 +365,7 @@ void Committer::relabel(const Label& label, Leap leap) {
 
 size_t Committer::replay(std::span<const Bytes> records, const StoreOptions& options) {
   const auto lock = tip_.lock();
-  const size_t taken = pass_over(records.front()) ? 1 : replay_together(records);
+  const size_t taken = pass_over(records.front()) ? 1 : replay_together(records, options.spare_threads);
   if (taken == 0) replay_one(records.front(), options);
   // Nobody reads yet, and an older snapshot would keep every page that the replay replaces.
   tip_.publish(tip_.state());

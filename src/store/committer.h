@@ -48,8 +48,8 @@ class Committer {
 
   static bool holds_commits(Bytes record);
   bool pass_over(Bytes record);
-  size_t replay_together(std::span<const Bytes> records);
-  void read_ahead(std::span<const Bytes> records) const;
+  size_t replay_together(std::span<const Bytes> records, const SpareThreads& threads);
+  void read_ahead(std::span<const Bytes> records, const SpareThreads& threads) const;
   // Logs `unlogged` before the tip moves, unless it is empty.
   void replay_commits(std::span<const Bytes> records, Bytes unlogged = {});
   void replay_one(Bytes record, const StoreOptions& options);
