@@ -24,7 +24,7 @@ void SourceFinder::search(const std::string& last, bool silent, Duration delay) 
   failures_ = redirects_ = 0;
   const auto configured = std::ranges::find(addresses_, last);
   last_ = configured == addresses_.end() ? last : "";
-  if (configured != addresses_.end()) turn_ = configured - addresses_.begin();
+  if (configured != addresses_.end()) turn_ = configured - addresses_.begin() + (silent ? 1 : 0);
   if (remembers() && !silent) leads_.push_back({last_, Approach::kRemembered});
   if (!greeting_) dial_after(delay);
 }
