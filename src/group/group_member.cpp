@@ -30,8 +30,10 @@ GroupMember::GroupMember(GroupContext context, MemberEngine& engine, Coordinator
                            },
                        .published =
                            [this, &loop](Index index) {
-                             loop.post([this, index] {
-                               core_.note_applied(index);
+                             // One at a time, or a long replay would queue them ahead of every message.
+                             if (index == 0 || published_.exchange(index) != 0) return;
+                             loop.post([this] {
+                               core_.note_applied(published_.exchange(0));
                                advance();
                              });
                            }});

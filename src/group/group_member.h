@@ -84,6 +84,7 @@ class GroupMember {
   bool serving_ = false;
   uint64_t takeovers_ = 0;
   std::atomic<uint64_t> demotions_ = 0;
+  std::atomic<Index> published_ = 0;  // until the loop has heard of it
 
   mutable std::mutex view_mutex_;
   MemberView view_;

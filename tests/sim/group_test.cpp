@@ -66,8 +66,9 @@ TEST_F(Group, AStandbyTakesOverFromAPrimaryThatIsOffFrozenOrCutOff) {
     fault(old);
     EXPECT_LT(time_to_resume(old), 2s);
     const Version before = region.primary()->status().label.version;
-    region.run_for(3s);
+    region.run_for(1s);
     EXPECT_GT(region.followers.front().status().label.version, before);
+    region.run_for(2s);
     region.network.heal();
     region.run_for(3s);
     become_whole();
@@ -286,7 +287,7 @@ TEST_F(Group, AMemberThatWinsWithMuchLeftToApplyPassesTheTermOn) {
   ASSERT_TRUE(region.run_until([&] { return old.status().label.version == last; }));
   region.stop(old, Stop::kPowerLoss);
 
-  time_to_resume(old);
+  EXPECT_LT(time_to_resume(old), 2s);
   EXPECT_EQ(region.primary(), &ready);
   EXPECT_LT(late.status().label.version, last);
   EXPECT_EQ(ready.status().label.version, last);
