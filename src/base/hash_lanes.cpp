@@ -14,6 +14,7 @@ using Words = uint32_t __attribute__((vector_size(4 * kHashLanes)));
 using Octets = uint8_t __attribute__((vector_size(sizeof(Words))));
 
 constexpr size_t kBlockBytes = 64;
+constexpr size_t kBlocksAhead = 3;
 constexpr std::array<uint32_t, 8> kFirstState{0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a,
                                               0x510e527f, 0x9b05688c, 0x1f83d9ab, 0x5be0cd19};
 constexpr std::array<uint32_t, 64> kRoundKeys{
@@ -104,8 +105,11 @@ TIDEMARK_WIDE void hash_side_by_side(std::span<const Bytes> messages,
   for (size_t block = 0, unfinished = messages.size(); unfinished > 0; ++block) {
     std::array<Words, kHashLanes> schedule;  // NOLINT(*-member-init): filled next
 #pragma GCC unroll 16
-    for (size_t lane = 0; lane < kHashLanes; ++lane)
+    for (size_t lane = 0; lane < kHashLanes; ++lane) {
       schedule[lane] = big_endian(lanes[lane].block(block), std::make_index_sequence<kBlockBytes>());
+      // The processor does not foresee sixteen streams.
+      __builtin_prefetch(lanes[lane].block(block + kBlocksAhead));
+    }
     transpose(schedule);
     compress(state, schedule);
     for (size_t lane = 0; lane < kHashLanes; ++lane) {

@@ -91,6 +91,16 @@ class alignas(64) Page {
   [[nodiscard]] Cell leaf_cell(size_t index, size_t ref_index) const;
   [[nodiscard]] size_t keys_before(Bytes key, bool or_equal) const;
 
+  // The hash in a pointer, which one to a page in memory may lack. Its first word is stored last, and is then
+  // not 0.
+  [[nodiscard]] std::atomic_ref<uint64_t> hash_mark(size_t index) const {
+    return std::atomic_ref(*reinterpret_cast<uint64_t*>(refs()[index].hash.data()));
+  }
+  // The child, if it is in memory and the pointer lacks its hash.
+  [[nodiscard]] const Page* child_to_ask(size_t index) const {
+    const Page* child = Ref{.where = where(index)}.unsaved();
+    return child != nullptr && hash_mark(index).load(std::memory_order_acquire) == 0 ? child : nullptr;
+  }
   [[nodiscard]] bool hashed() const { return hashing_.load(std::memory_order_acquire) == Hashing::kDone; }
 
   enum class Hashing : uint8_t { kNotYet, kStoring, kDone };

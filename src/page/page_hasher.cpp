@@ -39,7 +39,9 @@ void PageHasher::store(const Page& page, const Digest& digest) {
 std::string PageHasher::message_of(const Page& page, size_t depth) {
   const size_t children = page.ref_count();
   // Most children only have their hash read, and these misses of the processor's cache can overlap.
-  for (size_t i = 0; i < children; ++i) __builtin_prefetch(Ref{.where = page.where(i)}.unsaved());
+  for (size_t i = 0; i < children; ++i) {
+    if (const Page* child = page.child_to_ask(i)) __builtin_prefetch(child);
+  }
   std::string message;
   if (!spare_messages_.empty()) {
     message = std::move(spare_messages_.back());
@@ -49,7 +51,7 @@ std::string PageHasher::message_of(const Page& page, size_t depth) {
   message.resize(own.size() + children * kPointerBytes);
   char* pointer = message.data() + own.copy(message.data(), own.size());
   for (size_t i = 0; i < children; ++i, pointer += kPointerBytes) {
-    const Page* child = Ref{.where = page.where(i)}.unsaved();
+    const Page* child = page.child_to_ask(i);
     store_fixed(pointer, page.refs()[i].birth);
     if (child == nullptr || child->hashed()) {
       store_fixed(pointer + sizeof(Version), child != nullptr ? child->hash_ : page.refs()[i].hash);
