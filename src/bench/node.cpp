@@ -72,7 +72,7 @@ Meter NodeUnderTest::meter() const {
                                 : count("store_pages_written") * kPageBytes;
   const Usage usage = process ? process->usage() : Usage{};
   return {now(),
-          usage.cpu_seconds,
+          process ? usage.cpu_seconds : count("processor_ms") / 1e3,
           usage.written_bytes,
           count("fleet_bytes_sent"),
           count("fleet_bytes_received"),

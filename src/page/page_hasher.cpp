@@ -23,6 +23,14 @@ void PageHasher::hash_with_all_below(const Page& page) {
   store(page, sha256({message}));
 }
 
+void PageHasher::hash_each(std::span<Page* const> pages) {
+  Digest unused;
+  for (const Page* page : pages) {
+    if (!page->hashed()) add(*page, 0, reinterpret_cast<char*>(unused.data()));
+  }
+  flush(0);
+}
+
 Bytes PageHasher::own_bytes(const Page& page) {
   return {page.image() + sizeof(Page::Layout::checksum), page.image() + page.layout().end};
 }

@@ -12,6 +12,8 @@ namespace tidemark {
 class PageHasher {
  public:
   static void hash_with_all_below(const Page& page);
+  // The same for pages of which none is below another.
+  void hash_each(std::span<Page* const> pages);
 
  private:
   struct Waiting {

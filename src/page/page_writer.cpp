@@ -193,11 +193,6 @@ bool PageWriter::try_amend(const Page& held, std::span<const Amendment> amendmen
   if (!held.is_leaf()) {
     copy(held);
     for (const Amendment& amendment : amendments) set_ref(amendment.first, amendment.cell->ref);
-    // Or each later copy would visit every child for its hash, and miss the processor's cache there.
-    for (size_t i = 0; i < page_.ref_count(); ++i) {
-      const Page* child = page_.child_to_ask(i);
-      if (child != nullptr && child->hashed()) page_.refs()[i].hash = child->hash_;
-    }
     return true;
   }
   const Bytes prefix = held.prefix();
@@ -248,12 +243,19 @@ bool PageWriter::try_amend(const Page& held, std::span<const Amendment> amendmen
   return true;
 }
 
+void PageWriter::carry_hashes() {
+  for (size_t i = 0; i < page_.ref_count(); ++i) {
+    if (const Page* child = page_.child_to_ask(i)) page_.refs()[i].hash = child->hash();
+  }
+}
+
 void PageWriter::settle(const Page& parent, size_t index, const Ref& saved) {
   Ref& stored = parent.refs()[index];
   if (parent.child_to_ask(index) != nullptr) {
     constexpr size_t kMark = sizeof(uint64_t);
     std::memcpy(&stored.hash[kMark], &saved.hash[kMark], sizeof(Digest) - kMark);
-    parent.hash_mark(index).store(load_fixed<uint64_t>(bytes_of(saved.hash).data()), std::memory_order_release);
+    parent.hash_mark(index).store(load_fixed<uint64_t>(bytes_of(saved.hash).data()),
+                                  std::memory_order_release);
   }
   std::atomic_ref(stored.where).store(saved.where, std::memory_order_release);
 }

@@ -27,6 +27,9 @@ class PageWriter {
   bool try_amend(const Page& held, std::span<const Amendment> amendments);
 
   void set_ref(size_t index, const Ref& ref) { page_.refs()[index] = ref; }
+  // Puts the hashes of the children in memory into their pointers. A copy of the page can then be hashed
+  // without a visit to each child, which would miss the processor's cache.
+  void carry_hashes();
 
   // Points at a child's stored copy instead of at its memory. Safe while others read the parent.
   static void settle(const Page& parent, size_t index, const Ref& saved);

@@ -29,7 +29,7 @@ std::string encode_step(const PublicKey& key, const Position& target, bool new_l
   return out;
 }
 
-Target build_step(Draft& draft, Bytes step, SpareThreads threads, uint64_t shared_pages) {
+Target build_step(Draft& draft, Bytes step, const std::optional<StepHashing>& hashing) {
   ByteReader reader(step);
   const bool old = step.starts_with(static_cast<char>(kOldStepFormat));
   expect_format(reader, old ? kOldStepFormat : kStepFormat, "a step in the log");
@@ -51,8 +51,10 @@ Target build_step(Draft& draft, Bytes step, SpareThreads threads, uint64_t share
     const Bytes chunk = reader.sized();
     ByteReader fields(chunk);
     const ChunkHeader about = read_header(fields);
-    const bool shared = about.target == header.point.version && about.pages >= shared_pages;
-    rebuilder->apply(packed ? Bytes(unpack(chunk)) : chunk, shared ? threads : SpareThreads());
+    const bool hashed = hashing && about.target == header.point.version;
+    if (hashed) draft.expect_hashing();
+    rebuilder->apply(packed ? Bytes(unpack(chunk)) : chunk,
+                     hashed && about.pages >= hashing->shared_pages ? hashing->threads : SpareThreads());
   }
   if (!rebuilder->done()) fail(Code::kCorrupt, "a body ends before its root");
   return {rebuilder->root(), label_for(history.key, {header, history.lineage}, restore_id)};

@@ -18,10 +18,17 @@ struct LoggedChunks {
 std::string encode_step(const PublicKey& key, const Position& target, bool new_lineage, uint64_t restore_id,
                         const LoggedChunks& bodies);
 
+// For a step whose root is about to be checked.
+struct StepHashing {
+  // Threads hash what they build, so they help only with the last body's chunks, if those have that many
+  // pages.
+  SpareThreads threads;
+  uint64_t shared_pages = 0;
+};
+
 // Builds the step's tree. It computes no hash that it can avoid: a root is checked before its step is logged,
-// and after recovery only the last one need be. Threads hash what they build, so they help only with the last
-// body's chunks, if those have `shared_pages`.
-Target build_step(Draft& draft, Bytes step, SpareThreads threads = {}, uint64_t shared_pages = 0);
+// and after recovery only the last one need be.
+Target build_step(Draft& draft, Bytes step, const std::optional<StepHashing>& hashing = {});
 
 // Throws kCorrupt unless the root is the one that the header names.
 void require_signed_root(const Ref& root, const SignedHeader& header);

@@ -35,6 +35,9 @@ class Draft {
                          Version birth) = 0;
   // Says that later pages are built on this finished tree of the draft's, in place of the base.
   virtual void build_on(const Ref& /*root*/) {}
+  // Says that the tree now being built is the last and will be hashed, which is cheaper as its pages are
+  // made.
+  virtual void expect_hashing() {}
   // Gives `build` a draft of its own, whose pages join this one's if it returns. Several threads may call
   // this at once.
   virtual void build_part(const std::function<void(Draft&)>& build) = 0;

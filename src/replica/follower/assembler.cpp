@@ -262,7 +262,7 @@ void Assembler::log_step(const Position& target, const LoggedChunks& bodies, uin
   const bool new_lineage = !tip_signed_ || !tip_ || tip_->header.lineage_hash != target.header.lineage_hash;
   const std::string step = encode_step(key_, target, new_lineage, restore_id, bodies);
   store_.apply_step(step, [&](Draft& draft) {
-    Target built = build_step(draft, step, threads_, options_.tuning.shared_step_pages);
+    Target built = build_step(draft, step, StepHashing{threads_, options_.tuning.shared_step_pages});
     require_signed_root(built.root, target.header);
     save_if_abandoned(draft, built.root, target);
     return built;

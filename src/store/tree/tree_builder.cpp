@@ -13,6 +13,8 @@ namespace tidemark {
 namespace {
 
 constexpr size_t kPatchesPerPage = 8;
+// About as many as a core's own cache holds.
+constexpr size_t kPagesInCache = 192;
 
 bool ascending(const Key& a, const Key& b) {
   if (a.head.data() == b.head.data() && a.head.size() == b.head.size()) return a.tail < b.tail;
@@ -107,8 +109,23 @@ MemoryDraft::MemoryDraft(const Snapshot& base, TreeChange& change)
         Page* page = change_.make_page();
         added_.push_back(page);
         fill(*page);
+        if (hashing_) hash_in_turn(*page);
         return Ref::to_unsaved(page, birth);
       }) {}
+
+void MemoryDraft::hash_in_turn(Page& page) {
+  ++unhashed_;
+  if (page.level() != 1) return;
+  parents_.push_back(&page);
+  if (unhashed_ >= kPagesInCache) hash_parents();
+}
+
+void MemoryDraft::hash_parents() {
+  hasher_.hash_each(parents_);
+  for (Page* parent : parents_) PageWriter(*parent).carry_hashes();
+  parents_.clear();
+  unhashed_ = 0;
+}
 
 Ref MemoryDraft::amend_page(const Ref& held, const Page& page, std::span<const Amendment> amendments,
                             Version birth) {
@@ -136,6 +153,7 @@ void MemoryDraft::build_on(const Ref& root) {
 }
 
 void MemoryDraft::finish(const Ref& root) {
+  hash_parents();
   boost::unordered_flat_set<const Page*> made(added_.begin(), added_.end());
   // Looking a page up is cheaper than reading its maker, which would miss the processor's cache for every
   // child.

@@ -5,6 +5,7 @@
 #include <functional>
 #include <mutex>
 
+#include "page/page_hasher.h"
 #include "store/draft.h"
 #include "store/tree/tree_change.h"
 
@@ -44,16 +45,24 @@ class MemoryDraft final : public Draft {
                  Version birth) override;
   void build_part(const std::function<void(Draft&)>& build) override;
   void build_on(const Ref& root) override;
+  void expect_hashing() override { hashing_ = true; }
   // Drops the pages, of the base and of the draft, that `root` does not reach.
   void finish(const Ref& root);
 
  private:
+  void hash_in_turn(Page& page);
+  void hash_parents();
+
   const Snapshot& base_;
   TreeChange& change_;
   // Since the last finished tree, which is `root_`. Only the added pages need a search for what they replace.
   Ref root_;
   std::vector<const Page*> added_;
   std::vector<Ref> amended_;
+  bool hashing_ = false;
+  std::vector<Page*> parents_;  // of leaves, not yet hashed
+  size_t unhashed_ = 0;         // the pages made since those before them were
+  PageHasher hasher_;
   std::mutex parts_mutex_;
   TreeBuilder builder_;
 };
