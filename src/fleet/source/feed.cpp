@@ -13,7 +13,8 @@ constexpr std::chrono::seconds kLongestBurst(1);
 constexpr int kLeastLinkLead = 4;
 // A follower with more data than this reads its disk at random for steps, and in key order for a delta.
 constexpr uint64_t kMostDataPerCache = 3;
-constexpr unsigned kGainFromDisk = 2;
+// For such a follower, and one that falls further behind on steps, as FleetTuning::step_pages_per_delta_page.
+constexpr unsigned kLeastGain = 2;
 
 }  // namespace
 
@@ -44,6 +45,7 @@ void Feed::take(Ask ask) {
   lineage_sent_ = {};
   copy_asked_ = false;
   steps_preferred_until_ = {};
+  least_age_ = Duration::max();
   if (want_ && !want_->partial) spools_.forget_absent(follower_);
   pump();
 }
@@ -144,7 +146,12 @@ bool Feed::send_first() {
 bool Feed::send_step() {
   if (!position_ || spacing_ != Duration::zero()) return false;
   const LiveStep* step = chain_->step_from(position_->point());
-  if (step == nullptr || !(chain_->in_reach(*step) || prefers_steps_from(*step))) return false;
+  if (step == nullptr) return false;
+  if (chain_->in_reach(*step)) {
+    least_age_ = {};
+  } else if (!prefers_steps_from(*step)) {
+    return false;
+  }
   // A step goes out whole, and a body in pieces.
   if (!flow_.cap_allows(step->frame->size(), std::max<Duration>(chain_->pace(), kLongestBurst))) return false;
   const Digest& lineage = step->target.header.lineage_hash;
@@ -167,7 +174,9 @@ bool Feed::prefers_steps_from(const LiveStep& step) {
   if (!flow_.waits_to_be_applied() && backlog->bytes > flow_.bytes_in(allowed)) return false;
   if (backlog->pages > 0) {
     const auto pages = estimate_delta_pages(*chain_->head()->snapshot, step.base.version);
-    const unsigned gain = reads_its_disk() ? kGainFromDisk : tuning.step_pages_per_delta_page;
+    least_age_ = std::min(least_age_, backlog->age);
+    const bool losing = backlog->age - least_age_ > tuning.ring_reach;
+    const unsigned gain = reads_its_disk() || losing ? kLeastGain : tuning.step_pages_per_delta_page;
     if (pages && *pages * gain < backlog->pages) return false;
   }
   steps_preferred_until_ = context_.now() + tuning.report_interval;
@@ -214,6 +223,7 @@ std::shared_ptr<Body> Feed::queue_for(Need need) {
 void Feed::start_body(std::shared_ptr<Body> body, BodyStart start) {
   if (const Body::Part* part = body->part(start.first_chunk)) start.bytes_before = part->bytes_before;
   position_ = body->target();
+  least_age_ = Duration::max();
   copy_asked_ = false;
   sending_ =
       std::make_shared<BodyReader>(context_, std::move(body), follower_, start.first_chunk, flow_.narrow());
