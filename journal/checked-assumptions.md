@@ -5,7 +5,7 @@ protocol, because they share it. So each belief was looked up. The verdicts are 
 
 Sources: Linux man-pages 6.03, OpenSSL 3.0's manual, `zstd.h`, the headers of Boost 1.81, and `RESP2.md` and
 `RESP3.md` in redis/redis-specifications. The three RFC rules were read as sentences quoted in other projects' source,
-not in the RFCs.
+not in the RFCs. For etcd they are its gateway's manual, `rpc.proto`, `error.go` and `simple_token.go`, and trials of release 3.4.23.
 
 ## Mismatches, each fixed with a test that failed first
 
@@ -17,6 +17,7 @@ not in the RFCs.
 | `SSL_set1_host` is all that a TLS client needs | SSL_set1_host(3), SSL_set_tlsext_host_name(3); RFC 6066 3 | It only checks the certificate. The name is now sent as well, unless it is an IP address. |
 | `SSL_set1_host` takes an IP address | SSL_set1_host(3), X509_VERIFY_PARAM_set1_ip_asc(3) | It worked, but is documented for DNS names only. Addresses now use the second call. Its test is the existing one, which passed before too. |
 | A proxy opens a tunnel with 200 | RFC 9110 9.3.6 | Any 2xx does, and is now accepted. |
+| etcd refuses a token that is no longer good | `isValidSimpleToken` | A token names an index of etcd's log, and a request waits for that index. After a restore from a backup it may never come, so with `--etcd-user` no member could take over until it was restarted. A token is now dropped after any failed call (1bc25e7). |
 
 ## Assumptions that hold
 
@@ -57,6 +58,15 @@ not in the RFCs.
 | `client` | A blocked write is repeated with the same arguments. | SSL_write(3) |
 | `resp` | Simple strings and errors hold no CR or LF. Integers fit 64 signed bits, strings 512 MB. A length of -1 is null. A line without `*` is an inline command. | `RESP2.md` |
 | `resp` | A connection starts in RESP2 and stays there after a failed `HELLO`. Another version gets `NOPROTO`. The reply names `server`, `version` and `proto`. Requests are never streamed. | `RESP3.md` |
+| `etcd` | A range is linearizable by default. A transaction is atomic, and its `failure` branch can read the key. Bytes are base64. | `rpc.proto`; the gateway's manual |
+| `etcd` | A missing key compares as revision 0. A lapsed token gets a 4xx, a signed one too. The gateway takes no user from a certificate. | `error.go`; the gateway's manual; `test_etcd.py` |
+| `store/disk` | `ZSTD_compress2` starts a new frame even after a failure, states its size, and keeps the dictionary. Experimental parameters can change between releases. | `zstd.h` |
+| `io` | `mincore` gives a snapshot that may be stale, so a read after it can still wait. Only the lowest bit counts. | mincore(2) |
+| `io` | `O_DIRECT` needs an aligned buffer, offset and length, and may be refused at the open or the read. Both fall back. | open(2) |
+| `io` | `statx` with an empty path and `AT_EMPTY_PATH` looks at the descriptor. `CLOCK_BOOTTIME` counts a suspend. | statx(2), clock_gettime(2) |
+| `io` | `sched_getaffinity` fails if the machine has more cores than the set. | sched_setaffinity(2) |
+| `net` | An unprivileged process gets only the allowed congestion controls, so the choice is read back. | tcp(7) |
+| `cli` | `SECBIT_NO_SETUID_FIXUP` keeps root's capabilities across `seteuid`. | capabilities(7) |
 
 ## Differences that stay
 
@@ -65,3 +75,5 @@ not in the RFCs.
 | `server` | SSL_write(3) says that a repeated write "should" have the same length. More replies may have been appended. | The bytes already offered never change. This rests on OpenSSL's behaviour, not on its manual. |
 | `server` | `RESP3.md` calls `proto` the highest version supported. We give the one in use. | After `HELLO 2` that is what tells a client how to read. |
 | `client` | `SSL_set1_host` allows partial wildcards such as `www*` (X509_check_host(3)). | The certificate still needs a trusted authority. |
+| `store/disk` | `zstd.h` does not say that `ZSTD_decompress_usingDDict` takes no dictionary. | Every page without one is read so, and any test would show a change. |
+| `net` | The manuals of `SSL_key_update` and of ALPN were not to hand. | `tests/net` runs both against OpenSSL. |

@@ -209,6 +209,17 @@ became rings, and once after. The figures are MB an hour, against commits.
 | No leak, 29 of the 30 nodes of seeds 1 to 10 | under 1 | -0.13 to 0.74 |
 | No leak, the follower of seed 7 | 2.15: **fails** | 2.00: **fails** |
 
-That follower gains 3.5 MB in one step and keeps it, at the same point both times, so this is no noise. In the first run the cache grew by a megabyte
-at that point too. The guess is a buffer that keeps the size of the largest value, which a real soak's warm-up would cover. It has not been traced,
-and the limits were left as they were. No full soak has run under this test, so the allowances for resident size come from the older soaks above.
+That follower gained 3.5 MB in one step and kept it, at the same point both times. A preloaded library listed every live block over 32 KB
+with its stack at each quiet point. It showed one fault in the product and one in the test.
+
+| Block | Cause | Fix |
+|---|---|---|
+| The log's buffer for a record, of up to 2.4 MB in that run | It kept the size of the largest record, up to 8 MiB. | 49d316c frees one of over 256 KiB that is four times its last record. A run of large records still shares it. |
+| Encoded steps on a source | A source keeps them for 20 s, and the clients rested for 16. At 15,000 commits/s, one point was 4 to 7 MB too high. | 88c2259 rests for 22 s. No limit changed. |
+
+| MB an hour, limit 1.5 | With the first fix | With both |
+|---|---|---|
+| No leak, seeds 1 to 10, 30 nodes | -1.38 to 0.86: all pass | -0.21 to 0.22: all pass |
+| A planted leak of 3, seeds 1 and 7, 6 nodes | 2.89 to 3.54: all fail | 2.89 to 3.15: all fail |
+
+The first fix alone passed ten runs of ten, but the primary's noise was nearly the limit. Only the list of blocks showed why.
