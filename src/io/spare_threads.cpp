@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <atomic>
 #include <mutex>
+#include <thread>
 #include <vector>
 
 #include "io/cores.h"
@@ -10,18 +11,23 @@
 namespace tidemark {
 namespace {
 
+using Job = std::function<void(size_t, size_t)>;
+
+// Sleeping at once costs commits about 4%.
+constexpr unsigned kPromptSpins = 2000;
+
 // A helper may start after the owner has returned. It then finds no index left, and touches nothing else.
 class SharedWork {
  public:
-  SharedWork(size_t jobs, const std::function<void(size_t)>& job, size_t helpers)
-      : jobs_(jobs), job_(&job), helpers_(helpers) {}
+  SharedWork(size_t jobs, const Job& job, size_t helpers) : jobs_(jobs), job_(&job), helpers_(helpers) {}
 
   void work(size_t helper_index) {
+    if (next_ >= jobs_) return;
     Helper& helper = helpers_[helper_index];
     const std::lock_guard lock(helper.working);
     for (size_t index = next_++; index < jobs_; index = next_++) {
       try {
-        (*job_)(index);
+        (*job_)(index, helper_index);
       } catch (...) {
         helper.failed_job = index;
         helper.failure = std::current_exception();
@@ -31,11 +37,13 @@ class SharedWork {
   }
 
   // Waits on locks and not on a condition, so that a simulation can interleave the helpers.
-  std::exception_ptr finish() {
+  std::exception_ptr finish(unsigned spins) {
     std::exception_ptr first;
     size_t first_job = jobs_;
     for (Helper& helper : helpers_) {
-      const std::lock_guard lock(helper.working);
+      std::unique_lock lock(helper.working, std::defer_lock);
+      for (; spins > 0 && !lock.try_lock(); --spins) std::this_thread::yield();
+      if (!lock) lock.lock();
       std::exception_ptr failure = std::exchange(helper.failure, nullptr);
       if (failure && helper.failed_job < first_job)
         std::tie(first, first_job) = std::pair(failure, helper.failed_job);
@@ -51,7 +59,7 @@ class SharedWork {
   };
 
   const size_t jobs_;
-  const std::function<void(size_t)>* job_;
+  const Job* job_;
   std::atomic<size_t> next_ = 0;
   std::vector<Helper> helpers_;
 };
@@ -59,12 +67,21 @@ class SharedWork {
 }  // namespace
 
 void SpareThreads::share(size_t jobs, const std::function<void(size_t)>& job) const {
+  share(jobs, [&](size_t index, size_t /*thread*/) { job(index); });
+}
+
+void SpareThreads::share(size_t jobs, const Job& job) const {
   const size_t helpers = std::clamp<size_t>(jobs, 1, count + 1);
   const auto shared = std::make_shared<SharedWork>(jobs, job, helpers);
-  for (size_t helper = 1; helper < helpers; ++helper)
-    executor->post([shared, helper] { shared->work(helper); });
+  for (size_t helper = 1; helper < helpers; ++helper) {
+    executor->post([shared, helper, threads = *this] {
+      shared->work(helper);
+      if (threads.prompt) threads.executor->stay_awake();
+    });
+  }
   shared->work(0);
-  if (const std::exception_ptr failure = shared->finish()) std::rethrow_exception(failure);
+  if (const std::exception_ptr failure = shared->finish(prompt ? kPromptSpins : 0))
+    std::rethrow_exception(failure);
 }
 
 SpareThreads system_spare_threads() {

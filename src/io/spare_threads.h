@@ -11,10 +11,14 @@ namespace tidemark {
 struct SpareThreads {
   Executor* executor = nullptr;
   size_t count = 0;  // how many may join in at once
+  // For work of microseconds that a client waits for. Threads then spin a little before they sleep.
+  bool prompt = false;
 
   // Calls `job` with each index below `jobs`, in rising order but several at once, and returns when all have
   // ended. Once one throws no more are begun, and the exception of the lowest index is thrown here.
   void share(size_t jobs, const std::function<void(size_t)>& job) const;
+  // The same, and also tells `job` which thread runs it: 0 for the owner, and at most `count`.
+  void share(size_t jobs, const std::function<void(size_t index, size_t thread)>& job) const;
 };
 
 // Real ones, shared by all of the process that has no executors of its own.

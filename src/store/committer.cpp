@@ -46,18 +46,18 @@ void list_edits(const Commit& commit, Version version, std::string& erased, std:
   }
 }
 
-// Conditions and ranges reach across parts. Parts count no pages, so they get no commit near the
-// limit.
-bool suits_helpers(std::span<const Commit> commits, Helpers helpers, size_t most_pages) {
+// Nothing if threads cannot share them. Conditions and ranges reach across parts, and parts count no pages,
+// so they get no commit near the limit.
+std::optional<size_t> edits_to_share(std::span<const Commit> commits, size_t most_pages) {
   size_t edits = 0;
   for (const Commit& commit : commits) {
     if (commit.has_conditions() || commit.count(Kind::kEraseRange) + commit.count(Kind::kClearPage) != 0)
-      return false;
+      return std::nullopt;
     const size_t own_edits = commit.count(Kind::kPut) + commit.count(Kind::kErase);
-    if (own_edits * kPagesPerEdit > most_pages) return false;
+    if (own_edits * kPagesPerEdit > most_pages) return std::nullopt;
     edits += own_edits;
   }
-  return helpers.count > 0 && edits >= 2 * helpers.edits_each;
+  return edits;
 }
 
 // Whether only making every edit shows its result: it may be near the limit on pages, or name a page.
@@ -109,13 +109,15 @@ void require_forward(const Label& from, const Label& to) {
 }
 
 std::vector<CommitResult> Committer::commit(std::span<const Commit> commits, uint64_t time_ms,
-                                            Helpers helpers) {
+                                            SpareThreads threads, size_t edits_per_thread) {
   std::vector<CommitResult> results(commits.size());
   std::vector<bool> refused(commits.size());
   const auto lock = tip_.lock();
-  if (!suits_helpers(commits, helpers, most_pages_) || !has_parts(file_, tip_.snapshot()->root()))
-    helpers = {};
-  while (!try_commit(commits, time_ms, results, refused, helpers)) helpers = {};
+  const size_t edits = edits_to_share(commits, most_pages_).value_or(0);
+  const bool shared =
+      threads.count > 0 && edits >= 2 * edits_per_thread && has_parts(file_, tip_.snapshot()->root());
+  threads.count = shared ? std::min(threads.count, (edits - 1) / edits_per_thread) : 0;
+  while (!try_commit(commits, time_ms, results, refused, threads)) threads = {};
   return results;
 }
 
@@ -132,10 +134,11 @@ DryRun Committer::rehearse(std::span<const Commit> commits, std::span<const Byte
 }
 
 // A commit that fails half way has altered pages that it shares with the others. It is marked as refused, and
-// the caller starts again without it. Work that helpers could not finish is started again without them.
+// the caller starts again without it. Work that spare threads could not finish is started again without them.
 bool Committer::try_commit(std::span<const Commit> commits, uint64_t time_ms,
-                           std::vector<CommitResult>& results, std::vector<bool>& refused, Helpers helpers,
-                           DryRun* dry_run, std::span<const Bytes> ahead, const ReadSet* only) {
+                           std::vector<CommitResult>& results, std::vector<bool>& refused,
+                           SpareThreads threads, DryRun* dry_run, std::span<const Bytes> ahead,
+                           const ReadSet* only) {
   TreeChange change(file_, tip_.next_generation());
   TreeEditor editor(file_, change, tip_.snapshot()->root());
   Label label = tip_.snapshot()->label();
@@ -169,7 +172,7 @@ bool Committer::try_commit(std::span<const Commit> commits, uint64_t time_ms,
         continue;
       }
       editor.set_version(label.version + 1);
-      if (helpers.count > 0) {
+      if (threads.count > 0) {
         list_edits(commit, label.version + 1, result.erased, shared_edits);
       } else {
         apply_within(most_pages_, change, editor, commit, result.erased, only);
@@ -190,7 +193,7 @@ bool Committer::try_commit(std::span<const Commit> commits, uint64_t time_ms,
   }
   if (record.size() == empty_size) return true;
   const bool committed = label.version != tip_.snapshot()->version();
-  if (!shared_edits.empty() && !edit_in_parallel(file_, change, editor, shared_edits, helpers)) return false;
+  if (!shared_edits.empty() && !edit_in_parallel(file_, change, editor, shared_edits, threads)) return false;
   require_forward(tip_.snapshot()->label(), label);
   log_.append(record);
   if (committed) label.commit_time_ms = time_ms;

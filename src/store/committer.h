@@ -16,7 +16,8 @@ class Committer {
   Committer(PageFile& file, Tip& tip, Log& log, CommitIds& ids, size_t most_pages)
       : file_(file), tip_(tip), log_(log), ids_(ids), most_pages_(most_pages) {}
 
-  std::vector<CommitResult> commit(std::span<const Commit> commits, uint64_t time_ms, Helpers helpers);
+  std::vector<CommitResult> commit(std::span<const Commit> commits, uint64_t time_ms, SpareThreads threads,
+                                   size_t edits_per_thread);
   DryRun rehearse(std::span<const Commit> commits, std::span<const Bytes> ahead, uint64_t time_ms);
   void apply_record(Bytes record);
   void forget_ids();
@@ -43,7 +44,7 @@ class Committer {
   enum class Record : uint8_t { kOldCommits = 1, kStep = 2, kLabel = 3, kGraft = 4, kCommits = 5, kSkip = 6 };
 
   bool try_commit(std::span<const Commit> commits, uint64_t time_ms, std::vector<CommitResult>& results,
-                  std::vector<bool>& refused, Helpers helpers, DryRun* dry_run = nullptr,
+                  std::vector<bool>& refused, SpareThreads threads, DryRun* dry_run = nullptr,
                   std::span<const Bytes> ahead = {}, const ReadSet* only = nullptr);
 
   static bool holds_commits(Bytes record);

@@ -184,9 +184,11 @@ BytesByVersion Store::held_disk_by_version() const {
   return held;
 }
 
-std::vector<CommitResult> Store::commit(std::span<const Commit> commits, Helpers helpers) {
+std::vector<CommitResult> Store::commit(std::span<const Commit> commits, SpareThreads threads,
+                                        size_t edits_per_thread) {
   discard_staging();
-  return impl_->committer.commit(commits, impl_->environment.clock.unix_micros() / 1000, helpers);
+  return impl_->committer.commit(commits, impl_->environment.clock.unix_micros() / 1000, threads,
+                                 edits_per_thread);
 }
 
 DryRun Store::rehearse(std::span<const Commit> commits, std::span<const Bytes> ahead) {

@@ -54,14 +54,6 @@ struct StoreOptions {
   std::function<void(const Snapshot&)> before_publish;
 };
 
-// Threads that may share the work of a large batch. The batch never waits for one to start, and its result is
-// the same with or without them.
-struct Helpers {
-  Executor* executor = nullptr;
-  size_t count = 0;
-  size_t edits_each = 24;  // fewer would not repay waking a thread
-};
-
 struct StoreStats {
   uint64_t file_bytes = 0;
   uint64_t used_bytes = 0;  // by the last checkpoint
@@ -150,8 +142,9 @@ class Store {
 
   // Applies the commits in order, each with its own version, and writes them to the log as one record.
   // No result, not even a conflict, may be reported before a later sync() returns. If this throws, none
-  // happened.
-  std::vector<CommitResult> commit(std::span<const Commit> commits, Helpers helpers = {});
+  // happened. A spare thread joins in for each `edits_per_thread`, since fewer would not repay waking it.
+  std::vector<CommitResult> commit(std::span<const Commit> commits, SpareThreads threads = {},
+                                   size_t edits_per_thread = 24);
   // As commit() would after the rehearsed records `ahead`, but changes nothing.
   DryRun rehearse(std::span<const Commit> commits, std::span<const Bytes> ahead);
   // Makes the commits that any store rehearsed on this same tip. Does nothing if the tip is past them.

@@ -70,7 +70,7 @@ TEST(Commit, ThatMakesTooManyPagesIsRefusedAloneButIsReplayed) {
   store.open();
   const auto threads = store.world.scheduler.make_executor("edit", 2);
   const std::vector<Commit> batch{put("a", "1"), scattered(40'000, 10, "wide"), put("b", "2")};
-  for (const Helpers helpers : {Helpers{}, Helpers{threads.get(), 2}}) {
+  for (const SpareThreads helpers : {SpareThreads{}, SpareThreads{threads.get(), 2}}) {
     const uint64_t read_before = store->stats().pages_read;
     const auto results = store->commit(batch, helpers);
     EXPECT_EQ(results[1].error.value().code(), Code::kInvalid);

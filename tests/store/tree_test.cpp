@@ -93,7 +93,7 @@ TEST_P(RandomHistory, HelpersChangeNoResult) {
     std::vector<Commit> batch;
     for (uint64_t left = random.skewed(1, 12); left > 0; --left) batch.push_back(commits.next(model));
     const auto expected = store->commit(batch);
-    const auto results = helped->commit(batch, {.executor = threads.get(), .count = 3, .edits_each = 1});
+    const auto results = helped->commit(batch, {.executor = threads.get(), .count = 3, .prompt = true}, 1);
     for (size_t i = 0; i < batch.size(); ++i) {
       ASSERT_EQ(results[i].version, expected[i].version);
       ASSERT_EQ(results[i].erased, expected[i].erased);

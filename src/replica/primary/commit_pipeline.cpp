@@ -259,7 +259,8 @@ void CommitPipeline::write(Entries& batch) {
   for (const auto& entry : batch) std::ranges::move(entry->commits, std::back_inserter(commits));
   for (const Commit& commit : commits) __builtin_prefetch(commit.encoded().data());
   std::vector<CommitResult> results =
-      store_.commit(commits, {editors_.get(), tuning_.edit_threads, tuning_.edits_per_thread});
+      store_.commit(commits, {.executor = editors_.get(), .count = tuning_.edit_threads, .prompt = true},
+                    tuning_.edits_per_thread);
   size_t next = 0;
   for (const auto& entry : batch) {
     for (Commit& commit : entry->commits) {

@@ -20,6 +20,6 @@ bool has_parts(const PageSource& pages, const Ref& root);
 
 // Returns false if a part reached beyond its page or met damage. The change must then be abandoned.
 bool edit_in_parallel(PageFile& file, TreeChange& change, TreeEditor& editor, std::span<const KeyEdit> edits,
-                      Helpers helpers);
+                      SpareThreads threads);
 
 }  // namespace tidemark
