@@ -2,6 +2,7 @@
 
 #include "store/conditions.h"
 #include "store/logged_commits.h"
+#include "store/tree/edit_read_ahead.h"
 #include "store/tree/inspector.h"
 #include "store/tree/parallel_edit.h"
 #include "store/tree/subtree_record.h"
@@ -14,7 +15,6 @@ using Kind = Operation::Kind;
 
 // Bounds the memory that reading ahead takes for one huge commit.
 constexpr size_t kMostKeysAhead = 65'536;
-constexpr size_t kKeysPerJob = 32;
 
 void apply(TreeEditor& editor, const Operation& operation, std::string& erased) {
   const auto& [kind, key, value] = operation;
@@ -257,21 +257,14 @@ size_t Committer::replay_together(std::span<const Bytes> records, const SpareThr
   }
 }
 
-// Or a start after a power loss would wait for each leaf in turn.
+// Or a member, and a start after a power loss, would wait for each leaf in turn.
 void Committer::read_ahead(std::span<const Bytes> records, const SpareThreads& threads) const {
-  std::vector<Bytes> keys;
-  const auto note_key = [&](const Operation& operation) {
-    if (keys.size() < kMostKeysAhead) keys.push_back(operation.key);
+  std::vector<Operation> operations;
+  const auto note = [&](const Operation& operation) {
+    if (operations.size() < kMostKeysAhead) operations.push_back(operation);
   };
-  for (const Bytes record : records) LoggedCommits(record).for_each([](Bytes, Bytes) {}, note_key);
-  const TreeReader reader(file_, tip_.snapshot()->root(), Access::kKeep);
-  reader.prefetch(keys);
-  if (threads.count == 0) return;
-  // A patch hides the place of the record below it, and each leaf has to be unpacked.
-  threads.share((keys.size() + kKeysPerJob - 1) / kKeysPerJob, [&](size_t job) {
-    for (size_t i = job * kKeysPerJob; i < std::min(keys.size(), (job + 1) * kKeysPerJob); ++i)
-      static_cast<void>(reader.contains(keys[i]));
-  });
+  for (const Bytes record : records) read_operations(record, note);
+  read_ahead_of_edits(file_, tip_.snapshot()->root(), operations, threads);
 }
 
 void Committer::apply_record(Bytes record) {

@@ -6,6 +6,33 @@
 namespace tidemark {
 namespace {
 
+// Of the data file, during its life.
+struct ReadCount {
+  explicit ReadCount(TestStore& store) : disk(store.world.disk) {
+    disk.set_prefetch_hook([this](uint64_t offset, uint64_t size) { asked.emplace(offset, offset + size); });
+    disk.set_fault_hook([this](const DiskOperation& operation) {
+      if (operation.kind != DiskOperation::Kind::kRead || operation.path != "/db/data")
+        return DiskFault::kNone;
+      const auto covers = [&](const auto& hint) {
+        return hint.first <= operation.offset && operation.offset + operation.size <= hint.second;
+      };
+      ++reads;
+      not_asked += std::ranges::any_of(asked, covers) ? 0 : 1;
+      return DiskFault::kNone;
+    });
+  }
+  ReadCount(const ReadCount&) = delete;
+  ~ReadCount() {
+    disk.set_fault_hook({});
+    disk.set_prefetch_hook({});
+  }
+
+  SimDisk& disk;
+  std::set<std::pair<uint64_t, uint64_t>> asked;
+  size_t reads = 0;
+  size_t not_asked = 0;
+};
+
 class ColdCommit : public testing::Test {
  protected:
   static constexpr int kKeys = 20'000;
@@ -48,6 +75,17 @@ TEST_F(ColdCommit, WarmingForAnEditInPlaceLoadsOnlyItsPath) {
                                      Access::kCachedOnly));
 }
 
+TEST_F(ColdCommit, AMemberAsksForSiblingsBeforeItReadsThem) {
+  Commit commit;
+  commit.put(TestStore::key(300), std::string(900, 'w'));
+  const std::string record = store->rehearse({&commit, 1}, {}).record;
+  store.open();
+  ReadCount count(store);
+  store->apply_record(record);
+  EXPECT_GE(count.reads, 5);
+  EXPECT_EQ(count.not_asked, 1) << "only the root";
+}
+
 TEST(ColdRangeErase, AsksForThePagesThatItDropsBeforeItReadsThem) {
   TestStore store;
   for (int first = 0; first < 60'000; first += 1000) {
@@ -57,27 +95,12 @@ TEST(ColdRangeErase, AsksForThePagesThatItDropsBeforeItReadsThem) {
     store->checkpoint();
   }
   store.open();
-  std::set<std::pair<uint64_t, uint64_t>> asked;
-  size_t reads = 0;
-  size_t not_asked = 0;
-  store.world.disk.set_prefetch_hook(
-      [&](uint64_t offset, uint64_t size) { asked.emplace(offset, offset + size); });
-  store.world.disk.set_fault_hook([&](const DiskOperation& operation) {
-    if (operation.kind != DiskOperation::Kind::kRead || operation.path != "/db/data") return DiskFault::kNone;
-    const auto covers = [&](const auto& hint) {
-      return hint.first <= operation.offset && operation.offset + operation.size <= hint.second;
-    };
-    ++reads;
-    not_asked += std::ranges::any_of(asked, covers) ? 0 : 1;
-    return DiskFault::kNone;
-  });
+  ReadCount count(store);
   Commit commit;
   commit.erase_range(TestStore::key(100), TestStore::key(59'000));
   EXPECT_FALSE(store.commit(commit).error);
-  store.world.disk.set_fault_hook({});
-  store.world.disk.set_prefetch_hook({});
-  EXPECT_GT(reads, 500);
-  EXPECT_LT(not_asked, reads / 4);
+  EXPECT_GT(count.reads, 500);
+  EXPECT_LT(count.not_asked, count.reads / 4);
   store.expect_sound();
 }
 

@@ -63,20 +63,32 @@ PageHandle TreeReader::leaf_for(Bytes key) const {
   return page;
 }
 
-void TreeReader::warm(const Operation& operation) const {
-  warm_leaf(operation.key, operation);
-  if (operation.kind == Kind::kEraseRange && !operation.value.empty()) warm_leaf(operation.value, operation);
-}
-
-void TreeReader::warm_leaf(Bytes key, const Operation& operation) const {
+TreeReader::Siblings TreeReader::siblings_needed(Bytes key, const Operation& operation) const {
+  Siblings siblings;
   PageHandle parent = load(root_, {key, {}});
-  if (parent->is_leaf()) return;
+  if (parent->is_leaf()) return siblings;
   while (parent->level() > 1) parent = load(parent->ref(parent->child_for(key)), {key, {}});
   const size_t index = parent->child_for(key);
-  if (!needs_siblings(*load(parent->ref(index), {key, {}}), operation, file_.geometry())) return;
-  // Not load(), which would blame this key for a sibling's damage.
-  if (index + 1 < parent->count()) static_cast<void>(file_.load(parent->ref(index + 1), access_));
-  if (index > 0) static_cast<void>(file_.load(parent->ref(index - 1), access_));
+  if (!needs_siblings(*load(parent->ref(index), {key, {}}), operation, file_.geometry())) return siblings;
+  if (index + 1 < parent->count()) siblings.push_back(parent->ref(index + 1));
+  if (index > 0) siblings.push_back(parent->ref(index - 1));
+  return siblings;
+}
+
+void TreeReader::warm(const Operation& operation) const {
+  const auto warm_around = [&](Bytes key) {
+    // Not load(), which would blame this key for a sibling's damage.
+    for (const Ref& sibling : siblings_needed(key, operation))
+      static_cast<void>(file_.load(sibling, access_));
+  };
+  warm_around(operation.key);
+  if (operation.kind == Kind::kEraseRange && !operation.value.empty()) warm_around(operation.value);
+}
+
+void TreeReader::prefetch_siblings(std::span<const Operation> operations) const {
+  for (const Operation& operation : operations) {
+    for (const Ref& sibling : siblings_needed(operation.key, operation)) file_.prefetch(sibling);
+  }
 }
 
 void TreeReader::prefetch(Bytes key) const {
@@ -85,15 +97,15 @@ void TreeReader::prefetch(Bytes key) const {
   if (!page->is_leaf()) file_.prefetch(page->ref(page->child_for(key)));
 }
 
-void TreeReader::prefetch(std::span<const Bytes> keys) const {
-  if (keys.empty()) return;
-  std::vector<Ref> reached(keys.size(), root_);
+void TreeReader::prefetch(std::span<const Operation> operations) const {
+  if (operations.empty()) return;
+  std::vector<Ref> reached(operations.size(), root_);
   boost::unordered_flat_set<Place> asked;
   for (unsigned level = load(root_, {})->level(); level > 0; --level) {
-    for (size_t i = 0; i < keys.size(); ++i) {
-      const PageHandle page = load(reached[i], {keys[i], {}});
+    for (size_t i = 0; i < operations.size(); ++i) {
+      const PageHandle page = load(reached[i], {operations[i].key, {}});
       if (page->level() != level) return;
-      const Ref& child = reached[i] = page->ref(page->child_for(keys[i]));
+      const Ref& child = reached[i] = page->ref(page->child_for(operations[i].key));
       if (child.unsaved() == nullptr && asked.insert(child.place()).second) file_.prefetch(child);
     }
   }

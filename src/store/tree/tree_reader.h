@@ -1,6 +1,8 @@
 // Reads of the tree under one root. Each notes the key at which it met damage before throwing kCorrupt.
 #pragma once
 
+#include <boost/container/static_vector.hpp>
+
 #include "store/commit.h"
 #include "store/disk/page_file.h"
 #include "store/snapshot.h"
@@ -17,7 +19,9 @@ class TreeReader {
   void warm(const Operation& operation) const;
   void prefetch(Bytes key) const;
   // Goes down a level at a time, so that the reads of the pages above the leaves overlap too.
-  void prefetch(std::span<const Bytes> keys) const;
+  void prefetch(std::span<const Operation> operations) const;
+  // Waits for their leaves, and starts reading the siblings that a TreeEditor is likely to need.
+  void prefetch_siblings(std::span<const Operation> operations) const;
   [[nodiscard]] bool contains(Bytes key) const;
   [[nodiscard]] std::optional<std::string> get(Bytes key) const;
   bool append_value(Bytes key, const BeforeValue& before, std::string& out) const;
@@ -26,10 +30,12 @@ class TreeReader {
             const BeforeLarge& before_large) const;
 
  private:
+  using Siblings = boost::container::static_vector<Ref, 2>;
   using CellVisitor = std::function<bool(const Cell&)>;
   [[nodiscard]] PageHandle load(const Ref& ref, const Key& key) const;
   [[nodiscard]] PageHandle load_top(size_t slot, const Ref& ref, Bytes key) const;
-  void warm_leaf(Bytes key, const Operation& operation) const;
+  // Loads the leaf that holds `key`.
+  [[nodiscard]] Siblings siblings_needed(Bytes key, const Operation& operation) const;
   void append_large(const Cell& cell, std::string& out) const;
   [[nodiscard]] bool walk(const Ref& ref, const Key& low, const KeyRange& range, Direction direction,
                           const CellVisitor& visit) const;
