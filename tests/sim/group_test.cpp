@@ -65,9 +65,11 @@ TEST_F(Group, AStandbyTakesOverFromAPrimaryThatIsOffFrozenOrCutOff) {
     Machine& old = *region.primary();
     fault(old);
     EXPECT_LT(time_to_resume(old), 2s);
-    const Version before = region.primary()->status().label.version;
-    region.run_for(1s);
-    EXPECT_GT(region.followers.front().status().label.version, before);
+    const Version made = region.primary()->status().label.version + 1;
+    // The clients may still be waiting for the old one.
+    region.primary()->node()->commit({Commit()}, [](const auto& /*results*/) {});
+    EXPECT_TRUE(
+        region.run_until([&] { return region.followers.front().status().label.version >= made; }, 1200ms));
     region.run_for(2s);
     region.network.heal();
     region.run_for(3s);
