@@ -65,12 +65,15 @@ TEST_F(Group, AStandbyTakesOverFromAPrimaryThatIsOffFrozenOrCutOff) {
     Machine& old = *region.primary();
     fault(old);
     EXPECT_LT(time_to_resume(old), 2s);
-    const Version made = region.primary()->status().label.version + 1;
+    Machine& next = *region.primary();
+    Machine& follower = region.followers.front();
+    const Version before = next.status().label.version;
+    region.run_for(1200ms);
+    EXPECT_EQ(follower.status().source, next.address());
     // The clients may still be waiting for the old one.
-    region.primary()->node()->commit({Commit()}, [](const auto& /*results*/) {});
-    EXPECT_TRUE(
-        region.run_until([&] { return region.followers.front().status().label.version >= made; }, 1200ms));
-    region.run_for(2s);
+    ASSERT_TRUE(region.run_until([&] { return next.status().label.version > before; }));
+    region.run_for(500ms);
+    EXPECT_GT(follower.status().label.version, before);
     region.network.heal();
     region.run_for(3s);
     become_whole();
