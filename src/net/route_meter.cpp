@@ -1,36 +1,63 @@
 #include "net/route_meter.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace tidemark {
 namespace {
 
-// With fewer in flight, the round trip may be that of delayed acknowledgements.
-constexpr size_t kLeastPackets = 4;
-// The kernel's smoothed round trip has followed a change of load by then.
-constexpr int kSettlingTrips = 3;
+// That are timed.
+constexpr size_t kLeastPackets = 6;
+constexpr Duration kLongestPause = std::chrono::seconds(15);
 
 }  // namespace
 
-// A connection's own queue grows and shrinks with its packets in flight, which each loss halves. So a round
-// trip that stays the same through that is the route's.
-void RouteMeter::add(const TcpReading& reading, Instant now) {
-  const Duration trip = reading.round_trip;
-  const size_t packets = reading.packets_in_flight;
-  route_ = std::min(route_, trip);
-  stretch_.shortest = std::min(stretch_.shortest, trip);
-  stretch_.longest = std::max(stretch_.longest, trip);
-  if (stretch_.longest > stretch_.shortest * 5 / 4) stretch_ = {trip, trip, packets, packets};
-  stretch_.fewest_packets = std::min(stretch_.fewest_packets, packets);
-  stretch_.most_packets = std::max(stretch_.most_packets, packets);
-  if (stretch_.most_packets < std::max(kLeastPackets, stretch_.fewest_packets * 3 / 2)) return;
-  if (!stretch_.load_varied_at) stretch_.load_varied_at = now;
-  if (now - *stretch_.load_varied_at >= kSettlingTrips * trip) route_ = stretch_.shortest;
+std::optional<Duration> RouteMeter::take(const TcpReading& reading, Instant now, Duration of_interest) {
+  std::optional<Duration> found;
+  route_ = std::min(route_, reading.round_trip);
+  if (phase_ == Phase::kWatching) {
+    watch(reading, now, of_interest);
+  } else if (phase_ == Phase::kDraining && reading.drained) {
+    phase_ = Phase::kDrained;
+    drained_at_ = now;
+  } else if (phase_ == Phase::kTiming) {
+    found = time(reading, now);
+  }
+  if (phase_ != Phase::kTiming) last_ = reading;
+  return found;
 }
 
-Duration RouteMeter::least_round_trip(const TcpReading& reading) const {
-  // The smoothed round trip is always somewhat above the least, so only a clear difference is a new route.
-  return route_ > reading.least_round_trip * 5 / 4 ? route_ : reading.least_round_trip;
+void RouteMeter::watch(const TcpReading& reading, Instant now, Duration of_interest) {
+  const Duration known = std::max(route_, reading.least_round_trip);
+  if (now < next_try_ || reading.packets_resent == last_.packets_resent ||
+      reading.round_trip < std::max(of_interest, known * 5 / 4)) {
+    return;
+  }
+  phase_ = Phase::kDraining;
+  // A try costs two round trips.
+  next_try_ = now + std::exchange(pause_, std::min(2 * pause_, kLongestPause)) + 10 * reading.round_trip;
+}
+
+void RouteMeter::wrote(size_t bytes) {
+  if (phase_ != Phase::kDrained) return;
+  const size_t packets = std::min(bytes / std::max<size_t>(last_.packet_bytes, 1), last_.packets_allowed);
+  phase_ = packets >= kLeastPackets ? Phase::kTiming : Phase::kWatching;
+  if (phase_ != Phase::kTiming) return;
+  // The last one's acknowledgement may be delayed.
+  timed_bytes_ = (packets - 1) * last_.packet_bytes;
+  first_answer_.reset();
+}
+
+std::optional<Duration> RouteMeter::time(const TcpReading& reading, Instant now) {
+  const uint64_t acknowledged = reading.bytes_acknowledged - last_.bytes_acknowledged;
+  const Duration taken = now - drained_at_;
+  if (acknowledged > 0 && !first_answer_) first_answer_ = taken;
+  const bool lost = reading.packets_resent != last_.packets_resent;
+  if (acknowledged < timed_bytes_ && !lost) return {};
+  phase_ = Phase::kWatching;
+  // On a slow link the time goes into sending the packets, and their answers come far apart.
+  if (lost || taken > *first_answer_ * 9 / 8 + kPoll) return {};
+  return route_ = std::min(*first_answer_, reading.round_trip);
 }
 
 }  // namespace tidemark

@@ -9,6 +9,7 @@ constexpr Duration kLeastRoundTrip = std::chrono::milliseconds(10);
 constexpr Duration kLongRoundTrip = std::chrono::milliseconds(400);
 constexpr size_t kFirstInvitation = 15;
 constexpr size_t kLeastPackets = 2;
+constexpr size_t kPacketsForAll = 4 * (kMaxSideConnections + 1);
 constexpr size_t kTlsOverhead = 22;
 // A link that carries less than this in a quiet period goes back to one connection.
 constexpr uint64_t kQuietBytes = 256 << 10;
@@ -47,21 +48,20 @@ class Spreader::Side final : public TlsConnection::Owner {
   bool refused_ = false;
 };
 
-bool Spreader::suits(TlsConnection& main, Duration least_round_trip) {
-  return least_round_trip >= (uses_bbr(main) ? kLongRoundTrip : kLeastRoundTrip) && main.protocol() > 1;
+Duration Spreader::needed_from(TlsConnection& main) {
+  return uses_bbr(main) ? kLongRoundTrip : kLeastRoundTrip;
 }
 
 void Spreader::greet(TlsConnection& side) { side.set_owner(std::make_shared<Side>()); }
 
-Spreader::Spreader(TlsConnection& main, std::shared_ptr<Mailbox> mailbox, std::shared_ptr<LinkMeter> meter,
-                   const RouteMeter& route)
+Spreader::Spreader(TlsConnection& main, std::shared_ptr<Mailbox> mailbox, std::shared_ptr<LinkMeter> meter)
     : context_(main.context()),
       main_(&main),
       mailbox_(std::move(mailbox)),
       meter_(std::move(meter)),
       id_(system_environment().random.next()),
       members_{{&main, {main.weak_from_this()}}},
-      route_(route) {
+      least_round_trip_(main.read_tcp().least_round_trip) {
   main.keep_no_queue();
 }
 
@@ -75,6 +75,18 @@ void Spreader::add(Message message) {
   const bool was_empty = writer_.empty();
   writer_.add(std::move(message));
   if (was_empty) wake_one();
+}
+
+void Spreader::take_route(Duration round_trip) {
+  const std::scoped_lock lock(mutex_);
+  least_round_trip_ = round_trip;
+  has_room_ = true;
+  congested_until_ = {};
+}
+
+bool Spreader::doubts_its_route() {
+  const std::scoped_lock lock(mutex_);
+  return members_.size() + invited_ == 1 && std::chrono::steady_clock::now() < congested_until_;
 }
 
 void Spreader::finish() {
@@ -136,13 +148,11 @@ void Spreader::fill(TlsConnection& connection, std::string& out) {
   const std::scoped_lock lock(mutex_);
   Member& member = members_.at(&connection);
   if (closed_ || member.retired) return;
+  // The main connection's least may be that of an earlier route.
+  least_round_trip_ =
+      std::min(least_round_trip_, &connection == main_ ? reading.round_trip : reading.least_round_trip);
   lost_packets_ |= std::exchange(member.packets_resent, reading.packets_resent) != reading.packets_resent;
-  if (members_.size() == 1) {
-    route_.add(reading, std::chrono::steady_clock::now());
-    least_round_trip_ = route_.least_round_trip(reading);
-  } else if (&connection != main_) {
-    least_round_trip_ = std::min(least_round_trip_, reading.least_round_trip);
-  }
+  if (members_.size() == 1 && !has_room_) discount_congestion(reading);
   judge_period();
   if (writer_.empty()) {
     if (std::exchange(end_is_due_, false)) return Note{Note::Kind::kSegment, next_segment_++}.append_to(out);
@@ -167,13 +177,27 @@ void Spreader::fill(TlsConnection& connection, std::string& out) {
   if (!writer_.empty()) wake_one();
 }
 
+bool Spreader::is_queued(const TcpReading& reading) const {
+  return reading.round_trip > least_round_trip_ * 5 / 4;
+}
+
+// A link that a small window fills has no room for more connections: their least windows would overflow it,
+// and each timeout holds up all. Its losses show only after the queue that caused them has gone.
+void Spreader::discount_congestion(const TcpReading& reading) {
+  const Instant now = std::chrono::steady_clock::now();
+  most_packets_ = std::max(most_packets_, reading.packets_in_flight);
+  if (is_queued(reading)) congested_until_ = now + 20 * reading.round_trip;
+  if (most_packets_ >= kPacketsForAll) congested_until_ = {};
+  if (now < congested_until_) lost_packets_ = false;
+}
+
 // Losses with no queue on the way are not congestion. With a queue, the link is full already.
 void Spreader::invite_if_held_back(const TcpReading& reading, std::string& out) {
   const Instant now = std::chrono::steady_clock::now();
-  const bool queued = reading.round_trip > least_round_trip_ * 5 / 4;
   const size_t sides = members_.size() - 1;
   const bool wanted = lost_packets_ || (sides + invited_ == 0 && least_round_trip_ >= kLongRoundTrip);
-  if (!wanted || queued || now < next_invitation_ || sides + invited_ == kMaxSideConnections) return;
+  if (!wanted || is_queued(reading) || now < next_invitation_ || sides + invited_ == kMaxSideConnections)
+    return;
   const size_t count = std::min(kMaxSideConnections - sides - invited_, kFirstInvitation + 2 * sides);
   // Other followers must find room.
   if (context_.accepted() + count > context_.options.max_accepted_links / 2) return;
@@ -193,7 +217,8 @@ void Spreader::judge_period() {
   if (now - period_start_ < context_.options.quiet_period) return;
   period_start_ = now;
   quiet_ = std::exchange(bytes_in_period_, 0) < kQuietBytes;
-  lost_packets_ = false;
+  lost_packets_ = has_room_ = false;
+  most_packets_ = 0;
   // Those that have not come by now never will.
   if (now - next_invitation_ > context_.options.handshake_timeout) invited_ = 0;
   for (size_t left = quiet_ ? idle_.size() : 0; left > 0; --left) wake_one();

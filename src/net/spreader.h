@@ -6,23 +6,25 @@
 #include <map>
 
 #include "net/note.h"
-#include "net/route_meter.h"
 #include "net/tls_connection.h"
 
 namespace tidemark {
 
 class Spreader : public std::enable_shared_from_this<Spreader> {
  public:
-  // Whether an accepted link with that least round trip needs one.
-  static bool suits(TlsConnection& main, Duration least_round_trip);
+  // The least round trip from which an accepted link needs one.
+  static Duration needed_from(TlsConnection& main);
   // For a side connection that has just been accepted.
   static void greet(TlsConnection& side);
 
-  Spreader(TlsConnection& main, std::shared_ptr<Mailbox> mailbox, std::shared_ptr<LinkMeter> meter,
-           const RouteMeter& route);
+  Spreader(TlsConnection& main, std::shared_ptr<Mailbox> mailbox, std::shared_ptr<LinkMeter> meter);
   ~Spreader();
 
   void add(Message message);
+  // A RouteMeter has timed the link, and found room on it.
+  void take_route(Duration round_trip);
+  // Whether it keeps to one connection because the link seems full.
+  bool doubts_its_route();
   // No message follows.
   void finish();
   // Closes every connection.
@@ -42,6 +44,8 @@ class Spreader : public std::enable_shared_from_this<Spreader> {
   bool join(TlsConnection& side);
   void leave(TlsConnection& side, const Error& reason);
   void wake_one();
+  [[nodiscard]] bool is_queued(const TcpReading& reading) const;
+  void discount_congestion(const TcpReading& reading);
   void invite_if_held_back(const TcpReading& reading, std::string& out);
   void judge_period();
 
@@ -53,15 +57,17 @@ class Spreader : public std::enable_shared_from_this<Spreader> {
   std::mutex mutex_;  // guards all below
   std::map<const TlsConnection*, Member> members_;
   std::deque<const TlsConnection*> idle_;
-  RouteMeter route_;  // of the main connection
   FrameWriter writer_;
   uint64_t next_segment_ = 0;
-  size_t invited_ = 0;                           // and not yet joined
-  Duration least_round_trip_ = Duration::max();  // a connection that began behind a queue cannot know it
+  size_t invited_ = 0;         // and not yet joined
+  Duration least_round_trip_;  // a connection that began behind a queue cannot know it
   Instant next_invitation_;
+  size_t most_packets_ = 0;  // in flight on the main connection alone, in this period
+  Instant congested_until_;
   Instant period_start_ = std::chrono::steady_clock::now();
   uint64_t bytes_in_period_ = 0;
   bool lost_packets_ = false;  // since the last invitation, in this period
+  bool has_room_ = false;      // by a RouteMeter's word, in this period
   bool quiet_ = false;         // in the last period
   bool end_is_due_ = false;
   bool closed_ = false;

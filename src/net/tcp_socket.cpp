@@ -21,7 +21,9 @@ TcpReading read_tcp(int socket) {
           .least_round_trip = std::chrono::microseconds(info.tcpi_min_rtt),
           .packet_bytes = info.tcpi_snd_mss,
           .packets_in_flight = in_flight,
-          .packets_allowed = info.tcpi_snd_cwnd - std::min(info.tcpi_snd_cwnd, in_flight)};
+          .packets_allowed = info.tcpi_snd_cwnd - std::min(info.tcpi_snd_cwnd, in_flight),
+          .bytes_acknowledged = info.tcpi_bytes_acked,
+          .drained = info.tcpi_unacked == 0 && info.tcpi_notsent_bytes == 0};
 }
 
 std::string choose_congestion_control(int socket, const std::string& name) {

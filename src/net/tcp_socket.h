@@ -15,6 +15,8 @@ struct TcpReading {
   size_t packet_bytes = 0;
   size_t packets_in_flight = 0;
   size_t packets_allowed = 0;  // by congestion control, to be sent right now
+  uint64_t bytes_acknowledged = 0;
+  bool drained = false;  // all that was written has been acknowledged
 };
 
 // These three do nothing to a socket that has been closed.

@@ -95,6 +95,13 @@ void TlsConnection::wake() {
   post([](TlsConnection& self) { self.write(); });
 }
 
+void TlsConnection::wake_after(Duration delay) {
+  alarm_.expires_after(delay);
+  alarm_.async_wait([self = shared_from_this()](ErrorCode error) {
+    if (!error) self->write();
+  });
+}
+
 void TlsConnection::resume_reading() {
   post([](TlsConnection& self) { self.read(); });
 }

@@ -84,6 +84,7 @@ class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
   // If the host allows it.
   void choose_congestion_control(const std::string& name);
   void write();
+  void wake_after(Duration delay);
   // Closes once the peer has, or after a few seconds.
   void linger();
 
@@ -121,6 +122,7 @@ class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
   ConnectionContext& context_;
   asio::ssl::stream<Tcp::socket> stream_;
   asio::steady_timer deadline_;
+  asio::steady_timer alarm_{deadline_.get_executor()};
   std::optional<Tcp::resolver> resolver_;
   std::shared_ptr<ConnectRace> race_;
   std::shared_ptr<void> place_;

@@ -1,6 +1,7 @@
 #include "net/tls_link.h"
 
 #include "net/gatherer.h"
+#include "net/route_meter.h"
 #include "net/spreader.h"
 
 namespace tidemark {
@@ -21,13 +22,14 @@ class MainEnd final : public TlsConnection::Owner {
   }
   void resume(TlsConnection& main) { gatherer_ ? gatherer_->resume() : main.resume_reading(); }
   void finish(TlsConnection& main) {
-    finished_ = true;
+    may_spread_ = false;
     if (spreader_) spreader_->finish();
     main.linger();
   }
 
   void opened(TlsConnection& main) override {
-    if (!main.dialled() && Spreader::suits(main, main.read_tcp().least_round_trip)) begin_spreading(main);
+    may_spread_ = !main.dialled() && main.protocol() > 1;
+    if (may_spread_) spread_if_needed(main, main.read_tcp().least_round_trip);
     mailbox_->open(main.peer(), main.peer_address(), main.dialled(), main.protocol());
   }
   bool received(Message message) override { return mailbox_->receive(std::move(message)); }
@@ -38,9 +40,14 @@ class MainEnd final : public TlsConnection::Owner {
   }
   void fill(TlsConnection& main, std::string& out) override {
     if (being_written_ > 0) mailbox_->count_sent(std::exchange(being_written_, 0));
-    if (!spreader_ && !main.dialled() && !finished_ && !writer_.empty()) watch_route(main);
-    if (spreader_ && writer_.empty()) return spreader_->fill(main, out);
-    being_written_ = writer_.fill(out, TlsConnection::kRecordBytes);
+    watch_route(main);
+    if (route_.holding()) return main.wake_after(RouteMeter::kPoll);
+    if (spreader_ && writer_.empty()) {
+      spreader_->fill(main, out);
+    } else {
+      being_written_ = writer_.fill(out, TlsConnection::kRecordBytes);
+    }
+    route_.wrote(out.size());
   }
   void closed(TlsConnection& /*main*/, const Error& reason) override {
     if (spreader_) std::exchange(spreader_, {})->close(reason);
@@ -52,18 +59,19 @@ class MainEnd final : public TlsConnection::Owner {
  private:
   // A tunnel can move from a port's network to a satellite while the connection lasts.
   void watch_route(TlsConnection& main) {
+    if (!may_spread_ || (spreader_ && !spreader_->doubts_its_route())) return route_.cancel();
     const Instant now = std::chrono::steady_clock::now();
-    if (now < next_reading_) return;
+    if (now < next_reading_ && !route_.holding()) return;
     next_reading_ = now + kReadingInterval;
-    const TcpReading reading = main.read_tcp();
-    route_.add(reading, now);
-    const bool held_back = reading.packets_allowed == 0 && reading.packets_resent > 0;
-    if (held_back && Spreader::suits(main, route_.least_round_trip(reading))) begin_spreading(main);
+    const auto found = route_.take(main.read_tcp(), now, Spreader::needed_from(main));
+    if (found) spread_if_needed(main, *found);
+    if (found && spreader_) spreader_->take_route(*found);
   }
 
-  // A message that has begun is finished first, without segments.
-  void begin_spreading(TlsConnection& main) {
-    spreader_ = std::make_shared<Spreader>(main, mailbox_, meter_, route_);
+  void spread_if_needed(TlsConnection& main, Duration round_trip) {
+    if (spreader_ || round_trip < Spreader::needed_from(main)) return;
+    spreader_ = std::make_shared<Spreader>(main, mailbox_, meter_);
+    // A message that has begun is finished first, without segments.
     for (Message& message : writer_.take_unbegun()) spreader_->add(std::move(message));
   }
 
@@ -71,7 +79,7 @@ class MainEnd final : public TlsConnection::Owner {
   const std::shared_ptr<LinkMeter> meter_;
   RouteMeter route_;
   Instant next_reading_;
-  bool finished_ = false;
+  bool may_spread_ = false;
   FrameWriter writer_;
   size_t being_written_ = 0;
   std::shared_ptr<Spreader> spreader_;

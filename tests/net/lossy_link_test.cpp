@@ -15,8 +15,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr auto kLossy = "100/20,loss:3";
-
 class LossyLink : public testing::Test {
  protected:
   void SetUp() override {
@@ -24,11 +22,12 @@ class LossyLink : public testing::Test {
   }
 
   // Returns once the link has taken more connections.
-  void spread(TlsOptions options = {}, const std::string& first_route = kLossy) {
+  void spread(TlsOptions options = {}, const std::string& route = "100/20,loss:3",
+              const std::string& later_route = {}) {
     options.congestion_control = "reno";
     options.threads = 3;
-    link_.emplace(first_route, options);
-    link_->way->set_shape(bench::parse_link_shape(kLossy));
+    link_.emplace(route, options);
+    if (!later_route.empty()) link_->way->set_shape(bench::parse_link_shape(later_route));
     const auto keep_busy = [&] {
       if (source().link->unsent_bytes() < 100'000) send(random_.skewed(0, 100'000));
       return connections() > 1;
@@ -67,7 +66,7 @@ TEST_F(LossyLink, SpreadsOverConnectionsAndKeepsTheOrderToItsLastWords) {
 }
 
 TEST_F(LossyLink, BeginsToSpreadInMidStreamWhenItsRouteLengthens) {
-  spread({}, "1000/0");
+  spread({}, "1000/0", "100/100,loss:1");
   for (int count = 0; count < 50; ++count) send(random_.skewed(0, 100'000));
   expect_all_received();
 }
