@@ -7,6 +7,8 @@ namespace {
 
 // Of the room for unsaved pages.
 constexpr double kFillWhenDue = 4.0 / 7;
+constexpr double kFillWhenPressed = 0.75;
+constexpr double kFillNearWaiting = 0.06;  // below what is allowed
 // A change that has to wait does so for one step, and a sync of the log for the pages that are ahead of it.
 constexpr uint64_t kMostStepBytes = 2 << 20;
 constexpr uint64_t kBytesPerSync = 256 << 10;
@@ -65,7 +67,9 @@ bool Checkpointer::overdue() const {
 void Checkpointer::note_behind() { behind_until_ = parts_.environment.clock.now() + kBehindFor; }
 
 bool Checkpointer::pressed() const {
-  return unsaved_bytes() >= unsaved_limit() / 4 * 3 || log_bytes() >= 2 * parts_.options.checkpoint_log_bytes;
+  const double fill = std::min(kFillWhenPressed, allowed_fill_ - kFillNearWaiting);
+  return static_cast<double>(unsaved_bytes()) >= fill * static_cast<double>(unsaved_limit()) ||
+         log_bytes() >= 2 * parts_.options.checkpoint_log_bytes;
 }
 
 bool Checkpointer::due() const {
@@ -164,7 +168,7 @@ void Checkpointer::write_pages() {
 // Memory comes back only at the end. So on a slow disk the room that is left is handed out as the checkpoint
 // goes, and changes slow down evenly instead of stopping.
 void Checkpointer::pace() {
-  allowed_fill_ = run_->fill + (1 - run_->fill) * (0.125 + 0.75 * run_->pages.progress());
+  allowed_fill_ = run_->fill + (1 - run_->fill) * (0.25 + 0.625 * run_->pages.progress());
 }
 
 void Checkpointer::finish() {
