@@ -81,25 +81,44 @@ class Packers {
   std::vector<Context> idle_;
 };
 
-// Empty if the samples give nothing to learn.
-std::string train(const std::vector<std::string>& samples, size_t bytes) {
-  std::string joined;
-  std::vector<size_t> sizes;
-  for (size_t i = 0; i < samples.size(); ++i) {
-    if (i % kEveryNthIsTested == 0) continue;
-    joined.append(samples[i]);
-    sizes.push_back(samples[i].size());
+// Makes dictionaries from the samples that are not tested. One is empty if they give nothing to learn.
+class Trainer {
+ public:
+  Trainer(const std::vector<std::string>& samples, size_t bytes) : bytes_(bytes) {
+    for (size_t i = 0; i < samples.size(); ++i) {
+      if (i % kEveryNthIsTested == 0) continue;
+      joined_.append(samples[i]);
+      sizes_.push_back(samples[i].size());
+    }
   }
-  // Finding that they are noise takes a hundredth of the time of training on them.
-  std::string packed(joined.size() / 8 * 7, '\0');
-  if (ZSTD_isError(ZSTD_compress(packed.data(), packed.size(), joined.data(), joined.size(), kLevel)) != 0)
-    return {};
-  std::string dictionary(bytes, '\0');
-  const size_t size = ZDICT_trainFromBuffer(dictionary.data(), bytes, joined.data(), sizes.data(),
-                                            static_cast<unsigned>(sizes.size()));
-  dictionary.resize(ZDICT_isError(size) == 0 ? size : 0);
-  return dictionary;
-}
+
+  [[nodiscard]] std::string trained() const {
+    std::string made(bytes_, '\0');
+    return cut(made, ZDICT_trainFromBuffer(made.data(), bytes_, joined_.data(), sizes_.data(), count()));
+  }
+
+  // Of slices taken at even intervals. It is a few percent worse, and takes a twentieth of the time.
+  [[nodiscard]] std::string rough() const {
+    constexpr size_t kSlices = 8;
+    std::string slices;
+    for (size_t i = 0; i < kSlices; ++i)
+      slices.append(joined_, i * joined_.size() / kSlices, bytes_ / kSlices);
+    std::string made(bytes_, '\0');
+    return cut(made,
+               ZDICT_finalizeDictionary(made.data(), bytes_, slices.data(), slices.size(), joined_.data(),
+                                        sizes_.data(), count(), {.compressionLevel = kLevel}));
+  }
+
+ private:
+  static std::string cut(const std::string& made, size_t size) {
+    return made.substr(0, ZDICT_isError(size) == 0 ? size : 0);
+  }
+  [[nodiscard]] unsigned count() const { return static_cast<unsigned>(sizes_.size()); }
+
+  size_t bytes_;
+  std::string joined_;
+  std::vector<size_t> sizes_;
+};
 
 }  // namespace
 
@@ -194,11 +213,15 @@ PageCodec::Method PageCodec::choose(const std::vector<std::string>& samples) {
   for (Method method = kFirstDictionary; dictionary_of(method) != nullptr; ++method)
     best = std::min(best, {bytes_with(dictionary_of(method)), method});
   if (count_ == kMostDictionaries) return best.second;
-  std::string trained = train(samples, std::min<size_t>(kLargestDictionary, geometry_.page_size * size_t{2}));
-  if (trained.empty()) return best.second;
+  const Trainer trainer(samples, std::min<size_t>(kLargestDictionary, geometry_.page_size * size_t{2}));
   // A dictionary stays for good, so a new one has to be clearly better, and more so when there are many.
-  auto dictionary = std::make_unique<Dictionary>(std::move(trained));
-  if (bytes_with(dictionary.get()) * 100 > best.first * (95 - count_)) return best.second;
+  const auto saves = [&](const Dictionary& dictionary, size_t percent) {
+    return bytes_with(&dictionary) * 100 <= best.first * (100 - percent - count_);
+  };
+  // Training holds up a checkpoint, and most trials would find nothing.
+  if (!saves(Dictionary(trainer.rough()), 1)) return best.second;
+  auto dictionary = std::make_unique<Dictionary>(trainer.trained());
+  if (!saves(*dictionary, 5)) return best.second;
   const std::lock_guard lock(mutex_);
   return count_ < kMostDictionaries ? add(std::move(dictionary)) : best.second;
 }
