@@ -28,6 +28,8 @@ constexpr uint64_t kLongestPause = 1 << 20;
 constexpr uint64_t kPatience = 4096;
 // Once so many pages of a kind in a row have not shrunk, only one in so many is tried.
 constexpr uint32_t kMostFailures = 16;
+// RFC 8878: the magic number, a content size of 0, and a last block of no bytes.
+constexpr Bytes kEmptyFrame("\x28\xb5\x2f\xfd\x20\x00\x01\x00\x00", 9);
 
 template <auto kFree>
 struct Free {
@@ -177,9 +179,14 @@ bool PageCodec::expand(Method method, Bytes content, std::string& flat) const {
   const auto size = ZSTD_getFrameContentSize(content.data(), content.size());
   if (size > geometry_.page_size || (method != kPlain && dictionary == nullptr)) return false;
   thread_local const std::unique_ptr<ZSTD_DCtx, Free<ZSTD_freeDCtx>> context(ZSTD_createDCtx());
+  const ZSTD_DDict* unpacker = dictionary != nullptr ? dictionary->unpacker.get() : nullptr;
+  const auto unpack = [&](Bytes frame) {
+    return ZSTD_decompress_usingDDict(context.get(), flat.data(), size, frame.data(), frame.size(), unpacker);
+  };
   flat.resize(size);
-  return ZSTD_decompress_usingDDict(context.get(), flat.data(), size, content.data(), content.size(),
-                                    dictionary != nullptr ? dictionary->unpacker.get() : nullptr) == size;
+  // zstd takes a dictionary that its last frame did not use for a cold one, and then decodes more slowly.
+  unpack(kEmptyFrame);
+  return unpack(content) == size;
 }
 
 // One kind is sampled at a time, which bounds the memory.
