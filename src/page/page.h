@@ -39,6 +39,11 @@ class alignas(64) Page {
     return std::atomic_ref(refs()[index].where).load(std::memory_order_acquire);
   }
 
+  // Asks the processor for the start of the page, which holds all the keys of most interior ones. A search
+  // would miss its cache for one line after another.
+  void prefetch_start() const {
+    for (size_t offset = 0; offset < 1024; offset += 64) __builtin_prefetch(image() + offset);
+  }
   // In a leaf, the first cell at or after `key`, or count().
   [[nodiscard]] size_t lower_bound(Bytes key) const;
   [[nodiscard]] bool holds(size_t index, Bytes wanted) const {

@@ -23,7 +23,10 @@ PageHandle PageCache::find(Place place) {
   Shard& shard = shard_of(place);
   const std::lock_guard lock(shard.mutex);
   const auto found = shard.index.find(place);
-  return found == shard.index.end() ? PageHandle() : shard.slots[found->second].page;
+  if (found == shard.index.end()) return {};
+  const PageHandle& page = shard.slots[found->second].page;
+  page->prefetch_start();
+  return page;
 }
 
 void PageCache::insert(Place place, PageHandle page) {

@@ -103,7 +103,10 @@ PageHandle PageFile::read_any_copy(const Ref& ref, Access access, Chain& chain) 
 }
 
 PageHandle PageFile::load(const Ref& ref, Access access) const {
-  if (const Page* page = ref.unsaved()) return PageHandle::borrow(page);
+  if (const Page* page = ref.unsaved()) {
+    page->prefetch_start();
+    return PageHandle::borrow(page);
+  }
   if (uses_cache(access)) {
     if (PageHandle page = cache_.find(ref.place()); page && page->hash() == ref.hash) {
       if (access != Access::kOnce && !amends(access) &&
