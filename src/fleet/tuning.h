@@ -32,9 +32,9 @@ struct FleetTuning {
   Duration ring_reach = Millis(4000);   // a follower that is further behind may get a body
   Duration ring_keep = Millis(20'000);  // for followers that may come
   size_t backlog_bytes = 0;  // of steps that followers have yet to be sent; 0: an eighth of the cache
-  // A late follower gets a delta if its steps make this many times as many pages. Staging a page costs it
-  // about eight times as much as building one in a step, and the source has to encode it.
-  unsigned step_pages_per_delta_page = 16;
+  // A late follower gets a delta if its steps make this many times as many pages. A page of a delta costs it
+  // five to eight times as much as one of a step.
+  unsigned step_pages_per_delta_page = 8;
 
   // Bodies
   size_t chunk_bytes = size_t{1} << 20;    // of a chunk before packing

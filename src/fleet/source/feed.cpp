@@ -13,8 +13,7 @@ constexpr std::chrono::seconds kLongestBurst(1);
 constexpr int kLeastLinkLead = 4;
 // A follower with more data than this reads its disk at random for steps, and in key order for a delta.
 constexpr uint64_t kMostDataPerCache = 3;
-// For such a follower, and one that falls further behind on steps, as FleetTuning::step_pages_per_delta_page.
-constexpr unsigned kLeastGain = 2;
+constexpr unsigned kGainFromDisk = 2;
 
 }  // namespace
 
@@ -45,7 +44,6 @@ void Feed::take(Ask ask) {
   lineage_sent_ = {};
   copy_asked_ = false;
   steps_preferred_until_ = {};
-  least_age_ = Duration::max();
   if (want_ && !want_->partial) spools_.forget_absent(follower_);
   pump();
 }
@@ -146,12 +144,7 @@ bool Feed::send_first() {
 bool Feed::send_step() {
   if (!position_ || spacing_ != Duration::zero()) return false;
   const LiveStep* step = chain_->step_from(position_->point());
-  if (step == nullptr) return false;
-  if (chain_->in_reach(*step)) {
-    least_age_ = {};
-  } else if (!prefers_steps_from(*step)) {
-    return false;
-  }
+  if (step == nullptr || !(chain_->in_reach(*step) || prefers_steps_from(*step))) return false;
   // A step goes out whole, and a body in pieces.
   if (!flow_.cap_allows(step->frame->size(), std::max<Duration>(chain_->pace(), kLongestBurst))) return false;
   const Digest& lineage = step->target.header.lineage_hash;
@@ -172,13 +165,9 @@ bool Feed::prefers_steps_from(const LiveStep& step) {
   if (!backlog) return false;
   const Duration allowed = std::max(tuning.in_step_lag, backlog->age / kLeastLinkLead);
   if (!flow_.waits_to_be_applied() && backlog->bytes > flow_.bytes_in(allowed)) return false;
-  if (backlog->pages > 0) {
-    const auto pages = estimate_delta_pages(*chain_->head()->snapshot, step.base.version);
-    least_age_ = std::min(least_age_, backlog->age);
-    const bool losing = backlog->age - least_age_ > tuning.ring_reach;
-    const unsigned gain = reads_its_disk() || losing ? kLeastGain : tuning.step_pages_per_delta_page;
-    if (pages && *pages * gain < backlog->pages) return false;
-  }
+  const auto pages = estimate_delta_pages(*chain_->head()->snapshot, step.base.version);
+  const unsigned gain = reads_its_disk() ? kGainFromDisk : tuning.step_pages_per_delta_page;
+  if (pages && *pages * gain < backlog->pages) return false;
   steps_preferred_until_ = context_.now() + tuning.report_interval;
   return true;
 }
@@ -223,7 +212,6 @@ std::shared_ptr<Body> Feed::queue_for(Need need) {
 void Feed::start_body(std::shared_ptr<Body> body, BodyStart start) {
   if (const Body::Part* part = body->part(start.first_chunk)) start.bytes_before = part->bytes_before;
   position_ = body->target();
-  least_age_ = Duration::max();
   copy_asked_ = false;
   sending_ =
       std::make_shared<BodyReader>(context_, std::move(body), follower_, start.first_chunk, flow_.narrow());

@@ -90,7 +90,6 @@ class Feed {
   Instant asked_;
   Instant next_body_;
   Instant steps_preferred_until_;
-  Duration least_age_ = Duration::max();  // of its next step, since the last body or Ask
   std::optional<Instant> queued_at_;
   Instant next_excuse_;
   Instant wake_asked_;

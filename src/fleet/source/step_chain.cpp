@@ -29,8 +29,9 @@ bool StepChain::in_reach(const LiveStep& step) const {
 }
 
 std::optional<Backlog> StepChain::backlog_from(const LiveStep& first) const {
+  if (!head_ || head_->position.version() <= first.base.version) return std::nullopt;
   Backlog backlog{.age = context_.now() - steps_.at(first.base.version).added};
-  for (Version at = first.base.version; head_ && at < head_->position.version();) {
+  for (Version at = first.base.version; at < head_->position.version();) {
     const auto next = steps_.find(at);
     // A relay's steps are unchecked, so one may lead backward.
     if (next == steps_.end() || next->second.step.target.version() <= at) return std::nullopt;

@@ -38,7 +38,8 @@ class StepChain : public std::enable_shared_from_this<StepChain> {
   [[nodiscard]] const LiveStep* step_from(const Point& base) const;
   // Whether it is no older than the ring's reach and a pace.
   [[nodiscard]] bool in_reach(const LiveStep& step) const;
-  // Nothing if a step on the way is missing.
+  // Nothing if a step on the way is missing. Nor if a relay has not got beyond it, since it may then be sent
+  // a body that its followers can share.
   [[nodiscard]] std::optional<Backlog> backlog_from(const LiveStep& first) const;
   // The first within the ring's reach that begins at that version or later, or null.
   [[nodiscard]] const LiveStep* step_after(Version version) const;
