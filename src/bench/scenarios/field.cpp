@@ -74,7 +74,7 @@ void age(Rig& rig, NodeUnderTest& ship) {
   rig.await_caught_up({&ship});
 }
 
-void time_restart(Rig& rig, NodeUnderTest& node, bool power_loss) {
+void time_restart(Rig& rig, NodeUnderTest& node, const Ship& ship, bool power_loss) {
   const bool is_primary = &node == &rig.primary();
   rig.pass_time(rig.options.restart_gap_seconds);
   // Commits without IDs cannot be sent again. The node has no time to make use of the pause.
@@ -86,6 +86,7 @@ void time_restart(Rig& rig, NodeUnderTest& node, bool power_loss) {
   }
   node.kill();
   if (power_loss) node.computer->disk().remount();
+  const double started = now();
   const double seconds = timed([&] {
     node.start();
     node.await_serving(rig.options.give_up_seconds);
@@ -95,9 +96,20 @@ void time_restart(Rig& rig, NodeUnderTest& node, bool power_loss) {
   rig.report.headline(fmt::format("{}_{}_s", node.group, cause), seconds);
   if (node.version() < shown)
     rig.report.problem(fmt::format("{} came back at an older version", node.name()));
-  if (!is_primary) return;
-  rig.committer.connect_again();
-  rig.committer.start(rig.rate());
+  if (is_primary) {
+    rig.committer.connect_again();
+    rig.committer.start(rig.rate());
+    return;
+  }
+  // Its cache is cold, and the next restart is to find it following as usual.
+  const double serving = now();
+  const auto in_step = [&] { return ship.watcher.in_step_since(serving, now()).has_value(); };
+  if (await(rig.options.give_up_seconds, in_step)) {
+    rig.report.figure("", "in step after {:.1f} s", now() - started);
+    rig.report.headline(fmt::format("{}_{}_in_step_s", node.group, cause), now() - started);
+  } else {
+    rig.report.problem(fmt::format("{} is not in step after its restart", node.name()));
+  }
 }
 
 double live_bytes(Rig& rig) {
@@ -174,7 +186,7 @@ void field(Rig& rig) {
   if (options.restart_gap_seconds > 0) {
     report.step("timing restarts, each after {} s at full load", options.restart_gap_seconds);
     for (NodeUnderTest* victim : {&node, &rig.primary()}) {
-      for (const bool power_loss : {false, true}) time_restart(rig, *victim, power_loss);
+      for (const bool power_loss : {false, true}) time_restart(rig, *victim, ship, power_loss);
     }
   }
   rig.committer.stop();

@@ -90,9 +90,11 @@ bool Feed::link_takes_more() {
 // A follower composes the steps that it is late with, so it gets them for as long as it has room.
 bool Feed::send_next() {
   if (!flow_.window_open(context_.tuning.window_bytes) || !flow_.link_has_room()) return false;
-  // Only when it is nearly through a body can one tell whether steps will do for the rest.
-  if (unapplied_.size() > 1 && unapplied_.at(1).end <= flow_.applied() + flow_.queued() && reads_its_disk())
-    return false;
+  // One that reads its disk gains little on steps, so few wait there. And only when it is nearly through a
+  // body can one tell whether steps will do for the rest.
+  const bool busy = unapplied_.empty() ? !flow_.keeps_up(context_.now())
+                                       : unapplied_.size() > 1 && unapplied_.at(1).end <= flow_.received();
+  if (busy && reads_its_disk()) return false;
   if (!want_ && send_step()) return true;
   if (!flow_.keeps_up(context_.now())) return false;
   return want_ ? send_first() : send_body(std::nullopt);

@@ -22,6 +22,7 @@ class Flow {
 
   [[nodiscard]] Duration round_trip() const { return round_trip_; }
   [[nodiscard]] uint64_t sent() const { return sent_; }
+  [[nodiscard]] uint64_t received() const { return received_; }
   [[nodiscard]] uint64_t applied() const { return applied_; }
   // Whether the follower has room for another chunk.
   [[nodiscard]] bool window_open(uint64_t window_bytes) const { return sent_ - applied_ < window_bytes; }
@@ -31,8 +32,6 @@ class Flow {
   [[nodiscard]] bool keeps_up(Instant now) const;
   // Whether so much has arrived and waits that the follower is the limit, and the link's speed is unknown.
   [[nodiscard]] bool waits_to_be_applied() const { return received_ - applied_ >= tuning_.window_bytes / 2; }
-  // What has arrived and waits.
-  [[nodiscard]] uint64_t queued() const { return received_ - applied_; }
   // Whether the link could carry more than it has been given.
   [[nodiscard]] bool underfed() const;
   // What the link has lately carried in such a time.
