@@ -29,16 +29,16 @@ PageHandle PageCache::find(Place place) {
   return page;
 }
 
-void PageCache::insert(Place place, PageHandle page) {
+void PageCache::insert(Place place, PageHandle page, bool passing) {
   Shard& shard = shard_of(place);
   const std::lock_guard lock(shard.mutex);
-  add(shard, place, std::move(page));
+  add(shard, place, std::move(page), passing);
 }
 
 void PageCache::offer(Place place, const PageHandle& page) {
   Shard& shard = shard_of(place);
   const std::lock_guard lock(shard.mutex);
-  if (shard.slots.size() < shard_limit_ || wanted_again(shard, place)) add(shard, place, page);
+  if (shard.slots.size() < shard_limit_ || wanted_again(shard, place)) add(shard, place, page, false);
 }
 
 bool PageCache::wanted_again(Shard& shard, Place place) {
@@ -59,11 +59,11 @@ bool PageCache::wanted_again(Shard& shard, Place place) {
   return true;
 }
 
-void PageCache::add(Shard& shard, Place place, PageHandle page) {
+void PageCache::add(Shard& shard, Place place, PageHandle page, bool passing) {
   if (shard.index.contains(place)) return;
   shrink(shard, shard_limit_ - 1);
   shard.index.emplace(place, static_cast<uint32_t>(shard.slots.size()));
-  const bool interior = !page->is_leaf() && page->level() != Page::kValueLevel;
+  const bool interior = !passing && !page->is_leaf() && page->level() != Page::kValueLevel;
   shard.slots.push_back({place, std::move(page), interior});
   ++size_;
 }
@@ -91,6 +91,14 @@ void PageCache::reserve(size_t pages) {
   for (Shard& shard : shards_) {
     const std::lock_guard lock(shard.mutex);
     shrink(shard, limit);
+  }
+}
+
+void PageCache::shrink_index() {
+  for (Shard& shard : shards_) {
+    const std::lock_guard lock(shard.mutex);
+    shard.slots.shrink_to_fit();
+    shard.index.rehash(0);
   }
 }
 

@@ -15,7 +15,8 @@ class PageCache {
   explicit PageCache(size_t capacity_pages);
 
   PageHandle find(Place place);
-  void insert(Place place, PageHandle page);
+  // An interior page stays longer than a leaf, unless a walk is only `passing` it.
+  void insert(Place place, PageHandle page, bool passing = false);
   // Inserts the page if there is room, or if it was also offered a while ago. A pass over many pages thus
   // evicts nothing, however many requests it takes for each.
   void offer(Place place, const PageHandle& page);
@@ -23,6 +24,8 @@ class PageCache {
   void erase_if(const std::function<bool(Place)>& unwanted);
   // Leaves this much of the capacity to pages that cannot be evicted.
   void reserve(size_t pages);
+  // After it has lost capacity for good.
+  void shrink_index();
   [[nodiscard]] size_t size() const { return size_; }
 
  private:
@@ -50,7 +53,7 @@ class PageCache {
   static uint32_t spread(Place place) { return static_cast<uint32_t>(place * 0x9e3779b97f4a7c15 >> 32); }
   Shard& shard_of(Place place) { return shards_[spread(place) * shards_.size() >> 32]; }
   bool wanted_again(Shard& shard, Place place);
-  void add(Shard& shard, Place place, PageHandle page);
+  void add(Shard& shard, Place place, PageHandle page, bool passing);
   void remove(Shard& shard, size_t slot);
   void shrink(Shard& shard, size_t pages);
 

@@ -8,8 +8,11 @@ namespace {
 
 // Further damage is found again by the scrub, once this much has been repaired.
 constexpr size_t kMaxSuspects = 4096;
-constexpr unsigned kTrimsAfterGrowth = 16;
+constexpr unsigned kTrimsBeforeGrowth = 8;
 constexpr size_t kMostRotten = 16 * kMaxSuspects;
+
+// With its entries in the cache and in the pool.
+size_t bytes_per_page(Geometry geometry) { return geometry.page_size + sizeof(Page) + 96; }
 
 // The share of the cache that is for records. A cache that is large for its database is better spent on
 // pages, which need no unpacking, and on longer intervals between checkpoints: journal/stored-pages.md.
@@ -27,7 +30,7 @@ PageFile::PageFile(File& file, Health& health, Geometry geometry, size_t cache_b
       health_(health),
       geometry_(geometry),
       cache_bytes_(cache_bytes),
-      cache_(cache_bytes / (geometry.page_size + sizeof(Page))),
+      cache_(cache_bytes / bytes_per_page(geometry)),
       records_(file, health, geometry, cache_bytes, first_salt),
       space_(file, health, FileLayout(geometry), used.segments(), std::bind_front(&PageFile::forget, this)) {
   records_.salts().learn(used);
@@ -38,13 +41,21 @@ void PageFile::note_saved(const SegmentUse& used) {
   saved_pages_ = used.pages();
   saved_bytes_ = used.bytes();
   const double share = records_share(cache_bytes_, used.pages() * geometry_.page_size, used.bytes());
-  const size_t before = records_.cache().capacity();
-  records_.cache().set_capacity(static_cast<size_t>(share * static_cast<double>(cache_bytes_)));
-  // Records are about to take memory that pages had, which the pool would otherwise keep for a minute.
-  if (records_.cache().capacity() > before) trims_left_ = kTrimsAfterGrowth;
+  const auto wanted = static_cast<size_t>(share * static_cast<double>(cache_bytes_));
+  // A small change is ignored, since any copies all records.
+  if (std::max<size_t>(wanted, records_bytes_) - std::min<size_t>(wanted, records_bytes_) >
+      cache_bytes_ / 64) {
+    // The pages must first give that memory back, which the pool would otherwise put off for a minute.
+    const bool waits = wanted > records_bytes_ && cache_.size() != 0;
+    records_.cache().set_capacity(waits ? records_bytes_.load() : wanted);
+    records_bytes_ = wanted;
+    if (waits) trims_left_ = kTrimsBeforeGrowth;
+  }
   if (trims_left_ == 0) return;
-  --trims_left_;
   PagePool::trim(1);
+  if (--trims_left_ > 0) return;
+  cache_.shrink_index();
+  records_.cache().set_capacity(records_bytes_);
 }
 
 void PageFile::count_written(const Ref& ref) {
@@ -62,9 +73,7 @@ uint64_t PageFile::usual_record_bytes() const {
                             geometry_.page_size);
 }
 
-void PageFile::reserve(size_t pages) {
-  cache_.reserve(pages + records_.cache().capacity() / (geometry_.page_size + sizeof(Page)));
-}
+void PageFile::reserve(size_t pages) { cache_.reserve(pages + records_bytes_ / bytes_per_page(geometry_)); }
 
 PageHandle PageFile::read_copy(const Ref& ref, const Reading& reading, Chain& chain) const {
   if (!records_.read_chain(ref.where, reading, chain)) return {};
@@ -121,7 +130,7 @@ PageHandle PageFile::load(const Ref& ref, Access access) const {
   if (!uses_cache(access)) return page;
   const bool interior = !page->is_leaf() && page->level() != Page::kValueLevel;
   if (interior || access == Access::kKeep || access == Access::kKeepIfPrompt) {
-    cache_.insert(ref.place(), page);
+    cache_.insert(ref.place(), page, access == Access::kOnce);
   } else if (access != Access::kOnce && !amends(access)) {
     cache_.offer(ref.place(), page);
   }

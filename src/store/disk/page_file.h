@@ -38,7 +38,7 @@ class PageFile final : public PageSource {
   [[nodiscard]] uint64_t saved_pages() const { return saved_pages_; }
   [[nodiscard]] uint64_t saved_bytes() const { return saved_bytes_; }
   // The part of the cache that is for pages, saved or not.
-  [[nodiscard]] uint64_t page_budget_bytes() const { return cache_bytes_ - records_.cache().capacity(); }
+  [[nodiscard]] uint64_t page_budget_bytes() const { return cache_bytes_ - records_bytes_; }
   // Leaves this much of that to pages that cannot be evicted.
   void reserve(size_t pages);
 
@@ -72,6 +72,7 @@ class PageFile final : public PageSource {
   mutable std::set<Place> rotten_;
   mutable std::atomic<bool> any_rotten_ = false;
 
+  std::atomic<size_t> records_bytes_ = 0;  // of the cache, which they may not have been given yet
   unsigned trims_left_ = 0;
   std::atomic<uint64_t> saved_pages_ = 0;
   std::atomic<uint64_t> saved_bytes_ = 0;

@@ -16,8 +16,7 @@ RecordRing::Time ticks_in(Version age) {
 
 }  // namespace
 
-RecordCache::RecordCache(size_t most_bytes)
-    : most_bytes_(most_bytes), shards_(most_bytes / kShardBytes + 1) {}
+RecordCache::RecordCache(size_t most_bytes) : shards_(most_bytes / kShardBytes + 1) {}
 
 std::unique_lock<std::mutex> RecordCache::enter(Shard& shard) const {
   std::unique_lock lock(shard.mutex);
@@ -95,7 +94,7 @@ void RecordCache::erase_if(const std::function<bool(Place)>& unwanted) {
 }
 
 void RecordCache::set_capacity(size_t bytes) {
-  if (std::max<size_t>(bytes, capacity_) - std::min<size_t>(bytes, capacity_) <= most_bytes_ / 64) return;
+  if (bytes == capacity_) return;
   capacity_ = bytes;
   for (Shard& shard : shards_) {
     const std::lock_guard lock(shard.mutex);

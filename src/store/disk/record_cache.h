@@ -32,7 +32,7 @@ class RecordCache {
   void pass_time(Version versions) { time_ += std::min(versions, kLongestPause); }
   void erase(Place place);
   void erase_if(const std::function<bool(Place)>& unwanted);
-  // A small change is ignored, since any copies all records. One call at a time.
+  // It copies all records. One call at a time.
   void set_capacity(size_t bytes);
   [[nodiscard]] size_t capacity() const { return capacity_; }
   [[nodiscard]] size_t bytes();
@@ -51,7 +51,6 @@ class RecordCache {
   std::unique_lock<std::mutex> enter(Shard& shard) const;
   Shard& shard_of(Place place) { return shards_[(place * 0x9e3779b97f4a7c15 >> 32) * shards_.size() >> 32]; }
 
-  size_t most_bytes_;
   std::vector<Shard> shards_;
   std::atomic<size_t> capacity_ = 0;
   alignas(64) std::atomic<uint64_t> time_ = 0;
