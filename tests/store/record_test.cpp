@@ -76,6 +76,11 @@ TEST(RecordRing, GivesOnlyWhatWasLastPutAtAPlace) {
       ASSERT_EQ(record, model[place]);
       ++found;
     }
+    if (const Bytes start = ring.find_start(place); !start.empty()) {
+      ASSERT_TRUE(model[place].starts_with(start));
+      ASSERT_GE(start.size(), 4);
+    }
+    if (random.chance(0.1)) ring.cut(place, 4);
     if (random.chance(0.5)) continue;
     ring.erase(place);
     model[place] = random.chance(0.2) ? "" : random.bytes(random.skewed(5, 600));

@@ -4,22 +4,27 @@
 
 #include <array>
 #include <atomic>
+#include <optional>
 
-#include "io/disk.h"
 #include "store/disk/file_layout.h"
 
 namespace tidemark {
 
 class ReadAhead {
  public:
-  ReadAhead(File& file, FileLayout layout, uint64_t cache_bytes);
+  ReadAhead(FileLayout layout, uint64_t cache_bytes);
 
-  // Notes that the record is wanted. Returns whether the file has been asked for it, as part of a larger
-  // read.
-  bool note(Extent record);
+  // Notes that the record is wanted. If it is part of a walk, returns the window that the caller is to ask
+  // the file for, which is empty if that has been done.
+  std::optional<Extent> note(Extent record);
   // What to read for a record that is no part of a walk. After a start that is its surroundings too: they
   // were written with it, so they are often wanted soon, and the empty cache leaves the system room for them.
   Extent widen(Extent record);
+  // A record that was asked for ahead needs neither of those again when it is read. It may be forgotten.
+  void note_asked(Extent record) { asked_slot(record).store(record.offset, std::memory_order_relaxed); }
+  bool was_asked(Extent record) {
+    return asked_slot(record).load(std::memory_order_relaxed) == record.offset;
+  }
   // The cache has taken this much of that room.
   void use_room(uint64_t bytes);
 
@@ -31,10 +36,12 @@ class ReadAhead {
     std::atomic<unsigned> length = 0;
   };
 
-  File& file_;
+  std::atomic<uint64_t>& asked_slot(Extent record) { return asked_.at(record.offset % asked_.size()); }
+
   FileLayout layout_;
   std::atomic<int64_t> room_;
   std::array<Trail, 4096> trails_;  // by segment
+  std::array<std::atomic<uint64_t>, 16381> asked_{};
 };
 
 }  // namespace tidemark

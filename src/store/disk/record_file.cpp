@@ -10,21 +10,36 @@ namespace {
 constexpr size_t kChangesInAge = 4;
 // Stamps miss the changes that overwrite one key. A single interval says less, so it counts only if short.
 constexpr Version kAgePerInterval = 12;
+// Without its patch, the place of the record below cannot be read ahead, and dropping the page needs a read.
+constexpr Version kPatchWorth = 4;
 
 }  // namespace
+
+// Returns whether it has read the record too. A hint would come after the record's own read, and so cost the
+// disk two operations.
+bool RecordFile::read_around(Extent record, Access access, std::span<char> into) {
+  if (read_ahead_.was_asked(record)) return false;
+  const bool walks = access == Access::kOnce || access == Access::kToAmend || access == Access::kFromFile;
+  const std::optional<Extent> window = walks ? read_ahead_.note(record) : std::nullopt;
+  const Extent wide = window ? *window : uses_cache(access) ? widen(record) : record;
+  if (wide.offset >= record.end()) file_.prefetch(wide.offset, wide.size);
+  if (wide.offset >= record.end() || wide.size <= record.size) return false;
+  const uint64_t start = std::min(wide.offset, record.offset);
+  std::string bytes(std::max(wide.end(), record.end()) - start, '\0');
+  try {
+    if (file_.read(start, bytes) < record.end() - start) return false;
+  } catch (const Error&) {
+    return false;  // The bad sector may be another record's.
+  }
+  bytes.copy(into.data(), into.size(), record.offset - start);
+  return true;
+}
 
 bool RecordFile::fill(Extent extent, const Reading& reading, std::span<char> into) {
   const Access access = reading.access;
   if (!waits_for_disk(access)) return file_.read_if_in_memory(extent.offset, into);
-  const bool asked = (access == Access::kOnce || access == Access::kToAmend || access == Access::kFromFile) &&
-                     read_ahead_.note(extent);
+  if (read_around(extent, access, into)) return true;
   try {
-    if (const Extent wide = asked || !uses_cache(access) ? extent : widen(extent); wide.size != extent.size) {
-      std::string bytes(wide.size, '\0');
-      const size_t skipped = extent.offset - wide.offset;
-      return file_.read(wide.offset, bytes) >= skipped + into.size() &&
-             bytes.copy(into.data(), into.size(), skipped) == into.size();
-    }
     if (access != Access::kFromDisk) return file_.read(extent.offset, into) == into.size();
     if (reading.device == nullptr) return file_.read_from_device(extent.offset, into) == into.size();
     return reading.device->read(extent).copy(into.data(), into.size()) == into.size();
@@ -82,9 +97,11 @@ void RecordFile::prefetch(uint64_t where) {
     where = earlier_record(patch);
   }
   if (cache_.contains(Ref{.where = where}.place())) return;
-  if (read_ahead_.note(layout_.extent(where))) return;
-  const Extent wide = widen(layout_.extent(where));
-  file_.prefetch(wide.offset, wide.size);
+  const Extent record = layout_.extent(where);
+  read_ahead_.note_asked(record);
+  const std::optional<Extent> window = read_ahead_.note(record);
+  const Extent wide = window ? *window : widen(record);
+  if (wide.size != 0) file_.prefetch(wide.offset, wide.size);
 }
 
 Version RecordFile::age_of(const Page& page, Version last) {
@@ -115,7 +132,9 @@ bool RecordFile::is_worth_caching(uint64_t where) const {
 
 void RecordFile::keep(uint64_t where, Bytes record, std::optional<Version> age) {
   if (!is_worth_caching(where)) return;
-  cache_.offer(Ref{.where = where}.place(), record, age);
+  const Ref ref{.where = where};
+  if (age && ref.patch()) *age /= kPatchWorth;
+  cache_.offer(ref.place(), record, age);
   read_ahead_.use_room(record.size());
 }
 

@@ -41,7 +41,7 @@ class RecordFile {
         codec_(geometry),
         salts_(first_salt),
         cache_(most_cached_bytes),
-        read_ahead_(file, layout_, most_cached_bytes) {}
+        read_ahead_(layout_, most_cached_bytes) {}
 
   // Both are false if a record is damaged, or needs a wait that the access forbids.
   bool read(StoredRecord& record, const Reading& reading);
@@ -79,6 +79,7 @@ class RecordFile {
   // A cache that is large for its database has no room for records, and its misses are few.
   Extent widen(Extent record) { return cache_.capacity() == 0 ? record : read_ahead_.widen(record); }
   [[nodiscard]] bool is_worth_caching(uint64_t where) const;
+  bool read_around(Extent record, Access access, std::span<char> into);
   bool fill(Extent extent, const Reading& reading, std::span<char> into);
 
   File& file_;
