@@ -7,9 +7,20 @@
 namespace tidemark {
 namespace {
 
-// A larger patch saves little time, and takes room in the cache for as long as its page does.
-constexpr size_t kPatchesPerPage = 8;
-constexpr size_t kPatchesPerWholeRecord = 3;
+// A patch is quicker to make than a whole record even if it is large. But it then takes much room beside its
+// base in the cache, or else a second read: journal/cheap-staging.md.
+struct PatchLimits {
+  size_t new_cells_percent;  // of a page
+  size_t patch_percent;      // of a whole record
+};
+constexpr PatchLimits kWithinMemory{50, 60};
+constexpr PatchLimits kBeyondMemory{12, 33};
+
+constexpr uint64_t kVersionsPerCachedPage = 2;
+
+PatchLimits limits_for(PageFile& file) {
+  return file.records().cache().capacity() == 0 ? kWithinMemory : kBeyondMemory;
+}
 
 size_t new_bytes(const Page& page, std::span<const Amendment> amendments) {
   size_t bytes = 0;
@@ -19,17 +30,33 @@ size_t new_bytes(const Page& page, std::span<const Amendment> amendments) {
 
 }  // namespace
 
-StagedPart::StagedPart(Draft& whole, PageFile& file, PageSink& sink, Generation made)
+// The next steps would otherwise read and unpack most of them again. Where records are cached, they do for
+// that, and the few pages that fit are needed for finishing.
+FreshLeaves::FreshLeaves(PageFile& file, const Snapshot& base)
+    : span_(file.page_budget_bytes() / file.geometry().page_size * kVersionsPerCachedPage),
+      room_(file.records().cache().capacity() != 0
+                ? 0
+                : static_cast<int64_t>(std::min(base.most_pages(), span_ / kVersionsPerCachedPage / 2))) {}
+
+bool FreshLeaves::admit(Version birth) {
+  if (room_ <= 0) return false;
+  if (birth > newest_) newest_ = birth;
+  return birth + span_ > newest_ && room_-- > 0;
+}
+
+StagedPart::StagedPart(Draft& whole, PageFile& file, PageSink& sink, Generation made, FreshLeaves& fresh)
     : whole_(whole),
       file_(file),
       sink_(sink),
       made_(made),
+      fresh_(fresh),
       builder_(whole.pages(),
                [this](const auto& fill, Version birth) { return keep(fill, birth, nullptr); }) {}
 
 Ref StagedPart::amend_page(const Ref& held, const Page& page, std::span<const Amendment> amendments,
                            Version birth) {
-  if (held.bare() || is_written_twice(page) || new_bytes(page, amendments) > page.size() / kPatchesPerPage)
+  if (held.bare() || is_written_twice(page) || 
+100 * new_bytes(page, amendments) > limits_for(file_).new_cells_percent * page.size())
     return builder_.amend_page(page, amendments, birth);
   const Amended amended{held, page};
   return TreeBuilder(pages(),
@@ -55,7 +82,7 @@ Ref StagedPart::keep(const std::function<void(Page&)>& fill, Version birth, cons
   for (size_t i = 0; i < page->ref_count(); ++i) {
     const Ref child = page->ref(i);
     if (child.unsaved() == nullptr) continue;
-    PageWriter(*page).set_ref(i, saved_ref(child));
+    PageWriter(*page).set_ref(i, lasting(child));
     without_parent_.erase(child.unsaved());
   }
   const Ref ref = saved_ref(unsaved);
@@ -64,19 +91,26 @@ Ref StagedPart::keep(const std::function<void(Page&)>& fill, Version birth, cons
   return ref;
 }
 
+Ref StagedPart::lasting(const Ref& ref) {
+  const Ref saved = saved_ref(ref);
+  if (const Page* page = ref.unsaved(); page != nullptr && page->is_leaf() && fresh_.admit(ref.birth))
+    file_.cache().insert(saved.place(), PageHandle::share(page));
+  return saved;
+}
+
 // It takes the place of the held page's newest patch, so that reading the page takes no more than before.
 std::optional<std::string> StagedPart::patch_on(const Amended& held, const Page& page, Version birth) {
   StoredRecord replaced{.where = held.ref.where};
   if (held.ref.patch() && !file_.records().read(replaced, {Access::kOnce})) return std::nullopt;
   const Ref earlier{.where = held.ref.patch() ? earlier_record(replaced.bytes) : held.ref.where};
   if (file_.is_rotten(earlier.where) || file_.is_rotten(held.ref.where)) return std::nullopt;
-  size_t most_bytes = held.page.size() / kPatchesPerPage;
-  if (!earlier.patch())
-    most_bytes = std::min(most_bytes, file_.layout().extent(earlier.where).size / kPatchesPerWholeRecord);
+  // The whole record of a page with many patches is not at hand, and such pages are mostly hashes.
+  const size_t whole_bytes = earlier.patch() ? page.size() / 2 : file_.layout().extent(earlier.where).size;
+  const size_t most_bytes = whole_bytes * limits_for(file_).patch_percent / 100;
   PageImage::flatten(held.page, held_flat_);
   std::optional<std::string> patch = patch_record(held.ref.where, held_flat_, flat_, most_bytes);
   if (patch && held.ref.patch()) patch = joined_patch_record(replaced.bytes, *patch, most_bytes);
-  if (patch && page.is_leaf()) file_.records().renew(earlier.where, file_.records().age_of(page, birth));
+  if (patch && page.is_leaf() && file_.records().cache().capacity() != 0) file_.records().renew(earlier.where, file_.records().age_of(page, birth));
   return patch;
 }
 

@@ -12,10 +12,22 @@
 
 namespace tidemark {
 
+// Chooses the staged leaves that stay in the page cache: those that changed last. Thread-safe.
+class FreshLeaves {
+ public:
+  FreshLeaves(PageFile& file, const Snapshot& base);
+  bool admit(Version birth);
+
+ private:
+  Version span_;
+  std::atomic<int64_t> room_;  // in pages
+  std::atomic<Version> newest_ = 0;
+};
+
 class StagedPart final : public Draft {
  public:
   // No generation before `made` has a staged page.
-  StagedPart(Draft& whole, PageFile& file, PageSink& sink, Generation made);
+  StagedPart(Draft& whole, PageFile& file, PageSink& sink, Generation made, FreshLeaves& fresh);
 
   [[nodiscard]] const Snapshot& base() const override { return whole_.base(); }
   [[nodiscard]] const PageSource& pages() const override { return whole_.pages(); }
@@ -28,7 +40,7 @@ class StagedPart final : public Draft {
   Ref amend_page(const Ref& held, const Page& page, std::span<const Amendment> amendments,
                  Version birth) override;
   void build_part(const std::function<void(Draft&)>& build) override { whole_.build_part(build); }
-  Ref lasting(const Ref& ref) override { return saved_ref(ref); }
+  Ref lasting(const Ref& ref) override;
 
  private:
   struct Amended {
@@ -43,6 +55,7 @@ class StagedPart final : public Draft {
   PageFile& file_;
   PageSink& sink_;
   Generation made_;
+  FreshLeaves& fresh_;
   TreeBuilder builder_;
   boost::unordered_flat_map<const Page*, PageHandle> without_parent_;
   std::string flat_;

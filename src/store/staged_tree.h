@@ -65,7 +65,7 @@ class StagedTree final : public Staging, private PageSource {
     boost::unordered_flat_set<uint64_t> parents{};
   };
 
-  StagedPart make_part() { return {*this, home_.file, *sink_, made_}; }
+  StagedPart make_part() { return {*this, home_.file, *sink_, made_, fresh_leaves_}; }
   void read_note(uint32_t format, ByteReader& reader);
   void renew_sink();
   [[nodiscard]] SegmentUse staged() const;
@@ -84,6 +84,7 @@ class StagedTree final : public Staging, private PageSource {
   Home home_;
   SnapshotPtr base_;
   Generation made_;
+  FreshLeaves fresh_leaves_{home_.file, *base_};
   // The staged records, without the base's that they build on. Those stay for as long as the base does.
   SegmentUse inherited_;   // what was written before this sink was made
   SegmentSet bare_pages_;  // by their index, the pages that 0.1.0 staged between the base's
