@@ -55,8 +55,8 @@ StagedPart::StagedPart(Draft& whole, PageFile& file, PageSink& sink, Generation 
 
 Ref StagedPart::amend_page(const Ref& held, const Page& page, std::span<const Amendment> amendments,
                            Version birth) {
-  if (held.bare() || is_written_twice(page) || 
-100 * new_bytes(page, amendments) > limits_for(file_).new_cells_percent * page.size())
+  if (held.bare() || is_written_twice(page) ||
+      100 * new_bytes(page, amendments) > limits_for(file_).new_cells_percent * page.size())
     return builder_.amend_page(page, amendments, birth);
   const Amended amended{held, page};
   return TreeBuilder(pages(),
@@ -110,7 +110,8 @@ std::optional<std::string> StagedPart::patch_on(const Amended& held, const Page&
   PageImage::flatten(held.page, held_flat_);
   std::optional<std::string> patch = patch_record(held.ref.where, held_flat_, flat_, most_bytes);
   if (patch && held.ref.patch()) patch = joined_patch_record(replaced.bytes, *patch, most_bytes);
-  if (patch && page.is_leaf() && file_.records().cache().capacity() != 0) file_.records().renew(earlier.where, file_.records().age_of(page, birth));
+  if (patch && page.is_leaf() && file_.records().cache().capacity() != 0)
+    file_.records().renew(earlier.where, file_.records().age_of(page, birth));
   return patch;
 }
 

@@ -159,15 +159,16 @@ PageCodec::Method PageCodec::compress(const Page& page, Bytes flat, std::string&
   const Method method = kind != nullptr ? kind->method.load() : kPlain;
   const uint32_t failures = kind != nullptr ? kind->failures.load() : 0;
   const size_t start = out.size();
-  out.resize(start + flat.size());
   const bool tries = failures < kMostFailures || failures % kMostFailures == 0;
-  const size_t size = tries ? pack(dictionary_of(method), flat, &out[start]) : flat.size();
-  out.resize(start + size);
+  size_t size = flat.size();
+  out.resize_and_overwrite(start + size, [&](char* bytes, size_t /*room*/) {
+    if (tries) size = pack(dictionary_of(method), flat, bytes + start);
+    if (size == flat.size()) flat.copy(bytes + start, size);
+    return start + size;
+  });
   if (kind != nullptr && (failures != 0 || size == flat.size()))
     kind->failures = size < flat.size() ? 0 : failures + 1;
-  if (size < flat.size()) return method;
-  flat.copy(&out[start], size);
-  return kNone;
+  return size < flat.size() ? method : kNone;
 }
 
 bool PageCodec::expand(Method method, Bytes content, std::string& flat) const {

@@ -108,6 +108,7 @@ void PageSink::pad(Batch& batch) const {
 void PageSink::close(Open& open, size_t bytes) {
   if (bytes == 0) return;
   Batch rest{open.batch.offset + bytes, open.batch.bytes.substr(bytes)};
+  if (bytes == kBatchBytes) rest.bytes.reserve(open.batch.bytes.capacity());
   open.batch.bytes.resize(bytes);
   closed_.push_back(std::exchange(open.batch, std::move(rest)));
 }

@@ -7,6 +7,10 @@ namespace tidemark {
 
 enum class Radix : uint8_t { kDecimal, kLowerHex, kUpperHex };
 
+constexpr uint64_t first_of_nine_digits(Radix radix) {
+  return radix == Radix::kDecimal ? 100'000'000 : uint64_t{1} << 32;
+}
+
 // Both give the value of one digit in each byte, the first digit in the lowest.
 inline uint64_t eight_decimal_digits(uint64_t number) {
   const uint64_t fours = number / 10'000 | number % 10'000 << 32;
@@ -22,23 +26,25 @@ inline uint64_t eight_hex_digits(uint64_t number) {
   return std::byteswap((number | number << 4) & 0x0f0f0f0f0f0f0f0f);
 }
 
-// With zeros in front up to `least_digits`, which is not 0. Returns its end, and may spoil the next 7 bytes.
-inline char* write_number(char* out, uint64_t number, Radix radix, size_t least_digits) {
+inline char* write_up_to_eight(char* out, uint64_t number, Radix radix, size_t least_digits) {
   constexpr uint64_t kEachByte = 0x0101010101010101;
-  constexpr uint64_t kNineDigits = 100'000'000;
-  const bool decimal = radix == Radix::kDecimal;
-  if (const uint64_t high = decimal ? number / kNineDigits : number >> 32; high != 0 || least_digits > 8) {
-    out = write_number(out, high, radix, std::max<size_t>(least_digits, 9) - 8);
-    number -= decimal ? high * kNineDigits : high << 32;
-    least_digits = 8;
-  }
-  const uint64_t digits = decimal ? eight_decimal_digits(number) : eight_hex_digits(number);
-  const uint64_t letters = (digits + 6 * kEachByte) >> 4 & kEachByte;
-  const uint64_t text =
-      digits + '0' * kEachByte + letters * ((radix == Radix::kLowerHex ? 'a' : 'A') - '0' - 10);
+  const uint64_t digits = radix == Radix::kDecimal ? eight_decimal_digits(number) : eight_hex_digits(number);
+  uint64_t text = digits + '0' * kEachByte;
+  if (radix != Radix::kDecimal)
+    text +=
+        ((digits + 6 * kEachByte) >> 4 & kEachByte) * ((radix == Radix::kLowerHex ? 'a' : 'A') - '0' - 10);
   const size_t zeros = std::min<size_t>(std::countr_zero(digits) / 8, 8 - least_digits);
   store_fixed(out, text >> 8 * zeros);
   return out + 8 - zeros;
+}
+
+char* write_long_number(char* out, uint64_t number, Radix radix, size_t least_digits);
+
+// With zeros in front up to `least_digits`, which is not 0. Returns its end, and may spoil the next 7 bytes.
+inline char* write_number(char* out, uint64_t number, Radix radix, size_t least_digits) {
+  return number < first_of_nine_digits(radix) && least_digits <= 8
+             ? write_up_to_eight(out, number, radix, least_digits)
+             : write_long_number(out, number, radix, least_digits);
 }
 
 }  // namespace tidemark

@@ -67,9 +67,17 @@ std::string unpack(Bytes packed) {
   sections[kOps] = read_ops(in.numbers, kMaxChunkItems);
   for (const Section section : kNumberSections) sections[section] = read_varints(in.numbers);
   sections[kBounds] = in.sized_text();
-  read_records(in, sections[kRecords]);
   std::ranges::copy(sections, parts.sections.begin());
+  // The records are most of the bytes, so they are written in place, after room for their usual length.
+  static_assert(kRecords + 1 == kSections);
+  constexpr size_t kLengthBytes = 3;
   std::string raw = parts.join();
+  const size_t length_at = raw.size() - 1;
+  raw.resize(length_at + kLengthBytes);
+  read_records(in, raw);
+  std::string length;
+  put_varint(length, raw.size() - length_at - kLengthBytes);
+  raw.replace(length_at, kLengthBytes, length);
   if (raw.size() > kMaxChunkBytes) RangeDecoder::malformed();
   return raw;
 }

@@ -14,7 +14,8 @@ namespace {
 
 constexpr size_t kFewestRows = 12;  // a smaller table costs more to describe than it saves
 constexpr size_t kMostRelated = 16;
-constexpr size_t kRecordsPerTurn = 64;  // reading the clock costs a third of a record
+constexpr size_t kUsualBytes = 1100 << 10;  // of a full chunk
+constexpr size_t kRecordsPerTurn = 64;      // reading the clock costs a third of a record
 
 // What a packed chunk may claim. The encoder's limit on a chunk's bytes keeps it within these.
 constexpr size_t kMaxRecords = kMaxChunkItems / 4;
@@ -189,7 +190,11 @@ class TableReader {
     }
   }
 
-  void append_next(std::string& out, std::string& scratch) {
+  [[nodiscard]] size_t most_bytes() const {
+    return stamps_.size() * (parts_[0].longest + parts_[1].longest + 16);
+  }
+
+  [[gnu::flatten]] void append_next(std::string& out, std::string& scratch) {
     const size_t row = row_++;
     put_varint(out, stamps_[row]);
     for (Part& part : parts_) {
@@ -228,7 +233,10 @@ void read_records(PackedReader& in, std::string& out) {
   size_t fields_left = kMaxChunkItems;
   std::vector<TableReader> tables;
   tables.reserve(rows.size());
-  for (const size_t table_rows : rows) tables.emplace_back(in, table_rows, fields_left);
+  size_t most_bytes = 0;
+  for (const size_t table_rows : rows)
+    most_bytes += tables.emplace_back(in, table_rows, fields_left).most_bytes();
+  out.reserve(out.size() + std::min(most_bytes, kUsualBytes));
   std::string scratch;
   for (size_t i = 0; i < count; ++i) {
     if (i % kRecordsPerTurn == 0) give_way();
