@@ -45,13 +45,13 @@ Ref rebuild(Draft& draft, const Body& body) {
   return rebuilder.root();
 }
 
-TestStore::TestStore(Geometry geometry) {
+TestStore::TestStore(Geometry geometry, StoreOptions options) : options_(std::move(options)) {
   world_.disk.make_directory(kDirectory);
   Store::create(world_, kDirectory, geometry, {.version = 1});
   open();
 }
 
-void TestStore::open() { store_ = std::make_unique<Store>(world_, kDirectory, StoreOptions{}); }
+void TestStore::open() { store_ = std::make_unique<Store>(world_, kDirectory, options_); }
 
 SnapshotPtr TestStore::commit(const Commit& commit) {
   store_->commit({&commit, 1});

@@ -28,7 +28,7 @@ Ref rebuild(Draft& draft, const Body& body);
 
 class TestStore {
  public:
-  explicit TestStore(Geometry geometry = kTinyPages);
+  explicit TestStore(Geometry geometry = kTinyPages, StoreOptions options = {});
   Store* operator->() { return store_.get(); }
 
   SnapshotPtr commit(const Commit& commit);
@@ -48,6 +48,7 @@ class TestStore {
   void open();
 
   SimEnvironment world_;
+  StoreOptions options_;
   std::unique_ptr<Store> store_;
 };
 

@@ -5,7 +5,9 @@
 namespace tidemark {
 namespace {
 
-class StagedPatches : public testing::Test {
+constexpr size_t kAmpleCache = 64 << 20;
+
+class StagedPatches : public testing::TestWithParam<size_t> {
  protected:
   static constexpr Geometry kGeometry{4096};
   static constexpr int kKeys = 6000;
@@ -37,17 +39,17 @@ class StagedPatches : public testing::Test {
 
   std::mt19937_64 random{1};
   TestStore primary{kGeometry};
-  TestStore follower{kGeometry};
+  TestStore follower{kGeometry, {.cache_bytes = GetParam()}};
   SnapshotPtr target;
 };
 
-TEST_F(StagedPatches, TakeLittleRoomAndNeverMakeALongChain) {
+TEST_P(StagedPatches, TakeLittleRoomAndNeverMakeALongChain) {
   const uint64_t whole = follower->stats().used_bytes;
   const uint64_t before = follower->stats().bytes_written;
   catch_up();
   EXPECT_LT(follower->stats().bytes_written - before, whole / 5);
   int patched = 0;
-  for (int round = 0; round < 30; ++round) {
+  for (int round = 0; round < 60; ++round) {
     catch_up();
     follower.crash_and_reopen();
     const Ref leaf = middle_leaf();
@@ -62,11 +64,11 @@ TEST_F(StagedPatches, TakeLittleRoomAndNeverMakeALongChain) {
     EXPECT_LE(reads, 2);
     follower.expect_equal(*target);
   }
-  EXPECT_GT(patched, 20);
-  EXPECT_LT(patched, 30);
+  EXPECT_GT(patched, 40);
+  EXPECT_LT(patched, 60);
 }
 
-TEST_F(StagedPatches, OutliveACrashAfterAnyChunkAndTheFreeingOfOthers) {
+TEST_P(StagedPatches, OutliveACrashAfterAnyChunkAndTheFreeingOfOthers) {
   for (const bool frees : {false, true}) {
     const Body body = change();
     ASSERT_GT(body.size(), 3);
@@ -85,7 +87,7 @@ TEST_F(StagedPatches, OutliveACrashAfterAnyChunkAndTheFreeingOfOthers) {
   }
 }
 
-TEST_F(StagedPatches, ThatAreDiscardedLeaveTheBaseAsItWas) {
+TEST_P(StagedPatches, ThatAreDiscardedLeaveTheBaseAsItWas) {
   const SnapshotPtr base = target;
   const uint64_t used = follower->stats().used_bytes;
   rebuild(follower->stage(), change());
@@ -96,7 +98,7 @@ TEST_F(StagedPatches, ThatAreDiscardedLeaveTheBaseAsItWas) {
   follower.expect_equal(*base);
 }
 
-TEST_F(StagedPatches, AreNotBuiltOnARecordThatTheScrubHasFoundRotten) {
+TEST_P(StagedPatches, AreNotBuiltOnARecordThatTheScrubHasFoundRotten) {
   ASSERT_TRUE(follower->current()->get(key(kKeys / 2)));
   follower.disk().rot("/store/data", byte_of(middle_leaf(), kGeometry));
   follower->scrub(1000);
@@ -104,6 +106,15 @@ TEST_F(StagedPatches, AreNotBuiltOnARecordThatTheScrubHasFoundRotten) {
   follower.crash_and_reopen();
   follower.expect_equal(*target);
 }
+
+TEST_P(StagedPatches, LeaveTheFreshestLeavesCachedIfTheDataFitsInMemory) {
+  catch_up();
+  const uint64_t before = follower->stats().pages_read;
+  ASSERT_TRUE(follower->current()->get(key(kKeys / 4)));
+  EXPECT_EQ(follower->stats().pages_read == before, GetParam() == kAmpleCache);
+}
+
+INSTANTIATE_TEST_SUITE_P(WithACacheOf, StagedPatches, testing::Values(kAmpleCache, 64 << 10));
 
 }  // namespace
 }  // namespace tidemark
