@@ -44,6 +44,7 @@ struct FleetTuning {
   uint64_t spool_budget_bytes = 0;         // 0: the size of the tree, and at least 64 MiB
   Duration spool_linger = Millis(15'000);  // for followers that may yet share it
   Duration spool_keep = Millis(600'000);   // for a follower that was cut off part way
+  uint64_t relay_delta_pages = 32'768;     // a relay asks for a copy of any larger delta
   unsigned max_encoders = 4;               // long bodies that links are waiting for, and as many short ones
 
   // For a body's chunks, it grows with the follower's cache. The link can then run ahead through the parts

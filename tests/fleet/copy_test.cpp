@@ -160,6 +160,27 @@ TEST_F(Copies, ARelayWithoutRoomPassesACopyOnThroughMemory) {
   expect_all_exact();
 }
 
+TEST_F(Copies, ARecentDeltaIsCopiedOnlyIfItIsLarge) {
+  load(kKeys);
+  add_relay("relay").options.fleet.relay_delta_pages = 200;
+  Host& ship = add_ship(join(hosts.back()));
+  const auto return_after = [&](unsigned keys) {
+    stop(ship);
+    encoded_before = {first.status().bodies_encoded, encoded_by_followers()};
+    for (int i = 0; i < 10; ++i, run_for(100ms)) write(keys / 10, kKeys);
+    run_for(5s);
+    start(ship);
+    EXPECT_TRUE(in_step(ship));
+    return encoded();
+  };
+  EXPECT_EQ(return_after(50), Encoded(0, 1));
+  run_for(10s);
+  write();
+  run_for(1s);
+  EXPECT_EQ(return_after(600), Encoded(1, 0));
+  expect_all_exact();
+}
+
 TEST_F(Copies, ARelayOnAShipEncodesForThoseOnBoard) {
   load(kKeys);
   network.set_conditions("primary", kSlowLink);

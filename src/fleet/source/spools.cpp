@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "transfer/delta_size.h"
+
 namespace tidemark {
 namespace {
 
@@ -41,13 +43,19 @@ std::shared_ptr<Body> Spools::obtain(const Need& need, bool& asked) {
   if (auto body = find(need)) return body;
   if (!need.floors) return nullptr;
   // A short body costs less to make here than to wait for.
-  const bool copy = need.shareable && !need.recent;
+  const bool copy = need.shareable && !(need.recent && is_small(need));
   if (copy &&
       copier_.awaits(
           {.base = need.base, .held = need.held, .narrow = need.narrow, .round_trip_ms = need.round_trip_ms},
           asked))
     return nullptr;
   return begin(need);
+}
+
+// A few seconds of a heavy load can change as many pages as minutes of a light one.
+bool Spools::is_small(const Need& need) const {
+  const auto pages = estimate_delta_pages(*need.head->snapshot, need.base ? need.base->version() : 0);
+  return pages.value_or(0) <= context_.tuning.relay_delta_pages;
 }
 
 bool Spools::can_encode_for_relays() const { return context_.id == 0 || (encoding() == 0 && !yielding_); }
