@@ -23,7 +23,7 @@ Checkpointer::Checkpointer(Parts parts, Manifest manifest)
     : parts_(std::move(parts)),
       manifest_(std::move(manifest)),
       sink_(parts_.file, parts_.options.spare_threads.executor),
-      cleaner_(parts_.file, parts_.tip, parts_.environment.clock),
+      cleaner_(parts_.file, parts_.tip, parts_.environment.clock, parts_.options.spare_threads.executor),
       last_begun_(parts_.environment.clock.now()),
       log_start_(manifest_.log_start),
       saved_version_(manifest_.label.version) {

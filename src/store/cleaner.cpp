@@ -96,7 +96,7 @@ uint64_t Cleaner::allowed_waste(const SegmentUse& used, uint64_t needed) const {
   const uint64_t segment_bytes = file_.layout().segment_bytes();
   const double wanted = bare * kWantedSize - ratio(kOtherSegments * segment_bytes, needed);
   const double share =
-      std::min(std::clamp(wanted - 1, kTightWaste, kUsualWaste), std::max(bare - 1, kLeastWaste));
+      std::min(std::clamp(wanted - 1, kTightWaste, kUsualWaste), std::max((bare - 1) / 2, kLeastWaste));
   return share_of(needed, share) + kIgnoredSegments * segment_bytes;
 }
 
@@ -131,7 +131,7 @@ void Cleaner::step(size_t pages, const SpareThreads& threads) {
   const Version version = state.snapshot->version();
   last_step_ = clock_.now();
   const uint64_t written = file_.records().bytes_written();
-  if (!sink_) sink_ = std::make_unique<PageSink>(file_);
+  if (!sink_) sink_ = std::make_unique<PageSink>(file_, spare_threads_);
   // Writing cold leaves whole takes room that the pass has not counted on.
   Sweep sweep(
       file_, *sink_,
@@ -140,7 +140,7 @@ void Cleaner::step(size_t pages, const SpareThreads& threads) {
        .cold_until = urgent_ ? 0 : version - std::min(version, kColdCommitsPerPage * file_.saved_pages()),
        .made = state.generation + 1,
        .from = from_},
-      pressed_ ? 4 * pages : pages);
+      pressed_ ? std::clamp<size_t>(threads.count + 1, 4, 8) * pages : pages);
   try {
     sweep.look(state.snapshot->root(), threads);
     sink_->flush();

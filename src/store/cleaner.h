@@ -18,8 +18,13 @@ class Cleaner {
     kBehind,  // it does so only if the disk has too little room or far too much waste
   };
 
-  Cleaner(PageFile& file, Tip& tip, Clock& clock)
-      : file_(file), tip_(tip), clock_(clock), chooser_(file.layout()), copied_(file.geometry()) {}
+  Cleaner(PageFile& file, Tip& tip, Clock& clock, Executor* spare_threads)
+      : file_(file),
+        tip_(tip),
+        clock_(clock),
+        spare_threads_(spare_threads),
+        chooser_(file.layout()),
+        copied_(file.geometry()) {}
 
   // Call between checkpoints. `pass_saved` says that the header is of a tree from after the last pass. Begins
   // another if there is too much waste, which is less than usual if the disk has little room.
@@ -59,6 +64,7 @@ class Cleaner {
   PageFile& file_;
   Tip& tip_;
   Clock& clock_;
+  Executor* spare_threads_;
   VictimChooser chooser_;
   std::unique_ptr<PageSink> sink_;
   CopiedLeaves copied_;

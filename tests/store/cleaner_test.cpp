@@ -48,14 +48,14 @@ TEST(Cleaner, AnOldReaderKeepsNoMoreThanTheFileThatItBeganWith) {
 
 // The pages of the checkpoint before a pass are still in memory, and may be patches on what it empties.
 TEST(Cleaner, LeavesNothingThatARestartWouldFind) {
-  ChurnedStore store(1, 3000);
+  ChurnedStore store(1, 9000);
   store.options.cache_bytes = 4 << 20;
   store.open();
-  for (int round = 0; round < 60; ++round) store.churn(25);
+  for (int round = 0; round < 60; ++round) store.churn(75);
   run_until_quiet(store);
-  for (int i = 0; i < 3000; i += 30) store.touch(i);
+  for (int i = 0; i < 9000; i += 30) store.touch(i);
   Commit purge;
-  for (int i = 0; i < 3000; i += 30) purge.erase_range(TestStore::key(i + 6), TestStore::key(i + 27));
+  for (int i = 0; i < 9000; i += 30) purge.erase_range(TestStore::key(i + 6), TestStore::key(i + 27));
   store.commit(purge);
   run_until_quiet(store);
   const uint64_t at_rest = data_bytes(store);

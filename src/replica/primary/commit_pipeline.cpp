@@ -93,8 +93,8 @@ void CommitPipeline::enqueue(std::vector<Commit> commits, CommitDone done, Calle
     entry->bytes += commit.encoded().size();
     entry->edits += edits_in(commit);
   }
-  const std::vector<Operation> cold = cold_operations(*entry);
-  const size_t loads = entry->loads_left = std::min<size_t>(cold.size(), tuning_.loader_threads);
+  entry->cold = cold_operations(*entry);
+  const size_t loads = entry->loads_left = std::min<size_t>(entry->cold.size(), tuning_.loader_threads);
 
   Lock lock(mutex_);
   if (closed_ || synced_commits_ >= kMostWaitingForFollowers) {
@@ -110,11 +110,10 @@ void CommitPipeline::enqueue(std::vector<Commit> commits, CommitDone done, Calle
     write_batch(lock);
     if (can_sync()) return sync_written(lock);
   }
+  if (!entry->cold.empty()) unloaded_.push_back(entry);
+  const Entries loadable = take_loadable();
   summon(lock);
-  for (size_t part = 0; part < loads; ++part) {
-    const auto bound = [&](size_t index) { return cold.data() + cold.size() * index / loads; };
-    load(entry, {bound(part), bound(part + 1)});
-  }
+  load(loadable);
 }
 
 void CommitPipeline::release(Version held) {
@@ -132,6 +131,7 @@ void CommitPipeline::close(const Error& why) {
   Lock lock(mutex_);
   closed_ = why;
   const Entries unwritten = take_all(arrived_);
+  unloaded_.clear();
   acknowledge_held(lock);
   end(unwritten, why);
 }
@@ -162,14 +162,30 @@ std::vector<Operation> CommitPipeline::cold_operations(const Entry& entry) const
   return {};
 }
 
-void CommitPipeline::load(const std::shared_ptr<Entry>& entry, std::vector<Operation> operations) {
-  loaders_->post([this, entry, operations = std::move(operations)] {
-    const SnapshotPtr current = store_.current();
-    for (const Operation& operation : operations) current->warm(operation, Access::kKeep);
-    Lock lock(mutex_);
-    --entry->loads_left;
-    summon(lock);
-  });
+// Pages that were read much earlier would have left the cache by the time that they are needed.
+CommitPipeline::Entries CommitPipeline::take_loadable() {
+  Entries loadable;
+  for (; !unloaded_.empty() && loaded_ahead_ < batch_edits_; unloaded_.pop_front()) {
+    loaded_ahead_ += unloaded_.front()->cold.size();
+    loadable.push_back(std::move(unloaded_.front()));
+  }
+  return loadable;
+}
+
+void CommitPipeline::load(const Entries& entries) {
+  for (const auto& entry : entries) {
+    const size_t count = entry->cold.size();
+    const size_t parts = std::min<size_t>(count, tuning_.loader_threads);
+    for (size_t part = 0; part < parts; ++part) {
+      loaders_->post([this, entry, first = count * part / parts, end = count * (part + 1) / parts] {
+        const SnapshotPtr current = store_.current();
+        for (size_t i = first; i < end; ++i) current->warm(entry->cold[i], Access::kKeep);
+        Lock lock(mutex_);
+        --entry->loads_left;
+        summon(lock);
+      });
+    }
+  }
 }
 
 bool CommitPipeline::can_write() const {
@@ -211,6 +227,7 @@ void CommitPipeline::write_batch(Lock& lock) {
       failure.emplace(Code::kNoSpace, "the disk is full; free some room, then send the commit again");
     } else if (stats.out_of_space || stats.failure.empty()) {
       const bool helped = store_.maintain();
+      helped_ |= helped;
       if (stats.out_of_space) ++polls_while_full_;
       lock.lock();
       resume_after(helped ? Duration::zero() : kPoll, writing_);
@@ -218,11 +235,14 @@ void CommitPipeline::write_batch(Lock& lock) {
     }
   } else {
     polls_while_full_ = 0;
+    if (std::exchange(helped_, false)) hooks_.after_helping();
   }
 
   lock.lock();
   Entries batch = take_batch();
+  const Entries loadable = take_loadable();
   lock.unlock();
+  load(loadable);
   try {
     if (!failure && !batch.empty()) write(batch);
   } catch (const Error& error) {
@@ -246,6 +266,7 @@ CommitPipeline::Entries CommitPipeline::take_batch() {
          arrived_.front()->loads_left == 0) {
     bytes += arrived_.front()->bytes;
     edits += arrived_.front()->edits;
+    loaded_ahead_ -= arrived_.front()->cold.size();
     batch.push_back(std::move(arrived_.front()));
     arrived_.pop_front();
   }

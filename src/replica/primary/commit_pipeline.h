@@ -20,6 +20,8 @@ class CommitPipeline {
     std::function<void()> before_write;  // may throw, which fails the batch
     std::function<void()> after_sync;
     std::function<void()> out_of_space;
+    // The writer has done some of a checkpoint, and so turned away the thread that should do the rest.
+    std::function<void()> after_helping = [] {};
   };
 
   enum class Caller : uint8_t { kBusy, kFree /* to wait for the disk */ };
@@ -44,6 +46,7 @@ class CommitPipeline {
     size_t count = 0;
     size_t bytes = 0;
     size_t edits = 0;
+    std::vector<Operation> cold;  // whose pages the loaders read first
     size_t loads_left = 0;
     std::vector<CommitResult> results;
     Version durable_at = 0;
@@ -54,7 +57,8 @@ class CommitPipeline {
 
   void enqueue(std::vector<Commit> commits, CommitDone done, Caller caller);
   [[nodiscard]] std::vector<Operation> cold_operations(const Entry& entry) const;
-  void load(const std::shared_ptr<Entry>& entry, std::vector<Operation> operations);
+  Entries take_loadable();
+  void load(const Entries& entries);
 
   [[nodiscard]] bool can_write() const;
   [[nodiscard]] bool can_sync() const { return !syncing_ && !written_.empty(); }
@@ -91,6 +95,8 @@ class CommitPipeline {
 
   BriefMutex mutex_;
   Queue arrived_;
+  Queue unloaded_;           // those of them that the loaders have yet to be given
+  size_t loaded_ahead_ = 0;  // the cold operations of the others
   Entries written_;
   Queue synced_;  // waiting for followers
   size_t synced_commits_ = 0;
@@ -98,6 +104,7 @@ class CommitPipeline {
   bool summoned_ = false;
   bool writing_ = false;
   int polls_while_full_ = 0;  // only the writer's
+  bool helped_ = false;       // likewise
   bool syncing_ = false;
   std::optional<Error> closed_;
 };

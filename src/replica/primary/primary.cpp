@@ -38,7 +38,8 @@ class PrimaryEngine final : public Primary {
             .must_wait = [this] { return asking_ || seal_is_behind(); },
             .before_write = [this] { log_epoch(); },
             .after_sync = [this] { synced(); },
-            .out_of_space = [this] { refused_for_space_ = this->environment().clock.now(); }});
+            .out_of_space = [this] { refused_for_space_ = this->environment().clock.now(); },
+            .after_helping = [this] { hasten_upkeep(); }});
 
     start_.witness = witness().read(database_id_of(database_key()));
     start_.witness_file = witness().path();

@@ -26,8 +26,9 @@ constexpr uint64_t kShortestPause = 8192;
 constexpr uint64_t kLongestPause = 1 << 20;
 // Sampling moves on to another kind if this many pages go by without one of its own.
 constexpr uint64_t kPatience = 4096;
-// Once so many pages of a kind in a row have not shrunk, only one in so many is tried.
+// Once so many pages of a kind in a row have not shrunk, few are tried.
 constexpr uint32_t kMostFailures = 16;
+constexpr uint32_t kPagesPerRetry = 128;
 // RFC 8878: the magic number, a content size of 0, and a last block of no bytes.
 constexpr Bytes kEmptyFrame("\x28\xb5\x2f\xfd\x20\x00\x01\x00\x00", 9);
 
@@ -159,7 +160,7 @@ PageCodec::Method PageCodec::compress(const Page& page, Bytes flat, std::string&
   const Method method = kind != nullptr ? kind->method.load() : kPlain;
   const uint32_t failures = kind != nullptr ? kind->failures.load() : 0;
   const size_t start = out.size();
-  const bool tries = failures < kMostFailures || failures % kMostFailures == 0;
+  const bool tries = failures < kMostFailures || failures % kPagesPerRetry == 0;
   size_t size = flat.size();
   out.resize_and_overwrite(start + size, [&](char* bytes, size_t /*room*/) {
     if (tries) size = pack(dictionary_of(method), flat, bytes + start);

@@ -69,10 +69,14 @@ uint64_t PageSink::add_copy(StoredRecord record, Generation made) {
 }
 
 uint64_t PageSink::append(Stream stream, std::string& record, uint64_t flags, Generation made) {
-  write_until(most_closed_);
   const FileLayout& layout = file_.layout();
   const bool twin = (flags & Ref::kTwin) != 0;
   std::unique_lock lock(mutex_);
+  if (closed_.size() > most_closed_) {
+    lock.unlock();
+    write_until(most_closed_);
+    lock.lock();
+  }
   Open& open = open_.at(static_cast<size_t>(stream));
   // Each copy has blocks of its own, so that one bad block cannot take both, and either can be mended.
   if (twin) pad(open.batch);
@@ -90,6 +94,9 @@ uint64_t PageSink::append(Stream stream, std::string& record, uint64_t flags, Ge
   }
   const Ref ref{.where = FileLayout::where({open.batch.end(), record.size()}) | flags};
   file_.records().seal(record, ref.place());
+  // Growing by steps would keep the other threads waiting.
+  if (open.batch.bytes.size() >= kBatchBytes / 16)
+    open.batch.bytes.reserve(kBatchBytes + Geometry::kLargestPage);
   for (unsigned copy = 0; copy < ref.copies(); ++copy) {
     open.batch.bytes.append(record);
     if (twin) pad(open.batch);

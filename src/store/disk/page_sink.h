@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "base/brief_mutex.h"
 #include "store/disk/optional_task.h"
 #include "store/disk/page_file.h"
 
@@ -72,7 +73,7 @@ class PageSink {
   const size_t most_closed_;
 
   std::mutex write_mutex_;  // held while a batch is written
-  mutable std::mutex mutex_;
+  mutable BriefMutex mutex_;
   std::array<Open, static_cast<size_t>(Stream::kCount)> open_;
   std::deque<Batch> closed_;
   SegmentUse added_;
