@@ -82,9 +82,11 @@ class NodeSweep : public Scenario {
     cluster.restart(machine, Stop::kPowerLoss, {});
   }
 
-  static void fall_behind(Cluster& cluster) {
+  static void fall_behind(Cluster& cluster) { miss(cluster, 0.7); }
+
+  static void miss(Cluster& cluster, double share_of_keys) {
     cluster.stop(cluster.follower(), Stop::kClean);
-    cluster.writer.load(0.7);
+    cluster.writer.load(share_of_keys);
     cluster.run_for(5s);
     cluster.start(cluster.follower());
   }
@@ -105,6 +107,13 @@ TEST_F(NodeSweep, OfADeltaThatGoesThroughTheLog) { EXPECT_GE(sweep(1, fall_behin
 TEST_F(NodeSweep, OfAStagedDelta) {
   settings.replica.step_bytes = 100;
   EXPECT_GE(sweep(1, fall_behind), 15);
+}
+
+TEST_F(NodeSweep, OfAStagedDeltaOfPatches) {
+  settings.keys = 600;
+  settings.replica.step_bytes = 100;
+  settings.fleet.chunk_bytes = settings.replica.save_bytes = 1000;
+  EXPECT_GE(sweep(1, [](Cluster& cluster) { miss(cluster, 0.04); }), 15);
 }
 
 TEST_F(NodeSweep, OfASnapshot) {
