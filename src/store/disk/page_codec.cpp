@@ -68,9 +68,9 @@ class Packers {
       TIDEMARK_CHECK(ZSTD_isError(ZSTD_CCtx_setParameter(context.get(), parameter, value)) == 0);
     };
     set(ZSTD_c_compressionLevel, kLevel);
+    if (dictionary_.empty()) return context;
     set(ZSTD_c_hashLog, kHashLog);
     set(ZSTD_c_minMatch, kShortestMatch);
-    if (dictionary_.empty()) return context;
     set(ZSTD_c_dictIDFlag, 0);
     // Another release may give this parameter's number another meaning.
     if (ZSTD_versionNumber() == ZSTD_VERSION_NUMBER) set(ZSTD_c_forceAttachDict, ZSTD_dictForceCopy);
