@@ -29,13 +29,13 @@ std::optional<Duration> RouteMeter::take(const TcpReading& reading, Instant now,
 
 void RouteMeter::watch(const TcpReading& reading, Instant now, Duration of_interest) {
   const Duration known = std::max(route_, reading.least_round_trip);
-  if (now < next_try_ || reading.packets_resent == last_.packets_resent ||
+  if (now < next_try_ || reading.window_after_loss < kLeastPackets || reading.packets_resent == last_.packets_resent ||
       reading.round_trip < std::max(of_interest, known * 5 / 4)) {
     return;
   }
   phase_ = Phase::kDraining;
   // A try costs two round trips.
-  next_try_ = now + std::exchange(pause_, std::min(2 * pause_, kLongestPause)) + 10 * reading.round_trip;
+  next_try_ = now + std::exchange(pause_, std::min(2 * pause_, kLongestPause)) + 4 * reading.round_trip;
 }
 
 void RouteMeter::wrote(size_t bytes) {

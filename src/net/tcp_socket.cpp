@@ -22,6 +22,7 @@ TcpReading read_tcp(int socket) {
           .packet_bytes = info.tcpi_snd_mss,
           .packets_in_flight = in_flight,
           .packets_allowed = info.tcpi_snd_cwnd - std::min(info.tcpi_snd_cwnd, in_flight),
+          .window_after_loss = info.tcpi_snd_ssthresh,
           .bytes_acknowledged = info.tcpi_bytes_acked,
           .drained = info.tcpi_unacked == 0 && info.tcpi_notsent_bytes == 0};
 }

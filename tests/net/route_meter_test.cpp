@@ -31,7 +31,7 @@ class Route : public testing::Test {
 
   RouteMeter meter;
   TcpReading reading{
-      .round_trip = 100ms, .least_round_trip = 1ms, .packet_bytes = 1400, .packets_allowed = 12};
+      .round_trip = 100ms, .least_round_trip = 1ms, .packet_bytes = 1400, .packets_allowed = 12, .window_after_loss = 12};
   Instant now;
 };
 
@@ -69,6 +69,12 @@ TEST_F(Route, NorByALoneOne) {
   drain_and_write(100);
   EXPECT_FALSE(meter.holding());
   EXPECT_EQ(acknowledge_after(100ms), std::nullopt);
+}
+
+TEST_F(Route, NorInAWindowTooSmallForTheTimedPackets) {
+  reading.window_after_loss = 3;
+  lose_a_packet();
+  EXPECT_FALSE(meter.holding());
 }
 
 TEST_F(Route, NorByPacketsThatASlowLinkSpacesOut) {
