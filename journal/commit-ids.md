@@ -60,7 +60,14 @@ Remembering all was the first plan. But 0.1.0's own example sends the same ID an
 error says to try again. Such a program would be told `CONFLICT` until 13.6 million other IDs had passed. A remembered conflict
 costs a log record and a sync, where a plain one costs neither.
 
+A delayed copy and a deliberate retry are the same bytes, and need opposite answers. The age of the connection would tell them apart only for
+clients without a pool. `SINCE` is how a client says which it means.
+
 ## Promotions
 
 [log-and-header.md](log-and-header.md#commit-ids) has why IDs do not go to followers. So a promoted follower cannot give the first
 answer again. With `SINCE` it says so and changes nothing. Without, it cannot tell a resend from a new commit.
+
+Refusing unknown IDs for a while after a promotion would refuse every new commit of a program written for 0.1.0. Sending IDs only to relays would cost each
+such link the 2 Mbit/s, need the primary's signature, and still miss those that a body, a file or a power loss skips. Neither was built. A group's standbys
+have every ID, so that is the set-up for clients that cannot send `SINCE`.

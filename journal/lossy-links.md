@@ -52,13 +52,38 @@ against 1.8 to 2.1.
 - **Judging the queue by each connection's own least round trip.** One that began behind a queue saw none, and a link of 0.25 Mbit/s grew
   to 34 connections. The least over the whole link keeps it at 16.
 
+## A route that lengthens
+
+Whether a link could be spread was decided at its handshake. `bench live --link lossy-ship` seeds over a fast link and shapes it afterwards, so
+with Reno it stayed on one connection, and lag p99 was 10.6 s. A tunnel that moves from a port's network to a satellite does the same to a ship.
+Beginning in mid-stream is easy: finish the message that has begun, and send the rest as segments. The hard part is that a longer route and a
+full link both show as a higher round trip with losses.
+
+| Option | Result |
+|---|---|
+| Reconnect when the round trip has grown | Not built. A full link would reconnect for ever. |
+| A least round trip over the last few seconds | Not built. A link that stays full never shows its least. |
+| Call it the route if it stays level while the packets in flight vary by half (5ebaf14) | Lag p99 0.50 and 0.72 s, but it spread full links of 0.25 to 5 Mbit/s, which then stalled for 10 to 55 s. The kernel's round trip is smoothed, and a shallow queue hardly moves it. |
+| Let the queue drain, and time the first acknowledgement | Right at 2 and 5 Mbit/s. Wrong at 0.25 and 0.5, where sending two packets takes as long as the route. |
+| **The same, and six or more packets must come back within an eighth of that time** (d38c9ac) | Lag p99 0.61 to 0.66 s in six runs at a load average of 67, against 0.33 to 0.39 s with BBR. No full link was spread in 18 runs. |
+
+Before the last tuning, which retries sooner, one run of six had a p99 of 1.8 s.
+
+That test showed an older fault: a slow, clean link was spread for the losses of its own queue, just after the queue had gone. The least windows of
+48 connections overflow it, and every timeout holds up all of them. So a queue seen with under 192 packets in flight now discounts the losses of the
+next 20 round trips. Alone, that kept a jittery link from ever spreading, so the timed packets can overrule it.
+
+| Mbit/s, at 100 ms | Body | Before | Longest stall | After | Longest stall |
+|---|---:|---:|---:|---:|---:|
+| 1 | 3 MB | 28 to 31 s | 8 to 27 s | 33 s | 1.1 s |
+| 5 | 15 MB | 26 to 36 s | 1 to 29 s | 33 s | 0.4 s |
+| 50 | 18 MB | 4.1 to 4.2 s | 0.5 to 1.0 s | 3.9 s | 0.5 to 0.7 s |
+| 50, 1% loss | 18 MB | 4.4 to 5.0 s | 0.4 to 1.0 s | 4.2 to 4.7 s | 0.5 to 0.9 s |
+| 5, 1% loss | 10 MB | 18 to 23 s | 7 to 12 s | 20 to 25 s | 5 to 11 s |
+
 ## Left
 
 Spreading cannot tell a slow start's overshoot from a radio's losses, so without BBR a clean link is spread too, and its 48 connections then
 overflow the queue. A whole catch-up there took 4.2 to 6.7 s, against 4.4 s in the one run on a single Reno connection. A cap on the bytes in
 flight over all connections, from the measured rate, is the next thing to try.
-
-Whether a link can be spread is decided at its handshake. `bench live --link lossy-ship` seeds over a fast link and shapes it afterwards, so
-without BBR it stays on one connection: lag p99 was 2.8 to 12.4 s in five runs at 1333b0c, on a busy machine. With a reconnection after the
-shaping it was 0.43 and 0.54 s. A tunnel that moves from a port's network to a satellite would do the same to a ship. The cure needs a link
-that can begin to spread in mid-stream, and a least round trip that forgets the old route.
+That would also end the stalls of a link that is both narrow and lossy, in the last row above.

@@ -46,15 +46,30 @@ and confirmed a commit, and the primary was killed. `promote` exited 0 without t
 | **A newcomer counts only once an earlier member reports a list that has it** | Every list then leads to it, since `promote` needs word of each member. Chosen. |
 
 Only the last was built. Its price: when the only follower is gone for good, a new one under another name or address releases
-commits only after `tidemark forget`. Two gaps are left, each needing a further fault. The member that heard of the newcomer can lose
-power before it has saved its list, or have no `--fleet-listen`, so that `promote` gets its version but not its list.
+commits only after `tidemark forget`. Four gaps were left, each needing a further fault. Each now has a test that fails without its cure.
+
+| Gap | Cure | Instead of |
+|---|---|---|
+| The member that heard of the newcomer loses power before saving its list | It reports the list that is on its disk, and saves at once | |
+| The primary crashes before saving the newcomer | Until then the newcomer neither counts nor is sent a list | |
+| That member has no `--fleet-listen`, so `promote` gets its version but not its list | A relay notes each caller's list, and a later one refuses the promotion | Letting only members with an address introduce, which stalls commits more often |
+| That member is wiped after the primary went, and answers under its old name | A namesake stands for it only if a primary has listed the namesake | |
+
+**Commits waited for good after a promotion** (cluster seeds 34908396 and 35010656). The only earlier members were the promoted machine's own former ids, so nobody could
+introduce its first follower. Dropping members of its name would mend only those seeds. But every list from before the promotion leads to the promoted node, so
+its first follower needs no introduction at all, whoever else is gone.
+
+**`promote` was refused for a follower that was there** (history seeds 23119 and 23133). It had lost its witness, and its old id counted as replaced only after 10 s away. Now it does
+once its link has closed and a namesake holds the version that the primary had then. Marking it when the namesake joins would overlook a second machine of the same name.
 
 ## What a follower saves (e7978ef)
 
 The cells stamped since the histories parted would need only the old tree, but they miss deletions, and include
 neighbours that a deletion stamped. All that differs between the two trees would undo the new history's commits when
 imported. So both trees are walked, skipping equal hashes, and a key counts if the old side wrote it after the parting, or lacks one
-that the new side has had since before. A key that the old side deleted and the new side wrote again is left out.
+that the new side has had since before. A key that the old side deleted and the new side wrote again is left out. The old
+tree shows only that something in a gap went, and the new one does not show whether a put made its key, so two different pasts give the same two trees. A guess would make `import` erase a new
+key. Listing the candidates apart would list every appended key. No value is lost, and the new put is what the two would have left in that order.
 It runs once the snapshot is built and checked, just before it is adopted, so a follower needs room for both and the file.
 
 ## Undoing a range

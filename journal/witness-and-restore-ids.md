@@ -113,3 +113,11 @@ newest slot again, and a write begins with the copy that failed.
 | Kills, failed writes and a bad block | 362 | 29 | 14 |
 
 The last row is listed as a limit. Its seeds were not traced.
+
+## A voucher that comes late (3996d39)
+
+The primary's note was compared with the version at which this run began to serve. So a rolled-back follower reported nothing if steps had taken it past the note by then, although
+the note trails what it had shown. Nor did it if a relay had fed it and it had restarted while the primary was away.
+
+Always waiting for the voucher would break P5. A new restore id after every start without one would cry wolf on each ship at sea. So the witness keeps where the follower began and what it
+first served since its last voucher. Both are cleared, with a sync, only once that voucher's restore id is durable, and only then may the primary's note move. That costs one sync a start.

@@ -29,7 +29,8 @@ std::optional<Duration> RouteMeter::take(const TcpReading& reading, Instant now,
 
 void RouteMeter::watch(const TcpReading& reading, Instant now, Duration of_interest) {
   const Duration known = std::max(route_, reading.least_round_trip);
-  if (now < next_try_ || reading.window_after_loss < kLeastPackets || reading.packets_resent == last_.packets_resent ||
+  if (now < next_try_ || reading.window_after_loss < kLeastPackets ||
+      reading.packets_resent == last_.packets_resent ||
       reading.round_trip < std::max(of_interest, known * 5 / 4)) {
     return;
   }

@@ -14,7 +14,7 @@ struct TcpReading {
   Duration least_round_trip{};
   size_t packet_bytes = 0;
   size_t packets_in_flight = 0;
-  size_t packets_allowed = 0;  // by congestion control, to be sent right now
+  size_t packets_allowed = 0;    // by congestion control, to be sent right now
   size_t window_after_loss = 0;  // in packets
   uint64_t bytes_acknowledged = 0;
   bool drained = false;  // all that was written has been acknowledged

@@ -30,8 +30,11 @@ class Route : public testing::Test {
   }
 
   RouteMeter meter;
-  TcpReading reading{
-      .round_trip = 100ms, .least_round_trip = 1ms, .packet_bytes = 1400, .packets_allowed = 12, .window_after_loss = 12};
+  TcpReading reading{.round_trip = 100ms,
+                     .least_round_trip = 1ms,
+                     .packet_bytes = 1400,
+                     .packets_allowed = 12,
+                     .window_after_loss = 12};
   Instant now;
 };
 
