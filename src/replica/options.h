@@ -39,7 +39,7 @@ struct ReplicaTuning {
   Duration ask_patience = Millis(1000);  // how long a plain restart waits for the primary's voucher
   // A body or a run of steps within both limits goes through the log. A larger body is staged.
   size_t step_bytes = size_t{8} << 20;
-  size_t step_pages = 16384;  // and at most an eighth of the cache, or 4 MiB
+  size_t step_pages = 16384;  // and fewer with a small cache
   // Help to rebuild a staged body, or a step of at least this many pages, and on any node to compress a
   // checkpoint's pages. Sharing costs processor time.
   unsigned rebuild_threads = std::min(6U, usable_cores() / 2);
