@@ -3,13 +3,17 @@
 namespace tidemark {
 
 Salt SegmentSalts::of(Segment segment) const {
-  const std::lock_guard lock(mutex_);
-  return segment < salts_.size() ? salts_[segment] : 0;
+  const Table& table = *newest_;
+  return segment < table.size() ? table[segment].load() : 0;
 }
 
 void SegmentSalts::set(Segment segment, Salt salt) {
-  if (segment >= salts_.size()) salts_.resize(segment + 1);
-  salts_[segment] = salt;
+  if (const Table& old = tables_.back(); segment >= old.size()) {
+    Table& larger = tables_.emplace_back(2 * (size_t{segment} + 1));
+    for (size_t i = 0; i < old.size(); ++i) larger[i] = old[i].load();
+    newest_ = &larger;
+  }
+  tables_.back()[segment] = salt;
 }
 
 void SegmentSalts::renew(Segment segment) {

@@ -2,7 +2,10 @@
 // cover it, so after a lost write the record that lay there before cannot pass for the new one. Thread-safe.
 #pragma once
 
-#include "base/brief_mutex.h"
+#include <atomic>
+#include <deque>
+#include <mutex>
+
 #include "store/disk/segment_use.h"
 
 namespace tidemark {
@@ -19,10 +22,14 @@ class SegmentSalts {
   void learn(const SegmentUse& use);
 
  private:
+  using Table = std::vector<std::atomic<Salt>>;
+
   void set(Segment segment, Salt salt);
 
-  mutable BriefMutex mutex_;
-  std::vector<Salt> salts_;
+  // Every read of the file needs a salt, and takes no lock for it. So a table that is outgrown stays.
+  std::deque<Table> tables_ = std::deque<Table>(1);
+  std::atomic<const Table*> newest_ = &tables_.back();
+  std::mutex mutex_;
   Salt next_;
 };
 
