@@ -24,9 +24,8 @@ PageHandle PageCache::find(Place place) {
   const std::lock_guard lock(shard.mutex);
   const auto found = shard.index.find(place);
   if (found == shard.index.end()) return {};
-  const PageHandle& page = shard.slots[found->second].page;
-  page->prefetch_start();
-  return page;
+  found->second.page->prefetch_start();
+  return PageHandle::share(found->second.page);
 }
 
 void PageCache::insert(Place place, PageHandle page, bool passing) {
@@ -62,8 +61,8 @@ bool PageCache::wanted_again(Shard& shard, Place place) {
 void PageCache::add(Shard& shard, Place place, PageHandle page, bool passing) {
   if (shard.index.contains(place)) return;
   shrink(shard, shard_limit_ - 1);
-  shard.index.emplace(place, static_cast<uint32_t>(shard.slots.size()));
   const bool interior = !passing && !page->is_leaf() && page->level() != Page::kValueLevel;
+  shard.index.emplace(place, Entry{page.get(), static_cast<uint32_t>(shard.slots.size())});
   shard.slots.push_back({place, std::move(page), interior});
   ++size_;
 }
@@ -71,7 +70,8 @@ void PageCache::add(Shard& shard, Place place, PageHandle page, bool passing) {
 void PageCache::erase(Place place) {
   Shard& shard = shard_of(place);
   const std::lock_guard lock(shard.mutex);
-  if (const auto found = shard.index.find(place); found != shard.index.end()) remove(shard, found->second);
+  if (const auto found = shard.index.find(place); found != shard.index.end())
+    remove(shard, found->second.slot);
 }
 
 void PageCache::erase_if(const std::function<bool(Place)>& unwanted) {
@@ -106,7 +106,7 @@ void PageCache::remove(Shard& shard, size_t slot) {
   shard.index.erase(shard.slots[slot].place);
   if (slot + 1 != shard.slots.size()) {
     shard.slots[slot] = std::move(shard.slots.back());
-    shard.index[shard.slots[slot].place] = static_cast<uint32_t>(slot);
+    shard.index[shard.slots[slot].place].slot = static_cast<uint32_t>(slot);
   }
   shard.slots.pop_back();
   --size_;

@@ -34,6 +34,10 @@ class PageCache {
     PageHandle page;
     bool interior;
   };
+  struct Entry {
+    const Page* page;  // the slot's, which a lookup then need not fetch
+    uint32_t slot;
+  };
   // A page that was offered and not taken. Place 0 is no page.
   struct Refusal {
     uint32_t place = 0;   // its hash
@@ -42,7 +46,7 @@ class PageCache {
   };
   struct alignas(64) Shard {
     std::mutex mutex;
-    boost::unordered_flat_map<Place, uint32_t> index;
+    boost::unordered_flat_map<Place, Entry> index;
     std::vector<Slot> slots;
     size_t hand = 0;
     size_t laps = 0;
