@@ -11,8 +11,8 @@ namespace tidemark {
 namespace {
 
 constexpr uint64_t kLeastStepMemory = uint64_t{4} << 20;
-// A step that is staged costs several syncs and cannot be composed, so it may have half of a small cache.
-constexpr uint64_t kAmpleStepMemory = uint64_t{16} << 20;
+// Staging a step costs several syncs, so a single one may have half of a small cache, free or not.
+constexpr uint64_t kLoneStepMemory = uint64_t{16} << 20;
 // A version needs room before it can free any, so this much is left for one that is smaller.
 constexpr uint64_t kReservedPages = 256;
 
@@ -95,7 +95,8 @@ size_t Assembler::compose(std::span<const PackedStep> steps) {
         bytes += chunk.size();
         pages += describe_chunk(chunk).pages;
       }
-      if ((count > 0 && offer->base != whole.target.point()) || !fits_the_log(bytes, pages, room)) break;
+      if ((count > 0 && offer->base != whole.target.point()) || !fits_the_log(bytes, pages, room, count == 0))
+        break;
       whole.target = offer->target;
       bodies.chunks.insert(bodies.chunks.end(), chunks.begin(), chunks.end());
     }
@@ -227,18 +228,19 @@ Outcome Assembler::guarded(const std::function<Outcome()>& work) {
 }
 
 // Its pages must also be sure of room at the next checkpoint, or the log could never be let go.
-bool Assembler::fits_the_log(uint64_t bytes, uint64_t pages, uint64_t room) const {
+bool Assembler::fits_the_log(uint64_t bytes, uint64_t pages, uint64_t room, bool alone) const {
   const ReplicaTuning& tuning = options_.tuning;
   const uint64_t cache = options_.store.cache_bytes;
-  const uint64_t share = std::max(cache / 8, std::min(cache / 2, kAmpleStepMemory));
-  const uint64_t memory = std::max(kLeastStepMemory, std::min(share, store_.memory_for_a_change()));
+  const uint64_t share = std::max(cache / 8, std::min(cache / 2, kLoneStepMemory));
+  const uint64_t least = std::max(kLeastStepMemory, alone ? std::min(cache / 2, kLoneStepMemory) : 0);
+  const uint64_t memory = std::max(least, std::min(share, store_.memory_for_a_change()));
   const uint64_t page_size = store_.geometry().page_size;
   return bytes <= tuning.step_bytes && pages <= std::min<uint64_t>(tuning.step_pages, memory / page_size) &&
          2 * (pages + kReservedPages) * page_size + bytes <= room;
 }
 
 Outcome Assembler::advance(Body& body) {
-  const bool small = !body.staged && fits_the_log(body.bytes, body.pages, store_.room_bytes());
+  const bool small = !body.staged && fits_the_log(body.bytes, body.pages, store_.room_bytes(), true);
   if (!small) stage(body);
   if (!body.complete) return {Verdict::kTaken};
 
