@@ -89,18 +89,62 @@ class TreeDiff {
   boost::unordered_flat_map<uint64_t, Positions> children_kept_;  // by the old parent's Ref::where
 };
 
-// Cuts two pages over the same keys at the bounds that both have.
-std::vector<Stretch> cut(const Page& before, const Page& page) {
-  std::vector<Stretch> stretches;
-  for (size_t old = 0, now = 0; old < before.count() || now < page.count();) {
-    const int order = old == before.count() ? 1
-                      : now == page.count() ? -1
-                                            : before.key(old).compare(page.key(now).str());
-    if (order == 0) stretches.emplace_back();
-    if (order <= 0) stretches.back().old_roots.push_back(before.ref(old++));
-    if (order >= 0) stretches.back().new_roots.push_back(page.ref(now++));
+struct Bounded {
+  std::string low;
+  Ref ref;
+};
+// Neighbouring pages of one level.
+using Row = std::vector<Bounded>;
+// Over the same keys.
+struct Rows {
+  Row old;
+  Row now;
+
+  [[nodiscard]] bool share_a_page() const {
+    return std::ranges::find_first_of(old, now, [](const Bounded& a, const Bounded& b) {
+             return a.ref.where == b.ref.where;
+           }) != old.end();
   }
-  return stretches;
+  [[nodiscard]] Stretch stretch() const {
+    Stretch both;
+    for (const Bounded& each : old) both.old_roots.push_back(each.ref);
+    for (const Bounded& each : now) both.new_roots.push_back(each.ref);
+    return both;
+  }
+};
+
+struct Children {
+  Row row;
+  unsigned level = 0;  // of their parents
+};
+
+// Nothing, if a page is low in the tree or cannot be read.
+std::optional<Children> children_of(const PageSource& pages, const Row& parents) {
+  // A page of this level has thousands of leaves below it.
+  constexpr unsigned kStretchLevel = 2;
+  Children children;
+  for (const auto& [low, ref] : parents) {
+    const PageHandle page = try_load(pages, ref);
+    if (!page || !is_above(*page, kStretchLevel)) return std::nullopt;
+    children.level = page->level();
+    for (size_t i = 0; i < page->count(); ++i)
+      children.row.push_back({i == 0 ? low : page->key(i).str(), page->ref(i)});
+  }
+  return children;
+}
+
+// Cuts them at the bounds that both have.
+std::vector<Rows> cut(const Row& before, const Row& row) {
+  std::vector<Rows> parts;
+  for (size_t old = 0, now = 0; old < before.size() || now < row.size();) {
+    const int order = old == before.size() ? 1
+                      : now == row.size()  ? -1
+                                           : compare(before[old].low, row[now].low);
+    if (order == 0) parts.emplace_back();
+    if (order <= 0) parts.back().old.push_back(before[old++]);
+    if (order >= 0) parts.back().now.push_back(row[now++]);
+  }
+  return parts;
 }
 
 }  // namespace
@@ -118,23 +162,29 @@ void drop_replaced(const PageSource& pages, const Stretch& stretch, TreeChange& 
 std::vector<Stretch> drop_replaced_top(const PageSource& pages, const Ref& old_root, const Ref& root,
                                        TreeChange& change,
                                        const std::function<bool(const Ref&)>& visit_if_new) {
-  // A page of this level has thousands of leaves below it.
-  constexpr unsigned kStretchLevel = 2;
   std::vector<Stretch> rest;
-  for (std::deque<Stretch> uncut{{{old_root}, {root}}}; !uncut.empty(); uncut.pop_front()) {
-    const auto& [old_roots, new_roots] = uncut.front();
-    const bool pair = old_roots.size() == 1 && new_roots.size() == 1;
-    if (pair && old_roots[0].where == new_roots[0].where) continue;
-    const PageHandle page = pair ? try_load(pages, new_roots[0]) : PageHandle();
-    const PageHandle before =
-        page && is_above(*page, kStretchLevel) ? try_load(pages, old_roots[0]) : PageHandle();
-    if (!before || before->level() != page->level() || !visit_if_new(new_roots[0])) {
-      rest.push_back(std::move(uncut.front()));
+  for (std::deque<Rows> uncut{{{{"", old_root}}, {{"", root}}}}; !uncut.empty(); uncut.pop_front()) {
+    const Rows& rows = uncut.front();
+    const bool shared = rows.share_a_page();
+    if (shared && rows.old.size() == 1 && rows.now.size() == 1) continue;
+    const auto now = shared ? std::nullopt : children_of(pages, rows.now);
+    const auto old = now ? children_of(pages, rows.old) : std::nullopt;
+    if (!old) {
+      rest.push_back(rows.stretch());
       continue;
     }
-    change.drop(old_roots[0]);
-    for (Stretch& below : cut(*before, *page)) {
-      if (below.new_roots[0].where != below.old_roots[0].where) pages.prefetch(below.new_roots[0]);
+    // Where one tree is higher, only that goes down a level.
+    const bool opens_new = now->level >= old->level;
+    const bool opens_old = old->level >= now->level;
+    for (const Bounded& each : rows.now) {
+      if (opens_new && !visit_if_new(each.ref))
+        fail(Code::kCorrupt, "the new tree has an old page out of place");
+    }
+    for (const Bounded& each : rows.old) {
+      if (opens_old) change.drop(each.ref);
+    }
+    for (Rows& below : cut(opens_old ? old->row : rows.old, opens_new ? now->row : rows.now)) {
+      if (!below.share_a_page()) pages.prefetch(below.now[0].ref);
       uncut.push_back(std::move(below));
     }
   }
