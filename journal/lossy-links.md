@@ -81,9 +81,12 @@ next 20 round trips. Alone, that kept a jittery link from ever spreading, so the
 | 50, 1% loss | 18 MB | 4.4 to 5.0 s | 0.4 to 1.0 s | 4.2 to 4.7 s | 0.5 to 0.9 s |
 | 5, 1% loss | 10 MB | 18 to 23 s | 7 to 12 s | 20 to 25 s | 5 to 11 s |
 
+Counting the packets of all connections, the same rule also holds back later invitations. With 5 MB at 2 Mbit/s and 2% loss, three runs took 24, 26 and 52 s with stalls of up to
+22 s, against 34, 66 and 68 s with up to 42. At 10 and 50 Mbit/s nothing changed.
+
 ## Left
 
 Spreading cannot tell a slow start's overshoot from a radio's losses, so without BBR a clean link is spread too, and its 48 connections then
 overflow the queue. A whole catch-up there took 4.2 to 6.7 s, against 4.4 s in the one run on a single Reno connection. A cap on the bytes in
 flight over all connections, from the measured rate, is the next thing to try.
-That would also end the stalls of a link that is both narrow and lossy, in the last row above.
+That would also end the stalls of a link that is both narrow and lossy, as above.

@@ -152,7 +152,8 @@ void Spreader::fill(TlsConnection& connection, std::string& out) {
   least_round_trip_ =
       std::min(least_round_trip_, &connection == main_ ? reading.round_trip : reading.least_round_trip);
   lost_packets_ |= std::exchange(member.packets_resent, reading.packets_resent) != reading.packets_resent;
-  if (members_.size() == 1 && !has_room_) discount_congestion(reading);
+  member.packets_in_flight = reading.packets_in_flight;
+  if (members_.size() > 1 || !has_room_) discount_congestion(reading);
   judge_period();
   if (writer_.empty()) {
     if (std::exchange(end_is_due_, false)) return Note{Note::Kind::kSegment, next_segment_++}.append_to(out);
@@ -185,7 +186,9 @@ bool Spreader::is_queued(const TcpReading& reading) const {
 // and each timeout holds up all. Its losses show only after the queue that caused them has gone.
 void Spreader::discount_congestion(const TcpReading& reading) {
   const Instant now = std::chrono::steady_clock::now();
-  most_packets_ = std::max(most_packets_, reading.packets_in_flight);
+  size_t packets = 0;
+  for (const auto& [key, member] : members_) packets += member.packets_in_flight;
+  most_packets_ = std::max(most_packets_, packets);
   if (is_queued(reading)) congested_until_ = now + 20 * reading.round_trip;
   if (most_packets_ >= kPacketsForAll) congested_until_ = {};
   if (now < congested_until_) lost_packets_ = false;

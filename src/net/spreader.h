@@ -37,6 +37,7 @@ class Spreader : public std::enable_shared_from_this<Spreader> {
   struct Member {
     std::weak_ptr<TlsConnection> connection;
     uint32_t packets_resent = 0;
+    size_t packets_in_flight = 0;
     bool idle = false;
     bool retired = false;
   };
@@ -62,7 +63,7 @@ class Spreader : public std::enable_shared_from_this<Spreader> {
   size_t invited_ = 0;         // and not yet joined
   Duration least_round_trip_;  // a connection that began behind a queue cannot know it
   Instant next_invitation_;
-  size_t most_packets_ = 0;  // in flight on the main connection alone, in this period
+  size_t most_packets_ = 0;  // in flight in this period
   Instant congested_until_;
   Instant period_start_ = std::chrono::steady_clock::now();
   uint64_t bytes_in_period_ = 0;
