@@ -587,6 +587,6 @@ two thirds of the file free. A commit now also waits half a second for room befo
 A second reader then found three more beside these fixes, each with a test that failed: a frozen standby's status kept its old lag (603fc8b), a follower's sum of
 room and staged pages still wrapped (e1f130a), and `diverged` outlasted the return of the primary's own data (92d8640).
 
-The slow mending of seed 23135 had two causes. A restart forgot the damage, and the scrub's note had moved past it (605c703). And a follower looked for damage to ask about
+Reading gave two causes for the slow mending of seed 23135. A restart forgot the damage, and the scrub's note had moved past it (605c703). And a follower looked for damage to ask about
 only once a second, which was all the time that it got. The hang and the refused `promote` are in [promotion-without-loss.md](promotion-without-loss.md), and
-1873692 cured the segment count after a lost write. Seeds 35015481 and 34919162 were never traced, and take another course since that commit.
+1873692 cured the segment count after a lost write. Seed 35015481 was the simulator's fault. Seed 34919162 was never traced, and takes another course since that commit.

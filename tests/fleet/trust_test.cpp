@@ -66,6 +66,18 @@ TEST_F(Chain, AcknowledgementsWaitForFollowersBehindARelay) {
   EXPECT_FALSE(primary->status().awaiting_followers);
 }
 
+TEST_F(Chain, AFollowerAsksForARepairAsSoonAsItKnowsOfDamage) {
+  ship.options.replica.scrub_bytes_per_second = 0;
+  for (int round = 0; round < 4; ++round) {
+    rot_leaf(ship, 400 * round);
+    join(ship);
+    run_for(5s + round * 250ms);
+    ASSERT_FALSE(readable(ship, 400 * round));
+    ASSERT_TRUE(within(1s, [&] { return ship.status().damaged_ranges > 0; }));
+    EXPECT_TRUE(within(250ms, [&] { return readable(ship, 400 * round); })) << round;
+  }
+}
+
 TEST_F(Chain, ANewFollowerIsNotVouchedForByARelayAlone) {
   stop(first);
   add("new").options.source = relay.address();
