@@ -25,7 +25,7 @@ class ChangeWalk {
   [[nodiscard]] PageHandle load(const Ref& ref, const KeyRange& own) const try {
     return snapshot_.pages().load(ref, access_);
   } catch (const Error&) {
-    snapshot_.warm({Operation::Kind::kRequireAbsent, own.low},
+    snapshot_.warm(own.low,
                    access_);  // which notes the damage, for repair
     throw;
   }

@@ -57,8 +57,10 @@ class Snapshot {
             const BeforeLarge& before_large = {}) const;
   // Starts reading the leaf that holds `key`. It waits only for the pages above it.
   void prefetch(Bytes key) const;
-  // Loads the leaves that an operation will need, so that its commit need not wait for them. Ignores damage.
+  // Loads the leaf that holds `key`, so that a commit need not wait for it. Ignores damage.
   // With kCachedOnly, returns false if that would need the disk.
+  bool warm(Bytes key, Access access) const { return warm({Operation::Kind::kRequireAbsent, key}, access); }
+  // The same, and the other leaves that the operation is likely to need.
   bool warm(const Operation& operation, Access access) const;
 
  private:

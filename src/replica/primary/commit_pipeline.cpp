@@ -8,6 +8,9 @@ namespace tidemark {
 namespace {
 
 constexpr size_t kMostProbes = 128;  // on the caller's thread
+// Looking at siblings costs 4% of the commits if all is in memory, so it ends this many entries after a cold
+// one.
+constexpr int kEntriesAfterCold = 1000;
 constexpr size_t kMostWaitingForFollowers = size_t{1} << 20;
 constexpr size_t kLeastBatchEdits = 256;
 // Of a free caller. With more, it is better off reading the next commits while these are written.
@@ -136,7 +139,7 @@ void CommitPipeline::close(const Error& why) {
   end(unwritten, why);
 }
 
-std::vector<Operation> CommitPipeline::cold_operations(const Entry& entry) const {
+std::vector<Operation> CommitPipeline::cold_operations(const Entry& entry) {
   std::vector<Operation> operations;
   operations.reserve(entry.edits);
   for (const Commit& commit : entry.commits) {
@@ -148,16 +151,20 @@ std::vector<Operation> CommitPipeline::cold_operations(const Entry& entry) const
     operations.resize(most_loads_);
   }
   const SnapshotPtr current = store_.current();
+  const bool siblings = sibling_looks_left_ > 0;
+  if (siblings) --sibling_looks_left_;
+  const auto is_warm = [&](const Operation& operation, Access access) {
+    const bool warm = siblings ? current->warm(operation, access) : current->warm(operation.key, access);
+    if (!warm) sibling_looks_left_ = kEntriesAfterCold;
+    return warm;
+  };
   if (operations.size() <= kMostProbes) {
-    std::erase_if(operations, [&](const Operation& operation) {
-      return current->warm(operation, Access::kKeepIfPrompt);
-    });
+    std::erase_if(operations, [&](const Operation& each) { return is_warm(each, Access::kKeepIfPrompt); });
     return operations;
   }
   // A sample decides for all: a sorted load finds its few leaves in memory, and an unsorted one does not.
   for (size_t probe = 0; probe < kMostProbes; ++probe) {
-    if (!current->warm(operations[probe * operations.size() / kMostProbes], Access::kCachedOnly))
-      return operations;
+    if (!is_warm(operations[probe * operations.size() / kMostProbes], Access::kCachedOnly)) return operations;
   }
   return {};
 }

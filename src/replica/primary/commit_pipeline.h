@@ -56,7 +56,7 @@ class CommitPipeline {
   using Lock = std::unique_lock<std::mutex>;
 
   void enqueue(std::vector<Commit> commits, CommitDone done, Caller caller);
-  [[nodiscard]] std::vector<Operation> cold_operations(const Entry& entry) const;
+  [[nodiscard]] std::vector<Operation> cold_operations(const Entry& entry);
   Entries take_loadable();
   void load(const Entries& entries);
 
@@ -92,6 +92,7 @@ class CommitPipeline {
   std::unique_ptr<Executor> loaders_;
 
   std::vector<Commit> batch_commits_;  // for the writer alone
+  std::atomic<int> sibling_looks_left_ = 0;
 
   BriefMutex mutex_;
   Queue arrived_;
