@@ -27,12 +27,12 @@ auto fields(Is<FollowerRow> auto& v) {
   return std::tie(v.name, v.token, v.source, v.relay, v.state, v.depth, v.lag_ms, v.last_contact_ms,
                   v.bytes_received, v.bytes_sent, v.transfer);
 }
-auto fields(Is<Member> auto& v) {
+auto fields(Is<FollowerReport> auto& v) {
   return std::tie(v.row, v.progress, v.parent, v.capacity, v.children, v.bodies, v.round_trip_ms);
 }
 auto fields(Is<Confirmation> auto& v) { return std::tie(v.name, v.progress); }
 auto fields(Is<Hello> auto& v) {
-  return std::tie(v.protocol, v.run, v.member, v.approach, v.patient, v.avoid, v.pace_ms,
+  return std::tie(v.protocol, v.run, v.follower, v.approach, v.patient, v.avoid, v.pace_ms,
                   v.max_bytes_per_second, v.ask, v.question);
 }
 auto fields(Is<Refusal> auto& v) { return std::tie(v.code, v.reason, v.position); }
@@ -42,7 +42,7 @@ auto fields(Is<Move> auto& v) { return std::tie(v.follower, v.advice); }
 auto fields(Is<Ask> auto& v) { return std::tie(v.serial, v.want, v.held, v.fresh); }
 auto fields(Is<Answer> auto& v) { return std::tie(v.serial, v.position); }
 auto fields(Is<Ack> auto& v) { return std::tie(v.serial, v.received, v.applied, v.round_trip_ms); }
-auto fields(Is<Report> auto& v) { return std::tie(v.members); }
+auto fields(Is<Report> auto& v) { return std::tie(v.followers); }
 auto fields(Is<Ping> auto& v) { return std::tie(v.stamp); }
 auto fields(Is<Proof> auto& v) { return std::tie(v.stamp, v.heartbeat, v.waited_ms, v.link); }
 auto fields(Is<Confirmations> auto& v) { return std::tie(v.confirmations); }
@@ -64,7 +64,7 @@ auto fields(Is<MendRequest> auto& v) { return std::tie(v.serial, v.floors); }
 auto fields(Is<MendReply> auto& v) { return std::tie(v.serial, v.target, v.chunk); }
 auto fields(Is<Revoked> auto& v) { return std::tie(v.list); }
 auto fields(Is<ListMark> auto& v) { return std::tie(v.edition, v.serial); }
-auto fields(Is<Members> auto& v) { return std::tie(v.since, v.fleet); }
+auto fields(Is<ListChanges> auto& v) { return std::tie(v.since, v.fleet); }
 auto fields(Is<CopyRequest> auto& v) {
   return std::tie(v.serial, v.base, v.held, v.narrow, v.round_trip_ms, v.resumed, v.chunk);
 }
@@ -80,13 +80,13 @@ auto fields(Is<CopyEnd> auto& v) { return std::tie(v.serial); }
 // when they come from an older node. Step and Piece can have none, since both ends count their bytes.
 void added_fields(Is<Step> auto& v) = delete;
 void added_fields(Is<Piece> auto& v) = delete;
-auto added_fields(Is<Member> auto& v) {
-  return std::tie(v.quiet_ms, v.run, v.row.link, v.anchored, v.members_held);
+auto added_fields(Is<FollowerReport> auto& v) {
+  return std::tie(v.quiet_ms, v.run, v.row.link, v.anchored, v.list_held);
 }
 auto added_fields(Is<Pulse> auto& v) { return std::tie(v.clones, v.trouble); }
 auto added_fields(Is<RepairRequest> auto& v) { return std::tie(v.older_will_do); }
 auto added_fields(Is<RepairReply> auto& v) { return std::tie(v.older); }
-auto added_fields(Is<Hello> auto& v) { return std::tie(v.members_held, v.cache_bytes); }
+auto added_fields(Is<Hello> auto& v) { return std::tie(v.list_held, v.cache_bytes); }
 
 template <class T>
 concept Extended = requires(T& record) { added_fields(record); };
@@ -158,15 +158,15 @@ uint64_t get_up_to(ByteReader& reader, uint64_t largest) {
 }
 
 // The row does not repeat on the wire what the progress says.
-void complete(Member& member) {
-  FollowerRow& row = member.row;
+void complete(FollowerReport& follower) {
+  FollowerRow& row = follower.row;
   if (std::max({row.name.size(), row.token.size(), row.source.size(), row.relay.size()}) > kMaxLabelBytes) {
     fail(Code::kCorrupt, "a follower's name or address is longer than {} bytes", kMaxLabelBytes);
   }
-  member.quiet_ms = std::min<uint64_t>(member.quiet_ms, kLongestQuiet / std::chrono::milliseconds(1));
-  row.id = member.progress.follower_id;
-  row.version = member.progress.held.version;
-  row.restore_id = member.progress.restore_id;
+  follower.quiet_ms = std::min<uint64_t>(follower.quiet_ms, kLongestQuiet / std::chrono::milliseconds(1));
+  row.id = follower.progress.follower_id;
+  row.version = follower.progress.held.version;
+  row.restore_id = follower.progress.restore_id;
 }
 
 // Its addresses come back in hellos, which must fit a message.
@@ -198,7 +198,7 @@ void get(Input& in, T& value) {
     if constexpr (Extended<T>) {
       if (in.has_added_fields) std::apply(get_all, added_fields(value));
     }
-    if constexpr (Is<T, Member>) complete(value);
+    if constexpr (Is<T, FollowerReport>) complete(value);
     if constexpr (Is<T, LinkFigures>)
       value.congestion_control = plain_text(value.congestion_control.substr(0, 16));
     if constexpr (Is<T, Redirect>) check(value);

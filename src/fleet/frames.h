@@ -28,7 +28,7 @@ struct Protocol {
 };
 
 // A follower, as the nodes above it know it.
-struct Member {
+struct FollowerReport {
   FollowerRow row;
   FollowerProgress progress;
   uint64_t parent = 0;    // its source's id
@@ -39,7 +39,7 @@ struct Member {
   uint64_t quiet_ms = 0;  // if set, it may report and ping only this often, and gets a pulse for each ping
   uint64_t run = 0;       // as in Hello
   bool anchored = false;  // its addresses lead to a relay, below which it must stay
-  ListMark members_held;  // on its disk
+  ListMark list_held;     // on its disk
 };
 
 // From a follower.
@@ -70,7 +70,7 @@ enum class Approach : uint8_t {
 struct Hello {
   Protocol protocol;
   uint64_t run = 0;  // random for each start of the follower
-  Member member;
+  FollowerReport follower;
   Approach approach = Approach::kConfigured;
   bool patient = false;            // it has a source that is catching up, and moves only to one in step
   std::vector<std::string> avoid;  // relays that failed it
@@ -78,7 +78,7 @@ struct Hello {
   uint64_t max_bytes_per_second = 0;
   Ask ask;
   Question question;
-  ListMark members_held;
+  ListMark list_held;
   uint64_t cache_bytes = 0;  // 0 if it does not say
 };
 
@@ -91,7 +91,7 @@ struct Ack {
 };
 
 struct Report {
-  std::vector<Member> members;
+  std::vector<FollowerReport> followers;
 };
 
 struct Ping {
@@ -153,7 +153,7 @@ struct Pulse {
   std::vector<uint64_t> path;  // the relays from the primary down to the sender
   FollowState follow_state = FollowState::kCutOff;
   uint32_t sync_followers = 0;
-  uint64_t round_trip_ms = 0;  // as in Member
+  uint64_t round_trip_ms = 0;  // as in FollowerReport
   std::vector<uint64_t>
       clones;           // the runs that share their id with another follower, and must take a new one
   std::string trouble;  // that keeps the primary from shipping
@@ -205,9 +205,9 @@ struct RepairRequest {
   bool older_will_do = false;
 };
 
-// The members that changed after serial `since` of the same edition, or with 0 all of them. Only a node that
-// is being promoted is sent more of `fleet` than its list.
-struct Members {
+// The followers that changed after serial `since` of the same edition, or with 0 all of them. Only a node
+// that is being promoted is sent more of `fleet` than its list.
+struct ListChanges {
   uint64_t since = 0;
   KnownFleet fleet;
 };
@@ -280,8 +280,8 @@ struct StepToPass {
 using Frame =
     std::variant<Hello, Refusal, Welcome, Redirect, Ask, Answer, Ack, Report, Ping, Confirmations, Question,
                  Voucher, Pulse, NewLineage, Step, BodyStart, Piece, BodyLost, RepairRequest, RepairReply,
-                 Revoked, Waiting, Members, Proof, MendRequest, MendReply, CopyRequest, CopyStart, CopyCredit,
-                 CopyPiece, CopyEnd, Move, StepToPass>;
+                 Revoked, Waiting, ListChanges, Proof, MendRequest, MendReply, CopyRequest, CopyStart,
+                 CopyCredit, CopyPiece, CopyEnd, Move, StepToPass>;
 
 Message encode_frame(const Frame& frame);
 // Throws Error(kCorrupt), or Error(kInvalid) for an unknown version.

@@ -42,7 +42,7 @@ GroupMember::GroupMember(GroupContext context, MemberEngine& engine, Coordinator
 }
 
 void GroupMember::start() {
-  root_.source().membership().stand_by();
+  root_.source().fleet_list().stand_by();
   port_.open({.take_member = [this](std::unique_ptr<Link> link) { core_.peers.accept(std::move(link)); },
               .turn_away = [this] { return turn_away(); }});
   if (core_.engine.store().current()->version() < core_.log.base().version)
@@ -85,7 +85,7 @@ void GroupMember::advance() {
       spdlog::info("this member is the primary, in term {}", core_.log.term());
       serving_ = true;
       ++takeovers_;
-      root_.source().membership().lead(false);
+      root_.source().fleet_list().lead(false);
       root_.recall_followers();
       publish_view();
     }
@@ -118,7 +118,7 @@ void GroupMember::step_down(Duration wait) {
   leader_->resign(standby_refusal());
   leader_.reset();
   election_.release(wait);
-  root_.source().membership().stand_by();
+  root_.source().fleet_list().stand_by();
   if (std::exchange(serving_, false)) ++demotions_;
   publish_view();
 }

@@ -9,11 +9,11 @@ void GroupMember::share_fleet() {
   if (!leader_ || !serving_ || context_.now() < next_share_) return;
   next_share_ = context_.now() + context_.tuning.fleet_interval;
   leader_->send_to_all(
-      FleetNotes{{.list = root_.source().membership().known().list}, core_.engine.follower_notes().encode()});
+      FleetNotes{{.list = root_.source().fleet_list().known().list}, core_.engine.follower_notes().encode()});
 }
 
 void GroupMember::take(FleetNotes notes) try {
-  root_.source().membership().take({.fleet = std::move(notes.fleet)});
+  root_.source().fleet_list().take({.fleet = std::move(notes.fleet)});
   core_.engine.follower_notes().merge(notes.notes);
 } catch (const Error& error) {
   spdlog::warn("ignored the primary's list of followers: {}", error.what());

@@ -10,7 +10,7 @@ constexpr Envelope kEnvelope{"TIDEFLET"};
 
 uint64_t read_count(ByteReader& reader) {
   const uint64_t count = reader.varint();
-  if (count > kMostKnownMembers) fail(Code::kCorrupt, "a list of the fleet is too long");
+  if (count > kMostKnownFollowers) fail(Code::kCorrupt, "a list of the fleet is too long");
   return count;
 }
 
@@ -20,17 +20,17 @@ void KnownFleet::encode(std::string& out) const {
   put_fixed(out, list.mark);
   put_varint(out, list.as_of);
   put_varint(out, static_cast<uint64_t>(list.synchronous));
-  put_varint(out, list.members.size());
-  for (const auto& [id, member] : list.members) {
+  put_varint(out, list.followers.size());
+  for (const auto& [id, follower] : list.followers) {
     put_fixed(out, id);
-    put_sized(out, member.name);
-    put_sized(out, member.address);
-    put_varint(out, static_cast<uint64_t>(member.away));
-    put_varint(out, member.serial);
-    put_varint(out, static_cast<uint64_t>(member.behind));
-    put_varint(out, static_cast<uint64_t>(member.replaced));
-    put_varint(out, static_cast<uint64_t>(member.newcomer));
-    const LastReport& last = member.last;
+    put_sized(out, follower.name);
+    put_sized(out, follower.address);
+    put_varint(out, static_cast<uint64_t>(follower.away));
+    put_varint(out, follower.serial);
+    put_varint(out, static_cast<uint64_t>(follower.behind));
+    put_varint(out, static_cast<uint64_t>(follower.replaced));
+    put_varint(out, static_cast<uint64_t>(follower.newcomer));
+    const LastReport& last = follower.last;
     for (const uint64_t number : {last.unix_ms, last.lag_ms, last.version, last.restore_id})
       put_varint(out, number);
     put_sized(out, last.token);
@@ -55,16 +55,16 @@ KnownFleet KnownFleet::decode(ByteReader& reader) {
                             .as_of = reader.varint(),
                             .synchronous = reader.varint() != 0}};
   for (uint64_t left = read_count(reader); left > 0; --left) {
-    KnownMember& member = known.list.members[reader.fixed<uint64_t>()];
-    member.name = reader.sized();
-    member.address = reader.sized();
-    member.away = reader.varint() != 0;
-    member.serial = reader.varint();
-    member.behind = reader.varint() != 0;
-    member.replaced = reader.varint() != 0;
-    member.newcomer = reader.varint() != 0;
-    member.last = {reader.varint(), reader.varint(), reader.varint(), reader.varint(),
-                   std::string(reader.sized())};
+    KnownFollower& follower = known.list.followers[reader.fixed<uint64_t>()];
+    follower.name = reader.sized();
+    follower.address = reader.sized();
+    follower.away = reader.varint() != 0;
+    follower.serial = reader.varint();
+    follower.behind = reader.varint() != 0;
+    follower.replaced = reader.varint() != 0;
+    follower.newcomer = reader.varint() != 0;
+    follower.last = {reader.varint(), reader.varint(), reader.varint(), reader.varint(),
+                     std::string(reader.sized())};
   }
   for (uint64_t left = read_count(reader); left > 0; --left)
     known.list.forgotten.insert(reader.fixed<uint64_t>());

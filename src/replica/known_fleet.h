@@ -13,9 +13,9 @@
 
 namespace tidemark {
 
-constexpr size_t kMostKnownMembers = 16384;
+constexpr size_t kMostKnownFollowers = 16384;
 
-// Names one state of the list. Within an edition members are only added or changed.
+// Names one state of the list. Within an edition followers are only added or changed.
 struct ListMark {
   uint64_t edition = 0;  // 0 until the node has had a list
   uint64_t serial = 0;   // of the last change
@@ -23,7 +23,7 @@ struct ListMark {
   auto operator<=>(const ListMark&) const = default;
 };
 
-// What the primary last heard from a member. An older one can only overstate its lag.
+// What the primary last heard from a follower. An older one can only overstate its lag.
 struct LastReport {
   uint64_t unix_ms = 0;
   uint64_t lag_ms = 0;
@@ -34,30 +34,30 @@ struct LastReport {
   bool operator==(const LastReport&) const = default;
 };
 
-struct KnownMember {
+struct KnownFollower {
   std::string name;
   std::string address;    // at which it relays, if it does
   bool away = false;      // the primary has not heard from it lately
   uint64_t serial = 0;    // of its last change
   bool behind = false;    // by so much that a promoted node must not take it for having been in step
   bool replaced = false;  // it is away and another has its name and address, so nobody waits for it
-  bool newcomer = false;  // no earlier member has heard of it yet, so a promotion might not ask it
+  bool newcomer = false;  // no earlier follower has heard of it yet, so a promotion might not ask it
   LastReport last;        // followers get it only along with another change
 
-  bool operator==(const KnownMember&) const = default;
+  bool operator==(const KnownFollower&) const = default;
 };
 
-struct MemberList {
+struct FollowerList {
   ListMark mark;
-  Version as_of = 0;                        // the primary's version at the last change
-  bool synchronous = false;                 // acknowledgements wait for followers
-  std::map<uint64_t, KnownMember> members;  // by follower id
-  std::set<uint64_t> forgotten;             // by an operator, before this edition
+  Version as_of = 0;                            // the primary's version at the last change
+  bool synchronous = false;                     // acknowledgements wait for followers
+  std::map<uint64_t, KnownFollower> followers;  // by follower id
+  std::set<uint64_t> forgotten;                 // by an operator, before this edition
 
-  [[nodiscard]] bool newer_than(const MemberList& other) const {
+  [[nodiscard]] bool newer_than(const FollowerList& other) const {
     return std::tie(as_of, mark) > std::tie(other.as_of, other.mark);
   }
-  bool operator==(const MemberList&) const = default;
+  bool operator==(const FollowerList&) const = default;
 };
 
 // A follower that calls a relay because it has lost the primary.
@@ -70,7 +70,7 @@ struct CutOffCaller {
 using CutOffCallers = std::map<uint64_t, CutOffCaller>;  // by follower id
 
 struct KnownFleet {
-  MemberList list;
+  FollowerList list;
   // It was running when it last lost the primary, so its list is not old merely because it was stopped.
   bool outlived_primary = false;
   CutOffCallers cut_off;

@@ -94,7 +94,7 @@ TEST_F(Succession, ItLearnsOfALaterMemberFromAnEarlierOne) {
   ASSERT_TRUE(in_step(late));
   lose_power(first);
   EXPECT_EQ(catch_up().value_or(0), last);
-  EXPECT_EQ(read_known_fleet(heir.disk, "/db").list.members.size(), 3);
+  EXPECT_EQ(read_known_fleet(heir.disk, "/db").list.followers.size(), 3);
 }
 
 TEST_F(Succession, AMemberThatIsDownIsNamedUntilItAnswers) {
@@ -122,7 +122,7 @@ TEST_F(Succession, APromotedNodeIsNoMemberThoughItsOldRelayReportsIt) {
   start_primary(heir);
   run_for(5s);
   ASSERT_TRUE(in_step(depot));
-  EXPECT_EQ(read_known_fleet(depot.disk, "/db").list.members.size(), 1);
+  EXPECT_EQ(read_known_fleet(depot.disk, "/db").list.followers.size(), 1);
 }
 
 TEST_F(Succession, ARunningPrimaryIsNoticed) { EXPECT_THAT(refusal(), HasSubstr("is still running")); }
@@ -312,7 +312,7 @@ TEST_F(Succession, APromotedNodesFirstFollowerCountsThoughTheOldMembersAreGone) 
   lose_power(heir);
   start(depot);
   run_for(3s);
-  EXPECT_TRUE(std::ranges::any_of(read_known_fleet(depot.disk, "/db").list.members, [](const auto& each) {
+  EXPECT_TRUE(std::ranges::any_of(read_known_fleet(depot.disk, "/db").list.followers, [](const auto& each) {
     return each.second.name == "heir";
   })) << "so promoting it needs word of the lost primary";
 }

@@ -11,7 +11,7 @@ void Absentees::add(FollowerRow row) {
   const std::scoped_lock lock(mutex_);
   const uint64_t id = row.id;
   entries_[id] = {std::move(row), context_.now()};
-  if (entries_.size() <= kMostKnownMembers) return;
+  if (entries_.size() <= kMostKnownFollowers) return;
   entries_.erase(std::ranges::min_element(entries_, {}, [](const auto& each) { return each.second.added; }));
 }
 

@@ -20,8 +20,8 @@ constexpr Duration kLongestChainPace = std::chrono::seconds(10);
 
 bool Source::counts_toward_load(const Child& child) const {
   const FleetTuning& tuning = context_.tuning;
-  return child.feed && context_.now() - child.heard <=
-                           tuning.report_interval + tuning.silence_limit + from_millis(child.member.quiet_ms);
+  return child.feed && context_.now() - child.heard <= tuning.report_interval + tuning.silence_limit +
+                                                           from_millis(child.follower.quiet_ms);
 }
 
 unsigned Source::load() const {
@@ -31,16 +31,16 @@ unsigned Source::load() const {
 FleetTree Source::subtree(uint64_t except) const {
   std::set<uint64_t> free_to_go;
   for (const auto& [serial, child] : children_) {
-    if (child.feed && !child.tied && child.feed->live()) free_to_go.insert(child.member.row.id);
+    if (child.feed && !child.tied && child.feed->live()) free_to_go.insert(child.follower.row.id);
   }
   const TreeNode self{.id = context_.id,
                       .capacity = context_.tuning.max_children,
                       .load = load(),
                       .round_trip_ms = pulse_.round_trip_ms,
                       .follow_state = pulse_.follow_state};
-  return roster_.subtree(self, pulse_.path.size(), except, [&](const Member& member) {
-    if (member.parent == context_.id) return free_to_go.contains(member.row.id);
-    return !member.anchored && member.row.state == NodeState::kInStep;
+  return roster_.subtree(self, pulse_.path.size(), except, [&](const FollowerReport& follower) {
+    if (follower.parent == context_.id) return free_to_go.contains(follower.row.id);
+    return !follower.anchored && follower.row.state == NodeState::kInStep;
   });
 }
 
@@ -50,15 +50,15 @@ Version Source::version() const {
 }
 
 std::optional<Redirect> Source::turn_away(const Hello& hello) {
-  const FollowerRow& row = hello.member.row;
+  const FollowerRow& row = hello.follower.row;
   Applicant applicant{
       .id = row.id,
       .approach = hello.approach,
       .patient = hello.patient,
-      .relays = hello.member.capacity > 0,
+      .relays = hello.follower.capacity > 0,
       .empty = row.version == 0,
       .needs_a_body = row.version == 0 || from_millis(row.lag_ms) > context_.tuning.ring_keep,
-      .round_trip_ms = to_millis(from_millis(hello.member.round_trip_ms)) + pulse_.round_trip_ms,
+      .round_trip_ms = to_millis(from_millis(hello.follower.round_trip_ms)) + pulse_.round_trip_ms,
       .avoid = hello.avoid,
       .feeds_the_source = std::ranges::find(pulse_.path, row.id) != pulse_.path.end(),
       .gains_nothing_now = row.version > version() || (row.version == version() && !row.source.empty())};
@@ -77,16 +77,16 @@ std::optional<Redirect> Source::turn_away(const Hello& hello) {
 }
 
 void Source::admit(Child& child, Hello& hello) {
-  spdlog::info("follower {} joined from {} at version {}", printable(hello.member.row.name),
-               child.link->peer_address(), hello.member.row.version);
+  spdlog::info("follower {} joined from {} at version {}", printable(hello.follower.row.name),
+               child.link->peer_address(), hello.follower.row.version);
   child.run = hello.run;
   child.tied = hello.approach >= Approach::kTied;
   child.promoting = hello.approach == Approach::kPromoting;
-  child.members_held = hello.members_held;
+  child.list_held = hello.list_held;
   if (child.promoting) {
-    child.member = hello.member;
+    child.follower = hello.follower;
   } else {
-    note(child, hello.member);
+    note(child, hello.follower);
   }
 
   child.link->send(encode_frame(Welcome{.name = context_.name}));
@@ -94,9 +94,9 @@ void Source::admit(Child& child, Hello& hello) {
   if (context_.now() - pulsed_ > 2 * context_.tuning.heartbeat) pulse.heartbeat.reset();
   child.link->send(encode_frame(pulse));
   revocations_.send_to(*child.link);
-  send_members(child);
+  send_list(child);
   if (child.promoting) {
-    if (auto furthest = roster_.furthest(hello.member.row.id))
+    if (auto furthest = roster_.furthest(hello.follower.row.id))
       child.link->send(encode_frame(Report{{*furthest}}));
   }
 
@@ -109,31 +109,31 @@ void Source::admit(Child& child, Hello& hello) {
                                  if (Child* woken = find(serial)) woken->feed->pump();
                                });
                              });
-  child.copies = std::make_unique<CopyFeed>(context_, *child.link, spools_, *live_, hello.member.row.id);
+  child.copies = std::make_unique<CopyFeed>(context_, *child.link, spools_, *live_, hello.follower.row.id);
   ++counts_.followers;
   sealed();
   handle(child, hello.ask);
 }
 
-void Source::send_members(Child& child) {
+void Source::send_list(Child& child) {
   // Changes add up while the link is stalled, and go as one frame afterwards.
   if (child.link->unsent_bytes() > context_.tuning.window_bytes) return;
   if (child.promoting) {
-    if (std::exchange(child.revision_sent, membership_.revision()) == membership_.revision()) return;
-    Members all{.fleet = membership_.known()};
-    MemberList& list = all.fleet.list;
-    if (std::exchange(child.members_held, list.mark) == list.mark) list.members.clear();
+    if (std::exchange(child.revision_sent, fleet_list_.revision()) == fleet_list_.revision()) return;
+    ListChanges all{.fleet = fleet_list_.known()};
+    FollowerList& list = all.fleet.list;
+    if (std::exchange(child.list_held, list.mark) == list.mark) list.followers.clear();
     child.link->send(encode_frame(std::move(all)));
   } else if (auto changes =
-                 membership_.changes_since(child.members_held, pulse_.follow_state == FollowState::kCutOff)) {
-    child.members_held = changes->fleet.list.mark;
+                 fleet_list_.changes_since(child.list_held, pulse_.follow_state == FollowState::kCutOff)) {
+    child.list_held = changes->fleet.list.mark;
     child.link->send(encode_frame(std::move(*changes)));
   }
 }
 
-void Source::spread_members() {
+void Source::spread_list() {
   for (auto& [serial, child] : children_) {
-    if (child.feed) send_members(child);
+    if (child.feed) send_list(child);
   }
 }
 
@@ -160,7 +160,7 @@ void Source::deliver(const Move& move) {
   for (unsigned hops = 0; hops < 4 * kDeepestRelay && roster_.source_of(branch) != context_.id; ++hops)
     branch = roster_.source_of(branch).value_or(branch);
   for (auto& [serial, child] : children_) {
-    if (!child.feed || child.member.row.id != branch) continue;
+    if (!child.feed || child.follower.row.id != branch) continue;
     send_unless_stalled(*child.link,
                         branch == move.follower ? encode_frame(move.advice) : encode_frame(move));
   }
@@ -173,7 +173,7 @@ void Source::shed_children_ahead() {
     return;
   const Version held = version();
   for (auto& [serial, child] : children_) {
-    if (child.feed && !child.tied && child.member.row.version > held) close(child);
+    if (child.feed && !child.tied && child.follower.row.version > held) close(child);
   }
 }
 

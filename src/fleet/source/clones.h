@@ -13,7 +13,7 @@ class Clones {
  public:
   explicit Clones(const FleetContext& context) : context_(context) {}
 
-  void see(const Member& member);
+  void see(const FollowerReport& follower);
   // Adds the runs that must take a new id to a pulse's, and forgets those that have gone quiet.
   void name_in(Pulse& pulse);
 
@@ -21,7 +21,7 @@ class Clones {
   struct Run {
     Instant first;
     Instant last;
-    Duration quiet{};  // as in Member
+    Duration quiet{};  // as in FollowerReport
     bool clone = false;
   };
 

@@ -24,12 +24,12 @@ Feed::Feed(const FleetContext& context, Link& link, Spools& spools, std::shared_
       spools_(spools),
       chain_(std::move(chain)),
       spacing_(spacing),
-      follower_(hello.member.row.id),
+      follower_(hello.follower.row.id),
       cache_bytes_(hello.cache_bytes),
-      name_(printable(hello.member.row.name)),
+      name_(printable(hello.follower.row.name)),
       wake_(std::move(wake)),
-      flow_(context.tuning, hello.max_bytes_per_second, from_millis(hello.member.round_trip_ms)),
-      has_followers_(hello.member.children > 0) {}
+      flow_(context.tuning, hello.max_bytes_per_second, from_millis(hello.follower.round_trip_ms)),
+      has_followers_(hello.follower.children > 0) {}
 
 void Feed::take(Ask ask) {
   leave_bodies();

@@ -15,7 +15,7 @@ Root::Root(const FleetContext& context, Primary& primary, const std::string& add
       source_(context, revocations_, *this),
       mender_(context, primary, source_),
       rival_probe_(
-          std::in_place, context, source_.membership().known().primaries,
+          std::in_place, context, source_.fleet_list().known().primaries,
           RivalProbe::Pauses{.unanswered = 2 * context.tuning.redial, .answered = context.tuning.drop_limit},
           [this](const std::string& /*address*/, const std::optional<Position>& position) {
             if (position) confront(*position);
@@ -39,7 +39,7 @@ std::string Root::issue(std::string_view name) {
 }
 
 void Root::feed(const std::string& address) {
-  source_.membership().lead(sync_followers_ > 0);
+  source_.fleet_list().lead(sync_followers_ > 0);
   spdlog::info("feeding followers on {}", source_.listen(address));
   primary_.on_sealed([this](const SealedPtr&) { context_.loop.post([this] { source_.sealed(); }); });
   context_.repeat(context_.tuning.heartbeat, [this] { beat(); });
@@ -66,11 +66,11 @@ RollCall::Roll Root::roll() {
   RollCall::Roll roll;
   // A directory from 0.1.0 has only the notes.
   for (const FollowerNote& note : primary_.notes()) roll[note.follower_id];
-  const MemberList& list = source_.membership().known().list;
+  const FollowerList& list = source_.fleet_list().known().list;
   for (const uint64_t id : list.forgotten) roll.erase(id);
-  for (const auto& [id, member] : list.members) {
-    roll[id] = member.address;
-    if (member.replaced) roll.erase(id);
+  for (const auto& [id, follower] : list.followers) {
+    roll[id] = follower.address;
+    if (follower.replaced) roll.erase(id);
   }
   return roll;
 }
@@ -96,7 +96,7 @@ void Root::review_roll_call() {
 void Root::confront(const Position& position) { take(Question{.evidence = {position.header}}); }
 
 void Root::vouch(const Challenge& challenge) {
-  if (roll_call_ && unanswered_.size() < kMostKnownMembers) unanswered_[challenge.follower_id] = challenge;
+  if (roll_call_ && unanswered_.size() < kMostKnownFollowers) unanswered_[challenge.follower_id] = challenge;
   if (const auto voucher = primary_.vouch(challenge)) source_.deliver(*voucher);
 }
 
@@ -118,7 +118,7 @@ void Root::hand_over(std::move_only_function<void(HandOver::Lacking)> done) {
 
 // A commit that only a newcomer holds would be lost by promoting a follower that has not heard of it.
 void Root::hear(std::string_view name, const FollowerProgress& progress) {
-  if (sync_followers_ == 0 || source_.membership().established(progress.follower_id))
+  if (sync_followers_ == 0 || source_.fleet_list().established(progress.follower_id))
     return primary_.hear(name, progress);
   primary_.note(name, progress);
 }
@@ -139,23 +139,23 @@ void Root::take(const Question& question) {
   if (question.challenge) vouch(*question.challenge);
 }
 
-void Root::take(const Member& member) {
-  if (member.row.state == NodeState::kAbsent &&
-      source_.membership().known().list.forgotten.contains(member.row.id))
-    return source_.drop_row(member.row.id);
-  if (sync_followers_ > 0 && member.row.relay.empty() &&
+void Root::take(const FollowerReport& follower) {
+  if (follower.row.state == NodeState::kAbsent &&
+      source_.fleet_list().known().list.forgotten.contains(follower.row.id))
+    return source_.drop_row(follower.row.id);
+  if (sync_followers_ > 0 && follower.row.relay.empty() &&
       !std::exchange(warned_of_unreachable_confirmation_, true)) {
     spdlog::warn(
         "follower {} counts toward --sync-followers but has no --fleet-listen, so a promotion cannot "
         "fetch from it",
-        printable(member.row.name));
+        printable(follower.row.name));
   }
-  source_.membership().enrol(member.row, from_millis(member.quiet_ms));
-  if (member.row.state == NodeState::kAbsent) return;
-  if (roll_call_) roll_call_->hear(member.row.id);
+  source_.fleet_list().enrol(follower.row, from_millis(follower.quiet_ms));
+  if (follower.row.state == NodeState::kAbsent) return;
+  if (roll_call_) roll_call_->hear(follower.row.id);
   review_roll_call();
-  source_.membership().introduce_to(member);
-  hear(member.row.name, member.progress);
+  source_.fleet_list().introduce_to(follower);
+  hear(follower.row.name, follower.progress);
 }
 
 std::optional<Refusal> Root::refusal() {

@@ -32,7 +32,7 @@ class Root final : private Upstream {
  private:
   void take(const Question& question) override;
   void take(const Confirmation& confirmation) override;
-  void take(const Member& member) override;
+  void take(const FollowerReport& follower) override;
   void take(RepairReply reply) override { mender_.take(std::move(reply)); }
   std::optional<Refusal> refusal() override;
   void seek_proof() override;
@@ -46,7 +46,7 @@ class Root final : private Upstream {
   void confront(const Position& position);
   void vouch(const Challenge& challenge);
   void hear(std::string_view name, const FollowerProgress& progress);
-  // In root_members.cpp.
+  // In root_list.cpp.
   void look_for_old_primary();
 
   const FleetContext& context_;

@@ -12,21 +12,21 @@ constexpr unsigned kMostDoublings = 7;
 
 }  // namespace
 
-bool Roster::update(const Member& member) {
-  const Instant heard = context_.now() - from_millis(member.row.last_contact_ms);
+bool Roster::update(const FollowerReport& follower) {
+  const Instant heard = context_.now() - from_millis(follower.row.last_contact_ms);
   const std::scoped_lock lock(mutex_);
-  const auto [place, added] = entries_.try_emplace(member.row.id);
+  const auto [place, added] = entries_.try_emplace(follower.row.id);
   Entry& entry = place->second;
-  const bool older = member.row.state == NodeState::kAbsent || heard < entry.heard;
-  if (!added && entry.member.parent != member.parent && older) return false;
+  const bool older = follower.row.state == NodeState::kAbsent || heard < entry.heard;
+  if (!added && entry.follower.parent != follower.parent && older) return false;
   // Followers that were promised to it and have arrived are in its own count now.
-  if (member.children > entry.member.children) {
+  if (follower.children > entry.follower.children) {
     std::erase_if(entry.promises, [&](Instant made) { return context_.now() - made >= journey(); });
-    const auto arrived = std::min<size_t>(member.children - entry.member.children, entry.promises.size());
+    const auto arrived = std::min<size_t>(follower.children - entry.follower.children, entry.promises.size());
     entry.promises.erase(entry.promises.begin(), entry.promises.begin() + static_cast<ptrdiff_t>(arrived));
   }
-  entry.losses.take(member.row);
-  entry.member = member;
+  entry.losses.take(follower.row);
+  entry.follower = follower;
   entry.heard = heard;
   entry.changed = true;
   if (entries_.size() > kMaxEntries) {
@@ -36,30 +36,30 @@ bool Roster::update(const Member& member) {
   return true;
 }
 
-std::optional<Member> Roster::mark_absent(uint64_t id) {
+std::optional<FollowerReport> Roster::mark_absent(uint64_t id) {
   const std::scoped_lock lock(mutex_);
   const auto found = entries_.find(id);
-  if (found == entries_.end() || found->second.member.parent != context_.id) return {};
-  found->second.member.row.state = NodeState::kAbsent;
+  if (found == entries_.end() || found->second.follower.parent != context_.id) return {};
+  found->second.follower.row.state = NodeState::kAbsent;
   found->second.changed = true;
-  return found->second.member;
+  return found->second.follower;
 }
 
 bool Roster::is_overdue(const Entry& entry, Instant now) const {
-  return now - entry.heard > context_.tuning.absent_after + from_millis(entry.member.quiet_ms);
+  return now - entry.heard > context_.tuning.absent_after + from_millis(entry.follower.quiet_ms);
 }
 
-Member Roster::aged(const Entry& entry, Instant now) const {
-  Member member = entry.member;
-  member.row.last_contact_ms = to_millis(now - entry.heard);
-  if (is_overdue(entry, now)) member.row.state = NodeState::kAbsent;
-  return member;
+FollowerReport Roster::aged(const Entry& entry, Instant now) const {
+  FollowerReport follower = entry.follower;
+  follower.row.last_contact_ms = to_millis(now - entry.heard);
+  if (is_overdue(entry, now)) follower.row.state = NodeState::kAbsent;
+  return follower;
 }
 
-std::vector<Member> Roster::take_changes() {
+std::vector<FollowerReport> Roster::take_changes() {
   const Instant now = context_.now();
   const std::scoped_lock lock(mutex_);
-  std::vector<Member> changes;
+  std::vector<FollowerReport> changes;
   for (auto& [id, entry] : entries_) {
     if (changes.size() + 1 == kMaxListItems) break;
     if (std::exchange(entry.changed, false)) changes.push_back(aged(entry, now));
@@ -85,19 +85,19 @@ void Roster::erase(uint64_t id) {
 
 TreeNode Roster::node_of(const Entry& entry, Instant now) const {
   const FleetTuning& tuning = context_.tuning;
-  const Member& member = entry.member;
-  const FollowerRow& row = member.row;
+  const FollowerReport& follower = entry.follower;
+  const FollowerRow& row = follower.row;
   const bool in_step = row.state == NodeState::kInStep;
   const bool advancing = in_step || row.state == NodeState::kCatchingUp || row.state == NodeState::kLoading;
   const auto promised =
       std::ranges::count_if(entry.promises, [&](Instant made) { return now - made < journey(); });
-  const Duration due = tuning.report_interval + tuning.heartbeat + from_millis(member.quiet_ms);
+  const Duration due = tuning.report_interval + tuning.heartbeat + from_millis(follower.quiet_ms);
   return {.id = row.id,
-          .parent = member.parent,
+          .parent = follower.parent,
           .address = row.relay,
-          .capacity = row.relay.empty() ? 0 : member.capacity,
-          .load = member.children + static_cast<uint32_t>(promised),
-          .round_trip_ms = member.round_trip_ms,
+          .capacity = row.relay.empty() ? 0 : follower.capacity,
+          .load = follower.children + static_cast<uint32_t>(promised),
+          .round_trip_ms = follower.round_trip_ms,
           .follow_state = in_step && row.transfer.kind == TransferKind::kNone ? FollowState::kInStep
                           : advancing                                         ? FollowState::kCatchingUp
                                                                               : FollowState::kCutOff,
@@ -108,26 +108,26 @@ TreeNode Roster::node_of(const Entry& entry, Instant now) const {
 }
 
 FleetTree Roster::subtree(TreeNode source, unsigned depth, uint64_t except,
-                          const std::function<bool(const Member&)>& takes_advice) const {
+                          const std::function<bool(const FollowerReport&)>& takes_advice) const {
   const Instant now = context_.now();
   const SealedPtr newest = context_.replica.newest();
   const Duration lately = context_.tuning.report_interval + context_.tuning.silence_limit;
   std::vector<TreeNode> nodes;
   std::multiset<uint64_t> being_left;
   for (const auto& [id, entry] : entries_) {
-    const Member& member = entry.member;
-    if (id == except || member.row.state == NodeState::kAbsent ||
-        now - entry.heard > lately + from_millis(member.quiet_ms)) {
+    const FollowerReport& follower = entry.follower;
+    if (id == except || follower.row.state == NodeState::kAbsent ||
+        now - entry.heard > lately + from_millis(follower.quiet_ms)) {
       continue;
     }
     TreeNode& node = nodes.emplace_back(node_of(entry, now));
     // A relay of 0.1.0 passes no advice down, and no run id up.
-    const auto above = entries_.find(member.parent);
+    const auto above = entries_.find(follower.parent);
     const bool reached =
-        member.parent == source.id || (above != entries_.end() && above->second.member.run != 0);
-    node.movable = node.movable && reached && takes_advice(member);
+        follower.parent == source.id || (above != entries_.end() && above->second.follower.run != 0);
+    node.movable = node.movable && reached && takes_advice(follower);
     // It would lead others down a branch that ends in a snapshot.
-    const Point& held = member.progress.held;
+    const Point& held = follower.progress.held;
     if (newest && !held.none() && newest->position.lineage->abandons(held))
       node.follow_state = FollowState::kCutOff;
     if (entry.times_advised == 0 || now - entry.advised >= journey() || node.parent != entry.advised_from)
@@ -161,21 +161,21 @@ void Roster::note(const Advice& advice) {
   const bool long_ago = now - entry.advised > journey() * (4 << kMostDoublings);
   entry.times_advised = long_ago ? 1 : std::min(entry.times_advised, kMostDoublings) + 1;
   entry.advised = now;
-  entry.advised_from = entry.member.parent;
+  entry.advised_from = entry.follower.parent;
   entry.advised_to = advice.to;
 }
 
 std::optional<uint64_t> Roster::source_of(uint64_t id) const {
   const auto found = entries_.find(id);
-  return found == entries_.end() ? std::nullopt : std::optional(found->second.member.parent);
+  return found == entries_.end() ? std::nullopt : std::optional(found->second.follower.parent);
 }
 
-std::optional<Member> Roster::furthest(uint64_t except) const {
-  std::optional<Member> found;
+std::optional<FollowerReport> Roster::furthest(uint64_t except) const {
+  std::optional<FollowerReport> found;
   for (const auto& [id, entry] : entries_) {
-    if (id == except || (found && entry.member.row.version <= found->row.version)) continue;
-    Member member = aged(entry, context_.now());
-    if (member.row.state != NodeState::kAbsent) found = std::move(member);
+    if (id == except || (found && entry.follower.row.version <= found->row.version)) continue;
+    FollowerReport follower = aged(entry, context_.now());
+    if (follower.row.state != NodeState::kAbsent) found = std::move(follower);
   }
   return found;
 }
@@ -184,26 +184,26 @@ CutOffCallers Roster::cut_off() const {
   const Instant oldest = context_.now() - context_.tuning.absent_after;
   CutOffCallers callers;
   for (const auto& [id, entry] : entries_) {
-    const NodeState state = entry.member.row.state;
+    const NodeState state = entry.follower.row.state;
     const bool fed = state == NodeState::kInStep || state == NodeState::kCatchingUp;
     if (!fed && state != NodeState::kAbsent && entry.heard >= oldest)
-      callers[id] = {entry.member.progress.held, entry.member.members_held};
+      callers[id] = {entry.follower.progress.held, entry.follower.list_held};
   }
   return callers;
 }
 
 FollowerRow Roster::row_of(const Entry& entry, Instant now) const {
   const FleetTuning& tuning = context_.tuning;
-  const Member& member = entry.member;
+  const FollowerReport& follower = entry.follower;
   FollowerRow row = aged(entry, now).row;
-  row.source_id = member.parent;
+  row.source_id = follower.parent;
   const bool absent = row.state == NodeState::kAbsent;
   // A follower whose report is overdue may be asleep.
   if (absent || now - entry.heard > 2 * tuning.report_interval) row.lag_ms += row.last_contact_ms;
   const Duration on_the_way =
-      from_millis(member.round_trip_ms) + tuning.tick * std::min(row.depth, kDeepestRelay);
+      from_millis(follower.round_trip_ms) + tuning.tick * std::min(row.depth, kDeepestRelay);
   row.silent =
-      !absent && now - entry.heard > 2 * tuning.report_interval + from_millis(member.quiet_ms) + on_the_way;
+      !absent && now - entry.heard > 2 * tuning.report_interval + from_millis(follower.quiet_ms) + on_the_way;
   if (row.silent && row.state == NodeState::kInStep) row.state = NodeState::kCatchingUp;
   if (absent) {
     row.transfer = {};

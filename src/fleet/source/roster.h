@@ -17,11 +17,11 @@ class Roster {
   explicit Roster(const FleetContext& context) : context_(context) {}
 
   // Returns false if it is older than what is known, as after the follower has changed its source.
-  bool update(const Member& member);
+  bool update(const FollowerReport& follower);
   // Its link to this node has closed. Returns its entry, unless it is known to have another source.
-  std::optional<Member> mark_absent(uint64_t id);
+  std::optional<FollowerReport> mark_absent(uint64_t id);
   // What has changed since the last call, to be reported upward.
-  std::vector<Member> take_changes();
+  std::vector<FollowerReport> take_changes();
   // Removes those that have long been absent, and returns their rows.
   std::vector<FollowerRow> take_absent();
   void erase(uint64_t id);
@@ -29,21 +29,21 @@ class Roster {
   // The followers that were heard from lately, but one, as if all that were sent somewhere had arrived.
   // It is valid until the roster changes.
   [[nodiscard]] FleetTree subtree(TreeNode source, unsigned depth, uint64_t except,
-                                  const std::function<bool(const Member&)>& takes_advice) const;
+                                  const std::function<bool(const FollowerReport&)>& takes_advice) const;
   // A follower has been sent to that relay, whose report cannot say so yet.
   void promise(uint64_t relay);
   void note(const Advice& advice);
   [[nodiscard]] std::optional<uint64_t> source_of(uint64_t id) const;
 
   // The follower with the highest version that is not absent, other than that one.
-  [[nodiscard]] std::optional<Member> furthest(uint64_t except) const;
+  [[nodiscard]] std::optional<FollowerReport> furthest(uint64_t except) const;
   // The followers that are present and have no word from the primary.
   [[nodiscard]] CutOffCallers cut_off() const;
   [[nodiscard]] std::vector<FollowerRow> rows() const;
 
  private:
   struct Entry {
-    Member member;
+    FollowerReport follower;
     Instant heard;
     bool changed = false;
     std::vector<Instant> promises;
@@ -57,7 +57,7 @@ class Roster {
 
   [[nodiscard]] bool is_overdue(const Entry& entry, Instant now) const;
   [[nodiscard]] FollowerRow row_of(const Entry& entry, Instant now) const;
-  [[nodiscard]] Member aged(const Entry& entry, Instant now) const;
+  [[nodiscard]] FollowerReport aged(const Entry& entry, Instant now) const;
   [[nodiscard]] TreeNode node_of(const Entry& entry, Instant now) const;
   // The time that a follower takes to get where it was sent, and to be reported there.
   [[nodiscard]] Duration journey() const { return 3 * context_.tuning.report_interval; }

@@ -30,7 +30,7 @@ Source::Source(const FleetContext& context, RevocationFile& revocations, Upstrea
       revocations_(revocations),
       upstream_(upstream),
       roster_(context),
-      membership_(context, [this] { spread_members(); }),
+      fleet_list_(context, [this] { spread_list(); }),
       spools_(context, roster_, [this] { pump_all(); }),
       live_(std::make_shared<StepChain>(context, Duration::zero(), context.id != 0, [this] { pump_all(); })) {
   revocations.on_growth([this] { refuse_revoked(); });
@@ -64,7 +64,7 @@ void Source::accept(std::unique_ptr<Link> link) {
             Child* gone = find(serial);
             if (gone == nullptr) return;
             if (gone->feed)
-              spdlog::info("follower {} left: {}", printable(gone->member.row.name), error.what());
+              spdlog::info("follower {} left: {}", printable(gone->follower.row.name), error.what());
             close(*gone);
           },
   });
@@ -110,13 +110,13 @@ void Source::handle(Child& child, Hello& hello) {
   take_evidence(hello.ask, hello.question);
   handle(child, hello.question);
   if (auto refusal = upstream_.refusal()) return close(child, std::move(*refusal));
-  if (hello.member.row.id == 0) return close(child, answer(hello.ask));  // an Inquiry
+  if (hello.follower.row.id == 0) return close(child, answer(hello.ask));  // an Inquiry
   for (auto& [serial, other] : children_) {
-    if (other.feed && other.run == hello.run && other.member.row.id == hello.member.row.id) close(other);
+    if (other.feed && other.run == hello.run && other.follower.row.id == hello.follower.row.id) close(other);
   }
   auto redirect = turn_away(hello);
   if (!redirect) return admit(child, hello);
-  note_if_ahead(child, hello.member);
+  note_if_ahead(child, hello.follower);
   close(child, std::move(*redirect));
 }
 
@@ -162,40 +162,40 @@ void Source::deliver(const Voucher& voucher) {
 }
 
 void Source::handle(Child& child, Report& report) {
-  for (Member& member : report.members) {
-    if (member.row.id == child.member.row.id) {
-      note(child, std::move(member));
+  for (FollowerReport& follower : report.followers) {
+    if (follower.row.id == child.follower.row.id) {
+      note(child, std::move(follower));
       continue;
     }
-    if (member.row.id == 0) continue;  // a relay of 0.1.0 reports an Inquiry
-    clones_.see(member);
-    if (roster_.update(member)) upstream_.take(member);
+    if (follower.row.id == 0) continue;  // a relay of 0.1.0 reports an Inquiry
+    clones_.see(follower);
+    if (roster_.update(follower)) upstream_.take(follower);
   }
 }
 
 // What a source knows of its own follower better than that follower does.
-void Source::note(Child& child, Member member) {
-  member.parent = context_.id;
-  member.round_trip_ms = to_millis(from_millis(member.round_trip_ms)) + pulse_.round_trip_ms;
-  member.row.token = child.link->peer().name;
-  member.row.source = context_.name;
-  member.row.link = child.link->figures();
-  member.row.depth = pulse_.path.size() + 1;
-  member.row.relay = reachable(member.row.relay, child.link->peer_address()).substr(0, kMaxLabelBytes);
-  member.row.last_contact_ms = 0;
-  clones_.see(member);
-  child.member = std::move(member);
-  if (child.feed) child.feed->set_has_followers(child.member.children > 0);
-  if (roster_.update(child.member)) upstream_.take(child.member);
+void Source::note(Child& child, FollowerReport follower) {
+  follower.parent = context_.id;
+  follower.round_trip_ms = to_millis(from_millis(follower.round_trip_ms)) + pulse_.round_trip_ms;
+  follower.row.token = child.link->peer().name;
+  follower.row.source = context_.name;
+  follower.row.link = child.link->figures();
+  follower.row.depth = pulse_.path.size() + 1;
+  follower.row.relay = reachable(follower.row.relay, child.link->peer_address()).substr(0, kMaxLabelBytes);
+  follower.row.last_contact_ms = 0;
+  clones_.see(follower);
+  child.follower = std::move(follower);
+  if (child.feed) child.feed->set_has_followers(child.follower.children > 0);
+  if (roster_.update(child.follower)) upstream_.take(child.follower);
 }
 
 // With the primary gone, it may alone hold acknowledged commits, which a promotion must hear of.
-void Source::note_if_ahead(const Child& caller, Member member) {
-  if (pulse_.follow_state != FollowState::kCutOff || member.row.version <= version()) return;
-  member.parent = 0;
-  member.row.token = caller.link->peer().name;
-  member.row.last_contact_ms = 0;
-  roster_.update(member);
+void Source::note_if_ahead(const Child& caller, FollowerReport follower) {
+  if (pulse_.follow_state != FollowState::kCutOff || follower.row.version <= version()) return;
+  follower.parent = 0;
+  follower.row.token = caller.link->peer().name;
+  follower.row.last_contact_ms = 0;
+  roster_.update(follower);
 }
 
 // The child is removed later, since a caller may be using it.
@@ -203,7 +203,7 @@ void Source::close(Child& child, const std::optional<Frame>& farewell) {
   if (std::exchange(child.closing, true)) return;
   if (farewell) child.link->send(encode_frame(*farewell));
   if (child.feed) {
-    if (const auto absent = roster_.mark_absent(child.member.row.id)) upstream_.take(*absent);
+    if (const auto absent = roster_.mark_absent(child.follower.row.id)) upstream_.take(*absent);
     child.feed.reset();
     child.copies.reset();
     --counts_.followers;
@@ -216,7 +216,7 @@ void Source::refuse_revoked() {
     if (!child.feed) continue;
     revocations_.send_to(*child.link);
     if (!revocations_.covers(child.link->peer())) continue;
-    spdlog::info("cut off follower {}, whose token has been revoked", printable(child.member.row.name));
+    spdlog::info("cut off follower {}, whose token has been revoked", printable(child.follower.row.name));
     close(child, revoked(child.link->peer()));
   }
 }
@@ -290,7 +290,7 @@ void Source::broadcast(const Pulse& pulse) {
   if (children_.empty()) return;
   const Message message = encode_frame(pulse_);
   for (auto& [serial, child] : children_) {
-    const bool wanted = std::exchange(child.pinged, false) || news || child.member.quiet_ms == 0;
+    const bool wanted = std::exchange(child.pinged, false) || news || child.follower.quiet_ms == 0;
     if (child.feed && wanted) send_unless_stalled(*child.link, message);
   }
 }
@@ -313,23 +313,23 @@ void Source::drop_row(uint64_t id) {
 void Source::review_absentees() {
   for (FollowerRow& row : roster_.take_absent()) absentees_.add(std::move(row));
   absentees_.erase_if([&](uint64_t id, Duration age) {
-    return membership_.known().list.forgotten.contains(id) ||
-           (age > context_.tuning.absent_after / 2 && membership_.accounts_for(id));
+    return fleet_list_.known().list.forgotten.contains(id) ||
+           (age > context_.tuning.absent_after / 2 && fleet_list_.accounts_for(id));
   });
 }
 
 void Source::tick() {
-  membership_.note_cut_off(pulse_.follow_state == FollowState::kCutOff ? roster_.cut_off() : CutOffCallers());
-  membership_.tick();
+  fleet_list_.note_cut_off(pulse_.follow_state == FollowState::kCutOff ? roster_.cut_off() : CutOffCallers());
+  fleet_list_.tick();
   if (!listening_) return;
-  spread_members();
+  spread_list();
   const Instant now = context_.now();
   const auto refusal = children_.empty() ? std::nullopt : upstream_.refusal();
   for (auto& [serial, child] : children_) {
     if (refusal && child.feed) close(child, *refusal);
     if (child.feed && pulse_.follow_state == FollowState::kCutOff) child.feed->source_cut_off();
-    if (now - child.heard <= context_.tuning.drop_limit + from_millis(child.member.quiet_ms)) continue;
-    if (child.feed) spdlog::info("follower {} has gone silent", printable(child.member.row.name));
+    if (now - child.heard <= context_.tuning.drop_limit + from_millis(child.follower.quiet_ms)) continue;
+    if (child.feed) spdlog::info("follower {} has gone silent", printable(child.follower.row.name));
     close(child);
   }
   std::erase_if(routes_,

@@ -10,7 +10,7 @@
 #include "fleet/source/clones.h"
 #include "fleet/source/copy_feed.h"
 #include "fleet/source/feed.h"
-#include "fleet/source/membership.h"
+#include "fleet/source/fleet_list.h"
 #include "fleet/source/revocation_file.h"
 #include "fleet/source/roster.h"
 
@@ -26,7 +26,7 @@ class Upstream {
   // A follower has sent a ping. The answer comes through Source::prove.
   virtual void seek_proof() = 0;
   // After the roster has taken it.
-  virtual void take(const Member& /*member*/) {}
+  virtual void take(const FollowerReport& /*follower*/) {}
   virtual void take(RepairReply /*reply*/) {}
   // If set, no follower is fed.
   virtual std::optional<Refusal> refusal() { return std::nullopt; }
@@ -73,8 +73,8 @@ class Source {
   [[nodiscard]] unsigned load() const;
   [[nodiscard]] unsigned bodies() const { return spools_.encoding(); }
   [[nodiscard]] Copier& copier() { return spools_.copier(); }
-  [[nodiscard]] Membership& membership() { return membership_; }
-  [[nodiscard]] const Membership& membership() const { return membership_; }
+  [[nodiscard]] FleetList& fleet_list() { return fleet_list_; }
+  [[nodiscard]] const FleetList& fleet_list() const { return fleet_list_; }
   [[nodiscard]] Absentees& absentees() { return absentees_; }
   void drop_row(uint64_t id);
   // A relay shows a follower that has left it until the primary's list says that it is elsewhere.
@@ -98,11 +98,11 @@ class Source {
     std::unique_ptr<Feed> feed;
     std::unique_ptr<CopyFeed> copies;
     uint64_t run = 0;
-    Member member;
+    FollowerReport follower;
     bool tied = false;
     bool promoting = false;
-    ListMark members_held;
-    uint64_t revision_sent = 0;  // of the membership, if it is promoting
+    ListMark list_held;
+    uint64_t revision_sent = 0;  // of the fleet list, if it is promoting
     std::deque<WaitingPing> pings;
     bool pinged = false;  // since its last pulse
   };
@@ -121,8 +121,8 @@ class Source {
   void handle(Child& child, Question& question);
   [[nodiscard]] Answer answer(const Ask& ask) const;
   void take_evidence(const Ask& ask, Question& question) const;
-  void note(Child& child, Member member);
-  void note_if_ahead(const Child& caller, Member member);
+  void note(Child& child, FollowerReport follower);
+  void note_if_ahead(const Child& caller, FollowerReport follower);
   void close(Child& child, const std::optional<Frame>& farewell = std::nullopt);
   void refuse_revoked();
   void pump_all();
@@ -130,8 +130,8 @@ class Source {
   // In admission.cpp.
   [[nodiscard]] std::optional<Redirect> turn_away(const Hello& hello);
   void admit(Child& child, Hello& hello);
-  void send_members(Child& child);
-  void spread_members();
+  void send_list(Child& child);
+  void spread_list();
   std::shared_ptr<StepChain> chain_for(Duration pace);
   [[nodiscard]] bool counts_toward_load(const Child& child) const;
   [[nodiscard]] FleetTree subtree(uint64_t except = 0) const;
@@ -145,7 +145,7 @@ class Source {
   Roster roster_;
   Absentees absentees_{context_};
   Clones clones_{context_};
-  Membership membership_;
+  FleetList fleet_list_;
   Spools spools_;
   std::shared_ptr<StepChain> live_;
   std::map<Duration, std::shared_ptr<StepChain>> paced_;

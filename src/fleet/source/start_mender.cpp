@@ -77,7 +77,8 @@ void StartMender::handle(uint64_t serial, const Hello& hello) {
   if (busy || !want || !want->base || revocations_.covers(callers_.at(serial).link->peer()))
     return dismiss(serial);
   std::erase_if(unjudged_, [&](const Helper& each) { return each.serial == serial; });
-  unjudged_.push_back({.serial = serial, .name = printable(hello.member.row.name), .position = *want->base});
+  unjudged_.push_back(
+      {.serial = serial, .name = printable(hello.follower.row.name), .position = *want->base});
   choose_helper();
 }
 

@@ -19,28 +19,30 @@ std::string some_of(const std::vector<std::string>& items) {
   return text;
 }
 
-std::string name_of(const MemberList& list, uint64_t id) {
-  const auto member = list.members.find(id);
-  return member != list.members.end() ? member->second.name : fmt::format("{:016x}", id);
+std::string name_of(const FollowerList& list, uint64_t id) {
+  const auto follower = list.followers.find(id);
+  return follower != list.followers.end() ? follower->second.name : fmt::format("{:016x}", id);
 }
 
 }  // namespace
 
-std::vector<KnownMember> Findings::unheard() const {
+std::vector<KnownFollower> Findings::unheard() const {
   std::set<uint64_t> heard{own_id};
   for (const auto& [address, node] : answered) heard.insert(node.id);
-  std::vector<KnownMember> members;
-  for (const auto& [id, member] : list.members) {
+  std::vector<KnownFollower> followers;
+  for (const auto& [id, follower] : list.followers) {
     // A machine that was wiped has another id. Ships may share a private address, so the name must match too.
     // One that was wiped after the primary went may have lost the only list that names a newcomer.
-    const auto there = answered.find(member.address);
-    const bool replaced = member.replaced || (there != answered.end() && there->second.name == member.name &&
-                                              (!list.synchronous || list.members.contains(there->second.id)));
+    const auto there = answered.find(follower.address);
+    const bool replaced =
+        follower.replaced || (there != answered.end() && there->second.name == follower.name &&
+                              (!list.synchronous || list.followers.contains(there->second.id)));
     // It was behind when the primary was last seen. Commits that wait for followers need more certainty.
-    const bool left_earlier = member.away && list_is_last && !list.synchronous;
-    if (!heard.contains(id) && !cut_off.contains(id) && !replaced && !left_earlier) members.push_back(member);
+    const bool left_earlier = follower.away && list_is_last && !list.synchronous;
+    if (!heard.contains(id) && !cut_off.contains(id) && !replaced && !left_earlier)
+      followers.push_back(follower);
   }
-  return members;
+  return followers;
 }
 
 std::vector<std::string> Findings::losses(const Kept& kept) const {
@@ -84,14 +86,14 @@ std::vector<std::string> Findings::losses(const Kept& kept) const {
 std::vector<std::string> Findings::gaps() const {
   std::vector<std::string> unknown;
   std::set<std::string> listed;
-  for (const KnownMember& member : unheard()) {
-    const auto why = silent.find(member.address);
-    const std::string where = member.address.empty()
+  for (const KnownFollower& follower : unheard()) {
+    const auto why = silent.find(follower.address);
+    const std::string where = follower.address.empty()
                                   ? "it has no --fleet-listen"
-                                  : fmt::format("{}: {}", printable(member.address),
+                                  : fmt::format("{}: {}", printable(follower.address),
                                                 why != silent.end() ? why->second : "another node");
-    unknown.push_back(fmt::format("follower {} ({})", printable(member.name), where));
-    listed.insert(member.address);
+    unknown.push_back(fmt::format("follower {} ({})", printable(follower.name), where));
+    listed.insert(follower.address);
   }
   // With the primary's last list, the operator's has nothing to add, unless all of it is wrong.
   const bool any_answered =

@@ -22,7 +22,7 @@ struct SurveyedNode {
 
 struct Findings {
   uint64_t own_id = 0;
-  MemberList list;            // the newest that any node had
+  FollowerList list;          // the newest that any node had
   bool list_is_last = false;  // a node that kept up with it was running when it lost the primary
   std::vector<std::string> named;
   std::map<std::string, SurveyedNode> answered;  // by address
@@ -30,8 +30,8 @@ struct Findings {
   CutOffCallers cut_off;
   std::string standby;  // the address of one that runs, if the primary is a group's
 
-  // The members that may hold later versions, and of which there is no word.
-  [[nodiscard]] std::vector<KnownMember> unheard() const;
+  // The followers that may hold later versions, and of which there is no word.
+  [[nodiscard]] std::vector<KnownFollower> unheard() const;
   // In words: what other nodes hold, or may yet be given, that would be abandoned.
   [[nodiscard]] std::vector<std::string> losses(const Kept& kept) const;
   // In words: why there may be more.

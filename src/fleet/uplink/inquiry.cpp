@@ -12,7 +12,7 @@ Inquiry::Inquiry(const FleetContext& context, std::string address, std::optional
       call_(Call::dial(context, std::move(address), Approach::kPromoting, *this)) {}
 
 void Inquiry::opened(Call& call) {
-  Hello hello{.member = {.row = {.name = context_.name}}, .approach = call.approach};
+  Hello hello{.follower = {.row = {.name = context_.name}}, .approach = call.approach};
   if (evidence_) hello.question.evidence.push_back(*evidence_);
   call.send(hello);
 }

@@ -52,8 +52,8 @@ PeerCatchUp::PeerCatchUp(const FleetContext& context, Follower& follower, const 
 
 void PeerCatchUp::opened(Call& call) {
   call.send(Hello{.run = context_.environment.random.next(),
-                  .member = {.row = {.name = context_.name, .state = NodeState::kCatchingUp},
-                             .progress = follower_.progress()},
+                  .follower = {.row = {.name = context_.name, .state = NodeState::kCatchingUp},
+                               .progress = follower_.progress()},
                   .approach = Approach::kPromoting});
 }
 

@@ -137,7 +137,7 @@ void SourceFinder::opened(Call& call) {
 void SourceFinder::greet(Hello hello) {
   hello.approach = greeting_->approach;
   hello.patient = patient_;
-  hello.member.round_trip_ms = to_millis(round_trip_);
+  hello.follower.round_trip_ms = to_millis(round_trip_);
   for (const Shunned& each : shunned_) hello.avoid.push_back(each.address);
   // The primary may not know yet that the last source is dead. It is still wanted if it has half of a body.
   const bool just_lost = is_young_search(context_.now() - began_, context_.tuning);

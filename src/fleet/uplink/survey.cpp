@@ -18,7 +18,7 @@ Survey::Survey(Environment environment, const FleetTuning& tuning, Network& netw
   loop.post([this] {
     for (const std::string& address : plan_.named) dial(address);
     for (const std::string& address : plan_.known.primaries) dial(address);
-    dial_members();
+    dial_followers();
     tick();
   });
 }
@@ -30,20 +30,20 @@ void Survey::dial(const std::string& address) {
   deadline_ = environment_.clock.now() + plan_.patience;
 }
 
-void Survey::dial_members() {
-  for (const auto& [id, member] : found_.list.members) {
-    if (id == plan_.own_id || member.address.empty()) continue;
-    wanted_.insert(member.address);
-    dial(member.address);
+void Survey::dial_followers() {
+  for (const auto& [id, follower] : found_.list.followers) {
+    if (id == plan_.own_id || follower.address.empty()) continue;
+    wanted_.insert(follower.address);
+    dial(follower.address);
   }
 }
 
 void Survey::opened(Call& call) {
   call.send(Hello{.run = environment_.random.next(),
-                  .member = {.row = {.name = plan_.own_name, .state = NodeState::kCatchingUp},
-                             .progress = {.follower_id = plan_.own_id}},
+                  .follower = {.row = {.name = plan_.own_name, .state = NodeState::kCatchingUp},
+                               .progress = {.follower_id = plan_.own_id}},
                   .approach = Approach::kPromoting,
-                  .members_held = found_.list.mark});
+                  .list_held = found_.list.mark});
 }
 
 void Survey::received(Call& call, Frame& frame, const Message& /*message*/) {
@@ -60,12 +60,12 @@ void Survey::received(Call& call, Frame& frame, const Message& /*message*/) {
     if (!pulse->path.empty()) peer.node.id = pulse->path.back();
     if (pulse->heartbeat) peer.heartbeat = environment_.clock.now();
     peer.cut_off = pulse->follow_state == FollowState::kCutOff && !pulse->heartbeat;
-  } else if (auto* members = std::get_if<Members>(&frame)) {
-    take(peer, members->fleet);
+  } else if (auto* followers = std::get_if<ListChanges>(&frame)) {
+    take(peer, followers->fleet);
   } else if (const auto* report = std::get_if<Report>(&frame)) {
-    if (report->members.size() != 1 || found_.answered.contains(call.address))
+    if (report->followers.size() != 1 || found_.answered.contains(call.address))
       fail(Code::kCorrupt, "its report is out of place");
-    const Member& furthest = report->members.front();
+    const FollowerReport& furthest = report->followers.front();
     peer.node.furthest = {furthest.row.name, furthest.progress.held};
   } else if (const auto* answer = std::get_if<Answer>(&frame)) {
     const auto& known = peer.node.position;
@@ -84,7 +84,7 @@ void Survey::take(Peer& peer, KnownFleet& known) {
   peer.callers = std::move(known.cut_off);
   if (!known.list.newer_than(found_.list)) return;
   found_.list = std::move(known.list);
-  dial_members();
+  dial_followers();
 }
 
 void Survey::closed(Call& call, const Error& error) {
@@ -113,7 +113,8 @@ void Survey::tick() {
       now - began_ < 3 * tuning_.silence_limit &&
       std::ranges::any_of(
           peers_, [](const auto& each) { return each.second.call && each.second.settled; }) &&
-      std::ranges::any_of(so_far.unheard(), [](const KnownMember& member) { return member.address.empty(); });
+      std::ranges::any_of(
+          so_far.unheard(), [](const KnownFollower& follower) { return follower.address.empty(); });
   if (now > deadline_ || (!awaited && !may_call)) {
     peers_.clear();
     return done_(std::move(so_far));

@@ -41,7 +41,7 @@ class Survey final : private Call::Owner {
   void closed(Call& call, const Error& error) override;
   void take(Peer& peer, KnownFleet& known);
   void dial(const std::string& address);
-  void dial_members();
+  void dial_followers();
   void tick();
   [[nodiscard]] bool awaits(const std::string& address, const Peer& peer, Instant now) const;
   [[nodiscard]] Findings findings() const;

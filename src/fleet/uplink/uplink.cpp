@@ -51,10 +51,10 @@ Uplink::Uplink(const FleetContext& context, Follower& follower, UplinkOptions op
     revocations_.send_to(*call_->link);
   });
   // This follower may stop before its next tick, and a newcomer would then confirm nothing.
-  source_.membership().on_saved([this] {
+  source_.fleet_list().on_saved([this] {
     if (call_) report(publish());
   });
-  source_.membership().follow(options_.addresses);
+  source_.fleet_list().follow(options_.addresses);
   if (!options_.listen.empty()) {
     const std::string address = source_.listen(options_.listen);
     if (options_.advertise.empty()) options_.advertise = address;
@@ -72,12 +72,12 @@ void Uplink::prepare_hello(std::move_only_function<void(Hello)> done) {
   if (call_ && !std::exchange(paused_, true)) call_->link->pause_reading();
   receiver_.prepare_ask([this, done = std::move(done)](Ask ask) mutable {
     done({.run = run_,
-          .member = describe(publish()),
+          .follower = describe(publish()),
           .pace_ms = to_millis(options_.pace),
           .max_bytes_per_second = options_.max_bytes_per_second,
           .ask = std::move(ask),
           .question = own_question(),
-          .members_held = source_.membership().known().list.mark,
+          .list_held = source_.fleet_list().known().list.mark,
           .cache_bytes = context_.replica.options().store.cache_bytes});
   });
 }
@@ -180,8 +180,8 @@ void Uplink::received(Call& call, Frame& frame, const Message& message) {
           source_.deliver(record);
         } else if constexpr (std::same_as<T, Revoked>) {
           revocations_.merge(record.list);
-        } else if constexpr (std::same_as<T, Members>) {
-          source_.membership().take(std::move(record));
+        } else if constexpr (std::same_as<T, ListChanges>) {
+          source_.fleet_list().take(std::move(record));
         } else if constexpr (std::same_as<T, RepairRequest>) {
           if (!call.link->peer().is_primary || std::exchange(answering_repair_, true)) return;
           answer_repair(context_, std::move(record), [this](RepairReply reply) {

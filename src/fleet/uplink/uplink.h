@@ -86,7 +86,7 @@ class Uplink final : private SourceFinder::Client, private Call::Owner, private 
   void take_new_id();
   void report(const NodeStatus& status);
   void pulse_down(const std::optional<Heartbeat>& heartbeat);
-  [[nodiscard]] Member describe(const NodeStatus& status) const;
+  [[nodiscard]] FollowerReport describe(const NodeStatus& status) const;
   [[nodiscard]] Question own_question() const;
   void share_view();
   // Also shares the view.

@@ -55,7 +55,7 @@ Question Uplink::own_question() const {
   return question;
 }
 
-Member Uplink::describe(const NodeStatus& status) const {
+FollowerReport Uplink::describe(const NodeStatus& status) const {
   const WireBytes bytes = context_.network.wire_bytes();
   // A follower that holds itself back would hold back whoever was sent to it.
   const bool offers =
@@ -76,7 +76,7 @@ Member Uplink::describe(const NodeStatus& status) const {
           .quiet_ms = to_millis(quiet()),
           .run = run_,
           .anchored = finder_.anchored(),
-          .members_held = source_.membership().saved_mark()};
+          .list_held = source_.fleet_list().saved_mark()};
 }
 
 void Uplink::take_new_id() {
@@ -96,16 +96,16 @@ void Uplink::report(const NodeStatus& status) {
   const Instant now = context_.now();
   Report report{source_.roster().take_changes()};
   // Acknowledgements may be waiting for word that a newcomer is known here.
-  const MemberList& list = source_.membership().known().list;
+  const FollowerList& list = source_.fleet_list().known().list;
   const std::tuple summary(status.state, source_.load(), source_.bodies(),
                            quiet() > Duration() ? view_.held : 0,
-                           list.synchronous ? source_.membership().saved_mark() : ListMark());
+                           list.synchronous ? source_.fleet_list().saved_mark() : ListMark());
   const bool settled = status.state == NodeState::kInStep && view_.transfer.kind == TransferKind::kNone &&
                        !follower_.challenge();
   const Duration interval = std::max(context_.tuning.report_interval, settled ? quiet() : Duration());
   const bool due = now - last_report_ >= interval - context_.tuning.tick / 2;
-  if (std::exchange(reported_, summary) != summary || due) report.members.push_back(describe(status));
-  if (!report.members.empty()) call_->send(report);
+  if (std::exchange(reported_, summary) != summary || due) report.followers.push_back(describe(status));
+  if (!report.followers.empty()) call_->send(report);
   if (due || proof_wanted_) ping();
   if (!due) return;
 
@@ -124,7 +124,7 @@ void Uplink::pulse_down(const std::optional<Heartbeat>& heartbeat) {
   // The pulse that comes with a welcome may have no heartbeat.
   const bool hears_primary =
       last_pulse_down_ <= view_.hears_primary_until || above_.follow_state == FollowState::kInStep;
-  source_.membership().note_contact(!view_.source.empty() && hears_primary);
+  source_.fleet_list().note_contact(!view_.source.empty() && hears_primary);
   const bool advancing = state == NodeState::kCatchingUp || state == NodeState::kLoading;
   Pulse pulse = above_;
   pulse.heartbeat = heartbeat;

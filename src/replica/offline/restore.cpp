@@ -74,7 +74,7 @@ class StoppedNode {
     if (!witnessed_) return;
     KnownFleet known = read_known_fleet(environment_.disk, options_.directory);
     known.former_id = witnessed_->node_id;
-    known.list.members.erase(known.former_id);
+    known.list.followers.erase(known.former_id);
     write_known_fleet(environment_.disk, options_.directory, known);
   }
 

@@ -19,9 +19,9 @@ class ListOfMembers : public Fleet {
   static KnownFleet stored(Host& host) { return read_known_fleet(host.disk, host.options.directory); }
   static std::vector<std::string> listed(Host& host) {
     std::vector<std::string> lines;
-    for (const auto& [id, member] : stored(host).list.members)
-      if (!member.replaced)
-        lines.push_back(member.name + " " + member.address + (member.away ? " away" : ""));
+    for (const auto& [id, follower] : stored(host).list.followers)
+      if (!follower.replaced)
+        lines.push_back(follower.name + " " + follower.address + (follower.away ? " away" : ""));
     return lines;
   }
 
@@ -45,8 +45,8 @@ TEST_F(ListOfMembers, AFollowerThatComesBackIsSentOnlyWhatChanged) {
   join(add("depot"));
   run_for(1s);
   size_t sent = 0;
-  tamper<Members>([&](const auto&, const std::string& to, Members& changes) {
-    if (to == "ship") sent += changes.fleet.list.members.size();
+  tamper<ListChanges>([&](const auto&, const std::string& to, ListChanges& changes) {
+    if (to == "ship") sent += changes.fleet.list.followers.size();
   });
   join(ship);
   run_for(30s);

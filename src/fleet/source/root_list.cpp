@@ -10,15 +10,15 @@ namespace tidemark {
 void Root::recall_followers() {
   const uint64_t now_ms = context_.environment.clock.unix_micros() / 1000;
   const auto age_of = [&](uint64_t unix_ms) { return now_ms - std::min(now_ms, unix_ms); };
-  const MemberList& list = source_.membership().known().list;
+  const FollowerList& list = source_.fleet_list().known().list;
   for (const uint64_t id : list.forgotten) source_.drop_row(id);
   std::map<uint64_t, FollowerRow> rows;
-  for (const auto& [id, member] : list.members) {
-    const LastReport& last = member.last;
+  for (const auto& [id, follower] : list.followers) {
+    const LastReport& last = follower.last;
     rows[id] = {.id = id,
-                .name = member.name,
+                .name = follower.name,
                 .token = last.token,
-                .relay = member.address,
+                .relay = follower.address,
                 .version = last.version,
                 .restore_id = last.restore_id,
                 .lag_ms = last.lag_ms + age_of(last.unix_ms),
@@ -57,15 +57,15 @@ void Root::forget_follower(std::string_view name_or_id, Done<void> done) {
                         : fmt::format("no follower has the name or id {}; see 'tidemark status'", name))));
   }
   spdlog::info("forgot follower {}, as an operator asked", printable(name_or_id));
-  source_.membership().forget(absent.front());
+  source_.fleet_list().forget(absent.front());
   source_.drop_row(absent.front());
-  source_.membership().when_saved(std::move(done));
+  source_.fleet_list().when_saved(std::move(done));
 }
 
 void Root::forget_old_primary(Done<void> done) {
   rival_probe_.reset();
-  source_.membership().follow({});
-  source_.membership().when_saved(std::move(done));
+  source_.fleet_list().follow({});
+  source_.fleet_list().when_saved(std::move(done));
 }
 
 // At first the old primary is reached within its roll call, whenever it starts. Its return grows less likely

@@ -7,13 +7,13 @@
 
 namespace tidemark {
 
-class Membership {
+class FleetList {
  public:
   // `changed` is called when the list has a change that should not wait for the next tick.
-  Membership(const FleetContext& context, std::function<void()> changed);
-  Membership(const Membership&) = delete;
+  FleetList(const FleetContext& context, std::function<void()> changed);
+  FleetList(const FleetList&) = delete;
   // Saves what has changed. The node's executors have stopped by then.
-  ~Membership();
+  ~FleetList();
 
   [[nodiscard]] const KnownFleet& known() const { return known_; }
   // Of the list on disk, which alone a promotion can rely on.
@@ -21,14 +21,14 @@ class Membership {
   // Grows with each change of known().
   [[nodiscard]] uint64_t revision() const { return revision_; }
   // What a follower with that list lacks. A source that is `cut_off` cannot tell if its edition is the later.
-  [[nodiscard]] std::optional<Members> changes_since(const ListMark& held, bool cut_off) const;
+  [[nodiscard]] std::optional<ListChanges> changes_since(const ListMark& held, bool cut_off) const;
   void tick();
 
   // On a primary.
   void lead(bool synchronous);
   void enrol(const FollowerRow& row, Duration quiet);
-  // Takes in how much of the list that member has, and so which newcomers it has heard of.
-  void introduce_to(const Member& member);
+  // Takes in how much of the list that follower has, and so which newcomers it has heard of.
+  void introduce_to(const FollowerReport& follower);
   // Whether every promotion that is not forced must get word of this follower.
   [[nodiscard]] bool established(uint64_t id) const;
   void forget(uint64_t id);
@@ -49,20 +49,20 @@ class Membership {
   // It is called when a change of a synchronous list has reached the disk.
   void on_saved(std::function<void()> saved) { saved_ = std::move(saved); }
   // Throws Error(kIo) if they do not fit the list that is held.
-  void take(Members changes);
+  void take(ListChanges changes);
   void note_contact(bool hears_primary);
   void note_cut_off(CutOffCallers callers);
   // Whether the list of a primary that has long been heard from shows that this follower is not missing.
   [[nodiscard]] bool accounts_for(uint64_t id) const;
 
  private:
-  void stamp(KnownMember& member);
+  void stamp(KnownFollower& follower);
   [[nodiscard]] bool is_newcomer(const FollowerRow& row) const;
   void replace_those_left(const FollowerRow& row);
   void note_saved(uint64_t revision, ListMark mark);
   void establish_newcomers(uint64_t up_to_serial);
   void begin_edition();
-  void review_members();
+  void review_list();
   void save_if_due();
   [[nodiscard]] uint64_t unix_ms() const { return context_.environment.clock.unix_micros() / 1000; }
 
@@ -81,11 +81,11 @@ class Membership {
   Instant contact_changed_;
 
   bool leads_ = false;
-  std::map<uint64_t, Instant> heard_;  // plus its quiet time, for each member that is not away
+  std::map<uint64_t, Instant> heard_;  // plus its quiet time, for each follower that is not away
   std::set<uint64_t> newcomers_;
-  // The members whose links have closed and that are not away yet, with the primary's version then.
+  // The followers whose links have closed and that are not away yet, with the primary's version then.
   std::map<uint64_t, Version> left_;
-  // In a synchronous list, the members that a crash would still erase, with the revision that added them.
+  // In a synchronous list, the followers that a crash would still erase, with the revision that added them.
   std::map<uint64_t, uint64_t> unsaved_;
   Instant next_review_;
   bool reports_unsaved_ = false;
