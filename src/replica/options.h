@@ -37,6 +37,9 @@ struct ReplicaTuning {
 
   // Follower
   Duration ask_patience = Millis(1000);  // how long a plain restart waits for the primary's voucher
+  // How long each step of a checkpoint waits for the applier to be idle. On one core it would otherwise take
+  // half, which is more than a heavy load leaves.
+  Duration upkeep_patience = Millis(usable_cores() == 1 ? 100 : 0);
   // A body or a run of steps within both limits goes through the log. A larger body is staged.
   size_t step_bytes = size_t{8} << 20;
   size_t step_pages = 16384;  // and fewer with a small cache

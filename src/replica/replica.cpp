@@ -9,6 +9,7 @@ namespace tidemark {
 namespace {
 
 constexpr std::chrono::seconds kLongestScrubDelay(10);
+constexpr std::chrono::milliseconds kApplierPoll(3);
 
 // Behind a staged tree: one writes, and one syncs.
 constexpr unsigned kWritingThreads = 2;
@@ -235,11 +236,13 @@ void Replica::review_damage() {
 void Replica::keep_up() {
   const std::shared_lock lock(store_mutex_);
   if (!store_) return;
+  if (environment_.clock.now() < patient_until_ && applying()) return upkeep_alarm_.ring_within(kApplierPoll);
   published_ = false;
   const bool more = store_->maintain();
   upkeep_alarm_.ring_within(more ? Duration::zero() : tuning().idle_upkeep_interval);
 
   const Instant now = environment_.clock.now();
+  patient_until_ = more ? now + tuning().upkeep_patience : Instant();
   if (more && now < next_review_) return;
   const StoreStats stats = store_->stats();
   if (stats.held_disk_bytes > 0) measure_free_disk();

@@ -81,6 +81,8 @@ class Replica {
   virtual void save_notes() {}
   // The role's share of upkeep, at each idle interval.
   virtual void review_role(const StoreStats& /*stats*/) {}
+  // Whether a follower has data to apply.
+  [[nodiscard]] virtual bool applying() const { return false; }
   virtual void add_role_status(NodeStatus& status) = 0;
   static void report_no_space(NodeStatus& status, uint64_t needed_bytes);
 
@@ -158,6 +160,7 @@ class Replica {
 
   // For the upkeep executor alone.
   Instant next_review_;
+  Instant patient_until_;
   Instant scrubbed_until_;
   std::string reported_trouble_;
 };

@@ -21,7 +21,9 @@ void Applier::post(Task task) {
   executor_->post([this, task = std::move(task)]() mutable {
     task();
     if (--queued_ > 0) return;
+    composing_ = true;
     take_some_steps();
+    composing_ = false;
     if (!untold_.empty()) settle();
     if (!steps_.empty()) post([] {});
   });

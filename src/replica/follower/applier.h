@@ -34,6 +34,7 @@ class Applier {
   void receive_step(PackedStep step, Tell tell);
   // Runs the task once everything before it has had its outcome.
   void run_settled(Task task);
+  [[nodiscard]] bool busy() const { return queued_ > 0 || composing_; }
 
   // On the thread.
   void settle();
@@ -49,6 +50,7 @@ class Applier {
   Work& work_;
   std::unique_ptr<Executor> executor_;
   std::atomic<size_t> queued_ = 0;
+  std::atomic<bool> composing_ = false;
   std::vector<PackedStep> steps_;
   std::deque<Tell> step_tells_;
   std::vector<std::pair<Tell, Outcome>> untold_;

@@ -334,6 +334,8 @@ class FollowerEngine final : public Follower, private Applier::Work {
     count_repairs(damaged - std::min(damaged, damage().size()));
   }
 
+  [[nodiscard]] bool applying() const override { return applier_.busy(); }
+
   void halt_role() override { applier_.executor().stop(); }
 
   void prepare_to_stop() override {
