@@ -238,7 +238,8 @@ void Replica::keep_up() {
   if (!store_) return;
   if (environment_.clock.now() < patient_until_ && applying()) return upkeep_alarm_.ring_within(kApplierPoll);
   published_ = false;
-  const bool more = store_->maintain();
+  const bool warming = store_->warm_up();
+  const bool more = store_->maintain() || warming;
   upkeep_alarm_.ring_within(more ? Duration::zero() : tuning().idle_upkeep_interval);
 
   const Instant now = environment_.clock.now();

@@ -8,6 +8,7 @@
 #include "store/space_audit.h"
 #include "store/staged_tree.h"
 #include "store/tree/inspector.h"
+#include "store/warm_up.h"
 
 namespace tidemark {
 
@@ -36,6 +37,7 @@ class Store::Impl {
   }
 
   void recover() {
+    if (options.warms_up && file.records().cache().capacity() != 0) warm_up.emplace(file, tip.current());
     recovery->replay(checkpointer.manifest().log_start);
     if (const auto& gap = recovery->gap(); gap && !gap->torn && !options.keep_log_open) {
       if (!options.abandon_damaged_log) throw Error(Code::kCorrupt, gap->cause);
@@ -126,6 +128,8 @@ class Store::Impl {
   std::unique_ptr<StagedTree> staging;
   std::atomic<bool> has_staging = false;
   LogOffset old_log_start = log.start();
+
+  std::optional<WarmUp> warm_up;
 
   std::mutex publish_mutex;
   std::mutex inspect_mutex;
@@ -303,6 +307,12 @@ bool Store::maintain() {
   } catch (const Error&) {  // NOLINT(bugprone-empty-catch): Health has it, for stats() and the next change
   }
   return false;
+}
+
+bool Store::warm_up() {
+  // Its snapshot holds segments, which a full disk needs more.
+  if (impl_->warm_up && (impl_->health.out_of_space() || !impl_->warm_up->step())) impl_->warm_up.reset();
+  return impl_->warm_up.has_value();
 }
 
 bool Store::make_room() {

@@ -39,6 +39,9 @@ struct StoreOptions {
   // They help a checkpoint and the end of a Staging, and two more of the executor's threads write behind it.
   SpareThreads spare_threads;
 
+  // Whether the caller will call Store::warm_up() until it is done.
+  bool warms_up = false;
+
   // Rebuilds a logged step during recovery, from the payload that apply_step was given.
   std::function<Target(Draft& draft, Bytes payload)> replay_step;
   // Whether to open at the last good version when the log is damaged or cannot be replayed, instead of
@@ -185,6 +188,8 @@ class Store {
   // let go. Returns whether to call again at once; otherwise call every few tens of milliseconds. Failures go
   // to stats().
   bool maintain();
+  // Fills a part of an empty cache with what changed last. Returns whether to call again. For one thread.
+  bool warm_up();
   // Whether changes should wait for maintain(), because unsaved pages fill the cache.
   [[nodiscard]] bool needs_checkpoint_first() const;
   // Does checkpoint work itself until they need not. Returns whether it did, and so turned maintain() away.

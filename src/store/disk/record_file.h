@@ -52,6 +52,7 @@ class RecordFile {
   void expand(std::span<const StoredRecord> chain, std::string& flat) const;
   // Starts reading the first record of the chain that is not cached.
   void prefetch(uint64_t where);
+  [[nodiscard]] bool is_worth_caching(uint64_t where) const;
   // Offers them to the cache: see RecordCache::offer.
   void keep(std::span<const StoredRecord> records);
   void keep(uint64_t where, Bytes record, std::optional<Version> age);
@@ -78,7 +79,6 @@ class RecordFile {
  private:
   // A cache that is large for its database has no room for records, and its misses are few.
   Extent widen(Extent record) { return cache_.capacity() == 0 ? record : read_ahead_.widen(record); }
-  [[nodiscard]] bool is_worth_caching(uint64_t where) const;
   bool read_around(Extent record, Access access, std::span<char> into);
   bool fill(Extent extent, const Reading& reading, std::span<char> into);
 

@@ -1,0 +1,74 @@
+#include "store/churn.h"
+
+namespace tidemark {
+namespace {
+
+class WarmingUp : public testing::Test {
+ protected:
+  static constexpr int kKeys = 40'000;
+  static constexpr int kFirstHot = 20'000;
+  static constexpr int kHot = 200;
+
+  WarmingUp() {
+    // Only leaves that compress are cached as records.
+    Commit all;
+    for (auto& [key, value] : store.model) all.put(key, value = std::string(40, 'v'));
+    store.commit(all);
+    store->checkpoint();
+    for (int round = 0; round < 2; ++round) {
+      for (int i = kFirstHot; i < kFirstHot + kHot; i += 4) store.touch(i);
+      store->checkpoint();
+    }
+    store.options.cache_bytes = 200 << 10;
+    store.options.warms_up = true;
+  }
+
+  int reads_for_hot_keys() {
+    int reads = 0;
+    store.world.disk.set_fault_hook([&](const DiskOperation& operation) {
+      reads += operation.kind == DiskOperation::Kind::kRead ? 1 : 0;
+      return DiskFault::kNone;
+    });
+    for (int i = kFirstHot; i < kFirstHot + kHot; ++i)
+      EXPECT_EQ(store->current()->get(TestStore::key(i)), store.model.at(TestStore::key(i)));
+    store.world.disk.set_fault_hook({});
+    return reads;
+  }
+
+  void warm_up() {
+    for (int steps = 0; store->warm_up(); ++steps) ASSERT_LT(steps, 1000);
+  }
+
+  ChurnedStore store{1, kKeys};
+};
+
+TEST_F(WarmingUp, CachesTheLeavesThatChangedLast) {
+  store.crash();
+  const int cold = reads_for_hot_keys();
+  store.crash();
+  warm_up();
+  EXPECT_LT(reads_for_hot_keys(), cold / 4);
+}
+
+TEST_F(WarmingUp, GoesOnBesideChangesAndThenHoldsNothing) {
+  store.crash();
+  while (store->warm_up()) {
+    store.churn(300);
+    store->maintain();
+  }
+  run_until_quiet(store);
+  EXPECT_EQ(store->stats().held_disk_bytes, 0);
+  store.expect_whole();
+}
+
+TEST_F(WarmingUp, PassesOverDamage) {
+  spoil_page(store.world.disk, "/db", *store->current(), TestStore::key(kFirstHot + 100));
+  spoil_page(store.world.disk, "/db", *store->current(), TestStore::key(100), 1);
+  store.crash();
+  warm_up();
+  EXPECT_EQ(code_thrown_by([&] { return store->current()->get(TestStore::key(kFirstHot + 100)); }), Code::kCorrupt);
+  EXPECT_EQ(store->current()->get(TestStore::key(kFirstHot)), store.model.at(TestStore::key(kFirstHot)));
+}
+
+}  // namespace
+}  // namespace tidemark
