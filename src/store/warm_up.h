@@ -1,5 +1,6 @@
 // Fills the cache of records after a start, with those of the leaves that changed last. It reads them in the
-// order of the file, where changes would ask for them one by one, at a small fraction of a cheap disk's speed.
+// order of the file, where changes would ask for them one by one, at a small fraction of a cheap disk's
+// speed.
 #pragma once
 
 #include "store/disk/page_file.h"

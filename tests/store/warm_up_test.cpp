@@ -66,7 +66,8 @@ TEST_F(WarmingUp, PassesOverDamage) {
   spoil_page(store.world.disk, "/db", *store->current(), TestStore::key(100), 1);
   store.crash();
   warm_up();
-  EXPECT_EQ(code_thrown_by([&] { return store->current()->get(TestStore::key(kFirstHot + 100)); }), Code::kCorrupt);
+  EXPECT_EQ(code_thrown_by([&] { return store->current()->get(TestStore::key(kFirstHot + 100)); }),
+            Code::kCorrupt);
   EXPECT_EQ(store->current()->get(TestStore::key(kFirstHot)), store.model.at(TestStore::key(kFirstHot)));
 }
 
