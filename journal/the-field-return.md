@@ -28,7 +28,7 @@ all of the telemetry, which is the hottest and takes a ninth of its room.
 | None | c68b2f9 | 48.1 s | 112.7 |
 | Records are kept by their stamps | 31ed18f | about 40 s, and then the host stalled | |
 | A body may run further ahead, and what follows it is chosen late | 8688fb1 | 32.3 s | 109.0 |
-| Reads ahead are joined; cheaper staging and checkpoints | 642dcc4, 64a3e67, defc858 | 24.8 s | 106.5 |
+| Reads ahead are joined; cheaper staging and checkpoints | 642dcc4, 1894b5e, defc858 | 24.8 s | 106.5 |
 
 The last row has three changes. On a slower machine whose host was busy, the last two without the first took 46.5 s, which says nothing, so they
 are not separated. The counts do: the third body had been 3.5 s of waiting for the disk, and was under 2.
