@@ -347,6 +347,23 @@ bool Store::scrub(size_t pages) {
 
 void Store::suspect(Bytes key) { impl_->file.suspect(key); }
 
+void Store::look_for_damage(Bytes from, size_t pages) {
+  static_assert(kMostDamage == PageFile::kMaxSuspects);
+  const std::lock_guard lock(impl_->inspect_mutex);
+  const SnapshotPtr snapshot = current();
+  size_t count = 0;
+  for (std::optional<std::string> next(from); next && count < kMostDamage;) {
+    const Inspection found = inspect(impl_->file, *snapshot, *next, pages);
+    const size_t before = count;
+    for (const Damage& damage : found.damage) {
+      if (damage.range.contains(from)) continue;
+      suspect(damage.range.low);
+      ++count;
+    }
+    next = count > before ? found.resume_at : std::nullopt;
+  }
+}
+
 std::vector<Damage> Store::damage() {
   const std::lock_guard lock(impl_->inspect_mutex);
   const SnapshotPtr snapshot = current();

@@ -206,7 +206,10 @@ class Store {
   bool scrub(size_t pages);
   // Reads, commits and scrub() note damage themselves. Other walks name a key whose path threw kCorrupt.
   void suspect(Bytes key);
-  // What has been noted and is still damaged, in key order.
+  // Notes the damage from that key on, until a run of about this many pages has no more.
+  void look_for_damage(Bytes from, size_t pages);
+  // What has been noted and is still damaged, in key order. If it has kMostDamage ranges, there may be more.
+  static constexpr size_t kMostDamage = 4096;
   std::vector<Damage> damage();
   // Puts the subtree that `build` makes in the damaged page's place, if it has that page's hash, else throws
   // kCorrupt. The version stays the same. It is durable and current after sync().

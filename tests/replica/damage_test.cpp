@@ -1,4 +1,5 @@
 #include "replica/rig.h"
+#include "store/spoil.h"
 
 namespace tidemark {
 namespace {
@@ -55,6 +56,38 @@ TEST_F(DamageTest, ABodyThatMeetsDamageIsAskedForAgainWithoutASnapshot) {
   EXPECT_EQ(ship_a.data(), head.data());
   EXPECT_EQ(ship_a.node().status().snapshots_applied, 0);
 }
+
+// In the larger database, the damaged ranges are too many to name.
+class WideDamage : public Rig, public testing::WithParamInterface<int> {};
+
+TEST_P(WideDamage, CostsOneMoreTryAndNotOneForEachPage) {
+  write(GetParam(), Values::kNoise);
+  join(ship_a);
+  ship_a.stop();
+  std::vector<uint64_t> offsets;
+  {
+    Store store(ship_a.environment, ship_a.options.directory, {});
+    const SnapshotPtr snapshot = store.current();
+    for (int i = 500; i < GetParam(); i += 8)
+      offsets.push_back(byte_of(page_of(*snapshot, TestStore::key(i))));
+  }
+  offsets.erase(std::ranges::unique(offsets).begin(), offsets.end());
+  for (const uint64_t offset : offsets) ship_a.disk.rot(ship_a.options.directory / "data", offset);
+  ship_a.options.tuning.scrub_bytes_per_second = 0;
+  start_follower(ship_a);
+
+  Commit sparse;
+  for (int i = 0; i < GetParam(); i += 8) sparse.put(TestStore::key(i), "x");
+  commit(head, sparse);
+  ASSERT_EQ(ship(head, ship_a), Verdict::kLocalDamage);
+  EXPECT_EQ(want(ship_a).floors == Floors(), GetParam() > 5'000);
+  ASSERT_EQ(ship(head, ship_a), Verdict::kApplied);
+  vouch(head, ship_a);
+  EXPECT_EQ(ship_a.data(), head.data());
+  EXPECT_FALSE(want(ship_a).damaged());
+}
+
+INSTANTIATE_TEST_SUITE_P(Keys, WideDamage, testing::Values(5'000, 60'000));
 
 TEST_F(DamageTest, AFollowerThatLostPartOfItsLogWaitsForAVoucher) {
   for (int i = 0; i < 5; ++i) {

@@ -15,6 +15,8 @@ constexpr uint64_t kLeastStepMemory = uint64_t{4} << 20;
 constexpr uint64_t kLoneStepMemory = uint64_t{16} << 20;
 // A version needs room before it can free any, so this much is left for one that is smaller.
 constexpr uint64_t kReservedPages = 256;
+constexpr size_t kFirstLookPages = 256;
+constexpr unsigned kMostLookDoublings = 16;
 
 bool same_body(const Offer& a, const Offer& b) {
   return a.target.header == b.target.header && a.base == b.base && a.body_id == b.body_id &&
@@ -203,6 +205,8 @@ Outcome Assembler::guarded(const std::function<Outcome()>& work) {
     return work();
   } catch (const LocalDamage& damage) {
     store_.suspect(damage.key());
+    // Damage is seldom alone, and each page that the next body met would cost another body.
+    store_.look_for_damage(damage.key(), kFirstLookPages << std::min(stops_at_damage_++, kMostLookDoublings));
     const std::vector<Damage> in_base = store_.damage();
     const auto met = std::ranges::find_if(
         in_base, [&](const Damage& known) { return known.range.contains(damage.key()); });
@@ -261,6 +265,7 @@ void Assembler::reach(const Offer& offer, uint64_t restore_id) {
   tip_signed_ = true;
   tip_came_whole_ = offer.base.none();
   restore_id_ = restore_id;
+  stops_at_damage_ = 0;
 }
 
 void Assembler::log_step(const Position& target, const LoggedChunks& bodies, uint64_t restore_id) {
@@ -315,7 +320,9 @@ void Assembler::drop_body() {
 
 Floors Assembler::floors() const {
   Floors floors(tip_ && tip_signed_ ? tip_->version() : 0);
-  for (const Damage& damage : store_.damage()) floors.set(damage.range, 0);
+  const std::vector<Damage> known = store_.damage();
+  if (known.size() >= Store::kMostDamage) return Floors();
+  for (const Damage& damage : known) floors.set(damage.range, 0);
   return floors;
 }
 

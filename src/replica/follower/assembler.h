@@ -87,6 +87,7 @@ class Assembler {
   std::unique_ptr<Body> body_;
   uint64_t way_pages_ = 0;            // given back by the last make_way()
   std::optional<KeyRange> last_met_;  // the damage that last stopped a staged body
+  unsigned stops_at_damage_ = 0;      // since the last version was reached
 };
 
 }  // namespace tidemark

@@ -6,10 +6,8 @@
 namespace tidemark {
 namespace {
 
-// Further damage is found again by the scrub, once this much has been repaired.
-constexpr size_t kMaxSuspects = 4096;
 constexpr unsigned kTrimsBeforeGrowth = 8;
-constexpr size_t kMostRotten = 16 * kMaxSuspects;
+constexpr size_t kMostRotten = 16 * PageFile::kMaxSuspects;
 
 // With its entries in the cache and in the pool.
 size_t bytes_per_page(Geometry geometry) { return geometry.page_size + sizeof(Page) + 96; }

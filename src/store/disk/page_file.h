@@ -32,6 +32,8 @@ class PageFile final : public PageSource {
   // Keys whose path has thrown kCorrupt.
   void suspect(Bytes key);
   std::set<std::string> take_suspects();
+  // Further damage is found again by the scrub, once this much has been repaired.
+  static constexpr size_t kMaxSuspects = 4096;
 
   // Call with what each new header uses. It divides the cache between pages and records.
   void note_saved(const SegmentUse& used);
