@@ -107,6 +107,18 @@ class Store::Impl {
     scrub_note = std::move(note);
   }
 
+  // With inspect_mutex. A few ranges are read again each time, in case the disk has recovered. Thousands
+  // would take seconds.
+  std::vector<Damage> damage_at(const Snapshot& snapshot, Bytes key) {
+    constexpr size_t kMostReread = 64;
+    if (known_damage.size() > kMostReread && known_damage_of.lock().get() == &snapshot) {
+      const auto after = std::ranges::upper_bound(known_damage, key, {},
+                                                  [](const Damage& each) -> Bytes { return each.range.low; });
+      if (after != known_damage.begin() && std::prev(after)->range.contains(key)) return {*std::prev(after)};
+    }
+    return inspect(file, snapshot, key, 0).damage;
+  }
+
   Environment environment;
   Path directory;
   StoreOptions options;
@@ -133,6 +145,8 @@ class Store::Impl {
 
   std::mutex publish_mutex;
   std::mutex inspect_mutex;
+  std::vector<Damage> known_damage;
+  SnapshotPtr::weak_type known_damage_of;
   ScrubNote scrub_note = read_scrub_note(environment.disk, directory);
 };
 
@@ -371,13 +385,15 @@ std::vector<Damage> Store::damage() {
   ScrubNote note{impl_->scrub_note.resume_at};
   for (const std::string& key : impl_->file.take_suspects()) {
     if (!found.empty() && found.back().range.contains(key)) continue;
-    for (Damage& damage : inspect(impl_->file, *snapshot, key, 0).damage) {
+    for (Damage& damage : impl_->damage_at(*snapshot, key)) {
       suspect(key);
       note.damaged.push_back(key);
       found.push_back(std::move(damage));
     }
   }
   impl_->update_scrub_note(std::move(note));
+  impl_->known_damage = found;
+  impl_->known_damage_of = snapshot;
   return found;
 }
 

@@ -14,10 +14,10 @@ void Floors::set(const KeyRange& range, Version floor) {
   const bool bounded = !range.high.empty();
   if (bounded && range.high <= range.low) return;
   const Version beyond = at(range.high);
-  std::erase_if(spans_, [&](const Span& span) { return range.contains(span.from); });
-  spans_.push_back({range.low, floor});
-  if (bounded) spans_.push_back({range.high, beyond});
-  std::ranges::sort(spans_, {}, &Span::from);
+  const auto first = std::ranges::lower_bound(spans_, range.low, {}, &Span::from);
+  const auto end = bounded ? std::ranges::upper_bound(spans_, range.high, {}, &Span::from) : spans_.end();
+  const auto added = spans_.insert(spans_.erase(first, end), {range.low, floor});
+  if (bounded) spans_.insert(added + 1, {range.high, beyond});
   spans_.erase(std::ranges::unique(spans_, {}, &Span::floor).begin(), spans_.end());
 }
 

@@ -15,8 +15,8 @@ constexpr uint64_t kLeastStepMemory = uint64_t{4} << 20;
 constexpr uint64_t kLoneStepMemory = uint64_t{16} << 20;
 // A version needs room before it can free any, so this much is left for one that is smaller.
 constexpr uint64_t kReservedPages = 256;
-constexpr size_t kFirstLookPages = 256;
-constexpr unsigned kMostLookDoublings = 16;
+constexpr size_t kFirstLookPages = 1024;
+constexpr unsigned kMostLookGrowths = 8;
 
 bool same_body(const Offer& a, const Offer& b) {
   return a.target.header == b.target.header && a.base == b.base && a.body_id == b.body_id &&
@@ -206,7 +206,8 @@ Outcome Assembler::guarded(const std::function<Outcome()>& work) {
   } catch (const LocalDamage& damage) {
     store_.suspect(damage.key());
     // Damage is seldom alone, and each page that the next body met would cost another body.
-    store_.look_for_damage(damage.key(), kFirstLookPages << std::min(stops_at_damage_++, kMostLookDoublings));
+    store_.look_for_damage(damage.key(),
+                           kFirstLookPages << (2 * std::min(stops_at_damage_++, kMostLookGrowths)));
     const std::vector<Damage> in_base = store_.damage();
     const auto met = std::ranges::find_if(
         in_base, [&](const Damage& known) { return known.range.contains(damage.key()); });
