@@ -7,6 +7,9 @@ namespace {
 
 // Large enough for huge pages.
 constexpr size_t kShardBytes = size_t{8} << 20;
+// With two or three, the applier waits its turn among all the readers for every page.
+constexpr size_t kLeastShards = 32;
+constexpr size_t kSmallShardBytes = 256 << 10;
 constexpr unsigned kVersionsPerTick = 4;
 
 RecordRing::Time ticks_in(Version age) {
@@ -16,7 +19,9 @@ RecordRing::Time ticks_in(Version age) {
 
 }  // namespace
 
-RecordCache::RecordCache(size_t most_bytes) : shards_(most_bytes / kShardBytes + 1) {}
+RecordCache::RecordCache(size_t most_bytes)
+    : shards_(std::max(most_bytes / kShardBytes + 1, std::min(kLeastShards, most_bytes / kSmallShardBytes))) {
+}
 
 std::unique_lock<std::mutex> RecordCache::enter(Shard& shard) const {
   std::unique_lock lock(shard.mutex);
