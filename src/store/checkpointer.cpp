@@ -182,7 +182,9 @@ void Checkpointer::finish() {
   next.root = saved_ref(tree.snapshot->root());
   next.log_start = run_->log_end;
   next.commit_ids = parts_.ids.save(run_->ids);
-  last_segments_written_ = sink_.added().bytes() / parts_.file.layout().segment_bytes();
+  const uint64_t written = parts_.file.records().bytes_written();
+  last_segments_written_ =
+      (written - std::exchange(written_before_, written)) / parts_.file.layout().segment_bytes();
   next.used.add(run_->pages.copied().use);
   const auto retired = replace_manifest(std::move(next), sink_.added(), run_->pages.dropped(), run_->hurried);
   {
@@ -269,6 +271,7 @@ void Checkpointer::adopt_staged(const Target& target, const SegmentUse& added, c
   parts_.tip.advance_saved(target.root, target.label, retired);
   if (recount_) recount_->hold(parts_.tip.snapshot());
   saved_changes_ = parts_.tip.changes();
+  written_before_ = parts_.file.records().bytes_written();
   last_begun_ = parts_.environment.clock.now();
 }
 

@@ -103,7 +103,8 @@ class Checkpointer {
   bool review_due_ = true;
   bool pass_saved_ = false;
   uint64_t saved_changes_ = 0;
-  uint64_t last_segments_written_ = 0;
+  uint64_t written_before_ = 0;         // by the time of the last header
+  uint64_t last_segments_written_ = 0;  // between the last two
   Instant last_begun_;
   std::optional<Recount> recount_;
   bool leaked_since_recount_ = false;

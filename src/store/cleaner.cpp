@@ -65,7 +65,7 @@ void Cleaner::review(const SegmentUse& used, bool pass_saved, uint64_t room_byte
   urgent_ = room_bytes < waste;
   if (urgent_) allowed = std::min(allowed, (waste + room_bytes) / 2);
   if (victims_.segments.size() == 0 && waste > allowed && may_gain(waste))
-    begin_pass(used, candidates, waste - share_of(allowed, kLeftByPass), room_bytes);
+    begin_pass(used, candidates, waste, allowed, room_bytes);
 
   // A pass gains only a part of the room, and the checkpoints between two passes must take less than that.
   const uint64_t page_size = file_.geometry().page_size;
@@ -100,15 +100,18 @@ uint64_t Cleaner::allowed_waste(const SegmentUse& used, uint64_t needed) const {
   return share_of(needed, share) + kIgnoredSegments * segment_bytes;
 }
 
-void Cleaner::begin_pass(const SegmentUse& used, const SegmentSet& candidates, uint64_t wanted_bytes,
-                         uint64_t room_bytes) {
+void Cleaner::begin_pass(const SegmentUse& used, const SegmentSet& candidates, uint64_t waste,
+                         uint64_t allowed, uint64_t room_bytes) {
   // A segment's pages may lie all over the tree, and it is free only when all have moved. Until then they are
   // on the disk twice, and if a snapshot keeps the segment, for longer.
   const uint64_t segment_bytes = file_.layout().segment_bytes();
   const uint64_t room = room_bytes - std::min(room_bytes, tip_.lifetimes().held_segments() * segment_bytes);
   const uint64_t most_bytes = std::min(room / 3, used.bytes() / 4 + kIgnoredSegments * segment_bytes);
   victims_ = chooser_.choose(used, candidates,
-                             {wanted_bytes, most_bytes, urgent_ ? kFullestUrgentVictim : kFullestVictim});
+                             {.gained_bytes = waste - share_of(allowed, kLeftByPass),
+                              .most_bytes = most_bytes,
+                              .most_needed_bytes = allowed / 2,
+                              .fullest = urgent_ ? kFullestUrgentVictim : kFullestVictim});
   pace_ =
       ratio(std::min(share_of(victims_.gained_bytes, kWrittenDuringPass), room_bytes / 4), victims_.bytes);
   paid_until_ = bytes_saved();

@@ -54,7 +54,7 @@ class Cleaner {
 
  private:
   [[nodiscard]] uint64_t allowed_waste(const SegmentUse& used, uint64_t needed) const;
-  void begin_pass(const SegmentUse& used, const SegmentSet& candidates, uint64_t wanted_bytes,
+  void begin_pass(const SegmentUse& used, const SegmentSet& candidates, uint64_t waste, uint64_t allowed,
                   uint64_t room_bytes);
   bool may_gain(uint64_t waste);
   void close_sink();

@@ -41,14 +41,16 @@ Victims VictimChooser::choose(const SegmentUse& used, const SegmentSet& candidat
   });
   std::ranges::sort(by_cost);
   Victims victims;
+  uint64_t needed = 0;
   for (const auto& [cost, segment] : by_cost) {
     const SegmentUse::Entry& entry = used[segment];
     if (victims.bytes + entry.bytes > wish.most_bytes) continue;
+    needed += needed_bytes(entry);
     victims.segments.insert(segment);
     victims.bytes += entry.bytes;
     victims.gained_bytes += segment_bytes_ - needed_bytes(entry);
     victims.oldest_birth = std::min(victims.oldest_birth, entry.oldest_birth);
-    if (victims.gained_bytes >= wish.gained_bytes) break;
+    if (victims.gained_bytes >= wish.gained_bytes || needed >= wish.most_needed_bytes) break;
   }
   return victims;
 }

@@ -22,8 +22,9 @@ class VictimChooser {
  public:
   struct Wish {
     uint64_t gained_bytes;
-    uint64_t most_bytes;  // to move
-    double fullest;       // the share of a victim that is needed
+    uint64_t most_bytes;         // to move
+    uint64_t most_needed_bytes;  // the same, with bare pages as they will be
+    double fullest;              // the share of a victim that is needed
   };
 
   explicit VictimChooser(FileLayout layout) : segment_bytes_(layout.segment_bytes()) {}
