@@ -9,7 +9,8 @@ namespace {
 constexpr size_t kShardBytes = size_t{8} << 20;
 // With two or three, the applier waits its turn among all the readers for every page.
 constexpr size_t kLeastShards = 32;
-constexpr size_t kSmallShardBytes = 256 << 10;
+// A ring maps at least this much, and a system that uses huge pages everywhere would fill it all.
+constexpr size_t kSmallShardBytes = size_t{2} << 20;
 constexpr unsigned kVersionsPerTick = 4;
 
 RecordRing::Time ticks_in(Version age) {
