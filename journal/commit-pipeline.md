@@ -62,10 +62,12 @@ within 0.3 ms of each other (815e33e). At 15,000 commits/s batches are far too s
 
 Three more designs:
 
-- **Lanes shared through `SpareThreads`,** in place of their own `Crew`: 30 lines fewer, and the writer then sleeps on a
+- **Lanes shared through `SpareThreads`,** in place of a helper of their own: 30 lines fewer, and the writer then sleeps on a
   lock where it had yielded. `commits --size-mb 1000 --seconds 6 --threads 8`, alternately with 232b83c on an idle machine,
   gave 219, 223, 232, 226, 230 and 242 thousand commits/s against 235, 226, 223, 238, 251 and 254. The ranges overlap, but five
-  pairs of six were slower and the median was 3.7% lower, so it was dropped.
+  pairs of six were slower and the median was 3.7% lower, so it was dropped. It came back in d8dd799, where the writer yields for a while before it
+  sleeps, which leaves one way to share work. On 8 cores, four alternate runs gave 146, 146, 152 and 137 thousand against 145, 149, 154 and 138. It was
+  not timed on the 16 cores or more at which the helpers spin.
 - **Network threads that poll** while commits are outstanding, on a lightly shared machine with a faster disk: 285,487
   against 293,403 commits/s, for four more cores. Dropped before it was committed.
 - **Logging a batch before applying it,** so that the sync overlaps the writer. Not built. With helpers a batch takes
