@@ -38,6 +38,39 @@ the 6 s that the shortcut was [made for](follower-log.md).
 | Intel's multi-buffer library | Not tried. It would be a dependency for one architecture, and the lanes are about 100 lines. |
 | Editing a draft's own pages in place | Not built. By arithmetic it saves 0.002 cores. |
 
+## On one core
+
+On the fleet's one-core machines a follower took 0.30 cores. At c68b2f9 on the shared machine, applying was 0.21 of 0.32, and the checkpoints 0.085.
+A third of the applying waited for memory: a step's 4 MB of pages had left the core's cache by the time that they were hashed.
+
+Builds were run side by side as followers of one primary, each pinned to a core, and sampled for 30 s. Two copies of one build differ by a tenth, so these
+are the times of the functions concerned, in thousandths of a core.
+
+| Change | Commit | The hash's rounds | Gathering children's hashes | All of applying |
+|---|---|---:|---:|---:|
+| None | 264b440 | 40 | 18 | 180 |
+| Prefetch in the sixteen lanes; copy children's hashes into each amended page | 158887d | 35 | 23 | 180 |
+| **And hash every 192 pages as they are built; copy the hashes then** | 3a43a75 | 32 | 14 | 155 to 165 |
+
+Copying the hashes failed a second time at first, since it only moved the miss from one step to the next. It gains only right after the children are hashed.
+Without it, the last row has 20 in place of 14. Neither copying them into the upper pages too, nor prefetching the whole frame that a page is about to be
+written to, gained anything.
+
+At three times the load, lag came in bursts of a second, one for each checkpoint. I blamed the pace at which a checkpoint hands out memory, and made it more
+generous at the start. That changed nothing. The scheduler was giving the checkpoint half of the core, where the applier needed a little more than half.
+
+| Fourteen followers, `live --rate 45000 --seconds 70` | Lag p99: the median follower's, the worst's, and the fleet's |
+|---|---:|
+| Equal shares (9c01cb9) | 0.92, 2.17, 1.23 s |
+| **On one core, each step of a checkpoint waits up to 100 ms for the applier** | 0.21, 1.21, 0.52 s |
+
+Half of the followers in each run had the more generous pace, and could not be told from the others. A lower priority was not tried: readers would then starve a thread
+that holds the checkpoint's lock.
+
+**`dispatch` does not fit the default cache.** Its index leaves are 400 MB, and all change within 10 s. So a follower with 512 MB checkpoints without a pause, and
+reads back what it has just saved. Before those last changes, seven such followers took 0.81 to 0.91 cores, which is all that the tunnel leaves, and lagged 2 to 11 s at the median. Seven with
+2,000 MB took 0.66 to 0.79, and six of them lagged 0.1 to 0.3 s.
+
 ## Composing
 
 Merging the steps' instructions would need the bounds and cells that they name, which only the trees between them have.
