@@ -37,6 +37,10 @@ struct FleetContext {
   std::string name;
 
   [[nodiscard]] Instant now() const { return environment.clock.now(); }
+  // Whether a node with that cache reads its disk for many of the pages that it needs.
+  [[nodiscard]] bool data_outgrows(uint64_t cache_bytes) const {
+    return replica.status().store.used_bytes / 3 > cache_bytes;
+  }
   // From three quarters to five quarters of it, so that a crowd spreads out.
   [[nodiscard]] Duration jittered(Duration duration) const {
     return duration * static_cast<int64_t>(768 + environment.random.next() % 512) / 1024;

@@ -181,6 +181,20 @@ TEST_F(Copies, ARecentDeltaIsCopiedOnlyIfItIsLarge) {
   expect_all_exact();
 }
 
+TEST_F(Copies, ARelayThatReadsItsDiskEncodesNoDeltaHoweverSmall) {
+  load(kKeys);
+  add_relay("relay").options.store.cache_bytes = 128 << 10;
+  Host& ship = add_ship(join(hosts.back()));
+  stop(ship);
+  encoded_before = {first.status().bodies_encoded, encoded_by_followers()};
+  write();
+  run_for(6s);
+  start(ship);
+  EXPECT_TRUE(in_step(ship));
+  EXPECT_EQ(encoded(), Encoded(1, 0));
+  expect_all_exact();
+}
+
 TEST_F(Copies, ARelayOnAShipEncodesForThoseOnBoard) {
   load(kKeys);
   network.set_conditions("primary", kSlowLink);

@@ -11,8 +11,7 @@ namespace {
 constexpr std::chrono::seconds kLongestBurst(1);
 // Old steps go only over a link that carries them this many times as fast as they were made.
 constexpr int kLeastLinkLead = 4;
-// A follower with more data than this reads its disk at random for steps, and in key order for a delta.
-constexpr uint64_t kMostDataPerCache = 3;
+// For a follower that reads its disk: at random for steps, and in key order for a delta.
 constexpr unsigned kGainFromDisk = 2;
 
 }  // namespace
@@ -174,9 +173,7 @@ bool Feed::prefers_steps_from(const LiveStep& step) {
   return true;
 }
 
-bool Feed::reads_its_disk() const {
-  return cache_bytes_ != 0 && context_.replica.status().store.used_bytes / kMostDataPerCache > cache_bytes_;
-}
+bool Feed::reads_its_disk() const { return cache_bytes_ != 0 && context_.data_outgrows(cache_bytes_); }
 
 bool Feed::send_body(const std::optional<Floors>& floors) {
   if (context_.now() < next_body_) return false;

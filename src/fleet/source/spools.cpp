@@ -43,7 +43,7 @@ std::shared_ptr<Body> Spools::obtain(const Need& need, bool& asked) {
   if (auto body = find(need)) return body;
   if (!need.floors) return nullptr;
   // A short body costs less to make here than to wait for.
-  const bool copy = need.shareable && !(need.recent && is_small(need));
+  const bool copy = need.shareable && !(need.recent && is_cheap(need));
   if (copy &&
       copier_.awaits(
           {.base = need.base, .held = need.held, .narrow = need.narrow, .round_trip_ms = need.round_trip_ms},
@@ -53,7 +53,8 @@ std::shared_ptr<Body> Spools::obtain(const Need& need, bool& asked) {
 }
 
 // A few seconds of a heavy load can change as many pages as minutes of a light one.
-bool Spools::is_small(const Need& need) const {
+bool Spools::is_cheap(const Need& need) const {
+  if (context_.data_outgrows(context_.replica.options().store.cache_bytes)) return false;
   const auto pages = estimate_delta_pages(*need.head->snapshot, need.base ? need.base->version() : 0);
   return pages.value_or(0) <= context_.tuning.relay_delta_pages;
 }

@@ -60,7 +60,7 @@ class Spools {
     [[nodiscard]] Duration extended(Duration time) const { return time + 4 * work; }
   };
 
-  [[nodiscard]] bool is_small(const Need& need) const;
+  [[nodiscard]] bool is_cheap(const Need& need) const;
   Entry& add(Body::Plan plan);
   std::shared_ptr<Body> keep_copy(Body::Plan plan, Origin origin);
   void encode(bool tick = false);
