@@ -35,6 +35,58 @@ benchmark's one thread was the limit.
 The two changes were not measured apart. What is left at one client is probably the dozen hand-overs between threads: the
 group's logic shares the fleet's loop, and that hands each message to the network's thread.
 
+## Filling a real round trip
+
+On separate machines the group took 0.60 of a single primary's rate from 256 clients. Only three batches could be in flight, and only 8 KiB
+ahead of a commit with a condition or a delete, because its dry run made every edit of the batches ahead. With `freight` that is 2 ms of load, so a
+commit waited for the round trip of the batch before, and then for its own.
+
+Now a dry run makes only the edits of keys that its batch reads (`ReadSet`), and a batch is what arrives during one sync. The machines are those of
+[the manual](../docs/performance.md#a-group). Rows within a block took turns, and blocks cannot be compared.
+
+| `commits`, 256 clients | Commits a second | `live`, p99 in ms |
+|---|---:|---:|
+| A single primary | 41,100, 40,200, 46,300 | 7.6, 7.5, 7.7 |
+| Three batches and 8 KiB (88c2259) | 25,900, 22,800, 27,700 | 12.1, 10.7, 13.6 |
+| **One batch for each sync, up to 64 (c6d31bb)** | 31,400, 30,600, 31,300 | 13.8, 10.4, 10.9 |
+| The same, with Cubic in place of BBR | 29,000, 27,600, 33,000 | 11.3, 11.0, 11.5 |
+| | | |
+| 55b1684 | 31,400, 29,900, 27,600 | 10.3, 11.8, 13.0 |
+| Each message over 1,400 bytes through `zstd -1` | 27,900, 28,000, 30,200 | 12.6, 9.7, 11.3 |
+| | | |
+| A single primary, median of five | 43,700 | |
+| One, two and four batches for each sync | 30,100, 28,400, 31,400 | |
+
+The change gains 22% of rate, and nothing that shows at 15,000 commits a second. Its two halves cannot run apart. The losers were edits of a
+few lines, and were not committed. Keeping the rehearsed tree from batch to batch was not built: its pages would need a lifetime of their own.
+
+A profile of the primary is flat. No thread of its own passes 31% of a core, the tunnel takes 66%, and the largest item is the switch between threads.
+The median is 2.4 ms above a single primary's, where a round trip and a sync take 2.2. So what is left to gain here is a few percent.
+
+With one standby dead, the p99 was 15.8, 13.2 and 14.0 ms under BBR, and 13.2, 11.8 and 12.3 under Cubic. BBR's probes of the round trip
+may show once no second link hides them. Members' links still use BBR, since Cubic was not measured on a lossy one.
+
+## Followers after a takeover
+
+Behind a frozen primary the slowest follower took 1.45 to 1.76 s more than the commits, against an aim of 2. It noticed the silence after 1.5 s, and
+then dialled the silent address first. Starting with the next (8d44589) made it 1.0 to 1.4 s.
+
+## Why `--sync-followers` stays
+
+A group needs etcd, three machines close together, and the primary's key on each. The option needs one follower, at any distance, that holds only a
+token. It is also in 0.1.0. And promotion remains the way out when a whole site is lost.
+
+## Checked histories
+
+| Run | Commits | Faults | Longest wait | Result |
+|---|---:|---|---:|---|
+| Separate machines, 20 followers, 0b5cc76 | 4.5 million | 32 in 165 s: power loss of one member and of all, pauses, partitions, most of them one-way | 5.4 s | Passed |
+| The same | 4.7 million | Three rounds of: a wipe, a removal and a new disk, an old copy, clocks moved by up to 3,000 days, etcd down, etcd from a backup | 1.1 s | Passed |
+| One machine, five members, c6d31bb, at most 5,000 a second | 1.3 million | Every scenario that needs no root, for 300 s | 3.0 s | Passed |
+| One machine, three members, a60e0c0 | 2.0 million | Those and power losses, for 400 s | 2.9 s | Passed |
+
+The simulator passed 4,000 seeds of `group` at 55b1684, and still finds each planted bug.
+
 ## Wrong guesses
 
 - **That a candidate may go on counting votes once its term has a primary.** `spin` found two primaries in one term within a
@@ -50,6 +102,6 @@ group's logic shares the fleet's loop, and that hands each message to the networ
 ## Left open
 
 - Reads on the primary rest on a lease. A round to a majority for each read would need no clock, but `Node::view` cannot wait.
-- A copy sends the whole window of IDs, and one piece at a time. It has not been tried beyond the sizes of the tests.
-  With a fixed amount of entries kept for it, one seed in 3,000 never caught up; the amount now doubles twice. Keeping the IDs across a
-  delta would make each further round cheaper.
+- A primary whose disk hangs steps down only after 10 s.
+- [A member that is behind](a-member-that-is-behind.md) has more. With a fixed amount of entries kept for a copy, one seed in 3,000 never
+  caught up; the amount now doubles twice. Keeping the IDs across a delta would make each further round cheaper.
