@@ -96,6 +96,10 @@ records to exist outside a header. It would not allow rarer checkpoints, since t
   grew into memory that pages had not yet given back.
 - **Replaced patches** stayed cached until a body ended, because counting the dropped pages needs each one's first twelve bytes. They were a fifth of the cache.
   Now only those bytes stay.
+- **Clients' misses all went into the rings,** and each insertion moves eight or more records under a lock. With a cache of 20 MB, the data in the system's cache and
+  256 readers, steps queued behind them. Now one in sixteen of the leaves that needed no disk goes in. In two pairs, reads went from 97,000 and 100,000 a second to
+  128,000 and 134,000, and lag p99 from 1.04 and 0.56 s to 0.37 and 0.24.
+- **A third thread on two cores,** to build while the others wait for the disk, took 29.5 s against 30.1 on an aged file, with more memory. It was not kept.
 - **A hint lost the race with the read that caused it,** so a window took two operations. The first read now takes the window along.
 
 ## What is left

@@ -7,6 +7,7 @@ namespace tidemark {
 namespace {
 
 constexpr unsigned kTrimsBeforeGrowth = 8;
+constexpr uint64_t kPromptReadsPerRecordKept = 16;
 constexpr size_t kMostRotten = 16 * PageFile::kMaxSuspects;
 
 // With its entries in the cache and in the pool.
@@ -132,6 +133,10 @@ PageHandle PageFile::load(const Ref& ref, Access access) const {
   } else if (access != Access::kOnce && !amends(access)) {
     cache_.offer(ref.place(), page);
   }
+  // What the system has in memory gains little here, and clients could ask for it fast enough to keep changes
+  // waiting for the cache's locks.
+  if (access == Access::kOfferIfPrompt && !interior && pages_read_ % kPromptReadsPerRecordKept != 0)
+    return page;
   // A walk keeps patches, which are small, since dropping their page needs them again.
   records_.keep({chain.data(), access == Access::kOnce ? chain.size() - 1 : chain.size()});
   return page;
