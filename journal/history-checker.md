@@ -94,13 +94,13 @@ root hash on all four.
 | A follower stayed `no_space` on a disk that reports no limit. | 11, as 34901584 | A sum wrapped. It was first taken for the simulator's fault, and hidden by a cap there (8d2757e, 4540842). | fe37107 |
 | A commit got `CORRUPT` in a group. | 7, as 35400176 | The simulator's: that disk had just halted. | 8d2757e |
 | Ships' transfers filled the primary's disk, and a commit was refused (`P7`). | 35600110, 35600554, 35601414 | Not traced | Open |
-| A segment's count was too low after a lost write. | 35001089 | `RecordFile::trace` trusted a stale patch of the same place and size, whose CRC holds. | Open |
+| A segment's count was too low after a lost write. | 35001089 | `RecordFile::trace` trusted a stale patch of the same place and size, whose CRC holds. | 1873692 |
 | A group's primary with a full disk answered `ERR`, not `NOSPACE`. | | `Core::unfit` gives one code for all trouble with the log. | Open |
 | `promote` refused for want of a follower that was there. | 23119, 23133 | Probably its earlier id: it had lost its witness under 15 s before. | Open |
 | Two rotten pages of a follower were not mended in 60 s. | 23135, `--keys 1500000` | Unknown. It found them, but `live_damage` restarts it after each second. | Open |
 | A level follower still said `diverged` after a restore. | 34917604, 35213622, 35218464 | Not traced | Open |
 | With `--sync-followers 1`, commits waited for good after a promotion. | 34908396, 34919497, 35010656 | Probably the rule for newcomers: the only follower was the wiped old primary, and the simulator does not `forget`. | Open |
-| A reply's list of erased keys differed from the model's, after a mend. | 35015481 | Not traced; it may be the model's. | Open |
+| A reply's list of erased keys differed from the model's, after a mend. | 35015481 | The simulator's: see [cleaning.md](cleaning.md). | 1873692 |
 | A ruined page of a primary held up its follower. | 34919162 | Not traced | Open |
 
 A standby that had been down for about 30 s was still 53 s behind a minute later, and behind when the load ended: it applies

@@ -1,0 +1,145 @@
+# Cleaning: what to move, when, and what a short disk does
+
+## The problem
+
+The first cleaner ([stored-pages.md](stored-pages.md)) left four gaps, and a checker found a fifth.
+
+| | Wanted | Was |
+|---|---:|---:|
+| Room after a week of `freight`, over the keys and values | 0.4 | 0.43 |
+| A follower under uniform overwrites of noise: MB/s, and lag p99 | 30, in step | 62, 3.8 s |
+| The smallest disk that such overwrites never fill, in copies | about 1, as in 0.1.0 | over 1.4 |
+| Loading random keys, MB/s | 20, as in 0.1.0 | 7 |
+| The file of a follower that stages every step | bounded | 1 GB for 122 MB needed |
+
+## A stale patch could free a live segment
+
+This came first, from cluster seed 35001089. Dropping a page reads its patch to learn which record it builds on, and only the record's checksum
+covers that. The checksum was tied to the place. Segments are reused lowest first and patches have few sizes, so after a lost write an older patch
+of the same place and size is quite likely. The count of the wrong segment then fell.
+
+| Option | Verdict |
+|---|---|
+| Load the page when it is dropped, so that its hash checks the chain | A read and a hash for every dropped leaf |
+| Seed the checksum with the page's hash | Every list of dropped pages grows, and a moved copy has the same hash and another base |
+| **A salt for each filling of a segment** (1873692) | 4 bytes for each segment in the header. It covers every reader of records. |
+
+The salts count up from a random number, since a crash forgets the last ones and replay then fills the same places again.
+
+Seed 35015481 was the simulator's fault. A commit with a `SINCE` was rightly refused as unknown, and the unguarded commits drawn on top of it went through.
+
+## Which segments, and what to write
+
+`churn_measure DIR freight 1000 40 8 4`, the mean of the last two shifts, one run each. The switches are in 259b58d. All rows have the new pacing.
+
+| | MB/s | Pages moved a second | Reads/s | Peak MB |
+|---|---:|---:|---:|---:|
+| As before: the sparsest first, and records copied as they are | 8.84 | 2,870 | 1,990 | 336 |
+| A moved leaf takes in its patch, and patches are replaced up to a fifth of the leaf | 8.37 | 2,970 | 1,970 | 335 |
+| Victims by decay, with those larger patches | 8.74 | 1,870 | 2,140 | 336 |
+| Both | 8.20 | 1,600 | 1,880 | 331 |
+| Both, and the patches of leaves in segments of their own | 8.09 | 1,230 | 1,920 | 335 |
+| **Both, and the top of the tree in segments of its own** | **7.83** | **1,210** | **1,860** | **334** |
+
+**Decay.** Take records that die at the rate λ, in segments that are emptied at the fill *u*. Moving them costs λ*u*/(1 − *u*), and they take the room
+−ln *u*/(1 − *u*). Room is best spent when the ratio of the two derivatives is the same everywhere, so the cleaner takes the lowest λ/((1 − *u*)/*u* + ln *u*).
+It measures λ for each segment since it first saw it, in memory only. The square root of λ moved a fifth more pages and wrote 1% less.
+
+**I had thought that the waste lay among the leaves.** A dump by record size showed over a third of it in 43 segments that were 9% full: patches had shared them with the top
+of the tree, which every checkpoint replaces. A third kind of segment, for the patches of parents, gained another 1%, and was left out.
+
+**The cleaner now writes a merged leaf itself.** Before, it made an unsaved page, which took memory from the commits.
+
+Smaller passes (ending at 0.85 of the allowed waste, not 0.75) saved 1% of the room for 2% more writes and 10% more reads, since each pass walks the tree.
+A leaf that turns cold four times later changed nothing.
+
+## A week
+
+The tree itself grows from 0.225 to 0.28 of the keys and values, and its pages come to 1.2 times them. Varied stamps probably compress worse than a load's. After 25 shifts:
+
+| Waste allowed | MB/s | Pages moved a second | Reads/s | Peak file |
+|---|---:|---:|---:|---:|
+| 45% | 8.08 | 1,140 | 2,090 | 0.43 |
+| 20% | 9.12 | 2,730 | 2,190 | 0.36 |
+| The old cleaner, at 45%, with a larger system cache | 9.57 | 3,370 | | 0.45 |
+
+So one figure for all would make young data pay for old. The cleaner aims at a directory of 0.31 of the pages' size, with the waste between those two.
+
+## Noise
+
+`churn_measure DIR uniform 500 128 4000 5`, with 12% of waste allowed.
+
+| | MB/s | Peak file / keys and values |
+|---|---:|---:|
+| The old rules | 58.8 | 1.55 |
+| **One patch, replaced up to a fifth of the leaf; merging; decay** | **22.7** | **1.47** |
+| The same with 25% of waste | 17.9 | 1.82 |
+| Three patches in a row instead | 20.2 | 1.52 |
+
+A patch of one 112-byte value was already too large to be replaced, so every second change wrote 4 KiB. Rewriting a growing patch *k* times costs *pk*²/2 against the
+leaf's *W*, so it should stop near √(2*pW*): 1,000 bytes here, and 300 for `freight`. Three patches write a little less, and double the reads of a cold leaf.
+
+## Pace
+
+The old cleaner took a fixed share of each checkpoint, whatever the pass needed. Now each byte that leaves a victim earns the checkpoints the right to write some, so that
+a pass ends when they have written half of what it frees. That one number serves three cases:
+
+- **A late follower** lets the debt lapse, until there is 1.75 times the allowed waste.
+- **A follower that stages one body after another** had never cleaned, since a staged tree pins the tip. It now pays its debt between two of them.
+- **On a short disk** the checkpoint waits for the debt, and changes slow down through the usual limit on unsaved pages.
+
+That was not enough. At 1.3 copies the disk still filled, for two reasons. Each pass closed its segments half empty, so a pass of one victim gained nothing.
+And even the smallest checkpoints between two passes wrote more than a small pass freed. The cleaner now keeps its open segments, and changes wait outright when
+fewer than six segments of room are left.
+
+| 320 MB of noise on a disk of | 1.4 copies | 1.2 | 1.16 | 1.12 |
+|---|---:|---:|---:|---:|
+| Bytes written for each overwrite of 300 | 2,600 | 4,200 | 5,500 | It fills |
+
+Patches make the tree itself 1.05 copies there. Reusing single blocks, as 0.1.0 did, would need no room at all, but it is a second allocator that helps only noise.
+
+**A pass beside a held snapshot takes room and frees none.** Two tests of full disks showed it, once passes went on longer. What snapshots keep now counts against the room that a pass may use.
+
+## Loading random keys
+
+`load --workload uniform --size-mb 1000 --dir /dev/shm`, on virtual machines with 8 cores. One run each, each row on top of the last. The steps before c3d720d were not committed apart.
+
+| | MB/s | CPU s | GB written | Peak directory |
+|---|---:|---:|---:|---:|
+| 0.1.0, three runs | 18 to 21 | 189 to 204 | 30 | 1.68 to 1.79 |
+| Before | 7 | 459 | 14.3 | 2.28 |
+| The new cleaner and patches, with parents and dropped pages on the spare threads | 8 | 446 | 10.2 | 1.91 |
+| Noise is seldom offered to zstd, with other changes to the codec and the cache | 9 | 426 | 10.4 | 1.92 |
+| A writer that has helped a checkpoint wakes the upkeep thread | 10 | 408 | 10.4 | 1.89 |
+| Loaders stay half a batch ahead, and threads wait less for the sink | 11 | 363 | 10.3 | 1.80 |
+| **A whole batch, and longer steps of the cleaner** (cf74830), two runs | **11 to 12** | **371 to 376** | **10** | **1.85 to 1.88** |
+
+The loaders had read for every queued commit, so their pages were gone when the editors came, who read them again. Checkpoint steps four times as long
+gained nothing. Writing every leaf whole gave 13 MB/s in an earlier row's place, for 28 GB written and a peak of 2.5.
+
+**So the load is still 0.55 to 0.6 of 0.1.0's.** It takes twice the processor time, for a third of the writes. The checkpoint is the bottleneck: it reads each leaf's
+records again and searches them for the patch. A follower's step makes the patch while it has both pages, and an editor could too.
+
+## The whole cases
+
+`field --shifts 0 --restart-gap 0` on virtual machines with 8 cores, one run each.
+
+| `--workload uniform --size-mb 2000 --memory-percent 0 --disk-iops 0` | The follower's MB/s | Lag p99, s | Its size | The primary's |
+|---|---:|---:|---:|---:|
+| 0.1.0, whose follower was never in step on that lossy link | | 107 | 1.51 | 1.48 |
+| The new cleaner, on the store as it was | 23.0 | 4.7 | 1.70 | 1.41 |
+| With patches made in the step and the new cache of records (308e5c3) | 19.9 | 0.67 | 1.65 | 1.47 |
+| With less waste allowed to noise (near c3d720d) | 18.9 | 0.54 | 1.65 | 1.49 |
+| With fewer free segments kept, and smaller passes (near cf74830) | 18.3 | 0.69 | 1.58 | 1.45 |
+| The same over 2.5 shifts, not one | 20.9 | 0.71 | 1.45 | 1.39 |
+
+The free segments that were kept for the next checkpoint had been reckoned with the records that its patches build on, which is several times too many.
+A freshly seeded follower is larger for a while, probably because its leaves reach their seventh change together, and no segment is a victim until it is a fifth empty.
+The primary's directory peaked at 2.7 in the last four runs, against 0.1.0's 1.85. That includes the spool of a whole snapshot, and was not taken apart.
+
+After a week (`--size-mb 1000 --age 28`, near c3d720d) both nodes took 0.37 of the keys and values.
+
+## Not done
+
+The header still lists every segment, in about 12 bytes. At 200 GB of `freight` that would be 0.8 MB, twice for each checkpoint. With memory in the field's proportion a
+checkpoint then writes some 100 MB, so it is under 2%. A log of the changed entries would need two more files and syncs, and its own argument about crashes.
