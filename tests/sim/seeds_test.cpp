@@ -40,6 +40,7 @@ TEST_F(Seeds, ThatOnceFailed) {
   EXPECT_NO_THROW(run_cluster_seed(34901584));  // a disk that reports no limit
   EXPECT_NO_THROW(run_cluster_seed(35213622));  // still "diverged" after a restore
   EXPECT_NO_THROW(run_cluster_seed(35001089));  // a lost write left an older patch in the same place
+  EXPECT_NO_THROW(run_cluster_seed(7300556));   // a stop before the first seal handed nothing over
   EXPECT_NO_THROW(run_cluster_seed(35015481));  // unguarded commits behind one of unknown outcome
 }
 

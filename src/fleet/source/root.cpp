@@ -111,7 +111,8 @@ void Root::beat() {
 }
 
 void Root::hand_over(std::move_only_function<void(HandOver::Lacking)> done) {
-  if (hand_over_ || !primary_.newest() || rows().empty()) return done({});
+  // One that has only just started may have acknowledged commits before its first seal.
+  if (hand_over_ || !(primary_.newest() || primary_.status().ready) || rows().empty()) return done({});
   hand_over_.emplace(context_, source_, std::move(done));
   beat();
 }
