@@ -13,6 +13,12 @@ constexpr size_t kMostRotten = 16 * PageFile::kMaxSuspects;
 // With its entries in the cache and in the pool.
 size_t bytes_per_page(Geometry geometry) { return geometry.page_size + sizeof(Page) + 96; }
 
+// The indexes of a large cache grow by doubling, and can then pass their share by more than a node's allowance.
+size_t usable(size_t cache_bytes) {
+  constexpr size_t kLargeCache = size_t{512} << 20;
+  return cache_bytes - (cache_bytes - std::min(cache_bytes, kLargeCache)) / 24;
+}
+
 // The share of the cache that is for records. A cache that is large for its database is better spent on
 // pages, which need no unpacking, and on longer intervals between checkpoints: journal/stored-pages.md.
 double records_share(uint64_t cache_bytes, uint64_t page_bytes, uint64_t stored_bytes) {
@@ -28,8 +34,8 @@ PageFile::PageFile(File& file, Health& health, Geometry geometry, size_t cache_b
     : file_(file),
       health_(health),
       geometry_(geometry),
-      cache_bytes_(cache_bytes),
-      cache_(cache_bytes / bytes_per_page(geometry)),
+      cache_bytes_(usable(cache_bytes)),
+      cache_(cache_bytes_ / bytes_per_page(geometry)),
       records_(file, health, geometry, cache_bytes, first_salt),
       space_(file, health, FileLayout(geometry), used.segments(), std::bind_front(&PageFile::forget, this)) {
   records_.salts().learn(used);
