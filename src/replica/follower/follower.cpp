@@ -180,8 +180,8 @@ class FollowerEngine final : public Follower, private Applier::Work {
   }
 
   size_t compose(std::span<const PackedStep> steps) override {
-    if (steps.size() >= kStepsWhenBehind) store().note_behind();
     if (file_has_the_turn() || stall_.outcome()) return 0;
+    if (steps.size() >= kStepsWhenBehind) store().note_behind();
     try {
       make_room();
     } catch (const Error& error) {
