@@ -143,8 +143,6 @@ class FollowerEngine final : public Follower, private Applier::Work {
   StoreOptions store_options() {
     StoreOptions settings = options().store;
     settings.spare_threads = spare_threads();
-    // Checkpoints are a third of its work, and most of their pages are the same each time.
-    settings.checkpoint_interval += settings.checkpoint_interval / 2;
     settings.warms_up = true;
     settings.before_publish = [this](const Snapshot& snapshot) {
       const auto history = StoredHistory::of(snapshot.label());
