@@ -47,8 +47,8 @@ struct FleetTuning {
   uint64_t relay_delta_pages = 32'768;     // a relay asks for a copy of any larger delta
   unsigned max_encoders = 4;               // long bodies that links are waiting for, and as many short ones
 
-  // For a body's chunks, it grows with the follower's cache, but not far, since it is held outside that. The link can then run ahead through the parts
-  // of a delta that are small and slow to apply.
+  // For a body's chunks, it grows with the follower's cache, but not far, since it is held outside that. The
+  // link can then run ahead through the parts of a delta that are small and slow to apply.
   [[nodiscard]] uint64_t body_window_bytes(uint64_t cache_bytes) const {
     constexpr double kCacheBytesPerWindow = 192 << 20;
     const double windows = std::clamp(static_cast<double>(cache_bytes) / kCacheBytesPerWindow, 1.0, 3.0);

@@ -13,7 +13,8 @@ constexpr size_t kMostRotten = 16 * PageFile::kMaxSuspects;
 // With its entries in the cache and in the pool.
 size_t bytes_per_page(Geometry geometry) { return geometry.page_size + sizeof(Page) + 96; }
 
-// The indexes of a large cache grow by doubling, and can then pass their share by more than a node's allowance.
+// The indexes of a large cache grow by doubling, and can then pass their share by more than a node's
+// allowance.
 size_t usable(size_t cache_bytes) {
   constexpr size_t kLargeCache = size_t{512} << 20;
   return cache_bytes - (cache_bytes - std::min(cache_bytes, kLargeCache)) / 24;
