@@ -105,3 +105,11 @@ The simulator passed 4,000 seeds of `group` at 55b1684, and still finds each pla
 - A primary whose disk hangs steps down only after 10 s.
 - [A member that is behind](a-member-that-is-behind.md) has more. With a fixed amount of entries kept for a copy, one seed in 3,000 never
   caught up; the amount now doubles twice. Keeping the IDs across a delta would make each further round cheaper.
+
+## A standby that counted and got nothing
+
+The test of five members under faults failed in about one run of ten, on a busy machine: after a partition one standby stayed at its version, while it
+answered every heartbeat. I first suspected a dead connection that the other direction kept from being replaced. The status of a stuck group showed both
+directions alive and no entries sent. A request to resend, held up on an old connection, had arrived after a later answer. It moved the next entry
+below what was already synced, the bytes between the two wrapped round, and the window looked full for good. The simulator never let an answer overtake
+another in that way, and a test now does. It is a loss of a member, not of a commit.

@@ -41,7 +41,7 @@ class GroupLog {
   [[nodiscard]] uint64_t bytes_to(Index index) const;
   // Of the entries after the first, up to the second. Those that the base stands for have none.
   [[nodiscard]] uint64_t bytes_between(Index after, Index up_to) const {
-    return bytes_to(up_to) - bytes_to(after);
+    return up_to <= after ? 0 : bytes_to(up_to) - bytes_to(after);
   }
   // The entry that made this version, or the base. Nothing if neither did.
   [[nodiscard]] std::optional<Index> index_of(Version version) const;

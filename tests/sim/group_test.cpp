@@ -1,4 +1,6 @@
+#include "group/codec.h"
 #include "group/leave.h"
+#include "group/messages.h"
 #include "replica/offline/offline.h"
 #include "sim/group/region.h"
 #include "sim/scenario.h"
@@ -297,6 +299,33 @@ TEST_F(Group, AMemberThatWinsWithMuchLeftToApplyPassesTheTermOn) {
   EXPECT_LT(late.status().label.version, last);
   EXPECT_EQ(ready.status().label.version, last);
   late.disk.set_fault_hook({});
+}
+
+// As when a connection that was given up delivers after its successor.
+TEST_F(Group, AStandbyGoesOnAfterAnOldRequestToResendArrivesLate) {
+  Region& region = begin();
+  Machine& standby = *region.standbys().front();
+  bool sent = false;
+  region.network.set_tamper([&](const std::string& from, const std::string& /*to*/, Message message) {
+    std::vector messages{message};
+    if (sent || from != standby.name) return messages;
+    try {
+      auto old = group::decoded<group::GroupMessage>(*message);
+      auto* const answer = std::get_if<group::Appended>(&old.content);
+      if (answer == nullptr) return messages;
+      answer->retry_at = answer->synced -= 5;
+      messages.push_back(std::make_shared<const std::string>(group::encoded(old) + '\0'));
+      sent = true;
+    } catch (const Error&) {  // NOLINT(bugprone-empty-catch): not a member's message
+    }
+    return messages;
+  });
+  region.run_for(1s);
+  region.network.set_tamper({});
+  ASSERT_TRUE(sent);
+  const Version reached = region.primary()->status().label.version;
+  region.run_for(1s);
+  EXPECT_GE(standby.status().label.version, reached);
 }
 
 TEST_F(Group, AMemberWhoseDiskFillsAsItJoinsGoesOnOnceThereIsRoom) {
