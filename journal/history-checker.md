@@ -57,10 +57,62 @@ The kill comes first, so that no node sees errors from a dead file system, and a
 `slow_disk` holds each sync back for 200 ms, so that most kills come between a write and its sync. Sectors are not torn
 or reordered; that is left to the simulator.
 
-## The latest check (f6359b7)
+## The latest check (e907409)
+
+**This code did not pass.** Its three histories on separate machines did, but a run on one machine and four simulator seeds failed. **The changes since
+have had no such check.** The checker wrote only the fixes of [wide damage](wide-damage.md), the log's buffer, etcd's token and the crash below. Groups on separate machines were checked apart.
+
+Each run had a primary with four virtual cores, and a relay and two ships with two. The ships' link had a round trip of 80 ms and lost 1%.
+15,000 commits a second were offered. Each run ended with one root hash on all four.
+
+| Run | Commits | Values compared | Commits/s between faults |
+|---|---:|---:|---|
+| 8 minutes, a cache of 1 GiB | 5.9 million | 25.8 million | 15,000 |
+| 8 minutes, a cache of 32 MB; 500 MB of keys and values, with 400 MB of memory free on followers and 700 on the primary | 2.8 million | 25.9 million | **12,000, falling to 5,000** |
+| An upgrade from 0.1.0 under its own checker, 260 s, a cache of 32 MB | 2.8 million | 7.1 million | **7,500 after the upgrade**, and about 14,000 before, on less data |
+
+The first two had pauses, kills, power losses of the primary and of all, three one-way partitions, full disks on three nodes, a slow disk, a ship that was dead
+for 220 s, a wipe, an old copy, an early backup and a clock three days ahead. The first had a ship at 2 Mbit/s. The upgrade had kills soon after two nodes
+were upgraded, a ship that came back as 0.1.0, and a backup of 0.1.0. The second run's data files, of about 500 MB, exceeded the followers' memory, but hardly the primary's.
+
+A run on one machine **failed**, with 654 findings of `P2` and 60 of `conditions`. It had `--sync-followers 1`, `--disk-mb` and seed 41020: 105 scenarios of 60 kinds,
+and 5.9 million commits. Every finding is in a lane that had a commit in flight when `damage_primary_files` cut `ids.*` short. In the two that were traced, the value read
+was that commit's own, and the resend had run again. The [guarantees](../docs/guarantees.md#commits) allow that without `SINCE`. So the fault seems to be the checker's, which takes
+the second answer for the only one. **Open:** its writer should treat such a commit as it does one that got `UNKNOWN`.
+
+| Simulator | First seeds | Seeds | Failed |
+|---|---|---:|---:|
+| `store` | 45000000 | 45,000 | 0 |
+| `cluster` | 44100000, 45100000 | 30,000 | 2 |
+| `group` | 46200000 | 25,000 | 1 |
+| `ships` | 45300000 | 500 | 0 |
+
+| Seed | Finding | Fix |
+|---|---|---|
+| 7300556, from another sweep | A primary that stopped before its first seal handed nothing over, and did not say so. | bdef88f |
+| 45102526 | A follower that could not make its store crashed when steps queued up. | c8a1d9d |
+| 45105899 | A rotten staged page was taken for a bad chunk, so the follower asked again for ever. | **Open.** Turning `kCorrupt` into `LocalDamage` in `StagedBody::save` passed this seed and 15,100 more, but came too late to land. |
+| Group 46212606 | **Eight acknowledged commits were lost.** The primary lost power and got a copy of its directory that was 0.12 s old, while a standby's disk was full. Its unsynced mark was gone, so it voted under its old id. With the mark synced, the seed passes. | **Open.** A second sync for each answer would close it; that was not built or timed. |
+
+All 43 fuzzers ran for 60 s each, and found nothing. Those that start a node made only 1,000 to 3,000 tries. The replies of etcd's gateway,
+the `scrub` note and the notes of import and export have no fuzzer, and none sends messages to a running member.
+
+### Earlier that day
+
+| Commit | Run | Result |
+|---|---|---|
+| c68b2f9 | The upgrade, 3.3 million commits | Passed, but followers that staged every step never cleaned: a relay's file reached 1.02 GB for 122 MB in use. At e907409 it was 220 MB. |
+| 88c2259 | The run with a small cache, 4.8 million | `P7`: no commit for 120 s. The primary was off for that time, since it was started late after a power loss. |
+| c6d31bb | The same faults with `--sync-followers 1`, a cache of 512 MB, and no partition or power loss; 5.8 million | Passed, at 12,000 to 15,000 a second |
+| 67f79ac | The run with a large cache, 6.0 million | Passed |
+| 88c2259, c6d31bb | One machine, seed 41010: 38 and 70 scenarios | The [refused `promote`](promotion-without-loss.md), then a pass |
+| a89e2e9, 75520ad | One machine with `--disk-mb`, seed 41011 | [`damage`](wide-damage.md), then a pass of 67 scenarios |
+| c68b2f9, a89e2e9, before 75520ad | 73,900 simulator seeds of all four kinds | Passed |
+
+## The check of f6359b7
 
 **This code did not pass.** No history had a wrong read, a lost acknowledged commit or an unreported step backward, but there
-were the findings below. The checker had written no `src`. No run was repeated, **and the later fixes have had no such check.**
+were the findings below. The checker had written no `src`. No run was repeated.
 
 Each machine had eight virtual cores and a 32 MB cache. 15,000 commits a second were offered; with outages, the runs on separate
 machines averaged 5,800 to 12,800, so none shows that rate held.
