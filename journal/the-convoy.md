@@ -29,7 +29,7 @@ one ship's whole machine had almost no idle time from its first byte on: about 7
 The body took the slow ships over 10 s, and steps were kept for 4. So each got a second delta, which its relay began only once the first
 was nearly applied, and which was staged and compressed in its turn. Relays encoded 33 of these.
 
-[An earlier entry](after-the-long-body.md) chose a body over steps, when a follower applied steps at only twice the speed at
+The rule has [since changed](steps-or-a-delta.md). [An earlier entry](after-the-long-body.md) chose a body over steps, when a follower applied steps at only twice the speed at
 which they were made. They are now [composed](cheap-steps.md), and they can wait at the ship behind the body.
 
 | After the body | Commit | Median, slowest | The three slowest ships' time after it | Bodies by relays | Relays out of step |
@@ -54,31 +54,39 @@ sends a fourth empty follower further down.
 
 In the first run the ships started 15 s late, and were level with their relays long before the end. The second also had the longer
 reach of steps, which a snapshot of 40 s is beyond. Its tree was four deep while loading, and three deep by the time that lag was measured.
-Two was not tried: a thousand followers would load seven or eight levels deep.
+A thousand followers would load seven or eight levels deep with two, which was [tried later](#spreading-a-crowd).
 
 What remains is that a branch goes at the speed of the slowest machine above it, and these differ by a factor of two. The "one follower"
 is one machine, and the fleet's time is its slowest.
 
+## Spreading a crowd
+
+Returning ships took the highest free places. One first-level relay got six, and lagged. A newcomer that needs a body now goes where the relays above
+it send the fewest copies (264b440). The same rule replaced the one for seeding, at two copies in place of three.
+
+| At 110 followers | Commit | Most ships on one relay | One follower is seeded | The other 109 |
+|---|---|---:|---:|---:|
+| Highest places; three loading | e3fa810, de49826 | 6 | 32 s | 60 s |
+| **Fewest copies; two loading** | 32f6f59 | 3 | 24 s | 56 s |
+
+The seeding gained almost nothing, although staging had become [a quarter cheaper](cheap-staging.md), so the ratio got worse. Snapshots took 24 to 48 s, and the slowest
+were those of slow machines that also sent two copies. Fourteen of the same machines, nearly all sending none or one, took 18 to 38 s. So the slowest machine alone is over
+1.5 times the typical one, and no shape of tree meets that target here. Preferring relays that feed nobody was not built: with two or three bodies in a crowd, each crosses
+a first-level relay's links about as often either way.
+
+## A flaw in the test's links
+
+The first run with that rule was the worst yet: 13.8 s at the median and 21.1 s at worst, with six relays out of step for up to 5.8 s. The slowest ships were
+two thirds idle. Three ships on one relay took 6, 17 and 17 s for their bodies, and two on the primary 7 s each. The cap of 50 Mbit/s had been set between
+the two groups of machines, where it limits all that one machine sends to the other group. So the ships of one relay shared a single link.
+
+With the cap on each ship instead, the next run took 9.8 and 13.7 s. The runs of six ships in [steps-or-a-delta.md](steps-or-a-delta.md) had the same flaw. I do not
+know whether the earlier runs above did.
+
 ## What is left
 
-- **Staging.** A delta changes a few bytes in most of its pages, and each is compressed whole. Checkpoints store such pages as patches.
-  Staged pages cannot yet build on the base's records, since a resumed staging would have to know which of them it needs. That and hashing
-  sixteen at a time are worth about a third of a ship's time, so 8 s needs more than both on the slower machines.
-- **A follower's 0.3 cores.** On a slow one, applying steps was 58% of its time, of which hashing was over a third, and checkpoints 34%, of which zstd was
-  two fifths. The network and readers were 8%.
-- **Three times the load** leaves the slow machines almost nothing to spare, so a ship needs 30 s to work off the 11 s of its body.
-- **Returning ships go to the highest free places.** One first-level relay took four at once beside its relays, and was out of
-  step for those 8.7 s. In the second run one took six, and lagged 1.7 s.
-
-## `dispatch` still does not settle
-
-At 2,000 MB and 88dfb1a the followers were started during the load, which took 105 s, so all began far behind. After 330 s more none was
-in step. The median was 24 s behind, down from over 60.
-
-- A follower staged a delta of 160 MB for 37 s, with half of its core in zstd. That is beyond the ring of steps, whose 8 MiB hold about 9 s of
-  this load, so the next was a delta too. Its scattered index entries touch most of the database again, so the deltas seem hardly to shrink.
-- The primary encoded bodies without a pause, on half of its 5 to 6 cores. Their old pages took up to 518 MiB, its cache fell to 16 to 54 MB, and it read
-  84,000 pages a second. For a time it took only 6,800 commits a second, and afterwards its clients' backlog added to the load.
-
-So lateness can still make more work for the primary. Whether a fleet that begins in step stays so on this load was not measured.
-Cheaper staging and a ring sized by the load are the first things to try.
+- **A ship's core.** The slowest ships had their bodies after 4 to 5 s, applied them for 4 to 6 s more, and then needed 2 to 3 s for the steps. While data arrives at 50 Mbit/s, the machines' tunnel
+  and the host take two fifths of the core. Staging with no compression at all would gain [only a quarter](cheap-staging.md).
+- **A follower's 0.27 cores,** against 0.2: see [cheap-steps.md](cheap-steps.md#on-one-core). Half as many steps would save a fifth of the applying, and cost 40 ms of lag.
+- **`dispatch`** needs about all of a slow core with the default cache, so a follower that falls behind gains little each second. Composing more than four of its steps at a time, and
+  editing a draft's own upper pages in place, might together save a fifth. The second needs another way to find the pages that a step drops.
