@@ -67,6 +67,9 @@ generous at the start. That changed nothing. The scheduler was giving the checkp
 Half of the followers in each run had the more generous pace, and could not be told from the others. A lower priority was not tried: readers would then starve a thread
 that holds the checkpoint's lock.
 
+Checkpointing every 30 s in place of 20 (32f6f59) was taken out again. The fleet's followers took 0.27 and 0.29 cores in two runs with it and the changes above, against 0.30 and 0.31 before, and needed up to 7 s
+to serve after a power loss, where the aim is 5.
+
 **`dispatch` does not fit the default cache.** Its index leaves are 400 MB, and all change within 10 s. So a follower with 512 MB checkpoints without a pause, and
 reads back what it has just saved. Before those last changes, seven such followers took 0.81 to 0.91 cores, which is all that the tunnel leaves, and lagged 2 to 11 s at the median. Seven with
 2,000 MB took 0.66 to 0.79, and six of them lagged 0.1 to 0.3 s.

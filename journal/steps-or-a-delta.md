@@ -50,6 +50,8 @@ Two more things were wrong.
   they could have shared. They now wait for it.
 - **A delta of under 15 s counted as cheap enough for a relay to encode.** During a bulk load or on `dispatch` it has 100,000 pages. The relay fell behind, so encoded one chunk
   a tick, and its ship got 0.8 MB/s of a link of 6 while three quarters idle. The same estimate now sends such a request up the tree (9c01cb9).
+  So does any request at a relay that reads its disk (318ba53): two of those had encoded 17 deltas for ten ships, and fallen 10 s behind. At a third of that size they then encoded none, and fell 3 s behind.
+  The primary, which reads its disk too, had a commit p99 of 137 ms meanwhile, against 3 ms in the larger run. I did not find out whether the rule or its smaller cache did that.
 
 ## Not built
 

@@ -87,6 +87,6 @@ know whether the earlier runs above did.
 
 - **A ship's core.** The slowest ships had their bodies after 4 to 5 s, applied them for 4 to 6 s more, and then needed 2 to 3 s for the steps. While data arrives at 50 Mbit/s, the machines' tunnel
   and the host take two fifths of the core. Staging with no compression at all would gain [only a quarter](cheap-staging.md).
-- **A follower's 0.27 cores,** against 0.2: see [cheap-steps.md](cheap-steps.md#on-one-core). Half as many steps would save a fifth of the applying, and cost 40 ms of lag.
+- **A follower's 0.27 to 0.29 cores,** against 0.2: see [cheap-steps.md](cheap-steps.md#on-one-core). Half as many steps would save a fifth of the applying, and cost 40 ms of lag.
 - **`dispatch`** needs about all of a slow core with the default cache, so a follower that falls behind gains little each second. Composing more than four of its steps at a time, and
   editing a draft's own upper pages in place, might together save a fifth. The second needs another way to find the pages that a step drops.
