@@ -62,4 +62,4 @@ a few shards at that size.
 The slower choice was kept because each ring maps 2 MiB, which the kernel may fill in time where huge pages are always on. A run of seconds showed none of that.
 
 So **with a cache this small and readers that never pause, a follower applies more slowly than 15,000 commits/s, where 0.1.0 kept up.** Without the readers its
-lag p99 is 82 ms. The data was in the system's cache, which suits 0.1.0. An insertion may copy 128 KiB under its shard's lock, which is the next thing to try.
+lag p99 is 82 ms. The data was in the system's cache, which suits 0.1.0. An insertion may copy 128 KiB under its shard's lock, which [fewer insertions](the-field-return.md#what-failed) then mostly cured.

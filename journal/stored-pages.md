@@ -150,9 +150,9 @@ memory on them. With b79137b the follower at 12 GB needed about 1,200 reads a se
 - A review found eight more faults, all in the cleaner and the recount. The worst was that a pass frees nothing until it
   ends, so converting a 0.1.0 file could fill a disk.
 
-## The whole case, at the end
+## The whole case, at first
 
-The full runs are in [the manual](../docs/performance.md#the-field-case). Against the targets, at 12,000 MB:
+These were the first whole runs, at b79137b and a49b3be. [The next entry](the-field-return.md) starts from them. Against the targets, at 12,000 MB:
 
 | | Target | Measured |
 |---|---:|---:|
@@ -171,14 +171,10 @@ Once the body was applied, the follower read about 3,000 times a second, which i
 thing to cut. The whole run that passed gave records more of the cache (b79137b) and read 1,490 times a second while following, against 2,160 in
 the one that failed (a49b3be). That is one run each on different machines, but a49b3be may have been a mistake.
 
-## What is still open
+## What came after
 
-- **Processor time.** A changed leaf is unpacked twice, once for the step and once as the base of its patch. Making the patch
-  when the leaf is replaced, while both are at hand, would save about 0.1 cores of 0.85.
-- **Writes.** Parents and the top of the tree are about a third. The third option above is the way to 6 MB/s.
-- **A catch-up compresses every staged leaf whole,** which is most of its processor time on one core. Staging patches would not.
-- **Data that does not compress** pays for cleaning and gains nothing in room. Under uniform overwrites the file peaks at up to
-  1.8 times one copy, and a disk of 1.4 copies filled and stayed full. 0.1.0 reused single places, and had no such limit.
-- **A point read that misses the cache** now unpacks a page, which takes about 6 µs.
-- The header lists every segment, about 10 B each, so it costs the file's size and not what changed.
-- Page sizes other than 4 KiB, and a packaged allocator, were not compared.
+- [The return and the restart](the-field-return.md), with the cache's policy, and patches that a step makes.
+- [The cleaner](cleaning.md), and data that does not compress.
+- [Staging](cheap-staging.md), [page sizes](page-size.md) and [allocators](allocators.md).
+
+The header still lists every segment, about 12 B each, so it costs the file's size and not what changed.

@@ -60,6 +60,15 @@ until that body is nearly applied.
 **Joining.** A short body's leaves lie 15 to 40 kB apart. A cheap disk moves 40 kB in the time of one operation, and its two limits are separate, so hints
 that are within 32 kB are read as one.
 
+That file had been followed for a tenth of a shift. After a whole one it is more scattered, and the first body waits for the disk in places:
+
+| The whole case | The quick machine | A slow one |
+|---|---:|---:|
+| With the above, and the [new cleaner](cleaning.md) | | 38.9 s |
+| Patches count four times in the cache, and a walk's window is read with its first record (c0719ae) | 28.8, 28.7 s | 33.0 s |
+
+The last build took 31.1 s on the first machine, at a time when its host was busier. **So the 25 s are missed.** The index's leaves are applied at 10,000 to 18,000 a second, which fills even the larger window, and the link then idles for about 4 s.
+
 ## A restart
 
 | | Before | After |
@@ -94,12 +103,15 @@ records to exist outside a header. It would not allow rarer checkpoints, since t
 - **Two kills for memory.** A late follower composed steps worth an eighth of its cache on top of a full one. It now composes only into the room
   that is left. And a primary that loaded 60 GB passed its cap by the page cache's index, which was not counted and never shrank, while records
   grew into memory that pages had not yet given back.
+- **And a third,** found only because the 60 GB run was finally made: I had let a body's window grow with the cache, to 100 MB there, and the follower was killed 29 s into its return.
+  The window now stops at 24 MiB, and a large cache keeps a share for its indexes.
 - **Replaced patches** stayed cached until a body ended, because counting the dropped pages needs each one's first twelve bytes. They were a fifth of the cache.
   Now only those bytes stay.
 - **Clients' misses all went into the rings,** and each insertion moves eight or more records under a lock. With a cache of 20 MB, the data in the system's cache and
   256 readers, steps queued behind them. Now one in sixteen of the leaves that needed no disk goes in. In two pairs, reads went from 97,000 and 100,000 a second to
   128,000 and 134,000, and lag p99 from 1.04 and 0.56 s to 0.37 and 0.24.
 - **A third thread on two cores,** to build while the others wait for the disk, took 29.5 s against 30.1 on an aged file, with more memory. It was not kept.
+- **A crash that I put in:** noting that a follower is behind touched its store before the check that it has one. One simulator seed in tens of thousands found it.
 - **A hint lost the race with the read that caused it,** so a window took two operations. The first read now takes the window along.
 
 ## What is left
