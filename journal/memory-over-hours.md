@@ -180,7 +180,7 @@ soak. The reviewer also planted 18 bugs, of which the tests missed six. They now
 
 ## What is still open
 
-**No soak of the new pool has been long enough to judge.** Six ran for 70 minutes at c6057c8, each on its own machine with eight cores, at 15,000
+The latest verdicts are [at the end](#two-soaks-of-two-hours). Before those, no soak of the new pool was long enough to judge. Six ran for 70 minutes at c6057c8, each on its own machine with eight cores, at 15,000
 commits/s (seeds 9850 to 9855), with no breach in 364 million commits. These are means of the six, for each ten minutes after the first twenty.
 
 | Node | Lowest memory, MB | MB an hour, with its standard error | Page pool, median MB |
@@ -223,3 +223,15 @@ with its stack at each quiet point. It showed one fault in the product and one i
 | A planted leak of 3, seeds 1 and 7, 6 nodes | 2.89 to 3.54: all fail | 2.89 to 3.15: all fail |
 
 The first fix alone passed ten runs of ten, but the primary's noise was nearly the limit. Only the list of blocks showed why.
+
+## Two soaks of two hours
+
+Each had five nodes on a machine of its own with eight cores. 15,000 commits a second were offered, and about 10,000 were made, faults and rests included.
+
+| Commit | Minutes | Commits | Live MB an hour, limit 1.5 | Resident MB beyond the cache, at most; limit 256 | Disk and lag |
+|---|---:|---:|---|---:|---|
+| c68b2f9, before both fixes | 140 | 81 million | **One relay failed, at 1.9.** Its points ranged from 5 to 17 MB. | 137 at minute 136 | **One follower's disk failed:** 7.5 MB gained, against 4.2. Lag was level. |
+| 88c2259, with both | 120 | 72 million | -0.2 to 0.4: all five are level | 138 | Too short to judge |
+
+That disk's medians ranged from 81 to 103 MB, with a slope of 1.3 MB an hour, so it may be the cleaner's swing. It was not traced.
+Neither record was checked for wrong reads. **The cleaner, the caches and staging all changed after 88c2259, and have had no soak.**
