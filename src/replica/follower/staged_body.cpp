@@ -45,7 +45,7 @@ void StagedBody::apply(Bytes chunk, SpareThreads threads) {
   if (ahead > 0) superseded_ += leading() ? pages() : 1 + pages() - before;
 }
 
-void StagedBody::save(uint64_t unsaved_bytes) {
+void StagedBody::save(uint64_t unsaved_bytes) try {
   if (superseded_ > pages() / kSupersededShare) {
     free_superseded();
     if (const auto moved = staging_.compact(rebuilder_.roots())) {
@@ -56,6 +56,10 @@ void StagedBody::save(uint64_t unsaved_bytes) {
     staging_.save(note());
     unsaved_bytes_ = 0;
   }
+} catch (const Error& error) {
+  // A staged page is bad, and not the chunk, so the next body would meet it too.
+  if (error.code() == Code::kCorrupt) throw LocalDamage({}, error.what());
+  throw;
 }
 
 void StagedBody::free_superseded() {
