@@ -91,7 +91,7 @@ the second answer for the only one. **Open:** its writer should treat such a com
 |---|---|---|
 | 7300556, from another sweep | A primary that stopped before its first seal handed nothing over, and did not say so. | bdef88f |
 | 45102526 | A follower that could not make its store crashed when steps queued up. | c8a1d9d |
-| 45105899 | A rotten staged page was taken for a bad chunk, so the follower asked again for ever. | **Open.** Turning `kCorrupt` into `LocalDamage` in `StagedBody::save` passed this seed and 15,100 more, but came too late to land. |
+| 45105899 | A rotten staged page was taken for a bad chunk, so the follower asked again for ever. | 57d8165, which passed this seed and 15,100 more. |
 | Group 46212606 | **Eight acknowledged commits were lost.** The primary lost power and got a copy of its directory that was 0.12 s old, while a standby's disk was full. Its unsynced mark was gone, so it voted under its old id. With the mark synced, the seed passes. | **Open.** A second sync for each answer would close it; that was not built or timed. |
 
 All 43 fuzzers ran for 60 s each, and found nothing. Those that start a node made only 1,000 to 3,000 tries. The replies of etcd's gateway,
