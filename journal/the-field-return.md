@@ -104,7 +104,7 @@ records to exist outside a header. It would not allow rarer checkpoints, since t
   that is left. And a primary that loaded 60 GB passed its cap by the page cache's index, which was not counted and never shrank, while records
   grew into memory that pages had not yet given back.
 - **And a third,** found only because the 60 GB run was finally made: I had let a body's window grow with the cache, to 100 MB there, and the follower was killed 29 s into its return.
-  The window now stops at 24 MiB, and a large cache keeps a share for its indexes.
+  The window now stops at 24 MiB, and a large cache keeps a share for its indexes. A second run came back from 0.4 of a shift, and peaked at about 2,400 MiB under a cap of 2,517.
 - **Replaced patches** stayed cached until a body ended, because counting the dropped pages needs each one's first twelve bytes. They were a fifth of the cache.
   Now only those bytes stay.
 - **Clients' misses all went into the rings,** and each insertion moves eight or more records under a lock. With a cache of 20 MB, the data in the system's cache and
