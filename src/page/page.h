@@ -25,6 +25,7 @@ class alignas(64) Page {
 
   [[nodiscard]] unsigned level() const { return layout().level; }
   [[nodiscard]] bool is_leaf() const { return level() == 0; }
+  [[nodiscard]] bool is_interior() const { return !is_leaf() && level() != kValueLevel; }
   // The cells of a leaf, or the children of an interior page.
   [[nodiscard]] size_t count() const { return is_leaf() ? layout().keys : layout().refs; }
   [[nodiscard]] Key key(size_t index) const;

@@ -27,9 +27,7 @@ class PageImage {
 };
 
 // Losing a page above the lowest interior level would lose the places of thousands.
-inline bool is_written_twice(const Page& page) {
-  return page.level() >= 2 && page.level() != Page::kValueLevel;
-}
+inline bool is_written_twice(const Page& page) { return page.is_interior() && page.level() >= 2; }
 
 // The Ref by place of a page that has been written. A Ref that already has a place is returned as it is.
 Ref saved_ref(const Ref& ref);

@@ -13,13 +13,13 @@ struct PatchLimits {
   size_t new_cells_percent;  // of a page
   size_t patch_percent;      // of a whole record
 };
-constexpr PatchLimits kWithinMemory{50, 60};
-constexpr PatchLimits kBeyondMemory{12, 33};
+constexpr PatchLimits kWithoutRecordCache{50, 60};
+constexpr PatchLimits kWithRecordCache{12, 33};
 
 constexpr uint64_t kVersionsPerCachedPage = 2;
 
 PatchLimits limits_for(PageFile& file) {
-  return file.records().cache().capacity() == 0 ? kWithinMemory : kBeyondMemory;
+  return file.records().has_cache() ? kWithRecordCache : kWithoutRecordCache;
 }
 
 size_t new_bytes(const Page& page, std::span<const Amendment> amendments) {
@@ -34,7 +34,7 @@ size_t new_bytes(const Page& page, std::span<const Amendment> amendments) {
 // that, and the few pages that fit are needed for finishing.
 FreshLeaves::FreshLeaves(PageFile& file, const Snapshot& base)
     : span_(file.page_budget_bytes() / file.geometry().page_size * kVersionsPerCachedPage),
-      room_(file.records().cache().capacity() != 0
+      room_(file.records().has_cache()
                 ? 0
                 : static_cast<int64_t>(std::min(base.most_pages(), span_ / kVersionsPerCachedPage / 2))) {}
 
@@ -110,7 +110,7 @@ std::optional<std::string> StagedPart::patch_on(const Amended& held, const Page&
   PageImage::flatten(held.page, held_flat_);
   std::optional<std::string> patch = patch_record(held.ref.where, held_flat_, flat_, most_bytes);
   if (patch && held.ref.patch()) patch = joined_patch_record(replaced.bytes, *patch, most_bytes);
-  if (patch && page.is_leaf() && file_.records().cache().capacity() != 0)
+  if (patch && page.is_leaf() && file_.records().has_cache())
     file_.records().renew(earlier.where, file_.records().age_of(page, birth));
   return patch;
 }

@@ -37,7 +37,7 @@ class Store::Impl {
   }
 
   void recover() {
-    if (options.warms_up && file.records().cache().capacity() != 0) warm_up.emplace(file, tip.current());
+    if (options.warms_up && file.records().has_cache()) warm_up.emplace(file, tip.current());
     recovery->replay(checkpointer.manifest().log_start);
     if (const auto& gap = recovery->gap(); gap && !gap->torn && !options.keep_log_open) {
       if (!options.abandon_damaged_log) throw Error(Code::kCorrupt, gap->cause);

@@ -152,7 +152,7 @@ Ref Sweep::move(TreeChange& change, const Ref& ref, CopiedLeaves& copied) const 
     change.drop(ref);
   };
   if (seen != seen_.end() && seen->second.moves) make_copy();
-  const bool interior = !page->is_leaf() && page->level() != Page::kValueLevel;
+  const bool interior = page->is_interior();
   const size_t end = interior && until_ ? page->child_for(*until_) + 1 : page->ref_count();
   for (size_t i = interior ? page->child_for(plan_.from) : 0; i < end; ++i) {
     const Ref child = page->ref(i);

@@ -102,7 +102,7 @@ Ref Tip::settle_page(const Ref& ref) {
 
 // Children go first, because a cached page must not point into memory.
 bool Tip::settle_below(const Page& page, bool resuming, size_t& budget) {
-  const bool interior = !page.is_leaf() && page.level() != Page::kValueLevel;
+  const bool interior = page.is_interior();
   const size_t first = interior && resuming && page.saved_where == 0 ? page.child_for(settle_from_) : 0;
   for (size_t i = first; i < page.ref_count(); ++i) {
     const Ref ref = page.ref(i);

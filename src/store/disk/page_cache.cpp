@@ -61,7 +61,7 @@ bool PageCache::wanted_again(Shard& shard, Place place) {
 void PageCache::add(Shard& shard, Place place, PageHandle page, bool passing) {
   if (shard.index.contains(place)) return;
   shrink(shard, shard_limit_ - 1);
-  const bool interior = !passing && !page->is_leaf() && page->level() != Page::kValueLevel;
+  const bool interior = !passing && page->is_interior();
   shard.index.emplace(place, Entry{page.get(), static_cast<uint32_t>(shard.slots.size())});
   shard.slots.push_back({place, std::move(page), interior});
   ++size_;

@@ -28,6 +28,45 @@ double records_share(uint64_t cache_bytes, uint64_t page_bytes, uint64_t stored_
   return std::clamp(wanted, 0.0, compresses ? 0.7 : 0.15);
 }
 
+// What a load leaves in the caches, if it uses them. An interior page is always inserted.
+struct Caching {
+  enum class Leaf : uint8_t { kSkip, kOffer, kInsert };
+  enum class Records : uint8_t {
+    kAll,
+    // What the system has in memory gains little here, and clients could ask for it fast enough to keep
+    // changes waiting for the cache's locks.
+    kOfFewLeaves,
+    kPatches,  // which are small, and are needed again when their page is dropped
+  };
+
+  Leaf leaf = Leaf::kSkip;
+  Records records = Records::kAll;
+  bool passing = false;  // as in PageCache::insert
+};
+
+constexpr Caching caching_of(Access access) {
+  using enum Caching::Leaf;
+  using enum Caching::Records;
+  switch (access) {
+    case Access::kKeep:
+    case Access::kKeepIfPrompt:
+      return {kInsert, kAll};
+    case Access::kOffer:
+    case Access::kCachedOnly:
+      return {kOffer, kAll};
+    case Access::kOfferIfPrompt:
+      return {kOffer, kOfFewLeaves};
+    case Access::kOnce:
+      return {kSkip, kPatches, true};
+    case Access::kToAmend:
+    case Access::kToAmendIfPrompt:
+    case Access::kFromFile:
+    case Access::kFromDisk:
+      break;
+  }
+  return {kSkip, kAll};
+}
+
 }  // namespace
 
 PageFile::PageFile(File& file, Health& health, Geometry geometry, size_t cache_bytes, const SegmentUse& used,
@@ -122,30 +161,26 @@ PageHandle PageFile::load(const Ref& ref, Access access) const {
     page->prefetch_start();
     return PageHandle::borrow(page);
   }
-  if (uses_cache(access)) {
-    if (PageHandle page = cache_.find(ref.place()); page && page->hash() == ref.hash) {
-      if (access != Access::kOnce && !amends(access) &&
-          !page->recently_used.load(std::memory_order_relaxed)) {
-        page->recently_used.store(true, std::memory_order_relaxed);
-      }
-      return page;
-    }
+  const Caching caching = caching_of(access);
+  if (PageHandle page = uses_cache(access) ? cache_.find(ref.place()) : PageHandle();
+      page && page->hash() == ref.hash) {
+    if (caching.leaf != Caching::Leaf::kSkip && !page->recently_used.load(std::memory_order_relaxed))
+      page->recently_used.store(true, std::memory_order_relaxed);
+    return page;
   }
   Chain chain;
   PageHandle page = read_any_copy(ref, access, chain);
   if (!uses_cache(access)) return page;
-  const bool interior = !page->is_leaf() && page->level() != Page::kValueLevel;
-  if (interior || access == Access::kKeep || access == Access::kKeepIfPrompt) {
-    cache_.insert(ref.place(), page, access == Access::kOnce);
-  } else if (access != Access::kOnce && !amends(access)) {
+  if (page->is_interior() || caching.leaf == Caching::Leaf::kInsert) {
+    cache_.insert(ref.place(), page, caching.passing);
+  } else if (caching.leaf == Caching::Leaf::kOffer) {
     cache_.offer(ref.place(), page);
   }
-  // What the system has in memory gains little here, and clients could ask for it fast enough to keep changes
-  // waiting for the cache's locks.
-  if (access == Access::kOfferIfPrompt && !interior && pages_read_ % kPromptReadsPerRecordKept != 0)
-    return page;
-  // A walk keeps patches, which are small, since dropping their page needs them again.
-  records_.keep({chain.data(), access == Access::kOnce ? chain.size() - 1 : chain.size()});
+  if (caching.records == Caching::Records::kPatches) chain.pop_back();
+  if (caching.records != Caching::Records::kOfFewLeaves || page->is_interior() ||
+      pages_read_ % kPromptReadsPerRecordKept == 0) {
+    records_.keep({chain.data(), chain.size()});
+  }
   return page;
 }
 

@@ -48,7 +48,7 @@ uint64_t PageSink::add(Entry entry, bool patch) {
   const uint64_t flags = (twin ? Ref::kTwin : 0) | (entry.page.ref_count() == 0 ? Ref::kChildless : 0) |
                          (patch ? Ref::kPatch : 0);
   const Ref ref{.where = append(stream_for(entry, patch), entry.record, flags, entry.page.maker)};
-  if (!entry.cold && file_.records().cache().capacity() != 0)
+  if (!entry.cold && file_.records().has_cache())
     file_.records().keep(ref.where, entry.record,
                          entry.age ? entry.age : file_.records().age_of(entry.page, entry.birth));
   file_.count_written(ref);

@@ -91,12 +91,13 @@ void RecordFile::expand(std::span<const StoredRecord> chain, std::string& flat) 
 }
 
 void RecordFile::prefetch(uint64_t where) {
-  std::string patch;
-  for (size_t length = 0; length < kLongestChain && Ref{.where = where}.patch(); ++length) {
-    if (!cache_.find(Ref{.where = where}.place(), patch, false)) break;
-    where = earlier_record(patch);
+  // A patch that has been cut is not contained, and so is read.
+  for (size_t length = 0; cache_.contains(Ref{.where = where}.place()); ++length) {
+    const Ref ref{.where = where};
+    const auto earlier = ref.patch() ? cache_.earlier_of(ref.place()) : std::nullopt;
+    if (!earlier || length == kLongestChain) return;
+    where = *earlier;
   }
-  if (cache_.contains(Ref{.where = where}.place())) return;
   const Extent record = layout_.extent(where);
   read_ahead_.note_asked(record);
   const std::optional<Extent> window = read_ahead_.note(record);

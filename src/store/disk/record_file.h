@@ -74,11 +74,13 @@ class RecordFile {
   PageCodec& codec() { return codec_; }
   SegmentSalts& salts() { return salts_; }
   RecordCache& cache() { return cache_; }
+  // Records get a share of the node's cache only once the stored data is well beyond that.
+  [[nodiscard]] bool has_cache() const { return cache_.capacity() != 0; }
   [[nodiscard]] DeviceReader device_reader(uint64_t window_bytes) const { return {file_, window_bytes}; }
 
  private:
-  // A cache that is large for its database has no room for records, and its misses are few.
-  Extent widen(Extent record) { return cache_.capacity() == 0 ? record : read_ahead_.widen(record); }
+  // Without a cache of records, misses are few.
+  Extent widen(Extent record) { return has_cache() ? read_ahead_.widen(record) : record; }
   bool read_around(Extent record, Access access, std::span<char> into);
   bool fill(Extent extent, const Reading& reading, std::span<char> into);
 

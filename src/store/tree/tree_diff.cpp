@@ -16,9 +16,7 @@ PageHandle try_load(const PageSource& pages, const Ref& ref) {
   }
 }
 
-bool is_above(const Page& page, unsigned level) {
-  return page.level() > level && page.level() != Page::kValueLevel;
-}
+bool is_above(const Page& page, unsigned level) { return page.is_interior() && page.level() > level; }
 
 // A new interior page has most of its predecessor's children at the same positions. Walking the two side by
 // side settles those without a look-up; the others are looked up in the set of all that the new pages point
