@@ -35,3 +35,17 @@ before, 3.55 s after). The 10 GB and 20 GB runs were not repeated.
 
 The rebuild itself was shared out later, with no new format, and the thread that read base pages went:
 [parallel-rebuild.md](parallel-rebuild.md).
+
+## One kind of task
+
+The tasks that write behind a rebuild had a class of their own. `import`, `export` and the reader of backups started a thread for
+each piece, with `std::async`. All now use `SpareTask`, which its owner runs if no spare thread has begun it. The risk was that a pool
+of as many threads as cores starves pieces that wait for each other, so both were timed: 2.5 million shuffled records, alternately, on a busy machine.
+
+| Seconds | A thread for each piece (5432936) | `SpareTask` |
+|---|---|---|
+| `import` | 4.8, 4.9, 3.8, 4.4 | 4.8, 4.2, 4.6, 3.8 |
+| `export` | 1.4, 1.3, 1.3, 1.7 | 1.4, 1.5, 1.0, 1.5 |
+| `restore` | 1.5, 1.2, 1.3, 1.6 | 1.2, 1.2, 1.5, 1.9 |
+| `verify` of the backup, median of nine | 1.16 | 1.09 |
+| The same on two cores | 1.30 | 1.26 |

@@ -66,6 +66,53 @@ class SharedWork {
 
 }  // namespace
 
+// Shared with the executor, which may come to the task after its owner has gone.
+struct SpareTask::State {
+  void run_if_requested() {
+    if (!requested.exchange(false) || !work) return;
+    try {
+      work();
+      failure = nullptr;
+    } catch (...) {
+      failure = std::current_exception();
+    }
+  }
+
+  Task work;
+  std::atomic<bool> requested = false;
+  std::mutex running;  // guards `work` and `failure`
+  std::exception_ptr failure;
+};
+
+SpareTask::SpareTask(Executor* executor, Task work)
+    : executor_(executor), state_(std::make_shared<State>(std::move(work))) {}
+
+void SpareTask::request() {
+  if (state_->requested.exchange(true) || executor_ == nullptr) return;
+  executor_->post([state = state_] {
+    const std::lock_guard lock(state->running);
+    state->run_if_requested();
+  });
+}
+
+void SpareTask::finish() {
+  const std::lock_guard lock(state_->running);
+  state_->run_if_requested();
+  if (state_->failure) std::rethrow_exception(state_->failure);
+}
+
+void SpareTask::cancel() {
+  if (!state_) return;
+  const std::lock_guard lock(state_->running);
+  state_->work = nullptr;
+}
+
+SpareTask SpareThreads::start(Task work) const {
+  SpareTask task(executor, std::move(work));
+  task.request();
+  return task;
+}
+
 void SpareThreads::share(size_t jobs, const std::function<void(size_t)>& job) const {
   share(jobs, [&](size_t index, size_t /*thread*/) { job(index); });
 }
@@ -86,8 +133,8 @@ void SpareThreads::share(size_t jobs, const Job& job) const {
 
 SpareThreads system_spare_threads() {
   static const unsigned count = std::min(8U, usable_cores()) - 1;
-  // Never destroyed, since a store may live until the process exits. Two more threads write behind a staged
-  // tree.
+  // Never destroyed, since a store may live until the process exits. Two more threads are for tasks that
+  // wait for a disk or a socket.
   static Executor* const executor = system_scheduler().make_executor("spare", count + 2).release();
   return {executor, count};
 }

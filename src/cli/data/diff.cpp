@@ -101,9 +101,9 @@ void run_diff(const DiffCommand& command) {
   const std::string database = connect(command.remote).info()["database_id"];
   const Environment environment = system_environment();
   Progress progress("Comparing");
-  BackupFile backup(environment.disk, command.backup, [&](uint64_t done, uint64_t total) {
-    progress.update(done, static_cast<double>(done) / total);
-  });
+  BackupFile backup(
+      environment.disk, command.backup, system_spare_threads(),
+      [&](uint64_t done, uint64_t total) { progress.update(done, static_cast<double>(done) / total); });
   if (const std::string own = to_hex(bytes_of(database_id_of(backup.key()))); own != database) {
     fail(Code::kInvalid, "{} is of database {}, and the node of database {}", command.backup.string(), own,
          database);

@@ -1,5 +1,4 @@
 #include <condition_variable>
-#include <future>
 #include <mutex>
 #include <thread>
 
@@ -7,6 +6,7 @@
 #include "cli/records/record.h"
 #include "cli/remote/connect.h"
 #include "cli/shell/progress.h"
+#include "io/spare_threads.h"
 
 namespace tidemark::cli {
 namespace {
@@ -107,7 +107,7 @@ class Exporter {
   void copy_records(OutputFile& file, double expected_bytes) {
     std::string text;
     std::string written;
-    std::future<void> writing;
+    std::optional<SpareTask> writing;
     double copied_bytes = 0;
     done_.bytes = file.size();
     request_next(clients_[0]);
@@ -127,16 +127,16 @@ class Exporter {
       }
       done_.records += words.size() / 2;
       done_.bytes += text.size();
-      if (writing.valid()) writing.get();
+      if (writing) writing->finish();
       written.swap(text);
-      writing = std::async(std::launch::async, [&, note = done_, more] {
+      writing.emplace(system_spare_threads().start([&, note = done_, more] {
         file.write(written);
         if (more != 0) save_note_if_due(file, note);
-      });
+      }));
       progress_.update(done_.bytes,
                        expected_bytes > 0 ? std::optional(copied_bytes / expected_bytes) : std::nullopt);
     }
-    writing.get();
+    writing->finish();
   }
 
   void save_note_if_due(OutputFile& file, const ExportNote& note) {

@@ -131,8 +131,8 @@ void RecordSorter::spill() {
   const uint64_t begin = runs_.empty() ? 0 : runs_.back().end;
   runs_.push_back({begin, begin + unsorted_.size()});
   spills_.push_back(
-      std::async(std::launch::async, [&file = *file_, at = begin, count = std::exchange(unsorted_count_, 0),
-                                      records = std::exchange(unsorted_, {})]() mutable {
+      system_spare_threads().start([&file = *file_, at = begin, count = std::exchange(unsorted_count_, 0),
+                                    records = std::exchange(unsorted_, {})]() mutable {
         std::string block;
         for (const Entry& entry : sorted(records, count)) {
           if (block.append(whole(entry.record)).size() < kWriteBytes) continue;
@@ -146,7 +146,7 @@ void RecordSorter::spill() {
 }
 
 void RecordSorter::wait_for_spills(size_t left_running) {
-  for (; spills_.size() > left_running; spills_.pop_front()) spills_.front().get();
+  for (; spills_.size() > left_running; spills_.pop_front()) spills_.front().finish();
 }
 
 void RecordSorter::finish() {

@@ -2,10 +2,10 @@
 #pragma once
 
 #include <deque>
-#include <future>
 #include <vector>
 
 #include "cli/records/record.h"
+#include "io/spare_threads.h"
 
 namespace tidemark::cli {
 
@@ -41,7 +41,7 @@ class RecordSorter {
   uint64_t drained_ = 0;
   std::unique_ptr<File> file_;
   std::vector<Run> runs_;
-  std::deque<std::future<void>> spills_;  // last, so that they end before the file closes
+  std::deque<SpareTask> spills_;  // last, so that they end before the file closes
 };
 
 }  // namespace tidemark::cli

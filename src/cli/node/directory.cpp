@@ -65,7 +65,7 @@ DirectoryReport verify(const Local& local) {
   if (!is_backup) create_files_as_owner(local);
   Progress progress("Verifying");
   if (!is_backup) return verify_directory(environment, replica_options(local), reporting_to(progress));
-  return BackupFile(environment.disk, local.directory, reporting_to(progress))
+  return BackupFile(environment.disk, local.directory, system_spare_threads(), reporting_to(progress))
       .verify(environment, temp_directory_or_default({}));
 }
 

@@ -3,10 +3,11 @@
 #pragma once
 
 #include <deque>
-#include <future>
+#include <memory>
 #include <utility>
 
 #include "cli/records/record.h"
+#include "io/spare_threads.h"
 
 namespace tidemark::cli {
 
@@ -17,18 +18,19 @@ void read_in_pieces(InputFile& file, Bytes first_block, auto end_of_records, con
   constexpr size_t kAhead = 4;
   // So that a parser can pad its text without moving it.
   constexpr size_t kSpareBytes = 64;
-  const auto work = [&](std::string text, std::shared_future<void> before) {
-    const auto piece = parse(std::move(text));
-    if (before.valid()) std::exchange(before, {}).get();
-    visit(piece);
-  };
-  std::deque<std::shared_future<void>> visits;
+  // Each keeps the one before it until that has been visited, so none is cancelled ahead of a later one.
+  std::deque<std::shared_ptr<SpareTask>> visits;
   std::string unfinished;
   const auto end_piece = [&](Bytes tail, size_t left_ahead) {
     unfinished.reserve(unfinished.size() + tail.size() + kSpareBytes);
-    visits.push_back(std::async(std::launch::async, work, std::exchange(unfinished.append(tail), {}),
-                                visits.empty() ? std::shared_future<void>() : visits.back()));
-    for (; visits.size() > left_ahead; visits.pop_front()) visits.front().get();
+    auto work = [&, text = std::exchange(unfinished.append(tail), {}),
+                 before = visits.empty() ? nullptr : visits.back()]() mutable {
+      const auto piece = parse(std::move(text));
+      if (before) std::exchange(before, nullptr)->finish();
+      visit(piece);
+    };
+    visits.push_back(std::make_shared<SpareTask>(system_spare_threads().start(std::move(work))));
+    for (; visits.size() > left_ahead; visits.pop_front()) visits.front()->finish();
   };
   for (Bytes block = first_block; !block.empty() && unfinished.size() <= kMaxRecordText;
        block = file.next_block()) {

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <deque>
-#include <future>
 
 #include "replica/logged_step.h"
 #include "store/tree/hashing_draft.h"
@@ -21,6 +20,22 @@ std::unique_ptr<File> open_backup(Disk& disk, const Path& path) {
   if (!disk.exists(path)) fail(Code::kInvalid, "the backup {} is missing", path.string());
   return disk.open(path, Open::kRead);
 }
+
+class UnpackingChunk {
+ public:
+  UnpackingChunk(std::string packed, const SpareThreads& threads)
+      : bytes_(std::move(packed)), task_(threads.start([this] { bytes_ = unpack(bytes_); })) {}
+  UnpackingChunk(const UnpackingChunk&) = delete;
+
+  Bytes raw() {
+    task_.finish();
+    return bytes_;
+  }
+
+ private:
+  std::string bytes_;
+  SpareTask task_;
+};
 
 // Every draft has a base, though a snapshot takes nothing from it.
 class EmptyStore {
@@ -53,8 +68,11 @@ class EmptyStore {
 
 }  // namespace
 
-BackupFile::BackupFile(Disk& disk, const Path& path, RestoreProgress progress)
-    : file_(open_backup(disk, path)), size_(file_->size()), progress_(std::move(progress)) {
+BackupFile::BackupFile(Disk& disk, const Path& path, SpareThreads threads, RestoreProgress progress)
+    : file_(open_backup(disk, path)),
+      size_(file_->size()),
+      threads_(threads),
+      progress_(std::move(progress)) {
   BodyFileReader reader(source_from(*file_), BodyFileKind::kBackup);
   ByteReader fields(reader.header());
   header_ = BodyHeader::decode(fields);
@@ -73,21 +91,20 @@ DirectoryReport BackupFile::verify(Environment environment, const Path& scratch,
   return {{draft.page_count(), draft.keys(), draft.key_value_bytes()}, position().version(), root.hash};
 }
 
-Ref BackupFile::stage_into(Store& store, SpareThreads threads) { return rebuild(store.stage(), threads); }
+Ref BackupFile::stage_into(Store& store) { return rebuild(store.stage(), threads_); }
 
-Ref BackupFile::rebuild(Draft& draft, SpareThreads threads) {
+Ref BackupFile::rebuild(Draft& draft, SpareThreads builders) {
   BodyFileReader reader(source_from(*file_), BodyFileKind::kBackup);
   Rebuilder rebuilder(draft);
-  // unpack is pure, so these threads change nothing but the time taken.
-  std::deque<std::future<std::string>> unpacking;
+  std::deque<UnpackingChunk> unpacking;
   for (bool more = true; more || !unpacking.empty();) {
     if (more && unpacking.size() < kUnpackedAhead) {
       auto packed = reader.next();
       more = packed.has_value();
-      if (packed) unpacking.push_back(std::async(std::launch::async, unpack, std::move(*packed)));
+      if (packed) unpacking.emplace_back(std::move(*packed), threads_);
       continue;
     }
-    rebuilder.apply(unpacking.front().get(), threads);
+    rebuilder.apply(unpacking.front().raw(), builders);
     unpacking.pop_front();
     report(reader.bytes_read() + (size_ - reader.bytes_read()) / kCheckShare);
   }

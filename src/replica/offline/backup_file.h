@@ -9,7 +9,7 @@ namespace tidemark {
 class BackupFile {
  public:
   // Checks the signature and reads the whole file once, so that a bad one is found before anything changes.
-  BackupFile(Disk& disk, const Path& path, RestoreProgress progress);
+  BackupFile(Disk& disk, const Path& path, SpareThreads threads, RestoreProgress progress);
 
   [[nodiscard]] const PublicKey& key() const { return header_.key; }
   [[nodiscard]] const Position& position() const { return header_.offer.target; }
@@ -18,14 +18,15 @@ class BackupFile {
   // `on_record` has seen every record, in key order. It needs a few KB in `scratch` meanwhile.
   DirectoryReport verify(Environment environment, const Path& scratch, const Visitor& on_record = {});
   // Stages the tree in an empty store, and returns its root, checked against the signed one.
-  Ref stage_into(Store& store, SpareThreads threads);
+  Ref stage_into(Store& store);
 
  private:
-  Ref rebuild(Draft& draft, SpareThreads threads);
+  Ref rebuild(Draft& draft, SpareThreads builders);
   void report(uint64_t bytes_done) const;
 
   std::unique_ptr<File> file_;
   uint64_t size_;
+  SpareThreads threads_;
   RestoreProgress progress_;
   BodyHeader header_;
   Revocations revocations_;

@@ -134,7 +134,7 @@ class StoppedNode {
     Revocations revoked = read_revocations(environment_.disk, options_.directory, key_);
     if (revoked.merge(backup.revocations().encode(), key_))
       replace_file(environment_.disk, options_.directory / kRevocationsFile, revoked.encode());
-    store_->finish_staging({backup.stage_into(*store_, options_.store.spare_threads), label});
+    store_->finish_staging({backup.stage_into(*store_), label});
   }
 
   Restored testify(bool primary, Version from) {
@@ -245,7 +245,7 @@ Restored restore_directory(Environment environment, const ReplicaOptions& option
                            const std::optional<Path>& backup, const RestoreProgress& progress,
                            const RestoreChecks& checks) {
   if (!backup) return restore_in_place(environment, options, progress, checks);
-  BackupFile file(environment.disk, *backup, progress);
+  BackupFile file(environment.disk, *backup, options.store.spare_threads, progress);
   return restore_from(environment, options, file, checks);
 }
 

@@ -5,7 +5,7 @@
 #include <deque>
 
 #include "base/brief_mutex.h"
-#include "store/disk/optional_task.h"
+#include "io/spare_threads.h"
 #include "store/disk/page_file.h"
 
 namespace tidemark {
@@ -79,8 +79,9 @@ class PageSink {
   SegmentUse added_;
   SegmentSet segments_;
 
-  OptionalTask syncer_;
-  OptionalTask writer_;
+  // Never finished: the owner writes and syncs too, and meets any failure of theirs again there.
+  SpareTask syncer_;
+  SpareTask writer_;
 };
 
 }  // namespace tidemark
