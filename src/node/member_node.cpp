@@ -50,15 +50,9 @@ class MemberNode final : public ReplicaNode {
   }
 
   void issue_token(std::string name, Done<std::string> done) override {
-    context().loop.post([this, name = std::move(name), done = std::move(done)]() mutable {
-      done([&]() -> std::expected<std::string, Error> {
-        try {
-          if (const auto why = member_.not_primary()) return std::unexpected(*why);
-          return root_.issue(name);
-        } catch (const Error& error) {
-          return std::unexpected(error);
-        }
-      }());
+    on_loop(std::move(done), [this, name = std::move(name)] {
+      if (const auto why = member_.not_primary()) throw Error(*why);
+      return root_.issue(name);
     });
   }
   void revoke_token(std::string name, Done<void> done) override {

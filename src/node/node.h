@@ -1,5 +1,6 @@
 // A running primary or follower, as the client protocols see it. Every call is thread-safe and returns
 // promptly. Callbacks run once, on any thread, perhaps before the call returns, and must not block.
+// It is only an interface, so that a server can be tested with no fleet. The real ones share ReplicaNode.
 #pragma once
 
 #include <expected>

@@ -61,19 +61,6 @@ class PrimaryNode final : public ReplicaNode {
   }
 
  private:
-  template <class T, class Work>
-  void on_loop(std::move_only_function<void(std::expected<T, Error>)> done, Work work) {
-    context().loop.post([done = std::move(done), work = std::move(work)]() mutable {
-      done([&]() -> std::expected<T, Error> {
-        try {
-          return work();
-        } catch (const Error& error) {
-          return std::unexpected(error);
-        }
-      }());
-    });
-  }
-
   Primary& primary_;
   Root root_;
 };
