@@ -3,7 +3,7 @@ find_package(simdjson REQUIRED)
 find_package(tomlplusplus REQUIRED)
 
 # A library, so that the fuzzers can link it.
-file(GLOB readers CONFIGURE_DEPENDS records/*.cpp shell/files.cpp shell/text.cpp)
+file(GLOB readers CONFIGURE_DEPENDS records/*.cpp data/resume_note.cpp shell/files.cpp shell/text.cpp)
 add_library(tidemark_records STATIC ${readers})
 target_link_libraries(tidemark_records PUBLIC tidemark_text tidemark_page tidemark_io simdjson::simdjson csv)
 

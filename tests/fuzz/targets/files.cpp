@@ -107,6 +107,7 @@ Targets file_targets() {
       {"fleet", file_of(&Specimen::primary, "/data/fleet")},
       {"path", file_of(&Specimen::primary, "/data/path")},
       {"revocations", file_of(&Specimen::primary, "/data/revocations")},
+      {"scrub", file_of(&Specimen::primary, "/data/scrub")},
       {"steps", file_of(&Specimen::follower, "/log.")},
       {"witness", file_of(&Specimen::follower, ".witness")},
       {"staging", file_of(&Specimen::staging, "/staging")},

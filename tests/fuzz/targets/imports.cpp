@@ -1,21 +1,47 @@
-// The files that `import` reads.
+// The files that `import` reads, and the notes by which it and `export` resume.
 #include <sys/mman.h>
 #include <unistd.h>
 
+#include <filesystem>
+
+#include "cli/data/resume_note.h"
 #include "cli/records/record.h"
 #include "fuzz/targets/target.h"
 #include "io/descriptor.h"
+#include "io/environment.h"
 
 namespace tidemark::fuzz {
 namespace {
 
 using Read = void (*)(cli::InputFile&, const cli::RecordSink&);
 
+class MemoryFile {
+ public:
+  explicit MemoryFile(Bytes content) {
+    TIDEMARK_CHECK(::write(memory_.get(), content.data(), content.size()) == std::ssize(content));
+  }
+  [[nodiscard]] Path path() const { return fmt::format("/proc/self/fd/{}", memory_.get()); }
+
+ private:
+  Descriptor memory_{::memfd_create("fuzz", MFD_CLOEXEC)};
+};
+
+template <class Note>
+Target note_like(const Note& note) {
+  const auto sample = [note] {
+    const Path path = std::filesystem::temp_directory_path() / fmt::format("tidemark-note-{}", ::getpid());
+    note.save(path);
+    Samples samples{read_file(system_environment().disk, path)};
+    std::filesystem::remove(path);
+    return samples;
+  };
+  return {sample, [](Bytes input) { TIDEMARK_CHECK(Note::load(MemoryFile(input).path()).has_value()); }};
+}
+
 Target import_of(Read read, const std::string& sample) {
   const auto parse = [read](Bytes input) {
-    const Descriptor memory(::memfd_create("import", MFD_CLOEXEC));
-    TIDEMARK_CHECK(::write(memory.get(), input.data(), input.size()) == std::ssize(input));
-    cli::InputFile file(fmt::format("/proc/self/fd/{}", memory.get()));
+    const MemoryFile memory(input);
+    cli::InputFile file(memory.path());
     std::string last;  // a copy, so that a view of freed bytes is caught
     read(file, [&](Bytes key, cli::RecordValue value) { last.assign(key).append(value.value_or("")); });
   };
@@ -35,6 +61,8 @@ Targets import_targets() {
 )")},
       {"csv", import_of(cli::kCsv.read, "key,value\r\na,\"b\"\"\nc\"\r\nd,e\r\n")},
       {"spreadsheet", import_of(read_sheet, "sep=;\nPort; ID; Note\nOslo; 7; \"a;b\"\nKiel; 8; c\n")},
+      {"import_note", note_like(cli::ImportNote{300, {10, 1}, {20, 2}, "key"})},
+      {"export_note", note_like(cli::ExportNote{"job", 300, 10, 2000, "key"})},
   };
 }
 

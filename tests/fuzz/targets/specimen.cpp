@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "sim/cluster/operator.h"
+#include "store/scrub_note.h"
 
 namespace tidemark::fuzz {
 namespace {
@@ -51,6 +52,7 @@ void collect(Specimen& specimen) {
   cluster.run_for(100ms);
   cluster.converge();
   specimen.primary.copy_tree(cluster.primary().disk, "/", "/");
+  write_scrub_note(specimen.primary, sim::kDataDirectory, {.resume_at = "m", .damaged = {"", "t"}});
   specimen.follower.copy_tree(cluster.follower().disk, "/", "/");
   cluster.network.set_tamper({});
 }

@@ -34,6 +34,8 @@ Targets fleet_targets();
 Targets file_targets();
 Targets store_targets();
 Targets group_targets();
+Targets member_targets();
+Targets etcd_targets();
 Targets import_targets();
 
 inline Targets all_targets() {
@@ -42,6 +44,8 @@ inline Targets all_targets() {
   all.merge(file_targets());
   all.merge(store_targets());
   all.merge(group_targets());
+  all.merge(member_targets());
+  all.merge(etcd_targets());
   all.merge(import_targets());
   return all;
 }
