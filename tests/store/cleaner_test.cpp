@@ -160,7 +160,7 @@ class Overwrites : public testing::Test {
 
 TEST_F(Overwrites, NeverFillADiskWithLittleToSpare) {
   store.world.disk.set_capacity(one_copy / 10 * 13);
-  for (int round = 0; round < 1000; ++round) {
+  for (int round = 0; round < 1500; ++round) {
     ASSERT_NO_THROW(overwrite()) << round;
     ASSERT_FALSE(store->stats().out_of_space) << round;
   }
@@ -174,7 +174,7 @@ TEST_F(Overwrites, ThatAreBehindMakeTheCleanerWaitUntilThereIsFarTooMuchWaste) {
   };
   while (data_bytes(store) < 1.2 * store->stats().used_bytes + (14 << 20)) late_overwrite();
   EXPECT_EQ(store->stats().pages_moved, 0);
-  for (int round = 0; round < 500; ++round) {
+  for (int round = 0; round < 800; ++round) {
     late_overwrite();
     ASSERT_LT(data_bytes(store), 1.9 * one_copy) << round;
   }
