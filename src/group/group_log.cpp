@@ -20,21 +20,6 @@ GroupLog::GroupLog(const GroupContext& context, MemberFiles& files, Executor& wr
       state_(files.state()) {
   for (EntryPtr& entry : files.take_entries()) add(std::move(entry));
   synced_ = handed_ = last();
-  keep_syncing_mark();
-}
-
-void GroupLog::keep_syncing_mark() {
-  context_.fleet.loop.post_after(context_.tuning.silence, [this] {
-    if (!std::exchange(mark_written_, false)) return keep_syncing_mark();
-    // Not on the writer, since no answer waits for it.
-    context_.fleet.offload(
-        context_.fleet.workers,
-        [this] {
-          files_.sync_mark();
-          return true;
-        },
-        [this](const std::expected<bool, Error>& /*synced*/) { keep_syncing_mark(); });
-  });
 }
 
 void GroupLog::promise(const std::function<void(MemberState&)>& change) {
@@ -129,7 +114,6 @@ void GroupLog::hand_to_writer(std::shared_ptr<MemberFiles::Change> change, uint6
         if (written) {
           trouble_.clear();
           writing_ = false;
-          mark_written_ = true;
           synced_ = handed_;
           promises_synced_ = promises;
           write();

@@ -63,7 +63,6 @@ class GroupLog {
   void drop_up_to(Index index);
   void write();
   void hand_to_writer(std::shared_ptr<MemberFiles::Change> change, uint64_t promises);
-  void keep_syncing_mark();
 
   const GroupContext& context_;
   MemberFiles& files_;
@@ -82,7 +81,6 @@ class GroupLog {
   Index synced_ = 0;
   Index handed_ = 0;  // to the writer
   bool writing_ = false;
-  bool mark_written_ = false;
   bool failed_ = false;
   std::string trouble_;
 };

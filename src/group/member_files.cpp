@@ -13,8 +13,7 @@ constexpr Envelope kMarkEnvelope{"TIDEMARK"};
 constexpr std::string_view kEntriesStem = "entries";
 
 Path mark_of(const Path& witness) { return Path(witness) += ".member"; }
-// Written in place and seldom synced, so it may be torn.
-Path live(const Path& mark) { return Path(mark) += "-live"; }
+Path live(const Path& mark, size_t turn) { return Path(mark) += fmt::format("-{}", turn); }
 
 void remove_entries(Disk& disk, const Path& directory) {
   for (const std::string& name : disk.list(directory)) {
@@ -43,9 +42,15 @@ MemberFiles::MemberFiles(Environment environment, const Path& directory, const P
       spdlog::warn("this member joins again, and counts only once it has caught up: {}", error.what());
     start_afresh(a_primary && !was_member);
   }
-  live_mark_ = disk.open(live(mark_path_), Open::kCreate);
   // So that a copy of the directory from before this start can be told.
   save_state();
+  for (size_t turn = 0; turn < live_marks_.size(); ++turn) {
+    live_marks_[turn] = disk.open(live(mark_path_, turn), Open::kCreate);
+    // A sync that overwrites is twice as fast as one that grows the file.
+    live_marks_[turn]->write(0, std::string(most_carried_bytes(), '\0'));
+    live_marks_[turn]->sync();
+  }
+  disk.sync_directory(mark_path_.parent_path());
 }
 
 std::optional<MemberState> MemberFiles::peek(Disk& disk, const Path& directory) {
@@ -54,7 +59,7 @@ std::optional<MemberState> MemberFiles::peek(Disk& disk, const Path& directory) 
 
 void MemberFiles::destroy(Disk& disk, const Path& directory, const Path& witness) {
   disk.remove(mark_of(witness));
-  disk.remove(live(mark_of(witness)));
+  for (const size_t turn : {0U, 1U}) disk.remove(live(mark_of(witness), turn));
   disk.sync_directory(witness.parent_path());
   disk.remove(directory / kMemberFile);
   remove_entries(disk, directory);
@@ -70,25 +75,49 @@ void MemberFiles::load() {
 
   log_.emplace(disk, health_, directory_ / kEntriesStem, saved_.salt, segment_bytes_);
   log_->replay(saved_.log_start, std::nullopt, [&](std::span<const Bytes> records) {
-    ByteReader reader(records.front());
-    const size_t place = get<Index>(reader) - saved_.state.base.index - 1;
-    if (place > found_.size()) fail(Code::kCorrupt, "its entries are out of order");
-    found_.resize(place);
-    offsets_.resize(place);
-    found_.push_back(get<EntryPtr>(reader));
-    offsets_.push_back(log_->end());
+    take_record(records.front());
     return size_t{1};
   });
 
-  const auto covers = [&](const Mark& made) {
-    return made.sequence <= saved_.sequence && made.log_end <= log_->end();
+  const auto require = [&](const Mark& made) {
+    if (made.id != saved_.state.id || made.sequence > saved_.sequence || made.log_end > log_->end())
+      fail(Code::kCorrupt, "its directory is an old copy, or has lost entries that it had synced");
   };
-  const auto durable = ByteReader(*mark).fixed<Mark>();
-  const auto written = read_wrapped(disk, live(mark_path_), kMarkEnvelope);
-  const auto latest = written ? ByteReader(*written).fixed<Mark>() : durable;
-  if (durable.id != saved_.state.id || !covers(durable) || (latest.id == durable.id && !covers(latest)))
-    fail(Code::kCorrupt, "its directory is an old copy, or has lost entries that it had synced");
+  require(ByteReader(*mark).fixed<Mark>());
   log_->resume();
+  for (const LiveMark& later : read_live_marks()) {
+    for (const Record& record : later.records) {
+      if (record.offset != log_->end()) continue;
+      take_record(record.bytes);
+      log_->append(record.bytes);
+    }
+    require(later.mark);
+  }
+}
+
+void MemberFiles::take_record(Bytes record) {
+  ByteReader reader(record);
+  const size_t place = get<Index>(reader) - saved_.state.base.index - 1;
+  if (place > found_.size()) fail(Code::kCorrupt, "its entries are out of order");
+  found_.resize(place);
+  offsets_.resize(place);
+  found_.push_back(get<EntryPtr>(reader));
+  offsets_.push_back(log_->end());
+}
+
+// Those that are whole and this member's, oldest first.
+std::vector<MemberFiles::LiveMark> MemberFiles::read_live_marks() const {
+  std::vector<LiveMark> marks;
+  for (size_t turn = 0; turn < live_marks_.size(); ++turn) {
+    const Path path = live(mark_path_, turn);
+    const std::string file = environment_.disk.exists(path) ? read_file(environment_.disk, path) : "";
+    if (file.size() < sizeof(uint32_t)) continue;
+    const Bytes wrapped = Bytes(file).substr(sizeof(uint32_t), ByteReader(file).fixed<uint32_t>());
+    const auto found = kMarkEnvelope.unwrap(wrapped, path.native()).transform(decoded<LiveMark>);
+    if (found && found->mark.id == saved_.state.id) marks.push_back(*found);
+  }
+  std::ranges::sort(marks, {}, [](const LiveMark& each) { return each.mark.log_end; });
+  return marks;
 }
 
 void MemberFiles::start_afresh(bool may_found) {
@@ -102,17 +131,13 @@ void MemberFiles::start_afresh(bool may_found) {
   log_->ensure_file();
 }
 
-std::string MemberFiles::mark() const {
-  return kMarkEnvelope.wrap(bytes_of(Mark{saved_.state.id, saved_.sequence, log_->end()}));
-}
-
 void MemberFiles::save_state() {
   log_->sync();
   ++saved_.sequence;
   saved_.log_start = offsets_.empty() ? log_->end() : offsets_.front();
   health_.attempt(Health::Writer::kLog, [&] {
     replace_file(environment_.disk, directory_ / kMemberFile, kStateEnvelope.wrap(encoded(saved_)));
-    replace_file(environment_.disk, mark_path_, mark());
+    replace_file(environment_.disk, mark_path_, kMarkEnvelope.wrap(bytes_of(mark())));
   });
   log_->trim(saved_.log_start);
 }
@@ -126,17 +151,36 @@ void MemberFiles::write(const Change& change) {
     save_state();
   }
   if (change.entries.empty()) return;
+  // What a failed attempt has left is in no mark.
+  log_->sync();
   offsets_.resize(change.first - saved_.state.base.index - 1);
+  const LogOffset start = log_->end();
+  std::vector<Record> records;
   Index index = change.first;
   for (const EntryPtr& entry : change.entries) {
-    std::string record = encoded(index++);
-    put(record, entry);
-    const LogOffset offset = log_->end();
-    log_->append(record);
-    offsets_.push_back(offset);
+    Record record{log_->end(), encoded(index++)};
+    put(record.bytes, entry);
+    log_->append(record.bytes);
+    offsets_.push_back(record.offset);
+    if (log_->end() - start <= most_carried_bytes()) records.push_back(std::move(record));
   }
+  // For so many, a sync of their own costs less than writing them twice.
+  if (records.size() < change.entries.size()) {
+    records.clear();
+    log_->sync();
+  }
+  sync_with_mark(std::move(records));
+}
+
+void MemberFiles::sync_with_mark(std::vector<Record> records) {
+  const std::string wrapped = kMarkEnvelope.wrap(encoded(LiveMark{mark(), std::move(records)}));
+  const auto size = static_cast<uint32_t>(wrapped.size());
+  File& file = *live_marks_.front();
+  health_.attempt(Health::Writer::kLog, [&] { file.write(0, std::string(bytes_of(size)) + wrapped); });
+  file.begin_sync();
   log_->sync();
-  health_.attempt(Health::Writer::kLog, [&] { live_mark_->write(0, mark()); });
+  health_.insist([&] { file.sync(); });
+  std::swap(live_marks_.front(), live_marks_.back());
 }
 
 }  // namespace tidemark::group

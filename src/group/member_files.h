@@ -1,7 +1,11 @@
-// A member's promises on disk: DIR/member, the entries in DIR/entries.*, and a mark beside the witness that
-// shows when those are an old copy. One thread at a time.
+// A member's promises on disk: DIR/member, the entries in DIR/entries.*, and marks beside the witness that
+// show when those are an old copy. One thread at a time.
+//
+// A write ends only when a mark of it is durable too. The two are synced side by side, so a power loss can
+// leave the mark ahead, just as an old copy would. The mark therefore carries the entries, to put them back.
 #pragma once
 
+#include <array>
 #include <deque>
 
 #include "group/entry.h"
@@ -47,8 +51,6 @@ class MemberFiles {
   };
   // Durably. It can be repeated after kNoSpace.
   void write(const Change& change);
-  // The mark is written before each answer, and may trail after a power loss by the time between these calls.
-  void sync_mark() { live_mark_->sync(); }
 
  private:
   struct Saved {
@@ -64,12 +66,29 @@ class MemberFiles {
     uint64_t sequence = 0;
     LogOffset log_end = 0;
   };
+  struct Record {
+    LogOffset offset = 0;
+    std::string bytes;
+
+    static auto fields(auto& v) { return std::tie(v.offset, v.bytes); }
+  };
+  struct LiveMark {
+    Mark mark;
+    std::vector<Record> records;  // none if they were synced before it
+
+    static auto fields(auto& v) { return std::tie(v.mark.id, v.mark.sequence, v.mark.log_end, v.records); }
+  };
 
   // Throws kCorrupt, in words, unless they hold every promise that this member has made.
   void load();
   void start_afresh(bool may_found);
   void save_state();
-  [[nodiscard]] std::string mark() const;
+  // Of the record at the end of the log.
+  void take_record(Bytes record);
+  [[nodiscard]] std::vector<LiveMark> read_live_marks() const;
+  void sync_with_mark(std::vector<Record> records);
+  [[nodiscard]] Mark mark() const { return {saved_.state.id, saved_.sequence, log_->end()}; }
+  [[nodiscard]] uint64_t most_carried_bytes() const { return segment_bytes_ / 32; }
 
   Environment environment_;
   Path directory_;
@@ -80,7 +99,8 @@ class MemberFiles {
   std::optional<Log> log_;
   std::deque<LogOffset> offsets_;  // of the entries after the base
   std::vector<EntryPtr> found_;
-  std::unique_ptr<File> live_mark_;
+  // They take turns, the first next, so that a torn one leaves the one before.
+  std::array<std::unique_ptr<File>, 2> live_marks_;
 };
 
 }  // namespace tidemark::group

@@ -32,6 +32,8 @@ class File {
   // Makes the content and size durable. After a failure, earlier writes may be readable yet never reach
   // the disk, even if a later sync succeeds.
   virtual void sync() = 0;
+  // A hint that sync() follows. It sends what was written on its way, so that two files' syncs overlap.
+  virtual void begin_sync() {}
   virtual uint64_t size() = 0;
   virtual void truncate(uint64_t size) = 0;
   // Gives a range back to the file system, if it can take it. The range's content is then undefined.

@@ -107,6 +107,8 @@ class PosixFile final : public File {
     check_sync(TEMP_FAILURE_RETRY(::fdatasync(fd_)));
     if (guarded_) guard_->after_sync(*guarded_);
   }
+  // With no flag that waits, it leaves a failed write for sync() to report.
+  void begin_sync() override { ::sync_file_range(fd_, 0, 0, SYNC_FILE_RANGE_WRITE); }
   void sync_entries() { check_sync(TEMP_FAILURE_RETRY(::fsync(fd_))); }
 
   // Not fstat: asking for a file's times makes Linux update them finely, so every later sync writes the

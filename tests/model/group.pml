@@ -2,10 +2,11 @@
  *
  * Each step is one member taking one message, or acting alone. Any step may never happen, and nothing has a
  * clock, so this covers every loss, pause and partition. A candidate takes any later term that it likes, which
- * covers a coordinator restored from a backup. A write is part of the step that answers for it.
+ * covers a coordinator restored from a backup. A write is part of the step that answers for it, and so is
+ * its mark. A primary's own sync is a step of its own, which a commit need not wait for.
  *
  * IDS, TERMS and LENGTH bound the search. FIRST is the first config, as a set of ids. CHANGES lets members be
- * added and removed, and WIPE lets one lose its disk. Each BUG_ plants one. */
+ * added and removed, and WIPE lets one get an empty or old disk. Each BUG_ plants one. */
 
 #define NOBODY IDS
 #define STANDBY 0
@@ -26,6 +27,7 @@ typedef Member {
   byte last;
   byte log[LENGTH + 1];    /* each entry's term; entry 0 is the base */
   byte config[LENGTH + 1]; /* in force at each entry */
+  byte marked;             /* the entries that its durable mark covers */
   byte votes;              /* a candidate's */
   byte opening;            /* a primary's first entry */
   byte committed;          /* as a primary knows it */
@@ -47,7 +49,7 @@ inline stand_by(id) {
 
 inline enter(id, later) {
   if
-  :: later > m[id].term -> stand_by(id); m[id].term = later; m[id].voted_for = NOBODY
+  :: later > m[id].term -> stand_by(id); m[id].term = later; m[id].voted_for = NOBODY; sync(id)
   :: else
   fi;
   skip
@@ -63,8 +65,14 @@ inline append(id, entry_term, entry_config) {
   m[id].last++
 }
 
+inline sync(id) {
+#ifndef BUG_UNSYNCED_MARK
+  m[id].marked = m[id].last;
+#endif
+  m[id].synced[id] = (m[id].role == PRIMARY -> m[id].last : 0)
+}
+
 inline commit(id) {
-  m[id].synced[id] = m[id].last;
   for (at : m[id].committed + 1 .. m[id].last) {
     held = 0;
     for (k : 0 .. IDS - 1) { held = held | (m[id].synced[k] >= at -> bit_of(k) : 0) }
@@ -89,9 +97,9 @@ inline lead(id) {
   for (at : 1 .. LENGTH) {
     assert(history[at] == 0 || committed_in[at] > m[id].term || m[id].log[at] == history[at])
   }
-  m[id].role = PRIMARY; m[id].votes = 0; m[id].opening = m[id].last + 1;
+  m[id].role = PRIMARY; m[id].votes = 0; m[id].opening = m[id].last + 1; sync(id);
   if
-  :: m[id].last < LENGTH -> append(id, m[id].term, config_of(id)); commit(id)
+  :: m[id].last < LENGTH -> append(id, m[id].term, config_of(id))
   :: else
   fi;
   skip
@@ -140,7 +148,7 @@ inline lead(id) {
               :: else -> break \
               od; \
               if \
-              :: at < m[a].last -> cut(b, at); at++; append(b, m[a].log[at], m[a].config[at]) \
+              :: at < m[a].last -> cut(b, at); at++; append(b, m[a].log[at], m[a].config[at]); sync(b) \
               :: else \
               fi; \
               m[a].synced[b] = at; commit(a) } \
@@ -148,6 +156,10 @@ inline lead(id) {
               append(a, m[a].term, config_of(a) ^ bit_of(b)); commit(a) }
 
 inline restart(id) {
+  if
+  :: m[id].role == PRIMARY -> cut(id, m[id].synced[id])
+  :: else
+  fi;
   stand_by(id);
 #ifdef BUG_UNSYNCED_TERM
   m[id].term = last_term(id); m[id].voted_for = NOBODY
@@ -156,18 +168,30 @@ inline restart(id) {
 
 /* It comes back as an id that no config has yet, which any other id stands for. */
 inline wipe(id) {
-  wiped = true; stand_by(id); cut(id, 0); m[id].term = 0; m[id].voted_for = NOBODY;
+  wiped = true; stand_by(id); cut(id, 0); m[id].marked = 0; m[id].term = 0; m[id].voted_for = NOBODY;
 #ifndef BUG_SAME_ID
   m[id].role = GONE
 #endif
 }
 
+/* A power loss, and a copy of the directory that lacks one entry. If the mark carries that, it is a restart. */
+inline roll_back(id) {
+  restart(id);
+  if
+  :: m[id].last > m[id].marked -> wiped = true; cut(id, m[id].last - 1)
+  :: else -> wipe(id)
+  fi;
+  skip
+}
+
 #define alone(a) \
   stand(a, 1) stand(a, 2) stand(a, 3) stand(a, 4) \
   :: d_step { m[a].role == CANDIDATE && majority(m[a].votes, a) -> lead(a) } \
-  :: d_step { m[a].role == PRIMARY && m[a].last < LENGTH -> append(a, m[a].term, config_of(a)); commit(a) } \
+  :: d_step { m[a].role == PRIMARY && m[a].last < LENGTH -> append(a, m[a].term, config_of(a)) } \
+  :: d_step { m[a].role == PRIMARY -> sync(a); commit(a) } \
   :: d_step { m[a].role != GONE -> restart(a) } \
-  :: d_step { WIPE && !wiped -> wipe(a) }
+  :: d_step { WIPE && !wiped -> wipe(a) } \
+  :: d_step { WIPE && !wiped -> roll_back(a) }
 
 init {
   d_step { for (k : 0 .. IDS - 1) { m[k].config[0] = FIRST }; skip }

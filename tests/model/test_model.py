@@ -23,6 +23,7 @@ BUGS = {
     "SHORT_LOG": "three members",
     "TWO_VOTES": "three members",
     "SAME_ID": "a lost disk",
+    "UNSYNCED_MARK": "a lost disk",
     "CANDIDATE_GOES_ON": "a fourth member",
     "EARLY_CHANGE": "four members, three terms",
 }

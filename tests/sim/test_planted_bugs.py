@@ -17,11 +17,8 @@ BUGS = {
         "log_->resume(); saved_.state.term = 1; saved_.state.voted_for = 0;",
     ),
     "a commit is counted from an earlier term": ("leader.cpp", "held >= opening_ ? held : 0", "held"),
-    "entries are not synced": (
-        "member_files.cpp",
-        "  log_->sync();\n  health_.attempt(Health::Writer::kLog, [&] { live_mark_->write(0, mark()); });",
-        "",
-    ),
+    "entries are not synced": ("member_files.cpp", "  sync_with_mark(std::move(records));", ""),
+    "the mark is not synced": ("member_files.cpp", "health_.insist([&] { file.sync(); });", ""),
     "a short log gets votes": ("election.cpp", "const bool complete =", "const bool complete = true ||"),
     "the lease outlasts the promise": ("leader.cpp", "tuning_.silence / 5 * 4", "tuning_.silence * 2"),
     "a copy leaves out the commit IDs": ("copy_in.cpp", "store.adopt_ids(record,", "store.adopt_ids({},"),

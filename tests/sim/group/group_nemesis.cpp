@@ -31,6 +31,25 @@ class GroupNemesis {
     (this->*random_.pick(kFaults))();
   }
 
+  // A member loses power and gets a copy from moments ago, when it and one other alone hold the last commits.
+  void roll_back_moments() {
+    if (region_.primary() == nullptr) return;
+    std::vector<Machine*> holders = region_.standbys();
+    for (size_t behind = region_.members.size() / 2; behind > 0; --behind, holders.pop_back())
+      region_.network.isolate(holders.back()->name);
+    holders.insert(random_.chance(0.5) ? holders.begin() : holders.end(), region_.primary());
+    Machine& machine = *holders.front();
+    region_.note("fresh copies", machine.name);
+    SimDisk copy;
+    copy.copy_tree(machine.disk, kDataDirectory, kDataDirectory);
+    region_.run_for(std::chrono::milliseconds(random_.skewed(1, 700)));
+    region_.stop(machine, Stop::kPowerLoss);
+    machine.disk.copy_tree(copy, kDataDirectory, kDataDirectory);
+    region_.network.heal();
+    for (Machine* holder : holders)
+      region_.restart(*holder, Stop::kPowerLoss, holder == &machine ? 10ms : 4s);
+  }
+
   void calm() {
     region_.network.heal();
     region_.coordinator.down = false;
@@ -202,6 +221,13 @@ class GroupNemesis {
   std::map<std::string, bool> doomed_;  // with whether its older entries still get through
 };
 
+void become_whole(Region& region) {
+  for (int seconds = 0; !region.whole(); ++seconds) {
+    expect(seconds < 120, "the group is not whole again:{}", seconds < 120 ? "" : region.describe());
+    region.run_for(1s);
+  }
+}
+
 }  // namespace
 
 Tally run_group_seed(uint64_t seed) {
@@ -216,9 +242,10 @@ Tally run_group_seed(uint64_t seed) {
   }
   region.run_for(6s);
   nemesis.calm();
-  for (int seconds = 0; !region.whole(); ++seconds) {
-    expect(seconds < 120, "the group is not whole again:{}", seconds < 120 ? "" : region.describe());
-    region.run_for(1s);
+  become_whole(region);
+  if (random.chance(0.3)) {
+    nemesis.roll_back_moments();
+    become_whole(region);
   }
   region.converge();
   for (Machine& machine : region.followers)

@@ -1,0 +1,75 @@
+// What a member finds of its promises after a power loss, with its own directory or with an old copy.
+#include "group/member_files.h"
+
+#include "sim/scenario.h"
+
+namespace tidemark::sim {
+namespace {
+
+using group::MemberFiles;
+
+constexpr uint64_t kSegmentBytes = 32 << 10;
+// On both sides of what a mark carries.
+constexpr std::array<size_t, 2> kEntrySizes{300, 3000};
+
+struct Member {
+  explicit Member(uint64_t seed) : disk(seed), random(seed) {
+    disk.make_directory("/data");
+    disk.make_directory("/state");
+    start();
+  }
+  void start() {
+    files.emplace(Environment{disk, clock, random}, "/data", "/state/witness", kSegmentBytes, false);
+  }
+  void write(size_t entry_bytes) {
+    const auto entry = std::make_shared<const group::Entry>(1, answered, random.bytes(entry_bytes));
+    files->write({.first = answered + 1, .entries = {entry, entry}});
+    answered += 2;
+  }
+  void lose_power() {
+    files.reset();
+    disk.crash();
+  }
+
+  SimDisk disk;
+  SimClock clock;
+  SeededRandom random;
+  std::optional<MemberFiles> files;
+  group::Index answered = 0;
+};
+
+TEST(MemberFiles, AfterAPowerLossAnOldCopyIsCompletedOrNoticed) {
+  std::set<bool> outcomes;
+  for (uint64_t seed = 0; seed < 200; ++seed) {
+    Member member(seed);
+    const group::MemberId id = member.files->state().id;
+    member.write(300);
+    SimDisk copy;
+    copy.copy_tree(member.disk, "/data", "/data");
+    for (uint64_t later = 0; later <= seed % 4; ++later) member.write(member.random.pick(kEntrySizes));
+    member.lose_power();
+    member.disk.copy_tree(copy, "/data", "/data");
+    member.start();
+    const bool same = member.files->state().id == id;
+    EXPECT_EQ(member.files->take_entries().size(), same ? member.answered : 0) << "seed " << seed;
+    outcomes.insert(same);
+  }
+  EXPECT_EQ(outcomes.size(), 2);
+}
+
+// Or a group that loses power under load might come back with no majority.
+TEST(MemberFiles, APowerLossInsideAWriteCostsNeitherItsIdNorAnAnsweredEntry) {
+  for (uint64_t seed = 0; seed < 2000; ++seed) {
+    Member member(seed);
+    const group::MemberId id = member.files->state().id;
+    member.disk.fault_after(seed % 100, DiskFault::kHalt);
+    EXPECT_THROW(for (;;) member.write(member.random.pick(kEntrySizes)), Error);
+    member.lose_power();
+    member.start();
+    ASSERT_EQ(member.files->state().id, id) << "seed " << seed;
+    ASSERT_GE(member.files->take_entries().size(), member.answered) << "seed " << seed;
+  }
+}
+
+}  // namespace
+}  // namespace tidemark::sim
