@@ -8,6 +8,7 @@
 #include "cli/exit_code.h"
 #include "cli/group_options.h"
 #include "cli/option_kinds.h"
+#include "io/memory_limit.h"
 
 namespace tidemark::cli {
 namespace {
@@ -84,7 +85,9 @@ void add_serving(App& app, Serving& serving, NodeOptions& node) {
   add_time(app, "--password-grace", server.password_grace, "How long an old password lasts after SIGHUP");
   add_path(app, "--tls-cert", "FILE", server.tls_cert, "A PEM certificate: clients must then use TLS");
   add_path(app, "--tls-key", "FILE", server.tls_key, "The certificate's key");
-  add_megabytes(app, "--cache-mb", node.store.cache_bytes, 1, "Memory for pages");
+  node.store.cache_bytes = default_cache_mb(usable_memory_bytes()) << 20;
+  add_megabytes(app, "--cache-mb", node.store.cache_bytes, 1,
+                "Memory for pages; unless given, a third of the machine's or container's, up to 1536");
   add_text(app, "--congestion-control", "NAME", serving.congestion_control, "For fleet links, if allowed");
   add_text(app, "--log-level", "LEVEL", serving.log_level, "How much to log")
       ->check(CLI::IsMember({"debug", "info", "warning", "error"}));

@@ -8,6 +8,8 @@
 #include <fstream>
 #include <thread>
 
+#include "io/control_groups.h"
+
 namespace tidemark {
 namespace {
 
@@ -35,18 +37,8 @@ unsigned allowed_cores() {
 
 std::optional<unsigned> quota_in_cores(const fs::path& root) {
   std::optional<unsigned> least;
-  std::ifstream groups(root / "proc/self/cgroup");
-  for (std::string id, controllers, group; std::getline(groups, id, ':') &&
-                                           std::getline(groups, controllers, ':') &&
-                                           std::getline(groups, group);) {
-    const bool version_2 = controllers.empty();
-    if (!version_2 && !("," + controllers + ",").contains(",cpu,")) continue;
-    const fs::path mount = root / "sys/fs/cgroup" / (version_2 ? "" : "cpu");
-    // A parent's quota binds too, and a container sees its own group as the mount's root.
-    for (fs::path path = fs::path(group).relative_path();; path = path.parent_path()) {
-      if (const auto quota = quota_of(mount / path)) least = std::min(*quota, least.value_or(*quota));
-      if (path.empty()) break;
-    }
+  for (const fs::path& group : control_groups(root, "cpu")) {
+    if (const auto quota = quota_of(group)) least = std::min(*quota, least.value_or(*quota));
   }
   return least;
 }

@@ -3,6 +3,7 @@
 // After a failed write or sync, other than for lack of space, every change throws and reads go on.
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <memory>
 #include <span>
@@ -18,10 +19,17 @@ namespace tidemark {
 // What one edit may make: four leaves out of three, and their parent.
 constexpr size_t kPagesPerEdit = 5;
 
+// The cache of a server that has this much memory to itself. The rest is for the system's cache, clients,
+// commit ids and transfers. A large machine may be shared, so there is a ceiling: journal/cheap-steps.md.
+constexpr size_t kLargestDefaultCache = size_t{1536} << 20;
+constexpr size_t default_cache_mb(uint64_t memory_bytes) {
+  return std::clamp<uint64_t>(memory_bytes / 3 >> 20, 16, kLargestDefaultCache >> 20);
+}
+
 struct StoreOptions {
   size_t cache_bytes = size_t{512} << 20;  // covers cached records, cached pages and unsaved pages
   // Changes wait when this much is unsaved, but at half the cache at least and seven eighths at most.
-  uint64_t unsaved_bytes = uint64_t{448} << 20;
+  uint64_t unsaved_bytes = kLargestDefaultCache / 8 * 7;
   // A checkpoint is due after this long, after this much log, or at four sevenths of that limit.
   Duration checkpoint_interval = std::chrono::seconds(20);
   uint64_t checkpoint_log_bytes = uint64_t{128} << 20;

@@ -8,6 +8,7 @@
 #include "cli/shell/files.h"
 #include "client/client.h"
 #include "etcd/local_servers.h"
+#include "io/memory_limit.h"
 #include "io/process.h"
 #include "replica/offline/offline.h"
 
@@ -123,6 +124,10 @@ class Cluster {
                                replica_options(command_.local).state_directory});
     words.insert(words.end(), options.begin(), options.end());
     words.insert(words.end(), command_.shared_options.begin(), command_.shared_options.end());
+    if (shared_option("--cache-mb").empty()) {
+      const uint64_t share = usable_memory_bytes() / (command_.members + command_.followers);
+      words.insert(words.end(), {"--cache-mb", std::to_string(default_cache_mb(share))});
+    }
     nodes_.emplace_back(name, address, path_of(name + ".log"), words);
   }
 
