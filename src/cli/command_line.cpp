@@ -131,7 +131,8 @@ void add_node_commands(App& root) {
               "Acknowledge a commit once N followers have it");
     add_text(app, "--proxy", "ADDR", command.proxy, "An HTTP proxy for every outgoing fleet link");
     add_time(app, "--seal-interval", command.node.replica.seal_interval,
-             "How often followers get a new version");
+             "How often followers get a new version; unless given, up to 120ms under a heavy load")
+        ->each([&replica = command.node.replica](const std::string& /*time*/) { replica.seal_stretch = {}; });
     add_grouping(app, command.grouping);
   }
   {

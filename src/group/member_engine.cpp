@@ -47,7 +47,7 @@ MemberEngine::MemberEngine(Environment environment, Scheduler& scheduler, Replic
 
   const auto published = [this](Index index) {
     note_publish();
-    seal_alarm_.ring_by(sealed_at_.load() + tuning().seal_interval);
+    seal_alarm_.ring_by(seal_pace_.next());
     listener_.published(index);
   };
   applier_ = std::make_unique<Applier>(
@@ -250,7 +250,7 @@ void MemberEngine::seal() {
   SnapshotPtr snapshot = store().current();
   if (const SealedPtr last = newest(); snapshot->version() == 0 || (last && last->snapshot == snapshot))
     return;
-  sealed_at_ = environment().clock.now();
+  seal_pace_.begin(*snapshot, environment().clock.now());
   Position position = position_of(*snapshot, database_key(), *lineage_of(snapshot->label()));
   position.header.sign(key_);
   set_newest(std::make_shared<const Sealed>(std::move(snapshot), std::move(position)));

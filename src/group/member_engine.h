@@ -6,6 +6,7 @@
 #include "group/member_files.h"
 #include "replica/primary/follower_notes.h"
 #include "replica/primary/primary.h"
+#include "replica/primary/seal_pace.h"
 
 namespace tidemark::group {
 
@@ -80,7 +81,7 @@ class MemberEngine final : public Primary {
   std::unique_ptr<Executor> sealer_;
   std::unique_ptr<Executor> files_writer_;
   Alarm seal_alarm_;
-  std::atomic<Instant> sealed_at_;
+  SealPace seal_pace_{tuning()};
   std::optional<MemberFiles> files_;
   bool store_lost_ = false;  // an empty one could not be made again; for the applier's writer alone
   Listener listener_;

@@ -8,6 +8,7 @@
 #include "replica/primary/follower_notes.h"
 #include "replica/primary/lost_page.h"
 #include "replica/primary/mending.h"
+#include "replica/primary/seal_pace.h"
 #include "replica/start_up.h"
 #include "replica/stored_history.h"
 
@@ -252,16 +253,15 @@ class PrimaryEngine final : public Primary {
   // While acknowledgements wait for followers, a seal follows as soon as they have taken the one before.
   void plan_seal() {
     const bool awaited = sync_followers_ > 0 && followers_hold_ >= sealed_version_;
-    seal_alarm_.ring_by(sealed_at_.load() +
-                        (awaited ? tuning().urgent_seal_interval : tuning().seal_interval));
+    seal_alarm_.ring_by(awaited ? seal_pace_.last() + tuning().urgent_seal_interval : seal_pace_.next());
   }
 
   void seal() {
     if (!showing()) return;
     SnapshotPtr snapshot = store().current();
     if (const SealedPtr last = newest(); last && last->snapshot == snapshot) return;
-    sealed_at_ = environment().clock.now();
-    if (followers_hold_ >= sealed_version_) waiting_since_ = sealed_at_.load();
+    seal_pace_.begin(*snapshot, environment().clock.now());
+    if (followers_hold_ >= sealed_version_) waiting_since_ = seal_pace_.last();
     sealed_version_ = snapshot->version();
     sealing_ = true;
     Position position = sign(*snapshot);
@@ -277,7 +277,7 @@ class PrimaryEngine final : public Primary {
 
   // A long seal keeps every page that commits replace meanwhile, which makes the next one longer still.
   bool seal_is_behind() {
-    if (!sealing_ || environment().clock.now() - sealed_at_.load() < tuning().seal_interval) return false;
+    if (!sealing_ || environment().clock.now() < seal_pace_.next()) return false;
     const StoreStats stats = store().stats();
     return stats.unsaved_bytes + stats.held_memory_bytes > options().store.cache_bytes;
   }
@@ -376,7 +376,7 @@ class PrimaryEngine final : public Primary {
   std::unique_ptr<Executor> sealer_;
   Alarm seal_alarm_;
   std::atomic<bool> sealing_ = false;
-  std::atomic<Instant> sealed_at_;
+  SealPace seal_pace_{tuning()};
   std::atomic<Version> sealed_version_ = 0;
   std::atomic<Version> followers_hold_ = 0;
   std::atomic<Instant> waiting_since_;  // for followers to hold more
