@@ -156,7 +156,8 @@ void MemberEngine::serve_as_primary(Instant lease) {
 
 bool MemberEngine::serve_as_standby() {
   const auto witnessed = witness().read(database_id_of(database_key()));
-  if (witnessed && witnessed->shown.version > store().current()->version()) return false;
+  const Version version = store().current()->version();
+  if (version == 0 || (witnessed && witnessed->shown.version > version)) return false;
   show_until(Instant::max());
   show();
   return true;

@@ -32,7 +32,7 @@ class MemberEngine final : public Primary {
 
   // These three are for the fleet's loop. A primary answers reads and feeds followers until its lease ends.
   void serve_as_primary(Instant lease);
-  // Returns false if its data lacks a version that it has shown.
+  // Returns false if it has no data, or lacks a version that it has shown.
   bool serve_as_standby();
   void serve_nothing(const std::string& why);
   // Why it must never be the primary, or nothing.

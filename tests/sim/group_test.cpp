@@ -328,6 +328,32 @@ TEST_F(Group, AStandbyGoesOnAfterAnOldRequestToResendArrivesLate) {
   EXPECT_GE(standby.status().label.version, reached);
 }
 
+TEST_F(Group, AnEmptyMemberServesNothingWhateverItIsToldHasBeenShown) {
+  Region& region = begin();
+  Machine& joiner = *region.standbys().front();
+  int changed = 0;
+  region.network.set_tamper([&](const std::string& /*from*/, const std::string& to, Message message) {
+    try {
+      auto told = group::decoded<group::GroupMessage>(*message);
+      if (auto* const append = std::get_if<group::Append>(&told.content); append && to == joiner.name) {
+        append->shown = 0;
+        message = std::make_shared<const std::string>(group::encoded(told) + '\1');
+        ++changed;
+      }
+    } catch (const Error&) {  // NOLINT(bugprone-empty-catch): not a member's message
+    }
+    return std::vector{message};
+  });
+  region.stop(joiner, Stop::kClean);
+  joiner.disk.remove_tree(kDataDirectory);
+  joiner.disk.remove_tree(kStateDirectory);
+  region.forget_shown(joiner);
+  region.start(joiner);
+  EXPECT_FALSE(region.run_until([&] { return joiner.status().ready && joiner.newest_held() == 0; }, 5s));
+  region.network.set_tamper({});
+  EXPECT_GT(changed, 0);
+}
+
 TEST_F(Group, AMemberWhoseDiskFillsAsItJoinsGoesOnOnceThereIsRoom) {
   Region& region = begin();
   Machine& joiner = *region.standbys().front();

@@ -107,6 +107,7 @@ Targets group_targets() {
       {"member", member_file([](const Path& file) { return file.filename() == "member"; })},
       {"entries", member_file([](const Path& file) { return file.stem() == "entries"; })},
       {"member_mark", member_file([](const Path& file) { return file.extension() == ".member"; })},
+      {"live_mark", member_file([](const Path& file) { return file.extension() == ".member-0"; })},
   };
 }
 
