@@ -128,6 +128,12 @@ void Applier::note_log_synced() {
   summon();
 }
 
+Applier::Activity Applier::activity() {
+  const Lock lock(mutex_);
+  if (rehearsing_) return Activity::kRehearsing;
+  return summoned_ ? Activity::kApplying : Activity::kIdle;
+}
+
 bool Applier::settled() {
   const Lock lock(mutex_);
   return !rehearsing_ && proposed_.empty();

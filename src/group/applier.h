@@ -2,7 +2,7 @@
 // store:
 //   arrived -> rehearsed -> proposed -> synced by a majority -> applied -> shown -> acknowledged
 // A dry run changes nothing, so the store never holds what a majority lacks. The store is synced only now
-// and then, since this member has synced each entry before it is applied. Thread-safe.
+// and then, since the group's log has each entry before it is applied. Thread-safe.
 #pragma once
 
 #include <deque>
@@ -47,6 +47,8 @@ class Applier {
     size_t bytes = 0;  // of the proposed ones
   };
   [[nodiscard]] Queue queue();
+  enum class Activity : uint8_t { kIdle, kRehearsing, kApplying };
+  [[nodiscard]] Activity activity();
   // Whether no batch is being rehearsed or proposed.
   [[nodiscard]] bool settled();
 

@@ -37,12 +37,10 @@ GroupRecord Core::record_for(const Contact& primary) const {
   return record;
 }
 
-void Core::commit(Index index) {
+void Core::commit(Index index, Apply how) {
   if (applied_ >= committed_) progressed_ = context.now();
   committed_ = std::max(committed_, index);
-  // Or after a crash the store could be ahead of the log, which would then hold other entries for its
-  // versions.
-  const Index last = std::min(committed_, log.synced());
+  const Index last = how == Apply::kAtOnce ? committed_ : std::min(committed_, log.synced());
   if (last <= handed_) return;
   const Index first = handed_ + 1;
   std::vector<EntryPtr> entries;
@@ -68,7 +66,8 @@ std::optional<Error> Core::unfit() const {
     return Error(Code::kLoading, "it has yet to copy the group's data");
   if (std::string fence = engine.fence(); !fence.empty()) return Error(Code::kFenced, std::move(fence));
   if (auto trouble = engine.applier().trouble()) return trouble;
-  if (applied_ < committed_ && context.now() - progressed_ > 2 * context.tuning.patience)
+  if (hung_at_ == log.synced() ||
+      (applied_ < committed_ && context.now() - progressed_ > 2 * context.tuning.patience))
     return Error(Code::kTimeout, "its disk does not answer");
   return std::nullopt;
 }

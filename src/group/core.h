@@ -37,11 +37,17 @@ class Core {
   [[nodiscard]] Index committed() const { return committed_; }
   // And readable.
   [[nodiscard]] Index applied() const { return applied_; }
-  // Applies what is committed, as far as this member has synced it.
-  void commit(Index index);
+  // After a crash the log must hold no other entries for the store's versions. A standby's disk may have some
+  // that were replaced, until it has synced. A primary's can only lack the last few, and gets them again.
+  enum class Apply : uint8_t { kOnceSynced, kAtOnce };
+  void commit(Index index, Apply how = Apply::kOnceSynced);
   void note_applied(Index index);
   // A copy has brought the store there.
   void move_to(const Base& base);
+  // Nothing is applied meanwhile, which is no sign of a bad disk.
+  void note_rehearsing() { progressed_ = context.now(); }
+  // It is unfit until the log's write ends.
+  void note_hung() { hung_at_ = log.synced(); }
   // Why it should not be the primary, or nothing.
   [[nodiscard]] std::optional<Error> unfit() const;
 
@@ -51,6 +57,7 @@ class Core {
   Index handed_;  // to the applier
   Index applied_;
   Instant progressed_;
+  std::optional<Index> hung_at_;
 };
 
 }  // namespace tidemark::group

@@ -75,7 +75,9 @@ void Election::take(const TakeOver& order) {
   if (order.released != core_.log.term() || core_.unfit()) return;
   released_ = order.released;
   bound_until_ = {};
-  stand(order.term);
+  if (order.term != 0) return stand(order.term);
+  next_poll_ = {};
+  tick();
 }
 
 void Election::stand(Term term) {

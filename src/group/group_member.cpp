@@ -55,7 +55,7 @@ void GroupMember::tick() {
   core_.peers.tick();
   consult_coordinator();
   if (leader_) leader_->tick();
-  if (leader_ && leader_->should_give_way()) step_down(context_.tuning.patience);
+  if (leader_ && leader_->should_give_way()) give_way();
   if (standby_) {
     standby_->tick();
     seek_primary();
@@ -121,6 +121,14 @@ void GroupMember::step_down(Duration wait) {
   root_.source().fleet_list().stand_by();
   if (std::exchange(serving_, false)) ++demotions_;
   publish_view();
+}
+
+// Unlike a switchover, this needs nothing of its own disk or of the coordinator.
+void GroupMember::give_way() {
+  const Contact* heir = leader_ ? leader_->heir() : nullptr;
+  const std::string address = heir != nullptr ? heir->fleet_address : "";
+  step_down(context_.tuning.patience);
+  if (!address.empty()) core_.send(address, TakeOver{.released = core_.log.term()});
 }
 
 void GroupMember::enter_term(Term term) {

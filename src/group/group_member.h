@@ -48,6 +48,7 @@ class GroupMember {
   void enter_term(Term term);
   void lead();
   void step_down(Duration wait);
+  void give_way();
 
   // In group_member_joining.cpp.
   void consult_coordinator();

@@ -111,7 +111,7 @@ void Leader::advance() {
       [&](MemberId id) { return id == core_.self.id ? log_.synced() : others_.at(id).synced; });
   // An entry of an earlier term can be replaced although a majority has it, until one of this term follows
   // it.
-  core_.commit(held >= opening_ ? held : 0);
+  core_.commit(held >= opening_ ? held : 0, Core::Apply::kAtOnce);
   review_changes();
   review_duty();
 }
@@ -144,6 +144,31 @@ void Leader::wait_for_those_behind() {
        queue.commits >= tuning_.queued_commits || queue.bytes >= tuning_.backlog_bytes, divisor}));
   if (throttle_.active() && !std::exchange(told_of_throttle_, true))
     spdlog::info("commits arrive faster than a member can catch up, so they are slowed while it is behind");
+}
+
+void Leader::watch_disk() {
+  const Applier::Activity activity = core_.engine.applier().activity();
+  if (activity == Applier::Activity::kRehearsing) core_.note_rehearsing();
+  switch (disk_watch_.take({.busy = activity != Applier::Activity::kIdle,
+                            .applied = core_.applied(),
+                            .synced = log_.synced(),
+                            .committed = core_.committed(),
+                            .last = log_.last(),
+                            .unsynced_bytes = log_.bytes_between(log_.synced(), log_.last())})) {
+    case DiskWatch::Verdict::kNone:
+      break;
+    case DiskWatch::Verdict::kProbe:
+      if (!refusal_ && !successor_) append({});
+      break;
+    case DiskWatch::Verdict::kFarBehind:
+      if (successor_) break;
+      spdlog::warn("this primary's disk is far behind the standbys', so it asks one to take over");
+      switchover({}, [](const std::expected<std::string, Error>& /*successor*/) {});
+      break;
+    case DiskWatch::Verdict::kHung:
+      core_.note_hung();
+      break;
+  }
 }
 
 bool Leader::close_behind(const Progress& progress) const {
@@ -209,6 +234,7 @@ void Leader::tick() {
   copies_.tick();
   wait_for_those_behind();
   pass_on_if_behind();
+  watch_disk();
   review_switchover();
   advance();
 

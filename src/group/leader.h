@@ -4,6 +4,7 @@
 
 #include "group/copy_out.h"
 #include "group/core.h"
+#include "group/disk_watch.h"
 #include "group/throttle.h"
 #include "status/group_status.h"
 
@@ -50,6 +51,8 @@ class Leader {
   std::optional<Successor> take_successor();
   // Whether it is unfit, and another member could do better.
   [[nodiscard]] bool should_give_way() const;
+  // The standby that is best placed to take over, of that name if one is given. Null if none is in step.
+  [[nodiscard]] const Contact* heir(const std::string& name = {}) const;
 
  private:
   struct Progress {
@@ -85,6 +88,7 @@ class Leader {
   [[nodiscard]] bool close_behind(const Progress& progress) const;
   [[nodiscard]] bool could_succeed(const Progress& progress) const;
   void wait_for_those_behind();
+  void watch_disk();
 
   // In leader_changes.cpp.
   void review_changes();
@@ -105,6 +109,7 @@ class Leader {
   CopyOut copies_;
   Throttle throttle_{tuning_.silence};
   bool told_of_throttle_ = false;
+  DiskWatch disk_watch_{tuning_};
   std::optional<Error> refusal_;
   std::deque<Change> changes_;
   std::shared_ptr<Successor>

@@ -128,19 +128,25 @@ void Leader::switchover(const std::string& name, Done<std::string> done) {
   choose_successor();
 }
 
-// It waits for one that answers to catch up.
-void Leader::choose_successor() {
-  const std::string name = successor_->member.name;
+const Contact* Leader::heir(const std::string& name) const {
   const Progress* best = nullptr;
-  bool hopeful = false;
   for (const auto& [id, other] : others_) {
-    if (!log_.config().has(id) || (!name.empty() && other.member.name != name)) continue;
-    hopeful |= core_.context.now() - other.heard < tuning_.silence;
-    if (!could_succeed(other)) continue;
+    if (!could_succeed(other) || (!name.empty() && other.member.name != name)) continue;
     if (best == nullptr || std::tie(other.synced, other.heard) > std::tie(best->synced, best->heard))
       best = &other;
   }
+  return best == nullptr ? nullptr : &best->member;
+}
+
+// It waits for one that answers to catch up.
+void Leader::choose_successor() {
+  const std::string name = successor_->member.name;
+  const Contact* best = heir(name);
   if (best == nullptr) {
+    const bool hopeful = std::ranges::any_of(others_, [&](const auto& each) {
+      return log_.config().has(each.first) && (name.empty() || each.second.member.name == name) &&
+             core_.context.now() - each.second.heard < tuning_.silence;
+    });
     if (hopeful && core_.context.now() < switch_by_) return;
     const std::string which = name.empty() ? "" : " named " + printable(name);
     return std::exchange(successor_, nullptr)
@@ -148,8 +154,8 @@ void Leader::choose_successor() {
   }
 
   // Before any commit waits, so that a coordinator that is slow or down costs them nothing.
-  successor_->member = best->member;
-  core_.registry.claim(core_.record_for(best->member),
+  successor_->member = *best;
+  core_.registry.claim(core_.record_for(*best),
                        [this, wanted = std::weak_ptr(successor_)](const std::expected<Term, Error>& term) {
                          if (wanted.expired()) return;
                          if (!term)

@@ -64,9 +64,9 @@ struct Appended {
   static auto fields(auto& v) { return std::tie(v.stamp, v.synced, v.retry_at, v.fit, v.version, v.applied); }
 };
 
-// A primary has stepped down, and has claimed this term for the receiver.
+// A primary has stepped down.
 struct TakeOver {
-  Term term = 0;
+  Term term = 0;  // that it has claimed for the receiver, or 0 if that is to poll
   Term released = 0;
 
   static auto fields(auto& v) { return std::tie(v.term, v.released); }

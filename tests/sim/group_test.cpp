@@ -146,6 +146,64 @@ TEST_F(Group, OneMembersBadLinkDeposesNobody) {
   region.converge();
 }
 
+TEST_F(Group, APrimaryWhoseDiskHangsIsReplacedAsSoonAsOneThatIsSilent) {
+  // If its store's write hangs first, no entry follows by which to tell.
+  for (const Duration head_start : {0ms, 100ms}) {
+    Region& region = begin();
+    Machine& old = *region.primary();
+    // Not in the state directory, or its loop would wait too, and fall silent.
+    region.hang_disk(old, 20s, [&, all_from = region.clock.now() + head_start](const DiskOperation& operation) {
+      return operation.path.contains("/log.") ||
+             (region.clock.now() >= all_from && operation.path.starts_with(kDataDirectory.native()));
+    });
+    EXPECT_LT(time_to_resume(old), 1100ms);
+    region.run_for(20s);
+    become_whole();
+    region.converge();
+  }
+}
+
+TEST_F(Group, CommitsGoOnWhileOnlyThePrimarysOwnSyncIsLate) {
+  Region& region = begin();
+  Machine& primary = *region.primary();
+  const auto syncs_entries = [](const DiskOperation& operation) {
+    return operation.kind == DiskOperation::Kind::kSync && operation.path.contains("entries");
+  };
+  const auto expect_commits_for = [&](Duration span) {
+    for (const Instant end = region.clock.now() + span; region.clock.now() < end;) {
+      const Version before = region.acknowledged();
+      region.run_for(500ms);
+      EXPECT_GT(region.acknowledged(), before);
+    }
+  };
+  region.hang_disk(primary, 3s, syncs_entries);
+  expect_commits_for(5s);
+  EXPECT_EQ(primary.node()->demotions(), 0);
+
+  region.hang_disk(primary, 1min, syncs_entries);
+  expect_commits_for(7s);
+  EXPECT_EQ(primary.node()->demotions(), 1);
+  // Its store is now ahead of its log.
+  region.restart(primary, Stop::kPowerLoss, 1s);
+  become_whole();
+  region.converge();
+}
+
+TEST_F(Group, ASlowStoreOrADiskThatAllShareDeposesNobody) {
+  Region& region = begin();
+  Machine& primary = *region.primary();
+  region.hang_disk(primary, 4s, [](const DiskOperation& operation) { return operation.path.contains("/log."); });
+  region.run_for(6s);
+  for (Machine& machine : region.members) {
+    region.hang_disk(machine, 4s, [](const DiskOperation& operation) {
+      return operation.path.contains("/log.") || operation.path.contains("entries");
+    });
+  }
+  region.run_for(6s);
+  EXPECT_EQ(primary.node()->demotions(), 0);
+  region.converge();
+}
+
 TEST_F(Group, ACommitThatTakesSecondsToSendDeposesNobody) {
   Region& region = begin();
   region.converge();

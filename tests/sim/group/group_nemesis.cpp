@@ -50,6 +50,20 @@ class GroupNemesis {
       region_.restart(*holder, Stop::kPowerLoss, holder == &machine ? 10ms : 4s);
   }
 
+  // Its syncs take long, or all of its operations do. The power may fail while its store is ahead of its log.
+  void hang_disk() {
+    Machine& machine = victim();
+    region_.note("hung disks", machine.name);
+    const std::string files = random_.pick(std::array{"", "entries"});
+    const bool all = random_.chance(0.5);
+    region_.hang_disk(machine, span() * 2, [=](const DiskOperation& operation) {
+      return operation.path.contains(files) && (all || operation.kind == DiskOperation::Kind::kSync);
+    });
+    region_.run_for(span());
+    if (random_.chance(0.5)) region_.restart(machine, any_stop(), span());
+    if (random_.chance(0.5)) strike();
+  }
+
   void calm() {
     region_.network.heal();
     region_.coordinator.down = false;
@@ -245,6 +259,12 @@ Tally run_group_seed(uint64_t seed) {
   become_whole(region);
   if (random.chance(0.3)) {
     nemesis.roll_back_moments();
+    become_whole(region);
+  }
+  if (random.chance(0.3)) {
+    nemesis.hang_disk();
+    region.run_for(10s);
+    nemesis.calm();
     become_whole(region);
   }
   region.converge();

@@ -30,6 +30,8 @@ class Region {
   void start(Machine& machine);
   void stop(Machine& machine, Stop how);
   void restart(Machine& machine, Stop how, Duration downtime);
+  // The operations that are chosen wait until that time has passed, or the machine stops.
+  void hang_disk(Machine& machine, Duration duration, std::function<bool(const DiskOperation&)> chosen);
   // Its disk is about to be replaced by an empty or an old one.
   void forget_shown(const Machine& machine) { shown_.erase(&machine); }
 
