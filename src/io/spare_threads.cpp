@@ -105,6 +105,8 @@ void SpareTask::cancel() {
   if (!state_) return;
   const std::lock_guard lock(state_->running);
   state_->work = nullptr;
+  // Here and not on a spare thread, since ThreadSanitizer cannot see an exception's count of references.
+  state_->failure = nullptr;
 }
 
 SpareTask SpareThreads::start(Task work) const {
