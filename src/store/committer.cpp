@@ -315,7 +315,11 @@ void Committer::replay_graft(ByteReader& reader) {
 void Committer::advance_by_draft(const Build& build, const std::string& record) {
   TreeChange change(file_, tip_.next_generation());
   MemoryDraft draft(*tip_.snapshot(), change);
-  const Target target = build(draft);
+  advance_to(build(draft), draft, change, record);
+}
+
+void Committer::advance_to(const Target& target, MemoryDraft& draft, TreeChange& change,
+                           const std::string& record) {
   require_forward(tip_.snapshot()->label(), target.label);
   draft.finish(target.root);
   if (!record.empty()) log_.append(record);
@@ -325,6 +329,13 @@ void Committer::advance_by_draft(const Build& build, const std::string& record) 
 void Committer::apply_step(Bytes payload, const Build& build) {
   const auto lock = tip_.lock();
   advance_by_draft(build, std::string(bytes_of(Record::kStep)).append(payload));
+  ids_.clear(tip_.snapshot()->version());
+}
+
+void Committer::apply_step(Bytes payload, OpenStep& step, const Target& target) {
+  const auto lock = tip_.lock();
+  tip_.reserve_for_draft(0);
+  advance_to(target, step.draft, step.change, std::string(bytes_of(Record::kStep)).append(payload));
   ids_.clear(tip_.snapshot()->version());
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "store/commit_ids.h"
+#include "store/open_step.h"
 #include "store/read_set.h"
 #include "store/store.h"
 #include "store/tip.h"
@@ -23,6 +24,7 @@ class Committer {
   void forget_ids();
   void adopt_ids(Bytes record, Version complete_since);
   void apply_step(Bytes payload, const Build& build);
+  void apply_step(Bytes payload, OpenStep& step, const Target& target);
   void relabel(const Label& label, Leap leap);
   // One that is not `logged` lasts only with a checkpoint.
   void graft(const Damage& damage, const std::function<Ref(Draft&)>& build, bool logged);
@@ -57,6 +59,7 @@ class Committer {
   void replay_graft(ByteReader& reader);
   // Logs `record` as it is after `build`, unless it is empty.
   void advance_by_draft(const Build& build, const std::string& record = {});
+  void advance_to(const Target& target, MemoryDraft& draft, TreeChange& change, const std::string& record);
   void advance_label(const Label& label, Leap leap);
 
   PageFile& file_;

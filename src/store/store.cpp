@@ -3,6 +3,7 @@
 #include "store/checkpointer.h"
 #include "store/committer.h"
 #include "store/directory.h"
+#include "store/open_step.h"
 #include "store/recovery.h"
 #include "store/scrub_note.h"
 #include "store/space_audit.h"
@@ -77,7 +78,7 @@ class Store::Impl {
   // With checkpoint_mutex. Returns whether there was anything to do.
   bool take_step() {
     if (const auto tip_lock = tip.try_lock()) tip.collect();
-    const bool cleaned = !staging && checkpointer.clean();
+    const bool cleaned = !staging && !open_step && checkpointer.clean();
     if (!checkpointer.due() || (cleaned && checkpointer.cleaning_goes_first())) return cleaned;
     checkpointer.step();
     return true;
@@ -139,6 +140,8 @@ class Store::Impl {
   Checkpointer checkpointer;
   std::unique_ptr<StagedTree> staging;
   std::atomic<bool> has_staging = false;
+  std::unique_ptr<OpenStep> open_step;
+  std::atomic<bool> has_open_step = false;
   LogOffset old_log_start = log.start();
 
   std::optional<WarmUp> warm_up;
@@ -245,6 +248,36 @@ void Store::apply_step(Bytes payload, const std::function<Target(Draft&)>& build
   impl_->committer.apply_step(payload, build);
 }
 
+Draft& Store::open_step() {
+  discard_staging();
+  const std::lock_guard lock(impl_->checkpoint_mutex);
+  impl_->clean_what_cannot_wait();
+  impl_->save_tip();
+  impl_->open_step = std::make_unique<OpenStep>(impl_->file, impl_->tip.state());
+  impl_->has_open_step = true;
+  return impl_->open_step->draft;
+}
+
+void Store::reserve_for_step(uint64_t pages) {
+  const auto lock = impl_->tip.lock();
+  impl_->tip.reserve_for_draft(pages);
+}
+
+void Store::finish_step(Bytes payload, const Target& target) {
+  {
+    const std::lock_guard lock(impl_->checkpoint_mutex);
+    impl_->committer.apply_step(payload, *impl_->open_step, target);
+  }
+  discard_step();
+}
+
+void Store::discard_step() {
+  if (!impl_->has_open_step.exchange(false)) return;
+  const std::lock_guard lock(impl_->checkpoint_mutex);
+  impl_->open_step.reset();
+  reserve_for_step(0);
+}
+
 void Store::relabel(const Label& label, Leap leap) { impl_->committer.relabel(label, leap); }
 
 std::optional<LogGap> Store::log_gap() const {
@@ -342,7 +375,7 @@ bool Store::make_room() {
 }
 
 void Store::note_behind() { impl_->checkpointer.note_behind(); }
-bool Store::behind() const { return has_staging() || impl_->checkpointer.behind(); }
+bool Store::behind() const { return has_staging() || impl_->has_open_step || impl_->checkpointer.behind(); }
 
 bool Store::needs_checkpoint_first() const { return impl_->checkpointer.overdue(); }
 

@@ -171,6 +171,13 @@ class Store {
   // Moves the tip to a tree that `build` makes in memory, and logs `payload`, from which
   // StoreOptions::replay_step can make it again. If `build` throws, it leaves no trace.
   void apply_step(Bytes payload, const std::function<Target(Draft&)>& build);
+  // The same in parts, for a step that takes long to arrive. It begins after a checkpoint, and the draft is
+  // valid until it is finished or discarded. Nothing else may change the store meanwhile.
+  Draft& open_step();
+  // Takes the memory for this many of its pages, in all, from the cache.
+  void reserve_for_step(uint64_t pages);
+  void finish_step(Bytes payload, const Target& target);
+  void discard_step();
   // Gives the tip's tree another label, whose version is no lower. For a new epoch, a jump or a restore.
   void relabel(const Label& label, Leap leap = Leap::kJump);
   // Returns the new current snapshot. Further changes can be made while it waits for the disk.
@@ -204,7 +211,7 @@ class Store {
   bool make_room();
   // Says that changes are queueing up. For a moment, work that can wait leaves the disk to them.
   void note_behind();
-  // Then, or while there is a staged tree.
+  // Then, or while there is a staged tree or an open step.
   [[nodiscard]] bool behind() const;
   // Saves the tip and empties the log before returning.
   void checkpoint();

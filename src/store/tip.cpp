@@ -74,9 +74,14 @@ void Tip::advance_saved(const Ref& root, const Label& label, const std::vector<R
 
 void Tip::collect() {
   lifetimes_.collect();
-  file_.reserve(unsaved_pages_ + lifetimes_.held_pages());
+  file_.reserve(unsaved_pages_ + lifetimes_.held_pages() + draft_pages_);
   // Settling moves the tip without changing it. Readers follow, or they would keep its old pages in memory.
   if (const State tip = state(); tip.changes == published().changes) publish(tip);
+}
+
+void Tip::reserve_for_draft(uint64_t pages) {
+  draft_pages_ = pages;
+  collect();
 }
 
 Tip::Capture Tip::begin_checkpoint() {

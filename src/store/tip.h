@@ -44,6 +44,8 @@ class Tip {
   bool settle(size_t pages);
   // Frees what released snapshots were holding.
   void collect();
+  // Keeps the memory for this many pages of an open step out of the cache.
+  void reserve_for_draft(uint64_t pages);
 
   // The Ref::where of dropped pages that the durable header still has.
   [[nodiscard]] const std::vector<uint64_t>& dropped() const { return dropped_; }
@@ -75,6 +77,8 @@ class Tip {
   SnapshotPtr snapshot_;
   std::atomic<uint64_t> changes_ = 0;
   std::atomic<uint64_t> unsaved_pages_ = 0;
+
+  uint64_t draft_pages_ = 0;
 
   std::vector<uint64_t> dropped_;
   bool leaked_ = false;

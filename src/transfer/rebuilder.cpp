@@ -5,6 +5,18 @@
 #include "transfer/chunk_builder.h"
 
 namespace tidemark {
+namespace {
+
+Floors raised(Floors base, const RebuildState& state) {
+  // A partial tree may point to damaged pages of the base without having read them.
+  const auto damaged = base.uniform() ? std::vector<KeyRange>{} : base.ranges_at(0);
+  for (const PartialTree& partial_tree : state.partial_trees | std::views::reverse)
+    base.set({"", partial_tree.end()}, partial_tree.target);
+  for (const KeyRange& range : damaged) base.set(range, 0);
+  return base;
+}
+
+}  // namespace
 
 // Between chunks the state is kept only in its saved form, so a chunk that fails changes nothing.
 class Rebuilder::Impl {
@@ -65,13 +77,13 @@ void Rebuilder::abandon_body(Version target) {
 }
 
 Floors Rebuilder::floors(Floors base) const {
-  // A partial tree may point to damaged pages of the base without having read them.
-  const auto damaged = base.uniform() ? std::vector<KeyRange>{} : base.ranges_at(0);
-  const RebuildState state = RebuildState::load(impl_->saved);
-  for (const PartialTree& partial_tree : state.partial_trees | std::views::reverse)
-    base.set({"", partial_tree.end()}, partial_tree.target);
-  for (const KeyRange& range : damaged) base.set(range, 0);
-  return base;
+  return raised(std::move(base), RebuildState::load(impl_->saved));
+}
+
+Floors Rebuilder::floors_if_abandoned(Version target, Floors base) const {
+  RebuildState state = RebuildState::load(impl_->saved);
+  state.abandon(target);
+  return raised(std::move(base), state);
 }
 
 size_t Rebuilder::bodies_ahead() const { return impl_->bodies_ahead; }

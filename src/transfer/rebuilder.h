@@ -42,6 +42,8 @@ class Rebuilder {
   // The floors to ask for: `base`, raised over the keys that abandoned bodies built. `base` is the version
   // of the draft's base, or 0 if that is no ancestor of the target, with 0 on damaged ranges.
   [[nodiscard]] Floors floors(Floors base) const;
+  // Likewise, were the present body abandoned now.
+  [[nodiscard]] Floors floors_if_abandoned(Version target, Floors base) const;
 
   // How many abandoned bodies have pages beyond those that the present one has finished.
   [[nodiscard]] size_t bodies_ahead() const;

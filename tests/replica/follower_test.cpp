@@ -48,7 +48,7 @@ TEST_F(FollowerTest, SharesOneSyncAmongQueuedStepsAndTellsOutcomesOnlyOnceTheyAr
   int told = 0;
   ship_a.follower->on_sealed([&](auto) { ++published; });
   for (const Body& step : steps) {
-    ship_a.follower->receive(step.offer, 0, step.chunks[0], [&](const Outcome& outcome) {
+    ship_a.follower->receive(step.offer, 0, {step.chunks[0]}, [&](const Outcome& outcome) {
       EXPECT_EQ(outcome.verdict, Verdict::kApplied);
       EXPECT_GE(ship_a.shown().version, steps[told++].offer->target.version());
     });

@@ -104,8 +104,10 @@ Body Rig::body_for(const Want& want, Machine& source) {
 
 Verdict Rig::send(Machine& to, const Body& body, size_t first, size_t end) {
   for (size_t index = first; index < std::min(end, body.chunks.size()); ++index) {
-    const auto outcome = world.await<Outcome>(
-        [&](auto done) { to.follower->receive(body.offer, index, body.chunks[index], done); });
+    const std::string& raw = body.chunks[index];
+    const ArrivedChunk chunk{raw, to.options.tuning.deltas_in_memory ? pack(raw) : ""};
+    const auto outcome =
+        world.await<Outcome>([&](auto done) { to.follower->receive(body.offer, index, chunk, done); });
     if (outcome.verdict != Verdict::kTaken) return outcome.verdict;
   }
   return Verdict::kTaken;

@@ -42,7 +42,7 @@ TEST(Threads, EveryAcknowledgedCommitIsOnTheFollowerWhileOthersReadPinAndCheckpo
     const auto offer = std::make_shared<const Offer>(target->position, base);
     uint64_t index = 0;
     for (Encoder encoder(target->snapshot, Floors(base.version)); !encoder.done();) {
-      follower->receive(offer, index++, encoder.next().raw,
+      follower->receive(offer, index++, {encoder.next().raw},
                         [&](const Outcome&) { primary->hear("a", follower->progress()); });
     }
     base = target->position.point();

@@ -22,9 +22,7 @@ void ChunkUnpacker::add(Arrival arrival) {
 }
 
 void ChunkUnpacker::clear() {
-  for (const auto& item : queue_) {
-    if (item->unpacked) raw_bytes_ -= item->arrival.bytes.size();
-  }
+  for (const auto& item : queue_) raw_bytes_ -= item->raw.size();
   queue_.clear();
   started_ = 0;
   ++generation_;
@@ -48,7 +46,7 @@ void ChunkUnpacker::advance() {
     }
     queue_.pop_front();
     if (started_ > 0) --started_;
-    hand_over(std::move(item->arrival));
+    hand_over(*item);
   }
   while (started_ < queue_.size() && unpacking_ < kMostUnpacking &&
          raw_bytes_ < context_.tuning.window_bytes) {
@@ -61,14 +59,14 @@ void ChunkUnpacker::advance() {
 void ChunkUnpacker::unpack_item(const std::shared_ptr<Item>& item) {
   ++unpacking_;
   context_.offload(
-      context_.workers, [packed = std::exchange(item->arrival.bytes, {})] { return unpack(packed); },
+      context_.workers, [item] { return unpack(item->arrival.bytes); },
       [this, item, generation = generation_](std::expected<std::string, Error> raw) {
         --unpacking_;
         if (generation == generation_) {
           item->unpacked = true;
           if (raw) {
             raw_bytes_ += raw->size();
-            item->arrival.bytes = std::move(*raw);
+            item->raw = std::move(*raw);
           } else {
             item->error = raw.error();
           }
@@ -77,10 +75,10 @@ void ChunkUnpacker::unpack_item(const std::shared_ptr<Item>& item) {
       });
 }
 
-void ChunkUnpacker::hand_over(Arrival arrival) {
+void ChunkUnpacker::hand_over(Item& item) {
+  Arrival& arrival = item.arrival;
   ++handed_over_;
-  auto done = [this, size = arrival.bytes.size(), mark = arrival.mark,
-               generation = generation_](Outcome outcome) {
+  auto done = [this, size = item.raw.size(), mark = arrival.mark, generation = generation_](Outcome outcome) {
     context_.loop.post([=, this, outcome = std::move(outcome)]() mutable {
       --handed_over_;
       raw_bytes_ -= size;
@@ -90,7 +88,8 @@ void ChunkUnpacker::hand_over(Arrival arrival) {
   };
   if (!arrival.step.empty())
     return follower_.receive_step({std::move(arrival.offer), std::move(arrival.step)}, std::move(done));
-  follower_.receive(std::move(arrival.offer), arrival.index, std::move(arrival.bytes), std::move(done));
+  follower_.receive(std::move(arrival.offer), arrival.index, {std::move(item.raw), std::move(arrival.bytes)},
+                    std::move(done));
 }
 
 }  // namespace tidemark

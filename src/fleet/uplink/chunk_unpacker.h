@@ -35,12 +35,13 @@ class ChunkUnpacker {
   struct Item {
     Arrival arrival;
     bool unpacked = false;
+    std::string raw;
     std::optional<Error> error;
   };
 
   void advance();
   void unpack_item(const std::shared_ptr<Item>& item);
-  void hand_over(Arrival arrival);
+  void hand_over(Item& item);
 
   const FleetContext& context_;
   Follower& follower_;

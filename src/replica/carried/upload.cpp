@@ -91,7 +91,7 @@ class Import : public std::enable_shared_from_this<Import> {
       if (outcome.verdict == Verdict::kTaken) return self->workers_.post([self] { self->feed(); });
       self->end(result_of(outcome, self->follower_.progress().held.version));
     };
-    follower_.receive(offer_, chunks_++, std::move(chunk), heard, Channel::kFile);
+    follower_.receive(offer_, chunks_++, {std::move(chunk)}, heard, Channel::kFile);
   }
 
   void end(std::expected<Version, Error> result) {

@@ -29,7 +29,7 @@ void Applier::post(Task task) {
   });
 }
 
-void Applier::receive(OfferPtr offer, uint64_t index, std::string chunk, Tell tell, Channel channel) {
+void Applier::receive(OfferPtr offer, uint64_t index, ArrivedChunk chunk, Tell tell, Channel channel) {
   post([=, this, chunk = std::move(chunk), tell = std::move(tell)]() mutable {
     while (!steps_.empty()) take_some_steps();
     if (untold_.empty()) settle_by_ = clock_.now() + kLongestUnsynced;
@@ -75,7 +75,7 @@ Outcome Applier::take_alone(const PackedStep& step) {
       work_.refuse(outcome);
       break;
     }
-    outcome = work_.take(step.offer, index, std::move(chunk), Channel::kNetwork);
+    outcome = work_.take(step.offer, index, {std::move(chunk)}, Channel::kNetwork);
   }
   return outcome;
 }

@@ -15,7 +15,7 @@ class Applier {
   // Each is called on the thread.
   class Work {
    public:
-    virtual Outcome take(const OfferPtr& offer, uint64_t index, std::string chunk, Channel channel) = 0;
+    virtual Outcome take(const OfferPtr& offer, uint64_t index, ArrivedChunk chunk, Channel channel) = 0;
     // As Assembler::compose.
     virtual size_t compose(std::span<const PackedStep> steps) = 0;
     // Makes all that was applied durable and current, or gives the outcome that it has instead.
@@ -30,7 +30,7 @@ class Applier {
   [[nodiscard]] Executor& executor() { return *executor_; }
 
   // From any thread.
-  void receive(OfferPtr offer, uint64_t index, std::string chunk, Tell tell, Channel channel);
+  void receive(OfferPtr offer, uint64_t index, ArrivedChunk chunk, Tell tell, Channel channel);
   void receive_step(PackedStep step, Tell tell);
   // Runs the task once everything before it has had its outcome.
   void run_settled(Task task);

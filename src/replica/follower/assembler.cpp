@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "replica/follower/abandoned_records.h"
 #include "replica/stored_history.h"
@@ -15,6 +16,8 @@ constexpr uint64_t kLeastStepMemory = uint64_t{4} << 20;
 constexpr uint64_t kLoneStepMemory = uint64_t{16} << 20;
 // A version needs room before it can free any, so this much is left for one that is smaller.
 constexpr uint64_t kReservedPages = 256;
+// A body in memory also keeps its packed chunks, outside the cache, and a restart rebuilds from them.
+constexpr uint64_t kCacheBytesPerPackedByte = 32;
 constexpr size_t kFirstLookPages = 1024;
 constexpr unsigned kMostLookGrowths = 8;
 
@@ -41,6 +44,18 @@ Assembler::Assembler(Disk& disk, Store& store, const PublicKey& key, const Repli
     if (history->header) tip_->header = *history->header;
   }
   if (store.has_staging()) resume_staging();
+  resume_received();
+}
+
+// They are staged when the follower next asks for data, so that its start is not held up.
+void Assembler::resume_received() {
+  auto received = read_received_chunks(disk_, options_.directory);
+  if (!received) return;
+  if (body_ || received->packed.empty() || refusal_of(received->offer))
+    return remove_received_chunks(disk_, options_.directory);
+  body_ = std::make_unique<Body>(std::make_shared<const Offer>(received->offer), received->packed.size());
+  body_->must_stage = body_->has_file = true;
+  for (std::string& packed : received->packed) body_->waiting.push_back({.packed = std::move(packed)});
 }
 
 void Assembler::resume_staging() {
@@ -58,14 +73,14 @@ void Assembler::hold(std::unique_ptr<StagedBody> staged) {
   body_->staged = std::move(staged);
 }
 
-Outcome Assembler::take(const OfferPtr& offer, uint64_t index, std::string chunk) {
+Outcome Assembler::take(const OfferPtr& offer, uint64_t index, ArrivedChunk chunk) {
   return guarded([&]() -> Outcome {
     if (index == 0) {
       if (auto refusal = begin(offer)) return *refusal;
     } else if (!body_ || body_->complete || index != body_->chunks || !same_body(*body_->offer, *offer)) {
       return {Verdict::kSkipped, "the chunk is not the next of the body that is being received"};
     }
-    const ChunkInfo info = describe_chunk(chunk);
+    const ChunkInfo info = describe_chunk(chunk.raw);
     body_->complete = info.last;
     body_->permille = info.permille;
     body_->pages += info.pages;
@@ -73,7 +88,7 @@ Outcome Assembler::take(const OfferPtr& offer, uint64_t index, std::string chunk
     if (body_->all_pages > offer->target.header.most_pages) {
       fail(Code::kCorrupt, "it has more pages than were signed for version {}", offer->target.version());
     }
-    body_->bytes += chunk.size();
+    body_->bytes += chunk.raw.size();
     body_->waiting.push_back(std::move(chunk));
     ++body_->chunks;
     return advance(*body_);
@@ -116,10 +131,13 @@ size_t Assembler::compose(std::span<const PackedStep> steps) {
 
 Outcome Assembler::pause() {
   return guarded([&] {
-    if (body_ && !body_->complete) {
-      stage(*body_);
-      if (staging()) body_->staged->save();
+    if (!body_ || body_->complete) return Outcome();
+    try {
+      if (body_->in_memory) return body_->in_memory->save(), Outcome();
+    } catch (const Error&) {  // NOLINT(bugprone-empty-catch): staging may still work, and else tells why not
     }
+    stage(*body_);
+    if (staging()) body_->staged->save();
     return Outcome();
   });
 }
@@ -184,6 +202,7 @@ std::optional<Outcome> Assembler::begin(const OfferPtr& offer) {
         !offer->target.includes(body_->offer->target.point())) {
       return Outcome{Verdict::kWrongBase, "it builds on a part that this follower does not have"};
     }
+    if (body_->in_memory) stage(*body_);
     if (staging() && body_->staged->overgrown()) {
       drop_body();
       return Outcome{Verdict::kWrongBase, "it builds on parts that have outgrown the database"};
@@ -245,19 +264,63 @@ bool Assembler::fits_the_log(uint64_t bytes, uint64_t pages, uint64_t room, bool
 }
 
 Outcome Assembler::advance(Body& body) {
-  const bool small = !body.staged && fits_the_log(body.bytes, body.pages, store_.room_bytes(), true);
+  const bool small =
+      !building() && !body.must_stage && fits_the_log(body.bytes, body.pages, store_.room_bytes(), true);
+  if (!small && fits_in_memory(body) && build_in_memory(body))
+    return {body_ ? Verdict::kTaken : Verdict::kApplied};
   if (!small) stage(body);
   if (!body.complete) return {Verdict::kTaken};
 
   const OfferPtr offer = body.offer;
   const uint64_t restore_id = restore_ids_(offer->target);
   if (small) {
-    log_step(offer->target, {{body.waiting.begin(), body.waiting.end()}}, restore_id);
+    LoggedChunks chunks;
+    for (const ArrivedChunk& chunk : body.waiting) chunks.chunks.push_back(chunk.raw);
+    log_step(offer->target, chunks, restore_id);
   } else {
     adopt_staged(body, restore_id);
   }
   reach(*offer, restore_id);
   return {Verdict::kApplied};
+}
+
+// The commits that follow need memory too, while a checkpoint saves these pages.
+bool Assembler::fits_in_memory(const Body& body) const {
+  if (!options_.tuning.deltas_in_memory || body.staged || body.must_stage || body.offer->base.none())
+    return false;
+  uint64_t packed_bytes = body.in_memory ? body.in_memory->packed_bytes() : 0;
+  for (const ArrivedChunk& chunk : body.waiting) {
+    if (chunk.packed.empty()) return false;
+    packed_bytes += chunk.packed.size();
+  }
+  const uint64_t page_size = store_.geometry().page_size;
+  return body.pages * page_size <= store_.memory_for_a_change() / 3 * 2 &&
+         packed_bytes <= options_.store.cache_bytes / kCacheBytesPerPackedByte &&
+         2 * ((body.pages + kReservedPages) * page_size + packed_bytes) <= store_.room_bytes();
+}
+
+bool Assembler::build_in_memory(Body& body) try {
+  const OfferPtr offer = body.offer;
+  body.has_file = true;
+  if (!body.in_memory)
+    body.in_memory = std::make_unique<BodyInMemory>(disk_, options_.directory, store_, *offer);
+  for (; !body.waiting.empty(); body.waiting.pop_front())
+    body.in_memory->apply(body.waiting.front().raw, body.waiting.front().packed);
+  if (!body.complete) return body.in_memory->save(options_.tuning.save_bytes - 1), true;
+
+  const uint64_t restore_id = restore_ids_(offer->target);
+  body.in_memory->finish(
+      [&](const LoggedChunks& chunks) { return step_for(offer->target, chunks, restore_id); },
+      label_for(key_, offer->target, restore_id));
+  remove_file(body);
+  reach(*offer, restore_id);
+  return true;
+} catch (const Error&) {
+  return false;
+}
+
+void Assembler::remove_file(Body& body) {
+  if (std::exchange(body.has_file, false)) remove_received_chunks(disk_, options_.directory);
 }
 
 void Assembler::reach(const Offer& offer, uint64_t restore_id) {
@@ -269,9 +332,14 @@ void Assembler::reach(const Offer& offer, uint64_t restore_id) {
   stops_at_damage_ = 0;
 }
 
-void Assembler::log_step(const Position& target, const LoggedChunks& bodies, uint64_t restore_id) {
+std::string Assembler::step_for(const Position& target, const LoggedChunks& bodies,
+                                uint64_t restore_id) const {
   const bool new_lineage = !tip_signed_ || !tip_ || tip_->header.lineage_hash != target.header.lineage_hash;
-  const std::string step = encode_step(key_, target, new_lineage, restore_id, bodies);
+  return encode_step(key_, target, new_lineage, restore_id, bodies);
+}
+
+void Assembler::log_step(const Position& target, const LoggedChunks& bodies, uint64_t restore_id) {
+  const std::string step = step_for(target, bodies, restore_id);
   store_.apply_step(step, [&](Draft& draft) {
     Target built = build_step(draft, step, StepHashing{threads_, options_.tuning.shared_step_pages});
     require_signed_root(built.root, target.header);
@@ -299,17 +367,28 @@ void Assembler::save_if_abandoned(const Draft& draft, const Ref& root, const Pos
     save_abandoned_records(disk_, options_.directory, draft, *tip_, root, target);
 }
 
-void Assembler::stage(Body& body) {
+void Assembler::stage(Body& body) try {
+  body.must_stage = body.has_file || body.must_stage;
+  if (const auto built = std::move(body.in_memory)) {
+    for (std::string& packed : built->take_chunks() | std::views::reverse)
+      body.waiting.push_front({.packed = std::move(packed)});
+  }
   if (!body.staged && body.waiting.empty()) return;
   if (!body.staged) body.staged = std::make_unique<StagedBody>(store_, *body.offer);
-  for (; !body.waiting.empty(); body.waiting.erase(body.waiting.begin())) {
-    body.staged->apply(body.waiting.front(), threads_);
+  for (; !body.waiting.empty(); body.waiting.pop_front()) {
+    const auto& [raw, packed] = body.waiting.front();
+    body.staged->apply(raw.empty() ? Bytes(unpack(packed)) : raw, threads_);
   }
   body.bytes = body.pages = 0;
-  body.staged->save(body.complete ? UINT64_MAX : options_.tuning.save_bytes - 1);
+  body.staged->save(body.complete ? UINT64_MAX : body.has_file ? 0 : options_.tuning.save_bytes - 1);
+  remove_file(body);
+} catch (const Error&) {
+  remove_file(body);  // its room may be what is lacking
+  throw;
 }
 
 void Assembler::drop_body() {
+  if (body_) remove_file(*body_);
   body_.reset();
   if (!store_.has_staging()) return;
   try {
@@ -336,6 +415,7 @@ Want Assembler::want() const {
   Partial& partial =
       want.partial.emplace(*body_->offer, body_->chunks, body_->offer->base.none() ? Floors() : want.floors);
   if (staging()) partial.floors = body_->staged->floors(partial.floors);
+  if (body_->in_memory) partial.floors = body_->in_memory->floors(partial.floors);
   return want;
 }
 

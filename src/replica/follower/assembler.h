@@ -1,8 +1,11 @@
 // Turns offers and their chunks into the store's tip, or refuses them and leaves no trace.
-// A small body becomes a step in the log, which the caller syncs. A large one is staged in the data file,
-// and can be resumed after a crash. One thread at a time uses an assembler.
+// A small body becomes a step in the log, which the caller syncs. A large one is staged in the data file, or
+// built in memory if it fits, and can be resumed after a crash. One thread at a time uses an assembler.
 #pragma once
 
+#include <deque>
+
+#include "replica/follower/body_in_memory.h"
 #include "replica/follower/follower.h"
 #include "replica/follower/staged_body.h"
 #include "replica/logged_step.h"
@@ -19,7 +22,7 @@ class Assembler {
             SpareThreads threads, RestoreIds restore_ids);
 
   // kApplied means that the target is the tip. After kNoSpace the chunk is kept: call retry().
-  Outcome take(const OfferPtr& offer, uint64_t index, std::string chunk);
+  Outcome take(const OfferPtr& offer, uint64_t index, ArrivedChunk chunk);
   Outcome retry();
   // Applies the first few steps as one, and returns how many. If that is none, whatever the reason, it has
   // left no trace: give the first to take(), which tells why or stages it.
@@ -42,6 +45,8 @@ class Assembler {
   void set_restore_id(uint64_t restore_id);
 
   [[nodiscard]] bool staging() const { return body_ && body_->staged; }
+  // Whether a tree is being built on the tip, which must not change meanwhile.
+  [[nodiscard]] bool building() const { return body_ && (body_->staged || body_->in_memory); }
   [[nodiscard]] uint64_t staged_pages() const { return staging() ? body_->staged->pages() : 0; }
   // An estimate of the room that the rest of the body needs.
   [[nodiscard]] uint64_t needed_bytes() const;
@@ -50,19 +55,29 @@ class Assembler {
   struct Body {
     OfferPtr offer;
     uint64_t chunks = 0;               // taken
-    std::vector<std::string> waiting;  // taken, and not yet rebuilt
-    uint64_t bytes = 0;                // of the waiting chunks
+    std::deque<ArrivedChunk> waiting;  // taken, and not yet rebuilt
+    uint64_t bytes = 0;                // of the chunks that are not staged
     uint64_t pages = 0;                // likewise
     uint64_t all_pages = 0;
     uint32_t permille = 0;
     bool complete = false;
+    bool must_stage = false;  // and the waiting chunks may be packed only
+    bool has_file = false;    // of received chunks
+    std::unique_ptr<BodyInMemory> in_memory;
     std::unique_ptr<StagedBody> staged;
   };
 
   void resume_staging();
+  void resume_received();
   std::optional<Outcome> begin(const OfferPtr& offer);
   Outcome guarded(const std::function<Outcome()>& work);
   Outcome advance(Body& body);
+  [[nodiscard]] bool fits_in_memory(const Body& body) const;
+  // False if the body has to be staged instead, which also tells what was wrong.
+  bool build_in_memory(Body& body);
+  void remove_file(Body& body);
+  [[nodiscard]] std::string step_for(const Position& target, const LoggedChunks& bodies,
+                                     uint64_t restore_id) const;
   void log_step(const Position& target, const LoggedChunks& bodies, uint64_t restore_id);
   void reach(const Offer& offer, uint64_t restore_id);
   void adopt_staged(const Body& body, uint64_t restore_id);

@@ -51,8 +51,8 @@ class FollowerEngine final : public Follower, private Applier::Work {
     });
   }
 
-  void receive(OfferPtr offer, uint64_t index, std::string chunk, std::move_only_function<void(Outcome)> done,
-               Channel channel) override {
+  void receive(OfferPtr offer, uint64_t index, ArrivedChunk chunk,
+               std::move_only_function<void(Outcome)> done, Channel channel) override {
     applier_.receive(std::move(offer), index, std::move(chunk), std::move(done), channel);
   }
 
@@ -130,7 +130,7 @@ class FollowerEngine final : public Follower, private Applier::Work {
   void repair(Damage damage, std::vector<std::string> chunks, Done<void> done) override {
     applier_.run_settled(
         [this, damage = std::move(damage), chunks = std::move(chunks), done = std::move(done)]() mutable {
-          if (!assembler_ || assembler_->staging() || unsynced_) {
+          if (!assembler_ || assembler_->building() || unsynced_) {
             return done(std::unexpected(Error(Code::kLoading, "a transfer is under way; repair after it")));
           }
           auto result = graft(damage, chunks);
@@ -191,7 +191,7 @@ class FollowerEngine final : public Follower, private Applier::Work {
     return count;
   }
 
-  Outcome take(const OfferPtr& offer, uint64_t index, std::string chunk, Channel channel) override {
+  Outcome take(const OfferPtr& offer, uint64_t index, ArrivedChunk chunk, Channel channel) override {
     if (channel == Channel::kNetwork && file_has_the_turn())
       return {Verdict::kSkipped, "a delta file is being applied"};
     if (stall_.outcome()) return *stall_.outcome();

@@ -15,6 +15,11 @@ struct PackedStep {
   std::vector<std::string> chunks;
 };
 
+struct ArrivedChunk {
+  std::string raw;
+  std::string packed{};  // as it came, if that is at hand: only then can its body stay in memory
+};
+
 // Offers from one source at a time are taken: a file that is being applied comes before the network.
 enum class Channel : uint8_t { kNetwork, kFile };
 
@@ -30,11 +35,11 @@ class Follower : public Replica {
 
   // What to ask a source for, once every earlier receive() has had its outcome. Makes a partial body durable.
   virtual void want(std::move_only_function<void(Want)> done) = 0;
-  // Takes chunk `index` of a body, unpacked: a live step, a catch-up, a repair or a snapshot. Pass the same
+  // Takes chunk `index` of a body: a live step, a catch-up, a repair or a snapshot. Pass the same
   // pointer for each chunk of a body. Chunks and whole bodies can be queued without waiting, each on the
   // target of the one before, and have their outcomes in order. The caller bounds what is outstanding.
   // A body that starts, at index 0, ends any other.
-  virtual void receive(OfferPtr offer, uint64_t index, std::string chunk,
+  virtual void receive(OfferPtr offer, uint64_t index, ArrivedChunk chunk,
                        std::move_only_function<void(Outcome)> done, Channel channel = Channel::kNetwork) = 0;
   // As receive() for each of a live step's chunks, with one outcome. Steps that have to wait are applied as
   // one, and the versions between them are never shown.

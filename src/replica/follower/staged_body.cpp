@@ -97,9 +97,7 @@ void StagedBody::give_back(uint64_t pages) {
 }
 
 Floors StagedBody::floors(const Floors& base) const {
-  Rebuilder trial(staging_, rebuilder_.save());
-  trial.abandon_body(offer_.target.version());
-  return trial.floors(base);
+  return rebuilder_.floors_if_abandoned(offer_.target.version(), base);
 }
 
 }  // namespace tidemark

@@ -118,6 +118,7 @@ class StoppedNode {
 
   void relabel(const Label& label) {
     if (store_->has_staging()) store_->discard_staging();
+    environment_.disk.remove(options_.directory / kReceivedFile);
     store_->relabel(label);
     store_->sync();
     store_->checkpoint();

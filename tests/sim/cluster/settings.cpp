@@ -54,6 +54,7 @@ Settings Settings::draw(SeededRandom& random) {
   fleet.workers = random.between(1, 4);
   replica.rebuild_threads = random.below(4);
   replica.shared_step_pages = random.skewed(1, 100);
+  replica.deltas_in_memory = replica.rebuild_threads < 2;
   replica.upkeep_patience = replica.rebuild_threads == 0 ? replica.seal_interval : Duration();
   return settings;
 }

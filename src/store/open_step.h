@@ -1,0 +1,19 @@
+// A step whose pages are made in memory over a long time, without the lock of the tip. That must be saved,
+// and nothing may move it meanwhile.
+#pragma once
+
+#include "store/tip.h"
+#include "store/tree/tree_builder.h"
+
+namespace tidemark {
+
+struct OpenStep {
+  OpenStep(PageFile& file, const Tip::State& tip)
+      : base(tip.snapshot), change(file, tip.generation + 1), draft(*base, change) {}
+
+  SnapshotPtr base;
+  TreeChange change;
+  MemoryDraft draft;
+};
+
+}  // namespace tidemark

@@ -1,0 +1,103 @@
+// A delta that fits the cache is built there, and keeps every promise of one that is staged.
+#include "replica/node_files.h"
+#include "replica/rig.h"
+
+namespace tidemark {
+namespace {
+
+class DeltaInMemory : public Rig {
+ protected:
+  DeltaInMemory() {
+    ship_a.options.tuning.deltas_in_memory = true;
+    ship_a.options.tuning.step_bytes = 4096;
+    ship_a.options.tuning.save_bytes = 1;
+    ship_a.options.store.cache_bytes = 16 << 20;
+    write(3000);
+    join(ship_a);
+    write(3000);
+    delta = body_for(want(ship_a), head);
+    half = delta.chunks.size() / 2;
+  }
+
+  uint64_t pages_written() { return ship_a.node().status().store.pages_written; }
+  bool has_file() { return ship_a.disk.exists(ship_a.options.directory / kReceivedFile); }
+  void lose_power() {
+    ship_a.lose_power();
+    start_follower(ship_a);
+    vouch(head, ship_a);
+  }
+  void expect_level() {
+    EXPECT_EQ(ship_a.data(), head.data());
+    EXPECT_FALSE(has_file());
+    expect_sound(ship_a);
+  }
+
+  Body delta;
+  size_t half = 0;
+};
+
+TEST_F(DeltaInMemory, WritesNoPageBeforeItIsShownAndSurvivesAPowerLoss) {
+  const uint64_t before = pages_written();
+  ASSERT_EQ(send(ship_a, delta, 0, delta.chunks.size() - 1), Verdict::kTaken);
+  EXPECT_EQ(pages_written(), before);
+  EXPECT_TRUE(has_file());
+  ASSERT_EQ(send(ship_a, delta, delta.chunks.size() - 1), Verdict::kApplied);
+  lose_power();
+  expect_level();
+}
+
+TEST_F(DeltaInMemory, GoesOnInMemoryAfterALostLink) {
+  const uint64_t before = pages_written();
+  ASSERT_EQ(send(ship_a, delta, 0, half), Verdict::kTaken);
+  EXPECT_EQ(want(ship_a).partial.value().chunks, half);
+  EXPECT_EQ(pages_written(), before);
+  ASSERT_EQ(send(ship_a, delta, half), Verdict::kApplied);
+  expect_level();
+}
+
+TEST_F(DeltaInMemory, GoesOnAtTheNextChunkAfterAPowerLoss) {
+  ASSERT_EQ(send(ship_a, delta, 0, half), Verdict::kTaken);
+  for (int losses = 0; losses < 2; ++losses) {
+    lose_power();
+    EXPECT_EQ(want(ship_a).partial.value().chunks, half);
+  }
+  ASSERT_EQ(send(ship_a, delta, half), Verdict::kApplied);
+  expect_level();
+}
+
+TEST_F(DeltaInMemory, CountsTowardANewerTarget) {
+  ASSERT_EQ(send(ship_a, delta, 0, half), Verdict::kTaken);
+  write(10);
+  const Body rest = body_for(want(ship_a), head);
+  EXPECT_LT(rest.chunks.size(), half + 4);
+  ASSERT_EQ(send(ship_a, rest), Verdict::kApplied);
+  expect_level();
+}
+
+TEST_F(DeltaInMemory, KeepsTheChunksBeforeABadOne) {
+  Body bad = delta;
+  bad.chunks[half] = delta.chunks[half + 1];
+  ASSERT_EQ(send(ship_a, bad), Verdict::kBadBody);
+  const Body rest = body_for(want(ship_a), head);
+  EXPECT_LT(rest.chunks.size(), half + 4);
+  ASSERT_EQ(send(ship_a, rest), Verdict::kApplied);
+  expect_level();
+}
+
+TEST_F(DeltaInMemory, IsStagedOnceItOutgrowsTheCache) {
+  ship_a.stop();
+  ship_a.options.store.cache_bytes = 256 << 10;
+  start_follower(ship_a);
+  vouch(head, ship_a);
+  write(10'000, Values::kNoise);
+  const Body large = body_for(want(ship_a), head);
+  ASSERT_EQ(send(ship_a, large, 0, 2), Verdict::kTaken);
+  EXPECT_TRUE(has_file());
+  ASSERT_EQ(send(ship_a, large, 2, large.chunks.size() - 1), Verdict::kTaken);
+  EXPECT_FALSE(has_file());
+  ASSERT_EQ(send(ship_a, large, large.chunks.size() - 1), Verdict::kApplied);
+  expect_level();
+}
+
+}  // namespace
+}  // namespace tidemark
