@@ -97,6 +97,10 @@ uint64_t PagePool::live_bytes() {
   return bytes;
 }
 
+void PagePool::keep_ready(uint32_t page_size, uint64_t bytes) {
+  if (kPooled) slabs_for(page_size).keep_ready(bytes / (sizeof(Page) + page_size));
+}
+
 void PagePool::trim(unsigned idle_trims) {
   for (uint32_t size = Geometry::kSmallestPage; size <= Geometry::kLargestPage; size *= 2) {
     slabs_for(size).trim(idle_trims);

@@ -18,6 +18,8 @@ class PagePool {
     page->~Page();
     return new (page) Page(size);
   }
+  // Has the system back this many bytes of free frames with memory, which the next few trims then leave.
+  static void keep_ready(uint32_t page_size, uint64_t bytes);
   // As Slabs::trim, for every size of page.
   static void trim(unsigned idle_trims = Slabs::kIdleTrims);
   // Of the images of the pages in use, and of a few that each thread has ready.

@@ -62,6 +62,17 @@ void Slabs::give_back(std::span<void* const> frames) {
   }
 }
 
+void Slabs::keep_ready(size_t frames) {
+  const auto system_page = static_cast<size_t>(getpagesize());
+  std::vector<void*> ready(frames);
+  for (void*& frame : ready) {
+    take({&frame, 1});
+    for (size_t at = 0; at < frame_size_; at += system_page) static_cast<volatile char*>(frame)[at] = 0;
+  }
+  // One by one, so that no thread waits long for the lock.
+  for (void* frame : ready | std::views::reverse) give_back({&frame, 1});
+}
+
 size_t Slabs::taken() {
   const std::lock_guard lock(mutex_);
   size_t frames = 0;

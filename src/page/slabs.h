@@ -24,6 +24,8 @@ class Slabs {
 
   void take(std::span<void*> frames);
   void give_back(std::span<void* const> frames);
+  // Touches the next frames that would be taken, which counts as drawing on their slabs.
+  void keep_ready(size_t frames);
   // Returns to the system the free memory of each slab that is at least half free, and has not been drawn on
   // for that many calls.
   void trim(unsigned idle_trims = kIdleTrims);

@@ -56,6 +56,8 @@ class SlabsOfFrames : public testing::TestWithParam<size_t> {
     for (unsigned i = 0; i < times; ++i) slabs_.trim();
   }
 
+  void keep_ready(size_t count) { slabs_.keep_ready(count); }
+
   std::jthread trim_meanwhile() {
     return std::jthread([this](const std::stop_token& stop) {
       while (!stop.stop_requested()) trim(1);
@@ -104,6 +106,21 @@ TEST_P(SlabsOfFrames, ReturnABurstThoughEverySlabHasAFrameInUse) {
   EXPECT_EQ(std::set(again.begin(), again.end()), std::set(burst.begin(), burst.end()));
   EXPECT_TRUE(hold(again, 'a'));
   EXPECT_TRUE(hold(survivors, 'b'));
+}
+
+TEST_P(SlabsOfFrames, KeepReadyWhatWillBeTakenNext) {
+  const Frames in_use = take(per_slab() / 2, 'u');
+  const Frames burst = take(6 * per_slab(), 'b');
+  give_back_shuffled(burst);
+  trim();
+  for (unsigned round = 0; round < 2 * Slabs::kIdleTrims; ++round) {
+    keep_ready(burst.size());
+    trim(1);
+  }
+  EXPECT_GT(resident_share(burst), 0.95);
+  EXPECT_TRUE(hold(in_use, 'u'));
+  trim();
+  EXPECT_LT(resident_share(burst), 0.15);
 }
 
 TEST_P(SlabsOfFrames, ReturnAPeakWhileASteadyLoadGoesOn) {

@@ -12,6 +12,7 @@
 #include "cli/shell/files.h"
 #include "io/cores.h"
 #include "net/tls_network.h"
+#include "page/page_pool.h"
 #include "replica/offline/offline.h"
 
 namespace tidemark::cli {
@@ -48,7 +49,8 @@ void reload(Server& server, const Serving& serving) {
 }
 
 void serve(ServerProcess& process, const Serving& serving, const Token& token, TlsOptions tls,
-           const std::function<std::unique_ptr<Node>(Network&)>& open) {
+           const std::function<std::unique_ptr<Node>(Network&)>& open,
+           const std::function<void(Node&)>& before_trim = [](Node& /*node*/) {}) {
   spdlog::set_level(spdlog::level::from_str(serving.log_level));
   const ServerOptions options = with_passwords(serving);
 
@@ -61,7 +63,7 @@ void serve(ServerProcess& process, const Serving& serving, const Token& token, T
     spdlog::info("the fleet page is at http{}://{}/", options.tls_cert.empty() ? "" : "s",
                  server->http_address());
   tell_systemd_ready();
-  const int signal = process.attend([&] { reload(*server, serving); });
+  const int signal = process.attend([&] { reload(*server, serving); }, [&] { before_trim(*node); });
   spdlog::info("stopping");
   server.reset();  // so that nothing is acknowledged after the hand-over
   std::promise<void> handed_over;
@@ -70,6 +72,20 @@ void serve(ServerProcess& process, const Serving& serving, const Token& token, T
       [promise = std::move(handed_over)](const auto& /*lacking*/) mutable { promise.set_value(); });
   ended.wait();
   require_ordinary_stop(signal);
+}
+
+// A delta that is built in memory needs much of it at once, and a virtual machine can take 4 s for each GB
+// that it touches first. A follower that stays offline has the time.
+void prepare_for_a_delta(Node& node, bool& was_offline) {
+  const NodeStatus status = node.status(false);
+  const bool offline = status.state == NodeState::kOffline;
+  const ReplicaOptions& options = node.replica().options();
+  const SealedPtr held = node.replica().newest();
+  if (!std::exchange(was_offline, offline) || !offline || !held || !options.tuning.deltas_in_memory) return;
+  const uint64_t cache = options.store.cache_bytes;
+  const uint64_t unused = cache - std::min(cache, status.store.cached_bytes + status.store.unsaved_bytes);
+  PagePool::keep_ready(held->snapshot->pages().geometry().page_size,
+                       std::min({unused, cache / 2, status.store.tree_bytes / 3}));
 }
 
 Token read_token(const Path& file) {
@@ -131,7 +147,7 @@ void run_follower(const FollowerCommand& command) {
   ServerProcess process(options.directory);
   serve(process, command.serving, token, {.proxy = command.joining.proxy}, [&](Network& network) {
     return open_follower(process.environment(), system_scheduler(), network, options);
-  });
+  }, [was_offline = false](Node& node) mutable { prepare_for_a_delta(node, was_offline); });
 }
 
 }  // namespace tidemark::cli

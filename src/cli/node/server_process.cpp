@@ -42,7 +42,7 @@ Environment ServerProcess::environment() const {
   return {*disk_, system.clock, system.random};
 }
 
-int ServerProcess::attend(const std::function<void()>& reload) {
+int ServerProcess::attend(const std::function<void()>& reload, const std::function<void()>& before_trim) {
   for (unsigned review = 1;; ++review) {
     const int signal = sigtimedwait(&signals_, nullptr, &kReviewEvery);
     if (signal == SIGHUP) {
@@ -56,6 +56,7 @@ int ServerProcess::attend(const std::function<void()>& reload) {
     fill_descriptor_reserve();
     // A burst leaves free memory in the page pool and in glibc's arenas, which return it only when asked.
     if (review % kReviewsPerTrim == 0) {
+      before_trim();
       PagePool::trim();
       malloc_trim(0);
     }

@@ -20,8 +20,9 @@ class ServerProcess {
 
   // The real one, with the directory's files guarded.
   [[nodiscard]] Environment environment() const;
-  // Returns the signal that asks the server to stop. Calls `reload` at each SIGHUP.
-  int attend(const std::function<void()>& reload);
+  // Returns the signal that asks the server to stop. Calls `reload` at each SIGHUP, and `before_trim`
+  // every 10 s, before free memory is returned.
+  int attend(const std::function<void()>& reload, const std::function<void()>& before_trim);
 
  private:
   void review_files(bool last);

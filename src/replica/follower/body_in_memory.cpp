@@ -14,11 +14,6 @@ std::unique_ptr<File> empty_file(Disk& disk, const Path& directory) {
   return file;
 }
 
-Draft& hashing(Draft& draft) {
-  draft.expect_hashing();
-  return draft;
-}
-
 std::string encoded(const Offer& offer) {
   std::string bytes;
   offer.encode(bytes);
@@ -52,7 +47,7 @@ BodyInMemory::BodyInMemory(Disk& disk, const Path& directory, Store& store, cons
       target_(offer.target.header),
       file_(empty_file(disk, directory)),
       writer_(sink_into(*file_), BodyFileKind::kDelta, encoded(offer)),
-      rebuilder_(hashing(store.open_step())) {}
+      rebuilder_(store.open_step()) {}
 
 void BodyInMemory::apply(Bytes raw, std::string& packed) {
   const ChunkInfo info = describe_chunk(raw);

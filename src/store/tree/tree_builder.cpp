@@ -130,7 +130,7 @@ void MemoryDraft::hash_parents() {
 Ref MemoryDraft::amend_page(const Ref& held, const Page& page, std::span<const Amendment> amendments,
                             Version birth) {
   const Ref ref = builder_.amend_page(page, amendments, birth);
-  if (page.is_leaf() && held.unsaved() == nullptr && !held.bare())
+  if (notes_origins_ && page.is_leaf() && held.unsaved() == nullptr && !held.bare())
     change_.own_page(ref)->origin = origin_of(*ref.unsaved(), held, page);
   added_.pop_back();
   amended_.push_back(held);

@@ -46,6 +46,8 @@ class MemoryDraft final : public Draft {
   void build_part(const std::function<void(Draft&)>& build) override;
   void build_on(const Ref& root) override;
   void expect_hashing() override { hashing_ = true; }
+  // Leaves the search for patches to the checkpoint, to which it costs more.
+  void put_off_patches() { notes_origins_ = false; }
   // Drops the pages, of the base and of the draft, that `root` does not reach.
   void finish(const Ref& root);
 
@@ -60,6 +62,7 @@ class MemoryDraft final : public Draft {
   std::vector<const Page*> added_;
   std::vector<Ref> amended_;
   bool hashing_ = false;
+  bool notes_origins_ = true;
   std::vector<Page*> parents_;  // of leaves, not yet hashed
   size_t unhashed_ = 0;         // the pages made since those before them were
   PageHasher hasher_;
