@@ -11,6 +11,7 @@ Machine::Machine(SimEnvironment& world, std::string name)
   options.store.log_segment_bytes = 32 << 10;
   options.tuning.step_bytes = 16 << 10;
   options.tuning.save_bytes = 8 << 10;
+  options.tuning.deltas_in_memory = false;
 }
 
 void Machine::kill() {

@@ -48,9 +48,10 @@ void reload(Server& server, const Serving& serving) {
   }
 }
 
-void serve(ServerProcess& process, const Serving& serving, const Token& token, TlsOptions tls,
-           const std::function<std::unique_ptr<Node>(Network&)>& open,
-           const std::function<void(Node&)>& before_trim = [](Node& /*node*/) {}) {
+void serve(
+    ServerProcess& process, const Serving& serving, const Token& token, TlsOptions tls,
+    const std::function<std::unique_ptr<Node>(Network&)>& open,
+    const std::function<void(Node&)>& before_trim = [](Node& /*node*/) {}) {
   spdlog::set_level(spdlog::level::from_str(serving.log_level));
   const ServerOptions options = with_passwords(serving);
 
@@ -145,9 +146,12 @@ void run_follower(const FollowerCommand& command) {
   place_node(options, command.serving.local);
   options.token = token.text();
   ServerProcess process(options.directory);
-  serve(process, command.serving, token, {.proxy = command.joining.proxy}, [&](Network& network) {
-    return open_follower(process.environment(), system_scheduler(), network, options);
-  }, [was_offline = false](Node& node) mutable { prepare_for_a_delta(node, was_offline); });
+  serve(
+      process, command.serving, token, {.proxy = command.joining.proxy},
+      [&](Network& network) {
+        return open_follower(process.environment(), system_scheduler(), network, options);
+      },
+      [was_offline = false](Node& node) mutable { prepare_for_a_delta(node, was_offline); });
 }
 
 }  // namespace tidemark::cli

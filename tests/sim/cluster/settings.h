@@ -23,7 +23,7 @@ struct Settings {
   Duration longest_sync = std::chrono::milliseconds(1);
   double slow_disk_chance = 0;  // that a read or write makes its task wait
   StoreOptions store;
-  ReplicaTuning replica{.edit_threads = 2, .rebuild_threads = 2};
+  ReplicaTuning replica{.edit_threads = 2, .rebuild_threads = 2, .deltas_in_memory = false};
   FleetTuning fleet{.workers = 2};
 };
 
