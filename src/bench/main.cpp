@@ -271,6 +271,23 @@ void add_scenarios(CLI::App& app, std::deque<Scenario>& all) {
       .with_hold()
       .with_seconds()
       .with_given_nodes();
+  add("crowd", "Ships return together to a few relays, all as in the field case. Needs root", crowd,
+      {.trace = {.size_mb = 12'000},
+       .primary_options = {"--max-children=2"},
+       .followers = 12,
+       .link = "lossy-ship",
+       .own_computers = true,
+       .lead_in_seconds = 60,
+       .returning = 10})
+      .with("--followers", &Options::followers, "Followers to start; those that stay are relays")
+      .with("--returning", &Options::returning, "How many of them are ships")
+      .with("--shifts", &Options::shifts, "The last ship's time away")
+      .with("--lead-in", &Options::lead_in_seconds,
+            "Seconds of full load that end it; before them, commits go as fast as they can. 0 for real time")
+      .with_computers()
+      .with_hold()
+      .with_seconds()
+      .with_given_nodes();
   add("link", "The shaped link alone. SIGUSR1 cuts it, SIGUSR2 restores it", nullptr,
       {.link = "ship", .listen = "127.0.0.1:0"})
       .with("--listen", &Options::listen, "Where to take connections")

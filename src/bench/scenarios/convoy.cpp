@@ -1,6 +1,6 @@
 // A fleet is seeded under full load. Its ships leave one by one, and return together. The benchmark does that
 // to processes of its own. With given followers it says what is due, and sees from their status when it is
-// done.
+// done. A crowd is the same on the field case's computers, where the ships are fed by a few relays.
 #include <cmath>
 
 #include "bench/scenarios/convoy_report.h"
@@ -11,13 +11,17 @@ namespace {
 
 constexpr double kProbesPerSecond = 2000;       // over the whole fleet
 constexpr double kDepartureShare = 60.0 / 216;  // of a shift: a minute at 2,000 MB
+constexpr double kLongestDeparture = 60;
 constexpr double kOperatorSeconds = 1800;       // for what is done from outside
 constexpr double kVictimsLastSeconds = 1.5;     // into the return
 constexpr double kRoundTripsToJoin = 3;         // TCP, TLS, and the hello
 
 class Convoy {
  public:
-  explicit Convoy(Rig& rig) : rig_(rig), options_(rig.options), report_(rig.report) {}
+  enum class Seeding : uint8_t { kMeasured, kAtOnce };
+
+  Convoy(Rig& rig, Seeding seeding)
+      : rig_(rig), options_(rig.options), report_(rig.report), seeding_(seeding) {}
   Convoy(const Convoy&) = delete;
   ~Convoy() {
     for (StatusLog& log : logs_) log.request_stop();
@@ -32,6 +36,7 @@ class Convoy {
     observe();
     rig_.pass_time(1);  // so that each watcher has commits to wait for
     seed();
+    limit_disks({options_.disk_iops, options_.disk_mb_per_second * 1'000'000});
     await_links();
     report_.step("steady");
     const double settled = now();
@@ -42,6 +47,7 @@ class Convoy {
     leave();
     come_back();
     revive_victims();
+    limit_disks({});
   }
 
  private:
@@ -56,9 +62,21 @@ class Convoy {
       rig_.deployment.add_follower(std::string(kShipGroup), Route::kLinkToAnywhere);
   }
 
+  void limit_disks(DiskSpeed speed) const {
+    for (const Observed& follower : followers_) {
+      if (follower.node->computer) follower.node->computer->limit_disk(speed);
+    }
+    if (rig_.primary().computer && options_.primary_disk_iops != 0) {
+      rig_.primary().computer->limit_disk(
+          {speed.operations_per_second == 0 ? 0 : options_.primary_disk_iops, speed.bytes_per_second});
+    }
+  }
+
   void observe() {
     const std::vector<NodeUnderTest*> nodes = rig_.deployment.followers();
-    const double interval = std::max(0.02, static_cast<double>(nodes.size()) / kProbesPerSecond);
+    // As in the field case, since the readers' cold keys take the disk's operations.
+    const double least = seeding_ == Seeding::kAtOnce ? 0.05 : 0.02;
+    const double interval = std::max(least, static_cast<double>(nodes.size()) / kProbesPerSecond);
     for (NodeUnderTest* node : nodes) {
       StatusLog& log = logs_.emplace_back(node->endpoint, node->group == kShipGroup ? 0.1 : 0.5);
       followers_.push_back({node, &rig_.watch(*node, interval), &log});
@@ -107,6 +125,11 @@ class Convoy {
       start(all);
       return;
     }
+    if (seeding_ == Seeding::kAtOnce) {
+      report_.step("{}start the followers", cue());
+      start(all);
+      return;
+    }
     report_.step("{}start one follower, {}", cue(), all.front().node->name());
     const auto [alone_from, alone_to] = start(all.first(1));
     report_.figure("one follower seeded in", "{:.1f} s", alone_to - alone_from);
@@ -140,20 +163,38 @@ class Convoy {
 
   void leave() {
     const double shift = static_cast<double>(rig_.commits_away()) / rig_.rate();
-    const double leaving = rig_.shift_commits() / rig_.rate() * kDepartureShare;
-    report_.step("{}cut the ships off one by one over {:.0f} s, and let all back {:.0f} s after the last",
-                 cue(), leaving, shift);
+    const double leaving = std::min(kLongestDeparture, rig_.shift_commits() / rig_.rate() * kDepartureShare);
+    const bool hurried = options_.lead_in_seconds > 0 && options_.lead_in_seconds < shift;
+    report_.step("{}cut the ships off one by one over {:.0f} s{}", cue(), leaving,
+                 hurried ? "" : fmt::format(", and let all back {:.0f} s after the last", shift));
     left_ = now();
     for (const Observed& ship : own_ ? ships_ : std::vector<Observed>()) {
       rig_.pass_time(leaving / static_cast<double>(ships_.size()));
       ship.node->link->set_state(LinkState::kSilent);
     }
-    if (own_) return rig_.pass_time(shift);
-    wait_until(kOperatorSeconds, "every ship to be away", [&] {
-      return std::ranges::all_of(ships_,
-                                 [](const Observed& ship) { return ship.log->at(now()).source.empty(); });
-    });
-    report_.step("every ship is away");
+    if (!own_) {
+      wait_until(kOperatorSeconds, "every ship to be away", [&] {
+        return std::ranges::all_of(ships_,
+                                   [](const Observed& ship) { return ship.log->at(now()).source.empty(); });
+      });
+      report_.step("every ship is away");
+    }
+    if (hurried) commit_flat_out(shift - options_.lead_in_seconds);
+    if (own_) rig_.pass_time(hurried ? options_.lead_in_seconds : shift);
+  }
+
+  // The relays catch up before the ordinary load goes on.
+  void commit_flat_out(double seconds_of_load) {
+    rig_.committer.start(Committer::kFlatOut, static_cast<uint64_t>(seconds_of_load * rig_.rate()));
+    rig_.committer.finish();
+    std::vector<NodeUnderTest*> relays;
+    for (const Observed& follower : followers_) {
+      if (!follower.is_ship()) relays.push_back(follower.node);
+    }
+    rig_.await_caught_up(relays);
+    rig_.committer.start(rig_.rate());
+    left_ = now();
+    report_.step("{}let all ships back in {:.0f} s", cue(), options_.lead_in_seconds);
   }
 
   // Ships dial all the time, so the first of a crowd joins as soon as the round trips allow.
@@ -209,6 +250,7 @@ class Convoy {
   Rig& rig_;
   const Options& options_;
   Report& report_;
+  const Seeding seeding_;
   const bool own_ = options_.given_followers.empty();
   StatusLog primary_{rig_.primary().endpoint, 0.1};
   std::deque<StatusLog> logs_;
@@ -221,6 +263,7 @@ class Convoy {
 
 }  // namespace
 
-void convoy(Rig& rig) { Convoy(rig).run(); }
+void convoy(Rig& rig) { Convoy(rig, Convoy::Seeding::kMeasured).run(); }
+void crowd(Rig& rig) { Convoy(rig, Convoy::Seeding::kAtOnce).run(); }
 
 }  // namespace tidemark::bench

@@ -19,6 +19,7 @@ void other_requests(Rig& rig);
 void fleet(Rig& rig);
 void takeover(Rig& rig);
 void convoy(Rig& rig);
+void crowd(Rig& rig);
 
 // A part of other_requests.
 void time_http_requests(Rig& rig, const std::string& address);
