@@ -97,6 +97,14 @@ def test_the_field_case_counts_at_a_device_that_keeps_to_its_limit(lab):
 
 
 @needs_root
+def test_a_crowd_returns_through_relays_after_a_hurried_shift(lab):
+    fleet = ("--followers=4", "--returning=2", "--shifts=2", "--lead-in=1")
+    figures, output = bench(lab, "crowd", *SMALL, *fleet, "--seconds=1", "--hold=2")
+    assert (figures["snapshots"], figures["wrong"], figures["result"]) == ("0", "0", "ok")
+    assert figures["steady.depth"] == "2" and "let all ships back in 1 s" in output
+
+
+@needs_root
 def test_a_killed_field_case_leaves_nothing_behind(lab):
     command = [str(word) for word in (BINARY, "bench", *BRIEF_FIELD, "--follow=100", "--dir", lab.directory)]
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as run:
