@@ -12,9 +12,9 @@ namespace {
 constexpr double kProbesPerSecond = 2000;       // over the whole fleet
 constexpr double kDepartureShare = 60.0 / 216;  // of a shift: a minute at 2,000 MB
 constexpr double kLongestDeparture = 60;
-constexpr double kOperatorSeconds = 1800;       // for what is done from outside
-constexpr double kVictimsLastSeconds = 1.5;     // into the return
-constexpr double kRoundTripsToJoin = 3;         // TCP, TLS, and the hello
+constexpr double kOperatorSeconds = 1800;    // for what is done from outside
+constexpr double kVictimsLastSeconds = 1.5;  // into the return
+constexpr double kRoundTripsToJoin = 3;      // TCP, TLS, and the hello
 
 class Convoy {
  public:
