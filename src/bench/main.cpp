@@ -288,6 +288,10 @@ void add_scenarios(CLI::App& app, std::deque<Scenario>& all) {
       .with_hold()
       .with_seconds()
       .with_given_nodes();
+  add("returns", "A running follower's returns after a shift and after faults, until SIGINT", returns,
+      {.outlasts_primary = true})
+      .with("--shifts", &Options::shifts, "Its time away")
+      .with_given_nodes();
   add("link", "The shaped link alone. SIGUSR1 cuts it, SIGUSR2 restores it", nullptr,
       {.link = "ship", .listen = "127.0.0.1:0"})
       .with("--listen", &Options::listen, "Where to take connections")

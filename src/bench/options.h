@@ -65,6 +65,7 @@ struct Options {
   bool kill_primary = false;
   std::vector<std::pair<std::string, std::string>> phases;  // names, and starts in Unix seconds
 
+  bool outlasts_primary = false;  // which someone else may restart
   bool follows_primary = false;
   std::string fault = "kill";
   unsigned trials = 30;

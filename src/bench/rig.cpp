@@ -21,7 +21,8 @@ uint64_t one_key_in(const Options& options) {
 }
 
 bool resends(const Options& options) {
-  return options.follows_primary || options.kill_primary || !options.phases.empty();
+  return options.outlasts_primary || options.follows_primary || options.kill_primary ||
+         !options.phases.empty();
 }
 
 }  // namespace

@@ -128,6 +128,26 @@ def test_a_follower_that_cannot_get_in_step_is_a_failure_with_a_figure(lab):
     assert float(figures["seconds"]) >= 2
 
 
+def test_each_return_of_a_running_follower_is_reported(lab, primary):
+    follower = lab.follower(primary)
+    nodes = ("--primary", primary.address, "--follower", follower.address)
+    command = [str(word) for word in (BINARY, "bench", "returns", *nodes, *SMALL, "--dir", lab.directory)]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as run:
+        try:
+            for cue, action in [
+                ("NOW: stop", follower.stop),
+                ("NOW: bring", follower.start),
+                ("in step after", follower.kill),
+                ("stayed in step", follower.start),
+                ("in step after", run.terminate),
+            ]:
+                assert any(cue in line for line in run.stdout), cue
+                action()
+            assert run.stdout.read().endswith("wrong=0 result=ok\n")
+        finally:
+            run.kill()
+
+
 def test_a_wrong_answer_fails_the_run(lab, primary):
     given = ("--primary", primary.address, *SMALL)
     bench(lab, "load", *given, "--seed", 1)
