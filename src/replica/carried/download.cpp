@@ -12,6 +12,8 @@ namespace {
 
 constexpr Envelope kTicketEnvelope{"TIDETCKT"};
 constexpr size_t kChunksAhead = 8;
+// Unpacking and checking pages takes longer than encoding them.
+constexpr size_t kReadingHelpers = 3;
 
 // Encodes a few chunks ahead of its reader, and packs them side by side.
 class Export : public std::enable_shared_from_this<Export> {
@@ -90,7 +92,7 @@ class Export : public std::enable_shared_from_this<Export> {
 
   void encode(std::unique_ptr<Encoder> encoder) {
     try {
-      const Chunk chunk = encoder->next();
+      const Chunk chunk = encoder->next({&workers_, kReadingHelpers});
       Lock lock(mutex_);
       Slot& slot = slots_.emplace_back(std::nullopt, chunk.permille, chunk.last);
       if (chunk.last || failure_) {
