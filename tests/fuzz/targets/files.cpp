@@ -1,6 +1,7 @@
 // What nodes read from disk. Each target puts the input in place of one file, and starts an engine there.
 #include "fuzz/targets/specimen.h"
 #include "replica/carried/carried.h"
+#include "replica/node_files.h"
 #include "replica/offline/offline.h"
 #include "replica/primary/primary.h"
 #include "support/sim_environment.h"
@@ -91,6 +92,16 @@ void apply_delta_file(Bytes input) {
   outcome_of<Version>(copy, [&](auto done) { upload->finish(std::move(done)); });
 }
 
+// What a crash leaves of a delta in memory has the format of a delta file.
+void resume_from_chunks(Bytes input) {
+  Copy copy(Specimen::get().staging);
+  copy.disk.remove(kDataDirectory / "staging");
+  replace_file(copy.disk, kDataDirectory / kReceivedFile, input);
+  const auto follower = copy.open_follower();
+  const Want want = copy.await<Want>([&](auto done) { follower->want(std::move(done)); });
+  if (!want.partial) fail(Code::kCorrupt, "it kept none of the chunks");
+}
+
 auto sample(std::string Specimen::* file) {
   return [=] { return Samples{Specimen::get().*file}; };
 }
@@ -111,6 +122,7 @@ Targets file_targets() {
       {"steps", file_of(&Specimen::follower, "/log.")},
       {"witness", file_of(&Specimen::follower, ".witness")},
       {"staging", file_of(&Specimen::staging, "/staging")},
+      {"chunks", {sample(&Specimen::delta_file), resume_from_chunks}},
       {"backup", {sample(&Specimen::backup), restore_backup}},
       {"ticket", {sample(&Specimen::ticket), answer_ticket}},
       {"delta", {sample(&Specimen::delta_file), apply_delta_file}},
