@@ -1,5 +1,5 @@
-// Tells when a primary's own disk is a reason to give up its place. Only the standbys can show that: work that
-// is long, or a disk that all members share, would hold up any other primary as well.
+// Tells when a primary's own disk is a reason to give up its place. Only the standbys can show that: work
+// that is long, or a disk that all members share, would hold up any other primary as well.
 #pragma once
 
 #include "group/entry.h"
@@ -10,7 +10,7 @@ namespace tidemark::group {
 class DiskWatch {
  public:
   struct Reading {
-    bool busy = false;  // the store's writer
+    bool busy = false;  // the store has work
     Index applied = 0;
     Index synced = 0;  // by the primary
     Index committed = 0;

@@ -109,9 +109,11 @@ void Leader::take(const Contact& from, const Appended& answer) {
 void Leader::advance() {
   const Index held = log_.config().majority_has(
       [&](MemberId id) { return id == core_.self.id ? log_.synced() : others_.at(id).synced; });
+  // Entries stay in memory until it has synced them, so it goes only so far without its own disk.
+  const bool far_ahead = log_.bytes_between(log_.synced(), held) > tuning_.kept_bytes;
   // An entry of an earlier term can be replaced although a majority has it, until one of this term follows
   // it.
-  core_.commit(held >= opening_ ? held : 0, Core::Apply::kAtOnce);
+  core_.commit(held >= opening_ ? held : 0, far_ahead ? Core::Apply::kOnceSynced : Core::Apply::kAtOnce);
   review_changes();
   review_duty();
 }
@@ -149,12 +151,13 @@ void Leader::wait_for_those_behind() {
 void Leader::watch_disk() {
   const Applier::Activity activity = core_.engine.applier().activity();
   if (activity == Applier::Activity::kRehearsing) core_.note_rehearsing();
-  switch (disk_watch_.take({.busy = activity != Applier::Activity::kIdle,
-                            .applied = core_.applied(),
-                            .synced = log_.synced(),
-                            .committed = core_.committed(),
-                            .last = log_.last(),
-                            .unsynced_bytes = log_.bytes_between(log_.synced(), log_.last())})) {
+  switch (
+      disk_watch_.take({.busy = activity != Applier::Activity::kIdle || core_.applied() < core_.committed(),
+                        .applied = core_.applied(),
+                        .synced = log_.synced(),
+                        .committed = core_.committed(),
+                        .last = log_.last(),
+                        .unsynced_bytes = log_.bytes_between(log_.synced(), log_.last())})) {
     case DiskWatch::Verdict::kNone:
       break;
     case DiskWatch::Verdict::kProbe:
@@ -166,7 +169,8 @@ void Leader::watch_disk() {
       switchover({}, [](const std::expected<std::string, Error>& /*successor*/) {});
       break;
     case DiskWatch::Verdict::kHung:
-      core_.note_hung();
+      // Or a short stall would leave the group without a primary until the coordinator is back.
+      if (core_.registry.trouble().empty()) core_.note_hung();
       break;
   }
 }

@@ -152,10 +152,11 @@ TEST_F(Group, APrimaryWhoseDiskHangsIsReplacedAsSoonAsOneThatIsSilent) {
     Region& region = begin();
     Machine& old = *region.primary();
     // Not in the state directory, or its loop would wait too, and fall silent.
-    region.hang_disk(old, 20s, [&, all_from = region.clock.now() + head_start](const DiskOperation& operation) {
-      return operation.path.contains("/log.") ||
-             (region.clock.now() >= all_from && operation.path.starts_with(kDataDirectory.native()));
-    });
+    region.hang_disk(
+        old, 20s, [&, all_from = region.clock.now() + head_start](const DiskOperation& operation) {
+          return operation.path.contains("/log.") ||
+                 (region.clock.now() >= all_from && operation.path.starts_with(kDataDirectory.native()));
+        });
     EXPECT_LT(time_to_resume(old), 1100ms);
     region.run_for(20s);
     become_whole();
@@ -189,10 +190,40 @@ TEST_F(Group, CommitsGoOnWhileOnlyThePrimarysOwnSyncIsLate) {
   region.converge();
 }
 
+TEST_F(Group, ADiskThatStallsWhileTheCoordinatorIsDownCostsOnlyThatStall) {
+  Region& region = begin();
+  Machine& primary = *region.primary();
+  region.coordinator.down = true;
+  region.run_for(5s);
+  region.hang_disk(primary, 1500ms, [](const DiskOperation& operation) {
+    return operation.path.starts_with(kDataDirectory.native());
+  });
+  region.run_for(5s);
+  const Version before = region.acknowledged();
+  region.run_for(20s);
+  EXPECT_GT(region.acknowledged(), before);
+}
+
+TEST_F(Group, APrimaryKeepsFewEntriesThatItCannotSync) {
+  settings.group.kept_bytes = 100'000;
+  Region& region = begin();
+  Machine& primary = *region.primary();
+  region.coordinator.down = true;
+  region.hang_disk(primary, 10min, [](const DiskOperation& operation) {
+    return operation.kind == DiskOperation::Kind::kSync && operation.path.contains("entries");
+  });
+  const Version first = region.acknowledged();
+  region.run_for(2min);
+  const Version before = region.acknowledged();
+  region.run_for(1min);
+  EXPECT_EQ(region.acknowledged(), before) << first;
+}
+
 TEST_F(Group, ASlowStoreOrADiskThatAllShareDeposesNobody) {
   Region& region = begin();
   Machine& primary = *region.primary();
-  region.hang_disk(primary, 4s, [](const DiskOperation& operation) { return operation.path.contains("/log."); });
+  region.hang_disk(primary, 4s,
+                   [](const DiskOperation& operation) { return operation.path.contains("/log."); });
   region.run_for(6s);
   for (Machine& machine : region.members) {
     region.hang_disk(machine, 4s, [](const DiskOperation& operation) {
