@@ -26,6 +26,8 @@ class PageWriter {
   // leaf would overflow or its prefix would change.
   bool try_amend(const Page& held, std::span<const Amendment> amendments);
 
+  // For a page that changes after it may have been hashed.
+  void forget_hash() { page_.hashing_.store(Page::Hashing::kNotYet, std::memory_order_relaxed); }
   void set_ref(size_t index, const Ref& ref) { page_.refs()[index] = ref; }
   // Puts the hashes of the children in memory into their pointers. A copy of the page can then be hashed
   // without a visit to each child, which would miss the processor's cache.

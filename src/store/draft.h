@@ -33,7 +33,8 @@ class Draft {
   // the keys stay in order, and each new child was made by this call too. The tree must come to reach it.
   virtual Ref amend_page(const Ref& held, const Page& page, std::span<const Amendment> amendments,
                          Version birth) = 0;
-  // Says that later pages are built on this finished tree of the draft's, in place of the base.
+  // Says that later pages are built on this finished tree of the draft's, in place of the base. Amending may
+  // then alter that tree, so the draft is of no use after an error.
   virtual void build_on(const Ref& /*root*/) {}
   // Says that the tree now being built is the last and will be hashed, which is cheaper as its pages are
   // made.

@@ -90,15 +90,32 @@ Ref TreeBuilder::add_value(Bytes value, Version birth, const Ref* held) {
   });
 }
 
+void TreeBuilder::fill_amended(Page& page, const Page& held, std::span<const Amendment> amendments) const {
+  if (PageWriter(page).try_amend(held, amendments)) return;
+  Cells cells;
+  append_amended(held, amendments, held.count(), cells);
+  require_page(0, cells);
+  PageWriter(page).fill(0, cells);
+}
+
 Ref TreeBuilder::amend_page(const Page& held, std::span<const Amendment> amendments, Version birth) {
-  const auto fill = [&](Page& page) {
-    if (PageWriter(page).try_amend(held, amendments)) return;
-    Cells cells;
-    append_amended(held, amendments, held.count(), cells);
-    require_page(0, cells);
-    PageWriter(page).fill(0, cells);
-  };
+  const auto fill = [&](Page& page) { fill_amended(page, held, amendments); };
   return keep_(std::cref(fill), birth);
+}
+
+void TreeBuilder::amend_in_place(Page& page, std::span<const Amendment> amendments) const {
+  PageWriter writer(page);
+  if (page.is_leaf()) {
+    // The amendments view the leaf. The pool gives the same frame each time, so it stays in the cache.
+    Page* scratch = PagePool::take(pages_.geometry().page_size);
+    const PageHandle owner = PageHandle::adopt(scratch);
+    fill_amended(*scratch, page, amendments);
+    writer.copy(*scratch);
+  } else {
+    for (const Amendment& amendment : amendments) writer.set_ref(amendment.first, amendment.cell->ref);
+  }
+  writer.forget_hash();
+  page.origin.reset();
 }
 
 MemoryDraft::MemoryDraft(const Snapshot& base, TreeChange& change)
@@ -129,6 +146,11 @@ void MemoryDraft::hash_parents() {
 
 Ref MemoryDraft::amend_page(const Ref& held, const Page& page, std::span<const Amendment> amendments,
                             Version birth) {
+  if (Page* own = composing_ ? change_.own_page(held) : nullptr) {
+    builder_.amend_in_place(*own, amendments);
+    if (hashing_) hash_in_turn(*own);
+    return Ref::to_unsaved(own, birth);
+  }
   const Ref ref = builder_.amend_page(page, amendments, birth);
   if (notes_origins_ && page.is_leaf() && held.unsaved() == nullptr && !held.bare())
     change_.own_page(ref)->origin = origin_of(*ref.unsaved(), held, page);
@@ -150,6 +172,7 @@ void MemoryDraft::build_part(const std::function<void(Draft&)>& build) {
 void MemoryDraft::build_on(const Ref& root) {
   finish(root);
   change_.recycle();
+  composing_ = true;
 }
 
 void MemoryDraft::finish(const Ref& root) {

@@ -20,8 +20,10 @@ class TreeBuilder {
   Ref add_page(unsigned level, std::span<const Cell> cells, Version birth, const Ref* held);
   Ref add_value(Bytes value, Version birth, const Ref* held);
   Ref amend_page(const Page& held, std::span<const Amendment> amendments, Version birth);
+  void amend_in_place(Page& page, std::span<const Amendment> amendments) const;
 
  private:
+  void fill_amended(Page& page, const Page& held, std::span<const Amendment> amendments) const;
   void require_page(unsigned level, std::span<const Cell> cells) const;
 
   const PageSource& pages_;
@@ -61,6 +63,9 @@ class MemoryDraft final : public Draft {
   Ref root_;
   std::vector<const Page*> added_;
   std::vector<Ref> amended_;
+  // It builds on a tree of its own, whose pages it alters in place. A part does not, since other threads may be
+  // hashing them.
+  bool composing_ = false;
   bool hashing_ = false;
   bool notes_origins_ = true;
   std::vector<Page*> parents_;  // of leaves, not yet hashed
