@@ -1,5 +1,6 @@
 #include "base/hash_lanes.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace tidemark {
@@ -52,6 +53,13 @@ class PaddedMessage {
 
 TIDEMARK_WIDE inline Words rotated(Words words, int bits) { return words >> bits | words << (32 - bits); }
 
+// Keeps the compiler from regrouping a sum. Each round waits for the one before, so the order of its additions
+// sets the speed.
+TIDEMARK_WIDE inline Words grouped(Words words) {
+  asm("" : "+v"(words));
+  return words;
+}
+
 template <size_t... kByte>
 TIDEMARK_WIDE inline Words big_endian(const char* block, std::index_sequence<kByte...> /*all*/) {
   Octets octets;
@@ -86,9 +94,11 @@ TIDEMARK_WIDE inline void compress(std::array<Words, 8>& state, std::array<Words
       word += (rotated(early, 7) ^ rotated(early, 18) ^ early >> 3) + schedule[(round + 9) % 16] +
               (rotated(late, 17) ^ rotated(late, 19) ^ late >> 10);
     }
-    const Words first = h + kRoundKeys[round] + word + (g ^ (e & (f ^ g))) +
-                        (rotated(e, 6) ^ rotated(e, 11) ^ rotated(e, 25));
-    const Words second = (rotated(a, 2) ^ rotated(a, 13) ^ rotated(a, 22)) + ((a & b) | (c & (a | b)));
+    const Words known = grouped(h + kRoundKeys[round] + word);
+    const Words first =
+        grouped(grouped(known + (g ^ (e & (f ^ g)))) + (rotated(e, 6) ^ rotated(e, 11) ^ rotated(e, 25)));
+    const Words second =
+        grouped((rotated(a, 2) ^ rotated(a, 13) ^ rotated(a, 22)) + ((a & b) | (c & (a | b))));
     h = g, g = f, f = e, e = d + first, d = c, c = b, b = a, a = first + second;
   }
   state = {state[0] + a, state[1] + b, state[2] + c, state[3] + d,
@@ -102,16 +112,24 @@ TIDEMARK_WIDE void hash_side_by_side(std::span<const Bytes> messages,
   std::array<Words, 8> state{};
   for (size_t i = 0; i < state.size(); ++i) state[i] += kFirstState[i];
 
+  // Until the shortest message ends, no lane needs a look of its own.
+  const size_t together = std::ranges::min(messages, {}, &Bytes::size).size() / kBlockBytes;
+  std::array<const char*, kHashLanes> starts{};
+  for (size_t lane = 0; lane < kHashLanes; ++lane) starts[lane] = messages[lane % messages.size()].data();
+
   for (size_t block = 0, unfinished = messages.size(); unfinished > 0; ++block) {
+    const size_t offset = block < together ? block * kBlockBytes : 0;
+    for (size_t lane = 0; block >= together && lane < kHashLanes; ++lane) starts[lane] = lanes[lane].block(block);
     std::array<Words, kHashLanes> schedule;  // NOLINT(*-member-init): filled next
 #pragma GCC unroll 16
     for (size_t lane = 0; lane < kHashLanes; ++lane) {
-      schedule[lane] = big_endian(lanes[lane].block(block), std::make_index_sequence<kBlockBytes>());
+      schedule[lane] = big_endian(starts[lane] + offset, std::make_index_sequence<kBlockBytes>());
       // The processor does not foresee sixteen streams.
-      __builtin_prefetch(lanes[lane].block(block + kBlocksAhead));
+      __builtin_prefetch(starts[lane] + offset + kBlocksAhead * kBlockBytes);
     }
     transpose(schedule);
     compress(state, schedule);
+    if (block < together) continue;
     for (size_t lane = 0; lane < kHashLanes; ++lane) {
       if (lanes[lane].blocks() != block + 1) continue;
       std::array<uint32_t, 8> words{};
