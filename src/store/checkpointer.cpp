@@ -132,7 +132,8 @@ bool Checkpointer::move_pages() {
   // Its segments are free once a header has the tree as it is now.
   pass_saved_ = !has_work();
   review_due_ = pass_saved_;
-  if (!pass_saved_) hurry();
+  // Under a load a checkpoint comes soon, and one more would write all the hot pages again.
+  if (!pass_saved_ && (cleaner_.urgent() || parts_.tip.changes() == saved_changes_)) hurry();
   return true;
 }
 
