@@ -53,8 +53,8 @@ class PaddedMessage {
 
 TIDEMARK_WIDE inline Words rotated(Words words, int bits) { return words >> bits | words << (32 - bits); }
 
-// Keeps the compiler from regrouping a sum. Each round waits for the one before, so the order of its additions
-// sets the speed.
+// Keeps the compiler from regrouping a sum. Each round waits for the one before, so the order of its
+// additions sets the speed.
 TIDEMARK_WIDE inline Words grouped(Words words) {
   asm("" : "+v"(words));
   return words;
@@ -119,7 +119,8 @@ TIDEMARK_WIDE void hash_side_by_side(std::span<const Bytes> messages,
 
   for (size_t block = 0, unfinished = messages.size(); unfinished > 0; ++block) {
     const size_t offset = block < together ? block * kBlockBytes : 0;
-    for (size_t lane = 0; block >= together && lane < kHashLanes; ++lane) starts[lane] = lanes[lane].block(block);
+    for (size_t lane = 0; block >= together && lane < kHashLanes; ++lane)
+      starts[lane] = lanes[lane].block(block);
     std::array<Words, kHashLanes> schedule;  // NOLINT(*-member-init): filled next
 #pragma GCC unroll 16
     for (size_t lane = 0; lane < kHashLanes; ++lane) {

@@ -43,7 +43,7 @@ struct ReplicaTuning {
   Duration upkeep_patience = Millis(usable_cores() == 1 ? 100 : 0);
   // A body or a run of steps within both limits goes through the log. A larger body is staged.
   size_t step_bytes = size_t{8} << 20;
-  size_t step_pages = 16384;  // and fewer with a small cache
+  size_t step_pages = 65536;  // and no more than an eighth of the cache holds
   // Help to rebuild a staged body, or a step of at least this many pages, and on any node to compress a
   // checkpoint's pages. Sharing costs processor time.
   unsigned rebuild_threads = std::min(6U, usable_cores() / 2);

@@ -12,8 +12,6 @@ class LateSteps : public Rig {
     ship_a.options.tuning.step_pages = 4096;
     write(2000);
     join(ship_a);
-    ship_a.follower->on_sealed(
-        [this](const SealedPtr& shown) { shown_.push_back(shown->position.version()); });
   }
 
   std::vector<PackedStep> make_steps(size_t count, const std::function<void()>& change) {
@@ -33,6 +31,8 @@ class LateSteps : public Rig {
 
   std::vector<Verdict> send_at_once(const std::vector<PackedStep>& steps) {
     std::vector<Verdict> verdicts;
+    ship_a.follower->on_sealed(
+        [this](const SealedPtr& shown) { shown_.push_back(shown->position.version()); });
     shown_.clear();
     for (const PackedStep& step : steps) {
       ship_a.follower->receive_step(step, [&](const Outcome& outcome) {
@@ -72,6 +72,8 @@ TEST_F(LateSteps, OfAnyShapeComposeAndLeakNothing) {
       for (uint64_t left = world.random.skewed(1, 10); left > 0; --left) commit(head, commits.next(model));
     });
     ASSERT_EQ(send_at_once(steps), std::vector(count, Verdict::kApplied));
+    // A run that was built wrongly would be taken one by one, with the same result.
+    ASSERT_EQ(shown_.size(), 1U);
     if (world.random.chance(0.2)) lose_power();
     ASSERT_EQ(ship_a.data(), model);
     if (round % 10 != 9) continue;

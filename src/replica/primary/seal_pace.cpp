@@ -7,13 +7,14 @@ namespace {
 
 // About twenty times what a page costs a follower, so a load that takes little of a core is not delayed.
 constexpr Duration kWaitPerPage = std::chrono::microseconds(100);
+// A follower with a cache of 256 MiB takes no larger step through its log.
+constexpr int64_t kMostPages = 8192;
 
 }  // namespace
 
 Duration seal_interval_after(const ReplicaTuning& tuning, uint64_t pages, Duration took) {
-  // A step must stay well within what a follower takes through its log.
-  const Duration until_large = std::min<Duration>(took, std::chrono::hours(1)) /
-                               static_cast<int64_t>(pages + 1) * static_cast<int64_t>(tuning.step_pages / 2);
+  const Duration until_large =
+      std::min<Duration>(took, std::chrono::hours(1)) / static_cast<int64_t>(pages + 1) * kMostPages;
   return std::clamp(std::min(kWaitPerPage * static_cast<int64_t>(pages), until_large), tuning.seal_interval,
                     tuning.seal_interval + tuning.seal_stretch);
 }

@@ -63,8 +63,8 @@ class MemoryDraft final : public Draft {
   Ref root_;
   std::vector<const Page*> added_;
   std::vector<Ref> amended_;
-  // It builds on a tree of its own, whose pages it alters in place. A part does not, since other threads may be
-  // hashing them.
+  // It builds on a tree of its own, whose pages it alters in place. A part does not, since other threads may
+  // be hashing them.
   bool composing_ = false;
   bool hashing_ = false;
   bool notes_origins_ = true;
