@@ -122,12 +122,6 @@ void Applier::close(const Error& why) {
   end(arrived, why);
 }
 
-void Applier::note_log_synced() {
-  const Lock lock(mutex_);
-  unsynced_ = false;
-  summon();
-}
-
 Applier::Activity Applier::activity() {
   const Lock lock(mutex_);
   if (rehearsing_) return Activity::kRehearsing;
@@ -176,9 +170,8 @@ std::optional<Error> Applier::trouble() {
 
 bool Applier::can_rehearse() const {
   if (closed_ || paused_ || held_ || suspended_ || arrived_.empty() || applied_ < opening_) return false;
-  // As on a single primary, a batch is what arrives during one sync.
-  if (proposed_.empty()) return true;
-  if (unsynced_ || proposed_.size() >= kMostProposals) return false;
+  // A batch does not wait for a sync, as on a single primary, since each member gathers entries for its own.
+  if (proposed_.size() >= kMostProposals) return false;
   size_t ahead = 0;
   for (const Proposal& proposal : proposed_) ahead += proposal.entry->record.size();
   return ahead <= kMostBytesAhead;
@@ -319,10 +312,7 @@ void Applier::rehearse(Lock& lock) {
   if (!failure) failure = closed_;
   if (!failure && term != term_)
     failure = Error(Code::kReadOnly, "the primary changed meanwhile; send it again");
-  if (!failure) {
-    proposed_.push_back({entry, std::exchange(batch, {})});
-    unsynced_ = true;
-  }
+  if (!failure) proposed_.push_back({entry, std::exchange(batch, {})});
   lock.unlock();
   if (failure) {
     end(batch, failure);

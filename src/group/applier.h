@@ -39,8 +39,6 @@ class Applier {
   void hold(bool held);
   // Ends every commit that is not known to be committed, and refuses later ones.
   void close(const Error& why);
-  // The group's log has finished a write.
-  void note_log_synced();
   // What has arrived and is not yet applied.
   struct Queue {
     size_t commits = 0;
@@ -108,7 +106,6 @@ class Applier {
   Index opening_ = 0;
   std::deque<Waiting> arrived_;
   bool rehearsing_ = false;
-  bool unsynced_ = false;  // the last proposal, on this member
   std::deque<Proposal> proposed_;
 
   std::deque<std::pair<Index, EntryPtr>> committed_;

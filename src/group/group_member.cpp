@@ -15,7 +15,6 @@ GroupMember::GroupMember(GroupContext context, MemberEngine& engine, Coordinator
             {.received = [this](GroupMessage& message) { receive(message); },
              .synced =
                  [this] {
-                   core_.engine.applier().note_log_synced();
                    election_.synced();
                    advance();
                  }}),

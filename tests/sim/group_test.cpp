@@ -165,6 +165,7 @@ TEST_F(Group, APrimaryWhoseDiskHangsIsReplacedAsSoonAsOneThatIsSilent) {
 }
 
 TEST_F(Group, CommitsGoOnWhileOnlyThePrimarysOwnSyncIsLate) {
+  settings.clients = 40;  // so that the load has no lulls
   Region& region = begin();
   Machine& primary = *region.primary();
   const auto syncs_entries = [](const DiskOperation& operation) {
@@ -173,7 +174,7 @@ TEST_F(Group, CommitsGoOnWhileOnlyThePrimarysOwnSyncIsLate) {
   const auto expect_commits_for = [&](Duration span) {
     for (const Instant end = region.clock.now() + span; region.clock.now() < end;) {
       const Version before = region.acknowledged();
-      region.run_for(500ms);
+      region.run_for(300ms);
       EXPECT_GT(region.acknowledged(), before);
     }
   };
