@@ -1,11 +1,14 @@
 // Asks the kernel for ranges of one file from a thread of its own. Starting a read takes some 6 µs a page, a
-// third of all that a walk of cold pages does.
+// third of all that a walk of cold pages does. Patient reads keep to a ReadPace. Thread-safe.
 #pragma once
 
+#include <atomic>
+#include <deque>
 #include <mutex>
 #include <vector>
 
 #include "io/executor.h"
+#include "io/read_pace.h"
 
 namespace tidemark {
 
@@ -14,21 +17,36 @@ class Prefetcher {
   // The descriptor stays open until stop().
   explicit Prefetcher(int descriptor) : descriptor_(descriptor) {}
 
-  // Thread-safe. A hint, so it is dropped if too many are waiting.
+  // A hint, so it is dropped if too many are waiting.
   void add(uint64_t offset, uint64_t size);
+  // Whether a patient read of what is not in memory has to take its turn.
+  [[nodiscard]] bool paces() const { return paces_.load(std::memory_order_relaxed); }
+  // Waits for that turn, and starts the read, with the hints that were joined to it.
+  void take_turn(uint64_t offset, uint64_t size);
+  // A read that is not patient has just taken this long.
+  void note_wait(Duration wait);
   void stop() { executor_->stop(); }
 
  private:
   struct Range {
     uint64_t offset = 0;
     uint64_t size = 0;
+    [[nodiscard]] uint64_t end() const { return offset + size; }
   };
 
+  static std::vector<Range> joined(std::vector<Range> ranges);
   void drain();
+  std::optional<Range> next_in_turn();
+  void start(Range range) const;
+  void start_patiently(Range range);
 
   const int descriptor_;
-  std::mutex mutex_;  // guards the next two
-  std::vector<Range> waiting_;
+  std::atomic<bool> paces_ = false;
+  std::mutex mutex_;  // guards the next five
+  std::vector<Range> prompt_;
+  std::vector<Range> patient_;
+  std::deque<Range> awaiting_turn_;
+  ReadPace pace_;
   bool draining_ = false;
   const std::unique_ptr<Executor> executor_ = system_scheduler().make_executor("read-ahead", 1);
 };

@@ -1,5 +1,6 @@
 #include "store/staged_tree.h"
 
+#include "io/read_pace.h"
 #include "page/page_pool.h"
 #include "page/page_writer.h"
 #include "store/tree/tree_diff.h"
@@ -30,6 +31,7 @@ void StagedTree::renew_sink() {
 }
 
 void StagedTree::build_part(const std::function<void(Draft&)>& build) {
+  const PatientReads patient;
   StagedPart part = make_part();
   build(part);
 }
@@ -232,6 +234,7 @@ StagedTree::Completion StagedTree::complete(const Ref& root) {
   std::mutex mutex;
   // Runs a walk that drops pages and visits the new ones.
   const auto account = [&](const auto& walk) {
+    const PatientReads patient;
     TreeChange change(home_.file, 0);
     Completion part{SegmentUse(geometry()), DroppedRecords(geometry())};
     boost::unordered_flat_set<uint64_t> built_on;
