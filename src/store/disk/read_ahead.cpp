@@ -1,14 +1,17 @@
 #include "store/disk/read_ahead.h"
 
+#include "io/read_pace.h"
+
 namespace tidemark {
 namespace {
 
-// A cheap disk moves about this much in the time of one operation.
-constexpr uint64_t kLongestGap = 40 << 10;
 // A split changes three neighbours, and is no walk.
 constexpr unsigned kShortestTrail = 3;
 constexpr uint64_t kFirstWindow = 32 << 10;
-constexpr unsigned kDoublings = 2;
+constexpr uint64_t kLargestWindow = 128 << 10;
+// A window has to stay in the system's cache until its trail has passed it, and an aged file has hundreds of
+// trails. So it grows only if no more than this was asked for during the last one.
+constexpr uint64_t kMostBytesBetween = 4 << 20;
 
 }  // namespace
 
@@ -33,7 +36,8 @@ std::optional<Extent> ReadAhead::note(Extent record) {
   Trail& trail = trails_[segment % trails_.size()];
   const uint64_t last_end = trail.last_end.load(kRelaxed);
   const uint64_t asked_until = trail.asked_until.load(kRelaxed);
-  const bool near = record.offset + kLongestGap > last_end && record.offset < last_end + kLongestGap;
+  const bool near =
+      record.offset + kBytesPerOperation > last_end && record.offset < last_end + kBytesPerOperation;
   // A walk hints at records before it reads them, and threads that share it take turns.
   if (record.offset < last_end && last_end - record.offset < layout_.segment_bytes() / 4)
     return near && record.end() <= asked_until ? std::optional(Extent()) : std::nullopt;
@@ -42,12 +46,19 @@ std::optional<Extent> ReadAhead::note(Extent record) {
   trail.length.store(length, kRelaxed);
   if (length < kShortestTrail) {
     trail.asked_until.store(0, kRelaxed);
+    trail.window.store(0, kRelaxed);
     return std::nullopt;
   }
-  const uint64_t window = kFirstWindow << std::min((length - kShortestTrail) / 4, kDoublings);
+  const uint64_t last_window = trail.window.load(kRelaxed);
+  if (record.end() + last_window / 4 <= asked_until) return Extent();
+  const uint64_t between = bytes_asked_.load(kRelaxed) - trail.bytes_asked_then.load(kRelaxed);
+  const uint64_t window = std::clamp(between <= kMostBytesBetween ? 2 * last_window : last_window / 2,
+                                     kFirstWindow, kLargestWindow);
   const uint64_t from = std::max(asked_until, record.offset);
   const uint64_t until = std::min(layout_.whole_blocks(from + window), layout_.segment(segment).end());
-  if (record.end() + window / 4 <= asked_until || from >= until) return Extent();
+  if (from >= until) return Extent();
+  trail.window.store(window, kRelaxed);
+  trail.bytes_asked_then.store(bytes_asked_.fetch_add(until - from, kRelaxed), kRelaxed);
   trail.asked_until.store(until, kRelaxed);
   return Extent{from, until - from};
 }

@@ -33,6 +33,8 @@ class ReadAhead {
   struct Trail {
     std::atomic<uint64_t> last_end = 0;
     std::atomic<uint64_t> asked_until = 0;
+    std::atomic<uint64_t> bytes_asked_then = 0;
+    std::atomic<unsigned> window = 0;
     std::atomic<unsigned> length = 0;
   };
 
@@ -40,7 +42,8 @@ class ReadAhead {
 
   FileLayout layout_;
   std::atomic<int64_t> room_;
-  std::array<Trail, 4096> trails_;  // by segment
+  std::atomic<uint64_t> bytes_asked_ = 0;  // in windows
+  std::array<Trail, 4096> trails_;         // by segment
   std::array<std::atomic<uint64_t>, 16381> asked_{};
 };
 
