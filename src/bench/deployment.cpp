@@ -77,7 +77,7 @@ void Deployment::give_computer(NodeUnderTest& node, std::vector<std::string>& no
   const double share_mb = static_cast<double>(options_.trace.size_mb) * options_.memory_percent / 100;
   node.computer = std::make_unique<SmallComputer>(
       node.directory,
-      ComputerSize{.cores = primary ? 0 : options_.cores,
+      ComputerSize{.cores = primary ? Cores() : followers_cores_,
                    .memory_bytes =
                        share_mb == 0 ? 0 : static_cast<uint64_t>(times * (share_mb + kFixedMemoryMb)) << 20,
                    .disk_bytes = (4 * options_.trace.size_mb + 2000) << 20});

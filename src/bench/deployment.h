@@ -53,6 +53,7 @@ class Deployment {
   std::filesystem::path scratch_;
   std::string fleet_address_;
   std::filesystem::path token_file_;
+  Cores followers_cores_ = options_.own_computers ? set_cores_aside(options_.cores) : Cores();
   std::optional<EtcdCluster> etcd_;
   std::deque<NodeUnderTest> nodes_;
 };

@@ -43,27 +43,32 @@ fs::path parent_group(bool version_1) {
   fail(Code::kIo, "this process is in no memory control group");
 }
 
+}  // namespace
+
 // At random, so that two runs at once rarely share them.
-std::string choose_cores(unsigned count) {
+Cores set_cores_aside(unsigned count) {
+  constexpr size_t kLeastLeft = 4;
   cpu_set_t allowed;
   checked(sched_getaffinity(0, sizeof allowed, &allowed), "list the cores");
-  std::vector<int> cores;
+  Cores cores;
   for (int core = 0; core < CPU_SETSIZE; ++core) {
     if (CPU_ISSET(core, &allowed)) cores.push_back(core);
   }
   std::ranges::shuffle(cores, std::random_device());
+  const bool leaves_enough = count > 0 && count + kLeastLeft <= cores.size();
   if (count > 0 && count < cores.size()) cores.resize(count);
-  return fmt::format("{}", fmt::join(cores, ","));
+  if (!leaves_enough) return cores;
+  for (const int core : cores) CPU_CLR(core, &allowed);
+  checked(sched_setaffinity(0, sizeof allowed, &allowed), "keep off the follower's cores");
+  return cores;
 }
 
-}  // namespace
-
-SmallComputer::SmallComputer(const fs::path& mount_point, ComputerSize size)
+SmallComputer::SmallComputer(const fs::path& mount_point, const ComputerSize& size)
     : disk_(mount_point, size.disk_bytes),
       version_1_(fs::exists(groups() / "memory/memory.limit_in_bytes")),
       group_(parent_group(version_1_) /
              fmt::format("tidemark-bench-{}-{}", getpid(), mount_point.filename().string())),
-      cores_(choose_cores(size.cores)) {
+      cores_(size.cores) {
   for (const auto& [file, value] : disk_settings({}))
     cleanup_.add(fmt::format("echo {} > {}", for_shell(value), for_shell(file)));
   // A killed node takes a moment to leave it.
@@ -77,7 +82,10 @@ SmallComputer::SmallComputer(const fs::path& mount_point, ComputerSize size)
 }
 
 std::vector<std::string> SmallComputer::wrapper() const {
-  return {"sh", "-c", R"(echo $$ > "$0" && exec "$@")", group_ / "cgroup.procs", "taskset", "-c", cores_};
+  std::vector<std::string> words{"sh", "-c", R"(echo $$ > "$0" && exec "$@")", group_ / "cgroup.procs"};
+  if (!cores_.empty())
+    words.insert(words.end(), {"taskset", "-c", fmt::format("{}", fmt::join(cores_, ","))});
+  return words;
 }
 
 // Version 1 charges the kernel's write-back to the root group, so the limit goes there. It binds this device

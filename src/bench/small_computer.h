@@ -15,8 +15,13 @@ struct DiskSpeed {
   uint64_t bytes_per_second = 0;
 };
 
+using Cores = std::vector<int>;
+
+// Chooses that many, or all for 0. If enough are left, this thread and all that it starts keep off them.
+Cores set_cores_aside(unsigned count);
+
 struct ComputerSize {
-  unsigned cores = 0;         // 0 for all
+  Cores cores;                // none for the benchmark's own
   uint64_t memory_bytes = 0;  // 0 for no cap
   uint64_t disk_bytes = 0;
 };
@@ -24,7 +29,7 @@ struct ComputerSize {
 class SmallComputer {
  public:
   // The disk starts at full speed.
-  SmallComputer(const std::filesystem::path& mount_point, ComputerSize size);
+  SmallComputer(const std::filesystem::path& mount_point, const ComputerSize& size);
 
   // The words that run a command on it.
   [[nodiscard]] std::vector<std::string> wrapper() const;
@@ -39,7 +44,7 @@ class SmallComputer {
   Cleanup cleanup_;  // after the disk, so that its limits are lifted before anyone else gets the device
   bool version_1_;
   std::filesystem::path group_;
-  std::string cores_;
+  Cores cores_;
 };
 
 }  // namespace tidemark::bench
