@@ -1,7 +1,7 @@
 #include "store/page_saver.h"
 
 #include "page/page_image.h"
-#include "store/disk/record.h"
+#include "store/disk/patch_base.h"
 
 namespace tidemark {
 namespace {
@@ -76,20 +76,13 @@ std::optional<PageSaver::Record> PageSaver::make_patch(const Page& page, const R
 
 // The same, without unpacking anything.
 std::optional<PageSaver::Record> PageSaver::take_patch(const Page& leaf) const {
-  std::optional<std::string> record = leaf.origin->patch;
-  StoredRecord old{.where = earlier_record(*record)};
-  const bool patched = Ref{.where = old.where}.patch();
-  if (patched && (file_.is_rotten(old.where) || !file_.records().read(old, {Access::kKeepIfPrompt})))
-    return std::nullopt;
-  const Ref whole{.where = patched ? earlier_record(old.bytes) : old.where};
-  const size_t whole_bytes = file_.layout().extent(whole.where).size;
-  if (whole.patch() || is_unfit(whole.where) ||
-      (patched && !is_replaced(leaf, old.bytes.size(), whole_bytes)))
-    return std::nullopt;
-  const size_t room = room_for_patches(leaf, whole_bytes);
-  if (patched) record = joined_patch_record(old.bytes, *record, room);
-  if (!record || record->size() > room) return std::nullopt;
-  return Record{std::move(*record), {whole.where}};
+  const auto base = PatchBase::of(file_, earlier_record(leaf.origin->patch), Access::kKeepIfPrompt);
+  if (!base || base->record.patch() || is_unfit(base->record.where)) return std::nullopt;
+  const size_t whole_bytes = file_.layout().extent(base->record.where).size;
+  if (!is_replaced(leaf, base->replaced.size(), whole_bytes)) return std::nullopt;
+  auto record = base->adapt(leaf.origin->patch, room_for_patches(leaf, whole_bytes));
+  if (!record) return std::nullopt;
+  return Record{std::move(*record), {base->record.where}};
 }
 
 void PageSaver::save(const Ref& ref) {

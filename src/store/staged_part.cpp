@@ -2,7 +2,7 @@
 
 #include "page/page_pool.h"
 #include "page/page_writer.h"
-#include "store/disk/record.h"
+#include "store/disk/patch_base.h"
 
 namespace tidemark {
 namespace {
@@ -98,18 +98,15 @@ Ref StagedPart::lasting(const Ref& ref) {
   return saved;
 }
 
-// It takes the place of the held page's newest patch, so that reading the page takes no more than before.
 std::optional<std::string> StagedPart::patch_on(const Amended& held, const Page& page, Version birth) {
-  StoredRecord replaced{.where = held.ref.where};
-  if (held.ref.patch() && !file_.records().read(replaced, {Access::kOnce})) return std::nullopt;
-  const Ref earlier{.where = held.ref.patch() ? earlier_record(replaced.bytes) : held.ref.where};
-  if (file_.is_rotten(earlier.where) || file_.is_rotten(held.ref.where)) return std::nullopt;
+  const auto base = PatchBase::of(file_, held.ref.where, Access::kOnce);
+  if (!base) return std::nullopt;
+  const Ref& earlier = base->record;
   // The whole record of a page with many patches is not at hand, and such pages are mostly hashes.
   const size_t whole_bytes = earlier.patch() ? page.size() / 2 : file_.layout().extent(earlier.where).size;
   const size_t most_bytes = whole_bytes * limits_for(file_).patch_percent / 100;
-  PageImage::flatten(held.page, held_flat_);
-  std::optional<std::string> patch = patch_record(held.ref.where, held_flat_, flat_, most_bytes);
-  if (patch && held.ref.patch()) patch = joined_patch_record(replaced.bytes, *patch, most_bytes);
+  std::optional<std::string> patch = patch_record(held.ref.where, held.page, flat_, most_bytes);
+  if (patch) patch = base->adapt(std::move(*patch), most_bytes);
   if (patch && page.is_leaf() && file_.records().has_cache())
     file_.records().renew(earlier.where, file_.records().age_of(page, birth));
   return patch;

@@ -59,7 +59,6 @@ class StagedPart final : public Draft {
   TreeBuilder builder_;
   boost::unordered_flat_map<const Page*, PageHandle> without_parent_;
   std::string flat_;
-  std::string held_flat_;
 };
 
 }  // namespace tidemark

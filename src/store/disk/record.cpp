@@ -2,6 +2,7 @@
 
 #include "base/byte_patch.h"
 #include "page/geometry.h"
+#include "page/page_image.h"
 
 namespace tidemark {
 namespace {
@@ -45,6 +46,13 @@ std::optional<std::string> patch_record(uint64_t earlier_where, Bytes earlier_fl
   std::string record(sizeof(Checksum), '\0');
   put_fixed(record, earlier_where);
   return record + patch;
+}
+
+std::optional<std::string> patch_record(uint64_t earlier_where, const Page& earlier, Bytes flat,
+                                        size_t most_bytes) {
+  thread_local std::string earlier_flat;
+  PageImage::flatten(earlier, earlier_flat);
+  return patch_record(earlier_where, earlier_flat, flat, most_bytes);
 }
 
 std::optional<std::string> joined_patch_record(Bytes earlier, Bytes later, size_t most_bytes) {

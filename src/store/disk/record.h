@@ -18,6 +18,8 @@ std::string whole_record(PageCodec& codec, const Page& page, Bytes flat);
 // Nothing if it would have more than `most_bytes`.
 std::optional<std::string> patch_record(uint64_t earlier_where, Bytes earlier_flat, Bytes flat,
                                         size_t most_bytes);
+std::optional<std::string> patch_record(uint64_t earlier_where, const Page& earlier, Bytes flat,
+                                        size_t most_bytes);
 
 // One patch that does the work of two in a row. Nothing, likewise.
 std::optional<std::string> joined_patch_record(Bytes earlier, Bytes later, size_t most_bytes);
