@@ -1,5 +1,6 @@
 #pragma once
 
+#include <span>
 #include <string>
 
 #include "page/page.h"
@@ -41,6 +42,10 @@ class PageSource {
   [[nodiscard]] virtual PageHandle load(const Ref& ref, Access access) const = 0;
   // Starts reading the page, unless it is in memory, and does not wait.
   virtual void prefetch(const Ref& ref) const = 0;
+  // The same for many. It waits for their patches, which say where the rest of each page lies.
+  virtual void prefetch_all(std::span<const Ref> refs) const {
+    for (const Ref& ref : refs) prefetch(ref);
+  }
   [[nodiscard]] virtual Geometry geometry() const = 0;
 
   // The value of a leaf's cell: the cell's own bytes, or `buffer` after reading a large value into it.

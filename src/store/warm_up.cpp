@@ -9,8 +9,6 @@ namespace {
 
 constexpr size_t kParentsPerStep = 128;
 constexpr size_t kRecordsPerStep = 1024;
-// A birth shows one change, and the cache's ages span several.
-constexpr Version kAgePerInterval = 4;
 
 }  // namespace
 
@@ -87,7 +85,8 @@ void WarmUp::read_records() {
   for (const auto& [where, age] : batch) {
     StoredRecord record{.where = where};
     if (!records.read(record, {Access::kOnce})) continue;
-    if (!record.cached) records.keep(where, record.bytes, kAgePerInterval * age);
+    // A birth shows one change, and the cache's ages span several.
+    if (!record.cached) records.keep(where, record.bytes, RecordFile::kChangesInAge * age);
     if (!Ref{.where = where}.patch()) continue;
     const Ref earlier{.where = earlier_record(record.bytes)};
     if (!earlier.patch() && records.is_worth_caching(earlier.where)) found_.push_back({earlier.where, age});

@@ -46,7 +46,7 @@ void read_ahead(InstructionReader instructions, const RebuildState& state, HeldP
                 unsigned level) {
   try {
     for (BoundsWalker walker(state, held_pages, level); !instructions.done();) {
-      if (walker.follow(instructions.skim())) held_pages.prefetch(level, walker.cursor());
+      if (walker.follow(instructions.skim())) held_pages.expect(level, walker.cursor());
     }
   } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the rebuild meets the same fault, and reports it
   }

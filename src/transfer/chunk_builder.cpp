@@ -49,6 +49,7 @@ void ChunkBuilder::run(Draft& draft, const Ref& base, RebuildState& state, const
   std::vector<BranchList> branch_lists;
   if (threads.count > 0) {
     read_ahead(InstructionReader(chunk), state, trunk.held_pages_, 1);
+    trunk.held_pages_.prefetch_expected();
     branch_lists =
         find_branch_lists(chunk, state, trunk.held_pages_, trunk.geometry_, kListsEach * (threads.count + 1));
     threads.share(branch_lists.size(), [&](size_t index) {
@@ -68,8 +69,10 @@ void ChunkBuilder::run(Draft& draft, const Ref& base, RebuildState& state, const
 void ChunkBuilder::read_all_ahead(const InstructionReader& reader) {
   amender_.spill();
   amender_.set_prompt(false);
-  read_ahead(reader, state_, held_pages_, 1);
-  read_ahead(reader, state_, held_pages_, 0);
+  for (const unsigned level : {1, 0}) {
+    read_ahead(reader, state_, held_pages_, level);
+    held_pages_.prefetch_expected();
+  }
 }
 
 void ChunkBuilder::build_branch_list(BranchList& branch_list) {
@@ -78,6 +81,7 @@ void ChunkBuilder::build_branch_list(BranchList& branch_list) {
     begin_branch(branch);
     read_ahead(branch.inside, state_, held_pages_, 0);
   }
+  held_pages_.prefetch_expected();
   may_amend_ = true;
   for (Branch& branch : branch_list) {
     begin_branch(branch);

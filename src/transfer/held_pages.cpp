@@ -86,9 +86,11 @@ const Subtree* HeldPages::same_range(unsigned level, const KeyRange& range) {
   }
 }
 
-void HeldPages::prefetch(unsigned level, Bytes key) {
-  if (HeldTree* held = tree_with(level, key)) held->pages().prefetch(held->found(level).ref);
+void HeldPages::expect(unsigned level, Bytes key) {
+  if (HeldTree* held = tree_with(level, key)) expected_.push_back(held->found(level).ref);
 }
+
+void HeldPages::prefetch_expected() { draft_.pages().prefetch_all(std::exchange(expected_, {})); }
 
 uint64_t HeldPages::entries_left(unsigned level, Bytes cursor) {
   const Page& page = *require_tree_with(level, cursor).page(level);

@@ -25,8 +25,10 @@ class HeldPages {
   std::string high_bound(const Instruction& opening, unsigned level, Bytes cursor, Bytes parent_high);
   // The base's page with exactly this range, if nothing else is held. Valid until the next call.
   const Subtree* same_range(unsigned level, const KeyRange& range);
-  // Starts reading the page at `level` whose range holds `key`.
-  void prefetch(unsigned level, Bytes key);
+  // Notes that the page at `level` whose range holds `key` will be needed.
+  void expect(unsigned level, Bytes key);
+  // Starts reading those, all together.
+  void prefetch_expected();
 
   // The base's page or large value in this position, if it can be reached and has this birth.
   std::optional<Ref> twin_page(unsigned level, const KeyRange& range, Version birth);
@@ -46,6 +48,7 @@ class HeldPages {
   const Draft& draft_;
   Ref base_;
   size_t partial_tree_count_;
+  std::vector<Ref> expected_;
   std::vector<HeldTree> trees_;  // the base is added when first needed, since its root may be damaged
 };
 

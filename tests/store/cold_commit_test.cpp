@@ -62,6 +62,30 @@ TEST_F(ColdCommit, WarmingLoadsTheSiblingsOfALeafThatOverflows) {
     EXPECT_EQ(reads_after_warming({Operation::Kind::kPut, TestStore::key(i), std::string(900, 'w')}), 0) << i;
 }
 
+TEST_F(ColdCommit, PrefetchingManyPagesReachesTheRecordsBelowTheirPatches) {
+  Commit commit;
+  for (int i = 0; i < kKeys; i += 100)
+    commit.add({Operation::Kind::kPut, TestStore::key(i), std::string(40, 'w')});
+  ASSERT_FALSE(store.commit(commit).error);
+  store->checkpoint();
+  store.open();
+  const SnapshotPtr snapshot = store->current();
+  const PageSource& pages = snapshot->pages();
+  PageHandle parent = pages.load(snapshot->root(), Access::kKeep);
+  while (parent->level() > 1) parent = pages.load(parent->ref(0), Access::kKeep);
+  std::vector<Ref> patched;
+  for (size_t i = 0; i < parent->count(); ++i) {
+    if (parent->ref(i).patch()) patched.push_back(parent->ref(i));
+  }
+  ASSERT_FALSE(patched.empty());
+
+  const ReadCount count(store);
+  pages.prefetch_all(patched);
+  for (const Ref& leaf : patched) EXPECT_TRUE(pages.load(leaf, Access::kKeep)->is_leaf());
+  EXPECT_GE(count.reads, 2 * patched.size());
+  EXPECT_EQ(count.not_asked, 0);
+}
+
 TEST_F(ColdCommit, WarmingLoadsTheSiblingsOfALeafThatThinsOut) {
   for (int i = 1300; i < 1500; ++i)
     EXPECT_EQ(reads_after_warming({Operation::Kind::kErase, TestStore::key(i)}), 0) << i;

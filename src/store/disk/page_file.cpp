@@ -199,6 +199,14 @@ void PageFile::prefetch(const Ref& ref) const {
   if (ref.unsaved() == nullptr && !cache_.find(ref.place())) records_.prefetch(ref.where);
 }
 
+void PageFile::prefetch_all(std::span<const Ref> refs) const {
+  std::vector<uint64_t> wanted;
+  for (const Ref& ref : refs) {
+    if (ref.unsaved() == nullptr && !cache_.find(ref.place())) wanted.push_back(ref.where);
+  }
+  records_.prefetch_chains(std::move(wanted));
+}
+
 ChainPlaces PageFile::count(const Ref& ref, SegmentUse& use, Access access) {
   ChainPlaces chain = records_.trace(ref.where, access);
   // A place comes from a pointer that only a checksum covers, and must not size the count.

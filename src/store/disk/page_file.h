@@ -19,6 +19,7 @@ class PageFile final : public PageSource {
   // As with Access::kFromDisk, in fewer reads.
   [[nodiscard]] PageHandle load(const Ref& ref, DeviceReader& device) const;
   void prefetch(const Ref& ref) const override;
+  void prefetch_all(std::span<const Ref> refs) const override;
   [[nodiscard]] Geometry geometry() const override { return geometry_; }
   // Adds the records of a stored page to `use`, and returns them. Throws kCorrupt if damage hides some.
   ChainPlaces count(const Ref& ref, SegmentUse& use, Access access = Access::kOnce);

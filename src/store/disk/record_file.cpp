@@ -7,7 +7,6 @@
 namespace tidemark {
 namespace {
 
-constexpr size_t kChangesInAge = 4;
 // Stamps miss the changes that overwrite one key. A single interval says less, so it counts only if short.
 constexpr Version kAgePerInterval = 12;
 // Without its patch, the place of the record below cannot be read ahead, and dropping the page needs a read.
@@ -90,12 +89,12 @@ void RecordFile::expand(std::span<const StoredRecord> chain, std::string& flat) 
   }
 }
 
-void RecordFile::prefetch(uint64_t where) {
+std::optional<uint64_t> RecordFile::prefetch(uint64_t where) {
   // A patch that has been cut is not contained, and so is read.
   for (size_t length = 0; cache_.contains(Ref{.where = where}.place()); ++length) {
     const Ref ref{.where = where};
     const auto earlier = ref.patch() ? cache_.earlier_of(ref.place()) : std::nullopt;
-    if (!earlier || length == kLongestChain) return;
+    if (!earlier || length == kLongestChain) return std::nullopt;
     where = *earlier;
   }
   const Extent record = layout_.extent(where);
@@ -103,6 +102,23 @@ void RecordFile::prefetch(uint64_t where) {
   const std::optional<Extent> window = read_ahead_.note(record);
   const Extent wide = window ? *window : widen(record);
   if (wide.size != 0) file_.prefetch(wide.offset, wide.size);
+  return where;
+}
+
+void RecordFile::prefetch_chains(std::vector<uint64_t> chains) {
+  for (size_t length = 0; length < kLongestChain && !chains.empty(); ++length) {
+    std::vector<uint64_t> patches;
+    for (const uint64_t where : std::exchange(chains, {})) {
+      if (const auto asked = prefetch(where); asked && Ref{.where = *asked}.patch())
+        patches.push_back(*asked);
+    }
+    for (const uint64_t where : patches) {
+      StoredRecord patch{.where = where};
+      if (!read(patch, {Access::kOnce}) || patch.bytes.size() < kPatchHeaderBytes) continue;
+      keep({&patch, 1});
+      chains.push_back(earlier_record(patch.bytes));
+    }
+  }
 }
 
 Version RecordFile::age_of(const Page& page, Version last) {

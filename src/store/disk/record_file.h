@@ -32,6 +32,7 @@ struct Reading {
 class RecordFile {
  public:
   static constexpr size_t kLongestChain = 32;
+  static constexpr size_t kChangesInAge = 4;
 
   RecordFile(File& file, Health& health, Geometry geometry, size_t most_cached_bytes, Salt first_salt)
       : file_(file),
@@ -50,8 +51,10 @@ class RecordFile {
   ChainPlaces trace(uint64_t where, Access access = Access::kOnce);
   // The flat form of the page that the chain's first record makes. Throws kCorrupt.
   void expand(std::span<const StoredRecord> chain, std::string& flat) const;
-  // Starts reading the first record of the chain that is not cached.
-  void prefetch(uint64_t where);
+  // Starts reading the first record of the chain that is not cached, and returns it.
+  std::optional<uint64_t> prefetch(uint64_t where);
+  // Starts reading all that the chains lack, for which it waits for their patches.
+  void prefetch_chains(std::vector<uint64_t> chains);
   [[nodiscard]] bool is_worth_caching(uint64_t where) const;
   // Offers them to the cache: see RecordCache::offer.
   void keep(std::span<const StoredRecord> records);
