@@ -83,6 +83,8 @@ class Node:
             words += ["--fleet-listen", self.fleet_address]
         if self.http_address:
             words += ["--http", self.http_address]
+        if not {"--cache-mb", "--config"} & set(self.options):
+            words += ["--cache-mb", 512]  # The default goes by the machine.
         return [str(word) for word in words] + self.options
 
     def start(self, **popen_options):
