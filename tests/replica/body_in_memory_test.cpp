@@ -55,6 +55,20 @@ TEST_F(DeltaInMemory, GoesOnInMemoryAfterALostLink) {
   expect_level();
 }
 
+TEST_F(DeltaInMemory, GoesOnInMemoryIfTheLinkIsLostWhileItIsStillSmall) {
+  ship_a.stop();
+  ship_a.options.tuning.step_bytes = 16 << 10;
+  start_follower(ship_a);
+  vouch(head, ship_a);
+  ASSERT_EQ(send(ship_a, delta, 0, 1), Verdict::kTaken);
+  EXPECT_FALSE(has_file());
+  EXPECT_EQ(want(ship_a).partial.value().chunks, 1);
+  ASSERT_EQ(send(ship_a, delta, 1, half), Verdict::kTaken);
+  EXPECT_TRUE(has_file());
+  ASSERT_EQ(send(ship_a, delta, half), Verdict::kApplied);
+  expect_level();
+}
+
 TEST_F(DeltaInMemory, GoesOnAtTheNextChunkAfterAPowerLoss) {
   ASSERT_EQ(send(ship_a, delta, 0, half), Verdict::kTaken);
   for (int losses = 0; losses < 2; ++losses) {

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <ranges>
 
 #include "replica/follower/abandoned_records.h"
 #include "replica/stored_history.h"
@@ -14,10 +13,6 @@ namespace {
 constexpr uint64_t kLeastStepMemory = uint64_t{4} << 20;
 // Staging a step costs several syncs, so a single one may have half of a small cache, free or not.
 constexpr uint64_t kLoneStepMemory = uint64_t{16} << 20;
-// A version needs room before it can free any, so this much is left for one that is smaller.
-constexpr uint64_t kReservedPages = 256;
-// A body in memory also keeps its packed chunks, outside the cache, and a restart rebuilds from them.
-constexpr uint64_t kCacheBytesPerPackedByte = 32;
 constexpr size_t kFirstLookPages = 1024;
 constexpr unsigned kMostLookGrowths = 8;
 
@@ -45,17 +40,6 @@ Assembler::Assembler(Disk& disk, Store& store, const PublicKey& key, const Repli
   }
   if (store.has_staging()) resume_staging();
   resume_received();
-}
-
-// They are staged when the follower next asks for data, so that its start is not held up.
-void Assembler::resume_received() {
-  auto received = read_received_chunks(disk_, options_.directory);
-  if (!received) return;
-  if (body_ || received->packed.empty() || refusal_of(received->offer))
-    return remove_received_chunks(disk_, options_.directory);
-  body_ = std::make_unique<Body>(std::make_shared<const Offer>(received->offer), received->packed.size());
-  body_->must_stage = body_->has_file = true;
-  for (std::string& packed : received->packed) body_->waiting.push_back({.packed = std::move(packed)});
 }
 
 void Assembler::resume_staging() {
@@ -131,11 +115,7 @@ size_t Assembler::compose(std::span<const PackedStep> steps) {
 
 Outcome Assembler::pause() {
   return guarded([&] {
-    if (!body_ || body_->complete) return Outcome();
-    try {
-      if (body_->in_memory) return body_->in_memory->save(), Outcome();
-    } catch (const Error&) {  // NOLINT(bugprone-empty-catch): staging may still work, and else tells why not
-    }
+    if (!body_ || body_->complete || build_in_memory(*body_, 0)) return Outcome();
     stage(*body_);
     if (staging()) body_->staged->save();
     return Outcome();
@@ -266,7 +246,7 @@ bool Assembler::fits_the_log(uint64_t bytes, uint64_t pages, uint64_t room, bool
 Outcome Assembler::advance(Body& body) {
   const bool small =
       !building() && !body.must_stage && fits_the_log(body.bytes, body.pages, store_.room_bytes(), true);
-  if (!small && fits_in_memory(body) && build_in_memory(body))
+  if (!small && build_in_memory(body, options_.tuning.save_bytes - 1))
     return {body_ ? Verdict::kTaken : Verdict::kApplied};
   if (!small) stage(body);
   if (!body.complete) return {Verdict::kTaken};
@@ -282,45 +262,6 @@ Outcome Assembler::advance(Body& body) {
   }
   reach(*offer, restore_id);
   return {Verdict::kApplied};
-}
-
-// The commits that follow need memory too, while a checkpoint saves these pages.
-bool Assembler::fits_in_memory(const Body& body) const {
-  if (!options_.tuning.deltas_in_memory || body.staged || body.must_stage || body.offer->base.none())
-    return false;
-  uint64_t packed_bytes = body.in_memory ? body.in_memory->packed_bytes() : 0;
-  for (const ArrivedChunk& chunk : body.waiting) {
-    if (chunk.packed.empty()) return false;
-    packed_bytes += chunk.packed.size();
-  }
-  const uint64_t page_size = store_.geometry().page_size;
-  return body.pages * page_size <= store_.memory_for_a_change() / 3 * 2 &&
-         packed_bytes <= options_.store.cache_bytes / kCacheBytesPerPackedByte &&
-         2 * ((body.pages + kReservedPages) * page_size + packed_bytes) <= store_.room_bytes();
-}
-
-bool Assembler::build_in_memory(Body& body) try {
-  const OfferPtr offer = body.offer;
-  body.has_file = true;
-  if (!body.in_memory)
-    body.in_memory = std::make_unique<BodyInMemory>(disk_, options_.directory, store_, *offer);
-  for (; !body.waiting.empty(); body.waiting.pop_front())
-    body.in_memory->apply(body.waiting.front().raw, body.waiting.front().packed);
-  if (!body.complete) return body.in_memory->save(options_.tuning.save_bytes - 1), true;
-
-  const uint64_t restore_id = restore_ids_(offer->target);
-  body.in_memory->finish(
-      [&](const LoggedChunks& chunks) { return step_for(offer->target, chunks, restore_id); },
-      label_for(key_, offer->target, restore_id));
-  remove_file(body);
-  reach(*offer, restore_id);
-  return true;
-} catch (const Error&) {
-  return false;
-}
-
-void Assembler::remove_file(Body& body) {
-  if (std::exchange(body.has_file, false)) remove_received_chunks(disk_, options_.directory);
 }
 
 void Assembler::reach(const Offer& offer, uint64_t restore_id) {
@@ -368,11 +309,7 @@ void Assembler::save_if_abandoned(const Draft& draft, const Ref& root, const Pos
 }
 
 void Assembler::stage(Body& body) try {
-  body.must_stage = body.has_file || body.must_stage;
-  if (const auto built = std::move(body.in_memory)) {
-    for (std::string& packed : built->take_chunks() | std::views::reverse)
-      body.waiting.push_front({.packed = std::move(packed)});
-  }
+  leave_memory(body);
   if (!body.staged && body.waiting.empty()) return;
   if (!body.staged) body.staged = std::make_unique<StagedBody>(store_, *body.offer);
   for (; !body.waiting.empty(); body.waiting.pop_front()) {

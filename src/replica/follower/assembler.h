@@ -52,6 +52,9 @@ class Assembler {
   [[nodiscard]] uint64_t needed_bytes() const;
 
  private:
+  // A version needs room before it can free any, so this much is left for one that is smaller.
+  static constexpr uint64_t kReservedPages = 256;
+
   struct Body {
     OfferPtr offer;
     uint64_t chunks = 0;               // taken
@@ -74,7 +77,8 @@ class Assembler {
   Outcome advance(Body& body);
   [[nodiscard]] bool fits_in_memory(const Body& body) const;
   // False if the body has to be staged instead, which also tells what was wrong.
-  bool build_in_memory(Body& body);
+  bool build_in_memory(Body& body, uint64_t unsaved_bytes);
+  static void leave_memory(Body& body);
   void remove_file(Body& body);
   [[nodiscard]] std::string step_for(const Position& target, const LoggedChunks& bodies,
                                      uint64_t restore_id) const;
