@@ -164,5 +164,18 @@ TEST_F(LostPage, TheLogIsKeptOnlyWhileNoFollowerHasItAndWithinItsLimit) {
   EXPECT_EQ(log_files(), 1);
 }
 
+// The free segments of a small, sparse file count as room too. That sum once wrapped, which let the log go.
+TEST(UnshippedLog, IsKeptOnADiskThatReportsNoLimit) {
+  TestStore store(1, Geometry{});
+  store.world.disk.set_capacity(UINT64_MAX);
+  const Version shipped = store->current()->version();
+  for (int round = 0; round < 100; ++round) {
+    keep_unshipped_log(*store.operator->(), shipped, {.unshipped_log_share = 1e6}, false);
+    store.fill(20, store.world.random.bytes(500));
+    store->checkpoint();
+  }
+  EXPECT_TRUE(store->read_old_commits(shipped, store->current()->version(), [](const Operation&) {}));
+}
+
 }  // namespace
 }  // namespace tidemark::fleet_test
