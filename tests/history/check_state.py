@@ -137,6 +137,8 @@ class StateCheck:
             self._report.fail(commit.answered, "conditions", f"wrong outcome: {commit}")
         if commit.outcome == "inherited":
             self._model.write(writes or {}, era)
+        elif commit.outcome == "found":
+            self._replay_found(commit, era, previous, writes or {})
         elif commit.outcome == "ok":
             if commit.version <= previous:
                 self._report.fail(commit.answered, "P1", f"not after version {previous}: {commit}")
@@ -144,6 +146,15 @@ class StateCheck:
             self._lane_versions[commit.head] = commit.version
             self._acknowledged.times.append(commit.answered)
             self._acknowledged.versions.append(commit.version)
+
+    def _replay_found(self, commit: Commit, era: int, previous: int, writes: dict[int, int]) -> None:
+        """It has one version, which is at most that of the read that found it."""
+        damage = _CAUSES["UNKNOWN"][0]
+        if not any(f.kind in damage and f.time < commit.answered for f in self._faults):
+            self._report.fail(commit.answered, "once", f"an ID was lost without cause: {commit}")
+        self._doubts[commit.head].append(Doubt(commit, era, previous, commit.version))
+        self._model.write(writes, commit.version)
+        self._lane_versions[commit.head] = commit.version
 
     def _check_read(self, node: str, read: Read) -> None:
         stated = list(zip(read.keys, read.digests))

@@ -101,7 +101,9 @@ _PRIVILEGED: list[Scenario] = [
     faults_clock.slow_clock,
     faults_clock.earlier_jump,
 ]
-SCENARIOS = {scenario.__name__: scenario for scenario in _UNPRIVILEGED + _PRIVILEGED}
+# These test little without --sync-followers.
+_SYNCHRONOUS: list[Scenario] = [faults_recovery.lost_ids]
+SCENARIOS = {scenario.__name__: scenario for scenario in _UNPRIVILEGED + _PRIVILEGED + _SYNCHRONOUS}
 UNPRIVILEGED = [scenario.__name__ for scenario in _UNPRIVILEGED]
 GROUP_SCENARIOS = {
     scenario.__name__: scenario for scenario in faults_group.UNPRIVILEGED + faults_group.PRIVILEGED

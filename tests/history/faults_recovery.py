@@ -59,6 +59,23 @@ def damage_primary_files(stage: Stage) -> None:
             expect_jump(stage, 0)
 
 
+def lost_ids(stage: Stage) -> None:
+    """The primary loses the IDs of commits that it has applied, and that wait for --sync-followers."""
+    fleet, node = stage.fleet, stage.fleet.primary
+    with stage.outage():
+        for follower in fleet.followers:
+            follower.kill()
+        time.sleep(1.0)
+        node.stop()
+        stage.note(node, "damage-files")
+        stage.note(node, "lost-ids")
+        newest = max(node.data.glob("ids.*"))
+        os.truncate(newest, stage.random.randint(0, len(newest.read_bytes().rstrip(b"\0")) - 1))
+        for each in fleet.nodes:
+            fleet.start(each)
+        stage.expect_commits("after a loss of IDs")
+
+
 def hole_in_log(stage: Stage) -> None:
     """A sector of a killed primary's log is lost, where a follower has it. No operator comes."""
     fleet, node = stage.fleet, stage.fleet.primary
@@ -71,6 +88,7 @@ def hole_in_log(stage: Stage) -> None:
     with stage.outage():
         node.kill()
         stage.note(node, "damage-files")
+        stage.note(node, "lost-ids")
         for path in node.data.glob("log.*"):
             if (place := path.read_bytes().find(mark)) >= 0:
                 with path.open("r+b") as file:

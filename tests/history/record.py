@@ -45,8 +45,10 @@ class Commit(NamedTuple):
     node: str
     head: int
     operations: list[Operation]
-    outcome: str  # "ok", "conflict", "no space", "inherited" if found done after a jump, or "unknown".
-    version: int
+    # "ok", "conflict", "no space", "unknown", "inherited" if found done after a jump, or "found" if a read
+    # showed it after its ID was lost. A resend without SINCE then runs again, and follows as another Commit.
+    outcome: str
+    version: int  # If it was found, that of the read.
     eras: list[int]  # The start of each era on which it was sent, in order.
 
 

@@ -159,6 +159,47 @@ def test_a_commit_found_after_a_jump_holds_from_its_start(tmp_path):
     assert broken_promises(tmp_path / "lost", history) == {"P2"}
 
 
+def history_with_a_lost_id():
+    """The third commit got no answer, and a read found it at version 4. Its resend then ran again."""
+    operations = ("PUT", 0, 30), ("DELRANGE", 1, 4)
+    final = scan(20, 5, {0: 30, 4: 20, 5: 40}, request="FINAL")
+    return {
+        "writer-0": {
+            "first": commit(1, 1, ("PUT", 0, 10), ("PUT", 1, 11)),
+            "second": commit(2, 2, ("PUT", 4, 20), ("PUT", 5, 21)),
+            "fourth": commit(4, 4, ("PUT", 5, 40)),
+            "found": commit(6, 4, *operations, outcome="found")._replace(sent=3),
+            "again": commit(6, 5, *operations)._replace(sent=3),
+        },
+        "node-p": {"final": final},
+        "node-f": {
+            "before": read(3.2, 2, {0: 10, 1: 11}),
+            "with": read(3.5, 3, {0: 30, 1: 0}),
+            "later": read(4.5, 4, {0: 30, 1: 0}),
+            "final": final,
+        },
+        "run": {"cause": Fault(5, "p", "damage-files")},
+    }
+
+
+@pytest.mark.parametrize(
+    "stream, name, event, broken",
+    [
+        ("run", "cause", Fault(5, "p", "damage-files"), set()),
+        ("run", "cause", Fault(5, "p", "kill"), {"once"}),
+        ("node-f", "before", read(3.2, 1, {0: 30, 1: 0}), {"P2"}),
+        ("node-f", "before", read(3.2, 3, {0: 10, 1: 11}), {"P2"}),
+        ("node-f", "with", read(3.5, 3, {0: 30, 1: 11}), {"P2"}),
+        ("node-f", "later", read(4.5, 4, {0: 10, 1: 11}), {"P2"}),
+    ],
+    ids=["sound", "no damage", "too early", "came and went", "half of it", "gone when it was found"],
+)
+def test_a_commit_whose_id_was_lost_may_run_again(tmp_path, stream, name, event, broken):
+    history = history_with_a_lost_id()
+    history[stream][name] = event
+    assert broken_promises(tmp_path, history) == broken
+
+
 def test_a_new_machine_must_be_current(tmp_path):
     history = sound_history()
     history["run"]["replace"] = Fault(7, "f", "replace")

@@ -23,6 +23,13 @@ def test_the_promises_hold_under_faults(tmp_path, plan):
     shutil.rmtree(tmp_path)
 
 
+def test_commits_in_flight_outlive_their_ids(tmp_path):
+    report = check(driver.run(BINARY, tmp_path, driver.Plan(["lost_ids"], seed=41020, sync_followers=1)))
+    assert not report.broken, f"{report}\nThe record and the nodes' logs are in {tmp_path}"
+    assert report.checked["commits: found"] > 0
+    shutil.rmtree(tmp_path)
+
+
 @pytest.mark.parametrize("members", [3, 5])
 def test_a_group_keeps_its_promises_under_faults(tmp_path, members):
     plan = driver.Plan(driver.GROUP_UNPRIVILEGED, seed=members, members=members, relays=1, followers=1)

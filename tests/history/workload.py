@@ -23,6 +23,8 @@ class Draft:
     sent: float = 0.0
     eras: list[int] = field(default_factory=list)
     forgotten: bool = False  # It got UNKNOWN.
+    exposed: bool = False  # The primary's files have been damaged since it was sent.
+    found_at: int = 0  # The version of a read on this era that showed it, though it had no answer yet.
 
     def set_since(self, version: int) -> None:
         if self.since:

@@ -71,12 +71,14 @@ class Writer:
             if era != self._era or harms != self._harms:
                 # The IDs in a damaged part of the log are lost too, and only SINCE makes a resend safe.
                 self._era, self._harms = era, harms
+                for draft in self._pending:
+                    draft.exposed = draft.sends > 0
                 for repeatable in [each for each in self._repeatable if not each[0].since]:
                     self._repeatable.remove(repeatable)
                 for _ in range(20):
                     self._repeat_acknowledged(link)
             self._seen = reply[0]
-            self._drop_inherited(link, node)
+            self._look_for_forgotten(link, node)
             self._repeat_acknowledged(link)
             while self._wanted_era() == era and not give_up.is_set():
                 if not self._pending:
@@ -89,24 +91,29 @@ class Writer:
                     self._repeat_acknowledged(link)
                 self._flush()
 
-    def _drop_inherited(self, link: Connection, node: str) -> None:
-        """IDs are forgotten at a jump, so a commit is resent to a new era only if it is not there."""
+    def _look_for_forgotten(self, link: Connection, node: str) -> None:
+        """IDs are forgotten at a jump or through damage. A read tells whether such a commit is there."""
         for draft in list(self._pending):
-            if not draft.forgotten and (not draft.eras or self._era in draft.eras):
+            jumped = bool(draft.eras) and self._era not in draft.eras
+            if not (jumped or draft.forgotten or draft.exposed):
                 continue
             reply = link.call("READ", key_bytes(draft.head))
             if isinstance(reply, Refusal):
                 raise ConnectionError("outcome unknown")
-            draft.forgotten = False
+            forgotten, draft.forgotten, draft.exposed = draft.forgotten, False, False
             if reply[2] != [draft.head_value]:
-                draft.set_since(self._seen)
-            elif self._era in draft.eras:
-                self._conclude(draft, node, "unknown", 0)
-                self._pending.remove(draft)
-            else:
+                draft.found_at = 0
+                if jumped or forgotten:
+                    draft.set_since(self._seen)
+            elif jumped:
                 draft.eras.append(self._era)
                 self._conclude(draft, node, "inherited", 0)
                 self._pending.remove(draft)
+            elif forgotten:
+                self._conclude(draft, node, "found", reply[0])
+                self._pending.remove(draft)
+            else:
+                draft.found_at = draft.found_at or reply[0]
 
     def _wait_for_batch(self) -> int:
         time.sleep(max(0.0, self._due + 0.004 - time.monotonic()))
@@ -137,6 +144,9 @@ class Writer:
             raise ConnectionError("the replies are dropped on purpose")
         for draft in batch:
             reply = _outcome(link, draft)
+            ran_again = reply > draft.found_at if isinstance(reply, int) else reply.code == "CONFLICT"
+            if draft.found_at and ran_again:
+                self._note_second_run(draft, node)
             if isinstance(reply, int):
                 if draft.sends == 1 and reply <= floor:
                     text = f"a commit that came after version {floor} got version {reply}"
@@ -164,6 +174,16 @@ class Writer:
             now, digests = time.monotonic(), list(map(digest, read[2]))
             self._events.append(Read(now, now, "READ after commits", read[0], read[1], floor, heads, digests))
 
+    def _note_second_run(self, draft: Draft, node: str) -> None:
+        lost = any(
+            f.kind == "lost-ids" and f.node == node and f.time > draft.sent for f in self._record.faults()
+        )
+        if draft.since or not lost:
+            text = f"commit {draft.head_value!r} was there at version {draft.found_at}, and ran again"
+            self._events.append(Finding(time.monotonic(), "once", text))
+        self._conclude(draft, node, "found", draft.found_at)
+        draft.eras = [self._era]
+
     def _repeat_acknowledged(self, link: Connection) -> None:
         if self._repeatable:
             draft, version = self._random.choice(self._repeatable)
@@ -182,8 +202,9 @@ class Writer:
         self._events.append(
             Commit(draft.sent, now, node, draft.head, draft.operations, outcome, version, draft.eras)
         )
-        if outcome == "ok":
+        if outcome in ("ok", "found"):
             self._workload.head_values[draft.head] = draft.head_value
+        if outcome == "ok":
             self._repeatable.append((draft, version))
             self._survey.note_acknowledged(self._index, version)
 
