@@ -40,6 +40,7 @@ bool read_change(const std::string& text, LinkShape& shape) {
   LinkShape::Burst& burst = shape.burst;
   if (name == "loss") return read_numbers(value, {&shape.loss_percent});
   if (name == "queue") return read_numbers(value, {&shape.queue_ms});
+  if (name == "jitter") return read_numbers(value, {&shape.jitter.ms, &shape.jitter.every_ms});
   if (name == "drop") return read_numbers(value, {&shape.drop_every_seconds});
   return name == "burst" && read_numbers(value, {&burst.loss_percent, &burst.seconds, &burst.every_seconds});
 }
@@ -64,7 +65,7 @@ LinkShape parse_link_shape(const std::string& text) {
     fail(Code::kInvalid,
          "'{}' is not a link; give fast, ship, lossy-ship, geostationary, or Mbit/ms such as 20/250, and "
          "then any "
-         "of ,loss:PERCENT ,burst:PERCENT/SECONDS/EVERY ,queue:MS ,drop:EVERY",
+         "of ,loss:PERCENT ,burst:PERCENT/SECONDS/EVERY ,queue:MS ,jitter:MS/EVERY_MS ,drop:EVERY",
          text);
   }
   return shape;

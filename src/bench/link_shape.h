@@ -12,12 +12,19 @@ struct LinkShape {
     double every_seconds = 0;
   };
 
+  // Each way takes up to `ms` longer, drawn anew this often. Packets stay in order.
+  struct Jitter {
+    double ms = 0;
+    double every_ms = 0;
+  };
+
   double mbit_per_second = 0;  // 0 for no limit
   double round_trip_ms = 0;
   double loss_percent = 0;
   double drop_every_seconds = 0;  // all connections are reset this often; 0 for never
   double queue_ms = 50;           // of traffic waiting for the bottleneck
   Burst burst;
+  Jitter jitter;
 
   // The chance that a packet is lost, that long after the link came up.
   [[nodiscard]] double loss_at(double seconds) const;

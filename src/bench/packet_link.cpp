@@ -96,6 +96,8 @@ class PacketLink final : public Link {
   struct Direction {
     std::deque<std::pair<double, Packet>> under_way;  // with their times of arrival
     double busy_until = 0;
+    double jitter = 0;
+    double jitter_drawn = 0;
     std::atomic<uint64_t> delivered = 0;
   };
 
@@ -140,7 +142,12 @@ class PacketLink final : public Link {
     if (shape_.mbit_per_second > 0)
       direction.busy_until += static_cast<double>(packet.size()) * 8 / 1e6 / shape_.mbit_per_second;
     if (random_.unit() < shape_.loss_at(time - up_since_)) return;
-    direction.under_way.emplace_back(direction.busy_until + shape_.round_trip_ms / 2e3, packet);
+    if (time - direction.jitter_drawn >= shape_.jitter.every_ms / 1e3) {
+      direction.jitter = random_.unit() * shape_.jitter.ms / 1e3;
+      direction.jitter_drawn = time;
+    }
+    direction.under_way.emplace_back(direction.busy_until + shape_.round_trip_ms / 2e3 + direction.jitter,
+                                     packet);
   }
 
   // Returns how long until there is more to deliver.
