@@ -15,6 +15,15 @@ bool top_up(std::string& to, size_t size, Bytes& from) {
 
 }  // namespace
 
+bool FrameWriter::holds(size_t bytes) const {
+  size_t sum = 0;
+  for (const Message& message : queue_) {
+    sum += message->size();
+    if (sum >= bytes) return true;
+  }
+  return false;
+}
+
 size_t FrameWriter::fill(std::string& out, size_t limit) {
   size_t message_bytes = 0;
   while (!queue_.empty() && out.size() + sizeof(Length) <= limit) {

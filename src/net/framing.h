@@ -13,6 +13,8 @@ constexpr uint32_t kIsNote = uint32_t{1} << 31;
 class FrameWriter {
  public:
   [[nodiscard]] bool empty() const { return queue_.empty(); }
+  // Whether its messages come to that many bytes.
+  [[nodiscard]] bool holds(size_t bytes) const;
   void add(Message message) { queue_.push_back(std::move(message)); }
   // Takes out the messages of which no byte has been written.
   std::deque<Message> take_unbegun();

@@ -7,11 +7,17 @@ namespace {
 constexpr Duration kLeastRoundTrip = std::chrono::milliseconds(10);
 // BBR takes many round trips to start, and idles for one in every 10 s. From here on that costs a fifth.
 constexpr Duration kLongRoundTrip = std::chrono::milliseconds(400);
+// More than a busy host or a delayed acknowledgement adds to a short way.
+constexpr Duration kNewRoundTrip = std::chrono::milliseconds(60);
 constexpr size_t kFirstInvitation = 15;
+// Less than a body keeps waiting.
+constexpr size_t kBacklogBytes = 128 << 10;
+// Most of a new connection's first window.
+constexpr size_t kFirstPacketsThrough = 8;
 constexpr size_t kLeastPackets = 2;
-constexpr size_t kPacketsForAll = 4 * (kMaxSideConnections + 1);
 constexpr size_t kTlsOverhead = 22;
-// A link that carries less than this in a quiet period goes back to one connection.
+// A link that carries less than this in a quiet period, and not for want of speed, goes back to one
+// connection.
 constexpr uint64_t kQuietBytes = 256 << 10;
 
 bool uses_bbr(const TlsConnection& connection) { return connection.congestion_control().starts_with("bbr"); }
@@ -48,20 +54,27 @@ class Spreader::Side final : public TlsConnection::Owner {
   bool refused_ = false;
 };
 
-Duration Spreader::needed_from(TlsConnection& main) {
-  return uses_bbr(main) ? kLongRoundTrip : kLeastRoundTrip;
+// The kernel's least round trip remembers an earlier route for five minutes.
+bool Spreader::may_help(const TlsConnection& main, const TcpReading& reading, bool lost) {
+  // Before 4.19, Linux does not count all that a LinkWindow needs.
+  if (reading.bytes_sent == 0) return false;
+  if (!uses_bbr(main)) return (lost ? reading.round_trip : reading.least_round_trip) >= kLeastRoundTrip;
+  // When a route lengthens, BBR keeps the window that suited the old one for up to 10 s.
+  const bool outgrown = reading.round_trip >= std::max(kNewRoundTrip, 8 * reading.least_round_trip) &&
+                        reading.bytes_unsent > 0 && reading.packets_allowed == 0;
+  return outgrown || reading.least_round_trip >= kLongRoundTrip;
 }
 
 void Spreader::greet(TlsConnection& side) { side.set_owner(std::make_shared<Side>()); }
 
 Spreader::Spreader(TlsConnection& main, std::shared_ptr<Mailbox> mailbox, std::shared_ptr<LinkMeter> meter)
     : context_(main.context()),
-      main_(&main),
       mailbox_(std::move(mailbox)),
       meter_(std::move(meter)),
       id_(system_environment().random.next()),
-      members_{{&main, {main.weak_from_this()}}},
-      least_round_trip_(main.read_tcp().least_round_trip) {
+      members_{{&main, main.weak_from_this(), Lane(main.socket())}},
+      window_(members_.front().lane.reading().round_trip, std::chrono::steady_clock::now()),
+      lost_packets_(members_.front().lane.reading().packets_resent > 0) {
   main.keep_no_queue();
 }
 
@@ -74,32 +87,20 @@ void Spreader::add(Message message) {
   const std::scoped_lock lock(mutex_);
   const bool was_empty = writer_.empty();
   writer_.add(std::move(message));
-  if (was_empty) wake_one();
-}
-
-void Spreader::take_route(Duration round_trip) {
-  const std::scoped_lock lock(mutex_);
-  least_round_trip_ = round_trip;
-  has_room_ = true;
-  congested_until_ = {};
-}
-
-bool Spreader::doubts_its_route() {
-  const std::scoped_lock lock(mutex_);
-  return members_.size() + invited_ == 1 && std::chrono::steady_clock::now() < congested_until_;
+  if (was_empty) pass_on();
 }
 
 void Spreader::finish() {
   const std::scoped_lock lock(mutex_);
   end_is_due_ = true;
-  wake_one();
+  pass_on();
 }
 
 void Spreader::close(const Error& reason) {
   const std::scoped_lock lock(mutex_);
   if (std::exchange(closed_, true)) return;
   writer_ = {};
-  for (const auto& [key, member] : members_) {
+  for (const Member& member : members_) {
     if (const auto connection = member.connection.lock()) connection->abort(reason);
   }
 }
@@ -108,7 +109,7 @@ bool Spreader::join(TlsConnection& side) {
   const std::scoped_lock lock(mutex_);
   if (closed_ || invited_ == 0) return false;
   --invited_;
-  members_[&side] = {side.weak_from_this()};
+  members_.push_back({&side, side.weak_from_this(), Lane(side.socket())});
   meter_->set_connections(members_.size());
   side.set_meter(meter_);
   // BBR starves other connections, and so holds up all of them. Every host allows Reno.
@@ -116,7 +117,7 @@ bool Spreader::join(TlsConnection& side) {
     if (uses_bbr(connection)) connection.choose_congestion_control("reno");
   };
   leave_bbr(side);
-  if (const auto main = members_.at(main_).connection.lock()) main->post(leave_bbr);
+  if (const auto main = members_.front().connection.lock()) main->post(leave_bbr);
   side.keep_no_queue();
   side.heard_word();
   return true;
@@ -126,82 +127,135 @@ bool Spreader::join(TlsConnection& side) {
 void Spreader::leave(TlsConnection& side, const Error& reason) {
   {
     const std::scoped_lock lock(mutex_);
-    std::erase(idle_, &side);
-    const bool retired = members_.extract(&side).mapped().retired;
+    const auto member = find(side);
+    const bool retired = member->retired;
+    members_.erase(member);
     meter_->set_connections(members_.size());
-    if (retired) return;
+    if (retired) return pass_on();
   }
   close(reason);
 }
 
-// In turn, so that each has had the longest time to empty its window.
-void Spreader::wake_one() {
-  if (idle_.empty()) return;
-  Member& member = members_.at(idle_.front());
-  idle_.pop_front();
-  member.idle = false;
+bool Spreader::Member::can_send() const {
+  return !retired && lane.room() >= (lane.busy() ? kLeastPackets : 1);
+}
+
+std::list<Spreader::Member>::iterator Spreader::find(const TlsConnection& connection) {
+  return std::ranges::find(members_, &connection, &Member::key);
+}
+
+void Spreader::wake(Member& member) {
+  if (std::exchange(member.due, true)) return;
   if (const auto connection = member.connection.lock()) connection->wake();
 }
 
 void Spreader::fill(TlsConnection& connection, std::string& out) {
-  const TcpReading reading = connection.read_tcp();
   const std::scoped_lock lock(mutex_);
-  Member& member = members_.at(&connection);
+  Member& member = *find(connection);
   if (closed_ || member.retired) return;
-  // The main connection's least may be that of an earlier route.
-  least_round_trip_ =
-      std::min(least_round_trip_, &connection == main_ ? reading.round_trip : reading.least_round_trip);
-  lost_packets_ |= std::exchange(member.packets_resent, reading.packets_resent) != reading.packets_resent;
-  member.packets_in_flight = reading.packets_in_flight;
-  if (members_.size() > 1 || !has_room_) discount_congestion(reading);
-  judge_period();
-  if (writer_.empty()) {
-    if (std::exchange(end_is_due_, false)) return Note{Note::Kind::kSegment, next_segment_++}.append_to(out);
-    if (quiet_ && &connection != main_) {
-      member.retired = true;
-      std::erase(idle_, &connection);
-      return Note{Note::Kind::kRetire}.append_to(out);
-    }
-    if (!std::exchange(member.idle, true)) idle_.push_back(&connection);
-    return;
+  const Instant now = std::chrono::steady_clock::now();
+  if (now >= next_reading_) read_all(now);
+  read(member, now);
+  judge_period(now);
+  if (quiet_ && &member != &members_.front()) {
+    member.retired = true;
+    Note{Note::Kind::kRetire}.append_to(out);
+  } else if (data_waits() && next_sender() == &member) {
+    write_segment(member, out);
   }
+  member.due = !out.empty();
+  pass_on();
+}
 
-  // Little more than it can send at once, since whatever waits in one connection holds up all that follows.
-  const size_t fitting = std::max(reading.packets_allowed, kLeastPackets) * reading.packet_bytes;
+void Spreader::read(Member& member, Instant now) {
+  const uint32_t resent = progress_.resent;
+  member.lane.read(now, progress_);
+  lost_packets_ |= progress_.resent != resent;
+}
+
+void Spreader::read_all(Instant now) {
+  next_reading_ = now + window_.interval();
+  for (Member& member : members_) {
+    if (member.lane.busy()) read(member, now);
+  }
+  window_.take(std::exchange(progress_, {}), now);
+}
+
+size_t Spreader::packets_in_flight() const {
+  size_t packets = 0;
+  for (const Member& member : members_) packets += member.lane.packets_in_flight();
+  return packets;
+}
+
+size_t Spreader::room_on_link() const { return window_.room(packets_in_flight()); }
+
+// If not, the main connection goes by its own window, as any other does.
+bool Spreader::is_spread() const { return members_.size() > 1 && window_.round_trip() >= kLeastRoundTrip; }
+
+// The first that can send at once, since whatever waits in one connection holds up all that follows. So no
+// more are used than the link needs, and each has packets behind a lost one, which spares it a timeout.
+Spreader::Member* Spreader::next_sender() {
+  if (!is_spread()) return &members_.front();
+  if (room_on_link() < kLeastPackets) return nullptr;
+  const auto next = std::ranges::find_if(members_, &Member::can_send);
+  return next == members_.end() ? nullptr : &*next;
+}
+
+void Spreader::write_segment(Member& member, std::string& out) {
+  const size_t packets = is_spread() ? std::min(member.lane.room(), room_on_link())
+                                     : std::max(member.lane.room(), kLeastPackets);
   const size_t size =
-      std::clamp<size_t>(fitting, 512, TlsConnection::kRecordBytes) - kTlsOverhead - Note::kOverhead;
+      std::clamp<size_t>(packets * member.lane.reading().packet_bytes, 512, TlsConnection::kRecordBytes) -
+      kTlsOverhead - Note::kOverhead;
+  if (writer_.empty()) end_is_due_ = false;
   std::string bytes;
   mailbox_->count_sent(writer_.fill(bytes, size));
   bytes_in_period_ += bytes.size();
-  if (!writer_.empty() && idle_.empty()) invite_if_held_back(reading, out);
+  window_.sent(member.lane.wrote(bytes.size() + kTlsOverhead + Note::kOverhead));
+  invite(connections_wanted(), out);
   Note{Note::Kind::kSegment, next_segment_++, bytes}.append_to(out);
-  if (!writer_.empty()) wake_one();
 }
 
-bool Spreader::is_queued(const TcpReading& reading) const {
-  return reading.round_trip > least_round_trip_ * 5 / 4;
+// The kernel does not say when a connection's window opens, so it is asked again and again while data waits.
+void Spreader::pass_on() {
+  if (closed_ || !data_waits()) return;
+  Member* const next = next_sender();
+  if (next != nullptr) wake(*next);
+  const auto main = members_.front().connection.lock();
+  if (!main || std::exchange(alarm_is_set_, true)) return;
+  main->post_after(window_.interval(), [weak = weak_from_this()] {
+    if (const auto self = weak.lock()) self->look_again();
+  });
 }
 
-// A link that a small window fills has no room for more connections: their least windows would overflow it,
-// and each timeout holds up all. Its losses show only after the queue that caused them has gone.
-void Spreader::discount_congestion(const TcpReading& reading) {
-  const Instant now = std::chrono::steady_clock::now();
-  size_t packets = 0;
-  for (const auto& [key, member] : members_) packets += member.packets_in_flight;
-  most_packets_ = std::max(most_packets_, packets);
-  if (is_queued(reading)) congested_until_ = now + 20 * reading.round_trip;
-  if (most_packets_ >= kPacketsForAll) congested_until_ = {};
-  if (now < congested_until_) lost_packets_ = false;
+void Spreader::look_again() {
+  const std::scoped_lock lock(mutex_);
+  alarm_is_set_ = false;
+  if (closed_ || !data_waits()) return;
+  progress_.data_waited = true;
+  waited_in_period_ += window_.interval();
+  read_all(std::chrono::steady_clock::now());
+  pass_on();
 }
 
-// Losses with no queue on the way are not congestion. With a queue, the link is full already.
-void Spreader::invite_if_held_back(const TcpReading& reading, std::string& out) {
-  const Instant now = std::chrono::steady_clock::now();
+// Some, if the connections' windows hold back a link that has room. Its losses are then not congestion.
+size_t Spreader::connections_wanted() const {
+  if (writer_.empty() || window_.full() || window_.round_trip() < kLeastRoundTrip) return 0;
+  if (members_.size() + invited_ == 1 && window_.round_trip() >= kLongRoundTrip) return kFirstInvitation;
+  if (packets_in_flight() + kLeastPackets > window_.packets() ||
+      std::ranges::any_of(members_, &Member::can_send))
+    return 0;
+  // They take three round trips to join, so much data does not wait for the first loss.
+  const size_t carried = window_.most_carried();
+  if (!lost_packets_ && (carried < kFirstPacketsThrough || !writer_.holds(kBacklogBytes))) return 0;
+  // Too many handshakes at once would choke a narrow link.
+  return std::min(kFirstInvitation + 2 * (members_.size() - 1), carried * 3 / 2);
+}
+
+void Spreader::invite(size_t wanted, std::string& out) {
   const size_t sides = members_.size() - 1;
-  const bool wanted = lost_packets_ || (sides + invited_ == 0 && least_round_trip_ >= kLongRoundTrip);
-  if (!wanted || is_queued(reading) || now < next_invitation_ || sides + invited_ == kMaxSideConnections)
-    return;
-  const size_t count = std::min(kMaxSideConnections - sides - invited_, kFirstInvitation + 2 * sides);
+  const size_t count = std::min(wanted, kMaxSideConnections - sides - invited_);
+  if (count == 0 || invited_ > sides) return;
   // Other followers must find room.
   if (context_.accepted() + count > context_.options.max_accepted_links / 2) return;
   {
@@ -210,21 +264,20 @@ void Spreader::invite_if_held_back(const TcpReading& reading, std::string& out) 
   }
   invited_ += count;
   lost_packets_ = quiet_ = false;
-  // Three round trips for them to join, and as many to show what they can do.
-  next_invitation_ = now + 6 * least_round_trip_;
+  invited_at_ = std::chrono::steady_clock::now();
   Note{Note::Kind::kInvite, id_, std::string(1, static_cast<char>(count))}.append_to(out);
 }
 
-void Spreader::judge_period() {
-  const Instant now = std::chrono::steady_clock::now();
+void Spreader::judge_period(Instant now) {
   if (now - period_start_ < context_.options.quiet_period) return;
   period_start_ = now;
-  quiet_ = std::exchange(bytes_in_period_, 0) < kQuietBytes;
-  lost_packets_ = has_room_ = false;
-  most_packets_ = 0;
+  quiet_ = bytes_in_period_ < kQuietBytes && waited_in_period_ < context_.options.quiet_period / 2;
+  bytes_in_period_ = 0;
+  waited_in_period_ = {};
+  lost_packets_ = false;
   // Those that have not come by now never will.
-  if (now - next_invitation_ > context_.options.handshake_timeout) invited_ = 0;
-  for (size_t left = quiet_ ? idle_.size() : 0; left > 0; --left) wake_one();
+  if (now - invited_at_ > context_.options.handshake_timeout) invited_ = 0;
+  if (quiet_) std::ranges::for_each(members_, wake);
 }
 
 }  // namespace tidemark

@@ -2,9 +2,9 @@
 // connection carries about 1.4 Mbit/s at 100 ms and 1% loss, whatever the link. Thread-safe.
 #pragma once
 
-#include <deque>
-#include <map>
+#include <list>
 
+#include "net/lane.h"
 #include "net/note.h"
 #include "net/tls_connection.h"
 
@@ -12,8 +12,8 @@ namespace tidemark {
 
 class Spreader : public std::enable_shared_from_this<Spreader> {
  public:
-  // The least round trip from which an accepted link needs one.
-  static Duration needed_from(TlsConnection& main);
+  // Whether an accepted link needs one, by its connection's reading and whether that has just lost a packet.
+  static bool may_help(const TlsConnection& main, const TcpReading& reading, bool lost);
   // For a side connection that has just been accepted.
   static void greet(TlsConnection& side);
 
@@ -21,10 +21,6 @@ class Spreader : public std::enable_shared_from_this<Spreader> {
   ~Spreader();
 
   void add(Message message);
-  // A RouteMeter has timed the link, and found room on it.
-  void take_route(Duration round_trip);
-  // Whether it keeps to one connection because the link seems full.
-  bool doubts_its_route();
   // No message follows.
   void finish();
   // Closes every connection.
@@ -35,41 +31,52 @@ class Spreader : public std::enable_shared_from_this<Spreader> {
  private:
   class Side;
   struct Member {
+    [[nodiscard]] bool can_send() const;
+
+    const TlsConnection* key;
     std::weak_ptr<TlsConnection> connection;
-    uint32_t packets_resent = 0;
-    size_t packets_in_flight = 0;
-    bool idle = false;
+    Lane lane;
+    bool due = false;  // to call fill()
     bool retired = false;
   };
 
   bool join(TlsConnection& side);
   void leave(TlsConnection& side, const Error& reason);
-  void wake_one();
-  [[nodiscard]] bool is_queued(const TcpReading& reading) const;
-  void discount_congestion(const TcpReading& reading);
-  void invite_if_held_back(const TcpReading& reading, std::string& out);
-  void judge_period();
+  std::list<Member>::iterator find(const TlsConnection& connection);
+  static void wake(Member& member);
+  [[nodiscard]] bool data_waits() const { return !writer_.empty() || end_is_due_; }
+  void read(Member& member, Instant now);
+  void read_all(Instant now);
+  [[nodiscard]] size_t packets_in_flight() const;
+  [[nodiscard]] size_t room_on_link() const;
+  [[nodiscard]] bool is_spread() const;
+  Member* next_sender();
+  void write_segment(Member& member, std::string& out);
+  void pass_on();
+  void look_again();
+  [[nodiscard]] size_t connections_wanted() const;
+  void invite(size_t wanted, std::string& out);
+  void judge_period(Instant now);
 
   ConnectionContext& context_;
-  const TlsConnection* const main_;
   const std::shared_ptr<Mailbox> mailbox_;
   const std::shared_ptr<LinkMeter> meter_;
   const uint64_t id_;
-  std::mutex mutex_;  // guards all below
-  std::map<const TlsConnection*, Member> members_;
-  std::deque<const TlsConnection*> idle_;
+  std::mutex mutex_;           // guards all below
+  std::list<Member> members_;  // the main connection, then the others as they joined
+  LinkWindow window_;
+  LinkWindow::Progress progress_;  // that it has yet to be told
+  Instant next_reading_;
+  bool alarm_is_set_ = false;
   FrameWriter writer_;
   uint64_t next_segment_ = 0;
-  size_t invited_ = 0;         // and not yet joined
-  Duration least_round_trip_;  // a connection that began behind a queue cannot know it
-  Instant next_invitation_;
-  size_t most_packets_ = 0;  // in flight in this period
-  Instant congested_until_;
+  size_t invited_ = 0;  // and not yet joined
+  Instant invited_at_;
   Instant period_start_ = std::chrono::steady_clock::now();
   uint64_t bytes_in_period_ = 0;
-  bool lost_packets_ = false;  // since the last invitation, in this period
-  bool has_room_ = false;      // by a RouteMeter's word, in this period
-  bool quiet_ = false;         // in the last period
+  Duration waited_in_period_{};
+  bool lost_packets_;   // since the last invitation, in this period
+  bool quiet_ = false;  // in the last period
   bool end_is_due_ = false;
   bool closed_ = false;
 };

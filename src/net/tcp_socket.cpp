@@ -17,12 +17,14 @@ TcpReading read_tcp(int socket) {
   const uint32_t in_flight = info.tcpi_unacked - info.tcpi_sacked - info.tcpi_lost + info.tcpi_retrans;
   return {.packets = info.tcpi_data_segs_out,
           .packets_resent = info.tcpi_total_retrans,
+          .packets_delivered = info.tcpi_delivered,
           .round_trip = std::chrono::microseconds(info.tcpi_rtt),
           .least_round_trip = std::chrono::microseconds(info.tcpi_min_rtt),
           .packet_bytes = info.tcpi_snd_mss,
           .packets_in_flight = in_flight,
           .packets_allowed = info.tcpi_snd_cwnd - std::min(info.tcpi_snd_cwnd, in_flight),
-          .window_after_loss = info.tcpi_snd_ssthresh,
+          .bytes_sent = info.tcpi_bytes_sent - info.tcpi_bytes_retrans,
+          .bytes_unsent = info.tcpi_notsent_bytes,
           .bytes_acknowledged = info.tcpi_bytes_acked,
           .drained = info.tcpi_unacked == 0 && info.tcpi_notsent_bytes == 0};
 }

@@ -10,12 +10,14 @@ namespace tidemark {
 struct TcpReading {
   uint32_t packets = 0;  // of data, sent so far
   uint32_t packets_resent = 0;
+  uint32_t packets_delivered = 0;  // also those behind a gap
   Duration round_trip{};
   Duration least_round_trip{};
   size_t packet_bytes = 0;
   size_t packets_in_flight = 0;
-  size_t packets_allowed = 0;    // by congestion control, to be sent right now
-  size_t window_after_loss = 0;  // in packets
+  size_t packets_allowed = 0;  // by congestion control, to be sent right now
+  uint64_t bytes_sent = 0;     // each counted once
+  uint64_t bytes_unsent = 0;
   uint64_t bytes_acknowledged = 0;
   bool drained = false;  // all that was written has been acknowledged
 };

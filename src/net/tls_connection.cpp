@@ -95,15 +95,13 @@ void TlsConnection::wake() {
   post([](TlsConnection& self) { self.write(); });
 }
 
-void TlsConnection::wake_after(Duration delay) {
-  alarm_.expires_after(delay);
-  alarm_.async_wait([self = shared_from_this()](ErrorCode error) {
-    if (!error) self->write();
-  });
-}
-
 void TlsConnection::resume_reading() {
   post([](TlsConnection& self) { self.read(); });
+}
+
+void TlsConnection::post_after(Duration delay, std::function<void()> work) {
+  const auto timer = std::make_shared<asio::steady_timer>(deadline_.get_executor(), delay);
+  timer->async_wait([timer, work = std::move(work)](ErrorCode /*never cancelled*/) { work(); });
 }
 
 void TlsConnection::expect_word() {
@@ -271,8 +269,6 @@ void TlsConnection::linger() {
 
 void TlsConnection::close(const Error& reason) {
   if (std::exchange(state_, State::kClosed) == State::kClosed) return;
-  ErrorCode ignored;
-  std::ignore = stream_.next_layer().close(ignored);
   deadline_.cancel();
   // Look-ups run one at a time, so with no name server in reach those of abandoned dials would pile up.
   resolver_.reset();
@@ -280,6 +276,8 @@ void TlsConnection::close(const Error& reason) {
   place_.reset();
   reader_ = {};
   if (const auto owner = std::exchange(owner_, {})) owner->closed(*this, reason);
+  ErrorCode ignored;
+  std::ignore = stream_.next_layer().close(ignored);
   if (const auto done = std::exchange(handshake_done_, {})) done(reason);
 }
 

@@ -69,6 +69,7 @@ class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
   void abort(Error reason);
   void wake();
   void resume_reading();
+  void post_after(Duration delay, std::function<void()> work);
 
   // On its own thread, or before it begins.
 
@@ -84,7 +85,6 @@ class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
   // If the host allows it.
   void choose_congestion_control(const std::string& name);
   void write();
-  void wake_after(Duration delay);
   // Closes once the peer has, or after a few seconds.
   void linger();
 
@@ -97,7 +97,9 @@ class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
   [[nodiscard]] unsigned protocol();
   [[nodiscard]] bool is_side();
   [[nodiscard]] const std::string& congestion_control() const { return congestion_control_; }
-  [[nodiscard]] TcpReading read_tcp() { return tidemark::read_tcp(stream_.next_layer().native_handle()); }
+  // It stays open until the owner's closed() has returned.
+  [[nodiscard]] int socket() { return stream_.next_layer().native_handle(); }
+  [[nodiscard]] TcpReading read_tcp() { return tidemark::read_tcp(socket()); }
 
  private:
   enum class State : uint8_t { kOpening, kOpen, kLingering, kClosed };
@@ -122,7 +124,6 @@ class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
   ConnectionContext& context_;
   asio::ssl::stream<Tcp::socket> stream_;
   asio::steady_timer deadline_;
-  asio::steady_timer alarm_{deadline_.get_executor()};
   std::optional<Tcp::resolver> resolver_;
   std::shared_ptr<ConnectRace> race_;
   std::shared_ptr<void> place_;

@@ -1,7 +1,6 @@
 #include "net/tls_link.h"
 
 #include "net/gatherer.h"
-#include "net/route_meter.h"
 #include "net/spreader.h"
 
 namespace tidemark {
@@ -29,7 +28,7 @@ class MainEnd final : public TlsConnection::Owner {
 
   void opened(TlsConnection& main) override {
     may_spread_ = !main.dialled() && main.protocol() > 1;
-    if (may_spread_) spread_if_needed(main, main.read_tcp().least_round_trip);
+    spread_if_needed(main);
     mailbox_->open(main.peer(), main.peer_address(), main.dialled(), main.protocol());
   }
   bool received(Message message) override { return mailbox_->receive(std::move(message)); }
@@ -40,14 +39,12 @@ class MainEnd final : public TlsConnection::Owner {
   }
   void fill(TlsConnection& main, std::string& out) override {
     if (being_written_ > 0) mailbox_->count_sent(std::exchange(being_written_, 0));
-    watch_route(main);
-    if (route_.holding()) return main.wake_after(RouteMeter::kPoll);
+    spread_if_needed(main);
     if (spreader_ && writer_.empty()) {
       spreader_->fill(main, out);
     } else {
       being_written_ = writer_.fill(out, TlsConnection::kRecordBytes);
     }
-    route_.wrote(out.size());
   }
   void closed(TlsConnection& /*main*/, const Error& reason) override {
     if (spreader_) std::exchange(spreader_, {})->close(reason);
@@ -58,18 +55,14 @@ class MainEnd final : public TlsConnection::Owner {
 
  private:
   // A tunnel can move from a port's network to a satellite while the connection lasts.
-  void watch_route(TlsConnection& main) {
-    if (!may_spread_ || (spreader_ && !spreader_->doubts_its_route())) return route_.cancel();
+  void spread_if_needed(TlsConnection& main) {
+    if (!may_spread_ || spreader_) return;
     const Instant now = std::chrono::steady_clock::now();
-    if (now < next_reading_ && !route_.holding()) return;
+    if (now < next_reading_) return;
     next_reading_ = now + kReadingInterval;
-    const auto found = route_.take(main.read_tcp(), now, Spreader::needed_from(main));
-    if (found) spread_if_needed(main, *found);
-    if (found && spreader_) spreader_->take_route(*found);
-  }
-
-  void spread_if_needed(TlsConnection& main, Duration round_trip) {
-    if (spreader_ || round_trip < Spreader::needed_from(main)) return;
+    const TcpReading reading = main.read_tcp();
+    const bool lost = std::exchange(packets_resent_, reading.packets_resent) != reading.packets_resent;
+    if (!Spreader::may_help(main, reading, lost)) return;
     spreader_ = std::make_shared<Spreader>(main, mailbox_, meter_);
     // A message that has begun is finished first, without segments.
     for (Message& message : writer_.take_unbegun()) spreader_->add(std::move(message));
@@ -77,8 +70,8 @@ class MainEnd final : public TlsConnection::Owner {
 
   const std::shared_ptr<Mailbox> mailbox_;
   const std::shared_ptr<LinkMeter> meter_;
-  RouteMeter route_;
   Instant next_reading_;
+  uint32_t packets_resent_ = 0;
   bool may_spread_ = false;
   FrameWriter writer_;
   size_t being_written_ = 0;

@@ -24,7 +24,7 @@ class LossyLink : public testing::Test {
   // Returns once the link has taken more connections.
   void spread(TlsOptions options = {}, const std::string& route = "100/20,loss:3",
               const std::string& later_route = {}) {
-    options.congestion_control = "reno";
+    options.congestion_control = congestion_control_;
     options.threads = 3;
     link_.emplace(route, options);
     if (!later_route.empty()) link_->way->set_shape(bench::parse_link_shape(later_route));
@@ -46,6 +46,7 @@ class LossyLink : public testing::Test {
   Watched& ship() { return link_->ship(); }
   uint32_t connections() { return source().link->figures().connections; }
 
+  std::string congestion_control_ = "reno";
   std::optional<LongLink> link_;
   SeededRandom random_{1};
   std::vector<std::string> sent_;
@@ -68,6 +69,30 @@ TEST_F(LossyLink, SpreadsOverConnectionsAndKeepsTheOrderToItsLastWords) {
 TEST_F(LossyLink, BeginsToSpreadInMidStreamWhenItsRouteLengthens) {
   spread({}, "1000/0", "100/100,loss:1");
   for (int count = 0; count < 50; ++count) send(random_.skewed(0, 100'000));
+  expect_all_received();
+}
+
+// Sixteen connections that each went by their own window lost a fifth of their packets here.
+TEST_F(LossyLink, ANarrowOneIsNotOverflowedByItsConnections) {
+  spread({}, "3/50,loss:2,queue:40");
+  for (int count = 0; count < 50; ++count) send(100'000);
+  expect_all_received();
+  EXPECT_LT(source().link->figures().loss_permille, 120);
+}
+
+TEST_F(LossyLink, GoesOnWhenItsRouteShortensAndLengthensAgain) {
+  spread();
+  for (const char* route : {"1000/0", "50/200,loss:1"}) {
+    link_->way->set_shape(bench::parse_link_shape(route));
+    for (int count = 0; count < 50; ++count) send(100'000);
+    expect_all_received();
+  }
+}
+
+TEST_F(LossyLink, DoesNotWaitForBbrToNoticeALongerRoute) {
+  congestion_control_ = "bbr";
+  if (congestion_control_for("bbr") != "bbr") GTEST_SKIP() << "this host does not allow BBR";
+  spread({}, "1000/0", "50/600");
   expect_all_received();
 }
 
