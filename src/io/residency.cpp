@@ -1,5 +1,7 @@
 #include "io/residency.h"
 
+#include <fcntl.h>
+#include <fmt/format.h>
 #include <sys/mman.h>
 #include <unistd.h>
 
@@ -7,6 +9,8 @@
 #include <array>
 #include <mutex>
 #include <span>
+
+#include "io/descriptor_reserve.h"
 
 namespace tidemark {
 namespace {
@@ -31,10 +35,14 @@ char* Residency::window(uint64_t index) {
     const std::shared_lock lock(mutex_);
     if (const auto found = windows_.find(index); found != windows_.end()) return found->second;
   }
+  // A mapping keeps its open file, with any lock on that. It outlasts a killed process while another, such as
+  // ps, is reading that one's files in /proc.
+  const Descriptor unlocked = open_descriptor(fmt::format("/proc/self/fd/{}", descriptor_), O_RDONLY);
+  if (unlocked.get() < 0) return nullptr;
   const std::lock_guard lock(mutex_);
   const auto [entry, added] = windows_.try_emplace(index, nullptr);
   if (added) {
-    void* start = ::mmap(nullptr, window_bytes(), PROT_NONE, MAP_SHARED, descriptor_,
+    void* start = ::mmap(nullptr, window_bytes(), PROT_NONE, MAP_SHARED, unlocked.get(),
                          static_cast<off_t>(index * kStride));
     if (start != MAP_FAILED) entry->second = static_cast<char*>(start);
   }

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <gtest/gtest.h>
+#include <sys/file.h>
 
 #include "io/descriptor_reserve.h"
 #include "io/posix_disk.h"
@@ -22,6 +23,18 @@ TEST(Residency, KnowsWhatWasJustWrittenFromWhatWasNeverRead) {
   EXPECT_TRUE(residency.in_memory(kGiB - 100, 200));
   EXPECT_FALSE(residency.in_memory(kGiB / 2, 4096));
   EXPECT_FALSE(residency.in_memory(2 * kGiB, 4096));
+}
+
+TEST(Residency, DoesNotKeepTheFileLocked) {
+  const TempDirectory directory;
+  const auto file = posix_disk().open(directory.path() / "file", Open::kCreate);
+  file->write(0, "x");
+  Descriptor locked = open_descriptor(directory.path() / "file", O_RDWR);
+  ASSERT_EQ(::flock(locked.get(), LOCK_EX), 0);
+  Residency residency(locked.get());
+  EXPECT_TRUE(residency.in_memory(0, 1));
+  locked = Descriptor();
+  EXPECT_TRUE(file->try_lock());
 }
 
 TEST(Residency, AFileSystemWithoutPromptReadsStillGivesWhatItHolds) {
