@@ -99,6 +99,9 @@ void add_serving(App& app, Serving& serving, NodeOptions& node) {
                 "Room for the old pages of pins and backups (default the data's size, at least 256)");
   add_rate(app, "--scrub-rate", node.replica.scrub_bytes_per_second,
            "How fast to reread the disk for damage; 0 never does");
+  add_count(
+      app, "--replay-pages", node.store.replay_pages, 1,
+      "Beyond 8 GiB stored, the pages that a start after a crash may have to read; fewer take more writes");
   add_count(app, "--max-children", node.fleet.max_children, 1,
             "Followers to feed before sending more to relays");
   add_count(app, "--max-connections", server.limits.max_connections, 1, "Clients at once");
@@ -148,6 +151,7 @@ void add_node_commands(App& root) {
                   "The primary's fleet address, and those that it may move to")
         ->required();
     add_path(app, "--token-file", "FILE", command.joining.token_file, "A token from the primary")->required();
+    node.store.replay_pages = kFollowerReplayPages;
     add_serving(app, command.serving, node);
     add_text(app, "--advertise", "ADDR", node.advertise, "Where others reach --fleet-listen");
     add_text(app, "--source", "ADDR", node.source, "Take data only from this fleet address");

@@ -10,13 +10,13 @@ constexpr size_t kDroppedPerPage = 16;
 
 }  // namespace
 
-CheckpointRun::CheckpointRun(Tip& tip, PageFile& file, PageSink& sink, const Ref& saved_root,
-                             const SegmentSet& avoided, CopiedLeaves copied)
+CheckpointRun::CheckpointRun(Tip& tip, PageFile& file, PageSink& sink, const PageSaver::Plan& plan,
+                             CopiedLeaves copied)
     : file_(file),
       pages_(tip.unsaved_pages()),
       tree_(tip.begin_checkpoint()),
       copied_(std::move(copied)),
-      saver_(file, sink, saved_root, avoided),
+      saver_(file, sink, plan),
       dropped_(file.geometry()) {
   dropped_.leaked = tree_.leaked;
   if (const Ref& root = tree_.snapshot->root(); root.unsaved() != nullptr) stack_.push_back({root, 0});

@@ -12,9 +12,8 @@ namespace tidemark {
 
 class CheckpointRun {
  public:
-  // With the tip's lock. The other arguments are as for PageSaver.
-  CheckpointRun(Tip& tip, PageFile& file, PageSink& sink, const Ref& saved_root, const SegmentSet& avoided,
-                CopiedLeaves copied);
+  // With the tip's lock.
+  CheckpointRun(Tip& tip, PageFile& file, PageSink& sink, const PageSaver::Plan& plan, CopiedLeaves copied);
 
   [[nodiscard]] bool done() const {
     return stack_.empty() && batch_.empty() && counted_ == tree_.dropped.size();

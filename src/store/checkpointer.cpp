@@ -72,6 +72,14 @@ bool Checkpointer::pressed() const {
          log_bytes() >= 2 * parts_.options.checkpoint_log_bytes;
 }
 
+bool Checkpointer::has_large_file() const {
+  return parts_.file.saved_bytes() >= parts_.options.large_file_bytes;
+}
+
+unsigned Checkpointer::patched_levels() const {
+  return parts_.options.patches_upper_pages && has_large_file() ? 3 : 2;
+}
+
 bool Checkpointer::due() const {
   const StoreOptions& options = parts_.options;
   return running() ||
@@ -79,6 +87,7 @@ bool Checkpointer::due() const {
           (hurried_ || parts_.ids.piled_up() ||
            static_cast<double>(unsaved_bytes()) >= kFillWhenDue * static_cast<double>(unsaved_limit()) ||
            log_bytes() >= options.checkpoint_log_bytes ||
+           (has_large_file() && parts_.tip.replaced_pages() >= options.replay_pages) ||
            parts_.environment.clock.now() - last_begun_ >= options.checkpoint_interval));
 }
 
@@ -142,14 +151,19 @@ void Checkpointer::begin() {
   const auto lock = parts_.tip.lock();
   const double fill = static_cast<double>(unsaved_bytes()) / static_cast<double>(unsaved_limit() + 1);
   // NOLINTNEXTLINE(modernize-make-unique): its first member cannot be moved
-  run_.reset(new Run{
-      .pages = {parts_.tip, parts_.file, sink_, manifest_.root, cleaner_.victims(), cleaner_.take_copied()},
-      .ids = parts_.ids.capture(),
-      .log_end = parts_.log.end(),
-      .changes = parts_.tip.changes(),
-      .fill = std::clamp(fill, kFillWhenDue, 1.0),
-      .after_a_pass = !cleaner_.walking(),
-      .hurried = hurried_.exchange(false)});
+  run_.reset(new Run{.pages = {parts_.tip,
+                               parts_.file,
+                               sink_,
+                               {.saved_root = manifest_.root,
+                                .avoided = cleaner_.victims(),
+                                .patched_levels = patched_levels()},
+                               cleaner_.take_copied()},
+                     .ids = parts_.ids.capture(),
+                     .log_end = parts_.log.end(),
+                     .changes = parts_.tip.changes(),
+                     .fill = std::clamp(fill, kFillWhenDue, 1.0),
+                     .after_a_pass = !cleaner_.walking(),
+                     .hurried = hurried_.exchange(false)});
   pace();
 }
 

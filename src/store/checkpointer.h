@@ -83,6 +83,8 @@ class Checkpointer {
   [[nodiscard]] uint64_t memory_for_unsaved() const;
   [[nodiscard]] uint64_t unsaved_limit() const;
   [[nodiscard]] bool pressed() const;
+  [[nodiscard]] bool has_large_file() const;
+  [[nodiscard]] unsigned patched_levels() const;
   void begin();
   void write_pages();
   void pace();

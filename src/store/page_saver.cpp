@@ -32,7 +32,7 @@ bool is_mostly_new(const Page& leaf, Version saved) {
 }  // namespace
 
 std::optional<Ref> PageSaver::predecessor(const Page& page) const {
-  if (page.level() == Page::kValueLevel || is_written_twice(page) || page.count() < 2) return std::nullopt;
+  if (page.count() < 2) return std::nullopt;
   if (page.is_leaf() && is_mostly_new(page, saved_root_.birth)) return std::nullopt;
   const std::string key = page.key(page.count() / 2).str();
   for (Ref ref = saved_root_; page.is_leaf() || !ref.childless();) {
@@ -90,7 +90,8 @@ void PageSaver::save(const Ref& ref) {
   static_cast<void>(page.hash());
   // Only the cleaner and repairs save an old leaf, and both want it to need none of its old records.
   const bool cold = page.ref_count() == 0 && ref.birth <= saved_root_.birth;
-  const bool has_patch = page.origin && !cold;
+  const bool may_patch = !cold && page.level() < patched_levels_;
+  const bool has_patch = page.origin && may_patch;
   std::string flat;
   if (!has_patch) PageImage::flatten(page, flat);
   std::optional<Version> age;
@@ -99,7 +100,7 @@ void PageSaver::save(const Ref& ref) {
     if (has_patch) {
       age = file_.records().age_of(page, page.origin->birth);
       record = take_patch(page);
-    } else if (const std::optional<Ref> old = cold ? std::nullopt : predecessor(page)) {
+    } else if (const std::optional<Ref> old = may_patch ? predecessor(page) : std::nullopt) {
       age = file_.records().age_of(page, old->birth);
       record = make_patch(page, *old, flat);
     }

@@ -10,9 +10,18 @@ namespace tidemark {
 
 class PageSaver {
  public:
-  // Nothing is built on records in the `avoided` segments, which must not change meanwhile.
-  PageSaver(PageFile& file, PageSink& sink, const Ref& saved_root, const SegmentSet& avoided)
-      : file_(file), sink_(sink), saved_root_(saved_root), avoided_(avoided) {}
+  struct Plan {
+    Ref saved_root;
+    const SegmentSet& avoided;  // Nothing is built on their records. They must not change meanwhile.
+    unsigned patched_levels;    // from the leaves up
+  };
+
+  PageSaver(PageFile& file, PageSink& sink, const Plan& plan)
+      : file_(file),
+        sink_(sink),
+        saved_root_(plan.saved_root),
+        avoided_(plan.avoided),
+        patched_levels_(plan.patched_levels) {}
 
   // For an unsaved page, all of whose children have been saved. Sets its saved_where.
   void save(const Ref& ref);
@@ -34,6 +43,7 @@ class PageSaver {
   PageSink& sink_;
   const Ref saved_root_;
   const SegmentSet& avoided_;
+  const unsigned patched_levels_;
   std::mutex mutex_;
   boost::unordered_flat_set<uint64_t> built_on_;
 };

@@ -33,6 +33,13 @@ struct StoreOptions {
   // A checkpoint is due after this long, after this much log, or at four sevenths of that limit.
   Duration checkpoint_interval = std::chrono::seconds(20);
   uint64_t checkpoint_log_bytes = uint64_t{128} << 20;
+  // In a large file, replaying the log takes a read of the disk for each stored page that has been replaced.
+  // So a checkpoint is then also due after this many: journal/at-size.md.
+  uint64_t large_file_bytes = uint64_t{8} << 30;
+  uint64_t replay_pages = 50'000;
+  // Whether a large file may patch the pages of level 2, which loses their second copy. It makes frequent
+  // checkpoints much cheaper, and is for a store that can fetch a damaged page again.
+  bool patches_upper_pages = false;
   uint64_t log_segment_bytes = uint64_t{8} << 20;
   size_t pages_per_checkpoint_step = 1024;
   size_t commit_id_window = 13'600'000;  // 15 minutes at 15,000 commits a second; below 2^24

@@ -53,7 +53,9 @@ void Tip::adopt(TreeChange& change) {
 }
 
 void Tip::advance(TreeChange& change, const Ref& root, const Label& label) {
+  const size_t before = dropped_.size() + dropped_while_saving_.size();
   adopt(change);
+  replaced_pages_ += dropped_.size() + dropped_while_saving_.size() - before;
   file_.records().cache().pass_time(label.version - snapshot_->version());
   ++changes_;
   move_to(root, label);
@@ -86,6 +88,7 @@ void Tip::reserve_for_draft(uint64_t pages) {
 
 Tip::Capture Tip::begin_checkpoint() {
   being_saved_ = generation_;
+  replaced_pages_ = 0;
   return {snapshot_, generation_, std::exchange(dropped_, {}), std::exchange(leaked_, false)};
 }
 

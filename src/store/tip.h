@@ -59,6 +59,8 @@ class Tip {
   [[nodiscard]] SnapshotPtr current() const { return published_.get(); }
   void publish(State state) { published_.publish(std::move(state)); }
   [[nodiscard]] uint64_t unsaved_pages() const { return unsaved_pages_; }
+  // By changes, of the tree that the last checkpoint captured.
+  [[nodiscard]] uint64_t replaced_pages() const { return replaced_pages_; }
 
   // Counts the moves of the tip that a checkpoint would have to save.
   [[nodiscard]] uint64_t changes() const { return changes_; }
@@ -77,6 +79,7 @@ class Tip {
   SnapshotPtr snapshot_;
   std::atomic<uint64_t> changes_ = 0;
   std::atomic<uint64_t> unsaved_pages_ = 0;
+  std::atomic<uint64_t> replaced_pages_ = 0;
 
   uint64_t draft_pages_ = 0;
 

@@ -43,8 +43,7 @@ uint64_t PageSink::add(Entry entry) {
 }
 
 uint64_t PageSink::add(Entry entry, bool patch) {
-  const bool twin = is_written_twice(entry.page);
-  TIDEMARK_CHECK(!twin || !patch);
+  const bool twin = is_written_twice(entry.page) && !patch;
   const uint64_t flags = (twin ? Ref::kTwin : 0) | (entry.page.ref_count() == 0 ? Ref::kChildless : 0) |
                          (patch ? Ref::kPatch : 0);
   const Ref ref{.where = append(stream_for(entry, patch), entry.record, flags, entry.page.maker)};
