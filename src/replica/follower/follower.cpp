@@ -144,6 +144,7 @@ class FollowerEngine final : public Follower, private Applier::Work {
     StoreOptions settings = options().store;
     settings.spare_threads = spare_threads();
     settings.warms_up = true;
+    settings.patches_upper_pages = true;
     settings.before_publish = [this](const Snapshot& snapshot) {
       const auto history = StoredHistory::of(snapshot.label());
       if (!gate_ || !history || !history->header) return;
