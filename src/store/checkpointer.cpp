@@ -77,6 +77,7 @@ bool Checkpointer::has_large_file() const {
 }
 
 unsigned Checkpointer::patched_levels() const {
+  if (cleaner_.cramped()) return 0;
   return parts_.options.patches_upper_pages && has_large_file() ? 3 : 2;
 }
 

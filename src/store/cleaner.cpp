@@ -23,6 +23,8 @@ constexpr double kFullestVictim = 0.8;
 constexpr double kFullestUrgentVictim = 0.95;
 // Changes wait rather than take the room that the cleaner needs to make more.
 constexpr uint64_t kReservedSegments = 6;
+// Of room and waste together. With less, few segments are sparse enough to be worth emptying.
+constexpr double kLeastSlack = 0.08;
 constexpr uint64_t kFewestUnsavedPages = 64;
 // A leaf is cold once it has not changed for this many commits for each page of the tree.
 constexpr uint64_t kColdCommitsPerPage = 4;
@@ -63,6 +65,7 @@ void Cleaner::review(const SegmentUse& used, bool pass_saved, uint64_t room_byte
   uint64_t allowed = allowed_waste(used, needed);
   pressed_ = waste > share_of(allowed, kFarTooMuch);
   urgent_ = room_bytes < waste;
+  cramped_ = room_bytes + waste < share_of(needed, kLeastSlack) + 2 * kReservedSegments * segment_bytes;
   if (urgent_) allowed = std::min(allowed, (waste + room_bytes) / 2);
   if (victims_.segments.size() == 0 && waste > allowed && may_gain(waste))
     begin_pass(used, candidates, waste, allowed, room_bytes);

@@ -36,6 +36,8 @@ class Cleaner {
   void step(size_t pages, const SpareThreads& threads);
   // Whether the disk is so short that checkpoints, and so changes, must wait for the steps that are due.
   [[nodiscard]] bool urgent() const { return urgent_; }
+  // Whether it is so short that patches, which make the tree larger, would take the room for cleaning.
+  [[nodiscard]] bool cramped() const { return cramped_; }
   // Whether changes must wait until the pass has freed its victims.
   [[nodiscard]] bool holds_changes() const { return most_unsaved_bytes_ == 0; }
   // Call when neither a step nor a checkpoint is coming, so that changes do not wait for them.
@@ -73,6 +75,7 @@ class Cleaner {
   bool walking_ = false;
   bool pressed_ = false;
   bool urgent_ = false;
+  bool cramped_ = false;
   std::string from_;
 
   double pace_ = 0;          // what the checkpoints may write for each byte that leaves a victim

@@ -167,6 +167,14 @@ TEST_F(Overwrites, NeverFillADiskWithLittleToSpare) {
   store.expect_sound();
 }
 
+TEST_F(Overwrites, DoNotMakeTheTreeLargerOnADiskThatHasNoRoomForThat) {
+  store.world.disk.set_capacity(one_copy + (15 << 20));
+  const uint64_t needed = store->stats().used_bytes;
+  for (int round = 0; round < 300; ++round) ASSERT_NO_THROW(overwrite()) << round;
+  EXPECT_LT(store->stats().used_bytes, 1.02 * needed);
+  store.expect_sound();
+}
+
 TEST_F(Overwrites, ThatAreBehindMakeTheCleanerWaitUntilThereIsFarTooMuchWaste) {
   const auto late_overwrite = [&] {
     store->note_behind();
