@@ -63,10 +63,6 @@ class Link {
   virtual void pause_reading() = 0;
   virtual void resume_reading() = 0;
 
-  // Once it is open. A steady link uses Cubic if the host allows it, because BBR all but stops for 200 ms in
-  // every 10 s to measure the round trip. But Cubic takes every loss for congestion.
-  virtual void set_steady(bool /*steady*/) {}
-
   // Valid once open.
   [[nodiscard]] virtual const Identity& peer() const = 0;
   [[nodiscard]] virtual unsigned protocol() const = 0;

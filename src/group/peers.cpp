@@ -12,8 +12,6 @@ constexpr std::string_view kGreeting = "\x7fgroup 1";
 // The last byte of each piece.
 constexpr char kMore = 0;
 constexpr char kLast = 1;
-// From here on a link needs its rate more than a steady latency, until it loses nothing again.
-constexpr uint32_t kLossyPermille = 5;
 
 std::vector<Message> split(const GroupMessage& message, size_t piece_bytes) {
   std::vector<Message> pieces;
@@ -54,8 +52,7 @@ void Peers::dial(const std::string& address, Outgoing& out) {
   out = {.link = context_.fleet.network.dial(address, context_.fleet.loop), .dialled = context_.now()};
   out.link->start({.opened =
                        [&out] {
-                         if (!out.link->peer().is_primary) return out.link.reset();
-                         out.link->set_steady(out.steady.emplace(true));
+                         if (!out.link->peer().is_primary) out.link.reset();
                        },
                    .closed = [&out](const Error& /*why*/) { out.link.reset(); }});
   out.link->send(std::make_shared<const std::string>(kGreeting));
@@ -138,10 +135,6 @@ void Peers::tick() {
   std::erase_if(incoming_, [&](const auto& each) { return now - each.second.heard > 2 * idle; });
   std::erase_if(outgoing_, [&](const auto& each) { return now - each.second.used > idle; });
   for (auto& [to, out] : outgoing_) {
-    if (out.link && out.steady) {
-      const bool steady = out.link->figures().loss_permille < (*out.steady ? kLossyPermille : 1);
-      if (std::exchange(out.steady, steady) != steady) out.link->set_steady(steady);
-    }
     if (!out.link || !out.unanswered_since) continue;
     // After an outage a new connection gets through long before the old one's next retransmission.
     if (now - *out.unanswered_since > 2 * context_.tuning.silence) out.link.reset();

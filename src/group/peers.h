@@ -31,7 +31,6 @@ class Peers {
     Instant dialled;
     Instant used;
     std::optional<Instant> unanswered_since;
-    std::optional<bool> steady;  // once it is open
     bool encoding = false;  // a long message, which no other may pass
   };
   struct Incoming {

@@ -95,13 +95,6 @@ class UserEnd final : public MailboxLink {
     connection_->post([end = end_](TlsConnection& main) { end->finish(main); });
   }
 
-  void set_steady(bool steady) override {
-    connection_->post([steady](TlsConnection& main) {
-      if (main.closed()) return;
-      main.choose_congestion_control(steady ? "cubic" : main.context().options.congestion_control);
-    });
-  }
-
  private:
   void transmit(Message message) override {
     connection_->post([end = end_, message = std::move(message)](TlsConnection& main) mutable {

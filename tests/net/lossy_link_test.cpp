@@ -4,7 +4,6 @@
 #include <boost/asio/read.hpp>
 #include <boost/asio/write.hpp>
 
-#include "net/tcp_socket.h"
 #include "bench/private_network.h"
 #include "io/address.h"
 #include "net/long_link.h"
@@ -135,19 +134,6 @@ TEST(CongestionControl, IsTheOneAskedForOrElseTheHosts) {
     far.send("hello");
     ASSERT_TRUE(rig.run_until([&] { return far.link->figures().connections == 1; }));
     EXPECT_EQ(far.link->figures().congestion_control, expected);
-  }
-}
-
-TEST(CongestionControl, IsCubicWhileALinkIsSteady) {
-  if (congestion_control_for("cubic") != "cubic") GTEST_SKIP() << "this host does not allow Cubic";
-  NetworkRig rig(true, {.congestion_control = "reno"});
-  auto [near, far] = rig.connect();
-  for (const bool steady : {true, false}) {
-    far.link->set_steady(steady);
-    EXPECT_TRUE(rig.run_until([&] {
-      far.send("hello");
-      return far.link->figures().congestion_control == (steady ? "cubic" : "reno");
-    }));
   }
 }
 
