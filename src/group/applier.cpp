@@ -13,7 +13,6 @@ constexpr size_t kMostEntriesAtOnce = 64;
 constexpr size_t kMostKeysAhead = 4096;
 // Enough to fill a round trip of tens of milliseconds. A dry run reads through all that are ahead of it.
 constexpr size_t kMostProposals = 64;
-constexpr size_t kMostBytesAhead = size_t{2} << 20;
 constexpr Duration kPoll = std::chrono::milliseconds(1);
 
 bool reads_tree(const Commit& commit) {
@@ -76,11 +75,12 @@ void Applier::submit(std::vector<Commit> commits, CommitDone done) {
   summon();
 }
 
-void Applier::open(Term term, uint64_t epoch, Index opening) {
+void Applier::open(Term term, uint64_t epoch, Index opening, size_t window_bytes) {
   const Lock lock(mutex_);
   if (std::exchange(term_, term) != term) proposed_.clear();
   epoch_ = epoch;
   opening_ = opening;
+  window_bytes_ = window_bytes;
   closed_.reset();
   paused_ = held_ = false;
   summon();
@@ -174,7 +174,8 @@ bool Applier::can_rehearse() const {
   if (proposed_.size() >= kMostProposals) return false;
   size_t ahead = 0;
   for (const Proposal& proposal : proposed_) ahead += proposal.entry->record.size();
-  return ahead <= kMostBytesAhead;
+  // With more under way than a standby's window takes, one that is not waited for could never catch up.
+  return ahead <= window_bytes_ / 2;
 }
 
 void Applier::summon() {

@@ -32,7 +32,7 @@ class Applier {
 
   void submit(std::vector<Commit> commits, CommitDone done);
   // Takes commits, and proposes them once the entry that opened the term has been applied.
-  void open(Term term, uint64_t epoch, Index opening);
+  void open(Term term, uint64_t epoch, Index opening, size_t window_bytes);
   // Takes commits and holds them, until open() or close().
   void pause();
   // As pause(), but only until the next call.
@@ -104,6 +104,7 @@ class Applier {
   Term term_ = 0;
   uint64_t epoch_ = 0;
   Index opening_ = 0;
+  size_t window_bytes_ = 0;
   std::deque<Waiting> arrived_;
   bool rehearsing_ = false;
   std::deque<Proposal> proposed_;

@@ -16,7 +16,7 @@ Leader::Leader(Core& core)
     others_[member.id] = {
         .member = core.latest(member), .next = opening_, .probing = false, .heard = core.context.now()};
   }
-  core.engine.applier().open(log_.term(), epoch_, opening_);
+  take_commits();
   // As a config, so that no change of members begins before it is committed.
   append({.config = log_.config()});
 }
@@ -27,6 +27,10 @@ void Leader::resign(const Error& why) {
   for (Change& change : std::exchange(changes_, {}))
     change.done(std::unexpected(Error(Code::kTimeout, "the primary changed meanwhile; try again")));
   if (const auto successor = std::exchange(successor_, nullptr)) successor->done(std::unexpected(why));
+}
+
+void Leader::take_commits() {
+  core_.engine.applier().open(log_.term(), epoch_, opening_, tuning_.window_bytes);
 }
 
 void Leader::append(Entry entry) {
@@ -218,7 +222,7 @@ void Leader::review_duty() {
   if (refusal_ && in_touch() && !core_.unfit()) {
     spdlog::info("taking commits again");
     refusal_.reset();
-    core_.engine.applier().open(log_.term(), epoch_, opening_);
+    take_commits();
     if (successor_ && successor_->term != 0) core_.engine.applier().pause();
   }
 }

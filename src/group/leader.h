@@ -77,6 +77,7 @@ class Leader {
     Index index = 0;  // once it is in the log
   };
 
+  void take_commits();
   void append(Entry entry);
   void send(Progress& to, bool even_if_empty);
   [[nodiscard]] Append append_after(const Progress& to, Index previous) const;

@@ -178,7 +178,7 @@ void Leader::pass_on_if_behind() {
 void Leader::review_switchover() {
   if (successor_ && successor_->member.id == 0) return choose_successor();
   if (!successor_ || successor_->term == 0 || core_.context.now() < switch_by_) return;
-  if (!refusal_) core_.engine.applier().open(log_.term(), epoch_, opening_);
+  if (!refusal_) take_commits();
   std::exchange(successor_, nullptr)
       ->done(std::unexpected(
           Error(Code::kTimeout, "the standby did not catch up in time, so the primary stays")));
