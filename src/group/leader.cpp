@@ -137,17 +137,19 @@ void Leader::wait_for_those_behind() {
   unsigned divisor = 1;
   for (const auto& [id, other] : others_) {
     const unsigned copies = copies_.in_a_row(id);
-    if (!reachable(id) || (!other.fit && copies == 0) || !has_backlog(other.applied, core_.applied()))
-      continue;
+    const bool behind = has_backlog(other.applied, core_.applied()) ||
+                        log_.bytes_between(other.synced, core_.committed()) > tuning_.window_bytes;
+    if (!reachable(id) || (!other.fit && copies == 0) || !behind) continue;
     copies_.keep_entries_for(id);
     const bool far = log_.bytes_between(other.applied, core_.applied()) > tuning_.kept_bytes / 4;
     divisor = std::max({divisor, far ? 4U : 2U, 1U << copies});
   }
   Applier& applier = core_.engine.applier();
   const Applier::Queue queue = applier.queue();
-  applier.hold(throttle_.holds(
-      {core_.context.now(), log_.bytes_to(log_.last()),
-       queue.commits >= tuning_.queued_commits || queue.bytes >= tuning_.backlog_bytes, divisor}));
+  // Batches that fill the window go no faster to one that is behind than they are made.
+  const bool queued = queue.commits >= tuning_.queued_commits ||
+                      queue.bytes >= std::min(tuning_.backlog_bytes, tuning_.window_bytes / 2);
+  applier.hold(throttle_.holds({core_.context.now(), log_.bytes_to(log_.last()), queued, divisor}));
   if (throttle_.active() && !std::exchange(told_of_throttle_, true))
     spdlog::info("commits arrive faster than a member can catch up, so they are slowed while it is behind");
 }
