@@ -1,5 +1,5 @@
-// A step whose pages are made in memory over a long time, without the lock of the tip. That must be saved,
-// and nothing may move it meanwhile.
+// A step whose pages are made in memory over a long time, without the lock of the tip. Nothing may move the
+// tip meanwhile.
 #pragma once
 
 #include "store/tip.h"

@@ -78,7 +78,8 @@ class Store::Impl {
   // With checkpoint_mutex. Returns whether there was anything to do.
   bool take_step() {
     if (const auto tip_lock = tip.try_lock()) tip.collect();
-    const bool cleaned = !staging && !open_step && checkpointer.clean();
+    if (open_step) return false;
+    const bool cleaned = !staging && checkpointer.clean();
     if (!checkpointer.due() || (cleaned && checkpointer.cleaning_goes_first())) return cleaned;
     checkpointer.step();
     return true;
@@ -252,7 +253,8 @@ Draft& Store::open_step() {
   discard_staging();
   const std::lock_guard lock(impl_->checkpoint_mutex);
   impl_->clean_what_cannot_wait();
-  impl_->save_tip();
+  // No more than that, or a follower that gets one such step after another would save the hot pages for each.
+  while (impl_->checkpointer.due()) impl_->checkpointer.step();
   impl_->open_step = std::make_unique<OpenStep>(impl_->file, impl_->tip.state());
   impl_->has_open_step = true;
   return impl_->open_step->draft;
@@ -377,7 +379,7 @@ bool Store::make_room() {
 void Store::note_behind() { impl_->checkpointer.note_behind(); }
 bool Store::behind() const { return has_staging() || impl_->has_open_step || impl_->checkpointer.behind(); }
 
-bool Store::needs_checkpoint_first() const { return impl_->checkpointer.overdue(); }
+bool Store::needs_checkpoint_first() const { return !impl_->has_open_step && impl_->checkpointer.overdue(); }
 
 void Store::checkpoint() {
   const std::lock_guard lock(impl_->checkpoint_mutex);

@@ -178,8 +178,9 @@ class Store {
   // Moves the tip to a tree that `build` makes in memory, and logs `payload`, from which
   // StoreOptions::replay_step can make it again. If `build` throws, it leaves no trace.
   void apply_step(Bytes payload, const std::function<Target(Draft&)>& build);
-  // The same in parts, for a step that takes long to arrive. It begins after a checkpoint, and the draft is
-  // valid until it is finished or discarded. Nothing else may change the store meanwhile.
+  // The same in parts, for a step that takes long to arrive. The draft is valid until it is finished or
+  // discarded. Nothing else may change the store meanwhile, and checkpoints wait. After a call of
+  // checkpoint() it can only be discarded.
   Draft& open_step();
   // Takes the memory for this many of its pages, in all, from the cache.
   void reserve_for_step(uint64_t pages);

@@ -46,6 +46,33 @@ TEST_F(DeltaInMemory, WritesNoPageBeforeItIsShownAndSurvivesAPowerLoss) {
   expect_level();
 }
 
+TEST_F(DeltaInMemory, BuildsOnTheUnsavedPagesOfTheOneBefore) {
+  ASSERT_EQ(send(ship_a, delta), Verdict::kApplied);
+  const uint64_t before = pages_written();
+  write(3000);
+  const Body next = body_for(want(ship_a), head);
+  ASSERT_EQ(send(ship_a, next, 0, half), Verdict::kTaken);
+  EXPECT_TRUE(has_file());
+  world.scheduler.run_for(3 * ship_a.options.store.checkpoint_interval);
+  EXPECT_EQ(pages_written(), before);
+  ASSERT_EQ(send(ship_a, next, half), Verdict::kApplied);
+  lose_power();
+  expect_level();
+}
+
+TEST_F(DeltaInMemory, OnUnsavedPagesSurvivesAStop) {
+  ASSERT_EQ(send(ship_a, delta), Verdict::kApplied);
+  write(3000);
+  const Body next = body_for(want(ship_a), head);
+  ASSERT_EQ(send(ship_a, next, 0, half), Verdict::kTaken);
+  ship_a.stop();
+  start_follower(ship_a);
+  vouch(head, ship_a);
+  EXPECT_EQ(want(ship_a).partial.value().chunks, half);
+  ASSERT_EQ(send(ship_a, next, half), Verdict::kApplied);
+  expect_level();
+}
+
 TEST_F(DeltaInMemory, GoesOnInMemoryAfterALostLink) {
   const uint64_t before = pages_written();
   ASSERT_EQ(send(ship_a, delta, 0, half), Verdict::kTaken);

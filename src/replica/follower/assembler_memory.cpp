@@ -33,7 +33,8 @@ bool Assembler::fits_in_memory(const Body& body) const {
     packed_bytes += chunk.packed.size();
   }
   const uint64_t page_size = store_.geometry().page_size;
-  return body.pages * page_size <= store_.memory_for_a_change() / 3 * 2 &&
+  const uint64_t room = store_.memory_for_a_change();
+  return body.pages * page_size <= std::min(room, (room + store_.stats().unsaved_bytes) / 3 * 2) &&
          packed_bytes <= options_.store.cache_bytes / kCacheBytesPerPackedByte &&
          2 * ((body.pages + kReservedPages) * page_size + packed_bytes) <= store_.room_bytes();
 }
