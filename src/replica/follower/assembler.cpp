@@ -12,7 +12,7 @@ namespace {
 
 constexpr uint64_t kLeastStepMemory = uint64_t{4} << 20;
 // Staging a step costs several syncs, so a single one may have half of a small cache, free or not.
-constexpr uint64_t kLoneStepMemory = uint64_t{16} << 20;
+constexpr uint64_t kLoneStepMemory = uint64_t{32} << 20;
 constexpr size_t kFirstLookPages = 1024;
 constexpr unsigned kMostLookGrowths = 8;
 

@@ -7,7 +7,7 @@ namespace {
 
 // About twenty times what a page costs a follower, so a load that takes little of a core is not delayed.
 constexpr Duration kWaitPerPage = std::chrono::microseconds(100);
-// A follower with a cache of 256 MiB takes no larger step through its log.
+// A follower with a small cache takes no larger step through its log.
 constexpr int64_t kMostPages = 8192;
 
 }  // namespace
