@@ -27,8 +27,13 @@ void bulk_load(Rig& rig) {
   report_space(rig, "load");
   if (rig.commits_away() == 0) return;
   rig.report.step("churning: {} commits", rig.commits_away());
-  rig.committer.start(Committer::kFlatOut, rig.commits_away());
-  rig.committer.finish();
+  const double seconds = timed([&] {
+    rig.committer.start(Committer::kFlatOut, rig.commits_away());
+    rig.committer.finish();
+  });
+  const double per_second = static_cast<double>(rig.commits_away()) / seconds;
+  rig.report.figure("churn", "{:.0f} pipelined commits a second", per_second);
+  rig.report.headline("commits_per_second", per_second, 0);
   report_space(rig, "churn");
 }
 
