@@ -189,6 +189,30 @@ bool PageWriter::try_erase(size_t index) {
   return true;
 }
 
+bool PageWriter::try_replace_children(size_t first, size_t replaced, std::span<const Cell> entries) {
+  const Bytes prefix = page_.prefix();
+  // Without its lowest or its highest key, the page may have a longer prefix.
+  const bool loses_an_end = replaced > 1 && (first == 0 || first + replaced == page_.count());
+  if (page_.count() < 2 || entries.size() < replaced || loses_an_end) return false;
+  const size_t added = entries.size() - replaced;
+  size_t most_bytes = page_.used_bytes() + added * (kSlotBytes + sizeof(Ref));
+  for (const Cell& entry : entries.subspan(1)) {
+    if (common_prefix(entry.key, Key{prefix, {}}) != prefix.size()) return false;
+    most_bytes += entry.key.size() - prefix.size();
+  }
+  if (most_bytes > page_.size()) return false;
+
+  const size_t shared = prefix.size();
+  for (size_t i = 1; i < entries.size(); ++i) {
+    const Key& key = entries[i].key;
+    write_key(splice(first + i - 1, i < replaced ? 1 : 0, 1, key.size() - shared), key, shared, key.size());
+  }
+  std::memmove(page_.refs() - added, page_.refs(), first * sizeof(Ref));
+  page_.layout().refs = static_cast<uint16_t>(page_.ref_count() + added);
+  for (size_t i = 0; i < entries.size(); ++i) set_ref(first + i, entries[i].ref);
+  return true;
+}
+
 bool PageWriter::try_amend(const Page& held, std::span<const Amendment> amendments) {
   if (!held.is_leaf()) {
     copy(held);

@@ -22,6 +22,10 @@ class PageWriter {
   bool try_put(size_t index, bool replace, const Cell& cell);
   bool try_erase(size_t index);
 
+  // Likewise on an interior page: `replaced` children from `first` give way to at least as many. The first
+  // entry's key is not used.
+  bool try_replace_children(size_t first, size_t replaced, std::span<const Cell> entries);
+
   // A short cut for fill() with append_amended(). No large value may be involved. It returns false where a
   // leaf would overflow or its prefix would change.
   bool try_amend(const Page& held, std::span<const Amendment> amendments);

@@ -310,6 +310,8 @@ void TreeEditor::rewrite(size_t depth, Edit edit) {
     PageWriter(*parent).set_ref(index, entries[0].ref);
     return;
   }
+  // Keys that move up from interior pages may view the parent itself.
+  if (level == 0 && PageWriter(*parent).try_replace_children(first, replaced, entries)) return;
   entries[0].key = parent->key(first);
   Edit above{cells_at(depth - 1), entries.size() < replaced};
   const auto at = above.cells.begin() + static_cast<ptrdiff_t>(first);
