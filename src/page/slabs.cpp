@@ -39,17 +39,22 @@ void Slabs::take(std::span<void*> frames) {
   const std::lock_guard lock(mutex_);
   for (size_t index = has_free_.find_first(); !frames.empty(); index = has_free_.find_next(index)) {
     if (index >= slabs_.size()) index = grow();
-    Slab& slab = slabs_[index];
-    if (!std::exchange(slab.advised, true) && index >= kPlainSlabs) {
-      madvise(slab.start, kSlabBytes, MADV_HUGEPAGE);
-    }
-    slab.drawn_at = trims_;
+    Slab& slab = draw_on(index);
     const size_t count = std::min(frames.size(), slab.free.size());
     std::ranges::copy(std::span(slab.free).last(count), frames.begin());
     slab.free.resize(slab.free.size() - count);
     frames = frames.subspan(count);
     has_free_[index] = !slab.free.empty();
   }
+}
+
+Slabs::Slab& Slabs::draw_on(size_t index) {
+  Slab& slab = slabs_[index];
+  if (!std::exchange(slab.advised, true) && index >= kPlainSlabs) {
+    madvise(slab.start, kSlabBytes, MADV_HUGEPAGE);
+  }
+  slab.drawn_at = trims_;
+  return slab;
 }
 
 void Slabs::give_back(std::span<void* const> frames) {
@@ -63,14 +68,18 @@ void Slabs::give_back(std::span<void* const> frames) {
 }
 
 void Slabs::keep_ready(size_t frames) {
-  const auto system_page = static_cast<size_t>(getpagesize());
-  std::vector<void*> ready(frames);
-  for (void*& frame : ready) {
-    take({&frame, 1});
-    for (size_t at = 0; at < frame_size_; at += system_page) static_cast<volatile char*>(frame)[at] = 0;
+  std::vector<char*> unbacked;
+  std::unique_lock<std::mutex> lock(mutex_);
+  for (size_t index = has_free_.find_first(); frames > 0; index = has_free_.find_next(index)) {
+    if (index >= slabs_.size()) index = grow();
+    Slab& slab = draw_on(index);
+    if (!std::exchange(slab.backed, true)) unbacked.push_back(slab.start);
+    slab.trimmed = false;
+    frames -= std::min(frames, slab.free.size());
   }
-  // One by one, so that no thread waits long for the lock.
-  for (void* frame : ready | std::views::reverse) give_back({&frame, 1});
+  lock.unlock();
+  // It changes no byte, so others may use the frames meanwhile. Before Linux 5.14 it does nothing.
+  for (char* start : unbacked) madvise(start, kSlabBytes, MADV_POPULATE_WRITE);
 }
 
 size_t Slabs::taken() {
@@ -113,7 +122,7 @@ void Slabs::trim(unsigned idle_trims) {
 
     Slab& same = slabs_[index];  // The vector may have grown.
     same.free.insert(same.free.end(), frames.rbegin(), frames.rend());
-    same.advised = false;
+    same.advised = same.backed = false;
     has_free_.set(index);
   }
 }

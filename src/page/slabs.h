@@ -38,9 +38,11 @@ class Slabs {
     std::vector<void*> free{};
     uint64_t drawn_at = 0;  // in trims
     bool advised = false;   // to be a huge page
+    bool backed = false;    // with memory, all of it
     bool trimmed = false;   // and no frame has come back since
   };
 
+  Slab& draw_on(size_t index);
   size_t grow();
   void return_memory(char* start, std::vector<void*>& frames) const;
 

@@ -29,7 +29,9 @@ class Store::Impl {
         ids(id_log, opened, options.commit_id_window, [this](const Error& error) { lose_ids(error); }),
         committer(file, tip, log, ids, options.most_commit_pages(opened.geometry)),
         recovery(std::in_place, log, committer, tip, options),
-        checkpointer({outside, path, options, health, file, tip, log, ids}, std::move(opened)) {}
+        checkpointer({outside, path, options, health, file, tip, log, ids}, std::move(opened)) {
+    file.cache().grow_on(options.spare_threads.executor, file.geometry().page_size);
+  }
 
   // Throws the error, unless recovery may go on without what it could not read.
   void lose_ids(const Error& error) const {

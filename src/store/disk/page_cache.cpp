@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "page/page_pool.h"
+
 namespace tidemark {
 namespace {
 
@@ -11,12 +13,26 @@ constexpr size_t kVisitPages = 256;
 constexpr uint16_t kVisitOffers = 512;
 // An interior page is needed for many leaves, and is dearer to read, so the hand looks at it less often.
 constexpr size_t kLapsForInterior = 8;
+// So little fills in a moment, prepared or not.
+constexpr size_t kUnpreparedBytes = size_t{64} << 20;
+constexpr size_t kGrowthBytes = size_t{8} << 20;
 
 }  // namespace
 
 PageCache::PageCache(size_t capacity_pages)
     : capacity_(capacity_pages), shards_(std::clamp<size_t>(capacity_pages / 512, 1, 128)) {
   reserve(0);
+}
+
+void PageCache::grow_on(Executor* spare_threads, uint32_t page_size) {
+  if (spare_threads == nullptr) return;
+  prepared_ = kUnpreparedBytes / page_size;
+  grower_.emplace(spare_threads, [this, page_size] {
+    if (size_ < prepared_) return;
+    PagePool::keep_ready(page_size, kGrowthBytes);
+    // The rest is for the pages that changes make meanwhile.
+    prepared_ = size_ + kGrowthBytes / page_size / 2;
+  });
 }
 
 PageHandle PageCache::find(Place place) {
@@ -36,8 +52,14 @@ void PageCache::insert(Place place, PageHandle page, bool passing) {
 
 void PageCache::offer(Place place, const PageHandle& page) {
   Shard& shard = shard_of(place);
-  const std::lock_guard lock(shard.mutex);
-  if (shard.slots.size() < shard_limit_ || wanted_again(shard, place)) add(shard, place, page, false);
+  std::unique_lock lock(shard.mutex);
+  const bool has_room = shard.slots.size() < shard_limit_;
+  if (has_room && grower_ && size_ >= prepared_) {
+    lock.unlock();
+    grower_->request();
+  } else if (has_room || wanted_again(shard, place)) {
+    add(shard, place, page, false);
+  }
 }
 
 bool PageCache::wanted_again(Shard& shard, Place place) {

@@ -4,8 +4,10 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <functional>
 #include <mutex>
+#include <optional>
 #include <vector>
 
+#include "io/spare_threads.h"
 #include "page/page.h"
 
 namespace tidemark {
@@ -13,6 +15,10 @@ namespace tidemark {
 class PageCache {
  public:
   explicit PageCache(size_t capacity_pages);
+
+  // From now on, offers fill only memory that one of these threads has prepared. A virtual machine can take 4
+  // s for each GB that it touches first, and all readers would wait for it together. Call before any offer.
+  void grow_on(Executor* spare_threads, uint32_t page_size);
 
   PageHandle find(Place place);
   // An interior page stays longer than a leaf, unless a walk is only `passing` it.
@@ -66,6 +72,8 @@ class PageCache {
   // Apart from the above, which every lookup reads.
   alignas(64) std::atomic<size_t> shard_limit_;
   alignas(64) std::atomic<size_t> size_ = 0;
+  std::atomic<size_t> prepared_ = SIZE_MAX;  // the size up to which offers fill the room
+  std::optional<SpareTask> grower_;
 };
 
 }  // namespace tidemark
