@@ -36,6 +36,43 @@ TEST(CommitPipeline, DoesNotHoldThePagesOfAllTheWideCommitsOfOneCall) {
   EXPECT_LT(peak, store.options.commit_page_bytes + store.options.cache_bytes);
 }
 
+TEST(CommitPipeline, LeavesNoReadOfAPipelineToItsCallerOrTheWriter) {
+  constexpr int kCalls = 8;
+  constexpr int kCommits = 100;
+  for (const bool system_has_pages : {true, false}) {
+    TestStore store;
+    store.fill(20'000, std::string(100, 'v'));
+    store->checkpoint();
+    store.options.cache_bytes = 64 << 20;
+    system_has_pages ? store.open() : store.crash();
+    ReplicaOptions options;
+    options.store = store.options;
+    uint64_t read_before_last_write = 0;
+    const auto sample = [&] { read_before_last_write = store->stats().pages_read; };
+    CommitPipeline pipeline(*store.operator->(), store.world.scheduler, options, false,
+                            {[] { return false; }, sample, [] {}, [] {}});
+    const uint64_t read_at_first = store->stats().pages_read;
+    const Version first = store->current()->version() + 1;
+    int answered = 0;
+    for (int call = 0; call < kCalls; ++call) {
+      std::vector<Commit> commits(kCommits);
+      for (int i = 0; i < kCommits; ++i)
+        commits[i].put(TestStore::key(200 * i + 20 * call), std::string(100, 'w'));
+      pipeline.submit(std::move(commits), [&, call](const std::vector<CommitResult>& results) {
+        for (int i = 0; i < kCommits; ++i) EXPECT_EQ(results.at(i).version, first + call * kCommits + i);
+        ++answered;
+      });
+    }
+    EXPECT_EQ(store->stats().pages_read, read_at_first);
+    store.world.scheduler.run_for(10s);
+    pipeline.stop();
+
+    EXPECT_EQ(answered, kCalls);
+    EXPECT_GE(read_before_last_write, read_at_first + kCalls * kCommits);
+    EXPECT_EQ(store->stats().pages_read, read_before_last_write);
+  }
+}
+
 TEST(CommitPipeline, StaysWithinTheCacheUnderOverloadWhileTheFullestVersionIsHeld) {
   constexpr int kKeys = 60'000;
   constexpr int kCommits = 6000;

@@ -4,15 +4,22 @@
 #include <atomic>
 #include <ranges>
 
+#include "page/page_pool.h"
+
 namespace tidemark {
 namespace {
 
-constexpr size_t kMostProbes = 128;  // on the caller's thread
+constexpr size_t kMostProbes = 128;  // for one entry
+// A caller with this many probably has more to read, and probing would take over half of its time.
+constexpr size_t kEditsProbedByLoader = 48;
 // Looking at siblings costs 4% of the commits if all is in memory, so it ends this many entries after a cold
 // one.
 constexpr int kEntriesAfterCold = 1000;
 constexpr size_t kMostWaitingForFollowers = size_t{1} << 20;
 constexpr size_t kLeastBatchEdits = 256;
+// A larger batch leaves the processor's cache, and costs more when a split makes the writer do it again
+// alone.
+constexpr size_t kMostBatchEdits = 2048;
 // Of a free caller. With more, it is better off reading the next commits while these are written.
 constexpr size_t kMostEditsOnCaller = 32;
 // So many commits in one sync show a load several times the usual.
@@ -96,8 +103,11 @@ void CommitPipeline::enqueue(std::vector<Commit> commits, CommitDone done, Calle
     entry->bytes += commit.encoded().size();
     entry->edits += edits_in(commit);
   }
-  entry->cold = cold_operations(*entry);
-  const size_t loads = entry->loads_left = std::min<size_t>(entry->cold.size(), tuning_.loader_threads);
+  entry->cold = operations_of(*entry);
+  entry->probed = entry->edits < kEditsProbedByLoader || entry->count == 1;
+  if (entry->probed) drop_warm(entry->cold);
+  entry->most_cold = entry->cold.size();
+  const size_t loads = entry->loads_left = entry->probed ? loads_for(*entry) : 1;
 
   Lock lock(mutex_);
   if (closed_ || synced_commits_ >= kMostWaitingForFollowers) {
@@ -139,7 +149,7 @@ void CommitPipeline::close(const Error& why) {
   end(unwritten, why);
 }
 
-std::vector<Operation> CommitPipeline::cold_operations(const Entry& entry) {
+std::vector<Operation> CommitPipeline::operations_of(const Entry& entry) const {
   std::vector<Operation> operations;
   operations.reserve(entry.edits);
   for (const Commit& commit : entry.commits) {
@@ -150,6 +160,10 @@ std::vector<Operation> CommitPipeline::cold_operations(const Entry& entry) {
     for (size_t i = 0; i < most_loads_; ++i) operations[i] = operations[i * operations.size() / most_loads_];
     operations.resize(most_loads_);
   }
+  return operations;
+}
+
+void CommitPipeline::drop_warm(std::vector<Operation>& operations) {
   const SnapshotPtr current = store_.current();
   const bool siblings = sibling_looks_left_ > 0;
   if (siblings) --sibling_looks_left_;
@@ -160,20 +174,20 @@ std::vector<Operation> CommitPipeline::cold_operations(const Entry& entry) {
   };
   if (operations.size() <= kMostProbes) {
     std::erase_if(operations, [&](const Operation& each) { return is_warm(each, Access::kKeepIfPrompt); });
-    return operations;
+    return;
   }
   // A sample decides for all: a sorted load finds its few leaves in memory, and an unsorted one does not.
   for (size_t probe = 0; probe < kMostProbes; ++probe) {
-    if (!is_warm(operations[probe * operations.size() / kMostProbes], Access::kCachedOnly)) return operations;
+    if (!is_warm(operations[probe * operations.size() / kMostProbes], Access::kCachedOnly)) return;
   }
-  return {};
+  operations.clear();
 }
 
 // Pages that were read much earlier would have left the cache by the time that they are needed.
 CommitPipeline::Entries CommitPipeline::take_loadable() {
   Entries loadable;
   for (; !unloaded_.empty() && loaded_ahead_ < batch_edits_; unloaded_.pop_front()) {
-    loaded_ahead_ += unloaded_.front()->cold.size();
+    loaded_ahead_ += unloaded_.front()->most_cold;
     loadable.push_back(std::move(unloaded_.front()));
   }
   return loadable;
@@ -181,17 +195,37 @@ CommitPipeline::Entries CommitPipeline::take_loadable() {
 
 void CommitPipeline::load(const Entries& entries) {
   for (const auto& entry : entries) {
-    const size_t count = entry->cold.size();
-    const size_t parts = std::min<size_t>(count, tuning_.loader_threads);
-    for (size_t part = 0; part < parts; ++part) {
-      loaders_->post([this, entry, first = count * part / parts, end = count * (part + 1) / parts] {
-        const SnapshotPtr current = store_.current();
-        for (size_t i = first; i < end; ++i) current->warm(entry->cold[i], Access::kKeep);
-        Lock lock(mutex_);
-        --entry->loads_left;
-        summon(lock);
-      });
+    if (entry->probed) {
+      load_cold(entry);
+    } else {
+      loaders_->post([this, entry] { probe(entry); });
     }
+  }
+}
+
+void CommitPipeline::probe(const std::shared_ptr<Entry>& entry) {
+  drop_warm(entry->cold);
+  Lock lock(mutex_);
+  entry->loads_left = loads_for(*entry);
+  // What is warm takes no room in the cache, so the loaders may go further ahead.
+  loaded_ahead_ -= std::exchange(entry->most_cold, entry->cold.size()) - entry->cold.size();
+  const Entries loadable = take_loadable();
+  summon(lock);
+  load_cold(entry);
+  load(loadable);
+}
+
+void CommitPipeline::load_cold(const std::shared_ptr<Entry>& entry) {
+  const size_t count = entry->cold.size();
+  const size_t parts = loads_for(*entry);
+  for (size_t part = 0; part < parts; ++part) {
+    loaders_->post([this, entry, first = count * part / parts, end = count * (part + 1) / parts] {
+      const SnapshotPtr current = store_.current();
+      for (size_t i = first; i < end; ++i) current->warm(entry->cold[i], Access::kKeep);
+      Lock lock(mutex_);
+      --entry->loads_left;
+      summon(lock);
+    });
   }
 }
 
@@ -269,15 +303,25 @@ CommitPipeline::Entries CommitPipeline::take_batch() {
   for (const auto& entry : arrived_ | std::views::take(kMostProbes)) __builtin_prefetch(&entry->count);
   size_t bytes = 0;
   size_t edits = 0;
-  while (bytes < tuning_.batch_bytes && edits < batch_edits_ && !arrived_.empty() &&
-         arrived_.front()->loads_left == 0) {
+  while (bytes < tuning_.batch_bytes && edits < std::min(batch_edits_, kMostBatchEdits) &&
+         !arrived_.empty() && arrived_.front()->loads_left == 0) {
     bytes += arrived_.front()->bytes;
     edits += arrived_.front()->edits;
-    loaded_ahead_ -= arrived_.front()->cold.size();
+    loaded_ahead_ -= arrived_.front()->most_cold;
     batch.push_back(std::move(arrived_.front()));
     arrived_.pop_front();
   }
   return batch;
+}
+
+// The first use of memory costs up to several seconds a GB, which a load into an empty cache would wait for.
+void CommitPipeline::prepare_memory(const Entries& batch) {
+  for (const auto& entry : batch) edits_since_preparing_ += entry->edits;
+  if (edits_since_preparing_ < kMostBatchEdits) return;
+  edits_since_preparing_ = 0;
+  loaders_->post([size = store_.geometry().page_size, pages = std::min(batch_edits_, kMostBatchEdits)] {
+    PagePool::keep_ready(size, uint64_t{size} * pages);
+  });
 }
 
 void CommitPipeline::write(Entries& batch) {
@@ -286,6 +330,7 @@ void CommitPipeline::write(Entries& batch) {
   for (const auto& entry : batch) __builtin_prefetch(entry->commits.data());
   for (const auto& entry : batch) std::ranges::move(entry->commits, std::back_inserter(commits));
   for (const Commit& commit : commits) __builtin_prefetch(commit.encoded().data());
+  prepare_memory(batch);
   std::vector<CommitResult> results =
       store_.commit(commits, {.executor = editors_.get(), .count = tuning_.edit_threads, .prompt = true},
                     tuning_.edits_per_thread);

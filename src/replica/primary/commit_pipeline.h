@@ -47,6 +47,8 @@ class CommitPipeline {
     size_t bytes = 0;
     size_t edits = 0;
     std::vector<Operation> cold;  // whose pages the loaders read first
+    bool probed = false;          // until then, all of its operations count as cold
+    size_t most_cold = 0;         // under the lock, unlike `cold`
     size_t loads_left = 0;
     std::vector<CommitResult> results;
     Version durable_at = 0;
@@ -56,9 +58,15 @@ class CommitPipeline {
   using Lock = std::unique_lock<std::mutex>;
 
   void enqueue(std::vector<Commit> commits, CommitDone done, Caller caller);
-  [[nodiscard]] std::vector<Operation> cold_operations(const Entry& entry);
+  [[nodiscard]] std::vector<Operation> operations_of(const Entry& entry) const;
+  void drop_warm(std::vector<Operation>& operations);
+  [[nodiscard]] size_t loads_for(const Entry& entry) const {
+    return std::min<size_t>(entry.cold.size(), tuning_.loader_threads);
+  }
   Entries take_loadable();
   void load(const Entries& entries);
+  void probe(const std::shared_ptr<Entry>& entry);
+  void load_cold(const std::shared_ptr<Entry>& entry);
 
   [[nodiscard]] bool can_write() const;
   [[nodiscard]] bool can_sync() const { return !syncing_ && !written_.empty(); }
@@ -71,6 +79,7 @@ class CommitPipeline {
   void keep_writing(Lock& lock);
   void write_batch(Lock& lock);
   Entries take_batch();
+  void prepare_memory(const Entries& batch);
   void write(Entries& batch);
   // Unlocks.
   void sync_written(Lock& lock);
@@ -92,6 +101,7 @@ class CommitPipeline {
   std::unique_ptr<Executor> loaders_;
 
   std::vector<Commit> batch_commits_;  // for the writer alone
+  size_t edits_since_preparing_ = 0;   // likewise
   std::atomic<int> sibling_looks_left_ = 0;
 
   BriefMutex mutex_;
