@@ -4,7 +4,6 @@
 #include "store/logged_commits.h"
 #include "store/tree/edit_read_ahead.h"
 #include "store/tree/inspector.h"
-#include "store/tree/parallel_edit.h"
 #include "store/tree/subtree_record.h"
 #include "store/tree/tree_builder.h"
 
@@ -15,6 +14,7 @@ using Kind = Operation::Kind;
 
 // Bounds the memory that reading ahead takes for one huge commit.
 constexpr size_t kMostKeysAhead = 65'536;
+constexpr size_t kKeptBufferBytes = 2 << 20;
 
 void apply(TreeEditor& editor, const Operation& operation, std::string& erased) {
   const auto& [kind, key, value] = operation;
@@ -118,6 +118,10 @@ std::vector<CommitResult> Committer::commit(std::span<const Commit> commits, uin
       threads.count > 0 && edits >= 2 * edits_per_thread && has_parts(file_, tip_.snapshot()->root());
   threads.count = shared ? std::min(threads.count, (edits - 1) / edits_per_thread) : 0;
   while (!try_commit(commits, time_ms, results, refused, threads)) threads = {};
+  if (record_.capacity() + shared_edits_.capacity() * sizeof(KeyEdit) > kKeptBufferBytes) {
+    std::string().swap(record_);
+    shared_edits_ = std::vector<KeyEdit>();
+  }
   return results;
 }
 
@@ -130,6 +134,7 @@ DryRun Committer::rehearse(std::span<const Commit> commits, std::span<const Byte
   const bool all = std::ranges::any_of(commits, needs_all);
   const ReadSet* only = all ? nullptr : &reads;
   while (!try_commit(commits, time_ms, dry_run.results, refused, {}, &dry_run, ahead, only)) only = nullptr;
+  std::string().swap(record_);
   return dry_run;
 }
 
@@ -144,8 +149,10 @@ bool Committer::try_commit(std::span<const Commit> commits, uint64_t time_ms,
   Label label = tip_.snapshot()->label();
   CommitIds::Pending new_ids;
   if (!run_records(ahead, editor, label, new_ids, only)) return false;
-  std::vector<KeyEdit> shared_edits;
-  std::string record;
+  std::vector<KeyEdit>& shared_edits = shared_edits_;
+  std::string& record = record_;
+  shared_edits.clear();
+  record.clear();
   size_t bytes = 0;
   for (const Commit& commit : commits) bytes += commit.encoded().size() + sizeof(CommitId) + 8;
   record.reserve(bytes + 32);
@@ -172,11 +179,7 @@ bool Committer::try_commit(std::span<const Commit> commits, uint64_t time_ms,
         continue;
       }
       editor.set_version(label.version + 1);
-      if (threads.count > 0) {
-        list_edits(commit, label.version + 1, result.erased, shared_edits);
-      } else {
-        apply_within(most_pages_, change, editor, commit, result.erased, only);
-      }
+      if (threads.count == 0) apply_within(most_pages_, change, editor, commit, result.erased, only);
     } catch (const Error& error) {
       result = {.error = error};
       refused[i] = true;
@@ -184,6 +187,8 @@ bool Committer::try_commit(std::span<const Commit> commits, uint64_t time_ms,
     }
     note_commit(commit, label.version, record, new_ids);
     result.version = ++label.version;
+    // After the copy, which has brought the commit into this core's cache far faster than parsing would.
+    if (threads.count > 0) list_edits(commit, label.version, result.erased, shared_edits);
   }
   if (dry_run != nullptr) {
     require_forward(tip_.snapshot()->label(), label);
@@ -193,12 +198,15 @@ bool Committer::try_commit(std::span<const Commit> commits, uint64_t time_ms,
   }
   if (record.size() == empty_size) return true;
   const bool committed = label.version != tip_.snapshot()->version();
-  if (!shared_edits.empty() && !edit_in_parallel(file_, change, editor, shared_edits, threads)) return false;
+  const bool shared = !shared_edits.empty();
+  if (shared && !edit_in_parallel(file_, change, editor, shared_edits, threads, [this] { tip_.collect(); }))
+    return false;
   require_forward(tip_.snapshot()->label(), label);
   log_.append(record);
   if (committed) label.commit_time_ms = time_ms;
   ids_.remember(new_ids);
-  tip_.advance(change, editor.root(), label);
+  tip_.advance_only(change, editor.root(), label);
+  if (!shared) tip_.collect();
   return true;
 }
 

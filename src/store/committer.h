@@ -6,7 +6,7 @@
 #include "store/read_set.h"
 #include "store/store.h"
 #include "store/tip.h"
-#include "store/tree/tree_editor.h"
+#include "store/tree/parallel_edit.h"
 
 namespace tidemark {
 
@@ -67,6 +67,9 @@ class Committer {
   Log& log_;
   CommitIds& ids_;
   size_t most_pages_;  // that one commit may make
+  // Of the batch at hand. They are kept, since fresh memory costs more than filling it.
+  std::string record_;
+  std::vector<KeyEdit> shared_edits_;
   bool replay_singly_ = false;
 };
 

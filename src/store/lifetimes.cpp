@@ -3,6 +3,12 @@
 #include <algorithm>
 
 namespace tidemark {
+namespace {
+
+// Releasing a page is an atomic operation, so its misses of the processor's cache would not overlap.
+constexpr size_t kPagesAhead = 8;
+
+}  // namespace
 
 Lifetimes::~Lifetimes() {
   collect();
@@ -69,9 +75,12 @@ void Lifetimes::collect() {
       if (older != nullptr && dead.made <= older->generation_) {
         older->pages_.push_back(dead);
       } else {
-        PageHandle::release(dead.page);
-        ++freed;
+        lease->pages_[freed++] = dead;
       }
+    }
+    for (size_t i = 0; i < freed; ++i) {
+      if (i + kPagesAhead < freed) __builtin_prefetch(lease->pages_[i + kPagesAhead].page, 1);
+      PageHandle::release(lease->pages_[i].page);
     }
     held_pages_ -= freed;
     if (!lease->segments_.empty()) count(lease->version_, 0, lease->segments_.size());

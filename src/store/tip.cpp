@@ -34,6 +34,8 @@ void Tip::move_to(const Ref& root, const Label& label) {
 void Tip::adopt(TreeChange& change) {
   TIDEMARK_CHECK(change.generation() == next_generation());
   uint64_t unsaved = unsaved_pages_ + change.adopt();
+  // Other cores have just used these pages, and the misses of the processor's cache can overlap.
+  for (const uint64_t dropped : change.dropped()) __builtin_prefetch(Ref{.where = dropped}.unsaved());
   for (const uint64_t dropped : change.dropped()) {
     const Page* page = Ref{.where = dropped}.unsaved();
     if (page == nullptr) {
@@ -53,13 +55,17 @@ void Tip::adopt(TreeChange& change) {
 }
 
 void Tip::advance(TreeChange& change, const Ref& root, const Label& label) {
+  advance_only(change, root, label);
+  collect();
+}
+
+void Tip::advance_only(TreeChange& change, const Ref& root, const Label& label) {
   const size_t before = dropped_.size() + dropped_while_saving_.size();
   adopt(change);
   replaced_pages_ += dropped_.size() + dropped_while_saving_.size() - before;
   file_.records().cache().pass_time(label.version - snapshot_->version());
   ++changes_;
   move_to(root, label);
-  collect();
 }
 
 void Tip::rearrange(TreeChange& change, const Ref& root) {

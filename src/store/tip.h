@@ -31,6 +31,8 @@ class Tip {
   [[nodiscard]] const SnapshotPtr& snapshot() const { return snapshot_; }
   [[nodiscard]] Generation next_generation() const { return generation_ + 1; }
   void advance(TreeChange& change, const Ref& root, const Label& label);
+  // For a caller that has seen to collect() while it made the change.
+  void advance_only(TreeChange& change, const Ref& root, const Label& label);
   // For a change that only copies pages. It needs no log, so readers follow at once.
   void rearrange(TreeChange& change, const Ref& root);
   // Moves to a tree that the durable header already names, and that does not need these segments.

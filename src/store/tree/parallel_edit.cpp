@@ -65,11 +65,14 @@ bool has_parts(const PageSource& pages, const Ref& root) {
 }
 
 bool edit_in_parallel(PageFile& file, TreeChange& change, TreeEditor& editor, std::span<const KeyEdit> edits,
-                      SpareThreads threads) try {
+                      SpareThreads threads, const std::function<void()>& chore) try {
   std::vector<SubtreeEdit> parts = divide(file, editor.root(), edits);
   std::deque<ThreadEdits> own;
   while (own.size() <= threads.count) own.emplace_back(file, change.generation());
-  threads.share(parts.size(), [&](size_t index, size_t thread) { run(own[thread].editor, parts[index]); });
+  threads.share(parts.size() + 1, [&](size_t job, size_t thread) {
+    if (job == 1) return chore();
+    run(own[thread].editor, parts[job == 0 ? 0 : job - 1]);
+  });
   for (ThreadEdits& each : own) change.absorb(each.change);
   for (const SubtreeEdit& part : parts) {
     if (change.own_page(part.root) != nullptr) editor.attach(part.edits.front()->key, kPartLevel, part.root);

@@ -19,7 +19,8 @@ struct KeyEdit {
 bool has_parts(const PageSource& pages, const Ref& root);
 
 // Returns false if a part reached beyond its page or met damage. The change must then be abandoned.
+// `chore` runs beside the largest part, which the other threads would otherwise wait for.
 bool edit_in_parallel(PageFile& file, TreeChange& change, TreeEditor& editor, std::span<const KeyEdit> edits,
-                      SpareThreads threads);
+                      SpareThreads threads, const std::function<void()>& chore);
 
 }  // namespace tidemark
