@@ -12,9 +12,11 @@ constexpr double kFillNearWaiting = 0.06;  // below what is allowed
 // A change that has to wait does so for one step, and a sync of the log for the pages that are ahead of it.
 constexpr uint64_t kMostStepBytes = 2 << 20;
 constexpr uint64_t kBytesPerSync = 256 << 10;
+constexpr size_t kStepsAfterLongWait = 16;
 constexpr size_t kPagesPerCleaning = 256;
 // A small tree is counted again before its header is written.
 constexpr size_t kPagesRecountedAtOnce = 1024;
+constexpr std::chrono::milliseconds kLongWait(3);
 constexpr std::chrono::seconds kBehindFor(1);
 
 }  // namespace
@@ -95,8 +97,12 @@ bool Checkpointer::due() const {
 void Checkpointer::step() {
   parts_.health.require_sound();
   if (settling_) {
+    const Instant asked = parts_.environment.clock.now();
     const auto lock = parts_.tip.lock();
-    settling_ = !parts_.tip.settle(parts_.options.pages_per_checkpoint_step / 2 + 1);
+    // Each step first waits for a batch of changes, which a heavy load makes long.
+    const size_t pages = parts_.options.pages_per_checkpoint_step / 2 + 1;
+    const bool waited = parts_.environment.clock.now() - asked >= kLongWait;
+    settling_ = !parts_.tip.settle(waited ? kStepsAfterLongWait * pages : pages);
   } else if (!run_) {
     begin();
   } else if (!run_->pages.done()) {

@@ -29,6 +29,15 @@ bool is_mostly_new(const Page& leaf, Version saved) {
   return 3 * old_cells < leaf.count();
 }
 
+// Whether it has taken many cells from the siblings of the parent's child. They would not fit in a patch, or
+// make one that the next change cannot replace.
+bool is_pooled(const Page& leaf, const Page& parent, size_t child) {
+  const size_t first = child == 0 ? 0 : leaf.lower_bound(parent.key(child).str());
+  const size_t end =
+      child + 1 == parent.count() ? leaf.count() : leaf.lower_bound(parent.key(child + 1).str());
+  return 5 * (end - first) < 4 * leaf.count();
+}
+
 }  // namespace
 
 std::optional<Ref> PageSaver::predecessor(const Page& page) const {
@@ -40,7 +49,9 @@ std::optional<Ref> PageSaver::predecessor(const Page& page) const {
     const PageHandle above = file_.load(ref, Access::kKeepIfPrompt);
     if (above->level() <= page.level())
       return above->level() == page.level() ? std::optional(ref) : std::nullopt;
-    ref = above->ref(above->child_for(key));
+    const size_t child = above->child_for(key);
+    if (page.is_leaf() && above->level() == 1 && is_pooled(page, *above, child)) return std::nullopt;
+    ref = above->ref(child);
     if (above->level() == page.level() + 1) return ref;
   }
   return std::nullopt;
@@ -52,6 +63,9 @@ bool PageSaver::is_unfit(uint64_t where) const {
 
 // It never waits for the disk, since writing the page whole costs less than that.
 std::optional<PageSaver::Record> PageSaver::make_patch(const Page& page, const Ref& old, Bytes flat) const {
+  // A leaf's one patch may be too large to be replaced whatever it builds on, which saves reading both.
+  if (page.is_leaf() && old.patch() && !is_replaced(page, file_.layout().extent(old.where).size, page.size()))
+    return std::nullopt;
   Chain whole_chain;
   if (old.bare() || !file_.records().read_chain(old.where, {Access::kKeepIfPrompt}, whole_chain))
     return std::nullopt;
