@@ -72,9 +72,9 @@ Spreader::Spreader(TlsConnection& main, std::shared_ptr<Mailbox> mailbox, std::s
       mailbox_(std::move(mailbox)),
       meter_(std::move(meter)),
       id_(system_environment().random.next()),
-      members_{{&main, main.weak_from_this(), Lane(main.socket())}},
-      window_(members_.front().lane.reading().round_trip, std::chrono::steady_clock::now()),
-      lost_packets_(members_.front().lane.reading().packets_resent > 0) {
+      members_{{&main, main.weak_from_this(), SendMeter(main.socket())}},
+      window_(members_.front().sending.reading().round_trip, std::chrono::steady_clock::now()),
+      lost_packets_(members_.front().sending.reading().packets_resent > 0) {
   main.keep_no_queue();
 }
 
@@ -109,7 +109,7 @@ bool Spreader::join(TlsConnection& side) {
   const std::scoped_lock lock(mutex_);
   if (closed_ || invited_ == 0) return false;
   --invited_;
-  members_.push_back({&side, side.weak_from_this(), Lane(side.socket())});
+  members_.push_back({&side, side.weak_from_this(), SendMeter(side.socket())});
   meter_->set_connections(members_.size());
   side.set_meter(meter_);
   // BBR starves other connections, and so holds up all of them. Every host allows Reno.
@@ -137,7 +137,7 @@ void Spreader::leave(TlsConnection& side, const Error& reason) {
 }
 
 bool Spreader::Member::can_send() const {
-  return !retired && lane.room() >= (lane.busy() ? kLeastPackets : 1);
+  return !retired && sending.room() >= (sending.busy() ? kLeastPackets : 1);
 }
 
 std::list<Spreader::Member>::iterator Spreader::find(const TlsConnection& connection) {
@@ -169,21 +169,21 @@ void Spreader::fill(TlsConnection& connection, std::string& out) {
 
 void Spreader::read(Member& member, Instant now) {
   const uint32_t resent = progress_.resent;
-  member.lane.read(now, progress_);
+  member.sending.read(now, progress_);
   lost_packets_ |= progress_.resent != resent;
 }
 
 void Spreader::read_all(Instant now) {
   next_reading_ = now + window_.interval();
   for (Member& member : members_) {
-    if (member.lane.busy()) read(member, now);
+    if (member.sending.busy()) read(member, now);
   }
   window_.take(std::exchange(progress_, {}), now);
 }
 
 size_t Spreader::packets_in_flight() const {
   size_t packets = 0;
-  for (const Member& member : members_) packets += member.lane.packets_in_flight();
+  for (const Member& member : members_) packets += member.sending.packets_in_flight();
   return packets;
 }
 
@@ -202,16 +202,16 @@ Spreader::Member* Spreader::next_sender() {
 }
 
 void Spreader::write_segment(Member& member, std::string& out) {
-  const size_t packets = is_spread() ? std::min(member.lane.room(), room_on_link())
-                                     : std::max(member.lane.room(), kLeastPackets);
+  const size_t packets = is_spread() ? std::min(member.sending.room(), room_on_link())
+                                     : std::max(member.sending.room(), kLeastPackets);
   const size_t size =
-      std::clamp<size_t>(packets * member.lane.reading().packet_bytes, 512, TlsConnection::kRecordBytes) -
+      std::clamp<size_t>(packets * member.sending.reading().packet_bytes, 512, TlsConnection::kRecordBytes) -
       kTlsOverhead - Note::kOverhead;
   if (writer_.empty()) end_is_due_ = false;
   std::string bytes;
   mailbox_->count_sent(writer_.fill(bytes, size));
   bytes_in_period_ += bytes.size();
-  window_.sent(member.lane.wrote(bytes.size() + kTlsOverhead + Note::kOverhead));
+  window_.sent(member.sending.wrote(bytes.size() + kTlsOverhead + Note::kOverhead));
   invite(connections_wanted(), out);
   Note{Note::Kind::kSegment, next_segment_++, bytes}.append_to(out);
 }

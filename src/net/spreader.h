@@ -4,8 +4,8 @@
 
 #include <list>
 
-#include "net/lane.h"
 #include "net/note.h"
+#include "net/send_meter.h"
 #include "net/tls_connection.h"
 
 namespace tidemark {
@@ -35,7 +35,7 @@ class Spreader : public std::enable_shared_from_this<Spreader> {
 
     const TlsConnection* key;
     std::weak_ptr<TlsConnection> connection;
-    Lane lane;
+    SendMeter sending;
     bool due = false;  // to call fill()
     bool retired = false;
   };

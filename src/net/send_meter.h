@@ -8,9 +8,9 @@
 
 namespace tidemark {
 
-class Lane {
+class SendMeter {
  public:
-  explicit Lane(int socket) : socket_(socket), reading_(read_tcp(socket)) {}
+  explicit SendMeter(int socket) : socket_(socket), reading_(read_tcp(socket)) {}
 
   // Asks the kernel, and adds what has happened since the last call to `progress`.
   void read(Instant now, LinkWindow::Progress& progress);

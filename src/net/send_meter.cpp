@@ -1,4 +1,4 @@
-#include "net/lane.h"
+#include "net/send_meter.h"
 
 #include <utility>
 
@@ -6,7 +6,7 @@ namespace tidemark {
 
 // The kernel's round trip is smoothed over many packets, and its least is minutes old, so writes are timed
 // here.
-void Lane::read(Instant now, LinkWindow::Progress& progress) {
+void SendMeter::read(Instant now, LinkWindow::Progress& progress) {
   const TcpReading before = std::exchange(reading_, read_tcp(socket_));
   const Duration unwatched = now - std::exchange(read_at_, now);
   progress.delivered += reading_.packets_delivered - before.packets_delivered;
@@ -20,7 +20,7 @@ void Lane::read(Instant now, LinkWindow::Progress& progress) {
   }
 }
 
-size_t Lane::wrote(size_t bytes) {
+size_t SendMeter::wrote(size_t bytes) {
   writes_.emplace_back(reading_.bytes_sent + reading_.bytes_unsent, read_at_);
   const size_t packets = (bytes - 1) / std::max<size_t>(reading_.packet_bytes, 1) + 1;
   reading_.packets_in_flight += packets;
