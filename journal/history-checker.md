@@ -77,8 +77,8 @@ were upgraded, a ship that came back as 0.1.0, and a backup of 0.1.0. The second
 
 A run on one machine **failed**, with 654 findings of `P2` and 60 of `conditions`. It had `--sync-followers 1`, `--disk-mb` and seed 41020: 105 scenarios of 60 kinds,
 and 5.9 million commits. Every finding is in a lane that had a commit in flight when `damage_primary_files` cut `ids.*` short. In the two that were traced, the value read
-was that commit's own, and the resend had run again. The [guarantees](../docs/guarantees.md#commits) allow that without `SINCE`. So the fault seems to be the checker's, which takes
-the second answer for the only one. **Open:** its writer should treat such a commit as it does one that got `UNKNOWN`.
+was that commit's own, and the resend had run again. The [guarantees](../docs/guarantees.md#commits) allow that without `SINCE`. The fault was the checker's, which took
+the second answer for the only one: see [below](#commits-in-flight-when-their-ids-are-lost).
 
 | Simulator | First seeds | Seeds | Failed |
 |---|---|---:|---:|
@@ -153,7 +153,7 @@ root hash on all four.
 | A level follower still said `diverged` after a restore. | 34917604, 35213622, 35218464 | Not traced | Open |
 | With `--sync-followers 1`, commits waited for good after a promotion. | 34908396, 34919497, 35010656 | Probably the rule for newcomers: the only follower was the wiped old primary, and the simulator does not `forget`. | Open |
 | A reply's list of erased keys differed from the model's, after a mend. | 35015481 | The simulator's: see [cleaning.md](cleaning.md). | 1873692 |
-| A ruined page of a primary held up its follower. | 34919162 | Not traced | Open |
+| A ruined page of a primary held up its follower. | 34919162 | The [same wrapped sum](#seed-34919162) made the primary let its log go. | fe37107 |
 
 A standby that had been down for about 30 s was still 53 s behind a minute later, and behind when the load ended: it applies
 entries little faster than a saturated primary makes them.
@@ -641,4 +641,37 @@ room and staged pages still wrapped (e1f130a), and `diverged` outlasted the retu
 
 Reading gave two causes for the slow mending of seed 23135. A restart forgot the damage, and the scrub's note had moved past it (605c703). And a follower looked for damage to ask about
 only once a second, which was all the time that it got. The hang and the refused `promote` are in [promotion-without-loss.md](promotion-without-loss.md), and
-1873692 cured the segment count after a lost write. Seed 35015481 was the simulator's fault. Seed 34919162 was never traced, and takes another course since that commit.
+1873692 cured the segment count after a lost write. Seed 35015481 was the simulator's fault.
+
+## Seed 34919162
+
+It takes another course since 1873692, so it was traced at f6359b7. The follower was at version 146, and a page born in 191 was ruined. The rebuild said that the log no longer
+went back that far, though the simulator lets the primary keep all of it. The limit for that log is also a sixteenth of the disk's room, and it swung between 256 MiB and 40 kB. The disk
+reported no limit, and adding the file's free segments wrapped the sum whenever those exceeded what the sparse files took. One such reading lets the log go for good.
+
+With only fe37107's change to that sum, the seed ruins the same page at the same moment, rebuilds it and passes. So the cause had left main before the seed was written down, and needs
+a disk that reports nearly 2^64 bytes free. `UnshippedLog.IsKeptOnADiskThatReportsNoLimit` (8bba959) fails with the wrap put back. Two earlier tries at that test passed with it, since the
+fleet tests' small pages make small segments. A trace that called `Store::current()` made the seed pass.
+
+## Commits in flight when their IDs are lost
+
+The record of seed 41020 was gone, so the case was set up directly (`lost_ids`): with `--sync-followers 1` the followers are killed, the primary stops with commits
+that it has applied and not answered, and `ids.*` is cut. On a sound build the old checker gave 234 findings of `P2` and 13 of `conditions` for two such faults, the same two kinds as that run's.
+
+I had planned to treat such a commit as one that got `UNKNOWN`. That path was wrong too: it left the commit in doubt for ever, which holds only if a jump follows. The lane's next
+commits were then judged without it, and gave some of those findings.
+
+| Option | Verdict |
+|---|---|
+| Do not resend after damage | It would stop checking that intact IDs still answer. |
+| Find the commit's version by `CHANGES` | A stamp may be later than its commit. |
+| **Read first, then resend, and record both runs** (b4a3e12) | Kept. The first run has one version, at most that of the read. A second one is a finding if the commit has `SINCE`, or if neither the log nor `ids.*` was damaged since it was sent. |
+
+The new checker passed the scenario with 85 commits found so. With the primary's check of `SINCE` taken out, it gave 49 findings of `once` and 6 of `P2`. A second reader, a model that had not written it, found it as strict
+but for one excuse, a damaged header, which is gone. The whole run of seed 41020 was not repeated.
+
+## A lock that outlived its process
+
+A run of every scenario failed with a primary that was killed, waited for, and then refused its own directory as locked. The mapping for `mincore` was of the open file that holds the lock, and a
+process that reads a node's files in `/proc`, as `ps` and the checker's sampler do, keeps its mappings for that moment. With such a reader in a loop the lock was still held after 57 kills of 100. The
+mapping now has an open file of its own (d2e7e6e): none of 100.

@@ -20,7 +20,7 @@ processor. Its body includes connecting, and its steps are 10 kB every 40 ms. Cu
 Both are kept. BBR is one call and one socket, so it comes first. Spreading needs nothing of the host.
 
 Spreading is done below the messages, not for bodies alone, since one Reno connection at 1% cannot even carry the live steps. A
-connection is given only what its window lets it send at once, or two packets, and asks again when the kernel has sent all: what waits
+connection is given only what its window lets it send at once, and asks again when the kernel has sent all: what waits
 in one connection holds up all the others. A transport of our own over UDP was not built. It would need another open port, could not
 pass a proxy, and would have us write loss recovery.
 
@@ -54,6 +54,8 @@ against 1.8 to 2.1.
 
 ## A route that lengthens
 
+The meter that this section chose went with [the shared window](#one-window-for-all-connections), which makes it harmless to spread a full link.
+
 Whether a link could be spread was decided at its handshake. `bench live --link lossy-ship` seeds over a fast link and shapes it afterwards, so
 with Reno it stayed on one connection, and lag p99 was 10.6 s. A tunnel that moves from a port's network to a satellite does the same to a ship.
 Beginning in mid-stream is easy: finish the message that has begun, and send the rest as segments. The hard part is that a longer route and a
@@ -84,9 +86,63 @@ next 20 round trips. Alone, that kept a jittery link from ever spreading, so the
 Counting the packets of all connections, the same rule also holds back later invitations. With 5 MB at 2 Mbit/s and 2% loss, three runs took 24, 26 and 52 s with stalls of up to
 22 s, against 34, 66 and 68 s with up to 42. At 10 and 50 Mbit/s nothing changed.
 
+## One window for all connections
+
+**Problem.** Without BBR, a link of 2 to 10 Mbit/s that lost packets stalled for up to 27 s. At 2 Mbit/s the way holds 25 packets, and 16 connections want two each at least. A link of 3 Mbit/s sent a fifth of
+its packets again, a connection lost the same one several times, and its doubling timeout held up every later segment. The lag on the lossy ship's link had a related cause: segments went to the connections in turn,
+so a lost packet often had none behind it, and only a timeout found it.
+
+| Option | Verdict |
+|---|---|
+| Fewer connections on a narrow link | The rules above. They need the link's size before it has been filled, and did not end the stalls. |
+| The follower acknowledges segments, and a window goes by that | Not built. Those acknowledgements cross the same lossy link on one connection, and would stall the sender. |
+| Pace alone, at a little over the measured rate | Not built. On a full link the excess is lost for ever. |
+| **One window from the best rate and least round trip, read from `TCP_INFO`; the first connection with room sends** (7457a06) | Kept. It needs no change on the wire. It costs a timer, 32 times a round trip while data waits. |
+
+`link_measure` with Reno, three runs each, at a load average of 15 to 60. The second pair of columns is the build just before 7457a06, which allowed bursts twice as large.
+
+| Mbit/s / ms, loss | Body | Before | Longest stall | After | Longest stall |
+|---|---:|---:|---:|---:|---:|
+| 0.25/100, with a queue of one packet | 1 MB | 70 s | 3.9 s | 47 to 50 s | 4.3 to 7.8 s |
+| 0.5/100, 2% | 1.5 MB | 33 to 38 s | 1.7 to 3.9 s | 31 to 32 s | 3.2 to 5.1 s |
+| 1/100 | 3 MB | 33 s | 1.1 s | 27 s | 1.5 s |
+| 2/100, 1% | 5 MB | 22 to 30 s | 11 to 19 s | 22 s | 0.6 to 1.0 s |
+| 2/100, 2% | 5 MB | 23 to 46 s | 2.3 to 18 s | 22 to 23 s | 0.8 to 1.1 s |
+| 2/600, 1% | 5 MB | 26 to 34 s | 8.6 to 17 s | 26 s | 1.1 to 2.5 s |
+| 5/100 | 15 MB | 33 s | 0.4 s | 26 s | 0.2 s |
+| 5/100, 1% | 10 MB | 22 to 32 s | 4.7 to 27 s | 18 s | 0.3 to 0.7 s |
+| The same, with a queue of 10 ms | 10 MB | 23 to 45 s | 7 to 21 s | 22 to 23 s | 1.8 to 4.5 s |
+| 10/100, 1% | 20 MB | 19 to 34 s | 1.5 to 22 s | 18 s | 0.3 to 0.6 s |
+| 50/100 | 18 MB | 3.9 to 4.0 s | 0.5 to 0.9 s | 3.8 s | 0.2 to 0.5 s |
+| 50/100, 1% | 18 MB | 4.4 to 4.7 s | 0.5 to 1.3 s | 4.3 to 4.9 s | 0.5 to 0.6 s |
+| Geostationary | 40 MB | 38 to 39 s | 3.0 to 6.9 s | 39 s | 1.3 to 4.8 s |
+| The same, 1% | 40 MB | 39 to 40 s | 2.4 to 2.6 s | 41 to 44 s | 1.6 to 3.2 s |
+| The same, with a queue of 50 ms | 40 MB | 42 to 43 s | 3.3 to 5.5 s | 43 to 47 s | 3.2 to 4.7 s |
+
+A stall is the time between two messages of 50 kB, which at 0.25 Mbit/s is 1.7 s at least. Lag p99 of `live --link lossy-ship` with Reno was 0.54 to 0.56 s in four runs on a quiet machine with 8 cores, and
+0.28, 0.32 and 0.50 s with the window. The 0.61 to 0.66 s above were from an overloaded one.
+
+What each part gained, in the order in which they were added:
+
+| Part | Gain |
+|---|---|
+| The window, and the first connection with room | The stalls at 2 to 10 Mbit/s fell to 2.1 s at most, and the steps' p99 at 1% from 0.45 to 0.2 to 0.26 s. The two were not measured apart. |
+| Pacing, and the window's word in place of the route's meter | A clean link of 5 Mbit/s took 26 s for 33, and no lossy one was left on one connection. But the lossy ship's link took 4.7 to 5.5 s. |
+| No timing of packets behind a loss, and no wait between invitations | 4.5 to 5.4 s |
+| A first gain of three in place of two | 4.2 to 4.8 s |
+| A queue counts only if the rate is at its best, and has stopped rising | With 50 ms of jitter each way, 50 MB took 13 s for 22 to 42. Before the window it was 14 to 19. The packet link got its jitter for this (d8ac0af). |
+| Inviting when 128 KiB wait, before the first loss | The lossy ship's median fell from 4.8 to 4.4 s, in 16 runs each. |
+| No more handshakes at once than 1.5 for each packet that the link holds | At 0.25 Mbit/s the longest stall fell from 19 to 8 s. |
+
+What failed:
+
+- Refusing to spread a link that holds under six or eight packets. Sending one packet there takes a third of a round trip, so the link looks larger, and it was spread anyway. At 10% loss it may have delayed the invitation: one run took 42 s for 11.
+- Judging "at its best" by the best rate over any round trip. One late reading made that a sixth too high, and a real queue was then taken for jitter. It goes by whole rounds.
+- Bursts of an eighth of the window, to make up for late timers. In the model of a queue of 4 ms they filled 81% of the link.
+
+**BBR on a route that lengthens** keeps the old route's window for up to 10 s: 12 to 16 packets on separate machines, where ships then lagged by 7 s. Such a connection is now spread too.
+
 ## Left
 
-Spreading cannot tell a slow start's overshoot from a radio's losses, so without BBR a clean link is spread too, and its 48 connections then
-overflow the queue. A whole catch-up there took 4.2 to 6.7 s, against 4.4 s in the one run on a single Reno connection. A cap on the bytes in
-flight over all connections, from the measured rate, is the next thing to try.
-That would also end the stalls of a link that is both narrow and lossy, as above.
+The window costs the geostationary link about 5% at 1% loss or with a short queue, mostly while it grows. With 100 ms of jitter each way, 20 MB took 23 to 29 s there against 23. At 0.5 Mbit/s and below, the side connections' handshakes
+make one stall longer than a single connection's, though the body ends sooner.
