@@ -25,6 +25,7 @@ struct FleetTuning {
   Duration eager_rival_probe =
       Millis(900'000);                      // after each, a promoted primary dials the old one less often
   Duration hand_over_limit = Millis(5000);  // how long a stopping primary waits for its followers
+  Duration finish_limit = Millis(20'000);   // and a stopping follower for what has arrived of a body
 
   // Live steps
   size_t step_bytes = size_t{4} << 20;  // a larger change, unpacked, travels as a body

@@ -37,6 +37,13 @@ class FollowerNode final : public ReplicaNode {
   }
   void revoke_token(std::string /*name*/, Done<void> done) override { done(std::unexpected(read_only())); }
 
+  void hand_over(std::move_only_function<void(std::vector<std::string>)> done) override {
+    if (!uplink_) return done({});
+    context().loop.post([this, done = std::move(done)]() mutable {
+      uplink_->finish([done = std::move(done)]() mutable { done({}); });
+    });
+  }
+
   NodeStatus status(bool with_fleet) override {
     const Instant now = context().now();
     const LinkView link =

@@ -56,6 +56,7 @@ class Node {
 
   // Call it once, when no more commits come and before the node is destroyed. A primary waits a bounded time
   // for its connected followers to hold its last version. Ends with the names of those that lack it.
+  // A follower waits a bounded time to apply what has arrived of a body.
   virtual void hand_over(std::move_only_function<void(std::vector<std::string>)> done) { done({}); }
 
   // Both need a group's primary, and end with kReadOnly on a standby. The first makes that member the

@@ -63,5 +63,31 @@ TEST_F(StoppingPrimary, IsNotDelayedByFollowersThatHaveLeft) {
   EXPECT_LT(waited, 10ms);
 }
 
+TEST_F(Fleet, AStoppingFollowerAppliesWhatHasArrivedOfABody) {
+  stop(first);
+  // So that the link hands a whole window over in one turn.
+  first.options.fleet.piece_bytes = 16 << 10;
+  start_primary(first);
+  load(4000);
+  Host& ship = add("ship");
+  start(ship);
+  uint64_t sent = 0;
+  tamper<Piece>([&](const auto&, const auto&, Piece& piece) { sent += piece.bytes.size(); });
+  ASSERT_TRUE(world.scheduler.run_until([&] { return sent > 0; }));
+  // A window piles up, as it does before a slow disk.
+  ship.process->pause_for(1s);
+  run_for(500ms);
+  const uint64_t arrived = sent;
+  ASSERT_GT(arrived, 40'000);
+  world.await<std::vector<std::string>>([&](auto done) { ship.node->hand_over(done); });
+  stop(ship);
+
+  uint64_t kept = 0;
+  tamper<BodyStart>(
+      [&](const auto&, const auto&, BodyStart& body) { kept = std::max(kept, body.bytes_before); });
+  join(ship);
+  EXPECT_GT(kept + 10'000, arrived);
+}
+
 }  // namespace
 }  // namespace tidemark::fleet_test

@@ -27,6 +27,8 @@ class FeedReceiver {
   // That Ask has been sent. Data that comes before its Answer is dropped.
   void expect(const Ask& ask);
   void stop_taking();
+  // Runs the task once all that has arrived has been applied.
+  void when_applied(Task task) { unpacker_.when_idle(std::move(task)); }
 
   // Each throws Error(kCorrupt) for a frame that is out of place.
   void take(const Answer& answer);

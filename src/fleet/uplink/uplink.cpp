@@ -68,6 +68,17 @@ Uplink::Uplink(const FleetContext& context, Follower& follower, UplinkOptions op
   });
 }
 
+// On a slow disk that is a whole window, which may be most of what a short contact brought.
+void Uplink::finish(Task done) {
+  if (receiver_.transfer().kind == TransferKind::kNone) return done();
+  finishing_ = true;
+  const auto once = [task = std::make_shared<Task>(std::move(done))] {
+    if (*task) std::exchange(*task, nullptr)();
+  };
+  receiver_.when_applied(once);
+  context_.loop.post_after(context_.tuning.finish_limit, once);
+}
+
 void Uplink::prepare_hello(std::move_only_function<void(Hello)> done) {
   if (call_ && !std::exchange(paused_, true)) call_->link->pause_reading();
   receiver_.prepare_ask([this, done = std::move(done)](Ask ask) mutable {
@@ -159,6 +170,7 @@ void Uplink::set_divergence(std::string divergence) {
 
 void Uplink::received(Call& call, Frame& frame, const Message& message) {
   view_.last_contact = context_.now();
+  if (finishing_) return;
   std::visit(
       [&]<class T>(T& record) {
         if constexpr (requires { this->handle(record); }) {

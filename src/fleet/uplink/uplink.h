@@ -30,6 +30,9 @@ class Uplink final : private SourceFinder::Client, private Call::Owner, private 
  public:
   Uplink(const FleetContext& context, Follower& follower, UplinkOptions options);
 
+  // Before a stop: takes no more, and waits a bounded time for what has arrived of a body to be applied.
+  void finish(Task done);
+
   // Both from any thread.
   [[nodiscard]] LinkView view() const;
   [[nodiscard]] Source& source() { return source_; }
@@ -111,6 +114,7 @@ class Uplink final : private SourceFinder::Client, private Call::Owner, private 
   Pulse above_;              // the source's last
   Instant last_pulse_above_;
   bool paused_ = false;
+  bool finishing_ = false;
   uint64_t wire_received_ = 0;
   uint64_t ask_token_ = 0;  // only the newest delayed Ask is sent
   Instant excused_;         // when the source last had a reason to send nothing
