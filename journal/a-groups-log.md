@@ -41,7 +41,7 @@ On separate machines the group took 0.60 of a single primary's rate from 256 cli
 ahead of a commit with a condition or a delete, because its dry run made every edit of the batches ahead. With `freight` that is 2 ms of load, so a
 commit waited for the round trip of the batch before, and then for its own.
 
-Now a dry run makes only the edits of keys that its batch reads (`ReadSet`), and a batch is what arrives during one sync. The machines are those of
+Now a dry run makes only the edits of keys that its batch reads (`ReadSet`), and a batch was what arrived during one sync, until the next section. The machines are those of
 [the manual](../docs/performance.md#a-group). Rows within a block took turns, and blocks cannot be compared.
 
 | `commits`, 256 clients | Commits a second | `live`, p99 in ms |
@@ -61,10 +61,60 @@ The change gains 22% of rate, and nothing that shows at 15,000 commits a second.
 few lines, and were not committed. Keeping the rehearsed tree from batch to batch was not built: its pages would need a lifetime of their own.
 
 A profile of the primary is flat. No thread of its own passes 31% of a core, the tunnel takes 66%, and the largest item is the switch between threads.
-The median is 2.4 ms above a single primary's, where a round trip and a sync take 2.2. So what is left to gain here is a few percent.
 
-With one standby dead, the p99 was 15.8, 13.2 and 14.0 ms under BBR, and 13.2, 11.8 and 12.3 under Cubic. BBR's probes of the round trip
-may show once no second link hides them. Members' links still use BBR, since Cubic was not measured on a lossy one.
+## Measuring on machines that drift
+
+From runs that took turns we had concluded that more batches gain nothing, and that only a few percent were left. Both were wrong. The same command varies by a fifth from one minute
+to the next, which hides any gain of that size. So a trial build changed its behaviour every 500 ms by the time of day, on all members at once, and the primary
+counted commits and timed their stages for each of eight variants over 32 s. Each gets only 4 s, so 5% is still noise. Those switches were a few lines each, and were not committed.
+
+Where a commit's 9.8 ms went with 256 clients, at f131b92:
+
+| Stage | ms |
+|---|---:|
+| To and from the client, mostly in queues of the tunnel | 3.6 |
+| Waiting for the primary's sync of the batch before | 0.9 |
+| The dry run, and its hand-over | 0.2 |
+| To a standby and back | 2.5 |
+| The standby's sync, with its wait for the one before | 1.3 |
+| Applying and showing | 0.7 |
+| Not accounted for: large batches take longer in each stage than the mean one | 0.6 |
+
+| A batch leaves | Commits in it | Commits a second | Mean in the primary at 15,000 a second, ms |
+|---|---:|---:|---:|
+| When the primary's sync ends (f131b92) | 53 | 28,200 | 3.44 |
+| Then, or at 32 commits | 32 | 30,400 | 3.45 |
+| Then, or at 16 | 24 | 31,500 | 3.43 |
+| Then, or at 8 | 19 | 32,200 | 3.35 |
+| **At once (73fa0a6)** | 13 | 32,900 | 3.24 |
+
+That gains 17%, and removes code. Each member gathers entries for its own sync anyway. Small batches also make smaller bursts of replies, behind which everything else queues.
+With it, in two more runs:
+
+| Variant | Commits a second | |
+|---|---:|---:|
+| As it is | 25,400 | 28,800 |
+| Messages through `zstd -1`, to 0.38 of their size | 26,400 | 27,500 |
+| Through `zstd --fast=5`, to 0.55 | 27,000 | 27,600 |
+| Standbys apply only every 25 ms | 26,800 | 28,400 |
+| The primary puts off its own sync by 1 ms | 27,300 | 29,000 |
+| At least 6 commits in a batch while 4 are under way | 26,500 | 28,700 |
+| The store's writer spins between tasks | 27,900 | 28,600 |
+
+None is clear of the noise. The roofline is a single primary's 5.5 ms for a commit plus one round trip between members, 2.4 ms under this load, which is 0.70 of its rate.
+On top of that a member waits for half a sync on average, and syncs a mark. Two syncs under way at once would save at most 0.5 ms, and were not built.
+
+Small batches had a price that only the simulator showed, in 5 seeds of 4,000. A member that counts alone commits at the speed of its own disk, and could now make entries faster than the window
+to a joiner passed them, for ever. A primary now keeps at most half a window under way (4f47bc5). One seed in the next 1,500 had a window of one entry, where that is not enough, so a full window now counts
+as a standing queue for the throttle (9e70d58). With the default sizes neither changes anything.
+
+## A slow or dead standby
+
+The aim was that it does not raise the p99. With two standbys a commit takes the quicker of two round trips and syncs, and with one it takes that one's tail. Nothing in the primary waits
+for the other. The only way to make the two equal is to make the healthy case worse.
+
+We suspected BBR, which all but stops for 200 ms in every 10 s, and runs in turns seemed to agree: 15.8, 13.2 and 14.0 ms against Cubic's 13.2, 11.8 and 12.3. So members' links got Cubic while they lost
+nothing (ab81249). Two groups on the same machines at the same time, each with a dead standby and 7,500 commits a second for 60 s, then had a p99 of 19.3 ms under BBR and 18.6 ms under Cubic. It was taken out again (ab69848).
 
 ## Followers after a takeover
 
@@ -102,7 +152,7 @@ The simulator passed 4,000 seeds of `group` at 55b1684, and still finds each pla
 ## Left open
 
 - Reads on the primary rest on a lease. A round to a majority for each read would need no clock, but `Node::view` cannot wait.
-- A primary whose disk hangs steps down only after 10 s.
+- [A member's mark](a-members-mark.md) and [a primary's bad disk](a-primarys-bad-disk.md) have entries of their own.
 - [A member that is behind](a-member-that-is-behind.md) has more. With a fixed amount of entries kept for a copy, one seed in 3,000 never
   caught up; the amount now doubles twice. Keeping the IDs across a delta would make each further round cheaper.
 

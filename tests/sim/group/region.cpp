@@ -144,7 +144,8 @@ void Region::restart(Machine& machine, Stop how, Duration downtime) {
   });
 }
 
-void Region::hang_disk(Machine& machine, Duration duration, std::function<bool(const DiskOperation&)> chosen) {
+void Region::hang_disk(Machine& machine, Duration duration,
+                       std::function<bool(const DiskOperation&)> chosen) {
   machine.disk.set_fault_hook([this, &machine, until = clock.now() + duration, life = machine.life(),
                                chosen = std::move(chosen)](const DiskOperation& operation) {
     while (clock.now() < until && machine.life() == life && !machine.disk.halted() && chosen(operation))
