@@ -19,6 +19,10 @@ A follower with a disk of 200 MB, which filled with an import that the primary t
 
 The same ship now takes 119 MB in 8 contacts with a peak of 129 MB, and 117 MB as a delta.
 
+That ship is stopped between its contacts, and a stop dropped the chunks that had arrived and waited. A lost link never did. It showed only on a busy disk, where a window of them took up to 4.5 s
+to apply: 176 MB in one run, and with a quarter of the leaves changed, half done after 366. In memory the same build took 119 to 129. A stop now waits for them (cef0836), and took 117 MB in
+8 contacts on that disk. With a limit of 5 s one run of two was still not done after 12 contacts, so it is 20 s.
+
 ## A full disk
 
 Dropping the staged pages and asking again is simple, but a disk that is too small would then cost a diskful of link at every
