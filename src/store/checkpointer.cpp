@@ -9,9 +9,8 @@ namespace {
 constexpr double kFillWhenDue = 4.0 / 7;
 constexpr double kFillWhenPressed = 0.75;
 constexpr double kFillNearWaiting = 0.06;  // below what is allowed
-// A change that has to wait does so for one step, and a sync of the log for the pages that are ahead of it.
+// A change that has to wait does so for one step.
 constexpr uint64_t kMostStepBytes = 2 << 20;
-constexpr uint64_t kBytesPerSync = 256 << 10;
 constexpr size_t kStepsAfterLongWait = 16;
 constexpr size_t kPagesPerCleaning = 256;
 // A small tree is counted again before its header is written.
@@ -182,7 +181,7 @@ void Checkpointer::write_pages() {
   const bool gentle = parts_.log.end() != run_->log_end && !pressed();
   run_->pages.step(gentle ? most / 2 + 1 : most, gentle ? SpareThreads() : options.spare_threads);
   // Otherwise the sink syncs beside the next steps, unless the disk falls behind.
-  if (parts_.file.records().unsynced_bytes() >= (gentle ? kBytesPerSync : 2 * kMostStepBytes))
+  if (parts_.file.records().unsynced_bytes() >= (gentle ? options.page_bytes_per_sync : 2 * kMostStepBytes))
     parts_.file.records().sync();
   pace();
 }
@@ -302,7 +301,9 @@ void Checkpointer::drop_spare_log() { parts_.log.trim(manifest_.log_start); }
 void Checkpointer::shrink_files() {
   const bool idle = parts_.environment.clock.now() - last_begun_ >= 2 * parts_.options.checkpoint_interval;
   if (idle) drop_spare_log();
-  parts_.log.remove_a_surplus_file();
+  // Where a file lasts for many checkpoints, each would otherwise be new, and each sync would write the file
+  // system's journal too.
+  parts_.log.remove_a_surplus_file(parts_.health.out_of_space() ? 0 : 1);
   parts_.file.space().shrink(idle || parts_.health.out_of_space() ? 0 : 1 + last_segments_written_);
 }
 

@@ -41,6 +41,8 @@ struct StoreOptions {
   // checkpoints much cheaper, and is for a store that can fetch a damaged page again.
   bool patches_upper_pages = false;
   uint64_t log_segment_bytes = uint64_t{8} << 20;
+  // Of a checkpoint that runs beside changes. A sync of the log waits for the pages that are ahead of it.
+  uint64_t page_bytes_per_sync = 256 << 10;
   size_t pages_per_checkpoint_step = 1024;
   size_t commit_id_window = 13'600'000;  // 15 minutes at 15,000 commits a second; below 2^24
   // One commit may make this many bytes of pages, or a cache full if that is more. Ascending new keys,

@@ -145,6 +145,8 @@ class FollowerEngine final : public Follower, private Applier::Work {
     settings.spare_threads = spare_threads();
     settings.warms_up = true;
     settings.patches_upper_pages = true;
+    // A step can wait longer than a commit, and each sync writes the file system's journal.
+    settings.page_bytes_per_sync *= 4;
     settings.before_publish = [this](const Snapshot& snapshot) {
       const auto history = StoredHistory::of(snapshot.label());
       if (!gate_ || !history || !history->header) return;

@@ -302,9 +302,9 @@ void Log::sync() {
 }
 
 // By reference, because the lock guards the limit too.
-std::optional<Path> Log::take_file_before(const LogOffset& limit) {
+std::optional<Path> Log::take_file_before(const LogOffset& limit, size_t kept) {
   const std::lock_guard lock(segments_mutex_);
-  if (segments_.size() < 2 || segments_[1] > std::min(limit, kept_from_)) return std::nullopt;
+  if (segments_.size() < 2 + kept || segments_[1 + kept] > std::min(limit, kept_from_)) return std::nullopt;
   Path path = segment_path(stem_, segments_.front());
   segments_.pop_front();
   return path;
@@ -325,15 +325,15 @@ LogOffset Log::start() {
   return segments_.empty() ? end() : segments_.front();
 }
 
-bool Log::remove_a_surplus_file() {
-  const auto surplus = take_file_before(surplus_before_);
+bool Log::remove_a_surplus_file(size_t kept) {
+  const auto surplus = take_file_before(surplus_before_, kept);
   if (surplus) health_.insist([&] { disk_.remove(*surplus); });
   return surplus.has_value();
 }
 
 void Log::trim(LogOffset start) {
   release(start);
-  while (remove_a_surplus_file()) {
+  while (remove_a_surplus_file(0)) {
   }
 }
 

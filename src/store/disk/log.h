@@ -45,8 +45,8 @@ class Log {
   void keep_from(LogOffset start);
   // Where its first file begins.
   [[nodiscard]] LogOffset start();
-  // Returns whether there was one. Removing many at once holds up the log's syncs.
-  bool remove_a_surplus_file();
+  // Beyond that many. Returns whether there was one. Removing many at once holds up the log's syncs.
+  bool remove_a_surplus_file(size_t kept);
   // As release(), and removes all that are surplus.
   void trim(LogOffset start);
 
@@ -63,7 +63,7 @@ class Log {
   void write_unproven_again(File& file, LogOffset file_start);
   void resume_last_segment();
   void begin_segment();
-  std::optional<Path> take_file_before(const LogOffset& limit);
+  std::optional<Path> take_file_before(const LogOffset& limit, size_t kept = 0);
   void write_record();
 
   Disk& disk_;
