@@ -91,11 +91,17 @@ PageHandle LowerPages::next_parent(SpareThreads threads) {
   }
   leaves_taken_ = 0;
   if (parents_read_ <= kParentsAtOnce) read_parents(threads);
-  for (; prefetched_ < parents_read_ && leaves_ahead_ < 4 * kLeavesAtOnce; ++prefetched_) {
-    for (const Ref& leaf : families_[prefetched_].leaves) pages_.prefetch(leaf);
-    leaves_ahead_ += families_[prefetched_].leaves.size();
-  }
+  if (leaves_ahead_ < 3 * kLeavesAtOnce) prefetch_leaves();
   return families_.front().parent;
+}
+
+// Many at once, since it waits for their patches.
+void LowerPages::prefetch_leaves() {
+  std::vector<Ref> refs;
+  for (; prefetched_ < parents_read_ && leaves_ahead_ + refs.size() < 5 * kLeavesAtOnce; ++prefetched_)
+    refs.insert(refs.end(), families_[prefetched_].leaves.begin(), families_[prefetched_].leaves.end());
+  leaves_ahead_ += refs.size();
+  pages_.prefetch_all(refs);
 }
 
 void LowerPages::read_leaves(SpareThreads threads) {

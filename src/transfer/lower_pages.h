@@ -46,6 +46,7 @@ class LowerPages {
   void descend(const Subtree& subtree);
   void find_families();
   void read_parents(SpareThreads threads);
+  void prefetch_leaves();
   void read_leaves(SpareThreads threads);
 
   const PageSource& pages_;

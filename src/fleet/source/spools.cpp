@@ -144,7 +144,7 @@ void Spools::encode(bool tick) {
   const auto walk = [&](const Entry& entry) {
     if (entry.encoder->walking() || entry.body->packing() > workers) return;
     // The other half are left to pack.
-    entry.encoder->walk(yielding_ ? 0 : workers / 2);
+    entry.encoder->walk(yielding_ ? 0 : std::min(workers - 1, (workers + 1) / 2));
     ++busy;
   };
   for (const Entry& entry : entries_) {
