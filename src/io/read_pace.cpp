@@ -20,8 +20,9 @@ constexpr double kMostLead = 1.1;
 // The rise each second is this times the square of the seconds since the last cut: slow near a limit that has
 // just been met, and quick once that has gone.
 constexpr double kRise = 0.06;
-// Of the best rate. Where reads are slow for another reason, pacing does not help, and must not cost much.
-constexpr double kLeastShare = 2.0 / 3;
+// Reads that still wait at this share of the best rate are slow for another reason, so the limit is lifted.
+constexpr double kLeastShare = 0.6;
+constexpr Duration kUnlimitedFor = 2s;
 
 thread_local unsigned patience = 0;
 
@@ -62,12 +63,15 @@ void ReadPace::note_wait(Duration wait, Instant now) {
   if (wait < kLongWait || !caused || began < last_cut_) return;
   const double reached = std::max(older_.operations, older_.bytes) / Seconds(now - older_.since).count();
   best_rate_ = std::max(best_rate_, reached);
-  const double lower = (limits() ? std::min(rate_, kMostLead * reached) : reached) * (1 - kCut);
-  const double least = best_rate_ * kLeastShare;
-  rate_ = std::max(lower, least);
-  last_cut_ = now;
-  // What is queued goes first.
-  if (lower > least) last_cut_ = operations_until_ = now + std::min(wait / 2, kLongestPause);
+  rate_ = (limits() ? std::min(rate_, kMostLead * reached) : reached) * (1 - kCut);
+  if (rate_ >= best_rate_ * kLeastShare) {
+    // What is queued goes first.
+    last_cut_ = operations_until_ = now + std::min(wait / 2, kLongestPause);
+    return;
+  }
+  rate_ = best_rate_ = 0;
+  operations_until_ = bytes_until_ = now;
+  last_cut_ = now + kUnlimitedFor;
 }
 
 }  // namespace tidemark

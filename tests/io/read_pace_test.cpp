@@ -81,10 +81,20 @@ TEST(ReadPace, RisesWhenTheDiskBecomesQuicker) {
   EXPECT_GT(run(disk, pace, 4096, Instant(30s)).patient_reads_per_second, 24'000);
 }
 
-TEST(ReadPace, CostsAtMostAThirdWhereEveryReadIsSlow) {
+TEST(ReadPace, CostsLittleWhereEveryReadIsSlow) {
   RationedDisk disk{300, 1 << 30, 20ms};
   ReadPace pace;
-  EXPECT_GT(run(disk, pace, 4096).patient_reads_per_second, 1950);
+  EXPECT_GT(run(disk, pace, 4096).patient_reads_per_second, 2600);
+}
+
+// A body's first part is mostly cached, or waits for the link.
+TEST(ReadPace, ASlowStartIsNotTakenForWhatTheDiskCanDo) {
+  RationedDisk disk{300, 1 << 30, 10ms};
+  ReadPace pace;
+  Instant now;
+  for (int i = 0; i < 20; ++i) pace.note_read(4096, now += 50ms);
+  pace.note_wait(10ms, now);
+  EXPECT_GT(run(disk, pace, 4096, now).patient_reads_per_second, 1500);
 }
 
 TEST(ReadPace, SetsNoLimitUnlessItsReadsMadeAnotherWait) {
