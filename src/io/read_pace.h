@@ -37,19 +37,22 @@ class ReadPace {
   [[nodiscard]] bool limits() const { return rate_ != 0; }
 
  private:
-  // Disks limit the two separately. Bytes count in units of kBytesPerOperation.
-  struct Tally {
+  // The patient reads since others began to wait. Disks limit the two separately. Bytes count in units of
+  // kBytesPerOperation.
+  struct Jam {
     Instant since;
     double operations = 0;
     double bytes = 0;
   };
 
-  Tally older_;  // it includes the newer one
-  Tally newer_;
+  [[nodiscard]] bool is_reached(Instant now) const;
+
+  Jam jam_;
   Instant last_read_;
+  Instant last_wait_;
   Instant last_cut_;
   double rate_ = 0;  // of either, a second; 0 for no limit
-  double best_rate_ = 0;
+  double jam_rate_ = 0;
   Instant operations_until_;
   Instant bytes_until_;
 };

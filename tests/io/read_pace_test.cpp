@@ -97,17 +97,20 @@ TEST(ReadPace, ASlowStartIsNotTakenForWhatTheDiskCanDo) {
   EXPECT_GT(run(disk, pace, 4096, now).patient_reads_per_second, 1500);
 }
 
-TEST(ReadPace, SetsNoLimitUnlessItsReadsMadeAnotherWait) {
+TEST(ReadPace, SetsALimitOnlyForWaitsInARowBesideItsOwnReads) {
   ReadPace pace;
   Instant now(1h);
-  pace.note_wait(1s, now);
-  EXPECT_FALSE(pace.limits());
-  for (int i = 0; i < 1000; ++i) pace.note_read(4096, now += 1ms);
-  pace.note_wait(1ms, now);
-  pace.note_wait(50ms, now + 1s);
-  EXPECT_FALSE(pace.limits());
-  pace.note_wait(50ms, now);
-  EXPECT_TRUE(pace.limits());
+  const auto pass = [&](int reads_between_waits, Duration wait) {
+    for (int waits = 0; waits < 6; ++waits) {
+      for (int i = 0; i < reads_between_waits; ++i) pace.note_read(4096, now += 1ms);
+      pace.note_wait(wait, now += wait);
+    }
+    return pace.limits();
+  };
+  EXPECT_FALSE(pass(0, 100ms));
+  EXPECT_FALSE(pass(500, 50ms));
+  EXPECT_FALSE(pass(100, 1ms));
+  EXPECT_TRUE(pass(50, 50ms));
   pace.note_read(4096, now + 10s);
   EXPECT_FALSE(pace.limits());
 }
