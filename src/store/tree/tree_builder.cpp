@@ -25,11 +25,9 @@ bool ascending(const Key& a, const Key& b) {
 
 // Both pages are at hand now. The checkpoint would have to unpack the old one again.
 std::unique_ptr<PageOrigin> origin_of(const Page& leaf, const Ref& held, const Page& held_leaf) {
-  thread_local std::string before;
-  thread_local std::string after;
-  PageImage::flatten(held_leaf, before);
-  PageImage::flatten(leaf, after);
-  auto patch = patch_record(held.where, before, after, leaf.size() / kPatchesPerPage);
+  thread_local std::string flat;
+  PageImage::flatten(leaf, flat);
+  auto patch = patch_record(held.where, held_leaf, flat, leaf.size() / kPatchesPerPage);
   return patch ? std::make_unique<PageOrigin>(held.birth, std::move(*patch)) : nullptr;
 }
 
