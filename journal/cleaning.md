@@ -117,8 +117,20 @@ Patches make the tree itself 1.05 copies there. Reusing single blocks, as 0.1.0 
 The loaders had read for every queued commit, so their pages were gone when the editors came, who read them again. Checkpoint steps four times as long
 gained nothing. Writing every leaf whole gave 13 MB/s in an earlier row's place, for 28 GB written and a peak of 2.5.
 
-**So the load is still 0.55 to 0.6 of 0.1.0's.** It takes twice the processor time, for a third of the writes. The checkpoint is the bottleneck: it reads each leaf's
-records again and searches them for the patch. A follower's step makes the patch while it has both pages, and an editor could too.
+That left the load at 0.55 to 0.6 of 0.1.0's, with twice the processor time for a third of the writes. The checkpoint's thread was never idle: 63% in saving
+pages, 27% in settling them, mostly waiting for the tip's lock, and 9% in cleaning. The writer was 30% busy. With `--size-mb 700 --cache-mb 512`, one run each:
+
+| | MB/s |
+|---|---:|
+| Before | 15 |
+| Settling takes a longer step after a long wait for the lock, and seven spare threads in place of four | 16 |
+| That step, and **the editor makes the patch** while it has both pages, as a follower's step does (not committed) | 15 |
+| That step, and the changes to [the writer](commit-pipeline.md#one-connection-that-pipelines) | 16 |
+| **Also no search for a patch that could not be kept** (faaf0c8) | 17 |
+
+I had expected most from the editor's patch. But the checkpoint's search only fell from 4.9 to 3.8% of the samples, probably because these leaves are full, so that
+many an insert pools two or three of them. It would also have built on a record without reading it, and so without noticing rot. What remains is spread thinly: reading
+the earlier records, the search, and the sink's lock. The [comparison with 0.1.0](0.1.0-against-0.2.0.md) has the final figures.
 
 ## The whole cases
 

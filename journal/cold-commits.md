@@ -46,7 +46,7 @@ the file's own read-ahead had probably joined most of those reads already. It st
 **Overlayfs** refuses `RWF_NOWAIT`, and reads ask `mincore` there instead. `reads --size-mb 500 --follower-option=--cache-mb=20` gave 63,800 and 63,700 a second
 on it, against 76,100 and 66,800 on the ext4 below.
 
-## Found on the way, and still open
+## Found on the way
 
 In those runs the follower fell behind. Its 256 clients read cold keys flat out, and the applier waited among them for the locks of the record cache, which has only
 a few shards at that size.
@@ -61,5 +61,7 @@ a few shards at that size.
 
 The slower choice was kept because each ring maps 2 MiB, which the kernel may fill in time where huge pages are always on. A run of seconds showed none of that.
 
-So **with a cache this small and readers that never pause, a follower applies more slowly than 15,000 commits/s, where 0.1.0 kept up.** Without the readers its
+So with a cache this small and readers that never pause, a follower applied more slowly than 15,000 commits/s, where 0.1.0 kept up. Without the readers its
 lag p99 is 82 ms. The data was in the system's cache, which suits 0.1.0. An insertion may copy 128 KiB under its shard's lock, which [fewer insertions](the-field-return.md#what-failed) then mostly cured.
+
+Shortly after 0895358, with 32 MB and those readers on 8 cores, the lag p99 was 0.20 s against 0.1.0's 0.26, at 92,000 reads a second against 104,000 (one run each).

@@ -77,6 +77,31 @@ Three more designs:
 What remains of a round on that lightly shared machine: 0.2 ms outside the pipeline, about 0.2 waiting for the writer and
 in it, 0.3 waiting for a sync and in one, and 0.1 in hand-offs.
 
+## One connection that pipelines
+
+Such commits were 16% fewer than in 0.1.0, and had never been profiled. `load --shifts 1` now reports their rate (133727b). Timers in the writer gave these
+milliseconds of each second, on an idle 32-core machine with `--cache-mb 512`:
+
+| | The record | Dividing | The lanes | The log | Moving the tip | Waiting for a checkpoint |
+|---|---:|---:|---:|---:|---:|---:|
+| The load | 70 to 145 | 70 to 140 | 490 to 600 | 80 to 95 | 45 to 70 | 0 to 50 |
+| The shift's commits | 60 to 80 | 75 to 85 | 390 to 515 | 55 to 70 | 100 to 150 | 10 to 190 |
+
+So the writer limits both, and 40% of its time is serial. **The loss was the last column:** with a cache of 1,024 MiB it was 0, and the rate
+395,000 against 0.1.0's 387,000. I had first blamed the network thread, which was 88% busy, over half of it looking for cold leaves. It was as busy in 0.1.0.
+
+Each figure is one run, and runs of one build differ by a tenth, so few of these gains are certain.
+
+| Change | Alone | |
+|---|---|---|
+| A loader looks for the cold leaves of a call with 48 edits or more | 300,000 and 319,000 against 312,000 while checkpoints held the writer up. With the larger cache 379,000 against 345,000, in a run that also lacked the next row. | be65e16 |
+| A loader has the system back the next frames with memory | The load, with a cache of 1,536 MiB: 189 against 172 MB/s | be65e16 |
+| Batches of at most 2,048 edits, and the writer keeps its buffers | The record had taken 160 ms with the larger cache's batches, and batches that a split sent back 65 to 100. With other changes, 203 against 189 MB/s. | be65e16, 1c7df95 |
+| A helper frees the replaced pages, beside the largest lane | Not timed alone. It is most of "moving the tip". | 1c7df95 |
+| A split leaf's entries go into the parent in place | No gain that a run could show: 215 MB/s with it and 238 without, beside another switch | 8f49680 |
+| Dividing on all threads | 54 to 115 ms as before | Dropped, uncommitted |
+| Seven helpers, not four | 363,000 against 379,000, and the same load. The largest lane sets the time. | Dropped |
+
 ## Overload
 
 200 connections of `redis-benchmark -P 2000 -t set -d 200`, with random keys, keep 400,000 commits on offer. With

@@ -57,6 +57,21 @@ through the library (shared, millions a second):
 I also considered taking one view for each turn of a loop. A request can arrive after that view was taken, and after its
 client has seen a newer version elsewhere, so that would be wrong.
 
+## A large cache that is still empty
+
+When the default cache grew to 1,536 MiB, reads **halved**. These virtual machines take up to 4 s for each GB that they touch first. Every miss took
+a new frame, all from the newest slab, so all readers and the applier waited together for one huge page after another.
+
+| `reads`, for 4 or 5 s, on several machines | 32 cores: thousands a second; lag p99, s | 8 cores: thousands a second; read p99, ms |
+|---|---:|---:|
+| 0.1.0, with its 512 MiB | 889, 776, 813, 789, 849; 0.1 to 0.2 | 128, 165; 7.8, 6.9 |
+| The larger cache | 511; 1.5 | 151; 12 |
+| Each thread that runs out backs a slab of its own (not committed) | 473; 1.7. On memory that had been used before, 864; 0.2 | 85; 70 |
+| **Offers wait for a spare thread to back the memory** (f04e8a6) | 657, 776; 0.3. On memory that had been used before, 1,026; 0.2 | 174; 7.3 |
+
+I had expected faults on several cores to overlap, and they did not. A leaf that finds no memory ready is just not kept, which costs one more
+miss. The first 64 MiB need no preparing, so a small cache behaves as before.
+
 ## Not built
 
 - **Skipping the hash** for a page that this process has checked before. It is worth 10%, but only the hash catches a
