@@ -34,6 +34,8 @@ void Applier::receive(OfferPtr offer, uint64_t index, ArrivedChunk chunk, Tell t
     while (!steps_.empty()) take_some_steps();
     if (untold_.empty()) settle_by_ = clock_.now() + kLongestUnsynced;
     note(std::move(tell), work_.take(offer, index, std::move(chunk), channel));
+    // Until a large body is shown, the pages that it replaced take room, and would make a checkpoint due.
+    if (index > 0 && !untold_.empty()) settle();
   });
 }
 
