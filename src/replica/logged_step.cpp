@@ -53,6 +53,7 @@ Target build_step(Draft& draft, Bytes step, const std::optional<StepHashing>& ha
     const ChunkHeader about = read_header(fields);
     const bool hashed = hashing && about.target == header.point.version;
     if (hashed) draft.expect_hashing();
+    rebuilder->check_only_the_root();
     rebuilder->apply(packed ? Bytes(unpack(chunk)) : chunk,
                      hashed && about.pages >= hashing->shared_pages ? hashing->threads : SpareThreads());
   }

@@ -297,13 +297,7 @@ void ChunkBuilder::finish() {
     require(state_.open.size() == 1 && top().cells.size() == 1 && filled(top()), "ends before its root");
     state_.done = true;
   } else {
-    uint32_t check = 0;
-    for (const OpenPage& page : state_.open) {
-      if (page.level == 0) break;
-      for (const Cell& cell : page.cells) check = crc32c(bytes_of(hash_of(cell.ref)), check);
-    }
-    require(!state_.open.empty() && check == chunk_.header.check,
-            "rebuilds other pages here than at its source");
+    require(!state_.open.empty(), "does not begin with its root");
   }
   ++state_.chunks;
 }

@@ -7,6 +7,18 @@
 namespace tidemark {
 namespace {
 
+uint32_t check_of(const RebuildState& state) {
+  uint32_t check = 0;
+  for (const OpenPage& page : state.open) {
+    if (page.level == 0) break;
+    for (const Cell& cell : page.cells) check = crc32c(bytes_of(hash_of(cell.ref)), check);
+  }
+  return check;
+}
+
+}  // namespace
+namespace {
+
 Floors raised(Floors base, const RebuildState& state) {
   // A partial tree may point to damaged pages of the base without having read them.
   const auto damaged = base.uniform() ? std::vector<KeyRange>{} : base.ranges_at(0);
@@ -41,6 +53,7 @@ class Rebuilder::Impl {
   uint64_t chunks = 0;
   size_t bodies_ahead = 0;
   std::optional<Ref> root;
+  bool checks_chunks = true;
 };
 
 Rebuilder::Rebuilder(Draft& draft, Bytes saved) : impl_(std::make_unique<Impl>(draft, saved)) {}
@@ -55,11 +68,15 @@ void Rebuilder::apply(Bytes raw, SpareThreads threads, const std::function<void(
   RebuildState state = RebuildState::load(impl_->saved);
   impl_->draft.build_many([&](Draft& part) {
     ChunkBuilder::run(part, impl_->base, state, chunk, threads);
+    if (!state.done && impl_->checks_chunks && check_of(state) != chunk.header.check)
+      fail(Code::kCorrupt, "a body rebuilds other pages here than at its source");
     state.for_each_root([&](Ref& root) { root = part.lasting(root); });
   });
   if (state.done && check_root) check_root(state.open.at(0).cells.at(0).ref);
   impl_->keep(state);
 }
+
+void Rebuilder::check_only_the_root() { impl_->checks_chunks = false; }
 
 uint64_t Rebuilder::chunks() const { return impl_->chunks; }
 bool Rebuilder::done() const { return impl_->root.has_value(); }

@@ -26,6 +26,9 @@ class Rebuilder {
   // `check_root` sees the root that the last chunk makes, and may throw too.
   void apply(Bytes raw, SpareThreads threads = {}, const std::function<void(const Ref&)>& check_root = {});
 
+  // Leaves out each chunk's check, which hashes its pages, for a body that counts only whole.
+  void check_only_the_root();
+
   // The number of chunks applied, which is the index of the next.
   [[nodiscard]] uint64_t chunks() const;
   [[nodiscard]] bool done() const;
