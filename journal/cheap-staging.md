@@ -3,7 +3,7 @@
 ## The problem
 
 On a one-core ship the standard delta took [7.8 s of the core for 3.3 s of link](the-convoy.md#what-the-first-run-showed). The aim was
-to halve that. It fell by about a quarter, and this entry says why no more.
+to halve that. Cheaper staging took off a quarter. The rest came from [not staging at all](#a-delta-in-memory) while the delta fits the cache.
 
 ## Method
 
@@ -123,10 +123,41 @@ That body first took 25,000 to 33,000 reads. I modelled other ways on a trace of
 The first two rows assume that nothing read is dropped. A chunk takes only a record or two from each segment, so joining within one loses. The windows that were there should have done as well as the third row. But three
 quarters of the bases lie behind a patch, and their window was only a hint, which the record's own read overtook. c0719ae reads the two together.
 
+## A delta in memory
+
+After all of the above, the slowest of 30 one-core ships still took 13.7 s. The table of codecs made me think that a quarter was all that was left to gain. It counts only
+the compressing. A staged delta also makes patches, writes 80 MB through the system's cache, syncs it and walks the tree, and leaves the next steps to
+read their leaves back. None of that need come before the version is shown.
+
+| Option | Verdict |
+|---|---|
+| Raise the limits of a logged step, so that the whole delta is applied after its last chunk | Not built. The core would idle through 3 s of link, and the unpacked chunks are 173 MB. |
+| **Build each chunk in memory as it arrives, and log the packed chunks at the end** (1328dbe) | Kept, on one core. With more, the compressing runs beside the rebuild and the link is the limit. |
+| The same with no file, and a timer after which the pages are staged | Not built. A crash would lose up to that much of a contact, and a slow link would always be rebuilt twice. |
+
+The chunks go to a file as they come, and every event but a lost link ends in staging them from it. So a bad chunk, damage, a full disk and a newer target have
+no second implementation.
+
+The same four one-core ships, fed by the primary, a shift away at 2,000 MB, one run each. The first two runs had a profiler on.
+
+| | Commit | Each ship in step, s | The slowest: after the last byte, and then steps |
+|---|---|---:|---:|
+| Staged, cache of 512 MB | 5432936 | 6.7, 8.6, 11.4, 11.4 | 4.1, 2.8 s |
+| In memory, cache of 1,300 MB | 1328dbe, before it was rebased | 6.2, 6.7, 9.2, 9.7 | 2.2, 2.8 s |
+| **And the memory touched while offline, and no patches made** | a19057e | 4.7, 5.4, 6.0, 6.1 | 1.5, 0.4 s |
+
+The second row disappointed. Its profile had 1.45 s in the kernel's clearing of fresh pages, since the host backs a virtual machine's memory only at the first touch, and 0.4 s in the
+search for patches. A cache that is full has its memory already, but these ships had followed for only a minute. The last row also has
+[longer steps](cheap-steps.md), which came at the same time and make the steps about a third cheaper. Staging with the larger cache was not run.
+
+It costs a restart up to the delta's rebuilding, until the checkpoint has ended. A shift fits only up to about 3,500 MB with the default cache of a machine of 4 GiB. Larger
+ones are staged as before. The unpacking, 0.75 s here, was left alone.
+
 ## Left
 
 - On a lone one-core ship in a virtual machine, about a tenth of the time went to waking the network thread for every packet. `SO_RCVLOWAT` for the rest of each
   TLS record might save most of that, and was not built.
 - A staged body still hashes each base leaf that it reads from a record, which is 5% when cold.
 - The first pages of each table after a restart train a dictionary again, about 5%. Trusting the stored ones would leave a new table without one.
-- Keeping the whole delta in memory, and compressing after it is shown, would reach the link's time. It works only for a delta that fits the cache, and a shift at 200 GB does not.
+- A delta that outgrows the memory is rebuilt twice up to that point, which costs a one-core ship up to about 3 s. Copying its pages to the file instead, or
+  an estimate of its size from the source, would save that. The source's sample of 256 paths is off by about an eighth, so I built neither.
