@@ -70,10 +70,7 @@ void Feed::pump() {
   if (active_ && position_ && spacing_ == Duration::zero()) chain_->keep_from(position_->version());
   while (active_) {
     if (!link_takes_more()) return;
-    if (const Instant allowed = flow_.next_send(); allowed > context_.now()) {
-      if (std::exchange(wake_asked_, allowed) != allowed) wake_(allowed);
-      return;
-    }
+    if (const Instant allowed = flow_.next_send(); allowed > context_.now()) return wake_at(allowed);
     if (!(sending_ ? send_piece() : send_next())) break;
   }
   pass_steps();
@@ -221,7 +218,8 @@ void Feed::start_body(std::shared_ptr<Body> body, BodyStart start) {
 
 bool Feed::send_piece() {
   // A chunk that has begun is sent whole, since only whole chunks are applied.
-  if (sending_->between_chunks() && !flow_.window_open(context_.tuning.body_window_bytes(cache_bytes_)))
+  if (sending_->between_chunks() &&
+      (!flow_.window_open(context_.tuning.body_window_bytes(cache_bytes_)) || yields_to_own_steps()))
     return false;
   const uint64_t chunk = sending_->chunk();
   std::optional<Piece> piece = sending_->next(flow_.piece_bytes(), flow_.underfed());
@@ -236,9 +234,24 @@ bool Feed::send_piece() {
   const bool ends_chunk = piece->ends_chunk;
   const bool ends_body = piece->ends_body;
   send_data(encode_frame(std::move(*piece)));
+  if (ends_chunk) next_yielded_chunk_ = context_.now() + context_.tuning.tick;
   if (ends_chunk) unapplied_.push_back({sending_, chunk, flow_.sent()});
   if (ends_body) sending_.reset();
   return true;
+}
+
+// Sending takes processor time too. A relay that is about to fall out of step sends a chunk a tick, unless it
+// is so late that this has not helped: journal/the-convoy.md.
+bool Feed::yields_to_own_steps() {
+  const Duration limit = context_.tuning.in_step_lag;
+  const Duration lateness = chain_->pace() == Duration::zero() ? chain_->lateness() : Duration();
+  if (lateness < limit / 3 || lateness > 2 * limit || context_.now() >= next_yielded_chunk_) return false;
+  wake_at(next_yielded_chunk_);
+  return true;
+}
+
+void Feed::wake_at(Instant time) {
+  if (std::exchange(wake_asked_, time) != time) wake_(time);
 }
 
 void Feed::send_data(Message frame) {

@@ -60,6 +60,8 @@ class Feed {
   // Null if it must wait.
   std::shared_ptr<Body> queue_for(Need need);
   void start_body(std::shared_ptr<Body> body, BodyStart start);
+  bool yields_to_own_steps();
+  void wake_at(Instant time);
   void send_data(Message frame);
   // Returns false.
   bool wait_for_body();
@@ -91,6 +93,7 @@ class Feed {
   Instant next_body_;
   Instant steps_preferred_until_;
   std::optional<Instant> queued_at_;
+  Instant next_yielded_chunk_;
   Instant next_excuse_;
   Instant wake_asked_;
   std::shared_ptr<BodyReader> sending_;
