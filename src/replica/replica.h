@@ -55,8 +55,6 @@ class Replica {
   SealedPtr newest();
   // Ends with a version at or past every commit acknowledged so far, or as view() would fail.
   virtual void seal_current(Done<SealedPtr> done) = 0;
-  // How long the oldest commit that a primary has yet to write has waited.
-  virtual Duration commit_wait() { return {}; }
   // Called with each later newest(), in order, one call at a time. There is one listener.
   void on_sealed(std::function<void(SealedPtr)> listener);
 

@@ -93,39 +93,6 @@ TEST_F(Convoy, ABodyThatTakesMinutesToEncodeIsSharedAndNoShipStartsOver) {
   }
 }
 
-TEST_F(Convoy, EncodingTakesOnlyAShareOfTheTimeWhileCommitsWait) {
-  settings.followers = 1;
-  settings.store.cache_bytes = 64 << 10;
-  settings.store.checkpoint_interval = 1s;
-  settings.fleet.chunk_bytes = 2000;
-  Cluster& cluster = begin();
-  Machine& primary = cluster.primary();
-  Machine& ship = cluster.follower();
-  primary.audited = false;
-  const auto time_to_seed = [&](Duration log_takes) {
-    primary.disk.set_fault_hook([&cluster, log_takes](const DiskOperation& operation) {
-      const bool read = operation.kind == DiskOperation::Kind::kRead;
-      if (read && operation.path.ends_with("/data")) cluster.scheduler.sleep(20ms);
-      if (operation.kind == DiskOperation::Kind::kWrite && operation.path.contains("/log."))
-        cluster.scheduler.sleep(log_takes);
-      return DiskFault::kNone;
-    });
-    cluster.stop(ship, Stop::kKill);
-    wipe_data(cluster, ship);
-    cluster.run_for(2min);
-    const Instant began = cluster.clock.now();
-    cluster.start(ship);
-    EXPECT_TRUE(cluster.run_until([&] { return ship.status().snapshots_applied > 0; }, 10min));
-    return cluster.clock.now() - began;
-  };
-  const Duration calm = time_to_seed(0s);
-  cluster.writer.resume();
-  const Duration pressed = time_to_seed(2s);
-  primary.disk.set_fault_hook({});
-  EXPECT_GT(pressed, 3 * calm / 2);
-  EXPECT_LT(pressed, 5 * calm);
-}
-
 TEST_F(Convoy, AWholeTreeIsSeededInLittleMoreThanTheTimeOfOneFollower) {
   settings.relays = settings.followers = 40;
   Cluster& cluster = begin();

@@ -13,7 +13,7 @@ constexpr uint64_t kMostBestChunks = 64;
 }  // namespace
 
 BodyEncoder::BodyEncoder(const FleetContext& context, std::shared_ptr<Body> body, SealedPtr target,
-                         std::function<void(Duration)> walked)
+                         std::function<void()> walked)
     : context_(context),
       body_(std::move(body)),
       target_(std::move(target)),
@@ -35,7 +35,7 @@ void BodyEncoder::walk(unsigned helpers) {
       [&replica = context_.replica, encoder = encoder_, threads = SpareThreads{&context_.workers, helpers}] {
         return next_chunk(*encoder, replica, threads);
       },
-      [weak = weak_from_this(), began = context_.now()](std::expected<Chunk, Error> chunk) {
+      [weak = weak_from_this()](std::expected<Chunk, Error> chunk) {
         const auto self = weak.lock();
         if (!self) return;
         self->walking_ = false;
@@ -45,7 +45,7 @@ void BodyEncoder::walk(unsigned helpers) {
           spdlog::warn("cannot encode version {}: {}", self->body_->target().version(), chunk.error().what());
           self->body_->cut("it cannot be encoded");
         }
-        self->walked_(self->context_.now() - began);
+        self->walked_();
       });
 }
 

@@ -9,9 +9,9 @@ namespace tidemark {
 
 class BodyEncoder : public std::enable_shared_from_this<BodyEncoder> {
  public:
-  // `walked` is called after each walk, with the time that it took.
+  // `walked` is called after each walk.
   BodyEncoder(const FleetContext& context, std::shared_ptr<Body> body, SealedPtr target,
-              std::function<void(Duration)> walked);
+              std::function<void()> walked);
 
   // Walks the tree for one more chunk, with that many threads to help read it.
   void walk(unsigned helpers);
@@ -24,7 +24,7 @@ class BodyEncoder : public std::enable_shared_from_this<BodyEncoder> {
   const FleetContext& context_;
   const std::shared_ptr<Body> body_;
   const SealedPtr target_;
-  const std::function<void(Duration)> walked_;
+  const std::function<void()> walked_;
   const std::shared_ptr<Encoder> encoder_;
   std::shared_ptr<void> hold_;
   bool walking_ = false;

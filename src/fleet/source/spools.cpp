@@ -11,8 +11,6 @@ namespace {
 
 // Beyond this many, bodies are kept only for followers that are connected.
 constexpr size_t kManyBodies = 256;
-// While commits wait, encoding has at most a third of the time.
-constexpr int kRestsPerWalk = 2;
 constexpr uint64_t kLeastBudget = uint64_t{64} << 20;
 
 }  // namespace
@@ -97,8 +95,8 @@ std::shared_ptr<Body> Spools::begin(const Need& need) {
     floors = Floors(shared_floor(base, need.head->position, others));
   }
   Entry& entry = add({context_.environment.random.next() | 1U, target->position, std::move(floors)});
-  entry.encoder = std::make_shared<BodyEncoder>(context_, entry.body, std::move(target),
-                                                std::bind_front(&Spools::walked, this));
+  entry.encoder =
+      std::make_shared<BodyEncoder>(context_, entry.body, std::move(target), [this] { encode(); });
   entry.shareable = need.shareable;
   entry.recent = need.recent;
   ++bodies_begun_;
@@ -130,16 +128,6 @@ void Spools::retire_all() {
   for (Entry& entry : entries_) entry.retired = true;
 }
 
-void Spools::walked(Duration time) {
-  rest_until_ = std::max(rest_until_, context_.now() + kRestsPerWalk * time);
-  encode();
-}
-
-// Commits come first, but a load that never lets up must not keep a ship from its body.
-bool Spools::resting() const {
-  return context_.now() < rest_until_ && context_.replica.commit_wait() > context_.tuning.heartbeat;
-}
-
 // Bodies that a link is waiting for come first. The others run ahead in the order begun, to let their
 // versions go.
 void Spools::encode(bool tick) {
@@ -152,7 +140,7 @@ void Spools::encode(bool tick) {
     ++encoders;
     busy += entry.body->packing() + (entry.encoder->walking() ? 1 : 0);
   }
-  if (encoders == 0 || (yielding_ && !tick) || resting()) return;
+  if (encoders == 0 || (yielding_ && !tick)) return;
   const auto walk = [&](const Entry& entry) {
     if (entry.encoder->walking() || entry.body->packing() > workers) return;
     // The other half are left to pack.

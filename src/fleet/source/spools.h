@@ -63,8 +63,6 @@ class Spools {
   [[nodiscard]] bool is_cheap(const Need& need) const;
   Entry& add(Body::Plan plan);
   std::shared_ptr<Body> keep_copy(Body::Plan plan, Origin origin);
-  void walked(Duration time);
-  [[nodiscard]] bool resting() const;
   void encode(bool tick = false);
   // Returns the most that the disk can spare.
   uint64_t set_budget();
@@ -81,7 +79,6 @@ class Spools {
   uint64_t churn_bytes_ = 0;
   uint64_t tree_bytes_ = 0;
   bool yielding_ = false;
-  Instant rest_until_;
 };
 
 }  // namespace tidemark

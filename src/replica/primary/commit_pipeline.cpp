@@ -53,10 +53,9 @@ struct Gathering {
 
 }  // namespace
 
-CommitPipeline::CommitPipeline(Store& store, Scheduler& scheduler, Clock& clock,
-                               const ReplicaOptions& options, bool wait_for_followers, Hooks hooks)
+CommitPipeline::CommitPipeline(Store& store, Scheduler& scheduler, const ReplicaOptions& options,
+                               bool wait_for_followers, Hooks hooks)
     : store_(store),
-      clock_(clock),
       tuning_(options.tuning),
       batch_edits_(
           std::max<size_t>(kLeastBatchEdits, options.store.cache_bytes / store.geometry().page_size / 64)),
@@ -98,7 +97,6 @@ void CommitPipeline::submit(std::vector<Commit> commits, CommitDone done, Caller
 
 void CommitPipeline::enqueue(std::vector<Commit> commits, CommitDone done, Caller caller) {
   const auto entry = std::make_shared<Entry>(std::move(commits), std::move(done));
-  entry->arrived = clock_.now();
   entry->count = entry->commits.size();
   entry->results.reserve(entry->count);  // here, so that the writer shares no allocator lock with callers
   for (const Commit& commit : entry->commits) {
@@ -140,12 +138,6 @@ void CommitPipeline::release(Version held) {
 size_t CommitPipeline::unacknowledged() {
   const Lock lock(mutex_);
   return synced_commits_;
-}
-
-Duration CommitPipeline::longest_wait() {
-  const Lock lock(mutex_);
-  if (batch_arrived_) return clock_.now() - *batch_arrived_;
-  return arrived_.empty() ? Duration() : clock_.now() - arrived_.front()->arrived;
 }
 
 void CommitPipeline::close(const Error& why) {
@@ -289,7 +281,6 @@ void CommitPipeline::write_batch(Lock& lock) {
 
   lock.lock();
   Entries batch = take_batch();
-  if (!batch.empty()) batch_arrived_ = batch.front()->arrived;
   const Entries loadable = take_loadable();
   lock.unlock();
   load(loadable);
@@ -302,7 +293,6 @@ void CommitPipeline::write_batch(Lock& lock) {
   if (failure) end(std::exchange(batch, {}), failure);
   lock.lock();
   std::ranges::move(batch, std::back_inserter(written_));
-  batch_arrived_.reset();
   writing_ = false;
 }
 

@@ -26,8 +26,8 @@ class CommitPipeline {
 
   enum class Caller : uint8_t { kBusy, kFree /* to wait for the disk */ };
 
-  CommitPipeline(Store& store, Scheduler& scheduler, Clock& clock, const ReplicaOptions& options,
-                 bool wait_for_followers, Hooks hooks);
+  CommitPipeline(Store& store, Scheduler& scheduler, const ReplicaOptions& options, bool wait_for_followers,
+                 Hooks hooks);
   void stop();
 
   void submit(std::vector<Commit> commits, CommitDone done, Caller caller = Caller::kBusy);
@@ -35,8 +35,6 @@ class CommitPipeline {
   void release(Version held);
   // Commits that are durable here and wait for followers.
   [[nodiscard]] size_t unacknowledged();
-  // How long the oldest commit that is not yet written has been here.
-  [[nodiscard]] Duration longest_wait();
   // Ends every commit that is not yet written, or waits for followers, and all later ones, with this error.
   void close(const Error& why);
 
@@ -54,7 +52,6 @@ class CommitPipeline {
     size_t loads_left = 0;
     std::vector<CommitResult> results;
     Version durable_at = 0;
-    Instant arrived;
   };
   using Entries = std::vector<std::shared_ptr<Entry>>;
   using Queue = std::deque<std::shared_ptr<Entry>>;
@@ -94,7 +91,6 @@ class CommitPipeline {
   static void end(const Entries& entries, const std::optional<Error>& error = {});
 
   Store& store_;
-  Clock& clock_;
   const ReplicaTuning& tuning_;
   const size_t batch_edits_;  // each may copy a leaf, and several batches' copies are alive at once
   const size_t most_loads_;   // for one entry
@@ -110,9 +106,8 @@ class CommitPipeline {
 
   BriefMutex mutex_;
   Queue arrived_;
-  Queue unloaded_;                        // those of them that the loaders have yet to be given
-  size_t loaded_ahead_ = 0;               // the cold operations of the others
-  std::optional<Instant> batch_arrived_;  // of the one that is being written
+  Queue unloaded_;           // those of them that the loaders have yet to be given
+  size_t loaded_ahead_ = 0;  // the cold operations of the others
   Entries written_;
   Queue synced_;  // waiting for followers
   size_t synced_commits_ = 0;

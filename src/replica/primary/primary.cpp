@@ -34,7 +34,7 @@ class PrimaryEngine final : public Primary {
         seal_alarm_(environment.clock, *sealer_, [this] { seal(); }) {
     open_store();
     pipeline_ = std::make_unique<CommitPipeline>(
-        store(), scheduler, this->environment().clock, this->options(), sync_followers > 0,
+        store(), scheduler, this->options(), sync_followers > 0,
         CommitPipeline::Hooks{
             .must_wait = [this] { return asking_ || seal_is_behind(); },
             .before_write = [this] { log_epoch(); },
@@ -323,8 +323,6 @@ class PrimaryEngine final : public Primary {
   }
 
   void save_notes() override { notes_.save(); }
-
-  Duration commit_wait() override { return pipeline_->longest_wait(); }
 
   // Why acknowledgements have waited unusually long, or nothing.
   std::string hold_up() {
