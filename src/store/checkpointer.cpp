@@ -77,6 +77,10 @@ bool Checkpointer::has_large_file() const {
   return parts_.file.saved_bytes() >= parts_.options.large_file_bytes;
 }
 
+bool Checkpointer::replay_is_long() const {
+  return has_large_file() && parts_.tip.replaced_pages() >= parts_.options.replay_pages;
+}
+
 unsigned Checkpointer::patched_levels() const {
   if (cleaner_.cramped()) return 0;
   return parts_.options.patches_upper_pages && has_large_file() ? 3 : 2;
@@ -88,8 +92,7 @@ bool Checkpointer::due() const {
          (has_work() &&
           (hurried_ || parts_.ids.piled_up() ||
            static_cast<double>(unsaved_bytes()) >= kFillWhenDue * static_cast<double>(unsaved_limit()) ||
-           log_bytes() >= options.checkpoint_log_bytes ||
-           (has_large_file() && parts_.tip.replaced_pages() >= options.replay_pages) ||
+           log_bytes() >= options.checkpoint_log_bytes || replay_is_long() ||
            parts_.environment.clock.now() - last_begun_ >= options.checkpoint_interval));
 }
 
@@ -123,6 +126,7 @@ bool Checkpointer::clean() {
 
 // The pages that it changes take room from those of commits.
 bool Checkpointer::cleaning_is_due() {
+  if (replay_is_long() && cleaner_.can_wait()) return false;
   const uint64_t pages = memory_for_unsaved() / parts_.file.geometry().page_size;
   using enum Cleaner::Changes;
   const auto changes = behind() ? kBehind : parts_.tip.changes() == saved_changes_ ? kNone : kSteady;

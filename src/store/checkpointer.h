@@ -62,6 +62,8 @@ class Checkpointer {
   void note_behind();
   [[nodiscard]] bool behind() const { return parts_.environment.clock.now() < behind_until_.load(); }
   [[nodiscard]] bool overdue() const;
+  // Whether the next checkpoint is due for that. Work that waits for the disk should then not come before it.
+  [[nodiscard]] bool replay_is_long() const;
   [[nodiscard]] uint64_t unsaved_bytes() const;
   [[nodiscard]] uint64_t memory_for_a_change() const;
   [[nodiscard]] uint64_t log_bytes() const;

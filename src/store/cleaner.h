@@ -36,7 +36,8 @@ class Cleaner {
   void step(size_t pages, const SpareThreads& threads);
   // Whether the disk is so short that checkpoints, and so changes, must wait for the steps that are due.
   [[nodiscard]] bool urgent() const { return urgent_; }
-  // Whether it is so short that patches, which make the tree larger, would take the room for cleaning.
+  [[nodiscard]] bool can_wait() const { return !urgent_ && !pressed_; }
+  // Whether the disk is so short that patches, which make the tree larger, would take the room for cleaning.
   [[nodiscard]] bool cramped() const { return cramped_; }
   // Whether changes must wait until the pass has freed its victims.
   [[nodiscard]] bool holds_changes() const { return most_unsaved_bytes_ == 0; }

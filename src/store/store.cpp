@@ -362,7 +362,9 @@ bool Store::maintain() {
 
 bool Store::warm_up() {
   // Its snapshot holds segments, which a full disk needs more.
-  if (impl_->warm_up && (impl_->health.out_of_space() || !impl_->warm_up->step())) impl_->warm_up.reset();
+  if (impl_->health.out_of_space()) impl_->warm_up.reset();
+  const bool yields = impl_->checkpointer.replay_is_long() && !impl_->health.failed();
+  if (impl_->warm_up && !yields && !impl_->warm_up->step()) impl_->warm_up.reset();
   return impl_->warm_up.has_value();
 }
 

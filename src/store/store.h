@@ -36,7 +36,7 @@ struct StoreOptions {
   // In a large file, replaying the log takes a read of the disk for each stored page that has been replaced.
   // So a checkpoint is then also due after this many: journal/at-size.md.
   uint64_t large_file_bytes = uint64_t{8} << 30;
-  uint64_t replay_pages = 50'000;
+  uint64_t replay_pages = 30'000;
   // Whether a large file may patch the pages of level 2, which loses their second copy. It makes frequent
   // checkpoints much cheaper, and is for a store that can fetch a damaged page again.
   bool patches_upper_pages = false;

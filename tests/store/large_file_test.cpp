@@ -61,6 +61,22 @@ TEST_F(LargeFile, NewPagesDoNotCountSinceAStartNeedNotReadThem) {
   EXPECT_FALSE(store->maintain());
 }
 
+TEST_F(LargeFile, TheCleanerWaitsForACheckpointThatIsDue) {
+  while (store->stats().pages_moved == 0) {
+    store.churn(20);
+    store->maintain();
+  }
+  store->checkpoint();
+  for (int key = 0; key < kKeys; key += 25) store.touch(key);
+  store.world.clock.advance(std::chrono::seconds(1));
+  const uint64_t moved = store->stats().pages_moved;
+  store->maintain();
+  EXPECT_EQ(store->stats().pages_moved, moved);
+  run_until_quiet(store);
+  EXPECT_GT(store->stats().pages_moved, moved);
+  store.expect_whole();
+}
+
 TEST_F(LargeFile, PatchesOfUpperPagesSaveWritesAndOutlastACrash) {
   const uint64_t whole = bytes_written_by_small_checkpoints();
   store.options.patches_upper_pages = true;
