@@ -28,10 +28,11 @@ void Nemesis::damage_what_a_follower_holds(Machine& holder) {
   cluster_.writer.resume();
   cluster_.run_for(random_.between(0ms, 200ms));
   if (!held || !fit(primary) || !fit(holder) || !primary.witness_is_exact) return;
-  const bool holds_the_pages = cluster_.version(holder) >= primary.status().store.saved_version;
 
   primary.flush(kStateDirectory);
   cluster_.stop(primary, Stop::kKill);
+  // By its disk and not its status, since it may have been killed with a later header half written.
+  const bool holds_the_pages = cluster_.version(holder) >= saved_version(primary.disk, kDataDirectory);
   for (const auto& [file, content] : log) {
     if (!primary.disk.exists(file) || random_.chance(0.4)) continue;
     const std::string now = read_file(primary.disk, file);

@@ -28,6 +28,13 @@ uint64_t draw_stored_byte(const SimDisk& disk, const Path& directory, SeededRand
   return offset;
 }
 
+Version saved_version(const SimDisk& disk, const Path& directory) {
+  SimDisk copy;
+  copy.copy_tree(disk, directory, "/copy");
+  Health health;
+  return recover_manifest(copy, health, "/copy").label.version;
+}
+
 void tally_stored_forms(const SimDisk& disk, const Path& directory, Tally& tally) try {
   SimDisk copy;
   copy.copy_tree(disk, directory, "/copy");
