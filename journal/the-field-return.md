@@ -67,7 +67,91 @@ That file had been followed for a tenth of a shift. After a whole one it is more
 | With the above, and the [new cleaner](cleaning.md) | | 38.9 s |
 | Patches count four times in the cache, and a walk's window is read with its first record (c0719ae) | 28.8, 28.7 s | 33.0 s |
 
-The last build took 31.1 s on the first machine, at a time when its host was busier. **So the 25 s are missed.** The index's leaves are applied at 10,000 to 18,000 a second, which fills even the larger window, and the link then idles for about 4 s.
+The last build took 31.1 s on the first machine, at a time when its host was busier. The link idled for about 4 s while the index was applied. I blamed the window, and [that was wrong](#an-aged-file).
+
+## An aged file
+
+A whole run takes 40 minutes, so I kept copies of both directories after a shift of steps, and of the primary's a shift later. A throwaway scenario started from those, and printed each second
+the link's bytes and the follower's reads and processor time. Both nodes then have the caches of a fresh start. The hosts took away up to a twentieth of all processor time, and a run's length
+followed that more closely than it followed the build.
+
+I had planned to receive a body into a file, so that the link would never wait for the applier. The trace showed three other things.
+
+**The read-ahead defeated itself.** The index's 62,000 missing leaves took 24,000 reads. I guessed that a segment holds several sorted runs, which confuse its one trail, and replayed a
+record of the reads through a model with 40 MB of system cache:
+
+| The index, in the model | Reads | MB | Seconds of disk |
+|---|---:|---:|---:|
+| Only the records, joined within each 400 | 23,800 | 241 | 8.2 |
+| Windows that grow to 128 kB, as built | 16,100 | 378 | 5.6 |
+| Those, with four trails for each segment | 16,100 | 391 | 5.6 |
+| **Windows of 32 kB** | **9,300** | **276** | **3.2** |
+| 32 kB after every miss | 6,000 | 284 | 2.3 |
+| Only the records, joined within each 12,000 | 4,100 | 250 | 2.0 |
+
+The guess was wrong. The index lay in 430 segments, and their windows together were larger than the system's cache. A window now grows only while few others are asked for during it (7dde6a9).
+Reading on after every miss nearly triples the bytes of a sparse body. Batches of 12,000 span several chunks, and were not built. On the real disk the index fell from about 9 s to 6, where the processor is at its limit too.
+
+**Nobody read ahead below a patch,** since only the patch knows that place. A batch now waits for its patches and then asks for the rest: in the follower (75700f9), and in the encoder, which also got another helper
+(2632a97). Neither gained enough to be told from the noise by itself.
+
+**The follower did not have its two cores.** The primary and the driver could run on them, and took 25 to 40% while the delta was encoded. The case gives the follower two, so the benchmark now keeps the others off (757d167).
+That is a change of the set-up, and it leaves the primary six cores where it had eight. No gain from it could be measured, since the primary's encoder then became as slow as the follower. The builds below both ran with it, in turn:
+
+| | 5432936: s | MB | Read p99, ms | Near e541b55: s | MB | Read p99, ms |
+|---|---:|---:|---:|---:|---:|---:|
+| A quick machine | 31.8, 31.3 | 108.0, 107.6 | 16, 29 | 27.5, 28.6 | 107.3, 107.4 | 7.8, 7.4 |
+| A slower one | 33.1, 32.1 | 108.4, 107.9 | 11, 13 | 29.5, 29.0 | 107.7, 107.2 | 8.6, 8.2 |
+| One on a busy host | 40.2, 39.7 | 109.7, 109.6 | 12, 10 | 35.3, 37.0 | 108.5, 108.9 | 9.6, 9.1 |
+
+The later build has other work's commits too. **The 25 s are still missed.** In the best run, of 27.4 s:
+
+| Seconds | What | Limited by |
+|---:|---|---|
+| 1.3 | Connecting, and the first chunk | Round trips |
+| 20 | The body, which needs 17 of the link | In its first half, the processor at both ends. The follower spends 30 s of it, on 1.5 cores. |
+| 4 | The commits made meanwhile | The disk, at 90 MB and 2,700 reads a second, and then the processor |
+| 2 | Those made during that | The disk's operations |
+
+The window did not seem to fill, so the file was not built. A third thread raised the 1.5 cores to about 1.6, in a run of 29.4 s, and was again not kept. Of the follower's time zstd has 29% and the kernel 22%.
+
+## Reads during a return
+
+The limiter serves everything at once until a slice's allowance is spent, and then nothing for the rest of its 100 ms. So a short queue does not help, and only a rate does. The follower does not
+know the limit. It learns it from the reads that are not a body's: when those wait, the body's reads get a rate just under what the disk has served, which then rises slowly and later quickly.
+
+| Design | Read p99, ms | p99.9 | Verdict |
+|---|---:|---:|---|
+| None, with the smaller windows; four runs | 10.6 to 12.5 | 53 to 72 | |
+| Any wait of 8 ms sets or cuts the rate (2c34c9b); nine runs | 6.8 to 10.1 | 16 to 68 | In three runs the second body read at half of the disk's speed, and took 2 to 3 s longer. |
+| **Only 350 ms of waits in a row set it** (e541b55); eight runs | 6.8 to 9.6 | 41 to 66 | That loss was not seen again. |
+
+The usual p99 was 6 to 9 ms on these machines. The rows are from different hosts and minutes, so the cost of the last design could not be measured; in a model it keeps over 90% of the disk.
+The benchmark's reader waits at most once in a slice, so its p99 jumps once the disk is saturated for more than about a sixth of the return. Fewer reads therefore did much of the work.
+
+The first design took a wait for a core, at a time when the body needed little, for the disk's limit. A review also found that a disk whose every read is slow kept a body at that rate for ever.
+A limit that does not help at half of the measured rate is now lifted (d179b44). Steps are not paced.
+
+## Writes
+
+At the device, just after a start, when the cleaner has more to do than usual:
+
+| | MB/s |
+|---|---:|
+| Leaves: patches, and whole | 1.5, 2.1 |
+| Their parents: patches, and whole | 0.7, 1.0 |
+| Level 2, written twice in whole blocks | 0.7 |
+| The cleaner and the headers, by subtraction | 1.4 |
+| The log | 0.4 |
+| ext4's journal | 0.4 |
+
+| Change | Gain, MB/s | Verdict |
+|---|---:|---|
+| One old file of the log stays for reuse, and a follower's checkpoint syncs each MiB (75418f6) | 0.25 to 0.3, all in the journal | Kept. The second alone gained nothing. |
+| Sixteen patches on a parent | 0.3 | More to read at a restart |
+| That, and a checkpoint at 0.7 of the room, not 4/7 | 0.7 to 0.8 | A fifth more to replay |
+
+The last two were switches, and were not committed. Together they would come near 6 MB/s, but the restart is at its limit of 5 s, and I did not trade one target for the other.
 
 ## A restart
 
@@ -95,6 +179,9 @@ it would take three times as long. Nor was a saved list of the cache, which woul
 By the profile I had expected a fifth from the first. What remains is spread thin: unpacking 11%, hashing 10%, compressing 7%, looking records up
 and moving them round their rings 12%, the kernel 16%, and the benchmark's own readers 5%.
 
+On an aged file the record cache's lookups, locks and moves are about a fifth, nearly all of it waiting for memory. Looking up a batch one link at a time, with each record prefetched into the processor's
+cache, left the lookups at 9% of the profile, and was not committed.
+
 Not built: storing a cold leaf's patch at once and dropping the page. It would give about 70 MB more to records, and need a second way for
 records to exist outside a header. It would not allow rarer checkpoints, since the restart is already at its limit.
 
@@ -114,9 +201,16 @@ records to exist outside a header. It would not allow rarer checkpoints, since t
 - **A crash that I put in:** noting that a follower is behind touched its store before the check that it has one. One simulator seed in tens of thousands found it.
 - **A hint lost the race with the read that caused it,** so a window took two operations. The first read now takes the window along.
 
-## What is left
+## Figures that were not taken again
 
-- **Writes,** at 7 to 8 MB/s against 6. Of 5.9 in pages, parents and the top of the tree are 2.3, and splits 1.0. Halving the checkpoints would
-  save about 1.2, and double the restart.
-- **Reads during a return** wait behind it. The benchmark's limiter serves a saturated disk in slices of 100 ms, so a shorter queue would not help, and
-  only staying under a limit that the follower does not know would. Not built.
+A follower that was switched off, and returns with empty caches, took 46 s in a short run on a slow machine, before 5432936 (`--away kill --age 0.3 --follow 0.05`).
+
+The last whole runs in which the follower shared its cores, at d12fef7 and near 5ec6733:
+
+| | | | |
+|---|---:|---:|---:|
+| Back in step, s and MB | 31.1, 107.9 | 28.7, 107.4 | 33.0, 108.5 |
+| Read p99 meanwhile, over the usual one | 8.3 | 13 | 6.0 |
+| Following: lag p99, s | 0.38 | 0.35 | 0.40 |
+| Cores, and MB/s written | 0.86, 7.5 | 0.65, 7.4 | 0.98, 7.5 |
+| The follower serves after a kill and a power loss, s | 4.1, 3.9 | 4.1, 3.5 | 5.4, 5.3 |
