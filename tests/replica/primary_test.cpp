@@ -73,6 +73,19 @@ TEST_F(PrimaryTest, SealsAtMostOnceAnInterval) {
   EXPECT_EQ(sealed.back(), head.shown().version);
 }
 
+TEST_F(PrimaryTest, SealsLessOftenWhileCommitsChangeManyPages) {
+  size_t seals = 0;
+  head.primary->on_sealed([&](const SealedPtr& /*next*/) { ++seals; });
+  const auto seals_a_second = [&](int keys) {
+    seals = 0;
+    for (const Instant end = world.clock.now() + 1s; world.clock.now() < end; world.scheduler.run_for(20ms))
+      write(keys);
+    return seals;
+  };
+  EXPECT_LE(seals_a_second(12'000), 11U);
+  EXPECT_GE(seals_a_second(1), 20U);
+}
+
 TEST_F(PrimaryTest, RefusesCommitsOnAFullDiskAndResumes) {
   write(100);
   head.disk.set_capacity(head.disk.bytes_in_use());

@@ -24,6 +24,23 @@ TEST(Cleaner, KeepsTheFileBoundedUnderLongChurn) {
   store.expect_whole();
 }
 
+TEST(Cleaner, AsksForNoCheckpointOfItsOwnUnderASteadyLoad) {
+  constexpr int kIntervals = 60;
+  constexpr int kChangesInEach = 200;
+  ChurnedStore store(1, 3000);
+  store.options.cache_bytes = store.options.unsaved_bytes = store.options.checkpoint_log_bytes = 64 << 20;
+  store.open();
+  const uint64_t before = store->stats().checkpoints;
+  for (int change = 0; change < kIntervals * kChangesInEach; ++change) {
+    store.touch(static_cast<int>(store.world.random.below(3000)));
+    store.world.clock.advance(store.options.checkpoint_interval / kChangesInEach);
+    store->maintain();
+  }
+  EXPECT_GT(store->stats().pages_moved, 0);
+  EXPECT_LE(store->stats().checkpoints - before, kIntervals);
+  store.expect_whole();
+}
+
 TEST(Cleaner, AnOldReaderKeepsNoMoreThanTheFileThatItBeganWith) {
   ChurnedStore store(1, 3000);
   uint64_t usual = 0;
