@@ -1,4 +1,4 @@
-// The stored formats that only an interruption leaves behind: a graft or steps in the log, and `staging`.
+// The stored formats that only an interruption leaves behind: a graft or steps in the log, and `staging*`.
 // Also a log that meets every rule of the tree's shape, and every kind of record of the data file. Those of
 // every release must still be put to use. tests/golden has the files, and tests the other formats.
 #include <filesystem>
@@ -178,6 +178,37 @@ TEST_F(Golden, DISABLED_WriteClearedPage) {
   ASSERT_LT(head.node().status().store.saved_version, head.shown().version);
   replace_file(head.disk, "/m/root", to_hex(bytes_of(head.node().view()->root_hash())));
   save(head, Path(out) / "cleared");
+}
+
+TEST_F(Golden, DISABLED_WriteReceivedChunks) {
+  const char* out = std::getenv("TIDEMARK_GOLDEN_OUT");
+  ASSERT_NE(out, nullptr);
+  ship_a.options.tuning.deltas_in_memory = true;
+  write(kKeysPerStep);
+  join(ship_a);
+  write(kKeys, Values::kNoise);
+  const Body delta = body_for(want(ship_a), head);
+  ASSERT_EQ(send(ship_a, delta, 0, delta.chunks.size() - 1), Verdict::kTaken);
+  want(ship_a);
+  ASSERT_TRUE(ship_a.disk.exists(ship_a.options.directory / kReceivedFile));
+  save(head, Path(out) / "received" / "primary");
+  save(ship_a, Path(out) / "received" / "follower");
+}
+
+TEST_F(Golden, ADeltaGoesOnFromItsReceivedChunks) {
+  for (const Path& sample : samples_of("received")) {
+    lay_out(head, sample / "primary");
+    key = read_primary_key(head.disk, head.options.directory / kKeyFile);
+    start_primary(head);
+    lay_out(ship_a, sample / "follower");
+    start_follower(ship_a);
+    const Want wanted = want(ship_a);
+    ASSERT_TRUE(wanted.partial);
+    const Body rest = body_for(wanted, head);
+    EXPECT_LT(rest.chunks.size(), wanted.partial.value().chunks);
+    EXPECT_EQ(send(ship_a, rest), Verdict::kApplied);
+    EXPECT_EQ(contents(*sealed(ship_a)->snapshot), head.data());
+  }
 }
 
 TEST_F(Golden, AClearedPageIsReplayedToTheSameRoot) {
