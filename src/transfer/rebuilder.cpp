@@ -16,9 +16,6 @@ uint32_t check_of(const RebuildState& state) {
   return check;
 }
 
-}  // namespace
-namespace {
-
 Floors raised(Floors base, const RebuildState& state) {
   // A partial tree may point to damaged pages of the base without having read them.
   const auto damaged = base.uniform() ? std::vector<KeyRange>{} : base.ranges_at(0);

@@ -9,12 +9,8 @@
 namespace tidemark {
 namespace {
 
-constexpr size_t kMostProbes = 128;  // for one entry
 // A caller with this many probably has more to read, and probing would take over half of its time.
 constexpr size_t kEditsProbedByLoader = 48;
-// Looking at siblings costs 4% of the commits if all is in memory, so it ends this many entries after a cold
-// one.
-constexpr int kEntriesAfterCold = 1000;
 constexpr size_t kMostWaitingForFollowers = size_t{1} << 20;
 constexpr size_t kLeastBatchEdits = 256;
 // A larger batch leaves the processor's cache, and costs more when a split makes the writer do it again
@@ -24,6 +20,7 @@ constexpr size_t kMostBatchEdits = 2048;
 constexpr size_t kMostEditsOnCaller = 32;
 // So many commits in one sync show a load several times the usual.
 constexpr size_t kCrowdedSync = 24;
+constexpr size_t kMostEntriesPrefetched = 128;
 constexpr int kBatchesPerTask = 64;
 constexpr Duration kPoll = std::chrono::milliseconds(1);
 // Transfers, pins and spools give a full disk back, but not at once.
@@ -149,86 +146,6 @@ void CommitPipeline::close(const Error& why) {
   end(unwritten, why);
 }
 
-std::vector<Operation> CommitPipeline::operations_of(const Entry& entry) const {
-  std::vector<Operation> operations;
-  operations.reserve(entry.edits);
-  for (const Commit& commit : entry.commits) {
-    for (ByteReader reader(commit.encoded()); !reader.done();) operations.push_back(read_operation(reader));
-  }
-  if (operations.size() > most_loads_) {
-    // Either they share leaves, and a spread of them finds most, or their leaves do not fit in the cache.
-    for (size_t i = 0; i < most_loads_; ++i) operations[i] = operations[i * operations.size() / most_loads_];
-    operations.resize(most_loads_);
-  }
-  return operations;
-}
-
-void CommitPipeline::drop_warm(std::vector<Operation>& operations) {
-  const SnapshotPtr current = store_.current();
-  const bool siblings = sibling_looks_left_ > 0;
-  if (siblings) --sibling_looks_left_;
-  const auto is_warm = [&](const Operation& operation, Access access) {
-    const bool warm = siblings ? current->warm(operation, access) : current->warm(operation.key, access);
-    if (!warm) sibling_looks_left_ = kEntriesAfterCold;
-    return warm;
-  };
-  if (operations.size() <= kMostProbes) {
-    std::erase_if(operations, [&](const Operation& each) { return is_warm(each, Access::kKeepIfPrompt); });
-    return;
-  }
-  // A sample decides for all: a sorted load finds its few leaves in memory, and an unsorted one does not.
-  for (size_t probe = 0; probe < kMostProbes; ++probe) {
-    if (!is_warm(operations[probe * operations.size() / kMostProbes], Access::kCachedOnly)) return;
-  }
-  operations.clear();
-}
-
-// Pages that were read much earlier would have left the cache by the time that they are needed.
-CommitPipeline::Entries CommitPipeline::take_loadable() {
-  Entries loadable;
-  for (; !unloaded_.empty() && loaded_ahead_ < batch_edits_; unloaded_.pop_front()) {
-    loaded_ahead_ += unloaded_.front()->most_cold;
-    loadable.push_back(std::move(unloaded_.front()));
-  }
-  return loadable;
-}
-
-void CommitPipeline::load(const Entries& entries) {
-  for (const auto& entry : entries) {
-    if (entry->probed) {
-      load_cold(entry);
-    } else {
-      loaders_->post([this, entry] { probe(entry); });
-    }
-  }
-}
-
-void CommitPipeline::probe(const std::shared_ptr<Entry>& entry) {
-  drop_warm(entry->cold);
-  Lock lock(mutex_);
-  entry->loads_left = loads_for(*entry);
-  // What is warm takes no room in the cache, so the loaders may go further ahead.
-  loaded_ahead_ -= std::exchange(entry->most_cold, entry->cold.size()) - entry->cold.size();
-  const Entries loadable = take_loadable();
-  summon(lock);
-  load_cold(entry);
-  load(loadable);
-}
-
-void CommitPipeline::load_cold(const std::shared_ptr<Entry>& entry) {
-  const size_t count = entry->cold.size();
-  const size_t parts = loads_for(*entry);
-  for (size_t part = 0; part < parts; ++part) {
-    loaders_->post([this, entry, first = count * part / parts, end = count * (part + 1) / parts] {
-      const SnapshotPtr current = store_.current();
-      for (size_t i = first; i < end; ++i) current->warm(entry->cold[i], Access::kKeep);
-      Lock lock(mutex_);
-      --entry->loads_left;
-      summon(lock);
-    });
-  }
-}
-
 bool CommitPipeline::can_write() const {
   return !writing_ && !arrived_.empty() && arrived_.front()->loads_left == 0;
 }
@@ -300,7 +217,8 @@ CommitPipeline::Entries CommitPipeline::take_batch() {
   Entries batch;
   batch.reserve(std::min(arrived_.size(), batch_edits_));
   // These come from other cores, and the misses of the processor's cache can overlap.
-  for (const auto& entry : arrived_ | std::views::take(kMostProbes)) __builtin_prefetch(&entry->count);
+  for (const auto& entry : arrived_ | std::views::take(kMostEntriesPrefetched))
+    __builtin_prefetch(&entry->count);
   size_t bytes = 0;
   size_t edits = 0;
   while (bytes < tuning_.batch_bytes && edits < std::min(batch_edits_, kMostBatchEdits) &&
