@@ -83,6 +83,47 @@ the two groups of machines, where it limits all that one machine sends to the ot
 With the cap on each ship instead, the next run took 9.8 and 13.7 s. The runs of six ships in [steps-or-a-delta.md](steps-or-a-delta.md) had the same flaw. I do not
 know whether the earlier runs above did.
 
+## Ships that fell behind when their links were slowed
+
+At three times the load, some followers fell up to 12 s behind just after the ships' links were slowed. I first looked for it on a relay's link that had never been full, and found nothing:
+BBR was still starting up there, with a window of 700 packets. On links that had carried a snapshot, `ss` showed it at once. After the round trip went from 1 ms to 100, BBR kept
+the old least round trip for 8 s, and so a window of 12 to 16 packets, or 1.7 Mbit/s for steps of 4.3. Four ships then lagged by up to 7.4 s (7d5a564). It needs a
+route that lengthens under a live connection, and more steps than that window carries. Such a link is [now spread](lossy-links.md) (7457a06).
+
+## A relay that sends a crowd its bodies
+
+In the field case a relay needs one of its two cores to follow. Five ships then take 200 Mbit/s from it, which the machines' tunnel makes another core. I expected its
+disk or the spool's memory to be the trouble, but its reads fell by half while it lagged, and the machine was under a fifth idle.
+
+One relay and five ships at 4,000 MB, the same machines, one run each. The second was 0.97 shifts away against 1.07, and had other work's commits on the relay.
+
+| A relay that is late | Commit | Its longest lag, and time out of step | Ships in step: median, slowest |
+|---|---|---:|---:|
+| Sends as fast as the links take it | 772b363 | 3.7 s, 9.6 s | 10.4, 17.1 s |
+| **Sends each follower a chunk every 100 ms** | 5cdc471 | 1.3 s, none | 13.6, 15.1 s |
+
+Its own readers come first, and its ships end no later, since they need its steps afterwards. Beyond 4 s it sends freely again: it is then late for another reason, or in a body that they read along with.
+
+## What encoding takes from commits
+
+A commit p99 of 137 ms during a crowd had not been explained. With no limit on the primary's disk I could not get it back. It was 18 ms against a calm 24 with a cache of 160 MB and the files in memory,
+and 21 and 42 ms against 12 in the two runs above.
+
+With a slow disk under the primary too, it is far worse. These are `field --size-mb 3000 --primary-disk-iops 3000 --shifts 0.5`, each pair side by side on a machine at a load average of 70 to 100.
+There the primary could take only about 25,000 commits/s with no follower to feed, and the ship got in step in none of the four runs.
+
+| Pair | The encoder | Commit | Commits' p99: before, and during the return |
+|---|---|---|---:|
+| 1 | As it is | 91a01bb | 0.39, 10.3 s |
+| 1 | Its reads keep to the [pace](the-field-return.md) of a follower's body | Not committed | 0.33, 35.7 s |
+| 2 | As it is | 85dc11e with no rest | 0.24, 5.5 s |
+| 2 | Rests twice as long as it worked, while a commit has waited 250 ms | 85dc11e, nearly | 0.63, 17.9 s |
+
+Both bounds made it worse, so neither was kept. I had taken the encoder's reads for the cost. But its target keeps the pages that were unsaved when it began: 110 to 135 MB of a cache of 240. That left
+20 to 40 MB for commits, and two or three checkpoints a second. A slower encoder holds them for longer. That this is the cause is an inference from those counts and the two results.
+
+What should help is a target that a checkpoint has just saved, which would hold only room on the disk. It needs a checkpoint to capture a sealed version, and a hold that keeps no pages in memory. It was not built.
+
 ## What is left
 
 - **A ship's core.** The slowest ships had their bodies after 4 to 5 s, applied them for 4 to 6 s more, and then needed 2 to 3 s for the steps. While data arrives at 50 Mbit/s, the machines' tunnel
