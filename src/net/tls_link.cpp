@@ -1,5 +1,6 @@
 #include "net/tls_link.h"
 
+#include "net/bbr_watch.h"
 #include "net/gatherer.h"
 #include "net/spreader.h"
 
@@ -62,10 +63,18 @@ class MainEnd final : public TlsConnection::Owner {
     next_reading_ = now + kReadingInterval;
     const TcpReading reading = main.read_tcp();
     const bool lost = std::exchange(packets_resent_, reading.packets_resent) != reading.packets_resent;
-    if (!Spreader::may_help(main, reading, lost)) return;
+    if (!Spreader::may_help(main, reading, lost)) return restart_bbr_if_stalled(main, reading, now);
     spreader_ = std::make_shared<Spreader>(main, mailbox_, meter_);
     // A message that has begun is finished first, without segments.
     for (Message& message : writer_.take_unbegun()) spreader_->add(std::move(message));
+  }
+
+  // Linux forgets what an algorithm has learnt only when another is chosen, and every host allows Reno.
+  void restart_bbr_if_stalled(TlsConnection& main, const TcpReading& reading, Instant now) {
+    const std::string name = main.congestion_control();
+    if (!name.starts_with("bbr") || !bbr_watch_.needs_restart(reading, now)) return;
+    main.choose_congestion_control("reno");
+    main.choose_congestion_control(name);
   }
 
   const std::shared_ptr<Mailbox> mailbox_;
@@ -73,6 +82,7 @@ class MainEnd final : public TlsConnection::Owner {
   Instant next_reading_;
   uint32_t packets_resent_ = 0;
   bool may_spread_ = false;
+  BbrWatch bbr_watch_;
   FrameWriter writer_;
   size_t being_written_ = 0;
   std::shared_ptr<Spreader> spreader_;

@@ -1,0 +1,32 @@
+#include "net/bbr_watch.h"
+
+namespace tidemark {
+namespace {
+
+// On a shorter way BBR recovers in no time.
+constexpr Duration kLeastRoundTrip = std::chrono::milliseconds(20);
+constexpr int kRoundTripsOfWaiting = 2;
+// With more in flight, it is carrying a body at speed.
+constexpr size_t kFewPackets = 128;
+// A start overflows a link that is really narrow.
+constexpr Duration kLeastPause = std::chrono::seconds(5);
+
+}  // namespace
+
+bool BbrWatch::needs_restart(const TcpReading& reading, Instant now) {
+  if (reading.bytes_unsent == 0) {
+    waiting_since_.reset();
+    restarted_ = false;
+    return false;
+  }
+  if (!waiting_since_) waiting_since_ = now;
+  const bool link_is_full = reading.round_trip > reading.least_round_trip * 5 / 4;
+  if (restarted_ || now < next_restart_ || link_is_full || reading.least_round_trip < kLeastRoundTrip ||
+      reading.packets_in_flight >= kFewPackets ||
+      now - *waiting_since_ < kRoundTripsOfWaiting * reading.round_trip)
+    return false;
+  next_restart_ = now + kLeastPause;
+  return restarted_ = true;
+}
+
+}  // namespace tidemark
