@@ -1,6 +1,7 @@
-// Tells when BBR holds a connection far below its link's speed. On a link that carries only steps, its samples of
-// the speed are those of the steps, or of a moment after a loss or a probe. It then paces below the steps, and
-// regains only a quarter every eight round trips. A fresh start doubles in each. See journal/the-convoy.md.
+// Tells when BBR holds a connection far below its link's speed. On a link that carries only steps, its
+// samples of the speed are those of the steps, or of a moment after a loss or a probe. It then paces below
+// the steps, and regains only a quarter every eight round trips. A fresh start doubles in each. See
+// journal/the-convoy.md.
 #pragma once
 
 #include <optional>

@@ -10,6 +10,7 @@ namespace tidemark::bench {
 namespace {
 
 constexpr double kProbesPerSecond = 2000;       // over the whole fleet
+constexpr double kMostAskedOften = 250;         // followers, for their status
 constexpr double kDepartureShare = 60.0 / 216;  // of a shift: a minute at 2,000 MB
 constexpr double kLongestDeparture = 60;
 constexpr double kOperatorSeconds = 1800;    // for what is done from outside
@@ -77,8 +78,9 @@ class Convoy {
     // As in the field case, since the readers' cold keys take the disk's operations.
     const double least = seeding_ == Seeding::kAtOnce ? 0.05 : 0.02;
     const double interval = std::max(least, static_cast<double>(nodes.size()) / kProbesPerSecond);
+    const double rarer = std::max(1.0, static_cast<double>(nodes.size()) / kMostAskedOften);
     for (NodeUnderTest* node : nodes) {
-      StatusLog& log = logs_.emplace_back(node->endpoint, node->group == kShipGroup ? 0.1 : 0.5);
+      StatusLog& log = logs_.emplace_back(node->endpoint, rarer * (node->group == kShipGroup ? 0.1 : 0.5));
       followers_.push_back({node, &rig_.watch(*node, interval), &log});
       if (followers_.back().is_ship()) ships_.push_back(followers_.back());
       if (followers_.back().is_victim()) victims_.push_back(followers_.back());
