@@ -215,7 +215,11 @@ are still kept while the log is synced, and the upkeep probably finds a checkpoi
 machine begins a checkpoint of 6 to 7 s.
 
 Following a bulk load may have got worse. Its deltas add pages where these replace them, so one can now find too little room, and be rebuilt twice. The followers were level about 13 s after a load of 2,000 MB before c7d68ef, and
-15 and 19 s after it. In one more, whose commits began at once, they needed 22 to 48 s.
+15 and 19 s after it. In one more, whose commits began at once, they needed 22 to 48 s, and in the final run 33 s.
+
+[The final runs](../docs/performance.md#beyond-what-followers-can-do), at 62e5c7d and beside a fleet of 110 on the same hosts, were worse for the slowest machine, which then needed 0.8 cores at the ordinary load. At 37,500 commits/s one follower
+fell 10 s behind, was sent no delta, and took 17 and 22 s to return. The [rule](steps-or-a-delta.md#the-rule) takes a page of a delta for eight of a step. One that is built in memory costs about three: 110,000 pages took 1.5 to 2 s.
+A source does not know that its follower builds in memory. Telling it is the next thing to try, and was not built.
 
 ### What it costs
 
@@ -235,4 +239,4 @@ I kept the slack, since a follower needs it all day. A follower also waits a who
 **The first checkpoint after a start** doubles the memory in use, and these virtual machines take about 4 s for each GB that is touched first. Five of the eight then had a lag p99 of 0.55 to 1.2 s over 90 s, against
 0.26 to 0.29 s later. Taking that memory ahead of time was not built, since `freight` would keep 200 MB that it never needs.
 
-**`freight` is at the line of 0.2 cores,** above or below it by the machine. Its profile is flat: hashing 15%, the checkpoint's zstd 12%, and nothing else over 4%.
+**`freight` still takes over 0.2 cores** on most of these machines. Steps of 200 ms would take off about a fifth, and leave a ship on a lossy link no room. Its profile is flat: hashing 15%, the checkpoint's zstd 12%, and nothing else over 4%.
