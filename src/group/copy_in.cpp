@@ -12,6 +12,7 @@ namespace tidemark::group {
 struct CopyIn::Work {
   struct Outcome {
     std::optional<Floors> floors;
+    bool ahead = false;  // of the primary's store, so nothing can be copied yet
     bool has_pages = false;
     bool done = false;
   };
@@ -35,6 +36,8 @@ struct CopyIn::Work {
       if (relation == Relation::kSame || relation == Relation::kAncestor) {
         floors = Floors(held->version());
         for (const Damage& page : store.damage()) floors.set(page.range, 0);
+      } else if (relation == Relation::kAhead) {
+        return {.ahead = true};
       } else if (relation != Relation::kAbandoned) {
         fail(Code::kConflict,
              "it holds version {}, which the primary lacks; if that stays so, empty its directory",
@@ -110,6 +113,7 @@ void CopyIn::take(CopyPiece piece) {
           state_->failure = outcome.error().what();
           return;
         }
+        if (outcome->ahead) return wait_for_primary();
         if (outcome->done) return finish();
         if (outcome->has_pages) core_.log.promise([](MemberState& member) { member.copying = true; });
         state_->working = false;
@@ -117,6 +121,15 @@ void CopyIn::take(CopyPiece piece) {
         state_->request = {state_->request.copy, state_->request.piece + 1, std::move(outcome->floors)};
         ask();
       });
+}
+
+// A new primary applies nothing until a majority takes its entries, which may need this member. So the log
+// moves up to what both stores hold, and a later copy brings the commit ids.
+void CopyIn::wait_for_primary() {
+  state_->failure = "it holds a later version than the primary; if that stays so, empty its directory";
+  if (core_.log.last() == 0 || core_.log.holds(state_->base)) return;
+  core_.log.promise([](MemberState& member) { member.copying = true; });
+  core_.move_to(state_->base);
 }
 
 void CopyIn::finish() {

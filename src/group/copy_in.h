@@ -32,6 +32,7 @@ class CopyIn {
   };
 
   void ask();
+  void wait_for_primary();
   void finish();
 
   Core& core_;

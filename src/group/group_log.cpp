@@ -83,8 +83,12 @@ void GroupLog::drop_up_to(Index index) {
   write();
 }
 
+bool GroupLog::holds(const Base& base) const {
+  return base.index <= state_.base.index || (base.index <= last() && term_at(base.index) == base.term);
+}
+
 void GroupLog::move_to(const Base& base) {
-  if (base.index <= state_.base.index || (base.index <= last() && term_at(base.index) == base.term)) return;
+  if (holds(base)) return;
   entries_.clear();
   configs_.clear();
   entries_dropped_ = true;

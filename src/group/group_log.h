@@ -45,6 +45,8 @@ class GroupLog {
   }
   // The entry that made this version, or the base. Nothing if neither did.
   [[nodiscard]] std::optional<Index> index_of(Version version) const;
+  // Whether it has every entry that this stands for, or its own base does.
+  [[nodiscard]] bool holds(const Base& base) const;
 
   // It replaces any entries from `index` on.
   void put(Index index, EntryPtr entry);

@@ -391,6 +391,33 @@ TEST_F(Group, AMemberThatWinsWithMuchLeftToApplyPassesTheTermOn) {
   late.disk.set_fault_hook({});
 }
 
+// The new primary can apply nothing without that standby, whose copy from the old one was cut short.
+TEST_F(Group, AStandbyWithNewerPagesThanThePrimaryStillMakesItsMajority) {
+  settings.clients = 24;
+  settings.group.kept_bytes = 30'000;
+  settings.group.piece_bytes = 500;
+  Region& region = begin();
+  Machine& old = *region.primary();
+  Machine& behind = *region.standbys().front();
+  Machine& heir = *region.standbys().back();
+  region.network.isolate(behind.name);
+  region.run_for(10s);
+  region.hang_disk(heir, 1min, [](const DiskOperation& operation) {
+    return operation.kind == DiskOperation::Kind::kWrite && operation.path.contains("/log.");
+  });
+  region.run_for(300ms);
+  const Version applied = heir.status().label.version;
+  region.network.rejoin(behind.name);
+  ASSERT_TRUE(region.run_until([&] { return behind.status().label.version > applied; }));
+  region.stop(old, Stop::kPowerLoss);
+  region.restart(heir, Stop::kPowerLoss, 10ms);
+
+  EXPECT_LT(time_to_resume(old), 5s) << region.describe();
+  region.start(old);
+  become_whole();
+  region.converge();
+}
+
 // As when a connection that was given up delivers after its successor.
 TEST_F(Group, AStandbyGoesOnAfterAnOldRequestToResendArrivesLate) {
   Region& region = begin();
