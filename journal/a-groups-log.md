@@ -11,10 +11,16 @@ Only the last row was built. The others are reasoning, with costs measured elsew
 
 | Design | Why not |
 |---|---|
-| The plan: a follower by page deltas that also keeps the log's tail. Taking over is crash recovery. | It needs a second way to keep the commit IDs, and closes one engine and opens another in the 1.5 s, with a cold cache and 245 MB of IDs to load. Following costs 0.17 to 0.43 cores, and replay 0.06. |
+| The plan: a follower by page deltas that also keeps the log's tail. Taking over is crash recovery. | It needs a second way to keep the commit IDs, and closes one engine and opens another in the 1.5 s, with a cold cache and 245 MB of IDs to load. See below. |
 | The primary commits to its tip as now, and waits for a majority before it shows or checkpoints. | A deposed primary's tip may hold commits that were lost, so it must reopen its store while clients hold snapshots of it. The checkpointer must know of the group. |
 | Replicate the requests, and let each member decide them. | A damaged page, a smaller cache or a shorter window of IDs would make members decide differently. |
 | **The primary rehearses, a majority syncs the result, and then every store applies it.** | Chosen. No store ever holds what can be lost, so a change of role is a flag. The price: a commit with a condition or a delete is edited twice on the primary, and each record is written twice. |
+
+The plan's cost was measured later, at 62e5c7d, as the start of a member that had lost power under 15,000 commits a second with IDs. From its launch until its store was open took 1.3 to 2.7 s in 60 starts,
+1.9 s at the median, with only 100 MB of data. A takeover by crash recovery would do much the same work after the 0.88 s that an election takes, and miss the aim of 1.5 s. A standby that replays has nothing to open.
+
+We had also expected replay to be cheaper than following, 0.06 cores against 0.17 to 0.43. That no longer holds. In the same run a standby took 0.44 to 0.52 cores, with its syncs and a message for
+every few commits, and a follower 0.09. But a standby of the plan would pay for those syncs and messages too. One that is far behind does catch up by a page delta.
 
 Members hold the key already, so it costs no trust that they replay. Followers still get only pages.
 
@@ -104,6 +110,8 @@ With it, in two more runs:
 None is clear of the noise. The roofline is a single primary's 5.5 ms for a commit plus one round trip between members, 2.4 ms under this load, which is 0.70 of its rate.
 On top of that a member waits for half a sync on average, and syncs a mark. Two syncs under way at once would save at most 0.5 ms, and were not built.
 
+At 62e5c7d a single primary had become faster, 51,000 to 56,000 commits a second, and the group's 29,000 to 32,000 were 0.56 to 0.62 of that. So the aim of 0.7 is missed, and the roofline is now 0.67.
+
 Small batches had a price that only the simulator showed, in 5 seeds of 4,000. A member that counts alone commits at the speed of its own disk, and could now make entries faster than the window
 to a joiner passed them, for ever. A primary now keeps at most half a window under way (4f47bc5). One seed in the next 1,500 had a window of one entry, where that is not enough, so a full window now counts
 as a standing queue for the throttle (9e70d58). With the default sizes neither changes anything.
@@ -111,7 +119,7 @@ as a standing queue for the throttle (9e70d58). With the default sizes neither c
 ## A slow or dead standby
 
 The aim was that it does not raise the p99. With two standbys a commit takes the quicker of two round trips and syncs, and with one it takes that one's tail. Nothing in the primary waits
-for the other. The only way to make the two equal is to make the healthy case worse.
+for the other. We know no way to make the two equal but to make the healthy case worse.
 
 We suspected BBR, which all but stops for 200 ms in every 10 s, and runs in turns seemed to agree: 15.8, 13.2 and 14.0 ms against Cubic's 13.2, 11.8 and 12.3. So members' links got Cubic while they lost
 nothing (ab81249). Two groups on the same machines at the same time, each with a dead standby and 7,500 commits a second for 60 s, then had a p99 of 19.3 ms under BBR and 18.6 ms under Cubic. It was taken out again (ab69848).
@@ -135,7 +143,28 @@ token. It is also in 0.1.0. And promotion remains the way out when a whole site 
 | One machine, five members, c6d31bb, at most 5,000 a second | 1.3 million | Every scenario that needs no root, for 300 s | 3.0 s | Passed |
 | One machine, three members, a60e0c0 | 2.0 million | Those and power losses, for 400 s | 2.9 s | Passed |
 
-The simulator passed 4,000 seeds of `group` at 55b1684, and still finds each planted bug.
+At 9e70d58 the simulator passed 34,300 seeds of `group`, and still found each planted bug. At 62e5c7d one of 18,000 failed, as the last section tells.
+
+## Runs of other commits
+
+`takeover` on separate machines at 15,000 commits a second. No answer was wrong. The hours are from before a hung disk could depose a primary within a second.
+
+| Run | Takeovers without a cause | Commit p99, longest | Commit |
+|---|---:|---:|---|
+| An hour without faults, 20 followers | 0 | 28 ms, 127 ms | c68b2f9 |
+| An hour in which a standby lost 10% of its packets for 2 minutes and 50% for 2 more, and the other was restarted and wiped | 0 | 29 ms, 124 ms | 0b5cc76 |
+| 150 s in which the primary lost 5% of its packets, and delayed them by 10 to 30 ms | 0 | The driver's one connection got only 4,400 commits a second | 55b1684 |
+| 500 s with 20 followers, and the simulator busy on three of every member's four cores. A standby lost 10% of its packets for 90 s and 50% for 90 more, and then took a copy. | 0 | 49 ms, 153 ms | 9e70d58 |
+
+Under that load, by 55b1684, a standby that had been down for a minute was in step 13 s after its start, and an empty one after 14 s. Each was sent 15 minutes of commit IDs.
+
+Five members on five machines, with 6 followers, at 9e70d58. Each fault struck the primary and one standby together. Over 5.6 million commits no answer was wrong, and all 11 nodes ended with one root.
+
+| Both | Pause in commits, s | The slowest follower after that, s |
+|---|---:|---:|
+| Are cut off from the other three | 1.00, 0.92 | 0.87, 0.91 |
+| Lose power | 0.90, 0.93 | 0.14, 0.25 |
+| Lose power and their directories | 0.90 | 0.24 |
 
 ## Wrong guesses
 
@@ -163,3 +192,12 @@ answered every heartbeat. I first suspected a dead connection that the other dir
 directions alive and no entries sent. A request to resend, held up on an old connection, had arrived after a later answer. It moved the next entry
 below what was already synced, the bytes between the two wrapped round, and the window looked full for good. The simulator never let an answer overtake
 another in that way, and a test now does. It is a loss of a member, not of a commit.
+
+## A majority that waited for a copy
+
+Seed 55016229 at 62e5c7d ended with no primary, though four of five members were up. Two standbys were beyond the reach of the log, and had just been given the pages of version 725 when the
+primary changed. The new one's store had gone back to 723 in a power loss. They refused a copy of an older version, and it could apply nothing until they had taken its first entry. No commit was lost, but nothing would
+have ended the wait. Three members can do the same, as a test now shows.
+
+Such a standby now moves its log up to the offered version, which its own store covers, and so takes entries and counts. It cannot take over until a later copy has brought the commit IDs (da0832a). Letting it go back to the older pages
+would also have worked, but it may have shown the newer ones.

@@ -51,4 +51,4 @@ A disk that is limited by its operations a second pays for two syncs either way.
 ## Wrong guesses
 
 - That a second thread would hide the second sync. Waking it costs as much as it saves.
-- That a window of 750 ms was a limit to document. The fix costs 1 to 2% of the rate.
+- That a window of 750 ms was a limit to document. What the fix costs in rate is within the noise, and in latency about 0.3 ms.
