@@ -96,7 +96,7 @@ fewer than six segments of room are left.
 |---|---:|---:|---:|---:|
 | Bytes written for each overwrite of 300 | 2,600 | 4,200 | 5,500 | It fills |
 
-Patches make the tree itself 1.05 copies there. Reusing single blocks, as 0.1.0 did, would need no room at all, but it is a second allocator that helps only noise.
+Patches made the tree itself 1.05 copies there, and [now stop](at-size.md#a-disk-that-is-nearly-full) on such a disk. Reusing single blocks, as 0.1.0 did, would need no room at all, but it is a second allocator that helps only noise.
 
 **A pass beside a held snapshot takes room and frees none.** Two tests of full disks showed it, once passes went on longer. What snapshots keep now counts against the room that a pass may use.
 
@@ -150,8 +150,3 @@ A freshly seeded follower is larger for a while, probably because its leaves rea
 The primary's directory peaked at 2.7 in the last four runs, against 0.1.0's 1.85. That includes the spool of a whole snapshot, and was not taken apart.
 
 After a week (`--size-mb 1000 --age 28`, near c3d720d) both nodes took 0.37 of the keys and values.
-
-## Not done
-
-The header still lists every segment, in about 12 bytes. At 200 GB of `freight` that would be 0.8 MB, twice for each checkpoint. With memory in the field's proportion a
-checkpoint then writes some 100 MB, so it is under 2%. A log of the changed entries would need two more files and syncs, and its own argument about crashes.

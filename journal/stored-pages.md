@@ -177,4 +177,4 @@ the one that failed (a49b3be). That is one run each on different machines, but a
 - [The cleaner](cleaning.md), and data that does not compress.
 - [Staging](cheap-staging.md), [page sizes](page-size.md) and [allocators](allocators.md).
 
-The header still lists every segment, about 12 B each, so it costs the file's size and not what changed.
+The header still lists every segment, about 12 B each, so it costs the file's size and not what changed. [At 60 GB](at-size.md#the-other-suspects) that is 0.18 MB.
