@@ -201,7 +201,20 @@ records to exist outside a header. It would not allow rarer checkpoints, since t
 - **A crash that I put in:** noting that a follower is behind touched its store before the check that it has one. One simulator seed in tens of thousands found it.
 - **A hint lost the race with the read that caused it,** so a window took two operations. The first read now takes the window along.
 
+## The whole case at 62e5c7d
+
+[Three runs](../docs/performance.md#the-field-case) took 30.8, 32.9 and 35.8 s. **That is no better than the earlier runs below,** although the build was 3 to 5 s quicker in turn on the kept files.
+The hosts, the day and the primary's share of the cores differ, and I have not separated them. The read p99 is met, and 0.4 MB/s less is written.
+
+Three figures got worse, and were not traced:
+
+- The lag p99 rose by 0.1 to 0.2 s. Steps now last 120 ms under this load, which explains 0.08 s of it.
+- A restarted follower is in step after 38 to 53 s, where it took 23 to 36.
+- The primary serves after 2.4 to 6.7 s, where it took 1.7 to 2.6.
+
 ## Figures that were not taken again
+
+After a week of churn (`--size-mb 1000 --age 28 --shifts 0`, near c3d720d) both nodes took 0.37 of the keys and values. The run at 62e5c7d was stopped before its end.
 
 A follower that was switched off, and returns with empty caches, took 46 s in a short run on a slow machine, before 5432936 (`--away kill --age 0.3 --follow 0.05`).
 
