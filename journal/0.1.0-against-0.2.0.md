@@ -6,43 +6,55 @@ it without a profile. That was right only for reads.
 
 ## Where it ended
 
-The two ran in turn, three times, on 32-core virtual machines that ran nothing else, under the newer driver with `--binary` and `--seed 7340`, on
-`freight` at 2,000 MB. The first two commands are of e907409, and the others of bdef88f on a second machine. The link carried packets, and the
-default TCP was Reno. No answer was wrong. The last column has the medians of an earlier such comparison, on a third machine.
+0.1.0 and 62e5c7d ran in turn, three times and in rotating order, on one 32-core virtual machine that ran nothing else, under the newer driver with `--binary`
+and the seeds 9150 to 9152, on `freight` at 2,000 MB. The link carried packets, and the default TCP was Reno. No answer was wrong.
+**0.2.0's default cache is 1,536 MiB on that machine, and 0.1.0's 512,** so the last column is the one with equal memory. Percentages compare medians.
 
-| `tidemark bench` | Figure | 0.1.0 | 0.2.0 | | 0.1.0 and 13b3b21 |
-|---|---|---:|---:|---|---:|
-| `catch-up --hold 3 --lead-in 10` | In step after, s | 4.13, 4.10, 4.15 | 4.16, 4.02, 4.09 | Level | 4.09, 4.40 |
-| | On the link, MB | 18.23, 18.23, 18.26 | 18.31, 18.32, 18.35 | 0.5% more | |
-| | Commit p99 before, ms | 1.48, 4.02, 2.81 | 1.35, 3.75, 1.21 | Level | |
-| | Commit p99 meanwhile, ms | 7.12, 7.63, 6.50 | 2.44, 1.90, 1.38 | Better | |
-| | Read p99 before, ms | 0.71, 0.77, 0.76 | 0.86, 0.87, 0.85 | Worse | |
-| | Read p99 meanwhile, ms | 0.40, 0.39, 0.43 | 0.60, 0.52, 0.47 | Worse | |
-| | The follower's directory at most, MB | 2,329, 2,329, 2,326 | 479, 479, 474 | Better | |
-| | The shift's commits, pipelined, thousands a second | 344, 330, 351 | 289, 287, 306 | **16% fewer** | |
-| `commits --threads 8 --seconds 5` | Thousands a second | 180, 209, 195 | 200, 195, 203 | Level | 190, 183 |
-| | p99, ms | 2.84, 2.28, 2.67 | 2.54, 2.75, 2.64 | Level | 2.86, 7.56 |
-| | Cores | 8.8, 9.6, 9.4 | 10.1, 9.8, 10.4 | Worse | |
-| `reads --seconds 5` | Thousands a second | 733, 776, 772 | 611, 706, 709 | **9% fewer** | 761, 683 |
-| | The follower's cores | 16.1 each time | 16.8, 17.5, 17.6 | Worse | |
-| | Its lag p99, ms | 193, 114, 149 | 95, 94, 88 | Better | |
-| `live --seconds 25` | Lag p99, ms | 66.8, 66.2, 66.8 | 61.1, 59.9, 59.9 | Better | |
-| | Commit p99, ms | 1.86, 1.56, 2.28 | 1.34, 1.64, 2.34 | Level | |
-| | The follower's cores | 0.41, 0.41, 0.45 | 0.22, 0.21, 0.21 | See below | 0.40, 0.28 |
-| | Its writes, MB/s | 11.4, 11.5, 11.9 | 0.5 each time | See below | 11.4, 1.3 |
-| | Its peak memory, MB | 433, 456, 449 | 362, 363, 359 | See below | 445, 491 |
-| | The primary's cores | 0.83, 0.84, 0.83 | 0.94, 0.90, 0.90 | Worse | |
-| | Its writes, MB/s | 25.9, 25.9, 26.0 | 19.2, 18.4, 17.9 | Better | |
-| `load --shifts 1` | MB/s | 206, 232, 241 | 196, 226, 206 | **11% less** | 220, 143 |
-| | Directory to keys and values, after the load | 1.19 each time | 0.36, 0.35, 0.36 | Better | |
-| | After the shift | 1.30, 1.29, 1.29 | 0.42, 0.40, 0.43 | Better | |
+| `tidemark bench` | Figure | 0.1.0 | 0.2.0 | | 0.2.0 with `--cache-mb 512` | |
+|---|---|---:|---:|---|---:|---|
+| `catch-up --hold 3 --lead-in 10` | In step after, s | 4.13, 4.06, 3.95 | 4.10, 4.20, 4.22 | **3% longer** | 4.22, 4.16, 4.15 | **2% longer** |
+| | On the link, MB | 18.29, 18.26, 18.26 | 18.21, 18.17, 18.19 | 0.4% less | 18.17, 18.16, 18.18 | |
+| | Commit p99 before, ms | 1.83, 2.86, 5.01 | 2.54, 1.15, 1.29 | | 1.04, 0.88, 0.92 | |
+| | Commit p99 meanwhile, ms | 5.94, 4.36, 5.65 | 1.92, 1.90, 1.16 | Better | 1.53, 1.65, 2.10 | |
+| | Read p99 before, ms | 0.71, 0.70, 0.89 | 0.47, 0.57, 0.74 | | 0.62, 1.03, 0.91 | |
+| | Read p99 meanwhile, ms | 0.39, 0.43, 0.51 | 0.96, 0.65, 0.53 | Worse | 0.36, 0.59, 0.53 | |
+| | The follower's directory at most, MB | 2,327, 2,328, 2,330 | 482, 476, 484 | Better | 474, 482, 478 | |
+| `commits --threads 8 --seconds 5` | Thousands a second | 206, 204, 210 | 194, 214, 216 | 4% more | 203, 189, 222 | 1% fewer |
+| | p99, ms | 2.44, 2.44, 2.28 | 2.47, 2.14, 2.10 | | 2.49, 2.98, 2.12 | |
+| | Cores | 9.0, 9.0, 9.6 | 9.6, 10.3, 10.5 | Worse | 10.5, 10.0, 10.9 | |
+| `reads --seconds 5` | Thousands a second | 785, 809, 813 | 842, 911, 980 | 13% more | 722, 770, 640 | **11% fewer** |
+| | The follower's cores | 16.0, 16.3, 16.3 | 16.2, 15.2, 15.7 | | 17.6, 17.9, 17.1 | |
+| | Its lag p99, ms | 127, 108, 115 | 285, 231, 236 | Worse | 236, 243, 243 | |
+| `live --seconds 25` | Lag p99, ms | 68, 68, 65 | 166, 164, 166 | **Worse** | 164 | |
+| | Commit p99, ms | 2.37, 1.88, 1.57 | 3.04, 1.38, 2.44 | | 2.25 | |
+| | On the link, Mbit/s | 1.88, 1.87, 1.87 | 1.51, 1.50, 1.51 | Better | 1.51 | |
+| | The follower's cores | 0.48, 0.46, 0.39 | 0.21, 0.22, 0.20 | Better | 0.20 | |
+| | Its writes, MB/s | 11.9, 11.3, 11.3 | 1.0 each time | Better | 1.0 | |
+| | Its peak memory, MB | 452, 434, 438 | 471, 460, 469 | Worse | 473 | |
+| | The primary's cores | 0.87, 0.86, 0.84 | 0.87, 0.85, 0.85 | | 0.84 | |
+| | Its writes, MB/s | 24.2, 24.6, 26.7 | 16.4, 16.3, 16.6 | Better | 17.6 | |
+| | Its peak memory, MB | 620, 623, 620 | 1,663, 1,662, 1,668 | Worse | 624 | |
+| `load --shifts 1` | MB/s | 238, 231, 213 | 238, 246, 252 | 6% more | 249, 216, 218 | 6% less |
+| | The shift's commits, pipelined, thousands a second | 393, 434, 431 | 391, 374, 402 | **9% fewer** | 364, 359, 331 | **17% fewer** |
+| | Directory to keys and values, after the load | 1.22, 1.19, 1.20 | 0.42, 0.41, 0.41 | Better | 0.39, 0.36, 0.38 | |
+| | After the shift | 1.26, 1.29, 1.28 | 0.48, 0.46, 0.46 | Better | 0.42, 0.43, 0.44 | |
+| `load --workload uniform --size-mb 1000 --shifts 0 --dir /dev/shm` | MB/s | 33, 31, 31 | 33, 38, 32 | 6% more | 15, 15, 14 | **Half** |
+| | Processor time, s | 143, 147, 147 | 146, 130, 156 | | 363, 353, 370 | |
+| | GB written | 30 each time | 6.1, 6.0, 6.6 | Better | 10.9, 10.6, 10.6 | |
+| | Directory to keys and values, just after it | 1.55, 1.69, 1.57 | 2.29, 2.27, 2.44 | **Worse** | 1.43, 1.62, 1.63 | |
 
-- **Reads do not reliably meet the tenth.** Two other such comparisons, a few commits earlier, gave 700 against 844 and 692 against 829: 17% fewer.
-- **The follower's three `live` rows flatter.** At bdef88f it began a checkpoint every 30 s, which is longer than the run. It is 20 s again (14a1f59).
-  One run of that on a busy machine gave 0.31 cores, 1.2 MB/s and 439 MB.
+- **With the defaults, commits and reads are within the tenth. Much of that is the larger cache.** With equal memory, reads and pipelined commits are about as far
+  behind as at e907409 and bdef88f, where they were 9 to 17% and 16% fewer. Reads pay for unpacking ([below](#reads)), and [pipelined commits](commit-pipeline.md#one-connection-that-pipelines)
+  and [random keys](cleaning.md#loading-random-keys) wait for checkpoints.
+- **The standard case takes 0.1 s longer.** At e907409 it was level: 4.16, 4.02 and 4.09 s against 4.13, 4.10 and 4.15. I suspect the longer steps, and did not test that.
+- **The lag is the price of steps of 120 ms** (0895358). With 40 ms its p99 was 60 ms, at bdef88f.
+- **The disk comes back later after deleting everything:** in 58 s, against 22 s at 13b3b21. That was not traced, nor was the larger directory after random keys with the larger cache.
 - **The [baseline](baseline.md)** (0f752b9) ran in turn with e907409 on a busy machine, with `--lead-in 5 --give-up 30` and the files in memory. It was
   never in step within 30 s, and had taken 168, 168 and 165 MB by then. e907409 took 4.24, 4.24 and 4.36 s.
-- `import`, `export`, `backup` and `restore` were not compared again. [cleaning.md](cleaning.md) has the load of random keys.
+- `import`, `export`, `backup` and `restore` were not compared again.
+
+The medians at 13b3b21, where the work below began, were these against 0.1.0's on the same machine: 4.40 s against 4.09; 183,000 commits/s against 190,000, with
+a p99 of 7.56 ms against 2.86; 683,000 reads/s against 761,000; and a load of 143 MB/s against 220.
 
 ## Commits and loads
 
