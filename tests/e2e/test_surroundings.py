@@ -157,7 +157,9 @@ def without_refused(node):
 def test_a_deleted_file_stops_commits_and_is_put_back(lab, what, end):
     node = lab.primary()
     node.put(CARGO)
+    node.process.send_signal(signal.SIGSTOP)  # or it may put files back into a half-deleted directory
     DELETIONS[what](node)
+    node.process.send_signal(signal.SIGCONT)
     expect_commits_refused(node, "was deleted")
     assert node.contents() == CARGO
     if end == "kill":
