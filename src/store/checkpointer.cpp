@@ -86,13 +86,19 @@ unsigned Checkpointer::patched_levels() const {
   return parts_.options.patches_upper_pages && has_large_file() ? 3 : 2;
 }
 
+// The file holds a checkpoint's records beside those that they replace, and grows for good to do so.
+bool Checkpointer::would_swell_the_file() const {
+  const uint64_t bytes = parts_.tip.unsaved_pages() * parts_.file.usual_record_bytes();
+  return bytes >= std::max(parts_.options.checkpoint_record_bytes, parts_.file.saved_bytes() / 8);
+}
+
 bool Checkpointer::due() const {
   const StoreOptions& options = parts_.options;
   return running() ||
          (has_work() &&
           (hurried_ || parts_.ids.piled_up() ||
            static_cast<double>(unsaved_bytes()) >= kFillWhenDue * static_cast<double>(unsaved_limit()) ||
-           log_bytes() >= options.checkpoint_log_bytes || replay_is_long() ||
+           log_bytes() >= options.checkpoint_log_bytes || replay_is_long() || would_swell_the_file() ||
            parts_.environment.clock.now() - last_begun_ >= options.checkpoint_interval));
 }
 

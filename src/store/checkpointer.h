@@ -86,6 +86,7 @@ class Checkpointer {
   [[nodiscard]] uint64_t unsaved_limit() const;
   [[nodiscard]] bool pressed() const;
   [[nodiscard]] bool has_large_file() const;
+  [[nodiscard]] bool would_swell_the_file() const;
   [[nodiscard]] unsigned patched_levels() const;
   void begin();
   void write_pages();

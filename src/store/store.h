@@ -33,6 +33,8 @@ struct StoreOptions {
   // A checkpoint is due after this long, after this much log, or at four sevenths of that limit.
   Duration checkpoint_interval = std::chrono::seconds(20);
   uint64_t checkpoint_log_bytes = uint64_t{128} << 20;
+  // It is also due once its records would take this much, and an eighth of those that are stored.
+  uint64_t checkpoint_record_bytes = uint64_t{256} << 20;
   // In a large file, replaying the log takes a read of the disk for each stored page that has been replaced.
   // So a checkpoint is then also due after this many: journal/at-size.md.
   uint64_t large_file_bytes = uint64_t{8} << 30;

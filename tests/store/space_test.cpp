@@ -20,6 +20,28 @@ TEST(Space, AFullDiskRefusesCommitsUntilThereIsRoom) {
   store.expect_sound();
 }
 
+TEST(Space, ALargeCacheDoesNotSwellTheFile) {
+  const auto file_after_overwrites = [](uint64_t checkpoint_record_bytes) {
+    constexpr int kKeys = 20'000;
+    TestStore store;
+    store.options.cache_bytes = 256 << 20;
+    store.options.checkpoint_record_bytes = checkpoint_record_bytes;
+    store.open();
+    for (int first = 0; first < 2 * kKeys; first += 100) {
+      Commit some;
+      for (int i = first; i < first + 100; ++i)
+        some.put(TestStore::key(i % kKeys), store.world.random.bytes(200));
+      store.commit(some);
+      if (first + 100 == kKeys) store->checkpoint();
+      while (store->maintain()) {
+      }
+    }
+    store->checkpoint();
+    return store->stats().file_bytes;
+  };
+  EXPECT_LT(file_after_overwrites(0), file_after_overwrites(UINT64_MAX) * 3 / 4);
+}
+
 TEST(Space, AnOldReaderCostsOneCopyAndAPurgeGivesTheDiskBack) {
   TestStore store;
   const auto fill_with_noise = [&] {
