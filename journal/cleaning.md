@@ -150,3 +150,21 @@ A freshly seeded follower is larger for a while, probably because its leaves rea
 The primary's directory peaked at 2.7 in the last four runs, against 0.1.0's 1.85. That includes the spool of a whole snapshot, and was not taken apart.
 
 After a week (`--size-mb 1000 --age 28`, near c3d720d) both nodes took 0.37 of the keys and values.
+
+## A large cache swells the file
+
+The [larger default cache](cheap-steps.md#memory-for-the-hot-pages) lost that gain, which showed only in the final runs. A checkpoint waited for 770 MB of pages in place of 256, and the
+file holds its records beside those that they replace. `freight` hides this, since its records take a quarter of their pages.
+
+So a checkpoint is now also due once its records would take 256 MiB, and an eighth of what is stored. Data that compresses reaches the limit on pages first, as before. One run each:
+
+| Random overwrites, 2,000 MB | Commit | The follower's MB/s | Its size | The primary's |
+|---|---|---:|---:|---:|
+| A cache of 512 MiB | 62e5c7d | 21 | 1.40 | 1.39 |
+| 1,536 MiB | 62e5c7d | 17 | 1.62 | 1.83 |
+| **1,536 MiB, and due by its records** | 1142cbe | 19 | 1.42 | 1.48 |
+
+The last run was on another, busy machine, and had restarts before its sizes were taken. The follower's directory was 1.51 a few seconds later, and the primary's 1.38.
+
+I expected the rule to shrink a load of random keys too, and it did not: side by side, 1,000 MB left 2.45 times with it and 2.35 without, both at 22 MB/s. Probably a load outruns the
+checkpoint, and fills the memory whenever that begins. Making it wait at the same bound was not built. With 512 MiB, which has that effect, such a load takes twice as long.
