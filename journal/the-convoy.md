@@ -124,10 +124,39 @@ Both bounds made it worse, so neither was kept. I had taken the encoder's reads 
 
 What should help is a target that a checkpoint has just saved, which would hold only room on the disk. It needs a checkpoint to capture a sealed version, and a hold that keeps no pages in memory. It was not built.
 
+## Ships that fell out of step again
+
+With [deltas in memory](cheap-staging.md#a-delta-in-memory), all 30 ships among 110 followers had applied their bodies 7.1 s after the return (62e5c7d). Yet the benchmark gave 57.5 s for the slowest, since it counts
+from the last time that a ship lagged by over 2 s. At least four had done so again, at 15, 26, 37 and 57 s. I suspected the checkpoint that the delta had put off. But a ship's own counters showed it idle,
+and receiving 60 kB/s for 2 s, where the steps need 190.
+
+`ss` on the relays showed why. Every 10 s BBR allows four packets in flight, to time the route. On a link that carries only steps, its estimate of the speed was afterwards often 0.8 to 1.7 Mbit/s, with
+data waiting and no queue. It regains only a quarter every eight round trips. Sixteen ships on the benchmark's own packet link lagged by at most 1.2 s in 110 s, so one machine did not show it.
+
+| Option | Verdict |
+|---|---|
+| **Start BBR afresh when data has waited two round trips, with few packets in flight and no queue** (3e9e634) | Kept. Thirty ships lagged by at most 0.67 s in 90 s. Those links had carried no body, so that alone is weak evidence. |
+| Start it afresh every few seconds, so that it never probes | Not built. A narrow link would overflow each time. |
+| Spread every lossy link, as on a host without BBR | Not built. It would give each ship dozens of connections for 1.5 Mbit/s. |
+
+## The runs in order
+
+The slowest of 30 one-core ships among 110 followers, on other machines each time.
+
+| Commit | What had changed | Median, slowest | Seeding: one follower, the others |
+|---|---|---:|---:|
+| dc0b825 | | 22 s, over 84 s | All in 170 to 190 s |
+| fd308d5 | Shared bodies, composed steps | 11.7, 19.2 s | 29, 80 s |
+| 75520ad | Steps after the body, cheaper staging, a spread crowd | 9.8, 13.7 s | 24, 56 s (32f6f59) |
+| 62e5c7d | Deltas in memory, a larger default cache, longer steps | 6.4 s, and 57.5 s by a relapse | 31, 57 s |
+
+At 75520ad, three times the load gave 11.5 and 24.0 s, and on `dispatch` ten of the 110 were still not in step after four minutes. A field crowd at 12,000 MB took 40 and 52 s, with its
+relays out of step for 8 and 47 s (8410f5e). A fleet of 999 on an earlier design cost the primary 0.86 cores and 14.6 Mbit/s, against 0.75 and 14.5 with 20 followers (dd69784, 1,000 MB, no loss).
+
 ## What is left
 
-- **A ship's core.** The slowest ships had their bodies after 4 to 5 s, applied them for 4 to 6 s more, and then needed 2 to 3 s for the steps. While data arrives at 50 Mbit/s, the machines' tunnel
-  and the host take two fifths of the core. Staging with no compression at all would gain [only a quarter](cheap-staging.md).
-- **A follower's 0.27 to 0.29 cores,** against 0.2: see [cheap-steps.md](cheap-steps.md#on-one-core). Half as many steps would save a fifth of the applying, and cost 40 ms of lag.
-- **`dispatch`** needs about all of a slow core with the default cache, so a follower that falls behind gains little each second. Composing more than four of its steps at a time, and
-  editing a draft's own upper pages in place, might together save a fifth. The second needs another way to find the pages that a step drops.
+- **Seeding** is bound by the slowest machine, as [above](#spreading-a-crowd). A quarter of its core goes to compressing and a fifth to unpacking, and a snapshot does not fit in memory. Nothing more was tried.
+- **A relay's processor in the field case.** Keeping it in step now costs its ships time: those of the slower of two relays took up to 66 s, where the other's had their bodies after 27 to 31 s.
+  Moving a ship away from a relay that is sending slowly was not built. With two relays there is nowhere to go but the primary.
+- **What encoding takes from commits** on a primary with a slow disk, as [above](#what-encoding-takes-from-commits).
+- **A follower's cores, and `dispatch`:** see [cheap-steps.md](cheap-steps.md#slack-on-one-core).
