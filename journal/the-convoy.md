@@ -153,8 +153,19 @@ The slowest of 30 one-core ships among 110 followers, on other machines each tim
 At 75520ad, three times the load gave 11.5 and 24.0 s, and on `dispatch` ten of the 110 were still not in step after four minutes. A field crowd at 12,000 MB took 40 and 52 s, with its
 relays out of step for 8 and 47 s (8410f5e). A fleet of 999 on an earlier design cost the primary 0.86 cores and 14.6 Mbit/s, against 0.75 and 14.5 with 20 followers (dd69784, 1,000 MB, no loss).
 
+## The run of 999 that gave no figures
+
+The plan was 699 relays and 300 ships, for at most 440 core-hours. Such a cluster costs 17 core-hours a minute, and nodes are charged while they start. Adding 997 took 12.5 minutes and about 280 core-hours.
+The first command on all of them took nearly six minutes more. By then no time was left for a return. The followers had only just been due to start when I gave the cluster back, and nothing was fetched.
+
+I also gave it back late. The floor for the budget had been lowered from 1,190,000 core-seconds to 1,030,000, and 1,024,422 were left.
+
+Next time, allow about 400 core-hours before the first follower starts, and 17 for each minute of the run. Put the whole run in the first command, on a timetable, and afterwards address only the driver's node.
+
 ## What is left
 
+- **The run of 999,** and the plain run of 110 with the remedy for BBR.
+- **Three times the load.** The lag of 12 s after the links were slowed came from BBR keeping the old, shorter round trip. 7457a06 fixes that, but no fleet has repeated the case.
 - **Seeding** is bound by the slowest machine, as [above](#spreading-a-crowd). A quarter of its core goes to compressing and a fifth to unpacking, and a snapshot does not fit in memory. Nothing more was tried.
 - **A relay's processor in the field case.** Keeping it in step now costs its ships time: those of the slower of two relays took up to 66 s, where the other's had their bodies after 27 to 31 s.
   Moving a ship away from a relay that is sending slowly was not built. With two relays there is nowhere to go but the primary.
