@@ -156,6 +156,9 @@ At 9e70d58 the simulator passed 34,300 seeds of `group`, and still found each pl
 | 150 s in which the primary lost 5% of its packets, and delayed them by 10 to 30 ms | 0 | The driver's one connection got only 4,400 commits a second | 55b1684 |
 | 500 s with 20 followers, and the simulator busy on three of every member's four cores. A standby lost 10% of its packets for 90 s and 50% for 90 more, and then took a copy. | 0 | 49 ms, 153 ms | 9e70d58 |
 
+With the new rule, the longest run without faults is 30 minutes at 1142cbe, on one machine whose disk and cores the test suite shared. It had no takeover in 27 million commits, with a p99 of 11 ms
+and 305 ms at worst. Each member wrote 43 MB/s there, and I did not separate the mark's share of that.
+
 Under that load, by 55b1684, a standby that had been down for a minute was in step 13 s after its start, and an empty one after 14 s. Each was sent 15 minutes of commit IDs.
 
 Five members on five machines, with 6 followers, at 9e70d58. Each fault struck the primary and one standby together. Over 5.6 million commits no answer was wrong, and all 11 nodes ended with one root.

@@ -139,6 +139,9 @@ data waiting and no queue. It regains only a quarter every eight round trips. Si
 | Start it afresh every few seconds, so that it never probes | Not built. A narrow link would overflow each time. |
 | Spread every lossy link, as on a host without BBR | Not built. It would give each ship dozens of connections for 1.5 Mbit/s. |
 
+A body's first round trips also have data waiting and few packets in flight, so the restart might have slowed a return. It does not. Side by side on one machine, `catch-up --link lossy-ship --hold 3` took
+4.43 to 5.15 s with it (1142cbe) and 4.52 to 4.75 s without (62e5c7d), four runs each, and 4.3 s without loss. Three runs with it beside the sanitizers' tests took 5.3 to 6.6 s, and had no such pair.
+
 ## The runs in order
 
 The slowest of 30 one-core ships among 110 followers, on other machines each time.
