@@ -158,6 +158,7 @@ def test_a_deleted_file_stops_commits_and_is_put_back(lab, what, end):
     node = lab.primary()
     node.put(CARGO)
     node.process.send_signal(signal.SIGSTOP)  # or it may put files back into a half-deleted directory
+    wait_until(node.is_frozen)
     DELETIONS[what](node)
     node.process.send_signal(signal.SIGCONT)
     expect_commits_refused(node, "was deleted")
