@@ -46,7 +46,10 @@ TEST_F(Seeds, ThatOnceFailed) {
   EXPECT_NO_THROW(run_group_seed(46212606));  // a power loss, and a copy of the directory from 0.12 s before
   EXPECT_NO_THROW(run_group_seed(52002944));  // a lone member that outran the window to its joiners
   EXPECT_NO_THROW(run_group_seed(53001401));  // the same, with a window of one entry
+  EXPECT_NO_THROW(run_group_seed(61800220));  // likewise, and standbys never counted again
   EXPECT_NO_THROW(run_group_seed(55016229));  // a majority that needed copies, with newer pages
+  EXPECT_NO_THROW(run_cluster_seed(34919162));  // a sum of free space that wrapped
+  EXPECT_NO_THROW(run_cluster_seed(81123));     // a kill while the primary wrote a header
   EXPECT_NO_THROW(run_cluster_seed(45102526));  // steps for a follower that could not make its store
 }
 
