@@ -2,21 +2,12 @@
 
 #include <gtest/gtest.h>
 
-#include <fstream>
-
-#include "support/temp_directory.h"
+#include "fake_root.h"
 
 namespace tidemark {
 namespace {
 
-std::optional<unsigned> quota_with(std::initializer_list<std::pair<const char*, const char*>> files) {
-  const TempDirectory root;
-  for (const auto& [name, content] : files) {
-    std::filesystem::create_directories((root.path() / name).parent_path());
-    std::ofstream(root.path() / name) << content;
-  }
-  return quota_in_cores(root.path());
-}
+std::optional<unsigned> quota_with(FakeRoot::Files files) { return quota_in_cores(FakeRoot(files).path()); }
 
 TEST(Cores, TheTightestQuotaOfAGroupAndItsParentsCounts) {
   EXPECT_EQ(quota_with({{"proc/self/cgroup", "0::/a/b/c\n"},

@@ -2,21 +2,12 @@
 
 #include <gtest/gtest.h>
 
-#include <fstream>
-
-#include "support/temp_directory.h"
+#include "fake_root.h"
 
 namespace tidemark {
 namespace {
 
-uint64_t memory_with(std::initializer_list<std::pair<const char*, const char*>> files) {
-  const TempDirectory root;
-  for (const auto& [name, content] : files) {
-    std::filesystem::create_directories((root.path() / name).parent_path());
-    std::ofstream(root.path() / name) << content;
-  }
-  return usable_memory_bytes(root.path());
-}
+uint64_t memory_with(FakeRoot::Files files) { return usable_memory_bytes(FakeRoot(files).path()); }
 
 TEST(MemoryLimit, TheTightestLimitOfAGroupAndItsParentsCounts) {
   EXPECT_EQ(memory_with({{"proc/self/cgroup", "0::/a/b/c\n"},
