@@ -3,15 +3,19 @@
 
 PREFIX ?= /usr/local
 JOBS ?= $(shell tools/job-count)
+# An end-to-end test runs several servers, and some need them to answer in time.
+TEST_JOBS ?= $(shell echo $$((($(JOBS) + 3) / 4)))
 # Only Debian's Python sees Debian's Python packages.
 PYTHON ?= /usr/bin/python3
 
 BUILD_PACKAGES = g++ cmake ninja-build libboost1.81-dev libssl-dev libisal-dev libzstd-dev libfmt-dev \
   libspdlog-dev libcli11-dev libtomlplusplus-dev libsimdjson-dev libcsv-dev
-TEST_PACKAGES = git libgtest-dev libgmock-dev python3-pytest python3-redis redis-tools openssl chromium \
-  dpkg-dev e2fsprogs file mount spin strace $(if $(shell command -v npm),,nodejs npm)
+TEST_PACKAGES = git libgtest-dev libgmock-dev python3-pytest python3-pytest-xdist python3-redis redis-tools \
+  openssl chromium dpkg-dev e2fsprogs file fuse3 iproute2 libfuse3-dev mount nftables pkgconf spin strace \
+  $(if $(shell command -v npm),,nodejs npm)
 # For promtool and etcd. Installing these would leave servers running.
-UNPACKED = build/prometheus build/etcd-server
+UNPACKED = build/prometheus build/etcd-server build/etcd-client
+OLD_RELEASE = build/release-0.1.0
 LINT_PACKAGES = clang-format-19 clang-tidy-19 black flake8 mypy shellcheck
 
 files = $(wildcard $(shell git ls-files --cached --others --exclude-standard $(1) 2>/dev/null))
@@ -28,11 +32,12 @@ build = cmake --build $(1) --parallel $(JOBS)
 # Sanitizers in g++ 12 cannot start under the address randomisation of recent kernels.
 FIXED_ADDRESSES = $(shell setarch -R true 2>/dev/null && echo setarch -R)
 CTEST = ctest --parallel $(JOBS) --output-on-failure --no-tests=error --timeout 900
-PYTEST = env PATH="$(shell printf '$(CURDIR)/%s/usr/bin:' $(UNPACKED))$$PATH" $(PYTHON) -m pytest
+PYTEST = env PATH="$(shell printf '$(CURDIR)/%s/usr/bin:' $(UNPACKED))$$PATH" $(PYTHON) -m pytest \
+  --numprocesses $(TEST_JOBS)
 
 .NOTPARALLEL:
 .PHONY: all demo install package clean test lint format check-format tidy lint-scripts test-build test-unit \
-  test-e2e test-asan test-tsan build-tools test-tools
+  test-e2e test-faults test-asan test-tsan build-tools test-tools
 
 all: build-tools
 	$(call configure,build)
@@ -51,7 +56,7 @@ package: all
 clean:
 	rm -rf build build-asan build-tsan
 
-test: check-format lint-scripts test-unit test-e2e tidy test-asan test-tsan
+test: check-format lint-scripts test-unit test-e2e test-faults tidy test-asan test-tsan
 
 lint: check-format lint-scripts tidy
 
@@ -85,7 +90,14 @@ test-unit: test-build
 	$(CTEST) --test-dir build
 
 test-e2e: test-build $(UNPACKED)
-	$(PYTEST)
+	$(PYTEST) --ignore tests/faults
+
+test-faults: test-build $(UNPACKED) $(if $(shell git rev-parse -q --verify 'dc0b825^{commit}'),$(OLD_RELEASE)/build/tidemark)
+	$(PYTEST) tests/faults
+
+$(OLD_RELEASE)/build/tidemark:
+	mkdir -p $(OLD_RELEASE) && git archive dc0b825 | tar -x -C $(OLD_RELEASE)
+	cd $(OLD_RELEASE) && $(call configure,build) && $(call build,build) --target tidemark
 
 $(UNPACKED): build/%:
 	mkdir -p build && cd build && apt-get -qq download $* && dpkg-deb --extract $*_*.deb $* && rm $*_*.deb

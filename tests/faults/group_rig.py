@@ -1,0 +1,139 @@
+"""Starts etcd and the members of a group, for the scripts beside it."""
+import atexit
+import json
+import os
+import subprocess
+
+from rig import BIN, OWNER, TMP, Err, Node, free_port, until
+
+ETCDS = []
+
+
+@atexit.register
+def end_etcds():
+    if os.getpid() == OWNER:
+        for each in ETCDS:
+            each.kill()
+
+
+class Etcd:
+    def __init__(self):
+        self.url, self.peer = f"http://127.0.0.1:{free_port()}", f"http://127.0.0.1:{free_port()}"
+        self.dir, self.proc = f"{TMP}/etcd{len(ETCDS)}", None
+        ETCDS.append(self)
+        self.start()
+
+    def start(self):
+        self.proc = subprocess.Popen(
+            [
+                "etcd",
+                "--name",
+                "e",
+                "--data-dir",
+                self.dir,
+                "--listen-client-urls",
+                self.url,
+                "--advertise-client-urls",
+                self.url,
+                "--listen-peer-urls",
+                self.peer,
+                "--initial-advertise-peer-urls",
+                self.peer,
+                "--initial-cluster",
+                f"e={self.peer}",
+                "--heartbeat-interval",
+                "20",
+                "--election-timeout",
+                "200",
+            ],
+            stdout=subprocess.DEVNULL,
+            stderr=subprocess.DEVNULL,
+        )
+        assert until(lambda: self.ctl("get", "x")[0] == 0, 30, 0.1), "etcd did not start"
+
+    def ctl(self, *words):
+        done = subprocess.run(
+            ["etcdctl", "--endpoints", self.url, "--command-timeout", "1s", *words],
+            capture_output=True,
+            text=True,
+            env={**os.environ, "ETCDCTL_API": "3"},
+        )
+        return done.returncode, done.stdout
+
+    def kill(self):
+        if self.proc and self.proc.poll() is None:
+            self.proc.kill()
+            self.proc.wait()
+
+
+def command(*words, timeout=60):
+    done = subprocess.run(
+        [BIN, *map(str, words)], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, timeout=timeout
+    )
+    return done.returncode, done.stdout.strip()
+
+
+class Group:
+    def __init__(self, size=3, init=(), options=("--cache-mb", 64), name="north", founder=None):
+        self.etcd, self.name, self.options, self.members = Etcd(), name, options, []
+        if size:
+            self.enlist(founder or Node("m1").init(*init))
+            assert self.primary(), self.members[0].tail()
+            for number in range(2, size + 1):
+                self.enlist(Node(f"m{number}"))
+            assert self.whole(), "the group did not form"
+
+    def enlist(self, node, *more):
+        if node not in self.members:
+            self.members.append(node)
+        return node.primary(
+            "--etcd",
+            self.etcd.url,
+            "--group",
+            self.name,
+            "--key-file",
+            f"{TMP}/primary.key",
+            *self.options,
+            *more,
+        )
+
+    @property
+    def addrs(self):
+        return ",".join(member.addr for member in self.members)
+
+    def leader_now(self, among=None):
+        for member in among or self.members:
+            if member.proc and member.proc.poll() is None:
+                reply = member.call("STATUS", timeout=1)
+                status = {} if isinstance(reply, Err) else json.loads(reply)
+                if status.get("role") == "primary" and status.get("state") == "serving":
+                    return member
+
+    def primary(self, seconds=15, among=None):
+        return until(lambda: self.leader_now(among), seconds)
+
+    def standbys(self):
+        primary = self.primary()
+        return [member for member in self.members if member is not primary]
+
+    def whole(self, seconds=30):
+        def test():
+            primary = self.leader_now()
+            rows = primary.status().get("members", []) if primary else []
+            return (
+                len(rows) == len(self.members)
+                and all(row["counts"] and row.get("reachable") for row in rows)
+                and all(m.status().get("state") in ("serving", "in_step") for m in self.members)
+            )
+
+        return until(test, seconds)
+
+    def describe(self):
+        for member in self.members:
+            s = member.status()
+            print(
+                f"  {member.name}: {s.get('role')} {s.get('state')} version {s.get('version')} term"
+                f" {s.get('term')} {s.get('state_reason', '')}"
+                if s
+                else f"  {member.name}: down, exit {member.proc.poll()}"
+            )

@@ -1,0 +1,189 @@
+"""Starts nodes on loopback for the scripts beside it, and cleans up after them."""
+import atexit
+import json
+import os
+import random
+import shutil
+import signal
+import socket
+import subprocess
+import sys
+import tempfile
+import time
+
+BIN = os.path.abspath(os.environ.get("TIDEMARK", "build/tidemark"))
+TMP = tempfile.mkdtemp(prefix="tm-")
+PORTS = list(range(*map(int, os.environ.get("TIDEMARK_PORTS", "22000-23000").split("-"))))
+random.SystemRandom().shuffle(PORTS)
+NODES, OWNER = [], os.getpid()
+
+
+@atexit.register
+def cleanup():
+    if os.getpid() == OWNER:
+        for node in NODES:
+            node.kill()
+        if not os.environ.get("KEEP"):
+            shutil.rmtree(TMP, ignore_errors=True)
+
+
+signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
+
+
+def free_port():
+    while True:
+        port = PORTS.pop()
+        with socket.socket() as s:
+            try:
+                s.bind(("127.0.0.1", port))
+                return port
+            except OSError:
+                pass
+
+
+class Err(str):
+    """An error reply."""
+
+
+def encode(words):
+    words = [w if isinstance(w, bytes) else str(w).encode() for w in words]
+    return b"*%d\r\n" % len(words) + b"".join(b"$%d\r\n%b\r\n" % (len(w), w) for w in words)
+
+
+class Client:
+    def __init__(self, port, timeout=30):
+        self.sock = socket.create_connection(("127.0.0.1", port), timeout)
+        self.sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        self.file = self.sock.makefile("rb", 1 << 16)
+
+    def send(self, *words):
+        self.sock.sendall(encode(words))
+
+    def __call__(self, *words):
+        self.send(*words)
+        return self.reply()
+
+    def reply(self):
+        line = self.file.readline()
+        if not line.endswith(b"\r\n"):
+            raise ConnectionError("closed")
+        kind, rest = line[:1], line[1:-2]
+        if kind == b"$":
+            if int(rest) < 0:
+                return None
+            data = self.file.read(int(rest) + 2)
+            if len(data) < int(rest) + 2:
+                raise ConnectionError("closed")
+            return data[:-2]
+        if kind == b"*":
+            return [self.reply() for _ in range(int(rest))]
+        return int(rest) if kind == b":" else Err(rest.decode(errors="replace")) if kind == b"-" else rest
+
+    def close(self):
+        self.file.close()
+        self.sock.close()
+
+
+def until(test, seconds, step=0.05):
+    end = time.time() + seconds
+    while not (result := test()) and time.time() < end:
+        time.sleep(step)
+    return result
+
+
+class Node:
+    def __init__(self, name, root=TMP):
+        self.name, self.dir, self.state = name, f"{root}/{name}", f"{root}/{name}.state"
+        self.log, self.port, self.fleet, self.proc = f"{TMP}/{name}.log", free_port(), free_port(), None
+        self.addr = f"127.0.0.1:{self.fleet}"
+        NODES.append(self)
+
+    def tool(self, command, *args):
+        done = subprocess.run(
+            [BIN, command, self.dir, "--state-dir", self.state, *map(str, args)],
+            stdout=subprocess.PIPE,
+            stderr=subprocess.STDOUT,
+            text=True,
+        )
+        return done.returncode, done.stdout.strip()
+
+    def init(self, *args):
+        assert self.tool("init", *args)[0] == 0
+        for name in ("join.token", "primary.key"):
+            shutil.copy(f"{self.dir}/{name}", TMP)
+        return self
+
+    def primary(self, *args):
+        self.args = ["primary", *args]
+        return self.start()
+
+    def follower(self, primary, *args):
+        self.args = ["follower", "--primary", primary, "--token-file", f"{TMP}/join.token", *args]
+        return self.start()
+
+    def start(self, wait=60):
+        with open(self.log, "ab") as log:
+            self.proc = subprocess.Popen(
+                [
+                    BIN,
+                    self.args[0],
+                    self.dir,
+                    "--state-dir",
+                    self.state,
+                    "--name",
+                    self.name,
+                    "--listen",
+                    f"127.0.0.1:{self.port}",
+                    "--fleet-listen",
+                    self.addr,
+                    *map(str, self.args[1:]),
+                ],
+                stdout=log,
+                stderr=log,
+            )
+        if wait:
+            until(lambda: self.proc.poll() is not None or self.status(), wait, 0.02)
+        return self
+
+    def kill(self, sig=signal.SIGKILL):
+        if self.proc and self.proc.poll() is None:
+            self.proc.send_signal(sig)
+        return self.proc and self.proc.wait()
+
+    def stop(self):
+        return self.kill(signal.SIGTERM)
+
+    def call(self, *words, timeout=30):
+        try:
+            client = Client(self.port, timeout)
+            try:
+                return client(*words)
+            finally:
+                client.close()
+        except OSError as error:
+            return Err(f"DOWN {error}")
+
+    def status(self):
+        reply = self.call("STATUS", timeout=5)
+        return {} if isinstance(reply, Err) else json.loads(reply)
+
+    def reaches(self, version, seconds):
+        return until(
+            lambda: isinstance(r := self.call("VERSION", timeout=5), list) and r[0] >= version, seconds
+        )
+
+    def tail(self, lines=3):
+        return "".join(open(self.log, errors="replace").readlines()[-lines:]).rstrip()
+
+    def rss_mb(self, field="VmRSS"):
+        return next(
+            int(x.split()[1]) >> 10 for x in open(f"/proc/{self.proc.pid}/status") if x.startswith(field)
+        )
+
+    def disk_mb(self):
+        return int(subprocess.run(["du", "-sm", self.dir], capture_output=True, text=True).stdout.split()[0])
+
+
+def finish(right, figure):
+    print(("RIGHT: " if right else "WRONG: ") + figure)
+    sys.exit(0 if right else 1)

@@ -1,0 +1,62 @@
+"""Runs each script of the folders beside this file, which shows one bug on the real programs.
+
+A script exits 0 only on the right behaviour. One that the README's known issues name is expected to fail.
+With CONTROL=1 in the environment every script leaves its trigger out, and must pass.
+"""
+
+import os
+import re
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+import pytest
+from harness import BINARY, ROOT
+
+HERE = Path(__file__).resolve().parent
+SCRIPTS = sorted(f"{path.parent.name}/{path.stem}" for path in HERE.glob("*/*.py"))
+KNOWN_ISSUES = (ROOT / "README.md").read_text().partition("\n## Known issues\n")[2]
+OPEN = set(re.findall(r"\| `([\w-]+/\w+)` \|$", KNOWN_ISSUES, re.MULTILINE))
+OLD_RELEASE = Path(os.environ.get("TIDEMARK_OLD", ROOT / "build/release-0.1.0/build/tidemark"))
+
+# With ports, mounts and processes of its own, a script meets no other and can leave nothing behind.
+# The shell stays as process 1, to which signals mean something else.
+ISOLATED = "unshare --net --pid --fork --kill-child --mount-proc sh -c".split()
+ISOLATED += ['ip link set lo up && "$@"; exit', "sh"]
+
+
+def case(script):
+    # Not strict, since some bugs show only in some runs.
+    is_open = script in OPEN and not os.environ.get("CONTROL")
+    return pytest.param(script, marks=pytest.mark.xfail(is_open, reason="a known issue", strict=False))
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+@pytest.mark.parametrize("script", map(case, SCRIPTS))
+def test_script(script, scratch):
+    path = HERE / f"{script}.py"
+    if "TIDEMARK_OLD" in path.read_text() and not OLD_RELEASE.exists():
+        pytest.skip("needs release 0.1.0, which is built from the git history")
+    settings = {
+        "PYTHONPATH": str(HERE),
+        "PYTHONUNBUFFERED": "1",
+        "TIDEMARK": str(BINARY),
+        "TIDEMARK_OLD": str(OLD_RELEASE),
+        "TMPDIR": scratch,
+    }
+    command = [*ISOLATED, sys.executable, path]
+    done = subprocess.run(command, cwd=ROOT, env=os.environ | settings, stdin=subprocess.DEVNULL, timeout=400)
+    assert done.returncode == 0
+
+
+@pytest.fixture
+def scratch():
+    """Unlike pytest's own folders, this one is open to the other users as whom some scripts run nodes."""
+    with tempfile.TemporaryDirectory(prefix="faults-") as folder:
+        os.chmod(folder, 0o755)
+        yield folder
+
+
+def test_every_known_issue_names_a_script():
+    assert OPEN <= set(SCRIPTS)
