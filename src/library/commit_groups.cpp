@@ -46,9 +46,24 @@ void CommitGroups::lead(Group& group) try {
   group.promise.set_exception(std::current_exception());
 }
 
+std::vector<CommitResult> CommitGroups::write_some(std::span<const Commit> commits) {
+  for (;;) {
+    try {
+      store_.make_room();
+      return store_.commit(commits);
+    } catch (const Error& error) {
+      if (error.code() != Code::kNoSpace) throw;
+      // The version that readers are given keeps the pages that later ones have replaced.
+      store_.sync();
+      if (!store_.free_disk()) return store_.refuse(commits.first(1), error);
+    }
+  }
+}
+
 std::vector<CommitResult> CommitGroups::make_durable(std::span<const Commit> commits) try {
-  store_.make_room();
-  std::vector<CommitResult> results = store_.commit(commits);
+  std::vector<CommitResult> results;
+  while (results.size() < commits.size())
+    std::ranges::move(write_some(commits.subspan(results.size())), std::back_inserter(results));
   store_.sync();
   return results;
 } catch (const Error& error) {

@@ -22,6 +22,8 @@ class CommitGroups {
   // Returns the group, and the commit's index in it.
   std::pair<std::shared_ptr<Group>, size_t> join(Commit commit);
   void lead(Group& group);
+  // Returns the results of the first few, and of one at least.
+  std::vector<CommitResult> write_some(std::span<const Commit> commits);
   std::vector<CommitResult> make_durable(std::span<const Commit> commits);
 
   Store& store_;

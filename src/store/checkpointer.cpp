@@ -40,6 +40,25 @@ uint64_t Checkpointer::log_bytes() const {
   return parts_.log.end() - start;
 }
 
+uint64_t Checkpointer::log_limit() const {
+  return std::min(parts_.options.checkpoint_log_bytes, parts_.room.log_allowance(log_bytes()));
+}
+
+// A log gives its room back a file at a time.
+uint64_t Checkpointer::log_file_bytes() const {
+  return std::min(parts_.options.log_segment_bytes, parts_.room.log_allowance(log_bytes()));
+}
+
+bool Checkpointer::disk_is_short() const {
+  return parts_.health.out_of_space() || log_file_bytes() < parts_.options.log_segment_bytes;
+}
+
+void Checkpointer::measure_room() {
+  parts_.room.measure();
+  parts_.log.set_segment_bytes(log_file_bytes());
+  parts_.ids.set_file_bytes(log_file_bytes());
+}
+
 // Pages in memory that old snapshots keep come out of the same cache. Some room always stays, so that a pin
 // can make checkpoints frequent but cannot stop changes. A snapshot can keep all that was unsaved when it was
 // taken, so in a large cache that is only half, and the other half does for the changes made meanwhile.
@@ -60,9 +79,13 @@ uint64_t Checkpointer::memory_for_a_change() const {
   return std::max(limit - std::min(limit, unsaved_bytes()), parts_.file.page_budget_bytes() / 8);
 }
 
+bool Checkpointer::nearly_full() const {
+  return !parts_.room.admits_any(parts_.file.layout().segment_bytes(), parts_.tip.unsaved_pages());
+}
+
 bool Checkpointer::overdue() const {
   return static_cast<double>(unsaved_bytes()) >= allowed_fill_ * static_cast<double>(unsaved_limit()) ||
-         log_bytes() >= 4 * parts_.options.checkpoint_log_bytes;
+         log_bytes() >= 4 * log_limit() || squeezed();
 }
 
 void Checkpointer::note_behind() { behind_until_ = parts_.environment.clock.now() + kBehindFor; }
@@ -70,7 +93,7 @@ void Checkpointer::note_behind() { behind_until_ = parts_.environment.clock.now(
 bool Checkpointer::pressed() const {
   const double fill = std::min(kFillWhenPressed, allowed_fill_ - kFillNearWaiting);
   return static_cast<double>(unsaved_bytes()) >= fill * static_cast<double>(unsaved_limit()) ||
-         log_bytes() >= 2 * parts_.options.checkpoint_log_bytes;
+         log_bytes() >= 2 * log_limit();
 }
 
 bool Checkpointer::has_large_file() const {
@@ -96,9 +119,9 @@ bool Checkpointer::due() const {
   const StoreOptions& options = parts_.options;
   return running() ||
          (has_work() &&
-          (hurried_ || parts_.ids.piled_up() ||
+          (hurried_ || squeezed() || parts_.ids.piled_up() ||
            static_cast<double>(unsaved_bytes()) >= kFillWhenDue * static_cast<double>(unsaved_limit()) ||
-           log_bytes() >= options.checkpoint_log_bytes || replay_is_long() || would_swell_the_file() ||
+           log_bytes() >= log_limit() || replay_is_long() || would_swell_the_file() ||
            parts_.environment.clock.now() - last_begun_ >= options.checkpoint_interval));
 }
 
@@ -121,7 +144,8 @@ void Checkpointer::step() {
 }
 
 bool Checkpointer::clean() {
-  if (parts_.health.failed() || parts_.health.out_of_space()) {
+  // A checkpoint that lacks room comes first. A commit that lacks it is the very reason to clean.
+  if (parts_.health.failed() || (parts_.health.is_full(Health::Writer::kPages) && has_work())) {
     recount_.reset();  // It keeps a snapshot.
     cleaner_.rest();
     return false;
@@ -141,10 +165,12 @@ bool Checkpointer::cleaning_is_due() {
 
 bool Checkpointer::move_pages() {
   // A pass sees what a page needs only once the tip points to its stored copy.
-  if (review_due_ && !running()) {
-    cleaner_.review(
-        manifest_.used, pass_saved_,
-        parts_.environment.disk.free_bytes_plus(parts_.directory, parts_.file.space().spare_bytes()));
+  const uint64_t held = parts_.tip.lifetimes().held_segments();
+  // What a snapshot lets go may be the room that a pass lacked, and an idle store has no next checkpoint.
+  const bool freed = held < held_at_review_ && cleaner_.victims().size() == 0;
+  if ((review_due_ || room_wanted_ || freed) && !running()) {
+    held_at_review_ = held;
+    cleaner_.review(manifest_.used, pass_saved_, parts_.room.measure(), room_wanted_.exchange(false));
     review_due_ = false;
   }
   if (!cleaning_is_due()) {
@@ -212,7 +238,8 @@ void Checkpointer::finish() {
   next.label = tree.snapshot->label();
   next.root = saved_ref(tree.snapshot->root());
   next.log_start = run_->log_end;
-  next.commit_ids = parts_.ids.save(run_->ids);
+  next.commit_ids =
+      parts_.ids.save(run_->ids, parts_.room.id_allowance(parts_.ids.saved_bytes(), manifest_.used));
   const uint64_t written = parts_.file.records().bytes_written();
   last_segments_written_ =
       (written - std::exchange(written_before_, written)) / parts_.file.layout().segment_bytes();
@@ -230,7 +257,8 @@ void Checkpointer::finish() {
   parts_.log.release(manifest_.log_start);
   parts_.ids.trim(manifest_.commit_ids);
   // The room may be what the next write lacks.
-  if (parts_.health.out_of_space()) drop_spare_log();
+  if (disk_is_short()) drop_spare_log();
+  measure_room();
 }
 
 std::vector<RetiredSegment> Checkpointer::replace_manifest(Manifest next, const SegmentUse& added,
@@ -313,7 +341,7 @@ void Checkpointer::shrink_files() {
   if (idle) drop_spare_log();
   // Where a file lasts for many checkpoints, each would otherwise be new, and each sync would write the file
   // system's journal too.
-  parts_.log.remove_a_surplus_file(parts_.health.out_of_space() ? 0 : 1);
+  parts_.log.remove_a_surplus_file(disk_is_short() ? 0 : 1);
   parts_.file.space().shrink(idle || parts_.health.out_of_space() ? 0 : 1 + last_segments_written_);
 }
 

@@ -6,6 +6,7 @@
 #include "store/cleaner.h"
 #include "store/commit_ids.h"
 #include "store/recount.h"
+#include "store/room.h"
 #include "store/store.h"
 #include "store/tip.h"
 
@@ -22,6 +23,7 @@ class Checkpointer {
     Tip& tip;
     Log& log;
     CommitIds& ids;
+    Room& room;
   };
 
   Checkpointer(Parts parts, Manifest manifest);
@@ -46,6 +48,8 @@ class Checkpointer {
   // Gives back the free space that the next checkpoint is unlikely to need.
   void shrink_files();
   void drop_spare_log();
+  // Asks the disk for its room, and sizes the log's files to suit.
+  void measure_room();
 
   [[nodiscard]] const Manifest& manifest() const { return manifest_; }
   // Whether a checkpoint has begun and has not replaced the header, and the pages that it is about to drop.
@@ -59,9 +63,13 @@ class Checkpointer {
 
   // These may be called from any thread.
   void hurry() { hurried_ = true; }
+  // A commit waits for whatever a checkpoint and the cleaner can free.
+  void hurry_for_room() { hurried_ = room_wanted_ = true; }
   void note_behind();
   [[nodiscard]] bool behind() const { return parts_.environment.clock.now() < behind_until_.load(); }
   [[nodiscard]] bool overdue() const;
+  // Whether the disk is all but full, and the cleaner has yet to see what it can do about that.
+  [[nodiscard]] bool awaits_review() const { return review_due_ && !parts_.health.failed() && nearly_full(); }
   // Whether the next checkpoint is due for that. Work that waits for the disk should then not come before it.
   [[nodiscard]] bool replay_is_long() const;
   [[nodiscard]] uint64_t unsaved_bytes() const;
@@ -84,6 +92,13 @@ class Checkpointer {
 
   [[nodiscard]] uint64_t memory_for_unsaved() const;
   [[nodiscard]] uint64_t unsaved_limit() const;
+  // How much log makes a checkpoint due.
+  [[nodiscard]] uint64_t log_limit() const;
+  [[nodiscard]] uint64_t log_file_bytes() const;
+  [[nodiscard]] bool disk_is_short() const;
+  [[nodiscard]] bool nearly_full() const;
+  // Commits wait for what a checkpoint can free before any is refused.
+  [[nodiscard]] bool squeezed() const { return log_bytes() != 0 && nearly_full(); }
   [[nodiscard]] bool pressed() const;
   [[nodiscard]] bool has_large_file() const;
   [[nodiscard]] bool would_swell_the_file() const;
@@ -105,7 +120,8 @@ class Checkpointer {
   Cleaner cleaner_;
   std::unique_ptr<Run> run_;
   bool settling_ = false;
-  bool review_due_ = true;
+  std::atomic<bool> review_due_ = true;
+  uint64_t held_at_review_ = 0;  // segments, by old snapshots
   bool pass_saved_ = false;
   uint64_t saved_changes_ = 0;
   uint64_t written_before_ = 0;         // by the time of the last header
@@ -117,6 +133,7 @@ class Checkpointer {
   Instant next_recount_;
   std::atomic<double> allowed_fill_ = 1;
   std::atomic<bool> hurried_ = false;
+  std::atomic<bool> room_wanted_ = false;
   std::atomic<Instant> behind_until_{};
   std::atomic<LogOffset> log_start_;
   std::atomic<Version> saved_version_;

@@ -44,7 +44,7 @@ double ratio(uint64_t bytes, uint64_t other) {
 
 }  // namespace
 
-void Cleaner::review(const SegmentUse& used, bool pass_saved, uint64_t room_bytes) {
+void Cleaner::review(const SegmentUse& used, bool pass_saved, uint64_t room_bytes, bool room_wanted) {
   made_since_review_ = 0;
   victims_.segments.keep_only(used.segments());
   stuck_.keep_only(++reviews_ % kReviewsWhileStuck == 0 ? SegmentSet() : used.segments());
@@ -64,17 +64,17 @@ void Cleaner::review(const SegmentUse& used, bool pass_saved, uint64_t room_byte
   });
   uint64_t allowed = allowed_waste(used, needed);
   pressed_ = waste > share_of(allowed, kFarTooMuch);
-  urgent_ = room_bytes < waste;
+  const bool starved = room_bytes < kReservedSegments * segment_bytes;
+  urgent_ = starved || room_wanted || room_bytes < waste;
   cramped_ = room_bytes + waste < share_of(needed, kLeastSlack) + 2 * kReservedSegments * segment_bytes;
-  if (urgent_) allowed = std::min(allowed, (waste + room_bytes) / 2);
+  if (urgent_) allowed = std::min(allowed, (waste + (starved || room_wanted ? 0 : room_bytes)) / 2);
   if (victims_.segments.size() == 0 && waste > allowed && may_gain(waste))
     begin_pass(used, candidates, waste, allowed, room_bytes);
 
   // A pass gains only a part of the room, and the checkpoints between two passes must take less than that.
   const uint64_t page_size = file_.geometry().page_size;
   const double share = urgent_ ? std::min(2 * ratio(waste, needed), 1.0) / 16 : 0.5;
-  const bool last_room =
-      urgent_ && victims_.segments.size() != 0 && room_bytes < kReservedSegments * segment_bytes;
+  const bool last_room = starved && victims_.segments.size() != 0;
   most_unsaved_bytes_ =
       last_room ? 0 : std::max(share_of(room_bytes, share), kFewestUnsavedPages * page_size);
   room_for_pages_ = room_bytes / 8 / page_size;
@@ -86,7 +86,7 @@ bool Cleaner::may_gain(uint64_t waste) {
     least_waste_ = waste;
     vain_passes_ = 0;
   }
-  return vain_passes_++ < kMostVainPasses;
+  return vain_passes_ < kMostVainPasses;
 }
 
 void Cleaner::rest() {
@@ -109,7 +109,8 @@ void Cleaner::begin_pass(const SegmentUse& used, const SegmentSet& candidates, u
   // on the disk twice, and if a snapshot keeps the segment, for longer.
   const uint64_t segment_bytes = file_.layout().segment_bytes();
   const uint64_t room = room_bytes - std::min(room_bytes, tip_.lifetimes().held_segments() * segment_bytes);
-  const uint64_t most_bytes = std::min(room / 3, used.bytes() / 4 + kIgnoredSegments * segment_bytes);
+  const uint64_t most_bytes = std::min(std::max(room / 3, std::min(room / 3 * 2, segment_bytes)),
+                                       used.bytes() / 4 + kIgnoredSegments * segment_bytes);
   victims_ = chooser_.choose(used, candidates,
                              {.gained_bytes = waste - share_of(allowed, kLeftByPass),
                               .most_bytes = most_bytes,
@@ -119,6 +120,7 @@ void Cleaner::begin_pass(const SegmentUse& used, const SegmentSet& candidates, u
       ratio(std::min(share_of(victims_.gained_bytes, kWrittenDuringPass), room_bytes / 4), victims_.bytes);
   paid_until_ = bytes_saved();
   walking_ = victims_.segments.size() != 0;
+  if (walking_) ++vain_passes_;
   from_.clear();
 }
 

@@ -59,7 +59,8 @@ CommitIds::CommitIds(Log& log, const Manifest& manifest, size_t window,
     try {
       // The log goes on from the saved end even past a hole, so that no new record can pass for a lost one.
       log_.replay(from, saved.end, [&](std::span<const Bytes> payloads) {
-        note_saved(log_.end(), load(payloads.front()));
+        const size_t slots = load(payloads.front());
+        note_saved(log_.end(), slots, window_.newest());
         if (std::exchange(after_hole, false)) skip_to(window_.newest() + 1);
         return size_t{1};
       });
@@ -163,29 +164,36 @@ void CommitIds::clear(Version version) {
 
 CommitIds::Capture CommitIds::capture() {
   piled_up_ = false;
-  return {std::exchange(unsaved_, {}), complete_since(), std::exchange(cleared_, false)};
+  return {std::exchange(unsaved_, {}), complete_since(), std::exchange(cleared_, false), window_.newest()};
 }
 
-void CommitIds::note_saved(LogOffset start, size_t slots) {
-  records_.push_back({start, slots});
+void CommitIds::note_saved(LogOffset start, size_t slots, Version newest) {
+  records_.push_back({start, slots, newest});
   saved_slots_ += slots;
 }
 
-SavedIds CommitIds::save(Capture& capture) {
+SavedIds CommitIds::save(Capture& capture, uint64_t most_bytes) {
   if (std::exchange(capture.cleared, false)) {
     records_.clear();
     saved_slots_ = 0;
+    saved_since_ = 0;
   }
   if (!capture.record.empty()) {
     const LogOffset start = log_.end();
     log_.append(capture.record);
-    note_saved(start, (std::exchange(capture.record, {}).size() - kRecordHeadBytes) / IdWindow::kSlotBytes);
+    note_saved(start, (std::exchange(capture.record, {}).size() - kRecordHeadBytes) / IdWindow::kSlotBytes,
+               capture.newest);
   }
   log_.sync();
   for (; !records_.empty() && saved_slots_ - records_.front().slots >= window_slots_; records_.pop_front()) {
     saved_slots_ -= records_.front().slots;
   }
-  return {records_.empty() ? log_.end() : records_.front().start, log_.end(), capture.complete_since};
+  for (; records_.size() > 1 && saved_bytes() > most_bytes; records_.pop_front()) {
+    saved_slots_ -= records_.front().slots;
+    saved_since_ = records_.front().newest + 1;
+  }
+  return {records_.empty() ? log_.end() : records_.front().start, log_.end(),
+          std::max(capture.complete_since, saved_since_)};
 }
 
 }  // namespace tidemark

@@ -27,6 +27,7 @@ class CommitIds {
     std::string record;
     Version complete_since = 0;
     bool cleared = false;
+    Version newest = 0;  // of an outcome in the record
   };
 
   // If some cannot be read, it forgets those, unless `accept_damage` throws.
@@ -52,21 +53,25 @@ class CommitIds {
   // Of the window, in memory. It needs no lock either.
   [[nodiscard]] size_t bytes() const { return bytes_; }
   Capture capture();
-  // Returns what the next header must name. Can be repeated after kNoSpace.
-  SavedIds save(Capture& capture);
+  // Returns what the next header must name. Can be repeated after kNoSpace. The oldest ids beyond
+  // `most_bytes` leave the disk, and are then remembered only until a restart.
+  SavedIds save(Capture& capture, uint64_t most_bytes);
+  [[nodiscard]] uint64_t saved_bytes() const { return saved_slots_ * IdWindow::kSlotBytes; }
+  void set_file_bytes(uint64_t bytes) { log_.set_segment_bytes(bytes); }
   void trim(const SavedIds& saved) { log_.trim(saved.start); }
 
  private:
   struct SavedRecord {
     LogOffset start;
     size_t slots;
+    Version newest;
   };
 
   // The first sound one between the two, or else `end`.
   LogOffset next_record(LogOffset hole, LogOffset end);
   // Returns its number of slots.
   size_t load(Bytes record);
-  void note_saved(LogOffset start, size_t slots);
+  void note_saved(LogOffset start, size_t slots, Version newest);
 
   Log& log_;
   size_t window_slots_;
@@ -79,6 +84,7 @@ class CommitIds {
 
   std::deque<SavedRecord> records_;
   size_t saved_slots_ = 0;
+  Version saved_since_ = 0;  // the disk lacks earlier ids, for want of room
 };
 
 }  // namespace tidemark

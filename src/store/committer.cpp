@@ -114,13 +114,41 @@ std::vector<CommitResult> Committer::commit(std::span<const Commit> commits, uin
   std::vector<bool> refused(commits.size());
   const auto lock = tip_.lock();
   const size_t edits = edits_to_share(commits, most_pages_).value_or(0);
-  const bool shared =
-      threads.count > 0 && edits >= 2 * edits_per_thread && has_parts(file_, tip_.snapshot()->root());
+  const bool shared = threads.count > 0 && edits >= 2 * edits_per_thread && surely_fit(commits, edits) &&
+                      has_parts(file_, tip_.snapshot()->root());
   threads.count = shared ? std::min(threads.count, (edits - 1) / edits_per_thread) : 0;
-  while (!try_commit(commits, time_ms, results, refused, threads)) threads = {};
+  while (!try_commit(commits.first(results.size()), time_ms, results, refused, threads)) threads = {};
   if (record_.capacity() + shared_edits_.capacity() * sizeof(KeyEdit) > kKeptBufferBytes) {
     std::string().swap(record_);
     shared_edits_ = std::vector<KeyEdit>();
+  }
+  return results;
+}
+
+bool Committer::surely_fit(std::span<const Commit> commits, size_t edits) const {
+  uint64_t bytes = 0;
+  for (const Commit& commit : commits) bytes += commit.encoded().size() + sizeof(CommitId) + 8;
+  // A large value's pages may be half empty.
+  const uint64_t pages = edits * kPagesPerEdit + 2 * bytes / file_.geometry().page_size;
+  return room_.admits_any(bytes, tip_.unsaved_pages() + pages);
+}
+
+bool Committer::fits(const Commit& commit, size_t record_bytes, const TreeChange& change) {
+  const auto admitted = [&] {
+    return room_.admits(commit, record_bytes + commit.encoded().size(),
+                        tip_.unsaved_pages() + change.made().size());
+  };
+  if (admitted()) return true;
+  room_.measure();
+  return admitted();
+}
+
+std::vector<CommitResult> Committer::refuse(std::span<const Commit> commits, const Error& why) {
+  const auto lock = tip_.lock();
+  std::vector<CommitResult> results;
+  for (const Commit& commit : commits) {
+    auto answer = commit.id() ? ids_.answer(commit, tip_.snapshot()->version(), {}) : std::nullopt;
+    results.push_back(std::move(answer).value_or(CommitResult{.error = why}));
   }
   return results;
 }
@@ -140,6 +168,7 @@ DryRun Committer::rehearse(std::span<const Commit> commits, std::span<const Byte
 
 // A commit that fails half way has altered pages that it shares with the others. It is marked as refused, and
 // the caller starts again without it. Work that spare threads could not finish is started again without them.
+// At the first that the disk has no room for, `results` is cut short.
 bool Committer::try_commit(std::span<const Commit> commits, uint64_t time_ms,
                            std::vector<CommitResult>& results, std::vector<bool>& refused,
                            SpareThreads threads, DryRun* dry_run, std::span<const Bytes> ahead,
@@ -183,6 +212,10 @@ bool Committer::try_commit(std::span<const Commit> commits, uint64_t time_ms,
     } catch (const Error& error) {
       result = {.error = error};
       refused[i] = true;
+      return false;
+    }
+    if (dry_run == nullptr && threads.count == 0 && !fits(commit, record.size(), change)) {
+      results.resize(i);
       return false;
     }
     note_commit(commit, label.version, record, new_ids);

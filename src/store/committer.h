@@ -4,6 +4,7 @@
 #include "store/commit_ids.h"
 #include "store/open_step.h"
 #include "store/read_set.h"
+#include "store/room.h"
 #include "store/store.h"
 #include "store/tip.h"
 #include "store/tree/parallel_edit.h"
@@ -14,11 +15,12 @@ class Committer {
  public:
   using Build = std::function<Target(Draft&)>;
 
-  Committer(PageFile& file, Tip& tip, Log& log, CommitIds& ids, size_t most_pages)
-      : file_(file), tip_(tip), log_(log), ids_(ids), most_pages_(most_pages) {}
+  Committer(PageFile& file, Tip& tip, Log& log, CommitIds& ids, Room& room, size_t most_pages)
+      : file_(file), tip_(tip), log_(log), ids_(ids), room_(room), most_pages_(most_pages) {}
 
   std::vector<CommitResult> commit(std::span<const Commit> commits, uint64_t time_ms, SpareThreads threads,
                                    size_t edits_per_thread);
+  std::vector<CommitResult> refuse(std::span<const Commit> commits, const Error& why);
   DryRun rehearse(std::span<const Commit> commits, std::span<const Bytes> ahead, uint64_t time_ms);
   void apply_record(Bytes record);
   void forget_ids();
@@ -49,6 +51,10 @@ class Committer {
                   std::vector<bool>& refused, SpareThreads threads, DryRun* dry_run = nullptr,
                   std::span<const Bytes> ahead = {}, const ReadSet* only = nullptr);
 
+  // Whether the disk has room for them all, however their edits fall.
+  [[nodiscard]] bool surely_fit(std::span<const Commit> commits, size_t edits) const;
+  bool fits(const Commit& commit, size_t record_bytes, const TreeChange& change);
+
   static bool holds_commits(Bytes record);
   bool pass_over(Bytes record);
   size_t replay_together(std::span<const Bytes> records, const SpareThreads& threads);
@@ -66,6 +72,7 @@ class Committer {
   Tip& tip_;
   Log& log_;
   CommitIds& ids_;
+  Room& room_;
   size_t most_pages_;  // that one commit may make
   // Of the batch at hand. They are kept, since fresh memory costs more than filling it.
   std::string record_;

@@ -36,7 +36,8 @@ StoreStats Store::stats() const {
           .commit_id_bytes = impl_->ids.bytes(),
           .cache_spare_bytes = impl_->file.records().cache().spare_bytes(),
           .log_abandoned = impl_->log_abandoned,
-          .out_of_space = impl_->health.out_of_space(),
+          .out_of_space = impl_->health.out_of_space() || impl_->refusing,
+          .write_lacked_room = impl_->health.out_of_space(),
           .failure = impl_->health.failure()};
 }
 
@@ -59,8 +60,21 @@ BytesByVersion Store::held_disk_by_version() const {
 std::vector<CommitResult> Store::commit(std::span<const Commit> commits, SpareThreads threads,
                                         size_t edits_per_thread) {
   discard_staging();
-  return impl_->committer.commit(commits, impl_->environment.clock.unix_micros() / 1000, threads,
-                                 edits_per_thread);
+  const LogOffset logged = impl_->log.end();
+  std::vector<CommitResult> results = impl_->committer.commit(
+      commits, impl_->environment.clock.unix_micros() / 1000, threads, edits_per_thread);
+  if (impl_->log.end() != logged) impl_->refusing = false;
+  if (results.size() == commits.size()) return results;
+  impl_->checkpointer.hurry_for_room();
+  if (results.empty())
+    fail(Code::kNoSpace,
+         "the disk has too little room for this commit; free some, or delete data, then send it again");
+  return results;
+}
+
+std::vector<CommitResult> Store::refuse(std::span<const Commit> commits, const Error& why) {
+  impl_->refusing = true;
+  return impl_->committer.refuse(commits, why);
 }
 
 DryRun Store::rehearse(std::span<const Commit> commits, std::span<const Bytes> ahead) {
@@ -228,10 +242,26 @@ bool Store::make_room() {
   return true;
 }
 
+bool Store::free_disk() {
+  const std::lock_guard lock(impl_->checkpoint_mutex);
+  const uint64_t before = impl_->room.measure();
+  try {
+    while (impl_->take_step()) {
+    }
+    if (!impl_->staging) impl_->checkpointer.shrink_files();
+  } catch (const Error& error) {
+    if (error.code() != Code::kNoSpace) throw;
+  }
+  return impl_->room.measure() > before;
+}
+
 void Store::note_behind() { impl_->checkpointer.note_behind(); }
 bool Store::behind() const { return has_staging() || impl_->has_open_step || impl_->checkpointer.behind(); }
 
-bool Store::needs_checkpoint_first() const { return !impl_->has_open_step && impl_->checkpointer.overdue(); }
+bool Store::needs_checkpoint_first() const {
+  if (impl_->has_open_step) return false;
+  return impl_->checkpointer.overdue() || (!has_staging() && impl_->checkpointer.awaits_review());
+}
 
 void Store::checkpoint() {
   const std::lock_guard lock(impl_->checkpoint_mutex);

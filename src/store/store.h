@@ -30,7 +30,8 @@ struct StoreOptions {
   size_t cache_bytes = size_t{512} << 20;  // covers cached records, cached pages and unsaved pages
   // Changes wait when this much is unsaved, but at half the cache at least and seven eighths at most.
   uint64_t unsaved_bytes = kLargestDefaultCache / 8 * 7;
-  // A checkpoint is due after this long, after this much log, or at four sevenths of that limit.
+  // A checkpoint is due after this long, after this much log, or at four sevenths of that limit. A short disk
+  // allows less log.
   Duration checkpoint_interval = std::chrono::seconds(20);
   uint64_t checkpoint_log_bytes = uint64_t{128} << 20;
   // It is also due once its records would take this much, and an eighth of those that are stored.
@@ -95,8 +96,9 @@ struct StoreStats {
   uint64_t commit_id_bytes = 0;
   uint64_t cache_spare_bytes = 0;  // allocated for the cache, and not filled
   bool log_abandoned = false;
-  bool out_of_space = false;  // the last attempt to write found the disk full
-  std::string failure;        // why writes have stopped, if they have
+  bool out_of_space = false;       // the last commit was refused for lack of room, or else:
+  bool write_lacked_room = false;  // the last attempt to write found the disk full
+  std::string failure;             // why writes have stopped, if they have
 };
 
 // What a label with a higher version means for the commits before it.
@@ -165,8 +167,13 @@ class Store {
   // Applies the commits in order, each with its own version, and writes them to the log as one record.
   // No result, not even a conflict, may be reported before a later sync() returns. If this throws, none
   // happened. A spare thread joins in for each `edits_per_thread`, since fewer would not repay waking it.
+  // It stops at one that the disk has no room for yet, and returns the results so far, or throws kNoSpace if
+  // that is the first. maintain() may then free some.
   std::vector<CommitResult> commit(std::span<const Commit> commits, SpareThreads threads = {},
                                    size_t edits_per_thread = 24);
+  // Gives up on commits for lack of room, and writes nothing. A resend gets its first answer all the same,
+  // which may be reported after a later sync().
+  std::vector<CommitResult> refuse(std::span<const Commit> commits, const Error& why);
   // As commit() would after the rehearsed records `ahead`, but changes nothing.
   DryRun rehearse(std::span<const Commit> commits, std::span<const Bytes> ahead);
   // Makes the commits that any store rehearsed on this same tip. Does nothing if the tip is past them.
@@ -221,6 +228,8 @@ class Store {
   [[nodiscard]] bool needs_checkpoint_first() const;
   // Does checkpoint work itself until they need not. Returns whether it did, and so turned maintain() away.
   bool make_room();
+  // Frees what it can of the disk for a commit that did not fit. Returns whether there is more room.
+  bool free_disk();
   // Says that changes are queueing up. For a moment, work that can wait leaves the disk to them.
   void note_behind();
   // Then, or while there is a staged tree or an open step.

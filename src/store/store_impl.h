@@ -28,9 +28,10 @@ class Store::Impl {
         log(outside.disk, health, path / kLogStem, opened.log_salt, options.log_segment_bytes),
         id_log(outside.disk, health, path / kCommitIdsStem, ~opened.log_salt, options.log_segment_bytes),
         ids(id_log, opened, options.commit_id_window, [this](const Error& error) { lose_ids(error); }),
-        committer(file, tip, log, ids, options.most_commit_pages(opened.geometry)),
+        room(outside.disk, path, file, log),
+        committer(file, tip, log, ids, room, options.most_commit_pages(opened.geometry)),
         recovery(std::in_place, log, committer, tip, options),
-        checkpointer({outside, path, options, health, file, tip, log, ids}, std::move(opened)) {
+        checkpointer({outside, path, options, health, file, tip, log, ids, room}, std::move(opened)) {
     file.cache().grow_on(options.spare_threads.executor, file.geometry().page_size);
   }
 
@@ -56,6 +57,7 @@ class Store::Impl {
     // Or, if nothing is logged before it, the next start would find the log missing again.
     log.ensure_file();
     recovery.reset();
+    room.measure();
   }
 
   [[nodiscard]] StagedTree::Home staging_home() {
@@ -81,6 +83,7 @@ class Store::Impl {
   // With checkpoint_mutex. Returns whether there was anything to do.
   bool take_step() {
     if (const auto tip_lock = tip.try_lock()) tip.collect();
+    checkpointer.measure_room();
     if (open_step) return false;
     const bool cleaned = !staging && checkpointer.clean();
     if (!checkpointer.due() || (cleaned && checkpointer.cleaning_goes_first())) return cleaned;
@@ -135,6 +138,8 @@ class Store::Impl {
   Log log;
   Log id_log;
   CommitIds ids;
+  Room room;
+  std::atomic<bool> refusing = false;  // commits, for lack of room
   Committer committer;
   std::optional<Recovery> recovery;  // until the log takes records
   bool log_abandoned = false;

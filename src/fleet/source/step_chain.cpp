@@ -75,10 +75,27 @@ void StepChain::advance(const SealedPtr& newest, bool following) {
     if (now >= due_) encode_step();
     return;
   }
-  head_ = newest_;
+  skip_to_newest();
+}
+
+void StepChain::skip_to_newest() {
+  move_head(newest_);
   if (head_) count_gap(head_->position.version());
-  due_ = now + pace_;
+  due_ = context_.now() + pace_;
   changed_();
+}
+
+// A paced head keeps every page that commits replace until the next step, so it counts like a transfer.
+void StepChain::move_head(SealedPtr to) {
+  head_ = std::move(to);
+  hold_.reset();
+  if (!head_ || pace_ == Duration::zero()) return;
+  auto let_go = [&loop = context_.loop, weak = weak_from_this()] {
+    loop.post([weak] {
+      if (const auto chain = weak.lock(); chain && !chain->encoding_) chain->skip_to_newest();
+    });
+  };
+  hold_ = context_.replica.hold(head_->position.version(), std::move(let_go), true);
 }
 
 void StepChain::encode_step() {
@@ -97,7 +114,7 @@ void StepChain::encode_step() {
         const auto chain = weak.lock();
         if (!chain) return;
         chain->encoding_ = false;
-        chain->head_ = target;
+        chain->move_head(target);
         if (!step) spdlog::warn("could not encode a step for followers: {}", step.error().what());
         // Without a step the chain has a gap, which followers cross with a body.
         if (step && *step) {

@@ -65,6 +65,9 @@ class StepChain : public std::enable_shared_from_this<StepChain> {
     Instant kept_until;
   };
 
+  void move_head(SealedPtr to);
+  // Without a step, so that followers cross the gap with a body.
+  void skip_to_newest();
   void encode_step();
   void trim();
   void count_gap(Version to);
@@ -74,6 +77,7 @@ class StepChain : public std::enable_shared_from_this<StepChain> {
   const bool forwarding_;
   const std::function<void()> changed_;
   SealedPtr head_;
+  std::shared_ptr<void> hold_;  // of a head that stays for a whole pace
   SealedPtr newest_;
   bool encoding_ = false;
   Instant due_;

@@ -23,12 +23,11 @@ constexpr size_t kCrowdedSync = 24;
 constexpr size_t kMostEntriesPrefetched = 128;
 constexpr int kBatchesPerTask = 64;
 constexpr Duration kPoll = std::chrono::milliseconds(1);
-// Transfers, pins and spools give a full disk back, but not at once.
-constexpr int kPollsForRoom = 500;
 
-Error outcome_unknown(Code code, std::string_view cause) {
-  return {code,
-          fmt::format("{}; this commit may or may not survive, so send it again with the same ID", cause)};
+Error outcome_unknown(const Error& cause) {
+  return {
+      cause.code(),
+      fmt::format("{}; this commit may or may not survive, so send it again with the same ID", cause.what())};
 }
 
 size_t edits_in(const Commit& commit) {
@@ -50,8 +49,8 @@ struct Gathering {
 
 }  // namespace
 
-CommitPipeline::CommitPipeline(Store& store, Scheduler& scheduler, const ReplicaOptions& options,
-                               bool wait_for_followers, Hooks hooks)
+CommitPipeline::CommitPipeline(Store& store, Clock& clock, Scheduler& scheduler,
+                               const ReplicaOptions& options, bool wait_for_followers, Hooks hooks)
     : store_(store),
       tuning_(options.tuning),
       batch_edits_(
@@ -61,7 +60,8 @@ CommitPipeline::CommitPipeline(Store& store, Scheduler& scheduler, const Replica
       hooks_(std::move(hooks)),
       writers_(scheduler.make_prompt_executor("commit", 3)),
       editors_(scheduler.make_prompt_executor("edit", std::max(tuning_.edit_threads, 1U))),
-      loaders_(scheduler.make_prompt_executor("load", tuning_.loader_threads)) {}
+      loaders_(scheduler.make_prompt_executor("load", tuning_.loader_threads)),
+      room_wait_(clock) {}
 
 void CommitPipeline::stop() {
   loaders_->stop();
@@ -181,19 +181,17 @@ void CommitPipeline::write_batch(Lock& lock) {
   std::optional<Error> failure;
   if (store_.needs_checkpoint_first()) {
     const StoreStats stats = store_.stats();
-    if (stats.out_of_space && polls_while_full_ >= kPollsForRoom) {
+    if (stats.write_lacked_room && !room_wait_.goes_on(stats)) {
       failure.emplace(Code::kNoSpace, "the disk is full; free some room, then send the commit again");
-    } else if (stats.out_of_space || stats.failure.empty()) {
+    } else if (stats.write_lacked_room || stats.failure.empty()) {
       const bool helped = store_.maintain();
       helped_ |= helped;
-      if (stats.out_of_space) ++polls_while_full_;
       lock.lock();
       resume_after(helped ? Duration::zero() : kPoll, writing_);
       return;
     }
-  } else {
-    polls_while_full_ = 0;
-    if (std::exchange(helped_, false)) hooks_.after_helping();
+  } else if (std::exchange(helped_, false)) {
+    hooks_.after_helping();
   }
 
   lock.lock();
@@ -206,8 +204,17 @@ void CommitPipeline::write_batch(Lock& lock) {
   } catch (const Error& error) {
     failure = error;
   }
-  if (failure && failure->code() == Code::kNoSpace) hooks_.out_of_space();
-  if (failure) end(std::exchange(batch, {}), failure);
+  if (failure && failure->code() != Code::kNoSpace) {
+    end(std::exchange(batch, {}), failure);
+  } else if (!failure) {
+    room_wait_.end();
+    if (!batch.empty() && !batch.back()->answered()) return wait_for_room(lock, std::move(batch));
+  } else if (room_wait_.goes_on(store_.stats())) {
+    return wait_for_room(lock, std::move(batch));
+  } else {
+    hooks_.out_of_space();
+    refuse(batch, *failure);
+  }
   lock.lock();
   std::ranges::move(batch, std::back_inserter(written_));
   writing_ = false;
@@ -244,24 +251,73 @@ void CommitPipeline::prepare_memory(const Entries& batch) {
 
 void CommitPipeline::write(Entries& batch) {
   hooks_.before_write();
-  std::vector<Commit> commits = std::move(batch_commits_);
+  std::vector<Commit>& commits = batch_commits_;
   for (const auto& entry : batch) __builtin_prefetch(entry->commits.data());
-  for (const auto& entry : batch) std::ranges::move(entry->commits, std::back_inserter(commits));
+  for (const auto& entry : batch) std::ranges::move(entry->unanswered(), std::back_inserter(commits));
   for (const Commit& commit : commits) __builtin_prefetch(commit.encoded().data());
   prepare_memory(batch);
-  std::vector<CommitResult> results =
-      store_.commit(commits, {.executor = editors_.get(), .count = tuning_.edit_threads, .prompt = true},
-                    tuning_.edits_per_thread);
-  size_t next = 0;
-  for (const auto& entry : batch) {
-    for (Commit& commit : entry->commits) {
-      commit =
-          std::move(commits[next]);  // to be freed by the thread that acknowledges it, which has more time
-      entry->results.push_back(std::move(results[next++]));
+  std::vector<CommitResult> results;
+  // Each commit goes back, to be tried again or freed by the thread that acknowledges it, which has more
+  // time.
+  const auto hand_back = [&] {
+    size_t next = 0;
+    for (const auto& entry : batch) {
+      for (Commit& commit : entry->unanswered()) {
+        commit = std::move(commits[next]);
+        if (next < results.size()) entry->results.push_back(std::move(results[next]));
+        ++next;
+      }
     }
+    commits.clear();
+  };
+  try {
+    results =
+        store_.commit(commits, {.executor = editors_.get(), .count = tuning_.edit_threads, .prompt = true},
+                      tuning_.edits_per_thread);
+  } catch (const Error&) {
+    hand_back();
+    throw;
   }
-  commits.clear();
-  batch_commits_ = std::move(commits);
+  hand_back();
+}
+
+// A much smaller commit behind the one that failed may fit, and a delete may be what frees the disk.
+void CommitPipeline::refuse(Entries& batch, const Error& why) {
+  size_t worth_trying = store_.needs_checkpoint_first() ? 0 : SIZE_MAX;
+  const auto answer = [&](const Commit& commit) -> CommitResult {
+    const size_t bytes = commit.count(Operation::Kind::kPut) == 0 ? 0 : commit.encoded().size();
+    if (bytes >= worth_trying) return store_.refuse({&commit, 1}, why).front();
+    try {
+      hooks_.before_write();
+      return store_.commit({&commit, 1}).front();
+    } catch (const Error& error) {
+      if (error.code() != Code::kNoSpace) return {.error = error};
+      // A full disk can be slow to refuse a write.
+      worth_trying = commit.count(Operation::Kind::kPut) == 0 ? 0 : bytes / 2 + 1;
+      return store_.refuse({&commit, 1}, error).front();
+    }
+  };
+  for (const auto& entry : batch) {
+    for (const Commit& commit : entry->unanswered()) entry->results.push_back(answer(commit));
+  }
+}
+
+void CommitPipeline::wait_for_room(Lock& lock, Entries batch) {
+  const bool helped = store_.maintain();
+  helped_ |= helped;
+  lock.lock();
+  for (; !batch.empty() && !batch.back()->answered(); batch.pop_back()) {
+    batch.back()->most_cold = 0;
+    arrived_.push_front(std::move(batch.back()));
+  }
+  std::ranges::move(batch, std::back_inserter(written_));
+  if (closed_) {
+    const Error why = *closed_;
+    lock.unlock();
+    close(why);
+    lock.lock();
+  }
+  resume_after(helped ? Duration::zero() : kPoll, writing_);
 }
 
 void CommitPipeline::sync_written(Lock& lock) {
@@ -276,7 +332,7 @@ void CommitPipeline::sync_written(Lock& lock) {
   try {
     durable = store_.sync()->version();
   } catch (const Error& error) {
-    failure = outcome_unknown(error.code(), error.what());
+    failure = error;
   }
 
   lock.lock();
@@ -313,7 +369,7 @@ void CommitPipeline::acknowledge_held(Lock& lock) {
   const Entries stranded = closed ? take_all(synced_) : Entries();
   lock.unlock();
   end(held);
-  if (closed) end(stranded, outcome_unknown(closed->code(), closed->what()));
+  if (closed) end(stranded, closed);
 }
 
 void CommitPipeline::resume_after(Duration delay, bool& flag) {
@@ -331,7 +387,11 @@ CommitPipeline::Entries CommitPipeline::take_all(Queue& queue) {
 
 void CommitPipeline::end(const Entries& entries, const std::optional<Error>& error) {
   for (const auto& entry : entries) {
-    if (error) entry->results.assign(entry->count, CommitResult{.error = error});
+    if (error) {
+      // These have been written.
+      for (CommitResult& result : entry->results) result = {.error = outcome_unknown(*error)};
+      entry->results.resize(entry->count, CommitResult{.error = error});
+    }
     entry->done(std::move(entry->results));
   }
 }

@@ -10,6 +10,7 @@
 
 #include "base/brief_mutex.h"
 #include "replica/primary/primary.h"
+#include "replica/primary/room_wait.h"
 
 namespace tidemark {
 
@@ -26,8 +27,8 @@ class CommitPipeline {
 
   enum class Caller : uint8_t { kBusy, kFree /* to wait for the disk */ };
 
-  CommitPipeline(Store& store, Scheduler& scheduler, const ReplicaOptions& options, bool wait_for_followers,
-                 Hooks hooks);
+  CommitPipeline(Store& store, Clock& clock, Scheduler& scheduler, const ReplicaOptions& options,
+                 bool wait_for_followers, Hooks hooks);
   void stop();
 
   void submit(std::vector<Commit> commits, CommitDone done, Caller caller = Caller::kBusy);
@@ -50,8 +51,11 @@ class CommitPipeline {
     bool probed = false;          // until then, all of its operations count as cold
     size_t most_cold = 0;         // under the lock, unlike `cold`
     size_t loads_left = 0;
-    std::vector<CommitResult> results;
+    std::vector<CommitResult> results;  // of its first commits, if the rest wait for room
     Version durable_at = 0;
+
+    [[nodiscard]] bool answered() const { return results.size() == count; }
+    std::span<Commit> unanswered() { return std::span(commits).subspan(results.size()); }
   };
   using Entries = std::vector<std::shared_ptr<Entry>>;
   using Queue = std::deque<std::shared_ptr<Entry>>;
@@ -80,7 +84,11 @@ class CommitPipeline {
   void write_batch(Lock& lock);
   Entries take_batch();
   void prepare_memory(const Entries& batch);
+  // Each adds to the results of the commits that have none yet. After write() some may still lack them.
   void write(Entries& batch);
+  void refuse(Entries& batch, const Error& why);
+  // Puts the entries that lack results back in the queue, and the others on their way.
+  void wait_for_room(Lock& lock, Entries batch);
   // Unlocks.
   void sync_written(Lock& lock);
   // Unlocks, and acknowledges what no longer waits for followers.
@@ -114,8 +122,8 @@ class CommitPipeline {
   Version held_ = 0;
   bool summoned_ = false;
   bool writing_ = false;
-  int polls_while_full_ = 0;  // only the writer's
-  bool helped_ = false;       // likewise
+  RoomWait room_wait_;   // only the writer's
+  bool helped_ = false;  // likewise
   bool syncing_ = false;
   std::optional<Error> closed_;
 };

@@ -34,7 +34,7 @@ class PrimaryEngine final : public Primary {
         seal_alarm_(environment.clock, *sealer_, [this] { seal(); }) {
     open_store();
     pipeline_ = std::make_unique<CommitPipeline>(
-        store(), scheduler, this->options(), sync_followers > 0,
+        store(), environment.clock, scheduler, this->options(), sync_followers > 0,
         CommitPipeline::Hooks{
             .must_wait = [this] { return asking_ || seal_is_behind(); },
             .before_write = [this] { log_epoch(); },

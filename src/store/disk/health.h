@@ -42,6 +42,7 @@ class Health {
     }
   }
 
+  [[nodiscard]] bool is_full(Writer writer) const { return (full_ & static_cast<unsigned>(writer)) != 0; }
   void forget_full(Writer writer) { full_ &= ~static_cast<unsigned>(writer); }
   [[nodiscard]] bool failed() const { return failed_; }
   [[nodiscard]] bool out_of_space() const { return full_ != 0; }

@@ -34,6 +34,9 @@ class Log {
   // Begins a file at end() if there is none, as after a loss of them all.
   void ensure_file();
 
+  // From now on a file takes no more records once it has this much. From any thread.
+  void set_segment_bytes(uint64_t bytes) { segment_bytes_ = bytes; }
+
   // If it throws kNoSpace, the record is not in the log.
   void append(Bytes payload);
   // Makes durable all that was appended or replayed before the call.
@@ -70,7 +73,7 @@ class Log {
   Health& health_;
   Path stem_;
   RecordCoder coder_;
-  uint64_t segment_bytes_;
+  std::atomic<uint64_t> segment_bytes_;
 
   std::mutex sync_mutex_;       // also held to change file_
   std::unique_ptr<File> file_;  // the last segment, if there is one

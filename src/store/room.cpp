@@ -1,0 +1,64 @@
+#include "store/room.h"
+
+namespace tidemark {
+namespace {
+
+// Changes wait at four allowances, so the log never takes more than a quarter.
+constexpr uint64_t kLogAllowances = 16;
+
+// What a commit must leave, in shares. The cleaner needs three to empty a segment, and a range delete, which
+// frees whole segments, needs only its checkpoint. A share is a segment, or down to half of one in a tree so
+// small that moving pages changes few parents.
+constexpr uint64_t kTreeBytesPerShare = 128;
+constexpr uint64_t kLeftByPut = 4;
+constexpr uint64_t kLeftByDelete = 3;
+constexpr uint64_t kLeftByRangeDelete = 1;
+
+// The margin that overwrites need, which the ids give way to: a tenth of the pages, and these segments.
+constexpr uint64_t kMarginSegments = 16;
+constexpr uint64_t kLeastIdSegments = 2;
+
+uint64_t less(uint64_t bytes, uint64_t taken) { return bytes - std::min(bytes, taken); }
+
+}  // namespace
+
+uint64_t Room::measure() {
+  const LogOffset end = log_.end();
+  try {
+    full_at_ = end + disk_.free_bytes_plus(directory_, file_.space().spare_bytes());
+  } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the next write will tell what is wrong
+  }
+  return bytes();
+}
+
+uint64_t Room::bytes() const { return less(full_at_, log_.end()); }
+
+uint64_t Room::log_allowance(uint64_t log_bytes) const {
+  return std::max((bytes() + log_bytes) / kLogAllowances, file_.layout().segment_bytes() / 4);
+}
+
+uint64_t Room::id_allowance(uint64_t id_bytes, const SegmentUse& used) const {
+  const uint64_t segment = file_.layout().segment_bytes();
+  const uint64_t waste = less(used.segments().size() * segment, used.bytes());
+  const uint64_t margin = used.bytes() / 10 + kMarginSegments * segment;
+  return std::max(less(bytes() + waste + id_bytes, margin), kLeastIdSegments * segment);
+}
+
+bool Room::admits(const Commit& commit, uint64_t record_bytes, uint64_t pages) const {
+  using enum Operation::Kind;
+  if (commit.count(kPut) != 0) return admits_any(record_bytes, pages);
+  return leaves(commit.count(kEraseRange) != 0 ? kLeftByRangeDelete : kLeftByDelete, record_bytes, pages);
+}
+
+bool Room::admits_any(uint64_t record_bytes, uint64_t pages) const {
+  return leaves(kLeftByPut, record_bytes, pages);
+}
+
+// The pages count at their full size, since nobody knows yet how well they compress.
+bool Room::leaves(uint64_t shares, uint64_t record_bytes, uint64_t pages) const {
+  const uint64_t segment = file_.layout().segment_bytes();
+  const uint64_t share = std::clamp(file_.saved_bytes() / kTreeBytesPerShare, segment / 2, segment);
+  return bytes() >= shares * share + record_bytes + pages * file_.geometry().page_size;
+}
+
+}  // namespace tidemark
