@@ -8,12 +8,22 @@ namespace tidemark {
 struct Kept {
   LineagePtr lineage = std::make_shared<const Lineage>();
   Version version = 0;
+  // How far the fleet is known to have followed that lineage. A later jump may be a trial copy's.
+  Version followed = 0;
 
-  // A version that an earlier restore or promotion abandoned is not lost again.
-  [[nodiscard]] bool loses(const Point& point) const {
-    if (point.none() || lineage->abandons(point)) return false;
-    return point.version > version || !lineage->contains(point);
+  static Kept all_of(const Position& position) {
+    return {position.lineage, position.version(), position.version()};
   }
+  // A node of the fleet has got to that point.
+  void note_reached(const Point& point) {
+    if (lineage->contains(point)) followed = std::max(followed, point.version);
+  }
+  // A version that the fleet has already abandoned is not lost again.
+  [[nodiscard]] bool loses(const Point& point) const {
+    if (lineage->contains(point)) return point.version > version;
+    return point.version >= followed_jump();
+  }
+  [[nodiscard]] Version followed_jump() const { return lineage->latest_jump(followed); }
 };
 
 }  // namespace tidemark

@@ -1,7 +1,6 @@
 #include "history/lineage.h"
 
 #include <algorithm>
-#include <functional>
 
 namespace tidemark {
 namespace {
@@ -46,9 +45,17 @@ bool Lineage::contains(const Point& point) const { return point_at(point.version
 
 bool Lineage::abandons(const Point& point) const { return !contains(point) && point.version < latest_jump(); }
 
-Version Lineage::latest_jump() const {
-  const auto jump = std::find_if(epochs_.rbegin(), epochs_.rend(), std::mem_fn(&Epoch::jumps));
+Version Lineage::latest_jump(Version up_to) const {
+  const auto jump = std::find_if(epochs_.rbegin(), epochs_.rend(),
+                                 [&](const Epoch& epoch) { return epoch.jumps() && epoch.first <= up_to; });
   return jump == epochs_.rend() ? 0 : jump->first;
+}
+
+Point Lineage::before_jumps(Point point) const {
+  for (auto epoch = epochs_.rbegin(); epoch != epochs_.rend(); ++epoch) {
+    if (epoch->jumps() && point == Point{epoch->id, epoch->first}) point = point_at(epoch->after);
+  }
+  return point;
 }
 
 void Lineage::encode(std::string& out) const {

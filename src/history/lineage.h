@@ -50,8 +50,10 @@ class Lineage {
   [[nodiscard]] bool contains(const Point& point) const;
   // Whether a restore or promotion dropped this version on purpose.
   [[nodiscard]] bool abandons(const Point& point) const;
-  // The version that the latest restore or promotion jumped to, or 0.
-  [[nodiscard]] Version latest_jump() const;
+  // The version that the latest restore or promotion up to that one jumped to, or 0.
+  [[nodiscard]] Version latest_jump(Version up_to = kVersionLimit) const;
+  // The point whose records that one has: itself, unless a jump made it.
+  [[nodiscard]] Point before_jumps(Point point) const;
   [[nodiscard]] const std::vector<Epoch>& epochs() const { return epochs_; }
   [[nodiscard]] const Digest& hash() const { return hash_; }
 

@@ -1,4 +1,4 @@
-#include "fleet/uplink/promotion_check.h"
+#include "fleet/uplink/peer_catch_up.h"
 #include "fleet/uplink/uplink.h"
 #include "io/address.h"
 #include "node/replica_node.h"
@@ -9,7 +9,7 @@ namespace {
 
 Error read_only() { return {Code::kReadOnly, "this is a follower; send that to the primary"}; }
 
-// It is fed by an uplink, or by the check before its promotion.
+// It is fed by an uplink, or by peers before its promotion.
 class FollowerNode final : public ReplicaNode {
  public:
   FollowerNode(Environment environment, Scheduler& scheduler, Network& network,
@@ -20,8 +20,10 @@ class FollowerNode final : public ReplicaNode {
 
   // Call one of these two, once.
   void follow(UplinkOptions options) { uplink_.emplace(context(), follower_, std::move(options)); }
-  void check_promotion(std::vector<std::string> peers, Duration patience, Done<Version> done) {
-    promotion_check_.emplace(context(), follower_, std::move(peers), patience, std::move(done));
+  void catch_up(Findings findings, Duration patience, Task done) {
+    context().loop.post([this, findings = std::move(findings), patience, done = std::move(done)]() mutable {
+      catch_up_.emplace(context(), follower_, findings, patience, std::move(done));
+    });
   }
 
   void commit(std::vector<Commit> commits,
@@ -58,7 +60,7 @@ class FollowerNode final : public ReplicaNode {
  private:
   Follower& follower_;
   std::optional<Uplink> uplink_;
-  std::optional<PromotionCheck> promotion_check_;
+  std::optional<PeerCatchUp> catch_up_;
 };
 
 std::unique_ptr<FollowerNode> open_node(Environment environment, Scheduler& scheduler, Network& network,
@@ -83,6 +85,7 @@ std::unique_ptr<Node> open_follower(Environment environment, Scheduler& schedule
   auto node = open_node(environment, scheduler, network, options, Purpose::kFollowing);
   node->follow({.addresses = options.source.empty() ? options.primaries : std::vector{options.source},
                 .tied = !options.source.empty(),
+                .primaries = options.primaries,
                 .listen = options.fleet_listen,
                 .advertise = options.advertise,
                 .pace = options.pace,
@@ -91,11 +94,11 @@ std::unique_ptr<Node> open_follower(Environment environment, Scheduler& schedule
 }
 
 std::unique_ptr<Node> catch_up_from_peers(Environment environment, Scheduler& scheduler, Network& network,
-                                          FollowerNodeOptions options, std::vector<std::string> peers,
-                                          Duration patience, Done<Version> done) {
+                                          FollowerNodeOptions options, Findings findings, Duration patience,
+                                          Task done) {
   if (options.name.empty()) options.name = "being promoted";
   auto node = open_node(environment, scheduler, network, options, Purpose::kPromotion);
-  node->check_promotion(std::move(peers), patience, std::move(done));
+  node->catch_up(std::move(findings), patience, std::move(done));
   return node;
 }
 

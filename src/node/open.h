@@ -17,6 +17,7 @@
 namespace tidemark {
 
 class Network;
+struct Findings;
 
 struct NodeOptions {
   Path directory;
@@ -61,11 +62,9 @@ std::unique_ptr<Node> open_follower(Environment environment, Scheduler& schedule
 std::unique_ptr<Node> open_member(Environment environment, Scheduler& scheduler, Network& network,
                                   Coordinator& coordinator, MemberNodeOptions options);
 
-// For a promotion: brings a stopped follower's directory up to the most advanced node that it knows of, or
-// that `peers` names by fleet address. Keep the node until `done` has the version reached, or
-// Error(kConflict), in words, if later commits may be held elsewhere.
+// For prepare_promotion(): fetches from the most advanced of the nodes found. Keep the node until `done` runs.
 std::unique_ptr<Node> catch_up_from_peers(Environment environment, Scheduler& scheduler, Network& network,
-                                          FollowerNodeOptions options, std::vector<std::string> peers,
-                                          Duration patience, Done<Version> done);
+                                          FollowerNodeOptions options, Findings findings, Duration patience,
+                                          Task done);
 
 }  // namespace tidemark

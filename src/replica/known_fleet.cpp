@@ -6,7 +6,11 @@ namespace tidemark {
 namespace {
 
 constexpr std::string_view kFile = "fleet";
-constexpr Envelope kEnvelope{"TIDEFLET"};
+constexpr Envelope kEnvelope{"TIDEFLET", 2, 1};
+constexpr size_t kBlockBytes = 4096;
+// Release 0.2.0 takes either flag for the first, which only makes its promotions stricter.
+constexpr uint64_t kSynchronous = 1;
+constexpr uint64_t kClosed = 2;
 
 uint64_t read_count(ByteReader& reader) {
   const uint64_t count = reader.varint();
@@ -14,12 +18,44 @@ uint64_t read_count(ByteReader& reader) {
   return count;
 }
 
+KnownFleet read_copy(File& file, const Path& path, uint64_t offset, uint64_t size) {
+  std::string wrapped(size, '\0');
+  file.read(offset, wrapped);
+  const auto content = kEnvelope.unwrap(wrapped, path.string());
+  if (!content) fail(Code::kCorrupt, "it is damaged");
+  ByteReader reader(*content);
+  KnownFleet known = KnownFleet::decode(reader);
+  known.cut_off.clear();  // which format 1 kept
+  if (!reader.done()) known.listen = reader.sized();
+  return known;
+}
+
 }  // namespace
+
+void FollowerList::carry_over(FollowerList older) {
+  for (auto& [id, follower] : older.followers) {
+    if (follower.replaced || forgotten.contains(id) || followers.size() >= kMostKnownFollowers) continue;
+    if (!follower.carried_over()) follower.last.version = older.as_of;
+    follower.serial = 0;
+    followers.try_emplace(id, std::move(follower));
+  }
+}
+
+void FollowerList::forget(uint64_t id) {
+  followers.erase(id);
+  if (forgotten.size() >= kMostKnownFollowers) forgotten.erase(forgotten.begin());
+  forgotten.insert(id);
+}
+
+std::string FollowerList::name_of(uint64_t id) const {
+  const auto follower = followers.find(id);
+  return follower != followers.end() ? follower->second.name : fmt::format("{:016x}", id);
+}
 
 void KnownFleet::encode(std::string& out) const {
   put_fixed(out, list.mark);
   put_varint(out, list.as_of);
-  put_varint(out, static_cast<uint64_t>(list.synchronous));
+  put_varint(out, (list.synchronous ? kSynchronous : 0) | (list.closed ? kClosed : 0));
   put_varint(out, list.followers.size());
   for (const auto& [id, follower] : list.followers) {
     put_fixed(out, id);
@@ -51,9 +87,10 @@ void KnownFleet::encode(std::string& out) const {
 }
 
 KnownFleet KnownFleet::decode(ByteReader& reader) {
-  KnownFleet known{.list = {.mark = reader.fixed<ListMark>(),
-                            .as_of = reader.varint(),
-                            .synchronous = reader.varint() != 0}};
+  KnownFleet known{.list = {.mark = reader.fixed<ListMark>(), .as_of = reader.varint()}};
+  const uint64_t flags = reader.varint();
+  known.list.synchronous = (flags & kSynchronous) != 0;
+  known.list.closed = (flags & kClosed) != 0;
   for (uint64_t left = read_count(reader); left > 0; --left) {
     KnownFollower& follower = known.list.followers[reader.fixed<uint64_t>()];
     follower.name = reader.sized();
@@ -80,23 +117,33 @@ KnownFleet KnownFleet::decode(ByteReader& reader) {
 }
 
 KnownFleet read_known_fleet(Disk& disk, const Path& directory) {
-  const Path file = directory / kFile;
-  try {
-    if (!disk.exists(file)) return {};
-    const auto content = read_wrapped(disk, file, kEnvelope);
-    if (!content) fail(Code::kCorrupt, "it is damaged");
-    ByteReader reader(*content);
-    return KnownFleet::decode(reader);
-  } catch (const Error& error) {
-    spdlog::warn("forgot the fleet's members, because {} cannot be read: {}", file.string(), error.what());
-    return {};
+  const Path path = directory / kFile;
+  std::string trouble;
+  // Either half, or else the whole, which is how format 1 has it.
+  for (const auto& [first_half, halves] : {std::pair(0, 1), {1, 1}, {0, 2}}) {
+    try {
+      if (!disk.exists(path)) return {};
+      const auto file = disk.open(path, Open::kRead);
+      const uint64_t size = file->size();
+      return read_copy(*file, path, size * first_half / 2, size * halves / 2);
+    } catch (const Error& error) {
+      if (trouble.empty()) trouble = error.what();
+    }
   }
+  spdlog::warn("forgot the fleet's members, because {} cannot be read: {}", path.string(), trouble);
+  return {};
 }
+
+bool has_known_fleet_file(Disk& disk, const Path& directory) { return disk.exists(directory / kFile); }
 
 void write_known_fleet(Disk& disk, const Path& directory, const KnownFleet& known) {
   std::string content;
   known.encode(content);
-  replace_file(disk, directory / kFile, kEnvelope.wrap(content));
+  put_sized(content, known.listen);
+  // So that the two copies share no block.
+  content.append(kBlockBytes - 1 - ((content.size() + kEnvelope.overhead() - 1) % kBlockBytes), '\0');
+  const std::string copy = kEnvelope.wrap(content);
+  replace_file(disk, directory / kFile, copy + copy);
 }
 
 }  // namespace tidemark

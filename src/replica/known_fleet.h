@@ -38,12 +38,14 @@ struct KnownFollower {
   std::string name;
   std::string address;    // at which it relays, if it does
   bool away = false;      // the primary has not heard from it lately
-  uint64_t serial = 0;    // of its last change
+  uint64_t serial = 0;    // of its last change; 0 if it was carried over
   bool behind = false;    // by so much that a promoted node must not take it for having been in step
-  bool replaced = false;  // it is away and another has its name and address, so nobody waits for it
-  bool newcomer = false;  // no earlier follower has heard of it yet, so a promotion might not ask it
+  bool replaced = false;  // it is gone, and one with its name and address has all that it can have had
+  bool newcomer = false;  // a promotion might not ask it, until an earlier follower has heard of it
   LastReport last;        // followers get it only along with another change
 
+  // From an older list, whose version `last` then has.
+  [[nodiscard]] bool carried_over() const { return serial == 0; }
   bool operator==(const KnownFollower&) const = default;
 };
 
@@ -52,11 +54,17 @@ struct FollowerList {
   Version as_of = 0;                            // the primary's version at the last change
   bool synchronous = false;                     // acknowledgements wait for followers
   std::map<uint64_t, KnownFollower> followers;  // by follower id
-  std::set<uint64_t> forgotten;                 // by an operator, before this edition
+  std::set<uint64_t> forgotten;                 // by an operator or a promotion, before this edition
+  bool closed = false;                          // the primary was stopping, at `as_of`
 
   [[nodiscard]] bool newer_than(const FollowerList& other) const {
     return std::tie(as_of, mark) > std::tie(other.as_of, other.mark);
   }
+  // Keeps those whom this list lacks for no reason, as when the primary has lost its file.
+  void carry_over(FollowerList older);
+  void forget(uint64_t id);
+  // Its id, if it is not listed.
+  [[nodiscard]] std::string name_of(uint64_t id) const;
   bool operator==(const FollowerList&) const = default;
 };
 
@@ -73,13 +81,14 @@ struct KnownFleet {
   FollowerList list;
   // It was running when it last lost the primary, so its list is not old merely because it was stopped.
   bool outlived_primary = false;
-  CutOffCallers cut_off;
+  CutOffCallers cut_off;  // only in an answer to a survey: those heard since it asked
   // The addresses at which it looked for the primary when it was last a follower.
   std::vector<std::string> primaries;
   // On a promoted node, its id as a follower, which relays go on reporting for a while.
   uint64_t former_id = 0;
   // As a follower, when it last had word from the primary. A promoted node clears it at its first follower.
   uint64_t primary_heard_unix_ms = 0;
+  std::string listen;  // only in the file: its own fleet address when it last ran
 
   void encode(std::string& out) const;
   // Throws Error(kCorrupt).
@@ -87,8 +96,9 @@ struct KnownFleet {
   bool operator==(const KnownFleet&) const = default;
 };
 
-// A missing file reads as one with no list, and so does a damaged one, which is logged.
+// The file holds it twice. One that is missing, or damaged in both places, reads as having no list.
 KnownFleet read_known_fleet(Disk& disk, const Path& directory);
+bool has_known_fleet_file(Disk& disk, const Path& directory);
 void write_known_fleet(Disk& disk, const Path& directory, const KnownFleet& known);
 
 }  // namespace tidemark

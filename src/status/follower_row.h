@@ -24,6 +24,9 @@ enum class NodeState : uint8_t {
   kAbsent,    // only in a row: the follower has not been heard from lately
 };
 
+// Whether a follower in that state may be given later versions at any moment.
+constexpr bool is_fed(NodeState state) { return state == NodeState::kInStep || state == NodeState::kCatchingUp; }
+
 constexpr std::string_view state_name(NodeState state) {
   constexpr std::string_view kNames[] = {"serving", "fenced",   "loading",  "catching_up", "in_step",
                                          "offline", "no_space", "diverged", "failed",      "absent"};

@@ -88,6 +88,30 @@ void Fleet::lose_power(Host& host) {
   host.disk.crash();
 }
 
+void Fleet::stop_gracefully(Host& host) {
+  world.await<std::vector<std::string>>([&](auto done) { host.node->hand_over(done); });
+  stop(host);
+}
+
+FleetAccess Fleet::access_from(Host& host, Duration patience) {
+  stop(host);
+  host.process = std::make_unique<SimProcess>(world.scheduler);
+  host.network = network.attach(host.name, key->issue("command", world.random));
+  return {host.environment, *host.process, *host.network, patience,
+          [this](const auto& condition) { ASSERT_TRUE(within(1h, condition)); }};
+}
+
+std::expected<Version, Error> Fleet::prepare(Host& heir, std::vector<std::string> peers, Duration patience) {
+  std::expected<Version, Error> reached;
+  try {
+    reached = prepare_promotion(access_from(heir, patience), heir.options, {std::move(peers)}).reached;
+  } catch (const Error& error) {
+    reached = std::unexpected(error);
+  }
+  stop(heir);
+  return reached;
+}
+
 Commit Fleet::scatter(unsigned keys, unsigned among) {
   Commit commit;
   for (unsigned i = 0; i < keys; ++i) {

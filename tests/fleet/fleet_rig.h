@@ -4,7 +4,7 @@
 #include <deque>
 
 #include "fleet/frames.h"
-#include "node/open.h"
+#include "node/succession.h"
 #include "simnet/sim_network.h"
 #include "status/node_status.h"
 #include "store/store_fixture.h"
@@ -47,6 +47,13 @@ class Fleet : public testing::Test {
   Host& join(Host& host);
   void stop(Host& host);
   void lose_power(Host& host);
+
+  // For a command on a stopped host.
+  FleetAccess access_from(Host& host, Duration patience = 10s);
+  // Stops it, and does what `promote` does before it changes the role. Returns the version reached.
+  std::expected<Version, Error> prepare(Host& heir, std::vector<std::string> peers = {}, Duration patience = 10s);
+  // As on SIGTERM.
+  void stop_gracefully(Host& host);
 
   // Gives `keys` of the first `among` keys 100 random bytes each, in one commit.
   Commit scatter(unsigned keys, unsigned among);

@@ -2,7 +2,6 @@
 #include <gmock/gmock.h>
 
 #include "fleet/fleet_rig.h"
-#include "node/restore_check.h"
 
 namespace tidemark::fleet_test {
 namespace {
@@ -36,14 +35,7 @@ class Succession : public Fleet {
   }
 
   std::expected<Version, Error> catch_up(const std::vector<std::string>& peers = {}) {
-    stop(heir);
-    heir.network = network.attach("heir", Token::parse(heir.options.token));
-    auto reached = world.await<std::expected<Version, Error>>([&](auto done) {
-      heir.node =
-          catch_up_from_peers(heir.environment, *heir.process, *heir.network, heir.options, peers, 10s, done);
-    });
-    stop(heir);
-    return reached;
+    return prepare(heir, peers);
   }
   std::string refusal(const std::vector<std::string>& peers = {}) {
     const auto reached = catch_up(peers);
@@ -52,14 +44,8 @@ class Succession : public Fleet {
 
   // Accepts the stopped primary's data in place. Returns why not.
   std::string restore_refusal() {
-    first.network = network.attach("primary", key->own_token());
-    const RestoreChecks checks{.approve = [&](const RestorePlan& plan) {
-      std::shared_ptr<void> asking;
-      const auto safe = world.await<std::expected<void, Error>>([&](auto done) {
-        asking = check_restore(first.environment, *first.process, *first.network, "/db", plan, 10s, done);
-      });
-      if (!safe) throw Error(safe.error());
-    }};
+    const FleetAccess fleet = access_from(first);
+    const RestoreChecks checks{.approve = [&](const JumpPlan& plan) { check_restore(fleet, plan); }};
     std::string why = "none";
     try {
       restore_directory(first.environment, {"/db", "/state"}, std::nullopt, {}, checks);
@@ -373,7 +359,7 @@ TEST_F(Succession, AnHeirWithAnOldDiskSaysWhatItHadShown) {
   stop(join(heir));
   stop(first);
   heir.disk.copy_tree(old, "/db", "/db");
-  EXPECT_THAT(refusal(), HasSubstr(fmt::format("has itself shown version {}", last)));
+  EXPECT_THAT(refusal(), HasSubstr(fmt::format("this node has had version {}", last)));
 }
 
 TEST_F(Succession, ARestoreOfARolledBackMachineHearsOfWhatItsFollowersHold) {

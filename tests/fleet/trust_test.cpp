@@ -249,15 +249,7 @@ TEST_F(Chain, APromotionFirstCatchesUpFromTheMostAdvancedPeer) {
   ASSERT_TRUE(in_step(relay));
   lose_power(first);
 
-  heir.options.token = key->own_token().text();
-  const auto catch_up = [&] {
-    stop(heir);
-    heir.network = network.attach("heir", key->own_token());
-    return world.await<std::expected<Version, Error>>([&](auto done) {
-      heir.node = catch_up_from_peers(heir.environment, *heir.process, *heir.network, heir.options,
-                                      {behind.address(), "primary:7", relay.address()}, 2s, done);
-    });
-  };
+  const auto catch_up = [&] { return prepare(heir, {behind.address(), "primary:7", relay.address()}, 2s); };
   tamper<Piece>([](const std::string& from, const auto&, Piece& piece) {
     if (from == "relay") piece.bytes = "junk";
   });
@@ -295,11 +287,7 @@ class LeafAhead : public Chain {
     stop(ship);
   }
   void expect_promotion_refused() {
-    heir.network = network.attach("heir", Token::parse(heir.options.token));
-    const auto reached = world.await<std::expected<Version, Error>>([&](auto done) {
-      heir.node = catch_up_from_peers(heir.environment, *heir.process, *heir.network, heir.options,
-                                      {relay.address()}, 2s, done);
-    });
+    const auto reached = prepare(heir, {relay.address()}, 2s);
     ASSERT_FALSE(reached);
     EXPECT_THAT(reached.error().what(), testing::HasSubstr("follower \"ship\" has version"));
   }
@@ -349,11 +337,7 @@ TEST_F(HalfFed, AFollowerTakesWhatARelayHas) {
 }
 
 TEST_F(HalfFed, APromotionTakesWhatAPeerHas) {
-  heir.network = network.attach("heir", Token::parse(heir.options.token));
-  const auto reached = world.await<std::expected<Version, Error>>([&](auto done) {
-    heir.node = catch_up_from_peers(heir.environment, *heir.process, *heir.network, heir.options,
-                                    {relay.address()}, 2s, done);
-  });
+  const auto reached = prepare(heir, {relay.address()}, 2s);
   EXPECT_EQ(reached.value_or(0), relay.version());
 }
 

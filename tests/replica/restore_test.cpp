@@ -232,25 +232,36 @@ TEST_F(Restore, OneThatCannotOpenTheStoreLeavesThePrimaryAbleToServeItsRightData
   EXPECT_EQ(head.refusal(), std::nullopt);
 }
 
-TEST_F(Restore, AKeyCopiedIntoAFollowersDirectoryIsNotAPromotionThatBegan) {
+TEST_F(Restore, APromotionCanBePlannedAgainAtEachStageUntilTheFirstCommit) {
+  const auto plan = [&] { return plan_promotion(ship_a.environment, ship_a.options, key->public_key()); };
   ship_a.stop();
   replace_file(ship_a.disk, ship_a.options.directory / kKeyFile, key->text());
-  EXPECT_FALSE(promotion_began(ship_a.environment, ship_a.options, key->public_key()));
+  EXPECT_EQ(plan().kept.version, kept);
 
-  // As when it is killed just before it writes the witness.
   ship_a.copy("/m/state", "/earlier");
-  promote_directory(ship_a.environment, ship_a.options, *key);
+  const Version jump = promote_directory(ship_a.environment, ship_a.options, *key).version;
+  EXPECT_EQ(plan().kept.version, jump);
+  EXPECT_TRUE(plan().kept.loses({1, lost})) << "no other node may have heard of that jump";
+  // As when it is killed just before it writes the witness.
   ship_a.copy("/earlier", "/m/state");
-  EXPECT_TRUE(promotion_began(ship_a.environment, ship_a.options, key->public_key()));
+  EXPECT_EQ(plan().kept.version, jump);
+
+  promote_directory(ship_a.environment, ship_a.options, *key);
+  start_primary(ship_a);
+  commit(ship_a, put("first", "commit"));
+  ship_a.stop();
+  EXPECT_EQ(code_thrown_by(plan), Code::kInvalid);
 }
 
-TEST_F(Restore, AKeyInAWipedFollowersDirectoryIsNotAPromotionThatBegan) {
+TEST_F(Restore, AWipedFollowerPlansToKeepNothing) {
   ship_a.stop();
   ship_a.disk.remove_tree("/m/db");
   start_follower(ship_a);
   ship_a.stop();
   replace_file(ship_a.disk, ship_a.options.directory / kKeyFile, key->text());
-  EXPECT_FALSE(promotion_began(ship_a.environment, ship_a.options, key->public_key()));
+  const JumpPlan plan = plan_promotion(ship_a.environment, ship_a.options, key->public_key());
+  EXPECT_EQ(plan.kept.version, 0);
+  EXPECT_TRUE(plan.in_doubt);
 }
 
 TEST_F(Restore, ACopyOfAStoppedPrimaryFollowsByDelta) {

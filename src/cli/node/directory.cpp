@@ -1,5 +1,5 @@
 // The commands that work on a stopped node's directory.
-#include <future>
+#include <thread>
 
 #include "cli/node/local.h"
 #include "cli/node/owner.h"
@@ -8,7 +8,7 @@
 #include "cli/shell/text.h"
 #include "group/leave.h"
 #include "net/tls_network.h"
-#include "node/restore_check.h"
+#include "node/succession.h"
 #include "replica/offline/backup_file.h"
 #include "status/node_status.h"
 
@@ -26,37 +26,32 @@ Token passing_token(const PrimaryKey& key, std::string_view purpose) {
   return key.issue(fmt::format("{}-{:x}", purpose, random.next()), random);
 }
 
-std::expected<Version, Error> catch_up(const PromoteCommand& command, const PrimaryKey& key) {
-  const Token token = passing_token(key, "promotion");
-  FollowerNodeOptions options;
-  place_node(options, command.local);
-  options.token = token.text();
-
-  std::promise<std::expected<Version, Error>> reached;
-  auto outcome = reached.get_future();
-  const auto network = make_tls_network(token);
-  const auto node = catch_up_from_peers(
-      system_environment(), system_scheduler(), *network, options, command.peers, command.patience,
-      [&](std::expected<Version, Error> result) { reached.set_value(std::move(result)); });
-  Progress progress("Catching up");
-  while (outcome.wait_for(std::chrono::milliseconds(250)) != std::future_status::ready) {
-    const TransferProgress transfer = node->status(false).transfer;
-    progress.update(transfer.bytes_done, transfer.permille / 1000.0);
-  }
-  return outcome.get();
+FleetAccess access_by(Network& network, Duration patience) {
+  return {system_environment(), system_scheduler(), network, patience, [](const auto& condition) {
+            while (!condition()) std::this_thread::sleep_for(std::chrono::milliseconds(10));
+          }};
 }
 
-void approve_restore(const RestoreCommand& command, const RestorePlan& plan) {
-  const Environment environment = system_environment();
-  const Path& directory = command.local.directory;
-  std::promise<std::expected<void, Error>> judged;
-  auto outcome = judged.get_future();
-  const auto network =
-      make_tls_network(passing_token(read_primary_key(environment.disk, directory / kKeyFile), "restore"));
-  const auto asking =
-      check_restore(environment, system_scheduler(), *network, directory, plan, command.patience,
-                    [&](std::expected<void, Error> result) { judged.set_value(std::move(result)); });
-  if (const auto safe = outcome.get(); !safe) throw Error(safe.error());
+Prepared prepare(const PromoteCommand& command, const FleetAccess& fleet, const Token& token) try {
+  FollowerNodeOptions node;
+  place_node(node, command.local);
+  node.token = token.text();
+  Progress progress("Catching up");
+  return prepare_promotion(fleet, node, {command.peers, command.force, [&](const TransferProgress& transfer) {
+                                           progress.update(transfer.bytes_done, transfer.permille / 1000.0);
+                                         }});
+} catch (const Error& error) {
+  if (error.code() != Code::kConflict) throw;
+  fail(Code::kConflict,
+       "{}. Nothing was promoted. With the primary stopped, start those followers with --fleet-listen and "
+       "try again, naming in --peers any that have moved; or give --force to abandon those commits",
+       error.what());
+}
+
+void approve_restore(const RestoreCommand& command, const JumpPlan& plan) {
+  const PrimaryKey key = read_primary_key(system_environment().disk, command.local.directory / kKeyFile);
+  const auto network = make_tls_network(passing_token(key, "restore"));
+  check_restore(access_by(*network, command.patience), plan);
 }
 
 DirectoryReport verify(const Local& local) {
@@ -77,15 +72,15 @@ Restored restore(const RestoreCommand& command) try {
   }
   Progress progress("Restoring");
   RestoreChecks checks{.accept_damaged_pages = command.accept_damage};
-  if (!command.force) checks.approve = [&](const RestorePlan& plan) { approve_restore(command, plan); };
+  if (!command.force) checks.approve = [&](const JumpPlan& plan) { approve_restore(command, plan); };
   const auto backup = command.from.empty() ? std::nullopt : std::optional(command.from);
   return restore_directory(environment, replica_options(command.local), backup, reporting_to(progress),
                            checks);
 } catch (const Error& error) {
   if (error.code() != Code::kConflict) throw;
   fail(error.code(),
-       "{}. Nothing was restored. To keep those commits, start the primary or promote a follower; to abandon "
-       "them, give --force",
+       "{}. Nothing was restored. Start any follower of which there is no word, and try again. To keep later "
+       "commits, start the primary or promote a follower; to abandon them, give --force",
        error.what());
 }
 
@@ -138,22 +133,16 @@ void run_promote(const PromoteCommand& command) {
     fail(Code::kInvalid, "{} holds no database: name a follower's directory",
          command.local.directory.string());
   }
-  const ReplicaOptions options = replica_options(command.local);
-  if (promotion_began(environment, options, key.public_key())) {
-    fmt::print("An earlier promotion or restore has chosen the version, so the peers are not asked again.\n");
-  } else if (const auto reached = catch_up(command, key)) {
-    fmt::print("Caught up with the peers at version {}.\n", *reached);
-  } else if (reached.error().code() != Code::kConflict) {
-    throw Error(reached.error());
-  } else if (command.force) {
-    fmt::print("Going on, although {}.\n", without_controls(reached.error().what()));
+  const Token token = passing_token(key, "promotion");
+  const auto network = make_tls_network(token);
+  const FleetAccess fleet = access_by(*network, command.patience);
+  const Prepared prepared = prepare(command, fleet, token);
+  if (prepared.overruled) {
+    fmt::print("Going on, although {}.\n", without_controls(prepared.overruled->what()));
   } else {
-    fail(Code::kConflict,
-         "{}. Nothing was promoted. With the primary stopped, start those followers with --fleet-listen and "
-         "try again, naming in --peers any that have moved; or give --force to abandon those commits",
-         reached.error().what());
+    fmt::print("Caught up with the peers at version {}.\n", prepared.reached);
   }
-  const Restored promoted = promote_directory(environment, options, key);
+  const Restored promoted = promote_directory(environment, replica_options(command.local), key);
   fmt::print(
       "Promoted {} at version {}. It goes on from version {}; later commits of the old primary are "
       "abandoned.\n"

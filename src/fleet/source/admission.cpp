@@ -85,6 +85,7 @@ void Source::admit(Child& child, Hello& hello) {
   child.list_held = hello.list_held;
   if (child.promoting) {
     child.follower = hello.follower;
+    child.admitted = context_.now();
   } else {
     note(child, hello.follower);
   }
@@ -96,6 +97,7 @@ void Source::admit(Child& child, Hello& hello) {
   revocations_.send_to(*child.link);
   send_list(child);
   if (child.promoting) {
+    if (auto own = upstream_.account()) child.link->send(encode_frame(Report{{*own}}));
     if (auto furthest = roster_.furthest(hello.follower.row.id))
       child.link->send(encode_frame(Report{{*furthest}}));
   }
@@ -119,10 +121,15 @@ void Source::send_list(Child& child) {
   // Changes add up while the link is stalled, and go as one frame afterwards.
   if (child.link->unsent_bytes() > context_.tuning.window_bytes) return;
   if (child.promoting) {
-    if (std::exchange(child.revision_sent, fleet_list_.revision()) == fleet_list_.revision()) return;
+    const bool cut_off = pulse_.follow_state == FollowState::kCutOff;
+    CutOffCallers callers = cut_off ? roster_.cut_off(child.admitted) : CutOffCallers();
+    if (child.revision_sent == fleet_list_.revision() && child.callers_sent == callers) return;
+    child.revision_sent = fleet_list_.revision();
     ListChanges all{.fleet = fleet_list_.known()};
+    all.fleet.cut_off = child.callers_sent = std::move(callers);
     FollowerList& list = all.fleet.list;
-    if (std::exchange(child.list_held, list.mark) == list.mark) list.followers.clear();
+    if (std::exchange(child.list_held, list.mark) == list.mark)
+      std::erase_if(list.followers, [](const auto& each) { return !each.second.carried_over(); });
     child.link->send(encode_frame(std::move(all)));
   } else if (auto changes =
                  fleet_list_.changes_since(child.list_held, pulse_.follow_state == FollowState::kCutOff)) {

@@ -31,9 +31,10 @@ std::optional<ListChanges> FleetList::changes_since(const ListMark& held, bool c
   // After a crash the primary must know everybody who holds one of its lists.
   if (!unsaved_.empty()) return {};
   const bool same_edition = held.edition == list.mark.edition;
-  if (list.mark.edition == 0 || (same_edition ? held >= list.mark : cut_off && held.edition != 0)) return {};
+  if (list.mark.edition == 0 || (same_edition ? held >= list.mark : cut_off)) return {};
   ListChanges changes{.since = same_edition ? held.serial : 0,
                       .fleet = {.list = {list.mark, list.as_of, list.synchronous}}};
+  changes.fleet.list.closed = list.closed;
   if (changes.since == 0) changes.fleet.list.forgotten = list.forgotten;
   for (const auto& [id, follower] : list.followers) {
     if (follower.serial > changes.since) changes.fleet.list.followers.emplace(id, follower);
@@ -49,15 +50,22 @@ void FleetList::tick() {
 void FleetList::lead(bool synchronous) {
   leads_ = true;
   known_.list.synchronous = synchronous;
+  known_.list.closed = false;
   known_.outlived_primary = false;
-  known_.cut_off.clear();
+  std::erase_if(known_.list.followers, [](const auto& each) { return each.second.carried_over(); });
   const uint64_t listed_ms = known_.primary_heard_unix_ms;
+  const Version version = context_.replica.status().label.version;
   newcomers_.clear();
   for (auto& [id, follower] : known_.list.followers) {
     // A list that lacks one of the old primary's newcomers has this node, and so leads to that one.
     if (listed_ms != 0) follower.newcomer = false;
+    if (follower.replaced) follower.newcomer = true;
+    if (follower.away || follower.replaced) {
+      follower.away = true;
+      away_since_[id] = version;
+      continue;
+    }
     if (follower.newcomer) newcomers_.insert(id);
-    if (follower.away) continue;
     heard_[id] = context_.now();
     // The old primary would have said if it had not been in step shortly before the end.
     if (!follower.behind && listed_ms != 0)
@@ -77,6 +85,7 @@ void FleetList::enrol(const FollowerRow& row, Duration quiet) {
     return;
   }
   left_.erase(row.id);
+  away_since_.erase(row.id);
   replace_those_left(row);
   if (known_.list.forgotten.erase(row.id) > 0) begin_edition();
   if (followers.size() >= kMostKnownFollowers && !followers.contains(row.id)) {
@@ -85,15 +94,17 @@ void FleetList::enrol(const FollowerRow& row, Duration quiet) {
     heard_.erase(oldest->first);
     newcomers_.erase(oldest->first);
     left_.erase(oldest->first);
+    away_since_.erase(oldest->first);
     followers.erase(oldest);
     begin_edition();
   }
   // A promoted node's first follower needs no introduction: every other list still leads to that node.
   const bool first = std::exchange(known_.primary_heard_unix_ms, 0) != 0;
-  if (!followers.contains(row.id) && !first && is_newcomer(row)) newcomers_.insert(row.id);
+  if (!followers.contains(row.id) && !first && !followers.empty()) newcomers_.insert(row.id);
   if (known_.list.synchronous && (first || !followers.contains(row.id))) unsaved_[row.id] = revision_ + 1;
   heard_[row.id] = context_.now() + quiet;
   KnownFollower& follower = followers[row.id];
+  if (follower.newcomer) newcomers_.insert(row.id);
   const uint64_t heard_ms = unix_ms() - std::min(unix_ms(), row.last_contact_ms);
   follower.last = {heard_ms, row.lag_ms, row.version, row.restore_id, row.token};
   reports_unsaved_ = true;
@@ -118,25 +129,29 @@ void FleetList::enrol(const FollowerRow& row, Duration quiet) {
 // A follower that lost its witness is back within seconds under a new id, and soon holds all that it held.
 void FleetList::replace_those_left(const FollowerRow& row) {
   std::erase_if(left_, [&](const auto& left) {
-    KnownFollower& follower = known_.list.followers.at(left.first);
+    const KnownFollower& follower = known_.list.followers.at(left.first);
     if (follower.name != row.name || follower.address != row.relay || row.version < left.second) return false;
-    follower.replaced = true;
-    stamp(follower);
+    replace(left.first);
     return true;
   });
 }
 
-// One that takes an established follower's name and address is asked in its place.
-bool FleetList::is_newcomer(const FollowerRow& row) const {
-  const auto& followers = known_.list.followers;
-  return !followers.empty() && std::ranges::none_of(followers, [&](const auto& each) {
-    return !each.second.newcomer && each.second.name == row.name && each.second.address == row.relay;
-  });
+// The two may be different machines, and the old one may yet return.
+void FleetList::replace(uint64_t id) {
+  known_.list.followers.at(id).replaced = true;
+  make_newcomer(id);
+}
+
+void FleetList::make_newcomer(uint64_t id) {
+  KnownFollower& follower = known_.list.followers.at(id);
+  follower.newcomer = true;
+  newcomers_.erase(id);
+  stamp(follower);
 }
 
 void FleetList::introduce_to(const FollowerReport& follower) {
   if (newcomers_.empty() || !established(follower.row.id)) return;
-  // One that is of 0.1.0, or below such a relay, gets no list, and so is promoted only with --peers.
+  // One that is of 0.1.0, or below such a relay, gets no list, and a promotion does not take its word.
   if (follower.run == 0) return establish_newcomers(UINT64_MAX);
   if (follower.list_held.edition == known_.list.mark.edition) establish_newcomers(follower.list_held.serial);
 }
@@ -159,15 +174,30 @@ void FleetList::establish_newcomers(uint64_t up_to_serial) {
 }
 
 void FleetList::forget(uint64_t id) {
-  FollowerList& list = known_.list;
   heard_.erase(id);
   newcomers_.erase(id);
   left_.erase(id);
-  list.followers.erase(id);
-  if (list.forgotten.size() >= kMostKnownFollowers) list.forgotten.erase(list.forgotten.begin());
-  list.forgotten.insert(id);
+  away_since_.erase(id);
+  known_.list.forget(id);
   begin_edition();
   changed_();
+}
+
+void FleetList::close(bool heard, Task done) {
+  if (!leads_) return done();
+  for (const auto& [id, version] : away_since_) {
+    if (heard && !known_.list.synchronous) make_newcomer(id);
+  }
+  when_saved([this, done = std::move(done)](const std::expected<void, Error>& saved) mutable {
+    if (saved && leads_) {
+      known_.list.closed = true;
+      known_.list.as_of = context_.replica.status().label.version;
+      ++known_.list.mark.serial;
+      ++revision_;
+      changed_();
+    }
+    done();
+  });
 }
 
 void FleetList::when_saved(Done<void> done) {
@@ -181,22 +211,27 @@ void FleetList::review_list() {
   next_review_ = now + context_.tuning.report_interval;
   std::erase_if(heard_, [&](const auto& each) { return now - each.second > context_.tuning.absent_after; });
   std::erase_if(left_, [&](const auto& each) { return !heard_.contains(each.first); });
-  std::set<std::pair<std::string_view, std::string_view>> present;
+  std::map<std::pair<std::string_view, std::string_view>, Version> present;
   for (auto& [id, follower] : known_.list.followers) {
     if (heard_.contains(id)) {
-      if (!follower.replaced) present.emplace(follower.name, follower.address);
+      if (follower.replaced) continue;
+      Version& furthest = present[{follower.name, follower.address}];
+      furthest = std::max(furthest, follower.last.version);
     } else if (!std::exchange(follower.away, true)) {
+      away_since_[id] = context_.replica.status().label.version;
+      newcomers_.erase(id);
       stamp(follower);
     }
   }
   // A machine that was replaced comes back with its name and address, and another id.
-  for (auto& [id, follower] : known_.list.followers) {
-    if (follower.away && present.contains({follower.name, follower.address}) &&
-        !std::exchange(follower.replaced, true))
-      stamp(follower);
+  for (const auto& [id, version] : away_since_) {
+    const KnownFollower& follower = known_.list.followers.at(id);
+    const auto namesake = present.find({follower.name, follower.address});
+    if (!follower.replaced && namesake != present.end() && namesake->second >= version) replace(id);
   }
-  // The followers that had not heard of them have all been forgotten.
-  if (newcomers_.size() == known_.list.followers.size()) establish_newcomers(UINT64_MAX);
+  // The followers that had not heard of them have all been forgotten or replaced.
+  if (std::ranges::all_of(known_.list.followers, [](const auto& each) { return each.second.newcomer; }))
+    establish_newcomers(UINT64_MAX);
   if (now >= next_reports_save_ && std::exchange(reports_unsaved_, false)) {
     next_reports_save_ = now + context_.tuning.absent_after;
     ++revision_;
@@ -214,6 +249,10 @@ void FleetList::begin_edition() {
   list.mark.edition = std::max<uint64_t>(list.mark.edition + 1, context_.environment.clock.unix_micros());
   list.as_of = context_.replica.status().label.version;
   ++revision_;
+}
+
+void FleetList::note_listening(std::string address) {
+  if (std::exchange(known_.listen, std::move(address)) != known_.listen) ++revision_;
 }
 
 void FleetList::follow(std::vector<std::string> primaries) {
@@ -236,7 +275,8 @@ void FleetList::take(ListChanges changes) {
     list.followers.merge(held.followers);
     list.forgotten = std::move(held.forgotten);
   }
-  held = std::move(list);
+  std::swap(held, list);
+  if (changes.since == 0) held.carry_over(std::move(list));
   ++revision_;
   // Acknowledgements may be waiting for word that a newcomer is known here.
   if (held.synchronous) {
@@ -254,12 +294,6 @@ void FleetList::note_contact(bool hears_primary) {
   if (std::exchange(hears_primary_, hears_primary) == hears_primary) return;
   contact_changed_ = context_.now();
   if (std::exchange(known_.outlived_primary, !hears_primary) == hears_primary) ++revision_;
-}
-
-void FleetList::note_cut_off(CutOffCallers callers) {
-  if (known_.cut_off == callers) return;
-  known_.cut_off = std::move(callers);
-  ++revision_;
 }
 
 bool FleetList::accounts_for(uint64_t id) const {

@@ -24,6 +24,8 @@ class FleetList {
   [[nodiscard]] std::optional<ListChanges> changes_since(const ListMark& held, bool cut_off) const;
   void tick();
 
+  void note_listening(std::string address);
+
   // On a primary.
   void lead(bool synchronous);
   void enrol(const FollowerRow& row, Duration quiet);
@@ -32,6 +34,8 @@ class FleetList {
   // Whether every promotion that is not forced must get word of this follower.
   [[nodiscard]] bool established(uint64_t id) const;
   void forget(uint64_t id);
+  // As the primary stops. If any follower is there to hear, a promotion can then do without those that are away.
+  void close(bool heard, Task done);
   // Ends once known() as it is now is on disk, or could not be written.
   void when_saved(Done<void> done);
 
@@ -41,6 +45,7 @@ class FleetList {
     heard_.clear();
     newcomers_.clear();
     left_.clear();
+    away_since_.clear();
     unsaved_.clear();
   }
 
@@ -51,13 +56,13 @@ class FleetList {
   // Throws Error(kIo) if they do not fit the list that is held.
   void take(ListChanges changes);
   void note_contact(bool hears_primary);
-  void note_cut_off(CutOffCallers callers);
   // Whether the list of a primary that has long been heard from shows that this follower is not missing.
   [[nodiscard]] bool accounts_for(uint64_t id) const;
 
  private:
   void stamp(KnownFollower& follower);
-  [[nodiscard]] bool is_newcomer(const FollowerRow& row) const;
+  void replace(uint64_t id);
+  void make_newcomer(uint64_t id);
   void replace_those_left(const FollowerRow& row);
   void note_saved(uint64_t revision, ListMark mark);
   void establish_newcomers(uint64_t up_to_serial);
@@ -82,9 +87,10 @@ class FleetList {
 
   bool leads_ = false;
   std::map<uint64_t, Instant> heard_;  // plus its quiet time, for each follower that is not away
-  std::set<uint64_t> newcomers_;
+  std::set<uint64_t> newcomers_;       // that are here, and wait for an introduction
   // The followers whose links have closed and that are not away yet, with the primary's version then.
   std::map<uint64_t, Version> left_;
+  std::map<uint64_t, Version> away_since_;  // likewise, for those that are away
   // In a synchronous list, the followers that a crash would still erase, with the revision that added them.
   std::map<uint64_t, uint64_t> unsaved_;
   Instant next_review_;

@@ -113,8 +113,10 @@ void Root::beat() {
 void Root::hand_over(std::move_only_function<void(HandOver::Lacking)> done) {
   // One that has only just started may have acknowledged commits before its first seal.
   if (hand_over_ || !(primary_.newest() || primary_.status().ready) || rows().empty()) return done({});
-  hand_over_.emplace(context_, source_, std::move(done));
-  beat();
+  source_.fleet_list().close(source_.counts().followers > 0, [this, done = std::move(done)]() mutable {
+    hand_over_.emplace(context_, source_, std::move(done));
+    beat();
+  });
 }
 
 // A commit that only a newcomer holds would be lost by promoting a follower that has not heard of it.

@@ -180,13 +180,11 @@ std::optional<FollowerReport> Roster::furthest(uint64_t except) const {
   return found;
 }
 
-CutOffCallers Roster::cut_off() const {
-  const Instant oldest = context_.now() - context_.tuning.absent_after;
+CutOffCallers Roster::cut_off(Instant since) const {
   CutOffCallers callers;
   for (const auto& [id, entry] : entries_) {
     const NodeState state = entry.follower.row.state;
-    const bool fed = state == NodeState::kInStep || state == NodeState::kCatchingUp;
-    if (!fed && state != NodeState::kAbsent && entry.heard >= oldest)
+    if (!is_fed(state) && state != NodeState::kLoading && state != NodeState::kAbsent && entry.heard >= since)
       callers[id] = {entry.follower.progress.held, entry.follower.list_held};
   }
   return callers;

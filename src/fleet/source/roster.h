@@ -37,8 +37,8 @@ class Roster {
 
   // The follower with the highest version that is not absent, other than that one.
   [[nodiscard]] std::optional<FollowerReport> furthest(uint64_t except) const;
-  // The followers that are present and have no word from the primary.
-  [[nodiscard]] CutOffCallers cut_off() const;
+  // The followers that have said since then that they serve, and have no word from the primary.
+  [[nodiscard]] CutOffCallers cut_off(Instant since) const;
   [[nodiscard]] std::vector<FollowerRow> rows() const;
 
  private:

@@ -40,6 +40,7 @@ std::string Source::listen(const std::string& address) {
   listening_ = true;
   listener_ = context_.network.listen(address, context_.loop,
                                       [this](std::unique_ptr<Link> link) { accept(std::move(link)); });
+  fleet_list_.note_listening(listener_->address());
   return listener_->address();
 }
 
@@ -319,7 +320,6 @@ void Source::review_absentees() {
 }
 
 void Source::tick() {
-  fleet_list_.note_cut_off(pulse_.follow_state == FollowState::kCutOff ? roster_.cut_off() : CutOffCallers());
   fleet_list_.tick();
   if (!listening_) return;
   spread_list();

@@ -28,6 +28,8 @@ class Upstream {
   // After the roster has taken it.
   virtual void take(const FollowerReport& /*follower*/) {}
   virtual void take(RepairReply /*reply*/) {}
+  // What a survey is told of this node itself.
+  virtual std::optional<FollowerReport> account() { return std::nullopt; }
   // If set, no follower is fed.
   virtual std::optional<Refusal> refusal() { return std::nullopt; }
 };
@@ -102,7 +104,10 @@ class Source {
     bool tied = false;
     bool promoting = false;
     ListMark list_held;
-    uint64_t revision_sent = 0;  // of the fleet list, if it is promoting
+    // If it is promoting.
+    Instant admitted;
+    uint64_t revision_sent = 0;  // of the fleet list
+    CutOffCallers callers_sent;
     std::deque<WaitingPing> pings;
     bool pinged = false;  // since its last pulse
   };

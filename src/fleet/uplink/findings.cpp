@@ -9,9 +9,11 @@
 namespace tidemark {
 namespace {
 
+using Words = std::vector<std::string>;
+
 constexpr size_t kMostNamed = 8;
 
-std::string some_of(const std::vector<std::string>& items) {
+std::string some_of(const Words& items) {
   const size_t shown = std::min(items.size(), kMostNamed);
   std::string text =
       fmt::to_string(fmt::join(items.begin(), items.begin() + static_cast<ptrdiff_t>(shown), ", "));
@@ -19,117 +21,186 @@ std::string some_of(const std::vector<std::string>& items) {
   return text;
 }
 
-std::string name_of(const FollowerList& list, uint64_t id) {
-  const auto follower = list.followers.find(id);
-  return follower != list.followers.end() ? follower->second.name : fmt::format("{:016x}", id);
-}
-
-}  // namespace
-
-std::vector<KnownFollower> Findings::unheard() const {
-  std::set<uint64_t> heard{own_id};
-  for (const auto& [address, node] : answered) heard.insert(node.id);
-  std::vector<KnownFollower> followers;
-  for (const auto& [id, follower] : list.followers) {
-    // A machine that was wiped has another id. Ships may share a private address, so the name must match too.
-    // One that was wiped after the primary went may have lost the only list that names a newcomer.
-    const auto there = answered.find(follower.address);
-    const bool replaced =
-        follower.replaced || (there != answered.end() && there->second.name == follower.name &&
-                              (!list.synchronous || list.followers.contains(there->second.id)));
-    // It was behind when the primary was last seen. Commits that wait for followers need more certainty.
-    const bool left_earlier = follower.away && list_is_last && !list.synchronous;
-    if (!heard.contains(id) && !cut_off.contains(id) && !replaced && !left_earlier)
-      followers.push_back(follower);
+std::vector<const SurveyedNode*> nodes_of(const Findings& findings) {
+  std::vector<const SurveyedNode*> nodes;
+  std::set<uint64_t> dialled;
+  for (const auto& [address, node] : findings.answered) {
+    nodes.push_back(&node);
+    dialled.insert(node.id);
   }
-  return followers;
+  for (const auto& [id, node] : findings.callers) {
+    if (!dialled.contains(id)) nodes.push_back(&node);
+  }
+  return nodes;
 }
 
-std::vector<std::string> Findings::losses(const Kept& kept) const {
+bool need_not_answer(const KnownFollower& follower, const FollowerList& list, const Kept& kept) {
+  // Only an earlier list has it, so it has not called a primary since the jump.
+  if (follower.carried_over()) return follower.last.version < kept.followed_jump();
+  // Another has all that it had, and it confirms nothing more until a later list says that it is back.
+  const bool stopped_with_all_kept = list.closed && follower.away && kept.version >= list.as_of;
+  return follower.newcomer && (follower.replaced || (stopped_with_all_kept && !list.synchronous));
+}
+
+void add_own_losses(Words& words, const JumpPlan& plan) {
+  const Kept& kept = plan.kept;
+  Version had = 0;
+  Version lost = 0;
+  for (const Point& point : plan.had) {
+    had = std::max(had, point.version);
+    if (kept.loses(point)) lost = std::max(lost, point.version);
+  }
+  if (lost != 0) words.push_back(fmt::format("this node has had version {}", lost));
+  if (!plan.log_damage.empty()) words.push_back(plan.log_damage);
+  // Only its number is known, but that names one state on the successor's side of a jump.
+  const bool fence_kept = kept.lineage->latest_jump(plan.fenced_by) > had && plan.fenced_by <= kept.version &&
+                          !kept.lineage->point_at(plan.fenced_by).none();
+  if (plan.fenced_by != 0 && !fence_kept)
+    words.push_back(fmt::format("another node has shown it version {}", plan.fenced_by));
+}
+
+void add_running_primary(Words& words, const Findings& findings) {
+  std::string running;
+  for (const auto& [address, node] : findings.answered) {
+    if (node.is_primary) {
+      running = fmt::format("the primary at {} is still running", printable(address));
+    } else if (node.hears_primary && running.empty()) {
+      running = fmt::format("follower {} still hears from a primary", printable(node.name));
+    }
+  }
+  if (running.empty()) running = findings.other_primary;
+  if (!running.empty()) words.push_back(std::move(running));
+}
+
+void add_holders(Words& words, const Kept& kept, const Findings& findings) {
   std::map<std::string, Version> ahead;
   const auto look_at = [&](const std::string& name, const Point& held) {
     if (kept.loses(held)) ahead[name] = std::max(ahead[name], held.version);
   };
-  std::optional<std::string> running;
-  for (const auto& [address, node] : answered) {
-    if (node.is_primary) {
-      running = fmt::format("the primary at {} is still running", printable(address));
-      continue;
-    }
-    if (node.hears_primary && !running)
-      running = fmt::format("follower {} still hears from a primary", printable(node.name));
+  for (const auto& [address, node] : findings.answered) {
+    if (node.is_primary) continue;
     if (node.position) look_at(node.name, node.position->point());
-    look_at(node.furthest.name, node.furthest.held);
+    look_at(node.name, node.held);
   }
-  for (const auto& [id, caller] : cut_off) look_at(name_of(list, id), caller.held);
-
-  std::vector<std::string> words;
-  if (running) {
-    words.push_back(*running);
-  } else if (!standby.empty()) {
-    words.push_back(
-        fmt::format("the standby at {} is still running, and may have commits that no follower has "
-                    "(see 'A majority is gone' in the manual)",
-                    printable(standby)));
-  }
-  if (ahead.empty()) return words;
+  for (const auto& [id, caller] : findings.callers) look_at(caller.name, caller.held);
+  for (const auto& [name, held] : findings.hearsay) look_at(name, held);
+  if (ahead.empty()) return;
   std::vector<std::pair<std::string, Version>> furthest_first(ahead.begin(), ahead.end());
   std::ranges::stable_sort(furthest_first, std::greater(), [](const auto& each) { return each.second; });
-  std::vector<std::string> holders;
+  Words holders;
   holders.reserve(ahead.size());
   for (const auto& [name, version] : furthest_first)
     holders.push_back(fmt::format("follower {} has version {}", printable(name), version));
   words.push_back(some_of(holders));
-  return words;
 }
 
-std::vector<std::string> Findings::gaps() const {
-  std::vector<std::string> unknown;
-  std::set<std::string> listed;
-  for (const KnownFollower& follower : unheard()) {
-    const auto why = silent.find(follower.address);
-    const std::string where = follower.address.empty()
-                                  ? "it has no --fleet-listen"
-                                  : fmt::format("{}: {}", printable(follower.address),
-                                                why != silent.end() ? why->second : "another node");
-    unknown.push_back(fmt::format("follower {} ({})", printable(follower.name), where));
-    listed.insert(follower.address);
-  }
-  // With the primary's last list, the operator's has nothing to add, unless all of it is wrong.
-  const bool any_answered =
-      std::ranges::any_of(named, [&](const auto& each) { return answered.contains(each); });
-  if (!list_is_last || list.synchronous || !any_answered) {
-    for (const std::string& address : named) {
-      if (silent.contains(address) && listed.insert(address).second)
-        unknown.push_back(fmt::format("peer {} ({})", printable(address), silent.at(address)));
+void add_silence(Words& words, const JumpPlan& plan, const Findings& findings) {
+  Words unknown;
+  for (const KnownFollower& follower : findings.unheard(plan)) {
+    const auto why = findings.silent.find(follower.address);
+    std::string where = "it has no --fleet-listen, and has not called";
+    if (why != findings.silent.end()) {
+      where = fmt::format("{}: {}", printable(follower.address), why->second);
+    } else if (!follower.address.empty()) {
+      where = fmt::format("{}: another node, or one that was wiped", printable(follower.address));
     }
+    unknown.push_back(fmt::format("follower {} ({})", printable(follower.name), where));
   }
-
-  std::vector<std::string> words;
+  std::set<std::string> covered(plan.known.primaries.begin(), plan.known.primaries.end());
+  if (findings.list.mark.edition == 0) covered.clear();
+  for (const auto& [id, follower] : findings.list.followers) covered.insert(follower.address);
+  for (const std::string& address : findings.named) {
+    if (findings.silent.contains(address) && covered.insert(address).second)
+      unknown.push_back(fmt::format("peer {} ({})", printable(address), findings.silent.at(address)));
+  }
   if (!unknown.empty()) words.push_back("there is no word of " + some_of(unknown));
-  if (list.mark.edition == 0 && named.empty())
-    words.emplace_back("this node has no list of the followers to ask");
-  for (const auto& [id, caller] : cut_off) {
-    if (!list.synchronous || caller.list <= list.mark) continue;
-    words.push_back(
-        fmt::format("follower {} knows of later changes to the fleet, and cannot be asked for them",
-                    printable(name_of(list, id))));
-    break;
-  }
-  if (list.synchronous && !list_is_last) {
+}
+
+// Why the list may lack a follower.
+void add_doubts_of_list(Words& words, const JumpPlan& plan, const Findings& findings) {
+  const FollowerList& list = findings.list;
+  if (list.mark.edition == 0) {
+    if (findings.named.empty() && !plan.made_list)
+      words.emplace_back("this node has no list of the followers to ask");
+  } else if (!findings.list_is_last) {
     words.emplace_back(
         "no node that could be asked was running when the primary went, so a follower that joined later may "
-        "alone have confirmed commits");
+        "alone have commits");
   }
-  return words;
+  Words in_doubt;
+  Words without_list;
+  Words with_later_list;
+  const auto look_at = [&](std::string name, const SurveyedNode& node) {
+    if (node.list > list.mark) with_later_list.push_back(name);
+    if (list.mark.edition != 0 && !list.followers.contains(node.id)) return;
+    if (node.in_doubt) {
+      in_doubt.push_back(std::move(name));
+    } else if (node.list.edition == 0 && list.synchronous) {
+      without_list.push_back(std::move(name));
+    }
+  };
+  if (list.followers.contains(plan.own_id))
+    look_at("this node", {.id = plan.own_id, .list = plan.known.list.mark, .in_doubt = plan.in_doubt});
+  for (const SurveyedNode* node : nodes_of(findings)) {
+    if (node->is_primary) continue;
+    SurveyedNode judged = *node;
+    // Only in this way does a node of an earlier release show that it cannot vouch for its data.
+    judged.in_doubt |= !node->position && node->held.none();
+    look_at("follower " + printable(node->name), judged);
+  }
+  if (!in_doubt.empty())
+    words.push_back(some_of(in_doubt) + " may be on an old or empty disk, and no primary has vouched since");
+  if (!without_list.empty()) {
+    words.push_back(some_of(without_list) +
+                    " has no list of the followers, and may alone have heard of one that confirmed commits");
+  }
+  if (!with_later_list.empty())
+    words.push_back(some_of(with_later_list) + " knows of later changes to the fleet, and cannot be asked for them");
 }
 
-std::optional<Error> objection(const Kept& kept, std::vector<std::string> losses,
-                               const std::vector<std::string>& gaps) {
-  losses.insert(losses.end(), gaps.begin(), gaps.end());
-  if (losses.empty()) return std::nullopt;
+Kept as_followed(Kept kept, const Findings& findings) {
+  for (const auto& [address, node] : findings.answered) {
+    if (node.position) kept.note_reached(node.position->point());
+  }
+  return kept;
+}
+
+}  // namespace
+
+std::vector<KnownFollower> Findings::unheard(const JumpPlan& plan) const {
+  std::set<uint64_t> heard{plan.own_id};
+  for (const SurveyedNode* node : nodes_of(*this)) heard.insert(node->id);
+  const Kept kept = as_followed(plan.kept, *this);
+  std::vector<KnownFollower> followers;
+  for (const auto& [id, follower] : list.followers) {
+    if (!heard.contains(id) && !need_not_answer(follower, list, kept)) followers.push_back(follower);
+  }
+  return followers;
+}
+
+std::vector<std::pair<std::string, Position>> Findings::ahead_of(const Kept& kept) const {
+  const Point own = kept.lineage->point_at(kept.version);
+  std::vector<std::pair<std::string, Position>> ahead;
+  for (const auto& [address, node] : answered) {
+    if (!node.position || node.position->point() == own) continue;
+    if (node.position->includes(own) || node.position->lineage->abandons(own))
+      ahead.emplace_back(address, *node.position);
+  }
+  std::ranges::stable_sort(ahead, {}, [](const auto& each) { return each.second.version(); });
+  return ahead;
+}
+
+std::optional<Error> objection(JumpPlan plan, const Findings& findings) {
+  plan.kept = as_followed(plan.kept, findings);
+  Words words;
+  add_own_losses(words, plan);
+  add_running_primary(words, findings);
+  add_holders(words, plan.kept, findings);
+  add_silence(words, plan, findings);
+  add_doubts_of_list(words, plan, findings);
+  if (words.empty()) return std::nullopt;
   return Error(Code::kConflict, fmt::format("acknowledged commits after version {} may be lost: {}",
-                                            kept.version, fmt::join(losses, "; ")));
+                                            plan.kept.version, fmt::join(words, "; ")));
 }
 
 }  // namespace tidemark

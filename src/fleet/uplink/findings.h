@@ -1,45 +1,46 @@
-// What a survey of the fleet found, and whether that shows that a new history would lose nothing.
+// What a survey of the fleet found, and the one verdict on whether a new history would lose nothing.
+// journal/who-must-answer.md has the argument for each follower that need not answer.
 #pragma once
 
-#include "history/kept.h"
-#include "replica/known_fleet.h"
+#include "replica/offline/jump_plan.h"
 
 namespace tidemark {
 
+// What a node said of itself during the survey.
 struct SurveyedNode {
-  struct Follower {
+  std::string name;
+  uint64_t id = 0;
+  std::optional<Position> position;  // authentic
+  Point held;                        // the furthest that it knows of, signed or not
+  ListMark list;
+  bool in_doubt = false;  // its directory may be an old copy
+  bool is_primary = false;
+  bool hears_primary = false;
+};
+
+struct Findings {
+  struct Holder {
     std::string name;
     Point held;
   };
 
-  std::string name;
-  uint64_t id = 0;
-  std::optional<Position> position;  // authentic
-  bool is_primary = false;
-  bool hears_primary = false;
-  Follower furthest;  // of those that it feeds, which is all that a node of 0.1.0 tells of them
-};
-
-struct Findings {
-  uint64_t own_id = 0;
-  FollowerList list;          // the newest that any node had
+  FollowerList list;          // the newest that any node had, and whom the others have besides
   bool list_is_last = false;  // a node that kept up with it was running when it lost the primary
   std::vector<std::string> named;
   std::map<std::string, SurveyedNode> answered;  // by address
   std::map<std::string, std::string> silent;     // why, by address
-  CutOffCallers cut_off;
-  std::string standby;  // the address of one that runs, if the primary is a group's
+  std::map<uint64_t, SurveyedNode> callers;      // of this node or of a relay, by id
+  std::vector<Holder> hearsay;                   // which accounts for nobody, but can show a loss
+  std::string other_primary;                     // in words: one that runs, but told no version
+  Revocations revoked;
 
   // The followers that may hold later versions, and of which there is no word.
-  [[nodiscard]] std::vector<KnownFollower> unheard() const;
-  // In words: what other nodes hold, or may yet be given, that would be abandoned.
-  [[nodiscard]] std::vector<std::string> losses(const Kept& kept) const;
-  // In words: why there may be more.
-  [[nodiscard]] std::vector<std::string> gaps() const;
+  [[nodiscard]] std::vector<KnownFollower> unheard(const JumpPlan& plan) const;
+  // The answers that can be fetched from and have more than is kept, the most advanced last.
+  [[nodiscard]] std::vector<std::pair<std::string, Position>> ahead_of(const Kept& kept) const;
 };
 
-// Error(kConflict) with all of those words, if there are any.
-std::optional<Error> objection(const Kept& kept, std::vector<std::string> losses,
-                               const std::vector<std::string>& gaps);
+// Error(kConflict), in words, unless the findings show that the plan abandons no commit that any node holds.
+std::optional<Error> objection(JumpPlan plan, const Findings& findings);
 
 }  // namespace tidemark

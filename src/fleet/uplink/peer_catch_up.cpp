@@ -16,8 +16,7 @@ bool is_ahead(const Position& peer, const std::optional<Position>& own) {
   return relation == Relation::kAncestor || relation == Relation::kAbandoned;
 }
 
-}  // namespace
-
+// That of a primary which crashed has only a point and a lineage.
 std::optional<Position> held_position(Follower& follower) {
   if (const SealedPtr newest = follower.newest()) return newest->position;
   const Label label = follower.status().label;
@@ -27,6 +26,8 @@ std::optional<Position> held_position(Follower& follower) {
       {.database = database_id_of(history->key), .point = history->lineage->point_at(label.version)},
       history->lineage};
 }
+
+}  // namespace
 
 PeerCatchUp::PeerCatchUp(const FleetContext& context, Follower& follower, const Findings& findings,
                          Duration patience, Task done)

@@ -8,9 +8,6 @@
 
 namespace tidemark {
 
-// Where its data stands. That of a primary which crashed has only a point and a lineage.
-std::optional<Position> held_position(Follower& follower);
-
 class PeerCatchUp final : private Call::Owner {
  public:
   // On the loop. A peer gets `patience` to answer, and again between pieces. `done` runs once no peer is left

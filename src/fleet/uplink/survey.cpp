@@ -2,32 +2,46 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/printable.h"
+
 namespace tidemark {
 
 Survey::Survey(Environment environment, const FleetTuning& tuning, Network& network, Executor& loop,
-               SurveyPlan plan, std::move_only_function<void(Findings)> done)
+               JumpPlan plan, std::vector<std::string> named, Duration patience,
+               std::move_only_function<void(Findings)> done)
     : environment_(environment),
       tuning_(tuning),
       network_(network),
       loop_(loop),
       plan_(std::move(plan)),
+      named_(std::move(named)),
+      patience_(patience),
       done_(std::move(done)),
-      began_(environment.clock.now()),
-      found_{.own_id = plan_.own_id, .list = plan_.known.list, .named = plan_.named},
-      wanted_(plan_.named.begin(), plan_.named.end()) {
+      found_{.revoked = plan_.revoked} {
   loop.post([this] {
-    for (const std::string& address : plan_.named) dial(address);
-    for (const std::string& address : plan_.known.primaries) dial(address);
-    dial_followers();
+    doorway_.emplace(network_, loop_, plan_.known.listen, std::bind_front(&Survey::greet, this));
+    begin();
     tick();
   });
+}
+
+void Survey::begin() {
+  began_ = environment_.clock.now();
+  deadline_ = began_ + patience_;
+  found_ = {.list = plan_.known.list, .named = named_, .revoked = std::move(found_.revoked)};
+  peers_.clear();
+  believed_.clear();
+  wanted_ = {named_.begin(), named_.end()};
+  for (const std::string& address : named_) dial(address);
+  for (const std::string& address : plan_.known.primaries) dial(address);
+  dial_followers();
 }
 
 void Survey::dial(const std::string& address) {
   if (peers_.contains(address)) return;
   peers_[address].call =
       Call::dial(network_, loop_, environment_.clock, address, Approach::kPromoting, *this);
-  deadline_ = environment_.clock.now() + plan_.patience;
+  deadline_ = environment_.clock.now() + patience_;
 }
 
 void Survey::dial_followers() {
@@ -38,24 +52,43 @@ void Survey::dial_followers() {
   }
 }
 
+void Survey::trust(const Identity& identity) {
+  if (found_.revoked.covers(identity)) fail(Code::kNoAuth, "its token has been revoked");
+  if (!identity.is_primary) believed_.emplace(identity.name, identity);
+}
+
 void Survey::opened(Call& call) {
+  // A source takes the id 0 for an Inquiry, and tells that no more than its version.
+  const uint64_t id = plan_.own_id != 0 ? plan_.own_id : environment_.random.next();
   call.send(Hello{.run = environment_.random.next(),
-                  .follower = {.row = {.name = plan_.own_name, .state = NodeState::kCatchingUp},
-                               .progress = {.follower_id = plan_.own_id}},
+                  .follower = {.row = {.name = "the next primary", .state = NodeState::kCatchingUp},
+                               .progress = {.follower_id = id}},
                   .approach = Approach::kPromoting,
-                  .list_held = found_.list.mark});
+                  .list_held = plan_.known.list.mark});
 }
 
 void Survey::received(Call& call, Frame& frame, const Message& /*message*/) {
+  const Identity& identity = call.link->peer();
+  trust(identity);
   Peer& peer = peers_.at(call.address);
-  if (const auto* refusal = std::get_if<Refusal>(&frame))
+  if (const auto* refusal = std::get_if<Refusal>(&frame)) {
+    if (identity.is_primary) {
+      found_.other_primary = fmt::format("the primary at {} is still running, and must be stopped ({})",
+                                         printable(call.address), plain_text(refusal->reason));
+    }
     fail(refusal->code, "{}", plain_text(refusal->reason));
+  }
   if (const auto* welcome = std::get_if<Welcome>(&frame)) {
     peer.node.name = welcome->name;
-    peer.node.is_primary = call.link->peer().is_primary;
-  } else if (std::holds_alternative<Redirect>(frame) && call.link->peer().is_primary) {
+    peer.node.is_primary = identity.is_primary;
+  } else if (std::holds_alternative<Redirect>(frame) && identity.is_primary) {
     // Nobody else turns this approach away.
-    found_.standby = call.address;
+    found_.other_primary = fmt::format(
+        "the standby at {} is still running, and may have commits that no follower has "
+        "(see 'A majority is gone' in the manual)",
+        printable(call.address));
+  } else if (const auto* revoked = std::get_if<Revoked>(&frame)) {
+    found_.revoked.merge(revoked->list, plan_.key);
   } else if (const auto* pulse = std::get_if<Pulse>(&frame)) {
     if (!pulse->path.empty()) peer.node.id = pulse->path.back();
     if (pulse->heartbeat) peer.heartbeat = environment_.clock.now();
@@ -65,8 +98,7 @@ void Survey::received(Call& call, Frame& frame, const Message& /*message*/) {
   } else if (const auto* report = std::get_if<Report>(&frame)) {
     if (report->followers.size() != 1 || found_.answered.contains(call.address))
       fail(Code::kCorrupt, "its report is out of place");
-    const FollowerReport& furthest = report->followers.front();
-    peer.node.furthest = {furthest.row.name, furthest.progress.held};
+    take(peer, *report);
   } else if (const auto* answer = std::get_if<Answer>(&frame)) {
     const auto& known = peer.node.position;
     if (answer->position && !(known && known->header == answer->position->header)) {
@@ -78,13 +110,44 @@ void Survey::received(Call& call, Frame& frame, const Message& /*message*/) {
   }
 }
 
+void Survey::take(Peer& peer, const Report& report) {
+  const FollowerReport& follower = report.followers.front();
+  if (follower.parent != follower.row.id) {
+    peer.furthest = {follower.row.name, follower.progress.held};
+    return;
+  }
+  peer.node.held = follower.progress.held;
+  peer.node.in_doubt = follower.row.state == NodeState::kLoading;
+}
+
 void Survey::take(Peer& peer, KnownFleet& known) {
-  peer.list = known.list.mark;
+  peer.node.list = known.list.mark;
   peer.outlived_primary = known.outlived_primary;
   peer.callers = std::move(known.cut_off);
-  if (!known.list.newer_than(found_.list)) return;
-  found_.list = std::move(known.list);
+  if (known.list.newer_than(found_.list)) std::swap(known.list, found_.list);
+  found_.list.carry_over(std::move(known.list));
   dial_followers();
+}
+
+Refusal Survey::greet(const Identity& caller, const Hello& hello) {
+  trust(caller);
+  const FollowerRow& row = hello.follower.row;
+  if (caller.is_primary)
+    found_.other_primary = fmt::format("a primary, {}, is running and has called", printable(row.name));
+  for (const SignedHeader& header : hello.question.evidence) {
+    const bool known = std::ranges::any_of(found_.hearsay, [&](const auto& each) { return each.held == header.point; });
+    if (!known && found_.hearsay.size() < kMostKnownFollowers && header.signed_by(plan_.key))
+      found_.hearsay.push_back({row.name, header.point});
+  }
+  const bool room = found_.callers.size() < kMostKnownFollowers;
+  if (room && row.id != 0 && hello.approach != Approach::kPromoting && !is_fed(row.state)) {
+    found_.callers[row.id] = {.name = row.name,
+                              .id = row.id,
+                              .held = hello.follower.progress.held,
+                              .list = hello.follower.list_held,
+                              .in_doubt = row.state == NodeState::kLoading};
+  }
+  return {Code::kLoading, "that node is being promoted or restored"};
 }
 
 void Survey::closed(Call& call, const Error& error) {
@@ -104,19 +167,23 @@ bool Survey::awaits(const std::string& address, const Peer& peer, Instant now) c
 }
 
 void Survey::tick() {
+  // One node has told of another's revocation, so nothing that the other said may stand.
+  if (std::ranges::any_of(believed_, [&](const auto& each) { return found_.revoked.covers(each.second); }))
+    begin();
   const Instant now = environment_.clock.now();
   Findings so_far = findings();
   const bool awaited =
       std::ranges::any_of(peers_, [&](const auto& each) { return awaits(each.first, each.second, now); });
-  // Followers that cannot be dialled call a relay soon after they lose the primary.
+  // Followers that cannot be dialled call here, or a relay, soon after they lose the primary.
   const bool may_call =
       now - began_ < 3 * tuning_.silence_limit &&
-      std::ranges::any_of(
-          peers_, [](const auto& each) { return each.second.call && each.second.settled; }) &&
-      std::ranges::any_of(
-          so_far.unheard(), [](const KnownFollower& follower) { return follower.address.empty(); });
+      (doorway_->open() ||
+       std::ranges::any_of(peers_, [](const auto& each) { return each.second.call && each.second.settled; })) &&
+      std::ranges::any_of(so_far.unheard(plan_),
+                          [](const KnownFollower& follower) { return follower.address.empty(); });
   if (now > deadline_ || (!awaited && !may_call)) {
     peers_.clear();
+    doorway_.reset();
     return done_(std::move(so_far));
   }
   for (const auto& [address, peer] : peers_) {
@@ -128,10 +195,8 @@ void Survey::tick() {
 Findings Survey::findings() const {
   Findings found = found_;
   const Instant now = environment_.clock.now();
-  if (found.list.mark == plan_.known.list.mark) {
-    found.list_is_last = plan_.known.outlived_primary;
-    found.cut_off = plan_.known.cut_off;
-  }
+  found.list_is_last = found.list.closed || (found.list.mark == plan_.known.list.mark &&
+                                             (plan_.known.outlived_primary || plan_.made_list));
   for (const auto& [address, peer] : peers_) {
     const auto answered = found.answered.find(address);
     if (answered == found.answered.end()) {
@@ -142,9 +207,13 @@ Findings Survey::findings() const {
         !peer.cut_off && peer.heartbeat && now - *peer.heartbeat < tuning_.silence_limit;
     // The last change of the list may have been on its way still.
     const bool fed_until_then = peer.node.position && peer.node.position->version() >= found.list.as_of;
-    found.list_is_last |= peer.outlived_primary && (peer.list == found.list.mark || fed_until_then);
+    found.list_is_last |= peer.outlived_primary && (peer.node.list == found.list.mark || fed_until_then);
+    found.hearsay.push_back(peer.furthest);
     for (const auto& [id, caller] : peer.callers) {
-      CutOffCaller& known = found.cut_off[id];
+      SurveyedNode& known = found.callers[id];
+      known.id = id;
+      known.name = found.list.name_of(id);
+      known.in_doubt = false;  // a relay leaves out those that are loading
       if (caller.held.version >= known.held.version) known.held = caller.held;
       known.list = std::max(known.list, caller.list);
     }

@@ -54,7 +54,11 @@ Uplink::Uplink(const FleetContext& context, Follower& follower, UplinkOptions op
   source_.fleet_list().on_saved([this] {
     if (call_) report(publish());
   });
-  source_.fleet_list().follow(options_.addresses);
+  std::vector<std::string> primaries = options_.primaries;
+  if (options_.tied && std::ranges::count(primaries, options_.addresses.front()) == 0)
+    primaries.push_back(options_.addresses.front());
+  source_.fleet_list().follow(std::move(primaries));
+  if (options_.listen.empty()) source_.fleet_list().note_listening({});
   if (!options_.listen.empty()) {
     const std::string address = source_.listen(options_.listen);
     if (options_.advertise.empty()) options_.advertise = address;
@@ -70,11 +74,17 @@ Uplink::Uplink(const FleetContext& context, Follower& follower, UplinkOptions op
 
 // On a slow disk that is a whole window, which may be most of what a short contact brought.
 void Uplink::finish(Task done) {
-  if (receiver_.transfer().kind == TransferKind::kNone) return done();
-  finishing_ = true;
   const auto once = [task = std::make_shared<Task>(std::move(done))] {
     if (*task) std::exchange(*task, nullptr)();
   };
+  if (receiver_.transfer().kind == TransferKind::kNone) {
+    if (view_.source.empty()) return once();
+    on_echo_ = once;
+    ping();
+    // By then a silent source has been given up.
+    return context_.loop.post_after(context_.tuning.silence_limit + 4 * context_.tuning.heartbeat, once);
+  }
+  finishing_ = true;
   receiver_.when_applied(once);
   context_.loop.post_after(context_.tuning.finish_limit, once);
 }
@@ -307,6 +317,7 @@ void Uplink::drop_source(const std::string& why, bool at_fault) {
   const Duration pause = tuning.redial * std::clamp(receiver_.failures_in_a_row(), 1U, 10U);
   finder_.search(lost->address, false, brief ? context_.jittered(pause) : Duration());
   pulse_down(std::nullopt);
+  if (on_echo_) on_echo_();
 }
 
 void Uplink::transfer_failed(const Outcome& outcome) {

@@ -20,6 +20,7 @@ namespace tidemark {
 struct UplinkOptions {
   std::vector<std::string> addresses;
   bool tied = false;  // to its one address
+  std::vector<std::string> primaries;  // as the operator gave them, even if it is tied to another node
   std::string listen;
   std::string advertise;
   Duration pace{};
@@ -30,7 +31,8 @@ class Uplink final : private SourceFinder::Client, private Call::Owner, private 
  public:
   Uplink(const FleetContext& context, Follower& follower, UplinkOptions options);
 
-  // Before a stop: takes no more, and waits a bounded time for what has arrived of a body to be applied.
+  // Before a stop: takes no more, and waits a bounded time for what has arrived of a body to be applied. With
+  // no body it finds out whether its source is still there, since a promotion asks who outlived the primary.
   void finish(Task done);
 
   // Both from any thread.
@@ -85,6 +87,7 @@ class Uplink final : private SourceFinder::Client, private Call::Owner, private 
   // What it tells others, in uplink_reports.cpp.
   void take(const Question& question) override;
   void take(const Confirmation& confirmation) override;
+  std::optional<FollowerReport> account() override;
   void sealed();
   void take_new_id();
   void report(const NodeStatus& status);
@@ -115,6 +118,7 @@ class Uplink final : private SourceFinder::Client, private Call::Owner, private 
   Instant last_pulse_above_;
   bool paused_ = false;
   bool finishing_ = false;
+  std::function<void()> on_echo_;  // or on the loss of the source
   uint64_t wire_received_ = 0;
   uint64_t ask_token_ = 0;  // only the newest delayed Ask is sent
   Instant excused_;         // when the source last had a reason to send nothing

@@ -20,6 +20,7 @@ void Uplink::handle(const Ping& echo) {
   const Duration taken = context_.now().time_since_epoch() - from_millis(echo.stamp);
   call_->round_trip = std::clamp(taken, Duration::zero(), call_->round_trip);
   if (call_->link->protocol() == 1) echoed_ = echo.stamp;
+  if (on_echo_) on_echo_();
 }
 
 void Uplink::handle(const Proof& proof) {

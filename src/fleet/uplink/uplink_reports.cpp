@@ -49,6 +49,15 @@ void Uplink::take(const Confirmation& confirmation) {
   });
 }
 
+// Being its own source tells this report from those of its followers.
+std::optional<FollowerReport> Uplink::account() {
+  const Follower::Standing standing = follower_.standing();
+  return FollowerReport{
+      .row = {.name = context_.name, .state = standing.in_doubt ? NodeState::kLoading : NodeState::kOffline},
+      .progress = {.follower_id = context_.id, .held = standing.furthest},
+      .parent = context_.id};
+}
+
 Question Uplink::own_question() const {
   Question question{.challenge = follower_.challenge()};
   if (const auto evidence = follower_.evidence()) question.evidence.push_back(*evidence);

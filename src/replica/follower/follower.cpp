@@ -114,6 +114,13 @@ class FollowerEngine final : public Follower, private Applier::Work {
     return witnessed->header;
   }
 
+  Standing standing() override {
+    const auto witnessed = witness().read(database_id_of(database_key()));
+    const Point held = progress().held;
+    if (!witnessed) return {held, true};
+    return {witnessed->shown.version > held.version ? witnessed->shown : held, witnessed->doubt != Doubt::kNone};
+  }
+
   FollowerProgress progress() override {
     const std::lock_guard lock(mutex_);
     return progress_;

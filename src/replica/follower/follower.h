@@ -63,6 +63,11 @@ class Follower : public Replica {
 
   // The newest header that this node ever showed, if its data lacks that version. For Primary::confront.
   virtual std::optional<SignedHeader> evidence() = 0;
+  struct Standing {
+    Point furthest;         // that it holds or has shown, signed or not
+    bool in_doubt = false;  // its directory may be an old copy
+  };
+  virtual Standing standing() = 0;
   // For Primary::hear. It is up to date when on_sealed's listener or an outcome's callback runs.
   virtual FollowerProgress progress() = 0;
 

@@ -4,8 +4,8 @@
 #include <functional>
 #include <optional>
 
-#include "history/kept.h"
 #include "replica/node_files.h"
+#include "replica/offline/jump_plan.h"
 #include "replica/options.h"
 
 namespace tidemark {
@@ -32,18 +32,10 @@ struct Restored {
   uint64_t restore_id = 0;
 };
 
-// What a primary's restore is about to do.
-struct RestorePlan {
-  PublicKey key;
-  Kept kept;
-  std::vector<std::string> losses;  // in words: what the node itself knows that it would abandon
-  bool witnessed = false;           // its witness tells how far it had got
-};
-
 struct RestoreChecks {
   // Called on a primary before anything changes, and throws to refuse. With it, a primary's damaged commit
   // IDs are refused too, as Error(kConflict).
-  std::function<void(const RestorePlan&)> approve;
+  std::function<void(const JumpPlan&)> approve;
   bool accept_damaged_pages = false;
 };
 
@@ -53,9 +45,9 @@ Restored restore_directory(Environment environment, const ReplicaOptions& option
                            const std::optional<Path>& backup, const RestoreProgress& progress = {},
                            const RestoreChecks& checks = {});
 
-// Whether a promotion has put the key in the directory and made its jump, and no commit has followed.
-// Throws kInvalid if one has.
-bool promotion_began(Environment environment, const ReplicaOptions& options, const PublicKey& key);
+// What promote_directory() would keep now. Changes nothing. Throws kInvalid for a primary's directory that
+// still has its key and has taken a commit.
+JumpPlan plan_promotion(Environment environment, const ReplicaOptions& options, const PublicKey& key);
 
 // Makes a follower's directory the primary's, with a copy of the key. Its restore id stays.
 Restored promote_directory(Environment environment, const ReplicaOptions& options, const PrimaryKey& key);

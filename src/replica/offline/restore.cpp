@@ -16,6 +16,13 @@
 namespace tidemark {
 namespace {
 
+void require_same_database(const PublicKey& one, std::string_view one_name, const PublicKey& other,
+                           std::string_view other_name) {
+  if (one == other) return;
+  fail(Code::kInvalid, "{} is of database {}, and {} of database {}; nothing was changed", one_name,
+       to_hex(bytes_of(database_id_of(one))), other_name, to_hex(bytes_of(database_id_of(other))));
+}
+
 // A stopped node's directory, and what is known of its past.
 class StoppedNode {
  public:
@@ -37,8 +44,20 @@ class StoppedNode {
     last_restore_id_ = label.restore_id;
     highest_ = label.version;
     auto history = StoredHistory::of(label);
-    if (history) held_ = history->lineage->point_at(label.version);
+    if (!history) return history;
+    lineage_ = history->lineage;
+    held_ = lineage_->point_at(label.version);
+    signed_ = history->header.has_value();
     return history;
+  }
+
+  // As open(), but nothing if the store is missing or too damaged, and it must be of that database.
+  void open_if_possible(const PublicKey& key, std::string_view key_name) try {
+    if (!has_store()) return;
+    if (const auto history = open())
+      require_same_database(history->key, options_.directory.string(), key, key_name);
+  } catch (const Error& error) {
+    if (error.code() != Code::kCorrupt) throw;
   }
 
   // Gives up what could not be replayed. It must come before any other change of the store.
@@ -57,25 +76,34 @@ class StoppedNode {
          options_.directory.string(), problems.front());
   }
 
-  [[nodiscard]] RestorePlan plan_restore(const Kept& kept) const {
-    RestorePlan plan{.key = key_, .kept = kept};
-    plan.witnessed = witnessed_ && witnessed_->primary && witnessed_->doubt == Doubt::kNone;
-    const Point shown = witnessed_ && witnessed_->shown.version >= held_.version ? witnessed_->shown : held_;
-    if (kept.loses(shown)) plan.losses.push_back(fmt::format("this node has had version {}", shown.version));
-    if (const auto gap = store_ ? store_->log_gap() : std::nullopt; gap && !gap->torn)
-      plan.losses.push_back(gap->cause);
-    if (witnessed_ && witnessed_->fenced_by != 0)
-      plan.losses.push_back(fmt::format("another node has shown it version {}", witnessed_->fenced_by));
+  // For going on from that version of a backup.
+  [[nodiscard]] JumpPlan plan(const Position& backup) const {
+    JumpPlan plan = plan_keeping({backup.lineage, backup.version()});
+    // The witness knows what the log held, unless there was a successor.
+    if (led_to(plan.kept)) plan.log_damage.clear();
     return plan;
   }
+
+  // For going on from the data.
+  [[nodiscard]] JumpPlan plan() const { return plan_keeping({lineage_, held_.version}); }
+
+  [[nodiscard]] const std::optional<WitnessRecord>& witnessed() const { return witnessed_; }
 
   // A primary is not one of its own followers.
   void leave_members() {
     if (!witnessed_) return;
     KnownFleet known = read_known_fleet(environment_.disk, options_.directory);
     known.former_id = witnessed_->node_id;
-    known.list.followers.erase(known.former_id);
+    if (known.former_id != 0) known.list.forget(known.former_id);
     write_known_fleet(environment_.disk, options_.directory, known);
+  }
+
+  // The restore ends the doubt about a follower's data, but an old copy's list stays old.
+  void disown_old_list() {
+    JumpPlan known_now = plan();
+    if (!known_now.in_doubt || known_now.known.list.mark == ListMark()) return;
+    known_now.known.list.mark = {};
+    write_known_fleet(environment_.disk, options_.directory, known_now.known);
   }
 
   // Takes in the witness, once it is clear which database this is.
@@ -151,10 +179,43 @@ class StoppedNode {
     return {primary, from, label.version, label.restore_id};
   }
 
+  [[nodiscard]] bool has_store() const {
+    return environment_.disk.exists(options_.directory) && Store::exists(environment_.disk, options_.directory);
+  }
   [[nodiscard]] Label label() const { return store_->current()->label(); }
   [[nodiscard]] Version version() const { return label().version; }
 
  private:
+  // Whether its witness is a primary's and sound, and knows of every jump that is kept.
+  [[nodiscard]] bool led_to(const Kept& kept) const {
+    return witnessed_ && witnessed_->primary && witnessed_->doubt == Doubt::kNone &&
+           kept.lineage->latest_jump() <= witnessed_->shown.version;
+  }
+
+  [[nodiscard]] JumpPlan plan_keeping(const Kept& kept) const {
+    Disk& disk = environment_.disk;
+    const WitnessRecord witnessed = witnessed_.value_or(WitnessRecord());
+    // A jump that no commit has followed is an earlier try's. It has nothing to lose, and may have told nobody.
+    JumpPlan plan{.key = key_,
+                  .kept = kept,
+                  .own_id = witnessed.node_id,
+                  .had = {lineage_->before_jumps(held_), lineage_->before_jumps(witnessed.shown)},
+                  .in_doubt = doubt_of(witnessed_, Position{{.point = held_}, lineage_}) != Doubt::kNone,
+                  .known = read_known_fleet(disk, options_.directory),
+                  .revoked = read_revocations(disk, options_.directory, key_)};
+    for (const Point& point : plan.had) plan.kept.note_reached(point);
+    if (signed_) plan.kept.note_reached(held_);
+    if (witnessed.primary || witnessed.fenced_by > witnessed.shown.version) plan.fenced_by = witnessed.fenced_by;
+    // A follower's log has nothing that its witness does not know of.
+    if (const auto gap = store_ ? store_->log_gap() : std::nullopt;
+        gap && !gap->torn && (!witnessed_ || witnessed.primary)) {
+      plan.log_damage = gap->cause;
+    }
+    const bool never_fed = has_store() && !has_known_fleet_file(disk, options_.directory);
+    plan.made_list = led_to(kept) && (plan.known.list.mark.edition != 0 || never_fed);
+    return plan;
+  }
+
   void accept_damage(std::string_view cause) {
     spdlog::warn("{} is damaged: {}; taking what is sound", options_.directory.string(), cause);
     witness_.raise(Doubt::kNeedsVoucher);
@@ -168,15 +229,11 @@ class StoppedNode {
   std::optional<WitnessRecord> witnessed_;
   uint64_t last_restore_id_ = 0;
   Version highest_ = 0;
-  Point held_;  // by the data that was opened
+  // Of the data that was opened.
+  LineagePtr lineage_ = std::make_shared<const Lineage>();
+  Point held_;
+  bool signed_ = false;
 };
-
-void require_same_database(const PublicKey& one, std::string_view one_name, const PublicKey& other,
-                           std::string_view other_name) {
-  if (one == other) return;
-  fail(Code::kInvalid, "{} is of database {}, and {} of database {}; nothing was changed", one_name,
-       to_hex(bytes_of(database_id_of(one))), other_name, to_hex(bytes_of(database_id_of(other))));
-}
 
 // Whether the directory is a primary's.
 bool holds_key_of(const PublicKey& key, Disk& disk, const Path& directory) {
@@ -206,7 +263,8 @@ Restored restore_in_place(Environment environment, const ReplicaOptions& options
   label.restore_id = stopped.new_restore_id();
   if (primary) label = stopped.jumped(*history.lineage, stopped.plan_jump(from), label.restore_id);
   if (!checks.accept_damaged_pages) stopped.require_sound(progress);
-  if (primary && checks.approve) checks.approve(stopped.plan_restore({history.lineage, from}));
+  if (primary && checks.approve) checks.approve(stopped.plan());
+  if (!primary) stopped.disown_old_list();
   stopped.end_replay();
   stopped.relabel(label);
   return stopped.testify(primary, from);
@@ -217,25 +275,14 @@ Restored restore_from(Environment environment, const ReplicaOptions& options, Ba
   const Position& position = backup.position();
   const bool primary = holds_key_of(backup.key(), environment.disk, options.directory);
   StoppedNode stopped(environment, options);
-  const bool has_data =
-      environment.disk.exists(options.directory) && Store::exists(environment.disk, options.directory);
-  if (has_data) {
-    std::optional<StoredHistory> old;
-    try {
-      old = stopped.open();
-    } catch (const Error& error) {
-      // Damage is a good reason for a restore.
-      if (error.code() != Code::kCorrupt) throw;
-    }
-    if (old) require_same_database(old->key, options.directory.string(), backup.key(), "the backup");
-  }
+  stopped.open_if_possible(backup.key(), "the backup");
   stopped.identify(backup.key());
   const uint64_t restore_id = stopped.new_restore_id();
   const Label label =
       primary ? stopped.jumped(*position.lineage, stopped.plan_jump(position.version()), restore_id)
               : label_for(backup.key(), position, restore_id);
-  if (primary && checks.approve) checks.approve(stopped.plan_restore({position.lineage, position.version()}));
-  if (has_data) backup.verify(environment, options.state_directory);
+  if (primary && checks.approve) checks.approve(stopped.plan(position));
+  if (stopped.has_store()) backup.verify(environment, options.state_directory);
   stopped.fill(backup, label);
   return stopped.testify(primary, position.version());
 }
@@ -250,20 +297,22 @@ Restored restore_directory(Environment environment, const ReplicaOptions& option
   return restore_from(environment, options, file, checks);
 }
 
-bool promotion_began(Environment environment, const ReplicaOptions& options, const PublicKey& key) {
-  if (!holds_key_of(key, environment.disk, options.directory)) return false;
-  const auto witnessed =
-      Witness(environment.disk, options.state_directory, options.directory).read(database_id_of(key));
-  if (witnessed && !witnessed->primary) {
-    StoppedNode stopped(environment, options);
-    const auto history = stopped.open();
-    return history && !history->header && history->lineage->latest_jump() == stopped.version();
+JumpPlan plan_promotion(Environment environment, const ReplicaOptions& options, const PublicKey& key) {
+  const bool has_key = holds_key_of(key, environment.disk, options.directory);
+  StoppedNode stopped(environment, options);
+  stopped.open_if_possible(key, "the key");
+  stopped.identify(key);
+  const auto& witnessed = stopped.witnessed();
+  if (has_key && (!witnessed || (witnessed->primary && !witnessed->just_restored))) {
+    fail(Code::kInvalid,
+         "{} has been a primary's. Start it with 'tidemark primary'; or, to catch it up with peers first, "
+         "move {} out of it and promote it again",
+         options.directory.string(), kKeyFile);
   }
-  if (witnessed && witnessed->just_restored) return true;
-  fail(Code::kInvalid,
-       "{} has been a primary's. Start it with 'tidemark primary'; or, to catch it up with peers first, "
-       "move {} out of it and promote it again",
-       options.directory.string(), kKeyFile);
+  JumpPlan plan = stopped.plan();
+  // After an earlier try the list is still the one that it got as a follower.
+  if (witnessed && witnessed->just_restored) plan.made_list = false;
+  return plan;
 }
 
 Restored promote_directory(Environment environment, const ReplicaOptions& options, const PrimaryKey& key) {

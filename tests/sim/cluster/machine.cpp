@@ -69,10 +69,9 @@ void Machine::start() {
   began_with_copy_ |= !is_primary && status().label.version != 0;
 }
 
-void Machine::start_catching_up(std::vector<std::string> peers, Done<Version> done) {
+FleetAccess Machine::start_command(std::function<void(const std::function<bool()>&)> wait_until) {
   boot();
-  node_ = catch_up_from_peers(environment(), *process_, *attachment_, options, std::move(peers),
-                              std::chrono::seconds(20), std::move(done));
+  return {environment(), *process_, *attachment_, std::chrono::seconds(20), std::move(wait_until)};
 }
 
 void Machine::stop(Stop how) {

@@ -1,7 +1,7 @@
 // A simulated computer with one production node on it.
 #pragma once
 
-#include "node/open.h"
+#include "node/succession.h"
 #include "sim/cluster/settings.h"
 #include "simnet/sim_network.h"
 #include "status/node_status.h"
@@ -35,8 +35,8 @@ class Machine {
 
   // Throws what opening the node throws.
   void start();
-  // Runs the node only to catch up for a promotion.
-  void start_catching_up(std::vector<std::string> peers, Done<Version> done);
+  // For a command on its directory, until stop().
+  FleetAccess start_command(std::function<void(const std::function<bool()>&)> wait_until);
   void stop(Stop how);
   void pause_for(Duration duration) { process_->pause_for(duration); }
 

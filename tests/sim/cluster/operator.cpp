@@ -118,16 +118,21 @@ bool restore(Cluster& cluster, Machine& machine, const std::optional<std::string
 
 bool promote(Cluster& cluster, Machine& successor, const std::optional<std::vector<std::string>>& peers) {
   if (peers) {
-    const auto reached = std::make_shared<std::optional<bool>>();
-    if (!cluster.excusing(successor, [&] {
-          successor.start_catching_up(*peers, [reached](auto result) { *reached = result.has_value(); });
-        }))
-      return false;
-    expect(cluster.run_until([&] { return reached->has_value(); }, 10min),
-           "catching up for a promotion never ended:{}", cluster.describe());
+    const FleetAccess fleet = successor.start_command([&](const std::function<bool()>& condition) {
+      expect(cluster.run_until(condition, 10min), "preparing a promotion never ended:{}", cluster.describe());
+    });
+    bool prepared = false;
+    cluster.excusing(successor, [&] {
+      try {
+        prepare_promotion(fleet, successor.options, {*peers});
+        prepared = true;
+      } catch (const Error& error) {
+        if (error.code() != Code::kConflict) throw;
+        cluster.note("promotions that might have lost commits", error.what());
+      }
+    });
     cluster.stop(successor, Stop::kClean);
-    if (!**reached) cluster.note("promotions that might have lost commits");
-    if (!**reached) return false;
+    if (!prepared) return false;
   }
   successor.clock.wall_error = {};
   Restored promoted;

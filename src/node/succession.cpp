@@ -1,0 +1,89 @@
+#include "node/succession.h"
+
+#include <atomic>
+
+#include "fleet/uplink/survey.h"
+#include "node/replica_node.h"
+
+namespace tidemark {
+namespace {
+
+// Runs a Task, made with the loop and then `arguments`, until `finished`.
+template <class Work, class... Arguments>
+void run_on_a_loop(const FleetAccess& fleet, const std::atomic<bool>& finished, Arguments&&... arguments) {
+  struct Running {
+    explicit Running(Scheduler& scheduler) : loop(scheduler.make_executor("fleet", 1)) {}
+    Running(const Running&) = delete;
+    ~Running() { loop->stop(); }
+
+    std::unique_ptr<Executor> loop;
+    std::optional<Work> work;
+  } running(fleet.scheduler);
+  running.work.emplace(fleet.environment, FleetTuning(), fleet.network, *running.loop,
+                       std::forward<Arguments>(arguments)...);
+  fleet.wait_until([&] { return finished.load(); });
+}
+
+void catch_up(const FleetAccess& fleet, const FollowerNodeOptions& options, Findings findings,
+              const std::function<void(const TransferProgress&)>& progress) {
+  std::atomic<bool> finished = false;
+  const auto node = catch_up_from_peers(fleet.environment, fleet.scheduler, fleet.network, options,
+                                        std::move(findings), fleet.patience, [&] { finished = true; });
+  fleet.wait_until([&] {
+    if (progress) progress(node->status(false).transfer);
+    return finished.load();
+  });
+}
+
+// The new primary must know what happened in the fleet after this node last heard.
+void remember(Disk& disk, const Path& directory, const JumpPlan& plan, const Findings& findings) {
+  if (findings.revoked.names() != plan.revoked.names())
+    replace_file(disk, directory / kRevocationsFile, findings.revoked.encode());
+  KnownFleet known = plan.known;
+  known.list = findings.list;
+  known.outlived_primary = findings.list_is_last;
+  if (known != plan.known) write_known_fleet(disk, directory, known);
+}
+
+}  // namespace
+
+Findings survey_fleet(const FleetAccess& fleet, const JumpPlan& plan, std::vector<std::string> peers) {
+  Findings findings;
+  std::atomic<bool> finished = false;
+  run_on_a_loop<Survey>(fleet, finished, plan, std::move(peers), fleet.patience, [&](Findings found) {
+    findings = std::move(found);
+    finished = true;
+  });
+  return findings;
+}
+
+void check_restore(const FleetAccess& fleet, const JumpPlan& plan) {
+  if (const auto error = objection(plan, survey_fleet(fleet, plan))) throw Error(*error);
+}
+
+Prepared prepare_promotion(const FleetAccess& fleet, const FollowerNodeOptions& node,
+                           const PromotionOptions& options) {
+  const ReplicaOptions replica = replica_options(node);
+  const PublicKey key = Token::parse(node.token).database_key();
+  JumpPlan plan = plan_promotion(fleet.environment, replica, key);
+  Findings findings = survey_fleet(fleet, plan, options.peers);
+  const auto decide = [&](const JumpPlan& decided) {
+    auto error = objection(decided, findings);
+    if (error && !options.force) throw Error(*error);
+    return error;
+  };
+  if (const auto ahead = findings.ahead_of(plan.kept); !ahead.empty()) {
+    JumpPlan hoped = plan;
+    hoped.kept = Kept::all_of(ahead.back().second);
+    decide(hoped);
+    catch_up(fleet, node, findings, options.progress);
+    // That can take long, and a peer may have failed.
+    plan.kept = plan_promotion(fleet.environment, replica, key).kept;
+    findings = survey_fleet(fleet, plan, options.peers);
+  }
+  auto overruled = decide(plan);
+  remember(fleet.environment.disk, node.directory, plan, findings);
+  return {plan.kept.version, std::move(overruled), std::move(findings)};
+}
+
+}  // namespace tidemark

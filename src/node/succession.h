@@ -1,0 +1,45 @@
+// The fleet's part in a promotion and in a primary's restore. Each inspects the directory and asks the fleet,
+// then decides, and only then changes anything.
+#pragma once
+
+#include "fleet/uplink/findings.h"
+#include "node/open.h"
+#include "replica/offline/offline.h"
+#include "status/node_status.h"
+
+namespace tidemark {
+
+// How a command reaches the fleet of a stopped node.
+struct FleetAccess {
+  Environment environment;
+  Scheduler& scheduler;
+  Network& network;
+  Duration patience{};
+  // Returns once the condition holds, which the scheduler's tasks bring about.
+  std::function<void(const std::function<bool()>& condition)> wait_until;
+};
+
+// Asks the nodes that the plan knows of, and the `peers` that an operator names by fleet address.
+Findings survey_fleet(const FleetAccess& fleet, const JumpPlan& plan, std::vector<std::string> peers = {});
+
+// Throws Error(kConflict), in words, if the restore may abandon commits.
+void check_restore(const FleetAccess& fleet, const JumpPlan& plan);
+
+struct PromotionOptions {
+  std::vector<std::string> peers;
+  bool force = false;
+  std::function<void(const TransferProgress&)> progress;
+};
+
+struct Prepared {
+  Version reached = 0;
+  std::optional<Error> overruled;  // by `force`
+  Findings findings;
+};
+
+// Brings a stopped node's directory up to the most advanced node, for promote_directory().
+// Throws Error(kConflict), in words, if later commits may be held elsewhere.
+Prepared prepare_promotion(const FleetAccess& fleet, const FollowerNodeOptions& node,
+                           const PromotionOptions& options);
+
+}  // namespace tidemark
