@@ -140,7 +140,7 @@ def test_promotion(lab, primary, steps):
     primary.kill()
     standby.start()
 
-    follow(lab, steps, {"standby": standby}, PEERS=f"{free_address()},{depot.fleet_address}")
+    follow(lab, steps, {"standby": standby}, PEERS=f"{primary.fleet_address},{depot.fleet_address}")
     assert standby.read("only") == b"on the depot"
     depot.wait_version(standby.put({"new": "primary"}))
     assert depot.contents() == standby.contents()
@@ -158,7 +158,7 @@ def test_a_promotion_with_peers_can_be_run_again_until_the_first_commit(lab, pri
 
     shutil.copy(primary.key_file, standby.directory)  # as when it is killed after its first write
     assert "Caught up with the peers" in lab.run_on(standby, *words).stdout
-    assert "not asked again" in lab.run_on(standby, *words).stdout
+    assert "Caught up with the peers" in lab.run_on(standby, *words).stdout
     standby.start_as("primary").put({"new": "1"})
     assert standby.read("kept") == b"1"
     standby.stop()

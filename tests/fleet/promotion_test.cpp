@@ -89,10 +89,28 @@ TEST_F(Succession, AMemberThatIsDownIsNamedUntilItAnswers) {
   const Version last = write(100);
   ASSERT_TRUE(in_step(depot));
   lose_power(first);
+  run_for(4s);
   lose_power(depot);
   EXPECT_THAT(refusal(), HasSubstr("no word of follower \"depot\""));
   start(depot);
   EXPECT_EQ(catch_up().value_or(0), last);
+}
+
+TEST_F(Succession, AnHeirThatWasStoppedCannotKnowWhoJoinedSince) {
+  stop(heir);
+  join(depot);
+  write();
+  ASSERT_TRUE(in_step(depot));
+  lose_power(first);
+  run_for(3s);
+  EXPECT_THAT(refusal(), HasSubstr("a follower that joined later"));
+  EXPECT_EQ(refusal({depot.address()}), "none");
+}
+
+TEST_F(Succession, AnHeirThatIsStoppedJustAfterThePrimaryWentKnowsThatItOutlivedIt) {
+  lose_power(first);
+  stop_gracefully(heir);
+  EXPECT_EQ(refusal(), "none");
 }
 
 TEST_F(Succession, APromotedNodeIsNoMemberThoughItsOldRelayReportsIt) {
@@ -119,24 +137,51 @@ TEST_F(Succession, SoIsOneThatOnlyAnotherFollowerHears) {
   EXPECT_THAT(refusal(), HasSubstr("\"depot\" still hears from a primary"));
 }
 
-TEST_F(Succession, AFollowerThatCannotBeDialledCountsOnceItHasCalledTheHeir) {
+TEST_F(Succession, AFollowerThatCannotBeDialledCountsOnlyIfItCallsDuringTheSurvey) {
   ship.options.primaries.push_back(heir.address());
   join(ship);
   const Version last = write();
   ASSERT_TRUE(all_in_step());
   lose_power(first);
-  EXPECT_THAT(refusal(), HasSubstr("\"ship\" (it has no --fleet-listen)"));
-  start(heir);
   run_for(5s);
+  stop(heir);
+  stop(ship);
+  EXPECT_THAT(refusal(), HasSubstr("\"ship\" (it has no --fleet-listen"));
+  start(ship);
   EXPECT_EQ(catch_up().value_or(0), last);
 }
 
-TEST_F(Succession, AShipThatLeftLongBeforeIsNoObstacle) {
+TEST_F(Succession, AShipThatLeftLongBeforeMayHaveComeBackUnseen) {
   stop(join(ship));
   run_for(15s);
-  stop(first);
+  lose_power(first);
+  run_for(3s);
+  EXPECT_THAT(refusal(), HasSubstr("no word of follower \"ship\""));
+}
+
+TEST_F(Succession, ButItIsNoObstacleToAPlannedHandover) {
+  stop(join(ship));
+  run_for(15s);
+  stop_gracefully(first);
   run_for(1s);
   EXPECT_EQ(refusal(), "none");
+}
+
+TEST_F(Succession, AfterWhichItConfirmsNothingUntilTheHeirKnowsThatItIsBack) {
+  stop(join(ship));
+  run_for(15s);
+  stop_gracefully(first);
+  run_for(1s);
+  stop(heir);
+  start_primary(first, 1);
+  join(ship);
+  commit();
+  EXPECT_FALSE(acknowledged);
+  join(heir);
+  run_for(3s);
+  stop(heir);
+  commit();
+  EXPECT_TRUE(acknowledged);
 }
 
 TEST_F(Succession, UnlessTheHeirLeftTooAndItMayHaveComeBack) {
@@ -375,17 +420,20 @@ TEST_F(Succession, ARestoreOfARolledBackMachineHearsOfWhatItsFollowersHold) {
 }
 
 TEST_F(Succession, ARestoreWithoutAWitnessNeedsEveryMember) {
+  stop_gracefully(first);
   stop(heir);
-  stop(first);
   first.disk.remove_tree("/state");
   EXPECT_THAT(restore_refusal(), HasSubstr("no word of follower \"heir\""));
   start(heir);
   EXPECT_EQ(restore_refusal(), "none");
 }
 
-TEST_F(Succession, ARestoreThatKeepsAllThatItsWitnessKnowsNeedsNone) {
+TEST_F(Succession, SoDoesOneWithAWitnessSinceAMemberMayHaveBeenPromoted) {
+  join(ship);
   stop(heir);
   stop(first);
+  EXPECT_THAT(restore_refusal(), HasSubstr("no word of follower \"heir\""));
+  start(heir);
   EXPECT_EQ(restore_refusal(), "none");
 }
 

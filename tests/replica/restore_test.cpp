@@ -246,6 +246,7 @@ TEST_F(Restore, APromotionCanBePlannedAgainAtEachStageUntilTheFirstCommit) {
   ship_a.copy("/earlier", "/m/state");
   EXPECT_EQ(plan().kept.version, jump);
 
+  world.scheduler.run_for(1s);
   promote_directory(ship_a.environment, ship_a.options, *key);
   start_primary(ship_a);
   commit(ship_a, put("first", "commit"));
