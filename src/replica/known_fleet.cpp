@@ -7,7 +7,6 @@ namespace {
 
 constexpr std::string_view kFile = "fleet";
 constexpr Envelope kEnvelope{"TIDEFLET", 2, 1};
-constexpr size_t kBlockBytes = 4096;
 // Release 0.2.0 takes either flag for the first, which only makes its promotions stricter.
 constexpr uint64_t kSynchronous = 1;
 constexpr uint64_t kClosed = 2;
@@ -16,18 +15,6 @@ uint64_t read_count(ByteReader& reader) {
   const uint64_t count = reader.varint();
   if (count > kMostKnownFollowers) fail(Code::kCorrupt, "a list of the fleet is too long");
   return count;
-}
-
-KnownFleet read_copy(File& file, const Path& path, uint64_t offset, uint64_t size) {
-  std::string wrapped(size, '\0');
-  file.read(offset, wrapped);
-  const auto content = kEnvelope.unwrap(wrapped, path.string());
-  if (!content) fail(Code::kCorrupt, "it is damaged");
-  ByteReader reader(*content);
-  KnownFleet known = KnownFleet::decode(reader);
-  known.cut_off.clear();  // which format 1 kept
-  if (!reader.done()) known.listen = reader.sized();
-  return known;
 }
 
 }  // namespace
@@ -117,33 +104,28 @@ KnownFleet KnownFleet::decode(ByteReader& reader) {
 }
 
 KnownFleet read_known_fleet(Disk& disk, const Path& directory) {
-  const Path path = directory / kFile;
-  std::string trouble;
-  // Either half, or else the whole, which is how format 1 has it.
-  for (const auto& [first_half, halves] : {std::pair(0, 1), {1, 1}, {0, 2}}) {
-    try {
-      if (!disk.exists(path)) return {};
-      const auto file = disk.open(path, Open::kRead);
-      const uint64_t size = file->size();
-      return read_copy(*file, path, size * first_half / 2, size * halves / 2);
-    } catch (const Error& error) {
-      if (trouble.empty()) trouble = error.what();
-    }
+  const Path file = directory / kFile;
+  try {
+    if (!disk.exists(file)) return {};
+    const auto content = read_wrapped(disk, file, kEnvelope);
+    if (!content) fail(Code::kCorrupt, "it is damaged");
+    ByteReader reader(*content);
+    KnownFleet known = KnownFleet::decode(reader);
+    known.cut_off.clear();  // which format 1 kept
+    if (!reader.done()) known.listen = reader.sized();
+    return known;
+  } catch (const Error& error) {
+    spdlog::warn("the list of the fleet's members is lost, since {} cannot be read: {}", file.string(),
+                 error.what());
+    return {.damaged = true};
   }
-  spdlog::warn("forgot the fleet's members, because {} cannot be read: {}", path.string(), trouble);
-  return {};
 }
-
-bool has_known_fleet_file(Disk& disk, const Path& directory) { return disk.exists(directory / kFile); }
 
 void write_known_fleet(Disk& disk, const Path& directory, const KnownFleet& known) {
   std::string content;
   known.encode(content);
   put_sized(content, known.listen);
-  // So that the two copies share no block.
-  content.append(kBlockBytes - 1 - ((content.size() + kEnvelope.overhead() - 1) % kBlockBytes), '\0');
-  const std::string copy = kEnvelope.wrap(content);
-  replace_file(disk, directory / kFile, copy + copy);
+  replace_file(disk, directory / kFile, kEnvelope.wrap(content));
 }
 
 }  // namespace tidemark

@@ -89,6 +89,7 @@ struct KnownFleet {
   // As a follower, when it last had word from the primary. A promoted node clears it at its first follower.
   uint64_t primary_heard_unix_ms = 0;
   std::string listen;  // only in the file: its own fleet address when it last ran
+  bool damaged = false;  // its file could not be read
 
   void encode(std::string& out) const;
   // Throws Error(kCorrupt).
@@ -96,9 +97,8 @@ struct KnownFleet {
   bool operator==(const KnownFleet&) const = default;
 };
 
-// The file holds it twice. One that is missing, or damaged in both places, reads as having no list.
+// A missing file reads as one with no list, and so does a damaged one, which is logged.
 KnownFleet read_known_fleet(Disk& disk, const Path& directory);
-bool has_known_fleet_file(Disk& disk, const Path& directory);
 void write_known_fleet(Disk& disk, const Path& directory, const KnownFleet& known);
 
 }  // namespace tidemark

@@ -383,6 +383,30 @@ TEST_F(Succession, AnOnlyFollowerThatSawThePrimaryGoNeedsNobody) {
   EXPECT_EQ(catch_up().value_or(0), last);
 }
 
+TEST_F(Succession, APrimaryThatLosesItsListMakesNobodyForgetAMember) {
+  join(ship);
+  wait_for_followers();
+  stop(ship);
+  stop(first);
+  for (const char* file : {"/db/fleet", "/db/followers"}) first.disk.remove(file);
+  start_primary(first, 1);
+  run_for(5s);
+  lose_power(first);
+  run_for(3s);
+  EXPECT_THAT(refusal(), HasSubstr("no word of follower \"ship\""));
+}
+
+TEST_F(Succession, NorDoesOneWhoseListIsDamagedCountAStranger) {
+  wait_for_followers();
+  network.isolate("heir");
+  stop(first);
+  replace_file(first.disk, "/db/fleet", "a bad sector");
+  start_primary(first, 1);
+  join(depot);
+  commit();
+  EXPECT_FALSE(acknowledged);
+}
+
 TEST_F(Succession, WithoutAListThePeersMustBeNamedAndAllAnswer) {
   join(depot);
   stop(first);

@@ -76,6 +76,10 @@ void FleetList::lead(bool synchronous) {
   begin_edition();
 }
 
+void FleetList::recall(uint64_t id, std::string name) {
+  stamp(known_.list.followers[id] = {.name = std::move(name), .away = true});
+}
+
 void FleetList::enrol(const FollowerRow& row, Duration quiet) {
   if (row.id == 0 || row.id == known_.former_id) return;
   auto& followers = known_.list.followers;

@@ -28,6 +28,8 @@ class FleetList {
 
   // On a primary.
   void lead(bool synchronous);
+  // Before lead(), for one that it knows of though its file was damaged.
+  void recall(uint64_t id, std::string name);
   void enrol(const FollowerRow& row, Duration quiet);
   // Takes in how much of the list that follower has, and so which newcomers it has heard of.
   void introduce_to(const FollowerReport& follower);

@@ -39,7 +39,11 @@ std::string Root::issue(std::string_view name) {
 }
 
 void Root::feed(const std::string& address) {
-  source_.fleet_list().lead(sync_followers_ > 0);
+  FleetList& list = source_.fleet_list();
+  if (list.known().damaged) {
+    for (const FollowerNote& note : primary_.notes()) list.recall(note.follower_id, note.name);
+  }
+  list.lead(sync_followers_ > 0);
   spdlog::info("feeding followers on {}", source_.listen(address));
   primary_.on_sealed([this](const SealedPtr&) { context_.loop.post([this] { source_.sealed(); }); });
   context_.repeat(context_.tuning.heartbeat, [this] { beat(); });

@@ -211,7 +211,7 @@ class StoppedNode {
         gap && !gap->torn && (!witnessed_ || witnessed.primary)) {
       plan.log_damage = gap->cause;
     }
-    const bool never_fed = has_store() && !has_known_fleet_file(disk, options_.directory);
+    const bool never_fed = has_store() && !plan.known.damaged;
     plan.made_list = led_to(kept) && (plan.known.list.mark.edition != 0 || never_fed);
     return plan;
   }
