@@ -88,7 +88,7 @@ struct KnownFleet {
   uint64_t former_id = 0;
   // As a follower, when it last had word from the primary. A promoted node clears it at its first follower.
   uint64_t primary_heard_unix_ms = 0;
-  std::string listen;  // only in the file: its own fleet address when it last ran
+  std::string listen;    // only in the file: its own fleet address when it last ran
   bool damaged = false;  // its file could not be read
 
   void encode(std::string& out) const;

@@ -25,7 +25,9 @@ enum class NodeState : uint8_t {
 };
 
 // Whether a follower in that state may be given later versions at any moment.
-constexpr bool is_fed(NodeState state) { return state == NodeState::kInStep || state == NodeState::kCatchingUp; }
+constexpr bool is_fed(NodeState state) {
+  return state == NodeState::kInStep || state == NodeState::kCatchingUp;
+}
 
 constexpr std::string_view state_name(NodeState state) {
   constexpr std::string_view kNames[] = {"serving", "fenced",   "loading",  "catching_up", "in_step",

@@ -36,7 +36,8 @@ class FleetList {
   // Whether every promotion that is not forced must get word of this follower.
   [[nodiscard]] bool established(uint64_t id) const;
   void forget(uint64_t id);
-  // As the primary stops. If any follower is there to hear, a promotion can then do without those that are away.
+  // As the primary stops. If any follower is there to hear, a promotion can then do without those that are
+  // away.
   void close(bool heard, Task done);
   // Ends once known() as it is now is on disk, or could not be written.
   void when_saved(Done<void> done);

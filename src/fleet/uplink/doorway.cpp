@@ -8,7 +8,8 @@ Doorway::Doorway(Network& network, Executor& loop, const std::string& address, G
     : greeted_(std::move(greeted)) {
   if (address.empty()) return;
   try {
-    listener_ = network.listen(address, loop, [this](std::unique_ptr<Link> link) { accept(std::move(link)); });
+    listener_ =
+        network.listen(address, loop, [this](std::unique_ptr<Link> link) { accept(std::move(link)); });
   } catch (const Error& error) {
     spdlog::warn("followers cannot call at {}: {}", address, error.what());
   }

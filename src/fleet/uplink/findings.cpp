@@ -155,7 +155,8 @@ void add_doubts_of_list(Words& words, const JumpPlan& plan, const Findings& find
                     " has no list of the followers, and may alone have heard of one that confirmed commits");
   }
   if (!with_later_list.empty())
-    words.push_back(some_of(with_later_list) + " knows of later changes to the fleet, and cannot be asked for them");
+    words.push_back(some_of(with_later_list) +
+                    " knows of later changes to the fleet, and cannot be asked for them");
 }
 
 Kept as_followed(Kept kept, const Findings& findings) {

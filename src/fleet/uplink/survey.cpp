@@ -135,7 +135,8 @@ Refusal Survey::greet(const Identity& caller, const Hello& hello) {
   if (caller.is_primary)
     found_.other_primary = fmt::format("a primary, {}, is running and has called", printable(row.name));
   for (const SignedHeader& header : hello.question.evidence) {
-    const bool known = std::ranges::any_of(found_.hearsay, [&](const auto& each) { return each.held == header.point; });
+    const bool known =
+        std::ranges::any_of(found_.hearsay, [&](const auto& each) { return each.held == header.point; });
     if (!known && found_.hearsay.size() < kMostKnownFollowers && header.signed_by(plan_.key))
       found_.hearsay.push_back({row.name, header.point});
   }
@@ -178,9 +179,10 @@ void Survey::tick() {
   const bool may_call =
       now - began_ < 3 * tuning_.silence_limit &&
       (doorway_->open() ||
-       std::ranges::any_of(peers_, [](const auto& each) { return each.second.call && each.second.settled; })) &&
-      std::ranges::any_of(so_far.unheard(plan_),
-                          [](const KnownFollower& follower) { return follower.address.empty(); });
+       std::ranges::any_of(
+           peers_, [](const auto& each) { return each.second.call && each.second.settled; })) &&
+      std::ranges::any_of(
+          so_far.unheard(plan_), [](const KnownFollower& follower) { return follower.address.empty(); });
   if (now > deadline_ || (!awaited && !may_call)) {
     peers_.clear();
     doorway_.reset();

@@ -55,7 +55,7 @@ class Survey final : private Call::Owner {
   Instant deadline_;
   Findings found_;
   std::map<std::string, Peer> peers_;
-  std::set<std::string> wanted_;             // the addresses that are worth the whole patience
+  std::set<std::string> wanted_;              // the addresses that are worth the whole patience
   std::map<std::string, Identity> believed_;  // by token name
   std::optional<Doorway> doorway_;
 };

@@ -19,7 +19,7 @@ namespace tidemark {
 
 struct UplinkOptions {
   std::vector<std::string> addresses;
-  bool tied = false;  // to its one address
+  bool tied = false;                   // to its one address
   std::vector<std::string> primaries;  // as the operator gave them, even if it is tied to another node
   std::string listen;
   std::string advertise;

@@ -118,7 +118,8 @@ class FollowerEngine final : public Follower, private Applier::Work {
     const auto witnessed = witness().read(database_id_of(database_key()));
     const Point held = progress().held;
     if (!witnessed) return {held, true};
-    return {witnessed->shown.version > held.version ? witnessed->shown : held, witnessed->doubt != Doubt::kNone};
+    return {witnessed->shown.version > held.version ? witnessed->shown : held,
+            witnessed->doubt != Doubt::kNone};
   }
 
   FollowerProgress progress() override {

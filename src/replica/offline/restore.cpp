@@ -180,7 +180,8 @@ class StoppedNode {
   }
 
   [[nodiscard]] bool has_store() const {
-    return environment_.disk.exists(options_.directory) && Store::exists(environment_.disk, options_.directory);
+    return environment_.disk.exists(options_.directory) &&
+           Store::exists(environment_.disk, options_.directory);
   }
   [[nodiscard]] Label label() const { return store_->current()->label(); }
   [[nodiscard]] Version version() const { return label().version; }
@@ -195,7 +196,8 @@ class StoppedNode {
   [[nodiscard]] JumpPlan plan_keeping(const Kept& kept) const {
     Disk& disk = environment_.disk;
     const WitnessRecord witnessed = witnessed_.value_or(WitnessRecord());
-    // A jump that no commit has followed is an earlier try's. It has nothing to lose, and may have told nobody.
+    // A jump that no commit has followed is an earlier try's. It has nothing to lose, and may have told
+    // nobody.
     JumpPlan plan{.key = key_,
                   .kept = kept,
                   .own_id = witnessed.node_id,
@@ -205,7 +207,8 @@ class StoppedNode {
                   .revoked = read_revocations(disk, options_.directory, key_)};
     for (const Point& point : plan.had) plan.kept.note_reached(point);
     if (signed_) plan.kept.note_reached(held_);
-    if (witnessed.primary || witnessed.fenced_by > witnessed.shown.version) plan.fenced_by = witnessed.fenced_by;
+    if (witnessed.primary || witnessed.fenced_by > witnessed.shown.version)
+      plan.fenced_by = witnessed.fenced_by;
     // A follower's log has nothing that its witness does not know of.
     if (const auto gap = store_ ? store_->log_gap() : std::nullopt;
         gap && !gap->torn && (!witnessed_ || witnessed.primary)) {
