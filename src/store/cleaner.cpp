@@ -31,6 +31,8 @@ constexpr uint64_t kColdCommitsPerPage = 4;
 // By then the damage that kept a segment from being emptied may have been repaired.
 constexpr uint64_t kReviewsWhileStuck = 256;
 constexpr uint64_t kMostVainPasses = 4;
+// A pass of one full segment gains less than it wastes in parents, which comes back only when theirs is full.
+constexpr uint64_t kMostVainPassesWhenWanted = 32;
 // So that a pass also ends under a trickle of changes.
 constexpr Duration kLongestPause = std::chrono::milliseconds(500);
 
@@ -68,7 +70,7 @@ void Cleaner::review(const SegmentUse& used, bool pass_saved, uint64_t room_byte
   urgent_ = starved || room_wanted || room_bytes < waste;
   cramped_ = room_bytes + waste < share_of(needed, kLeastSlack) + 2 * kReservedSegments * segment_bytes;
   if (urgent_) allowed = std::min(allowed, (waste + (starved || room_wanted ? 0 : room_bytes)) / 2);
-  if (victims_.segments.size() == 0 && waste > allowed && may_gain(waste))
+  if (victims_.segments.size() == 0 && waste > allowed && may_gain(waste, room_wanted))
     begin_pass(used, candidates, waste, allowed, room_bytes);
 
   // A pass gains only a part of the room, and the checkpoints between two passes must take less than that.
@@ -81,12 +83,12 @@ void Cleaner::review(const SegmentUse& used, bool pass_saved, uint64_t room_byte
 }
 
 // A pass leaves some waste of its own, so an idle store could go on for ever.
-bool Cleaner::may_gain(uint64_t waste) {
+bool Cleaner::may_gain(uint64_t waste, bool room_wanted) {
   if (std::exchange(changes_at_pass_, tip_.changes()) != tip_.changes() || waste < least_waste_) {
     least_waste_ = waste;
     vain_passes_ = 0;
   }
-  return vain_passes_ < kMostVainPasses;
+  return vain_passes_ < (room_wanted ? kMostVainPassesWhenWanted : kMostVainPasses);
 }
 
 void Cleaner::rest() {

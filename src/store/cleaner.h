@@ -60,7 +60,7 @@ class Cleaner {
   [[nodiscard]] uint64_t allowed_waste(const SegmentUse& used, uint64_t needed) const;
   void begin_pass(const SegmentUse& used, const SegmentSet& candidates, uint64_t waste, uint64_t allowed,
                   uint64_t room_bytes);
-  bool may_gain(uint64_t waste);
+  bool may_gain(uint64_t waste, bool room_wanted);
   void close_sink();
   // By the checkpoints.
   [[nodiscard]] uint64_t bytes_saved() const { return file_.records().bytes_written() - bytes_copied_; }

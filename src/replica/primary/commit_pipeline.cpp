@@ -208,7 +208,11 @@ void CommitPipeline::write_batch(Lock& lock) {
     end(std::exchange(batch, {}), failure);
   } else if (!failure) {
     room_wait_.end();
-    if (!batch.empty() && !batch.back()->answered()) return wait_for_room(lock, std::move(batch));
+    if (!batch.empty() && !batch.back()->answered()) {
+      // Until what was written is synced, the current version keeps the pages that it replaced.
+      batch.insert(batch.begin(), std::make_shared<Entry>(std::vector<Commit>(), [](const auto&) {}));
+      return wait_for_room(lock, std::move(batch));
+    }
   } else if (room_wait_.goes_on(store_.stats())) {
     return wait_for_room(lock, std::move(batch));
   } else {

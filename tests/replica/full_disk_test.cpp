@@ -1,0 +1,136 @@
+#include "replica/primary/commit_pipeline.h"
+#include "store/store_fixture.h"
+
+namespace tidemark {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A primary's store and pipeline, on a disk with little to spare. The values do not compress.
+class ShortDisk {
+ public:
+  ShortDisk(uint64_t seed, int keys) : store(seed, Geometry{}), keys_(keys) {
+    store.options = {.cache_bytes = size_t{16} << 20};
+    store.open();
+    store.world.disk.keep_all_in_memory();
+    for (int key = 0; key < keys;) {
+      Commit some;
+      for (int i = 0; i < 100; ++i) some.put(TestStore::key(key++), value());
+      store->make_room();
+      store.commit(some);
+    }
+    store->checkpoint();
+    options_.store = store.options;
+    pipeline_.emplace(*store.operator->(), store.world.clock, store.world.scheduler, options_, false,
+                      CommitPipeline::Hooks{[] { return false; }, [] {}, [] {}, [] {}});
+  }
+  ~ShortDisk() { pipeline_->stop(); }
+
+  // Beyond what the pages take.
+  void leave(uint64_t bytes) { store.world.disk.set_capacity(store->stats().used_bytes + bytes); }
+  std::string value() { return store.world.random.bytes(1000); }
+
+  std::vector<CommitResult> send(std::vector<Commit> commits) {
+    std::vector<CommitResult> results;
+    pipeline_->submit(std::move(commits), [&](auto answers) { results = std::move(answers); });
+    for (int waited = 0; results.empty() && waited < 6000; ++waited) {
+      store.world.scheduler.run_for(1ms);
+      store->maintain();
+    }
+    EXPECT_FALSE(results.empty()) << "neither taken nor refused";
+    return results;
+  }
+
+  // A pipeline of overwrites: of a few hot keys or of any, narrow or wide, with ids or without.
+  std::vector<Commit> overwrites(int round) {
+    auto& random = store.world.random;
+    const uint64_t among = round / 20 % 2 == 0 ? 50 : keys_;
+    const int width = random.chance(0.2) ? 40 : 1;
+    std::vector<Commit> commits(random.chance(0.1) ? 20 : 200 / width);
+    for (Commit& commit : commits) {
+      for (int i = 0; i < width; ++i) commit.put(TestStore::key(static_cast<int>(random.below(among))), value());
+      if (random.chance(0.5)) commit.set_id(random.bytes(8));
+    }
+    return commits;
+  }
+
+  TestStore store;
+
+ private:
+  int keys_;
+  ReplicaOptions options_;
+  std::optional<CommitPipeline> pipeline_;
+};
+
+bool is_refused(const CommitResult& result) { return result.error && result.error->code() == Code::kNoSpace; }
+
+class FullDisk : public testing::TestWithParam<int> {};
+INSTANTIATE_TEST_SUITE_P(Keys, FullDisk, testing::Values(1000, 20'000, 150'000));
+
+TEST_P(FullDisk, TheDocumentedMarginRefusesNoOverwrite) {
+  ShortDisk disk(GetParam(), GetParam());
+  disk.leave(disk.store->stats().used_bytes / 10 + 16'000'000);
+  for (int round = 0; round < 200; ++round) {
+    for (const CommitResult& result : disk.send(disk.overwrites(round)))
+      ASSERT_FALSE(result.error) << round << ": " << result.error->what();
+  }
+  disk.store.expect_sound();
+}
+
+TEST_P(FullDisk, ADeleteGetsAStoreOutOfADiskThatItFilled) {
+  ShortDisk disk(GetParam(), GetParam());
+  disk.leave(disk.store.world.disk.bytes_in_use() - disk.store->stats().used_bytes + 10'000'000);
+  int next = GetParam();
+  Version newest = 0;
+  for (int refusals = 0; refusals < 1000;) {
+    std::vector<Commit> commits(100);
+    for (Commit& commit : commits) commit.put(TestStore::key(next++), disk.value());
+    for (const CommitResult& result : disk.send(std::move(commits))) {
+      refusals += is_refused(result) ? 1 : 0;
+      if (result.error) continue;
+      EXPECT_GT(result.version, std::exchange(newest, result.version));
+    }
+  }
+  EXPECT_EQ(disk.store->current()->version(), newest) << "a refused commit changes nothing";
+  EXPECT_TRUE(disk.store->stats().out_of_space);
+
+  std::vector<Commit> commits(2);
+  commits[0].put("large", disk.store.world.random.bytes(1 << 20));
+  commits[1].erase_range(TestStore::key(GetParam() / 2), "");
+  const auto results = disk.send(commits);
+  ASSERT_TRUE(is_refused(results.at(0)));
+  ASSERT_FALSE(results.at(1).error) << results[1].error->what();
+  disk.store.world.scheduler.run_for(1s);
+  EXPECT_FALSE(disk.send({commits[0]}).at(0).error);
+  EXPECT_FALSE(disk.store->stats().out_of_space);
+  disk.store.expect_sound();
+}
+
+TEST(FullDiskIds, AreLetGoEarlyAndTheirResendsThenGetUnknown) {
+  TestStore store;
+  const auto numbered = [](int number) {
+    Commit commit;
+    commit.put("key", std::to_string(number));
+    commit.set_id(std::to_string(number));
+    commit.set_since(1 + number);
+    return commit;
+  };
+  store.world.disk.set_capacity(100'000);
+  constexpr int kCommits = 20'000;
+  for (int number = 0; number < kCommits; ++number) {
+    store->make_room();
+    ASSERT_EQ(store.commit(numbered(number)).version, 2 + number);
+    store->maintain();
+  }
+  store.crash();
+  int remembered = 0;
+  for (int number = 0; number < kCommits; ++number) {
+    const CommitResult again = store.commit(numbered(number));
+    ASSERT_TRUE(again.error ? again.error->code() == Code::kUnknown : again.version == Version(2 + number)) << number;
+    remembered += again.error ? 0 : 1;
+  }
+  EXPECT_THAT(remembered, testing::AllOf(testing::Gt(1000), testing::Lt(kCommits)));
+}
+
+}  // namespace
+}  // namespace tidemark
