@@ -1,0 +1,45 @@
+# One room for all that a store keeps
+
+**Problem.** Only unsaved pages were counted against the disk. The log had a fixed 128 MiB and the commit IDs 13.6 million slots, so either could
+take the last block, and the checkpoint that would have freed the log then had nowhere to write. Nothing got a node out, not even deleting everything.
+
+| Option | Verdict |
+|---|---|
+| A reserve file of 16 MB, given to the checkpoint when the disk is full | Not built. It also guards against another program's filling the disk, but it is a new file in every directory and every copy, it is only an estimate on btrfs, and a checkpoint of 100 MB does not fit in it anyway. |
+| Only scale the log's limit with the room | Not enough: new data still fills the disk, and one commit of 30 MB with 50 MB free is logged but can never be saved. |
+| Estimate a commit's pages before applying it | Not built. A page for each edit refuses an ascending load of a million small keys with 4 GB free. |
+| **Apply it, count its pages, and undo it if they do not fit (`Room`)** | Kept. The committer could already undo a commit and start again. Threads share a batch only if its worst case fits. |
+
+A batch is cut at the first commit that does not fit. The rest wait in the pipeline while a checkpoint and the cleaner run (`RoomWait`), and are then tried singly.
+Refusing the whole batch at once would have refused overwrites at the documented margin, where a batch's uncompressed pages can exceed the room.
+
+## What went wrong on the way
+
+The case is `overwrites_fill_a_disk`: 60 MB that do not compress, 8 MB to spare, random overwrites for 70 s. The documented margin would be 22 MB.
+
+| Step | Overwrites before it was stuck |
+|---|---:|
+| 0.2.0 | 2,800, and then no delete either |
+| The log counted, and a reserve of 4 MiB | 1,750, but a delete is taken |
+| The cleaner starts whenever there are under 6 segments of room | 5,300 |
+| Half the reserve for a small tree, and a pass may take two thirds of the room for one segment | 11,600 |
+| 32 passes without a gain, not 4, while a commit waits | Never stuck: 17,800 in 70 s |
+
+- **Wrong guess: a review that finds no victim is a vain pass.** Just after a checkpoint the old snapshot still holds the freed segments, so the cleaner saw no room.
+  Four such reviews came within milliseconds and switched it off, with 39 MB of waste beside 10 MB of data. Only a pass that begins counts now, and a snapshot's release brings a new review.
+- **Wrong guess: the wait needs no sync.** A half-written entry went back into the queue, so nothing published its first commits, and the current version kept the very segments
+  that the wait was for. The property test found that at the documented margin, in 2 of its 3 sizes.
+- A refusal first set the flag of a failed write. Then a flood of refused puts made the pipeline refuse the delete behind them, so refusals have a flag of their own.
+
+## Commit IDs
+
+They give way only when room, waste and IDs together fall under the documented margin, and never below 2 MiB. A simple share of the room would drop nearly all of them
+whenever another program fills the disk for a moment. Only the saved copy shrinks, so a node that keeps running forgets nothing early.
+
+## Costs
+
+A commit needs room for its bytes twice, uncompressed, where the log alone had to fit. `NOSPACE` comes 2 to 4 MiB earlier. With under 2 GiB free, checkpoints are more frequent.
+
+## Not done
+
+A group's members apply entries that the primary has rehearsed, which does not pass through `Room::admits`. They get the smaller log and ID files, but no reserve.
