@@ -48,7 +48,8 @@ class ShortDisk {
     const int width = random.chance(0.2) ? 40 : 1;
     std::vector<Commit> commits(random.chance(0.1) ? 20 : 200 / width);
     for (Commit& commit : commits) {
-      for (int i = 0; i < width; ++i) commit.put(TestStore::key(static_cast<int>(random.below(among))), value());
+      for (int i = 0; i < width; ++i)
+        commit.put(TestStore::key(static_cast<int>(random.below(among))), value());
       if (random.chance(0.5)) commit.set_id(random.bytes(8));
     }
     return commits;
@@ -126,7 +127,8 @@ TEST(FullDiskIds, AreLetGoEarlyAndTheirResendsThenGetUnknown) {
   int remembered = 0;
   for (int number = 0; number < kCommits; ++number) {
     const CommitResult again = store.commit(numbered(number));
-    ASSERT_TRUE(again.error ? again.error->code() == Code::kUnknown : again.version == Version(2 + number)) << number;
+    ASSERT_TRUE(again.error ? again.error->code() == Code::kUnknown : again.version == Version(2 + number))
+        << number;
     remembered += again.error ? 0 : 1;
   }
   EXPECT_THAT(remembered, testing::AllOf(testing::Gt(1000), testing::Lt(kCommits)));
