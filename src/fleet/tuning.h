@@ -21,9 +21,7 @@ struct FleetTuning {
   Duration report_interval = Millis(1000);  // of status up the tree
   Duration absent_after = Millis(10'000);
   Duration in_step_lag = Millis(2000);
-  Duration roll_call = Millis(1000);  // the most that a starting primary waits to hear of a promotion
-  Duration eager_rival_probe =
-      Millis(900'000);                      // after each, a promoted primary dials the old one less often
+  Duration roll_call = Millis(1000);        // the most that a starting primary waits to hear of a promotion
   Duration hand_over_limit = Millis(5000);  // how long a stopping primary waits for its followers
   Duration finish_limit = Millis(20'000);   // and a stopping follower for what has arrived of a body
 

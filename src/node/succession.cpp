@@ -1,14 +1,17 @@
 #include "node/succession.h"
 
+#include <spdlog/spdlog.h>
+
 #include <atomic>
 
+#include "fleet/uplink/announcement.h"
 #include "fleet/uplink/survey.h"
 #include "node/replica_node.h"
 
 namespace tidemark {
 namespace {
 
-// Runs a Task, made with the loop and then `arguments`, until `finished`.
+// Runs a `Work`, made with the loop and then `arguments`, until `finished`.
 template <class Work, class... Arguments>
 void run_on_a_loop(const FleetAccess& fleet, const std::atomic<bool>& finished, Arguments&&... arguments) {
   struct Running {
@@ -19,7 +22,7 @@ void run_on_a_loop(const FleetAccess& fleet, const std::atomic<bool>& finished, 
     std::unique_ptr<Executor> loop;
     std::optional<Work> work;
   } running(fleet.scheduler);
-  running.work.emplace(fleet.environment, FleetTuning(), fleet.network, *running.loop,
+  running.work.emplace(fleet.environment, fleet.network, *running.loop,
                        std::forward<Arguments>(arguments)...);
   fleet.wait_until([&] { return finished.load(); });
 }
@@ -50,10 +53,11 @@ void remember(Disk& disk, const Path& directory, const JumpPlan& plan, const Fin
 Findings survey_fleet(const FleetAccess& fleet, const JumpPlan& plan, std::vector<std::string> peers) {
   Findings findings;
   std::atomic<bool> finished = false;
-  run_on_a_loop<Survey>(fleet, finished, plan, std::move(peers), fleet.patience, [&](Findings found) {
-    findings = std::move(found);
-    finished = true;
-  });
+  run_on_a_loop<Survey>(fleet, finished, FleetTuning(), plan, std::move(peers), fleet.patience,
+                        [&](Findings found) {
+                          findings = std::move(found);
+                          finished = true;
+                        });
   return findings;
 }
 
@@ -84,6 +88,34 @@ Prepared prepare_promotion(const FleetAccess& fleet, const FollowerNodeOptions& 
   auto overruled = decide(plan);
   remember(fleet.environment.disk, node.directory, plan, findings);
   return {plan.kept.version, std::move(overruled), std::move(findings)};
+}
+
+Restored complete_promotion(const FleetAccess& fleet, const ReplicaOptions& options, const PrimaryKey& key,
+                            const Prepared& prepared) {
+  const Promoted promoted = promote_directory(fleet.environment, options, key);
+  Announcement::Outcome outcome;
+  std::atomic<bool> finished = false;
+  run_on_a_loop<Announcement>(fleet, finished, promoted.jump,
+                              read_known_fleet(fleet.environment.disk, options.directory), prepared.findings,
+                              fleet.patience, [&](Announcement::Outcome reached) {
+                                outcome = std::move(reached);
+                                finished = true;
+                              });
+  if (outcome.untold > 0) {
+    spdlog::warn("{} nodes that had answered could not be told of the promotion, so start this one soon",
+                 outcome.untold);
+  }
+  // All but its own jump.
+  Kept kept = Kept::all_of(promoted.jump);
+  kept.followed = promoted.from;
+  if (const std::string fed = holders_beyond(kept, outcome.told); !fed.empty() && !prepared.overruled) {
+    fail(Code::kConflict,
+         "{} was promoted at version {}, but the old primary has run again meanwhile, and {}. Stop it, and "
+         "promote "
+         "that follower with --force to keep those commits; or start this node to abandon them",
+         options.directory.string(), promoted.from, fed);
+  }
+  return promoted;
 }
 
 }  // namespace tidemark

@@ -37,9 +37,14 @@ struct Prepared {
   Findings findings;
 };
 
-// Brings a stopped node's directory up to the most advanced node, for promote_directory().
+// Brings a stopped node's directory up to the most advanced node, for complete_promotion().
 // Throws Error(kConflict), in words, if later commits may be held elsewhere.
 Prepared prepare_promotion(const FleetAccess& fleet, const FollowerNodeOptions& node,
                            const PromotionOptions& options);
+
+// Makes the directory the primary's, and leaves the jump with the nodes that were found. Throws
+// Error(kConflict) after all that, unless overruled, if an old primary has fed one of them meanwhile.
+Restored complete_promotion(const FleetAccess& fleet, const ReplicaOptions& options, const PrimaryKey& key,
+                            const Prepared& prepared);
 
 }  // namespace tidemark

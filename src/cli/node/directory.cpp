@@ -142,7 +142,7 @@ void run_promote(const PromoteCommand& command) {
   } else {
     fmt::print("Caught up with the peers at version {}.\n", prepared.reached);
   }
-  const Restored promoted = promote_directory(environment, replica_options(command.local), key);
+  const Restored promoted = complete_promotion(fleet, replica_options(command.local), key, prepared);
   fmt::print(
       "Promoted {} at version {}. It goes on from version {}; later commits of the old primary are "
       "abandoned.\n"

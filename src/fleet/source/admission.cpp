@@ -96,6 +96,7 @@ void Source::admit(Child& child, Hello& hello) {
   child.link->send(encode_frame(pulse));
   revocations_.send_to(*child.link);
   send_list(child);
+  if (announced_ && !child.promoting) child.link->send(announced_);
   if (child.promoting) {
     if (auto own = upstream_.account()) child.link->send(encode_frame(Report{{*own}}));
     if (auto furthest = roster_.furthest(hello.follower.row.id))

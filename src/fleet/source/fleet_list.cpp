@@ -74,19 +74,20 @@ void FleetList::lead(bool synchronous) {
   }
   // The file may lack changes that followers were sent before a crash, so their serials cannot be used again.
   begin_edition();
+  note_new_id();
 }
 
 void FleetList::recall(uint64_t id, std::string name) {
   stamp(known_.list.followers[id] = {.name = std::move(name), .away = true});
 }
 
-void FleetList::enrol(const FollowerRow& row, Duration quiet) {
-  if (row.id == 0 || row.id == known_.former_id) return;
+bool FleetList::enrol(const FollowerRow& row, Duration quiet) {
+  if (row.id == 0 || row.id == known_.former_id) return false;
   auto& followers = known_.list.followers;
   // One that came and went between two reports of its relay is first heard of as absent.
   if (row.state == NodeState::kAbsent && followers.contains(row.id)) {
     if (heard_.contains(row.id)) left_[row.id] = context_.replica.status().label.version;
-    return;
+    return false;
   }
   left_.erase(row.id);
   away_since_.erase(row.id);
@@ -107,6 +108,7 @@ void FleetList::enrol(const FollowerRow& row, Duration quiet) {
   if (!followers.contains(row.id) && !first && !followers.empty()) newcomers_.insert(row.id);
   if (known_.list.synchronous && (first || !followers.contains(row.id))) unsaved_[row.id] = revision_ + 1;
   heard_[row.id] = context_.now() + quiet;
+  const bool is_new = !followers.contains(row.id);
   KnownFollower& follower = followers[row.id];
   if (follower.newcomer) newcomers_.insert(row.id);
   const uint64_t heard_ms = unix_ms() - std::min(unix_ms(), row.last_contact_ms);
@@ -116,7 +118,7 @@ void FleetList::enrol(const FollowerRow& row, Duration quiet) {
       row.state != NodeState::kInStep && from_millis(row.lag_ms) > context_.tuning.absent_after;
   if (!first && follower.serial != 0 && !follower.away && !follower.replaced && follower.name == row.name &&
       follower.address == row.relay && follower.behind == behind) {
-    return;
+    return false;
   }
   // After a crash the primary must know whom to ask.
   if (first || follower.serial == 0 || follower.address != row.relay) next_save_ = {};
@@ -126,8 +128,20 @@ void FleetList::enrol(const FollowerRow& row, Duration quiet) {
               .newcomer = newcomers_.contains(row.id),
               .last = follower.last};
   stamp(follower);
+  if (is_new) note_new_id();
   save_if_due();
   if (followers.size() <= kSmallFleet) changed_();
+  return is_new;
+}
+
+void FleetList::note_new_id() {
+  new_id_mark_ = known_.list.mark;
+  new_id_version_ = context_.replica.status().label.version;
+  outlived_new_id_.clear();
+}
+
+bool FleetList::distinct(const FollowerProgress& progress) const {
+  return progress.held.version > new_id_version_ || outlived_new_id_.contains(progress.follower_id);
 }
 
 // A follower that lost its witness is back within seconds under a new id, and soon holds all that it held.
@@ -154,10 +168,14 @@ void FleetList::make_newcomer(uint64_t id) {
 }
 
 void FleetList::introduce_to(const FollowerReport& follower) {
+  const bool has_list = follower.list_held.edition == known_.list.mark.edition;
+  if (known_.list.followers.contains(follower.row.id) &&
+      (follower.run == 0 || (has_list && follower.list_held >= new_id_mark_)))
+    outlived_new_id_.insert(follower.row.id);
   if (newcomers_.empty() || !established(follower.row.id)) return;
   // One that is of 0.1.0, or below such a relay, gets no list, and a promotion does not take its word.
   if (follower.run == 0) return establish_newcomers(UINT64_MAX);
-  if (follower.list_held.edition == known_.list.mark.edition) establish_newcomers(follower.list_held.serial);
+  if (has_list) establish_newcomers(follower.list_held.serial);
 }
 
 bool FleetList::established(uint64_t id) const {

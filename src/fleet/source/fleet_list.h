@@ -30,11 +30,15 @@ class FleetList {
   void lead(bool synchronous);
   // Before lead(), for one that it knows of though its file was damaged.
   void recall(uint64_t id, std::string name);
-  void enrol(const FollowerRow& row, Duration quiet);
+  // Returns whether its id is new.
+  bool enrol(const FollowerRow& row, Duration quiet);
   // Takes in how much of the list that follower has, and so which newcomers it has heard of.
   void introduce_to(const FollowerReport& follower);
   // Whether every promotion that is not forced must get word of this follower.
   [[nodiscard]] bool established(uint64_t id) const;
+  // Whether that follower is sure to have held that version under an id that it still had when the last new
+  // one was listed. Otherwise the new id may be its own.
+  [[nodiscard]] bool distinct(const FollowerProgress& progress) const;
   void forget(uint64_t id);
   // As the primary stops. If any follower is there to hear, a promotion can then do without those that are
   // away.
@@ -64,6 +68,7 @@ class FleetList {
 
  private:
   void stamp(KnownFollower& follower);
+  void note_new_id();
   void replace(uint64_t id);
   void make_newcomer(uint64_t id);
   void replace_those_left(const FollowerRow& row);
@@ -96,6 +101,10 @@ class FleetList {
   std::map<uint64_t, Version> away_since_;  // likewise, for those that are away
   // In a synchronous list, the followers that a crash would still erase, with the revision that added them.
   std::map<uint64_t, uint64_t> unsaved_;
+  // When the last new id was listed, and who has since reported that list or a later one.
+  ListMark new_id_mark_;
+  Version new_id_version_ = 0;
+  std::set<uint64_t> outlived_new_id_;
   Instant next_review_;
   bool reports_unsaved_ = false;
   Instant next_reports_save_;

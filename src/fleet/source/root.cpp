@@ -125,7 +125,9 @@ void Root::hand_over(std::move_only_function<void(HandOver::Lacking)> done) {
 
 // A commit that only a newcomer holds would be lost by promoting a follower that has not heard of it.
 void Root::hear(std::string_view name, const FollowerProgress& progress) {
-  if (sync_followers_ == 0 || source_.fleet_list().established(progress.follower_id))
+  const FleetList& list = source_.fleet_list();
+  if (sync_followers_ == 0 ||
+      (list.established(progress.follower_id) && (sync_followers_ == 1 || list.distinct(progress))))
     return primary_.hear(name, progress);
   primary_.note(name, progress);
 }
@@ -157,7 +159,7 @@ void Root::take(const FollowerReport& follower) {
         "fetch from it",
         printable(follower.row.name));
   }
-  source_.fleet_list().enrol(follower.row, from_millis(follower.quiet_ms));
+  if (source_.fleet_list().enrol(follower.row, from_millis(follower.quiet_ms))) primary_.recount();
   if (follower.row.state == NodeState::kAbsent) return;
   if (roll_call_) roll_call_->hear(follower.row.id);
   review_roll_call();

@@ -52,7 +52,6 @@ class Root final : private Upstream {
   const FleetContext& context_;
   Primary& primary_;
   const unsigned sync_followers_;
-  const Instant started_ = context_.now();
   RevocationFile revocations_;
   Source source_;
   Mender mender_;

@@ -68,14 +68,9 @@ void Root::forget_old_primary(Done<void> done) {
   source_.fleet_list().when_saved(std::move(done));
 }
 
-// At first the old primary is reached within its roll call, whenever it starts. Its return grows less likely
-// with time, and it can still find out by asking a relay.
+// Often enough to reach the old primary within its roll call, whenever it starts.
 void Root::look_for_old_primary() {
-  if (!rival_probe_ || !primary_.newest()) return;
-  const FleetTuning& tuning = context_.tuning;
-  const int64_t periods = 1 + ((context_.now() - started_) / tuning.eager_rival_probe);
-  rival_probe_->set_longest_pause(std::min(2 * tuning.redial * periods, tuning.drop_limit));
-  rival_probe_->tick();
+  if (rival_probe_ && primary_.newest()) rival_probe_->tick();
 }
 
 }  // namespace tidemark

@@ -137,14 +137,16 @@ Answer Source::answer(const Ask& ask) const {
 }
 
 // Proves the follower's base. One that this node's history lacks is for the primary to judge.
-void Source::take_evidence(const Ask& ask, Question& question) const {
+void Source::take_evidence(const Ask& ask, Question& question) {
   if (!ask.want || !ask.want->base) return;
   const Position& base = *ask.want->base;
   if (!base.authentic(context_.replica.database_key())) {
     fail(Code::kCorrupt, "the follower's base is not signed by this database's key");
   }
   const SealedPtr newest = context_.replica.newest();
-  if (!newest || !newest->position.includes(base.point())) question.evidence.push_back(base.header);
+  if (newest && newest->position.includes(base.point())) return;
+  question.evidence.push_back(base.header);
+  upstream_.hear_of(base);
 }
 
 void Source::handle(Child& child, Question& question) {
@@ -264,6 +266,13 @@ void Source::withhold(const Point& abandoned) {
   withheld_ = abandoned;
   spools_.retire_all();
   sealed();
+}
+
+void Source::announce(const Position& jump) {
+  announced_ = encode_frame(Answer{kUnasked, jump});
+  for (auto& [serial, child] : children_) {
+    if (child.feed && !child.promoting) child.link->send(announced_);
+  }
 }
 
 void Source::forward(LiveStep step) {

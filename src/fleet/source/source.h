@@ -16,6 +16,10 @@
 
 namespace tidemark {
 
+// The serial of an Answer that tells of a jump, and not of the source's own position. No follower asks with
+// it.
+constexpr uint64_t kUnasked = 0;
+
 // What is above a source: the primary's engine, or a relay's link to its own source.
 class Upstream {
  public:
@@ -28,6 +32,8 @@ class Upstream {
   // After the roster has taken it.
   virtual void take(const FollowerReport& /*follower*/) {}
   virtual void take(RepairReply /*reply*/) {}
+  // An authentic position that this node's history lacks.
+  virtual void hear_of(const Position& /*position*/) {}
   // What a survey is told of this node itself.
   virtual std::optional<FollowerReport> account() { return std::nullopt; }
   // If set, no follower is fed.
@@ -61,6 +67,8 @@ class Source {
   void forget_forwarded();
   // A restore or promotion has dropped this relay's version, so it feeds nothing until it has another.
   void withhold(const Point& abandoned);
+  // Tells every follower, now and as it joins, of the latest jump that this relay has heard of.
+  void announce(const Position& jump);
   // Lets paced followers have the newest version now.
   void lift_paces();
   void broadcast(const Pulse& pulse);
@@ -125,7 +133,7 @@ class Source {
   void handle(Child& child, Ping& ping);
   void handle(Child& child, Question& question);
   [[nodiscard]] Answer answer(const Ask& ask) const;
-  void take_evidence(const Ask& ask, Question& question) const;
+  void take_evidence(const Ask& ask, Question& question);
   void note(Child& child, FollowerReport follower);
   void note_if_ahead(const Child& caller, FollowerReport follower);
   void close(Child& child, const std::optional<Frame>& farewell = std::nullopt);
@@ -155,6 +163,7 @@ class Source {
   std::shared_ptr<StepChain> live_;
   std::map<Duration, std::shared_ptr<StepChain>> paced_;
   Point withheld_;
+  Message announced_;
   Pulse pulse_;
   Instant pulsed_;
   Instant next_advice_;

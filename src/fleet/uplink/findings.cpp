@@ -51,6 +51,10 @@ void add_own_losses(Words& words, const JumpPlan& plan) {
     if (kept.loses(point)) lost = std::max(lost, point.version);
   }
   if (lost != 0) words.push_back(fmt::format("this node has had version {}", lost));
+  if (kept.loses(plan.heard_of)) {
+    words.push_back(fmt::format("this node has heard of version {}, after another promotion or restore",
+                                plan.heard_of.version));
+  }
   if (!plan.log_damage.empty()) words.push_back(plan.log_damage);
   // Only its number is known, but that names one state on the successor's side of a jump.
   const bool fence_kept = kept.lineage->latest_jump(plan.fenced_by) > had && plan.fenced_by <= kept.version &&
@@ -73,25 +77,14 @@ void add_running_primary(Words& words, const Findings& findings) {
 }
 
 void add_holders(Words& words, const Kept& kept, const Findings& findings) {
-  std::map<std::string, Version> ahead;
-  const auto look_at = [&](const std::string& name, const Point& held) {
-    if (kept.loses(held)) ahead[name] = std::max(ahead[name], held.version);
-  };
+  std::vector<Findings::Holder> holders = findings.hearsay;
   for (const auto& [address, node] : findings.answered) {
     if (node.is_primary) continue;
-    if (node.position) look_at(node.name, node.position->point());
-    look_at(node.name, node.held);
+    if (node.position) holders.push_back({node.name, node.position->point()});
+    holders.push_back({node.name, node.held});
   }
-  for (const auto& [id, caller] : findings.callers) look_at(caller.name, caller.held);
-  for (const auto& [name, held] : findings.hearsay) look_at(name, held);
-  if (ahead.empty()) return;
-  std::vector<std::pair<std::string, Version>> furthest_first(ahead.begin(), ahead.end());
-  std::ranges::stable_sort(furthest_first, std::greater(), [](const auto& each) { return each.second; });
-  Words holders;
-  holders.reserve(ahead.size());
-  for (const auto& [name, version] : furthest_first)
-    holders.push_back(fmt::format("follower {} has version {}", printable(name), version));
-  words.push_back(some_of(holders));
+  for (const auto& [id, caller] : findings.callers) holders.push_back({caller.name, caller.held});
+  if (std::string ahead = holders_beyond(kept, holders); !ahead.empty()) words.push_back(std::move(ahead));
 }
 
 void add_silence(Words& words, const JumpPlan& plan, const Findings& findings) {
@@ -189,6 +182,20 @@ std::vector<std::pair<std::string, Position>> Findings::ahead_of(const Kept& kep
   }
   std::ranges::stable_sort(ahead, {}, [](const auto& each) { return each.second.version(); });
   return ahead;
+}
+
+std::string holders_beyond(const Kept& kept, const std::vector<Findings::Holder>& holders) {
+  std::map<std::string, Version> ahead;
+  for (const auto& [name, held] : holders) {
+    if (kept.loses(held)) ahead[name] = std::max(ahead[name], held.version);
+  }
+  std::vector<std::pair<std::string, Version>> furthest_first(ahead.begin(), ahead.end());
+  std::ranges::stable_sort(furthest_first, std::greater(), [](const auto& each) { return each.second; });
+  Words words;
+  words.reserve(ahead.size());
+  for (const auto& [name, version] : furthest_first)
+    words.push_back(fmt::format("follower {} has version {}", printable(name), version));
+  return some_of(words);
 }
 
 std::optional<Error> objection(JumpPlan plan, const Findings& findings) {

@@ -2,6 +2,8 @@
 // journal/who-must-answer.md has the argument for each follower that need not answer.
 #pragma once
 
+#include <set>
+
 #include "replica/offline/jump_plan.h"
 
 namespace tidemark {
@@ -30,8 +32,9 @@ struct Findings {
   std::map<std::string, SurveyedNode> answered;  // by address
   std::map<std::string, std::string> silent;     // why, by address
   std::map<uint64_t, SurveyedNode> callers;      // of this node or of a relay, by id
-  std::vector<Holder> hearsay;                   // which accounts for nobody, but can show a loss
-  std::string other_primary;                     // in words: one that runs, but told no version
+  std::set<uint64_t> called_here;
+  std::vector<Holder> hearsay;  // which accounts for nobody, but can show a loss
+  std::string other_primary;    // in words: one that runs, but told no version
   Revocations revoked;
 
   // The followers that may hold later versions, and of which there is no word.
@@ -39,6 +42,9 @@ struct Findings {
   // The answers that can be fetched from and have more than is kept, the most advanced last.
   [[nodiscard]] std::vector<std::pair<std::string, Position>> ahead_of(const Kept& kept) const;
 };
+
+// In words, those that hold a version which is not kept. Empty if none does.
+std::string holders_beyond(const Kept& kept, const std::vector<Findings::Holder>& holders);
 
 // Error(kConflict), in words, unless the findings show that the plan abandons no commit that any node holds.
 std::optional<Error> objection(JumpPlan plan, const Findings& findings);

@@ -2,23 +2,33 @@
 
 namespace tidemark {
 
-Inquiry::Inquiry(const FleetContext& context, std::string address, std::optional<SignedHeader> evidence,
-                 std::move_only_function<void(Reply)> done)
-    : context_(context),
-      evidence_(evidence),
-      done_(std::move(done)),
-      // A node of 0.1.0 takes the caller for a follower. With this approach it answers, and does not
-      // redirect.
-      call_(Call::dial(context, std::move(address), Approach::kPromoting, *this)) {}
-
-void Inquiry::opened(Call& call) {
-  Hello hello{.follower = {.row = {.name = context_.name}}, .approach = call.approach};
-  if (evidence_) hello.question.evidence.push_back(*evidence_);
-  call.send(hello);
+Hello inquiry_hello(std::string name, const std::optional<Position>& evidence, const Link& link) {
+  // A node of 0.1.0 takes the caller for a follower. With this approach it answers, and does not redirect.
+  Hello hello{.follower = {.row = {.name = std::move(name)}}, .approach = Approach::kPromoting};
+  if (!evidence) return hello;
+  hello.question.evidence.push_back(evidence->header);
+  // A follower needs the lineage to learn of a jump. To 0.1.0, or a primary that mends itself, a base says
+  // more.
+  if (link.protocol() > 1 && !link.peer().is_primary)
+    hello.ask.want = Want{.base = evidence, .floors = Floors(evidence->version())};
+  return hello;
 }
 
+Inquiry::Inquiry(const FleetContext& context, std::string address, std::optional<Position> evidence,
+                 std::move_only_function<void(Reply)> done)
+    : context_(context),
+      evidence_(std::move(evidence)),
+      done_(std::move(done)),
+      call_(Call::dial(context, std::move(address), Approach::kPromoting, *this)) {}
+
+void Inquiry::opened(Call& call) { call.send(inquiry_hello(context_.name, evidence_, *call.link)); }
+
 void Inquiry::received(Call& /*call*/, Frame& frame, const Message& /*message*/) {
-  if (std::holds_alternative<Refusal>(frame)) return end(std::nullopt);
+  if (const auto* refusal = std::get_if<Refusal>(&frame)) {
+    // A primary that is mending its log will serve soon, and must be shown the evidence again by then.
+    if (refusal->code == Code::kLoading) fail(refusal->code, "it is not ready");
+    return end(std::nullopt);
+  }
   auto* answer = std::get_if<Answer>(&frame);
   if (answer == nullptr) return;
   if (answer->position && !answer->position->authentic(context_.replica.database_key())) {

@@ -1,4 +1,4 @@
-// Asks one node where it stands, without becoming its follower, and may show it a header as evidence.
+// Asks one node where it stands, without becoming its follower, and may show it a position as evidence.
 // It has no timeout of its own. Destroying it, from `done` too, ends the call.
 #pragma once
 
@@ -6,12 +6,15 @@
 
 namespace tidemark {
 
+Hello inquiry_hello(std::string name, const std::optional<Position>& evidence, const Link& link);
+
 class Inquiry final : private Call::Owner {
  public:
-  // An authentic position, or nothing from a node that is empty or refuses. An error if it gave no answer.
+  // An authentic position, or nothing from a node that is empty or refuses. An error if it gave no answer,
+  // or is not ready to.
   using Reply = std::expected<std::optional<Position>, Error>;
 
-  Inquiry(const FleetContext& context, std::string address, std::optional<SignedHeader> evidence,
+  Inquiry(const FleetContext& context, std::string address, std::optional<Position> evidence,
           std::move_only_function<void(Reply)> done);
 
  private:
@@ -21,7 +24,7 @@ class Inquiry final : private Call::Owner {
   void end(Reply reply);
 
   const FleetContext& context_;
-  const std::optional<SignedHeader> evidence_;
+  const std::optional<Position> evidence_;
   std::move_only_function<void(Reply)> done_;
   CallPtr call_;
 };

@@ -40,7 +40,7 @@ void RivalProbe::visit(Post& post) {
   const auto visit = post.visits.emplace(post.visits.end(), context_.now(), nullptr);
   const SealedPtr newest = context_.replica.newest();
   visit->second = std::make_unique<Inquiry>(context_, post.address,
-                                            newest ? std::optional(newest->position.header) : std::nullopt,
+                                            newest ? std::optional(newest->position) : std::nullopt,
                                             [this, &post, visit](const Inquiry::Reply& reply) {
                                               post.visits.erase(visit);
                                               if (!reply) return;

@@ -24,7 +24,6 @@ class RivalProbe {
   void tick(std::string_view except = {});
   // What was found may be out of date, so every address is due within that time.
   void look_again(Duration within = {});
-  void set_longest_pause(Duration unanswered) { pauses_.unanswered = unanswered; }
 
  private:
   struct Post {
@@ -37,7 +36,7 @@ class RivalProbe {
   void visit(Post& post);
 
   const FleetContext& context_;
-  Pauses pauses_;
+  const Pauses pauses_;
   const Found found_;
   std::vector<Post> posts_;  // never resized
 };

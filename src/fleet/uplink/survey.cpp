@@ -6,7 +6,7 @@
 
 namespace tidemark {
 
-Survey::Survey(Environment environment, const FleetTuning& tuning, Network& network, Executor& loop,
+Survey::Survey(Environment environment, Network& network, Executor& loop, const FleetTuning& tuning,
                JumpPlan plan, std::vector<std::string> named, Duration patience,
                std::move_only_function<void(Findings)> done)
     : environment_(environment),
@@ -142,6 +142,7 @@ Refusal Survey::greet(const Identity& caller, const Hello& hello) {
   }
   const bool room = found_.callers.size() < kMostKnownFollowers;
   if (room && row.id != 0 && hello.approach != Approach::kPromoting && !is_fed(row.state)) {
+    found_.called_here.insert(row.id);
     found_.callers[row.id] = {.name = row.name,
                               .id = row.id,
                               .held = hello.follower.progress.held,

@@ -14,7 +14,7 @@ namespace tidemark {
 class Survey final : private Call::Owner {
  public:
   // Runs on `loop`, which must stop before the survey is destroyed. An operator has `named` those addresses.
-  Survey(Environment environment, const FleetTuning& tuning, Network& network, Executor& loop, JumpPlan plan,
+  Survey(Environment environment, Network& network, Executor& loop, const FleetTuning& tuning, JumpPlan plan,
          std::vector<std::string> named, Duration patience, std::move_only_function<void(Findings)> done);
 
  private:

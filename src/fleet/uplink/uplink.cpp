@@ -67,6 +67,7 @@ Uplink::Uplink(const FleetContext& context, Follower& follower, UplinkOptions op
   context.loop.post([this] {
     follower_.on_sealed([this](const SealedPtr&) { context_.loop.post([this] { sealed(); }); });
     sealed();
+    spread_jump();
     finder_.search({}, false);
     context_.repeat(context_.tuning.tick, [this] { tick(); });
   });
@@ -92,12 +93,14 @@ void Uplink::finish(Task done) {
 void Uplink::prepare_hello(std::move_only_function<void(Hello)> done) {
   if (call_ && !std::exchange(paused_, true)) call_->link->pause_reading();
   receiver_.prepare_ask([this, done = std::move(done)](Ask ask) mutable {
+    // A base shows the source its header.
+    const Question question = own_question(!ask.want || !ask.want->base);
     done({.run = run_,
           .follower = describe(publish()),
           .pace_ms = to_millis(options_.pace),
           .max_bytes_per_second = options_.max_bytes_per_second,
           .ask = std::move(ask),
-          .question = own_question(),
+          .question = question,
           .list_held = source_.fleet_list().known().list.mark,
           .cache_bytes = context_.replica.options().store.cache_bytes});
   });
@@ -143,6 +146,7 @@ void Uplink::vouched(const Voucher& voucher) {
 void Uplink::refused(const Call& call, const Refusal& refusal) {
   if (std::exchange(last_refusal_, refusal.code) != refusal.code) next_trouble_log_ = {};
   set_trouble(fmt::format("{} refused it: {}", call.address, plain_text(refusal.reason)));
+  if (refusal.position) hear_of(*refusal.position);
   if (!call.link->peer().is_primary) return;
   if (options_.addresses.size() == 1) follower_.give_up_asking();
   const SealedPtr newest = follower_.newest();
@@ -218,8 +222,13 @@ void Uplink::received(Call& call, Frame& frame, const Message& message) {
 }
 
 void Uplink::handle(const Answer& answer) {
+  if (answer.position) hear_of(*answer.position);
+  if (answer.serial == kUnasked) return;
   receiver_.take(answer);
-  if (answer.position) note_history(*answer.position);
+  if (answer.position) {
+    note_history(*answer.position);
+    warn_source(*answer.position);
+  }
   const SealedPtr newest = follower_.newest();
   if (!newest && !receiver_.forked()) view_.divergence.clear();
   if (!answer.position || !newest) return;
@@ -250,6 +259,7 @@ void Uplink::handle(BodyStart& start) {
     spdlog::warn("a restore or promotion abandoned version {}, so this follower takes a snapshot",
                  abandoned_.version);
   }
+  hear_of(start.offer.target);
   note_history(start.offer.target);
   receiver_.take(start);
 }
@@ -324,7 +334,7 @@ void Uplink::transfer_failed(const Outcome& outcome) {
   const Verdict verdict = outcome.verdict;
   const bool source_at_fault =
       verdict == Verdict::kBadBody || verdict == Verdict::kBadHeader || verdict == Verdict::kOtherDatabase;
-  if (source_at_fault) source_.forget_forwarded();
+  if (source_at_fault || verdict == Verdict::kStaleBranch) source_.forget_forwarded();
   if (verdict == Verdict::kDiverged) set_divergence(outcome.reason);
   if (!call_) return;
   const bool relay = !call_->link->peer().is_primary;

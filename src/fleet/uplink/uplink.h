@@ -80,7 +80,13 @@ class Uplink final : private SourceFinder::Client, private Call::Owner, private 
   void check_signature(const Heartbeat& heartbeat) const;
   [[nodiscard]] Moment moment() const { return Moment::now(context_.environment.clock); }
 
-  // Its other addresses, in uplink_rivals.cpp.
+  // Other histories, in uplink_rivals.cpp.
+  void hear_of(const Position& position) override;
+  void spread_jump();
+  void warn_source(const Position& position);
+  void keep_evidence(const Question& question);
+  // The latest that it has heard of, if its data lacks it.
+  [[nodiscard]] std::optional<Position> jump_ahead() const;
   void note_history(const Position& position);
   void found_elsewhere(const std::string& address, const std::optional<Position>& position);
 
@@ -93,7 +99,7 @@ class Uplink final : private SourceFinder::Client, private Call::Owner, private 
   void report(const NodeStatus& status);
   void pulse_down(const std::optional<Heartbeat>& heartbeat);
   [[nodiscard]] FollowerReport describe(const NodeStatus& status) const;
-  [[nodiscard]] Question own_question() const;
+  [[nodiscard]] Question own_question(bool with_own_header) const;
   void share_view();
   // Also shares the view.
   NodeStatus publish();
@@ -113,8 +119,9 @@ class Uplink final : private SourceFinder::Client, private Call::Owner, private 
   MendAnswer mend_answer_{context_};
 
   CallPtr call_;
-  Version source_jump_ = 0;  // the latest jump that the source is known to have taken
-  Pulse above_;              // the source's last
+  std::optional<Inquiry> warning_;  // to a source that has not heard of a jump
+  Version source_jump_ = 0;         // the latest jump that the source is known to have taken
+  Pulse above_;                     // the source's last
   Instant last_pulse_above_;
   bool paused_ = false;
   bool finishing_ = false;

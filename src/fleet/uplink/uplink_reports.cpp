@@ -36,6 +36,7 @@ void Uplink::sealed() {
 }
 
 void Uplink::take(const Question& question) {
+  keep_evidence(question);
   if (call_) call_->send(question);
 }
 
@@ -51,16 +52,22 @@ void Uplink::take(const Confirmation& confirmation) {
 
 // Being its own source tells this report from those of its followers.
 std::optional<FollowerReport> Uplink::account() {
-  const Follower::Standing standing = follower_.standing();
+  Follower::Standing standing = follower_.standing();
+  if (const auto jump = jump_ahead()) standing.furthest = jump->point();
   return FollowerReport{
       .row = {.name = context_.name, .state = standing.in_doubt ? NodeState::kLoading : NodeState::kOffline},
       .progress = {.follower_id = context_.id, .held = standing.furthest},
       .parent = context_.id};
 }
 
-Question Uplink::own_question() const {
+Question Uplink::own_question(bool with_own_header) const {
   Question question{.challenge = follower_.challenge()};
   if (const auto evidence = follower_.evidence()) question.evidence.push_back(*evidence);
+  if (const auto jump = jump_ahead()) question.evidence.push_back(jump->header);
+  const SealedPtr newest = follower_.newest();
+  if (const auto kept = follower_.proofs().header_beyond(newest ? &newest->position : nullptr))
+    question.evidence.push_back(*kept);
+  if (newest && with_own_header) question.evidence.push_back(newest->position.header);
   return question;
 }
 
@@ -119,10 +126,16 @@ void Uplink::report(const NodeStatus& status) {
   if (!due) return;
 
   last_report_ = now;
+  // A relay may have had no primary to pass its base to, or another one than now.
+  const Point held = follower_.progress().held;
+  const bool beyond_primary = above_.heartbeat && (above_.heartbeat->newest.epoch != held.epoch ||
+                                                   above_.heartbeat->newest.version < held.version);
   // The evidence is in the witness, which can be busy with the disk.
-  if (status.state == NodeState::kInStep && !follower_.challenge()) return;
-  if (const Question question = own_question(); question.challenge || !question.evidence.empty())
-    take(question);
+  if (status.state == NodeState::kInStep && !follower_.challenge() && !beyond_primary && !jump_ahead())
+    return;
+  if (const Question question = own_question(beyond_primary);
+      question.challenge || !question.evidence.empty())
+    call_->send(question);
 }
 
 void Uplink::pulse_down(const std::optional<Heartbeat>& heartbeat) {

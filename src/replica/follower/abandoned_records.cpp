@@ -72,7 +72,9 @@ class RecordFile {
 void save_abandoned_records(Disk& disk, const Path& directory, const Draft& draft, const Position& held,
                             const Ref& root, const Position& target) {
   const Path folder = directory / kFolder;
-  const Path path = folder / fmt::format("{:016}-{:016x}{}", held.version(), held.point().epoch, kEnding);
+  // What is abandoned depends on the jump too.
+  const Path path = folder / fmt::format("{:016}-{:016x}-{:016}{}", held.version(), held.point().epoch,
+                                         target.lineage->latest_jump(), kEnding);
   // An earlier try got this far, though perhaps not to the sync.
   if (disk.exists(path)) return disk.sync_directory(folder);
 

@@ -24,12 +24,13 @@ bool same_body(const Offer& a, const Offer& b) {
 }  // namespace
 
 Assembler::Assembler(Disk& disk, Store& store, const PublicKey& key, const ReplicaOptions& options,
-                     SpareThreads threads, RestoreIds restore_ids)
+                     SpareThreads threads, const Proofs& proofs, RestoreIds restore_ids)
     : disk_(disk),
       store_(store),
       key_(key),
       options_(options),
       threads_(threads),
+      proofs_(proofs),
       restore_ids_(std::move(restore_ids)) {
   const SnapshotPtr current = store.current();
   restore_id_ = current->label().restore_id;
@@ -159,6 +160,12 @@ std::optional<Outcome> Assembler::refusal_of(const Offer& offer) const {
     case Relation::kAhead:
       return refuse(Verdict::kDuplicate, "which includes it");
     case Relation::kSuperseding:
+      if (!tip_signed_ && tip_->lineage->latest_jump() == held.version) {
+        return refuse(
+            Verdict::kDiverged,
+            "to which it was promoted or restored. Put primary.key back and start it as the primary, or "
+            "call that off with `tidemark restore --from` and a backup of the primary that runs");
+      }
       return refuse(Verdict::kStaleBranch, "after a restore or promotion that abandoned it");
     case Relation::kForked:
     case Relation::kOtherDatabase:
@@ -166,6 +173,10 @@ std::optional<Outcome> Assembler::refusal_of(const Offer& offer) const {
     case Relation::kAncestor:
     case Relation::kAbandoned:
       break;
+  }
+  if (const auto jump = proofs_.jump_after(target.lineage->latest_jump());
+      jump && jump->lineage->abandons(target.point())) {
+    return refuse(Verdict::kStaleBranch, "and has heard of a restore or promotion that abandoned it");
   }
   if (!offer.base.none() && (offer.base != held || relation == Relation::kAbandoned)) {
     return refuse(Verdict::kWrongBase, fmt::format("not its base, version {} of epoch {:016x}",

@@ -7,6 +7,7 @@
 
 #include "replica/follower/body_in_memory.h"
 #include "replica/follower/follower.h"
+#include "replica/follower/proofs.h"
 #include "replica/follower/staged_body.h"
 #include "replica/logged_step.h"
 
@@ -19,7 +20,7 @@ class Assembler {
 
   // Takes up a staged body, if the store has one.
   Assembler(Disk& disk, Store& store, const PublicKey& key, const ReplicaOptions& options,
-            SpareThreads threads, RestoreIds restore_ids);
+            SpareThreads threads, const Proofs& proofs, RestoreIds restore_ids);
 
   // kApplied means that the target is the tip. After kNoSpace the chunk is kept: call retry().
   Outcome take(const OfferPtr& offer, uint64_t index, ArrivedChunk chunk);
@@ -97,6 +98,7 @@ class Assembler {
   const PublicKey& key_;
   const ReplicaOptions& options_;
   SpareThreads threads_;
+  const Proofs& proofs_;
   RestoreIds restore_ids_;
   std::optional<Position> tip_;
   bool tip_signed_ = false;

@@ -22,6 +22,7 @@ class FollowerEngine final : public Follower, private Applier::Work {
                  std::string name)
       : Follower(environment, scheduler, std::move(options), key),
         name_(std::move(name)),
+        proofs_(environment.disk, this->options().directory, key),
         applier_(scheduler, environment.clock, *this),
         retry_alarm_(environment.clock, applier_.executor(), [this] { retry(); }) {
     recover_store();
@@ -114,6 +115,8 @@ class FollowerEngine final : public Follower, private Applier::Work {
     return witnessed->header;
   }
 
+  Proofs& proofs() override { return proofs_; }
+
   Standing standing() override {
     const auto witnessed = witness().read(database_id_of(database_key()));
     const Point held = progress().held;
@@ -166,9 +169,9 @@ class FollowerEngine final : public Follower, private Applier::Work {
   void open_store(const std::function<std::unique_ptr<Store>()>& open) {
     assembler_.reset();
     replace_store(open);
-    assembler_ =
-        std::make_unique<Assembler>(environment().disk, store(), database_key(), options(), spare_threads(),
-                                    [this](const Position& target) { return gate_->restore_id_for(target); });
+    assembler_ = std::make_unique<Assembler>(
+        environment().disk, store(), database_key(), options(), spare_threads(), proofs_,
+        [this](const Position& target) { return gate_->restore_id_for(target); });
   }
 
   void recover_store() {
@@ -348,6 +351,8 @@ class FollowerEngine final : public Follower, private Applier::Work {
 
   [[nodiscard]] bool applying() const override { return applier_.busy(); }
 
+  void save_notes() override { proofs_.save(); }
+
   void halt_role() override { applier_.executor().stop(); }
 
   void prepare_to_stop() override {
@@ -369,6 +374,7 @@ class FollowerEngine final : public Follower, private Applier::Work {
   }
 
   const std::string name_;
+  Proofs proofs_;
   Applier applier_;
   Alarm retry_alarm_;
   Stall stall_;

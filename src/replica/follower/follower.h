@@ -2,6 +2,7 @@
 #pragma once
 
 #include "history/voucher.h"
+#include "replica/follower/proofs.h"
 #include "replica/offer.h"
 #include "replica/replica.h"
 
@@ -63,6 +64,8 @@ class Follower : public Replica {
 
   // The newest header that this node ever showed, if its data lacks that version. For Primary::confront.
   virtual std::optional<SignedHeader> evidence() = 0;
+  // It takes no version that the jump among them abandons.
+  virtual Proofs& proofs() = 0;
   struct Standing {
     Point furthest;         // that it holds or has shown, signed or not
     bool in_doubt = false;  // its directory may be an old copy

@@ -11,6 +11,7 @@ struct JumpPlan {
   Kept kept;
   uint64_t own_id = 0;
   std::vector<Point> had;  // by its data and by its witness
+  Point heard_of;          // after a jump that its data lacks
   Version fenced_by = 0;
   std::string log_damage;  // which may hide later commits
   bool in_doubt = false;   // its directory may be an old copy

@@ -49,7 +49,11 @@ Restored restore_directory(Environment environment, const ReplicaOptions& option
 // still has its key and has taken a commit.
 JumpPlan plan_promotion(Environment environment, const ReplicaOptions& options, const PublicKey& key);
 
+struct Promoted : Restored {
+  Position jump;  // signed
+};
+
 // Makes a follower's directory the primary's, with a copy of the key. Its restore id stays.
-Restored promote_directory(Environment environment, const ReplicaOptions& options, const PrimaryKey& key);
+Promoted promote_directory(Environment environment, const ReplicaOptions& options, const PrimaryKey& key);
 
 }  // namespace tidemark

@@ -6,6 +6,7 @@
 
 #include "history/witness.h"
 #include "replica/follower/follower_store.h"
+#include "replica/follower/proofs.h"
 #include "replica/known_fleet.h"
 #include "replica/logged_step.h"
 #include "replica/offline/backup_file.h"
@@ -109,6 +110,8 @@ class StoppedNode {
   // Takes in the witness, once it is clear which database this is.
   void identify(const PublicKey& key) {
     key_ = key;
+    heard_of_ = Proofs(environment_.disk, options_.directory, key).jump_after(lineage_->latest_jump());
+    if (heard_of_) highest_ = std::max(highest_, heard_of_->version());
     witnessed_ = witness_.read(database_id_of(key));
     if (!witnessed_) return;
     last_restore_id_ = std::max(last_restore_id_, witnessed_->restore_id);
@@ -179,6 +182,14 @@ class StoppedNode {
     return {primary, from, label.version, label.restore_id};
   }
 
+  [[nodiscard]] Position sign(const PrimaryKey& key) const {
+    const SnapshotPtr current = store_->current();
+    Position position =
+        position_of(*current, key_, *StoredHistory::of(label()).value_or(StoredHistory()).lineage);
+    position.header.sign(key);
+    return position;
+  }
+
   [[nodiscard]] bool has_store() const {
     return environment_.disk.exists(options_.directory) &&
            Store::exists(environment_.disk, options_.directory);
@@ -206,6 +217,8 @@ class StoppedNode {
                   .known = read_known_fleet(disk, options_.directory),
                   .revoked = read_revocations(disk, options_.directory, key_)};
     for (const Point& point : plan.had) plan.kept.note_reached(point);
+    if (heard_of_ && kept.lineage->latest_jump() < heard_of_->lineage->latest_jump())
+      plan.heard_of = heard_of_->point();
     if (signed_) plan.kept.note_reached(held_);
     if (witnessed.primary || witnessed.fenced_by > witnessed.shown.version)
       plan.fenced_by = witnessed.fenced_by;
@@ -230,6 +243,7 @@ class StoppedNode {
   std::unique_ptr<Store> store_;
   PublicKey key_;
   std::optional<WitnessRecord> witnessed_;
+  std::optional<Position> heard_of_;  // a jump that its data lacks
   uint64_t last_restore_id_ = 0;
   Version highest_ = 0;
   // Of the data that was opened.
@@ -265,6 +279,12 @@ Restored restore_in_place(Environment environment, const ReplicaOptions& options
   const Version from = label.version;
   label.restore_id = stopped.new_restore_id();
   if (primary) label = stopped.jumped(*history.lineage, stopped.plan_jump(from), label.restore_id);
+  if (!primary && !history.header && history.lineage->latest_jump() == from) {
+    fail(Code::kInvalid,
+         "{} was promoted or restored as a primary, and no primary has served that version. Put {} back, or "
+         "restore a backup with --from; nothing was changed",
+         options.directory.string(), kKeyFile);
+  }
   if (!checks.accept_damaged_pages) stopped.require_sound(progress);
   if (primary && checks.approve) checks.approve(stopped.plan());
   if (!primary) stopped.disown_old_list();
@@ -318,7 +338,7 @@ JumpPlan plan_promotion(Environment environment, const ReplicaOptions& options, 
   return plan;
 }
 
-Restored promote_directory(Environment environment, const ReplicaOptions& options, const PrimaryKey& key) {
+Promoted promote_directory(Environment environment, const ReplicaOptions& options, const PrimaryKey& key) {
   require_database(environment.disk, options.directory);
   StoppedNode stopped(environment, options);
   const StoredHistory history = open_with_data(stopped, options.directory);
@@ -332,7 +352,7 @@ Restored promote_directory(Environment environment, const ReplicaOptions& option
   replace_file(environment.disk, options.directory / kKeyFile, key.text());
   stopped.relabel(label);
   stopped.leave_members();
-  return stopped.testify(true, from);
+  return {stopped.testify(true, from), stopped.sign(key)};
 }
 
 }  // namespace tidemark

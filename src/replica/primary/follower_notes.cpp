@@ -133,6 +133,11 @@ std::optional<Version> FollowerNotes::count(std::string_view name, uint64_t foll
   return quorum_held_ = leaders_.back().held;
 }
 
+void FollowerNotes::recount() {
+  const std::lock_guard lock(mutex_);
+  leaders_.clear();
+}
+
 void FollowerNotes::discount(const Challenge& challenge, Version current) {
   const std::lock_guard lock(mutex_);
   if (!notes_.contains(challenge.follower_id)) last_newcomer_at_ = current;

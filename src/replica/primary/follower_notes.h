@@ -34,6 +34,7 @@ class FollowerNotes {
   std::optional<Version> count(std::string_view name, uint64_t follower_id, Version held);
   // For a follower that has restarted, perhaps empty and with a new id: what it held no longer counts.
   void discount(const Challenge& challenge, Version current);
+  void recount();
 
  private:
   struct Confirmed {

@@ -162,6 +162,8 @@ class PrimaryEngine final : public Primary {
     }
   }
 
+  void recount() override { notes_.recount(); }
+
   std::vector<FollowerNote> notes() override { return notes_.all(); }
 
  private:

@@ -56,6 +56,8 @@ class Primary : public Replica {
   virtual Commit rebuild(const Damage& page, Bytes proof) = 0;
   // Releases the acknowledgements that wait for followers, and moves the note. Cheap.
   virtual void hear(std::string_view name, const FollowerProgress& progress) = 0;
+  // Forgets which followers hold the versions that are not acknowledged yet.
+  virtual void recount() {}
   // Only moves the note, where acknowledgements wait for followers. Returns whether the report is credible.
   virtual bool note(std::string_view /*name*/, const FollowerProgress& /*progress*/) { return false; }
   virtual std::vector<FollowerNote> notes() = 0;

@@ -1,0 +1,92 @@
+#include "replica/follower/proofs.h"
+
+#include <spdlog/spdlog.h>
+
+namespace tidemark {
+namespace {
+
+constexpr std::string_view kFile = "proofs";
+constexpr Envelope kEnvelope{"TIDEPROF"};
+
+bool explains(const Position* own, const Point& point) {
+  return own != nullptr && (own->includes(point) || own->lineage->abandons(point));
+}
+
+template <class T>
+void put_optional(std::string& out, const std::optional<T>& record) {
+  put_fixed(out, record.has_value());
+  if (record) record->encode(out);
+}
+
+template <class T>
+std::optional<T> get_optional(ByteReader& reader) {
+  return reader.fixed<uint8_t>() != 0 ? std::optional(T::decode(reader)) : std::nullopt;
+}
+
+}  // namespace
+
+Proofs::Proofs(Disk& disk, const Path& directory, const PublicKey& key)
+    : disk_(disk), path_(directory / kFile), key_(key) {
+  try {
+    if (!disk.exists(path_)) return;
+    const auto content = read_wrapped(disk, path_, kEnvelope);
+    if (!content) fail(Code::kCorrupt, "it is damaged");
+    ByteReader reader(*content);
+    if (const auto jump = get_optional<Position>(reader)) take(*jump, nullptr);
+    if (const auto header = get_optional<SignedHeader>(reader)) take(*header, nullptr);
+    changed_ = false;
+  } catch (const Error& error) {
+    if (error.code() == Code::kInvalid) throw;
+    spdlog::warn("forgot what it had heard of other histories, because {} cannot be read: {}", path_.string(),
+                 error.what());
+  }
+}
+
+std::optional<Position> Proofs::jump_after(Version jump) const {
+  const std::lock_guard lock(mutex_);
+  return jump_ && jump_->lineage->latest_jump() > jump ? jump_ : std::nullopt;
+}
+
+std::optional<SignedHeader> Proofs::header_beyond(const Position* own) const {
+  const std::lock_guard lock(mutex_);
+  return header_ && !explains(own, header_->point) ? header_ : std::nullopt;
+}
+
+bool Proofs::take(const Position& position, const Position* own) {
+  const Version jump = position.lineage->latest_jump();
+  if (jump <= (own != nullptr ? own->lineage->latest_jump() : 0)) return false;
+  const std::lock_guard lock(mutex_);
+  if ((jump_ && jump <= jump_->lineage->latest_jump()) || !position.authentic(key_)) return false;
+  jump_ = position;
+  return changed_ = true;
+}
+
+bool Proofs::take(const SignedHeader& header, const Position* own) {
+  if (explains(own, header.point)) return false;
+  const std::lock_guard lock(mutex_);
+  if (header_ && !explains(own, header_->point) && header.point.version <= header_->point.version)
+    return false;
+  if (!header.signed_by(key_)) return false;
+  header_ = header;
+  return changed_ = true;
+}
+
+void Proofs::save() {
+  const std::lock_guard saving(saving_);
+  std::string content;
+  {
+    const std::lock_guard lock(mutex_);
+    if (!std::exchange(changed_, false) && !failed_) return;
+    put_optional(content, jump_);
+    put_optional(content, header_);
+  }
+  try {
+    replace_file(disk_, path_, kEnvelope.wrap(content));
+    failed_ = false;
+  } catch (const Error& error) {
+    if (!std::exchange(failed_, true))
+      spdlog::warn("cannot save what it has heard of another history yet: {}", error.what());
+  }
+}
+
+}  // namespace tidemark
