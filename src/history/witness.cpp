@@ -5,20 +5,31 @@
 #include <algorithm>
 
 #include "history/last_path.h"
+#include "history/seal.h"
 
 namespace tidemark {
 namespace {
 
-constexpr Envelope kEnvelope{"TIDEWITN", 2, 1};
+constexpr Envelope kEnvelope{"TIDEWITN", 3, 1};
 constexpr size_t kSlots = 3;
 constexpr size_t kBlocks = 2 * kSlots;  // block b is a copy of slot b % kSlots
 constexpr size_t kBlockBytes = 4096;
 constexpr size_t kRecordBytes = 512;  // one sector
 
-std::string encode_slot(uint64_t sequence, const WitnessRecord& witnessed) {
+constexpr uint32_t kFirstSealedFormat = 3;
+
+struct Slot {
+  uint64_t sequence = 0;
+  uint64_t seal = 0;
+  WitnessRecord witnessed;
+  uint32_t format = kEnvelope.format;
+};
+
+std::string encode_slot(const Slot& slot) {
+  const WitnessRecord& witnessed = slot.witnessed;
   std::string out;
   out.reserve(kRecordBytes);
-  put_fixed(out, sequence);
+  put_fixed(out, slot.sequence);
   put_fixed(out, witnessed.database);
   put_fixed(out, witnessed.node_id);
   put_fixed(out, witnessed.shown);
@@ -32,16 +43,21 @@ std::string encode_slot(uint64_t sequence, const WitnessRecord& witnessed) {
   put_fixed(out, witnessed.spent);
   put_fixed(out, witnessed.unvouched_start);
   put_fixed(out, witnessed.unvouched_served);
+  put_fixed(out, slot.seal);
+  put_fixed(out, witnessed.log_end);
+  put_fixed(out, witnessed.key_stamp);
+  put_fixed(out, witnessed.copied);
+  put_fixed(out, witnessed.spent_answers);
   TIDEMARK_CHECK(out.size() <= kRecordBytes - kEnvelope.overhead());
   out.resize(kRecordBytes - kEnvelope.overhead());
   return kEnvelope.wrap(out);
 }
 
-std::optional<std::pair<uint64_t, WitnessRecord>> decode_slot(Bytes slot, const Path& path) {
+std::optional<Slot> decode_slot(Bytes slot, const Path& path) {
   const auto record =
-      kEnvelope.unwrap(slot.substr(0, kRecordBytes), fmt::format("the witness {}", path.string()));
+      kEnvelope.open(slot.substr(0, kRecordBytes), fmt::format("the witness {}", path.string()));
   if (!record) return {};
-  ByteReader reader(*record);
+  ByteReader reader(record->content);
   const auto sequence = reader.fixed<uint64_t>();
   WitnessRecord witnessed;
   witnessed.database = reader.fixed<DatabaseId>();
@@ -56,7 +72,12 @@ std::optional<std::pair<uint64_t, WitnessRecord>> decode_slot(Bytes slot, const 
   witnessed.spent = reader.fixed<Version>();  // format 1 has zeros from here on
   witnessed.unvouched_start = reader.fixed<Version>();
   witnessed.unvouched_served = reader.fixed<Version>();
-  return {{sequence, witnessed}};
+  const auto seal = reader.fixed<uint64_t>();  // and format 2 from here on
+  witnessed.log_end = reader.fixed<uint64_t>();
+  witnessed.key_stamp = reader.fixed<uint64_t>();
+  witnessed.copied = reader.fixed<uint8_t>() != 0;
+  witnessed.spent_answers = reader.fixed<uint8_t>() != 0;
+  return Slot{sequence, seal, witnessed, record->format};
 }
 
 // Returns the block that cannot be read, if any. Two could hide both copies of the newest slot, so they
@@ -73,6 +94,12 @@ std::optional<size_t> read_blocks(File& file, std::span<char> blocks) {
     }
   }
   return unreadable;
+}
+
+bool is_a_copy(Disk& disk, const Path& file, const Slot& slot) {
+  // No seal is made before the witness has the format for it.
+  if (slot.format < kFirstSealedFormat) return disk.exists(seal_of(file));
+  return slot.seal != 0 && (slot.seal != stamp_of(disk, seal_of(file)) || was_backdated(disk, file));
 }
 
 // Of a directory's canonical path.
@@ -111,14 +138,25 @@ Witness::Witness(Disk& disk, const Path& state_directory, const Path& directory)
     if (left_behind(disk, *former, directory)) {
       original_ = *former;
     } else {
-      const auto locked_meanwhile = std::move(file_);
-      load(former_file);
-      disk.rename(former_file, path_);
+      move_from(former_file);
       spdlog::info("{} was moved from {}, and keeps its witness", disk.canonical(directory).string(),
                    former->string());
     }
   }
   disk.sync_directory(state_directory);
+  if (witnessed_ && seal_ == 0) seal(*witnessed_);
+}
+
+void Witness::move_from(const Path& former_file) {
+  const auto locked_meanwhile = std::move(file_);
+  load(former_file);
+  // A rename touches the file as a copy would.
+  if (witnessed_) write(*witnessed_, 0);
+  disk_.remove(seal_of(former_file));
+  disk_.rename(former_file, path_);
+  disk_.sync_directory(path_.parent_path());
+  // Or it would not follow the directory any further.
+  note_path(disk_, directory_);
 }
 
 void Witness::load(const Path& file) {
@@ -129,25 +167,49 @@ void Witness::load(const Path& file) {
   }
   std::string blocks(kBlocks * kBlockBytes, '\0');
   const std::optional<size_t> unreadable = read_blocks(*file_, blocks);
+  std::optional<Slot> newest;
+  size_t newest_index = 0;
+  for (size_t index = 0; index < kBlocks; ++index) {
+    const auto found = decode_slot(Bytes(blocks).substr(index * kBlockBytes), file);
+    if (!found || (newest && found->sequence <= newest->sequence)) continue;
+    newest = found;
+    newest_index = index;
+  }
+  if (newest) {
+    sequence_ = newest->sequence;
+    seal_ = newest->seal;
+    witnessed_ = newest->witnessed;
+    next_slot_ = (newest_index + 1) % kSlots;
+  }
+  const bool copied = newest && is_a_copy(disk_, file, *newest);
+  // Any write hides the signs of a copy, so they are made to last first.
+  if (copied && newest->format >= kFirstSealedFormat) {
+    disk_.remove(seal_of(file));
+    disk_.sync_directory(file.parent_path());
+  }
+
   if (const uint64_t size = file_->size(); size < blocks.size()) {
     // Takes its room now, so that a full disk cannot stop a write later.
     file_->write(size, Bytes(blocks).substr(size));
   }
-  for (size_t index = 0; index < kBlocks; ++index) {
-    const auto found = decode_slot(Bytes(blocks).substr(index * kBlockBytes), file);
-    if (!found || found->first <= sequence_) continue;
-    std::tie(sequence_, witnessed_) = *found;
-    live_slot_ = (index + 1) % kSlots;
-  }
   // The newest slot may have one sound copy, or be only in the cache after a failed sync. Whole blocks,
   // because the kernel would have to read one to change a part.
-  std::string block = witnessed_ ? encode_slot(sequence_, *witnessed_) : "";
+  std::string block = newest ? blocks.substr(newest_index * kBlockBytes, kRecordBytes) : "";
   block.resize(kBlockBytes);
   for (size_t index = 0; index < kBlocks; ++index) {
-    const bool newest = witnessed_ && (index + 1) % kSlots == live_slot_;
-    if (newest || index == unreadable) file_->write(index * kBlockBytes, block);
+    if ((newest && index % kSlots == newest_index % kSlots) || index == unreadable)
+      file_->write(index * kBlockBytes, block);
   }
   file_->sync();
+  if (!copied) return;
+
+  spdlog::warn("{} was copied, put back or changed while its node was stopped, so it may be an old one",
+               file.string());
+  WitnessRecord doubted = newest->witnessed;
+  doubted.copied = true;
+  if (doubted.doubt == Doubt::kNone) doubted.doubt = Doubt::kWasBehind;
+  if (doubted.doubt == Doubt::kWasPrimary) doubted.doubt = Doubt::kNeedsVoucher;
+  write(doubted, 0);
 }
 
 std::optional<WitnessRecord> Witness::read(const DatabaseId& database) const {
@@ -156,31 +218,15 @@ std::optional<WitnessRecord> Witness::read(const DatabaseId& database) const {
 }
 
 void Witness::save(const WitnessRecord& witnessed) {
-  const std::scoped_lock lock(syncing_, mutex_);
-  write_durably(witnessed);
+  const std::lock_guard lock(writing_);
+  seal_ == 0 ? seal(witnessed) : write(witnessed, seal_);
   note_path(disk_, directory_);
 }
 
 void Witness::update(const std::function<bool(WitnessRecord&)>& change) {
-  const auto lasting = [](const WitnessRecord& of) {
-    return std::tuple(of.node_id, of.restore_id, of.primary, of.doubt, of.fenced_by, of.spent);
-  };
-  const auto changed = [&]() -> std::optional<WitnessRecord> {
-    std::optional<WitnessRecord> next = witnessed_;
-    return next && change(*next) ? next : std::nullopt;
-  };
-  {
-    const std::lock_guard lock(mutex_);
-    const auto next = changed();
-    if (!next) return;
-    if (lasting(*next) == lasting(witnessed_.value_or(*next))) {
-      write(*next);
-      witnessed_ = next;
-      return;
-    }
-  }
-  const std::scoped_lock lock(syncing_, mutex_);
-  if (const auto next = changed()) write_durably(*next);
+  const std::lock_guard lock(writing_);
+  std::optional<WitnessRecord> next = witnessed_;
+  if (next && change(*next) && next != witnessed_) write(*next, seal_);
 }
 
 void Witness::raise(Doubt doubt) {
@@ -189,42 +235,49 @@ void Witness::raise(Doubt doubt) {
   });
 }
 
-void Witness::sync() {
-  const std::lock_guard syncing(syncing_);
-  std::unique_lock lock(mutex_);
-  if (live_ == Live::kSynced || !witnessed_) return;
-  if (live_ == Live::kInDoubt) write(*witnessed_);
-  live_ = Live::kSynced;
-  const size_t written = std::exchange(live_slot_, (live_slot_ + 1) % kSlots);
-  lock.unlock();
+std::optional<Error> Witness::trouble() const {
+  const std::lock_guard lock(mutex_);
+  return trouble_;
+}
+
+void Witness::require_writable() {
+  if (!trouble()) return;
+  const std::lock_guard lock(writing_);
+  if (witnessed_) write(*witnessed_, seal_);
+}
+
+void Witness::look_after() {
+  require_writable();
+  const uint64_t stamp = stamp_of(disk_, seal_of(path_));
+  const std::lock_guard lock(writing_);
+  if (witnessed_ && (seal_ == 0 || stamp != seal_)) seal(*witnessed_);
+}
+
+// The record names no seal while one is being made, so a crash meanwhile raises no alarm.
+void Witness::seal(const WitnessRecord& witnessed) {
+  write(witnessed, 0);
+  write(witnessed, make_seal(disk_, path_));
+}
+
+void Witness::write(const WitnessRecord& witnessed, uint64_t seal) {
+  const std::string record = encode_slot({++sequence_, seal, witnessed});
   try {
+    for (int left = 2; left > 0; --left) {
+      file_->write((next_slot_ + next_copy_ * kSlots) * kBlockBytes, record);
+      next_copy_ ^= 1;
+    }
     file_->sync();
-  } catch (const Error&) {
-    // That slot may never reach the disk, so the one before it must stay as it is.
-    lock.lock();
-    live_slot_ = written;
-    live_ = Live::kInDoubt;
+  } catch (const Error& error) {
+    // The same slot is written again, so the one before it stays as it is.
+    const std::lock_guard lock(mutex_);
+    trouble_ = error;
     throw;
   }
-}
-
-void Witness::write(const WitnessRecord& witnessed) {
-  live_ = Live::kInDoubt;
-  const std::string record = encode_slot(++sequence_, witnessed);
-  for (int left = 2; left > 0; --left) {
-    file_->write((live_slot_ + next_copy_ * kSlots) * kBlockBytes, record);
-    next_copy_ ^= 1;
-  }
-  live_ = Live::kWritten;
-}
-
-void Witness::write_durably(const WitnessRecord& witnessed) {
-  write(witnessed);
-  live_ = Live::kInDoubt;
-  file_->sync();
-  live_slot_ = (live_slot_ + 1) % kSlots;
-  live_ = Live::kSynced;
+  next_slot_ = (next_slot_ + 1) % kSlots;
+  seal_ = seal;
+  const std::lock_guard lock(mutex_);
   witnessed_ = witnessed;
+  trouble_.reset();
 }
 
 }  // namespace tidemark

@@ -1,9 +1,9 @@
 // A small file outside the data directory that says how far the node got, because a directory cannot know
 // that it was replaced by an older copy. Thread-safe.
 //
-// It has three slots: one durable, one being synced, and one that takes writes. So a write needs no sync of
-// its own, and a power loss can make the witness trail but cannot destroy it. Each slot is kept in two
-// blocks, so that one bad sector cannot bring back an old version or restore id, or lift a fence.
+// Each change is durable before the call returns. It goes to the next of three slots, so a write that fails
+// or tears leaves the one before it whole. Each slot is kept in two blocks, so that one bad sector cannot
+// bring back an old version or restore id, or lift a fence.
 #pragma once
 
 #include <functional>
@@ -18,8 +18,13 @@ namespace tidemark {
 enum class Doubt : uint8_t {
   kNone = 0,
   kNeedsVoucher = 1,  // `shown` may be far too low, so only the primary can say what is safe
-  kWasBehind = 2,     // the data once lacked `shown`, which may trail, and no voucher has come since
+  kWasBehind = 2,     // the data was once an old one, and no voucher has come since
+  kWasPrimary = 3,    // `shown` is exact, but other nodes may never have it, so it too needs a voucher
 };
+
+constexpr bool needs_voucher(Doubt doubt) {
+  return doubt == Doubt::kNeedsVoucher || doubt == Doubt::kWasPrimary;
+}
 
 struct WitnessRecord {
   DatabaseId database{};
@@ -36,6 +41,16 @@ struct WitnessRecord {
   // that it served. The next voucher may show that its machine had been rolled back then.
   Version unvouched_start = 0;
   Version unvouched_served = 0;
+  // This file is not the one that the node wrote, so the node may have gone further than it says. Witness
+  // sets it, with a Doubt. The role clears it once it has a new identity.
+  bool copied = false;
+  // The rest is a single primary's. Conflicts take no version, so only its log's end shows that they are
+  // there.
+  uint64_t log_end = 0;
+  bool spent_answers = false;  // answers to commit ids were lost with the `spent` versions
+  uint64_t key_stamp = 0;      // of its key file at its last start, which tells its directory from a copy
+
+  bool operator==(const WitnessRecord&) const = default;
 };
 
 // A restore id that the node never had, and above the one given, so that the later of two can be told.
@@ -51,10 +66,14 @@ class Witness {
   [[nodiscard]] std::optional<WitnessRecord> read(const DatabaseId& database) const;
   // Durably. If it throws, read() is as before, and the disk may have either.
   void save(const WitnessRecord& witnessed);
-  // Writes what `change` makes of the witness record, if it returns true. Durable after the next sync(), or
-  // at once if more than the version shown has changed.
+  // Likewise, what `change` makes of the witness record, if it returns true.
   void update(const std::function<bool(WitnessRecord&)>& change);
-  void sync();
+  // Why the last write failed, if it did.
+  [[nodiscard]] std::optional<Error> trouble() const;
+  // After a failed write, writes again, which throws while the disk is no better.
+  void require_writable();
+  // For now and then. As require_writable(), and it renews a seal that was touched while the node ran.
+  void look_after();
   // Durably, and never in place of kNeedsVoucher. Call it before giving up data, which leaves no trace in the
   // directory.
   void raise(Doubt doubt);
@@ -65,23 +84,26 @@ class Witness {
 
  private:
   void load(const Path& file);
-  void write(const WitnessRecord& witnessed);
-  void write_durably(const WitnessRecord& witnessed);
+  void move_from(const Path& former_file);
+  // These need `writing_`.
+  void seal(const WitnessRecord& witnessed);
+  void write(const WitnessRecord& witnessed, uint64_t seal);
 
   Disk& disk_;
   Path directory_;
   Path path_;
   Path original_;
   std::unique_ptr<File> file_;
-  std::mutex syncing_;  // taken before mutex_
-  mutable std::mutex mutex_;
-  std::optional<WitnessRecord> witnessed_;
+
+  std::mutex writing_;
   uint64_t sequence_ = 0;
-  size_t live_slot_ = 0;
+  uint64_t seal_ = 0;  // its stamp, or 0 while there is none to go by
+  size_t next_slot_ = 0;
   size_t next_copy_ = 0;  // stays on a copy whose write failed, so that the other is not torn too
-  // A slot that a failed write or sync has left in doubt is written again before the writes move on.
-  enum class Live : uint8_t { kSynced, kWritten, kInDoubt };
-  Live live_ = Live::kSynced;
+
+  mutable std::mutex mutex_;  // to change these takes both, so that no reader waits for the disk
+  std::optional<WitnessRecord> witnessed_;
+  std::optional<Error> trouble_;
 };
 
 }  // namespace tidemark

@@ -46,12 +46,19 @@ class File {
 
 enum class Open : uint8_t { kRead, kExisting, kCreate /* if missing, with mode 0600; never truncates */ };
 
+// In nanoseconds.
+struct FileTimes {
+  uint64_t written = 0;  // a copy can be given the original's
+  uint64_t changed = 0;  // written, made, renamed, or given another owner, mode or time; no tool can set it
+};
+
 // Creating, renaming or removing a file is durable only after sync_directory.
 class Disk {
  public:
   virtual ~Disk() = default;
   virtual std::unique_ptr<File> open(const Path& path, Open mode) = 0;
   virtual bool exists(const Path& path) = 0;
+  virtual FileTimes times(const Path& path) = 0;
   // The names in a directory, sorted.
   virtual std::vector<std::string> list(const Path& directory) = 0;
   // With its parents, durably.

@@ -53,6 +53,8 @@ void copy_to(const Path& path, int source) {
     copy->sync();
     if (disk.exists(path)) fail(Code::kIo, "another file has taken its name");
     disk.rename(temporary, path);
+    // Or the rename would make a witness look like one from a backup.
+    ::utimensat(AT_FDCWD, path.c_str(), nullptr, 0);
   } catch (const Error&) {
     disk.remove(temporary);
     throw;
@@ -167,14 +169,19 @@ void FileGuard::move(const Path& from, const Path& to, const std::function<void(
   if (moved && !to.empty()) entries_.emplace(to, moved.mapped());
 }
 
-void FileGuard::before_write(const Entry& entry) const {
+void FileGuard::before_write(const Entry& entry) {
+  // The write may make a file that was cut short long again, with a hole.
+  if (::lseek(entry.kept.get(), 0, SEEK_END) < static_cast<off_t>(entry.least_size)) {
+    const std::lock_guard lock(mutex_);
+    check_files_in_use();
+  }
   if (entry.in_directory) require_intact();
 }
 
 void FileGuard::after_sync(const Entry& entry) {
   const std::lock_guard lock(mutex_);
   check_files_in_use();
-  before_write(entry);
+  if (entry.in_directory) require_intact();
 }
 
 std::vector<Path> FileGuard::review(bool last) {

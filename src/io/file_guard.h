@@ -54,7 +54,7 @@ class FileGuard {
   EntryPtr open(const Path& path, bool changes, const std::function<void()>& open);
   // Runs a rename, or with an empty `to` a removal.
   void move(const Path& from, const Path& to, const std::function<void()>& move);
-  void before_write(const Entry& entry) const;
+  void before_write(const Entry& entry);
   // What a sync has made durable counts only if the files in use are still the directory's.
   void after_sync(const Entry& entry);
 

@@ -208,6 +208,15 @@ class PosixDisk final : public Disk {
     return checked("look for", path, [&](auto& error) { return fs::exists(path, error); });
   }
 
+  FileTimes times(const Path& path) override {
+    struct stat found{};
+    if (::stat(path.c_str(), &found) != 0) fail_to("look at", path);
+    const auto nanoseconds = [](const timespec& time) {
+      return static_cast<uint64_t>(time.tv_sec) * 1'000'000'000 + static_cast<uint64_t>(time.tv_nsec);
+    };
+    return {nanoseconds(found.st_mtim), nanoseconds(found.st_ctim)};
+  }
+
   std::vector<std::string> list(const Path& directory) override {
     return checked("list", directory, [&](auto& error) {
       std::vector<std::string> names;

@@ -11,6 +11,8 @@ namespace {
 constexpr std::chrono::seconds kLongestScrubDelay(10);
 constexpr std::chrono::milliseconds kApplierPoll(3);
 
+constexpr size_t kNeighbourPages = 64;
+
 // Behind a staged tree: one writes, and one syncs.
 constexpr unsigned kWritingThreads = 2;
 
@@ -18,6 +20,14 @@ constexpr unsigned kWritingThreads = 2;
 std::string trouble_in(const StoreStats& stats) {
   if (!stats.failure.empty()) return stats.failure;
   return stats.out_of_space ? "the disk is full; reads go on, and writes resume once there is room" : "";
+}
+
+void report_witness(NodeStatus& status, const Error& trouble) {
+  const bool full = trouble.code() == Code::kNoSpace;
+  status.state = full ? NodeState::kNoSpace : NodeState::kFailed;
+  status.state_reason = fmt::format(
+      "writes have stopped: {}; {} the disk of the state directory, and this node goes on by itself",
+      trouble.what(), full ? "free some room on" : "mend");
 }
 
 void try_to_save(const std::function<void()>& save) {
@@ -67,7 +77,7 @@ void Replica::stop() {
   } catch (const Error& error) {
     spdlog::warn("no checkpoint before stopping, so the next start replays the log: {}", error.what());
   }
-  try_to_save([this] { witness_.sync(); });
+  try_to_save([this] { witness_.look_after(); });
   try_to_save([this] { save_notes(); });
 }
 
@@ -115,6 +125,7 @@ NodeStatus Replica::status() {
   }
   if (status.state != NodeState::kFenced) {
     add_role_status(status);
+    if (const auto trouble = witness_.trouble()) report_witness(status, *trouble);
     if (!status.store.failure.empty()) {
       status.state = NodeState::kFailed;
       status.state_reason = status.store.failure;
@@ -173,7 +184,7 @@ void Replica::start_upkeep() {
   measure_free_disk();
   upkeep_alarm_.ring_within(tuning().upkeep_interval);
   const Instant first = environment_.clock.now() + tuning().upkeep_interval;
-  keep_saving(first, tuning().witness_interval, [this] { witness_.sync(); });
+  keep_saving(first, tuning().witness_interval, [this] { witness_.look_after(); });
   keep_saving(first, tuning().note_interval, [this] { save_notes(); });
 }
 
@@ -225,6 +236,11 @@ std::expected<void, Error> Replica::graft(const Damage& damage, const std::vecto
 
 void Replica::review_damage() {
   std::vector<Damage> found = store_->damage();
+  // A bad sector holds several pages, which would otherwise be found and fetched one by one.
+  if (!found.empty() && damage().empty()) {
+    store_->look_for_damage(found.front().range.low, kNeighbourPages);
+    found = store_->damage();
+  }
   const std::lock_guard lock(mutex_);
   if (found.size() > damage_.size()) {
     spdlog::error("{} key ranges are damaged on disk; asking other nodes for them; check the disk",

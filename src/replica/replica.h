@@ -135,7 +135,7 @@ class Replica {
   std::shared_mutex store_mutex_;
   std::unique_ptr<Store> store_;
   std::unique_ptr<Executor> upkeep_;
-  // Apart from upkeep and from each other, so that no checkpoint or busy data disk makes the witness trail.
+  // Apart from upkeep and from each other, so that no checkpoint or busy data disk holds them up.
   std::unique_ptr<Executor> savers_;
   std::unique_ptr<Executor> spare_threads_;
   std::unique_ptr<Executor> timers_;

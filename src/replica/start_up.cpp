@@ -35,6 +35,7 @@ StartDecision decide_for_primary(const StartFacts& facts) {
                         "was replaced",
                         witness->fenced_by)};
   }
+  if (witness->copied) return {Start::kFence, "its witness is a copy, so its data may be an old one"};
   if (witness->doubt != Doubt::kNone) {
     return {Start::kFence, "a restore found its data damaged, and did not finish"};
   }
@@ -67,11 +68,11 @@ StartDecision decide_for_follower(const StartFacts& facts) {
   }
   // A former primary has shown versions that no follower may have.
   const Doubt doubt = was_follower ? witness->doubt : Doubt::kNeedsVoucher;
-  // Data that was replaced goes all the way if it can, since a power loss may have left the witness trailing.
+  // Data that was replaced goes all the way if it can, since its witness may be old too.
   if (doubt != Doubt::kNone && facts.vouched && !facts.data->includes(*facts.vouched)) {
     return {Start::kLoad, fmt::format("this follower is catching up to version {}", facts.vouched->version)};
   }
-  if (doubt == Doubt::kNeedsVoucher && !facts.vouched) {
+  if (needs_voucher(doubt) && !facts.vouched) {
     return {Start::kLoad,
             "this follower cannot tell whether its data is old, and is waiting to hear from the primary; "
             "with no link, accept the data with `tidemark restore`"};
@@ -90,6 +91,7 @@ StartDecision decide_start(const StartFacts& facts) {
 
 Doubt doubt_of(const std::optional<WitnessRecord>& witness, const std::optional<Position>& data) {
   if (!witness) return Doubt::kNeedsVoucher;
+  if (witness->doubt == Doubt::kWasPrimary && !has_all_shown(*witness, data)) return Doubt::kNeedsVoucher;
   if (witness->doubt != Doubt::kNone) return witness->doubt;
   return has_all_shown(*witness, data) ? Doubt::kNone : Doubt::kWasBehind;
 }

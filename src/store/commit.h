@@ -62,8 +62,11 @@ class Commit {
   std::array<uint32_t, 6> counts_{};
 };
 
-// Tells a resend from another commit with its id. Takes Commit::encoded().
-inline uint32_t checksum_of(Bytes operations) { return crc32c(operations); }
+// Tells a resend from another commit with its id. Takes Commit::encoded(). A CRC would be the same for all
+// values that end in their own.
+inline uint32_t checksum_of(Bytes operations) {
+  return load_fixed<uint32_t>(bytes_of(sha256({operations})).data());
+}
 
 // Takes the next operation from a reader over Commit::encoded().
 Operation read_operation(ByteReader& reader);

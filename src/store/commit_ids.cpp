@@ -23,7 +23,9 @@ CommitResult refusal(Code code, fmt::format_string<Args...> format, Args&&... ar
 }
 
 CommitResult answer_again(const IdOutcome& first, const Commit& commit) {
-  const bool same = first.kind == Kind::kAnyOperations || first.operations == checksum_of(commit.encoded());
+  // Release 0.2.0 saved a CRC.
+  const bool same = first.kind == Kind::kAnyOperations || first.operations == checksum_of(commit.encoded()) ||
+                    first.operations == crc32c(commit.encoded());
   if (first.kind != Kind::kConflict) {
     if (same) return {.version = first.version};
     return refusal(

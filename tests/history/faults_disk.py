@@ -10,7 +10,7 @@ from .data_file import draw_offsets
 from .fleet import Node, Unexpected
 from .recorder import served_version
 from .resp import Connection, Refusal
-from .stage import Stage, copy_directory
+from .stage import Stage, copy_directory, roll_back_state
 
 _LARGEST_PAGE = 16384
 _WITNESS_BLOCK = 4096
@@ -79,7 +79,7 @@ def witness_block(stage: Stage) -> None:
     (witness,) = node.state.glob("*.witness")
     for place in range(0, witness.stat().st_size, _WITNESS_BLOCK):
         copy_directory(old_data, node.data)
-        copy_directory(true_state, node.state)
+        roll_back_state(true_state, node.state)
         with witness.open("r+b") as file:
             file.seek(place)
             file.write(bytes(512))
@@ -98,7 +98,8 @@ def rollback(stage: Stage) -> None:
     node = stage.follower()
     old_data, old_state = stage.age(node)
     copy_directory(old_data, node.data)
-    copy_directory(old_state, node.state)
+    put_back = copy_directory if stage.random.random() < 0.5 else roll_back_state
+    put_back(old_state, node.state)
     stage.note(node, "rollback")
     stage.fleet.start(node)
 

@@ -11,7 +11,7 @@ from .fleet import Node, Unexpected
 from .keyspace import key_bytes
 from .recorder import served_version
 from .resp import Connection, encode
-from .stage import Stage, copy_directory
+from .stage import Stage, copy_directory, roll_back_state
 
 # A relay no longer lists a follower that it has not heard from for this long.
 _FORGOTTEN_AFTER_S = 10.0
@@ -325,12 +325,13 @@ def false_history(stage: Stage) -> None:
 @contextmanager
 def _swapped_in(node: Node, data: Path, state: Path) -> Iterator[None]:
     true_data, true_state = node.home / "true-data", node.home / "true-state"
-    for place, kept, stand_in in (node.data, true_data, data), (node.state, true_state, state):
-        copy_directory(place, kept)
-        copy_directory(stand_in, place)
+    copy_directory(node.data, true_data)
+    copy_directory(node.state, true_state)
+    copy_directory(data, node.data)
+    roll_back_state(state, node.state)
     yield
     copy_directory(true_data, node.data)
-    copy_directory(true_state, node.state)
+    roll_back_state(true_state, node.state)
 
 
 def write_past(node: Node, goal: int) -> None:

@@ -21,6 +21,13 @@ def copy_directory(source: Path, target: Path) -> None:
     subprocess.run(["sync", *target.rglob("*"), target, target.parent], check=True)
 
 
+def roll_back_state(source: Path, target: Path) -> None:
+    """As a snapshot of the volume would: the witness has its old bytes, and nothing shows a copy."""
+    for witness in source.glob("*.witness"):
+        (target / witness.name).write_bytes(witness.read_bytes())
+        subprocess.run(["sync", target / witness.name], check=True)
+
+
 class Stage:
     def __init__(self, fleet: Fleet, record: Record, survey: Survey, hold_s: float) -> None:
         self.fleet, self.record, self.survey, self.hold_s = fleet, record, survey, hold_s

@@ -10,11 +10,10 @@
 namespace tidemark {
 namespace {
 
-TEST(Witness, TrailsButSurvivesPowerLossAndFailedSyncs) {
+TEST(Witness, KeepsEveryChangeThroughAPowerLossAndFailedWritesAndSyncs) {
   for (uint64_t seed = 1; seed <= 300; ++seed) {
     SimEnvironment world(seed);
     Version written = 1;
-    Version synced = 1;
     {
       Witness witness(world.disk, "/state", "/db");
       witness.save({.shown = {1, written}});
@@ -24,23 +23,50 @@ TEST(Witness, TrailsButSurvivesPowerLossAndFailedSyncs) {
         };
         witness.update(advance);
         ++written;
-        if (world.random.chance(0.7)) {
-          world.disk.fault_after(0, DiskFault::kError);
-          EXPECT_EQ(code_thrown_by([&] { witness.update(advance); }), Code::kIo);
-        }
-        if (!world.random.chance(0.4)) continue;
-        world.disk.set_fault_hook([fails = world.random.chance(0.3)](const DiskOperation& operation) {
-          return fails && operation.kind == DiskOperation::Kind::kSync ? DiskFault::kError : DiskFault::kNone;
-        });
-        if (!code_thrown_by([&] { witness.sync(); })) synced = written;
-        world.disk.set_fault_hook({});
+        EXPECT_FALSE(witness.trouble());
+        if (!world.random.chance(0.7)) continue;
+        world.disk.fault_after(world.random.below(3), DiskFault::kError);
+        EXPECT_EQ(code_thrown_by([&] { witness.update(advance); }), Code::kIo);
+        EXPECT_TRUE(witness.trouble());
       }
     }
     world.disk.crash();
     const auto witnessed = Witness(world.disk, "/state", "/db").read({});
     ASSERT_TRUE(witnessed) << seed;
-    EXPECT_GE(witnessed->shown.version, synced) << seed;
+    EXPECT_GE(witnessed->shown.version, written) << seed;
   }
+}
+
+TEST(Witness, TellsACopyOfItselfWhereverAStartIsCutShort) {
+  for (const bool touched : {false, true}) {
+    for (const Path directory : {"/db", "/moved"}) {
+      for (uint64_t changes = 0; changes < 60; ++changes) {
+        SimEnvironment world(changes);
+        world.disk.make_directory("/db");
+        Witness(world.disk, "/state", "/db").save({.shown = {1, 5}});
+        world.disk.copy_tree(world.disk, "/db", directory);
+        if (directory != "/db") world.disk.remove_tree("/db");
+        if (touched) world.disk.touch_tree("/state");
+        world.disk.fault_after(changes / 2, DiskFault::kHalt);
+        code_thrown_by([&] { Witness(world.disk, "/state", directory); });
+        changes % 2 == 0 ? world.disk.crash() : world.disk.restart();
+        const WitnessRecord found = Witness(world.disk, "/state", directory).read({}).value();
+        EXPECT_EQ(found.copied, touched) << changes;
+        EXPECT_EQ(found.doubt != Doubt::kNone, touched) << changes;
+      }
+    }
+  }
+}
+
+TEST(Witness, RaisesNoAlarmForASealThatWasTouchedWhileItsNodeRan) {
+  SimEnvironment world;
+  {
+    Witness witness(world.disk, "/state", "/db");
+    witness.save({.shown = {1, 5}});
+    world.disk.touch_tree("/state");
+    witness.look_after();
+  }
+  EXPECT_FALSE(Witness(world.disk, "/state", "/db").read({}).value().copied);
 }
 
 // As under a page cache, a bad block fails reads and partial writes until all of it is written.
@@ -159,10 +185,8 @@ bool loses_a_state(uint64_t seed, unsigned faults) {
   witness->save({.shown = {1, 1}});
   Version next = 1;
   Version written = 1;
-  Version durable = 1;
   bool spoiled = false;
   bool calm = false;
-  bool syncing = false;
   std::optional<uint64_t> unreadable;
   const auto show = [&] {
     const Version version = ++next;
@@ -176,7 +200,6 @@ bool loses_a_state(uint64_t seed, unsigned faults) {
     }
     if (operation.size == 4096 && unreadable == operation.offset / 4096) unreadable.reset();
     if (calm) return DiskFault::kNone;
-    if (operation.kind == Kind::kSync && std::exchange(syncing, false) && random.chance(0.5)) show();
     if ((faults & (kKill | kPowerLoss)) != 0 && random.chance(0.1)) disk.halt();
     const unsigned fault = operation.kind == Kind::kWrite ? kFailedWrite : kFailedSync;
     return (faults & fault) != 0 && random.chance(0.2) ? DiskFault::kError : DiskFault::kNone;
@@ -186,18 +209,14 @@ bool loses_a_state(uint64_t seed, unsigned faults) {
       if (random.chance(0.5)) {
         show();
       } else if (random.chance(0.6)) {
-        const Version covered = written;
-        syncing = true;
-        if (!code_thrown_by([&] { witness->sync(); })) durable = std::max(durable, covered);
-        syncing = false;
+        code_thrown_by([&] { witness->look_after(); });
       } else if (!code_thrown_by([&] { witness->save({.shown = {1, ++next}}); })) {
-        durable = written = next;
+        written = next;
       }
     }
     witness.reset();
     if ((faults & kPowerLoss) != 0 && ((faults & kKill) == 0 || random.chance(0.5))) {
       disk.crash();
-      written = durable;
     } else {
       disk.restart();
     }
@@ -213,16 +232,14 @@ bool loses_a_state(uint64_t seed, unsigned faults) {
     if (code_thrown_by([&] { witness.emplace(disk, "/state", "/db"); })) continue;
     const Version found = witness->read({}).value_or(WitnessRecord()).shown.version;
     if (found < written) return true;
-    durable = written = found;
+    written = found;
   }
   return false;
 }
 
 TEST(Witness, LosesNothingThatItOwesUnderMixedFaults) {
-  // A failed write can tear one copy of the unsynced slot, and the bad block take the other.
-  constexpr unsigned kBeyondThePromise = kKill | kFailedWrite | kBadBlock;
   for (unsigned faults = 1; faults < 32; ++faults) {
-    if ((faults & (kKill | kPowerLoss)) == 0 || (faults & kBeyondThePromise) == kBeyondThePromise) continue;
+    if ((faults & (kKill | kPowerLoss)) == 0) continue;
     for (uint64_t seed = 1; seed <= 200; ++seed)
       ASSERT_FALSE(loses_a_state(seed, faults)) << faults << " " << seed;
   }
@@ -255,9 +272,8 @@ TEST(Witness, KeepsADurableStateThroughFailedSyncsInTwoRunsAndAPowerLoss) {
     open().save({.shown = {1, 5}});
     for (int run = 0; run < 2; ++run) {
       Witness witness = open();
-      witness.update(advance);
-      world.disk.fault_after(0, DiskFault::kError);
-      code_thrown_by([&] { witness.sync(); });
+      world.disk.fault_after(2, DiskFault::kError);
+      code_thrown_by([&] { witness.update(advance); });
     }
     open().update(advance);
     world.disk.crash(0.9);

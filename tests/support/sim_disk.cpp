@@ -1,6 +1,7 @@
 #include "support/sim_disk.h"
 
 #include <algorithm>
+#include <atomic>
 
 namespace tidemark {
 namespace {
@@ -165,6 +166,24 @@ bool SimDisk::exists(const Path& path) {
   require_running();
   const std::string name = full(path);
   return entries_.contains(name) || directories_.contains(name);
+}
+
+uint64_t SimDisk::next_stamp() {
+  static std::atomic<uint64_t> last = 0;
+  return ++last;
+}
+
+FileTimes SimDisk::times(const Path& path) {
+  const std::scoped_lock lock(mutex_);
+  require_running();
+  const auto found = entries_.find(full(path));
+  if (found == entries_.end()) fail(Code::kIo, "cannot look at {}: No such file or directory", path.string());
+  return {found->second->stamp, found->second->stamp};
+}
+
+void SimDisk::touch_tree(const Path& directory) {
+  const std::scoped_lock lock(mutex_);
+  for (const Path& path : files(directory)) entries_.at(path)->stamp = next_stamp();
 }
 
 std::vector<std::string> SimDisk::list(const Path& directory) {
@@ -337,6 +356,7 @@ void SimDisk::copy_tree(const SimDisk& source, const Path& from, const Path& to)
       auto inode = std::make_shared<Inode>();
       inode->content.write(0, source.entries_.at(path)->content.cached());
       inode->content.sync();
+      inode->stamp = source.entries_.at(path)->stamp;
       copies.emplace(full(to / path.lexically_relative(full(from))), std::move(inode));
     }
   }

@@ -52,6 +52,7 @@ class SimDisk final : public Disk {
 
   std::unique_ptr<File> open(const Path& path, Open mode) override;
   bool exists(const Path& path) override;
+  FileTimes times(const Path& path) override;
   std::vector<std::string> list(const Path& directory) override;
   void make_directory(const Path& directory) override;
   void sync_directory(const Path& directory) override;
@@ -101,14 +102,19 @@ class SimDisk final : public Disk {
 
   // An operator's commands. They are durable at once, and never fail.
   void remove_tree(const Path& directory);
-  // Replaces `to` with what reads see in `from`, which is on `source` (this disk or another).
+  // Replaces `to` with what reads see in `from`, which is on `source` (this disk or another). The files keep
+  // their times, as in a snapshot of a volume.
   void copy_tree(const SimDisk& source, const Path& from, const Path& to);
+  // Gives the files under a directory new times, as copying them one by one does.
+  void touch_tree(const Path& directory);
 
  private:
   class Handle;
+  static uint64_t next_stamp();
   struct Inode {
     SimFile content;
     const Handle* locked_by = nullptr;
+    uint64_t stamp = next_stamp();  // both of its times, which only touch_tree() moves
   };
   using Entries = std::map<std::string, std::shared_ptr<Inode>>;
   // Creating has no `from`, and removing has no `to`.

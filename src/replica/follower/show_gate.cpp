@@ -10,16 +10,25 @@ ShowGate::ShowGate(Environment environment, Witness& witness, const DatabaseId& 
                    const std::optional<Position>& data, uint64_t data_restore_id)
     : environment_(environment), witness_(witness), nonce_(environment.random.next()) {
   std::optional<WitnessRecord> witnessed = witness.read(database);
-  knows_last_shown_ = doubt_of(witnessed, data) == Doubt::kNone;
+  const Doubt found = doubt_of(witnessed, data);
+  knows_last_shown_ = found == Doubt::kNone || found == Doubt::kWasPrimary;
   if (!witnessed || witnessed->primary) {
+    const WitnessRecord before = witnessed.value_or(
+        WitnessRecord{.shown = data ? data->point() : Point(), .restore_id = data_restore_id});
     witnessed = WitnessRecord{.database = database,
                               .node_id = environment.random.next(),
-                              .shown = witnessed ? witnessed->shown
-                                       : data    ? data->point()
-                                                 : Point(),
-                              .restore_id = witnessed ? witnessed->restore_id : data_restore_id,
-                              .doubt = Doubt::kNeedsVoucher};
+                              .shown = before.shown,
+                              .restore_id = before.restore_id,
+                              .doubt = knows_last_shown_ ? Doubt::kWasPrimary : Doubt::kNeedsVoucher,
+                              .fenced_by = before.fenced_by,
+                              .copied = before.copied};
     witness.save(*witnessed);
+  }
+  if (std::exchange(witnessed->copied, false)) {
+    witnessed->restore_id = next_restore_id(std::max(witnessed->restore_id, data_restore_id), environment);
+    witness.save(*witnessed);
+    spdlog::warn("this machine may have been put back to an earlier state; reporting that as restore {}",
+                 witnessed->restore_id);
   }
   node_id_ = witnessed->node_id;
   promised_ = {witnessed->shown, witnessed->restore_id};
@@ -43,6 +52,8 @@ void ShowGate::bear_witness(Witness& witness, const SignedHeader& header, const 
     const bool follows = shown.version <= header.point.version && lineage.contains(shown);
     const bool replaces = lineage.abandons(shown) && restore_id > witnessed.restore_id;
     if (!replaces && !(follows && restore_id >= witnessed.restore_id)) return false;
+    // A former primary's fence stands until it has followed another past that version.
+    if (header.point != shown && witnessed.fenced_by <= header.point.version) witnessed.fenced_by = 0;
     witnessed.shown = header.point;
     witnessed.restore_id = restore_id;
     witnessed.header = header;
@@ -54,7 +65,7 @@ void ShowGate::bear_witness(Witness& witness, const SignedHeader& header, const 
 bool ShowGate::may_leave_history(const Position& target) const {
   const Point& promised = promised_.point;
   if (target.lineage->abandons(promised)) return true;
-  // Whatever it showed beyond a witness that trails may lie in the jump's gap.
+  // Whatever it showed beyond a witness that was lost or old may lie in the jump's gap.
   return !knows_last_shown_ && !promised.none() && target.lineage->latest_jump() > promised.version;
 }
 
@@ -111,7 +122,6 @@ void ShowGate::end_doubt(const Position& current) {
   // The voucher's restore id is durable by now. This must be too, before the primary's note moves on.
   if (!voucher_settled_) {
     note_unvouched(0, 0);
-    witness_.sync();
     voucher_settled_ = true;
   }
   if (doubt_ == Doubt::kNone) return;
@@ -143,7 +153,7 @@ void ShowGate::heed_note(const Voucher& voucher, const std::optional<Position>& 
   const Mark noted{voucher.noted, voucher.noted_restore_id};
   const Mark known = opened_at_.value_or(promised_);
   // A namesake's note is most likely this node's own, from before it lost its witness.
-  if ((!own && doubt_ != Doubt::kNeedsVoucher) || noted.restore_id < promised_.restore_id) return;
+  if ((!own && !needs_voucher(doubt_)) || noted.restore_id < promised_.restore_id) return;
   const bool further = noted.point.version > known.point.version;
   const bool restored_since = noted.restore_id > promised_.restore_id;
   const bool abandoned = tip && tip->lineage->abandons(noted.point);
@@ -158,7 +168,7 @@ void ShowGate::heed_note(const Voucher& voucher, const std::optional<Position>& 
   if (reports) next.restore_id = next_restore_id(next.restore_id, environment_);
   if (was_behind) {
     knows_last_shown_ = false;
-    if (doubt_ == Doubt::kNone) doubt_ = Doubt::kWasBehind;
+    doubt_ = needs_voucher(doubt_) ? Doubt::kNeedsVoucher : Doubt::kWasBehind;
     witness_.raise(doubt_);
   }
   if (was_behind && further) {
@@ -168,7 +178,6 @@ void ShowGate::heed_note(const Voucher& voucher, const std::optional<Position>& 
       witnessed.restore_id = next.restore_id;
       return true;
     });
-    witness_.sync();
   }
   if (own) {
     spdlog::warn("this machine was rolled back: it had shown version {}, and started at {}; {}",

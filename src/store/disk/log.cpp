@@ -205,6 +205,8 @@ void Log::resume() {
       disk_.sync_directory(stem_.parent_path());
     }
   });
+  // A disk that guards files can put back only those that it has opened.
+  for (const LogOffset start : segments_) disk_.open(segment_path(stem_, start), Open::kRead);
   if (!segments_.empty()) resume_last_segment();
   synced_ = end_.load();
 }

@@ -36,8 +36,9 @@ struct Copy : SimEnvironment {
 Target file_of(SimDisk Specimen::* machine, std::string_view name) {
   const auto path = [=] {
     const std::vector<Path> files = (Specimen::get().*machine).files();
-    const auto found = std::find_if(files.rbegin(), files.rend(),
-                                    [&](const Path& file) { return file.native().contains(name); });
+    const auto found = std::find_if(files.rbegin(), files.rend(), [&](const Path& file) {
+      return file.native().contains(name) && file.extension() != ".seal";
+    });
     TIDEMARK_CHECK(found != files.rend());
     return *found;
   };

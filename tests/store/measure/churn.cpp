@@ -87,6 +87,7 @@ class CountedDisk final : public Disk {
                                          path.filename() == kDataFile ? &device_ : nullptr);
   }
   bool exists(const Path& path) override { return disk_.exists(path); }
+  FileTimes times(const Path& path) override { return disk_.times(path); }
   std::vector<std::string> list(const Path& directory) override { return disk_.list(directory); }
   void make_directory(const Path& directory) override { disk_.make_directory(directory); }
   void sync_directory(const Path& /*directory*/) override {}

@@ -1,0 +1,37 @@
+# A durable witness, and telling a copy of it
+
+## When it is synced
+
+The witness was synced twice a second, so it trailed after a power loss, and one more fault lost acknowledged commits
+unreported (K1 to K3).
+
+| Option | Verdict |
+|---|---|
+| Sync it after the log, before the version is shown | Chosen. A group's mark, which does the same, cost 0.25 ms a commit and 7% of the rate. |
+| Sync both side by side | No. After a power loss the witness could be ahead of a sound log, and would fence its primary. |
+| Sync a version some way ahead, now and then | No. After every power loss the node would lack versions that it may have shown. |
+
+Each write now goes to the next slot. Before, the unsynced slot was overwritten, so a failed write could tear one copy
+and a bad block take the other (K4). The model in `tests/replica/witness_test.cpp` no longer spares that mix of faults.
+
+## Telling a copy
+
+A machine that is put back from a backup brings its witness along (K5 to K7).
+
+| Sign | Verdict |
+|---|---|
+| The witness's inode and birth time | No. `cp -a` over existing files keeps both, and some file systems have neither. |
+| The change time of an empty file that is never written, the seal | Chosen. No tool can set it, and every way of copying a directory moves it. |
+| The witness's change time differs from its modification time | Chosen too. `rsync -a` skips the seal as unchanged, but restores the witness's old modification time. |
+
+Neither sign appears in a restart, a crash or a power loss. A rename of the data directory renames the witness, so its record
+names no seal meanwhile. `chown`, `chmod` or a move by copying does raise the alarm if the node is stopped. A running
+node knows that it has not gone back, and renews the seal.
+
+The first start after an upgrade makes the seal. A witness of an older format beside a seal was therefore put back.
+
+## What cannot be told
+
+A snapshot of the volume from time t, and a power loss at t, leave the same bytes and the same times. A node that is cut off
+must serve after the power loss, so it serves after both. Only other nodes can tell, and the primary's notes and its followers'
+headers do once they meet. Writing the witness's old bytes into it, with no other file touched, is the same case.
