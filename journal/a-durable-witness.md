@@ -35,3 +35,17 @@ The first start after an upgrade makes the seal. A witness of an older format be
 A snapshot of the volume from time t, and a power loss at t, leave the same bytes and the same times. A node that is cut off
 must serve after the power loss, so it serves after both. Only other nodes can tell, and the primary's notes and its followers'
 headers do once they meet. Writing the witness's old bytes into it, with no other file touched, is the same case.
+
+## A primary that was put back
+
+| Option | Verdict |
+|---|---|
+| Fenced until `restore` | Safe, but a `chown` would then always need an operator |
+| Go on as before once every follower has called | No. Commits that no follower had would be lost unreported, and their versions used again. |
+| The same, with a jump | No. It would abandon the commits of a follower that joined after the backup, which the old list lacks. |
+| The same, with a new restore id and a skip to the time in microseconds | Chosen. Such a follower keeps its commits and fences the primary. |
+
+## Lost conflicts
+
+A conflict takes no version, so a log that has lost only conflicts agrees with a witness of versions. Forgetting IDs after every
+unclean stop would answer `UNKNOWN` after plain crashes. So the witness also notes where the synced log ends, in the same write.

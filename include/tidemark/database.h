@@ -51,10 +51,10 @@ class Batch {
   Batch& require(std::string_view key, std::string_view value);
   Batch& require_absent(std::string_view key);
   // A batch with one of the last 13,600,000 ids changes nothing. It gets that commit's version, or throws
-  // kIdReused if its operations differ.
+  // kIdReused if its operations differ. One that has met a conflict meets it again.
   Batch& set_id(std::string_view id);
   // `since` is any version seen before the batch was first tried. The commit throws kUnknown if the id may
-  // have been forgotten, and a batch that has met a conflict meets it again.
+  // have been forgotten.
   Batch& set_id(std::string_view id, std::uint64_t since);
 
  private:

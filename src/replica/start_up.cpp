@@ -35,15 +35,16 @@ StartDecision decide_for_primary(const StartFacts& facts) {
                         "was replaced",
                         witness->fenced_by)};
   }
-  if (witness->copied) return {Start::kFence, "its witness is a copy, so its data may be an old one"};
+  if (witness->copied && witness->doubt != Doubt::kNeedsVoucher)
+    return {Start::kMend, "its witness is a copy, so its data may be an old one"};
   if (witness->doubt != Doubt::kNone) {
     return {Start::kFence, "a restore found its data damaged, and did not finish"};
   }
   if (facts.damage == StoreDamage::kLog) return {Start::kMend, "its log cannot be replayed to its end"};
   if (!has_all_shown(*witness, facts.data)) {
-    // Data of an earlier run is an old copy, which may be there by mistake. Of the last, it has lost its end.
+    // A copy from an earlier run may be there by mistake. Other data has lost its end.
     const bool last_run = facts.data && facts.data->point().epoch == witness->shown.epoch;
-    return {last_run ? Start::kMend : Start::kFence, "its " + lacks_shown(facts)};
+    return {last_run || facts.same_directory ? Start::kMend : Start::kFence, "its " + lacks_shown(facts)};
   }
   if (facts.asking) {
     return {Start::kAsk,

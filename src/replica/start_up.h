@@ -20,8 +20,9 @@ enum class StoreDamage : uint8_t {
 struct StartFacts {
   bool primary = false;  // the role that it starts in
   std::optional<WitnessRecord> witness;
-  Path witness_file;  // for messages
-  Path original;      // likewise, as in Witness
+  Path witness_file;            // for messages
+  Path original;                // likewise, as in Witness
+  bool same_directory = false;  // a primary's is the one of its last run, and no copy
   StoreDamage damage = StoreDamage::kNone;
   std::optional<Position> data;  // only its point and lineage count
   bool asking = false;           // the fleet may yet answer, and its time for that is not up
@@ -32,7 +33,7 @@ enum class Start : uint8_t {
   kServe,
   kAsk,        // show nothing until the asking ends
   kLoad,       // show nothing until more data or a voucher has come
-  kMend,       // show nothing until the fleet has made up for the log
+  kMend,       // show nothing until the fleet has made up for the log, or for a copied witness
   kFence,      // show nothing until an operator acts
   kCutLog,     // go back to the last sound version
   kStartOver,  // throw the data away, and take a snapshot

@@ -43,7 +43,7 @@ class Commit {
   // its operations differ.
   void set_id(Bytes token);
   // For a commit with an id: any version seen before it was first sent. It fails with kUnknown if the store
-  // may have forgotten it, and its conflict is remembered too.
+  // may have forgotten it.
   void set_since(Version version) { since_ = version; }
 
   [[nodiscard]] const std::optional<CommitId>& id() const { return id_; }

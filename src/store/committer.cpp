@@ -321,6 +321,19 @@ void Committer::forget_ids() {
   ids_.clear(0);
 }
 
+void Committer::lose_ids_before(Version version) {
+  const auto lock = tip_.lock();
+  ids_.skip_to(version);
+}
+
+void Committer::assume_history(std::shared_ptr<const std::string> history) {
+  const auto lock = tip_.lock();
+  Label label = tip_.snapshot()->label();
+  label.history = std::move(history);
+  advance_label(label, Leap::kSkip);
+  tip_.publish(tip_.state());
+}
+
 void Committer::adopt_ids(Bytes record, Version complete_since) {
   const auto lock = tip_.lock();
   ids_.remember(CommitIds::read(record, tip_.snapshot()->version()));

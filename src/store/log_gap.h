@@ -13,6 +13,8 @@ struct LogGap {
   bool torn = false;  // a power loss can have left it, in records that nobody was told of
   // Sound records follow, and can be replayed on a tree of this version or a later one. 0 if none do.
   Version resumes_after = 0;
+  bool hole = false;                // bytes that cannot be read lie before those records
+  Version unbroken_until = 0;       // the version that they reach with no further hole or label
   uint64_t most_versions = 0;       // that a torn tail can hold
   bool unreadable = false;          // the disk refuses to read some of what follows
   std::vector<Label> later_labels;  // in the sound records that follow

@@ -19,11 +19,10 @@ inline void note_commit(const Commit& commit, Version version, std::string& reco
   if (id) ids.add(*id, {IdOutcome::Kind::kCommitted, version + 1, checksum_of(commit.encoded())});
 }
 
-// Without a `since`, an id may be used again after a conflict.
 inline void note_conflict(const Commit& commit, Version version, std::string& record,
                           CommitIds::Pending& ids) {
   const auto& id = commit.id();
-  if (!id || !commit.since()) return;
+  if (!id) return;
   const LoggedConflict conflict{std::bit_cast<decltype(LoggedConflict::id)>(*id),
                                 checksum_of(commit.encoded())};
   put_sized(record, bytes_of(conflict));

@@ -27,21 +27,30 @@ void Recovery::replay(LogOffset start) {
 
 void Recovery::survey(LogGap& gap) {
   std::optional<LogOffset> first;
+  LogOffset next = 0;
+  bool unbroken = true;
   gap.unreadable = !log_.search(log_.end(), [&](LogOffset offset, Bytes record) {
-    if (!first) first = offset;
     const auto span = Committer::span_of(record);
+    unbroken &= (!first || offset <= next) && !(span && span->label);
+    if (span && unbroken) gap.unbroken_until = span->after;
+    next = offset + RecordCoder::size_for(record);
+    if (!first) first = offset;
     if (span && gap.resumes_after == 0) gap.resumes_after = span->before;
     if (span && span->label) gap.later_labels.push_back(*span->label);
     return true;
   });
   resumes_at_ = first.value_or(log_.end());
+  gap.hole = resumes_at_ != log_.end();
   // The record itself is sound, so any version that includes it will do.
   if (first == log_.end()) gap.resumes_after = tip_.current()->version() + 1;
 }
 
-void Recovery::replay_on() {
-  const bool crosses = gap_ && gap_->resumes_after != 0 && tip_.current()->version() >= gap_->resumes_after;
-  replay(crosses ? resumes_at_ : log_.end());
+void Recovery::replay_on(bool may_cross) {
+  if (!may_cross || !gap_ || gap_->resumes_after == 0 || tip_.current()->version() < gap_->resumes_after)
+    return replay(log_.end());
+  // A hole that holds no version may still hold conflicts.
+  if (gap_->hole) committer_.lose_ids_before(gap_->resumes_after + 1);
+  replay(resumes_at_);
 }
 
 Version Recovery::newest_unlogged(Version target) const {

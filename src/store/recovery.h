@@ -13,8 +13,8 @@ class Recovery {
       : log_(log), committer_(committer), tip_(tip), options_(options) {}
 
   void replay(LogOffset start);
-  // Goes on beyond the gap if the tip allows that, and else tries again at the gap.
-  void replay_on();
+  // Goes on beyond the gap if the caller and the tip allow that, and else tries again at the gap.
+  void replay_on(bool may_cross);
   // Nothing if the last replay reached a clean end.
   [[nodiscard]] const std::optional<LogGap>& gap() const { return gap_; }
   // The newest version up to `target` that neither the tip nor a sound record has, or 0.

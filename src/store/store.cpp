@@ -150,11 +150,18 @@ std::optional<LogGap> Store::log_gap() const {
   return impl_->recovery ? impl_->recovery->gap() : std::nullopt;
 }
 
-void Store::replay_on() {
+void Store::replay_on(bool may_cross) {
   discard_staging();
   const std::lock_guard lock(impl_->checkpoint_mutex);
-  if (impl_->recovery) impl_->recovery->replay_on();
+  if (impl_->recovery) impl_->recovery->replay_on(may_cross);
 }
+
+void Store::assume_history(std::shared_ptr<const std::string> history) {
+  discard_staging();
+  impl_->committer.assume_history(std::move(history));
+}
+
+uint64_t Store::log_end() const { return impl_->log.synced_end(); }
 
 void Store::end_replay() { impl_->end_replay(); }
 

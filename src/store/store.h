@@ -205,9 +205,14 @@ class Store {
   // With keep_log_open, one thread uses the store until end_replay(), and changes it only by a graft or a
   // staged tree of the same history. Those are how it gets past a gap. A graft needs a checkpoint to last.
   [[nodiscard]] std::optional<LogGap> log_gap() const;
-  void replay_on();
+  // It crosses a hole only if it may, since the records beyond name no epoch. The ids in the hole are lost.
+  void replay_on(bool may_cross = true);
+  // Stands in for a label that the hole held.
+  void assume_history(std::shared_ptr<const std::string> history);
   // Gives up whatever has not been replayed.
   void end_replay();
+  // How much has ever been logged durably, less what a recovery gave up.
+  [[nodiscard]] uint64_t log_end() const;
 
   // The staged tree, resumed if there is one, else begun after a checkpoint. The reference is valid until it
   // is finished or discarded. A commit, step or graft discards it, and must not run while it is in use.

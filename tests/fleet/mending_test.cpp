@@ -47,7 +47,7 @@ class Mend : public Fleet {
     stop(first);
     first.disk.restart();
   }
-  // The witness then trails by those commits.
+  // The witness then trails by those commits, as one of release 0.2.0 could.
   void lose_power_after(const std::function<void()>& commits) {
     run_for(1s);
     SimDisk earlier;
@@ -285,6 +285,98 @@ TEST_F(Mend, AnUnreadableTailThatNobodyHasNeedsNoOperatorAndItsVersionsAreNeverU
     EXPECT_EQ(waited.error().code(), Code::kAbandoned);
   }
   expect_whole();
+}
+
+TEST_F(Mend, NoConflictIsUndoneWhereverItsLogIsZeroedOrCut) {
+  const Version since = commit(0, 1);
+  ASSERT_TRUE(in_step(ship));
+  const auto doomed = [&](int number) {
+    Commit commit = numbered(number, since);
+    commit.require_absent(TestStore::key(0));
+    return commit;
+  };
+  for (int number = 1; number < 20; ++number)
+    ASSERT_EQ(send(doomed(number)).error.value().code(), Code::kConflict);
+  kill();
+  stop(ship);
+  const auto [file, at] = find_in_log(first.disk, "/db", mark(0));
+  const size_t end = read_file(first.disk, file).find_last_not_of('\0');
+  SimDisk before;
+  before.copy_tree(first.disk, "/", "/");
+  for (size_t from = at + 64; from + 16 < end; from += 120) {
+    for (const size_t bytes : {size_t{200}, end + 1 - from}) {
+      for (const char* path : {"/db", "/state"}) first.disk.copy_tree(before, path, path);
+      first.disk.open(file, Open::kExisting)->write(from, std::string(bytes, '\0'));
+      for (int starts = 0; starts < 2; ++starts) {
+        if (starts > 0) lose_power(first);
+        start_primary(first);
+        ASSERT_TRUE(serves()) << from << " " << bytes << ": " << first.status().state_reason;
+      }
+      Commit freeing;
+      freeing.erase(TestStore::key(0));
+      ASSERT_FALSE(send(freeing).error);
+      for (int number = 1; number < 20; ++number)
+        EXPECT_TRUE(send(doomed(number)).error) << from << " " << bytes;
+      kill();
+    }
+  }
+}
+
+TEST_F(Mend, TheStartOfAnEpochIsMadeAgainFromTheWitness) {
+  ship_stops_here();
+  commit(0, 20);
+  kill();
+  const auto [file, at] = find_in_log(first.disk, "/db", mark(0));
+  first.disk.ruin(file, at - 140);
+  start_primary(first);
+  ASSERT_TRUE(serves()) << first.status().state_reason;
+  start(ship);
+  expect_whole();
+}
+
+class PutBack : public Mend {
+ protected:
+  PutBack() {
+    join(other);
+    run_for(3s);
+    SimDisk backup;
+    backup.copy_tree(first.disk, "/", "/");
+    commit(0, 5);
+    EXPECT_TRUE(in_step(other));
+    stop(other);
+    commit(5, 10);
+    ship_stops_here();
+    unshipped = send(put("nobody", "has this")).version;
+    kill();
+    first.disk.copy_tree(backup, "/", "/");
+    first.disk.touch_tree("/");
+    start_primary(first);
+  }
+
+  Host& other = add("other");
+  Version unshipped = 0;
+};
+
+TEST_F(PutBack, APrimaryWaitsForEveryFollowerAndThenReusesNoVersionOrRestoreId) {
+  start(other);
+  EXPECT_FALSE(serves());
+  stop(first);
+  start_primary(first);
+  EXPECT_FALSE(serves());
+  EXPECT_EQ(first.state(), NodeState::kFenced);
+
+  start(ship);
+  ASSERT_TRUE(serves());
+  const uint64_t restore_id = first.status().label.restore_id;
+  EXPECT_NE(restore_id, 0);
+  lose_power(first);
+  start_primary(first);
+  ASSERT_TRUE(serves());
+  EXPECT_EQ(first.status().label.restore_id, restore_id);
+  EXPECT_TRUE(contents(*first.node->replica().view()) == expected);
+  EXPECT_EQ(send(numbered(30, versions[9])).error.value().code(), Code::kUnknown);
+  EXPECT_GT(write(), unshipped + 1'000'000);
+  expect_all_exact();
 }
 
 TEST_F(Mend, ItTakesNothingFromAHistoryThatReplacedItsOwn) {

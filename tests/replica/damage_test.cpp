@@ -89,7 +89,7 @@ TEST_P(WideDamage, CostsOneMoreTryAndNotOneForEachPage) {
 
 INSTANTIATE_TEST_SUITE_P(Keys, WideDamage, testing::Values(5'000, 60'000));
 
-TEST_F(DamageTest, AFollowerThatLostPartOfItsLogWaitsForAVoucher) {
+TEST_F(DamageTest, AFollowerThatLostPartOfItsLogLoadsUntilItHasAllThatItHadShown) {
   for (int i = 0; i < 5; ++i) {
     write(3);
     ship(head, ship_a);
@@ -100,9 +100,8 @@ TEST_F(DamageTest, AFollowerThatLostPartOfItsLogWaitsForAVoucher) {
   }
   start_follower(ship_a);
   world.scheduler.run_for(5s);
-  ship(head, ship_a);
   EXPECT_EQ(ship_a.refusal(), Code::kLoading);
-  vouch(head, ship_a);
+  ship(head, ship_a);
   EXPECT_EQ(ship_a.data(), head.data());
   EXPECT_EQ(ship_a.shown().restore_id, 0);
 }

@@ -80,19 +80,20 @@ TEST_F(Late, ARelaySendsBodiesSlowlyOnlyWhileThatMayKeepItInStep) {
   settings.keys = 2000;
   settings.fleet.chunk_bytes = 1000;
   Cluster& cluster = begin_chain();
-  const auto time_to_seed = [&](Duration relay_takes) {
+  const auto time_to_seed = [&](Duration relay_takes, Duration slow_for = 6s) {
     Machine& ship = cluster.follower(1);
     slow_down(cluster, cluster.follower(), relay_takes);
     cluster.stop(ship, Stop::kKill);
     wipe_data(cluster, ship);
-    cluster.run_for(6s);
+    cluster.run_for(slow_for);
     const Instant began = cluster.clock.now();
     cluster.start(ship);
     EXPECT_TRUE(cluster.run_until([&] { return ship.status().snapshots_applied > 0; }, 2min));
     return cluster.clock.now() - began;
   };
   const Duration prompt = time_to_seed(0ms);
-  EXPECT_GT(time_to_seed(1200ms), 4 * prompt);
+  // After 6 s such a relay may already be too late to be helped.
+  EXPECT_GT(time_to_seed(1200ms, 2s), 4 * prompt);
   EXPECT_LT(time_to_seed(30s), 2 * prompt);
   cluster.follower().disk.set_fault_hook({});
 }

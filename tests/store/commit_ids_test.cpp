@@ -77,7 +77,7 @@ TEST(CommitId, SinceMustBeOnTheHistoryAndNotAhead) {
   EXPECT_EQ(store.commit(with_id("y", "v", 1000)).version, 1001);
 }
 
-TEST(CommitId, AConflictIsFinalOnlyWithSince) {
+TEST(CommitId, AConflictIsFinalWithOrWithoutSince) {
   TestStore store;
   store.commit(put("slot", "taken"));
   const Label before = store->current()->label();
@@ -94,12 +94,13 @@ TEST(CommitId, AConflictIsFinalOnlyWithSince) {
   EXPECT_EQ(results[1].version, 3);
   EXPECT_EQ(code_of(results[2]), Code::kConflict);
   in_every_state(store, [&] {
-    for (const Bytes id : {"x", "z"}) {
+    for (const Bytes id : {"x", "y", "z"}) {
       EXPECT_EQ(code_of(store.commit(needing_absence(id, 1))), Code::kConflict);
       EXPECT_EQ(code_of(store.commit(with_id(id, "other", 1))), Code::kIdReused);
     }
   });
-  EXPECT_EQ(store.commit(needing_absence("y", {})).version, 4);
+  EXPECT_EQ(code_of(store.commit(needing_absence("y", {}))), Code::kConflict);
+  EXPECT_EQ(store.commit(needing_absence("new", {})).version, 4);
 }
 
 TEST(CommitId, AWindowFullOfConflictsForgetsSafelyAndStopsNobody) {

@@ -59,7 +59,9 @@ void Root::mend_log(bool alone) {
     primary_.note_mending(mending->status());
   }
   if (primary_.mending() == nullptr) return call_the_roll();
-  start_mender_.emplace(context_, primary_, revocations_, [this] {
+  std::set<uint64_t> followers;
+  for (const auto& [id, address] : roll()) followers.insert(id);
+  start_mender_.emplace(context_, primary_, revocations_, std::move(followers), [this] {
     source_.divert({});
     call_the_roll();
   });

@@ -14,8 +14,9 @@ namespace tidemark {
 
 class StartMender {
  public:
-  // `mended` must not destroy this.
-  StartMender(const FleetContext& context, Primary& primary, RevocationFile& revocations, Task mended);
+  // `followers` are the ids of those that the primary knew. `mended` must not destroy this.
+  StartMender(const FleetContext& context, Primary& primary, RevocationFile& revocations,
+              std::set<uint64_t> followers, Task mended);
 
   void accept(std::unique_ptr<Link> link);
   void tick();
@@ -27,6 +28,7 @@ class StartMender {
   };
   struct Helper {
     uint64_t serial = 0;  // as a caller
+    uint64_t id = 0;
     std::string name;
     Position position;
     Instant progressed;
@@ -58,7 +60,10 @@ class StartMender {
   Primary& primary_;
   Mending& mending_;
   RevocationFile& revocations_;
-  Task mended_;  // until it is called
+  const bool knew_followers_;
+  std::set<uint64_t> unaccounted_for_;
+  std::optional<SignedHeader> evidence_;  // the latest that a caller has shown
+  Task mended_;                           // until it is called
   std::map<uint64_t, Caller> callers_;
   uint64_t next_serial_ = 0;
   std::vector<Helper> unjudged_;

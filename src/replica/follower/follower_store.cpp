@@ -45,7 +45,8 @@ std::unique_ptr<Store> open_follower_store(Environment environment, const Path& 
       if (decision.action == Start::kExit) throw Error(Code::kCorrupt, what);
       spdlog::error("{}; check the disk", what);
       attempt.abandon_damaged_log = decision.action == Start::kCutLog;
-      if (witnessed) witness.raise(Doubt::kNeedsVoucher);
+      // A follower's witness names all that it must get back. A former primary may never get that.
+      if (witnessed && witnessed->primary) witness.raise(Doubt::kNeedsVoucher);
     }
   }
   return make_empty_store(environment, directory, options, {});

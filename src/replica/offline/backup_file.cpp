@@ -18,7 +18,10 @@ constexpr uint64_t kCheckShare = 16;
 
 std::unique_ptr<File> open_backup(Disk& disk, const Path& path) {
   if (!disk.exists(path)) fail(Code::kInvalid, "the backup {} is missing", path.string());
-  return disk.open(path, Open::kRead);
+  auto file = disk.open(path, Open::kRead);
+  // The system's cache has a sound copy of a backup that was just written, whatever the disk kept.
+  file->drop_cached_copy();
+  return file;
 }
 
 class UnpackingChunk {

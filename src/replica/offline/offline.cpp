@@ -5,6 +5,7 @@
 #include "history/witness.h"
 #include "replica/logged_step.h"
 #include "replica/stored_history.h"
+#include "store/directory.h"
 
 namespace tidemark {
 
@@ -38,6 +39,12 @@ DatabaseId init_database(Environment environment, const ReplicaOptions& options,
 DirectoryReport verify_directory(Environment environment, const ReplicaOptions& options,
                                  const RestoreProgress& progress) {
   require_database(environment.disk, options.directory);
+  // Opening the store reads these, and must get the disk's copy.
+  for (const std::string& name : environment.disk.list(options.directory)) {
+    const Path stem = Path(name).stem();
+    if (stem == kLogStem || stem == kCommitIdsStem || stem == kStagingFile || stem == "header")
+      environment.disk.open(options.directory / name, Open::kRead)->drop_cached_copy();
+  }
   StoreOptions settings = with_step_replay(options.store);
   // A primary must still see a tail that cannot be read when it starts.
   settings.keep_log_open = true;

@@ -22,11 +22,13 @@ Error MendingStatus::refusal(std::string_view remedy) const {
               trouble, remedy)};
 }
 
-Mending::Mending(Store& store, Witness& witness, const PublicKey& key, const StoreOptions& options)
+Mending::Mending(Store& store, Witness& witness, const PublicKey& key, const StoreOptions& options,
+                 bool same_directory)
     : store_(store),
       witness_(witness),
       key_(key),
-      shown_(witness.read(database_id_of(key)).value_or(WitnessRecord()).shown),
+      witnessed_(witness.read(database_id_of(key)).value_or(WitnessRecord())),
+      same_directory_(same_directory),
       versions_in_a_file_(options.log_segment_bytes / 2),
       stuck_(!store.log_gap()) {}
 
@@ -48,7 +50,11 @@ bool Mending::may_be_torn() const {
 std::string Mending::trouble() const {
   const auto gap = store_.log_gap();
   const Version version = held().version();
-  const bool hole = gap && gap->resumes_after != 0 && !gap->torn;
+  if (witnessed_.copied && !gap && has_all_known()) {
+    return "its witness was copied or put back, so its data may be an old copy. It needs to hear from every "
+           "follower that it knew, and from one at least";
+  }
+  const bool hole = gap && gap->resumes_after > version && !gap->torn;
   const Version needed = hole ? gap->resumes_after : std::max(shown_.version, furthest_);
   const std::string stop =
       gap ? fmt::format("its log can be replayed only up to version {}: {}", version, gap->cause)
@@ -79,9 +85,9 @@ Mending::Need Mending::need_from(const Position& follower) {
   if (held().includes(follower.point())) {
     heard_ = true;
     std::erase_if(damage, [&](const Damage& page) { return page.birth > follower.version(); });
-    return {.pages = std::move(damage)};
+    return {.pages = std::move(damage), .accounted_for = true};
   }
-  if (!continues_log(follower)) return {};
+  if (!continues_log(follower)) return {.accounted_for = held().lineage->abandons(follower.point())};
   heard_ = true;
   furthest_ = std::max(furthest_, follower.version());
   Floors floors(held().version());
@@ -131,9 +137,28 @@ bool Mending::take_chunk(Bytes chunk) {
   return true;
 }
 
+bool Mending::find_epoch_beyond(const LogGap& gap) {
+  const Position own = held();
+  const auto has_shown = [&](const Label& label) { return lineage_in(label)->contains(shown_); };
+  if (own.lineage->contains(shown_) || std::ranges::any_of(gap.later_labels, has_shown)) return true;
+  // The hole held the start of that epoch. With no version in it and no second hole, the start is known.
+  if (!same_directory_ || gap.resumes_after != own.version() || shown_.version <= own.version() ||
+      gap.unbroken_until < shown_.version)
+    return false;
+  const Lineage lineage = own.lineage->with_run(shown_.epoch, own.version(), 0);
+  store_.assume_history(StoredHistory{key_, std::make_shared<const Lineage>(lineage)}.encode());
+  return true;
+}
+
 void Mending::replay_on() {
-  store_.replay_on();
-  if (!store_.log_gap() && !lost_its_end_ && has_all_known()) finish();
+  const auto gap = store_.log_gap();
+  const bool may_cross = !gap || !gap->hole || find_epoch_beyond(*gap);
+  if (gap && gap->hole && may_cross && gap->resumes_after != 0 && gap->resumes_after <= held().version()) {
+    spdlog::warn("going on beyond a hole in the log, whose commit IDs are lost: {}; check the disk",
+                 gap->cause);
+  }
+  store_.replay_on(may_cross);
+  if (!store_.log_gap() && !lost_its_end_ && !witnessed_.copied && has_all_known()) finish();
 }
 
 void Mending::finish() {
@@ -148,7 +173,7 @@ void Mending::finish() {
   }
 }
 
-void Mending::go_on_alone() {
+void Mending::go_on_alone(bool all_accounted_for) {
   if (done_) return;
   rebuilder_.reset();
   store_.discard_staging();
@@ -156,16 +181,21 @@ void Mending::go_on_alone() {
   if (!may_be_torn()) replay_on();
   if (done_) return;
   const auto gap = store_.log_gap();
-  // A part that the disk will not read may come back, so it is given up only for a follower's copy of it.
-  const bool at_the_end = !gap || (gap->resumes_after == 0 && (took_versions_ || !gap->unreadable));
-  if (may_be_torn() || (at_the_end && heard_ && has_all_known())) return give_up_tail();
-  stuck_ = true;
+  // An earlier release's witness may trail, so it takes a follower to say that nothing more was acknowledged.
+  // A part that the disk will not read may come back, so it is then given up only for a follower's copy of
+  // it.
+  const bool sure = witnessed_.copied ? all_accounted_for : witnessed_.key_stamp != 0;
+  const bool at_the_end = !gap || (gap->resumes_after == 0 && (sure || took_versions_ || !gap->unreadable));
+  const bool nothing_missing = may_be_torn() || (at_the_end && (sure || heard_) && has_all_known());
+  stuck_ = !nothing_missing || (witnessed_.copied && !sure);
+  if (!stuck_) give_up_tail();
 }
 
 void Mending::give_up_tail() {
   const auto gap = store_.log_gap();
   const Version version = held().version();
-  // The witness is synced far more often than a file of the log fills.
+  if (witnessed_.copied) return finish();
+  // No witness has ever trailed by as much as a file of the log.
   const Version spent = version + std::max(gap ? gap->most_versions : 0,
                                            may_be_torn() && !took_versions_ ? 0 : versions_in_a_file_);
   witness_.update([&](WitnessRecord& witnessed) {
@@ -177,8 +207,9 @@ void Mending::give_up_tail() {
       "will "
       "not be used",
       version, gap ? gap->cause : "the log has lost its end",
-      gap && gap->torn ? "A power loss explains that, and then no acknowledged commit is missing."
-                       : "Acknowledged commits may be missing; check the disk.",
+      gap && gap->torn            ? "A power loss explains that, and then no acknowledged commit is missing."
+      : witnessed_.key_stamp != 0 ? "No acknowledged commit is missing; check the disk."
+                                  : "Acknowledged commits may be missing; check the disk.",
       spent);
 }
 

@@ -24,7 +24,8 @@ struct MendingStatus {
 class Mending {
  public:
   // It takes over a store that was opened with keep_log_open.
-  Mending(Store& store, Witness& witness, const PublicKey& key, const StoreOptions& options);
+  Mending(Store& store, Witness& witness, const PublicKey& key, const StoreOptions& options,
+          bool same_directory = false);
 
   [[nodiscard]] MendingStatus status() const;
 
@@ -32,6 +33,7 @@ class Mending {
   struct Need {
     std::optional<Floors> floors;  // for a delta
     std::vector<Damage> pages;     // for grafts
+    bool accounted_for = false;    // it holds no version that this primary lacks
   };
   Need need_from(const Position& follower);
 
@@ -41,8 +43,9 @@ class Mending {
   // Returns whether that was the last.
   bool take_chunk(Bytes chunk);
 
-  // The fleet has had its time. Goes on without it where that loses nothing that is known to exist.
-  void go_on_alone();
+  // The fleet has had its time. Goes on without it where that loses nothing that is known to exist. With a
+  // copied witness that takes `all_accounted_for`, of the followers that the primary knew.
+  void go_on_alone(bool all_accounted_for = false);
 
  private:
   [[nodiscard]] Position held() const;
@@ -51,6 +54,8 @@ class Mending {
   [[nodiscard]] bool may_be_torn() const;
   [[nodiscard]] std::string trouble() const;
   [[nodiscard]] bool continues_log(const Position& follower) const;
+  // Whether the records beyond the gap are sure to end in the epoch that the witness names.
+  bool find_epoch_beyond(const LogGap& gap);
   void replay_on();
   void finish();
   void give_up_tail();
@@ -58,7 +63,9 @@ class Mending {
   Store& store_;
   Witness& witness_;
   const PublicKey key_;
-  const Point shown_;  // by the witness
+  const WitnessRecord witnessed_;
+  const Point shown_ = witnessed_.shown;
+  const bool same_directory_;
   const uint64_t versions_in_a_file_;
   bool lost_its_end_ = false;  // the log ends cleanly, but before the witness
   bool took_versions_ = false;

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "history/seal.h"
 #include "replica/logged_step.h"
 #include "replica/node_files.h"
 #include "replica/primary/commit_pipeline.h"
@@ -37,7 +38,11 @@ class PrimaryEngine final : public Primary {
         store(), environment.clock, scheduler, this->options(), sync_followers > 0,
         CommitPipeline::Hooks{
             .must_wait = [this] { return asking_ || seal_is_behind(); },
-            .before_write = [this] { log_epoch(); },
+            .before_write =
+                [this] {
+                  witness().require_writable();
+                  log_epoch();
+                },
             .after_sync = [this] { synced(); },
             .out_of_space = [this] { refused_for_space_ = this->environment().clock.now(); },
             .after_helping = [this] { hasten_upkeep(); }});
@@ -45,13 +50,15 @@ class PrimaryEngine final : public Primary {
     start_.witness = witness().read(database_id_of(database_key()));
     start_.witness_file = witness().path();
     start_.original = witness().original();
+    start_.same_directory = start_.witness && start_.witness->key_stamp == key_stamp_;
     asking_ = start_.asking = asking;
     look_at_data();
     if (decide_start(start_).action != Start::kMend) {
       begin();
       return;
     }
-    mending_ = std::make_unique<Mending>(store(), witness(), database_key(), this->options().store);
+    mending_ = std::make_unique<Mending>(store(), witness(), database_key(), this->options().store,
+                                         start_.same_directory);
     if (!asking) mending_->go_on_alone();
     note_mending(mending_->status());
   }
@@ -133,6 +140,7 @@ class PrimaryEngine final : public Primary {
   void note_mending(const MendingStatus& status) override {
     if (status.done) {
       withhold(Error(Code::kLoading, "this primary is starting"));
+      report_a_rollback();
       start_.witness = witness().read(database_id_of(database_key()));
       look_at_data();
       return begin();
@@ -173,7 +181,7 @@ class PrimaryEngine final : public Primary {
     settings.on_lost_ids = report_lost_ids;
     settings.spare_threads = spare_threads();
     settings.before_publish = [this](const Snapshot& snapshot) {
-      if (showing()) bear_witness(snapshot);
+      if (testifies_) bear_witness(snapshot);
     };
     try {
       replace_store([&] { return std::make_unique<Store>(environment(), options().directory, settings); });
@@ -201,17 +209,62 @@ class PrimaryEngine final : public Primary {
                               *StoredHistory::of(data->label()).value_or(StoredHistory()).lineage);
   }
 
+  // The run that a copied witness forgot may have shown any version up to the time in microseconds, as a jump
+  // assumes too. They are skipped and not abandoned, so a follower that turns up with one keeps it.
+  void report_a_rollback() {
+    const auto witnessed = witness().read(database_id_of(database_key()));
+    if (!witnessed || !witnessed->copied) return;
+    Label label = store().current()->label();
+    label.restore_id = next_restore_id(std::max(label.restore_id, witnessed->restore_id), environment());
+    store().relabel(label);
+    store().sync();
+    const Version now = std::min(environment().clock.unix_micros(), kVersionLimit / 2);
+    witness().update([&](WitnessRecord& next) {
+      next.restore_id = label.restore_id;
+      next.spent = std::max({next.spent, label.version + 1, now});
+      next.spent_answers = true;
+      next.doubt = Doubt::kNone;
+      next.copied = false;
+      return true;
+    });
+    spdlog::warn(
+        "no follower has more than version {}. This machine may have been put back to an earlier state, so "
+        "it goes on as restore {}",
+        label.version, label.restore_id);
+  }
+
+  // A log that ends early with every version in it has lost conflicts. Versions are then skipped, so that
+  // clients have a later one to name.
+  void note_start(Version version) {
+    witness().update([&](WitnessRecord& witnessed) {
+      if (store().log_end() < witnessed.log_end) {
+        spdlog::warn("the log has lost its end, and the commit IDs in it; a resend with SINCE gets UNKNOWN");
+        witnessed.spent = std::max(witnessed.spent, version + 1);
+        witnessed.spent_answers = true;
+      }
+      witnessed.log_end = store().log_end();
+      witnessed.key_stamp = key_stamp_;
+      return true;
+    });
+  }
+
   // Once the store has all that it will get. A fenced primary's log stays as it is.
   void begin() {
     const bool fit = decide_start(start_).action != Start::kFence;
     if (fit && !mending_) store().end_replay();
     const SnapshotPtr data = store().current();
-    const Version spent = start_.witness.value_or(WitnessRecord()).spent;
+    if (fit) note_start(data->version());
+    const WitnessRecord witnessed = witness().read(database_id_of(database_key())).value_or(WitnessRecord());
+    const Version spent = witnessed.spent;
     lineage_ = StoredHistory::of(data->label())
                    .value_or(StoredHistory())
                    .lineage->with_run(environment().random.next(), data->version(), spent);
-    if (spent > data->version()) skips_to_ = spent + 1;
+    if (spent > data->version()) {
+      skips_to_ = spent + 1;
+      if (!witnessed.spent_answers) leap_ = Leap::kSkip;
+    }
     if (fit) bear_witness(*data);
+    testifies_ = fit;
     begun_ = true;
     follow_decision();
     seal();
@@ -234,13 +287,15 @@ class PrimaryEngine final : public Primary {
     Label label = store().current()->label();
     label.history = StoredHistory{database_key(), std::make_shared<const Lineage>(lineage_)}.encode();
     label.version = std::max(label.version, skips_to_);
-    store().relabel(label, skips_to_ != 0 ? Leap::kSkip : Leap::kJump);
+    store().relabel(label, leap_);
     epoch_logged_ = true;
   }
 
   void bear_witness(const Snapshot& snapshot) {
     witness().update([&](WitnessRecord& witnessed) {
-      if (snapshot.version() <= witnessed.shown.version) return false;
+      witnessed.log_end = store().log_end();
+      if (snapshot.version() > witnessed.spent) witnessed.spent_answers = false;
+      if (snapshot.version() <= witnessed.shown.version) return true;
       witnessed.shown = lineage_.point_at(snapshot.version());
       witnessed.just_restored = false;
       return true;
@@ -319,6 +374,7 @@ class PrimaryEngine final : public Primary {
   void prepare_to_stop() override {
     if (!showing()) return;
     const SnapshotPtr last = store().sync();
+    testifies_ = false;  // to what follows, which no client is told of
     keep_unshipped_log(store(), notes_.furthest(), tuning(), true);
     store().relabel(label_for(database_key(), sign(*last), last->label().restore_id));
     store().sync();
@@ -366,6 +422,9 @@ class PrimaryEngine final : public Primary {
   StartFacts start_{.primary = true};  // after the constructor, for the fleet's loop alone
   bool fenced_ = false;                // likewise
   Version skips_to_ = 0;               // with the epoch, if versions were spent
+  Leap leap_ = Leap::kJump;            // what that does to the commit ids
+  const uint64_t key_stamp_ = stamp_of(environment().disk, options().directory / kKeyFile);
+  std::atomic<bool> testifies_ = false;
   std::unique_ptr<Mending> mending_;
   std::atomic<bool> begun_ = false;
   FollowerNotes notes_;

@@ -54,6 +54,7 @@ class Log {
   void trim(LogOffset start);
 
   [[nodiscard]] LogOffset end() const { return end_; }
+  [[nodiscard]] LogOffset synced_end() const { return synced_; }
   // How many records replay() has taken that had bad bytes.
   [[nodiscard]] uint64_t corrected() const { return corrected_; }
   static Path segment_path(const Path& stem, LogOffset start);

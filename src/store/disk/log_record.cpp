@@ -41,6 +41,10 @@ uint64_t RecordCoder::check_word(Bytes payload, LogOffset offset) const {
   return crc64(payload, crc64(bytes_of(offset), salt_));
 }
 
+size_t RecordCoder::size_for(Bytes payload) {
+  return RecordHeader{0, kTreeFormat, kRecordFormat, 0, static_cast<uint32_t>(payload.size()), 0}.size();
+}
+
 void RecordCoder::write(std::string& out, Bytes payload, LogOffset offset, LogOffset synced) const {
   RecordHeader header{
       0, kTreeFormat, kRecordFormat, crc32c(payload), static_cast<uint32_t>(payload.size()), synced};

@@ -36,6 +36,7 @@ class RecordCoder {
   // The salt keeps a user's bytes from ever passing for a record.
   explicit RecordCoder(uint32_t salt) : salt_(salt) {}
 
+  [[nodiscard]] static size_t size_for(Bytes payload);
   // Replaces `out` with the record.
   void write(std::string& out, Bytes payload, LogOffset offset, LogOffset synced) const;
   // Both look at the front of `rest`, which lies at `offset` in the log.

@@ -97,7 +97,6 @@ void Cluster::observe(Machine& machine) {
   auditor.shown(machine.name, label, state);
   if (&machine == primary_) auditor.primary_serves(label.version, before.life != now.life);
   machine.has_copy = true;
-  machine.witness_is_exact = !machine.failing && !machine.full;
   if (before.life != now.life || random.chance(0.3))
     audit(machine, *snapshot, before.life != now.life || random.chance(0.1));
 }

@@ -86,7 +86,6 @@ void Machine::stop(Stop how) {
   upload.reset();
   node_.reset();
   if (process_) process_->kill();
-  witness_is_exact &= how != Stop::kPowerLoss && !failing && !full;
   how == Stop::kPowerLoss ? disk.crash() : disk.restart();
   disk.set_fault_hook({});
   failing = false;

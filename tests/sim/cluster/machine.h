@@ -71,8 +71,6 @@ class Machine {
   bool failing = false;  // until it next stops
   bool full = false;
   bool damaged = false;
-  // Whether its witness has seen all that it has shown. A power loss can make it trail.
-  bool witness_is_exact = true;
   // Whether it is being kept from starting by itself.
   bool held = false;
   bool audited = true;

@@ -166,16 +166,14 @@ void Nemesis::fail_reads(Machine& machine) {
   });
 }
 
-// Rot at the end of a log looks like a torn write. Only the witness can tell, so it must not trail.
 void Nemesis::damage_any_file(Machine& machine) {
   take_down(machine);
   // Before its first header, a data file with a rotten mark is rightly taken for a stranger's.
   if (!Store::exists(machine.disk, kDataDirectory)) return bring_back(machine);
   const std::vector<Path> files = machine.disk.files(kDataDirectory);
-  for (size_t left = random_.between(1, 3); left > 0 && machine.witness_is_exact && !files.empty(); --left) {
+  for (size_t left = random_.between(1, 3); left > 0 && !files.empty(); --left) {
     const Path file = random_.pick(files);
     cluster_.note("rotten files", machine.name + " " + file.native());
-    machine.flush(kStateDirectory);
     machine.damaged = snapshots_excused_ = true;
     confirmations_hold_ = false;
     const uint64_t size = machine.disk.open(file, Open::kRead)->size();

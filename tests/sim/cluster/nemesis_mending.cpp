@@ -27,7 +27,7 @@ void Nemesis::damage_what_a_follower_holds(Machine& holder) {
       5s);
   cluster_.writer.resume();
   cluster_.run_for(random_.between(0ms, 200ms));
-  if (!held || !fit(primary) || !fit(holder) || !primary.witness_is_exact) return;
+  if (!held || !fit(primary) || !fit(holder)) return;
 
   primary.flush(kStateDirectory);
   cluster_.stop(primary, Stop::kKill);

@@ -109,13 +109,10 @@ void Nemesis::use_an_old_disk(Machine& machine) {
     cluster_.run_for(draw_span() / 4);
   }
   take_down(machine);
-  // A primary that cannot see that it went back would show them, which is the one case that no system can
-  // catch.
-  if (machine.is_primary && !machine.witness_is_exact && !record.copy_is_durable) return bring_back(machine);
   machine.damaged |= record.copy_is_damaged;
   machine.may_hold_lost_commits |= machine.is_primary && !record.copy_is_durable;
   confirmations_hold_ = false;
-  if (machine.is_primary && record.copy_is_durable && (!machine.witness_is_exact || random_.chance(0.3))) {
+  if (machine.is_primary && record.copy_is_durable && random_.chance(0.3)) {
     return fool_the_primary(*record.copy);
   }
   replace_data(cluster_, machine, *record.copy);

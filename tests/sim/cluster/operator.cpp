@@ -49,14 +49,6 @@ std::optional<std::string> download(Cluster& cluster, Machine& from,
   return file;
 }
 
-void keep_witness(Cluster& cluster, Machine& machine) {
-  machine.flush(kStateDirectory);
-  if (machine.witness_is_exact) return;
-  cluster.auditor.forget(machine.name, 0);
-  // It reports a restore if it learns from the primary that it went back.
-  cluster.auditor.node_restored(machine.name);
-}
-
 }  // namespace
 
 std::optional<std::string> take_backup(Cluster& cluster, Machine& from) {
@@ -153,13 +145,13 @@ bool promote(Cluster& cluster, Machine& successor, const std::optional<std::vect
 void replace_data(Cluster& cluster, Machine& machine, const SimDisk& copy) {
   cluster.note("old disks", machine.name);
   if (machine.is_primary) cluster.auditor.log_harmed();
-  keep_witness(cluster, machine);
+  machine.flush(kStateDirectory);
   machine.disk.copy_tree(copy, kDataDirectory, kDataDirectory);
 }
 
 void wipe_data(Cluster& cluster, Machine& machine) {
   cluster.note("wiped directories", machine.name);
-  keep_witness(cluster, machine);
+  machine.flush(kStateDirectory);
   machine.disk.remove_tree(kDataDirectory);
   machine.has_copy = false;
 }
