@@ -92,7 +92,7 @@ Prepared prepare_promotion(const FleetAccess& fleet, const FollowerNodeOptions& 
 
 Restored complete_promotion(const FleetAccess& fleet, const ReplicaOptions& options, const PrimaryKey& key,
                             const Prepared& prepared) {
-  const Promoted promoted = promote_directory(fleet.environment, options, key);
+  Promoted promoted = promote_directory(fleet.environment, options, key);
   Announcement::Outcome outcome;
   std::atomic<bool> finished = false;
   run_on_a_loop<Announcement>(fleet, finished, promoted.jump,

@@ -7,6 +7,8 @@ namespace {
 
 constexpr std::string_view kFile = "fleet";
 constexpr Envelope kEnvelope{"TIDEFLET", 2, 1};
+constexpr std::string_view kMembershipFile = "fleet.ids";
+constexpr Envelope kMembershipEnvelope{"TIDEFIDS"};
 // Release 0.2.0 takes either flag for the first, which only makes its promotions stricter.
 constexpr uint64_t kSynchronous = 1;
 constexpr uint64_t kClosed = 2;
@@ -126,6 +128,39 @@ void write_known_fleet(Disk& disk, const Path& directory, const KnownFleet& know
   known.encode(content);
   put_sized(content, known.listen);
   replace_file(disk, directory / kFile, kEnvelope.wrap(content));
+}
+
+Membership membership_of(const FollowerList& list) {
+  Membership members;
+  for (const auto& [id, follower] : list.followers) {
+    if (!follower.replaced && !follower.carried_over()) members[id] = follower.newcomer;
+  }
+  return members;
+}
+
+std::optional<Membership> read_membership(Disk& disk, const Path& directory) try {
+  const auto content = read_wrapped(disk, directory / kMembershipFile, kMembershipEnvelope);
+  if (!content) return std::nullopt;
+  Membership members;
+  ByteReader reader(*content);
+  for (uint64_t left = read_count(reader); left > 0; --left) {
+    const auto id = reader.fixed<uint64_t>();
+    members[id] = reader.varint() != 0;
+  }
+  return members;
+} catch (const Error& error) {
+  spdlog::warn("cannot read {}: {}", (directory / kMembershipFile).string(), error.what());
+  return std::nullopt;
+}
+
+void write_membership(Disk& disk, const Path& directory, const Membership& members) {
+  std::string content;
+  put_varint(content, members.size());
+  for (const auto& [id, newcomer] : members) {
+    put_fixed(content, id);
+    put_varint(content, static_cast<uint64_t>(newcomer));
+  }
+  replace_file(disk, directory / kMembershipFile, kMembershipEnvelope.wrap(content));
 }
 
 }  // namespace tidemark

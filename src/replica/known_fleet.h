@@ -101,4 +101,12 @@ struct KnownFleet {
 KnownFleet read_known_fleet(Disk& disk, const Path& directory);
 void write_known_fleet(Disk& disk, const Path& directory, const KnownFleet& known);
 
+// What a primary cannot do without, and so keeps in a second file: who is listed, and whether as a newcomer.
+using Membership = std::map<uint64_t, bool>;  // by follower id
+
+Membership membership_of(const FollowerList& list);
+// Nothing if the file is missing or damaged.
+std::optional<Membership> read_membership(Disk& disk, const Path& directory);
+void write_membership(Disk& disk, const Path& directory, const Membership& members);
+
 }  // namespace tidemark

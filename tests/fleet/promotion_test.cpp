@@ -388,7 +388,7 @@ TEST_F(Succession, APrimaryThatLosesItsListMakesNobodyForgetAMember) {
   wait_for_followers();
   stop(ship);
   stop(first);
-  for (const char* file : {"/db/fleet", "/db/followers"}) first.disk.remove(file);
+  for (const char* file : {"/db/fleet", "/db/fleet.ids", "/db/followers"}) first.disk.remove(file);
   start_primary(first, 1);
   run_for(5s);
   lose_power(first);

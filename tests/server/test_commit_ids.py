@@ -64,7 +64,7 @@ def test_no_resend_applies_twice_across_a_promotion(lab, primary):
     follower.stop()
     abandoned = primary.put({"lost": "1"})
     primary.kill()
-    lab.run_on(follower, "promote", "--key-file", primary.key_file)
+    lab.run_on(follower, "promote", "--key-file", primary.key_file, "--force")
     for _ in range(2):
         follower.start_as("primary")
         assert commit(follower, *load).startswith("UNKNOWN")

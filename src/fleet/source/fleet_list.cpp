@@ -20,6 +20,8 @@ FleetList::FleetList(const FleetContext& context, std::function<void()> changed)
 FleetList::~FleetList() {
   if (saved_revision_ == revision_ && !reports_unsaved_) return;
   try {
+    if (const Membership members = membership_of(known_.list); leads_ && members != saved_membership_)
+      write_membership(context_.environment.disk, context_.directory, members);
     write_known_fleet(context_.environment.disk, context_.directory, known_);
   } catch (const Error& error) {
     spdlog::warn("cannot save the list of the fleet's members: {}", error.what());
@@ -49,6 +51,7 @@ void FleetList::tick() {
 
 void FleetList::lead(bool synchronous) {
   leads_ = true;
+  if (known_.list.mark.edition == 0) recall_membership();
   known_.list.synchronous = synchronous;
   known_.list.closed = false;
   known_.outlived_primary = false;
@@ -79,6 +82,16 @@ void FleetList::lead(bool synchronous) {
 
 void FleetList::recall(uint64_t id, std::string name) {
   stamp(known_.list.followers[id] = {.name = std::move(name), .away = true});
+}
+
+void FleetList::recall_membership() {
+  const auto members = read_membership(context_.environment.disk, context_.directory);
+  if (!members || members->empty()) return;
+  auto named = std::exchange(known_.list.followers, {});
+  for (const auto& [id, newcomer] : *members) {
+    recall(id, named.contains(id) ? named[id].name : known_.list.name_of(id));
+    known_.list.followers[id].newcomer = newcomer;
+  }
 }
 
 bool FleetList::enrol(const FollowerRow& row, Duration quiet) {
@@ -207,8 +220,11 @@ void FleetList::forget(uint64_t id) {
 
 void FleetList::close(bool heard, Task done) {
   if (!leads_) return done();
+  // One must be left to introduce them.
+  const bool one_stays =
+      std::ranges::any_of(heard_, [&](const auto& each) { return established(each.first); });
   for (const auto& [id, version] : away_since_) {
-    if (heard && !known_.list.synchronous) make_newcomer(id);
+    if (heard && one_stays && !known_.list.synchronous) make_newcomer(id);
   }
   when_saved([this, done = std::move(done)](const std::expected<void, Error>& saved) mutable {
     if (saved && leads_) {
@@ -248,11 +264,16 @@ void FleetList::review_list() {
   // A machine that was replaced comes back with its name and address, and another id.
   for (const auto& [id, version] : away_since_) {
     const KnownFollower& follower = known_.list.followers.at(id);
+    // One that was recalled has no report, and its address is not known.
+    if (follower.replaced || follower.last.unix_ms == 0) continue;
     const auto namesake = present.find({follower.name, follower.address});
-    if (!follower.replaced && namesake != present.end() && namesake->second >= version) replace(id);
+    if (namesake != present.end() && namesake->second >= version) replace(id);
   }
-  // The followers that had not heard of them have all been forgotten or replaced.
-  if (std::ranges::all_of(known_.list.followers, [](const auto& each) { return each.second.newcomer; }))
+  // The followers that had not heard of them have all been forgotten or replaced. One that is merely away may
+  // once have counted, and may be promoted.
+  if (std::ranges::all_of(known_.list.followers, [](const auto& each) {
+        return each.second.replaced || (each.second.newcomer && !each.second.away);
+      }))
     establish_newcomers(UINT64_MAX);
   if (now >= next_reports_save_ && std::exchange(reports_unsaved_, false)) {
     next_reports_save_ = now + context_.tuning.absent_after;
@@ -336,15 +357,18 @@ void FleetList::save_if_due() {
   if (saved_revision_ == revision_ || saving_ || context_.now() < next_save_) return;
   saving_ = true;
   next_save_ = context_.now() + context_.tuning.report_interval;
+  std::optional<Membership> members = leads_ ? std::optional(membership_of(known_.list)) : std::nullopt;
+  if (std::exchange(saved_membership_, members) == members) members.reset();
   context_.offload(
       context_.workers,
-      [&context = context_, known = known_, revision = revision_] {
+      [&context = context_, known = known_, members = std::move(members), revision = revision_] {
+        if (members) write_membership(context.environment.disk, context.directory, *members);
         write_known_fleet(context.environment.disk, context.directory, known);
         return revision;
       },
       [this, revision = revision_, mark = known_.list.mark](const std::expected<uint64_t, Error>& saved) {
         saving_ = false;
-        if (saved) note_saved(revision, mark);
+        saved ? note_saved(revision, mark) : saved_membership_.reset();
         if (!std::exchange(save_failed_, !saved) && !saved)
           spdlog::warn("cannot save the list of the fleet's members yet: {}", saved.error().what());
         for (auto& [awaited, done] : std::exchange(awaiting_save_, {})) {

@@ -68,6 +68,7 @@ class FleetList {
 
  private:
   void stamp(KnownFollower& follower);
+  void recall_membership();
   void note_new_id();
   void replace(uint64_t id);
   void make_newcomer(uint64_t id);
@@ -86,6 +87,7 @@ class FleetList {
   uint64_t revision_ = 1;
   uint64_t saved_revision_ = 1;
   ListMark saved_mark_ = known_.list.mark;
+  std::optional<Membership> saved_membership_;
   bool saving_ = false;
   bool save_failed_ = false;
   Instant next_save_;

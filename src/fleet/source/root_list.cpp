@@ -2,10 +2,21 @@
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
+#include <charconv>
+
 #include "base/printable.h"
 #include "fleet/source/root.h"
 
 namespace tidemark {
+namespace {
+
+std::optional<uint64_t> parse_id(std::string_view text) {
+  uint64_t id = 0;
+  std::from_chars(text.begin(), text.end(), id, 16);
+  return fmt::format("{:016x}", id) == text ? std::optional(id) : std::nullopt;
+}
+
+}  // namespace
 
 void Root::recall_followers() {
   const uint64_t now_ms = context_.environment.clock.unix_micros() / 1000;
@@ -47,6 +58,8 @@ void Root::forget_follower(std::string_view name_or_id, Done<void> done) {
     if (row.state == NodeState::kAbsent) absent.push_back(row.id);
     connected = connected || row.state != NodeState::kAbsent;
   }
+  // Followers keep one that this primary's list has lost, and a refused promotion gives its id.
+  if (const auto id = parse_id(name_or_id); id && absent.empty() && !connected) absent.push_back(*id);
   if (absent.size() != 1) {
     const std::string name = printable(name_or_id);
     return done(std::unexpected(Error(

@@ -154,6 +154,7 @@ void Source::handle(Child& child, Question& question) {
   if (question.challenge && routes_.size() < kMaxRoutes) {
     routes_[question.challenge->nonce] = {child.serial, context_.now()};
   }
+  if (!child.link->peer().is_primary) upstream_.keep_evidence(question);
   if (question.challenge || !question.evidence.empty()) upstream_.take(question);
 }
 

@@ -32,6 +32,8 @@ class Upstream {
   // After the roster has taken it.
   virtual void take(const FollowerReport& /*follower*/) {}
   virtual void take(RepairReply /*reply*/) {}
+  // Before take(), with what a follower has shown. A primary's own versions prove no loss.
+  virtual void keep_evidence(const Question& /*question*/) {}
   // An authentic position that this node's history lacks.
   virtual void hear_of(const Position& /*position*/) {}
   // What a survey is told of this node itself.

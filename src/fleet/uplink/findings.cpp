@@ -89,7 +89,7 @@ void add_holders(Words& words, const Kept& kept, const Findings& findings) {
 
 void add_silence(Words& words, const JumpPlan& plan, const Findings& findings) {
   Words unknown;
-  for (const KnownFollower& follower : findings.unheard(plan)) {
+  for (const auto& [id, follower] : findings.unheard(plan)) {
     const auto why = findings.silent.find(follower.address);
     std::string where = "it has no --fleet-listen, and has not called";
     if (why != findings.silent.end()) {
@@ -97,6 +97,7 @@ void add_silence(Words& words, const JumpPlan& plan, const Findings& findings) {
     } else if (!follower.address.empty()) {
       where = fmt::format("{}: another node, or one that was wiped", printable(follower.address));
     }
+    if (follower.carried_over()) where += fmt::format("; only an older list has it, with the id {:016x}", id);
     unknown.push_back(fmt::format("follower {} ({})", printable(follower.name), where));
   }
   std::set<std::string> covered(plan.known.primaries.begin(), plan.known.primaries.end());
@@ -161,13 +162,13 @@ Kept as_followed(Kept kept, const Findings& findings) {
 
 }  // namespace
 
-std::vector<KnownFollower> Findings::unheard(const JumpPlan& plan) const {
+std::map<uint64_t, KnownFollower> Findings::unheard(const JumpPlan& plan) const {
   std::set<uint64_t> heard{plan.own_id};
   for (const SurveyedNode* node : nodes_of(*this)) heard.insert(node->id);
   const Kept kept = as_followed(plan.kept, *this);
-  std::vector<KnownFollower> followers;
+  std::map<uint64_t, KnownFollower> followers;
   for (const auto& [id, follower] : list.followers) {
-    if (!heard.contains(id) && !need_not_answer(follower, list, kept)) followers.push_back(follower);
+    if (!heard.contains(id) && !need_not_answer(follower, list, kept)) followers.emplace(id, follower);
   }
   return followers;
 }

@@ -38,7 +38,7 @@ struct Findings {
   Revocations revoked;
 
   // The followers that may hold later versions, and of which there is no word.
-  [[nodiscard]] std::vector<KnownFollower> unheard(const JumpPlan& plan) const;
+  [[nodiscard]] std::map<uint64_t, KnownFollower> unheard(const JumpPlan& plan) const;
   // The answers that can be fetched from and have more than is kept, the most advanced last.
   [[nodiscard]] std::vector<std::pair<std::string, Position>> ahead_of(const Kept& kept) const;
 };

@@ -183,7 +183,7 @@ void Survey::tick() {
        std::ranges::any_of(
            peers_, [](const auto& each) { return each.second.call && each.second.settled; })) &&
       std::ranges::any_of(
-          so_far.unheard(plan_), [](const KnownFollower& follower) { return follower.address.empty(); });
+          so_far.unheard(plan_), [](const auto& each) { return each.second.address.empty(); });
   if (now > deadline_ || (!awaited && !may_call)) {
     peers_.clear();
     doorway_.reset();

@@ -84,7 +84,7 @@ class Uplink final : private SourceFinder::Client, private Call::Owner, private 
   void hear_of(const Position& position) override;
   void spread_jump();
   void warn_source(const Position& position);
-  void keep_evidence(const Question& question);
+  void keep_evidence(const Question& question) override;
   // The latest that it has heard of, if its data lacks it.
   [[nodiscard]] std::optional<Position> jump_ahead() const;
   void note_history(const Position& position);

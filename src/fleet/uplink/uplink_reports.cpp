@@ -36,7 +36,6 @@ void Uplink::sealed() {
 }
 
 void Uplink::take(const Question& question) {
-  keep_evidence(question);
   if (call_) call_->send(question);
 }
 

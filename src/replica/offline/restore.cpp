@@ -96,6 +96,7 @@ class StoppedNode {
     KnownFleet known = read_known_fleet(environment_.disk, options_.directory);
     known.former_id = witnessed_->node_id;
     if (known.former_id != 0) known.list.forget(known.former_id);
+    write_membership(environment_.disk, options_.directory, membership_of(known.list));
     write_known_fleet(environment_.disk, options_.directory, known);
   }
 
