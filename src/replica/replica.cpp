@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "history/last_path.h"
-#include "replica/logged_step.h"
+#include "replica/repair_body.h"
 
 namespace tidemark {
 namespace {
@@ -220,18 +220,33 @@ void Replica::set_newest(SealedPtr sealed) {
 
 std::expected<void, Error> Replica::graft(const Damage& damage, const std::vector<std::string>& chunks) {
   try {
-    const std::vector<Bytes> body(chunks.begin(), chunks.end());
-    store_->graft(damage, [&](Draft& draft) { return rebuild_whole(draft, body); });
+    graft_repair(*store_, damage, chunks);
     store_->sync();
     refresh_newest();
     ++repairs_;
     spdlog::info("repaired a damaged page from a sound copy");
+    const bool outline = !damage.is_value && stands_alone(chunks.front());
+    if (outline) store_->look_for_damage(damage.range.low, kNeighbourPages);
+    // A review and a checkpoint for each of many pages would take time that grows with their square.
+    if (!outline && strike_off(damage) > 0) return {};
     review_damage();
     upkeep_alarm_.ring_within({});
     return {};
   } catch (const Error& error) {
     return std::unexpected(error);
   }
+}
+
+size_t Replica::strike_off(const Damage& mended) {
+  const std::lock_guard lock(mutex_);
+  for (auto page = damage_.begin(); page != damage_.end(); ++page) {
+    if (!page->range.contains(mended.range.low)) continue;
+    std::erase_if(page->values,
+                  [&](const Damage& value) { return !mended.is_value || value.range == mended.range; });
+    if (page->values.empty()) damage_.erase(page);
+    break;
+  }
+  return damage_.size();
 }
 
 void Replica::review_damage() {

@@ -67,7 +67,7 @@ class Replica {
   void suspect(std::string key);
   // As last looked at. A follower's is also in its Want.
   std::vector<Damage> damage();
-  // Mends one damaged page from the raw chunks of another node's Encoder::for_damage, or ends with an Error.
+  // Mends one damaged page as graft_repair() does, or ends with an Error.
   virtual void repair(Damage damage, std::vector<std::string> chunks, Done<void> done) = 0;
 
  protected:
@@ -115,12 +115,14 @@ class Replica {
   // One call at a time. The listener hears of it if the version is new.
   void set_newest(SealedPtr sealed);
 
-  // Mends the tip, and makes that current. A checkpoint follows at once.
+  // Mends the tip, and makes that current. A checkpoint follows soon.
   std::expected<void, Error> graft(const Damage& damage, const std::vector<std::string>& chunks);
   void review_damage();
   void count_repairs(uint64_t ranges) { repairs_ += ranges; }
 
  private:
+  // Returns how many pages are left.
+  size_t strike_off(const Damage& mended);
   void keep_up();
   void measure_free_disk();
   void refresh_newest();

@@ -33,7 +33,8 @@ class Commit {
   void erase(Bytes key) { add({Operation::Kind::kErase, key, {}}); }
   // From `start` up to but not including `end`. An empty bound is open.
   void erase_range(Bytes start, Bytes end) { add({Operation::Kind::kEraseRange, start, end}); }
-  // Erases the keys of one page without reading it, or else fails with kConflict. No condition may follow.
+  // Erases the keys of one page, or one large value's, without reading it, or else fails with kConflict.
+  // No condition may follow.
   void clear_page(const KeyRange& range, Version birth);
   // Conditions see the operations before them. If one fails, the commit fails with kConflict.
   void require(Bytes key, Bytes value) { add({Operation::Kind::kRequire, key, value}); }

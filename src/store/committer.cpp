@@ -402,8 +402,7 @@ void Committer::graft(const Damage& damage, const std::function<Ref(Draft&)>& bu
   const auto build_and_record = [&](Draft& draft) {
     const Ref replacement = build(draft);
     const Ref root = graft_subtree(draft, damage, replacement);
-    write_subtree(record, draft.pages(), replacement);
-    if (!logged) record.clear();
+    logged ? write_subtree(record, draft.pages(), replacement) : record.clear();
     return Target{root, draft.base().label()};
   };
   advance_by_draft(build_and_record, record);

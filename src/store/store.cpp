@@ -171,6 +171,12 @@ void Store::graft(const Damage& damage, const std::function<Ref(Draft&)>& build)
   impl_->checkpointer.hurry();
 }
 
+void Store::graft_unlogged(const Damage& damage, const std::function<Ref(Draft&)>& build) {
+  discard_staging();
+  impl_->committer.graft(damage, build, false);
+  impl_->checkpointer.hurry();
+}
+
 SnapshotPtr Store::sync() { return impl_->publish(); }
 
 Staging& Store::stage() {

@@ -110,12 +110,18 @@ enum class Leap : uint8_t {
 // Bytes for each of some versions, oldest first.
 using BytesByVersion = std::vector<std::pair<Version, uint64_t>>;
 
-// A page of the current version that cannot be read. A bad page of a large value counts as its leaf's.
+// A page of the current version that cannot be read, or a leaf with large values that cannot.
 struct Damage {
   KeyRange range;
   Version birth = 0;
   Digest hash{};
+  std::vector<Damage> values{};  // if the leaf itself is sound
+  bool is_value = false;         // it is one of those, and its range holds its key alone
+  uint64_t where = 0;            // as in the Ref
 };
+
+// With the bad values in the place of each sound leaf: just what cannot be read.
+std::vector<Damage> unreadable_parts(const std::vector<Damage>& damage);
 
 struct VerifyReport {
   uint64_t pages = 0;
@@ -255,6 +261,8 @@ class Store {
   // Puts the subtree that `build` makes in the damaged page's place, if it has that page's hash, else throws
   // kCorrupt. The version stays the same. It is durable and current after sync().
   void graft(const Damage& damage, const std::function<Ref(Draft&)>& build);
+  // The same, also for a value or for a page with lost children. It is durable only after a checkpoint.
+  void graft_unlogged(const Damage& damage, const std::function<Ref(Draft&)>& build);
 
   // Checkpoints keep the log's files from the last one at or before `version`, until that is more than
   // `most_bytes`. Call it again and again, since each call goes by the checkpoints so far.

@@ -4,6 +4,15 @@
 
 namespace tidemark {
 
+std::vector<Damage> unreadable_parts(const std::vector<Damage>& damage) {
+  std::vector<Damage> parts;
+  for (const Damage& page : damage) {
+    if (page.values.empty()) parts.push_back(page);
+    parts.insert(parts.end(), page.values.begin(), page.values.end());
+  }
+  return parts;
+}
+
 bool Store::scrub(size_t pages) {
   const std::lock_guard lock(impl_->inspect_mutex);
   const Inspection found = inspect(impl_->file, *current(), impl_->scrub_note.resume_at, pages);
@@ -36,9 +45,16 @@ std::vector<Damage> Store::damage() {
   const SnapshotPtr snapshot = current();
   std::vector<Damage> found;
   ScrubNote note{impl_->scrub_note.resume_at};
+  // A few ranges are read again each time, in turn, in case the disk has recovered. Thousands would take
+  // seconds.
+  constexpr size_t kMostReread = 64;
+  const size_t turns = 1 + impl_->known_damage.size() / kMostReread;
+  size_t turn = impl_->damage_reviews++;
   for (const std::string& key : impl_->file.take_suspects()) {
     if (!found.empty() && found.back().range.contains(key)) continue;
-    for (Damage& damage : impl_->damage_at(*snapshot, key)) {
+    const Damage* known = turn++ % turns == 0 ? nullptr : impl_->known_damage_at(*snapshot, key);
+    for (Damage& damage :
+         known != nullptr ? std::vector{*known} : inspect(impl_->file, *snapshot, key, 0).damage) {
       suspect(key);
       note.damaged.push_back(key);
       found.push_back(std::move(damage));
@@ -46,7 +62,6 @@ std::vector<Damage> Store::damage() {
   }
   impl_->update_scrub_note(std::move(note));
   impl_->known_damage = found;
-  impl_->known_damage_of = snapshot;
   return found;
 }
 

@@ -115,16 +115,13 @@ class Store::Impl {
     scrub_note = std::move(note);
   }
 
-  // With inspect_mutex. A few ranges are read again each time, in case the disk has recovered. Thousands
-  // would take seconds.
-  std::vector<Damage> damage_at(const Snapshot& snapshot, Bytes key) {
-    constexpr size_t kMostReread = 64;
-    if (known_damage.size() > kMostReread && known_damage_of.lock().get() == &snapshot) {
-      const auto after = std::ranges::upper_bound(known_damage, key, {},
-                                                  [](const Damage& each) -> Bytes { return each.range.low; });
-      if (after != known_damage.begin() && std::prev(after)->range.contains(key)) return {*std::prev(after)};
-    }
-    return inspect(file, snapshot, key, 0).damage;
+  // With inspect_mutex. Null unless the page was found damaged before, and is still in the tree.
+  const Damage* known_damage_at(const Snapshot& snapshot, Bytes key) const {
+    const auto after = std::ranges::upper_bound(known_damage, key, {},
+                                                [](const Damage& each) -> Bytes { return each.range.low; });
+    if (after == known_damage.begin()) return nullptr;
+    const Damage& known = *std::prev(after);
+    return known.range.contains(key) && is_in_tree(snapshot, known) ? &known : nullptr;
   }
 
   Environment environment;
@@ -158,7 +155,7 @@ class Store::Impl {
   std::mutex publish_mutex;
   std::mutex inspect_mutex;
   std::vector<Damage> known_damage;
-  SnapshotPtr::weak_type known_damage_of;
+  size_t damage_reviews = 0;
   ScrubNote scrub_note = read_scrub_note(environment.disk, directory);
 };
 

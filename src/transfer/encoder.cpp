@@ -190,15 +190,9 @@ Encoder::Encoder(SnapshotPtr target, SnapshotPtr base, ChunkLimits limits)
     : Encoder(std::make_unique<Walk>(std::move(target), Floors(base->version()), base, limits)) {}
 
 std::optional<Encoder> Encoder::for_damage(SnapshotPtr source, const Damage& damage, ChunkLimits limits) {
-  const Subtree root = whole_tree(*source);
-  HeldTree tree(source->pages(), {root});
-  for (unsigned level = root.level + 1; level-- > 0;) {
-    const Subtree& found = *tree.find(level, damage.range.low);
-    if (found.range == damage.range && hash_of(found.ref) == damage.hash) {
-      return Encoder(std::make_unique<Walk>(source, Floors(0), nullptr, limits, found));
-    }
-  }
-  return std::nullopt;
+  const auto found = find_subtree(*source, damage.range, damage.hash);
+  if (!found) return std::nullopt;
+  return Encoder(std::make_unique<Walk>(std::move(source), Floors(0), nullptr, limits, found));
 }
 
 Encoder::Encoder(Encoder&& other) noexcept = default;

@@ -40,6 +40,16 @@ Subtree whole_tree(const PageSource& pages, const Ref& root) {
   return {load_on_path(pages, root, Access::kKeep, Key())->level(), {}, root};
 }
 
+std::optional<Subtree> find_subtree(const Snapshot& snapshot, const KeyRange& range, const Digest& hash) {
+  const Subtree root = whole_tree(snapshot);
+  HeldTree tree(snapshot.pages(), {root});
+  for (unsigned level = root.level + 1; level-- > 0;) {
+    const Subtree& found = *tree.find(level, range.low);
+    if (found.range == range && hash_of(found.ref) == hash) return found;
+  }
+  return std::nullopt;
+}
+
 void enter_child(const Subtree& parent, const Page& page, size_t index, Subtree& child) {
   child.level = parent.level - 1;
   child.ref = page.ref(index);

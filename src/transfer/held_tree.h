@@ -33,6 +33,8 @@ Bytes value_on_path(const PageSource& pages, const Cell& cell, std::string& buff
 
 Subtree whole_tree(const PageSource& pages, const Ref& root);
 inline Subtree whole_tree(const Snapshot& snapshot) { return whole_tree(snapshot.pages(), snapshot.root()); }
+// The page with that range and hash, without reading it unless it is the root. Throws LocalDamage.
+std::optional<Subtree> find_subtree(const Snapshot& snapshot, const KeyRange& range, const Digest& hash);
 // Sets `child` to an entry of the interior page of `parent`, reusing its memory.
 void enter_child(const Subtree& parent, const Page& page, size_t index, Subtree& child);
 

@@ -131,6 +131,15 @@ void prove_range(const Snapshot& snapshot, const KeyRange& range, size_t most_by
        [](const std::string&, Bytes) {});
 }
 
+void prove_page(const PageSource& pages, const Ref& ref, std::string& out) {
+  static_cast<void>(ProofWriter(pages, SIZE_MAX, out).load(ref, Access::kOnce));
+}
+
+PageHandle read_proven_page(Bytes proof, const Digest& hash, Geometry geometry) {
+  ByteReader reader(proof);
+  return ProofReader(reader, geometry).load({0, hash, kNowhere}, Access::kOnce);
+}
+
 Records read_proven_range(Bytes proof, const KeyRange& range, const Digest& root, Geometry geometry) {
   ByteReader reader(proof);
   Records records;

@@ -17,4 +17,8 @@ void prove_range(const Snapshot& snapshot, const KeyRange& range, size_t most_by
 // Throws kCorrupt unless the proof is of that range in a tree with that root.
 Records read_proven_range(Bytes proof, const KeyRange& range, const Digest& root, Geometry geometry);
 
+// Likewise for one page, which its own hash proves. The result's pointers name no place.
+void prove_page(const PageSource& pages, const Ref& ref, std::string& out);
+PageHandle read_proven_page(Bytes proof, const Digest& hash, Geometry geometry);
+
 }  // namespace tidemark

@@ -1,7 +1,9 @@
 // A primary's page that is damaged before any follower has it.
 #include "replica/primary/lost_page.h"
 #include "fleet/fleet_rig.h"
+#include "replica/logged_step.h"
 #include "replica/offline/offline.h"
+#include "replica/repair_body.h"
 #include "store/spoil.h"
 
 namespace tidemark::fleet_test {
@@ -94,6 +96,90 @@ TEST_F(LostPage, LeavesAreRebuiltFromAnOlderCopyAndTheLog) {
 TEST_F(LostPage, SoIsAPageAboveThem) {
   change_much();
   spoil({1001}, 1);
+  expect_whole();
+}
+
+class LostValue : public LostPage {
+ protected:
+  void spoil_value(int number) {
+    expected = contents(*first.node->replica().view());
+    stop(first);
+    const size_t at =
+        read_file(first.disk, "/db/data").rfind(expected.at(TestStore::key(number)).substr(0, 100));
+    ASSERT_NE(at, std::string::npos);
+    first.disk.ruin("/db/data", at);
+    start_primary(first);
+    ASSERT_TRUE(within(5s, [&] { return first.status().ready; }));
+    EXPECT_EQ(code_thrown_by([&] { first.node->replica().view()->get(TestStore::key(number)); }),
+              Code::kCorrupt);
+    ASSERT_TRUE(within(5s, [&] { return first.status().damaged_ranges == 1; }));
+  }
+  void write_beside(int number) {
+    const std::string value = world.random.bytes(8);
+    ASSERT_FALSE(send(put(TestStore::key(number) + "+", value)).error);
+    expected[TestStore::key(number) + "+"] = value;
+  }
+};
+
+TEST_F(LostValue, IsMendedBesideABusyKeyFromAFollowerOrFromTheLog) {
+  send(put(TestStore::key(500), world.random.bytes(30'000)));
+  for (const int number : {500, 1001}) {
+    spoil_value(number);
+    if (!relay.node) start(relay);
+    for (int writes = 0; first.status().damaged_ranges > 0; ++writes) {
+      ASSERT_LT(writes, 2000) << number;
+      write_beside(number);
+      run_for(10ms);
+    }
+  }
+  start(ship);
+  expect_whole();
+}
+
+TEST_F(LostValue, IsGivenUpAloneUnlessItWasWrittenAgain) {
+  spoil_value(1001);
+  const Damage value = unreadable_parts(first.node->replica().damage()).at(0);
+  write_beside(1001);
+  Commit give_up;
+  give_up.clear_page(value.range, value.birth);
+  ASSERT_FALSE(send(give_up).error);
+  expected.erase(TestStore::key(1001));
+  EXPECT_TRUE(contents(*first.node->replica().view()) == expected);
+
+  expected[TestStore::key(1001)] = world.random.bytes(30'000);
+  send(put(TestStore::key(1001), expected[TestStore::key(1001)]));
+  EXPECT_EQ(send(give_up).error.value().code(), Code::kConflict);
+  start(relay);
+  start(ship);
+  expect_whole();
+}
+
+TEST_F(LostPage, AnOutlineOfAnyLevelLeadsToAllBelowItThroughAPowerLoss) {
+  start(relay);
+  ASSERT_TRUE(in_step(relay));
+  stop(relay);
+  expected = contents(*first.node->replica().view());
+  for (const unsigned level : {0, 1}) {
+    const Store sound(relay.environment, "/db", with_step_replay({}));
+    stop(first);
+    {
+      Store store(first.environment, "/db", {});
+      spoil_page(first.disk, "/db", *store.current(), TestStore::key(1001), level);
+    }
+    {
+      Store store(first.environment, "/db", {});
+      store.suspect(TestStore::key(1001));
+      const Damage page = store.damage().at(0);
+      graft_repair(store, page, {encode_outline(*sound.current(), page).value()});
+      EXPECT_EQ(store.sync()->root_hash(), sound.current()->root_hash());
+    }
+    first.disk.crash();
+    start_primary(first);
+  }
+  first.node->replica().suspect(TestStore::key(1001));
+  start(relay);
+  start(ship);
+  ASSERT_TRUE(within(30s, [&] { return !code_thrown_by([&] { contents(*first.node->replica().view()); }); }));
   expect_whole();
 }
 

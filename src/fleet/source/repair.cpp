@@ -4,12 +4,15 @@
 
 #include "fleet/source/encoding.h"
 #include "replica/primary/lost_page.h"
+#include "replica/repair_body.h"
 
 namespace tidemark {
 namespace {
 
 // Both ends hold a repair in memory.
 constexpr size_t kMaxRepairBytes = size_t{256} << 20;
+// A larger subtree is sent a level at a time, and each answer then comes before the asker's patience ends.
+constexpr size_t kLargestWholeBytes = size_t{32} << 20;
 constexpr size_t kProofPieceBytes = size_t{1} << 20;
 
 struct Found {
@@ -20,8 +23,11 @@ struct Found {
 Found find_repair(Replica& replica, const RepairRequest& request) {
   const SealedPtr newest = replica.newest();
   if (!newest) return {};
-  if (auto encoder = Encoder::for_damage(newest->snapshot, request.damage))
-    return {pack_whole(*encoder, replica, kMaxRepairBytes).value_or(std::vector<std::string>())};
+  if (auto value = encode_value(*newest->snapshot, request.damage)) return {{std::move(*value)}};
+  if (auto encoder = Encoder::for_damage(newest->snapshot, request.damage)) {
+    if (auto chunks = pack_whole(*encoder, replica, kLargestWholeBytes)) return {std::move(*chunks)};
+    if (auto outline = encode_outline(*newest->snapshot, request.damage)) return {{std::move(*outline)}};
+  }
   if (!request.older_will_do || newest->position.version() >= request.damage.birth) return {};
   const std::string proof =
       prove_older_records(*newest->snapshot, newest->position, request.damage, kMaxCommitBytes);
@@ -29,6 +35,21 @@ Found find_repair(Replica& replica, const RepairRequest& request) {
   for (size_t at = 0; at < proof.size(); at += kProofPieceBytes)
     found.chunks.push_back(proof.substr(at, kProofPieceBytes));
   return found;
+}
+
+// A follower of release 0.2.0 sends a value only with its whole leaf, so that is asked for after the values.
+std::vector<Damage> parts_to_ask_for(const std::vector<Damage>& damage) {
+  std::vector<Damage> parts = unreadable_parts(damage);
+  std::ranges::copy_if(damage, std::back_inserter(parts),
+                       [](const Damage& page) { return !page.values.empty(); });
+  return parts;
+}
+
+// What a commit that rebuilds a value puts.
+Bytes value_in(const Commit& commit) {
+  Bytes value;
+  for (ByteReader reader(commit.encoded()); !reader.done();) value = read_operation(reader).value;
+  return value;
 }
 
 }  // namespace
@@ -40,7 +61,7 @@ void check_repair_size(size_t bytes) {
 std::vector<std::string> unpack_repair(std::vector<std::string> chunks) {
   size_t bytes = 0;
   for (std::string& chunk : chunks) {
-    chunk = unpack(chunk);
+    if (!stands_alone(chunk)) chunk = unpack(chunk);
     check_repair_size(bytes += chunk.size());
   }
   return chunks;
@@ -69,7 +90,7 @@ void Mender::ask() {
   chunks_.clear();
   bytes_ = 0;
   due_ = context_.now() + context_.tuning.report_interval;
-  const std::vector<Damage> damage = context_.replica.damage();
+  const std::vector<Damage> damage = parts_to_ask_for(context_.replica.damage());
   if (damage.empty()) {
     last_round_ = {};
     return;
@@ -124,6 +145,11 @@ void Mender::rebuild() {
       context_.workers,
       [this, page = *asked_, proof = std::move(proof)] { return primary_.rebuild(page, proof); },
       [this, page = *asked_](std::expected<Commit, Error> commit) {
+        // A value's hash does not depend on the version, so it needs no commit.
+        if (commit && page.is_value) {
+          chunks_ = {value_chunk(value_in(*commit))};
+          return graft();
+        }
         grafting_ = false;
         give_up();
         if (commit) return write_again(page, std::move(*commit));

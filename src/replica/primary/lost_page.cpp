@@ -28,16 +28,20 @@ std::string page_name(const Damage& page) {
   return to_hex(bytes_of(sha256({bytes_of(page.hash), bytes_of(page.birth), page.range.low})).substr(0, 6));
 }
 
-std::string describe_lost_pages(const std::vector<Damage>& pages) {
+std::string describe_lost_pages(const std::vector<Damage>& damage) {
+  const std::vector<Damage> pages = unreadable_parts(damage);
   if (pages.empty()) return {};
   const Damage& page = *std::ranges::min_element(pages, {}, &Damage::birth);
+  const std::string low = bound_in_words(page.range.low, "the first");
   return fmt::format(
-      "the primary's page {0}{1} is damaged on disk: its keys from {2} up to {3} answer CORRUPT, and a "
-      "follower "
-      "before version {4} cannot move on. The primary is asking its followers for them. If none can help, "
-      "`tidemark give-up PRIMARY {0}` deletes just those keys",
+      "the primary's page {0}{1} is damaged on disk: {2} CORRUPT, and a follower before version {3} cannot "
+      "move on. The primary is asking its followers for them. If none can help, `tidemark give-up PRIMARY "
+      "{0}` deletes just those keys",
       page_name(page), pages.size() > 1 ? fmt::format(" (one of {})", pages.size()) : "",
-      bound_in_words(page.range.low, "the first"), bound_in_words(page.range.high, "the end"), page.birth);
+      page.is_value
+          ? fmt::format("its key {} answers", low)
+          : fmt::format("its keys from {} up to {} answer", low, bound_in_words(page.range.high, "the end")),
+      page.birth);
 }
 
 void keep_unshipped_log(Store& store, Version shipped, const ReplicaTuning& tuning, bool stopping) {

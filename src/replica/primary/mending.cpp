@@ -4,6 +4,7 @@
 
 #include "replica/follower/assembler.h"
 #include "replica/logged_step.h"
+#include "replica/repair_body.h"
 
 namespace tidemark {
 namespace {
@@ -97,8 +98,7 @@ Mending::Need Mending::need_from(const Position& follower) {
 
 void Mending::graft(const Damage& page, const std::vector<std::string>& chunks) {
   rebuilder_.reset();
-  const std::vector<Bytes> body(chunks.begin(), chunks.end());
-  store_.graft(page, [&](Draft& draft) { return rebuild_whole(draft, body); });
+  graft_repair(store_, page, chunks);
   store_.checkpoint();
   spdlog::info("took a damaged page from a follower");
   replay_on();

@@ -129,7 +129,7 @@ void RespConnection::token(Arguments request) {
 }
 
 void RespConnection::damage(Arguments /*request*/) {
-  const std::vector<Damage> pages = context().node.replica().damage();
+  const std::vector<Damage> pages = unreadable_parts(context().node.replica().damage());
   resp::put_array(out(), pages.size());
   for (const Damage& page : pages) {
     resp::put_array(out(), 4);
@@ -140,7 +140,7 @@ void RespConnection::damage(Arguments /*request*/) {
 }
 
 void RespConnection::give_up(Arguments request) {
-  const std::vector<Damage> pages = context().node.replica().damage();
+  const std::vector<Damage> pages = unreadable_parts(context().node.replica().damage());
   Commit commit;
   for (size_t i = 1; i < request.size(); ++i) {
     const auto page = std::ranges::find(pages, request[i], page_name);

@@ -40,6 +40,9 @@ class FileLayout {
 
   // The bits of Ref::where that name a record.
   static uint64_t where(Extent record) { return Ref::kRecord | record.offset << kSizeBits | record.size; }
+  // For a page whose place is not known. It reads as a damaged patch, which no count of space takes in.
+  // The number keeps siblings apart.
+  static uint64_t lost(uint32_t number) { return Ref::kPatch | where({number, 0}); }
   // Of a record, or of a bare page, which is what 0.1.0 stored.
   [[nodiscard]] Extent extent(uint64_t where, unsigned copy = 0) const {
     const uint64_t bits = where & (Ref::kPatch - 1);

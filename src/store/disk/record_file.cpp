@@ -54,6 +54,7 @@ bool RecordFile::read(StoredRecord& record, const Reading& reading) {
   if (record.cached) return true;
   if (reading.access == Access::kCachedOnly) return false;
   const Extent extent = layout_.extent(record.where, reading.copy);
+  if (extent.size == 0) return false;
   record.bytes.resize(extent.size);
   return fill(extent, reading, record.bytes) &&
          (ref.bare() || is_sealed(record.bytes, ref.place(), salts_.of(layout_.segment_of(ref.where))));
@@ -98,6 +99,7 @@ std::optional<uint64_t> RecordFile::prefetch(uint64_t where) {
     where = *earlier;
   }
   const Extent record = layout_.extent(where);
+  if (record.size == 0) return std::nullopt;
   read_ahead_.note_asked(record);
   const std::optional<Extent> window = read_ahead_.note(record);
   const Extent wide = window ? *window : widen(record);

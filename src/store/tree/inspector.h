@@ -14,6 +14,9 @@ struct Inspection {
 // Starts with the leaf that holds `from`, and ends with the leaf at which `pages` have been read.
 Inspection inspect(PageFile& file, const Snapshot& snapshot, Bytes from, size_t pages);
 
+// Whether the tree still points to that very copy of the page.
+bool is_in_tree(const Snapshot& snapshot, const Damage& damage);
+
 // A root equal to the base's in every hashed byte, with `replacement` in the damaged page's place.
 Ref graft_subtree(Draft& draft, const Damage& damage, const Ref& replacement);
 

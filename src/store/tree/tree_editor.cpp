@@ -219,6 +219,11 @@ void TreeEditor::clear_page(const KeyRange& range, Version birth) {
     PageWriter(*page).set_ref(index, born_now(child));
     page = child;
   }
+  const size_t index = page->lower_bound(range.low);
+  if (range.high == range.low + '\0' && page->holds(index, range.low)) {
+    const Cell cell = page->cell(index);
+    if (cell.large() && cell.ref.birth == birth && erase(range.low)) return;
+  }
   fail(Code::kConflict, "that page has changed meanwhile; nothing was erased");
 }
 
