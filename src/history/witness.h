@@ -31,7 +31,7 @@ struct WitnessRecord {
   uint64_t node_id = 0;
   Point shown;  // the newest
   uint64_t restore_id = 0;
-  std::optional<SignedHeader> header;  // the newest that a follower has shown
+  std::optional<SignedHeader> header;  // the newest that a follower has shown, or a recent one of a primary
   bool primary = false;
   Doubt doubt = Doubt::kNone;
   bool just_restored = false;  // until a follower next starts, or a primary commits

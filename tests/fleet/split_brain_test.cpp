@@ -20,6 +20,13 @@ class SplitBrain : public Fleet {
     start_primary(heir);
     write();
   }
+  // As the command does, whatever the fleet says. It is not started.
+  void promote_by_force(Host& heir) {
+    const FleetAccess fleet = access_from(heir);
+    complete_promotion(fleet, {"/db", "/state"}, *key,
+                       prepare_promotion(fleet, heir.options, {.force = true}));
+    stop(heir);
+  }
   // Starts it with a client that commits at once. Returns that commit's error.
   std::optional<Code> restart_old_primary() {
     Host* const current = primary;
@@ -123,6 +130,89 @@ TEST_F(SplitBrain, AFollowerLeavesARelayOfTheOldHistory) {
   promote(heir);
   EXPECT_TRUE(in_step(ship, 30s));
   EXPECT_EQ(first.state(), NodeState::kFenced) << "the evidence goes up through the relay";
+}
+
+TEST_F(SplitBrain, TheNewPrimaryIsAsPromptAfterHours) {
+  Host& heir = join(add("heir"));
+  lose_power(first);
+  promote(heir);
+  run_for(2h);
+  EXPECT_EQ(restart_old_primary(), Code::kFenced);
+}
+
+TEST_F(SplitBrain, AShipThatOnlyCalledThePromotionFencesTheOldPrimaryAfterAPowerLoss) {
+  Host& heir = join(add_relay("heir"));
+  Host& ship = join(add_with_both_addresses("ship"));
+  lose_power(first);
+  run_for(3s);
+  promote_by_force(heir);
+  lose_power(ship);
+  start(ship);
+  EXPECT_EQ(restart_old_primary(), Code::kFenced);
+}
+
+TEST_F(SplitBrain, AFollowerThatHasHeardOfAJumpIsNeverLedIntoAbandonedVersions) {
+  Host& heir = join(add_relay("heir"));
+  Host& depot = join(add_relay("depot"));
+  Host& unaware = join(add_relay("unaware"));
+  Host& ship = join(add("ship"));
+  for (Host* host : {&heir, &depot, &ship}) stop(*host);
+  const Version common = primary->version();
+  write(100);
+  ASSERT_TRUE(in_step(unaware));
+  lose_power(first);
+  stop(unaware);
+  start(depot);
+  promote_by_force(heir);
+
+  lose_power(depot);
+  start(unaware);
+  for (Host* host : {&depot, &ship}) {
+    host->options.source = unaware.address();
+    start(*host);
+    run_for(10s);
+    EXPECT_EQ(host->version(), common) << host->name;
+  }
+}
+
+TEST_F(SplitBrain, ARelayKeepsTheProofOfAFollowerThatHasLeft) {
+  Host& relay = join(add_relay("relay"));
+  Host& ship = join(add("ship"));
+  stop(relay);
+  lose_power(first);
+  SimDisk before;
+  before.copy_tree(first.disk, "/", "/");
+  start_primary(first);
+  write();
+  ASSERT_TRUE(in_step(ship));
+  lose_power(first);
+  stop(ship);
+  start(relay);
+  ship.options.source = relay.address();
+  start(ship);
+  run_for(5s);
+  stop(ship);
+  lose_power(relay);
+  first.disk.copy_tree(before, "/", "/");
+  start(relay);
+  start_primary(first);
+  EXPECT_TRUE(within(5s, [&] { return first.state() == NodeState::kFenced; }));
+}
+
+TEST_F(SplitBrain, AKilledPrimaryThatComesBackAsAFollowerFencesOneThatLacksItsCommits) {
+  lose_power(first);
+  Host& twin = add("twin");
+  twin.disk.copy_tree(first.disk, "/", "/");
+  start_primary(first);
+  write();
+  lose_power(first);
+  start_primary(twin);
+  write();
+  first.disk.remove(first.options.directory / kKeyFile);
+  first.options.token = twin.options.token;
+  first.options.primaries = {twin.address()};
+  start(first);
+  EXPECT_TRUE(within(5s, [&] { return twin.state() == NodeState::kFenced; }));
 }
 
 TEST_F(SplitBrain, AnOrdinaryRestartWaitsOnlyForThoseWhoAreMissing) {

@@ -19,6 +19,7 @@ ShowGate::ShowGate(Environment environment, Witness& witness, const DatabaseId& 
                               .node_id = environment.random.next(),
                               .shown = before.shown,
                               .restore_id = before.restore_id,
+                              .header = before.header,
                               .doubt = knows_last_shown_ ? Doubt::kWasPrimary : Doubt::kNeedsVoucher,
                               .fenced_by = before.fenced_by,
                               .copied = before.copied};
@@ -56,7 +57,8 @@ void ShowGate::bear_witness(Witness& witness, const SignedHeader& header, const 
     if (header.point != shown && witnessed.fenced_by <= header.point.version) witnessed.fenced_by = 0;
     witnessed.shown = header.point;
     witnessed.restore_id = restore_id;
-    witnessed.header = header;
+    // The data of a primary that was killed has no signature.
+    if (header.signature != Signature()) witnessed.header = header;
     witnessed.just_restored = false;
     return true;
   });

@@ -291,8 +291,20 @@ class PrimaryEngine final : public Primary {
     epoch_logged_ = true;
   }
 
+  // If it is killed and comes back as a follower, this is all that it has to prove its versions with. The
+  // first of a run is signed at once, since any other run that starts from the same data forks there.
+  std::optional<SignedHeader> header_to_leave(const Snapshot& snapshot) {
+    if (snapshot.version() < lineage_.epochs().back().first) return std::nullopt;
+    if (!left_header_) return sign(snapshot).header;
+    const SealedPtr sealed = newest();
+    const bool later = sealed && sealed->position.version() > left_header_->point.version;
+    return later ? sealed->position.header : left_header_;
+  }
+
   void bear_witness(const Snapshot& snapshot) {
+    left_header_ = header_to_leave(snapshot);
     witness().update([&](WitnessRecord& witnessed) {
+      if (left_header_) witnessed.header = left_header_;
       witnessed.log_end = store().log_end();
       if (snapshot.version() > witnessed.spent) witnessed.spent_answers = false;
       if (snapshot.version() <= witnessed.shown.version) return true;
@@ -425,6 +437,7 @@ class PrimaryEngine final : public Primary {
   Leap leap_ = Leap::kJump;            // what that does to the commit ids
   const uint64_t key_stamp_ = stamp_of(environment().disk, options().directory / kKeyFile);
   std::atomic<bool> testifies_ = false;
+  std::optional<SignedHeader> left_header_;  // for bear_witness() alone
   std::unique_ptr<Mending> mending_;
   std::atomic<bool> begun_ = false;
   FollowerNotes notes_;

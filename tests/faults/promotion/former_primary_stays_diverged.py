@@ -4,13 +4,15 @@ CONTROL=1 stops the first one cleanly.
 """
 import os
 import shutil
+from pathlib import Path
 
 from faults import CONTROL, copy_out, put, read
 from rig import Node, finish, free_port, until
 
 p = Node("p").init().primary()
 put(p, "k", "common"), p.stop()
-put_back = copy_out(p.dir, p.state)
+put_back = copy_out(p.dir)
+witnesses = {path: path.read_bytes() for path in Path(p.state).glob("*.witness")}
 read(p.start(), "k")
 lost = put(p, "k", "first")
 p.stop() if CONTROL else p.kill()
@@ -18,6 +20,8 @@ old = Node("old")
 os.rename(p.dir, old.dir), shutil.copytree(p.state, old.state), os.remove(f"{old.dir}/primary.key")
 old.follower(f"127.0.0.1:{free_port()}").stop()  # its witness follows the move
 os.mkdir(p.dir), put_back()
+for path, content in witnesses.items():
+    path.write_bytes(content)  # in place, as a snapshot of the volume does, since a copied witness is noticed
 read(p.start(), "k")
 for i in range(5):
     put(p, "k", "second")
