@@ -48,6 +48,8 @@ std::string encode_slot(const Slot& slot) {
   put_fixed(out, witnessed.key_stamp);
   put_fixed(out, witnessed.copied);
   put_fixed(out, witnessed.spent_answers);
+  put_fixed(out, witnessed.list_edition);
+  put_fixed(out, witnessed.list_serial);
   TIDEMARK_CHECK(out.size() <= kRecordBytes - kEnvelope.overhead());
   out.resize(kRecordBytes - kEnvelope.overhead());
   return kEnvelope.wrap(out);
@@ -77,6 +79,8 @@ std::optional<Slot> decode_slot(Bytes slot, const Path& path) {
   witnessed.key_stamp = reader.fixed<uint64_t>();
   witnessed.copied = reader.fixed<uint8_t>() != 0;
   witnessed.spent_answers = reader.fixed<uint8_t>() != 0;
+  witnessed.list_edition = reader.fixed<uint64_t>();
+  witnessed.list_serial = reader.fixed<uint64_t>();
   return Slot{sequence, seal, witnessed, record->format};
 }
 

@@ -44,6 +44,10 @@ struct WitnessRecord {
   // This file is not the one that the node wrote, so the node may have gone further than it says. Witness
   // sets it, with a Doubt. The role clears it once it has a new identity.
   bool copied = false;
+  // Of the last list that a follower saved while commits waited for followers. A copy of its directory can
+  // have the same version and an older list.
+  uint64_t list_edition = 0;
+  uint64_t list_serial = 0;
   // The rest is a single primary's. Conflicts take no version, so only its log's end shows that they are
   // there.
   uint64_t log_end = 0;

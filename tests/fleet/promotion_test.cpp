@@ -324,6 +324,28 @@ TEST_F(Succession, NorDoesAMemberThatWasWipedSinceThePrimaryWentAnswerForWhatItK
   EXPECT_THAT(refusal(), HasSubstr("no word of follower \"depot\""));
 }
 
+TEST_F(Succession, NorOneThatWasPutBackToTheSameVersionAndAnOlderList) {
+  join(depot);
+  wait_for_followers();
+  network.isolate("heir");
+  run_for(30s);
+  stop(depot);
+  SimDisk old;
+  old.copy_tree(depot.disk, "/db", "/db");
+  join(depot);
+  Host& late = join(add_relay("late"));
+  run_for(2s);
+  stop(depot);
+  commit();
+  ASSERT_TRUE(acknowledged);
+  for (Host* host : {&first, &late}) lose_power(*host);
+  depot.disk.copy_tree(old, "/db", "/db");
+  network.heal();
+  start(depot);
+  run_for(5s);
+  EXPECT_THAT(refusal(), HasSubstr("\"depot\" has no list"));
+}
+
 TEST_F(Succession, APromotedNodesFirstFollowerCountsThoughTheOldMembersAreGone) {
   join(depot);
   wait_for_followers();

@@ -161,7 +161,8 @@ class SuccessionRule : public Fleet, public testing::WithParamInterface<unsigned
       }
     }
     for (const uint64_t id : gone) {
-      world.await<std::expected<void, Error>>(
+      // The primary refuses one that it has heard from since.
+      std::ignore = world.await<std::expected<void, Error>>(
           [&](auto done) { primary->node->forget_follower(fmt::format("{:016x}", id), done); });
     }
     const size_t before = confirmed_.size();
@@ -213,15 +214,39 @@ class SuccessionRule : public Fleet, public testing::WithParamInterface<unsigned
     }
   }
 
+  // What a promotion must cope with: the heir misses changes, and whoever confirms then may go too.
+  void leave_behind(Host& heir) {
+    bring_all_up();
+    Host& other = *followers_[below(followers_.size())];
+    if (chance(50)) {
+      take_down(other);
+      run_for(13s);
+    }
+    if (chance(40)) {
+      take_down(*primary);
+      run_for(3s);
+    }
+    note(heir.name + " is left behind");
+    chance(50) ? network.isolate(heir.name) : take_down(heir);
+    if (!primary->node || chance(50)) restart_primary(1);
+    if (&other != &heir) bring_up(other);
+    for (size_t left = below(3); left > 0; --left) mishap();
+    run_for(3s);
+    commit_some(*primary);
+    if (chance(50)) take_down(other);
+  }
+
   // Returns the version that the heir went on from.
   std::optional<Version> lose_primary_and_promote(Host& heir) {
     for (int tries = 0; tries < 4; ++tries) {
       for (size_t left = 3 + below(10); left > 0; --left) mishap();
+      if (chance(60)) leave_behind(heir);
       commit_some(*primary);
       for (size_t left = below(3); left > 0; --left) mishap();
       if (chance(85)) take_down(*primary);
       if (chance(70)) run_for(3s);
       if (!primary->node && chance(50)) bring_all_up();
+      if (!primary->node && chance(50)) network.heal();
       if (const auto from = try_promoting(heir, chance(10))) return from;
       restart_primary(chance(70) ? 1 : below(3));
     }
@@ -279,7 +304,7 @@ TEST_P(SuccessionRule, NothingConfirmedIsLostWithoutForce) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, SuccessionRule, testing::Range(0U, 100U));
+INSTANTIATE_TEST_SUITE_P(Seeds, SuccessionRule, testing::Range(0U, 200U));
 
 }  // namespace
 }  // namespace tidemark::fleet_test

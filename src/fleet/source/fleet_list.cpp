@@ -304,6 +304,11 @@ void FleetList::follow(std::vector<std::string> primaries) {
   ++revision_;
 }
 
+void FleetList::heed_witness(const ListMark& witnessed, std::function<void(const ListMark&)> testify) {
+  testify_ = std::move(testify);
+  if (known_.list.mark < witnessed) known_.list.mark = saved_mark_ = {};
+}
+
 void FleetList::take(ListChanges changes) {
   FollowerList& held = known_.list;
   FollowerList& list = changes.fleet.list;
@@ -361,9 +366,11 @@ void FleetList::save_if_due() {
   if (std::exchange(saved_membership_, members) == members) members.reset();
   context_.offload(
       context_.workers,
-      [&context = context_, known = known_, members = std::move(members), revision = revision_] {
+      [&context = context_, known = known_, members = std::move(members), &testify = testify_,
+       revision = revision_] {
         if (members) write_membership(context.environment.disk, context.directory, *members);
         write_known_fleet(context.environment.disk, context.directory, known);
+        if (testify && known.list.synchronous && known.list.mark != ListMark()) testify(known.list.mark);
         return revision;
       },
       [this, revision = revision_, mark = known_.list.mark](const std::expected<uint64_t, Error>& saved) {

@@ -58,6 +58,9 @@ class FleetList {
 
   // On a follower.
   void follow(std::vector<std::string> primaries);
+  // A list that is older than the `witnessed` one counts as none. `testify` is called on a worker, with each
+  // synchronous list that has been saved.
+  void heed_witness(const ListMark& witnessed, std::function<void(const ListMark&)> testify);
   // It is called when a change of a synchronous list has reached the disk.
   void on_saved(std::function<void()> saved) { saved_ = std::move(saved); }
   // Throws Error(kIo) if they do not fit the list that is held.
@@ -83,6 +86,7 @@ class FleetList {
   const FleetContext& context_;
   const std::function<void()> changed_;
   std::function<void()> saved_;
+  std::function<void(const ListMark&)> testify_;
   KnownFleet known_;
   uint64_t revision_ = 1;
   uint64_t saved_revision_ = 1;

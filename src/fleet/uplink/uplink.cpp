@@ -54,6 +54,8 @@ Uplink::Uplink(const FleetContext& context, Follower& follower, UplinkOptions op
   source_.fleet_list().on_saved([this] {
     if (call_) report(publish());
   });
+  source_.fleet_list().heed_witness(follower.witnessed_list(),
+                                    std::bind_front(&Follower::witness_list, &follower));
   std::vector<std::string> primaries = options_.primaries;
   if (options_.tied && std::ranges::count(primaries, options_.addresses.front()) == 0)
     primaries.push_back(options_.addresses.front());

@@ -125,6 +125,20 @@ class FollowerEngine final : public Follower, private Applier::Work {
             witnessed->doubt != Doubt::kNone};
   }
 
+  ListMark witnessed_list() override {
+    const auto witnessed = witness().read(database_id_of(database_key())).value_or(WitnessRecord());
+    return {witnessed.list_edition, witnessed.list_serial};
+  }
+
+  void witness_list(const ListMark& saved) override {
+    if (saved == witnessed_list()) return;
+    witness().update([&](WitnessRecord& witnessed) {
+      witnessed.list_edition = saved.edition;
+      witnessed.list_serial = saved.serial;
+      return true;
+    });
+  }
+
   FollowerProgress progress() override {
     const std::lock_guard lock(mutex_);
     return progress_;

@@ -3,6 +3,7 @@
 
 #include "history/voucher.h"
 #include "replica/follower/proofs.h"
+#include "replica/known_fleet.h"
 #include "replica/offer.h"
 #include "replica/replica.h"
 
@@ -71,6 +72,9 @@ class Follower : public Replica {
     bool in_doubt = false;  // its directory may be an old copy
   };
   virtual Standing standing() = 0;
+  // Its witness's note of the list of followers. Writing it waits for the disk, and can throw.
+  virtual ListMark witnessed_list() = 0;
+  virtual void witness_list(const ListMark& saved) = 0;
   // For Primary::hear. It is up to date when on_sealed's listener or an outcome's callback runs.
   virtual FollowerProgress progress() = 0;
 

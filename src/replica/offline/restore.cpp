@@ -217,6 +217,7 @@ class StoppedNode {
                   .in_doubt = doubt_of(witnessed_, Position{{.point = held_}, lineage_}) != Doubt::kNone,
                   .known = read_known_fleet(disk, options_.directory),
                   .revoked = read_revocations(disk, options_.directory, key_)};
+    plan.in_doubt |= plan.known.list.mark < ListMark{witnessed.list_edition, witnessed.list_serial};
     for (const Point& point : plan.had) plan.kept.note_reached(point);
     if (heard_of_ && kept.lineage->latest_jump() < heard_of_->lineage->latest_jump())
       plan.heard_of = heard_of_->point();
