@@ -1,4 +1,5 @@
 // Encodes a group's records, for links and files. A record lists its members in a static fields().
+// One that ends a message may list more in added_fields(), which release 0.2.0 neither sends nor reads.
 #pragma once
 
 #include <memory>
@@ -32,6 +33,8 @@ void put(std::string& out, const T& value) {
     for (const auto& item : value) put(out, item);
   } else {
     std::apply([&](const auto&... field) { (put(out, field), ...); }, T::fields(value));
+    if constexpr (requires { T::added_fields(value); })
+      std::apply([&](const auto&... field) { (put(out, field), ...); }, T::added_fields(value));
   }
 }
 
@@ -62,6 +65,11 @@ T get(ByteReader& in) {
   } else {
     T value;
     std::apply([&]<class... Field>(Field&... field) { ((field = get<Field>(in)), ...); }, T::fields(value));
+    if constexpr (requires { T::added_fields(value); }) {
+      std::apply(
+          [&]<class... Field>(Field&... field) { ((in.done() || (field = get<Field>(in), true)), ...); },
+          T::added_fields(value));
+    }
     return value;
   }
 }

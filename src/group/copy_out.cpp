@@ -47,7 +47,7 @@ void CopyOut::begin_if_sealed(Copy& copy) {
   copy.work = std::make_shared<Work>();
   try {
     const auto index = core_.log.index_of(version);
-    if (!index) fail(Code::kLoading, "the primary has no version to send yet");
+    if (!index || core_.log.state().copying) fail(Code::kLoading, "the primary has no version to send yet");
     copy.work->hold = core_.engine.hold(version, [flag = copy.work->let_go] { *flag = true; }, true);
     copy.work->snapshot = sealed->snapshot;
     copy.last = {

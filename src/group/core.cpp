@@ -1,5 +1,7 @@
 #include "group/core.h"
 
+#include "group/disk_watch.h"
+
 namespace tidemark::group {
 
 // NOLINTNEXTLINE(misc-confusable-identifiers)
@@ -37,10 +39,10 @@ GroupRecord Core::record_for(const Contact& primary) const {
   return record;
 }
 
-void Core::commit(Index index, Apply how) {
+void Core::commit(Index index) {
   if (applied_ >= committed_) progressed_ = context.now();
   committed_ = std::max(committed_, index);
-  const Index last = how == Apply::kAtOnce ? committed_ : std::min(committed_, log.synced());
+  const Index last = std::min(committed_, log.synced());
   if (last <= handed_) return;
   const Index first = handed_ + 1;
   std::vector<EntryPtr> entries;
@@ -60,14 +62,33 @@ void Core::move_to(const Base& base) {
   progressed_ = context.now();
 }
 
-std::optional<Error> Core::unfit() const {
+void Core::tick() {
+  const bool stands =
+      std::exchange(synced_before_, log.synced()) == log.synced() && log.synced() < log.last();
+  unsynced_for_ = stands ? unsynced_for_ + context.tuning.tick : Duration();
+
+  // Nothing is applied during a rehearsal, which is no sign of a bad disk as long as pages are being read.
+  std::optional<uint64_t> reads;
+  if (engine.applier().activity() == Applier::Activity::kRehearsing)
+    reads = engine.store().stats().pages_read;
+  if (std::exchange(reads_so_far_, reads) != reads) progressed_ = context.now();
+}
+
+std::optional<Error> Core::cannot_sync() const {
   if (!log.trouble().empty()) return Error(log.failed() ? Code::kIo : Code::kNoSpace, log.trouble());
+  if (hung_at_ == log.synced() ||
+      unsynced_for_ > context.tuning.patience * allowance_for(log.bytes_between(log.synced(), log.last())))
+    return Error(Code::kTimeout, "its disk does not answer");
+  return std::nullopt;
+}
+
+std::optional<Error> Core::unfit() const {
+  if (auto why = cannot_sync()) return why;
   if (log.last() == 0 || log.state().copying)
     return Error(Code::kLoading, "it has yet to copy the group's data");
   if (std::string fence = engine.fence(); !fence.empty()) return Error(Code::kFenced, std::move(fence));
   if (auto trouble = engine.applier().trouble()) return trouble;
-  if (hung_at_ == log.synced() ||
-      (applied_ < committed_ && context.now() - progressed_ > 2 * context.tuning.patience))
+  if (applied_ < committed_ && context.now() - progressed_ > 2 * context.tuning.patience)
     return Error(Code::kTimeout, "its disk does not answer");
   return std::nullopt;
 }

@@ -37,17 +37,16 @@ class Core {
   [[nodiscard]] Index committed() const { return committed_; }
   // And readable.
   [[nodiscard]] Index applied() const { return applied_; }
-  // After a crash the log must hold no other entries for the store's versions. A standby's disk may have some
-  // that were replaced, until it has synced. A primary's can only lack the last few, and gets them again.
-  enum class Apply : uint8_t { kOnceSynced, kAtOnce };
-  void commit(Index index, Apply how = Apply::kOnceSynced);
+  // Entries are applied once this member has synced them, so that its store is never ahead of its log.
+  void commit(Index index);
   void note_applied(Index index);
   // A copy has brought the store there.
   void move_to(const Base& base);
-  // Nothing is applied meanwhile, which is no sign of a bad disk.
-  void note_rehearsing() { progressed_ = context.now(); }
+  void tick();
   // It is unfit until the log's write ends.
   void note_hung() { hung_at_ = log.synced(); }
+  // Why it can make no entry durable, or nothing.
+  [[nodiscard]] std::optional<Error> cannot_sync() const;
   // Why it should not be the primary, or nothing.
   [[nodiscard]] std::optional<Error> unfit() const;
 
@@ -57,7 +56,10 @@ class Core {
   Index handed_;  // to the applier
   Index applied_;
   Instant progressed_;
+  std::optional<uint64_t> reads_so_far_;  // at the last tick, if that fell in a rehearsal
   std::optional<Index> hung_at_;
+  Index synced_before_ = 0;
+  Duration unsynced_for_{};  // in ticks, so that a frozen process does not blame its disk
 };
 
 }  // namespace tidemark::group

@@ -7,21 +7,23 @@
 
 namespace tidemark::group {
 
+// How many times the usual limit a write of so many bytes may take.
+constexpr int allowance_for(uint64_t bytes) { return static_cast<int>(1 + (bytes >> 24)); }
+
 class DiskWatch {
  public:
   struct Reading {
     bool busy = false;  // the store has work
     Index applied = 0;
     Index synced = 0;  // by the primary
-    Index committed = 0;
+    Index held = 0;    // by a majority, with or without it
     Index last = 0;
     uint64_t unsynced_bytes = 0;
   };
   enum class Verdict : uint8_t {
     kNone,
-    kProbe,      // commits stand still, and there is no write by which to compare the disks
-    kFarBehind,  // commits go on without its disk, which has owed a write for long
-    kHung,       // commits stand still, and its disk owes a write that a majority has long made
+    kProbe,  // commits stand still, and there is no write by which to compare the disks
+    kHung,   // commits stand still, and its disk owes a write that a majority has long made
   };
 
   explicit DiskWatch(const GroupTuning& tuning) : tuning_(tuning) {}

@@ -21,25 +21,41 @@ void Election::wait(Duration least) {
                context_.tuning.retry * static_cast<int>(context_.fleet.environment.random.next() % 64) / 128;
 }
 
+void Election::defer(Duration least) {
+  wait(least);
+  caretaker_from_ = next_poll_ + 2 * context_.tuning.silence;
+}
+
 void Election::hear_primary() {
   bound_until_ = context_.now() + context_.tuning.silence;
   bound_in_ = core_.log.term();
   poll_ = standing_in_ = defeats_ = 0;
-  wait(context_.tuning.silence + context_.tuning.tick);
+  defer(context_.tuning.silence + context_.tuning.tick);
 }
 
 void Election::release(Duration wait_for) {
   released_ = core_.log.term();
-  wait(wait_for);
+  defer(wait_for);
 }
 
 bool Election::has_majority(const std::set<MemberId>& votes) const {
   return core_.log.config().majority_has([&](MemberId id) { return votes.contains(id) ? 1 : 0; }) == 1;
 }
 
+bool Election::may_stand() const {
+  const GroupLog& log = core_.log;
+  const bool counts = log.config().has(core_.self.id);
+  if (counts && !core_.unfit()) return true;
+  // The others may lack its removal, and so still need its vote.
+  const bool leaving =
+      log.config_index() > core_.committed() && std::ranges::count(log.config().removed, core_.self.id) != 0;
+  return (counts || leaving) && context_.now() >= caretaker_from_ && !core_.cannot_sync() &&
+         core_.engine.fence().empty();
+}
+
 void Election::tick() {
   if (context_.now() < next_poll_ || bound() || claiming_ || !core_.log.promised()) return;
-  if (!core_.log.config().has(core_.self.id) || core_.unfit()) return;
+  if (!may_stand()) return;
   wait(context_.tuning.retry);
   // The same number, so that answers count however slow the link.
   if (poll_ == 0) {
@@ -118,7 +134,7 @@ void Election::take(const Contact& from, const VoteRequest& request) {
   log.promise([&](MemberState& state) { state.voted_for = from.id; });
   vote_to_send_ = {from.fleet_address, log.term()};
   poll_ = 0;
-  wait(context_.tuning.silence);
+  defer(context_.tuning.silence);
 }
 
 void Election::take(const Contact& from, Term term, const Vote& vote) {

@@ -1,7 +1,8 @@
 // How a member comes to be the primary of a term, and how it answers others that want to:
 //   poll (would a majority vote for it?) -> claim a term in the coordinator -> sync it -> votes of a majority
 // A member votes once in a term, only for a log that ends no earlier than its own, and not while it hears a
-// primary that has a majority.
+// primary that has a majority. One that cannot be the primary may have entries that the others need, so it
+// stands if nobody else has won for a while. As a caretaker it hands its log on, and then the term.
 #pragma once
 
 #include <set>
@@ -36,7 +37,10 @@ class Election {
 
  private:
   [[nodiscard]] bool has_majority(const std::set<MemberId>& votes) const;
+  [[nodiscard]] bool may_stand() const;
   void wait(Duration least);
+  // As wait(), when another member is the primary or is about to be.
+  void defer(Duration least);
   void ask(uint64_t poll);
   void claim_if_polled();
   void stand(Term term);
@@ -50,6 +54,7 @@ class Election {
   Term bound_in_;
   Term released_ = 0;
   Instant next_poll_;
+  Instant caretaker_from_;
   uint64_t poll_ = 0;  // 0 if none is open
   std::set<MemberId> willing_;
   bool claiming_ = false;

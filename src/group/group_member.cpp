@@ -42,6 +42,7 @@ GroupMember::GroupMember(GroupContext context, MemberEngine& engine, Coordinator
 
 void GroupMember::start() {
   root_.source().fleet_list().stand_by();
+  root_.mender().ask_first(members_to_mend_from());
   port_.open({.take_member = [this](std::unique_ptr<Link> link) { core_.peers.accept(std::move(link)); },
               .turn_away = [this] { return turn_away(); }});
   if (core_.engine.store().current()->version() < core_.log.base().version)
@@ -51,8 +52,10 @@ void GroupMember::start() {
 }
 
 void GroupMember::tick() {
+  core_.tick();
   core_.peers.tick();
   consult_coordinator();
+  if (leader_) leader_->share_revocations(root_.revocations().names());
   if (leader_) leader_->tick();
   if (leader_ && leader_->should_give_way()) give_way();
   if (standby_) {
@@ -104,16 +107,17 @@ void GroupMember::advance() {
 }
 
 void GroupMember::lead() {
-  if (standby_) standby_->stop_copy();
+  if (!standby_) return;
+  standby_->stop_copy();
+  leader_.emplace(core_, standby_->current_at());
   standby_.reset();
-  leader_.emplace(core_);
   next_consultation_ = next_share_ = context_.now() + context_.tuning.silence;
 }
 
 void GroupMember::step_down(Duration wait) {
   if (!leader_) return;
   spdlog::info("this member is no longer the primary");
-  standby_.emplace(core_, leader_->last_sure());
+  standby_.emplace(core_, leader_->current_at());
   leader_->resign(standby_refusal());
   leader_.reset();
   election_.release(wait);
@@ -163,6 +167,8 @@ void GroupMember::receive(GroupMessage& message) {
           if (leader_) leader_->take(from, std::move(content));
         } else if constexpr (std::same_as<T, JoinRefusal> || std::same_as<T, CopyPiece>) {
           if (standby_) standby_->take(std::move(content));
+        } else if constexpr (std::same_as<T, PageRequest> || std::same_as<T, PageReply>) {
+          take(from, std::move(content));
         } else if constexpr (std::same_as<T, TakeOver>) {
           if (standby_) election_.take(content);
         } else {

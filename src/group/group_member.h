@@ -52,9 +52,15 @@ class GroupMember {
 
   // In group_member_joining.cpp.
   void consult_coordinator();
+  void announce_move(GroupRecord& record) const;
   void heed(const GroupRecord& record);
   void found();
   void seek_primary();
+
+  // In group_member_mending.cpp.
+  Mender::Members members_to_mend_from();
+  void take(const Contact& from, const PageRequest& request);
+  void take(const Contact& from, PageReply reply);
 
   // In group_member_reports.cpp.
   void share_fleet();
@@ -81,6 +87,7 @@ class GroupMember {
   Instant next_join_;
   std::string lead_;  // the address of a primary that took this member for another
   Instant next_share_;
+  RepairRequest asked_page_;
   size_t revoked_ = 0;  // how many of the config's names
   bool serving_ = false;
   uint64_t takeovers_ = 0;

@@ -22,6 +22,8 @@ void GroupMember::consult_coordinator() {
           const Term term = std::max(record.term, state.term);
           record = core_.record_for(core_.self);
           record.term = term;
+        } else if (standby_ && standby_->primary() == nullptr) {
+          announce_move(record);
         }
       },
       [this](const std::expected<GroupRecord, Error>& record) {
@@ -31,6 +33,20 @@ void GroupMember::consult_coordinator() {
             context_.now() + (core_.log.last() == 0 ? tuning.retry : tuning.coordinator_interval);
         if (record) heed(*record);
       });
+}
+
+// If all have moved, the record is their only way to each other.
+void GroupMember::announce_move(GroupRecord& record) const {
+  const std::string& address = core_.self.fleet_address;
+  const auto moved = [&](const Contact& was) {
+    return was.id == core_.self.id && was.fleet_address != address;
+  };
+  if (std::ranges::none_of(core_.log.config().members, moved) ||
+      std::ranges::count(record.addresses, address) != 0)
+    return;
+  if (record.group == 0) record = {core_.log.state().group, core_.log.term()};
+  if (record.addresses.size() >= 2 * kMostMembers) record.addresses.erase(record.addresses.begin());
+  record.addresses.push_back(address);
 }
 
 void GroupMember::heed(const GroupRecord& record) {

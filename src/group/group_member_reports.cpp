@@ -55,9 +55,12 @@ void GroupMember::publish_view() {
                             .takeovers = takeovers_,
                             .coordinator_trouble = core_.registry.trouble()},
                   .primary = serving_};
+  core_.engine.page_holders().set_members(core_.log.config(), core_.self.id);
+  core_.engine.note_log_full(!core_.log.trouble().empty() && !core_.log.failed());
   std::vector<GroupRow>& rows = view.group.members;
   if (leader_) {
-    view.group.has_majority = leader_->in_touch();
+    view.group.has_majority = leader_->can_commit();
+    if (!serving_) view.lag = context_.now() - leader_->current_at();
     rows = leader_->rows();
     if (leader_->refusal()) view.trouble = leader_->refusal()->what();
   } else if (standby_) {
@@ -79,7 +82,7 @@ void GroupMember::publish_view() {
       view.trouble = fmt::format("this member cannot take over, since {}", unfit->what());
       view.fenced = unfit->code() == Code::kFenced;
     }
-    view.lag = standby_->lag();
+    view.lag = context_.now() - standby_->current_at();
     view.silence = standby_->silence();
     core_.engine.applier().close(standby_refusal());
     if (!core_.engine.showing())

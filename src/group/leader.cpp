@@ -2,20 +2,24 @@
 
 #include <spdlog/spdlog.h>
 
+#include "fleet/frames.h"
+
 namespace tidemark::group {
 
-Leader::Leader(Core& core)
+Leader::Leader(Core& core, Instant current_at)
     : core_(core),
       log_(core.log),
       tuning_(core.context.tuning),
       epoch_(core.context.fleet.environment.random.next() | 1U),
       opening_(log_.last() + 1),
+      current_before_(current_at),
       copies_(core) {
   for (const Contact& member : log_.config().members) {
     if (member.id == core.self.id) continue;
     others_[member.id] = {
-        .member = core.latest(member), .next = opening_, .probing = false, .heard = core.context.now()};
+        .member = core.latest(member), .next = opening_, .probing = false, .heard = began_, .able = began_};
   }
+  core_.engine.take_repairs(true);
   take_commits();
   // As a config, so that no change of members begins before it is committed.
   append({.config = log_.config()});
@@ -23,6 +27,7 @@ Leader::Leader(Core& core)
 
 void Leader::resign(const Error& why) {
   core_.engine.serve_nothing("this member was the primary, and has yet to hear from the next");
+  core_.engine.take_repairs(false);
   core_.engine.applier().close(why);
   for (Change& change : std::exchange(changes_, {}))
     change.done(std::unexpected(Error(Code::kTimeout, "the primary changed meanwhile; try again")));
@@ -72,7 +77,10 @@ Append Leader::append_after(const Progress& to, Index previous) const {
           .shown = core_.applied(),
           // Without a majority it asks for no promise, or those that still hear it could never replace it.
           .stamp = in_touch() ? static_cast<uint64_t>(core_.context.now().time_since_epoch().count()) : 0,
-          .serving = !core_.engine.stands_by()};
+          .serving = !core_.engine.stands_by(),
+          .echo = to.clock,
+          .committed = core_.committed(),
+          .seeks_heir = seeks_heir_};
 }
 
 // Or a commit that takes long to send would pass for silence.
@@ -84,18 +92,30 @@ void Leader::beat_past_entries(Progress& to) {
   core_.send(to.member.fleet_address, append_after(to, to.synced), Route::kSide);
 }
 
-void Leader::send_to_all(const Content& content) {
+std::vector<Contact> Leader::answering() const {
+  std::vector<Contact> members;
   for (const auto& [id, other] : others_) {
-    if (reachable(id)) core_.send(other.member.fleet_address, content);
+    if (reachable(id)) members.push_back(other.member);
   }
+  return members;
+}
+
+void Leader::send_to_all(const Content& content) {
+  for (const Contact& member : answering()) core_.send(member.fleet_address, content);
 }
 
 void Leader::take(const Contact& from, const Appended& answer) {
   const auto found = others_.find(from.id);
   if (found == others_.end()) return;
   Progress& other = found->second;
+  if (hindrance(from.id)) other.caught_up = false;
+  const bool first = !std::exchange(other.answered, true);
   other.member = from;
-  other.answered = true;
+  other.clock = answer.clock;
+  other.could_claim = answer.could_claim;
+  other.trouble.reset();
+  if (!answer.trouble.empty())
+    other.trouble = Error(answer.no_space ? Code::kNoSpace : Code::kReadOnly, plain_text(answer.trouble));
   other.heard = core_.context.now();
   other.promised = std::max(other.promised, Instant(Duration(answer.stamp)));
   other.synced = std::max(other.synced, std::min(answer.synced, log_.last()));
@@ -106,18 +126,26 @@ void Leader::take(const Contact& from, const Appended& answer) {
       answer.retry_at ? std::clamp(*answer.retry_at, log_.base().index, log_.last()) + 1 : other.next;
   const bool moved = std::exchange(other.next, next) != next;
   other.probing = answer.retry_at.has_value();
-  send(other, moved);
+  if (!hindrance(from.id)) other.able = other.heard;
+  other.caught_up |= close_behind(other);
+  send(other, moved || first);
   advance();
 }
 
+Index Leader::synced_by(MemberId id) const {
+  return id == core_.self.id ? log_.synced() : others_.at(id).synced;
+}
+
+Index Leader::held_by_majority() const {
+  return log_.config().majority_has([&](MemberId id) { return synced_by(id); });
+}
+
 void Leader::advance() {
-  const Index held = log_.config().majority_has(
-      [&](MemberId id) { return id == core_.self.id ? log_.synced() : others_.at(id).synced; });
-  // Entries stay in memory until it has synced them, so it goes only so far without its own disk.
-  const bool far_ahead = log_.bytes_between(log_.synced(), held) > tuning_.kept_bytes;
+  // An acknowledged commit is in the primary's own log too.
+  const Index held = std::min(held_by_majority(), log_.synced());
   // An entry of an earlier term can be replaced although a majority has it, until one of this term follows
   // it.
-  core_.commit(held >= opening_ ? held : 0, far_ahead ? Core::Apply::kOnceSynced : Core::Apply::kAtOnce);
+  core_.commit(held >= opening_ ? held : 0);
   review_changes();
   review_duty();
 }
@@ -126,6 +154,14 @@ bool Leader::reachable(MemberId id) const {
   const auto other = others_.find(id);
   return id == core_.self.id || (other != others_.end() && other->second.answered &&
                                  core_.context.now() - other->second.heard < tuning_.silence);
+}
+
+std::optional<Error> Leader::hindrance(MemberId id) const {
+  if (id == core_.self.id) return core_.cannot_sync();
+  if (!reachable(id)) return Error(Code::kReadOnly, "it cannot be reached");
+  const Progress& other = others_.at(id);
+  if (other.trouble || !other.probing) return other.trouble;
+  return Error(Code::kReadOnly, "it lacks earlier entries, and is catching up");
 }
 
 // The entry that is being applied does not count, since it may be of any size.
@@ -155,30 +191,55 @@ void Leader::wait_for_those_behind() {
 }
 
 void Leader::watch_disk() {
-  const Applier::Activity activity = core_.engine.applier().activity();
-  if (activity == Applier::Activity::kRehearsing) core_.note_rehearsing();
-  switch (
-      disk_watch_.take({.busy = activity != Applier::Activity::kIdle || core_.applied() < core_.committed(),
-                        .applied = core_.applied(),
-                        .synced = log_.synced(),
-                        .committed = core_.committed(),
-                        .last = log_.last(),
-                        .unsynced_bytes = log_.bytes_between(log_.synced(), log_.last())})) {
+  const bool idle = core_.engine.applier().activity() == Applier::Activity::kIdle;
+  const Index held = held_by_majority();
+  switch (disk_watch_.take({.busy = !idle || core_.applied() < core_.committed() || log_.synced() < held,
+                            .applied = core_.applied(),
+                            .synced = log_.synced(),
+                            .held = held,
+                            .last = log_.last(),
+                            .unsynced_bytes = log_.bytes_between(log_.synced(), log_.last())})) {
     case DiskWatch::Verdict::kNone:
       break;
     case DiskWatch::Verdict::kProbe:
       if (!refusal_ && !successor_) append({});
       break;
-    case DiskWatch::Verdict::kFarBehind:
-      if (successor_) break;
-      spdlog::warn("this primary's disk is far behind the standbys', so it asks one to take over");
-      switchover({}, [](const std::expected<std::string, Error>& /*successor*/) {});
-      break;
     case DiskWatch::Verdict::kHung:
-      // Or a short stall would leave the group without a primary until the coordinator is back.
-      if (core_.registry.trouble().empty()) core_.note_hung();
+      core_.note_hung();
       break;
   }
+}
+
+// A caretaker that has its pages goes on without the commit ids that it lacks, if no member can do better.
+void Leader::review_lost_ids() {
+  if (!log_.state().copying || giving_up_ids_) return;
+  const Instant now = core_.context.now();
+  const bool heir = std::ranges::any_of(others_, [&](const auto& each) {
+    return log_.config().has(each.first) && reachable(each.first) && each.second.fit;
+  });
+  if (heir || !in_touch() || !log_.config().has(core_.self.id)) ids_hoped_for_ = now;
+  if (now - ids_hoped_for_ < tuning_.patience && !log_.config().only(core_.self.id)) return;
+  Store& store = core_.engine.store();
+  if (store.current()->version() < log_.base().version) return;
+  giving_up_ids_ = std::make_shared<bool>();
+  core_.context.fleet.offload(
+      core_.engine.applier().writer(),
+      [&store] {
+        store.discard_staging();
+        store.adopt_ids({}, store.sync()->version() + 1);
+        store.checkpoint();
+        return true;
+      },
+      [this, wanted = std::weak_ptr(giving_up_ids_)](const std::expected<bool, Error>& saved) {
+        if (wanted.expired()) return;
+        giving_up_ids_.reset();
+        ids_hoped_for_ = core_.context.now();
+        if (!saved) return;
+        spdlog::warn(
+            "no member that answers has every commit ID, so an earlier commit's resend may get UNKNOWN");
+        log_.promise([](MemberState& state) { state.copying = false; });
+        core_.engine.applier().resume(log_.base().index);
+      });
 }
 
 bool Leader::close_behind(const Progress& progress) const {
@@ -199,13 +260,35 @@ bool Leader::in_touch() const {
   }) < tuning_.silence;
 }
 
+bool Leader::can_commit() const {
+  const Instant now = core_.context.now();
+  return now - log_.config().majority_has([&](MemberId id) {
+    return id == core_.self.id ? now : others_.at(id).able;
+  }) < tuning_.silence;
+}
+
+std::optional<Error> Leader::unfit() const {
+  if (auto why = core_.unfit(); why || log_.config().has(core_.self.id)) return why;
+  return Error(Code::kReadOnly, "it has been removed from the group");
+}
+
+// With no successor, stepping down would only end its reads, and its commits once it is fit again.
 bool Leader::should_give_way() const {
-  if (!refusal_) return false;
-  const auto unfit = core_.unfit();
-  return unfit && (unfit->code() == Code::kFenced ||
-                   std::ranges::any_of(log_.config().members, [&](const Contact& member) {
-                     return member.id != core_.self.id && reachable(member.id) && others_.at(member.id).fit;
-                   }));
+  const auto why = refusal_ ? unfit() : std::nullopt;
+  if (!why || why->code() == Code::kFenced) return why.has_value();
+  const Config& config = log_.config();
+  const auto could_vote = [&](MemberId id) {
+    return (id == core_.self.id ? !core_.cannot_sync() : reachable(id) && !others_.at(id).trouble) ? 1 : 0;
+  };
+  return config.majority_has(could_vote) == 1 && std::ranges::any_of(others_, [&](const auto& each) {
+           const auto& [id, other] = each;
+           return config.has(id) && reachable(id) && other.fit && other.synced == log_.last() &&
+                  other.could_claim.value_or(core_.registry.trouble().empty());
+         });
+}
+
+Instant Leader::current_at() const {
+  return established() ? std::clamp(promised(), current_before_, core_.context.now()) : current_before_;
 }
 
 Instant Leader::promised() const {
@@ -214,14 +297,14 @@ Instant Leader::promised() const {
 }
 
 void Leader::review_duty() {
-  if (established()) {
+  if (established() && log_.config().has(core_.self.id)) {
     const Instant promised = this->promised();
     // The rest of the promise covers clocks that run at different speeds.
     if (promised != Instant())
       core_.engine.serve_as_primary(promised == Instant::max() ? promised
                                                                : promised + tuning_.silence / 5 * 4);
   }
-  if (refusal_ && in_touch() && !core_.unfit()) {
+  if (refusal_ && can_commit() && !unfit()) {
     spdlog::info("taking commits again");
     refusal_.reset();
     take_commits();
@@ -245,21 +328,36 @@ void Leader::tick() {
   wait_for_those_behind();
   pass_on_if_behind();
   watch_disk();
+  review_lost_ids();
   review_switchover();
   advance();
+  review_refusal();
+}
 
-  std::optional<Error> why = core_.unfit();
-  if (why) why = Error(why->code(), fmt::format("this primary takes no commits, since {}", why->what()));
-  if (!in_touch()) {
-    std::string silent;
-    for (const Contact& member : log_.config().members) {
-      if (!reachable(member.id)) silent += (silent.empty() ? "" : ", ") + member.name;
-    }
-    why = Error(Code::kReadOnly,
-                fmt::format("this primary has no majority, since it cannot reach {}; bring a member back, "
-                            "or see 'A majority is gone' in the manual",
-                            silent));
+std::optional<Error> Leader::no_majority() const {
+  if (can_commit()) return std::nullopt;
+  Code code = Code::kReadOnly;
+  std::string reasons;
+  for (const Contact& member : log_.config().members) {
+    const auto why = hindrance(member.id);
+    if (!why) continue;
+    if (why->code() == Code::kNoSpace) code = Code::kNoSpace;
+    reasons += fmt::format("{} ({}), ", member.name, why->what());
   }
+  return Error(code,
+               fmt::format("this primary has no majority that can sync, for want of {}so bring a member "
+                           "back{}",
+                           reasons, in_touch() ? "" : ", or see 'A majority is gone' in the manual"));
+}
+
+void Leader::review_refusal() {
+  std::optional<Error> why = unfit();
+  if (seeks_heir_ != why.has_value()) {
+    seeks_heir_ = why.has_value();
+    for (auto& [id, other] : others_) send(other, true);
+  }
+  if (why) why = Error(why->code(), fmt::format("this primary takes no commits, since {}", why->what()));
+  if (auto lack = no_majority()) why = std::move(lack);
   if (!why) return;
   if (!refusal_) spdlog::error("{}", why->what());
   refusal_ = why;
@@ -268,16 +366,19 @@ void Leader::tick() {
 
 std::vector<GroupRow> Leader::rows() const {
   std::vector<GroupRow> rows;
-  const auto add = [&](const Contact& member, Version version, Duration silence) {
+  const auto add = [&](const Contact& member, Version version, Duration silence, bool caught_up) {
     const bool self = member.id == core_.self.id;
+    const auto why = hindrance(member.id);
+    std::string trouble = why ? why->what() : "";
+    if (!why && !caught_up) trouble = "it is catching up";
     rows.push_back({member.name, member.fleet_address, member.client_address, member.http_address, self,
-                    self && established(), log_.config().has(member.id), reachable(member.id), version,
-                    to_millis(silence)});
+                    self && established(), log_.config().has(member.id), trouble.empty(), version,
+                    to_millis(silence), trouble});
   };
-  add(core_.self, log_.version_at(log_.synced()), {});
+  add(core_.self, log_.version_at(log_.synced()), {}, true);
   for (const auto& [id, other] : others_) {
     if (log_.config().has(id) || reachable(id))
-      add(other.member, other.version, core_.context.now() - other.heard);
+      add(other.member, other.version, core_.context.now() - other.heard, other.caught_up);
   }
   return rows;
 }

@@ -12,7 +12,8 @@ namespace tidemark::group {
 
 class Leader {
  public:
-  explicit Leader(Core& core);
+  // `current_at` is as a standby's.
+  Leader(Core& core, Instant current_at);
   // Stops reads and commits, and ends all that waits. Only the destructor may follow.
   void resign(const Error& why);
 
@@ -26,19 +27,24 @@ class Leader {
 
   // Whether a majority has answered lately.
   [[nodiscard]] bool in_touch() const;
-  // When it last knew that there was no later primary.
-  [[nodiscard]] Instant last_sure() const { return std::clamp(promised(), began_, core_.context.now()); }
+  // Whether a majority has lately been able to sync, this member's own disk aside.
+  [[nodiscard]] bool can_commit() const;
+  // It has all that had been committed by then.
+  [[nodiscard]] Instant current_at() const;
   // Whether it has committed and applied an entry of its own.
   [[nodiscard]] bool established() const { return core_.applied() >= opening_; }
   [[nodiscard]] size_t kept_bytes() const { return copies_.kept_bytes(); }
   // Why it takes no commits, or nothing.
   [[nodiscard]] const std::optional<Error>& refusal() const { return refusal_; }
   [[nodiscard]] std::vector<GroupRow> rows() const;
+  [[nodiscard]] std::vector<Contact> answering() const;
   void send_to_all(const Content& content);
 
   // These end once the change is committed.
   void remove(const std::string& name, Done<void> done);
   void revoke(const std::string& name, Done<void> done);
+  // Puts in the log those that this member alone has learnt, as from a follower.
+  void share_revocations(const std::set<std::string, std::less<>>& names);
 
   struct Successor {
     Contact member;
@@ -49,7 +55,7 @@ class Leader {
   [[nodiscard]] bool switching_over() const { return successor_ != nullptr; }
   // Once the successor has every entry. The caller then resigns, and tells it.
   std::optional<Successor> take_successor();
-  // Whether it is unfit, and another member could do better.
+  // Whether it is unfit, and another member could win a term now and do better.
   [[nodiscard]] bool should_give_way() const;
   // The standby that is best placed to take over, of that name if one is given. Null if none is in step.
   [[nodiscard]] const Contact* heir(const std::string& name = {}) const;
@@ -63,17 +69,23 @@ class Leader {
     bool probing = true;  // for where its log agrees
     bool answered = false;
     bool fit = false;
+    bool caught_up = false;  // at some time since it was last unable to sync
+    std::optional<bool> could_claim;
+    std::optional<Error> trouble;  // that keeps it from syncing
+    uint64_t clock = 0;
     Version version = 0;
     Index told_shown = 0;
     Instant sent;
     Instant beaten_past;
     Instant heard;
+    Instant able;      // when it last said that it can sync
     Instant promised;  // when the last stamp that came back was made
   };
   struct Change {
     std::function<void(Config&)> edit;  // may throw
     Done<void> done;
     Instant deadline;
+    Index trial = 0;  // an entry that the members who would remain must sync first
     Index index = 0;  // once it is in the log
   };
 
@@ -83,6 +95,14 @@ class Leader {
   [[nodiscard]] Append append_after(const Progress& to, Index previous) const;
   void beat_past_entries(Progress& to);
   void review_duty();
+  void review_refusal();
+  // As Core::unfit(), or that it is no member.
+  [[nodiscard]] std::optional<Error> unfit() const;
+  [[nodiscard]] std::optional<Error> no_majority() const;
+  // Why that member can sync no entries, or nothing.
+  [[nodiscard]] std::optional<Error> hindrance(MemberId id) const;
+  [[nodiscard]] Index synced_by(MemberId id) const;
+  [[nodiscard]] Index held_by_majority() const;
   [[nodiscard]] Instant promised() const;  // by a majority
   [[nodiscard]] bool reachable(MemberId id) const;
   [[nodiscard]] bool has_backlog(Index applied, Index up_to) const;
@@ -90,9 +110,11 @@ class Leader {
   [[nodiscard]] bool could_succeed(const Progress& progress) const;
   void wait_for_those_behind();
   void watch_disk();
+  void review_lost_ids();
 
   // In leader_changes.cpp.
   void review_changes();
+  void begin_change();
   [[nodiscard]] std::optional<Config> own_change() const;
   [[nodiscard]] bool could_commit(const Config& config) const;
   [[nodiscard]] const Contact* namesake(const Contact& joiner) const;
@@ -106,13 +128,18 @@ class Leader {
   const uint64_t epoch_;
   const Index opening_;
   const Instant began_ = core_.context.now();
+  const Instant current_before_;
   std::map<MemberId, Progress> others_;  // those that count, and those that join
   CopyOut copies_;
   Throttle throttle_{tuning_.silence};
   bool told_of_throttle_ = false;
   DiskWatch disk_watch_{tuning_};
   std::optional<Error> refusal_;
+  bool seeks_heir_ = false;
+  Instant ids_hoped_for_ = began_;
+  std::shared_ptr<bool> giving_up_ids_;
   std::deque<Change> changes_;
+  size_t revocations_shared_ = 0;
   std::shared_ptr<Successor>
       successor_;  // its id is 0 until it is chosen, and its term until that is claimed
   Instant switch_by_;

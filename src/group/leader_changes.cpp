@@ -35,9 +35,7 @@ void Leader::take(const Contact& from, const Join& /*join*/) {
 }
 
 bool Leader::could_commit(const Config& config) const {
-  return config.majority_has([&](MemberId id) {
-    return id == core_.self.id || (reachable(id) && !others_.at(id).probing) ? 1 : 0;
-  }) == 1;
+  return config.majority_has([&](MemberId id) { return hindrance(id) ? 0 : 1; }) == 1;
 }
 
 // The next change that nobody has to ask for.
@@ -78,20 +76,35 @@ void Leader::review_changes() {
   }
   if (log_.config_index() > core_.committed() || successor_) return;
   if (!changes_.empty() && changes_.front().index == 0) {
-    Config next = log_.config();
-    try {
-      changes_.front().edit(next);
-    } catch (const Error& error) {
-      changes_.front().done(std::unexpected(error));
-      return changes_.pop_front();
-    }
-    changes_.front().index = log_.last() + 1;
-    append({.config = std::move(next)});
+    begin_change();
   } else if (auto next = own_change()) {
     if (next->members.size() > log_.config().members.size())
       spdlog::info("member {} has caught up, and counts from now on", printable(next->members.back().name));
     append({.config = std::move(next)});
   }
+}
+
+void Leader::begin_change() {
+  Change& change = changes_.front();
+  Config next = log_.config();
+  try {
+    change.edit(next);
+  } catch (const Error& error) {
+    change.done(std::unexpected(error));
+    return changes_.pop_front();
+  }
+  if (next.members != log_.config().members) {
+    // It cannot be taken back, and an idle member learns that its disk is full only by writing.
+    if (change.trial == 0) {
+      change.trial = log_.last() + 1;
+      return append({.config = log_.config()});
+    }
+    if (next.majority_has([&](MemberId id) { return synced_by(id); }) < change.trial) return;
+    const auto gone = std::ranges::find(log_.config().members, next.removed.back(), &Contact::id);
+    spdlog::info("removing member {}", printable(gone->name));
+  }
+  change.index = log_.last() + 1;
+  append({.config = std::move(next)});
 }
 
 void Leader::remove(const std::string& name, Done<void> done) {
@@ -103,9 +116,11 @@ void Leader::remove(const std::string& name, Done<void> done) {
       fail(Code::kInvalid, "{} is the primary; run `tidemark switchover` first", printable(name));
     config.removed.push_back(member->id);
     config.members.erase(member);
-    if (!could_commit(config))
-      fail(Code::kInvalid, "the members that would remain have no majority; remove one that is down first");
-    spdlog::info("removing member {}", printable(name));
+    if (!could_commit(config)) {
+      fail(Code::kInvalid,
+           "the members that would remain have no majority that can sync; first mend or remove one that "
+           "`tidemark status` shows in trouble");
+    }
   };
   changes_.push_back({edit, std::move(done), core_.context.now() + tuning_.patience});
   review_changes();
@@ -118,6 +133,23 @@ void Leader::revoke(const std::string& name, Done<void> done) {
   };
   changes_.push_back({edit, std::move(done), core_.context.now() + tuning_.patience});
   review_changes();
+}
+
+void Leader::share_revocations(const std::set<std::string, std::less<>>& names) {
+  if (std::exchange(revocations_shared_, names.size()) == names.size()) return;
+  const auto edit = [names](Config& config) {
+    auto missing = names;
+    for (const std::string& name : config.revoked) missing.erase(name);
+    config.revoked.insert(config.revoked.end(), missing.begin(), missing.end());
+  };
+  Config next = log_.config();
+  edit(next);
+  if (next.revoked.size() == log_.config().revoked.size()) return;
+  changes_.push_back({edit,
+                      [this](const std::expected<void, Error>& made) {
+                        if (!made) revocations_shared_ = 0;
+                      },
+                      core_.context.now() + tuning_.patience});
 }
 
 void Leader::switchover(const std::string& name, Done<std::string> done) {

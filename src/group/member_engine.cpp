@@ -43,6 +43,11 @@ MemberEngine::MemberEngine(Environment environment, Scheduler& scheduler, Replic
                     .restore_id = witnessed.value_or(WitnessRecord()).restore_id,
                     .primary = true});
   }
+  // Before any checkpoint, which would hide the loss from the next start.
+  if (MemberState state = files_->state(); opened_without_ids_ && state.base.index != 0) {
+    state.copying = true;
+    files_->write({.state = std::move(state)});
+  }
   if (!disk.exists(directory / kKeyFile)) replace_file(disk, directory / kKeyFile, key.text());
 
   const auto published = [this](Index index) {
@@ -79,6 +84,12 @@ void MemberEngine::open_store(bool replaceable) {
   if (!Store::exists(environment().disk, directory)) Store::create(environment(), directory, {}, {});
   StoreOptions settings = store_options();
   settings.abandon_damaged_log = replaceable;
+  if (replaceable) {
+    settings.on_lost_ids = [this](const Error& error) {
+      if (!std::exchange(opened_without_ids_, true))
+        spdlog::warn("commit IDs are damaged on disk, so this member copies the primary's: {}", error.what());
+    };
+  }
   try {
     replace_store([&] { return std::make_unique<Store>(environment(), directory, settings); });
   } catch (const Error& error) {
@@ -230,7 +241,7 @@ bool MemberEngine::confront(const SignedHeader& header) {
 }
 
 Commit MemberEngine::rebuild(const Damage& /*page*/, Bytes /*proof*/) {
-  fail(Code::kInvalid, "another member has that page; after `tidemark switchover` this one fetches it");
+  fail(Code::kInvalid, "a member of a group keeps no old log");
 }
 
 void MemberEngine::hear(std::string_view name, const FollowerProgress& progress) {
@@ -260,7 +271,7 @@ void MemberEngine::seal() {
 void MemberEngine::repair(Damage damage, std::vector<std::string> chunks, Done<void> done) {
   applier_->writer().post(
       [this, damage = std::move(damage), chunks = std::move(chunks), done = std::move(done)]() mutable {
-        if (!leads_) return done(std::unexpected(Error(Code::kReadOnly, "this is a standby")));
+        if (!takes_repairs_) return done(std::unexpected(Error(Code::kReadOnly, "this is a standby")));
         done(graft(damage, chunks));
       });
 }
@@ -274,7 +285,9 @@ void MemberEngine::halt_role() {
 void MemberEngine::add_role_status(NodeStatus& status) {
   status.snapshots_applied = snapshots_applied_;
   status.deltas_applied = deltas_applied_;
-  if (const auto trouble = applier_->trouble(); trouble && trouble->code() == Code::kNoSpace)
+  if (status.ready && !stands_by() && status.damaged_ranges > 0)
+    status.state_reason = describe_lost_pages(*this);
+  if (const auto trouble = applier_->trouble(); log_full_ || (trouble && trouble->code() == Code::kNoSpace))
     report_no_space(status, status.store.unsaved_bytes + options().store.log_segment_bytes);
 }
 

@@ -4,6 +4,7 @@
 
 #include "group/applier.h"
 #include "group/member_files.h"
+#include "group/page_holders.h"
 #include "replica/primary/follower_notes.h"
 #include "replica/primary/primary.h"
 #include "replica/primary/seal_pace.h"
@@ -27,6 +28,10 @@ class MemberEngine final : public Primary {
   [[nodiscard]] MemberFiles& files() { return *files_; }
   [[nodiscard]] Executor& files_writer() { return *files_writer_; }
   [[nodiscard]] FollowerNotes& follower_notes() { return notes_; }
+  [[nodiscard]] PageHolders& page_holders() { return page_holders_; }
+  // Not as a standby, since a repair would discard its copy.
+  void take_repairs(bool takes) { takes_repairs_ = takes; }
+  void note_log_full(bool full) { log_full_ = full; }
   using Replica::showing;
   using Replica::store;
 
@@ -59,6 +64,7 @@ class MemberEngine final : public Primary {
   Commit rebuild(const Damage& page, Bytes proof) override;
   void hear(std::string_view name, const FollowerProgress& progress) override;
   std::vector<FollowerNote> notes() override { return notes_.all(); }
+  std::string other_holders(const Damage& page) override { return page_holders_.of(page); }
   void seal_current(Done<SealedPtr> done) override;
   void repair(Damage damage, std::vector<std::string> chunks, Done<void> done) override;
 
@@ -78,18 +84,22 @@ class MemberEngine final : public Primary {
 
   const PrimaryKey key_;
   FollowerNotes notes_;
+  PageHolders page_holders_;
   std::unique_ptr<Executor> sealer_;
   std::unique_ptr<Executor> files_writer_;
   Alarm seal_alarm_;
   SealPace seal_pace_{tuning()};
   std::optional<MemberFiles> files_;
   bool store_lost_ = false;  // an empty one could not be made again; for the applier's writer alone
+  bool opened_without_ids_ = false;
   Listener listener_;
   std::unique_ptr<Applier> applier_;
 
   std::atomic<uint64_t> snapshots_applied_ = 0;
   std::atomic<uint64_t> deltas_applied_ = 0;
   std::atomic<bool> leads_ = false;
+  std::atomic<bool> takes_repairs_ = false;
+  std::atomic<bool> log_full_ = false;
   uint64_t run_ = 0;  // random for each time that it leads
   Instant led_since_;
 

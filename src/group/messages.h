@@ -47,10 +47,14 @@ struct Append {
   // The primary's clock. Sending it back is a promise to grant no term for a while. 0 if it has no majority.
   uint64_t stamp = 0;
   bool serving = false;
+  std::optional<uint64_t> echo;  // the last Appended::clock that had come from this member, or 0
+  Index committed = 0;
+  bool seeks_heir = false;  // it cannot go on, so the standby should see whether it could claim a term
 
   static auto fields(auto& v) {
     return std::tie(v.to, v.previous, v.previous_term, v.entries, v.oldest, v.shown, v.stamp, v.serving);
   }
+  static auto added_fields(auto& v) { return std::tie(v.echo, v.committed, v.seeks_heir); }
 };
 
 struct Appended {
@@ -60,8 +64,13 @@ struct Appended {
   bool fit = false;               // it could take over
   Version version = 0;            // at `synced`
   Index applied = 0;
+  uint64_t clock = 0;               // the standby's, which means nothing to others
+  std::optional<bool> could_claim;  // the coordinator has just answered it
+  std::string trouble;              // why it can sync no entries, or nothing
+  bool no_space = false;            // that is a full disk
 
   static auto fields(auto& v) { return std::tie(v.stamp, v.synced, v.retry_at, v.fit, v.version, v.applied); }
+  static auto added_fields(auto& v) { return std::tie(v.clock, v.could_claim, v.trouble, v.no_space); }
 };
 
 // A primary has stepped down.
@@ -125,9 +134,28 @@ struct FleetNotes {
   static auto fields(auto& v) { return std::tie(v.fleet, v.notes); }
 };
 
+// For one of the primary's damaged pages, as in Damage.
+struct PageRequest {
+  uint64_t serial = 0;
+  std::string low;
+  std::string high;
+  Version birth = 0;
+  std::string hash;
+
+  static auto fields(auto& v) { return std::tie(v.serial, v.low, v.high, v.birth, v.hash); }
+};
+
+struct PageReply {
+  uint64_t serial = 0;
+  std::vector<std::string> chunks;  // none if it lacks the page
+  bool final = false;               // it would then lack it later too
+
+  static auto fields(auto& v) { return std::tie(v.serial, v.chunks, v.final); }
+};
+
 // New kinds go at the end.
 using Content = std::variant<Join, JoinRefusal, VoteRequest, Vote, Append, Appended, TakeOver, CopyRequest,
-                             CopyPiece, FleetNotes>;
+                             CopyPiece, FleetNotes, PageRequest, PageReply>;
 
 struct GroupMessage {
   uint64_t group = 0;  // the id of its founder; 0 if the sender has yet to learn it

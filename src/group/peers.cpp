@@ -29,7 +29,7 @@ std::vector<Message> split(const GroupMessage& message, size_t piece_bytes) {
 
 // Throws Error(kCorrupt).
 GroupMessage join(const std::vector<Message>& pieces, size_t size) {
-  if (pieces.size() == 1) return decoded<GroupMessage>(*pieces.front());
+  if (pieces.size() == 1) return decoded<GroupMessage>(Bytes(*pieces.front()).substr(0, size - 1));
   std::string bytes;
   bytes.reserve(size);
   for (const Message& piece : pieces) bytes.append(*piece, 0, piece->size() - 1);

@@ -5,11 +5,6 @@
 #include "fleet/frames.h"
 
 namespace tidemark::group {
-namespace {
-
-constexpr int kClocksDriftOneIn = 1000;
-
-}  // namespace
 
 const Contact* Standby::primary() const {
   return stamp_ != 0 && term_ == core_.log.term() && silence() < core_.context.tuning.silence ? &primary_
@@ -19,21 +14,19 @@ const Contact* Standby::primary() const {
 void Standby::take(const Contact& from, const Append& append) {
   if (term_ != core_.log.term()) {
     matched_ = answered_ = 0;
-    current_at_ = core_.context.now() - lag();
-    clock_gap_.reset();
     goal_.reset();
-    reached_.reset();
   }
   term_ = core_.log.term();
   primary_ = from;
-  compare_clocks(append.stamp);
   heard_ = core_.context.now();
   stamp_ = append.stamp;
   primary_serves_ = append.serving;
   refused_.clear();
   out_of_reach_ = false;
   retry_at_ = put_entries(append);
-  if (append.serving && append.stamp != 0 && !goal_) goal_ = {append.shown, append.stamp};
+  if (const auto date = date_of(append); date && append.serving && append.stamp != 0 && !goal_)
+    goal_ = {std::max(append.shown, append.committed), *date};
+  if (append.seeks_heir) try_coordinator();
   core_.commit(std::min(append.shown, matched_));
   // New entries are answered once they are synced, unless the disk keeps the primary waiting.
   owes_answer_ |= append.entries.empty() || retry_at_ || matched_ <= core_.log.synced() ||
@@ -41,16 +34,31 @@ void Standby::take(const Contact& from, const Append& append) {
   advance();
 }
 
-// An append may have waited in a queue for seconds, so its arrival does not date it.
-void Standby::compare_clocks(uint64_t stamp) {
+// An append may have waited in a queue for seconds, so only the answer that it follows dates it.
+std::optional<Instant> Standby::date_of(const Append& append) const {
   const Instant now = core_.context.now();
-  if (clock_gap_) *clock_gap_ += (now - heard_) / kClocksDriftOneIn;
-  if (stamp != 0) clock_gap_ = std::min(clock_gap_.value_or(Duration::max()), now - Instant(Duration(stamp)));
+  if (!append.echo) return now;  // a primary of release 0.2.0 gives no better
+  const Instant answered{Duration(*append.echo - clock_offset_)};
+  return answered >= began_ && answered <= now ? std::optional(answered) : std::nullopt;
 }
 
-Duration Standby::lag() const {
-  return core_.context.now() -
-         (reached_ && clock_gap_ ? Instant(Duration(*reached_)) + *clock_gap_ : current_at_);
+void Standby::try_coordinator() {
+  if (std::exchange(*trying_coordinator_, true)) return;
+  core_.registry.update(
+      [](GroupRecord& /*record*/) {},
+      [this, trying = std::weak_ptr(trying_coordinator_)](const std::expected<GroupRecord, Error>& record) {
+        if (trying.expired()) return;
+        *trying_coordinator_ = false;
+        if (!record || (record->group != 0 && record->group != core_.log.state().group)) return;
+        could_claim_until_ = core_.context.now() + core_.context.tuning.retry;
+        answer();
+      });
+}
+
+bool Standby::overfull() const {
+  const GroupLog& log = core_.log;
+  return log.bytes_between(core_.applied(), std::min(core_.committed(), log.last())) >
+         4 * core_.context.tuning.kept_bytes;
 }
 
 std::optional<Index> Standby::put_entries(const Append& append) {
@@ -64,9 +72,7 @@ std::optional<Index> Standby::put_entries(const Append& append) {
   Index index = append.previous;
   for (const EntryPtr& entry : append.entries) {
     // Its store is stuck, so it lets the primary go on without it.
-    if (log.bytes_between(core_.applied(), std::min(core_.committed(), log.last())) >
-        4 * core_.context.tuning.kept_bytes)
-      return log.last();
+    if (overfull()) return log.last();
     if (++index > log.last() || (index > core_.committed() && log.term_at(index) != entry->term))
       log.put(index, entry);
     matched_ = std::max(matched_, index);
@@ -81,16 +87,37 @@ void Standby::answer() {
   answered_ = std::min(matched_, log.synced());
   answered_at_ = core_.context.now();
   owes_answer_ = false;
-  core_.send(primary_.fleet_address, Appended{stamp_, answered_, retry_at_, !copy_ && !core_.unfit(),
-                                              log.version_at(log.synced()), core_.applied()});
+  std::optional<Error> trouble = core_.cannot_sync();
+  if (!trouble && overfull())
+    trouble = core_.unfit().value_or(Error(Code::kLoading, "it has too many entries left to apply"));
+  core_.send(primary_.fleet_address,
+             Appended{.stamp = stamp_,
+                      .synced = answered_,
+                      .retry_at = retry_at_,
+                      .fit = !copy_ && !core_.unfit(),
+                      .version = log.version_at(log.synced()),
+                      .applied = core_.applied(),
+                      .clock = static_cast<uint64_t>(answered_at_.time_since_epoch().count()) + clock_offset_,
+                      .could_claim = answered_at_ < could_claim_until_,
+                      .trouble = trouble ? trouble->what() : "",
+                      .no_space = trouble && trouble->code() == Code::kNoSpace});
 }
 
 void Standby::advance() {
   core_.commit(0);
   if (owes_answer_ || std::min(matched_, core_.log.synced()) > answered_) answer();
   if (!goal_ || core_.applied() < goal_->first || core_.log.state().copying) return;
-  if (core_.engine.showing() || core_.engine.serve_as_standby()) reached_ = goal_->second;
+  if (core_.engine.showing() || core_.engine.serve_as_standby())
+    current_at_ = std::max(current_at_, goal_->second);
   goal_.reset();
+}
+
+// On a full disk it cannot catch up, so it shows what it has.
+void Standby::review_reads() {
+  if (core_.engine.showing() || !primary_serves() || core_.log.last() == 0 || core_.log.state().copying)
+    return;
+  if (const auto why = core_.unfit(); why && why->code() == Code::kNoSpace && core_.engine.fence().empty())
+    core_.engine.serve_as_standby();
 }
 
 void Standby::take(CopyPiece piece) {
@@ -100,6 +127,11 @@ void Standby::take(CopyPiece piece) {
 void Standby::stop_copy() {
   if (copy_ && !copy_->done()) copy_->abandon();
   copy_.reset();
+}
+
+bool Standby::needs_copy() const {
+  const auto trouble = core_.engine.applier().trouble();
+  return out_of_reach_ || core_.log.state().copying || (trouble && trouble->code() == Code::kCorrupt);
 }
 
 void Standby::review_copy() {
@@ -121,15 +153,15 @@ void Standby::review_copy() {
     return stop_copy();
   }
   if (now < next_copy_ || primary_.id == 0 || silence() >= tuning.silence) return;
-  const auto trouble = core_.engine.applier().trouble();
-  const bool damaged = (trouble && trouble->code() == Code::kCorrupt) ||
-                       (now >= next_repair_ && !core_.engine.damage().empty());
-  if (!out_of_reach_ && !core_.log.state().copying && !damaged) return copy_failure_.clear();
+  if (!needs_copy() && (now < next_repair_ || core_.engine.damage().empty())) return copy_failure_.clear();
   next_repair_ = now + 4 * tuning.patience;
   copy_.emplace(core_, primary_);
 }
 
-void Standby::tick() { review_copy(); }
+void Standby::tick() {
+  review_copy();
+  review_reads();
+}
 
 std::string Standby::trouble() const {
   if (!refused_.empty()) return "the primary refuses this member: " + plain_text(refused_);

@@ -25,17 +25,24 @@ class Standby {
   [[nodiscard]] const Contact* primary() const;
   [[nodiscard]] bool primary_serves() const { return primary() != nullptr && primary_serves_; }
   [[nodiscard]] Duration silence() const { return core_.context.now() - heard_; }
-  // Since it last had all that a primary showed.
-  [[nodiscard]] Duration lag() const;
+  // It has all that had been committed by then.
+  [[nodiscard]] Instant current_at() const { return current_at_; }
+  // Whether entries alone cannot bring it further.
+  [[nodiscard]] bool needs_copy() const;
   // Why it is not in step, or nothing.
   [[nodiscard]] std::string trouble() const;
 
  private:
   // Returns where the primary should go on, if not after these.
   std::optional<Index> put_entries(const Append& append);
-  void compare_clocks(uint64_t stamp);
+  // Whether so much waits for its store that it takes no more.
+  [[nodiscard]] bool overfull() const;
+  // A time by which the primary had not yet made it, or nothing if it does not tell.
+  [[nodiscard]] std::optional<Instant> date_of(const Append& append) const;
+  void try_coordinator();
   void answer();
   void review_copy();
+  void review_reads();
 
   Core& core_;
   Contact primary_;
@@ -50,11 +57,13 @@ class Standby {
   std::optional<Index> retry_at_;
   bool out_of_reach_ = false;  // of the primary's log
 
-  // What to add to a stamp for the time at which it was made: the least that any append has suggested.
-  std::optional<Duration> clock_gap_;
-  std::optional<std::pair<Index, uint64_t>> goal_;  // what the primary showed, and its stamp
-  std::optional<uint64_t> reached_;                 // the stamp of the last goal
-  Instant current_at_;                              // before any in this term
+  const Instant began_ = core_.context.now();
+  // Added to the clock that it sends, so that the echo of an earlier run's cannot pass for this one's.
+  const uint64_t clock_offset_ = core_.context.fleet.environment.random.next();
+  std::optional<std::pair<Index, Instant>> goal_;  // what the primary had committed, and by when
+  Instant current_at_;
+  const std::shared_ptr<bool> trying_coordinator_ = std::make_shared<bool>();
+  Instant could_claim_until_;
   std::optional<CopyIn> copy_;
   Instant next_copy_;
   Instant next_repair_;

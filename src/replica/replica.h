@@ -67,6 +67,8 @@ class Replica {
   void suspect(std::string key);
   // As last looked at. A follower's is also in its Want.
   std::vector<Damage> damage();
+  // The names of a group's other members that may still have that page, or nothing.
+  virtual std::string other_holders(const Damage& /*page*/) { return {}; }
   // Mends one damaged page as graft_repair() does, or ends with an Error.
   virtual void repair(Damage damage, std::vector<std::string> chunks, Done<void> done) = 0;
 

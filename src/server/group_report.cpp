@@ -12,8 +12,10 @@ boost::json::object describe(const GroupRow& row, const NodeStatus& node) {
                            {"fleet_address", row.fleet_address},
                            {"http_address", row.http_address}};
   if (node.role == Role::kPrimary)
-    json.insert(
-        {{"reachable", row.reachable}, {"version", row.version}, {"last_contact_ms", row.last_contact_ms}});
+    json.insert({{"reachable", row.reachable},
+                 {"version", row.version},
+                 {"last_contact_ms", row.last_contact_ms},
+                 {"trouble", row.trouble}});
   return json;
 }
 

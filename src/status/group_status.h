@@ -16,15 +16,16 @@ struct GroupRow {
   bool primary = false;
   bool counts = false;  // toward a majority; false while it joins
   // Only a primary knows these of the others.
-  bool reachable = false;
-  uint64_t version = 0;  // that it has synced
+  bool reachable = false;  // it answers, can sync, and has caught up
+  uint64_t version = 0;    // that it has synced
   uint64_t last_contact_ms = 0;
+  std::string trouble;  // why it is not `reachable`
 };
 
 struct GroupStatus {
   std::string name;
   uint64_t term = 0;
-  // On a primary, whether a majority answers it. On a standby, whether it hears such a primary.
+  // On a primary, whether a majority can sync. On a standby, whether it hears such a primary.
   bool has_majority = false;
   uint64_t takeovers = 0;           // times that this member became the primary
   std::string coordinator_trouble;  // empty if etcd answered when it was last asked

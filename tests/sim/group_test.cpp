@@ -164,28 +164,24 @@ TEST_F(Group, APrimaryWhoseDiskHangsIsReplacedAsSoonAsOneThatIsSilent) {
   }
 }
 
-TEST_F(Group, CommitsGoOnWhileOnlyThePrimarysOwnSyncIsLate) {
+TEST_F(Group, APrimaryAcknowledgesNothingThatItHasNotSyncedItself) {
   settings.clients = 40;  // so that the load has no lulls
   Region& region = begin();
   Machine& primary = *region.primary();
   const auto syncs_entries = [](const DiskOperation& operation) {
     return operation.kind == DiskOperation::Kind::kSync && operation.path.contains("entries");
   };
-  const auto expect_commits_for = [&](Duration span) {
-    for (const Instant end = region.clock.now() + span; region.clock.now() < end;) {
-      const Version before = region.acknowledged();
-      region.run_for(300ms);
-      EXPECT_GT(region.acknowledged(), before);
-    }
-  };
-  region.hang_disk(primary, 3s, syncs_entries);
-  expect_commits_for(5s);
+  region.hang_disk(primary, 500ms, syncs_entries);
+  region.run_for(100ms);
+  const Version before = region.acknowledged();
+  region.run_for(350ms);
+  EXPECT_EQ(region.acknowledged(), before);
+  region.run_for(1s);
+  EXPECT_GT(region.acknowledged(), before);
   EXPECT_EQ(primary.node()->demotions(), 0);
 
   region.hang_disk(primary, 1min, syncs_entries);
-  expect_commits_for(7s);
-  EXPECT_EQ(primary.node()->demotions(), 1);
-  // Its store is now ahead of its log.
+  EXPECT_LT(time_to_resume(primary), 1100ms);
   region.restart(primary, Stop::kPowerLoss, 1s);
   become_whole();
   region.converge();
@@ -195,7 +191,6 @@ TEST_F(Group, ADiskThatStallsWhileTheCoordinatorIsDownCostsOnlyThatStall) {
   Region& region = begin();
   Machine& primary = *region.primary();
   region.coordinator.down = true;
-  region.run_for(5s);
   region.hang_disk(primary, 1500ms, [](const DiskOperation& operation) {
     return operation.path.starts_with(kDataDirectory.native());
   });

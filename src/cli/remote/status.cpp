@@ -103,8 +103,11 @@ void print_group(const Json& node) {
                      row.at("counts") == true ? "yes" : "not yet"});
     if (!row.as_object().contains("reachable")) continue;
     table.back().push_back(text_of(row.at("version")));
-    table.back().push_back(time_of(row.at("last_contact_ms")) +
-                           (row.at("reachable") == true ? " ago" : " ago: UNREACHABLE"));
+    std::string contact = time_of(row.at("last_contact_ms")) + " ago";
+    if (row.at("reachable") != true) contact += ": UNREACHABLE";
+    if (const Json* trouble = row.as_object().if_contains("trouble"); trouble != nullptr && *trouble != "")
+      contact += ", since " + text_of(*trouble);
+    table.back().push_back(std::move(contact));
   }
   if (node.at("role") != "primary") table.front().resize(4);
   print_table(table);

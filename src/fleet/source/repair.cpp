@@ -79,7 +79,7 @@ void answer_repair(const FleetContext& context, RepairRequest request,
 }
 
 void Mender::tick() {
-  const bool newcomer = !asked_ && source_.load() > last_round_.second && last_round_.first > 0;
+  const bool newcomer = !asked_ && last_round_.first > 0 && others() > last_round_.second;
   if (grafting_ || (context_.now() < due_ && !newcomer)) return;
   if (asked_) ++failures_;
   ask();
@@ -95,14 +95,16 @@ void Mender::ask() {
     last_round_ = {};
     return;
   }
-  const size_t holders = 1 + source_.load();
-  if (const std::pair round(damage.size(), source_.load()); std::exchange(last_round_, round) != round)
+  const size_t holders = 1 + others();
+  if (const std::pair round(damage.size(), others()); std::exchange(last_round_, round) != round)
     round_began_ = failures_;
   // Each page is tried on every holder before the next page is, so that a lost one holds up no other.
   const Damage& chosen = damage[failures_ / holders % damage.size()];
   const RepairRequest request{++serial_, chosen, true};
   if (const size_t turn = failures_ % holders; turn == 0) {
     answer_repair(context_, request, [this](RepairReply reply) { take(std::move(reply)); });
+  } else if (turn <= members_.count()) {
+    members_.ask(request, turn - 1);
   } else if (!source_.send_to_one(request, turn)) {
     return;
   }
@@ -123,7 +125,7 @@ void Mender::graft() {
   const auto finish = [this](const std::expected<void, Error>& result) {
     grafting_ = false;
     if (result) return ask();
-    spdlog::warn("a follower's copy did not mend a damaged page: {}", result.error().what());
+    spdlog::warn("another node's copy did not mend a damaged page: {}", result.error().what());
     give_up();
   };
   context_.offload(

@@ -16,16 +16,25 @@ std::vector<std::string> unpack_repair(std::vector<std::string> chunks);
 void answer_repair(const FleetContext& context, RepairRequest request,
                    std::function<void(RepairReply)> reply);
 
-// On the primary. Asks its own cache, and one follower at a time, for one damaged page, until there is none.
+// On the primary. Asks its own cache, and one other node at a time, for one damaged page, until there is
+// none.
 class Mender {
  public:
   Mender(const FleetContext& context, Primary& primary, Source& source)
       : context_(context), primary_(primary), source_(source) {}
 
+  // The other members of a group that answer. Their replies go to take().
+  struct Members {
+    std::function<size_t()> count = [] { return size_t{0}; };
+    std::function<void(const RepairRequest&, size_t which)> ask;
+  };
+  void ask_first(Members members) { members_ = std::move(members); }
+
   void tick();
   void take(RepairReply reply);
 
  private:
+  [[nodiscard]] size_t others() const { return members_.count() + source_.load(); }
   void ask();
   void graft();
   void rebuild();
@@ -35,6 +44,7 @@ class Mender {
   const FleetContext& context_;
   Primary& primary_;
   Source& source_;
+  Members members_;
   uint64_t serial_ = 0;
   size_t failures_ = 0;
   std::optional<Damage> asked_;
@@ -42,8 +52,8 @@ class Mender {
   size_t bytes_ = 0;
   bool grafting_ = false;
   Instant due_;
-  std::pair<size_t, unsigned> last_round_;  // how many pages and followers there were
-  size_t round_began_ = 0;                  // at that many failures
+  std::pair<size_t, size_t> last_round_;  // how many pages and other nodes there were
+  size_t round_began_ = 0;                // at that many failures
   std::string last_failure_;
 };
 

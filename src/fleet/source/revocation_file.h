@@ -19,6 +19,7 @@ class RevocationFile {
   // Throws Error(kCorrupt) for a list that the primary did not sign.
   void merge(Bytes list);
 
+  [[nodiscard]] const Revocations& list() const { return list_; }
   [[nodiscard]] bool covers(const Identity& identity) const { return list_.covers(identity); }
   // Does nothing while the list is empty.
   void send_to(Link& link) const;

@@ -113,7 +113,7 @@ void Root::beat() {
   source_.broadcast({.heartbeat = primary_.heartbeat(),
                      .follow_state = FollowState::kInStep,
                      .sync_followers = confirmations,
-                     .trouble = describe_lost_pages(primary_.damage())});
+                     .trouble = describe_lost_pages(primary_)});
 }
 
 void Root::hand_over(std::move_only_function<void(HandOver::Lacking)> done) {

@@ -18,6 +18,8 @@ class Root final : private Upstream {
   // As RevocationFile::revoke.
   void revoke(std::string_view name) { revocations_.revoke(name, primary_.key()); }
   [[nodiscard]] bool revoked(const Identity& identity) const { return revocations_.covers(identity); }
+  [[nodiscard]] const Revocations& revocations() const { return revocations_.list(); }
+  [[nodiscard]] Mender& mender() { return mender_; }
   // As in Node.
   void hand_over(std::move_only_function<void(HandOver::Lacking)> done);
   [[nodiscard]] Source& source() { return source_; }

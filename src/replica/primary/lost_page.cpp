@@ -28,20 +28,26 @@ std::string page_name(const Damage& page) {
   return to_hex(bytes_of(sha256({bytes_of(page.hash), bytes_of(page.birth), page.range.low})).substr(0, 6));
 }
 
-std::string describe_lost_pages(const std::vector<Damage>& damage) {
-  const std::vector<Damage> pages = unreadable_parts(damage);
+std::string describe_lost_pages(Replica& primary) {
+  const std::vector<Damage> pages = unreadable_parts(primary.damage());
   if (pages.empty()) return {};
   const Damage& page = *std::ranges::min_element(pages, {}, &Damage::birth);
   const std::string low = bound_in_words(page.range.low, "the first");
+  const std::string holders = primary.other_holders(page);
+  const std::string remedy =
+      holders.empty() ? fmt::format(
+                            "its followers for them. If none can help, `tidemark give-up PRIMARY {}` deletes "
+                            "just those keys",
+                            page_name(page))
+                      : fmt::format("these members for them, so start any that is down: {}", holders);
   return fmt::format(
       "the primary's page {0}{1} is damaged on disk: {2} CORRUPT, and a follower before version {3} cannot "
-      "move on. The primary is asking its followers for them. If none can help, `tidemark give-up PRIMARY "
-      "{0}` deletes just those keys",
+      "move on. The primary is asking {4}",
       page_name(page), pages.size() > 1 ? fmt::format(" (one of {})", pages.size()) : "",
       page.is_value
           ? fmt::format("its key {} answers", low)
           : fmt::format("its keys from {} up to {} answer", low, bound_in_words(page.range.high, "the end")),
-      page.birth);
+      page.birth, remedy);
 }
 
 void keep_unshipped_log(Store& store, Version shipped, const ReplicaTuning& tuning, bool stopping) {

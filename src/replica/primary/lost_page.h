@@ -3,14 +3,14 @@
 #pragma once
 
 #include "history/position.h"
-#include "replica/options.h"
+#include "replica/replica.h"
 
 namespace tidemark {
 
 // What an operator calls it.
 std::string page_name(const Damage& page);
 // What is wrong and what to do, for the status of every node.
-std::string describe_lost_pages(const std::vector<Damage>& damage);
+std::string describe_lost_pages(Replica& primary);
 
 // Keeps the log that a rebuild would need, given the furthest follower's version: 0 if there is no follower.
 void keep_unshipped_log(Store& store, Version shipped, const ReplicaTuning& tuning, bool stopping);

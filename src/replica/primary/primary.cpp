@@ -418,7 +418,7 @@ class PrimaryEngine final : public Primary {
   void add_role_status(NodeStatus& status) override {
     const std::string why = hold_up();
     status.awaiting_followers = !why.empty();
-    if (status.ready && status.damaged_ranges > 0) status.state_reason = describe_lost_pages(damage());
+    if (status.ready && status.damaged_ranges > 0) status.state_reason = describe_lost_pages(*this);
     if (status.state_reason.empty()) status.state_reason = why;
     // The store learns of room only by writing, and an idle primary writes nothing.
     const uint64_t needed = status.store.unsaved_bytes + options().store.log_segment_bytes;

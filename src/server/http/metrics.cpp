@@ -165,7 +165,7 @@ void add_group(Exposition& out, const NodeStatus& node, const GroupStatus& group
          "1 if etcd answered when last asked.");
   figure("group_takeovers_total", "counter", group.takeovers, "Times that this member became the primary.");
   if (node.role != Role::kPrimary) return;
-  out.family("group_member_ready", "gauge", "1 for a member that counts, and answers the primary.");
+  out.family("group_member_ready", "gauge", "1 for a member that counts, can sync and has caught up.");
   for (const GroupRow& row : group.members) {
     out.sample(
         fmt::format("{},{},{}", of_group, label("member", row.name), label("address", row.fleet_address)),

@@ -3,8 +3,10 @@
 import { element } from "./dom.mjs";
 import { count, duration } from "./format.mjs";
 
+const SILENCE_MS = 750;
+
 /**
- * Only a primary reports the last three.
+ * Only a primary reports the last four.
  * @typedef {object} Member
  * @property {string} name
  * @property {string} role
@@ -12,6 +14,7 @@ import { count, duration } from "./format.mjs";
  * @property {boolean} counts
  * @property {boolean} self
  * @property {boolean} [reachable]
+ * @property {string} [trouble]
  * @property {number} [version]
  * @property {number} [last_contact_ms]
  */
@@ -22,8 +25,11 @@ import { count, duration } from "./format.mjs";
  * @type {(member: Member, group: Group) => [string, string]}
  */
 function condition(member, group) {
-  if (member.reachable === false) return [`silent for ${duration(member.last_contact_ms ?? 0)}`, "failed"];
+  const silence = member.last_contact_ms ?? 0;
+  if (member.reachable === false && silence >= SILENCE_MS)
+    return [`silent for ${duration(silence)}`, "failed"];
   if (!member.counts) return ["joining", "loading"];
+  if (member.trouble) return [member.trouble, "failed"];
   if (!group.has_majority)
     return [member.role === "primary" ? "primary, no majority" : member.role, "offline"];
   return [member.role, member.role === "primary" || member.self || member.reachable ? "in_step" : "offline"];

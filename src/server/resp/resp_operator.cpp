@@ -149,6 +149,12 @@ void RespConnection::give_up(Arguments request) {
            "{} is no damaged page of this node, perhaps since it was mended; nothing was given up",
            printable(request[i].substr(0, 32)));
     }
+    if (const std::string holders = context().node.replica().other_holders(*page); !holders.empty()) {
+      fail(Code::kInvalid,
+           "these members may still have page {}: {}; nothing was given up. Start any that is down, or "
+           "remove it from the group",
+           page_name(*page), printable(holders));
+    }
     commit.clear_page(page->range, page->birth);
   }
   auto reply =

@@ -1,0 +1,47 @@
+// How the primary gets its damaged pages from the other members.
+#include <spdlog/spdlog.h>
+
+#include "group/group_member.h"
+
+namespace tidemark::group {
+
+Mender::Members GroupMember::members_to_mend_from() {
+  return {.count = [this] { return leader_ ? leader_->answering().size() : 0; },
+          .ask =
+              [this](const RepairRequest& request, size_t which) {
+                if (!leader_) return;
+                const Damage& page = request.damage;
+                asked_page_ = request;
+                core_.send(leader_->answering().at(which).fleet_address,
+                           PageRequest{request.serial, page.range.low, page.range.high, page.birth,
+                                       std::string(bytes_of(page.hash))});
+              }};
+}
+
+void GroupMember::take(const Contact& from, const PageRequest& request) {
+  if (request.hash.size() != sizeof(Digest)) return;
+  const SealedPtr newest = core_.engine.newest();
+  // Entries may yet bring it the page. A copy cannot, since the primary has to read the page for that.
+  const bool final =
+      (newest && newest->position.version() >= request.birth) || (standby_ && standby_->needs_copy());
+  const Damage page{.range = {request.low, request.high},
+                    .birth = request.birth,
+                    .hash = load_fixed<Digest>(request.hash.data())};
+  answer_repair(context_.fleet, {request.serial, page},
+                [this, address = from.fleet_address,
+                 reply = PageReply{.serial = request.serial, .final = final}](RepairReply part) mutable {
+                  if (!part.chunk.empty()) return reply.chunks.push_back(std::move(part.chunk));
+                  core_.send(address, std::move(reply), Route::kSide);
+                });
+}
+
+void GroupMember::take(const Contact& from, PageReply reply) try {
+  if (reply.serial != asked_page_.serial) return;
+  if (reply.chunks.empty() && reply.final) core_.engine.page_holders().note_lack(asked_page_.damage, from.id);
+  for (std::string& chunk : reply.chunks) root_.mender().take({reply.serial, std::move(chunk)});
+  root_.mender().take({reply.serial});
+} catch (const Error& error) {
+  spdlog::warn("ignored a member's copy of a damaged page: {}", error.what());
+}
+
+}  // namespace tidemark::group
