@@ -22,7 +22,7 @@ class DatabaseError : public std::runtime_error {
     kInvalid,   // a limit was broken, or the directory is locked, foreign or of an unknown format
     kConflict,  // a condition did not hold
     kNoSpace,   // the disk is full; try again once there is room
-    kCorrupt,   // a page that the call needs is damaged
+    kCorrupt,   // a page that the call needs is damaged, or opening finds commits lost
     kIo,        // after a failed write or sync, reads go on and commits fail until the database is reopened
     kIdReused,  // the id belongs to a batch with other operations
     kUnknown,   // the database cannot tell whether the batch was committed before
@@ -85,10 +85,14 @@ class View {
 
 struct DatabaseOptions {
   bool create_if_missing = true;
-  std::size_t cache_bytes = std::size_t{256} << 20;
+  std::size_t cache_bytes = std::size_t{256} << 20;  // at most the machine's memory
+  // Holds the witness, by which lost commits are noticed. Empty means where a node would keep it.
+  std::filesystem::path state_directory{};
+  // Whether to open a directory that has lost commits, instead of throwing kCorrupt.
+  bool accept_loss = false;
 };
 
-// Thread-safe. It runs one thread of its own, for checkpoints.
+// Thread-safe. It runs threads of its own, so a forked child cannot use it.
 class Database {
  public:
   // Locks the directory, and recovers after a crash. Refuses the directory of a primary or a follower.

@@ -2,22 +2,18 @@
 
 #include <isa-l/crc.h>
 #include <isa-l/crc64.h>
-#include <openssl/evp.h>
-
-#include <memory>
+// The EVP calls need OpenSSL's global state, which it frees at exit, before a static store is closed.
+#define OPENSSL_SUPPRESS_DEPRECATED
+#include <openssl/sha.h>
 
 namespace tidemark {
 
 Digest sha256(std::initializer_list<Bytes> parts) {
-  // Fetching the algorithm and making a context cost a sixth of hashing a page, so both are kept.
-  static EVP_MD* const algorithm = EVP_MD_fetch(nullptr, "SHA256", nullptr);
-  thread_local const std::unique_ptr<EVP_MD_CTX, decltype(&EVP_MD_CTX_free)> context(EVP_MD_CTX_new(),
-                                                                                     EVP_MD_CTX_free);
-  TIDEMARK_CHECK(EVP_DigestInit_ex2(context.get(), algorithm, nullptr) == 1);
-  for (const Bytes part : parts)
-    TIDEMARK_CHECK(EVP_DigestUpdate(context.get(), part.data(), part.size()) == 1);
+  SHA256_CTX context;
+  SHA256_Init(&context);
+  for (const Bytes part : parts) SHA256_Update(&context, part.data(), part.size());
   Digest digest;
-  TIDEMARK_CHECK(EVP_DigestFinal_ex(context.get(), digest.data(), nullptr) == 1);
+  SHA256_Final(digest.data(), &context);
   return digest;
 }
 

@@ -1,24 +1,22 @@
 #include "history/last_path.h"
 
-#include <spdlog/spdlog.h>
-
 namespace tidemark {
 namespace {
 
 constexpr Envelope kEnvelope{"TIDEPATH"};
 constexpr std::string_view kFile = "path";
 
-std::optional<std::string> noted_path(Disk& disk, const Path& directory) try {
+std::optional<std::string> noted_path(Disk& disk, const Path& directory, spdlog::logger& log) try {
   return read_wrapped(disk, directory / kFile, kEnvelope);
 } catch (const Error& error) {
-  spdlog::warn("cannot tell whether {} has been moved: {}", directory.string(), error.what());
+  log.warn("cannot tell whether {} has been moved: {}", directory.string(), error.what());
   return std::nullopt;
 }
 
 }  // namespace
 
-std::optional<Path> former_path(Disk& disk, const Path& directory) {
-  const auto noted = noted_path(disk, directory);
+std::optional<Path> former_path(Disk& disk, const Path& directory, spdlog::logger& log) {
+  const auto noted = noted_path(disk, directory, log);
   if (!noted || *noted == disk.canonical(directory).string()) return std::nullopt;
   return *noted;
 }
@@ -27,12 +25,12 @@ bool left_behind(Disk& disk, const Path& former, const Path& directory) {
   return disk.exists(former / kFile) && disk.canonical(former) != disk.canonical(directory);
 }
 
-void note_path(Disk& disk, const Path& directory) try {
+void note_path(Disk& disk, const Path& directory, spdlog::logger& log) try {
   const std::string path = disk.canonical(directory).string();
-  if (!disk.exists(directory) || noted_path(disk, directory) == path) return;
+  if (!disk.exists(directory) || noted_path(disk, directory, log) == path) return;
   replace_file(disk, directory / kFile, kEnvelope.wrap(path));
 } catch (const Error& error) {
-  spdlog::warn("{} will not find its witness if it is moved: {}", directory.string(), error.what());
+  log.warn("{} will not find its witness if it is moved: {}", directory.string(), error.what());
 }
 
 }  // namespace tidemark

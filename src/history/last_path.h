@@ -2,6 +2,8 @@
 // The note needs no trust: whatever witness it leads to, the data is still compared with that.
 #pragma once
 
+#include <spdlog/spdlog.h>
+
 #include <optional>
 
 #include "io/disk.h"
@@ -9,10 +11,10 @@
 namespace tidemark {
 
 // The canonical path noted in `directory`, if that is not its own.
-std::optional<Path> former_path(Disk& disk, const Path& directory);
+std::optional<Path> former_path(Disk& disk, const Path& directory, spdlog::logger& log);
 // Whether another directory is still there, so that this one is a copy and was not moved.
 bool left_behind(Disk& disk, const Path& former, const Path& directory);
 // A failure is logged: the node runs as well without the note.
-void note_path(Disk& disk, const Path& directory);
+void note_path(Disk& disk, const Path& directory, spdlog::logger& log = *spdlog::default_logger_raw());
 
 }  // namespace tidemark

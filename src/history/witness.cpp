@@ -1,7 +1,5 @@
 #include "history/witness.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 
 #include "history/last_path.h"
@@ -132,19 +130,23 @@ uint64_t next_restore_id(uint64_t last, Environment environment) {
   return std::max(last, now) + 1 + environment.random.next() % kSpread;
 }
 
-Witness::Witness(Disk& disk, const Path& state_directory, const Path& directory)
-    : disk_(disk), directory_(directory), path_(witness_path(disk, state_directory, directory)) {
+Witness::Witness(Disk& disk, const Path& state_directory, const Path& directory,
+                 std::shared_ptr<spdlog::logger> log)
+    : disk_(disk),
+      log_(std::move(log)),
+      directory_(directory),
+      path_(witness_path(disk, state_directory, directory)) {
   disk.make_directory(state_directory);
   load(path_);
-  const auto former = witnessed_ ? std::nullopt : former_path(disk, directory);
+  const auto former = witnessed_ ? std::nullopt : former_path(disk, directory, *log_);
   const Path former_file = former ? path_.parent_path() / witness_name(*former) : Path();
   if (former && disk.exists(former_file)) {
     if (left_behind(disk, *former, directory)) {
       original_ = *former;
     } else {
       move_from(former_file);
-      spdlog::info("{} was moved from {}, and keeps its witness", disk.canonical(directory).string(),
-                   former->string());
+      log_->info("{} was moved from {}, and keeps its witness", disk.canonical(directory).string(),
+                 former->string());
     }
   }
   disk.sync_directory(state_directory);
@@ -160,7 +162,7 @@ void Witness::move_from(const Path& former_file) {
   disk_.rename(former_file, path_);
   disk_.sync_directory(path_.parent_path());
   // Or it would not follow the directory any further.
-  note_path(disk_, directory_);
+  note_path(disk_, directory_, *log_);
 }
 
 void Witness::load(const Path& file) {
@@ -207,8 +209,8 @@ void Witness::load(const Path& file) {
   file_->sync();
   if (!copied) return;
 
-  spdlog::warn("{} was copied, put back or changed while its node was stopped, so it may be an old one",
-               file.string());
+  log_->warn("{} was copied, put back or changed while its node was stopped, so it may be an old one",
+             file.string());
   WitnessRecord doubted = newest->witnessed;
   doubted.copied = true;
   if (doubted.doubt == Doubt::kNone) doubted.doubt = Doubt::kWasBehind;
@@ -224,7 +226,7 @@ std::optional<WitnessRecord> Witness::read(const DatabaseId& database) const {
 void Witness::save(const WitnessRecord& witnessed) {
   const std::lock_guard lock(writing_);
   seal_ == 0 ? seal(witnessed) : write(witnessed, seal_);
-  note_path(disk_, directory_);
+  note_path(disk_, directory_, *log_);
 }
 
 void Witness::update(const std::function<bool(WitnessRecord&)>& change) {

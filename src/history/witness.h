@@ -6,6 +6,8 @@
 // bring back an old version or restore id, or lift a fence.
 #pragma once
 
+#include <spdlog/spdlog.h>
+
 #include <functional>
 #include <mutex>
 #include <optional>
@@ -64,7 +66,8 @@ class Witness {
  public:
   // Locks the witness of `directory`, which follows it if it was moved.
   // Throws kInvalid if it is locked, of an unknown format or misplaced.
-  Witness(Disk& disk, const Path& state_directory, const Path& directory);
+  Witness(Disk& disk, const Path& state_directory, const Path& directory,
+          std::shared_ptr<spdlog::logger> log = spdlog::default_logger());
 
   // Nothing if it is missing, unreadable or about another database.
   [[nodiscard]] std::optional<WitnessRecord> read(const DatabaseId& database) const;
@@ -94,6 +97,7 @@ class Witness {
   void write(const WitnessRecord& witnessed, uint64_t seal);
 
   Disk& disk_;
+  std::shared_ptr<spdlog::logger> log_;
   Path directory_;
   Path path_;
   Path original_;

@@ -16,7 +16,7 @@ struct Reserve {
 };
 
 Reserve& reserve() {
-  static Reserve instance;
+  static auto& instance = *new Reserve;
   return instance;
 }
 

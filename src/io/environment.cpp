@@ -1,6 +1,7 @@
 #include "io/environment.h"
 
-#include <openssl/rand.h>
+#include <sys/random.h>
+#include <unistd.h>
 
 #include <ctime>
 
@@ -26,8 +27,10 @@ class SystemClock final : public Clock {
 class SystemRandom final : public Random {
  public:
   void fill(std::span<char> bytes) override {
-    if (RAND_bytes_ex(nullptr, reinterpret_cast<unsigned char*>(bytes.data()), bytes.size(), 0) != 1) {
-      fail(Code::kIo, "the system gives no random numbers");
+    while (!bytes.empty()) {
+      const ssize_t got = TEMP_FAILURE_RETRY(::getrandom(bytes.data(), bytes.size(), 0));
+      if (got < 0) fail(Code::kIo, "the system gives no random numbers");
+      bytes = bytes.subspan(got);
     }
   }
 };
@@ -35,8 +38,9 @@ class SystemRandom final : public Random {
 }  // namespace
 
 Environment system_environment() {
-  static SystemClock clock;
-  static SystemRandom random;
+  // Like the disk and the scheduler, never destroyed: a store may live until the process exits.
+  static auto& clock = *new SystemClock;
+  static auto& random = *new SystemRandom;
   return {posix_disk(), clock, random};
 }
 

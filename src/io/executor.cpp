@@ -207,7 +207,7 @@ class SystemScheduler final : public Scheduler {
 }  // namespace
 
 Scheduler& system_scheduler() {
-  static SystemScheduler scheduler;
+  static auto& scheduler = *new SystemScheduler;
   return scheduler;
 }
 

@@ -128,7 +128,7 @@ void FileGuard::check_files_in_use() {
 void FileGuard::require_intact() const {
   if (!failed_) return;
   const std::lock_guard lock(text_mutex_);
-  fail(Code::kIo, "{} (see `tidemark status` before you stop this node)", cause_);
+  fail(Code::kIo, "{} ({})", cause_, writers_advice_);
 }
 
 std::string FileGuard::failure() const {

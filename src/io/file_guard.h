@@ -38,7 +38,10 @@ class FileGuard {
   };
   using EntryPtr = std::shared_ptr<Entry>;
 
-  explicit FileGuard(const Path& directory) : directory_((directory / "").lexically_normal().parent_path()) {}
+  // `advice` ends the error of each write that it refuses, and must outlive it.
+  explicit FileGuard(const Path& directory,
+                     std::string_view advice = "see `tidemark status` before you stop this node")
+      : directory_((directory / "").lexically_normal().parent_path()), writers_advice_(advice) {}
 
   // For the owner, every half second and after the node has closed. Puts back the files that were deleted at
   // the last review too, so as not to race with the `rm`, or all if this is the last. Returns what it put
@@ -70,6 +73,7 @@ class FileGuard {
   void require_intact() const;
 
   const Path directory_;
+  const std::string_view writers_advice_;
   std::atomic<bool> failed_ = false;
   mutable std::mutex mutex_;
   std::map<Path, EntryPtr> entries_;

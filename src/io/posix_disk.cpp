@@ -282,7 +282,7 @@ class PosixDisk final : public Disk {
 }  // namespace
 
 Disk& posix_disk() {
-  static PosixDisk disk;
+  static auto& disk = *new PosixDisk;
   return disk;
 }
 

@@ -2,11 +2,13 @@
 
 #include <algorithm>
 #include <atomic>
+#include <map>
 #include <mutex>
 #include <thread>
 #include <vector>
 
 #include "io/cores.h"
+#include "io/forks.h"
 
 namespace tidemark {
 namespace {
@@ -136,9 +138,13 @@ void SpareThreads::share(size_t jobs, const Job& job) const {
 SpareThreads system_spare_threads() {
   static const unsigned count = std::min(8U, usable_cores()) - 1;
   // Never destroyed, since a store may live until the process exits. Two more threads are for tasks that
-  // wait for a disk or a socket.
-  static Executor* const executor = system_scheduler().make_executor("spare", count + 2).release();
-  return {executor, count};
+  // wait for a disk or a socket. A forked child needs its own.
+  static std::mutex mutex;
+  static auto& by_depth = *new std::map<unsigned, std::unique_ptr<Executor>>;
+  const std::lock_guard lock(mutex);
+  auto& executor = by_depth[fork_depth()];
+  if (!executor) executor = system_scheduler().make_executor("spare", count + 2);
+  return {executor.get(), count};
 }
 
 }  // namespace tidemark

@@ -1,12 +1,21 @@
 #include "tidemark/database.h"
 
+#include <unistd.h>
+
 #include "io/executor.h"
+#include "io/forks.h"
+#include "io/memory_limit.h"
+#include "io/posix_disk.h"
+#include "io/state_directory.h"
 #include "library/commit_groups.h"
+#include "library/local_store.h"
 
 namespace tidemark {
 namespace {
 
 constexpr Duration kMaintenanceInterval = std::chrono::milliseconds(50);
+constexpr Duration kReviewInterval = std::chrono::milliseconds(500);
+constexpr size_t kLeastCacheBytes = 4096;
 
 DatabaseError::Kind kind_of(Code code) {
   using enum DatabaseError::Kind;
@@ -36,24 +45,49 @@ auto with_public_errors(const auto& call) {
   }
 }
 
-std::shared_ptr<Store> open_store(const Path& directory, const DatabaseOptions& options) {
-  const Environment environment = system_environment();
-  if (options.create_if_missing && !Store::exists(environment.disk, directory)) {
-    Store::create(environment, directory, {}, {.version = 1});
-  }
-  const DatabaseError foreign(
-      DatabaseError::Kind::kInvalid,
-      directory.string() + " belongs to a primary or a follower: reach it through a client");
-  auto store = std::make_shared<Store>(
-      environment, directory,
-      StoreOptions{.cache_bytes = options.cache_bytes,
-                   .spare_threads = system_spare_threads(),
-                   .replay_step = [foreign](Draft&, Bytes) -> Target { throw DatabaseError(foreign); }});
-  // A node's label holds its history, which a commit from here would fork. A new follower is at version 0.
-  const Label label = store->current()->label();
-  if (label.version == 0 || !label.history->empty()) throw DatabaseError(foreign);
-  return store;
+// A program whose user has no home that it may write to goes without a witness.
+Path usual_state_directory(const Path& directory) try {
+  Disk& disk = posix_disk();
+  const Path usual = default_state_directory();
+  if (usual.empty() ||
+      (disk.canonical(usual) / "").string().starts_with((disk.canonical(directory) / "").string()))
+    return {};
+  disk.make_directory(usual);
+  return ::access(usual.c_str(), W_OK) == 0 ? usual : Path();
+} catch (const Error&) {
+  return {};
 }
+
+// A forked child has none of the store's threads, and shares its files with a parent that may go on.
+class OwnedStore {
+ public:
+  OwnedStore(const Path& directory, const DatabaseOptions& options) {
+    if (directory.empty()) fail(Code::kInvalid, "the database's directory has no name");
+    local_ = std::make_unique<LocalStore>(
+        directory,
+        LocalStoreOptions{
+            .create_if_missing = options.create_if_missing,
+            .cache_bytes = std::clamp<uint64_t>(options.cache_bytes, kLeastCacheBytes, usable_memory_bytes()),
+            .state_directory =
+                options.state_directory.empty() ? usual_state_directory(directory) : options.state_directory,
+            .accept_loss = options.accept_loss});
+  }
+  OwnedStore(const OwnedStore&) = delete;
+  ~OwnedStore() {
+    if (inherited()) std::ignore = local_.release();
+  }
+
+  [[nodiscard]] bool inherited() const { return fork_depth() != opened_at_; }
+  void require_own() const {
+    if (inherited())
+      fail(Code::kInvalid, "this database was opened before a fork; open it after fork() or daemon()");
+  }
+  [[nodiscard]] LocalStore& local() const { return *local_; }
+
+ private:
+  const unsigned opened_at_ = fork_depth();
+  std::unique_ptr<LocalStore> local_;
+};
 
 }  // namespace
 
@@ -101,17 +135,22 @@ Batch& Batch::set_id(Bytes id, uint64_t since) {
 
 struct View::Impl {
   void scan(Bytes start, Bytes end, Direction direction, const Visitor& visit) const {
-    with_public_errors([&] { snapshot->scan({std::string(start), std::string(end)}, direction, visit); });
+    with_public_errors([&] { read().scan({std::string(start), std::string(end)}, direction, visit); });
   }
 
-  std::shared_ptr<Store> store;  // must outlive the snapshot
+  [[nodiscard]] const Snapshot& read() const {
+    store->require_own();
+    return *snapshot;
+  }
+
+  std::shared_ptr<OwnedStore> store;  // must outlive the snapshot
   SnapshotPtr snapshot;
 };
 
 uint64_t View::version() const { return impl_->snapshot->version(); }
 
 std::optional<std::string> View::get(Bytes key) const {
-  return with_public_errors([&] { return impl_->snapshot->get(key); });
+  return with_public_errors([&] { return impl_->read().get(key); });
 }
 
 void View::scan(Bytes start, Bytes end, const Visitor& visit) const {
@@ -124,41 +163,59 @@ void View::scan_backward(Bytes start, Bytes end, const Visitor& visit) const {
 
 class Database::Impl {
  public:
-  explicit Impl(std::shared_ptr<Store> store)
-      : store_(std::move(store)), upkeep_(system_scheduler().make_executor("upkeep", 1)) {
+  Impl(const Path& directory, const DatabaseOptions& options)
+      : owned_(std::make_shared<OwnedStore>(directory, options)),
+        upkeep_(system_scheduler().make_executor("upkeep", 1)) {
     maintain_after(kMaintenanceInterval);
+    review_later();
   }
 
   ~Impl() {
+    if (owned_->inherited()) {
+      std::ignore = upkeep_.release();
+      return;
+    }
     upkeep_->stop();
     try {
-      store_->checkpoint();
+      store_.checkpoint();
     } catch (const Error&) {
       // The log has every commit, so the next start is only slower.
     }
   }
 
   Version commit(const Commit& commit) {
+    owned_->require_own();
     const CommitResult result = groups_.commit(commit);
     if (result.error) throw Error(*result.error);
     return result.version;
   }
 
-  [[nodiscard]] const std::shared_ptr<Store>& store() const { return store_; }
+  [[nodiscard]] std::shared_ptr<const View::Impl> view() const {
+    owned_->require_own();
+    return std::make_shared<const View::Impl>(owned_, store_.current());
+  }
 
  private:
   void maintain_after(Duration delay) {
     upkeep_->post_after(delay,
-                        [this] { maintain_after(store_->maintain() ? Duration{} : kMaintenanceInterval); });
+                        [this] { maintain_after(store_.maintain() ? Duration{} : kMaintenanceInterval); });
   }
 
-  std::shared_ptr<Store> store_;
-  CommitGroups groups_{*store_};
+  void review_later() {
+    upkeep_->post_after(kReviewInterval, [this] {
+      owned_->local().review_files();
+      review_later();
+    });
+  }
+
+  std::shared_ptr<OwnedStore> owned_;
+  Store& store_ = owned_->local().store();
+  CommitGroups groups_{store_};
   std::unique_ptr<Executor> upkeep_;
 };
 
 Database::Database(const Path& directory, const DatabaseOptions& options)
-    : impl_(std::make_unique<Impl>(with_public_errors([&] { return open_store(directory, options); }))) {}
+    : impl_(with_public_errors([&] { return std::make_unique<Impl>(directory, options); })) {}
 Database::Database(Database&&) noexcept = default;
 Database& Database::operator=(Database&&) noexcept = default;
 Database::~Database() = default;
@@ -168,7 +225,7 @@ uint64_t Database::commit(const Batch& batch) {
 }
 
 View Database::view() const {
-  return View(std::make_shared<const View::Impl>(View::Impl{impl_->store(), impl_->store()->current()}));
+  return View(with_public_errors([&] { return impl_->view(); }));
 }
 
 }  // namespace tidemark

@@ -5,6 +5,8 @@
 #include <bit>
 #include <new>
 
+#include "base/per_thread.h"
+
 namespace tidemark {
 namespace {
 
@@ -70,20 +72,18 @@ class ThreadCache {
   std::array<void*, 2 * kBatch> frames_{};
 };
 
-thread_local ThreadCache thread_cache;
-
 }  // namespace
 
 Page* PagePool::take(uint32_t page_size) {
-  return new (kPooled ? thread_cache.take(page_size) : ::operator new(sizeof(Page) + page_size, kAlignment))
-      Page(page_size);
+  return new (kPooled ? per_thread<ThreadCache>().take(page_size)
+                      : ::operator new(sizeof(Page) + page_size, kAlignment)) Page(page_size);
 }
 
 void PagePool::give_back(const Page* page) {
   const uint32_t size = page->size_;
   page->~Page();
   if (kPooled) {
-    thread_cache.give_back(const_cast<Page*>(page), size);
+    per_thread<ThreadCache>().give_back(const_cast<Page*>(page), size);
   } else {
     ::operator delete(const_cast<Page*>(page), kAlignment);
   }

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "history/credentials.h"
-#include "io/disk.h"
+#include "store/directory.h"
 
 namespace tidemark {
 
@@ -10,7 +10,6 @@ constexpr std::string_view kKeyFile = "primary.key";
 constexpr std::string_view kFirstTokenFile = "join.token";
 constexpr std::string_view kRevocationsFile = "revocations";
 constexpr std::string_view kMemberFile = "member";
-constexpr std::string_view kReceivedFile = "staging.chunks";  // by that stem, Store::destroy removes it
 
 // Throws kInvalid unless the directory holds a store.
 void require_database(Disk& disk, const Path& directory);

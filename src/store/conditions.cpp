@@ -13,7 +13,7 @@ class Overlay {
  public:
   void apply(const Operation& operation) {
     if (operation.kind == Operation::Kind::kEraseRange) {
-      const Bytes end = operation.value.empty() ? Bytes(kAboveAllKeys) : operation.value;
+      const std::string end = operation.value.empty() ? std::string(kMaxKeyBytes + 1, '\xff') : std::string(operation.value);
       if (operation.key >= end) return;
       written_.erase(written_.lower_bound(operation.key), written_.lower_bound(end));
       erased_.add(
@@ -34,7 +34,6 @@ class Overlay {
   }
 
  private:
-  static inline const std::string kAboveAllKeys = std::string(kMaxKeyBytes + 1, '\xff');
   std::map<Bytes, std::optional<Bytes>> written_;
   boost::icl::interval_set<std::string> erased_;
 };

@@ -10,6 +10,22 @@ namespace tidemark {
 namespace {
 
 constexpr Bytes kDataMagic = "TIDEDATA";
+// The names that are replaced or removed in a directory of ours: the store's, and those of the layers above.
+constexpr std::array kHeaderFiles{"header.0", "header.1"};
+constexpr std::array kSideFiles{kStagingFile, kReceivedFile, kScrubFile};
+constexpr std::array kNodeFiles{"fleet",  "fleet.ids", "followers", "incoming.delta",
+                                "member", "path",      "proofs",    "shortcut"};
+
+// Or is the temporary file of one of them.
+bool is_among(std::string_view name, std::span<const char* const> names) {
+  if (name.ends_with(".new")) name.remove_suffix(4);
+  return std::ranges::count(names, name) != 0;
+}
+
+void require_store(Disk& disk, const Path& directory) {
+  if (!Store::exists(disk, directory))
+    fail(Code::kInvalid, "{} holds no Tidemark database", directory.string());
+}
 
 std::unique_ptr<File> lock_data(Disk& disk, const Path& directory, Open mode) {
   auto file = disk.open(directory / kDataFile, mode);
@@ -18,43 +34,62 @@ std::unique_ptr<File> lock_data(Disk& disk, const Path& directory, Open mode) {
   return file;
 }
 
-bool is_numbered(std::string_view name, std::string_view stem) {
-  const size_t digits = stem.size() + 1;
-  return name.size() == digits + 16 && name.starts_with(stem) &&
-         name.find_first_not_of("0123456789abcdef", digits) == std::string_view::npos;
-}
-
 // The headers go first and durably, so that a crash leaves no store rather than a damaged one.
 void remove_all_but_data(Disk& disk, const Path& directory) {
   for (const bool headers : {true, false}) {
     for (const std::string& name : disk.list(directory)) {
-      if (headers ? name.starts_with("header.0") || name.starts_with("header.1")
+      if (headers ? is_among(name, kHeaderFiles)
                   : is_numbered(name, kLogStem) || is_numbered(name, kCommitIdsStem) ||
-                        Path(name).stem() == kStagingFile || name == kScrubFile) {
+                        is_among(name, kSideFiles))
         disk.remove(directory / name);
-      }
     }
     disk.sync_directory(directory);
   }
 }
 
-// An unfinished create() leaves a data file with all, part or none of its mark. Any other is not ours to
-// overwrite.
-void require_ours(File& data, const Path& directory) {
-  std::string start(kDataMagic.size(), '\0');
-  data.read(0, start);
-  if (!std::ranges::equal(start, kDataMagic,
-                          [](char found, char mark) { return found == mark || found == 0; })) {
+// An unfinished create() leaves a data file with all, part or none of its mark, and then nothing more.
+bool is_our_data(File& data, Bytes start) {
+  return start == kDataMagic ||
+         (data.size() <= kDataMagic.size() &&
+          std::ranges::equal(start, kDataMagic.substr(0, start.size()),
+                             [](char found, char mark) { return found == mark || found == 0; }));
+}
+
+// For a directory with no store. Once it has been ours, any file but `data` may be a damaged one of ours.
+void require_no_foreign_files(Disk& disk, const Path& directory) {
+  const auto refuse = [&](const std::string& name) {
     fail(Code::kInvalid, "{} holds a file named '{}' that is not Tidemark's; choose an empty directory",
-         directory.string(), kDataFile);
+         directory.string(), name);
+  };
+  bool was_ours = false;
+  std::string foreign;
+  for (const std::string& name : disk.list(directory)) {
+    if (name != kDataFile && !is_among(name, kHeaderFiles) && !is_among(name, kSideFiles) &&
+        !is_among(name, kNodeFiles))
+      continue;
+    const auto file = disk.open(directory / name, Open::kRead);
+    std::string start(kDataMagic.size(), '\0');
+    start.resize(file->read(0, start));
+    if (name == kDataFile && !is_our_data(*file, start)) refuse(name);
+    if (start.starts_with("TIDE")) {
+      was_ours = true;
+    } else if (name != kDataFile && !start.empty()) {
+      foreign = name;
+    }
   }
+  if (!was_ours && !foreign.empty()) refuse(foreign);
 }
 
 }  // namespace
 
+bool is_numbered(std::string_view name, std::string_view stem) {
+  const size_t digits = stem.size() + 1;
+  return name.size() == digits + 16 && name.starts_with(stem) && name[stem.size()] == '.' &&
+         name.find_first_not_of("0123456789abcdef", digits) == std::string_view::npos;
+}
+
 std::unique_ptr<File> lock_store(Disk& disk, const Path& directory) {
-  if (!Store::exists(disk, directory))
-    fail(Code::kInvalid, "{} holds no Tidemark database", directory.string());
+  require_store(disk, directory);
   if (!disk.exists(directory / kDataFile))
     fail(Code::kCorrupt, "{} is missing", (directory / kDataFile).string());
   return lock_data(disk, directory, Open::kExisting);
@@ -62,16 +97,23 @@ std::unique_ptr<File> lock_store(Disk& disk, const Path& directory) {
 
 bool Store::exists(Disk& disk, const Path& directory) { return has_manifest(disk, directory); }
 
+Store::Saved Store::peek(Disk& disk, const Path& directory) {
+  require_store(disk, directory);
+  const Manifest manifest = read_manifest(disk, directory);
+  return {manifest.label, manifest.log_salt};
+}
+
 void Store::create(Environment environment, const Path& directory, Geometry geometry, const Label& label) {
   if (!geometry.valid()) fail(Code::kInvalid, "the page size must be a power of two from 512 to 16384");
   Disk& disk = environment.disk;
   disk.make_directory(directory);
+  if (!exists(disk, directory)) require_no_foreign_files(disk, directory);
   const auto data = lock_data(disk, directory, Open::kCreate);
   if (exists(disk, directory)) fail(Code::kInvalid, "{} already holds a database", directory.string());
-  require_ours(*data, directory);
   remove_all_but_data(disk, directory);
-  data->truncate(0);
+  data->truncate(kDataMagic.size());
   data->write(0, kDataMagic);
+  data->sync();
 
   Health health;
   PageFile file(*data, health, geometry, 0, SegmentUse(geometry));
@@ -95,10 +137,9 @@ void Store::create(Environment environment, const Path& directory, Geometry geom
 
 void Store::destroy(Disk& disk, const Path& directory) {
   if (!disk.exists(directory)) return;
+  if (!exists(disk, directory)) require_no_foreign_files(disk, directory);
   const auto data = lock_data(disk, directory, Open::kCreate);
-  if (!exists(disk, directory)) {
-    require_ours(*data, directory);
-  } else if (data->size() >= kDataMagic.size()) {
+  if (data->size() >= kDataMagic.size()) {
     // Once the headers are gone, only the mark says whose file this is.
     data->write(0, kDataMagic);
     data->sync();

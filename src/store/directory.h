@@ -10,6 +10,10 @@ constexpr const char* kDataFile = "data";
 constexpr const char* kLogStem = "log";
 constexpr const char* kCommitIdsStem = "ids";
 constexpr const char* kStagingFile = "staging";
+constexpr const char* kReceivedFile = "staging.chunks";  // a follower's, which goes with its store
+
+// Whether it names a file of the log with this stem.
+bool is_numbered(std::string_view name, std::string_view stem);
 
 // Opens the data file and takes the directory's lock. Throws kInvalid if there is no store, or it is in use.
 std::unique_ptr<File> lock_store(Disk& disk, const Path& directory);

@@ -1,5 +1,6 @@
 #include "store/page_saver.h"
 
+#include "base/per_thread.h"
 #include "page/page_image.h"
 #include "store/disk/patch_base.h"
 
@@ -79,7 +80,7 @@ std::optional<PageSaver::Record> PageSaver::make_patch(const Page& page, const R
 
   size_t room = room_for_patches(page, chain.back().bytes.size());
   for (const StoredRecord& patch : chain.first(chain.size() - 1)) room -= std::min(room, patch.bytes.size());
-  thread_local std::string earlier_flat;
+  std::string& earlier_flat = per_thread<std::string, struct Earlier>();
   file_.records().expand(chain, earlier_flat);
   auto record = patch_record(chain.front().where, earlier_flat, flat, room);
   if (!record) return std::nullopt;

@@ -147,9 +147,16 @@ struct SavedIdRecord {
 
 class Store {
  public:
-  // Makes an empty tree, born at the label's version. Refuses a directory that holds a store.
+  // Makes an empty tree, born at the label's version. Refuses a directory that holds a store, or another
+  // program's file under a name of ours.
   static void create(Environment environment, const Path& directory, Geometry geometry, const Label& label);
   static bool exists(Disk& disk, const Path& directory);
+  // What the last checkpoint saved. It takes no lock and changes nothing, and throws as opening does.
+  struct Saved {
+    Label label;
+    uint32_t birthmark = 0;  // random, and the same in each copy of the directory
+  };
+  static Saved peek(Disk& disk, const Path& directory);
   // Removes a closed store's files, and no others.
   static void destroy(Disk& disk, const Path& directory);
 

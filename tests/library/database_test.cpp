@@ -8,17 +8,12 @@
 #include <set>
 #include <thread>
 
-#include "support/temp_directory.h"
+#include "library/database_fixture.h"
 
 namespace tidemark {
 namespace {
 
-using Kind = DatabaseError::Kind;
 using testing::ElementsAre;
-
-auto fails_with(Kind kind) {
-  return testing::Throws<DatabaseError>(testing::Property(&DatabaseError::kind, kind));
-}
 
 std::vector<std::string> keys_of(const View& view, bool backward = false) {
   std::vector<std::string> keys;
@@ -47,12 +42,6 @@ class NoFileMayGrow {
  private:
   rlimit before_{};
   sighandler_t handler_ = std::signal(SIGXFSZ, SIG_IGN);
-};
-
-class DatabaseTest : public testing::Test {
- protected:
-  TempDirectory scratch_;
-  Path directory_ = scratch_ / "db";
 };
 
 TEST_F(DatabaseTest, CommitsSurviveReopening) {

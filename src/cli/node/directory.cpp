@@ -7,6 +7,7 @@
 #include "cli/shell/progress.h"
 #include "cli/shell/text.h"
 #include "group/leave.h"
+#include "library/local_store.h"
 #include "net/tls_network.h"
 #include "node/succession.h"
 #include "replica/offline/backup_file.h"
@@ -84,6 +85,16 @@ Restored restore(const RestoreCommand& command) try {
        error.what());
 }
 
+void restore_for_library(const RestoreCommand& command) {
+  const ReplicaOptions options = replica_options(command.local);
+  const LocalStore local(options.directory, {.cache_bytes = options.store.cache_bytes,
+                                             .state_directory = options.state_directory,
+                                             .accept_loss = command.accept_damage});
+  if (local.lost_after() == 0) return fmt::print("{} has lost no commit.\n", options.directory.string());
+  fmt::print("Restored {} to version {}. Later commits are abandoned, and it goes on from version {}.\n",
+             options.directory.string(), local.lost_after(), local.store().current()->version());
+}
+
 }  // namespace
 
 void run_init(const InitCommand& command) {
@@ -114,6 +125,8 @@ void run_verify(const Local& local) {
 
 void run_restore(const RestoreCommand& command) {
   create_files_as_owner(command.local);
+  if (command.from.empty() && is_library_directory(system_environment().disk, command.local.directory))
+    return restore_for_library(command);
   const Restored restored = restore(command);
   fmt::print("Restored {} to version {}, with restore id {}.\n", command.local.directory.string(),
              restored.from, restored.restore_id);

@@ -9,6 +9,7 @@
 #include <cstdlib>
 
 #include "io/environment.h"
+#include "io/state_directory.h"
 
 namespace tidemark::cli {
 namespace {
@@ -149,12 +150,7 @@ Path temp_directory_or_default(const Path& given) {
 
 Path state_directory_or_default(const Path& given) {
   if (!given.empty()) return given;
-  // systemd joins several state directories with colons.
-  if (const std::string list = from_environment("STATE_DIRECTORY"); !list.empty()) {
-    return list.substr(0, list.find(':'));
-  }
-  if (const Path base = from_environment("XDG_STATE_HOME"); !base.empty()) return base / "tidemark";
-  if (const Path home = from_environment("HOME"); !home.empty()) return home / ".local/state/tidemark";
+  if (Path usual = default_state_directory(); !usual.empty()) return usual;
   fail(Code::kInvalid, "HOME is not set: give --state-dir");
 }
 

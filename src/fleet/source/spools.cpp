@@ -33,7 +33,10 @@ Spools::Spools(const FleetContext& context, const Roster& roster, std::function<
   Disk& disk = context.environment.disk;
   try {
     if (!disk.exists(space_.directory)) return;
-    for (const std::string& name : disk.list(space_.directory)) disk.remove(space_.directory / name);
+    for (const std::string& name : disk.list(space_.directory)) {
+      if (name.size() == 16 && name.find_first_not_of("0123456789abcdef") == std::string::npos)
+        disk.remove(space_.directory / name);
+    }
   } catch (const Error& error) {
     spdlog::warn("old spool files could not be removed: {}", error.what());
   }

@@ -9,17 +9,24 @@
 namespace tidemark {
 namespace {
 
-std::unique_ptr<Store> open_checked(Environment environment, const Path& directory,
-                                    const StoreOptions& options, const PublicKey& key) {
-  auto store = std::make_unique<Store>(environment, directory, options);
-  const SnapshotPtr current = store->current();
-  const auto history = StoredHistory::of(current->label());
+std::optional<StoredHistory> history_for(const PublicKey& key, const Label& label, const Path& directory) {
+  auto history = StoredHistory::of(label);
   if (history && history->key != key) {
     fail(Code::kInvalid,
          "{} holds database {}, but the token is for database {}; use the right token or another directory",
          directory.string(), to_hex(bytes_of(database_id_of(history->key))),
          to_hex(bytes_of(database_id_of(key))));
   }
+  return history;
+}
+
+std::unique_ptr<Store> open_checked(Environment environment, const Path& directory,
+                                    const StoreOptions& options, const PublicKey& key) {
+  // Before opening, which may cut the log.
+  history_for(key, Store::peek(environment.disk, directory).label, directory);
+  auto store = std::make_unique<Store>(environment, directory, options);
+  const SnapshotPtr current = store->current();
+  const auto history = history_for(key, current->label(), directory);
   if (history && history->header) require_signed_root(current->root(), *history->header);
   return store;
 }

@@ -15,10 +15,11 @@ DatabaseId init_database(Environment environment, const ReplicaOptions& options,
   if (disk.exists(directory) && Store::exists(disk, directory)) {
     fail(Code::kInvalid, "{} already holds a database; choose another directory", directory.string());
   }
-  if (disk.exists(directory / kKeyFile)) {
+  for (const std::string_view name : {kKeyFile, kFirstTokenFile}) {
+    if (!disk.exists(directory / name)) continue;
     fail(Code::kInvalid,
          "{} already holds a database's {}; use `tidemark restore --from`, or another directory",
-         directory.string(), kKeyFile);
+         directory.string(), name);
   }
   Witness witness(disk, options.state_directory, directory);
   const PrimaryKey key = PrimaryKey::generate(environment.random);

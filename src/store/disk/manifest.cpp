@@ -49,29 +49,8 @@ Manifest decode(const Envelope::Opened& header) {
   return manifest;
 }
 
-}  // namespace
-
-void write_label(std::string& out, const Label& label) {
-  put_fixed(out, label.version);
-  put_fixed(out, label.commit_time_ms);
-  put_fixed(out, label.restore_id);
-  put_sized(out, *label.history);
-}
-
-Label read_label(ByteReader& reader) {
-  Label label;
-  label.version = reader.fixed<Version>();
-  label.commit_time_ms = reader.fixed<uint64_t>();
-  label.restore_id = reader.fixed<uint64_t>();
-  label.history = std::make_shared<const std::string>(reader.sized());
-  return label;
-}
-
-bool has_manifest(Disk& disk, const Path& directory) {
-  return std::ranges::any_of(kCopies, [&](const char* name) { return disk.exists(directory / name); });
-}
-
-Manifest recover_manifest(Disk& disk, Health& health, const Path& directory) {
+// Also returns how many copies have it, in the current format.
+std::pair<Manifest, size_t> read_copies(Disk& disk, const Path& directory) {
   std::optional<Manifest> newest;
   size_t agreeing = 0;
   std::optional<Error> unreadable;
@@ -100,15 +79,44 @@ Manifest recover_manifest(Disk& disk, Health& health, const Path& directory) {
          "both headers in {} are damaged; restore it from a backup, or empty it if it is a follower's",
          directory.string());
   }
+  return {std::move(*newest), agreeing};
+}
+
+}  // namespace
+
+void write_label(std::string& out, const Label& label) {
+  put_fixed(out, label.version);
+  put_fixed(out, label.commit_time_ms);
+  put_fixed(out, label.restore_id);
+  put_sized(out, *label.history);
+}
+
+Label read_label(ByteReader& reader) {
+  Label label;
+  label.version = reader.fixed<Version>();
+  label.commit_time_ms = reader.fixed<uint64_t>();
+  label.restore_id = reader.fixed<uint64_t>();
+  label.history = std::make_shared<const std::string>(reader.sized());
+  return label;
+}
+
+bool has_manifest(Disk& disk, const Path& directory) {
+  return std::ranges::any_of(kCopies, [&](const char* name) { return disk.exists(directory / name); });
+}
+
+Manifest read_manifest(Disk& disk, const Path& directory) { return read_copies(disk, directory).first; }
+
+Manifest recover_manifest(Disk& disk, Health& health, const Path& directory) {
+  auto [newest, agreeing] = read_copies(disk, directory);
   // The last process may have died between a rename and this sync.
   disk.sync_directory(directory);
   try {
-    if (agreeing != kCopies.size()) write_manifest(disk, health, directory, *newest);
+    if (agreeing != kCopies.size()) write_manifest(disk, health, directory, newest);
   } catch (const Error& error) {
     if (error.code() != Code::kNoSpace) throw;
     health.forget_full(Health::Writer::kPages);
   }
-  return std::move(*newest);
+  return std::move(newest);
 }
 
 void write_manifest(Disk& disk, Health& health, const Path& directory, const Manifest& manifest) {

@@ -4,6 +4,8 @@
 #define ZSTD_STATIC_LINKING_ONLY  // for two constants, which Packers guards
 #include <zstd.h>
 
+#include "base/per_thread.h"
+
 namespace tidemark {
 namespace {
 
@@ -180,7 +182,8 @@ bool PageCodec::expand(Method method, Bytes content, std::string& flat) const {
   const Dictionary* dictionary = dictionary_of(method);
   const auto size = ZSTD_getFrameContentSize(content.data(), content.size());
   if (size > geometry_.page_size || (method != kPlain && dictionary == nullptr)) return false;
-  thread_local const std::unique_ptr<ZSTD_DCtx, Free<ZSTD_freeDCtx>> context(ZSTD_createDCtx());
+  auto& context = per_thread<std::unique_ptr<ZSTD_DCtx, Free<ZSTD_freeDCtx>>>();
+  if (!context) context.reset(ZSTD_createDCtx());
   const ZSTD_DDict* unpacker = dictionary != nullptr ? dictionary->unpacker.get() : nullptr;
   const auto unpack = [&](Bytes frame) {
     return ZSTD_decompress_usingDDict(context.get(), flat.data(), size, frame.data(), frame.size(), unpacker);

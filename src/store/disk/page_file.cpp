@@ -1,5 +1,6 @@
 #include "store/disk/page_file.h"
 
+#include "base/per_thread.h"
 #include "page/page_image.h"
 #include "page/page_pool.h"
 
@@ -125,7 +126,7 @@ PageHandle PageFile::read_copy(const Ref& ref, const Reading& reading, Chain& ch
   Page* page = PagePool::take(geometry_.page_size);
   PageHandle handle = PageHandle::adopt(page);
   if (ref.bare()) return PageImage::from_bare(chain.front().bytes, ref, *page) ? handle : PageHandle();
-  thread_local std::string flat;
+  std::string& flat = per_thread<std::string, struct Flat>();
   try {
     records_.expand({chain.data(), chain.size()}, flat);
   } catch (const Error&) {

@@ -1,6 +1,7 @@
 #include "store/disk/record.h"
 
 #include "base/byte_patch.h"
+#include "base/per_thread.h"
 #include "page/geometry.h"
 #include "page/page_image.h"
 
@@ -50,7 +51,7 @@ std::optional<std::string> patch_record(uint64_t earlier_where, Bytes earlier_fl
 
 std::optional<std::string> patch_record(uint64_t earlier_where, const Page& earlier, Bytes flat,
                                         size_t most_bytes) {
-  thread_local std::string earlier_flat;
+  std::string& earlier_flat = per_thread<std::string, struct Earlier>();
   PageImage::flatten(earlier, earlier_flat);
   return patch_record(earlier_where, earlier_flat, flat, most_bytes);
 }

@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "base/per_thread.h"
 #include "store/disk/record.h"
 
 namespace tidemark {
@@ -82,7 +83,7 @@ ChainPlaces RecordFile::trace(uint64_t where, Access access) {
 }
 
 void RecordFile::expand(std::span<const StoredRecord> chain, std::string& flat) const {
-  thread_local std::string earlier;
+  std::string& earlier = per_thread<std::string, struct Earlier>();
   expand_whole(codec_, chain.back().bytes, flat);
   for (const StoredRecord& patch : chain | std::views::reverse | std::views::drop(1)) {
     earlier.swap(flat);

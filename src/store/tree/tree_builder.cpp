@@ -2,6 +2,7 @@
 
 #include <boost/unordered/unordered_flat_set.hpp>
 
+#include "base/per_thread.h"
 #include "page/page_image.h"
 #include "page/page_pool.h"
 #include "page/page_writer.h"
@@ -25,7 +26,7 @@ bool ascending(const Key& a, const Key& b) {
 
 // Both pages are at hand now. The checkpoint would have to unpack the old one again.
 std::unique_ptr<PageOrigin> origin_of(const Page& leaf, const Ref& held, const Page& held_leaf) {
-  thread_local std::string flat;
+  std::string& flat = per_thread<std::string, struct Flat>();
   PageImage::flatten(leaf, flat);
   auto patch = patch_record(held.where, held_leaf, flat, leaf.size() / kPatchesPerPage);
   return patch ? std::make_unique<PageOrigin>(held.birth, std::move(*patch)) : nullptr;

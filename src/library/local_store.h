@@ -1,0 +1,49 @@
+// The store of a library's directory, with a node's safeguards: guarded files, and a witness.
+#pragma once
+
+#include "history/witness.h"
+#include "io/file_guard.h"
+#include "store/store.h"
+
+namespace tidemark {
+
+struct LocalStoreOptions {
+  bool create_if_missing = false;
+  size_t cache_bytes = 0;
+  Path state_directory;  // empty for no witness
+  bool accept_loss = false;
+};
+
+// Whether the directory holds a store, and the library made it. Changes nothing.
+bool is_library_directory(Disk& disk, const Path& directory);
+
+class LocalStore {
+ public:
+  // Throws kInvalid for a node's directory, and kCorrupt if commits are lost and that is not accepted.
+  // Either leaves the log as it is.
+  LocalStore(const Path& directory, const LocalStoreOptions& options);
+  LocalStore(const LocalStore&) = delete;
+  ~LocalStore();
+
+  [[nodiscard]] Store& store() const { return *store_; }
+  // The last version before the commits that were given up at opening, or 0 if none were.
+  [[nodiscard]] Version lost_after() const { return lost_after_; }
+  // Call it every half second.
+  void review_files() { guard_.review(false); }
+
+ private:
+  [[nodiscard]] WitnessRecord witnessed() const;
+  void settle_start(bool accept_loss);
+  void move_on_to(Version version, Leap leap);
+  void bear_witness(const Snapshot& snapshot);
+
+  const Path directory_;
+  FileGuard guard_;
+  const std::unique_ptr<Disk> disk_;
+  std::optional<Witness> witness_;
+  DatabaseId database_{};
+  Version lost_after_ = 0;
+  std::unique_ptr<Store> store_;
+};
+
+}  // namespace tidemark

@@ -1,0 +1,76 @@
+#include <fstream>
+
+#include "library/database_fixture.h"
+
+namespace tidemark {
+namespace {
+
+namespace fs = std::filesystem;
+
+class LostCommits : public DatabaseTest {
+ protected:
+  void put_back() {
+    fs::remove_all(directory_);
+    fs::copy(old_, directory_);
+  }
+  uint64_t put(const std::string& key, const DatabaseOptions& options = {}) {
+    return Database(directory_, options).commit(Batch().put(key, "1"));
+  }
+
+  Path old_ = scratch_ / "old";
+};
+
+TEST_F(LostCommits, AnOlderCopyIsRefusedUntilItIsAcceptedAndThenReusesNoVersion) {
+  const uint64_t first = put("a");
+  fs::copy(directory_, old_);
+  const uint64_t lost = put("b");
+  put_back();
+  for (int tries = 0; tries < 2; ++tries) EXPECT_THAT([&] { put("c"); }, fails_with(Kind::kCorrupt));
+  EXPECT_GT(put("c", {.accept_loss = true}), lost);
+  Database database(directory_);
+  EXPECT_EQ(database.view().get("a"), "1");
+  EXPECT_THAT([&] { database.commit(Batch().put("b", "1").set_id("b", first)); }, fails_with(Kind::kUnknown));
+}
+
+TEST_F(LostCommits, AConflictThatAnOlderCopyLacksIsNotTakenForANewCommit) {
+  const uint64_t since = put("a");
+  fs::copy(directory_, old_);
+  const auto claim = [&] { Database(directory_).commit(Batch().require_absent("a").put("a", "2").set_id("x", since)); };
+  EXPECT_THAT(claim, fails_with(Kind::kConflict));
+  put_back();
+  Database(directory_).commit(Batch().erase("a"));
+  EXPECT_THAT(claim, fails_with(Kind::kUnknown));
+}
+
+TEST_F(LostCommits, MovingCopyingAndStartingAnewRaiseNoAlarm) {
+  const uint64_t version = put("a");
+  fs::copy(directory_, old_);
+  EXPECT_EQ(put("b"), version + 1);
+  EXPECT_EQ(Database(old_).view().version(), version);
+  fs::rename(directory_, scratch_ / "moved");
+  EXPECT_EQ(Database(scratch_ / "moved").view().version(), version + 1);
+  EXPECT_EQ(put("c"), version);
+  put("d");
+  fs::remove_all(directory_);
+  EXPECT_EQ(put("e"), version);
+}
+
+TEST_F(LostCommits, AProgramWithNoPlaceForAWitnessStillOpens) {
+  std::ofstream(scratch_ / "state") << "not a directory";
+  const uint64_t version = put("a");
+  EXPECT_EQ(put("b"), version + 1);
+  EXPECT_THROW(put("c", {.state_directory = scratch_ / "state"}), DatabaseError);
+}
+
+TEST_F(LostCommits, AFileOfAnotherProgramIsLeftAloneAndItsDirectoryUnchanged) {
+  for (const char* name : {"data", "staging", "staging.new", "scrub", "path", "header.0.new"}) {
+    fs::create_directory(directory_);
+    std::ofstream(directory_ / name) << "somebody's notes";
+    EXPECT_THAT([&] { put("a"); }, fails_with(Kind::kInvalid)) << name;
+    EXPECT_EQ(fs::file_size(directory_ / name), 16);
+    EXPECT_EQ(fs::remove_all(directory_), 2);
+  }
+}
+
+}  // namespace
+}  // namespace tidemark
