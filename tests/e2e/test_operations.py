@@ -109,6 +109,7 @@ def test_delta_files(lab, primary, follower, steps):
 @procedure("A depot restored from last week's backup")
 def test_an_old_depot(lab, primary, follower, steps):
     follower.wait_version(primary.put({"week": "1"}))
+    first_id = follower.restore_id()
     follower.stop()
     shutil.copytree(follower.directory, lab.directory / "tape")
     follower.start().wait_version(primary.put({"week": "2"}))
@@ -121,7 +122,7 @@ def test_an_old_depot(lab, primary, follower, steps):
 
     follow(lab, steps, {"depot": follower})
     _, restore_id, values = follower.call("READ", "week")
-    assert restore_id != 0 and values == [b"1"]
+    assert restore_id != first_id and values == [b"1"]
     primary.start()
     wait_until(lambda: follower.read("week") == b"2")
 
@@ -135,7 +136,7 @@ def test_promotion(lab, primary, steps):
     standby.stop()
     last = primary.put({"only": "on the depot"})
     depot.wait_version(last)
-    snapshots = depot.info()["snapshots_applied"]
+    snapshots, restore_id = depot.info()["snapshots_applied"], depot.restore_id()
     shutil.copy(primary.key_file, lab.directory)
     primary.kill()
     standby.start()
@@ -144,7 +145,7 @@ def test_promotion(lab, primary, steps):
     assert standby.read("only") == b"on the depot"
     depot.wait_version(standby.put({"new": "primary"}))
     assert depot.contents() == standby.contents()
-    assert depot.call("WAITVERSION", last, 0)[1] == 0
+    assert depot.call("WAITVERSION", last, 0)[1] == restore_id
     assert depot.info()["snapshots_applied"] == snapshots
 
 
@@ -225,11 +226,12 @@ def test_undoing_a_bad_batch(lab, primary, follower, steps):
     follower.wait_version(primary.put(bookings))
     snapshots = follower.info()["snapshots_applied"]
 
+    restore_id = follower.restore_id()
     printed = follow(lab, steps, {"primary": primary}, START="tariff/", END="tariff0")
     assert "2 records to change back, 101 to put back and 2 to delete" in printed
     follower.wait_version(primary.version())
     assert follower.contents() == tariffs | bookings
-    assert (follower.call("VERSION")[1], follower.info()["snapshots_applied"]) == (0, snapshots)
+    assert (follower.call("VERSION")[1], follower.info()["snapshots_applied"]) == (restore_id, snapshots)
 
 
 @procedure("A primary restored from a backup")
@@ -239,6 +241,7 @@ def test_restoring_the_primary(lab, primary, follower, steps):
     shutil.copy(primary.key_file, lab.directory)
     bad = primary.put({"bad": "1"})
     follower.wait_version(bad)
+    restore_id = follower.restore_id()
     primary.stop()
     refusal = lab.run_on(primary, "restore", "--from", "freight.backup", expect=6).stderr
     assert f"after version {bad - 1}" in refusal and f"has had version {bad}" in refusal
@@ -247,7 +250,7 @@ def test_restoring_the_primary(lab, primary, follower, steps):
     follow(lab, steps, {"primary": primary})
     follower.wait_version(primary.put({"good": "2"}))
     assert follower.contents() == {b"good": b"2"}
-    assert follower.call("VERSION")[1] != 0
+    assert follower.restore_id() != restore_id
     with pytest.raises(redis.ResponseError, match="ABANDONED"):
         follower.call("WAITVERSION", bad, 0)
 
@@ -368,6 +371,7 @@ def test_giving_up_a_page(lab, primary, steps):
 def test_a_bad_backup_or_key_changes_nothing(lab, primary, follower):
     lab.run("backup", primary.address, "old.backup")
     follower.wait_version(primary.put(records(2000)))
+    restore_id = follower.restore_id()
     lab.run("backup", follower.address, "whole.backup")
     (lab.directory / "cut.backup").write_bytes((lab.directory / "whole.backup").read_bytes()[:-1000])
     other = lab.primary(name="other")
@@ -379,4 +383,4 @@ def test_a_bad_backup_or_key_changes_nothing(lab, primary, follower):
     for bad in (other.key_file, primary.token_file):
         lab.run_on(follower, "promote", "--key-file", bad, expect=2)
     follower.start().wait_state("offline")
-    assert follower.contents() == records(2000) and follower.call("VERSION")[1] == 0
+    assert follower.contents() == records(2000) and follower.restore_id() == restore_id

@@ -49,7 +49,7 @@ TEST_F(Cloned, EachGetsItsOwnRowAndKeepsIt) {
   run_for(15s);
   EXPECT_EQ(ids_present(), ids);
   expect_all_exact();
-  for (const Host* host : clones) EXPECT_EQ(host->status().label.restore_id, 0);
+  for (const Host* host : clones) EXPECT_EQ(host->status().label.restore_id, host->first_restore_id);
 }
 
 TEST_F(Cloned, TwoCountAsTwoForSynchronousCommits) {

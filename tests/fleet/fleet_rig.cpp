@@ -1,5 +1,7 @@
 #include "fleet/fleet_rig.h"
 
+#include "support/witnessed.h"
+
 #include <spdlog/cfg/env.h>
 #include <spdlog/spdlog.h>
 
@@ -56,6 +58,10 @@ void Fleet::start(Host& host) {
   host.process = std::make_unique<SimProcess>(world.scheduler);
   host.network = network.attach(host.name, Token::parse(host.options.token));
   host.node = open_follower(host.environment, *host.process, *host.network, host.options);
+  if (host.first_restore_id != 0) return;
+  const auto witnessed =
+      witnessed_on(host.disk, host.options.state_directory, host.options.directory, key->public_key());
+  host.first_restore_id = witnessed.value_or(WitnessRecord()).restore_id;
 }
 
 Host& Fleet::add(const std::string& name) {

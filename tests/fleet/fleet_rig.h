@@ -29,6 +29,7 @@ struct Host {
   FaultyClock clock;
   Environment environment;
   FollowerNodeOptions options;
+  uint64_t first_restore_id = 0;  // that it had when it first started as a follower
   std::unique_ptr<SimProcess> process;
   std::unique_ptr<Network> network;
   std::unique_ptr<Node> node;

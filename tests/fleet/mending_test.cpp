@@ -72,7 +72,7 @@ class Mend : public Fleet {
     EXPECT_EQ(first.status().label.restore_id, 0);
     EXPECT_GT(write(), versions.rbegin()->second);
     expect_all_exact();
-    EXPECT_EQ(ship.status().label.restore_id, 0);
+    EXPECT_EQ(ship.status().label.restore_id, ship.first_restore_id);
     EXPECT_LE(ship.status().snapshots_applied, 1);
     lose_power(first);
     EXPECT_THAT(verify_directory(first.environment, {"/db", "/state"}).problems, testing::IsEmpty());

@@ -116,7 +116,7 @@ TEST_F(SplitBrain, AReturningShipThatMeetsTheOldPrimaryFirstEndsOnTheNew) {
   start(ship);
   expect_all_exact(3s);
   EXPECT_EQ(first.state(), NodeState::kFenced);
-  EXPECT_EQ(ship.status().label.restore_id, 0);
+  EXPECT_EQ(ship.status().label.restore_id, ship.first_restore_id);
 }
 
 TEST_F(SplitBrain, AFollowerLeavesARelayOfTheOldHistory) {

@@ -146,7 +146,7 @@ TEST_F(Chain, AfterARestoreAbandonedFollowersTakeASnapshotAndSaySo) {
   expect_all_exact();
   for (const Host& host : hosts) {
     EXPECT_EQ(host.status().snapshots_applied, 2) << host.name;
-    EXPECT_NE(host.status().label.restore_id, 0) << host.name;
+    EXPECT_NE(host.status().label.restore_id, host.first_restore_id) << host.name;
     EXPECT_EQ(host.status().transfers_refused, 1) << host.name;
   }
 }
@@ -221,7 +221,7 @@ class Restored : public Chain {
     start(ship);
     expect_all_exact();
     EXPECT_EQ(ship.status().snapshots_applied, 0);
-    EXPECT_EQ(ship.status().label.restore_id, 0);
+    EXPECT_EQ(ship.status().label.restore_id, ship.first_restore_id);
   }
 };
 
@@ -269,7 +269,7 @@ TEST_F(Chain, APromotionFirstCatchesUpFromTheMostAdvancedPeer) {
   write();
   expect_all_exact();
   EXPECT_EQ(relay.status().snapshots_applied + behind.status().snapshots_applied, 0);
-  EXPECT_EQ(ship.status().label.restore_id, 0);
+  EXPECT_EQ(ship.status().label.restore_id, ship.first_restore_id);
 }
 
 // Only `ship` has the dead primary's last version, and it is no peer.

@@ -173,6 +173,9 @@ class Node:
     def version(self):
         return self.call("VERSION")[0]
 
+    def restore_id(self):
+        return self.call("VERSION")[1]
+
     def info(self):
         lines = self.call("INFO").decode().splitlines()
         return dict(line.split(":", 1) for line in lines if ":" in line)

@@ -111,8 +111,10 @@ class NodeCheck:
         step = f"({last.version}, {last.restore_id}) to ({read.version}, {read.restore_id})"
         jumped = self._lineage.era_of(read.version) > self._lineage.era_of(last.version)
         if replaced:
-            # A new machine knows nothing of the old one's restore ids, but has to be current.
-            self._restore_ids = {read.restore_id}
+            # A group's member takes the group's restore id with an empty directory.
+            if read.restore_id != 0 and read.restore_id in self._restore_ids - {last.restore_id}:
+                self._fail(read.answered, "P3", f"a restore id came back: {step}")
+            self._restore_ids.add(read.restore_id)
             self._check_current(read, replaced)
         elif read.restore_id == last.restore_id:
             self._fail(read.answered, "P3", f"stepped back or sideways, unreported: {step}")

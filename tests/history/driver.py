@@ -92,6 +92,7 @@ _UNPRIVILEGED: list[Scenario] = [
 ]
 _PRIVILEGED: list[Scenario] = [
     faults_machine.power_loss,
+    faults_machine.power_loss_and_rot,
     faults_machine.blackout,
     faults_machine.restored_key,
     faults_machine.full_disk,

@@ -65,6 +65,23 @@ def power_loss(stage: Stage) -> None:
             time.sleep(stage.random.random() ** 2 * 2)
 
 
+def power_loss_and_rot(stage: Stage) -> None:
+    """A follower loses power, and the very last records of its log with it. It then starts with no link."""
+    node = stage.follower()
+    lose_power(stage, [node])
+    stage.note(node, "damage-files")
+    with max(node.data.glob("log.*")).open("r+b") as log:
+        end = len(log.read().rstrip(b"\0"))
+        start = max(0, end - stage.random.randint(16, 4 * _BLOCK))
+        log.seek(start)
+        log.write(stage.random.choice([bytes, stage.random.randbytes])(end - start))
+    stage.cut_off(node)
+    stage.fleet.start(node)
+    time.sleep(2.0)  # A sound follower waits a second for the primary before it serves.
+    stage.fleet.network.heal(node.name)
+    stage.expect_caught_up(node)
+
+
 def blackout(stage: Stage) -> None:
     """Every node loses power. Each follower must then serve, alone, no less than it had shown."""
     fleet = stage.fleet

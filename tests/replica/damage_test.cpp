@@ -103,7 +103,7 @@ TEST_F(DamageTest, AFollowerThatLostPartOfItsLogLoadsUntilItHasAllThatItHadShown
   EXPECT_EQ(ship_a.refusal(), Code::kLoading);
   ship(head, ship_a);
   EXPECT_EQ(ship_a.data(), head.data());
-  EXPECT_EQ(ship_a.shown().restore_id, 0);
+  EXPECT_EQ(ship_a.shown().restore_id, ship_a.first_restore_id);
 }
 
 TEST_F(DamageTest, AFollowerWhoseDataFileIsGoneStartsAgain) {

@@ -43,7 +43,7 @@ TEST_F(DeltaFile, IsASnapshotForAnAbandonedBase) {
   restore_primary();
   EXPECT_TRUE(apply(ship_b, make(head, make_ticket(*ship_b.follower))));
   EXPECT_EQ(ship_b.data(), head.data());
-  EXPECT_NE(ship_b.shown().restore_id, 0);
+  EXPECT_NE(ship_b.shown().restore_id, ship_b.first_restore_id);
 }
 
 }  // namespace

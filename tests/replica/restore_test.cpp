@@ -12,7 +12,7 @@ TEST_F(Restore, AFollowerServesAtOnceUnderANewIdAndGoesOnByDelta) {
   ship(head, ship_b);
   EXPECT_EQ(ship_b.data(), head.data());
   EXPECT_EQ(ship_b.node().status().snapshots_applied, 0);
-  EXPECT_NE(restored.restore_id, 0);
+  EXPECT_NE(restored.restore_id, ship_b.first_restore_id);
   EXPECT_EQ(ship_b.shown().restore_id, restored.restore_id);
 }
 
@@ -36,9 +36,9 @@ TEST_F(Restore, APrimaryJumpsAndOnlyAbandonedFollowersReportIt) {
     EXPECT_EQ(ship(head, *follower), Verdict::kApplied);
     EXPECT_EQ(follower->data(), head.data());
   }
-  EXPECT_EQ(ship_a.shown().restore_id, 0);
+  EXPECT_EQ(ship_a.shown().restore_id, ship_a.first_restore_id);
   EXPECT_EQ(ship_a.node().status().snapshots_applied, 1);
-  EXPECT_NE(ship_b.shown().restore_id, 0);
+  EXPECT_NE(ship_b.shown().restore_id, ship_b.first_restore_id);
   for (Machine* machine : {&head, &ship_a, &ship_b}) {
     EXPECT_TRUE(wait_version(*machine, kept));
     EXPECT_EQ(wait_version(*machine, lost).error().code(), Code::kAbandoned);
@@ -61,11 +61,11 @@ TEST_F(Restore, AnAbandonedFollowerReportsItEvenIfItWasWipedOrLosesPowerAtAnyWri
     ship_b.disk.fault_after(changes, DiskFault::kHalt);
     ship(head, ship_b);
     const bool struck = ship_b.disk.halted();
-    const uint64_t shown = ship_b.refusal() ? 0 : ship_b.shown().restore_id;
+    const uint64_t shown = ship_b.refusal() ? ship_b.first_restore_id : ship_b.shown().restore_id;
     ship_b.lose_power();
     join(ship_b);
-    ASSERT_NE(ship_b.shown().restore_id, 0) << changes;
-    ASSERT_TRUE(shown == 0 || shown == ship_b.shown().restore_id) << changes;
+    ASSERT_NE(ship_b.shown().restore_id, ship_b.first_restore_id) << changes;
+    ASSERT_TRUE(shown == ship_b.first_restore_id || shown == ship_b.shown().restore_id) << changes;
     ship_b.kill();
     if (!struck) break;
   }
@@ -86,7 +86,7 @@ TEST_F(Restore, AnAbandonedFollowerReportsItEvenIfItsWitnessTrailsOnTheCommonPar
     start_follower(ship_a);
     ship(head, ship_a);
     world.scheduler.run_for(2s);
-    EXPECT_NE(ship_a.shown().restore_id, 0) << wiped;
+    EXPECT_NE(ship_a.shown().restore_id, ship_a.first_restore_id) << wiped;
   }
 }
 
@@ -184,10 +184,10 @@ TEST_F(Restore, APromotionFencesTheOldPrimaryWhichCanThenFollow) {
   write();
   const Restored promoted = promote(ship_b);
   EXPECT_EQ(promoted.from, lost);
-  EXPECT_EQ(promoted.restore_id, 0);
+  EXPECT_EQ(promoted.restore_id, ship_b.first_restore_id);
   EXPECT_EQ(commit(ship_b, put("after", "promotion")).version, promoted.version + 1);
   EXPECT_EQ(ship(ship_b, ship_a), Verdict::kApplied);
-  EXPECT_EQ(ship_a.shown().restore_id, 0);
+  EXPECT_EQ(ship_a.shown().restore_id, ship_a.first_restore_id);
   EXPECT_EQ(ship(head, ship_a), Verdict::kStaleBranch);
   EXPECT_TRUE(head.primary->confront(sealed(ship_a)->position.header));
   EXPECT_EQ(commit(head, put("a", "b")).error->code(), Code::kFenced);
@@ -207,7 +207,7 @@ TEST_F(Restore, PromotingDataThatIsBehindItsWitnessIsARestore) {
   ship_a.stop();
   ship_b.stop();
   ship_b.disk.copy_tree(ship_a.disk, "/m/db", "/m/db");
-  EXPECT_NE(promote_directory(ship_b.environment, ship_b.options, *key).restore_id, 0);
+  EXPECT_NE(promote_directory(ship_b.environment, ship_b.options, *key).restore_id, ship_b.first_restore_id);
 }
 
 TEST_F(Restore, PromotingDataThatNoWitnessVouchesForIsARestore) {
@@ -219,7 +219,8 @@ TEST_F(Restore, PromotingDataThatNoWitnessVouchesForIsARestore) {
   start_follower(ship_b);
   ship_b.stop();
   for (Machine* machine : {&ship_a, &ship_b})
-    EXPECT_NE(promote_directory(machine->environment, machine->options, *key).restore_id, 0);
+    EXPECT_NE(promote_directory(machine->environment, machine->options, *key).restore_id,
+              machine->first_restore_id);
 }
 
 TEST_F(Restore, OneThatCannotOpenTheStoreLeavesThePrimaryAbleToServeItsRightData) {

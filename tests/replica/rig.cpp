@@ -1,5 +1,7 @@
 #include "replica/rig.h"
 
+#include "support/witnessed.h"
+
 #include <spdlog/spdlog.h>
 #include "support/page_offset.h"
 
@@ -42,8 +44,14 @@ void Rig::start_primary(Machine& machine, unsigned sync_followers) {
 }
 
 void Rig::start_follower(Machine& machine) {
+  const auto witnessed = [&] {
+    return witnessed_on(machine.disk, machine.options.state_directory, machine.options.directory,
+                        key->public_key());
+  };
+  const bool is_new = !witnessed();
   machine.follower =
       Follower::open(machine.environment, world.scheduler, machine.options, key->public_key(), machine.name);
+  if (is_new) machine.first_restore_id = witnessed().value().restore_id;
 }
 
 void Rig::join(Machine& machine) {

@@ -31,6 +31,7 @@ struct Machine {
   Environment environment;
   std::string name;
   ReplicaOptions options{"/m/db", "/m/state"};
+  uint64_t first_restore_id = 0;  // that it took when it last started as a follower with no witness
   std::unique_ptr<Primary> primary;
   std::unique_ptr<Follower> follower;
 };

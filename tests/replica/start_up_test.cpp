@@ -31,7 +31,7 @@ TEST_F(StartUp, AFollowerAtItsWitnessAsksBrieflyAndThenServesWithNoLink) {
   world.scheduler.run_for(1100ms);
   EXPECT_EQ(ship_a.data(), head.data());
   vouch(head, ship_a);
-  EXPECT_EQ(ship_a.shown().restore_id, 0);
+  EXPECT_EQ(ship_a.shown().restore_id, ship_a.first_restore_id);
 }
 
 // A primary that is frozen between a reply and the next seal must not call the older version current.
@@ -60,7 +60,7 @@ TEST_F(StartUp, AFollowerWithAnOldOrEmptyDirectoryLoadsUntilItReachesItsWitness)
     EXPECT_EQ(ship_a.follower->evidence(), sealed(head)->position.header);
     ship(head, ship_a);
     EXPECT_EQ(ship_a.data(), head.data());
-    EXPECT_EQ(ship_a.shown().restore_id, 0);
+    EXPECT_EQ(ship_a.shown().restore_id, ship_a.first_restore_id);
     ship_a.kill();
   }
 }
@@ -85,7 +85,23 @@ TEST_F(StartUp, AFollowerWithoutAWitnessNeedsAFreshVoucherAndItsVersion) {
   EXPECT_EQ(ship_a.refusal(), Code::kLoading);
   ship(head, ship_a);
   EXPECT_EQ(ship_a.data(), head.data());
-  EXPECT_EQ(ship_a.shown().restore_id, 0);
+  EXPECT_EQ(ship_a.shown().restore_id, ship_a.first_restore_id);
+}
+
+TEST_F(StartUp, AFollowerThatIsWipedOrCopiedBackNeverHasARestoreIdTwice) {
+  start_offline();
+  std::set<uint64_t> ids{ship_a.shown().restore_id};
+  for (const Path lost : {"/m", "/m/state", "", "", "/m"}) {
+    ship_a.kill();
+    if (lost.empty()) {
+      ship_a.copy("/old", "/m");
+      ship_a.disk.touch_tree("/m");
+    } else {
+      ship_a.disk.remove_tree(lost);
+    }
+    join(ship_a);
+    EXPECT_TRUE(ids.insert(ship_a.shown().restore_id).second) << lost;
+  }
 }
 
 TEST_F(StartUp, AWholeMachineRolledBackIsCaughtByThePrimarysNote) {
@@ -112,7 +128,7 @@ TEST_F(StartUp, AWholeMachineRolledBackIsCaughtWhenStepsOvertakeItsVoucher) {
   EXPECT_EQ(ship_a.refusal(), Code::kLoading);
   ship(head, ship_a);
   EXPECT_EQ(ship_a.data(), head.data());
-  EXPECT_EQ(ship_a.shown().restore_id, 0);
+  EXPECT_EQ(ship_a.shown().restore_id, ship_a.first_restore_id);
 }
 
 TEST_F(StartUp, AWholeMachineRolledBackReportsARestoreIfItServedPastTheNoteBeforeItsVoucher) {
@@ -121,9 +137,9 @@ TEST_F(StartUp, AWholeMachineRolledBackReportsARestoreIfItServedPastTheNoteBefor
   ship(head, ship_a);
   write();
   world.scheduler.run_for(10s);
-  ASSERT_EQ(ship_a.shown().restore_id, 0);
+  ASSERT_EQ(ship_a.shown().restore_id, ship_a.first_restore_id);
   vouch(head, ship_a);
-  EXPECT_NE(ship_a.shown().restore_id, 0);
+  EXPECT_NE(ship_a.shown().restore_id, ship_a.first_restore_id);
 }
 
 TEST_F(StartUp, AWholeMachineRolledBackReportsOneRestoreThoughItCaughtUpAndRestartedBeforeItsVoucher) {
@@ -136,7 +152,7 @@ TEST_F(StartUp, AWholeMachineRolledBackReportsOneRestoreThoughItCaughtUpAndResta
   start_follower(ship_a);
   vouch(head, ship_a);
   const uint64_t restore_id = ship_a.shown().restore_id;
-  EXPECT_NE(restore_id, 0);
+  EXPECT_NE(restore_id, ship_a.first_restore_id);
   write();
   ship(head, ship_a);
   vouch(head, ship_a);
@@ -153,7 +169,7 @@ TEST_F(StartUp, AFollowerThatWasNotRolledBackReportsNothingHoweverLateItsVoucher
     write();
     ship(head, ship_a);
     head.primary->hear("a", ship_a.follower->progress());
-    EXPECT_EQ(ship_a.shown().restore_id, 0);
+    EXPECT_EQ(ship_a.shown().restore_id, ship_a.first_restore_id);
     ship_a.lose_power();
   }
 }
@@ -167,7 +183,7 @@ TEST_F(StartUp, AWholeMachineRolledBackWhileCutOffReportsARestoreOnReconnection)
   head.primary->hear("a", ship_a.follower->progress());
   vouch(head, ship_a);
   const uint64_t restore_id = ship_a.shown().restore_id;
-  EXPECT_NE(restore_id, 0);
+  EXPECT_NE(restore_id, ship_a.first_restore_id);
   ship_a.lose_power();
   start_follower(ship_a);
   vouch(head, ship_a);
@@ -227,7 +243,7 @@ TEST_F(StartUp, APrimaryRolledBackWholeIsFencedByAFollowerAtTheSameNumber) {
   EXPECT_FALSE(head.primary->confront(sealed(ship_a)->position.header));
   EXPECT_EQ(ship(head, ship_a), Verdict::kApplied);
   EXPECT_EQ(ship_a.data(), head.data());
-  EXPECT_NE(ship_a.shown().restore_id, 0);
+  EXPECT_NE(ship_a.shown().restore_id, ship_a.first_restore_id);
 }
 
 TEST_F(StartUp, AMovedDirectoryKeepsItsWitnessAndACopyDoesNot) {

@@ -49,7 +49,7 @@ TEST_F(TrailingWitness, APromotionThatCutsTheLogIsARestore) {
   damage_the_log_of(ship_b);
   const Restored promoted = promote_directory(ship_b.environment, ship_b.options, *key);
   EXPECT_EQ(promoted.from, lost + 1);
-  EXPECT_NE(promoted.restore_id, 0);
+  EXPECT_NE(promoted.restore_id, ship_b.first_restore_id);
 }
 
 TEST_F(TrailingWitness, ARefusedPromotionThatCutsTheLogLeavesAFollowerLoading) {
@@ -93,7 +93,7 @@ TEST_F(TrailingWitness, APromotionKeepsARestoreIdThatOnlyTheDataHas) {
     ship(head, ship_a);
     restore_id = ship_a.shown().restore_id;
   });
-  ASSERT_NE(restore_id, 0);
+  ASSERT_NE(restore_id, ship_a.first_restore_id);
   EXPECT_EQ(promote_directory(ship_a.environment, ship_a.options, *key).restore_id, restore_id);
 }
 
@@ -146,7 +146,8 @@ class RelayAtTheWitness : public TrailingWitness {
     ship_b.stop();
   }
   bool went_back() {
-    return !ship_b.refusal() && ship_b.shown().restore_id == 0 && ship_b.shown().version < shown;
+    return !ship_b.refusal() && ship_b.shown().restore_id == ship_b.first_restore_id &&
+           ship_b.shown().version < shown;
   }
 
   Version shown = 0;
@@ -158,7 +159,7 @@ TEST_F(RelayAtTheWitness, OldDataThatCaughtUpWithPeersIsStillPromotedAsARestore)
   ship(ship_a, ship_b);
   const Restored promoted = promote(ship_b);
   ASSERT_LT(promoted.from, shown);
-  EXPECT_NE(promoted.restore_id, 0);
+  EXPECT_NE(promoted.restore_id, ship_b.first_restore_id);
 }
 
 TEST_F(RelayAtTheWitness, OldDataIsTrustedAgainOnceALateVoucherHasBeenReached) {
@@ -168,7 +169,7 @@ TEST_F(RelayAtTheWitness, OldDataIsTrustedAgainOnceALateVoucherHasBeenReached) {
   world.scheduler.run_for(2s);
   ASSERT_EQ(ship_b.refusal(), std::nullopt);
   vouch(head, ship_b);
-  EXPECT_EQ(promote(ship_b).restore_id, 0);
+  EXPECT_EQ(promote(ship_b).restore_id, ship_b.first_restore_id);
 }
 
 TEST_F(RelayAtTheWitness, ARestartDoesNotEndTheCatchUpOfOldData) {
@@ -184,7 +185,7 @@ TEST_F(RelayAtTheWitness, OldDataReportsAJumpAfterARestartToo) {
   start_follower(ship_b);
   ASSERT_EQ(ship(ship_a, ship_b), Verdict::kApplied);
   vouch(ship_a, ship_b);
-  EXPECT_NE(ship_b.shown().restore_id, 0);
+  EXPECT_NE(ship_b.shown().restore_id, ship_b.first_restore_id);
 }
 
 TEST_F(RelayAtTheWitness, AKilledRestoreDoesNotForgetWhatTheDataHadShown) {
@@ -216,7 +217,7 @@ TEST_F(RelayAtTheWitness, OldDataReportsAJumpThatItCrossesWhileServing) {
   ASSERT_LT(promote(ship_a).from, shown);
   vouch(ship_a, ship_b);
   ASSERT_EQ(ship(ship_a, ship_b), Verdict::kApplied);
-  EXPECT_NE(ship_b.shown().restore_id, 0);
+  EXPECT_NE(ship_b.shown().restore_id, ship_b.first_restore_id);
 }
 
 TEST_F(RelayAtTheWitness, AJumpThatAbandonsALateVoucherEndsTheDoubt) {

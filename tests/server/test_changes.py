@@ -60,7 +60,8 @@ def test_block_waits_for_its_own_range_and_holds_back_what_follows(lab, primary)
     wires = [Wire(node.address).send(request) for node in (primary, follower) for _ in range(2)]
     follower.wait_version(primary.put({"a/0000": "far", "c/0199": "away"}))
     version = primary.version()
-    assert Wire(follower.address).call("CHANGES", since, "b/", "b0", "BLOCK", 1500) == [version, 0, [], None]
+    nothing = [version, follower.restore_id(), [], None]
+    assert Wire(follower.address).call("CHANGES", since, "b/", "b0", "BLOCK", 1500) == nothing
     assert all(is_silent(wire) for wire in wires)
     version = primary.call("COMMIT", "DEL", "b/0100")
     for wire in wires:

@@ -172,7 +172,7 @@ def test_a_follower_reads_waits_and_refuses_writes(primary, follower):
     wire.send(encode("WAITVERSION", awaited, 60000) + encode("READ", "a"))
     time.sleep(1.2)  # past the first renewal of the wait
     primary.put({"a": "1"})
-    assert wire.reply()[0] == awaited and wire.reply() == [awaited, 0, [b"1"]]
+    assert wire.reply()[0] == awaited and wire.reply() == [awaited, follower.restore_id(), [b"1"]]
     assert wire.call("SET", "a", "2").startswith("READONLY")
 
 

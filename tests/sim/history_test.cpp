@@ -41,11 +41,12 @@ class Histories : public Scenario {
   void expect_refusal_and_then_a_snapshot(Cluster& cluster) {
     Machine& follower = cluster.follower();
     cluster.start(follower);
+    const uint64_t restore_id = follower.status().label.restore_id;
     cluster.run_for(30s);
     EXPECT_EQ(cluster.primary().status().state, NodeState::kFenced);
     EXPECT_EQ(cluster.version(follower), 8000);
     EXPECT_EQ(follower.status().deltas_applied + follower.status().snapshots_applied, 0);
-    EXPECT_EQ(follower.status().label.restore_id, 0);
+    EXPECT_EQ(follower.status().label.restore_id, restore_id);
 
     cluster.stop(cluster.primary(), Stop::kClean);
     ASSERT_TRUE(restore(cluster, cluster.primary(), {}));
@@ -54,7 +55,7 @@ class Histories : public Scenario {
     follower.audited = true;
     converge();
     EXPECT_EQ(follower.status().snapshots_applied, 1);
-    EXPECT_NE(follower.status().label.restore_id, 0);
+    EXPECT_NE(follower.status().label.restore_id, restore_id);
   }
 };
 
@@ -90,6 +91,8 @@ TEST_F(Histories, AFollowerAheadOfARestoredPrimaryReportsARestoreInsteadOfWaitin
   const auto backup = take_backup(cluster, cluster.primary());
   Machine& ahead = cluster.follower(0);
   Machine& on_the_common_part = cluster.follower(1);
+  const uint64_t ahead_id = ahead.status().label.restore_id;
+  const uint64_t common_id = on_the_common_part.status().label.restore_id;
   cluster.stop(on_the_common_part, Stop::kClean);
   commit_for(1s);
   converge();
@@ -101,9 +104,9 @@ TEST_F(Histories, AFollowerAheadOfARestoredPrimaryReportsARestoreInsteadOfWaitin
   cluster.start(on_the_common_part);
   commit_for(1s);
   converge(10s);
-  EXPECT_NE(ahead.status().label.restore_id, 0);
+  EXPECT_NE(ahead.status().label.restore_id, ahead_id);
   EXPECT_EQ(ahead.status().snapshots_applied, 2);
-  EXPECT_EQ(on_the_common_part.status().label.restore_id, 0);
+  EXPECT_EQ(on_the_common_part.status().label.restore_id, common_id);
   EXPECT_EQ(on_the_common_part.status().snapshots_applied, 0);
 
   std::optional<Code> answer;

@@ -7,6 +7,14 @@ namespace {
 
 const Path kFirstLog = "/db/log.0000000000000000";
 
+TEST(Recovery, ALogThatIsCutShortBetweenTwoWritesTakesNoMore) {
+  TestStore store;
+  store.world.disk.keep_all_in_memory();
+  store.commit(put("a", "1"));
+  store.world.disk.open(kFirstLog, Open::kExisting)->truncate(0);
+  EXPECT_EQ(code_thrown_by([&] { store.commit(put("b", "2")); }), Code::kIo);
+}
+
 TEST(Recovery, AFaultAtEveryWriteAndSyncLosesNoAcknowledgedCommit) {
   for (const DiskFault fault : {DiskFault::kHalt, DiskFault::kError}) {
     bool struck = true;

@@ -13,8 +13,10 @@ ShowGate::ShowGate(Environment environment, Witness& witness, const DatabaseId& 
   const Doubt found = doubt_of(witnessed, data);
   knows_last_shown_ = found == Doubt::kNone || found == Doubt::kWasPrimary;
   if (!witnessed || witnessed->primary) {
-    const WitnessRecord before = witnessed.value_or(
-        WitnessRecord{.shown = data ? data->point() : Point(), .restore_id = data_restore_id});
+    // A new node cannot be told from one that was wiped, and has forgotten which restore ids it had.
+    const WitnessRecord before =
+        witnessed.value_or(WitnessRecord{.shown = data ? data->point() : Point(),
+                                         .restore_id = next_restore_id(data_restore_id, environment)});
     witnessed = WitnessRecord{.database = database,
                               .node_id = environment.random.next(),
                               .shown = before.shown,
@@ -166,7 +168,7 @@ void ShowGate::heed_note(const Voucher& voucher, const std::optional<Position>& 
   if (!further && !was_behind && !served_old && !restored_since && !abandoned) return;
 
   Mark next{promised_.point, std::max(promised_.restore_id, noted.restore_id)};
-  const bool reports = opened_at_ || served_old || abandoned || (own && restored_since);
+  const bool reports = opened_at_ || served_old || abandoned || restored_since;
   if (reports) next.restore_id = next_restore_id(next.restore_id, environment_);
   if (was_behind) {
     knows_last_shown_ = false;

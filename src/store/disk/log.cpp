@@ -267,11 +267,24 @@ void Log::append(Bytes payload) {
   const uint64_t offset = end_ - file_start_;
   const bool grows = offset + size > file_bytes_ && size < growth / 4;
   record_.resize(end_of_zeros(offset + size + (grows ? growth : 0)) - offset);
+  const bool follows_own_record = offset > 0 && file_bytes_ > offset;
   write_record();
+  if (follows_own_record) require_no_hole_before(offset);
   end_ += size;
   // A run of large records shares the buffer, but one alone must not leave it large for good.
   if (record_.capacity() > std::clamp<uint64_t>(4 * size, kKeptBufferBytes, kLargestKeptBufferBytes))
     std::string().swap(record_);
+}
+
+// A file that was cut short just before a write has its size again, and zeros for the last record's check
+// word.
+void Log::require_no_hole_before(uint64_t offset) {
+  std::array<char, 2 * kRecordAlignment> last{};
+  if (!file_->read_if_in_memory(offset - last.size(), last) || last != decltype(last){}) return;
+  health_.insist([&] {
+    fail(Code::kIo, "{} was cut short while in use, so run `tidemark backup` before you stop this node",
+         segment_path(stem_, file_start_).string());
+  });
 }
 
 void Log::write_record() {

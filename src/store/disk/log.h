@@ -69,6 +69,7 @@ class Log {
   void begin_segment();
   std::optional<Path> take_file_before(const LogOffset& limit, size_t kept = 0);
   void write_record();
+  void require_no_hole_before(uint64_t offset);
 
   Disk& disk_;
   Health& health_;

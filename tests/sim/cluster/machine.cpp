@@ -1,6 +1,7 @@
 #include "sim/cluster/machine.h"
 
 #include "replica/offline/offline.h"
+#include "support/witnessed.h"
 
 namespace tidemark::sim {
 
@@ -67,6 +68,9 @@ void Machine::start() {
               ? open_primary(environment(), *process_, *attachment_, {options, settings_.sync_followers})
               : open_follower(environment(), *process_, *attachment_, options);
   began_with_copy_ |= !is_primary && status().label.version != 0;
+  if (is_primary || first_restore_id != 0) return;
+  const PublicKey key = Founding::of(settings_.geometry).key.public_key();
+  first_restore_id = witnessed_on(disk, kStateDirectory, kDataDirectory, key).value().restore_id;
 }
 
 FleetAccess Machine::start_command(std::function<void(const std::function<bool()>&)> wait_until) {

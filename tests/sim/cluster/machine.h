@@ -74,6 +74,7 @@ class Machine {
   // Whether it is being kept from starting by itself.
   bool held = false;
   bool audited = true;
+  uint64_t first_restore_id = 0;  // if it began as a follower
   // Whether it has shown a version since its data was last wiped.
   bool has_copy = false;
   // Whether its data is from a copy of a running primary that had not synced it.

@@ -194,7 +194,10 @@ void Region::converge(Duration limit) {
     expect(clock.now() < end, "the region did not converge:{}", clock.now() < end ? "" : describe());
   for (std::deque<Machine>* machines : {&members, &followers}) {
     for (Machine& machine : *machines) {
-      if (const SnapshotPtr snapshot = view(machine)) check_content(*snapshot);
+      const SnapshotPtr snapshot = view(machine);
+      if (!snapshot) continue;
+      check_content(*snapshot);
+      expect(snapshot->label().restore_id == machine.first_restore_id, "{} reports a restore", machine.name);
     }
   }
 }
