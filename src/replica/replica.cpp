@@ -4,6 +4,7 @@
 
 #include "history/last_path.h"
 #include "replica/repair_body.h"
+#include "store/room.h"
 
 namespace tidemark {
 namespace {
@@ -278,7 +279,9 @@ void Replica::keep_up() {
   if (more && now < next_review_) return;
   const StoreStats stats = store_->stats();
   if (stats.held_disk_bytes > 0) measure_free_disk();
-  hold_budget_.review(stats, store_->held_disk_by_version(), free_disk_bytes_);
+  const uint64_t free = free_disk_bytes_;
+  hold_budget_.review(stats, store_->held_disk_by_version(),
+                      free - std::min(free, Room::reserve(store_->geometry())));
   if (now < next_review_) return;
   next_review_ = now + tuning().idle_upkeep_interval;
 

@@ -13,7 +13,8 @@ class Overlay {
  public:
   void apply(const Operation& operation) {
     if (operation.kind == Operation::Kind::kEraseRange) {
-      const std::string end = operation.value.empty() ? std::string(kMaxKeyBytes + 1, '\xff') : std::string(operation.value);
+      const std::string end =
+          operation.value.empty() ? std::string(kMaxKeyBytes + 1, '\xff') : std::string(operation.value);
       if (operation.key >= end) return;
       written_.erase(written_.lower_bound(operation.key), written_.lower_bound(end));
       erased_.add(

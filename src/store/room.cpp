@@ -22,6 +22,8 @@ uint64_t less(uint64_t bytes, uint64_t taken) { return bytes - std::min(bytes, t
 
 }  // namespace
 
+uint64_t Room::reserve(Geometry geometry) { return kLeftByPut * FileLayout(geometry).segment_bytes(); }
+
 uint64_t Room::measure() {
   const LogOffset end = log_.end();
   try {

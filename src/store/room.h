@@ -13,6 +13,9 @@ class Room {
   Room(Disk& disk, Path directory, PageFile& file, const Log& log)
       : disk_(disk), directory_(std::move(directory)), file_(file), log_(log) {}
 
+  // The most that it keeps back from a put.
+  static uint64_t reserve(Geometry geometry);
+
   // Asks the file system, and returns bytes(). If that cannot say, the last answer stands.
   uint64_t measure();
   // As last measured, less what has been logged since. The data file's free segments count.

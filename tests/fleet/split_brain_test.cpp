@@ -132,6 +132,38 @@ TEST_F(SplitBrain, AFollowerLeavesARelayOfTheOldHistory) {
   EXPECT_EQ(first.state(), NodeState::kFenced) << "the evidence goes up through the relay";
 }
 
+TEST_F(SplitBrain, AStrayCopyThatNobodyFollowedLeavesNoProofAgainstThePrimary) {
+  Host& relay = add_relay("relay");
+  relay.options.primaries = {"primary:7", "heir:7"};
+  join(relay);
+  Host& depot = add_relay("depot");
+  depot.options.source = relay.address();
+  join(depot);
+  Host& heir = add("heir");
+  heir.options.primaries = {"primary:7", depot.address()};  // which it dials once it is promoted
+  join(heir);
+  run_for(5s);
+  lose_power(first);
+  promote(heir);
+  ASSERT_TRUE(in_step(depot, 30s));
+  stop(heir);
+  SimDisk original;
+  original.copy_tree(heir.disk, "/", "/");
+
+  network.block("relay", "heir");
+  network.block("heir", "relay");
+  run_for(30s);
+  start_primary(heir);
+  write();
+  run_for(30s);
+  lose_power(heir);
+  for (const char* tree : {"/db", "/state"}) heir.disk.copy_tree(original, tree, tree);
+  network.heal();
+  start_primary(heir);
+  run_for(30s);
+  EXPECT_EQ(heir.state(), NodeState::kServing);
+}
+
 TEST_F(SplitBrain, TheNewPrimaryIsAsPromptAfterHours) {
   Host& heir = join(add("heir"));
   lose_power(first);

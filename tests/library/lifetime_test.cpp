@@ -17,7 +17,8 @@ void book(Database& database, const std::string& customer) {
 
 int slots_of(const Path& directory, const std::string& customer) {
   int slots = 0;
-  Database(directory).view().scan("", "", [&](auto, auto value) { return (slots += value == customer) >= 0; });
+  Database(directory).view().scan("", "",
+                                  [&](auto, auto value) { return (slots += value == customer) >= 0; });
   return slots;
 }
 

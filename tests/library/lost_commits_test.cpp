@@ -35,7 +35,9 @@ TEST_F(LostCommits, AnOlderCopyIsRefusedUntilItIsAcceptedAndThenReusesNoVersion)
 TEST_F(LostCommits, AConflictThatAnOlderCopyLacksIsNotTakenForANewCommit) {
   const uint64_t since = put("a");
   fs::copy(directory_, old_);
-  const auto claim = [&] { Database(directory_).commit(Batch().require_absent("a").put("a", "2").set_id("x", since)); };
+  const auto claim = [&] {
+    Database(directory_).commit(Batch().require_absent("a").put("a", "2").set_id("x", since));
+  };
   EXPECT_THAT(claim, fails_with(Kind::kConflict));
   put_back();
   Database(directory_).commit(Batch().erase("a"));

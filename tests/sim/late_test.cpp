@@ -92,8 +92,8 @@ TEST_F(Late, ARelaySendsBodiesSlowlyOnlyWhileThatMayKeepItInStep) {
     return cluster.clock.now() - began;
   };
   const Duration prompt = time_to_seed(0ms);
-  // After 6 s such a relay may already be too late to be helped.
-  EXPECT_GT(time_to_seed(1200ms, 2s), 4 * prompt);
+  // Within one long write, it is late by just the time that has passed.
+  EXPECT_GT(time_to_seed(30s, 2s), 4 * prompt);
   EXPECT_LT(time_to_seed(30s), 2 * prompt);
   cluster.follower().disk.set_fault_hook({});
 }

@@ -154,7 +154,8 @@ void Source::handle(Child& child, Question& question) {
   if (question.challenge && routes_.size() < kMaxRoutes) {
     routes_[question.challenge->nonce] = {child.serial, context_.now()};
   }
-  if (!child.link->peer().is_primary) upstream_.keep_evidence(question);
+  if (child.link->peer().is_primary) return upstream_.take_from_rival(question);
+  upstream_.keep_evidence(question);
   if (question.challenge || !question.evidence.empty()) upstream_.take(question);
 }
 

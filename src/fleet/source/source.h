@@ -32,8 +32,10 @@ class Upstream {
   // After the roster has taken it.
   virtual void take(const FollowerReport& /*follower*/) {}
   virtual void take(RepairReply /*reply*/) {}
-  // Before take(), with what a follower has shown. A primary's own versions prove no loss.
+  // Before take(), with what a follower has shown.
   virtual void keep_evidence(const Question& /*question*/) {}
+  // In place of both, when a primary has called.
+  virtual void take_from_rival(const Question& question) { take(question); }
   // An authentic position that this node's history lacks.
   virtual void hear_of(const Position& /*position*/) {}
   // What a survey is told of this node itself.

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "store/room.h"
 #include "transfer/delta_size.h"
 
 namespace tidemark {
@@ -208,7 +209,9 @@ uint64_t Spools::set_budget() {
   }
   // Spools leave commits what the next checkpoint needs, and half of the rest.
   const uint64_t pool = space_.bytes - space_.memory_bytes + free;
-  const uint64_t spare = (pool - std::min(pool, status.store.unsaved_bytes)) / 2;
+  const SealedPtr newest = context_.replica.newest();
+  const uint64_t reserve = Room::reserve(newest ? newest->snapshot->pages().geometry() : Geometry());
+  const uint64_t spare = (pool - std::min(pool, status.store.unsaved_bytes + reserve)) / 2;
   const uint64_t chosen = context_.tuning.spool_budget_bytes;
   space_.budget = std::min(spare, chosen != 0 ? chosen : std::max(kLeastBudget, tree_bytes_));
   return spare;

@@ -85,6 +85,9 @@ class Uplink final : private SourceFinder::Client, private Call::Owner, private 
   void spread_jump();
   void warn_source(const Position& position);
   void keep_evidence(const Question& question) override;
+  // A primary's own versions prove no loss, and the relay above would keep them as if they did. A jump
+  // comes through hear_of().
+  void take_from_rival(const Question& /*question*/) override {}
   // The latest that it has heard of, if its data lacks it.
   [[nodiscard]] std::optional<Position> jump_ahead() const;
   void note_history(const Position& position);
