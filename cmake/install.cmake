@@ -4,7 +4,7 @@ include(CMakePackageConfigHelpers)
 install(TARGETS tidemark tidemark-bench)
 install(TARGETS tidemark_library EXPORT TidemarkTargets FILE_SET HEADERS)
 install(EXPORT TidemarkTargets NAMESPACE Tidemark:: FILE TidemarkConfig.cmake DESTINATION lib/cmake/Tidemark)
-write_basic_package_version_file(TidemarkConfigVersion.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(TidemarkConfigVersion.cmake COMPATIBILITY SameMajorVersion)
 install(FILES ${PROJECT_BINARY_DIR}/TidemarkConfigVersion.cmake DESTINATION lib/cmake/Tidemark)
 
 # Laid out as in the source, so that the manual's links work.
