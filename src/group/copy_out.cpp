@@ -1,5 +1,7 @@
 #include "group/copy_out.h"
 
+#include <spdlog/spdlog.h>
+
 #include "fleet/source/encoding.h"
 
 namespace tidemark::group {
@@ -13,19 +15,24 @@ struct CopyOut::Work {
   SnapshotPtr snapshot;
   std::shared_ptr<void> hold;
   std::shared_ptr<std::atomic<bool>> let_go = std::make_shared<std::atomic<bool>>();
+  std::atomic<bool> needs_hold = true;
   std::optional<Encoder> encoder;
   std::optional<uint64_t> next_ids;
 
   decltype(CopyPiece::content) next(MemberEngine& engine, std::optional<Floors> floors, size_t bytes) {
     if (floors && snapshot)
       encoder.emplace(std::exchange(snapshot, nullptr), std::move(*floors), ChunkLimits{.bytes = bytes});
-    if (encoder && !encoder->done()) return CopyPages{pack(next_chunk(*encoder, engine).raw, Effort::kFast)};
-    if (!next_ids) {
-      encoder.reset();
-      hold.reset();
-      // It saves every id up to the copy's version.
-      engine.store().checkpoint();
+    if (encoder) {
+      CopyPages pages{pack(next_chunk(*encoder, engine).raw, Effort::kFast)};
+      if (encoder->done()) {
+        encoder.reset();
+        hold.reset();
+        needs_hold = false;
+      }
+      return pages;
     }
+    // It saves every id up to the copy's version.
+    if (!next_ids) engine.store().checkpoint();
     CopyIds ids;
     for (size_t taken = 0; !ids.last && taken < bytes;) {
       SavedIdRecord saved = engine.store().saved_ids(next_ids.value_or(0));
@@ -66,7 +73,7 @@ void CopyOut::take(const Contact& from, CopyRequest request) {
   const auto found = copies_.find(from.id);
   if (found == copies_.end() || found->second->id != request.copy) {
     if (request.piece != 0)
-      return send({request.copy, request.piece, CopyFailure{"the primary has given that copy up"}});
+      return send({request.copy, request.piece, CopyFailure{std::string(kCopyGivenUp)}});
     // It needs another so soon because the log passed the last.
     const bool again = found != copies_.end() && found->second->has_its_pages();
     const unsigned count = again ? std::min(found->second->in_a_row + 1, kMostInARow) : 1;
@@ -91,6 +98,7 @@ void CopyOut::take(const Contact& from, CopyRequest request) {
       [wanted = std::weak_ptr(copy), piece = request.piece, send](auto content) {
         const auto same = wanted.lock();
         if (!same) return;
+        if (!content) spdlog::warn("cannot send a member its copy: {}", content.error().what());
         same->last = {same->id, piece, content ? std::move(*content) : CopyFailure{content.error().what()}};
         send(*same->last);
       });
@@ -115,7 +123,7 @@ unsigned CopyOut::in_a_row(MemberId member) const {
 void CopyOut::tick() {
   std::erase_if(copies_, [&](const auto& each) {
     const Copy& copy = *each.second;
-    return (copy.work && *copy.work->let_go) ||
+    return (copy.work && *copy.work->let_go && copy.work->needs_hold) ||
            core_.context.now() - copy.asked > 4 * core_.context.tuning.patience;
   });
   for (const auto& [id, copy] : copies_) begin_if_sealed(*copy);

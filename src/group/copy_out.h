@@ -6,6 +6,9 @@
 
 namespace tidemark::group {
 
+// Why a copy fails that the budget for old pages has ended. The standby can go on from what it has.
+constexpr std::string_view kCopyGivenUp = "the primary has given that copy up";
+
 class CopyOut {
  public:
   explicit CopyOut(Core& core) : core_(core) {}

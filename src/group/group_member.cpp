@@ -220,6 +220,11 @@ void GroupMember::remove(const std::string& name, Done<void> done) {
   });
 }
 
+void GroupMember::confirm_lead(Done<void> done) {
+  if (leader_) return leader_->confirm(std::move(done));
+  done(std::unexpected(Error(Code::kLoading, "this member has stopped being the primary; connect again")));
+}
+
 void GroupMember::revoke(const std::string& name, Done<void> done) {
   if (const auto why = not_primary()) return done(std::unexpected(*why));
   if (leader_) leader_->revoke(name, std::move(done));

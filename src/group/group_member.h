@@ -29,6 +29,7 @@ class GroupMember {
   void switchover(const std::string& to, Done<std::string> done);
   void remove(const std::string& name, Done<void> done);
   void revoke(const std::string& name, Done<void> done);
+  void confirm_lead(Done<void> done);
   // Why this member cannot do what only the primary can, or nothing.
   [[nodiscard]] std::optional<Error> not_primary() const;
 

@@ -29,6 +29,8 @@ void Leader::resign(const Error& why) {
   core_.engine.serve_nothing("this member was the primary, and has yet to hear from the next");
   core_.engine.take_repairs(false);
   core_.engine.applier().close(why);
+  for (auto& [after, done] : std::exchange(confirmations_, {}))
+    done(std::unexpected(Error(Code::kLoading, "this member has stopped being the primary; connect again")));
   for (Change& change : std::exchange(changes_, {}))
     change.done(std::unexpected(Error(Code::kTimeout, "the primary changed meanwhile; try again")));
   if (const auto successor = std::exchange(successor_, nullptr)) successor->done(std::unexpected(why));
@@ -69,14 +71,19 @@ void Leader::send(Progress& to, bool even_if_empty) {
   core_.send(to.member.fleet_address, std::move(append));
 }
 
-Append Leader::append_after(const Progress& to, Index previous) const {
+uint64_t Leader::next_stamp() {
+  last_stamp_ = std::max(core_.context.now(), last_stamp_ + Duration(1));
+  return last_stamp_.time_since_epoch().count();
+}
+
+Append Leader::append_after(const Progress& to, Index previous) {
   return {.to = to.member.id,
           .previous = previous,
           .previous_term = log_.term_at(previous),
           .oldest = previous == log_.base().index,
           .shown = core_.applied(),
           // Without a majority it asks for no promise, or those that still hear it could never replace it.
-          .stamp = in_touch() ? static_cast<uint64_t>(core_.context.now().time_since_epoch().count()) : 0,
+          .stamp = in_touch() ? next_stamp() : 0,
           .serving = !core_.engine.stands_by(),
           .echo = to.clock,
           .committed = core_.committed(),
@@ -148,6 +155,7 @@ void Leader::advance() {
   core_.commit(held >= opening_ ? held : 0);
   review_changes();
   review_duty();
+  review_confirmations();
 }
 
 bool Leader::reachable(MemberId id) const {
@@ -294,6 +302,26 @@ Instant Leader::current_at() const {
 Instant Leader::promised() const {
   return log_.config().majority_has(
       [&](MemberId id) { return id == core_.self.id ? Instant::max() : others_.at(id).promised; });
+}
+
+void Leader::confirm(Done<void> done) {
+  confirmations_.emplace_back(last_stamp_, std::move(done));
+  review_confirmations();
+}
+
+// One round is under way at a time, and serves all who waited as it began.
+void Leader::review_confirmations() {
+  while (!confirmations_.empty()) {
+    const bool confirmed = promised() > confirmations_.front().first;
+    if (!confirmed && in_touch()) break;
+    Done<void> done = std::move(confirmations_.front().second);
+    confirmations_.pop_front();
+    done(confirmed ? std::expected<void, Error>()
+                   : std::unexpected(Error(Code::kLoading, "this primary has lost touch with a majority of its group")));
+  }
+  if (confirmations_.empty() || confirmations_.front().first <= asked_after_) return;
+  asked_after_ = last_stamp_;
+  for (auto& [id, other] : others_) send(other, true);
 }
 
 void Leader::review_duty() {

@@ -40,6 +40,9 @@ class Leader {
   [[nodiscard]] std::vector<Contact> answering() const;
   void send_to_all(const Content& content);
 
+  // As Node::confirm_lead().
+  void confirm(Done<void> done);
+
   // These end once the change is committed.
   void remove(const std::string& name, Done<void> done);
   void revoke(const std::string& name, Done<void> done);
@@ -92,7 +95,10 @@ class Leader {
   void take_commits();
   void append(Entry entry);
   void send(Progress& to, bool even_if_empty);
-  [[nodiscard]] Append append_after(const Progress& to, Index previous) const;
+  Append append_after(const Progress& to, Index previous);
+  // The clock, but later than the last even if that stands still.
+  uint64_t next_stamp();
+  void review_confirmations();
   void beat_past_entries(Progress& to);
   void review_duty();
   void review_refusal();
@@ -135,6 +141,9 @@ class Leader {
   bool told_of_throttle_ = false;
   DiskWatch disk_watch_{tuning_};
   std::optional<Error> refusal_;
+  Instant last_stamp_;
+  std::deque<std::pair<Instant, Done<void>>> confirmations_;  // each needs a later stamp to come back
+  Instant asked_after_;  // every member has been sent a later stamp
   bool seeks_heir_ = false;
   Instant ids_hoped_for_ = began_;
   std::shared_ptr<bool> giving_up_ids_;

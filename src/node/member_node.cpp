@@ -79,6 +79,9 @@ class MemberNode final : public ReplicaNode {
     context().loop.post(
         [this, name, done = std::move(done)]() mutable { member_.remove(name, std::move(done)); });
   }
+  void confirm_lead(Done<void> done) override {
+    context().loop.post([this, done = std::move(done)]() mutable { member_.confirm_lead(std::move(done)); });
+  }
   uint64_t demotions() override { return member_.demotions(); }
 
   // A primary gives its place to a standby if it can, and otherwise waits for its followers.

@@ -126,7 +126,7 @@ size_t Connection::take_requests(Bytes input) {
        i < kRequestsPerTurn && turn_lookups_ < kLookupsPerTurn && taken < input.size() && can_take(); ++i) {
     const size_t size = take_request(input.substr(taken));
     if (size == 0) {
-      starved_ = !awaits_commits_;
+      starved_ = !awaits_commits_ && tasks_ == 0;
       break;
     }
     taken += size;

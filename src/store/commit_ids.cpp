@@ -17,6 +17,13 @@ struct FirstEntry {
   Version version;
 };
 
+std::string record_head(Version before) {
+  std::string head;
+  put_fixed(head, kFormat);
+  put_fixed(head, before);
+  return head;
+}
+
 template <class... Args>
 CommitResult refusal(Code code, fmt::format_string<Args...> format, Args&&... args) {
   return {.error = Error(code, fmt::format(format, std::forward<Args>(args)...))};
@@ -146,10 +153,7 @@ std::optional<CommitResult> CommitIds::answer(const Commit& commit, Version tip,
 
 void CommitIds::remember(const Pending& pending) {
   if (pending.empty()) return;
-  if (unsaved_.empty()) {
-    put_fixed(unsaved_, kFormat);
-    put_fixed(unsaved_, window_.newest());
-  }
+  if (unsaved_.empty()) unsaved_ = record_head(window_.newest());
   for (const auto& [id, outcome] : pending.in_order_) window_.add(id, outcome, &unsaved_);
   bytes_ = window_.bytes();
   if (unsaved_.size() >= kMostUnsavedBytes) piled_up_ = true;
@@ -161,12 +165,24 @@ void CommitIds::clear(Version version) {
   window_.clear();
   bytes_ = 0;
   std::string().swap(unsaved_);
+  to_save_again_.clear();
+  cleared_ = true;
+}
+
+void CommitIds::save_again() {
+  unsaved_.clear();
+  to_save_again_.clear();
+  window_.store_again(kMostUnsavedBytes / IdWindow::kSlotBytes, [this](Version before, Bytes stored, Version newest) {
+    to_save_again_.push_back({record_head(before) += stored, newest});
+  });
   cleared_ = true;
 }
 
 CommitIds::Capture CommitIds::capture() {
   piled_up_ = false;
-  return {std::exchange(unsaved_, {}), complete_since(), std::exchange(cleared_, false), window_.newest()};
+  Capture capture{std::exchange(to_save_again_, {}), complete_since(), std::exchange(cleared_, false)};
+  if (!unsaved_.empty()) capture.records.push_back({std::exchange(unsaved_, {}), window_.newest()});
+  return capture;
 }
 
 void CommitIds::note_saved(LogOffset start, size_t slots, Version newest) {
@@ -180,11 +196,11 @@ SavedIds CommitIds::save(Capture& capture, uint64_t most_bytes) {
     saved_slots_ = 0;
     saved_since_ = 0;
   }
-  if (!capture.record.empty()) {
+  for (; !capture.records.empty(); capture.records.pop_front()) {
+    const auto& [bytes, newest] = capture.records.front();
     const LogOffset start = log_.end();
-    log_.append(capture.record);
-    note_saved(start, (std::exchange(capture.record, {}).size() - kRecordHeadBytes) / IdWindow::kSlotBytes,
-               capture.newest);
+    log_.append(bytes);
+    note_saved(start, (bytes.size() - kRecordHeadBytes) / IdWindow::kSlotBytes, newest);
   }
   log_.sync();
   for (; !records_.empty() && saved_slots_ - records_.front().slots >= window_slots_; records_.pop_front()) {

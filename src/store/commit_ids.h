@@ -23,11 +23,14 @@ class CommitIds {
     std::vector<std::pair<CommitId, IdOutcome>> in_order_;
     boost::unordered_flat_map<CommitId, IdOutcome> by_id_;
   };
+  struct Record {
+    std::string bytes;
+    Version newest = 0;  // of an outcome in it
+  };
   struct Capture {
-    std::string record;
+    std::deque<Record> records;
     Version complete_since = 0;
     bool cleared = false;
-    Version newest = 0;  // of an outcome in the record
   };
 
   // If some cannot be read, it forgets those, unless `accept_damage` throws.
@@ -47,6 +50,8 @@ class CommitIds {
   void skip_to(Version version) { complete_since_ = std::max(complete_since_, version); }
   // For a tree that came from another node, on whose history these commits may not lie.
   void clear(Version version);
+  // The next checkpoint replaces the saved ids with those in memory.
+  void save_again();
 
   // Whether so many are unsaved that a checkpoint is due. It needs no lock.
   [[nodiscard]] bool piled_up() const { return piled_up_; }
@@ -77,7 +82,8 @@ class CommitIds {
   size_t window_slots_;
   IdWindow window_;
   Version complete_since_;
-  std::string unsaved_;  // the next record
+  std::deque<Record> to_save_again_;
+  std::string unsaved_;  // the record that follows those
   std::atomic<bool> piled_up_ = false;
   std::atomic<size_t> bytes_ = 0;
   bool cleared_ = false;

@@ -321,6 +321,13 @@ void Committer::forget_ids() {
   ids_.clear(0);
 }
 
+void Committer::save_ids_again() {
+  const auto lock = tip_.lock();
+  ids_.save_again();
+  // As a change, so that the next checkpoint has work.
+  advance_label(Label(tip_.snapshot()->label()), Leap::kSkip);
+}
+
 void Committer::lose_ids_before(Version version) {
   const auto lock = tip_.lock();
   ids_.skip_to(version);

@@ -24,6 +24,7 @@ class Committer {
   DryRun rehearse(std::span<const Commit> commits, std::span<const Bytes> ahead, uint64_t time_ms);
   void apply_record(Bytes record);
   void forget_ids();
+  void save_ids_again();
   void lose_ids_before(Version version);
   // As a label in the log would, that kept the version.
   void assume_history(std::shared_ptr<const std::string> history);

@@ -62,6 +62,30 @@ void IdWindow::read(Version before, Bytes stored,
   }
 }
 
+void IdWindow::store_again(size_t slots, const std::function<void(Version, Bytes, Version)>& take) const {
+  // Only its chain still tells a slot's bucket.
+  std::vector<uint32_t> buckets(slots_.size());
+  for (uint32_t each = 0; each < heads_.size(); ++each) {
+    size_t index = slots_.size();
+    for (size_t back = age_of_head(each); back != 0 && back <= index; back = slots_[index].link) {
+      index -= back;
+      buckets[index] = each;
+    }
+  }
+  Version version = before_oldest_;
+  for (size_t index = 0; index < slots_.size();) {
+    const Version before = version;
+    std::string stored;
+    for (const size_t end = std::min(index + slots, slots_.size()); index < end; ++index) {
+      Slot slot = slots_[index];
+      slot.link = buckets[index];
+      version += slot.advance();
+      put_fixed(stored, slot);
+    }
+    take(before, stored, version);
+  }
+}
+
 void IdWindow::push(Slot slot, std::string* stored) {
   if (stored != nullptr) put_fixed(*stored, slot);
   if (heads_.empty()) heads_.resize(std::bit_ceil(capacity_ / kSlotsPerBucket));

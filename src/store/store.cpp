@@ -97,7 +97,13 @@ SavedIdRecord Store::saved_ids(uint64_t from) {
   SavedIdRecord found{.complete_since = saved.complete_since};
   // A log of its own, since replaying moves its end.
   Log log(impl_->environment.disk, impl_->health, impl_->directory / kCommitIdsStem, ~manifest.log_salt, 0);
-  found.record = log.read_one(std::max(from, saved.start), saved.end);
+  try {
+    found.record = log.read_one(std::max(from, saved.start), saved.end);
+  } catch (const Error& error) {
+    if (error.code() != Code::kCorrupt) throw;
+    impl_->committer.save_ids_again();
+    fail(Code::kCorrupt, "saved commit IDs are damaged, and are being written again: {}", error.what());
+  }
   found.next = log.end();
   found.last = found.next == saved.end;
   return found;

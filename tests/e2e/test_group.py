@@ -168,6 +168,27 @@ def test_a_primary_that_steps_down_closes_its_clients_and_tells_subscribers(lab,
         wait_until(lambda: listener.get_message(timeout=60)["data"] == news)
 
 
+def test_after_role_a_read_rests_on_a_majority_and_not_on_the_lease(lab, group):
+    primary, standbys = group.primary(), group.standbys()
+    version = primary.put({"a": "1"})
+    client = redis.Connection("127.0.0.1", primary.port, socket_timeout=60)
+    reads = [["READ", "a"]] * 100
+    client.send_packed_command(client.pack_commands([["ROLE"], *reads, ["SET", "a", "2"], ["READ", "a"]]))
+    assert client.read_response()[0] == b"master"
+    assert [client.read_response() for _ in reads] == [[version, 0, [b"1"]]] * len(reads)
+    client.read_response()
+    assert client.read_response() == [version + 1, 0, [b"2"]]
+
+    for standby in standbys:
+        standby.process.send_signal(signal.SIGSTOP)
+    wait_until(lambda: all(standby.is_frozen() for standby in standbys))
+    client.send_command("READ", "a")
+    with pytest.raises(redis.BusyLoadingError):
+        client.read_response()
+    for standby in standbys:
+        standby.process.send_signal(signal.SIGCONT)
+
+
 def test_a_wait_that_began_on_the_primary_is_not_answered_by_a_standby(lab, group):
     old = group.primary()
     waiting = redis.Connection("127.0.0.1", old.port, socket_timeout=60)

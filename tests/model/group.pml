@@ -3,7 +3,8 @@
  * Each step is one member taking one message, or acting alone. Any step may never happen, and nothing has a
  * clock, so this covers every loss, pause and partition. A candidate takes any later term that it likes, which
  * covers a coordinator restored from a backup. A write is part of the step that answers for it, and so is
- * its mark. A primary's own sync is a step of its own, which a commit need not wait for.
+ * its mark. A primary's own sync is a step of its own, which a commit waits for.
+ * A member whose last change of members removed it may stand too.
  *
  * IDS, TERMS and LENGTH bound the search. FIRST is the first config, as a set of ids. CHANGES lets members be
  * added and removed, and WIPE lets one get an empty or old disk. Each BUG_ plants one. */
@@ -72,6 +73,12 @@ inline sync(id) {
   m[id].synced[id] = (m[id].role == PRIMARY -> m[id].last : 0)
 }
 
+#ifdef BUG_WITHOUT_THE_PRIMARY
+#define own_sync(held, id) true
+#else
+#define own_sync(held, id) (held & bit_of(id))
+#endif
+
 inline commit(id) {
   for (at : m[id].committed + 1 .. m[id].last) {
     held = 0;
@@ -79,9 +86,11 @@ inline commit(id) {
 #ifndef BUG_EARLIER_TERM
     held = (at >= m[id].opening -> held : 0);
 #endif
-    m[id].committed = (majority(held, id) -> at : m[id].committed)
+    m[id].committed = (majority(held, id) && own_sync(held, id) -> at : m[id].committed)
   }
   for (at : 1 .. m[id].committed) {
+    /* The primary has synced what it commits. */
+    assert(m[id].synced[id] >= at);
     /* No two members commit different entries. */
     assert(history[at] == 0 || history[at] == m[id].log[at]);
     committed_in[at] = (history[at] == 0 -> m[id].term : committed_in[at]);
@@ -129,8 +138,16 @@ inline lead(id) {
 #define concede(b) stand_by(b)
 #endif
 
+#define may_stand(a) ((config_of(a) | m[a].config[(m[a].last > 0 -> m[a].last - 1 : 0)]) & bit_of(a))
+
+#ifdef BUG_REMOVED_COUNTS_ITSELF
+#define elected(a) (2 * size(m[a].votes & (config_of(a) | bit_of(a))) > size(config_of(a)))
+#else
+#define elected(a) majority(m[a].votes, a)
+#endif
+
 #define stand(a, t) \
-  :: d_step { m[a].role != GONE && (config_of(a) & bit_of(a)) && t > m[a].term && t <= TERMS -> \
+  :: d_step { m[a].role != GONE && may_stand(a) && t > m[a].term && t <= TERMS -> \
               enter(a, t); m[a].role = CANDIDATE; m[a].voted_for = a; m[a].votes = bit_of(a) }
 
 #define toward(a, b) \
@@ -186,7 +203,7 @@ inline roll_back(id) {
 
 #define alone(a) \
   stand(a, 1) stand(a, 2) stand(a, 3) stand(a, 4) \
-  :: d_step { m[a].role == CANDIDATE && majority(m[a].votes, a) -> lead(a) } \
+  :: d_step { m[a].role == CANDIDATE && elected(a) -> lead(a) } \
   :: d_step { m[a].role == PRIMARY && m[a].last < LENGTH -> append(a, m[a].term, config_of(a)) } \
   :: d_step { m[a].role == PRIMARY -> sync(a); commit(a) } \
   :: d_step { m[a].role != GONE -> restart(a) } \

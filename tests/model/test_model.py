@@ -22,6 +22,8 @@ BUGS = {
     "EARLIER_TERM": "three members",
     "SHORT_LOG": "three members",
     "TWO_VOTES": "three members",
+    "WITHOUT_THE_PRIMARY": "three members",
+    "REMOVED_COUNTS_ITSELF": "four members",
     "SAME_ID": "a lost disk",
     "UNSYNCED_MARK": "a lost disk",
     "CANDIDATE_GOES_ON": "a fourth member",

@@ -24,9 +24,13 @@ size_t RespConnection::take_request(Bytes input) {
            Count::kProtocolErrors);
     return input.size();
   }
+  arrived_bytes_ = input.size();
+  if (size > confirmed_bytes_) confirmation_.reset();
   const bool waits = !parser_.arguments().empty() && !handle(parser_.arguments());
   parser_.release();
-  return waits ? 0 : size;
+  if (waits) return 0;
+  confirmed_bytes_ -= std::min(confirmed_bytes_, size);
+  return size;
 }
 
 // Answers a request that is only too large at once, and skips it. Throws if the stream cannot be followed.
@@ -50,7 +54,7 @@ bool RespConnection::handle(Arguments request) {
     const bool looks_at_node = command.run == &RespConnection::exec
                                    ? transaction_ && !transaction_->writes()
                                    : !queued && (command.kind == Kind::kRead || command.kind == Kind::kOther);
-    if (looks_at_node && wait_for_commits()) return false;
+    if (looks_at_node && (wait_for_commits() || wait_for_confirmation(command))) return false;
     // PIN and INFO may show a later version, and no read after them may go back.
     if (command.kind == Kind::kOther) view_.reset();
     if (queued) {
@@ -65,6 +69,22 @@ bool RespConnection::handle(Arguments request) {
   }
   counters().add(Count::kRequests);
   return true;
+}
+
+bool RespConnection::wait_for_confirmation(const Command& command) {
+  const bool exec = command.run == &RespConnection::exec;
+  const bool reads = command.kind == Command::Kind::kRead || exec || command.run == &RespConnection::pin ||
+                     command.run == &RespConnection::wait_version;
+  if (!told_of_lead_ || !reads) return false;
+  if (!confirmation_) {
+    confirmed_bytes_ = arrived_bytes_;
+    context().node.confirm_lead(
+        resume_with<void>([this](std::expected<void, Error> result) { confirmation_ = std::move(result); }));
+    return true;
+  }
+  if (*confirmation_) return false;
+  if (exec) transaction_.reset();
+  throw Error(confirmation_->error());
 }
 
 void RespConnection::reply_with_error(const Error& error) {

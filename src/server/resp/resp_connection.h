@@ -59,8 +59,11 @@ class RespConnection final : public Connection {
   std::string& out() { return pending_.empty() ? output() : deferred_; }
   void reply_with_error(const Error& error);
   size_t parse(Bytes input);
-  // Returns false if the request must wait for the connection's commits.
+  // Returns false if the request must wait.
   bool handle(Arguments request);
+  // On a connection that was told that this is a group's primary, a majority must say so again for each read.
+  // Returns whether the request must wait for that. Throws if it did not.
+  bool wait_for_confirmation(const Command& command);
   [[nodiscard]] const Command& find_command(Arguments request) const;
   void queue(const Command& command, Arguments request);
   void submit(Commit commit, WriteReply reply, std::unique_ptr<Transaction> transaction);
@@ -128,6 +131,10 @@ class RespConnection final : public Connection {
   Rights rights_;
   unsigned wrong_passwords_ = 0;
   bool awaits_role_check_ = false;                        // see info()
+  bool told_of_lead_ = false;
+  size_t arrived_bytes_ = 0;    // of the input, from the present request on
+  size_t confirmed_bytes_ = 0;  // of those, that had arrived when confirmation_ was asked for
+  std::optional<std::expected<void, Error>> confirmation_;
   std::set<std::pair<bool, std::string>> subscriptions_;  // whether it is a pattern, and the channel
   SnapshotPtr view_;                                      // for one round of requests
   std::deque<PendingCommit> pending_;

@@ -82,6 +82,7 @@ void RespConnection::role(Arguments /*request*/) {
     resp::put_integer(reply, node.label.version);
     return;
   }
+  told_of_lead_ = node.group.has_value();
   const auto is_standby = [](const GroupRow& row) { return !row.self && row.reachable; };
   resp::put_array(reply, 3);
   resp::put_bulk(reply, "master");

@@ -21,6 +21,7 @@ void RespConnection::info(Arguments /*request*/) {
   // In Sentinel mode, ioredis drops a connection unless the last role in its first INFO is Redis's word.
   if (std::exchange(awaits_role_check_, false)) {
     const NodeStatus node = context().node.status(false);
+    told_of_lead_ |= node.group && node.role == Role::kPrimary;
     if (node.group) lines += node.role == Role::kPrimary ? "role:master\r\n" : "role:slave\r\n";
   }
   resp::put_bulk(out(), lines);

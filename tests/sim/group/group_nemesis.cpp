@@ -3,6 +3,7 @@
 #include "group/messages.h"
 #include "sim/group/region.h"
 #include "sim/seeds.h"
+#include "support/page_offset.h"
 
 namespace tidemark::sim {
 namespace {
@@ -62,6 +63,46 @@ class GroupNemesis {
     region_.run_for(span());
     if (random_.chance(0.5)) region_.restart(machine, any_stop(), span());
     if (random_.chance(0.5)) strike();
+  }
+
+  // Something is wrong with one member, or all have moved, and then a minority stays down.
+  void lose_a_minority() {
+    Machine& hurt = victim();
+    const uint64_t fault = random_.below(4);
+    if (fault == 0) rot_a_page(hurt);
+    if (fault == 1) rot_ids(hurt);
+    if (fault == 2) move_all(":7402");
+    region_.run_for(20ms + span() / 4);
+    std::vector<Machine*> lost;
+    for (size_t left = region_.members.size() / 2; left > 0; --left) {
+      lost.push_back(&victim());
+      region_.stop(*lost.back(), any_stop());
+    }
+    region_.note("minorities lost");
+    region_.run_for(1s);
+    const Version before = region_.acknowledged();
+    const bool goes_on = region_.run_until([&] { return region_.acknowledged() > before; });
+    expect(goes_on, "a majority takes no commits:{}", goes_on ? "" : region_.describe());
+    for (Machine* machine : lost) region_.start(*machine);
+    if (fault == 0) await_mending(hurt);
+    if (fault == 2) move_all(":7401");
+  }
+
+  // All that it is sent gets an answer, though no majority has room.
+  void fill_the_standbys() {
+    Machine* primary = region_.primary();
+    if (primary == nullptr) return;
+    region_.note("full majorities");
+    for (Machine* machine : region_.standbys()) {
+      machine->full = true;
+      machine->disk.set_capacity(machine->disk.bytes_in_use());
+    }
+    region_.run_for(span());
+    const auto answered = std::make_shared<bool>();
+    Commit never;
+    never.require("absent", "");
+    primary->node()->commit({never}, [answered](const auto& /*results*/) { *answered = true; });
+    expect(region_.run_until([&] { return *answered; }, 20s), "a commit hangs");
   }
 
   void calm() {
@@ -138,6 +179,47 @@ class GroupNemesis {
     machine.full = true;
     machine.disk.set_capacity(machine.disk.bytes_in_use());
     later([&machine] { machine.disk.set_capacity(UINT64_MAX); });
+  }
+
+  void rot_a_page(Machine& machine) {
+    const SealedPtr sealed = machine.node()->replica().newest();
+    Ref ref = sealed->snapshot->root();
+    for (PageHandle page; (page = sealed->snapshot->pages().load(ref, Access::kKeep))->level() > 0;)
+      ref = page->ref(page->child_for("token/p"));
+    if (ref.unsaved() != nullptr) return;
+    region_.note("rotted pages", machine.name);
+    machine.damaged = true;
+    machine.disk.rot(kDataDirectory / "data", byte_of(ref, region_.settings.geometry));
+    region_.scheduler.after({}, [this, &machine] { region_.restart(machine, Stop::kKill, 10ms); });
+  }
+  void await_mending(Machine& machine) {
+    const auto sound = [&] {
+      try {
+        machine.node()->replica().view()->scan({}, Direction::kForward, [](Bytes, Bytes) { return true; });
+        return true;
+      } catch (const Error&) {
+        return false;
+      }
+    };
+    for (int seconds = 0; machine.node() == nullptr || !sound(); ++seconds) {
+      expect(seconds < 120, "a page is not mended:{}", seconds < 120 ? "" : region_.describe());
+      region_.run_for(1s);
+    }
+  }
+  void rot_ids(Machine& machine) {
+    region_.note("rotted IDs", machine.name);
+    region_.restart(machine, Stop::kClean, 10ms);
+    for (const Path& file : machine.disk.files(kDataDirectory)) {
+      if (file.stem() != "ids" || machine.disk.open(file, Open::kRead)->size() < 80) continue;
+      for (uint64_t at = 40; at < 80; ++at) machine.disk.rot(file, at);
+    }
+  }
+  void move_all(const std::string& port) {
+    region_.note("new addresses");
+    for (Machine& machine : region_.members) {
+      machine.options.fleet_listen = machine.options.advertise = machine.name + port;
+      region_.restart(machine, any_stop(), 10ms);
+    }
   }
 
   void copy_directory() {
@@ -265,6 +347,15 @@ Tally run_group_seed(uint64_t seed) {
     nemesis.hang_disk();
     region.run_for(10s);
     nemesis.calm();
+    become_whole(region);
+  }
+  if (random.chance(0.3)) {
+    nemesis.fill_the_standbys();
+    nemesis.calm();
+    become_whole(region);
+  }
+  if (random.chance(0.5)) {
+    nemesis.lose_a_minority();
     become_whole(region);
   }
   region.converge();

@@ -54,9 +54,10 @@ void Region::send(Client& client) {
   Node* node = members[client.member].node();
   scheduler.after(node != nullptr ? random.between(300ms, 3s) : Duration(10ms), try_another);
   if (node == nullptr) return;
-  const SimDisk* disk = &members[client.member].disk;
+  const Machine* machine = &members[client.member];
   node->commit({client.commit}, [=, this, &client, token = client.token](std::vector<CommitResult> results) {
-    const bool unreadable = disk->halted();  // A page that cannot be read counts as damaged.
+    // A page that cannot be read counts as damaged.
+    const bool unreadable = machine->disk.halted() || machine->damaged;
     scheduler.after({}, [=, this, &client, result = results.front()] {
       if (!result.error) {
         // However late it comes, and from whichever member.

@@ -1,0 +1,304 @@
+// Members that answer but cannot do their part, and what the others make up for.
+#include "group/codec.h"
+#include "group/messages.h"
+#include "sim/group_scenario.h"
+#include "store/spoil.h"
+
+namespace tidemark::sim {
+namespace {
+
+using testing::HasSubstr;
+
+class Quorum : public Group {
+ protected:
+  Quorum() { settings.followers = 0; }
+
+  static void fill_disk(Machine& machine) {
+    machine.disk.set_fault_hook([](const DiskOperation& operation) {
+      return operation.kind == DiskOperation::Kind::kWrite && operation.path.contains("entries")
+                 ? DiskFault::kFull
+                 : DiskFault::kNone;
+    });
+  }
+  static void rot_ids(Machine& machine) {
+    for (const Path& file : machine.disk.files(kDataDirectory)) {
+      if (file.stem() != "ids") continue;
+      for (uint64_t at = 100; at < 200; ++at) machine.disk.rot(file, at);
+    }
+    machine.disk.evict_cache();
+  }
+  // `passes` says whether a member's message is delivered.
+  static void filter(Region& region, std::function<bool(const std::string& to, const group::GroupMessage&)> passes) {
+    region.network.set_tamper([passes = std::move(passes)](const auto& /*from*/, const auto& to, Message piece) {
+      try {
+        auto message = group::decoded<group::GroupMessage>(*piece);
+        if (!passes(to, message)) return std::vector<Message>();
+      } catch (const Error&) {  // NOLINT(bugprone-empty-catch): not a member's message
+      }
+      return std::vector{std::move(piece)};
+    });
+  }
+  CommitResult send(Machine& machine, const Commit& commit) {
+    return await<CommitResult>([&](Done<CommitResult> done) {
+             machine.node()->commit({commit},
+                                    [done = std::move(done)](auto results) mutable { done(results.front()); });
+           })
+        .value();
+  }
+  static Commit with_id(Version since) {
+    Commit commit;
+    commit.set_id("once");
+    commit.set_since(since);
+    commit.put("once", "");
+    return commit;
+  }
+  // Saved on each member.
+  void add_cold_keys(Region& region) {
+    region.converge();
+    Commit cold;
+    for (int key = 0; key < 3000; ++key) cold.put(fmt::format("cold/{}", key), region.random.bytes(100));
+    send(*region.primary(), cold);
+    region.run_for(1s);
+    for (Machine& machine : region.members) region.restart(machine, Stop::kClean, 10ms);
+    become_whole();
+  }
+  static void spoil_cold_page(Machine& machine) {
+    spoil_page(machine.disk, kDataDirectory, *machine.node()->replica().view(), "cold/1500");
+  }
+};
+
+TEST_F(Quorum, CommitsAreRefusedWhileNoMajorityCanSyncAndReadsGoOn) {
+  for (const bool full : {true, false}) {
+    Region& region = begin();
+    Machine& primary = *region.primary();
+    const std::vector<Machine*> standbys = region.standbys();
+    region.stop(*standbys.front(), Stop::kKill);
+    Machine& last = *standbys.back();
+    if (full) {
+      fill_disk(last);
+    } else {
+      region.hang_disk(last, 20s, [](const DiskOperation& operation) { return operation.path.contains("entries"); });
+    }
+    const Instant began = region.clock.now();
+    EXPECT_EQ(commit_on(primary).error.value_or(Error(Code::kIo, "")).code(), Code::kTimeout);
+    EXPECT_LT(region.clock.now() - began, full ? 1s : 7s);
+    EXPECT_EQ(commit_on(primary).error.value_or(Error(Code::kIo, "")).code(),
+              full ? Code::kNoSpace : Code::kReadOnly);
+    region.run_for(100ms);
+    EXPECT_THAT(primary.status().state_reason, HasSubstr(last.name + (full ? " (it cannot write" : " (its disk")));
+    EXPECT_FALSE(group_of(primary).has_majority);
+    EXPECT_EQ(region.primary(), &primary);
+    EXPECT_EQ(last.status().state == NodeState::kNoSpace, full);
+    last.disk.set_fault_hook({});
+    const Version before = region.acknowledged();
+    region.run_for(20s);
+    EXPECT_GT(region.acknowledged(), before);
+  }
+}
+
+TEST_F(Quorum, AFullPrimaryStaysUnlessAnotherCouldTakeOver) {
+  for (const bool etcd : {true, false}) {
+    Region& region = begin();
+    Machine& primary = *region.primary();
+    Machine& standby = *region.standbys().front();
+    region.coordinator.down = etcd;
+    if (!etcd) region.stop(standby, Stop::kKill);
+    region.run_for(etcd ? 0s : 1s);
+    fill_disk(primary);
+    region.run_for(5s);
+    EXPECT_EQ(region.primary(), &primary);
+    EXPECT_EQ(commit_on(primary).error.value_or(Error(Code::kIo, "")).code(), Code::kNoSpace);
+    region.coordinator.down = false;
+    region.start(standby);
+    EXPECT_LT(time_to_resume(primary), 3s);
+    region.run_for(1s);
+    EXPECT_TRUE(primary.status().ready);
+    primary.disk.set_fault_hook({});
+    region.converge();
+  }
+}
+
+TEST_F(Quorum, NoMemberIsRemovedOnTheWordOfAnIdleOneWhoseDiskIsFull) {
+  Region& region = begin();
+  region.converge();
+  Machine& primary = *region.primary();
+  fill_disk(*region.standbys().front());
+  const std::string sound = region.standbys().back()->name;
+  EXPECT_FALSE(await<void>([&](auto done) { primary.node()->remove_member(sound, std::move(done)); }));
+  EXPECT_EQ(group_of(primary).counting(), 3);
+  EXPECT_FALSE(commit_on(primary).error);
+}
+
+TEST_F(Quorum, AMemberThatAloneHasItsRemovalHandsItOn) {
+  settings.members = 4;
+  Region& region = begin();
+  region.converge();
+  Machine& old = *region.primary();
+  Machine& gone = *region.standbys().front();
+  bool sent = false;
+  filter(region, [&](const std::string& to, const group::GroupMessage& message) {
+    const auto* append = std::get_if<group::Append>(&message.content);
+    const auto removes = [](const auto& entry) { return entry->config && !entry->config->removed.empty(); };
+    if (append == nullptr || std::ranges::none_of(append->entries, removes)) return true;
+    sent |= to == gone.name;
+    return to == gone.name;
+  });
+  old.node()->remove_member(gone.name, [](const auto& /*removed*/) {});
+  ASSERT_TRUE(region.run_until([&] { return sent; }));
+  region.run_for(20ms);
+  region.stop(old, Stop::kPowerLoss);
+  region.network.set_tamper({});
+
+  EXPECT_LT(time_to_resume(old), 4s) << region.describe();
+  ASSERT_NE(region.primary(), nullptr);
+  EXPECT_NE(region.primary(), &gone);
+  EXPECT_EQ(group_of(*region.primary()).counting(), 3);
+  EXPECT_FALSE(commit_on(*region.primary()).error);
+}
+
+TEST_F(Quorum, AMemberThatLacksIdsHandsItsLongerLogToOneThatHasThem) {
+  Region& region = begin();
+  region.converge();
+  Machine& old = *region.primary();
+  Machine& hurt = *region.standbys().front();
+  Machine& sound = *region.standbys().back();
+  const Commit once = with_id(region.acknowledged());
+  const Version version = send(old, once).version;
+  region.run_for(1s);
+  region.network.block(old.name, sound.name);
+  const Version last = commit_on(old).version;
+  region.stop(old, Stop::kPowerLoss);
+  region.stop(hurt, Stop::kClean);
+  rot_ids(hurt);
+  region.start(hurt);
+
+  EXPECT_LT(time_to_resume(old), 4s) << region.describe();
+  ASSERT_EQ(region.primary(), &sound);
+  EXPECT_EQ(sound.status().label.version, last);
+  region.run_for(5s);
+  ASSERT_TRUE(await<std::string>([&](auto done) { sound.node()->switchover(hurt.name, std::move(done)); }));
+  EXPECT_EQ(send(hurt, once).version, version);
+}
+
+TEST_F(Quorum, IfEveryMemberLacksIdsOneGoesOnAndSaysWhatItCannotTell) {
+  for (const size_t members : {1, 3}) {
+    settings.members = members;
+    Region& region = begin();
+    region.converge();
+    const Version version = region.acknowledged();
+    for (Machine& machine : region.members) {
+      region.stop(machine, Stop::kClean);
+      rot_ids(machine);
+    }
+    for (Machine& machine : region.members) region.start(machine);
+    become_whole();
+    const CommitResult again = send(*region.primary(), with_id(1));
+    EXPECT_EQ(again.error.value_or(Error(Code::kIo, "")).code(), Code::kUnknown);
+    const Version now = commit_on(*region.primary()).version;
+    EXPECT_GT(now, version);
+    EXPECT_FALSE(send(*region.primary(), with_id(now)).error);
+  }
+}
+
+TEST_F(Quorum, APrimaryWritesItsRottedIdsAgainForACopy) {
+  settings.store.checkpoint_interval = 100ms;
+  Region& region = begin();
+  region.converge();
+  Machine& primary = *region.primary();
+  const Commit once = with_id(region.acknowledged());
+  const Version version = send(primary, once).version;
+  region.run_for(1s);
+  rot_ids(primary);
+  Machine& joiner = *region.standbys().front();
+  region.stop(joiner, Stop::kClean);
+  joiner.disk.remove_tree(kDataDirectory);
+  region.start(joiner);
+  become_whole();
+  ASSERT_TRUE(await<std::string>([&](auto done) { primary.node()->switchover(joiner.name, std::move(done)); }));
+  EXPECT_EQ(send(joiner, once).version, version);
+}
+
+TEST_F(Quorum, APageCanBeGivenUpOnlyOnceEveryMemberHasSaidThatItLacksIt) {
+  settings.store.cache_bytes = 16 << 10;
+  for (const bool last_has_it : {true, false}) {
+    Region& region = begin();
+    add_cold_keys(region);
+    Machine& last = *region.standbys().back();
+    for (Machine& machine : region.members) {
+      if (&machine != &last || !last_has_it) spoil_cold_page(machine);
+    }
+    region.stop(last, Stop::kKill);
+    for (Machine& machine : region.members) {
+      if (&machine != &last) region.restart(machine, Stop::kKill, 10ms);
+    }
+    region.run_for(5s);
+    ASSERT_NE(region.primary(), nullptr);
+    Replica& replica = region.primary()->node()->replica();
+    EXPECT_THROW(std::ignore = replica.view()->get("cold/1500"), Error);
+    region.run_for(30s);
+    ASSERT_EQ(replica.damage().size(), 1);
+    const Damage page = replica.damage().front();
+    EXPECT_EQ(replica.other_holders(page), last.name);
+    EXPECT_THAT(region.primary()->status().state_reason, testing::Not(HasSubstr("give-up")));
+
+    region.start(last);
+    region.run_for(30s);
+    if (last_has_it) {
+      EXPECT_TRUE(replica.view()->get("cold/1500"));
+    } else {
+      EXPECT_EQ(replica.other_holders(page), "");
+      EXPECT_THAT(region.primary()->status().state_reason, HasSubstr("give-up"));
+    }
+  }
+}
+
+TEST_F(Quorum, APrimaryWhoseClockStoodStillIsNotConfirmed) {
+  Region& region = begin();
+  region.converge();
+  Machine& old = *region.primary();
+  const auto confirm = [&] { return await<void>([&](auto done) { old.node()->confirm_lead(std::move(done)); }); };
+  old.clock.stop_for(100ms);
+  EXPECT_TRUE(confirm());
+  region.run_for(1s);
+
+  old.clock.stop_for(3s);
+  region.network.isolate(old.name);
+  region.run_for(2s);
+  ASSERT_TRUE(old.status().ready);
+  EXPECT_FALSE(confirm());
+}
+
+TEST_F(Quorum, AStandbyNeverUnderstatesItsLagOnALongWayFromANewPrimary) {
+  Region& region = begin();
+  Machine& old = *region.primary();
+  Machine& far = *region.standbys().front();
+  Machine& heir = *region.standbys().back();
+  region.network.set_conditions(far.name, {.delay = 400ms});
+  ASSERT_TRUE(await<std::string>([&](auto done) { old.node()->switchover(heir.name, std::move(done)); }));
+  std::map<Version, Instant> made;
+  Duration worst{};
+  for (const Instant end = region.clock.now() + 10s; region.clock.now() < end; region.run_for(5ms)) {
+    made.emplace(region.acknowledged(), region.clock.now());
+    const NodeStatus status = far.status();
+    const auto next = made.upper_bound(status.label.version);
+    if (next == made.end()) continue;
+    worst = std::max(worst, region.clock.now() - next->second);
+    ASSERT_LE(region.clock.now() - next->second, std::chrono::milliseconds(status.lag_ms + 1));
+  }
+  EXPECT_GT(worst, 350ms);
+}
+
+// Release 0.2.0 ends a message before its added fields, and ignores what follows its own.
+TEST(GroupMessage, WithoutItsAddedFieldsHasTheirDefaults) {
+  group::Appended answer{.synced = 7, .clock = 5, .could_claim = true, .trouble = "full"};
+  std::string old;
+  std::apply([&](const auto&... field) { (group::put(old, field), ...); }, group::Appended::fields(answer));
+  EXPECT_THAT(group::encoded(answer), testing::StartsWith(old));
+  const auto read = group::decoded<group::Appended>(old);
+  EXPECT_EQ(read.synced, 7);
+  EXPECT_EQ(read.could_claim, std::nullopt);
+  EXPECT_EQ(read.trouble, "");
+}
+
+}  // namespace
+}  // namespace tidemark::sim

@@ -1,0 +1,54 @@
+// What the scenario tests of a group share.
+#pragma once
+
+#include "sim/group/region.h"
+#include "sim/scenario.h"
+
+namespace tidemark::sim {
+
+class Group : public Scenario {
+ protected:
+  // Whole, and under load.
+  Region& begin() {
+    region_.emplace(1, settings);
+    region_->resume_clients();
+    EXPECT_TRUE(region_->run_until([&] { return region_->acknowledged() > 0; }));
+    become_whole();
+    region_->run_for(3s);
+    return *region_;
+  }
+  void become_whole() {
+    for (int tries = 0; tries < 300 && !region_->whole(); ++tries) region_->run_for(100ms);
+    ASSERT_TRUE(region_->whole()) << region_->describe();
+  }
+  template <class T>
+  std::expected<T, Error> await(const std::function<void(Done<T>)>& call) {
+    std::optional<std::expected<T, Error>> result;
+    call([&](std::expected<T, Error> given) { result = std::move(given); });
+    region_->run_until([&] { return result.has_value(); });
+    return result.value_or(std::unexpected(Error(Code::kTimeout, "no answer")));
+  }
+  CommitResult commit_on(Machine& machine) {
+    return await<CommitResult>([&](Done<CommitResult> done) {
+             machine.node()->commit(
+                 {Commit()}, [done = std::move(done)](auto results) mutable { done(results.front()); });
+           })
+        .value();
+  }
+  // Until a member other than `old` serves as the primary.
+  Duration time_to_resume(const Machine& old) {
+    const Instant began = region_->clock.now();
+    Machine* next = nullptr;
+    while (((next = region_->primary()) == nullptr || next == &old) && region_->clock.now() < began + 1min)
+      region_->run_for(5ms);
+    return region_->clock.now() - began;
+  }
+  static GroupStatus group_of(Machine& machine) { return machine.status().group.value_or(GroupStatus()); }
+
+  RegionSettings settings;
+
+ private:
+  std::optional<Region> region_;
+};
+
+}  // namespace tidemark::sim
