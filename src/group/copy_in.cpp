@@ -2,9 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
+#include "group/copy_out.h"
+#include "replica/follower/staged_body.h"
 #include "replica/logged_step.h"
 #include "replica/stored_history.h"
-#include "transfer/rebuilder.h"
 
 namespace tidemark::group {
 
@@ -20,7 +21,7 @@ struct CopyIn::Work {
   MemberEngine& engine;
   Environment environment;
   CopyStart start;
-  std::optional<Rebuilder> rebuilder;
+  std::optional<StagedBody> body;
   std::optional<Ref> root;
   bool whole = false;
   uint64_t restore_id = 0;
@@ -50,23 +51,29 @@ struct CopyIn::Work {
       }
     }
     whole = floors == Floors();
+    if (body && !body->overgrown() && start.position.includes(body->offer().target.point())) {
+      body->retarget({.target = start.position});
+      return {.floors = body->floors(floors)};
+    }
+    body.reset();
     store.discard_staging();
-    rebuilder.emplace(store.stage());
+    body.emplace(store, Offer{.target = start.position});
     return {.floors = std::move(floors)};
   }
 
   Outcome take(const CopyPages& pages) {
-    if (!rebuilder) fail(Code::kCorrupt, "pages came out of turn");
+    if (!body) fail(Code::kCorrupt, "pages came out of turn");
     try {
-      rebuilder->apply(unpack(pages.chunk));
+      body->apply(unpack(pages.chunk), {});
+      // Only to free what it has superseded.
+      if (!body->done()) body->save(UINT64_MAX);
     } catch (const LocalDamage& damage) {
       engine.store().suspect(damage.key());
       throw;
     }
-    if (!rebuilder->done()) return {};
-    root = rebuilder->root();
-    rebuilder.reset();
-    require_signed_root(*root, start.position.header);
+    if (!body->done()) return {};
+    root = body->root();
+    body.reset();
     return {.has_pages = true};
   }
 
@@ -87,9 +94,14 @@ CopyIn::CopyIn(Core& core, Contact primary)
     : core_(core),
       primary_(std::move(primary)),
       work_(std::make_shared<Work>(core.engine, core.context.fleet.environment)) {
-  state_->request.copy = core.context.fleet.environment.random.next();
   // On the writer, so that it follows the end of any earlier copy.
   core.engine.applier().writer().post([&applier = core.engine.applier()] { applier.suspend(); });
+  begin();
+}
+
+void CopyIn::begin() {
+  state_->request = {.copy = core_.context.fleet.environment.random.next()};
+  state_->asked = {};
   ask();
 }
 
@@ -107,6 +119,8 @@ void CopyIn::tick() {
 void CopyIn::take(CopyPiece piece) {
   State& state = *state_;
   if (piece.copy != state.request.copy || piece.piece != state.request.piece || state.working) return;
+  const auto* failure = std::get_if<CopyFailure>(&piece.content);
+  if (failure != nullptr && failure->reason == kCopyGivenUp && !state.has_pages) return begin();
   if (const auto* start = std::get_if<CopyStart>(&piece.content)) state.base = start->base;
   state.working = true;
   core_.context.fleet.offload(
@@ -122,6 +136,7 @@ void CopyIn::take(CopyPiece piece) {
         }
         if (outcome->ahead) return wait_for_primary();
         if (outcome->done) return finish();
+        state_->has_pages |= outcome->has_pages;
         if (outcome->has_pages) core_.log.promise([](MemberState& member) { member.copying = true; });
         state_->working = false;
         state_->asked = {};
@@ -153,8 +168,8 @@ void CopyIn::finish() {
 }
 
 void CopyIn::abandon() {
-  // The rebuilder uses the staged tree, so it goes first.
-  core_.engine.applier().writer().post([work = std::move(work_)] { work->rebuilder.reset(); });
+  // The body uses the staged tree, so it goes first.
+  core_.engine.applier().writer().post([work = std::move(work_)] { work->body.reset(); });
   // Until its first copy the store may be replaced, so nothing else uses it.
   if (core_.log.last() != 0 && !core_.log.state().copying) core_.engine.applier().resume(0);
 }

@@ -26,11 +26,14 @@ class CopyIn {
     CopyRequest request;
     Instant asked;
     bool working = false;
+    bool has_pages = false;
     bool done = false;
     std::string failure;
     Base base;
   };
 
+  // With what earlier ones have staged, if the primary gave those up.
+  void begin();
   void ask();
   void wait_for_primary();
   void finish();

@@ -317,7 +317,8 @@ void Leader::review_confirmations() {
     Done<void> done = std::move(confirmations_.front().second);
     confirmations_.pop_front();
     done(confirmed ? std::expected<void, Error>()
-                   : std::unexpected(Error(Code::kLoading, "this primary has lost touch with a majority of its group")));
+                   : std::unexpected(
+                         Error(Code::kLoading, "this primary has lost touch with a majority of its group")));
   }
   if (confirmations_.empty() || confirmations_.front().first <= asked_after_) return;
   asked_after_ = last_stamp_;

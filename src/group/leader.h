@@ -143,7 +143,7 @@ class Leader {
   std::optional<Error> refusal_;
   Instant last_stamp_;
   std::deque<std::pair<Instant, Done<void>>> confirmations_;  // each needs a later stamp to come back
-  Instant asked_after_;  // every member has been sent a later stamp
+  Instant asked_after_;                                       // every member has been sent a later stamp
   bool seeks_heir_ = false;
   Instant ids_hoped_for_ = began_;
   std::shared_ptr<bool> giving_up_ids_;

@@ -71,8 +71,8 @@ class Node {
   // take it for the primary still, so close its connection. Cheap.
   virtual uint64_t demotions() { return 0; }
 
-  // Ends once a majority of its group has taken this node for the primary at some time after the call, or with
-  // kLoading. A read that arrived before the call is then not stale, whatever the clocks.
+  // Ends once a majority of its group has taken this node for the primary at some time after the call, or
+  // with kLoading. A read that arrived before the call is then not stale, whatever the clocks.
   virtual void confirm_lead(Done<void> done) { done({}); }
 
   // Always answers. The fleet's rows are left out unless asked for.

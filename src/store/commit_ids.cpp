@@ -172,9 +172,10 @@ void CommitIds::clear(Version version) {
 void CommitIds::save_again() {
   unsaved_.clear();
   to_save_again_.clear();
-  window_.store_again(kMostUnsavedBytes / IdWindow::kSlotBytes, [this](Version before, Bytes stored, Version newest) {
-    to_save_again_.push_back({record_head(before) += stored, newest});
-  });
+  window_.store_again(kMostUnsavedBytes / IdWindow::kSlotBytes,
+                      [this](Version before, Bytes stored, Version newest) {
+                        to_save_again_.push_back({record_head(before) += stored, newest});
+                      });
   cleared_ = true;
 }
 

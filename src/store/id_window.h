@@ -40,7 +40,8 @@ class IdWindow {
   static void read(Version before, Bytes stored,
                    const std::function<void(const CommitId&, const IdOutcome&)>& visit);
   // Gives all slots as they were stored, oldest first, `slots` at a time, each time with what load() needs.
-  void store_again(size_t slots, const std::function<void(Version before, Bytes stored, Version newest)>& take) const;
+  void store_again(size_t slots,
+                   const std::function<void(Version before, Bytes stored, Version newest)>& take) const;
   void clear();
 
   [[nodiscard]] bool empty() const { return slots_.empty(); }

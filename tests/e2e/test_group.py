@@ -77,6 +77,7 @@ def expect_level(group, *others):
 def test_a_standby_takes_over_and_the_old_primary_rejoins(lab, group, fault):
     depot = lab.follower(group)
     depot.wait_state("in_step")
+    restore_id = depot.restore_id()
     with counting(group) as go_on:
         for _ in range(2):
             old = group.primary()
@@ -92,7 +93,7 @@ def test_a_standby_takes_over_and_the_old_primary_rejoins(lab, group, fault):
             group.wait_whole()
             assert old.info()["role"] == "standby"
     expect_level(group, depot)
-    assert (depot.info()["snapshots_applied"], depot.info()["restore_id"]) == ("1", "0")
+    assert (depot.info()["snapshots_applied"], depot.restore_id()) == ("1", restore_id)
     assert {member.info()["restore_id"] for member in group.members} == {"0"}
 
 
@@ -207,6 +208,7 @@ def test_a_running_fleet_becomes_a_group_without_a_reload(lab):
     depot, heir = lab.follower(primary), lab.follower(primary, name="m2")
     for node in depot, heir:
         node.wait_version(primary.version())
+    restore_ids = depot.restore_id(), heir.restore_id()
     group = lab.group(size=0)
     for node in primary, heir:
         node.stop()
@@ -216,7 +218,7 @@ def test_a_running_fleet_becomes_a_group_without_a_reload(lab):
     group.wait_whole()
     expect_level(group, depot)
     assert (heir.info()["snapshots_applied"], depot.info()["snapshots_applied"]) == ("0", "1")
-    assert depot.info()["restore_id"] == "0"
+    assert (depot.restore_id(), heir.restore_id()) == restore_ids
 
 
 @pytest.mark.parametrize("name", ["a new one", "the same"])

@@ -28,20 +28,22 @@ class Quorum : public Group {
     machine.disk.evict_cache();
   }
   // `passes` says whether a member's message is delivered.
-  static void filter(Region& region, std::function<bool(const std::string& to, const group::GroupMessage&)> passes) {
-    region.network.set_tamper([passes = std::move(passes)](const auto& /*from*/, const auto& to, Message piece) {
-      try {
-        auto message = group::decoded<group::GroupMessage>(*piece);
-        if (!passes(to, message)) return std::vector<Message>();
-      } catch (const Error&) {  // NOLINT(bugprone-empty-catch): not a member's message
-      }
-      return std::vector{std::move(piece)};
-    });
+  static void filter(Region& region,
+                     std::function<bool(const std::string& to, const group::GroupMessage&)> passes) {
+    region.network.set_tamper(
+        [passes = std::move(passes)](const auto& /*from*/, const auto& to, Message piece) {
+          try {
+            auto message = group::decoded<group::GroupMessage>(*piece);
+            if (!passes(to, message)) return std::vector<Message>();
+          } catch (const Error&) {  // NOLINT(bugprone-empty-catch): not a member's message
+          }
+          return std::vector{std::move(piece)};
+        });
   }
   CommitResult send(Machine& machine, const Commit& commit) {
     return await<CommitResult>([&](Done<CommitResult> done) {
-             machine.node()->commit({commit},
-                                    [done = std::move(done)](auto results) mutable { done(results.front()); });
+             machine.node()->commit(
+                 {commit}, [done = std::move(done)](auto results) mutable { done(results.front()); });
            })
         .value();
   }
@@ -77,7 +79,8 @@ TEST_F(Quorum, CommitsAreRefusedWhileNoMajorityCanSyncAndReadsGoOn) {
     if (full) {
       fill_disk(last);
     } else {
-      region.hang_disk(last, 20s, [](const DiskOperation& operation) { return operation.path.contains("entries"); });
+      region.hang_disk(last, 20s,
+                       [](const DiskOperation& operation) { return operation.path.contains("entries"); });
     }
     const Instant began = region.clock.now();
     EXPECT_EQ(commit_on(primary).error.value_or(Error(Code::kIo, "")).code(), Code::kTimeout);
@@ -85,7 +88,8 @@ TEST_F(Quorum, CommitsAreRefusedWhileNoMajorityCanSyncAndReadsGoOn) {
     EXPECT_EQ(commit_on(primary).error.value_or(Error(Code::kIo, "")).code(),
               full ? Code::kNoSpace : Code::kReadOnly);
     region.run_for(100ms);
-    EXPECT_THAT(primary.status().state_reason, HasSubstr(last.name + (full ? " (it cannot write" : " (its disk")));
+    EXPECT_THAT(primary.status().state_reason,
+                HasSubstr(last.name + (full ? " (it cannot write" : " (its disk")));
     EXPECT_FALSE(group_of(primary).has_majority);
     EXPECT_EQ(region.primary(), &primary);
     EXPECT_EQ(last.status().state == NodeState::kNoSpace, full);
@@ -214,7 +218,8 @@ TEST_F(Quorum, APrimaryWritesItsRottedIdsAgainForACopy) {
   joiner.disk.remove_tree(kDataDirectory);
   region.start(joiner);
   become_whole();
-  ASSERT_TRUE(await<std::string>([&](auto done) { primary.node()->switchover(joiner.name, std::move(done)); }));
+  ASSERT_TRUE(
+      await<std::string>([&](auto done) { primary.node()->switchover(joiner.name, std::move(done)); }));
   EXPECT_EQ(send(joiner, once).version, version);
 }
 
@@ -256,7 +261,9 @@ TEST_F(Quorum, APrimaryWhoseClockStoodStillIsNotConfirmed) {
   Region& region = begin();
   region.converge();
   Machine& old = *region.primary();
-  const auto confirm = [&] { return await<void>([&](auto done) { old.node()->confirm_lead(std::move(done)); }); };
+  const auto confirm = [&] {
+    return await<void>([&](auto done) { old.node()->confirm_lead(std::move(done)); });
+  };
   old.clock.stop_for(100ms);
   EXPECT_TRUE(confirm());
   region.run_for(1s);

@@ -130,7 +130,7 @@ class RespConnection final : public Connection {
   resp::Protocol protocol_ = resp::Protocol::kResp2;
   Rights rights_;
   unsigned wrong_passwords_ = 0;
-  bool awaits_role_check_ = false;                        // see info()
+  bool awaits_role_check_ = false;  // see info()
   bool told_of_lead_ = false;
   size_t arrived_bytes_ = 0;    // of the input, from the present request on
   size_t confirmed_bytes_ = 0;  // of those, that had arrived when confirmation_ was asked for

@@ -108,7 +108,6 @@ void Region::check_content(const Snapshot& snapshot) {
   expect(made.size() == acknowledged_.size(), "{} commits have {} versions", made.size(),
          acknowledged_.size());
   expect(snapshot.get(kCounter).value_or("0") == std::to_string(counted), "the counter is not {}", counted);
-  expect(snapshot.label().restore_id == 0, "a node reports a restore");
   expect(snapshot.version() == 1 + made.size(), "{} commits took {} versions", made.size(),
          snapshot.version() - 1);
 }
