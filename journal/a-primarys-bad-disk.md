@@ -32,7 +32,7 @@ A review of f131b92 found both, each with a test.
 - That giving way is never worse than staying. With etcd down nobody can take over, so a stall of 1.5 s lasted until etcd was back.
 - That the switchover after 5 s bounds the entries which wait for the primary's sync. It needs etcd and a standby in step. They are now limited to 64 MiB.
 
-## Left open
+## Since then
 
-- If etcd fails less than about 3 s before the disk stalls, the primary does not know yet, gives way, and the group waits for etcd.
-- A disk that hangs only in reads is noticed after 10 s, and not at all inside a dry run.
+A commit waits for the primary's own sync again, and a primary steps down only once a standby has reached etcd:
+[who can write](who-can-write.md).

@@ -1,0 +1,7 @@
+# Member's copy starts again for ever
+
+- **Found by:** the tester of the group.
+- **Showed:** A joiner received 425 MB of a 100 MB database in 90 s and had nothing.
+- **Cause:** Each copy that the pin budget ended was discarded.
+- **Fix:** The next one builds on what is staged, as a follower's does. The same run ends after 27 s and 134 MB.
+- **Test:** `tests/faults/group/members_copy_starts_again_for_ever.py`.
