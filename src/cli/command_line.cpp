@@ -2,7 +2,9 @@
 #include "cli/command_line.h"
 
 #include <CLI/CLI.hpp>
+#include <set>
 
+#include "cli/arguments.h"
 #include "cli/commands.h"
 #include "cli/config_file.h"
 #include "cli/exit_code.h"
@@ -15,6 +17,7 @@ namespace {
 
 // Gives the options that the command line left out. It runs first, so before any check for required ones.
 void apply_config(App& app, const std::string& path) {
+  std::set<const Option*> given;
   for (const Setting& setting : read_config_file(path)) {
     Option* option = app.get_option_no_throw("--" + setting.name);
     if (option == nullptr) option = app.get_option_no_throw(setting.name);
@@ -22,7 +25,13 @@ void apply_config(App& app, const std::string& path) {
       if (option == nullptr || setting.name == "config") {
         throw CLI::ValidationError(fmt::format("'{}' is not an option of {}", setting.name, app.get_name()));
       }
-      if (option->count() == 0 && !setting.values.empty()) option->add_result(setting.values)->run_callback();
+      if (!given.insert(option).second) throw CLI::ValidationError(option->get_name(), "it is given twice");
+      if (option->count() > 0 || setting.values.empty()) continue;
+      for (const SettingValue& value : setting.values) {
+        if (is_flag(*option)) check_flag_value(setting.name, value.text);
+        option->add_result(takes_number(*option) ? value.number.value_or(value.text) : value.text);
+      }
+      option->run_callback();
     } catch (const CLI::ParseError& error) {
       fail(Code::kInvalid, "{}, line {}: {}", path, setting.line, error.what());
     }
@@ -119,6 +128,7 @@ void add_node_commands(App& root) {
         add_command(root, "init", run_init, "Create a database", "tidemark init /srv/freight");
     add_local(app, command.local);
     app.add_option("--page-size", command.page_size, "Bytes in a page (default 4096)")
+        ->transform(as_decimal)
         ->check(CLI::IsMember({4096, 8192, 16384}))
         ->type_name("N");
   }
@@ -167,6 +177,7 @@ void add_node_commands(App& root) {
     add_local(app, command.local);
     add_count(app, "--followers", command.followers, 0, "How many followers");
     app.add_option("--members", command.members, "3 or 5 for a group, which needs etcd on PATH (default 1)")
+        ->transform(as_decimal)
         ->check(CLI::IsMember({1, 3, 5}).description(""))
         ->type_name("N");
     add_text(app, "--listen", "ADDR", command.listen, "The primary's client address (default a free port)");
@@ -328,8 +339,9 @@ void add_data_commands(App& root) {
     add_text(app, "--key-prefix", "TEXT", command.key_prefix, "Goes before each such key")->needs(column);
     app.add_flag("--resume", command.resume, "Skip what an earlier import of this file committed");
     add_state_directory(app, command.state_directory, "Where to note how far it got");
-    app.add_flag("--no-sort{false}", command.sort,
-                 "Commit in file order: slower if the keys are out of order");
+    app.add_flag_function(
+        "--no-sort", [&sort = command.sort](int64_t given) { sort = given <= 0; },
+        "Commit in file order: slower if the keys are out of order");
     add_megabytes(app, "--sort-mb", command.sort_bytes, 1, "Memory for sorting");
     add_path(app, "--temp-dir", "DIR", command.temp_directory,
              "Where to sort the rest (default $TMPDIR, else /var/tmp)");
@@ -384,7 +396,7 @@ int run_command_line(int argc, const char* const* argv) {
                   "  tidemark COMMAND --help\n\n{}",
                   kFleetAddress, kExitCodeHelp));
   try {
-    root.parse(argc, argv);
+    root.parse(arguments_as_meant(root, std::span(argv, argc).subspan(1)));
   } catch (const CLI::ParseError& error) {
     return root.exit(error) == 0 ? 0 : kExitRefused;
   }

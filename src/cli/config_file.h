@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -7,10 +8,15 @@
 
 namespace tidemark::cli {
 
-// A key of a TOML file, with its value or its array's values as they would be typed on the command line.
+struct SettingValue {
+  std::string text;                   // a string's content, or anything else as the file spells it
+  std::optional<std::string> number;  // in plain decimals, if it is one
+};
+
+// A key of a TOML file, with its value or its array's values.
 struct Setting {
   std::string name;
-  std::vector<std::string> values;
+  std::vector<SettingValue> values;
   unsigned line = 0;
 };
 

@@ -12,6 +12,19 @@ using CLI::Option;
 
 constexpr unsigned kMaxMegabytes = 16 << 20;
 
+inline bool takes_number(const Option& option) {
+  const std::string kind = option.get_type_name();
+  return kind == "N" || kind == "TIME" || kind == "RATE";
+}
+
+// CLI11 would read 0100 as octal.
+inline std::string as_decimal(std::string text) {
+  if (text.empty() || text.find_first_not_of("0123456789") != std::string::npos) {
+    throw CLI::ValidationError(fmt::format("'{}' is not a whole number", text));
+  }
+  return text.erase(0, std::min(text.find_first_not_of('0'), text.size() - 1));
+}
+
 // An option whose value is a number followed by one of the units, such as 250ms.
 inline Option* add_quantity(App& app, const std::string& name, const std::map<std::string, double>& units,
                             const std::function<void(double)>& set, const std::string& help,
@@ -67,6 +80,7 @@ inline void add_megabytes(App& app, const std::string& name, uint64_t& bytes, un
   app.add_option_function<int64_t>(
          name, [&](int64_t megabytes) { bytes = megabytes << 20; },
          bytes == 0 ? help : fmt::format("{} (default {})", help, bytes >> 20))
+      ->transform(as_decimal)
       ->check(CLI::Range(least, kMaxMegabytes).description(""))
       ->type_name("N");
 }
@@ -74,6 +88,7 @@ inline void add_megabytes(App& app, const std::string& name, uint64_t& bytes, un
 inline void add_count(App& app, const std::string& name, auto& count, unsigned least,
                       const std::string& help) {
   app.add_option(name, count, fmt::format("{} (default {})", help, count))
+      ->transform(as_decimal)
       ->check(CLI::Range(least, 1'000'000U).description(""))
       ->type_name("N");
 }
@@ -96,7 +111,18 @@ inline Option* add_path(App& app, const std::string& name, const char* kind, Pat
 
 inline Option* add_addresses(App& app, const std::string& name, std::vector<std::string>& list,
                              const std::string& help) {
-  return app.add_option(name, list, help)->delimiter(',')->allow_extra_args(false)->type_name("ADDR[,ADDR]");
+  // With CLI11's own delimiter, a lone comma would count as no value, and the next word be taken.
+  const auto set = [&list, name](const std::vector<std::string>& values) {
+    for (const std::string& value : values) {
+      std::vector<std::string> addresses = CLI::detail::split(value, ',');
+      std::erase(addresses, "");
+      if (addresses.empty()) throw CLI::ValidationError(name, "the address is empty");
+      list.insert(list.end(), addresses.begin(), addresses.end());
+    }
+  };
+  return app.add_option_function<std::vector<std::string>>(name, set, help)
+      ->allow_extra_args(false)
+      ->type_name("ADDR[,ADDR]");
 }
 
 }  // namespace tidemark::cli

@@ -116,9 +116,64 @@ def test_options_come_from_a_file_and_the_command_line_wins(lab, primary):
         ("listen = a:1", ""),
         ("cache-mb = 'big'", "cache-mb"),
         ("[primary]", "section"),
+        ("cache_mb = 1\ncache-mb = 2", "twice"),
     ],
 )
 def test_a_bad_option_file_names_the_line(lab, line, cause):
     (lab.directory / "bad.toml").write_text(f"dir = 'db'\n{line}\n")
     message = lab.run("primary", "--config", "bad.toml", expect=2).stderr
     assert "bad.toml, line 2" in message and cause in message
+
+
+def options_of(lab, *command):
+    """Each command below this one, with each of its options and the kind of its value, which a flag lacks."""
+    text = lab.run(*command, "--help").stdout
+    for name in re.findall(r"^  ([a-z-]+) ", text.partition("Subcommands:")[2].partition("\n\n")[0], re.M):
+        if name != "bench":
+            yield from options_of(lab, *command, name)
+    for names, kind in re.findall(r"^  (-[a-z,-]+)(?: ([A-Z:{]\S*))?", text, re.M):
+        yield from ((command, name, kind) for name in names.split(",") if name.startswith("--"))
+
+
+def test_no_option_takes_an_empty_value_for_the_next_word_or_for_true(lab):
+    options = list(options_of(lab))
+    assert (("restore",), "--force", "") in options and (("token", "issue"), "--output", "FILE") in options
+    for command, name, kind in options:
+        if not kind:
+            assert "true or false" in lab.run(*command, f"{name}=", expect=2).stderr, (command, name)
+            continue
+        assert "a value must come" in lab.run(*command, name, "--config=x", expect=2).stderr, (command, name)
+        if name != "--config":
+            for empty in ("", ","):
+                said = lab.run(*command, f"{name}={empty}", "--config=missing.toml", expect=2).stderr
+                assert "cannot read missing.toml" in said, (command, name)
+
+
+def test_every_number_is_decimal_and_none_is_empty(lab):
+    numbers = [(command, name) for command, name, kind in options_of(lab) if kind.split(":")[0] == "N"]
+    assert len(numbers) > 20
+    for command, name in numbers:
+        for value in ("", "0x10"):
+            assert "whole number" in lab.run(*command, f"{name}={value}", expect=2).stderr, (command, name)
+    lab.run("init", "db", "--page-size", "010000", expect=2)
+    lab.run("init", "db", "--page-size", "08192")
+
+
+def test_a_flag_in_a_file_is_not_empty(lab):
+    for command, name, kind in options_of(lab):
+        if not kind and name not in ("--help", "--version"):
+            (lab.directory / "flag.toml").write_text(f"{name[2:]} = ''")
+            assert "true or false" in lab.run(*command, "--config", "flag.toml", expect=2).stderr
+
+
+@pytest.mark.parametrize("typed", ["1.10", "1e2", "0x10", "1_000", "+7", "true", "2027-01-08"])
+def test_text_in_a_file_stays_as_typed(lab, primary, typed):
+    lines = f"\ufeffkey-prefix = {typed} # caf\u00e9\r\nsort-mb = 1_0\r\nkey-column = [ {typed} ]"
+    (lab.directory / "import.toml").write_text(lines)
+    lab.run("import", primary.address, "-", "--config", "import.toml", input=f"{typed},rate\n/box,10\n")
+    assert list(primary.contents()) == [f"{typed}/box".encode()]
+
+
+def test_a_value_may_look_like_an_option(lab, primary):
+    primary.put({"--a": "1", "--end": "2", "--start=": "3"})
+    assert lab.run("export", primary.address, "--start=--end", "--end", "--f").stdout.count("\n") == 1

@@ -35,6 +35,23 @@ Path from_environment(const char* name) {
   return value != nullptr ? value : "";
 }
 
+// The descriptor of this process that a path such as /dev/stdout or /dev/fd/3 stands for.
+std::optional<int> descriptor_named_by(Path path) {
+  if (!fs::exists(path)) return {};  // which also rules out a loop of links
+  for (path = fs::absolute(path); fs::is_symlink(path); path = path.parent_path() / fs::read_symlink(path)) {
+    std::error_code no_proc;
+    if (fs::equivalent(path.parent_path(), "/proc/self/fd", no_proc)) return std::stoi(path.filename());
+  }
+  return {};
+}
+
+bool has_name(int descriptor, const Path& path) {
+  struct stat opened{};
+  struct stat named{};
+  return fstat(descriptor, &opened) == 0 && lstat(path.c_str(), &named) == 0 &&
+         opened.st_dev == named.st_dev && opened.st_ino == named.st_ino;
+}
+
 }  // namespace
 
 void CloseStream::operator()(std::FILE* stream) const {
@@ -63,8 +80,13 @@ std::optional<double> InputFile::fraction() const {
 
 OutputFile::OutputFile(const Path& path, std::optional<uint64_t> resume_at)
     : path_(path), size_(resume_at.value_or(0)), kept_(resume_at.has_value()) {
-  if (path == "-" || (fs::exists(path) && !fs::is_regular_file(path))) {
-    stream_.reset(path == "-" ? stdout : std::fopen(path.c_str(), "we"));
+  // A file behind a descriptor belongs to whoever opened it, and is written where that left off.
+  const std::optional<int> given = path == "-" ? STDOUT_FILENO : descriptor_named_by(path);
+  if (given || (fs::exists(path) && !fs::is_regular_file(path))) {
+    if (resume_at) fail(Code::kInvalid, "{} is not a plain file: run again without --resume", path.string());
+    stream_.reset(given == STDOUT_FILENO ? stdout
+                  : given                ? fdopen(dup(*given), "w")
+                                         : std::fopen(path.c_str(), "we"));
     if (!stream_) fail_on_file("write", path);
     return;
   }
@@ -74,7 +96,9 @@ OutputFile::OutputFile(const Path& path, std::optional<uint64_t> resume_at)
       ::open(partial_.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_NOFOLLOW | O_CLOEXEC, 0600);
   if (descriptor < 0) fail_on_file("write", partial_);
   stream_.reset(fdopen(descriptor, "a"));
-  if (flock(descriptor, LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) {
+  // Before the lock, its last holder may have given this file its final name.
+  if ((flock(descriptor, LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) ||
+      !has_name(descriptor, partial_)) {
     fail(Code::kInvalid, "another command is writing {}", path_.string());
   }
   fchmod(descriptor, 0600);  // in case it was there already; a USB disk may have no modes

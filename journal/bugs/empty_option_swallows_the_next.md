@@ -1,0 +1,9 @@
+# An empty option swallowed the next
+
+- Found by: the tester of import, export and diff.
+- Showed: `--name= --sync-followers=1` started a primary that waited for no follower.
+- Cause: CLI11 reads `--option=` as `--option`: a flag is then true, and any other option takes the next word.
+- Fix: one pass over the arguments, by the table of options, makes an empty value a word of its own, refuses it for a
+  flag, and refuses an option's name as a value. A lone comma in a list and octal numbers were the same kind of mistake,
+  and went too.
+- Test: `tests/faults/bulk/empty_option_swallows_the_next.py`, and `tests/e2e/test_options.py` for every option.

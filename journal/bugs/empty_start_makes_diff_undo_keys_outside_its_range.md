@@ -1,0 +1,10 @@
+# An empty `--start` made an undo revert keys outside its range
+
+- Found by: the tester of import, export and diff.
+- Showed: `diff --start= --end=KEY` lost its end, and its import undid 200 commits.
+- Cause: CLI11 reads `--option=` as `--option`: a flag is then true, and any other option takes the next word.
+- Fix: one pass over the arguments, by the table of options, makes an empty value a word of its own, refuses it for a
+  flag, and refuses an option's name as a value. A lone comma in a list and octal numbers were the same kind of mistake,
+  and went too.
+- Test: `tests/faults/bulk/empty_start_makes_diff_undo_keys_outside_its_range.py`, and `tests/e2e/test_options.py` for
+  every option.
