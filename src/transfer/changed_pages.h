@@ -21,6 +21,10 @@ class ChangedPages {
   // Opens the top page's next child, which is not held.
   void open_child(SpareThreads threads);
   void close();
+  // As in LowerPages.
+  void rest() {
+    if (lower_) lower_->rest();
+  }
 
  private:
   const PageSource& pages_;

@@ -49,6 +49,11 @@ class Encoder::Walk {
     return {info, out_.take(header)};
   }
 
+  void rest() {
+    walk_.rest();
+    out_.shrink();
+  }
+
   [[nodiscard]] bool done() const { return chunks_ > 0 && walk_.path().empty(); }
 
   [[nodiscard]] double progress() const {
@@ -200,6 +205,7 @@ Encoder& Encoder::operator=(Encoder&& other) noexcept = default;
 Encoder::~Encoder() = default;
 
 Chunk Encoder::next(SpareThreads threads) { return walk_->next(threads); }
+void Encoder::rest() { walk_->rest(); }
 bool Encoder::done() const { return walk_->done(); }
 double Encoder::progress() const { return walk_->progress(); }
 

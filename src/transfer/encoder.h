@@ -36,6 +36,8 @@ class Encoder {
   // Every body has at least one chunk. After an Error, such as LocalDamage, the encoder is spent.
   // The threads read pages, and do not change the chunk.
   Chunk next(SpareThreads threads = {});
+  // Frees its buffers and the pages that it has read ahead, which are some megabytes. No chunk changes.
+  void rest();
   [[nodiscard]] bool done() const;
   // An estimate, from 0 to 1, of how much of the tree has been passed.
   [[nodiscard]] double progress() const;

@@ -100,6 +100,9 @@ class InstructionWriter {
   [[nodiscard]] size_t bytes() const;
   // Returns the raw chunk, and starts another.
   std::string take(const ChunkHeader& header);
+  void shrink() {
+    for (std::string& section : sections_) section.shrink_to_fit();
+  }
 
  private:
   std::array<std::string, kSections> sections_;

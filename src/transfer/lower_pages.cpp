@@ -95,6 +95,14 @@ PageHandle LowerPages::next_parent(SpareThreads threads) {
   return families_.front().parent;
 }
 
+void LowerPages::rest() {
+  leaves_.clear();
+  const size_t kept = begun_ ? 1 : 0;
+  for (size_t i = kept; i < parents_read_; ++i) families_[i] = {std::move(families_[i].subtree)};
+  parents_read_ = prefetched_ = kept;
+  leaves_ahead_ = begun_ ? families_.front().leaves.size() : 0;
+}
+
 // Many at once, since it waits for their patches.
 void LowerPages::prefetch_leaves() {
   std::vector<Ref> refs;

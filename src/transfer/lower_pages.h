@@ -35,6 +35,8 @@ class LowerPages {
   PageHandle next_parent(SpareThreads threads);
   // ...and then this for each of its changed leaves. Null if the caller should read the leaf itself.
   PageHandle next_leaf(SpareThreads threads);
+  // Lets go of all that it has read ahead.
+  void rest();
 
  private:
   struct Family {
