@@ -7,9 +7,8 @@ namespace tidemark::server {
 
 void LagHistory::record(const NodeStatus& status, uint64_t unix_ms) {
   std::vector<uint64_t> lags;
-  if (status.role != Role::kPrimary) lags.push_back(status.lag_ms);
   for (const FollowerRow& row : status.fleet) {
-    if (row.state != NodeState::kAbsent) lags.push_back(row.lag_ms);
+    if (row.state != NodeState::kAbsent && row.state != NodeState::kOffline) lags.push_back(row.lag_ms);
   }
   std::ranges::sort(lags);
   const auto percentile = [&](size_t percent) {

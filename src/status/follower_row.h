@@ -69,6 +69,8 @@ struct FollowerRow {
   LinkFigures link;  // from its source
   // Set by the node that shows the row, and not sent.
   uint64_t source_id = 0;  // 0 for the primary
+  // Known only from a replaced primary's list. Its version is a lower bound, and its times are upper ones.
+  bool second_hand = false;
   bool silent = false;     // its report is overdue, though not yet for so long that it is absent
 };
 

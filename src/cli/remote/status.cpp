@@ -20,6 +20,9 @@ std::string time_of(const Json& millis) {
   return duration_text(std::chrono::milliseconds(millis.to_number<int64_t>()));
 }
 
+// A node without data has no lag that could be compared with others'.
+std::string lag_of(const Json& node) { return node.at("version") == 0 ? "unknown" : time_of(node.at("lag_ms")); }
+
 std::string transfer_of(const Json& transfer) {
   if (transfer.at("kind") == "none") return "";
   return fmt::format("{}, {}%, {}", text_of(transfer.at("kind")),
@@ -69,7 +72,7 @@ void print_node(const Json& node) {
       {"sealed", fmt::format("{} {}", text("sealed_version"), text("root_hash"))},
   };
   if (node.at("role") != "primary") {
-    table.push_back({"lag", time_of(node.at("lag_ms"))});
+    table.push_back({"lag", lag_of(node)});
     table.push_back({"source", text("source")});
     table.push_back({"link", link_of(node)});
     table.push_back({"last contact", time_of(node.at("last_contact_ms")) + " ago"});
@@ -102,7 +105,7 @@ void print_group(const Json& node) {
     table.push_back({text_of(row.at("name")), text_of(row.at("role")), text_of(row.at("address")),
                      row.at("counts") == true ? "yes" : "not yet"});
     if (!row.as_object().contains("reachable")) continue;
-    table.back().push_back(text_of(row.at("version")));
+    table.back().push_back(row.at("version") == 0 ? "unknown" : text_of(row.at("version")));
     std::string contact = time_of(row.at("last_contact_ms")) + " ago";
     if (row.at("reachable") != true) contact += ": UNREACHABLE";
     if (const Json* trouble = row.as_object().if_contains("trouble"); trouble != nullptr && *trouble != "")
@@ -125,8 +128,15 @@ void print_fleet(const boost::json::array& fleet) {
     ++counts[state];
     std::string name = text_of(row.at("name"));
     if (namesakes[name] > 1) name += fmt::format(" ({})", text_of(row.at("id")));
-    table.push_back({name, state, text_of(row.at("version")), time_of(row.at("lag_ms")),
-                     time_of(row.at("last_contact_ms")) + " ago", text_of(row.at("source")),
+    std::string version = text_of(row.at("version"));
+    std::string lag = lag_of(row);
+    std::string contact = time_of(row.at("last_contact_ms")) + " ago";
+    if (const Json* second = row.as_object().if_contains("second_hand"); second != nullptr && *second == true) {
+      version = version == "0" ? "unknown" : "at least " + version;
+      lag = "at most " + time_of(row.at("lag_ms"));
+      contact.insert(0, "at most ");
+    }
+    table.push_back({name, state, version, lag, contact, text_of(row.at("source")),
                      text_of(row.at("token")), size_of(row.at("bytes_received")), link_of(row),
                      transfer_of(row.at("transfer"))});
   }

@@ -70,10 +70,12 @@ void FleetList::lead(bool synchronous) {
     }
     if (follower.newcomer) newcomers_.insert(id);
     heard_[id] = context_.now();
-    // The old primary would have said if it had not been in step shortly before the end.
-    if (!follower.behind && listed_ms != 0)
-      follower.last.unix_ms =
-          std::max(follower.last.unix_ms, listed_ms - to_millis(context_.tuning.absent_after));
+    // The old primary would have said if it had been silent for that long, or lagged by as much.
+    const uint64_t most_ms = to_millis(context_.tuning.absent_after);
+    if (!follower.behind && listed_ms + follower.last.lag_ms > follower.last.unix_ms + 2 * most_ms) {
+      follower.last.unix_ms = listed_ms - most_ms;
+      follower.last.lag_ms = most_ms;
+    }
   }
   // The file may lack changes that followers were sent before a crash, so their serials cannot be used again.
   begin_edition();
@@ -110,6 +112,7 @@ bool FleetList::enrol(const FollowerRow& row, Duration quiet) {
     const auto oldest = std::ranges::min_element(
         followers, {}, [](const auto& each) { return std::pair(!each.second.away, each.second.serial); });
     heard_.erase(oldest->first);
+    paced_.erase(oldest->first);
     newcomers_.erase(oldest->first);
     left_.erase(oldest->first);
     away_since_.erase(oldest->first);
@@ -127,8 +130,10 @@ bool FleetList::enrol(const FollowerRow& row, Duration quiet) {
   const uint64_t heard_ms = unix_ms() - std::min(unix_ms(), row.last_contact_ms);
   follower.last = {heard_ms, row.lag_ms, row.version, row.restore_id, row.token};
   reports_unsaved_ = true;
-  const bool behind =
-      row.state != NodeState::kInStep && from_millis(row.lag_ms) > context_.tuning.absent_after;
+  // A paced follower stays so between its steps, or each would change the list twice.
+  const bool late = from_millis(row.lag_ms) > context_.tuning.absent_after;
+  if (quiet != Duration::zero() || (late && row.state == NodeState::kInStep)) paced_.insert(row.id);
+  const bool behind = late || paced_.contains(row.id);
   if (!first && follower.serial != 0 && !follower.away && !follower.replaced && follower.name == row.name &&
       follower.address == row.relay && follower.behind == behind) {
     return false;
@@ -210,6 +215,7 @@ void FleetList::establish_newcomers(uint64_t up_to_serial) {
 
 void FleetList::forget(uint64_t id) {
   heard_.erase(id);
+  paced_.erase(id);
   newcomers_.erase(id);
   left_.erase(id);
   away_since_.erase(id);
@@ -309,9 +315,20 @@ void FleetList::heed_witness(const ListMark& witnessed, std::function<void(const
   if (known_.list.mark < witnessed) known_.list.mark = saved_mark_ = {};
 }
 
+// A report changes no mark, and a standby is sent the whole list again and again.
+void FleetList::take_reports(const FollowerList& list) {
+  for (auto& [id, follower] : known_.list.followers) {
+    const auto sent = list.followers.find(id);
+    if (sent == list.followers.end() || sent->second.last.unix_ms <= follower.last.unix_ms) continue;
+    follower.last = sent->second.last;
+    reports_unsaved_ = true;
+  }
+}
+
 void FleetList::take(ListChanges changes) {
   FollowerList& held = known_.list;
   FollowerList& list = changes.fleet.list;
+  if (list.mark == held.mark) take_reports(list);
   if (list.mark.edition == held.mark.edition && list.mark <= held.mark) return;
   if (changes.since != 0) {
     if (list.mark.edition != held.mark.edition || changes.since > held.mark.serial)

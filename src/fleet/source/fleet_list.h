@@ -72,6 +72,7 @@ class FleetList {
  private:
   void stamp(KnownFollower& follower);
   void recall_membership();
+  void take_reports(const FollowerList& list);
   void note_new_id();
   void replace(uint64_t id);
   void make_newcomer(uint64_t id);
@@ -102,6 +103,7 @@ class FleetList {
   bool leads_ = false;
   std::map<uint64_t, Instant> heard_;  // plus its quiet time, for each follower that is not away
   std::set<uint64_t> newcomers_;       // that are here, and wait for an introduction
+  std::set<uint64_t> paced_;           // by so much that they count as behind
   // The followers whose links have closed and that are not away yet, with the primary's version then.
   std::map<uint64_t, Version> left_;
   std::map<uint64_t, Version> away_since_;  // likewise, for those that are away

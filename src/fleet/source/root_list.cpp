@@ -33,7 +33,8 @@ void Root::recall_followers() {
                 .version = last.version,
                 .restore_id = last.restore_id,
                 .lag_ms = last.lag_ms + age_of(last.unix_ms),
-                .last_contact_ms = age_of(last.unix_ms)};
+                .last_contact_ms = age_of(last.unix_ms),
+                .second_hand = true};
   }
   // The notes are saved more often, but have no lag. A directory from 0.1.0 has only them.
   for (const FollowerNote& note : primary_.notes()) {
@@ -42,12 +43,16 @@ void Root::recall_followers() {
     const FollowerRow noted{
         .id = note.follower_id, .name = note.name, .lag_ms = age_ms, .last_contact_ms = age_ms};
     FollowerRow& row = rows.try_emplace(noted.id, noted).first->second;
+    row.second_hand = false;
     if (age_ms > row.last_contact_ms) continue;
     row.version = note.shown.version;
     row.restore_id = note.restore_id;
     row.last_contact_ms = age_ms;
   }
-  for (auto& [id, row] : rows) source_.absentees().add(std::move(row));
+  for (auto& [id, row] : rows) {
+    source_.drop_row(id);  // from a member's earlier term as the primary
+    source_.absentees().add(std::move(row));
+  }
 }
 
 void Root::forget_follower(std::string_view name_or_id, Done<void> done) {

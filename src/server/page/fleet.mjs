@@ -2,7 +2,7 @@
 // Polls the node, keeps what the operator has chosen, and draws the page.
 import { chartView } from "./chart.mjs";
 import { element, show } from "./dom.mjs";
-import { STATES, bytes, count, duration, stateBadge, stateName, transferProgress } from "./format.mjs";
+import { STATES, bytes, count, lag, stateBadge, stateName, transferProgress } from "./format.mjs";
 import { groupNotices, groupView } from "./group.mjs";
 import { asShown, findBranch, relayTree } from "./model.mjs";
 import { PAGE_ROWS, pagingView, tableView } from "./table.mjs";
@@ -29,6 +29,7 @@ let history = [];
  */
 const lagsByTime = new Map();
 let failure = "";
+let signedOut = false;
 
 /** @type {(row: Follower, state: string) => boolean} */
 const inState = (row, state) =>
@@ -50,7 +51,7 @@ function drawNode(node) {
       {},
       fact("Role", node.role),
       fact("Version", count(node.version)),
-      fact("Lag", follows && duration(node.lag_ms)),
+      fact("Lag", follows && lag(node)),
       fact("Source", node.source),
       fact("Transfer", transferProgress(node.transfer)),
       fact("Restore id", String(node.restore_id)),
@@ -106,8 +107,9 @@ function draw() {
   const overdue = overdueMs();
   const status = answer && asShown(answer, overdue);
   const since = new Date(answeredAt).toLocaleTimeString("en-GB");
-  const problem =
-    overdue > 0 && `The node has not answered since ${since}${failure}. The figures below are older.`;
+  const problem = signedOut
+    ? `The node no longer takes this page's password. Reload the page to sign in. The figures below are from ${since}.`
+    : overdue > 0 && `The node has not answered since ${since}${failure}. The figures below are older.`;
   document.body.classList.toggle("overdue", overdue > 0);
   const damage =
     status?.damaged_ranges && `Damaged key ranges on this node: ${count(status.damaged_ranges)}.`;
@@ -133,7 +135,7 @@ function draw() {
   const nothing = status.fleet.length > 0 ? "No follower matches." : "This node feeds no follower.";
 
   drawNode(status);
-  show("group", groupView(status));
+  show("group", groupView(status, overdue > 0));
   drawStates(status.fleet);
   drawChart(status.fleet);
   show("tree", treeView(tree, matching, chosen.branch));
@@ -152,7 +154,7 @@ async function get(path) {
   const response = await fetch(new URL(path, location.origin + location.pathname), {
     signal: AbortSignal.timeout(PATIENCE_MS),
   });
-  if (!response.ok) throw new Error(`HTTP ${response.status}`);
+  if (!response.ok) throw new Error(`HTTP ${response.status}`, { cause: response.status });
   return response.json();
 }
 
@@ -170,7 +172,9 @@ async function poll() {
     answeredAt = Date.now();
     rememberLags(answer?.fleet ?? []);
     failure = "";
+    signedOut = false;
   } catch (error) {
+    signedOut = error instanceof Error && error.cause === 401;
     failure = ` (${error})`;
   }
   setTimeout(poll, POLL_MS);

@@ -45,6 +45,15 @@ export const duration = (milliseconds) =>
     [86400e3, "d"],
   ]);
 
+/**
+ * A node without data has no lag that could be compared with others'.
+ * @type {(node: {version: number, lag_ms: number, second_hand?: boolean}) => string}
+ */
+export function lag({ version, lag_ms, second_hand }) {
+  if (second_hand) return `≤ ${duration(lag_ms)}`;
+  return version === 0 ? "unknown" : duration(lag_ms);
+}
+
 /** @type {(amount: number) => string} */
 export const bytes = (amount) =>
   inUnits(amount, [

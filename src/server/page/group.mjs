@@ -29,24 +29,30 @@ function condition(member, group) {
   if (member.reachable === false && silence >= SILENCE_MS)
     return [`silent for ${duration(silence)}`, "failed"];
   if (!member.counts) return ["joining", "loading"];
+  if (member.reachable === undefined && !member.self && member.role !== "primary")
+    return [`${member.role}, condition unknown`, "unknown"];
   if (member.trouble) return [member.trouble, "failed"];
   if (!group.has_majority)
     return [member.role === "primary" ? "primary, no majority" : member.role, "offline"];
   return [member.role, member.role === "primary" || member.self || member.reachable ? "in_step" : "offline"];
 }
 
-/** @type {(status: {group?: Group, term?: number, members?: Member[]}) => import("./dom.mjs").Child[]} */
-export function groupView({ group, term, members = [] }) {
+/**
+ * If the node's answer is `overdue`, any member may have any role by now.
+ * @type {(status: {group?: Group, term?: number, members?: Member[]}, overdue: boolean) => import("./dom.mjs").Child[]}
+ */
+export function groupView({ group, term, members = [] }, overdue) {
   if (!group) return [];
   const cards = members.map((member) => {
-    const [words, state] = condition(member, group);
+    const [words, state] = overdue ? ["unknown", "unknown"] : condition(member, group);
     return element(
       "li",
       {},
       element("b", {}, element("bdi", { title: member.name }, member.name)),
       element("span", { class: "state", "data-state": state }, words),
       element("small", {}, member.address),
-      member.version !== undefined && element("small", {}, `synced ${count(member.version)}`),
+      member.version !== undefined &&
+        element("small", {}, `synced ${member.version === 0 ? "unknown" : count(member.version)}`),
     );
   });
   return [

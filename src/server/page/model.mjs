@@ -10,6 +10,7 @@
  * @property {string} source
  * @property {string} source_id
  * @property {boolean} silent
+ * @property {boolean} second_hand
  * @property {string} relay
  * @property {string} state
  * @property {number} depth
@@ -58,7 +59,7 @@ export function asShown(status, overdueMs) {
     ...row,
     name: nameOf(row),
     source: names.get(row.source_id) ?? row.source,
-    state: known(row.silent && row.state === "catching_up" ? "silent" : row.state),
+    state: known(row.silent ? "silent" : row.state),
     lag_ms: row.lag_ms + overdueMs,
     last_contact_ms: row.last_contact_ms + overdueMs,
   }));

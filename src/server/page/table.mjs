@@ -1,7 +1,7 @@
 // @ts-check
 // The table of followers, a page at a time.
 import { element } from "./dom.mjs";
-import { STATES, bytes, count, duration, stateBadge, transferProgress } from "./format.mjs";
+import { STATES, bytes, count, duration, lag, stateBadge, transferProgress } from "./format.mjs";
 
 /** @typedef {import("./model.mjs").Follower} Follower */
 /** @typedef {{column: string, reversed: boolean}} Order */
@@ -15,9 +15,9 @@ import { STATES, bytes, count, duration, stateBadge, transferProgress } from "./
 export const PAGE_ROWS = 100;
 const alphabet = new Intl.Collator("en", { numeric: true });
 
-/** @type {(field: "lag_ms" | "last_contact_ms" | "version" | "bytes_received", write: (n: number) => string) => Column} */
+/** @type {(field: "lag_ms" | "last_contact_ms" | "version" | "bytes_received", write: (n: number, row: Follower) => string) => Column} */
 const figure = (field, write) => ({
-  cell: (row) => write(row[field]),
+  cell: (row) => write(row[field], row),
   compare: (a, b) => b[field] - a[field],
   numeric: true,
 });
@@ -40,13 +40,16 @@ const COLUMNS = {
     cell: (row) => stateBadge(row.state),
     compare: (a, b) => STATES.indexOf(a.state) - STATES.indexOf(b.state),
   },
-  Lag: figure("lag_ms", duration),
-  Version: figure("version", count),
+  Lag: figure("lag_ms", (_, row) => lag(row)),
+  Version: figure("version", (version, row) => {
+    if (!row.second_hand) return count(version);
+    return version === 0 ? "unknown" : `≥ ${count(version)}`;
+  }),
   Source: {
     cell: (row) => element("bdi", { title: row.source }, row.source),
     compare: (a, b) => alphabet.compare(a.source, b.source),
   },
-  "Last contact": figure("last_contact_ms", duration),
+  "Last contact": figure("last_contact_ms", (ms, row) => (row.second_hand ? "≤ " : "") + duration(ms)),
   Received: figure("bytes_received", bytes),
   Transfer: { cell: (row) => transferProgress(row.transfer), compare: (a, b) => progress(a) - progress(b) },
 };

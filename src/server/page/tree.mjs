@@ -1,7 +1,7 @@
 // @ts-check
 // The relay tree: a line for each node that feeds others, and under it a square for each that it feeds.
 import { element } from "./dom.mjs";
-import { count, duration, stateName } from "./format.mjs";
+import { count, duration, lag, stateName } from "./format.mjs";
 
 /** @typedef {import("./model.mjs").Branch} Branch */
 /** @typedef {import("./model.mjs").Follower} Follower */
@@ -14,7 +14,7 @@ export function treeView(branches, shown, chosen) {
       "data-state": row.state,
       "data-follower": row.id,
       class: shown.has(row) ? undefined : "faded",
-      title: `${row.name}: ${stateName(row.state)}, lag ${duration(row.lag_ms)}`,
+      title: `${row.name}: ${stateName(row.state)}, lag ${lag(row)}`,
     });
 
   /** @type {(branch: Branch) => Element} */
