@@ -1,7 +1,6 @@
 // Every size and interval of the fleet's logic. The defaults suit production; a simulation shrinks them.
 #pragma once
 
-#include <algorithm>
 #include <chrono>
 #include <cstdint>
 
@@ -36,23 +35,16 @@ struct FleetTuning {
   unsigned step_pages_per_delta_page = 8;
 
   // Bodies
-  size_t chunk_bytes = size_t{1} << 20;    // of a chunk before packing
-  size_t piece_bytes = size_t{64} << 10;   // the largest frame of a body
-  size_t window_bytes = size_t{8} << 20;   // the most that is sent and not yet applied
-  Duration encode_lead = Millis(200);      // the next body begins this long before the link would fall idle
-  uint64_t spool_budget_bytes = 0;         // 0: the size of the tree, and at least 64 MiB
-  Duration spool_linger = Millis(15'000);  // for followers that may yet share it
-  Duration spool_keep = Millis(600'000);   // for a follower that was cut off part way
-  uint64_t relay_delta_pages = 32'768;     // a relay asks for a copy of any larger delta
-  unsigned max_encoders = 4;               // long bodies that links are waiting for, and as many short ones
-
-  // For a body's chunks, it grows with the follower's cache, but not far, since it is held outside that. The
-  // link can then run ahead through the parts of a delta that are small and slow to apply.
-  [[nodiscard]] uint64_t body_window_bytes(uint64_t cache_bytes) const {
-    constexpr double kCacheBytesPerWindow = 192 << 20;
-    const double windows = std::clamp(static_cast<double>(cache_bytes) / kCacheBytesPerWindow, 1.0, 3.0);
-    return static_cast<uint64_t>(windows * static_cast<double>(window_bytes));
-  }
+  size_t chunk_bytes = size_t{1} << 20;   // of a chunk before packing
+  size_t piece_bytes = size_t{64} << 10;  // the largest frame of a body
+  size_t window_bytes = size_t{8} << 20;  // the most that is sent and not yet applied
+  Duration encode_lead = Millis(200);     // the next body begins this long before the link would fall idle
+  uint64_t spool_budget_bytes = 0;        // 0: the size of the tree, and at least 64 MiB
+  uint64_t spool_memory_bytes = uint64_t{64} << 20;  // for chunks that are being made, or find no room
+  Duration spool_linger = Millis(15'000);            // for followers that may yet share it
+  Duration spool_keep = Millis(600'000);             // for a follower that was cut off part way
+  uint64_t relay_delta_pages = 32'768;               // a relay asks for a copy of any larger delta
+  unsigned max_encoders = 4;  // long bodies that links are waiting for, and as many short ones
 
   // Tree
   unsigned max_children = 8;  // beyond this, newcomers are sent to a relay further down, if there is one

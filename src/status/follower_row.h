@@ -71,7 +71,7 @@ struct FollowerRow {
   uint64_t source_id = 0;  // 0 for the primary
   // Known only from a replaced primary's list. Its version is a lower bound, and its times are upper ones.
   bool second_hand = false;
-  bool silent = false;     // its report is overdue, though not yet for so long that it is absent
+  bool silent = false;  // its report is overdue, though not yet for so long that it is absent
 };
 
 }  // namespace tidemark

@@ -21,7 +21,9 @@ std::string time_of(const Json& millis) {
 }
 
 // A node without data has no lag that could be compared with others'.
-std::string lag_of(const Json& node) { return node.at("version") == 0 ? "unknown" : time_of(node.at("lag_ms")); }
+std::string lag_of(const Json& node) {
+  return node.at("version") == 0 ? "unknown" : time_of(node.at("lag_ms"));
+}
 
 std::string transfer_of(const Json& transfer) {
   if (transfer.at("kind") == "none") return "";
@@ -131,14 +133,14 @@ void print_fleet(const boost::json::array& fleet) {
     std::string version = text_of(row.at("version"));
     std::string lag = lag_of(row);
     std::string contact = time_of(row.at("last_contact_ms")) + " ago";
-    if (const Json* second = row.as_object().if_contains("second_hand"); second != nullptr && *second == true) {
+    if (const Json* second = row.as_object().if_contains("second_hand");
+        second != nullptr && *second == true) {
       version = version == "0" ? "unknown" : "at least " + version;
       lag = "at most " + time_of(row.at("lag_ms"));
       contact.insert(0, "at most ");
     }
-    table.push_back({name, state, version, lag, contact, text_of(row.at("source")),
-                     text_of(row.at("token")), size_of(row.at("bytes_received")), link_of(row),
-                     transfer_of(row.at("transfer"))});
+    table.push_back({name, state, version, lag, contact, text_of(row.at("source")), text_of(row.at("token")),
+                     size_of(row.at("bytes_received")), link_of(row), transfer_of(row.at("transfer"))});
   }
   fmt::print("\n");
   print_table(table);

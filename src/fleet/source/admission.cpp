@@ -76,6 +76,13 @@ std::optional<Redirect> Source::turn_away(const Hello& hello) {
   return redirect;
 }
 
+bool Source::is_clone_in_path(const Hello& hello) {
+  const uint64_t id = hello.follower.row.id;
+  if (id == context_.id) return hello.run != upstream_.run();
+  return std::ranges::find(pulse_.path, id) != pulse_.path.end() &&
+         clones_.is_clone_of_ancestor(hello, proven_);
+}
+
 void Source::admit(Child& child, Hello& hello) {
   spdlog::info("follower {} joined from {} at version {}", printable(hello.follower.row.name),
                child.link->peer_address(), hello.follower.row.version);
@@ -105,13 +112,13 @@ void Source::admit(Child& child, Hello& hello) {
 
   const Duration pace = from_millis(hello.pace_ms);
   const auto chain = chain_for(pace);
-  child.feed =
-      std::make_unique<Feed>(context_, *child.link, spools_, chain, chain == live_ ? pace : Duration::zero(),
-                             hello, [this, serial = child.serial](Instant when) {
-                               context_.loop.post_after(when - context_.now(), [this, serial] {
-                                 if (Child* woken = find(serial)) woken->feed->pump();
-                               });
-                             });
+  child.feed = std::make_unique<Feed>(context_, *child.link, spools_, chain, *live_,
+                                      chain == live_ ? pace : Duration::zero(), hello,
+                                      [this, serial = child.serial](Instant when) {
+                                        context_.loop.post_after(when - context_.now(), [this, serial] {
+                                          if (Child* woken = find(serial)) woken->feed->pump();
+                                        });
+                                      });
   child.copies = std::make_unique<CopyFeed>(context_, *child.link, spools_, *live_, hello.follower.row.id);
   ++counts_.followers;
   sealed();

@@ -175,6 +175,12 @@ void Body::drop_unneeded() {
   while (!has_room() && !parts_.empty() && parts_.begin()->first < needed) drop(parts_.begin());
 }
 
+void Body::drop_sent() {
+  if (bookmarks_.empty()) return;
+  const uint64_t next = (*std::ranges::min_element(bookmarks_, {}, &Bookmark::next))->next;
+  while (!parts_.empty() && parts_.begin()->first < next) drop(parts_.begin());
+}
+
 void Body::shrink(uint64_t bytes) {
   const uint64_t goal = stored_bytes_ - std::min(stored_bytes_, bytes);
   for (auto after = parts_.end(); after != parts_.begin() && stored_bytes_ > goal;) {

@@ -25,12 +25,13 @@ struct SpoolSpace {
   uint64_t bytes = 0;
   uint64_t memory_bytes = 0;    // the part of `bytes` that is in no file
   uint64_t expected_bytes = 0;  // at most, of the chunks that are being packed
+  uint64_t reserved = 0;        // of the budget, for chunks that links are waiting for
   // Called when a body has another chunk, or will have no more.
   std::function<void()> changed;
   // Called when a reader has moved on.
   std::function<void()> consumed;
 
-  [[nodiscard]] bool spent() const { return bytes + expected_bytes >= budget; }
+  [[nodiscard]] bool spent(uint64_t more = 0) const { return bytes + expected_bytes + more >= budget; }
 };
 
 class Body : public std::enable_shared_from_this<Body> {
@@ -87,7 +88,7 @@ class Body : public std::enable_shared_from_this<Body> {
   // The chunks before this one are needed soon by a reader that is connected.
   [[nodiscard]] uint64_t wanted() const;
   [[nodiscard]] bool hungry() const { return open_ && added_ < wanted(); }
-  [[nodiscard]] bool has_room() const { return !space_.spent() && !disk_full_; }
+  [[nodiscard]] bool has_room() const { return !space_.spent(space_.reserved) && !disk_full_; }
   // Whether the slowest packing saves every reader time.
   [[nodiscard]] bool narrow() const;
   // Whether a link has been idle for want of chunks since the last call.
@@ -116,6 +117,8 @@ class Body : public std::enable_shared_from_this<Body> {
   void forget_absent(uint64_t follower);
   // Ends the bookmarks that have been left for longer than `keep`, and drops what nobody needs.
   void review(Duration keep);
+  // Drops what every reader has been sent, and was kept in case its link is cut.
+  void drop_sent();
   // Drops up to that many bytes from the end, but nothing that a connected reader is about to send.
   void shrink(uint64_t bytes);
   [[nodiscard]] uint64_t stored_bytes() const { return stored_bytes_; }

@@ -28,7 +28,12 @@ BodyEncoder::BodyEncoder(const FleetContext& context, std::shared_ptr<Body> body
   hold_ = context.replica.hold(target_->position.version(), std::move(let_go), true);
 }
 
+void BodyEncoder::rest() {
+  if (!walking_ && !std::exchange(rested_, true)) encoder_->rest();
+}
+
 void BodyEncoder::walk(unsigned helpers) {
+  rested_ = false;
   walking_ = true;
   context_.offload(
       context_.workers,

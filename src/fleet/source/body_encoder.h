@@ -15,6 +15,8 @@ class BodyEncoder : public std::enable_shared_from_this<BodyEncoder> {
 
   // Walks the tree for one more chunk, with that many threads to help read it.
   void walk(unsigned helpers);
+  // As Encoder::rest, unless it is walking.
+  void rest();
   [[nodiscard]] bool walking() const { return walking_; }
   [[nodiscard]] const SealedPtr& target() const { return target_; }
 
@@ -28,6 +30,7 @@ class BodyEncoder : public std::enable_shared_from_this<BodyEncoder> {
   const std::shared_ptr<Encoder> encoder_;
   std::shared_ptr<void> hold_;
   bool walking_ = false;
+  bool rested_ = true;
 };
 
 }  // namespace tidemark

@@ -1,5 +1,6 @@
 // Finds followers that share an id because they were cloned from one image, witness included. A follower
-// has one run at a time, so if an earlier run keeps reporting after a later one began, there are two.
+// has one run at a time, so if an earlier run is alive after a later one began, there are two. Reports can
+// be late, so they only raise the question, and the earlier run is asked for a sign of life.
 #pragma once
 
 #include <map>
@@ -9,24 +10,40 @@
 
 namespace tidemark {
 
+// A follower that finds this among a pulse's clones sends it back as the nonce of a challenge.
+constexpr uint64_t sign_of_life(uint64_t run) { return ~run; }
+
 class Clones {
  public:
   explicit Clones(const FleetContext& context) : context_(context) {}
 
   void see(const FollowerReport& follower);
-  // Adds the runs that must take a new id to a pulse's, and forgets those that have gone quiet.
+  void see(const Challenge& challenge);
+  // For a caller with the id of a relay above this source, which is that relay or a clone of it.
+  // `proven` is a time after which the primary is known to have been heard through that relay.
+  bool is_clone_of_ancestor(const Hello& hello, Instant proven);
+  // Adds the runs that must take a new id or give a sign of life to a pulse's, and forgets those that have
+  // gone quiet.
   void name_in(Pulse& pulse);
 
  private:
   struct Run {
     Instant first;
     Instant last;
-    Duration quiet{};  // as in FollowerReport
+    Duration quiet{};              // as in FollowerReport
+    std::optional<Instant> asked;  // for a sign of life
     bool clone = false;
+    std::string name;
   };
+  using Runs = std::map<std::pair<uint64_t, uint64_t>, Run>;  // by follower id and run id
+
+  // The other runs of its follower that began after it, and before `before`.
+  std::vector<Run*> later_than(const Runs::value_type& run, Instant before);
+  void take_as_alive(Runs::value_type& run);
 
   const FleetContext& context_;
-  std::map<std::pair<uint64_t, uint64_t>, Run> runs_;  // by follower id and run id
+  Runs runs_;
+  std::map<uint64_t, Instant> idle_callers_;  // by run id: since when each has said that it feeds nobody
 };
 
 }  // namespace tidemark

@@ -13,22 +13,31 @@ constexpr std::chrono::seconds kLongestBurst(1);
 constexpr int kLeastLinkLead = 4;
 // For a follower that reads its disk: at random for steps, and in key order for a delta.
 constexpr unsigned kGainFromDisk = 2;
+// Ten minutes' worth.
+constexpr uint64_t kMostChunksWaitedFor = 2400;
 
 }  // namespace
 
 Feed::Feed(const FleetContext& context, Link& link, Spools& spools, std::shared_ptr<StepChain> chain,
-           Duration spacing, const Hello& hello, std::function<void(Instant)> wake)
+           const StepChain& live, Duration spacing, const Hello& hello, std::function<void(Instant)> wake)
     : context_(context),
       link_(link),
       spools_(spools),
       chain_(std::move(chain)),
+      live_(live),
       spacing_(spacing),
       follower_(hello.follower.row.id),
       cache_bytes_(hello.cache_bytes),
       name_(printable(hello.follower.row.name)),
       wake_(std::move(wake)),
-      flow_(context.tuning, hello.max_bytes_per_second, from_millis(hello.follower.round_trip_ms)),
-      has_followers_(hello.follower.children > 0) {}
+      flow_(context.tuning, hello.max_bytes_per_second, from_millis(hello.follower.round_trip_ms)) {
+  take(hello.follower);
+}
+
+void Feed::take(const FollowerReport& follower) {
+  has_followers_ = follower.children > 0;
+  loading_ = follower.row.state == NodeState::kLoading;
+}
 
 void Feed::take(Ask ask) {
   leave_bodies();
@@ -43,6 +52,7 @@ void Feed::take(Ask ask) {
   lineage_sent_ = {};
   copy_asked_ = false;
   steps_preferred_until_ = {};
+  last_body_.reset();
   if (want_ && !want_->partial) spools_.forget_absent(follower_);
   pump();
 }
@@ -58,11 +68,16 @@ void Feed::take(const Ack& ack) {
   pump();
 }
 
-// The version that the follower has part of may never come here, and an earlier one is better than none.
-void Feed::source_cut_off() {
-  if (!want_ || !want_->base || !want_->partial || !chain_->head()) return;
-  if (context_.now() - asked_ < context_.tuning.ring_reach) return;
-  if (relate(want_->partial->offer.target, chain_->head()->position) == Relation::kAhead)
+// The version that the follower has part of may never come here, and an earlier one is better than none. But
+// that costs it the part, so the more it has, the longer it waits.
+void Feed::source_cut_off(Instant since) {
+  if (!want_ || !want_->partial || !head()) return;
+  const Position& here = head()->position;
+  if (relate(want_->partial->offer.target, here) != Relation::kAhead) return;
+  if (want_->base && here.version() <= want_->base->version()) return;
+  const FleetTuning& tuning = context_.tuning;
+  const auto chunks = static_cast<int64_t>(std::min<uint64_t>(want_->partial->chunks, kMostChunksWaitedFor));
+  if (context_.now() - std::max(since, asked_) >= tuning.ring_reach + chunks * tuning.heartbeat)
     want_->partial.reset();
 }
 
@@ -111,7 +126,7 @@ void Feed::pass_steps() {
 // The first transfer after an Ask must fit whatever the follower has staged or lost.
 bool Feed::send_first() {
   if (const std::optional<Partial>& partial = want_->partial) {
-    const SealedPtr& target = chain_->head();
+    const SealedPtr& target = head();
     const Relation relation = target ? relate(partial->offer.target, target->position) : Relation::kAhead;
     const bool same_body = !fresh_ && relation != Relation::kAbandoned && partial->offer.body_id != kNoBodyId;
     if (auto body = same_body ? spools_.resumable(*partial) : nullptr) {
@@ -173,9 +188,11 @@ bool Feed::prefers_steps_from(const LiveStep& step) {
 bool Feed::reads_its_disk() const { return cache_bytes_ != 0 && context_.data_outgrows(cache_bytes_); }
 
 bool Feed::send_body(const std::optional<Floors>& floors) {
-  if (context_.now() < next_body_) return false;
+  const Duration spacing =
+      loading_ ? std::min(std::max(spacing_, chain_->pace()), context_.tuning.heartbeat) : spacing_;
+  if (last_body_ && context_.now() < *last_body_ + spacing) return false;
   const bool repair = want_ && want_->damaged();
-  Need need = need_of(context_.tuning, chain_->head(), position_, held_);
+  Need need = need_of(context_.tuning, head(), position_, held_);
   const bool level = repair && need.head && position_ && position_->point() == need.head->position.point();
   const bool own_delta = floors && (level || (need.floors && need.floors->lowest() != 0));
   if (own_delta) need.floors = floors;
@@ -193,7 +210,7 @@ bool Feed::send_body(const std::optional<Floors>& floors) {
               delta ? fmt::format("a delta from version {}", position_->version()) : "a snapshot");
   const Offer offer{body->target(), delta ? position_->point() : Point{}, body->id()};
   start_body(std::move(body), {.offer = offer, .repair = repair && delta});
-  next_body_ = context_.now() + spacing_;
+  last_body_ = context_.now();
   return true;
 }
 
@@ -219,7 +236,7 @@ void Feed::start_body(std::shared_ptr<Body> body, BodyStart start) {
 bool Feed::send_piece() {
   // A chunk that has begun is sent whole, since only whole chunks are applied.
   if (sending_->between_chunks() &&
-      (!flow_.window_open(context_.tuning.body_window_bytes(cache_bytes_)) || yields_to_own_steps()))
+      (!flow_.window_open(context_.tuning.window_bytes) || yields_to_own_steps()))
     return false;
   const uint64_t chunk = sending_->chunk();
   std::optional<Piece> piece = sending_->next(flow_.piece_bytes(), flow_.underfed());

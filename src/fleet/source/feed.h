@@ -15,18 +15,18 @@ namespace tidemark {
 class Feed {
  public:
   // `spacing` is the least time between bodies, for a pace that has no chain of its own.
-  // `wake` has pump() called at the given time.
+  // `live` is the chain without a pace. `wake` has pump() called at the given time.
   Feed(const FleetContext& context, Link& link, Spools& spools, std::shared_ptr<StepChain> chain,
-       Duration spacing, const Hello& hello, std::function<void(Instant)> wake);
+       const StepChain& live, Duration spacing, const Hello& hello, std::function<void(Instant)> wake);
   Feed(const Feed&) = delete;
 
   void take(Ask ask);
   void take(const Ack& ack);
-  // Tells it that this source has no way to newer versions.
-  void source_cut_off();
-  void set_has_followers(bool has) { has_followers_ = has; }
+  // Tells it that this source has had no way to newer versions since then.
+  void source_cut_off(Instant since);
+  void take(const FollowerReport& follower);
   // The next body is due now.
-  void lift_pace() { next_body_ = {}; }
+  void lift_pace() { last_body_.reset(); }
   // Sends what can be sent now. Call it when the link has drained, or the chain or a body has changed.
   void pump();
 
@@ -51,6 +51,8 @@ class Feed {
   bool send_body(const std::optional<Floors>& floors);
   bool send_piece();
 
+  // Where a body ends. A pace holds back only a follower that is sound and serves.
+  [[nodiscard]] const SealedPtr& head() const { return loading_ || want_ ? live_.head() : chain_->head(); }
   // For a step that is beyond the ring's reach.
   bool prefers_steps_from(const LiveStep& step);
   [[nodiscard]] bool reads_its_disk() const;
@@ -72,13 +74,15 @@ class Feed {
   Link& link_;
   Spools& spools_;
   const std::shared_ptr<StepChain> chain_;
+  const StepChain& live_;
   const Duration spacing_;
   const uint64_t follower_;
   const uint64_t cache_bytes_;
   const std::string name_;
   const std::function<void(Instant)> wake_;
   Flow flow_;
-  bool has_followers_;
+  bool has_followers_ = false;
+  bool loading_ = false;
 
   uint64_t serial_ = 0;
   bool active_ = false;
@@ -90,7 +94,7 @@ class Feed {
   std::optional<Position> position_;
   Digest lineage_sent_{};
   Instant asked_;
-  Instant next_body_;
+  std::optional<Instant> last_body_;  // for this Ask
   Instant steps_preferred_until_;
   std::optional<Instant> queued_at_;
   Instant next_yielded_chunk_;

@@ -115,6 +115,10 @@ void Source::handle(Child& child, Hello& hello) {
   for (auto& [serial, other] : children_) {
     if (other.feed && other.run == hello.run && other.follower.row.id == hello.follower.row.id) close(other);
   }
+  if (hello.approach != Approach::kPromoting && is_clone_in_path(hello)) {
+    child.link->send(encode_frame(Welcome{.name = context_.name}));
+    return close(child, Pulse{.clones = {hello.run}});
+  }
   auto redirect = turn_away(hello);
   if (!redirect) return admit(child, hello);
   note_if_ahead(child, hello.follower);
@@ -151,6 +155,7 @@ void Source::take_evidence(const Ask& ask, Question& question) {
 
 void Source::handle(Child& child, Question& question) {
   if (question.evidence.size() > kMaxEvidence) fail(Code::kCorrupt, "a follower sent too many headers");
+  if (question.challenge) clones_.see(*question.challenge);
   if (question.challenge && routes_.size() < kMaxRoutes) {
     routes_[question.challenge->nonce] = {child.serial, context_.now()};
   }
@@ -173,6 +178,7 @@ void Source::handle(Child& child, Report& report) {
       continue;
     }
     if (follower.row.id == 0) continue;  // a relay of 0.1.0 reports an Inquiry
+    follower.row.last_contact_ms = to_millis(from_millis(follower.row.last_contact_ms) + time_unread());
     clones_.see(follower);
     if (roster_.update(follower)) upstream_.take(follower);
   }
@@ -187,11 +193,21 @@ void Source::note(Child& child, FollowerReport follower) {
   follower.row.link = child.link->figures();
   follower.row.depth = pulse_.path.size() + 1;
   follower.row.relay = reachable(follower.row.relay, child.link->peer_address()).substr(0, kMaxLabelBytes);
-  follower.row.last_contact_ms = 0;
+  follower.row.last_contact_ms = child.feed ? to_millis(time_unread()) : 0;
   clones_.see(follower);
   child.follower = std::move(follower);
-  if (child.feed) child.feed->set_has_followers(child.follower.children > 0);
+  if (child.feed) child.feed->take(child.follower);
   if (roster_.update(child.follower)) upstream_.take(child.follower);
+}
+
+Duration Source::time_unread() {
+  const Instant now = context_.now();
+  const FleetTuning& tuning = context_.tuning;
+  if (const Instant awake = std::exchange(awake_, now); now - awake > tuning.report_interval) {
+    if (awake - resumed_ > 2 * tuning.heartbeat) stalled_ = awake;
+    resumed_ = now;
+  }
+  return now - resumed_ <= 2 * tuning.heartbeat && resumed_ != Instant() ? now - stalled_ : Duration();
 }
 
 // With the primary gone, it may alone hold acknowledged commits, which a promotion must hear of.
@@ -208,7 +224,12 @@ void Source::close(Child& child, const std::optional<Frame>& farewell) {
   if (std::exchange(child.closing, true)) return;
   if (farewell) child.link->send(encode_frame(*farewell));
   if (child.feed) {
-    if (const auto absent = roster_.mark_absent(child.follower.row.id)) upstream_.take(*absent);
+    // The link of a run that has ended can close long after the next run has joined.
+    const uint64_t id = child.follower.row.id;
+    const bool back = std::ranges::any_of(children_, [&](const auto& other) {
+      return other.first > child.serial && other.second.feed && other.second.follower.row.id == id;
+    });
+    if (const auto absent = back ? std::nullopt : roster_.mark_absent(id)) upstream_.take(*absent);
     child.feed.reset();
     child.copies.reset();
     --counts_.followers;
@@ -331,6 +352,7 @@ void Source::review_absentees() {
 }
 
 void Source::tick() {
+  time_unread();
   fleet_list_.tick();
   if (!listening_) return;
   spread_list();
@@ -338,7 +360,7 @@ void Source::tick() {
   const auto refusal = children_.empty() ? std::nullopt : upstream_.refusal();
   for (auto& [serial, child] : children_) {
     if (refusal && child.feed) close(child, *refusal);
-    if (child.feed && pulse_.follow_state == FollowState::kCutOff) child.feed->source_cut_off();
+    if (child.feed && pulse_.follow_state == FollowState::kCutOff) child.feed->source_cut_off(last_fed_);
     if (now - child.heard <= context_.tuning.drop_limit + from_millis(child.follower.quiet_ms)) continue;
     if (child.feed) spdlog::info("follower {} has gone silent", printable(child.follower.row.name));
     close(child);

@@ -40,6 +40,8 @@ class Upstream {
   virtual void hear_of(const Position& /*position*/) {}
   // What a survey is told of this node itself.
   virtual std::optional<FollowerReport> account() { return std::nullopt; }
+  // As in a relay's Hello.
+  [[nodiscard]] virtual uint64_t run() const { return 0; }
   // If set, no follower is fed.
   virtual std::optional<Refusal> refusal() { return std::nullopt; }
 };
@@ -139,6 +141,8 @@ class Source {
   [[nodiscard]] Answer answer(const Ask& ask) const;
   void take_evidence(const Ask& ask, Question& question);
   void note(Child& child, FollowerReport follower);
+  // How long a message that is read now may have been waiting, because this node was not running.
+  Duration time_unread();
   void note_if_ahead(const Child& caller, FollowerReport follower);
   void close(Child& child, const std::optional<Frame>& farewell = std::nullopt);
   void refuse_revoked();
@@ -146,6 +150,8 @@ class Source {
 
   // In admission.cpp.
   [[nodiscard]] std::optional<Redirect> turn_away(const Hello& hello);
+  // One that has the id of this relay, or of one above it, cannot be fed and so is never reported.
+  [[nodiscard]] bool is_clone_in_path(const Hello& hello);
   void admit(Child& child, Hello& hello);
   void send_list(Child& child);
   void spread_list();
@@ -170,6 +176,10 @@ class Source {
   Message announced_;
   Pulse pulse_;
   Instant pulsed_;
+  Instant proven_;  // as `asked` in the last prove()
+  Instant awake_ = context_.now();
+  Instant stalled_;  // the start and the end of this node's last long pause
+  Instant resumed_;
   Instant next_advice_;
   Instant last_fed_;                    // when this node was last not cut off
   std::map<uint64_t, Child> children_;  // by serial

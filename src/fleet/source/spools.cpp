@@ -13,6 +13,8 @@ namespace {
 // Beyond this many, bodies are kept only for followers that are connected.
 constexpr size_t kManyBodies = 256;
 constexpr uint64_t kLeastBudget = uint64_t{64} << 20;
+// What a slow reader keeps: one chunk that it applies, one that it is sent, and two ahead.
+constexpr uint64_t kChunksPerBody = 4;
 
 }  // namespace
 
@@ -138,27 +140,59 @@ void Spools::encode(bool tick) {
   const unsigned workers = context_.tuning.workers;
   uint64_t busy = 0;
   unsigned encoders = 0;
+  unsigned walking = 0;
   for (Entry& entry : entries_) {
     if (!entry.body->open()) entry.encoder.reset();
     if (!entry.encoder) continue;
     ++encoders;
+    walking += entry.encoder->walking() ? 1 : 0;
     busy += entry.body->packing() + (entry.encoder->walking() ? 1 : 0);
   }
+  // In a crowd, none runs ahead into the room that the others' next chunks need.
+  const unsigned few = 2 * context_.tuning.max_encoders;
+  space_.reserved = encoders > few ? encoders * kChunksPerBody * context_.tuning.chunk_bytes : 0;
   if (encoders == 0 || (yielding_ && !tick)) return;
-  const auto walk = [&](const Entry& entry) {
+  const auto walk = [&](Entry& entry) {
     if (entry.encoder->walking() || entry.body->packing() > workers) return;
+    if (walking >= few || !has_memory_for(entry, walking)) return;
+    entry.turn = ++turns_;
+    ++walking;
     // The other half are left to pack.
     entry.encoder->walk(yielding_ ? 0 : std::min(workers - 1, (workers + 1) / 2));
     ++busy;
   };
-  for (const Entry& entry : entries_) {
-    if (entry.hungry()) walk(entry);
+  std::vector<Entry*> hungry;
+  for (Entry& entry : entries_) {
+    if (entry.hungry()) hungry.push_back(&entry);
   }
+  std::ranges::stable_sort(hungry, {}, &Entry::turn);
+  for (Entry* entry : hungry) walk(*entry);
   // Another body may be needed at any moment, and must then find a worker free.
   const uint64_t most_busy = encoders == 1 ? workers + 1 : std::max(1U, workers / 2);
-  for (const Entry& entry : entries_) {
+  for (Entry& entry : entries_) {
     if (busy < most_busy && entry.running()) walk(entry);
+    if (encoders > few && entry.encoder && entry.body->packing() == 0) entry.encoder->rest();
   }
+}
+
+// Short bodies have some to themselves, so that a follower just out of step never waits for a crowd.
+bool Spools::has_memory_for(const Entry& entry, unsigned walking) const {
+  const uint64_t chunk = context_.tuning.chunk_bytes;
+  const uint64_t held = (space_.spent() ? space_.memory_bytes : 0) + space_.expected_bytes + walking * chunk;
+  const uint64_t most = context_.tuning.spool_memory_bytes;
+  return held < (entry.recent ? most : most - most / 4);
+}
+
+// Links are waiting, so they get what others have sent already, or will not send for long.
+void Spools::relieve_hunger() {
+  const uint64_t starved = std::ranges::count_if(
+      entries_, [&](const Entry& entry) { return entry.hungry() && !has_memory_for(entry, 0); });
+  if (starved == 0 || !space_.spent()) return;
+  for (const Entry& entry : entries_) entry.body->drop_sent();
+  if (!space_.spent()) return;
+  const uint64_t wanted = space_.bytes - std::min(space_.bytes, space_.budget) +
+                          starved * kChunksPerBody * context_.tuning.chunk_bytes;
+  give_back(std::min(space_.bytes, wanted));
 }
 
 std::shared_ptr<Body> Spools::resumable(const Partial& partial) const {
@@ -192,6 +226,7 @@ void Spools::tick() {
   // With some slack, since the free disk varies with each checkpoint.
   if (const uint64_t on_disk = space_.bytes - space_.memory_bytes; on_disk > spare + spare / 4)
     give_back(on_disk - spare);
+  relieve_hunger();
   encode(true);
 }
 

@@ -52,7 +52,8 @@ class Spools {
     uint64_t churn_bytes = 0;  // when it began
     Origin origin = Origin::kEncoded;
     bool retired = false;
-    Duration work{};  // how long it took to make, without waits for a link
+    uint64_t turn = 0;  // when it was last walked
+    Duration work{};    // how long it took to make, without waits for a link
 
     [[nodiscard]] bool hungry() const { return encoder && body->hungry(); }
     [[nodiscard]] bool running() const { return hungry() || (encoder && body->has_room()); }
@@ -64,6 +65,9 @@ class Spools {
   Entry& add(Body::Plan plan);
   std::shared_ptr<Body> keep_copy(Body::Plan plan, Origin origin);
   void encode(bool tick = false);
+  // Whether another chunk may be made while that many are.
+  [[nodiscard]] bool has_memory_for(const Entry& entry, unsigned walking) const;
+  void relieve_hunger();
   // Returns the most that the disk can spare.
   uint64_t set_budget();
   void drop_unused();
@@ -78,6 +82,7 @@ class Spools {
   uint64_t bodies_copied_ = 0;
   uint64_t churn_bytes_ = 0;
   uint64_t tree_bytes_ = 0;
+  uint64_t turns_ = 0;
   bool yielding_ = false;
 };
 

@@ -16,8 +16,12 @@ Duration doubled(Duration duration, unsigned times) {
 
 SourceVerdict judge_source(const SourceFacts& facts, const FleetTuning& tuning) {
   if (facts.silence > tuning.drop_limit) return {.course = Course::kDrop, .reason = "it has gone silent"};
-  if (facts.silence > tuning.silence_limit + 4 * facts.round_trip) return {Course::kSearch};
-  if (facts.state == NodeState::kNoSpace || facts.state == NodeState::kFailed) return {};
+  if (facts.silence > tuning.silence_limit + 4 * facts.round_trip + facts.at_stake) return {Course::kSearch};
+  // It takes no data now, but a later version may fit.
+  if (facts.state == NodeState::kNoSpace || facts.state == NodeState::kFailed) {
+    if (facts.depth == 0 || facts.follow_state != FollowState::kCutOff) return {};
+    return {Course::kLookForAny, tuning.silence_limit};
+  }
   const Duration allowed = tuning.in_step_lag + facts.pace;
   // The two ends disagree about what has been sent.
   if (facts.withheld > 2 * allowed && facts.state != NodeState::kDiverged)

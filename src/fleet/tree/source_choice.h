@@ -12,6 +12,7 @@ struct SourceFacts {
   Duration pace{};
   bool in_transfer = false;
   Duration backlog{};         // how long it has had data to apply, without a break
+  Duration at_stake{};        // spent on the part of a chunk that a move would throw away
   unsigned futile_moves = 0;  // since it was last in step
   // Its source
   unsigned depth = 0;  // 0 for the primary

@@ -10,6 +10,8 @@ namespace {
 
 // The second was encoded afresh, and by another source if there is one, so the fault is likely the base's.
 constexpr unsigned kBadBodiesBeforeSnapshot = 2;
+// A source of 0.2.0 sends so many to a follower with a large cache.
+constexpr uint64_t kMostWindows = 3;
 
 void ask_for_snapshot(Ask& ask) {
   std::optional<Partial> partial = std::move(ask.want->partial);
@@ -114,6 +116,8 @@ void FeedReceiver::take(Piece& piece, const Message& message) {
     fail(Code::kCorrupt, "a piece is out of place");
   count(message->size());
   events_.piece_arrived(piece);
+  last_piece_ = context_.now();
+  if (chunk_.empty()) chunk_began_ = last_piece_;
   chunk_ += piece.bytes;
   transfer_.bytes_done += piece.bytes.size();
   transfer_.bytes_total = piece.body_bytes;
@@ -131,7 +135,7 @@ void FeedReceiver::take(Piece& piece, const Message& message) {
 
 void FeedReceiver::count(size_t bytes) {
   counts_.received += bytes;
-  const uint64_t window = context_.tuning.body_window_bytes(context_.replica.options().store.cache_bytes);
+  const uint64_t window = kMostWindows * context_.tuning.window_bytes;
   if (counts_.received - counts_.applied > window + 2 * kMaxChunkBytes) {
     fail(Code::kCorrupt, "it sent more than the window allows");
   }

@@ -49,6 +49,10 @@ class FeedReceiver {
   [[nodiscard]] const TransferProgress& transfer() const { return transfer_; }
   // When data last arrived or was being applied.
   [[nodiscard]] Instant last_progress() const { return unpacker_.idle() ? last_progress_ : context_.now(); }
+  // How long it took to receive the part of a chunk that it has.
+  [[nodiscard]] Duration time_in_chunk() const {
+    return chunk_.empty() ? Duration() : last_piece_ - chunk_began_;
+  }
   [[nodiscard]] unsigned failures_in_a_row() const { return failures_; }
   // Refusals that the engine does not see.
   [[nodiscard]] uint64_t refusals() const { return unpacker_.garbled(); }
@@ -88,6 +92,8 @@ class FeedReceiver {
   OfferPtr body_;
   uint64_t index_ = 0;
   std::string chunk_;
+  Instant chunk_began_;
+  Instant last_piece_;
   TransferProgress transfer_;
   Instant transfer_began_;
   std::deque<Arrived> arrived_;

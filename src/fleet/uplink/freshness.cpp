@@ -20,6 +20,10 @@ uint64_t Freshness::stamp(Moment now) {
   return stamp_of(now);
 }
 
+bool Freshness::awaits(uint64_t stamp) const {
+  return std::ranges::find(pings_, stamp, stamp_of) != pings_.end();
+}
+
 std::optional<Instant> Freshness::take(const Proof& proof, Moment now) {
   check_clocks(proof.heartbeat, now);
   const auto ping = std::ranges::find(pings_, proof.stamp, stamp_of);
@@ -59,7 +63,6 @@ void Freshness::check_clocks(const Heartbeat& heartbeat, Moment now) {
 
 void Freshness::forget_dates() {
   proof_.reset();
-  passed_.reset();
   ahead_.clear();
   current_at_.reset();
 }
@@ -74,10 +77,7 @@ void Freshness::sight(const Heartbeat& heartbeat, Moment at, Moment now) {
 
 void Freshness::reach(const Position& held, Moment now) {
   // What was current to the primary before a jump says nothing of the one after it.
-  if (held_ && held_->lineage->latest_jump() != held.lineage->latest_jump()) {
-    current_at_.reset();
-    passed_.reset();
-  }
+  if (held_ && held_->lineage->latest_jump() != held.lineage->latest_jump()) current_at_.reset();
   held_ = held;
   settle(now);
 }
@@ -91,13 +91,8 @@ void Freshness::settle(Moment now) {
   for (; !ahead_.empty() && ahead_.front().heartbeat.newest.version <= held_->version(); ahead_.pop_front()) {
     const Point& newest = ahead_.front().heartbeat.newest;
     if (newest.version < held_->lineage->latest_jump() || !held_->includes(newest)) continue;
-    passed_ = ahead_.front();
-    was_current(passed_->at);
+    was_current(ahead_.front().at);
   }
-  // A later version was also the newest when it was committed.
-  if (!passed_ || held_->header.commit_time_ms < passed_->heartbeat.unix_ms) return;
-  const Duration later = from_millis(held_->header.commit_time_ms - passed_->heartbeat.unix_ms);
-  if (later <= kTolerance) was_current(passed_->at.after(later));
 }
 
 std::optional<Moment> Freshness::committed_at() const {

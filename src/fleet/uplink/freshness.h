@@ -15,6 +15,7 @@ class Freshness {
  public:
   // The stamp of a ping that is about to be sent.
   uint64_t stamp(Moment now);
+  [[nodiscard]] bool awaits(uint64_t stamp) const;
   // For an authentic answer. Returns when its ping was sent, unless that is forgotten.
   std::optional<Instant> take(const Proof& proof, Moment now);
   // For an authentic heartbeat. Returns false if it is no later than one already taken.
@@ -23,7 +24,7 @@ class Freshness {
 
   // The version held was the primary's newest at this moment or later.
   [[nodiscard]] std::optional<Moment> current_at() const { return current_at_; }
-  // When it was committed, if the primary's wall clock has been true. Only a guess, for want of current_at().
+  // When it was committed, at the latest, if the primary's wall clock has been true.
   [[nodiscard]] std::optional<Moment> committed_at() const;
 
  private:
@@ -38,10 +39,9 @@ class Freshness {
   void sight(const Heartbeat& heartbeat, Moment at, Moment now);
   void settle(Moment now);
 
-  std::deque<Moment> pings_;        // unanswered
-  std::optional<Sighting> last_;    // with the time of its arrival
-  std::optional<Sighting> proof_;   // the latest
-  std::optional<Sighting> passed_;  // the latest of a version that is not ahead of the one held
+  std::deque<Moment> pings_;       // unanswered
+  std::optional<Sighting> last_;   // with the time of its arrival
+  std::optional<Sighting> proof_;  // the latest
   std::deque<Sighting> ahead_;
   std::optional<Position> held_;
   std::optional<Moment> current_at_;

@@ -12,7 +12,7 @@ namespace tidemark {
 
 class FullDisk {
  public:
-  // Call it at every tick. `newest` is the primary's version, or 0 if that is not known.
+  // Call it at every tick. `newest` is the latest version that it has heard of, or 0.
   bool time_to_try(bool full, Version newest, Instant now) {
     if (!full) *this = {};
     if (full && !full_since_) full_since_ = tried_at_ = now;
@@ -22,6 +22,8 @@ class FullDisk {
     tried_ = newest;
     return true;
   }
+  // The source may not have had the newest version yet.
+  void offered(Version target) { tried_ = std::min(tried_, target); }
 
  private:
   static constexpr Duration kLeastWait = std::chrono::seconds(1);

@@ -14,11 +14,12 @@ bool knows_of(const LinkView& link, const Label& shown) {
 uint64_t lag_ms(const LinkView& link, bool known, const Label& shown, Clock& clock) {
   const Moment now = Moment::now(clock);
   if (known && link.current_at) return to_millis(link.current_at->age_at(now));
-  if (shown.version == 0) return 0;
-  // With no proof since the start or a jump, only wall clocks can say: the primary's, or else this node's.
-  if (known && link.committed_at) return to_millis(link.committed_at->age_at(now));
+  if (shown.version == 0) return to_millis(now.steady - link.started);
+  // With no proof since the start or a jump, only wall clocks can say. This node's may be slow, and the word
+  // of the primary's may have been long on the way.
   const uint64_t now_ms = clock.unix_micros() / 1000;
   const uint64_t age_ms = now_ms - std::min(now_ms, shown.commit_time_ms);
+  if (known && link.committed_at) return std::max(age_ms, to_millis(link.committed_at->age_at(now)));
   const bool heard = link.hears_primary_until != Instant();
   return heard ? age_ms : std::max(age_ms, to_millis(now.steady - link.started));
 }

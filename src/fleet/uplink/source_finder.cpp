@@ -10,17 +10,24 @@ namespace {
 constexpr size_t kMaxDials = 6;
 constexpr size_t kMaxShunned = 16;
 constexpr size_t kMaxLeads = 8;
+constexpr size_t kMostRedirectsInARow = 32;
 
 }  // namespace
 
 SourceFinder::SourceFinder(const FleetContext& context, Client& client, std::vector<std::string> addresses,
-                           bool tied)
-    : context_(context), client_(client), addresses_(std::move(addresses)), tied_(tied) {}
+                           bool tied, const FollowerList& fleet)
+    : context_(context),
+      client_(client),
+      addresses_(std::move(addresses)),
+      tied_(tied),
+      fleet_(fleet),
+      listed_turn_(context.id) {}
 
 void SourceFinder::search(const std::string& last, bool silent, Duration delay) {
   if (std::exchange(mode_, Mode::kSearch) == Mode::kSearch) return;
   patient_ = false;
   began_ = context_.now();
+  failing_since_ = failing_since_.value_or(began_);
   failures_ = redirects_ = 0;
   const auto configured = std::ranges::find(addresses_, last);
   last_ = configured == addresses_.end() ? last : "";
@@ -41,7 +48,39 @@ void SourceFinder::probe(const std::string& current, bool patient) {
   for (const std::string& address : addresses_) {
     if (address != current) leads_.push_back({address, Approach::kConfigured});
   }
+  if (!patient) {
+    failing_since_ = failing_since_.value_or(context_.now());
+    if (auto listed = next_listed(); listed && listed->address != current)
+      leads_.push_back(std::move(*listed));
+  }
   dial_after({});
+}
+
+void SourceFinder::content() {
+  failing_since_.reset();
+  if (!next_look_home_ || context_.now() < *next_look_home_) return;
+  next_look_home_ = context_.now() + context_.jittered(context_.tuning.drop_limit);
+  probe({}, true);
+}
+
+std::optional<SourceFinder::Lead> SourceFinder::next_listed() {
+  const Instant now = context_.now();
+  if (tied_ || !failing_since_ || now - *failing_since_ < context_.tuning.absent_after || now < next_listed_)
+    return std::nullopt;
+  next_listed_ = now + context_.jittered(context_.tuning.report_interval);
+  std::vector<const std::string*> relays;
+  size_t configured = 0;
+  for (const auto& [id, follower] : fleet_.followers) {
+    if (std::ranges::find(addresses_, follower.address) != addresses_.end()) {
+      ++configured;
+    } else if (id != context_.id && !follower.address.empty() && !follower.replaced) {
+      relays.push_back(&follower.address);
+    }
+  }
+  // One that was given only relays, as on a ship, is meant to stay below them.
+  if (relays.empty() || (configured >= addresses_.size() && !met_primary_)) return std::nullopt;
+  listed_ = *relays[listed_turn_++ % relays.size()];
+  return Lead{listed_, Approach::kConfigured};
 }
 
 void SourceFinder::follow(const Redirect& advice) {
@@ -62,6 +101,7 @@ void SourceFinder::reset() {
   mode_ = Mode::kIdle;
   leads_.clear();
   dials_.clear();
+  redirected_by_.clear();
   last_.clear();
   std::erase_if(shunned_, [](const Shunned& each) { return each.only_unready; });
   ++timer_;
@@ -87,6 +127,7 @@ std::optional<SourceFinder::Lead> SourceFinder::next_lead() {
     return lead;
   }
   if (mode_ != Mode::kSearch) return std::nullopt;
+  if (auto listed = next_listed()) return listed;
   const NextDial next = choose_dial({.addresses = addresses_.size(),
                                      .tied = tied_,
                                      .had_relay = remembers(),
@@ -137,6 +178,8 @@ void SourceFinder::opened(Call& call) {
 void SourceFinder::greet(Hello hello) {
   hello.approach = greeting_->approach;
   hello.patient = patient_;
+  // So that a relay which is cut off too takes it only to give it a newer version.
+  if (greeting_->address == listed_ && hello.follower.row.source.empty()) hello.follower.row.source = listed_;
   hello.follower.round_trip_ms = to_millis(round_trip_);
   for (const Shunned& each : shunned_) hello.avoid.push_back(each.address);
   // The primary may not know yet that the last source is dead. It is still wanted if it has half of a body.
@@ -166,11 +209,24 @@ void SourceFinder::received(Call& call, Frame& frame, const Message& /*message*/
 
   call.round_trip = std::min(call.round_trip, context_.now() - greeted_);
   const Hello hello = *std::exchange(hello_, std::nullopt);
+  next_look_home_.reset();
+  if (call.approach == Approach::kConfigured && call.address == listed_)
+    next_look_home_ = context_.now() + context_.jittered(context_.tuning.drop_limit);
+  listed_.clear();
+  failing_since_.reset();
   reset();
   client_.joined(std::exchange(greeting_, nullptr), hello, *welcome);
 }
 
-void SourceFinder::redirected(const Redirect& redirect) {
+void SourceFinder::redirected(Redirect redirect) {
+  // A relay's address may lead to some other node, and so back here.
+  if (greeting_->approach != Approach::kRedirected) redirected_by_.clear();
+  redirected_by_.push_back(greeting_->address);
+  std::erase_if(redirect.addresses, [&](const std::string& address) {
+    const bool circle = std::ranges::find(redirected_by_, address) != redirected_by_.end();
+    if (circle) shun(address, true);
+    return circle || redirected_by_.size() > kMostRedirectsInARow;
+  });
   const bool configured = greeting_->approach == Approach::kConfigured;
   if (configured && !redirect.addresses.empty()) ++redirects_;
   if (greeting_->approach == Approach::kRedirected && redirect.addresses.empty())

@@ -24,8 +24,10 @@ class SourceFinder final : private Call::Owner {
     [[nodiscard]] virtual bool trusts(const Identity& peer) const = 0;
   };
 
-  // A `tied` finder has one address and is sent nowhere else.
-  SourceFinder(const FleetContext& context, Client& client, std::vector<std::string> addresses, bool tied);
+  // A `tied` finder has one address and is sent nowhere else. Any other turns to the relays of `fleet` when
+  // its own addresses have long been of no use.
+  SourceFinder(const FleetContext& context, Client& client, std::vector<std::string> addresses, bool tied,
+               const FollowerList& fleet);
 
   // Goes on until it has a source, or stop(). `last` is the address of the one that was lost, which is
   // tried first unless it has gone `silent`.
@@ -34,6 +36,8 @@ class SourceFinder final : private Call::Owner {
   void probe(const std::string& current, bool patient);
   // One try at these relays, or without any at the primary.
   void follow(const Redirect& advice);
+  // Call it while the source is of use. One from the list was nobody's choice, and is left when that can be.
+  void content();
   // Does nothing once a hello is on its way.
   void stop();
   // Keeps away from that relay for a while.
@@ -62,8 +66,10 @@ class SourceFinder final : private Call::Owner {
   void dial_after(Duration delay);
   void dial();
   std::optional<Lead> next_lead();
+  // Each in turn, but not more often than is needed to hear its answer.
+  std::optional<Lead> next_listed();
   void greet(Hello hello);
-  void redirected(const Redirect& redirect);
+  void redirected(Redirect redirect);
   void end_greeting(Duration delay);
   void add_leads(const Redirect& redirect);
   void reset();
@@ -74,6 +80,7 @@ class SourceFinder final : private Call::Owner {
   Client& client_;
   const std::vector<std::string> addresses_;
   const bool tied_;
+  const FollowerList& fleet_;
 
   Mode mode_ = Mode::kIdle;
   bool patient_ = false;
@@ -83,7 +90,13 @@ class SourceFinder final : private Call::Owner {
   std::deque<Lead> leads_;
   size_t turn_ = 0;
   size_t failures_ = 0;
-  unsigned redirects_ = 0;  // by configured addresses, in this search
+  unsigned redirects_ = 0;                  // by configured addresses, in this search
+  std::vector<std::string> redirected_by_;  // since the last dial that was not redirected
+  std::optional<Instant> failing_since_;    // the configured addresses have given it no source since then
+  Instant next_listed_;
+  size_t listed_turn_;
+  std::string listed_;                     // the last address that was taken from the list
+  std::optional<Instant> next_look_home_;  // set while its source is such a one
   std::deque<Shunned> shunned_;
   std::vector<CallPtr> dials_;
   CallPtr greeting_;

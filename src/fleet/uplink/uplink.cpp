@@ -35,7 +35,7 @@ Uplink::Uplink(const FleetContext& context, Follower& follower, UplinkOptions op
                  .body_began = [this](const BodyStart* start) { source_.forward(start); },
                  .piece_arrived = [this](const Piece& piece) { source_.copier().receive(piece); },
                  .failed = [this](const Outcome& outcome) { transfer_failed(outcome); }}),
-      finder_(context, *this, options_.addresses, options_.tied),
+      finder_(context, *this, options_.addresses, options_.tied, source_.fleet_list().known().list),
       rival_probe_(context, options_.addresses,
                    {.unanswered = std::max(context.tuning.drop_limit, options_.pace),
                     .answered = std::max(3 * context.tuning.drop_limit, options_.pace)},
@@ -201,7 +201,7 @@ void Uplink::received(Call& call, Frame& frame, const Message& message) {
           // It counts as no failure here, and the next body may be lost as quickly.
           if (receiver_.taking()) ask_again(context_.tuning.redial);
         } else if constexpr (std::same_as<T, Voucher>) {
-          vouched(record);
+          if (!take_as_echo(record)) vouched(record);
         } else if constexpr (std::same_as<T, Redirect>) {
           finder_.follow(record);
         } else if constexpr (std::same_as<T, Move>) {
@@ -230,6 +230,7 @@ void Uplink::handle(const Answer& answer) {
   if (answer.position) {
     note_history(*answer.position);
     warn_source(*answer.position);
+    newest_above_ = std::max(newest_above_, answer.position->version());
   }
   const SealedPtr newest = follower_.newest();
   if (!newest && !receiver_.forked()) view_.divergence.clear();
@@ -263,6 +264,7 @@ void Uplink::handle(BodyStart& start) {
   }
   hear_of(start.offer.target);
   note_history(start.offer.target);
+  full_disk_.offered(start.offer.target.version());
   receiver_.take(start);
 }
 
@@ -273,9 +275,8 @@ void Uplink::handle(Pulse& pulse) {
   if (pulse.heartbeat) check_signature(*pulse.heartbeat);
   const Instant now = context_.now();
   if (pulse.heartbeat && freshness_.take(*pulse.heartbeat, moment())) {
-    // A source of protocol 1 sends no proofs. The next best is its first heartbeat after an echo.
-    const auto stamp = std::exchange(echoed_, std::nullopt);
-    if (stamp && pulse.follow_state == FollowState::kInStep) prove({*stamp, *pulse.heartbeat});
+    prove_by_echo(*pulse.heartbeat);
+    newest_above_ = pulse.heartbeat->newest.version;
     view_.hears_primary_until = now + quiet() + context_.tuning.silence_limit + 4 * call_->round_trip;
   } else {
     pulse.heartbeat.reset();
@@ -289,6 +290,8 @@ void Uplink::handle(Pulse& pulse) {
   if (pulse.follow_state != FollowState::kInStep || (pulse.heartbeat && !behind)) excused_ = now;
   const bool confirmations_wanted_anew = pulse.sync_followers != above_.sync_followers;
   if (std::ranges::find(pulse.clones, run_) != pulse.clones.end()) take_new_id();
+  if (const uint64_t sign = sign_of_life(run_); std::ranges::find(pulse.clones, sign) != pulse.clones.end())
+    call_->send(Question{.challenge = Challenge{sign, context_.id}});
   view_.trouble_above = pulse.trouble = plain_text(pulse.trouble);
   above_ = std::move(pulse);
   last_pulse_above_ = now;
@@ -380,8 +383,7 @@ void Uplink::watch_own_health(const NodeStatus& status) {
   const Instant now = context_.now();
   const FleetTuning& tuning = context_.tuning;
   const bool full = status.state == NodeState::kNoSpace;
-  if (full_disk_.time_to_try(full, above_.heartbeat ? above_.heartbeat->newest.version : 0, now))
-    follower_.make_way();
+  if (full_disk_.time_to_try(full, newest_above_, now)) follower_.make_way();
   if (receiver_.holding() && follower_.status().takes_data) return ask_again();
   if (full || status.state == NodeState::kFailed) return;
   const bool in_transfer = receiver_.transfer().kind != TransferKind::kNone;

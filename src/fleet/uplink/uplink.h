@@ -40,6 +40,12 @@ class Uplink final : private SourceFinder::Client, private Call::Owner, private 
   [[nodiscard]] Source& source() { return source_; }
 
  private:
+  // The primary's answer to a ping, by way of a source of protocol 1.
+  struct Echo {
+    uint64_t stamp = 0;
+    Version version = 0;  // that the primary had by then, if it says
+  };
+
   // The link, in uplink.cpp.
   void prepare_hello(std::move_only_function<void(Hello)> done) override;
   void carry_on() override;
@@ -77,6 +83,9 @@ class Uplink final : private SourceFinder::Client, private Call::Owner, private 
   void handle(const Ping& echo);
   void handle(const Proof& proof);
   void prove(const Proof& proof);
+  // A source of protocol 1 sends no proofs. False if the voucher answers no ping of this node's.
+  bool take_as_echo(const Voucher& voucher);
+  void prove_by_echo(const Heartbeat& heartbeat);
   void check_signature(const Heartbeat& heartbeat) const;
   [[nodiscard]] Moment moment() const { return Moment::now(context_.environment.clock); }
 
@@ -97,6 +106,7 @@ class Uplink final : private SourceFinder::Client, private Call::Owner, private 
   void take(const Question& question) override;
   void take(const Confirmation& confirmation) override;
   std::optional<FollowerReport> account() override;
+  [[nodiscard]] uint64_t run() const override { return run_; }
   void sealed();
   void take_new_id();
   void report(const NodeStatus& status);
@@ -126,6 +136,7 @@ class Uplink final : private SourceFinder::Client, private Call::Owner, private 
   Version source_jump_ = 0;         // the latest jump that the source is known to have taken
   Pulse above_;                     // the source's last
   Instant last_pulse_above_;
+  Version newest_above_ = 0;  // that any source has told of
   bool paused_ = false;
   bool finishing_ = false;
   std::function<void()> on_echo_;  // or on the loss of the source
@@ -140,7 +151,7 @@ class Uplink final : private SourceFinder::Client, private Call::Owner, private 
   unsigned futile_moves_ = 0;
   bool answering_repair_ = false;
   bool proof_wanted_ = false;
-  std::optional<uint64_t> echoed_;  // by a source of protocol 1, since its last heartbeat
+  std::optional<Echo> echoed_;  // since the last heartbeat
 
   bool new_id_taken_ = false;
   Instant last_report_;

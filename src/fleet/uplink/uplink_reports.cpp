@@ -139,7 +139,11 @@ void Uplink::report(const NodeStatus& status) {
 
 void Uplink::pulse_down(const std::optional<Heartbeat>& heartbeat) {
   last_pulse_down_ = context_.now();
-  const NodeState state = publish().state;
+  const NodeStatus status = publish();
+  // Its pace excuses its lag, but not its followers'.
+  const bool paced_back =
+      status.state == NodeState::kInStep && from_millis(status.lag_ms) >= context_.tuning.in_step_lag;
+  const NodeState state = paced_back ? NodeState::kCatchingUp : status.state;
   const bool fed = !view_.source.empty() && (last_pulse_down_ <= view_.hears_primary_until ||
                                              view_.transfer.kind != TransferKind::kNone);
   // The pulse that comes with a welcome may have no heartbeat.

@@ -11,6 +11,7 @@ SourceFacts Uplink::source_facts(NodeState state) const {
           .pace = options_.pace,
           .in_transfer = receiver_.transfer().kind != TransferKind::kNone,
           .backlog = now - idle_,
+          .at_stake = receiver_.time_in_chunk(),
           .futile_moves = futile_moves_,
           .depth = of_primary ? 0 : std::max<unsigned>(above_.path.size(), 1),
           .follow_state = above_.follow_state,
@@ -40,6 +41,7 @@ void Uplink::review_source() {
   }
   if (finder_.searching()) finder_.stop();
   view_.source = call_->address;
+  if (verdict.course != Course::kLookForAny) finder_.content();
   if (verdict.course == Course::kStay) return next_look_.reset();
   look_around(verdict);
 }
