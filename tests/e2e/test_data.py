@@ -5,6 +5,7 @@ import csv
 import io
 import json
 import random
+import socket
 import subprocess
 import time
 
@@ -310,3 +311,78 @@ def test_an_import_deletes_the_keys_that_it_is_told_to(lab, primary, options):
     lines += [{"key": "flagged", "value": "1", "deleted": True}]
     lab.run("import", primary.address, "-", *options, input="\n".join(map(json.dumps, lines)))
     assert primary.call("READ", "gone", "brief", "back", "flagged")[2] == [None, None, b"", b"1"]
+
+
+@pytest.mark.sanitized
+def test_each_of_several_pipes_resumes(lab, primary):
+    parts = [{b"%d/%d" % (part, n): b"v" for n in range(3)} for part in range(3)]
+    for part in parts:
+        lab.run("import", primary.address, "-", input=as_lines(part) + "oops\n", expect=2)
+    for part in parts:
+        done = lab.run("import", primary.address, "-", "--resume", input=as_lines(part | {b"last": b"1"}))
+        assert "Imported 1 records after the 3" in done.stderr
+    other = lab.run("import", primary.address, "-", "--resume", input=as_lines({b"x": b"1"}), expect=2)
+    assert "no longer begins" in other.stderr
+
+
+def test_an_import_does_not_resume_one_that_still_runs(lab, primary):
+    expected = records(30_000)
+    lines = as_lines(expected)
+    with subprocess.Popen(
+        [BINARY, "import", primary.address, "-"], stdin=subprocess.PIPE, text=True
+    ) as first:
+        first.stdin.write(lines)
+        wait_until(lambda: primary.read(next(iter(expected))))
+        assert (
+            "still running"
+            in lab.run("import", primary.address, "-", "--resume", input=lines, expect=2).stderr
+        )
+        lab.run("import", primary.address, "-", input=lines)
+    assert first.returncode == 0 and primary.contents() == expected
+
+
+@pytest.mark.sanitized
+@pytest.mark.parametrize("options", [[], ["--resume"]])
+def test_the_commits_of_a_killed_import_cannot_follow_the_next(lab, primary, options):
+    """A proxy holds its commits back until the next import has ended."""
+    expected = records(30_000) | {b"a": b"beside the empty range"}
+    lines = as_lines(dict(sorted(expected.items()))).encode()
+    host, port = primary.address.split(":")
+    with socket.create_server((host, 0)) as proxy, socket.create_connection((host, int(port))) as node:
+        command = [BINARY, "import", f"{host}:{proxy.getsockname()[1]}", "data.jsonl"]
+        (lab.directory / "data.jsonl").write_bytes(lines)
+        with subprocess.Popen(command, cwd=lab.directory) as first, proxy.accept()[0] as link:
+            held = b""
+            while not (held := link.recv(1 << 20)).count(b"COMMIT"):
+                node.sendall(held)
+                link.sendall(node.recv(1 << 20))
+            while held.count(b"COMMIT") < 4:
+                held += link.recv(1 << 20)
+            first.kill()
+        lab.run("import", primary.address, "data.jsonl", *options)
+        assert primary.contents() == expected
+        primary.call("COMMIT", "DELRANGE", "", "")
+        node.sendall(held)
+        assert node.makefile("rb").readline().startswith(b"-IDREUSED")
+    assert primary.contents() == {}
+
+
+def test_a_full_stderr_stops_neither_import_nor_export(lab, primary):
+    line = '{"key":"a","value":"1","note":""}'
+    with open("/dev/full", "w") as full:
+        subprocess.run([BINARY, "import", primary.address, "-"], input=line.encode(), stderr=full, check=True)
+        done = subprocess.run(
+            [BINARY, "export", primary.address], stdout=subprocess.PIPE, stderr=full, check=True
+        )
+    assert done.stdout == b'{"key":"a","value":"1"}\n'
+
+
+def test_diff_outlasts_the_idle_limit(lab):
+    primary = lab.primary("--idle-timeout", "1s")
+    lab.run("backup", primary.address, "empty.backup")
+    primary.put(records(25_000))
+    command = [BINARY, "diff", primary.address, lab.directory / "empty.backup"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as diff:
+        time.sleep(4)
+        assert diff.stdout.read().count(b"\n") == 25_000
+    assert diff.returncode == 0

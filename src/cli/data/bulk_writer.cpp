@@ -1,12 +1,40 @@
 #include "cli/data/bulk_writer.h"
 
+#include "cli/data/periodic.h"
+
 namespace tidemark::cli {
 namespace {
 
 constexpr size_t kCommitBytes = size_t{256} << 10;
 constexpr size_t kBytesInFlight = size_t{32} << 20;
+constexpr Duration kNoteInterval = std::chrono::seconds(1);
+// Each reservation costs a sync, and each ID that a killed import left unused costs an empty commit.
+constexpr uint64_t kIdsReserved = 128;
+
+std::string commit_id(uint64_t run, uint64_t number) { return fmt::format("import-{:x}-{}", run, number); }
 
 }  // namespace
+
+void shut_out(LastingClient& primary, const OpenCommits& commits) {
+  Client& client = primary.connection();
+  // The range is empty. A failed condition would take no version, but earlier releases forget its ID.
+  for (uint64_t number = commits.first; number < commits.end; ++number)
+    client.send({"COMMIT", "ID", commit_id(commits.run, number), "DELRANGE", "a", "a"});
+  for (uint64_t number = commits.first; number < commits.end; ++number) {
+    if (const Reply reply = client.receive(); !reply.text.starts_with(code_name(Code::kIdReused)))
+      reply.throw_if_error();
+  }
+}
+
+BulkWriter::BulkWriter(LastingClient& primary, Path note_path, ImportNote done)
+    : primary_(primary),
+      note_path_(std::move(note_path)),
+      run_(system_environment().random.next()),
+      done_(std::move(done)) {
+  done_.open = {.run = run_};
+  save_note();
+  tender_ = run_periodically(kNoteInterval, [this] { tend(); });
+}
 
 bool BulkWriter::put(Bytes key, std::optional<Bytes> value) {
   operations_.append(value ? "$3\r\nPUT\r\n" : "$3\r\nDEL\r\n");
@@ -18,31 +46,105 @@ bool BulkWriter::put(Bytes key, std::optional<Bytes> value) {
 
 void BulkWriter::send(const ImportNote& reached) {
   if (word_count_ == 0) return;
+  const std::lock_guard lock(pipeline_mutex_);
+  take_replies(kBytesInFlight);
+  reserve_id();
+  // The node may have closed an idle connection. On a new one, it must still have what it acknowledged.
+  if (sent_.empty())
+    seen_ = primary_.call({"WAITVERSION", fmt::to_string(done_.version), "0"}).elements.at(0).integer;
+
+  std::vector<std::string> words{"COMMIT", "ID", commit_id(run_, next_id_++)};
+  // It refuses a commit so late that its ID is forgotten. Release 0.1.0 lacks it.
+  if (primary_.info("software_version") != "0.1.0")
+    words.insert(words.end(), {"SINCE", fmt::to_string(seen_)});
   std::string head;
-  resp::put_array(head, 1 + std::exchange(word_count_, 0));
-  resp::put_bulk(head, "COMMIT");
-  client_.send_encoded(head);
-  client_.send_encoded(operations_);
+  resp::put_array(head, words.size() + std::exchange(word_count_, 0));
+  for (const std::string& word : words) resp::put_bulk(head, word);
+  Client& client = primary_.connection();
+  client.send_encoded(head);
+  client.send_encoded(operations_);
   sent_.push_back({reached, operations_.size()});
   bytes_in_flight_ += operations_.size();
   operations_.clear();
-  while (bytes_in_flight_ > kBytesInFlight || (!sent_.empty() && client_.wait_for_reply({}))) take_reply();
+  client.flush();
 }
 
 void BulkWriter::finish(const ImportNote& reached) {
   send(reached);
-  while (!sent_.empty()) take_reply();
-  const Version version = done_.version;
-  done_ = reached;
-  done_.version = version;
+  const std::lock_guard lock(pipeline_mutex_);
+  take_replies(0);
+  advance_note(reached, done_.version);
 }
 
-void BulkWriter::take_reply() {
-  const Version version = client_.receive_in_place().integer;
-  done_ = std::move(sent_.front().reached);
+ImportNote BulkWriter::stop() {
+  tender_ = {};
+  done_.open.end = next_id_;
+  is_saved_ = false;
+  tend();
+  save_note();
+  return done_;
+}
+
+void BulkWriter::reserve_id() {
+  const std::lock_guard lock(note_mutex_);
+  if (next_id_ < done_.open.end) return;
+  done_.open.end = next_id_ + kIdsReserved;
+  is_saved_ = false;
+  save_note();
+}
+
+// Takes those that have arrived, and waits for as many more as it must.
+void BulkWriter::take_replies(size_t bytes_left_in_flight) {
+  if (failure_) std::rethrow_exception(failure_);
+  try {
+    while (!sent_.empty()) {
+      Client& client = primary_.connection();
+      const resp::Reply* reply = bytes_in_flight_ > bytes_left_in_flight ? &client.receive_in_place()
+                                                                         : client.try_receive_in_place();
+      if (reply == nullptr) return;
+      seen_ = reply->integer;
+      const Sent acknowledged = std::move(sent_.front());
+      sent_.pop_front();
+      bytes_in_flight_ -= acknowledged.bytes;
+      advance_note(acknowledged.reached, seen_);
+    }
+  } catch (const Error&) {
+    failure_ = std::current_exception();
+    throw;
+  }
+}
+
+void BulkWriter::advance_note(const ImportNote& reached, Version version) {
+  const std::lock_guard lock(note_mutex_);
+  const OpenCommits open{.run = run_, .first = next_id_ - sent_.size(), .end = done_.open.end};
+  done_ = reached;
   done_.version = version;
-  bytes_in_flight_ -= sent_.front().bytes;
-  sent_.pop_front();
+  done_.open = open;
+  is_saved_ = false;
+}
+
+void BulkWriter::tend() {
+  try {
+    if (const std::unique_lock lock(pipeline_mutex_, std::try_to_lock); lock) take_replies(SIZE_MAX);
+  } catch (const std::exception&) {
+    // The next send() or finish() throws it.
+  }
+  try {
+    const std::lock_guard lock(note_mutex_);
+    save_note();
+  } catch (const std::exception&) {
+    // The next reservation or stop() tries again, and reports it.
+  }
+}
+
+void BulkWriter::save_note() {
+  if (is_saved_) return;
+  try {
+    done_.save(note_path_);
+  } catch (const Error& error) {
+    fail(error.code(), "{}: {}", kNoteAdvice, error.what());
+  }
+  is_saved_ = true;
 }
 
 }  // namespace tidemark::cli

@@ -1,24 +1,35 @@
-// Turns a stream of records into pipelined commits on one connection, so that they take effect in order.
+// Turns a stream of records into pipelined commits, so that they take effect in order, and keeps the note of
+// how far they got. A commit can arrive long after its import has ended. So each has an ID that is in the
+// note before it is sent, and the next import first uses those IDs up.
 #pragma once
 
 #include <deque>
+#include <mutex>
+#include <thread>
 
 #include "cli/data/resume_note.h"
-#include "client/client.h"
+#include "cli/remote/lasting_client.h"
 
 namespace tidemark::cli {
 
+constexpr auto kNoteAdvice = "cannot note the progress, so give another --state-dir";
+
+// Once it returns, each of them has taken effect or never will.
+void shut_out(LastingClient& primary, const OpenCommits& commits);
+
 class BulkWriter {
  public:
-  // `done` follows the acknowledgements, and stops at the first commit that fails.
-  BulkWriter(Client& client, ImportNote& done) : client_(client), done_(done) {}
+  // Replaces the note with `done`, which then follows the acknowledgements up to the first commit that fails.
+  BulkWriter(LastingClient& primary, Path note_path, ImportNote done);
 
   // Without a value, deletes the key. Returns whether it is time to send().
   bool put(Bytes key, std::optional<Bytes> value);
-  // Commits the records so far. `done` becomes `reached` once the primary has them.
+  // Commits the records so far. The note becomes `reached` once the primary has them.
   void send(const ImportNote& reached);
   // As send(), and waits for that.
   void finish(const ImportNote& reached);
+  // The last call, after a failure too. Returns the note, saved.
+  ImportNote stop();
 
  private:
   struct Sent {
@@ -26,14 +37,30 @@ class BulkWriter {
     size_t bytes;
   };
 
-  void take_reply();
+  void reserve_id();
+  void take_replies(size_t bytes_left_in_flight);
+  void advance_note(const ImportNote& reached, Version version);
+  void tend();
+  void save_note();
 
-  Client& client_;
-  ImportNote& done_;
+  LastingClient& primary_;
+  const Path note_path_;
+  const uint64_t run_;
   std::string operations_;
   size_t word_count_ = 0;
+
+  std::mutex pipeline_mutex_;  // for the connection too; taken first
   std::deque<Sent> sent_;
   size_t bytes_in_flight_ = 0;
+  uint64_t next_id_ = 0;
+  Version seen_ = 0;
+  std::exception_ptr failure_;  // no reply is taken after it
+
+  std::mutex note_mutex_;
+  ImportNote done_;
+  bool is_saved_ = false;
+
+  std::jthread tender_;  // since the input may pause for any time
 };
 
 }  // namespace tidemark::cli

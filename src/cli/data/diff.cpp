@@ -1,6 +1,7 @@
 // Merges a backup's records with a running node's, both in key order, and writes what would turn the node's
 // into the backup's. Each key stands alone, so the node's are read as they are, with no pin.
 #include "cli/remote/connect.h"
+#include "cli/remote/lasting_client.h"
 #include "cli/shell/files.h"
 #include "cli/shell/progress.h"
 #include "replica/offline/backup_file.h"
@@ -12,7 +13,7 @@ constexpr Bytes kKeysPerRequest = "10000";
 
 class LiveRecords {
  public:
-  LiveRecords(Remote remote, const KeyRange& range) : remote_(std::move(remote)), rest_(range) {}
+  LiveRecords(LastingClient& client, const KeyRange& range) : client_(client), rest_(range) {}
 
   // Null after the last.
   const std::pair<std::string, std::string>* front() {
@@ -23,9 +24,7 @@ class LiveRecords {
 
  private:
   void fetch() {
-    // Reaching the range in a large backup can take longer than the node lets a connection idle.
-    if (!client_) client_.emplace(remote_.address, client_options(remote_));
-    const Reply reply = client_->call({"RANGE", rest_.low, rest_.high, "LIMIT", kKeysPerRequest});
+    const resp::Reply& reply = client_.call({"RANGE", rest_.low, rest_.high, "LIMIT", kKeysPerRequest});
     const auto& words = reply.elements.at(2).elements;
     fetched_.clear();
     next_ = 0;
@@ -34,8 +33,7 @@ class LiveRecords {
     if (more_) rest_.low = fetched_.at(fetched_.size() - 1).first + '\0';
   }
 
-  const Remote remote_;
-  std::optional<Client> client_;
+  LastingClient& client_;
   KeyRange rest_;
   std::vector<std::pair<std::string, std::string>> fetched_;
   size_t next_ = 0;
@@ -44,8 +42,8 @@ class LiveRecords {
 
 class Differences {
  public:
-  Differences(const DiffCommand& command, const KeyRange& range)
-      : live_(command.remote, range), output_(command.output) {}
+  Differences(LastingClient& client, const KeyRange& range, const Path& output)
+      : live_(client, range), output_(output) {}
 
   // For each of the backup's records in the range, in order.
   void take(Bytes key, Bytes value) {
@@ -98,7 +96,8 @@ class Differences {
 void run_diff(const DiffCommand& command) {
   const KeyRange range{command.start, command.end};
   if (!range.high.empty() && range.high <= range.low) fail(Code::kInvalid, "--end must come after --start");
-  const std::string database = connect(command.remote).info()["database_id"];
+  LastingClient client(command.remote.address, client_options(command.remote));
+  const std::string database = client.info("database_id");
   const Environment environment = system_environment();
   Progress progress("Comparing");
   BackupFile backup(
@@ -109,7 +108,7 @@ void run_diff(const DiffCommand& command) {
          database);
   }
 
-  Differences differences(command, range);
+  Differences differences(client, range, command.output);
   backup.verify(environment, temp_directory_or_default({}), [&](Bytes key, Bytes value) {
     if (range.contains(key)) differences.take(key, value);
     return true;

@@ -1,10 +1,8 @@
-#include <condition_variable>
-#include <mutex>
-#include <thread>
-
+#include "cli/data/periodic.h"
 #include "cli/data/resume_note.h"
 #include "cli/records/record.h"
 #include "cli/remote/connect.h"
+#include "cli/remote/lasting_client.h"
 #include "cli/shell/progress.h"
 #include "io/spare_threads.h"
 
@@ -13,37 +11,36 @@ namespace {
 
 constexpr Bytes kKeysPerRequest = "10000";
 constexpr Duration kNoteInterval = std::chrono::seconds(2);
+constexpr Duration kLongestPin = std::chrono::weeks(1);
+constexpr Duration kLongestRenewalInterval = std::chrono::seconds(10);
 
 std::string milliseconds_text(Duration duration) {
   return fmt::to_string(std::chrono::ceil<std::chrono::milliseconds>(duration).count());
 }
 
-// Keeps a version pinned, however long the output blocks.
+// Keeps a version pinned however long the output blocks, and for `life` after the process stops.
 class PinKeeper {
  public:
-  PinKeeper(Client client, std::string version, Duration life)
-      : client_(std::move(client)), version_(std::move(version)), life_(life) {
+  PinKeeper(LastingClient client, std::string version, Duration life)
+      : client_(std::move(client)), version_(std::move(version)) {
+    const Duration interval = std::min(life / 4, kLongestRenewalInterval);
+    ttl_ms_ = milliseconds_text(std::min(life + interval, kLongestPin));
     renew();
-    thread_ = std::jthread([this](const std::stop_token& stop) { keep(stop); });
+    thread_ = run_periodically(interval, [this] {
+      try {
+        renew();
+      } catch (const std::exception&) {
+        // The next try may be in time. If not, the export's next read reports it.
+      }
+    });
   }
 
  private:
-  void renew() { client_.call({"AT", version_, "PIN", milliseconds_text(life_)}); }
+  void renew() { client_.call({"AT", version_, "PIN", ttl_ms_}); }
 
-  void keep(const std::stop_token& stop) {
-    std::mutex mutex;
-    std::unique_lock lock(mutex);
-    std::condition_variable_any never;
-    try {
-      while (!never.wait_for(lock, stop, life_ / 4, [&] { return stop.stop_requested(); })) renew();
-    } catch (const Error&) {
-      // The export's next read meets the same failure, or EXPIRED, and reports it.
-    }
-  }
-
-  Client client_;
+  LastingClient client_;
   std::string version_;
-  Duration life_;
+  std::string ttl_ms_;
   std::jthread thread_;
 };
 
@@ -53,19 +50,17 @@ class Exporter {
       : command_(command),
         format_(choose_format(command.format, command.output)),
         options_(client_options(command.remote)),
-        clients_{Client(command.remote.address, options_), Client(command.remote.address, options_)},
+        clients_{new_client(), new_client()},
         note_path_(std::filesystem::absolute(command.output).string() + ".resume") {}
 
   void run() {
-    auto info = clients_[0].info();
-    done_ = {.job = fmt::format("{} {} {} {}", info["database_id"], format_.name,
+    done_ = {.job = fmt::format("{} {} {} {}", clients_[0].info("database_id"), format_.name,
                                 to_hex(bytes_of(sha256({command_.start}))), command_.end),
-             .version = static_cast<Version>(
-                 clients_[0].call({"PIN", milliseconds_text(command_.pin)}).at(0).integer),
              .next_key = command_.start};
     const bool resumed = command_.resume && load_note();
+    if (!resumed) done_.version = pin_current();
     version_ = fmt::to_string(done_.version);
-    const PinKeeper keeper(Client(command_.remote.address, options_), version_, command_.pin);
+    const PinKeeper keeper(new_client(), version_, command_.pin);
 
     OutputFile file(command_.output, resumed ? std::optional(done_.bytes) : std::nullopt);
     if (!resumed) {
@@ -73,14 +68,24 @@ class Exporter {
       file.write(format_.header);
     }
     const bool is_whole = !resumed && command_.start.empty() && command_.end.empty();
-    copy_records(file,
-                 is_whole ? std::stod(info["store_tree_bytes"]) + std::stod(info["store_unsaved_bytes"]) : 0);
+    copy_records(file, is_whole ? figure("store_tree_bytes") + figure("store_unsaved_bytes") : 0);
     file.finish();
     if (file.is_regular()) std::filesystem::remove(note_path_);
     progress_.finish(fmt::format("Exported {} records of version {}", done_.records, version_), file.size());
   }
 
  private:
+  [[nodiscard]] LastingClient new_client() const { return {command_.remote.address, options_}; }
+
+  // Zero if the node's release lacks it.
+  [[nodiscard]] double figure(const std::string& field) const {
+    return std::strtod(clients_[0].info(field).c_str(), nullptr);
+  }
+
+  Version pin_current() {
+    return clients_[0].call({"PIN", milliseconds_text(command_.pin)}).elements.at(0).integer;
+  }
+
   bool load_note() {
     const auto note = ExportNote::load(note_path_);
     if (!note) return false;
@@ -88,8 +93,7 @@ class Exporter {
       fail(Code::kInvalid,
            "the unfinished export is of another database, format or range: run again without --resume");
     }
-    clients_[0].send({"AT", fmt::to_string(note->version), "PIN", milliseconds_text(command_.pin)});
-    if (clients_[0].receive().is_error()) {
+    if (!holds(note->version)) {
       fail(Code::kExpired,
            "the node no longer holds version {} of the unfinished export: run again without --resume",
            note->version);
@@ -98,9 +102,21 @@ class Exporter {
     return true;
   }
 
-  void request_next(Client& client) {
-    client.send({"AT", version_, "RANGE", done_.next_key, command_.end, "LIMIT", kKeysPerRequest});
-    client.flush();
+  // Asks for a new pin only where it must, since a node that is short of room keeps old pins and takes no
+  // new.
+  bool holds(Version version) {
+    try {
+      clients_[0].call({"AT", fmt::to_string(version), "PIN", milliseconds_text(command_.pin)});
+      return true;
+    } catch (const Error& error) {
+      if (error.code() != Code::kExpired && error.code() != Code::kAbandoned) throw;
+    }
+    const Version current = clients_[0].call({"VERSION"}).elements.at(0).integer;
+    return current == version && pin_current() == version;
+  }
+
+  void request_next(LastingClient& client) {
+    client.ask({"AT", version_, "RANGE", done_.next_key, command_.end, "LIMIT", kKeysPerRequest});
   }
 
   // `expected_bytes` estimates the keys and values, or is zero.
@@ -113,7 +129,7 @@ class Exporter {
     request_next(clients_[0]);
     // The two connections take turns, so that the node reads one piece while the last is written out.
     for (size_t turn = 0, more = 1; more != 0; turn ^= 1) {
-      const resp::Reply& reply = clients_[turn].receive_in_place();
+      const resp::Reply& reply = clients_[turn].answer();
       const auto& words = reply.elements.at(2).elements;
       more = reply.elements.at(3).integer;
       if (more != 0) {
@@ -149,7 +165,7 @@ class Exporter {
   const ExportCommand& command_;
   const RecordFormat& format_;
   ClientOptions options_;
-  std::array<Client, 2> clients_;
+  std::array<LastingClient, 2> clients_;
   Path note_path_;
   ExportNote done_;
   Instant next_note_;
@@ -160,7 +176,8 @@ class Exporter {
 }  // namespace
 
 void run_export(const ExportCommand& command) {
-  if (command.pin < std::chrono::seconds(1)) fail(Code::kInvalid, "--pin must be at least 1s");
+  if (command.pin < std::chrono::seconds(1) || command.pin > kLongestPin)
+    fail(Code::kInvalid, "--pin must be from 1s to 168h");
   if (command.resume && command.output == "-") fail(Code::kInvalid, "--resume needs --output");
   Exporter(command).run();
 }

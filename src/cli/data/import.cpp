@@ -2,6 +2,7 @@
 // rest are sorted first, because a tree takes ascending keys several times faster and leaves its pages full.
 // Repeating a stretch of the work gives the same result, so the resume note may trail what was committed.
 #include "cli/data/bulk_writer.h"
+#include "cli/data/import_slot.h"
 #include "cli/data/record_sorter.h"
 #include "cli/remote/connect.h"
 #include "cli/shell/progress.h"
@@ -9,7 +10,6 @@
 namespace tidemark::cli {
 namespace {
 
-constexpr Duration kNoteInterval = std::chrono::seconds(1);
 constexpr auto kSortAdvice = "cannot sort the input, so give --temp-dir or --no-sort";
 
 void check_sizes(Bytes key, Bytes value) {
@@ -32,51 +32,62 @@ void with_advice(std::string_view advice, const auto& action) {
 class Importer {
  public:
   explicit Importer(const ImportCommand& command)
-      : command_(command), file_(command.file), client_(connect_to_primary(command.remote)) {
-    auto info = client_.info();
-    if (info["role"] != "primary") {
+      : command_(command),
+        file_(command.file),
+        state_directory_(state_directory_or_default(command.state_directory)),
+        primary_(command.remote.address, client_options(command.remote), connect_to_primary) {
+    if (primary_.info("role") != "primary") {
       fail(Code::kReadOnly, "{} is a follower: import into the primary", command.remote.address);
     }
-    const Path source =
-        command.file == "-" ? command.file : std::filesystem::absolute(command.file).lexically_normal();
-    note_path_ = state_directory_or_default(command.state_directory) / "imports" /
-                 to_hex(bytes_of(sha256({info["database_id"], source.native()}))).substr(0, 32);
-    if (command.resume) load_note();
-    done_ = earlier_;
-    save_note();
   }
 
   void run() {
     try {
       read_and_commit();
     } catch (const Error& error) {
-      save_note();
-      if (done_.version == earlier_.version) throw;
+      if (!writer_) throw;
+      const ImportNote done = writer_->stop();
+      if (done.version == earlier_.version) throw;
       fail(error.code(), "{}. The first {} records are in{}; --resume goes on from there", error.what(),
-           done_.committed.records, done_.sorted.records > 0 ? ", and some of the others" : "");
+           done.committed.records, done.sorted.records > 0 ? ", and some of the others" : "");
     }
-    save_note();
+    const Version version = writer_->stop().version;
     const uint64_t skipped = earlier_.committed.records;
     std::string outcome = fmt::format("Imported {} records", read_.records - skipped);
     if (skipped > 0) outcome += fmt::format(" after the {} already in", skipped);
-    if (read_.records > 0) outcome += fmt::format(", up to version {}", done_.version);
+    if (read_.records > 0) outcome += fmt::format(", up to version {}", version);
     progress_.finish(outcome, file_.bytes_read());
   }
 
  private:
-  void load_note() {
-    earlier_ = ImportNote::load(note_path_).value_or(ImportNote{});
-    if (earlier_.version == 0) return;
-    client_.send({"WAITVERSION", fmt::to_string(earlier_.version), "0"});
-    if (const Reply reply = client_.receive(); reply.is_error()) {
-      fail(Code::kInvalid, "the primary no longer shows the earlier import ({}): run again without --resume",
-           reply.text);
+  // Once the first record is read, or there is none.
+  void begin() {
+    try {
+      slot_.emplace(state_directory_, primary_.info("database_id"), command_.file, read_, command_.resume);
+    } catch (const Error& error) {
+      if (error.code() == Code::kInvalid) throw;
+      fail(error.code(), "{}: {}", kNoteAdvice, error.what());
     }
+    if (!slot_->earlier()) fail_changed_input();
+    earlier_ = *slot_->earlier();
+    if (!shows(earlier_.version)) {
+      fail(Code::kInvalid,
+           "the primary no longer shows version {} of the earlier import: run again without --resume",
+           earlier_.version);
+    }
+    for (const OpenCommits& commits : slot_->open_commits()) shut_out(primary_, commits);
+    writer_.emplace(primary_, slot_->path(), earlier_);
   }
 
-  void save_note() {
-    with_advice("cannot note the progress, so give another --state-dir", [&] { done_.save(note_path_); });
-    next_note_ = Instant::clock::now() + kNoteInterval;
+  [[nodiscard]] bool shows(Version version) {
+    if (static_cast<Version>(primary_.call({"VERSION"}).elements.at(0).integer) < version) return false;
+    try {
+      primary_.call({"WAITVERSION", fmt::to_string(version), "0"});
+      return true;
+    } catch (const Error& error) {
+      if (error.code() != Code::kAbandoned) throw;
+      return false;
+    }
   }
 
   void read_and_commit() {
@@ -92,13 +103,17 @@ class Importer {
       if (is_taking_) throw;
       bad_input = std::current_exception();
     }
+    if (!writer_) {
+      if (bad_input) std::rethrow_exception(bad_input);
+      begin();
+    }
     if (read_.records < std::max(earlier_.committed.records, earlier_.sorted.records)) {
       if (bad_input) std::rethrow_exception(bad_input);
       fail_changed_input();
     }
     // Everything before a bad line goes in, so that the outcome does not depend on where commits were cut.
     if (sorter_) commit_sorted();
-    writer_.finish({.committed = read_});
+    writer_->finish({.committed = read_});
     if (bad_input) std::rethrow_exception(bad_input);
   }
 
@@ -107,6 +122,7 @@ class Importer {
     is_taking_ = true;
     const RecordPrefix before = read_;
     read_.extend(key, value);
+    if (!writer_) begin();
     for (const RecordPrefix& known : {earlier_.committed, earlier_.sorted}) {
       if (read_.records == known.records && read_ != known) fail_changed_input();
     }
@@ -115,7 +131,7 @@ class Importer {
       if (!sorter_ && (was_sorted || (command_.sort && key < last_key_))) start_sorting(before);
       if (!sorter_) {
         last_key_ = key;
-        if (writer_.put(key, value)) send({.committed = read_});
+        if (writer_->put(key, value)) writer_->send({.committed = read_});
       } else if (!was_sorted || key > earlier_.last_sorted_key) {
         with_advice(kSortAdvice, [&] { sorter_->add(key, value); });
       }
@@ -127,7 +143,7 @@ class Importer {
 
   void start_sorting(const RecordPrefix& unsorted) {
     unsorted_ = unsorted;
-    writer_.send({.committed = unsorted});
+    writer_->send({.committed = unsorted});
     sorter_.emplace(temp_directory_or_default(command_.temp_directory), command_.sort_bytes);
     progress_.rename("Sorting");
   }
@@ -138,15 +154,10 @@ class Importer {
     uint64_t bytes = 0;
     sorter_->drain([&](Bytes key, RecordValue value) {
       bytes += key.size() + value.value_or("").size();
-      if (!writer_.put(key, value)) return;
-      send({.committed = unsorted_, .sorted = read_, .last_sorted_key = std::string(key)});
+      if (!writer_->put(key, value)) return;
+      writer_->send({.committed = unsorted_, .sorted = read_, .last_sorted_key = std::string(key)});
       progress_.update(bytes, sorter_->fraction_drained());
     });
-  }
-
-  void send(const ImportNote& reached) {
-    writer_.send(reached);
-    if (Instant::clock::now() >= next_note_) save_note();
   }
 
   [[noreturn]] void fail_changed_input() const {
@@ -156,15 +167,14 @@ class Importer {
 
   const ImportCommand& command_;
   InputFile file_;
-  Client client_;
+  const Path state_directory_;
+  LastingClient primary_;
   Progress progress_{"Importing"};
   uint64_t reported_bytes_ = 0;
 
-  Path note_path_;
-  Instant next_note_;
+  std::optional<ImportSlot> slot_;
   ImportNote earlier_;  // what is being resumed
-  ImportNote done_;
-  BulkWriter writer_{client_, done_};
+  std::optional<BulkWriter> writer_;
 
   RecordPrefix read_;
   RecordPrefix unsorted_;

@@ -39,7 +39,8 @@ std::optional<ImportNote> ImportNote::load(const Path& path) {
   return ImportNote{.version = reader.varint(),
                     .committed = reader.fixed<RecordPrefix>(),
                     .sorted = reader.fixed<RecordPrefix>(),
-                    .last_sorted_key = std::string(reader.sized())};
+                    .last_sorted_key = std::string(reader.sized()),
+                    .open = reader.done() ? OpenCommits{} : reader.fixed<OpenCommits>()};
 }
 
 void ImportNote::save(const Path& path) const {
@@ -48,6 +49,7 @@ void ImportNote::save(const Path& path) const {
   put_fixed(content, committed);
   put_fixed(content, sorted);
   put_sized(content, last_sorted_key);
+  put_fixed(content, open);
   save_note(path, kImportEnvelope, content);
 }
 

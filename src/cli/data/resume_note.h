@@ -18,12 +18,20 @@ struct RecordPrefix {
   bool operator==(const RecordPrefix&) const = default;
 };
 
+// The commits of one run of an import that may have been sent, and are not known to have arrived.
+struct OpenCommits {
+  uint64_t run = 0;
+  uint64_t first = 0;
+  uint64_t end = 0;
+};
+
 struct ImportNote {
   Version version = 0;  // of the last commit
   RecordPrefix committed;
   // Of this longer prefix, the records with keys up to `last_sorted_key` are committed too.
   RecordPrefix sorted;
   std::string last_sorted_key;
+  OpenCommits open{};
 
   static std::optional<ImportNote> load(const Path& path);
   void save(const Path& path) const;

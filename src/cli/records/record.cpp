@@ -93,8 +93,8 @@ bool IgnoredFields::add(Bytes name) {
 
 void IgnoredFields::report(Bytes name) {
   if (!add(name)) return;
-  fmt::print(stderr, "Ignoring the field '{}': only the key and the value are stored.\n",
-             without_controls(name.substr(0, 80)));
+  say(fmt::format("Ignoring the field '{}': only the key and the value are stored.\n",
+                  without_controls(name.substr(0, 80))));
 }
 
 }  // namespace tidemark::cli

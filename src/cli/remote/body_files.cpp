@@ -2,6 +2,7 @@
 #include "cli/remote/connect.h"
 #include "cli/shell/files.h"
 #include "cli/shell/progress.h"
+#include "cli/shell/text.h"
 
 namespace tidemark::cli {
 namespace {
@@ -33,8 +34,8 @@ void run_backup(const FileCommand& command) { download(command, {"BACKUP"}, "bac
 
 void run_ticket(const FileCommand& command) {
   write_whole_file(command.file, connect(command.remote).call({"TICKET"}).text);
-  fmt::print(stderr, "Wrote the ticket to {}. Give it to 'tidemark delta make' on a newer node.\n",
-             command.file.string());
+  say(fmt::format("Wrote the ticket to {}. Give it to 'tidemark delta make' on a newer node.\n",
+                  command.file.string()));
 }
 
 void run_make_delta(const MakeDeltaCommand& command) {

@@ -12,13 +12,13 @@ ClientOptions client_options(const Remote& remote) {
           .timeout = std::chrono::ceil<std::chrono::milliseconds>(timeout)};
 }
 
-Client connect_to_primary(const Remote& remote) {
-  Client client = connect(remote);
+Client connect_to_primary(const std::string& address, const ClientOptions& options) {
+  Client client(address, options);
   auto info = client.info();
   if (info["role"] != "standby") return client;
   if (info["group_primary"].empty())
-    fail(Code::kReadOnly, "{} is a standby that hears no primary now; see 'tidemark status'", remote.address);
-  return Client(info["group_primary"], client_options(remote));
+    fail(Code::kReadOnly, "{} is a standby that hears no primary now; see 'tidemark status'", address);
+  return Client(info["group_primary"], options);
 }
 
 }  // namespace tidemark::cli

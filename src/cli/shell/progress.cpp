@@ -37,7 +37,7 @@ void Progress::update(uint64_t bytes, std::optional<double> fraction) {
     line += fmt::format(", {:.0f}%, about {} left", done * 100, duration_text(left));
   }
   erase_line();
-  fmt::print(stderr, "{}{}", line, on_terminal_ ? "" : "\n");
+  say(fmt::format("{}{}", line, on_terminal_ ? "" : "\n"));
   line_is_open_ = on_terminal_;
 }
 
@@ -50,8 +50,8 @@ void Progress::restart(std::string activity) {
 void Progress::finish(std::string_view outcome, uint64_t bytes) {
   erase_line();
   const Duration time = Instant::clock::now() - start_;
-  fmt::print(stderr, "{} ({} in {}, {})\n", outcome, size_text(bytes), duration_text(time),
-             rate_text(bytes, time));
+  say(fmt::format("{} ({} in {}, {})\n", outcome, size_text(bytes), duration_text(time),
+                  rate_text(bytes, time)));
 }
 
 void Progress::erase_line() {

@@ -1,5 +1,8 @@
 #include "cli/shell/text.h"
 
+#include <cstdio>
+#include <tuple>
+
 namespace tidemark::cli {
 
 std::string size_text(double bytes) {
@@ -34,5 +37,7 @@ std::string without_controls(Bytes text) {
   }
   return shown;
 }
+
+void say(Bytes text) { std::ignore = std::fwrite(text.data(), 1, text.size(), stderr); }
 
 }  // namespace tidemark::cli

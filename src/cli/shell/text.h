@@ -13,5 +13,7 @@ std::string size_text(double bytes);
 std::string duration_text(Duration duration);
 // Control characters become \xNN, so that they cannot steer a terminal.
 std::string without_controls(Bytes text);
+// Prints to stderr. A failure to do so is no reason to stop the work.
+void say(Bytes text);
 
 }  // namespace tidemark::cli

@@ -1,0 +1,7 @@
+# An export of a 0.1.0 node failed
+
+- Found by: the tester of import, export and diff.
+- Showed: `tidemark: stod`.
+- Cause: the estimate of progress needed fields that 0.1.0 lacks.
+- Fix: without them there is no estimate.
+- Test: `tests/faults/bulk/export_from_the_previous_release_fails.py`.

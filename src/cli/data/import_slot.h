@@ -1,0 +1,31 @@
+// Where an import keeps its note, which no other import uses while this one runs.
+#pragma once
+
+#include <vector>
+
+#include "cli/data/resume_note.h"
+
+namespace tidemark::cli {
+
+class ImportSlot {
+ public:
+  // A pipe's name says nothing of what comes through it, so its note goes by `first_record` too.
+  ImportSlot(const Path& state_directory, Bytes database_id, const Path& input,
+             const RecordPrefix& first_record, bool resume);
+
+  [[nodiscard]] const Path& path() const { return path_; }
+  // What --resume goes on from, and else empty. Nothing if the earlier imports began with other records.
+  [[nodiscard]] const std::optional<ImportNote>& earlier() const { return earlier_; }
+  // What the imports of this input that have ended may still have under way.
+  [[nodiscard]] const std::vector<OpenCommits>& open_commits() const { return open_commits_; }
+
+ private:
+  void lock(const Path& first, bool resume);
+
+  Path path_;
+  std::unique_ptr<File> lock_;
+  std::optional<ImportNote> earlier_ = ImportNote{};
+  std::vector<OpenCommits> open_commits_;
+};
+
+}  // namespace tidemark::cli

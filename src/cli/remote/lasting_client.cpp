@@ -1,0 +1,68 @@
+#include "cli/remote/lasting_client.h"
+
+namespace tidemark::cli {
+namespace {
+
+// Release 0.1.0 says TIMEOUT before it closes an idle connection.
+bool is_closed(const Error& error) {
+  return error.code() == Code::kIo || Bytes(error.what()).starts_with("TIMEOUT the connection was idle");
+}
+
+}  // namespace
+
+LastingClient::LastingClient(std::string address, ClientOptions options, Connect connect)
+    : address_(std::move(address)),
+      options_(std::move(options)),
+      connect_(connect),
+      client_(connect_(address_, options_)),
+      info_(client_->info()) {}
+
+std::string LastingClient::info(const std::string& field) const {
+  const auto found = info_.find(field);
+  return found == info_.end() ? "" : found->second;
+}
+
+Client& LastingClient::connection() {
+  if (client_) return *client_;
+  Client client = connect_(address_, options_);
+  auto fields = client.info();
+  if (fields["database_id"] != info("database_id"))
+    fail(Code::kInvalid, "{} now serves another database, {}", address_, fields["database_id"]);
+  info_ = std::move(fields);
+  return client_.emplace(std::move(client));
+}
+
+void LastingClient::ask(std::initializer_list<Bytes> words) {
+  request_.clear();
+  resp::put_request(request_, std::span(words));
+  if (!client_) return;
+  try {
+    client_->send_encoded(request_);
+    client_->flush();
+  } catch (const Error& error) {
+    client_.reset();
+    if (!is_closed(error)) throw;
+  }
+}
+
+const resp::Reply& LastingClient::answer() {
+  try {
+    if (client_) return receive();
+  } catch (const Error& error) {
+    if (!is_closed(error)) throw;
+  }
+  connection().send_encoded(request_);
+  return receive();
+}
+
+const resp::Reply& LastingClient::receive() {
+  try {
+    return connection().receive_in_place();
+  } catch (const Error& error) {
+    // A late reply would pass for the next request's.
+    if (error.code() == Code::kIo || error.code() == Code::kTimeout) client_.reset();
+    throw;
+  }
+}
+
+}  // namespace tidemark::cli
