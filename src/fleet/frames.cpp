@@ -163,6 +163,7 @@ void complete(FollowerReport& follower) {
   if (std::max({row.name.size(), row.token.size(), row.source.size(), row.relay.size()}) > kMaxLabelBytes) {
     fail(Code::kCorrupt, "a follower's name or address is longer than {} bytes", kMaxLabelBytes);
   }
+  if (row.token.size() > kLongestTokenName) row.token = row.token.substr(0, kLongestTokenName);
   follower.quiet_ms = std::min<uint64_t>(follower.quiet_ms, kLongestQuiet / std::chrono::milliseconds(1));
   row.id = follower.progress.follower_id;
   row.version = follower.progress.held.version;
@@ -175,6 +176,12 @@ void check(const Redirect& redirect) {
                           [](const auto& each) { return each.size() > kMaxLabelBytes; })) {
     fail(Code::kCorrupt, "a relay's address is longer than {} bytes", kMaxLabelBytes);
   }
+}
+
+// A relay passes it on.
+void check(const Confirmation& confirmation) {
+  if (confirmation.name.size() > kMaxLabelBytes)
+    fail(Code::kCorrupt, "a follower's name is longer than {} bytes", kMaxLabelBytes);
 }
 
 template <class T>
@@ -201,7 +208,7 @@ void get(Input& in, T& value) {
     if constexpr (Is<T, FollowerReport>) complete(value);
     if constexpr (Is<T, LinkFigures>)
       value.congestion_control = plain_text(value.congestion_control.substr(0, 16));
-    if constexpr (Is<T, Redirect>) check(value);
+    if constexpr (Is<T, Redirect> || Is<T, Confirmation>) check(value);
   }
 }
 

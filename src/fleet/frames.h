@@ -17,7 +17,6 @@
 namespace tidemark {
 
 constexpr size_t kMaxListItems = 4096;
-constexpr size_t kMaxLabelBytes = 512;  // of a name or an address
 constexpr Duration kLongestQuiet =
     std::chrono::seconds(30);  // routers forget a connection that is idle for long
 

@@ -34,7 +34,7 @@ struct LinkEvents {
   // Answers notify_when_drained.
   std::function<void()> drained;
   // The last event. kNoAuth: a token was refused, by either end. kTimeout: no handshake in time.
-  // kCorrupt: not this protocol, or an oversized message. kIo: anything else, the peer's close included.
+  // kCorrupt: not this protocol, or too much at once. kIo: anything else, the peer's close included.
   std::function<void(const Error&)> closed;
 };
 
@@ -52,7 +52,8 @@ class Link {
 
   // Begins the events. Call it once. Events that are not needed may be empty.
   virtual void start(LinkEvents events) = 0;
-  // Queues without limit, also before the link opens. Ignored once it has closed.
+  // Queues without limit, also before the link opens. Ignored once it has closed. A message past
+  // kMaxMessageBytes closes it.
   // An open link of protocol 1 leaves out the frames and fields that its peer does not know.
   virtual void send(Message message) = 0;
   // Queued and not yet taken by the kernel, which holds little more than what is in flight.

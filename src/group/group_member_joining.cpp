@@ -70,8 +70,7 @@ void GroupMember::found() {
         }
         founding_failure_.clear();
         spdlog::info("founded the group {} at version {}", context_.name, *version);
-        const Revocations revoked =
-            read_revocations(fleet.environment.disk, fleet.directory, core_.engine.database_key());
+        const Revocations& revoked = fleet.revoked;
         // Index 1, so that no empty log can pass for its start.
         core_.move_to({.index = 1,
                        .version = *version,

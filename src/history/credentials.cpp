@@ -35,14 +35,13 @@ void require_title(Bytes text, std::string_view title, std::string_view kind) {
 }
 
 void require_valid_name(std::string_view name) {
-  constexpr size_t kLongestName = 64;
   const auto allowed = [](char c) {
     return (c >= 'a' && c <= 'z') || (c >= 'A' && c <= 'Z') || (c >= '0' && c <= '9') || c == '.' ||
            c == '-' || c == '_';
   };
-  if (name.empty() || name.size() > kLongestName || !std::ranges::all_of(name, allowed)) {
+  if (name.empty() || name.size() > kLongestTokenName || !std::ranges::all_of(name, allowed)) {
     fail(Code::kInvalid, "a token's name is 1 to {} letters, digits, dots, dashes or underscores",
-         kLongestName);
+         kLongestTokenName);
   }
 }
 

@@ -22,6 +22,8 @@ struct PublicKey {
   bool operator==(const PublicKey&) const = default;
 };
 
+constexpr size_t kLongestTokenName = 64;
+
 // What a link has proved about a node.
 struct Identity {
   std::string name;         // of its token, which a group of followers may share

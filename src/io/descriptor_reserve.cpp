@@ -1,7 +1,9 @@
 #include "io/descriptor_reserve.h"
 
 #include <fcntl.h>
+#include <sys/resource.h>
 
+#include <algorithm>
 #include <mutex>
 #include <vector>
 
@@ -36,6 +38,13 @@ Descriptor open_descriptor(const std::filesystem::path& path, int flags) {
     if (opened.get() >= 0) return Descriptor(::fcntl(opened.get(), F_DUPFD_CLOEXEC, STDERR_FILENO + 1));
     if ((errno != EMFILE && errno != ENFILE) || !release_one()) return opened;
   }
+}
+
+bool is_kept_for_files(int descriptor) {
+  constexpr rlim_t kMostKept = 256;
+  rlimit files{};
+  checked(getrlimit(RLIMIT_NOFILE, &files), "read the open-file limit");
+  return static_cast<rlim_t>(descriptor) + std::min(files.rlim_cur / 8, kMostKept) >= files.rlim_cur;
 }
 
 void fill_descriptor_reserve() {

@@ -15,4 +15,8 @@ Descriptor open_descriptor(const std::filesystem::path& path, int flags);
 // server calls it at its start, and then regularly to replace those that were used.
 void fill_descriptor_reserve();
 
+// Whether a socket must give that descriptor back at once. The lowest free one is always given out, so the
+// highest that the open-file limit allows stay free for files.
+bool is_kept_for_files(int descriptor);
+
 }  // namespace tidemark

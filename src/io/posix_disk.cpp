@@ -22,7 +22,9 @@ namespace {
 namespace fs = std::filesystem;
 
 [[noreturn]] void fail_to(std::string_view action, const Path& path, int number = errno) {
-  const bool full = number == ENOSPC || number == EDQUOT || number == EFBIG;
+  // A lack of descriptors passes as a lack of room does, and has changed nothing on the disk.
+  const bool full =
+      number == ENOSPC || number == EDQUOT || number == EFBIG || number == EMFILE || number == ENFILE;
   fail(full ? Code::kNoSpace : Code::kIo, "cannot {} {}: {}", action, path.string(),
        std::generic_category().message(number));
 }

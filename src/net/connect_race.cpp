@@ -1,5 +1,9 @@
 #include "net/connect_race.h"
 
+#include <boost/asio/post.hpp>
+
+#include "io/descriptor_reserve.h"
+
 namespace tidemark {
 namespace {
 
@@ -17,10 +21,17 @@ std::shared_ptr<ConnectRace> ConnectRace::start(const asio::any_io_executor& exe
 void ConnectRace::try_next() {
   const size_t index = sockets_.size();
   if (!done_ || index == endpoints_.size()) return;
-  sockets_.emplace_back(head_start_.get_executor())
-      .async_connect(endpoints_[index], [weak = weak_from_this(), index](boost::system::error_code error) {
-        if (const auto self = weak.lock()) self->finished(index, error);
-      });
+  const auto done = [weak = weak_from_this(), index](boost::system::error_code error) {
+    if (const auto self = weak.lock()) self->finished(index, error);
+  };
+  Tcp::socket& socket = sockets_.emplace_back(head_start_.get_executor());
+  boost::system::error_code error;
+  if (!socket.open(endpoints_[index].protocol(), error) && is_kept_for_files(socket.native_handle())) {
+    std::ignore = socket.close(error);
+    error = asio::error::no_descriptors;
+  }
+  if (error) return asio::post(head_start_.get_executor(), [done, error] { done(error); });
+  socket.async_connect(endpoints_[index], done);
   head_start_.expires_after(kHeadStart);
   head_start_.async_wait([weak = weak_from_this()](boost::system::error_code cancelled) {
     if (const auto self = weak.lock(); self && !cancelled) self->try_next();

@@ -5,6 +5,9 @@ namespace {
 
 using Length = uint32_t;
 
+// Up to this size a message is not counted, so that no link's large messages stop another's small ones.
+constexpr size_t kSmallMessageBytes = size_t{32} << 10;
+
 // Returns whether `to` has reached `size`.
 bool top_up(std::string& to, size_t size, Bytes& from) {
   const Bytes part = from.substr(0, size - to.size());
@@ -51,6 +54,26 @@ std::deque<Message> FrameWriter::take_unbegun() {
   return unbegun;
 }
 
+struct FrameReader::Incoming {
+  Incoming(size_t size, const HeldBytes& counter)
+      : size(size), held(size > kSmallMessageBytes ? counter : nullptr) {
+    if (held && held->fetch_add(size) + size > kMostHeldBytes) {
+      *held -= size;
+      fail(Code::kCorrupt, "the links of its token are sending over {} MiB of messages at once",
+           kMostHeldBytes >> 20);
+    }
+    bytes.reserve(size);
+  }
+  Incoming(const Incoming&) = delete;
+  ~Incoming() {
+    if (held) *held -= size;
+  }
+
+  const size_t size;
+  const HeldBytes held;
+  std::string bytes;
+};
+
 Message FrameReader::take(Bytes& bytes) {
   if (!top_up(length_, sizeof(Length), bytes)) return nullptr;
   const auto length = load_fixed<Length>(length_.data());
@@ -59,10 +82,11 @@ Message FrameReader::take(Bytes& bytes) {
   if (size > kMaxMessageBytes) {
     fail(Code::kCorrupt, "the peer sent a message of {} bytes, past the limit of {}", size, kMaxMessageBytes);
   }
-  message_.reserve(size);
-  if (!top_up(message_, size, bytes)) return nullptr;
+  if (!incoming_) incoming_ = std::make_shared<Incoming>(size, held_);
+  if (!top_up(incoming_->bytes, size, bytes)) return nullptr;
   length_.clear();
-  return std::make_shared<const std::string>(std::exchange(message_, {}));
+  const std::string* message = &incoming_->bytes;
+  return {std::exchange(incoming_, {}), message};
 }
 
 }  // namespace tidemark

@@ -1,6 +1,7 @@
 // Messages on a byte stream: each is its length as 32 bits, then its bytes.
 #pragma once
 
+#include <atomic>
 #include <deque>
 
 #include "fleet/network.h"
@@ -26,16 +27,25 @@ class FrameWriter {
   size_t offset_ = 0;  // into the first message's frame
 };
 
+// The bytes of large messages that the readers of some links hold together.
+using HeldBytes = std::shared_ptr<std::atomic<size_t>>;
+constexpr size_t kMostHeldBytes = size_t{64} << 20;
+
 class FrameReader {
  public:
+  // Each large message then counts there, from its first byte until its last user drops it.
+  void count_in(HeldBytes held) { held_ = std::move(held); }
   // Takes bytes from the front of `bytes` until they run out, or complete a message, which it returns.
-  // Throws kCorrupt for a length past kMaxMessageBytes.
+  // Throws kCorrupt for a length past kMaxMessageBytes, or one that would pass kMostHeldBytes.
   Message take(Bytes& bytes);
   [[nodiscard]] bool took_note() const { return took_note_; }
 
  private:
+  struct Incoming;
+
+  HeldBytes held_;
   std::string length_;
-  std::string message_;
+  std::shared_ptr<Incoming> incoming_;
   bool took_note_ = false;
 };
 

@@ -57,13 +57,19 @@ void Mailbox::schedule_delivery() {
 }
 
 void Mailbox::deliver() {
-  constexpr int kEventsPerTurn = 16;         // then the executor's other links get theirs
+  // After either, the executor's other links get their turn.
+  constexpr int kEventsPerTurn = 16;
+  constexpr size_t kBytesPerTurn = size_t{128} << 10;
   std::shared_ptr<const LinkEvents> events;  // outlives the link, which an event may destroy
   std::unique_lock lock(mutex_);
   events = events_;
   if (!events) return;
   bool more = true;
-  for (int count = 0; more && count < kEventsPerTurn; ++count) more = deliver_one(lock, *events);
+  size_t bytes = 0;
+  for (int count = 0; more && count < kEventsPerTurn && bytes < kBytesPerTurn; ++count) {
+    if (!received_.empty()) bytes += received_.front()->size();
+    more = deliver_one(lock, *events);
+  }
   scheduled_ = false;
   if (more) schedule_delivery();
   if (!transport_waits_ || received_bytes_ >= kFullBytes / 2) return;
@@ -117,7 +123,12 @@ void MailboxLink::start(LinkEvents events) {
 }
 
 void MailboxLink::send(Message message) {
-  TIDEMARK_CHECK(message->size() <= kMaxMessageBytes);
+  // What a node sends is partly made of what its peers sent.
+  if (message->size() > kMaxMessageBytes) {
+    return mailbox_->close(
+        Error(Code::kCorrupt, fmt::format("a message for it has {} bytes, past the limit of {}",
+                                          message->size(), kMaxMessageBytes)));
+  }
   if (protocol() == 1) message = in_protocol_1(message);
   if (!message) return;
   {

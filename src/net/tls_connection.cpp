@@ -188,6 +188,12 @@ void TlsConnection::open() {
   if (owner_) owner_->opened(*this);
   if (const auto done = std::exchange(handshake_done_, {})) done({});
   if (!owner_) return close(Error(Code::kIo, "closed at this end"));
+  if (const Identity caller = peer(); !dialled() && !caller.is_primary) {
+    const std::scoped_lock lock(context_.mutex);
+    HeldBytes& held = context_.held_by_token[caller.name];
+    if (!held) held = std::make_shared<std::atomic<size_t>>();
+    reader_.count_in(held);
+  }
   incoming_.resize(kRecordBytes);
   count_wire_bytes();
   write();
@@ -200,7 +206,9 @@ void TlsConnection::read() {
                             reading_ = false;
                             bool room = true;
                             try {
-                              Bytes bytes(incoming_.data(), size);
+                              // Nobody is left to take a caller's messages.
+                              const bool wanted = state_ != State::kLingering || dialled();
+                              Bytes bytes(incoming_.data(), wanted ? size : 0);
                               while (Message message = reader_.take(bytes)) {
                                 room = reader_.took_note() ? owner_->noted(*this, Note::decode(*message))
                                                            : owner_->received(std::move(message));

@@ -29,7 +29,8 @@ struct ConnectionContext {
   const std::shared_ptr<void> places = std::make_shared<char>();  // each accepted socket holds a copy
   std::mutex mutex{};
   std::map<uint64_t, std::weak_ptr<Spreader>>
-      spreaders{};  // by the number that they invite with; under mutex
+      spreaders{};                                   // by the number that they invite with; under mutex
+  std::map<std::string, HeldBytes> held_by_token{};  // for accepted links; under mutex
 };
 
 std::string address_of(const Tcp::endpoint& endpoint);

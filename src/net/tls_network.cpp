@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "io/address.h"
+#include "io/descriptor_reserve.h"
 #include "net/spreader.h"
 #include "net/tls_context.h"
 #include "net/tls_link.h"
@@ -111,10 +112,8 @@ class Acceptor : public std::enable_shared_from_this<Acceptor> {
   void greet(Tcp::socket socket) {
     boost::system::error_code already_reset;
     const std::string address = address_of(socket.remote_endpoint(already_reset));
-    if (context_.accepted() >= context_.options.max_accepted_links + handshakes_.size()) {
-      return warn(address,
-                  fmt::format("{} links are open, which is the limit", context_.options.max_accepted_links));
-    }
+    if (is_kept_for_files(socket.native_handle()))
+      return warn(address, "too few file descriptors are left; raise the open-file limit");
     if (handshakes_.size() >= context_.options.max_handshakes)
       drop_oldest_handshake("too many handshakes at once");
     const auto connection = std::make_shared<TlsConnection>(std::move(socket), context_);
@@ -136,6 +135,10 @@ class Acceptor : public std::enable_shared_from_this<Acceptor> {
     // A port check that connects and hangs up is not worth a line.
     if (failure && failure->code() != Code::kIo) warn(address, failure->what());
     if (failure || entry.empty()) return;
+    // Only now is it known whether the caller is a group's member, for which there is always room.
+    const size_t most = context_.options.max_accepted_links;
+    if (context_.accepted() > most + handshakes_.size() && !entry.mapped()->peer().is_primary)
+      return warn(address, fmt::format("{} links are open, which is the limit", most));
     if (entry.mapped()->is_side()) return Spreader::greet(*entry.mapped());
     proven_.push_back(make_tls_link(entry.mapped(), executor_, address));
     executor_.post([weak = weak_from_this()] {

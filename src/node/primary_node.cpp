@@ -29,11 +29,11 @@ class PrimaryNode final : public ReplicaNode {
   }
 
   void issue_token(std::string name, Done<std::string> done) override {
-    on_loop(std::move(done), [this, name = std::move(name)] { return root_.issue(name); });
+    once_serving(std::move(done), [this, name = std::move(name)] { return root_.issue(name); });
   }
 
   void revoke_token(std::string name, Done<void> done) override {
-    on_loop(std::move(done), [this, name = std::move(name)] {
+    once_serving(std::move(done), [this, name = std::move(name)] {
       root_.revoke(name);
       return std::expected<void, Error>();
     });
@@ -61,6 +61,20 @@ class PrimaryNode final : public ReplicaNode {
   }
 
  private:
+  // As on_loop(). No node would hear of what a fenced primary does, and one that is starting may turn out to
+  // be fenced.
+  template <class T, class Work>
+  void once_serving(Done<T> done, Work work) {
+    constexpr Duration kPatience = std::chrono::seconds(5);
+    primary_.wait_version(
+        0, kPatience, [this, done = std::move(done), work = std::move(work)](const auto& /*label*/) mutable {
+          on_loop(std::move(done), [this, work = std::move(work)] {
+            primary_.view();
+            return work();
+          });
+        });
+  }
+
   Primary& primary_;
   Root root_;
 };

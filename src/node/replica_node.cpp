@@ -6,7 +6,6 @@
 
 #include "io/cores.h"
 #include "replica/follower/abandoned_records.h"
-#include "replica/node_files.h"
 
 namespace tidemark {
 namespace {
@@ -42,9 +41,9 @@ ReplicaNode::ReplicaNode(Environment environment, Scheduler& scheduler, Network&
                *steps_,     *workers_, options.directory, id,        options.name} {}
 
 void ReplicaNode::backup(Done<std::unique_ptr<Download>> done) {
-  start_backup(*replica_, *workers_,
-               read_revocations(context_.environment.disk, context_.directory, replica_->database_key()),
-               std::move(done));
+  loop_->post([this, done = std::move(done)]() mutable {
+    start_backup(*replica_, *workers_, context_.revoked, std::move(done));
+  });
 }
 
 void ReplicaNode::stop() {

@@ -7,6 +7,7 @@
 #include "fleet/uplink/announcement.h"
 #include "fleet/uplink/survey.h"
 #include "node/replica_node.h"
+#include "replica/saved_revocations.h"
 
 namespace tidemark {
 namespace {
@@ -39,13 +40,12 @@ void catch_up(const FleetAccess& fleet, const FollowerNodeOptions& options, Find
 }
 
 // The new primary must know what happened in the fleet after this node last heard.
-void remember(Disk& disk, const Path& directory, const JumpPlan& plan, const Findings& findings) {
-  if (findings.revoked.names() != plan.revoked.names())
-    replace_file(disk, directory / kRevocationsFile, findings.revoked.encode());
+void remember(Disk& disk, const ReplicaOptions& options, const JumpPlan& plan, const Findings& findings) {
+  SavedRevocations(disk, options, plan.key).add(findings.revoked);
   KnownFleet known = plan.known;
   known.list = findings.list;
   known.outlived_primary = findings.list_is_last;
-  if (known != plan.known) write_known_fleet(disk, directory, known);
+  if (known != plan.known) write_known_fleet(disk, options.directory, known);
 }
 
 }  // namespace
@@ -86,7 +86,7 @@ Prepared prepare_promotion(const FleetAccess& fleet, const FollowerNodeOptions& 
     findings = survey_fleet(fleet, plan, options.peers);
   }
   auto overruled = decide(plan);
-  remember(fleet.environment.disk, node.directory, plan, findings);
+  remember(fleet.environment.disk, replica, plan, findings);
   return {plan.kept.version, std::move(overruled), std::move(findings)};
 }
 

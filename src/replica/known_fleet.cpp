@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "history/credentials.h"
+
 namespace tidemark {
 namespace {
 
@@ -82,15 +84,15 @@ KnownFleet KnownFleet::decode(ByteReader& reader) {
   known.list.closed = (flags & kClosed) != 0;
   for (uint64_t left = read_count(reader); left > 0; --left) {
     KnownFollower& follower = known.list.followers[reader.fixed<uint64_t>()];
-    follower.name = reader.sized();
-    follower.address = reader.sized();
+    follower.name = reader.sized().substr(0, kMaxLabelBytes);
+    follower.address = reader.sized().substr(0, kMaxLabelBytes);
     follower.away = reader.varint() != 0;
     follower.serial = reader.varint();
     follower.behind = reader.varint() != 0;
     follower.replaced = reader.varint() != 0;
     follower.newcomer = reader.varint() != 0;
     follower.last = {reader.varint(), reader.varint(), reader.varint(), reader.varint(),
-                     std::string(reader.sized())};
+                     std::string(reader.sized().substr(0, kLongestTokenName))};
   }
   for (uint64_t left = read_count(reader); left > 0; --left)
     known.list.forgotten.insert(reader.fixed<uint64_t>());

@@ -13,7 +13,9 @@
 
 namespace tidemark {
 
+// With these, and the limit on a token's name, a list fits one fleet frame.
 constexpr size_t kMostKnownFollowers = 16384;
+constexpr size_t kMaxLabelBytes = 512;  // of a name or an address
 
 // Names one state of the list. Within an edition followers are only added or changed.
 struct ListMark {

@@ -1,7 +1,5 @@
 #include "replica/node_files.h"
 
-#include <spdlog/spdlog.h>
-
 #include "store/store.h"
 
 namespace tidemark {
@@ -29,18 +27,6 @@ PrimaryKey read_primary_key(Disk& disk, const Path& file) {
   } catch (const Error& error) {
     fail(error.code(), "{}: {}", file.string(), error.what());
   }
-}
-
-Revocations read_revocations(Disk& disk, const Path& directory, const PublicKey& key) {
-  const Path file = directory / kRevocationsFile;
-  Revocations list;
-  try {
-    if (disk.exists(file)) list.merge(read_file(disk, file), key);
-  } catch (const Error& error) {
-    spdlog::error("{} cannot be used, so revoked tokens are accepted until a peer sends the list: {}",
-                  file.string(), error.what());
-  }
-  return list;
 }
 
 }  // namespace tidemark

@@ -17,7 +17,5 @@ void require_database(Disk& disk, const Path& directory);
 void require_no_member(Disk& disk, const Path& directory);
 // Throws kInvalid if the file is missing or holds no key.
 PrimaryKey read_primary_key(Disk& disk, const Path& file);
-// A damaged file is logged and read as empty: the node's peers bring the list back.
-Revocations read_revocations(Disk& disk, const Path& directory, const PublicKey& key);
 
 }  // namespace tidemark

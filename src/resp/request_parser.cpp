@@ -10,7 +10,8 @@ namespace {
 
 constexpr size_t kMaxInlineBytes = size_t{64} << 10;
 constexpr int64_t kLongestSkipped = int64_t{512} << 20;
-constexpr size_t kKeptArguments = 1024;
+constexpr size_t kKeptArguments = 256;
+constexpr size_t kKeptInlineBytes = 4096;
 
 bool is_space(char c) { return c == ' ' || c == '\t' || c == '\r'; }
 
@@ -70,6 +71,7 @@ size_t RequestParser::parse(Bytes input, const RequestLimits& limits) {
 void RequestParser::release() {
   arguments_.clear();
   if (arguments_.capacity() > kKeptArguments) arguments_.shrink_to_fit();
+  if (unquoted_.capacity() > kKeptInlineBytes) std::string().swap(unquoted_);
 }
 
 size_t RequestParser::parse_array(Bytes input, const RequestLimits& limits) {

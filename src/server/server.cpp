@@ -4,6 +4,7 @@
 #include <sys/resource.h>
 
 #include "io/cores.h"
+#include "io/descriptor_reserve.h"
 #include "server/http/http_connection.h"
 #include "server/listener.h"
 #include "server/resp/resp_connection.h"
@@ -21,6 +22,8 @@ constexpr unsigned kShortPoolThreads = 32;
 constexpr unsigned kLongPoolThreads = 8;
 // Past the limit on connections, this many more are kept for long enough to be told so.
 constexpr size_t kTurnedAwayAtOnce = 32;
+// For the store's files, their reserve, and the threads' event queues.
+constexpr size_t kOwnDescriptors = 96;
 
 unsigned network_threads(Role role, const ServerOptions& options) {
   if (options.network_threads > 0) return options.network_threads;
@@ -41,7 +44,10 @@ ServerLimits fit_to_process(ServerLimits limits) {
     fail(Code::kInvalid, "the limits on connections, buffers and stalls must be above zero");
   }
   const size_t files = open_file_limit();
-  const size_t for_clients = files - std::min<size_t>(files / 2, 4096);
+  // Fleet links take a quarter, their handshakes an eighth, and clients that are turned away a 32nd.
+  const size_t for_others =
+      std::max(std::min<size_t>(files / 2, 4096), std::min<size_t>(files, 1024) * 13 / 32 + kOwnDescriptors);
+  const size_t for_clients = std::max(files - std::min(files, for_others), files / 8);
   if (for_clients < limits.max_connections) {
     spdlog::info("the open-file limit of {} allows {} client connections; raise it for more", files,
                  for_clients);
@@ -117,7 +123,7 @@ class Server::Impl {
     const size_t open = context_.open_connections;
     const size_t allowed = context_.limits.max_connections;
     if (open >= allowed) warn_of_full_server();
-    if (open >= allowed + most_turned_away_) {
+    if (open >= allowed + most_turned_away_ || is_kept_for_files(socket.get())) {
       first_->counters().add(Count::kRefusedAtConnectionLimit);
       if (!tls) Stream(std::move(socket), nullptr).write(Protocol::kServerFull);
       return;

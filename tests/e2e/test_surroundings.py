@@ -95,8 +95,14 @@ def test_the_log_gets_its_next_file_when_connections_hold_every_descriptor(lab):
     host, _, port = node.fleet_address.rpartition(":")
     crowd = [Wire(node.address) for _ in range(60)]
     crowd += [socket.create_connection((host, int(port))) for _ in range(100)]
+    # Connections leave the last eighth alone. The node must do without that too.
+    limit -= limit // 8
+    wait_until(lambda: descriptors() >= set(range(limit)))
+    wait_until(lambda: max(descriptors()) < limit)
+    resource.prlimit(node.process.pid, resource.RLIMIT_NOFILE, (limit, limit))
     for key in "bcd":
-        wait_until(lambda: descriptors() >= set(range(limit)))
+        lowest_free = min(set(range(limit + 1)) - descriptors())
+        resource.prlimit(node.process.pid, resource.RLIMIT_NOFILE, (lowest_free, limit))
         node.put({key: b"x" * (9 * MIB)})
     assert newest_log(node) != first_log
     assert node.info()["state"] == "serving"

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "net/framing.h"
 #include "net/network_rig.h"
 
 namespace tidemark {
@@ -36,6 +37,33 @@ TEST_P(LinkTest, CarriesMessagesOfEverySizeInOrderBothWays) {
   EXPECT_TRUE(near.received == messages && far.received == messages);
   EXPECT_GT(near.link->wire_bytes().received, kMaxMessageBytes);
   EXPECT_TRUE(run_until([&] { return client->wire_bytes().sent == server->wire_bytes().received; }));
+}
+
+TEST_P(LinkTest, SendingTooLargeAMessageCostsOnlyTheLink) {
+  const auto [near, far] = connect();
+  near.send(std::string(kMaxMessageBytes + 1, 'x'));
+  ASSERT_TRUE(run_until([&] { return near.closed.has_value(); }));
+  EXPECT_EQ(near.closed->code(), Code::kCorrupt);
+  EXPECT_THAT(far.received, testing::IsEmpty());
+}
+
+TEST(FrameReader, LargeMessagesCountFromTheirFirstByteUntilTheyAreDropped) {
+  const HeldBytes held = std::make_shared<std::atomic<size_t>>();
+  const auto take = [&](FrameReader& reader, uint32_t size, size_t arrived) {
+    const std::string stream = std::string(bytes_of(size)) + std::string(arrived, 'x');
+    Bytes bytes = stream;
+    reader.count_in(held);
+    return reader.take(bytes);
+  };
+  constexpr uint32_t kQuarter = kMostHeldBytes / 4;
+  std::array<FrameReader, 6> readers;
+  Message whole = take(readers[0], kQuarter, kQuarter);
+  for (size_t i = 1; i < 4; ++i) EXPECT_FALSE(take(readers[i], kQuarter, 1));
+  EXPECT_THROW(take(readers[4], kQuarter, 1), Error);
+  EXPECT_TRUE(take(readers[5], 1000, 1000));
+  whole.reset();
+  readers[1] = {};
+  EXPECT_EQ(*held, 2 * kQuarter);
 }
 
 TEST_P(LinkTest, APausedReaderHoldsUpTheSender) {

@@ -12,7 +12,7 @@ void Absentees::add(FollowerRow row) {
   const uint64_t id = row.id;
   entries_[id] = {std::move(row), context_.now()};
   if (entries_.size() <= kMostKnownFollowers) return;
-  entries_.erase(std::ranges::min_element(entries_, {}, [](const auto& each) { return each.second.added; }));
+  entries_.erase(evictions_.next(entries_, &Entry::added));
 }
 
 void Absentees::erase_if(const std::function<bool(uint64_t, Duration)>& gone) {

@@ -4,6 +4,7 @@
 #include <map>
 #include <mutex>
 
+#include "base/evictions.h"
 #include "fleet/context.h"
 #include "status/follower_row.h"
 
@@ -29,6 +30,7 @@ class Absentees {
   const FleetContext& context_;
   mutable std::mutex mutex_;
   std::map<uint64_t, Entry> entries_;
+  Evictions<Instant> evictions_;
 };
 
 }  // namespace tidemark

@@ -29,10 +29,7 @@ bool Roster::update(const FollowerReport& follower) {
   entry.follower = follower;
   entry.heard = heard;
   entry.changed = true;
-  if (entries_.size() > kMaxEntries) {
-    entries_.erase(
-        std::ranges::min_element(entries_, {}, [](const auto& each) { return each.second.heard; }));
-  }
+  if (entries_.size() > kMaxEntries) entries_.erase(evictions_.next(entries_, &Entry::heard));
   return true;
 }
 

@@ -6,6 +6,7 @@
 #include <mutex>
 #include <vector>
 
+#include "base/evictions.h"
 #include "fleet/context.h"
 #include "fleet/tree/loss_record.h"
 #include "fleet/tree/reshaping.h"
@@ -65,6 +66,7 @@ class Roster {
   const FleetContext& context_;
   mutable std::mutex mutex_;  // held by the loop only to change entries_, and by others to read it
   std::map<uint64_t, Entry> entries_;
+  Evictions<Instant> evictions_;
 };
 
 }  // namespace tidemark

@@ -11,6 +11,7 @@
 #include "replica/logged_step.h"
 #include "replica/offline/backup_file.h"
 #include "replica/offline/offline.h"
+#include "replica/saved_revocations.h"
 #include "replica/start_up.h"
 #include "replica/stored_history.h"
 
@@ -164,9 +165,7 @@ class StoppedNode {
     store_ = make_empty_store(environment_, options_.directory, with_step_replay(options_.store),
                               {backup.position().header.page_size});
     // Before the data, so that no interruption leaves a node that serves revoked tokens.
-    Revocations revoked = read_revocations(environment_.disk, options_.directory, key_);
-    if (revoked.merge(backup.revocations().encode(), key_))
-      replace_file(environment_.disk, options_.directory / kRevocationsFile, revoked.encode());
+    SavedRevocations(environment_.disk, options_, key_).add(backup.revocations());
     store_->finish_staging({backup.stage_into(*store_), label});
   }
 
@@ -216,7 +215,7 @@ class StoppedNode {
                   .had = {lineage_->before_jumps(held_), lineage_->before_jumps(witnessed.shown)},
                   .in_doubt = doubt_of(witnessed_, Position{{.point = held_}, lineage_}) != Doubt::kNone,
                   .known = read_known_fleet(disk, options_.directory),
-                  .revoked = read_revocations(disk, options_.directory, key_)};
+                  .revoked = SavedRevocations(disk, options_, key_).read()};
     plan.in_doubt |= plan.known.list.mark < ListMark{witnessed.list_edition, witnessed.list_serial};
     for (const Point& point : plan.had) plan.kept.note_reached(point);
     if (heard_of_ && kept.lineage->latest_jump() < heard_of_->lineage->latest_jump())

@@ -27,7 +27,7 @@ FollowerNotes::FollowerNotes(Environment environment, const Path& directory, uns
 void FollowerNotes::note(std::string_view name, const FollowerProgress& progress) {
   const std::lock_guard lock(mutex_);
   if (notes_.size() >= kMostNotes && !notes_.contains(progress.follower_id)) {
-    notes_.erase(std::ranges::min_element(notes_, {}, [](const auto& note) { return note.second.unix_ms; }));
+    notes_.erase(evictions_.next(notes_, &FollowerNote::unix_ms));
   }
   FollowerNote& note = notes_[progress.follower_id];
   note.follower_id = progress.follower_id;

@@ -5,6 +5,7 @@
 #include <map>
 #include <mutex>
 
+#include "base/evictions.h"
 #include "replica/primary/primary.h"
 
 namespace tidemark {
@@ -50,6 +51,7 @@ class FollowerNotes {
   unsigned quorum_;
   std::mutex mutex_;
   std::map<uint64_t, FollowerNote> notes_;
+  Evictions<uint64_t> evictions_;
   bool changed_ = false;
   std::vector<Confirmed> leaders_;  // the furthest `quorum_` of them, in descending order
   Version quorum_held_ = 0;

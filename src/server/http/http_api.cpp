@@ -20,6 +20,8 @@ constexpr std::chrono::milliseconds kDefaultWait{5000};
 // A longer body takes more than about a quarter of a millisecond to parse.
 constexpr size_t kLoopBodyBytes = 32 * kKiB;
 
+void refuse_parameters(Bytes target) { std::ignore = HttpQuery(target, {}); }
+
 HttpResponse read_key(const Snapshot& snapshot, Reader& reader, Bytes key) {
   HttpResponse response{.content_type = "application/octet-stream"};
   if (!reader.append_value(snapshot, key, {}, response.body)) {
@@ -88,6 +90,7 @@ void HttpConnection::route(const HttpHead& head, std::string body) {
   } else if (path == "/v1/changes") {
     get_changes(head);
   } else if (path == "/v1/commit") {
+    refuse_parameters(head.target);
     post_commit(std::move(body));
   } else if (path == "/v1/pin") {
     post_pin(head);
@@ -97,6 +100,7 @@ void HttpConnection::route(const HttpHead& head, std::string body) {
                         return HttpResponse{.body = status_json(shared, with_fleet) + "\n"};
                       });
   } else if (path == "/v1/lag") {
+    refuse_parameters(head.target);
     respond({.body = shared.lag_history.to_json() + "\n"});
   } else if (path == "/metrics") {
     respond_from_pool(ReadTier::kShort, [&shared](Reader&) {
@@ -145,14 +149,14 @@ void HttpConnection::read_when_ready(const HttpQuery& query, Read read) {
   const auto at = query.get("at");
   const auto least = query.get("min_version");
   if (at && least) fail(Code::kInvalid, "give either at or min_version");
+  const auto timeout = query.get("timeout_ms");
+  const auto patience = timeout ? require_milliseconds(*timeout, "timeout_ms") : kDefaultWait;
   if (!least) {
     read_now(at ? context().node.replica().pinned(require_number(*at, "at")) : current_view(),
              std::move(read));
     return;
   }
-  const auto timeout = query.get("timeout_ms");
-  wait_for_version(require_number(*least, "min_version"),
-                   timeout ? require_milliseconds(*timeout, "timeout_ms") : kDefaultWait,
+  wait_for_version(require_number(*least, "min_version"), patience,
                    [this, read = std::move(read)](const std::expected<Label, Error>& reached) {
                      or_error([&] {
                        if (!reached) throw Error(reached.error());

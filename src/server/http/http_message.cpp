@@ -107,6 +107,7 @@ HttpQuery::HttpQuery(Bytes target, std::initializer_list<Bytes> known) {
     if (pair.empty()) continue;
     const size_t equals = pair.find('=');
     const std::string name = percent_decode(pair.substr(0, equals), true);
+    if (known.size() == 0) fail(Code::kInvalid, "unknown parameter '{}'; this path takes none", name);
     if (std::ranges::find(known, name) == known.end()) {
       fail(Code::kInvalid, "unknown parameter '{}'; this path takes {}", name, fmt::join(known, ", "));
     }

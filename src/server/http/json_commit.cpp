@@ -61,9 +61,9 @@ class CommitBuilder {
   }
   bool on_string(Text last, size_t /*size*/, Status& /*status*/) {
     if (depth_ == kInOperation) {
-      add_field(finish_text(last));
-    } else if (depth_ == kInCommit && name_ == "id" && !commit_.id()) {
-      commit_.set_id(finish_text(last));
+      add_field(decoded(finish_text(last)));
+    } else if (depth_ == kInCommit && (name_ == "id" || name_ == "id_base64") && !commit_.id()) {
+      commit_.set_id(decoded(finish_text(last)));
     } else if (at_since()) {
       not_a_string();
     } else {
@@ -106,14 +106,17 @@ class CommitBuilder {
                       : "keys, values and ids must be strings");
   }
 
-  void add_field(std::string text) {
+  // The bytes that the field's text stands for. Its name loses any suffix.
+  std::string decoded(std::string text) {
     constexpr Bytes kSuffix = "_base64";
-    if (name_.ends_with(kSuffix)) {
-      std::string bytes;
-      if (!decode_base64(text, bytes)) reject(fmt::format("'{}' is not padded base64", name_));
-      text = std::move(bytes);
-      name_.resize(name_.size() - kSuffix.size());
-    }
+    if (!name_.ends_with(kSuffix)) return text;
+    std::string bytes;
+    if (!decode_base64(text, bytes)) reject(fmt::format("'{}' is not padded base64", name_));
+    name_.resize(name_.size() - kSuffix.size());
+    return bytes;
+  }
+
+  void add_field(std::string text) {
     if (fields_.size() == 3) reject("it has too many fields");
     fields_.emplace_back(name_, std::move(text));
   }

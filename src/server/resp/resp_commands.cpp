@@ -66,7 +66,7 @@ const RespConnection::Command& RespConnection::find_command(Arguments request) c
       {"NEXT", "", 0, 0, kOwner, kOther, &Self::next},
       {"TICKET", "", 0, 0, kOwner, kOther, &Self::ticket},
       {"DELTA", "MAKE ticket | BEGIN | WRITE bytes | FINISH", 1, 2, kOwner, kOther, &Self::delta},
-      {"DAMAGE", "", 0, 0, kReader, kOther, &Self::damage},
+      {"DAMAGE", "", 0, 0, kOwner, kOther, &Self::damage},
       {"GIVEUP", "page ...", 1, kAny, kOwner, kOther, &Self::give_up},
       {"FORGET", "FOLLOWER name|OLD-PRIMARY", 1, 2, kOwner, kOther, &Self::forget},
       {"TOKEN", "ISSUE|REVOKE name", 2, 2, kOwner, kOther, &Self::token},
