@@ -98,10 +98,10 @@ def test_the_log_gets_its_next_file_when_connections_hold_every_descriptor(lab):
     # Connections leave the last eighth alone. The node must do without that too.
     limit -= limit // 8
     wait_until(lambda: descriptors() >= set(range(limit)))
-    wait_until(lambda: max(descriptors()) < limit)
+    wait_until(lambda: sum(each >= limit for each in descriptors()) <= 4)  # a new thread takes two
     resource.prlimit(node.process.pid, resource.RLIMIT_NOFILE, (limit, limit))
     for key in "bcd":
-        lowest_free = min(set(range(limit + 1)) - descriptors())
+        lowest_free = min(set(range(limit)) - descriptors(), default=limit)
         resource.prlimit(node.process.pid, resource.RLIMIT_NOFILE, (lowest_free, limit))
         node.put({key: b"x" * (9 * MIB)})
     assert newest_log(node) != first_log
