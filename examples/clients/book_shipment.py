@@ -3,7 +3,8 @@
 
 usage: book_shipment.py PRIMARY SLOT BOOKING
 PRIMARY is host:port, or for a group its name and its members: north@hq1:7379,hq2:7379,hq3:7379
-Prints a version at which the booking has the slot. Exits with 1 if another has it.
+Prints a version at which the booking has the slot. Exits with 1 if another has it. Any other failure
+exits with 2, and may leave the booking made: run it again to find out.
 """
 
 import json
@@ -11,21 +12,29 @@ import os
 import sys
 import time
 import uuid
-from typing import Any
+from typing import Any, NoReturn
 
 import redis  # type: ignore[import]
 
 
+def give_up(reason: object) -> NoReturn:
+    print(reason, file=sys.stderr)
+    sys.exit(2)
+
+
 def call(primary: redis.Redis, *request: str | int) -> Any:
-    """Sends the same request again until there is a reply."""
+    """Sends the same request again until there is a reply that settles it."""
     deadline = time.monotonic() + 30
     while True:
         try:
             return primary.execute_command(*request)
         except redis.AuthenticationError:
             raise
-        except (redis.ConnectionError, redis.TimeoutError):
-            if time.monotonic() > deadline:
+        except (redis.ConnectionError, redis.TimeoutError, redis.ResponseError) as error:
+            # In a takeover a commit may end in TIMEOUT, and yet have been made. redis-py turns LOADING, and
+            # a group's READONLY, into ConnectionError.
+            settled = isinstance(error, redis.ResponseError) and not str(error).startswith("TIMEOUT")
+            if settled or time.monotonic() > deadline:
                 raise
             time.sleep(0.2)
 
@@ -39,7 +48,7 @@ def book(primary: redis.Redis, slot: str, booking: str) -> int:
         if holder is not None:
             sys.exit(f"slot {slot} is taken")
         if in_doubt:
-            sys.exit(f"slot {slot} is free, but may have been booked and cancelled; check, then book again")
+            give_up(f"slot {slot} is free, but may have been booked and cancelled; check, then book again")
         request = [
             # The ID names this attempt. One made from the booking and the slot would get the old answer
             # after a cancellation. With SINCE, a resend that comes too late is refused.
@@ -70,11 +79,11 @@ def connect(where: str) -> redis.Redis:
 def main(where: str, slot: str, booking: str) -> None:
     try:
         print(book(connect(where), slot, booking))
-    except redis.ResponseError as error:
-        sys.exit(str(error))
+    except (redis.RedisError, ValueError) as error:
+        give_up(error)
 
 
 if __name__ == "__main__":
     if len(sys.argv) != 4:
-        sys.exit(__doc__)
+        give_up(__doc__)
     main(*sys.argv[1:])

@@ -324,7 +324,7 @@ void add_delta_commands(App& root) {
 
 void add_data_commands(App& root) {
   const auto add_format = [](App& app, std::string& format) {
-    add_text(app, "--format", "", format, "The default is csv for .csv and .tsv files, else jsonl")
+    add_text(app, "--format", "", format, "The default is csv for .csv files, with tabs for .tsv, else jsonl")
         ->check(CLI::IsMember({"jsonl", "csv"}));
   };
   {

@@ -22,6 +22,8 @@ AWKWARD = {
     b" ": b" ",
     b"=1+1": b"@SUM(A1)",
     b"zero": b"a\x00b",
+    "\ufeffkey".encode(): b"value",
+    b"key": b"value",
     b"negative": b"-5",
     b"k" * 1024: b"v" * (2 << 20),
 }
@@ -78,6 +80,8 @@ SAVED_FORMS = {
     "semicolons.CSV": b"Key;VALUE\n\na;1\n;\nb;x,y",
     "tabs.tsv": b"value\tkey\n1\ta\nx,y\tb\n",
     "excel.csv": b"sep=;\r\nkey;value;\r\na;1;\r\nb;x,y;\r\n",
+    "late.csv": b'\r\n ; \r\n"a; b";key;value\r\nkey,value;a;1\r\n \r\n;b;x,y',
+    "joined.jsonl": b'{"key":"a","value":1,"n":-1e999}\n\xef\xbb\xbf{"key":"b","value":"x,y"}',
     "mac.csv": b'key,value\ra,1\rb,"x,y"\r',
     "padded.csv": b'key, value\na, 1\nb, "x,y"\n',
     "extra.csv": b'id,key,value\n1,a,0\n2,a,1\n3,b,"x,y"\n',
@@ -121,6 +125,14 @@ BAD_FILES = [
     ("csv", b"key,value\na\n", "line 2: the row has 1 field"),
     ("csv", b'key,value\na,5" pipe\n', "line 2: a quote"),
     ("csv", b'key,value\na,"open\nb,2\n', "line 2: a closing quote"),
+    ("csv", b"key,value\nValue,Key\n", "line 2: this repeats the header"),
+    ("csv", b"key,value\n\xef\xbb\xbfkey,value,note\n", "line 2: this repeats the header"),
+    ("csv", b'key,value\n\xef\xbb\xbf"key","value"\n', "line 2: another file begins"),
+    *(
+        ("jsonl", b'{"key":"b","value":[1e999,%s]}' % bad, "line 1: each line must be one object")
+        for bad in (b"01", b"1.", b"-", b"1e", b"+1", b"--1", b"1-1", b"1.1.1", b"1x", b".5")
+    ),
+    ("jsonl", b'{"key":"b","value":%s}' % (b"[" * 1100 + b"]" * 1100), "line 1: the JSON is nested"),
     ("csv", b"key,value\n,1\n", "line 2: the key has 0 bytes"),
     ("jsonl", GOOD_LINE + b'{"key":"b","val', "line 2: each line must be one object"),
     ("jsonl", b"[\n" + GOOD_LINE, "line 1: this is a JSON array"),
@@ -386,3 +398,38 @@ def test_diff_outlasts_the_idle_limit(lab):
         time.sleep(4)
         assert diff.stdout.read().count(b"\n") == 25_000
     assert diff.returncode == 0
+
+
+def test_json_numbers_of_any_size_are_stored_as_written(lab, primary):
+    values = ["1" * 30, "-1.5E+999", '{"a\\"1":[0,%s],"b":"\\\\"}' % ("9" * 20), "[" * 1000 + "]" * 1000]
+    lines = [f'{{"key":{10**20 + n},"value":{value}}}' for n, value in enumerate(values)]
+    lab.run("import", primary.address, "-", input="\n".join(lines))
+    assert primary.contents() == {b"%d" % (10**20 + n): value.encode() for n, value in enumerate(values)}
+
+
+@pytest.mark.parametrize("name", ["all.csv", "all.tsv"])
+def test_no_reader_finds_a_formula_in_an_export(lab, primary, name):
+    source = random.Random(1)
+    texts = [bytes(source.choices(b'a=@; "\t\r\n', k=source.randrange(1, 6))) for _ in range(4000)]
+    expected = dict(zip(texts[::2], texts[1::2]))
+    primary.put(expected)
+    lab.run("export", primary.address, name)
+    for separator in ",;\t":
+        with open(lab.directory / name, newline="") as file:
+            rows = list(csv.reader(file, delimiter=separator))
+        assert not [cell for row in rows for cell in row if cell.lstrip().startswith(("=", "@"))]
+        assert (len(rows[0]) == 4) == (separator == ("," if name == "all.csv" else "\t"))
+    primary.call("COMMIT", "DELRANGE", "", "")
+    lab.run("import", primary.address, name)
+    assert primary.contents() == expected
+
+
+def test_a_backup_outlasts_a_pause_of_its_reader(lab):
+    primary = lab.primary("--stall-timeout", "1s", "--idle-timeout", "1s")
+    for number in range(10):
+        primary.put({f"{number}": random.randbytes(4 << 20)})
+    with subprocess.Popen([BINARY, "backup", primary.address, "-"], stdout=subprocess.PIPE) as backup:
+        time.sleep(5)
+        (lab.directory / "backup").write_bytes(backup.stdout.read())
+    assert backup.returncode == 0
+    lab.run("verify", "backup")

@@ -63,17 +63,28 @@ void read_csv(InputFile& file, const RecordSink& sink) {
       file, is_header, [&](CsvRow row) { table.take_header(row); }, [&](CsvRow row) { table.take(row); });
 }
 
-bool reads_as_formula(Bytes text) {
-  text.remove_prefix(std::min(text.find_first_not_of(" \t\r\n"), text.size()));
-  if (text.starts_with('=') || text.starts_with('@')) return true;
-  return (text.starts_with('+') || text.starts_with('-')) &&
-         text.find_first_not_of("0123456789.", 1) != Bytes::npos;
+bool is_formula(Bytes cell) {
+  cell.remove_prefix(std::min(cell.find_first_not_of(" \""), cell.size()));
+  if (cell.starts_with('=') || cell.starts_with('@')) return true;
+  return (cell.starts_with('+') || cell.starts_with('-')) &&
+         cell.find_first_not_of("0123456789.", 1) != Bytes::npos;
+}
+
+// A spreadsheet that expects another separator overlooks the quotes, and begins a cell after each of these.
+bool holds_formula(Bytes text) {
+  const auto ends_cell = [](char byte) { return byte == ';' || byte == '\t' || byte == '\r' || byte == '\n'; };
+  while (true) {
+    const size_t size = std::ranges::find_if(text, ends_cell) - text.begin();
+    if (is_formula(text.substr(0, size))) return true;
+    if (size == text.size()) return false;
+    text.remove_prefix(size + 1);
+  }
 }
 
 // Whether a spreadsheet shows it as text, and CSV readers give it back unchanged.
 bool is_safe_as_text(Bytes bytes) {
   const bool is_blank = !bytes.empty() && bytes.find_first_not_of(" \t") == Bytes::npos;
-  return is_utf8(bytes) && !bytes.contains('\0') && !reads_as_formula(bytes) && !is_blank;
+  return is_utf8(bytes) && !bytes.contains('\0') && !holds_formula(bytes) && !is_blank && !bytes.starts_with(kByteOrderMark);
 }
 
 void append_quoted(std::string& out, Bytes text) {
@@ -84,15 +95,16 @@ void append_quoted(std::string& out, Bytes text) {
   });
 }
 
-void append_csv_row(std::string& out, Bytes key, Bytes value) {
+template <char kSeparator>
+void append_row(std::string& out, Bytes key, Bytes value) {
   const bool key_is_text = is_safe_as_text(key);
   const bool value_is_text = is_safe_as_text(value);
   if (key_is_text) append_quoted(out, key);
-  out += ',';
+  out += kSeparator;
   if (value_is_text && !value.empty()) append_quoted(out, value);
-  out += ',';
+  out += kSeparator;
   if (!key_is_text) append_base64(out, key);
-  out += ',';
+  out += kSeparator;
   if (!value_is_text) append_base64(out, value);
   out += "\r\n";
 }
@@ -102,6 +114,10 @@ void append_csv_row(std::string& out, Bytes key, Bytes value) {
 const RecordFormat kCsv{.name = "csv",
                         .read = read_csv,
                         .header = "key,value,key_base64,value_base64\r\n",
-                        .append = append_csv_row};
+                        .append = append_row<','>};
+const RecordFormat kTsv{.name = "tsv",
+                        .read = read_csv,
+                        .header = "key\tvalue\tkey_base64\tvalue_base64\r\n",
+                        .append = append_row<'\t'>};
 
 }  // namespace tidemark::cli

@@ -56,8 +56,10 @@ CsvPiece::CsvPiece(Bytes text, CsvDialect dialect) {
   };
 
   const char* fault = nullptr;
-  if (csv_parse(&parser, text.data(), text.size(), on_cell, on_row, this) < text.size()) {
-    fault = "a quote is out of place: put the whole field in quotes, and double the quotes inside it";
+  if (const size_t parsed = csv_parse(&parser, text.data(), text.size(), on_cell, on_row, this); parsed < text.size()) {
+    const Bytes read = text.substr(0, parsed);
+    fault = read.ends_with(kByteOrderMark) ? "another file begins here: import joined files one by one" : "a quote is out of place: put the whole field in quotes, and double the quotes inside it";
+    if (csv_error(&parser) == CSV_ENOMEM) fault = "there is not enough memory for the row";
   } else if (text.size() > kMaxRecordText) {
     fault = "the row is too long: is a closing quote missing?";
   } else if (csv_fini(&parser, on_cell, on_row, this) != 0) {
@@ -85,14 +87,13 @@ void CsvPiece::end_row(int terminator) {
 }
 
 void CsvPiece::visit(uint64_t& line, const CsvRowSink& take) const {
-  const auto is_blank = [](Bytes cell) { return cell.find_first_not_of(" \t") == Bytes::npos; };
   ByteReader text(cells_);
   auto size = cell_sizes_.begin();
   std::vector<Bytes> cells;
   for (const Row& row : rows_) {
     cells.resize(row.cell_count);
     for (Bytes& cell : cells) cell = text.take(*size++);
-    if (!std::ranges::all_of(cells, is_blank)) take(cells);
+    if (!std::ranges::all_of(cells, &Bytes::empty)) take(cells);
     line += row.line_count;
   }
   if (fault_ != nullptr) throw BadRecord(fault_);

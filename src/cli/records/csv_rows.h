@@ -22,7 +22,7 @@ class CsvPiece {
  public:
   CsvPiece(Bytes text, CsvDialect dialect);
 
-  // Gives each row that is not blank, and advances `line` past it. Throws BadRecord at a malformed row.
+  // Gives each row that is not empty, and advances `line` past it. Throws BadRecord at a malformed row.
   void visit(uint64_t& line, const CsvRowSink& take) const;
 
  private:

@@ -5,7 +5,10 @@
 
 namespace tidemark::cli {
 
-// The separator is the one with which `is_header` accepts a row. `take_header` gets the first row, whatever
+// Whether its cells hold nothing but spaces and tabs.
+bool is_blank(CsvRow row);
+
+// The separator is the one with which `is_header` accepts the first row. `take_header` gets that row, whatever
 // it is.
 void read_csv_table(InputFile& file, const std::function<bool(CsvRow)>& is_header,
                     const CsvRowSink& take_header, const CsvRowSink& take_row);

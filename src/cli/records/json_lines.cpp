@@ -11,15 +11,52 @@ namespace {
 constexpr auto kExpectedShape = R"(each line must be one object, such as {"key": "a", "value": "b"})";
 constexpr Bytes kDeleted = "deleted";
 
+// The length of the JSON number at the start of `text`, or zero.
+size_t number_size(Bytes text) {
+  size_t at = 0;
+  const auto skip_one_of = [&](Bytes bytes) { return at < text.size() && bytes.contains(text[at]) && ++at > 0; };
+  const auto skip_digits = [&] {
+    const size_t first = std::exchange(at, std::min(text.find_first_not_of("0123456789", at), text.size()));
+    return at > first;
+  };
+  skip_one_of("-");
+  if (!skip_one_of("0") && !skip_digits()) return 0;
+  if (skip_one_of(".") && !skip_digits()) return 0;
+  if (!skip_one_of("eE")) return at;
+  skip_one_of("+-");
+  return skip_digits() ? at : 0;
+}
+
+// The parser refuses a number that 64 bits cannot hold, though only its text is stored. So it checks this
+// instead, which is valid JSON exactly when the line is.
+std::string with_zeros_for_numbers(Bytes line) {
+  std::string plain;
+  for (bool in_string = false; !line.empty();) {
+    const size_t number = in_string ? 0 : number_size(line);
+    const Bytes token = line.substr(0, number > 0 ? number : line.front() == '\\' ? 2 : 1);
+    in_string ^= token == "\"";
+    plain.append(number > 0 ? " 0 " : token);
+    line.remove_prefix(token.size());
+  }
+  return plain;
+}
+
 class LineParser {
  public:
   LineParser(const RecordSink& sink, IgnoredFields& ignored) : decoder_(sink), ignored_(ignored) {}
 
   // The parser reads up to SIMDJSON_PADDING bytes past the line.
   void parse(Bytes line) {
+    if (line.starts_with(kByteOrderMark)) line.remove_prefix(kByteOrderMark.size());  // of a joined file
     if (line.find_first_not_of(" \t\r") == Bytes::npos) return;
     simdjson::dom::object object;
-    if (const auto error = parser_.parse(line.data(), line.size(), false).get(object)) {
+    auto error = parser_.parse(line.data(), line.size(), false).get(object);
+    if (error == simdjson::NUMBER_ERROR) {
+      const std::string plain = with_zeros_for_numbers(line);
+      error = parser_.parse(plain).get(object);
+    }
+    if (error != simdjson::SUCCESS) {
+      if (error == simdjson::DEPTH_ERROR) throw BadRecord("the JSON is nested too deeply: give the value as a string");
       if (error == simdjson::UTF8_ERROR) throw BadRecord("this is not UTF-8: save the file as UTF-8");
       if (line.contains("}\r{")) throw BadRecord("lines end in CR alone: save the file with LF or CRLF");
       if (line.starts_with('[')) throw BadRecord("this is a JSON array: turn it into lines with jq -c '.[]'");
@@ -35,7 +72,7 @@ class LineParser {
           fields[*field] = value.get_string().value_unsafe();
         else if (!value.is_null())
           fields[*field] = as_written(line, position);
-      } else if (name == kDeleted && value.is_bool() && value.get_bool().value_unsafe()) {
+      } else if (same_name(name, kDeleted) && value.is_bool() && value.get_bool().value_unsafe()) {
         deleted = true;
       } else {
         ignored_.add(name);

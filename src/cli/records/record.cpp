@@ -39,7 +39,8 @@ bool equal_ignoring_case(Bytes a, Bytes b) {
 const RecordFormat& choose_format(std::string_view name, const Path& file) {
   if (!name.empty()) return name == kCsv.name ? kCsv : kJsonLines;
   const std::string ending = file.extension();
-  return equal_ignoring_case(ending, ".csv") || equal_ignoring_case(ending, ".tsv") ? kCsv : kJsonLines;
+  if (equal_ignoring_case(ending, ".tsv")) return kTsv;
+  return equal_ignoring_case(ending, ".csv") ? kCsv : kJsonLines;
 }
 
 void BadRecord::throw_at(const InputFile& file, uint64_t line) const {

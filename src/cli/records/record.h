@@ -30,6 +30,7 @@ struct RecordFormat {
 
 extern const RecordFormat kJsonLines;
 extern const RecordFormat kCsv;
+extern const RecordFormat kTsv;  // CSV that is written with tabs
 
 // The format of that name, or without one the format that the file's ending suggests.
 const RecordFormat& choose_format(std::string_view name, const Path& file);

@@ -39,11 +39,10 @@ class SpreadsheetReader {
   }
 
   void take(CsvRow row) {
+    if (is_blank(row)) return;
     require_utf8(row);
     const Bytes key = trimmed(row[key_column_]);
     if (key.empty()) throw BadRecord(fmt::format("the key, in the column '{}', is empty", key_name_));
-    if (std::ranges::equal(row, names_, same_name))
-      throw BadRecord("this repeats the header: delete the row");
     value_ = "{";
     for (size_t column = 0; column < row.size(); ++column) {
       if (column != key_column_) add_member(column, row[column]);

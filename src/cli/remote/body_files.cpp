@@ -1,4 +1,7 @@
 // Backups and delta files, to and from a running node.
+#include <deque>
+#include <future>
+
 #include "cli/remote/connect.h"
 #include "cli/shell/files.h"
 #include "cli/shell/progress.h"
@@ -9,19 +12,33 @@ namespace {
 
 // Enough to keep a long link busy.
 constexpr unsigned kPiecesInFlight = 8;
+constexpr auto kOutputPatience = std::chrono::milliseconds(200);
 
 void download(const FileCommand& command, std::initializer_list<Bytes> request, std::string_view what) {
   OutputFile file(command.file);
   Client client = connect(command.remote);
   Progress progress(fmt::format("Writing the {}", what));
   const int64_t version = client.call(request).integer;
-  for (unsigned count = 1; count < kPiecesInFlight; ++count) client.send({"NEXT"});
+  std::deque<Reply> arrived;
+  size_t awaited = 0;
+  const auto receive = [&] {
+    arrived.push_back(client.receive());
+    --awaited;
+  };
   for (bool last = false; !last;) {
-    client.send({"NEXT"});
-    const Reply piece = client.receive();
-    file.write(piece.at(0).text);
-    progress.update(file.size(), piece.at(1).integer / 1000.0);
+    for (; awaited + arrived.size() < kPiecesInFlight; ++awaited) client.send({"NEXT"});
+    if (arrived.empty()) receive();
+    const Reply piece = std::move(arrived.front());
+    arrived.pop_front();
     last = piece.at(2).integer != 0;
+    // While the output blocks, the node must not take us for a client that has stalled.
+    auto writing = std::async(std::launch::async, [&] { file.write(piece.at(0).text); });
+    while (!last && writing.wait_for(kOutputPatience) == std::future_status::timeout) {
+      while (awaited > 0) receive();
+      client.call({"PING"});
+    }
+    writing.get();
+    progress.update(file.size(), piece.at(1).integer / 1000.0);
   }
   file.finish();
   progress.finish(fmt::format("Wrote the {} of version {} to {}", what, version, command.file.string()),
@@ -54,8 +71,10 @@ void run_apply_delta(const FileCommand& command) {
     progress.update(file.bytes_read(), file.fraction());
   }
   for (; in_flight > 0; --in_flight) client.receive().throw_if_error();
-  const int64_t version = client.call({"DELTA", "FINISH"}).integer;
-  progress.finish(fmt::format("The follower now serves version {}", version), file.bytes_read());
+  const int64_t version = call_to_change(client, {"DELTA", "FINISH"}).integer;
+  client.send({"VERSION"});
+  const Reply shown = client.receive();
+  progress.finish(shown.is_error() ? fmt::format("The follower has version {}, but answers reads with: {}", version, without_controls(shown.text)) : fmt::format("The follower now serves version {}", shown.at(0).integer), file.bytes_read());
 }
 
 }  // namespace tidemark::cli

@@ -21,4 +21,16 @@ Client connect_to_primary(const std::string& address, const ClientOptions& optio
   return Client(info["group_primary"], options);
 }
 
+Reply call_to_change(Client& client, std::span<const Bytes> words) {
+  client.send(words);
+  Reply reply;
+  try {
+    reply = client.receive();
+  } catch (const Error& error) {
+    fail(error.code(), "{}. The request may still take effect: see 'tidemark status'", error.what());
+  }
+  reply.throw_if_error();
+  return reply;
+}
+
 }  // namespace tidemark::cli

@@ -24,7 +24,7 @@ void run_give_up(const GiveUpCommand& command) {
   }
   std::vector<Bytes> request{"GIVEUP"};
   request.insert(request.end(), command.pages.begin(), command.pages.end());
-  const int64_t version = client.call(request).integer;
+  const int64_t version = call_to_change(client, request).integer;
   for (const Reply& page : damaged) {
     if (std::ranges::find(command.pages, page.at(0).text) != command.pages.end())
       fmt::print("Version {} deleted {}.\n", version, in_words(page));

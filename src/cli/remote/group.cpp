@@ -6,13 +6,14 @@ namespace tidemark::cli {
 void run_switchover(const GroupCommand& command) {
   std::vector<Bytes> words{"GROUP", "SWITCHOVER"};
   if (!command.member.empty()) words.emplace_back(command.member);
-  const std::string heir = connect_to_primary(command.remote).call(words).text;
+  Client primary = connect_to_primary(command.remote);
+  const std::string heir = call_to_change(primary, words).text;
   fmt::print(stderr, "{} is now the primary.\n", without_controls(heir));
 }
 
 void run_remove_member(const GroupCommand& command) {
   Client primary = connect_to_primary(command.remote);
-  primary.call({"GROUP", "REMOVE", command.member});
+  call_to_change(primary, {"GROUP", "REMOVE", command.member});
   fmt::print(stderr, "Removed {}. Members that count: {}.\n", command.member,
              primary.info()["group_members"]);
 }
