@@ -16,8 +16,12 @@ PASSING_ERRORS = ("TIMEOUT", "EXPIRED", "NOSPACE", "CORRUPT", "FENCED")
 SHORTEST_PIN_MS, LONGEST_PIN_MS = 1000, 60_000
 
 
-def next_version(node: redis.Redis, since: int, start: str, end: str, pin_ms: int) -> tuple[int, list[Operation]]:
-    version, _, operations, rest = node.execute_command("CHANGES", since, start, end, "LIMIT", 10_000, "BLOCK", 10_000)
+def next_version(
+    node: redis.Redis, since: int, start: str, end: str, pin_ms: int
+) -> tuple[int, list[Operation]]:
+    version, _, operations, rest = node.execute_command(
+        "CHANGES", since, start, end, "LIMIT", 10_000, "BLOCK", 10_000
+    )
     if rest is None:
         return version, operations
     # There is more than one page, and all must be of one version.

@@ -1,4 +1,4 @@
-"""The examples against a stand-in for redis-py's connection, which gives the errors that are hard to cause."""
+"""The examples against a stand-in for the node, which gives the errors that are hard to cause."""
 
 import importlib
 from unittest.mock import Mock

@@ -72,7 +72,9 @@ bool is_formula(Bytes cell) {
 
 // A spreadsheet that expects another separator overlooks the quotes, and begins a cell after each of these.
 bool holds_formula(Bytes text) {
-  const auto ends_cell = [](char byte) { return byte == ';' || byte == '\t' || byte == '\r' || byte == '\n'; };
+  const auto ends_cell = [](char byte) {
+    return byte == ';' || byte == '\t' || byte == '\r' || byte == '\n';
+  };
   while (true) {
     const size_t size = std::ranges::find_if(text, ends_cell) - text.begin();
     if (is_formula(text.substr(0, size))) return true;
@@ -84,7 +86,8 @@ bool holds_formula(Bytes text) {
 // Whether a spreadsheet shows it as text, and CSV readers give it back unchanged.
 bool is_safe_as_text(Bytes bytes) {
   const bool is_blank = !bytes.empty() && bytes.find_first_not_of(" \t") == Bytes::npos;
-  return is_utf8(bytes) && !bytes.contains('\0') && !holds_formula(bytes) && !is_blank && !bytes.starts_with(kByteOrderMark);
+  return is_utf8(bytes) && !bytes.contains('\0') && !holds_formula(bytes) && !is_blank &&
+         !bytes.starts_with(kByteOrderMark);
 }
 
 void append_quoted(std::string& out, Bytes text) {

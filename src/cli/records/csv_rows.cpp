@@ -56,9 +56,12 @@ CsvPiece::CsvPiece(Bytes text, CsvDialect dialect) {
   };
 
   const char* fault = nullptr;
-  if (const size_t parsed = csv_parse(&parser, text.data(), text.size(), on_cell, on_row, this); parsed < text.size()) {
+  if (const size_t parsed = csv_parse(&parser, text.data(), text.size(), on_cell, on_row, this);
+      parsed < text.size()) {
     const Bytes read = text.substr(0, parsed);
-    fault = read.ends_with(kByteOrderMark) ? "another file begins here: import joined files one by one" : "a quote is out of place: put the whole field in quotes, and double the quotes inside it";
+    fault = read.ends_with(kByteOrderMark)
+                ? "another file begins here: import joined files one by one"
+                : "a quote is out of place: put the whole field in quotes, and double the quotes inside it";
     if (csv_error(&parser) == CSV_ENOMEM) fault = "there is not enough memory for the row";
   } else if (text.size() > kMaxRecordText) {
     fault = "the row is too long: is a closing quote missing?";

@@ -43,7 +43,8 @@ CsvDialect find_dialect(Bytes start, const std::function<bool(CsvRow)>& is_heade
     } catch (const BadRecord&) {
       // Only the header matters here.
     }
-    if (first_row && fits) return {delimiter, has_space_after_first_separator(after_lines(start, *first_row), delimiter)};
+    if (first_row && fits)
+      return {delimiter, has_space_after_first_separator(after_lines(start, *first_row), delimiter)};
   }
   return {};
 }

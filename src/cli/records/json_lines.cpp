@@ -14,7 +14,9 @@ constexpr Bytes kDeleted = "deleted";
 // The length of the JSON number at the start of `text`, or zero.
 size_t number_size(Bytes text) {
   size_t at = 0;
-  const auto skip_one_of = [&](Bytes bytes) { return at < text.size() && bytes.contains(text[at]) && ++at > 0; };
+  const auto skip_one_of = [&](Bytes bytes) {
+    return at < text.size() && bytes.contains(text[at]) && ++at > 0;
+  };
   const auto skip_digits = [&] {
     const size_t first = std::exchange(at, std::min(text.find_first_not_of("0123456789", at), text.size()));
     return at > first;
@@ -56,7 +58,8 @@ class LineParser {
       error = parser_.parse(plain).get(object);
     }
     if (error != simdjson::SUCCESS) {
-      if (error == simdjson::DEPTH_ERROR) throw BadRecord("the JSON is nested too deeply: give the value as a string");
+      if (error == simdjson::DEPTH_ERROR)
+        throw BadRecord("the JSON is nested too deeply: give the value as a string");
       if (error == simdjson::UTF8_ERROR) throw BadRecord("this is not UTF-8: save the file as UTF-8");
       if (line.contains("}\r{")) throw BadRecord("lines end in CR alone: save the file with LF or CRLF");
       if (line.starts_with('[')) throw BadRecord("this is a JSON array: turn it into lines with jq -c '.[]'");

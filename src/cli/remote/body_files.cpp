@@ -74,7 +74,10 @@ void run_apply_delta(const FileCommand& command) {
   const int64_t version = call_to_change(client, {"DELTA", "FINISH"}).integer;
   client.send({"VERSION"});
   const Reply shown = client.receive();
-  progress.finish(shown.is_error() ? fmt::format("The follower has version {}, but answers reads with: {}", version, without_controls(shown.text)) : fmt::format("The follower now serves version {}", shown.at(0).integer), file.bytes_read());
+  progress.finish(shown.is_error() ? fmt::format("The follower has version {}, but answers reads with: {}",
+                                                 version, without_controls(shown.text))
+                                   : fmt::format("The follower now serves version {}", shown.at(0).integer),
+                  file.bytes_read());
 }
 
 }  // namespace tidemark::cli
