@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "replica/stored_history.h"
+#include "store/logged_commits.h"
 
 namespace tidemark::group {
 namespace {
@@ -32,16 +33,22 @@ void prefetch(const Snapshot& snapshot, std::span<const Commit> commits) {
 
 void apply_entry(Store& store, const Entry& entry, uint64_t& epoch) {
   if (entry.record.empty()) return;
-  if (entry.epoch != epoch) {
-    Label label = store.sync()->label();
-    if (const auto history = StoredHistory::of(label); history && entry.version > label.version) {
-      if (history->lineage->epochs().back().id != entry.epoch) {
-        const Lineage lineage = history->lineage->with({entry.epoch, label.version, label.version + 1});
-        label.history = StoredHistory{history->key, std::make_shared<const Lineage>(lineage)}.encode();
-        store.relabel(label);
-      }
-      epoch = entry.epoch;
+  const Version first = LoggedCommits(entry.record).first;
+  if (entry.epoch != epoch && entry.version >= first) {
+    Label label = store.current()->label();
+    if (entry.version > label.version) label = store.sync()->label();
+    const auto history = StoredHistory::of(label);
+    if (!history) fail(Code::kCorrupt, "the store has no version for the group's log to go on from");
+    if (first <= label.version) {
+      if (entry.version <= label.version && history->lineage->contains({entry.epoch, entry.version})) return;
+      fail(Code::kCorrupt, "its store has another version {} than the group's log", first);
     }
+    if (history->lineage->epochs().back().id != entry.epoch) {
+      const Lineage lineage = history->lineage->with({entry.epoch, label.version, label.version + 1});
+      label.history = StoredHistory{history->key, std::make_shared<const Lineage>(lineage)}.encode();
+      store.relabel(label);
+    }
+    epoch = entry.epoch;
   }
   store.apply_record(entry.record);
 }
@@ -94,6 +101,12 @@ void Applier::pause() {
 void Applier::hold(bool held) {
   const Lock lock(mutex_);
   held_ = held;
+  summon();
+}
+
+void Applier::admit(bool admitted) {
+  const Lock lock(mutex_);
+  admitted_ = admitted;
   summon();
 }
 
@@ -169,7 +182,8 @@ std::optional<Error> Applier::trouble() {
 }
 
 bool Applier::can_rehearse() const {
-  if (closed_ || paused_ || held_ || suspended_ || arrived_.empty() || applied_ < opening_) return false;
+  if (closed_ || paused_ || held_ || !admitted_ || suspended_ || arrived_.empty() || applied_ < opening_)
+    return false;
   // A batch does not wait for a sync, as on a single primary, since each member gathers entries for its own.
   if (proposed_.size() >= kMostProposals) return false;
   size_t ahead = 0;

@@ -13,8 +13,8 @@
 
 namespace tidemark::group {
 
-// Makes its commits, in its epoch, unless the store has them. `epoch` remembers the store's between calls, or
-// is 0.
+// Makes its commits, in its epoch, unless the store has them. Throws kCorrupt if it has others with their
+// versions. `epoch` remembers the store's between calls, or is 0.
 void apply_entry(Store& store, const Entry& entry, uint64_t& epoch);
 
 class Applier {
@@ -37,6 +37,8 @@ class Applier {
   void pause();
   // As pause(), but only until the next call.
   void hold(bool held);
+  // Commits also wait while they are not admitted, whatever the other calls say.
+  void admit(bool admitted);
   // Ends every commit that is not known to be committed, and refuses later ones.
   void close(const Error& why);
   // What has arrived and is not yet applied.
@@ -101,6 +103,7 @@ class Applier {
   std::optional<Error> closed_ = Error(Code::kReadOnly, "this member is starting");
   bool paused_ = false;
   bool held_ = false;
+  bool admitted_ = true;
   Term term_ = 0;
   uint64_t epoch_ = 0;
   Index opening_ = 0;

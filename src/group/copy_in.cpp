@@ -5,7 +5,6 @@
 #include "group/copy_out.h"
 #include "replica/follower/staged_body.h"
 #include "replica/logged_step.h"
-#include "replica/stored_history.h"
 
 namespace tidemark::group {
 
@@ -19,12 +18,11 @@ struct CopyIn::Work {
   };
 
   MemberEngine& engine;
-  Environment environment;
+  bool first = false;  // under this id
   CopyStart start;
   std::optional<StagedBody> body;
   std::optional<Ref> root;
   bool whole = false;
-  uint64_t restore_id = 0;
 
   static Outcome take(const CopyFailure& failure) { throw Error(Code::kIo, failure.reason); }
 
@@ -34,11 +32,8 @@ struct CopyIn::Work {
     Store& store = engine.store();
     if (store.current()->version() != 0) store.sync();
     Floors floors;
-    restore_id = start.restore_id;
     if (const auto held = engine.held()) {
       const Relation relation = relate(*held, start.position);
-      restore_id = store.current()->label().restore_id;
-      if (relation == Relation::kAbandoned) restore_id = next_restore_id(restore_id, environment);
       if (relation == Relation::kSame || relation == Relation::kAncestor) {
         floors = Floors(held->version());
         for (const Damage& page : store.damage()) floors.set(page.range, 0);
@@ -80,7 +75,7 @@ struct CopyIn::Work {
   Outcome take(const CopyIds& ids) {
     Store& store = engine.store();
     if (const auto staged = std::exchange(root, std::nullopt)) {
-      store.finish_staging({*staged, label_for(engine.database_key(), start.position, restore_id)});
+      engine.finish_copy(*staged, start.position, start.restore_id, first);
       store.forget_ids();
       engine.count_copy(whole);
     }
@@ -93,7 +88,7 @@ struct CopyIn::Work {
 CopyIn::CopyIn(Core& core, Contact primary)
     : core_(core),
       primary_(std::move(primary)),
-      work_(std::make_shared<Work>(core.engine, core.context.fleet.environment)) {
+      work_(std::make_shared<Work>(core.engine, core.log.last() == 0)) {
   // On the writer, so that it follows the end of any earlier copy.
   core.engine.applier().writer().post([&applier = core.engine.applier()] { applier.suspend(); });
   begin();

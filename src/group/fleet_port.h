@@ -14,6 +14,8 @@ class FleetPort final : public Network {
     std::function<void(std::unique_ptr<Link>)> take_member;
     // The frame that turns a follower away, or null to let it in.
     std::function<Message()> turn_away;
+    // The first message of one that is turned away.
+    std::function<void(const Message&)> overhear;
   };
 
   explicit FleetPort(Network& network) : network_(network) {}

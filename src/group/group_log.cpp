@@ -4,6 +4,8 @@
 
 #include <ranges>
 
+#include "group/codec.h"
+
 namespace tidemark::group {
 namespace {
 
@@ -51,7 +53,8 @@ std::optional<Index> GroupLog::index_of(Version version) const {
 
 void GroupLog::add(EntryPtr entry) {
   if (entry->config) configs_.push_back(last() + 1);
-  const uint64_t bytes = bytes_to(last()) + entry->record.size() + kEntryOverhead;
+  const size_t config_bytes = entry->config ? encoded(entry->config).size() : 0;
+  const uint64_t bytes = bytes_to(last()) + entry->record.size() + config_bytes + kEntryOverhead;
   entries_.push_back({std::move(entry), bytes});
 }
 

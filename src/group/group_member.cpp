@@ -44,7 +44,8 @@ void GroupMember::start() {
   root_.source().fleet_list().stand_by();
   root_.mender().ask_first(members_to_mend_from());
   port_.open({.take_member = [this](std::unique_ptr<Link> link) { core_.peers.accept(std::move(link)); },
-              .turn_away = [this] { return turn_away(); }});
+              .turn_away = [this] { return turn_away(); },
+              .overhear = [this](const Message& first) { overhear(first); }});
   if (core_.engine.store().current()->version() < core_.log.base().version)
     core_.log.promise([](MemberState& state) { state.copying = true; });
   if (core_.log.state().copying) core_.engine.applier().suspend();
@@ -55,6 +56,7 @@ void GroupMember::tick() {
   core_.tick();
   core_.peers.tick();
   consult_coordinator();
+  share_fence();
   if (leader_) leader_->share_revocations(root_.revocations().names());
   if (leader_) leader_->tick();
   if (leader_ && leader_->should_give_way()) give_way();
@@ -154,7 +156,7 @@ void GroupMember::receive(GroupMessage& message) {
   core_.note(from);
   std::visit(
       [&]<class T>(T& content) {
-        if constexpr (std::same_as<T, Append> || std::same_as<T, VoteRequest>) {
+        if constexpr (std::same_as<T, Append> || std::same_as<T, VoteRequest> || std::same_as<T, Fence>) {
           take(from, term, content);
         } else if constexpr (std::same_as<T, Vote>) {
           enter_term(term);

@@ -58,6 +58,11 @@ class GroupMember {
   void found();
   void seek_primary();
 
+  // In group_member_fence.cpp.
+  void overhear(const Message& first);
+  void share_fence();
+  void take(const Contact& from, Term term, const Fence& fence);
+
   // In group_member_mending.cpp.
   Mender::Members members_to_mend_from();
   void take(const Contact& from, const PageRequest& request);
@@ -88,6 +93,7 @@ class GroupMember {
   Instant next_join_;
   std::string lead_;  // the address of a primary that took this member for another
   Instant next_share_;
+  Instant next_fence_;
   RepairRequest asked_page_;
   size_t revoked_ = 0;  // how many of the config's names
   bool serving_ = false;

@@ -14,8 +14,8 @@ void GroupMember::consult_coordinator() {
         const MemberState& state = core_.log.state();
         if (record.group == 0 && state.may_found && core_.log.last() == 0 &&
             (state.group == 0 || state.group == state.id)) {
-          record = {state.id, 0, core_.self.name, {core_.self.fleet_address}};
-        } else if (core_.log.last() != 0 && record.group != 0 && record.group != state.group) {
+          record = {state.id, 0, core_.self.name, {core_.self.fleet_address}, core_.engine.latest_jump()};
+        } else if (core_.log.last() != 0 && record.bars(core_.record_for(core_.self))) {
           fail(Code::kInvalid, "the name {} now belongs to another group", context_.name);
         } else if (leader_ && leader_->in_touch() && !leader_->switching_over()) {
           // It may have come from an old backup, or name a candidate that lost.
@@ -44,7 +44,8 @@ void GroupMember::announce_move(GroupRecord& record) const {
   if (std::ranges::none_of(core_.log.config().members, moved) ||
       std::ranges::count(record.addresses, address) != 0)
     return;
-  if (record.group == 0) record = {core_.log.state().group, core_.log.term()};
+  if (record.group != core_.log.state().group)
+    record = {.group = core_.log.state().group, .term = core_.log.term(), .jump = core_.engine.latest_jump()};
   if (record.addresses.size() >= 2 * kMostMembers) record.addresses.erase(record.addresses.begin());
   record.addresses.push_back(address);
 }

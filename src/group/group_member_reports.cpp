@@ -33,6 +33,8 @@ void GroupMember::revoke_tokens() {
 }
 
 Error GroupMember::standby_refusal() const {
+  if (const std::string fence = core_.engine.fence(); !fence.empty())
+    return {Code::kFenced, "this member serves nothing: " + fence};
   const Contact* primary = standby_ ? standby_->primary() : nullptr;
   if (primary == nullptr && successor_) primary = &successor_->member;
   if (primary != nullptr)

@@ -6,26 +6,180 @@
 #include "group/member_files.h"
 #include "history/witness.h"
 #include "replica/logged_step.h"
+#include "replica/saved_revocations.h"
+#include "replica/start_up.h"
+#include "replica/stored_history.h"
+#include "store/directory.h"
+#include "store/disk/manifest.h"
+#include "store/logged_commits.h"
 
 namespace tidemark::group {
+namespace {
 
-void leave_group(Environment environment, const ReplicaOptions& options) {
-  Witness witness(environment.disk, options.state_directory, options.directory);
-  try {
-    Store store(environment, options.directory, with_step_replay(options.store));
-    MemberFiles files(environment, options.directory, witness.path(), options.store.log_segment_bytes, false);
+// It names a checkpoint. The store's log after that one may hold entries that were never committed.
+constexpr std::string_view kLeavingFile = "leaving";
+constexpr Envelope kLeavingEnvelope{"TIDELEAV"};
+
+std::string last_checkpoint(Disk& disk, const Path& directory) {
+  return std::string(bytes_of(read_manifest(disk, directory).log_start));
+}
+
+void remove_leaving(Disk& disk, const Path& directory) {
+  disk.remove(directory / kLeavingFile);
+  disk.sync_directory(directory);
+}
+
+bool try_to_take_back(Disk& disk, const Path& directory) {
+  if (!disk.exists(directory / kLeavingFile)) return true;
+  if (Store::exists(disk, directory)) {
+    const auto lock = lock_store(disk, directory);
+    if (read_wrapped(disk, directory / kLeavingFile, kLeavingEnvelope) != last_checkpoint(disk, directory))
+      return false;
+    for (const std::string& name : disk.list(directory)) {
+      if (is_numbered(name, kLogStem)) disk.remove(directory / name);
+    }
+    disk.sync_directory(directory);
+  }
+  remove_leaving(disk, directory);
+  return true;
+}
+
+// Whether the first commits among them are the store's next, or earlier.
+bool follow_on(std::span<const EntryPtr> entries, Version version) {
+  const auto first =
+      std::ranges::find_if(entries, [](const EntryPtr& each) { return !each->record.empty(); });
+  return first != entries.end() ? LoggedCommits((*first)->record).first <= version + 1
+                                : !entries.empty() && entries.back()->version <= version;
+}
+
+// What a stopped member has synced.
+class SyncedLog {
+ public:
+  SyncedLog(Environment environment, const ReplicaOptions& options)
+      : environment_(environment),
+        options_(options),
+        witness_(std::in_place, environment.disk, options.state_directory, options.directory),
+        witness_path_(witness_->path()) {
+    MemberFiles files(environment, options.directory, witness_path_, options.store.log_segment_bytes);
+    base_ = files.state().base;
+    damage_ = files.damage();
+    if (!damage_.empty()) past_damage_ = files.entries_past_damage();
+    revoked_ = files.config().revoked;
+    for (const EntryPtr& entry : past_damage_) {
+      if (const auto& config = entry->config) revoked_ = config->revoked;
+    }
+    entries_ = files.take_entries();
+  }
+
+  void apply(bool accept_damage) {
+    Disk& disk = environment_.disk;
+    const Path& directory = options_.directory;
+    StoreOptions settings = with_step_replay(options_.store);
+    settings.keep_log_open = true;
+    settings.on_lost_ids = report_lost_ids;
+    Store store(environment_, directory, settings);
+    const auto history = StoredHistory::of(store.current()->label());
+    // The restore refuses the first, and an earlier try has made the second.
+    if (!history || (base_.index != 0 && history->lineage->latest_jump() > base_.version)) return;
+    const Version held = store.current()->version();
+    const std::vector<EntryPtr> entries = entries_after(held, accept_damage);
+    store.end_replay();
+    if (!disk.exists(directory / kLeavingFile)) {
+      store.checkpoint();
+      replace_file(disk, directory / kLeavingFile, kLeavingEnvelope.wrap(last_checkpoint(disk, directory)));
+    }
     uint64_t epoch = 0;
-    for (const EntryPtr& entry : files.take_entries()) {
-      apply_entry(store, *entry, epoch);
-      if (store.needs_checkpoint_first()) store.checkpoint();
+    for (const EntryPtr& entry : entries) {
+      if (entry->record.empty()) continue;
+      // A copy can have brought other versions than the log's, which then were never committed.
+      if (const Version first = LoggedCommits(entry->record).first;
+          first <= std::min(held, entry->version) &&
+          (entry->version > held || !history->lineage->contains({entry->epoch, entry->version})))
+        break;
+      try {
+        apply_entry(store, *entry, epoch);
+      } catch (const Error& error) {
+        if (error.code() != Code::kCorrupt) throw;
+        give_up(error.what(), accept_damage);
+        break;
+      }
+      // After this the entries cannot be taken back, but the memory is needed.
+      if (store.stats().unsaved_bytes > options_.store.unsaved_bytes) store.checkpoint();
     }
     store.sync();
-  } catch (const Error& error) {
-    if (error.code() != Code::kCorrupt) throw;
-    spdlog::warn("the last entries of the group's log are left out: {}", error.what());
   }
-  witness.raise(Doubt::kNeedsVoucher);
-  MemberFiles::destroy(environment.disk, options.directory, witness.path());
+
+  void unlock() { witness_.reset(); }
+
+  void leave(const PrimaryKey& key) {
+    Disk& disk = environment_.disk;
+    const Path& directory = options_.directory;
+    Revocations revoked;
+    for (const std::string& name : revoked_) revoked.revoke(name, key);
+    SavedRevocations(disk, options_, key.public_key()).add(revoked);
+    remove_leaving(disk, directory);
+    MemberFiles::destroy(disk, directory, witness_path_);
+  }
+
+ private:
+  void give_up(std::string_view why, bool accepted) const {
+    if (!accepted) {
+      fail(
+          Code::kCorrupt,
+          "{} cannot apply all that it had synced: {}. Nothing was restored. Restore another member, or give "
+          "--accept-damage to go on without those commits",
+          options_.directory.string(), why);
+    }
+    spdlog::warn("the last entries of the group's log are left out: {}", why);
+  }
+
+  [[nodiscard]] std::vector<EntryPtr> entries_after(Version version, bool accept_damage) const {
+    if (follow_on(past_damage_, version)) return past_damage_;
+    if (base_.version > version) {
+      give_up(
+          fmt::format("its store ends at version {}, and its entries begin after {}", version, base_.version),
+          accept_damage);
+      return {};
+    }
+    if (!damage_.empty()) give_up(damage_, accept_damage);
+    return entries_;
+  }
+
+  Environment environment_;
+  const ReplicaOptions& options_;
+  std::optional<Witness> witness_;
+  Path witness_path_;
+  Base base_;
+  std::vector<EntryPtr> entries_;
+  std::string damage_;
+  std::vector<EntryPtr> past_damage_;
+  std::vector<std::string> revoked_;
+};
+
+}  // namespace
+
+Restored restore_member(Environment environment, const ReplicaOptions& options,
+                        const std::optional<Path>& backup, const RestoreProgress& progress,
+                        RestoreChecks checks) {
+  const PrimaryKey key = read_primary_key(environment.disk, options.directory / kKeyFile);
+  SyncedLog log(environment, options);
+  if (!backup) log.apply(checks.accept_damaged_pages);
+  log.unlock();
+  checks.accept_member = true;
+  const Restored restored = restore_directory(environment, options, backup, progress, checks);
+  log.leave(key);
+  return restored;
+}
+
+void take_back_leaving(Disk& disk, const Path& directory) {
+  if (!try_to_take_back(disk, directory)) refuse_unfinished_restore(directory);
+}
+
+void refuse_unfinished_restore(const Path& directory) {
+  fail(Code::kInvalid,
+       "`tidemark restore --force` was interrupted on {}; run it again, or to join the old group, empty the "
+       "directory",
+       directory.string());
 }
 
 }  // namespace tidemark::group

@@ -1,12 +1,21 @@
 // The way out for a group that has lost its majority for good.
 #pragma once
 
-#include "replica/options.h"
+#include "replica/offline/offline.h"
 
 namespace tidemark::group {
 
-// Makes a stopped member's directory no member's. Its store first takes every entry of its log, since any of
-// them may have been acknowledged. It then serves only after a restore. Can be repeated if it is interrupted.
-void leave_group(Environment environment, const ReplicaOptions& options);
+// As restore_directory(), for a stopped member. Without a backup its store first takes every entry of its
+// log, since any of them may have been acknowledged. The directory stops being a member's last of all, so
+// after a refusal it is the member that it was. After an interruption it is that too, or the restore can be
+// repeated.
+Restored restore_member(Environment environment, const ReplicaOptions& options,
+                        const std::optional<Path>& backup = {}, const RestoreProgress& progress = {},
+                        RestoreChecks checks = {});
+
+// Before a member opens its store: drops from it the entries that an unfinished restore has applied, since
+// the group may never commit them. Throws kInvalid if it is too late for that.
+void take_back_leaving(Disk& disk, const Path& directory);
+[[noreturn]] void refuse_unfinished_restore(const Path& directory);
 
 }  // namespace tidemark::group

@@ -3,10 +3,10 @@
 #include <spdlog/spdlog.h>
 
 #include "fleet/context.h"
+#include "group/leave.h"
 #include "replica/follower/follower_store.h"
 #include "replica/logged_step.h"
 #include "replica/node_files.h"
-#include "replica/start_up.h"
 #include "replica/stored_history.h"
 
 namespace tidemark::group {
@@ -20,7 +20,7 @@ ReplicaOptions with_directory(Disk& disk, ReplicaOptions options) {
 }  // namespace
 
 MemberEngine::MemberEngine(Environment environment, Scheduler& scheduler, ReplicaOptions options,
-                           const PrimaryKey& key)
+                           const PrimaryKey& key, const Contact& self)
     : Primary(environment, scheduler, with_directory(environment.disk, std::move(options)), key.public_key()),
       key_(key),
       notes_(environment, this->options().directory, 0),
@@ -29,26 +29,25 @@ MemberEngine::MemberEngine(Environment environment, Scheduler& scheduler, Replic
       seal_alarm_(environment.clock, *sealer_, [this] { seal(); }) {
   Disk& disk = environment.disk;
   const Path& directory = this->options().directory;
+  take_back_leaving(disk, directory);
   const auto witnessed = witness().read(database_id_of(database_key()));
   const bool was_primary = witnessed && witnessed->primary;
-  const auto found = MemberFiles::peek(disk, directory);
-  open_store(found ? found->base.index != 0 : !was_primary && !disk.exists(directory / kKeyFile));
-  // First, or a crash would leave a follower's directory looking like a primary's.
-  files_.emplace(environment, directory, witness().path(), this->options().store.log_segment_bytes,
-                 was_primary && store().current()->version() != 0);
-  if (!was_primary) {
-    witness().save({.database = database_id_of(database_key()),
-                    .node_id = environment.random.next(),
-                    .shown = witnessed.value_or(WitnessRecord()).shown,
-                    .restore_id = witnessed.value_or(WitnessRecord()).restore_id,
-                    .primary = true});
-  }
+  files_.emplace(environment, directory, witness().path(), this->options().store.log_segment_bytes);
+  const MemberState found = files_->state();
+  const bool founder = files_->was_member()
+                           ? found.may_found && found.base.index == 0 && !found.copying
+                           : was_primary || (!witnessed && disk.exists(directory / kKeyFile));
+  open_store(!founder);
+  judge_files(self);
+  files_->begin(founder && judge_founder() && !files_->was_member());
+  if (files_->settled()) become_member();
+  has_data_ = store().current()->version() != 0;
+  in_group_ = files_->state().base.index != 0;
   // Before any checkpoint, which would hide the loss from the next start.
   if (MemberState state = files_->state(); opened_without_ids_ && state.base.index != 0) {
     state.copying = true;
     files_->write({.state = std::move(state)});
   }
-  if (!disk.exists(directory / kKeyFile)) replace_file(disk, directory / kKeyFile, key.text());
 
   const auto published = [this](Index index) {
     note_publish();
@@ -60,6 +59,7 @@ MemberEngine::MemberEngine(Environment environment, Scheduler& scheduler, Replic
       Applier::Hooks{.store = [this]() -> Store& { return store(); },
                      .propose = [this](EntryPtr entry) { listener_.propose(std::move(entry)); },
                      .published = published});
+  applier_->admit(false);
   seal();
   start_upkeep();
 }
@@ -76,31 +76,6 @@ StoreOptions MemberEngine::store_options() {
     });
   };
   return settings;
-}
-
-// What a `replaceable` store has lost, the group has.
-void MemberEngine::open_store(bool replaceable) {
-  const Path& directory = options().directory;
-  if (!Store::exists(environment().disk, directory)) Store::create(environment(), directory, {}, {});
-  StoreOptions settings = store_options();
-  settings.abandon_damaged_log = replaceable;
-  if (replaceable) {
-    settings.on_lost_ids = [this](const Error& error) {
-      if (!std::exchange(opened_without_ids_, true))
-        spdlog::warn("commit IDs are damaged on disk, so this member copies the primary's: {}", error.what());
-    };
-  }
-  try {
-    replace_store([&] { return std::make_unique<Store>(environment(), directory, settings); });
-  } catch (const Error& error) {
-    if (error.code() != Code::kCorrupt) throw;
-    fail(Code::kCorrupt, "{} is damaged: {}; {}", directory.string(), error.what(),
-         replaceable ? "if the other members are sound, empty it and start this one again"
-                     : "start it as a single primary first, which mends what it can");
-  }
-  if (const auto history = StoredHistory::of(store().current()->label());
-      history && history->key != database_key())
-    fail(Code::kInvalid, "{} holds another database than the key's", directory.string());
 }
 
 void MemberEngine::adopt_page_size(uint32_t page_size) {
@@ -131,30 +106,17 @@ std::optional<Position> MemberEngine::held() {
                   lineage};
 }
 
+Version MemberEngine::latest_jump() {
+  return has_data_ ? lineage_of(store().current()->label())->latest_jump() : 0;
+}
+
 Point MemberEngine::current_point() {
   const SnapshotPtr current = store().current();
   return lineage_of(current->label())->point_at(current->version());
 }
 
-Version MemberEngine::found_group() {
-  const auto witnessed = witness().read(database_id_of(database_key()));
-  const StartDecision decision =
-      decide_start({.primary = true, .witness = witnessed, .witness_file = witness().path(), .data = held()});
-  if (decision.action != Start::kServe)
-    fail(Code::kFenced, "it cannot found a group, since {}", decision.reason);
-  Label label = store().sync()->label();
-  const Version spent = witnessed.value_or(WitnessRecord()).spent;
-  if (spent <= label.version) return label.version;
-  const Lineage lineage = lineage_of(label)
-                              ->with({Epoch::kSkipped, label.version, label.version + 1})
-                              .with({environment().random.next(), spent, spent + 1});
-  label.version = spent + 1;
-  label.history = StoredHistory{database_key(), std::make_shared<const Lineage>(lineage)}.encode();
-  store().relabel(label, Leap::kSkip);
-  return store().sync()->version();
-}
-
 void MemberEngine::serve_as_primary(Instant lease) {
+  if ((!leads_ || !unjudged_.empty()) && !may_serve(lease)) return;
   show_until(lease);
   if (leads_) return;
   run_ = environment().random.next();
@@ -168,24 +130,15 @@ void MemberEngine::serve_as_primary(Instant lease) {
 bool MemberEngine::serve_as_standby() {
   const auto witnessed = witness().read(database_id_of(database_key()));
   const Version version = store().current()->version();
-  if (version == 0 || (witnessed && witnessed->shown.version > version)) return false;
+  if (version == 0 || (witnessed && witnessed->shown.version > version) || fencing_header()) return false;
   show_until(Instant::max());
   show();
   return true;
 }
 
 void MemberEngine::serve_nothing(const std::string& why) {
-  withhold(Error(Code::kLoading, why));
+  withhold(Error(fencing_header() ? Code::kFenced : Code::kLoading, why));
   leads_ = false;
-}
-
-std::string MemberEngine::fence() {
-  const auto proof = witness().read(database_id_of(database_key())).value_or(WitnessRecord()).header;
-  // If this member's clock stood still, the version may turn out to be its successor's.
-  if (!proof || explains(proof->point)) return {};
-  return fmt::format(
-      "a follower holds version {}, which this group lacks, so it has lost commits or was replaced",
-      proof->point.version);
 }
 
 void MemberEngine::commit(std::vector<Commit> commits, CommitDone done) {
@@ -223,21 +176,10 @@ std::optional<Voucher> MemberEngine::vouch(const Challenge& challenge) {
 }
 
 bool MemberEngine::explains(const Point& point) {
+  if (!has_data_) return false;
   const SnapshotPtr current = store().current();
   const LineagePtr lineage = lineage_of(current->label());
   return (point.version <= current->version() && lineage->contains(point)) || lineage->abandons(point);
-}
-
-bool MemberEngine::confront(const SignedHeader& header) {
-  // One that may have been deposed expects its followers to be ahead.
-  if (stands_by() || explains(header.point) || !header.signed_by(database_key())) return false;
-  try {
-    witness().update(
-        [&](WitnessRecord& witnessed) { return std::exchange(witnessed.header, header) != header; });
-  } catch (const Error& error) {
-    spdlog::error("cannot note that this group was replaced: {}", error.what());
-  }
-  return true;
 }
 
 Commit MemberEngine::rebuild(const Damage& /*page*/, Bytes /*proof*/) {

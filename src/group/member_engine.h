@@ -8,6 +8,7 @@
 #include "replica/primary/follower_notes.h"
 #include "replica/primary/primary.h"
 #include "replica/primary/seal_pace.h"
+#include "replica/start_up.h"
 
 namespace tidemark::group {
 
@@ -19,7 +20,8 @@ class MemberEngine final : public Primary {
   };
 
   // Creates the directory if it is missing. Throws if it cannot be used.
-  MemberEngine(Environment environment, Scheduler& scheduler, ReplicaOptions options, const PrimaryKey& key);
+  MemberEngine(Environment environment, Scheduler& scheduler, ReplicaOptions options, const PrimaryKey& key,
+               const Contact& self);
   ~MemberEngine() override { halt(); }
 
   // Before the applier is given any work. Its calls come on any thread.
@@ -35,18 +37,32 @@ class MemberEngine final : public Primary {
   using Replica::showing;
   using Replica::store;
 
+  // Why it cannot go on as the member that it was, or nothing.
+  [[nodiscard]] const std::string& doubt() const { return doubt_; }
+  // The last restore or promotion in its history, or 0.
+  [[nodiscard]] Version latest_jump();
+
   // These three are for the fleet's loop. A primary answers reads and feeds followers until its lease ends.
   void serve_as_primary(Instant lease);
   // Returns false if it has no data, or lacks a version that it has shown.
   bool serve_as_standby();
   void serve_nothing(const std::string& why);
-  // Why it must never be the primary, or nothing.
+
+  // These are for the fleet's loop too, and in member_engine_fence.cpp.
+  // Why it must serve nothing and never be the primary, or nothing.
   [[nodiscard]] std::string fence();
+  [[nodiscard]] std::optional<SignedHeader> fencing_header();
+  // As confront() on a primary, for a header that one has judged already.
+  bool fence_by(const SignedHeader& header);
+  // At each tick.
+  void review_fence();
 
   // These are for the applier's writer. The first returns the group's first version, or throws kFenced.
   Version found_group();
   void adopt_page_size(uint32_t page_size);
   [[nodiscard]] std::optional<Position> held();
+  // Makes a copy's staged tree the store's, and saves the records that this abandons.
+  void finish_copy(const Ref& root, const Position& target, uint64_t primary_restore_id, bool first);
   void count_copy(bool whole) { ++(whole ? snapshots_applied_ : deltas_applied_); }
 
   void commit(std::vector<Commit> commits, CommitDone done) override;
@@ -58,7 +74,7 @@ class MemberEngine final : public Primary {
   std::optional<Voucher> vouch(const Challenge& challenge) override;
   bool confront(const SignedHeader& header) override;
   bool stands_by() override { return !leads_ || !showing(); }
-  void stop_asking() override {}
+  void stop_asking() override { asking_ = false; }
   Mending* mending() override { return nullptr; }
   void note_mending(const MendingStatus& /*status*/) override {}
   Commit rebuild(const Damage& page, Bytes proof) override;
@@ -69,7 +85,19 @@ class MemberEngine final : public Primary {
   void repair(Damage damage, std::vector<std::string> chunks, Done<void> done) override;
 
  private:
+  // In member_engine_start.cpp.
   void open_store(bool replaceable);
+  void start_store_over(const Error& damage);
+  void judge_files(const Contact& self);
+  [[nodiscard]] bool judge_founder();
+  [[nodiscard]] StartDecision decide_as_primary();
+  void become_member();
+
+  void save_fence();
+  // Judges what followers have shown it. For a member that leads, and has applied all that was committed.
+  [[nodiscard]] bool may_serve(Instant lease);
+  bool admit_if_clear();
+
   [[nodiscard]] StoreOptions store_options();
   // Empty for a store with no version.
   LineagePtr lineage_of(const Label& label);
@@ -92,12 +120,18 @@ class MemberEngine final : public Primary {
   std::optional<MemberFiles> files_;
   bool store_lost_ = false;  // an empty one could not be made again; for the applier's writer alone
   bool opened_without_ids_ = false;
+  std::string doubt_;
   Listener listener_;
   std::unique_ptr<Applier> applier_;
 
   std::atomic<uint64_t> snapshots_applied_ = 0;
   std::atomic<uint64_t> deltas_applied_ = 0;
   std::atomic<bool> leads_ = false;
+  std::atomic<bool> has_data_ = false;  // until then the store may be replaced
+  std::atomic<bool> in_group_ = false;  // until then the witness's header is of its earlier role
+  std::atomic<bool> asking_ = true;     // the roll call is under way
+  std::vector<SignedHeader> unjudged_;
+  std::optional<SignedHeader> unsaved_fence_;
   std::atomic<bool> takes_repairs_ = false;
   std::atomic<bool> log_full_ = false;
   uint64_t run_ = 0;  // random for each time that it leads

@@ -1,9 +1,12 @@
 #include "group/member_files.h"
 
-#include <spdlog/spdlog.h>
+#include <map>
+#include <ranges>
 
 #include "group/codec.h"
+#include "history/witness.h"
 #include "replica/node_files.h"
+#include "store/directory.h"
 
 namespace tidemark::group {
 namespace {
@@ -12,45 +15,96 @@ constexpr Envelope kStateEnvelope{"TIDEMEMB"};
 constexpr Envelope kMarkEnvelope{"TIDEMARK"};
 constexpr std::string_view kEntriesStem = "entries";
 
-Path mark_of(const Path& witness) { return Path(witness) += ".member"; }
-Path live(const Path& mark, size_t turn) { return Path(mark) += fmt::format("-{}", turn); }
-
 void remove_entries(Disk& disk, const Path& directory) {
   for (const std::string& name : disk.list(directory)) {
-    if (Path(name).stem() == kEntriesStem) disk.remove(directory / name);
+    if (is_numbered(name, kEntriesStem)) disk.remove(directory / name);
   }
   disk.sync_directory(directory);
+}
+
+// Outside the node's directory, a disk guards only the files that were locked.
+std::unique_ptr<File> open_guarded(Disk& disk, const Path& path) {
+  auto file = disk.open(path, Open::kCreate);
+  if (!file->try_lock()) fail(Code::kInvalid, "{} is locked by another process", path.string());
+  return file;
+}
+
+// As replace_file(). The guard follows the file to its name.
+void replace_guarded(Disk& disk, const Path& path, Bytes content) {
+  const Path temporary = Path(path) += ".new";
+  disk.remove(temporary);
+  const auto file = open_guarded(disk, temporary);
+  file->write(0, content);
+  file->sync();
+  disk.rename(temporary, path);
+  disk.sync_directory(path.parent_path());
 }
 
 }  // namespace
 
 MemberFiles::MemberFiles(Environment environment, const Path& directory, const Path& witness,
-                         uint64_t segment_bytes, bool a_primary)
+                         uint64_t segment_bytes)
     : environment_(environment),
       directory_(directory),
-      mark_path_(mark_of(witness)),
+      mark_paths_(marks_beside(witness)),
       segment_bytes_(segment_bytes) {
-  Disk& disk = environment.disk;
-  // A first start that was cut short has no mark yet, and has promised nothing.
-  const bool marked = disk.exists(mark_path_);
   try {
     load();
   } catch (const Error& error) {
     if (error.code() != Code::kCorrupt) throw;
-    const bool was_member = marked || saved_.state.term != 0;
-    if (was_member)
-      spdlog::warn("this member joins again, and counts only once it has caught up: {}", error.what());
-    start_afresh(a_primary && !was_member);
+    doubt_ = error.what();
   }
+  // A first start that was cut short has no mark yet, and has promised nothing.
+  was_member_ = environment.disk.exists(mark_paths_[0]) || saved_.state.term != 0 || !damage_.empty() ||
+                saved_.state.base.index != 0;
+}
+
+void MemberFiles::distrust(std::string why) {
+  if (doubt_.empty()) doubt_ = std::move(why);
+}
+
+void MemberFiles::begin(bool may_found) {
+  if (doubt_.empty()) {
+    log_->resume();
+    // The group that it once waited to join may be a dead one.
+    if (MemberState& state = saved_.state; state.base.index == 0 && state.group != state.id) state.group = 0;
+  } else {
+    log_.reset();
+    found_.clear();
+    offsets_.clear();
+    carried_.clear();
+    saved_ = {.state = {.id = environment_.random.next() | 1U, .may_found = may_found},
+              .salt = environment_.random.next<uint32_t>()};
+    if (!may_found) return;
+    replace_old_files();
+  }
+  try {
+    finish_start();
+  } catch (const Error& error) {
+    if (error.code() != Code::kNoSpace || may_found) throw;
+  }
+}
+
+void MemberFiles::replace_old_files() {
+  remove_entries(environment_.disk, directory_);
+  log_.emplace(environment_.disk, health_, directory_ / kEntriesStem, saved_.salt, segment_bytes_);
+}
+
+void MemberFiles::finish_start() {
+  Disk& disk = environment_.disk;
+  log_->ensure_file();
+  for (; !carried_.empty(); carried_.pop_front()) log_->append(carried_.front());
   // So that a copy of the directory from before this start can be told.
   save_state();
   for (size_t turn = 0; turn < live_marks_.size(); ++turn) {
-    live_marks_[turn] = disk.open(live(mark_path_, turn), Open::kCreate);
+    if (!live_marks_[turn]) live_marks_[turn] = open_guarded(disk, mark_paths_[1 + turn]);
     // A sync that overwrites is twice as fast as one that grows the file.
-    live_marks_[turn]->write(0, std::string(most_carried_bytes(), '\0'));
-    live_marks_[turn]->sync();
+    health_.attempt(Health::Writer::kLog,
+                    [&] { live_marks_[turn]->write(0, std::string(most_carried_bytes(), '\0')); });
+    health_.insist([&] { live_marks_[turn]->sync(); });
   }
-  disk.sync_directory(mark_path_.parent_path());
+  health_.insist([&] { disk.sync_directory(mark_paths_[0].parent_path()); });
+  started_ = true;
 }
 
 std::optional<MemberState> MemberFiles::peek(Disk& disk, const Path& directory) {
@@ -58,58 +112,103 @@ std::optional<MemberState> MemberFiles::peek(Disk& disk, const Path& directory) 
 }
 
 void MemberFiles::destroy(Disk& disk, const Path& directory, const Path& witness) {
-  disk.remove(mark_of(witness));
-  for (const size_t turn : {0U, 1U}) disk.remove(live(mark_of(witness), turn));
+  for (const Path& mark : marks_beside(witness)) disk.remove(mark);
   disk.sync_directory(witness.parent_path());
-  disk.remove(directory / kMemberFile);
   remove_entries(disk, directory);
+  disk.remove(directory / kMemberFile);
+  disk.sync_directory(directory);
 }
 
 void MemberFiles::load() {
   Disk& disk = environment_.disk;
   const auto content = read_wrapped(disk, directory_ / kMemberFile, kStateEnvelope);
-  if (!content) fail(Code::kCorrupt, "{} is missing or damaged", (directory_ / kMemberFile).string());
+  if (!content) {
+    const std::string why = fmt::format("{} is missing or damaged", (directory_ / kMemberFile).string());
+    if (disk.exists(directory_ / kMemberFile)) damage_ = why;
+    throw Error(Code::kCorrupt, why);
+  }
   saved_ = decoded<Saved>(*content);
-  const auto mark = read_wrapped(disk, mark_path_, kMarkEnvelope);
-  if (!mark) fail(Code::kCorrupt, "{} is missing, so its directory may be an old copy", mark_path_.string());
+  const auto mark = read_wrapped(disk, mark_paths_[0], kMarkEnvelope).transform([](Bytes bytes) {
+    return ByteReader(bytes).fixed<Mark>();
+  });
+  const std::vector<LiveMark> live_marks = read_live_marks();
+  const bool own = mark && mark->id == saved_.state.id;
+  bool old = own && mark->sequence > saved_.sequence;
+  if (own) marked_end_ = mark->log_end;
+  for (const LiveMark& later : live_marks) {
+    old |= later.mark.sequence > saved_.sequence;
+    marked_end_ = std::max(marked_end_, later.mark.log_end);
+  }
 
   log_.emplace(disk, health_, directory_ / kEntriesStem, saved_.salt, segment_bytes_);
-  log_->replay(saved_.log_start, std::nullopt, [&](std::span<const Bytes> records) {
-    take_record(records.front());
-    return size_t{1};
-  });
-
-  const auto require = [&](const Mark& made) {
-    if (made.id != saved_.state.id || made.sequence > saved_.sequence || made.log_end > log_->end())
-      fail(Code::kCorrupt, "its directory is an old copy, or has lost entries that it had synced");
-  };
-  require(ByteReader(*mark).fixed<Mark>());
-  log_->resume();
-  for (const LiveMark& later : read_live_marks()) {
+  try {
+    log_->replay(saved_.log_start, std::nullopt, [&](std::span<const Bytes> records) {
+      take_record(log_->end(), records.front());
+      return size_t{1};
+    });
+  } catch (const Error& error) {
+    damage_ = error.what();
+    throw;
+  }
+  if (old) fail(Code::kCorrupt, "its directory is an old copy");
+  LogOffset end = log_->end();
+  for (const LiveMark& later : live_marks) {
     for (const Record& record : later.records) {
-      if (record.offset != log_->end()) continue;
-      take_record(record.bytes);
-      log_->append(record.bytes);
+      if (record.offset != end) continue;
+      take_record(end, record.bytes);
+      carried_.push_back(record.bytes);
+      end += RecordCoder::size_for(record.bytes);
     }
-    require(later.mark);
+  }
+  if (marked_end_ > end) {
+    damage_ = "its directory is an old copy, or has lost entries that it had synced";
+    throw Error(Code::kCorrupt, damage_);
+  }
+  if (!own) {
+    fail(Code::kCorrupt, "{} is {}, so its directory may be an old copy; check --state-dir",
+         mark_paths_[0].string(), mark ? "another member's" : "missing or damaged");
   }
 }
 
-void MemberFiles::take_record(Bytes record) {
+void MemberFiles::take_record(LogOffset offset, Bytes record) {
   ByteReader reader(record);
   const size_t place = get<Index>(reader) - saved_.state.base.index - 1;
   if (place > found_.size()) fail(Code::kCorrupt, "its entries are out of order");
   found_.resize(place);
   offsets_.resize(place);
   found_.push_back(get<EntryPtr>(reader));
-  offsets_.push_back(log_->end());
+  offsets_.push_back(offset);
+}
+
+std::vector<EntryPtr> MemberFiles::entries_past_damage() {
+  std::map<Index, EntryPtr> run;
+  LogOffset next = 0;
+  if (!log_) return {};
+  log_->search(log_->end(), [&](LogOffset offset, Bytes record) {
+    if (std::exchange(next, offset + RecordCoder::size_for(record)) != offset) run.clear();
+    ByteReader reader(record);
+    const auto index = get<Index>(reader);
+    run.erase(run.lower_bound(index), run.end());
+    run[index] = get<EntryPtr>(reader);
+    return true;
+  });
+  if (next < marked_end_) return {};
+  const auto entries = std::views::values(run);
+  return {entries.begin(), entries.end()};
+}
+
+const Config& MemberFiles::config() const {
+  for (const EntryPtr& entry : std::views::reverse(found_)) {
+    if (const auto& config = entry->config) return *config;
+  }
+  return saved_.state.base.config;
 }
 
 // Those that are whole and this member's, oldest first.
 std::vector<MemberFiles::LiveMark> MemberFiles::read_live_marks() const {
   std::vector<LiveMark> marks;
   for (size_t turn = 0; turn < live_marks_.size(); ++turn) {
-    const Path path = live(mark_path_, turn);
+    const Path& path = mark_paths_[1 + turn];
     const std::string file = environment_.disk.exists(path) ? read_file(environment_.disk, path) : "";
     if (file.size() < sizeof(uint32_t)) continue;
     const Bytes wrapped = Bytes(file).substr(sizeof(uint32_t), ByteReader(file).fixed<uint32_t>());
@@ -120,29 +219,23 @@ std::vector<MemberFiles::LiveMark> MemberFiles::read_live_marks() const {
   return marks;
 }
 
-void MemberFiles::start_afresh(bool may_found) {
-  log_.reset();
-  found_.clear();
-  offsets_.clear();
-  remove_entries(environment_.disk, directory_);
-  saved_ = {.state = {.id = environment_.random.next() | 1U, .may_found = may_found},
-            .salt = environment_.random.next<uint32_t>()};
-  log_.emplace(environment_.disk, health_, directory_ / kEntriesStem, saved_.salt, segment_bytes_);
-  log_->ensure_file();
-}
-
 void MemberFiles::save_state() {
   log_->sync();
   ++saved_.sequence;
   saved_.log_start = offsets_.empty() ? log_->end() : offsets_.front();
   health_.attempt(Health::Writer::kLog, [&] {
     replace_file(environment_.disk, directory_ / kMemberFile, kStateEnvelope.wrap(encoded(saved_)));
-    replace_file(environment_.disk, mark_path_, kMarkEnvelope.wrap(bytes_of(mark())));
+    replace_guarded(environment_.disk, mark_paths_[0], kMarkEnvelope.wrap(bytes_of(mark())));
   });
   log_->trim(saved_.log_start);
 }
 
 void MemberFiles::write(const Change& change) {
+  if (!settled()) {
+    if (!change.state || (!change.state->copying && change.state->base.index == 0)) return;
+    replace_old_files();
+  }
+  if (!started_) finish_start();
   if (change.state) {
     const size_t passed =
         change.drop_entries ? offsets_.size() : change.state->base.index - saved_.state.base.index;

@@ -30,14 +30,32 @@ struct MemberState {
 
 class MemberFiles {
  public:
-  // The caller has locked the directory. Files that are missing, damaged or old give a member with a new id
-  // and no entries. It may found a group only if it is `a_primary` that has never been a member.
-  MemberFiles(Environment environment, const Path& directory, const Path& witness, uint64_t segment_bytes,
-              bool a_primary);
+  // The caller has locked the directory. It only reads, and begin() must come before any write().
+  MemberFiles(Environment environment, const Path& directory, const Path& witness, uint64_t segment_bytes);
   // Whether or not it is old.
   static std::optional<MemberState> peek(Disk& disk, const Path& directory);
   // Removes them all, so that the directory is no member's any more.
   static void destroy(Disk& disk, const Path& directory, const Path& witness);
+
+  // Whether any of them shows that it was in a group.
+  [[nodiscard]] bool was_member() const { return was_member_; }
+  // Why they may lack a promise that the member has made, or nothing.
+  [[nodiscard]] const std::string& doubt() const { return doubt_; }
+  // Why entries that were synced in this directory cannot be read, or nothing.
+  [[nodiscard]] const std::string& damage() const { return damage_; }
+  // The last unbroken run of entries beyond damage, or nothing if the very last cannot be read.
+  [[nodiscard]] std::vector<EntryPtr> entries_past_damage();
+  // By the last entry that has one.
+  [[nodiscard]] const Config& config() const;
+  // For a reason that the files do not show.
+  void distrust(std::string why);
+
+  // With a doubt, it takes a new id and has no entries, but only in memory: the files stay as they are until
+  // a write says that a copy of the group's data has come. One that `may_found` a group replaces them at
+  // once.
+  void begin(bool may_found);
+  // Whether state() is the files'. Until then the member is in no config, so its promises bind nobody.
+  [[nodiscard]] bool settled() const { return log_.has_value(); }
 
   // As found. The entries follow the base.
   [[nodiscard]] const MemberState& state() const { return saved_.state; }
@@ -81,10 +99,11 @@ class MemberFiles {
 
   // Throws kCorrupt, in words, unless they hold every promise that this member has made.
   void load();
-  void start_afresh(bool may_found);
+  void replace_old_files();
+  // The writes of a start, which can wait for room until the first promise.
+  void finish_start();
   void save_state();
-  // Of the record at the end of the log.
-  void take_record(Bytes record);
+  void take_record(LogOffset offset, Bytes record);
   [[nodiscard]] std::vector<LiveMark> read_live_marks() const;
   void sync_with_mark(std::vector<Record> records);
   [[nodiscard]] Mark mark() const { return {saved_.state.id, saved_.sequence, log_->end()}; }
@@ -92,13 +111,19 @@ class MemberFiles {
 
   Environment environment_;
   Path directory_;
-  Path mark_path_;
+  std::array<Path, 3> mark_paths_;
   uint64_t segment_bytes_;
   Health health_;
   Saved saved_;
   std::optional<Log> log_;
   std::deque<LogOffset> offsets_;  // of the entries after the base
   std::vector<EntryPtr> found_;
+  std::deque<std::string> carried_;  // records that only the live marks have so far
+  LogOffset marked_end_ = 0;         // the furthest that a mark of this member names
+  bool was_member_ = false;
+  bool started_ = false;
+  std::string doubt_;
+  std::string damage_;
   // They take turns, the first next, so that a torn one leaves the one before.
   std::array<std::unique_ptr<File>, 2> live_marks_;
 };

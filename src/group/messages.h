@@ -153,9 +153,16 @@ struct PageReply {
   static auto fields(auto& v) { return std::tie(v.serial, v.chunks, v.final); }
 };
 
+// From a member that is fenced, again and again.
+struct Fence {
+  SignedHeader header;
+
+  static auto fields(auto& v) { return std::tie(v.header); }
+};
+
 // New kinds go at the end.
 using Content = std::variant<Join, JoinRefusal, VoteRequest, Vote, Append, Appended, TakeOver, CopyRequest,
-                             CopyPiece, FleetNotes, PageRequest, PageReply>;
+                             CopyPiece, FleetNotes, PageRequest, PageReply, Fence>;
 
 struct GroupMessage {
   uint64_t group = 0;  // the id of its founder; 0 if the sender has yet to learn it

@@ -40,6 +40,8 @@ GroupRecord Registry::parse(const Coordinator::Value& value) const {
     record = {stored.at("founder").to_number<uint64_t>(), stored.at("term").to_number<Term>(),
               json::value_to<std::string>(stored.at("primary")),
               json::value_to<std::vector<std::string>>(stored.at("members"))};
+    if (const json::value* jump = stored.as_object().if_contains("jump"))
+      record.jump = jump->to_number<Version>();
   } catch (const std::exception&) {
     fail(Code::kInvalid, "what etcd holds for the group {} is no group's record; delete it", context_.name);
   }
@@ -52,6 +54,7 @@ GroupRecord Registry::parse(const Coordinator::Value& value) const {
 std::string Registry::text_of(const GroupRecord& record) const {
   return json::serialize(json::object{{"database", database_},
                                       {"founder", record.group},
+                                      {"jump", record.jump},
                                       {"term", record.term},
                                       {"primary", record.primary},
                                       {"members", json::value_from(record.addresses)}});
@@ -91,7 +94,7 @@ void Registry::update(std::function<void(GroupRecord&)> change, Done<GroupRecord
 void Registry::claim(GroupRecord wanted, Done<Term> done) {
   update(
       [this, wanted = std::move(wanted)](GroupRecord& record) {
-        if (record.group != 0 && record.group != wanted.group) {
+        if (record.bars(wanted)) {
           fail(Code::kInvalid,
                "the name {} now belongs to another group; to join that, empty this member's directory",
                context_.name);

@@ -15,6 +15,12 @@ struct GroupRecord {
   Term term = 0;
   std::string primary;
   std::vector<std::string> addresses;
+  // The last restore or promotion before the group was founded. Of two groups, the later has the name.
+  Version jump = 0;
+
+  [[nodiscard]] bool bars(const GroupRecord& other) const {
+    return group != 0 && group != other.group && jump >= other.jump;
+  }
 
   bool operator==(const GroupRecord&) const = default;
 };

@@ -49,7 +49,7 @@ void Standby::try_coordinator() {
       [this, trying = std::weak_ptr(trying_coordinator_)](const std::expected<GroupRecord, Error>& record) {
         if (trying.expired()) return;
         *trying_coordinator_ = false;
-        if (!record || (record->group != 0 && record->group != core_.log.state().group)) return;
+        if (!record || record->bars(core_.record_for(core_.self))) return;
         could_claim_until_ = core_.context.now() + core_.context.tuning.retry;
         answer();
       });
@@ -120,8 +120,11 @@ void Standby::review_reads() {
     core_.engine.serve_as_standby();
 }
 
+// A first copy replaces whatever the member was before, which a group without a majority may yet need.
+bool Standby::may_copy() const { return core_.log.last() != 0 || primary_serves(); }
+
 void Standby::take(CopyPiece piece) {
-  if (copy_) copy_->take(std::move(piece));
+  if (copy_ && may_copy()) copy_->take(std::move(piece));
 }
 
 void Standby::stop_copy() {
@@ -152,7 +155,7 @@ void Standby::review_copy() {
     }
     return stop_copy();
   }
-  if (now < next_copy_ || primary_.id == 0 || silence() >= tuning.silence) return;
+  if (now < next_copy_ || primary_.id == 0 || silence() >= tuning.silence || !may_copy()) return;
   if (!needs_copy() && (now < next_repair_ || core_.engine.damage().empty())) return copy_failure_.clear();
   next_repair_ = now + 4 * tuning.patience;
   copy_.emplace(core_, primary_);
@@ -164,6 +167,13 @@ void Standby::tick() {
 }
 
 std::string Standby::trouble() const {
+  if (core_.log.last() == 0 && !core_.engine.doubt().empty() && !primary_serves()) {
+    return fmt::format(
+        "this member casts no vote, and keeps its files until it hears a primary with a majority: {}. If "
+        "none "
+        "comes, put that right, or see 'A majority is gone' in the manual",
+        core_.engine.doubt());
+  }
   if (!refused_.empty()) return "the primary refuses this member: " + plain_text(refused_);
   if (!copy_failure_.empty())
     return "this member cannot copy the primary's data: " + plain_text(copy_failure_);

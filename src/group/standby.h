@@ -41,6 +41,7 @@ class Standby {
   [[nodiscard]] std::optional<Instant> date_of(const Append& append) const;
   void try_coordinator();
   void answer();
+  [[nodiscard]] bool may_copy() const;
   void review_copy();
   void review_reads();
 

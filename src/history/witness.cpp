@@ -130,6 +130,10 @@ uint64_t next_restore_id(uint64_t last, Environment environment) {
   return std::max(last, now) + 1 + environment.random.next() % kSpread;
 }
 
+std::array<Path, 3> marks_beside(const Path& witness) {
+  return {Path(witness) += ".member", Path(witness) += ".member-0", Path(witness) += ".member-1"};
+}
+
 Witness::Witness(Disk& disk, const Path& state_directory, const Path& directory,
                  std::shared_ptr<spdlog::logger> log)
     : disk_(disk),
@@ -159,6 +163,12 @@ void Witness::move_from(const Path& former_file) {
   // A rename touches the file as a copy would.
   if (witnessed_) write(*witnessed_, 0);
   disk_.remove(seal_of(former_file));
+  // They go first, since nothing leads to them once the witness has gone.
+  const auto former_marks = marks_beside(former_file);
+  for (size_t index = 0; index < former_marks.size(); ++index) {
+    if (disk_.exists(former_marks[index])) disk_.rename(former_marks[index], marks_beside(path_)[index]);
+  }
+  disk_.sync_directory(path_.parent_path());
   disk_.rename(former_file, path_);
   disk_.sync_directory(path_.parent_path());
   // Or it would not follow the directory any further.

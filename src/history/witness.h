@@ -8,6 +8,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <array>
 #include <functional>
 #include <mutex>
 #include <optional>
@@ -62,9 +63,12 @@ struct WitnessRecord {
 // A restore id that the node never had, and above the one given, so that the later of two can be told.
 uint64_t next_restore_id(uint64_t last, Environment environment);
 
+// What a group's member keeps beside its witness: its mark, and then its two live marks.
+std::array<Path, 3> marks_beside(const Path& witness);
+
 class Witness {
  public:
-  // Locks the witness of `directory`, which follows it if it was moved.
+  // Locks the witness of `directory`, which follows it if it was moved, as do the marks.
   // Throws kInvalid if it is locked, of an unknown format or misplaced.
   Witness(Disk& disk, const Path& state_directory, const Path& directory,
           std::shared_ptr<spdlog::logger> log = spdlog::default_logger());

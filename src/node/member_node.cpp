@@ -128,7 +128,8 @@ std::unique_ptr<Node> open_member(Environment environment, Scheduler& scheduler,
   if (!options.advertise.empty()) options.advertise = Address::parse(options.advertise).text();
   if (options.name.empty()) options.name = options.advertise;
   const auto engine = std::make_shared<MemberEngine>(environment, scheduler, replica_options(options),
-                                                     PrimaryKey::parse(options.key));
+                                                     PrimaryKey::parse(options.key),
+                                                     contact_of(options, options.fleet_listen));
   return std::make_unique<MemberNode>(environment, scheduler, std::make_unique<FleetPort>(network),
                                       coordinator, options, engine);
 }

@@ -13,7 +13,7 @@ constexpr Bytes kDataMagic = "TIDEDATA";
 // The names that are replaced or removed in a directory of ours: the store's, and those of the layers above.
 constexpr std::array kHeaderFiles{"header.0", "header.1"};
 constexpr std::array kSideFiles{kStagingFile, kReceivedFile, kScrubFile};
-constexpr std::array kNodeFiles{"fleet",  "fleet.ids", "followers", "incoming.delta",
+constexpr std::array kNodeFiles{"fleet",  "fleet.ids", "followers", "incoming.delta", "leaving",
                                 "member", "path",      "proofs",    "shortcut"};
 
 // Or is the temporary file of one of them.

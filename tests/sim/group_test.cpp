@@ -111,6 +111,11 @@ TEST_F(Group, APrimaryWhoseDiskHangsIsReplacedAsSoonAsOneThatIsSilent) {
           return operation.path.contains("/log.") ||
                  (region.clock.now() >= all_from && operation.path.starts_with(kDataDirectory.native()));
         });
+    // The clients pause at random, and an idle disk cannot be seen to hang.
+    Commit conflict;
+    conflict.set_id("takes no version");
+    conflict.require("no such key", "");
+    old.node()->commit({conflict}, [](const auto& /*results*/) {});
     EXPECT_LT(time_to_resume(old), 1100ms);
     region.run_for(20s);
     become_whole();
@@ -532,10 +537,12 @@ TEST_F(Group, APromotedFollowerFencesEveryMember) {
   promote_directory(promoted.environment(), promoted.replica_options(), Founding::of(settings.geometry).key);
   promoted.is_primary = true;
   promoted.start();
-  region.run_for(10s);
-  for (Machine& member : region.members)
+  // Past the region's checks, which expect no fence.
+  region.scheduler.run_for(10s);
+  for (Machine& member : region.members) {
     EXPECT_EQ(member.status().state, NodeState::kFenced) << region.describe();
-  EXPECT_EQ(region.primary(), nullptr);
+    EXPECT_THROW(member.node()->replica().view(), Error);
+  }
 }
 
 TEST_F(Group, WithItsMajorityGoneItRefusesAndOneMemberCanBeginAgain) {
@@ -553,8 +560,7 @@ TEST_F(Group, WithItsMajorityGoneItRefusesAndOneMemberCanBeginAgain) {
   region.stop_clients();
 
   EXPECT_THROW(restore_directory(survivor.environment(), survivor.replica_options(), {}), Error);
-  group::leave_group(survivor.environment(), survivor.replica_options());
-  EXPECT_GE(restore_directory(survivor.environment(), survivor.replica_options(), {}).from,
+  EXPECT_GE(group::restore_member(survivor.environment(), survivor.replica_options()).from,
             region.acknowledged());
   region.coordinator.forget();
   for (Machine& machine : region.members) {

@@ -17,9 +17,13 @@ struct Member {
     disk.make_directory("/data");
     disk.make_directory("/state");
     start();
+    group::MemberState joined = files->state();
+    joined.copying = true;
+    files->write({.state = joined});
   }
-  void start() {
-    files.emplace(Environment{disk, clock, random}, "/data", "/state/witness", kSegmentBytes, false);
+  void start(const Path& witness = "/state/witness") {
+    files.emplace(Environment{disk, clock, random}, "/data", witness, kSegmentBytes);
+    files->begin(false);
   }
   void write(size_t entry_bytes) {
     const auto entry = std::make_shared<const group::Entry>(1, answered, random.bytes(entry_bytes));
@@ -68,6 +72,27 @@ TEST(MemberFiles, APowerLossInsideAWriteCostsNeitherItsIdNorAnAnsweredEntry) {
     member.start();
     ASSERT_EQ(member.files->state().id, id) << "seed " << seed;
     ASSERT_GE(member.files->take_entries().size(), member.answered) << "seed " << seed;
+  }
+}
+
+TEST(MemberFiles, ADoubtChangesNothingUntilACopyHasCome) {
+  Member member(1);
+  const group::MemberId id = member.files->state().id;
+  member.write(300);
+  member.disk.make_directory("/typo");
+  for (const bool copied : {false, true}) {
+    member.start("/typo/witness");
+    group::MemberState stranger = member.files->state();
+    EXPECT_NE(stranger.id, id);
+    EXPECT_THAT(member.files->doubt(), testing::HasSubstr("--state-dir"));
+    EXPECT_TRUE(member.files->take_entries().empty());
+    stranger.term = 7;
+    stranger.copying = copied;
+    member.files->write({.state = stranger});
+    member.lose_power();
+    member.start(copied ? "/typo/witness" : "/state/witness");
+    EXPECT_EQ(member.files->state().id, copied ? stranger.id : id);
+    EXPECT_EQ(member.files->take_entries().size(), copied ? 0 : member.answered);
   }
 }
 

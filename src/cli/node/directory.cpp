@@ -67,16 +67,17 @@ DirectoryReport verify(const Local& local) {
 
 Restored restore(const RestoreCommand& command) try {
   const Environment environment = system_environment();
-  if (command.force && environment.disk.exists(command.local.directory / kMemberFile)) {
-    group::leave_group(environment, replica_options(command.local));
-    fmt::print("It has left its group. Never start the other members on their old directories.\n");
-  }
   Progress progress("Restoring");
   RestoreChecks checks{.accept_damaged_pages = command.accept_damage};
   if (!command.force) checks.approve = [&](const JumpPlan& plan) { approve_restore(command, plan); };
   const auto backup = command.from.empty() ? std::nullopt : std::optional(command.from);
-  return restore_directory(environment, replica_options(command.local), backup, reporting_to(progress),
-                           checks);
+  const ReplicaOptions options = replica_options(command.local);
+  if (!command.force || !environment.disk.exists(options.directory / kMemberFile))
+    return restore_directory(environment, options, backup, reporting_to(progress), checks);
+  const Restored restored =
+      group::restore_member(environment, options, backup, reporting_to(progress), checks);
+  fmt::print("It has left its group. Never start the other members on their old directories.\n");
+  return restored;
 } catch (const Error& error) {
   if (error.code() != Code::kConflict) throw;
   fail(error.code(),

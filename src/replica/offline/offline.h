@@ -37,6 +37,7 @@ struct RestoreChecks {
   // IDs are refused too, as Error(kConflict).
   std::function<void(const JumpPlan&)> approve;
   bool accept_damaged_pages = false;
+  bool accept_member = false;  // the caller takes it out of its group afterwards
 };
 
 // From a backup file, or else accepts what is in the directory. Either is verified first, and a refusal

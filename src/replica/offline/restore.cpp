@@ -28,11 +28,11 @@ void require_same_database(const PublicKey& one, std::string_view one_name, cons
 // A stopped node's directory, and what is known of its past.
 class StoppedNode {
  public:
-  StoppedNode(Environment environment, const ReplicaOptions& options)
+  StoppedNode(Environment environment, const ReplicaOptions& options, bool accept_member = false)
       : environment_(environment),
         options_(options),
         witness_(environment.disk, options.state_directory, options.directory) {
-    require_no_member(environment.disk, options.directory);
+    if (!accept_member) require_no_member(environment.disk, options.directory);
   }
 
   // Reads the data as far as it is sound, and leaves the log as it is. Returns its history, if it has any
@@ -172,6 +172,9 @@ class StoppedNode {
   Restored testify(bool primary, Version from) {
     const Label label = store_->current()->label();
     const StoredHistory history = StoredHistory::of(label).value_or(StoredHistory());
+    // They would keep it from founding a group, even if its directory was emptied.
+    for (const Path& mark : marks_beside(witness_.path())) environment_.disk.remove(mark);
+    environment_.disk.sync_directory(witness_.path().parent_path());
     witness_.save({.database = database_id_of(key_),
                    .node_id = witnessed_ ? witnessed_->node_id : environment_.random.next(),
                    .shown = history.lineage->point_at(label.version),
@@ -273,7 +276,7 @@ StoredHistory open_with_data(StoppedNode& stopped, const Path& directory) {
 Restored restore_in_place(Environment environment, const ReplicaOptions& options,
                           const RestoreProgress& progress, const RestoreChecks& checks) {
   require_database(environment.disk, options.directory);
-  StoppedNode stopped(environment, options);
+  StoppedNode stopped(environment, options, checks.accept_member);
   const StoredHistory history = open_with_data(stopped, options.directory);
   const bool primary = holds_key_of(history.key, environment.disk, options.directory);
   Label label = stopped.label();
@@ -298,7 +301,7 @@ Restored restore_from(Environment environment, const ReplicaOptions& options, Ba
                       const RestoreChecks& checks) {
   const Position& position = backup.position();
   const bool primary = holds_key_of(backup.key(), environment.disk, options.directory);
-  StoppedNode stopped(environment, options);
+  StoppedNode stopped(environment, options, checks.accept_member);
   stopped.open_if_possible(backup.key(), "the backup");
   stopped.identify(backup.key());
   const uint64_t restore_id = stopped.new_restore_id();

@@ -1,0 +1,7 @@
+# Members damaged key stays
+
+- **Found by:** the tester of the group.
+- **Showed:** A rotted `primary.key` went unnoticed until `restore --force` needed it.
+- **Cause:** A start checked only that the file was there.
+- **Fix:** It is read, and written again from `--key-file`.
+- **Test:** `tests/faults/group/members_damaged_key_stays.py`.
