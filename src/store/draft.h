@@ -29,6 +29,8 @@ class Draft {
                        const Ref* held = nullptr) = 0;
   // The pages of a value for which Geometry::is_large holds. `held` is as above.
   virtual Ref add_value(Bytes value, Version birth, const Ref* held = nullptr) = 0;
+  // Says whose value add_value is about to get, and which cells come before it in its leaf.
+  virtual void announce_value(std::span<const Cell> /*before*/, Bytes /*key*/, Bytes /*value*/) {}
   // As add_page, for a page that takes the place of `held` and has its key range. Neither has a large value,
   // the keys stay in order, and each new child was made by this call too. The tree must come to reach it.
   virtual Ref amend_page(const Ref& held, const Page& page, std::span<const Amendment> amendments,

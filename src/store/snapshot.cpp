@@ -13,16 +13,16 @@ Snapshot::~Snapshot() = default;
 const PageSource& Snapshot::pages() const { return file_; }
 
 std::optional<std::string> Snapshot::get(Bytes key, Access access) const {
-  return TreeReader(file_, root_, access, &top_).get(key);
+  return TreeReader(file_, root_, access, &top_).with_repairs().get(key);
 }
 
 bool Snapshot::append_value(Bytes key, Access access, const BeforeValue& before, std::string& out) const {
-  return TreeReader(file_, root_, access, &top_).append_value(key, before, out);
+  return TreeReader(file_, root_, access, &top_).with_repairs().append_value(key, before, out);
 }
 
 void Snapshot::scan(const KeyRange& range, Direction direction, const Visitor& visit, Access access,
                     const BeforeLarge& before_large) const {
-  TreeReader(file_, root_, access).scan(range, direction, visit, before_large);
+  TreeReader(file_, root_, access).with_repairs().scan(range, direction, visit, before_large);
 }
 
 void Snapshot::prefetch(Bytes key) const { TreeReader(file_, root_, Access::kKeep).prefetch(key); }

@@ -18,6 +18,7 @@ void free_unsaved(const Ref& ref) {
 Tip::Tip(PageFile& file, const Ref& root, const Label& label) : file_(file), lifetimes_(file.space()) {
   move_to(root, label);
   publish(state());
+  file.set_newest([this] { return published().snapshot; });
 }
 
 Tip::~Tip() { free_unsaved(snapshot_->root()); }

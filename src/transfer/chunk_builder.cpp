@@ -284,6 +284,7 @@ void ChunkBuilder::add_cell(Bytes key, Bytes value, Version stamp) {
     count_pages(pages_of_value(value.size(), geometry_));
     const Version birth = cell.written != 0 ? std::exchange(cell.written, 0) : stamp;
     cell.large_size = static_cast<uint32_t>(value.size());
+    draft_.announce_value(leaf.cells, key, value);
     cell.ref = draft_.add_value(value, birth, pointer_to(held_pages_.twin_value(key, birth)));
   }
   leaf.cells.push_back(cell);

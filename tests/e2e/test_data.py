@@ -7,6 +7,7 @@ import json
 import random
 import socket
 import subprocess
+import sys
 import time
 
 import pytest
@@ -433,3 +434,29 @@ def test_a_backup_outlasts_a_pause_of_its_reader(lab):
         (lab.directory / "backup").write_bytes(backup.stdout.read())
     assert backup.returncode == 0
     lab.run("verify", "backup")
+
+
+def test_sorting_keeps_to_its_memory_however_many_runs_there_are(lab, primary):
+    source = random.Random(1)
+    rows = [(source.randrange(300), number) for number in range(6000)]
+    with open(lab.directory / "data.jsonl", "w") as file:
+        file.writelines(f'{{"key":"{key}","value":"{f"{number:05}" * 20_000}"}}\n' for key, number in rows)
+    words = [BINARY, "import", primary.address, lab.directory / "data.jsonl", "--sort-mb", "1"]
+    # A child counts its parent's memory at the fork, so a small process starts it.
+    measure = "import resource as r, subprocess as s, sys; s.run(sys.argv[1:], check=True); "
+    measure += "print(r.getrusage(r.RUSAGE_CHILDREN).ru_maxrss)"
+    assert int(subprocess.check_output([sys.executable, "-c", measure, *words])) < 100 << 10
+    assert primary.contents() == {
+        b"%d" % key: b"%05d" % number * 20_000 for key, number in dict(rows).items()
+    }
+
+
+def test_diff_keeps_large_and_small_values_in_order(lab, primary):
+    source = random.Random(1)
+    expected = {b"%04d" % n: source.randbytes(source.choice([0, 9, 900, 9000, 90_000])) for n in range(1500)}
+    primary.put(expected)
+    lab.run("backup", primary.address, "backup")
+    assert lab.run("diff", primary.address, "backup").stdout == ""
+    primary.call("COMMIT", "DELRANGE", "0100", "1400", "PUT", "0500x", "new")
+    lab.run("import", primary.address, "-", input=lab.run("diff", primary.address, "backup").stdout)
+    assert primary.contents() == expected

@@ -178,6 +178,30 @@ TEST_F(Drafts, ADamagedPageIsAnErrorForItsKeysAloneUntilItIsGrafted) {
   }
 }
 
+TEST_F(Drafts, AnOlderVersionReadsARepairForAsLongAsTheNewestHasThatPage) {
+  for (const int level : {0, 1}) {
+    const int depth = damage_copy_at_level(level);
+    const SnapshotPtr older = copy->current();
+    const auto expected = source->current()->get(TestStore::key(0));
+    const auto read_first = [&] { return older->get(TestStore::key(0)); };
+    const auto count = [](const Snapshot& snapshot) {
+      size_t keys = 0;
+      snapshot.scan({}, Direction::kBackward, [&](Bytes, Bytes) { return ++keys > 0; });
+      return keys;
+    };
+    EXPECT_EQ(code_thrown_by(read_first), Code::kCorrupt);
+    copy->graft(copy->damage().at(0), [&](Draft& draft) {
+      return copy_tree(source->current()->pages(), ref_at_depth(*source->current(), depth), draft);
+    });
+    for (TestStore* store : {&source, &copy}) store->commit(put(TestStore::key(2999), "far away"));
+    EXPECT_EQ(read_first(), expected);
+    EXPECT_EQ(count(*older), count(*source->current()));
+
+    for (TestStore* store : {&source, &copy}) store->commit(put(TestStore::key(0), fmt::to_string(level)));
+    EXPECT_EQ(code_thrown_by(read_first), Code::kCorrupt);
+  }
+}
+
 TEST_F(Drafts, ACommitToAGraftedPageSurvivesACrashBeforeTheNextCheckpoint) {
   Commit mixed = put(TestStore::key(1), std::string(5000, 'x'));
   mixed.erase(TestStore::key(2));

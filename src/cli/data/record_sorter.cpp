@@ -10,7 +10,8 @@ namespace {
 
 constexpr size_t kSpillThreads = 3;
 constexpr size_t kWriteBytes = size_t{1} << 20;
-constexpr size_t kReadBytes = size_t{64} << 10;
+constexpr size_t kMostReadBytes = size_t{64} << 10;
+constexpr size_t kLeastReadBytes = size_t{8} << 10;
 
 // A record is its sizes, its key and its value.
 struct Sizes {
@@ -26,6 +27,13 @@ Bytes whole(const char* record) { return {record, load_fixed<Sizes>(record).of_r
 RecordValue value_of(const char* record) {
   const auto sizes = load_fixed<Sizes>(record);
   return sizes.deleted != 0 ? std::nullopt : RecordValue({record + sizeof(Sizes) + sizes.key, sizes.value});
+}
+
+void append_record(std::string& out, Bytes key, RecordValue value) {
+  const Bytes bytes = value.value_or("");
+  put_fixed(out, Sizes{static_cast<uint16_t>(key.size()), static_cast<uint16_t>(!value),
+                       static_cast<uint32_t>(bytes.size())});
+  out.append(key).append(bytes);
 }
 
 // Holds the start of the key, so that most comparisons need not fetch the record from memory.
@@ -62,7 +70,9 @@ std::vector<Entry> sorted(Bytes records, size_t count) {
 // Reads a run. Only the key has to be in the buffer, so that many runs of large values take little memory.
 class RecordSorter::Cursor {
  public:
-  Cursor(File& file, Run run) : file_(file), rest_(run) { fill(); }
+  Cursor(File& file, Run run, size_t read_bytes) : file_(file), rest_(run), read_bytes_(read_bytes) {
+    fill();
+  }
 
   [[nodiscard]] bool done() const { return rest_.begin == rest_.end; }
   [[nodiscard]] Bytes key() const { return key_of(head()); }
@@ -92,29 +102,29 @@ class RecordSorter::Cursor {
   [[nodiscard]] const char* head() const { return buffer_.data() + at_; }
 
   void fill() {
-    buffer_.resize(std::min<uint64_t>(kReadBytes, rest_.end - rest_.begin));
+    buffer_.resize(std::min<uint64_t>(read_bytes_, rest_.end - rest_.begin));
     file_.read(rest_.begin, buffer_);
-    file_.prefetch(rest_.begin + buffer_.size(), kReadBytes);
+    file_.prefetch(rest_.begin + buffer_.size(), read_bytes_);
     at_ = 0;
   }
 
   File& file_;
   Run rest_;
+  size_t read_bytes_;
   std::string buffer_;
   size_t at_ = 0;
 };
 
 RecordSorter::RecordSorter(Path temp_directory, size_t memory_bytes)
-    : temp_directory_(std::move(temp_directory)), run_bytes_(memory_bytes / (kSpillThreads + 1)) {}
+    : temp_directory_(std::move(temp_directory)),
+      memory_bytes_(memory_bytes),
+      run_bytes_(memory_bytes / (kSpillThreads + 1)) {}
 
 void RecordSorter::add(Bytes key, RecordValue value) {
-  const Bytes bytes = value.value_or("");
-  const Sizes sizes{static_cast<uint16_t>(key.size()), static_cast<uint16_t>(!value),
-                    static_cast<uint32_t>(bytes.size())};
-  if (unsorted_.size() + sizes.of_record() + sizeof(Entry) * unsorted_count_ > run_bytes_) spill();
+  const size_t size = sizeof(Sizes) + key.size() + value.value_or("").size();
+  if (unsorted_.size() + size + sizeof(Entry) * unsorted_count_ > run_bytes_) spill();
   unsorted_.reserve(run_bytes_);
-  put_fixed(unsorted_, sizes);
-  unsorted_.append(key).append(bytes);
+  append_record(unsorted_, key, value);
   ++unsorted_count_;
   ++added_;
 }
@@ -152,10 +162,40 @@ void RecordSorter::wait_for_spills(size_t left_running) {
 void RecordSorter::finish() {
   if (file_) spill();
   wait_for_spills(0);
+  const size_t most_runs = std::max<size_t>(memory_bytes_ / kLeastReadBytes, 2);
+  while (runs_.size() > most_runs) {
+    const std::vector<Run> runs = std::exchange(runs_, {});
+    uint64_t end = runs.back().end;
+    for (size_t first = 0; first < runs.size(); first += most_runs) {
+      runs_.push_back(join(std::span(runs).subspan(first, std::min(most_runs, runs.size() - first)), end));
+      end = runs_.back().end;
+    }
+  }
+}
+
+RecordSorter::Run RecordSorter::join(std::span<const Run> runs, uint64_t at) {
+  Run joined{at, at};
+  std::string block;
+  const auto write_block = [&] {
+    file_->write(joined.end, block);
+    joined.end += block.size();
+    block.clear();
+  };
+  uint64_t kept = 0;
+  merge(runs, [&](Bytes key, RecordValue value) {
+    ++kept;
+    append_record(block, key, value);
+    if (block.size() >= kWriteBytes) write_block();
+  });
+  write_block();
+  file_->sync();
+  file_->discard(runs.front().begin, runs.back().end - runs.front().begin);
+  added_ -= std::exchange(drained_, 0) - kept;
+  return joined;
 }
 
 void RecordSorter::drain(const RecordSink& sink) {
-  if (file_) return merge(sink);
+  if (file_) return merge(runs_, sink);
   const std::vector<Entry> order = sorted(unsorted_, unsorted_count_);
   for (const Entry& entry : order) {
     const Bytes key = key_of(entry.record);
@@ -164,14 +204,15 @@ void RecordSorter::drain(const RecordSink& sink) {
   }
 }
 
-void RecordSorter::merge(const RecordSink& sink) {
+void RecordSorter::merge(std::span<const Run> runs, const RecordSink& sink) {
+  const size_t read_bytes = std::clamp(memory_bytes_ / runs.size(), kLeastReadBytes, kMostReadBytes);
   std::vector<Cursor> cursors;
-  cursors.reserve(runs_.size());
+  cursors.reserve(runs.size());
   const auto comes_later = [](const Cursor* a, const Cursor* b) {
     return std::pair(a->key(), a) > std::pair(b->key(), b);
   };
   std::priority_queue<Cursor*, std::vector<Cursor*>, decltype(comes_later)> heads;
-  for (const Run& run : runs_) heads.push(&cursors.emplace_back(*file_, run));
+  for (const Run& run : runs) heads.push(&cursors.emplace_back(*file_, run, read_bytes));
 
   std::string key;
   std::string buffer;

@@ -31,9 +31,12 @@ class RecordSorter {
 
   void spill();
   void wait_for_spills(size_t left_running);
-  void merge(const RecordSink& sink);
+  // Merges neighbouring runs into one at that offset, where there are too many to read side by side.
+  Run join(std::span<const Run> runs, uint64_t at);
+  void merge(std::span<const Run> runs, const RecordSink& sink);
 
   Path temp_directory_;
+  size_t memory_bytes_;
   size_t run_bytes_;
   std::string unsorted_;
   size_t unsorted_count_ = 0;

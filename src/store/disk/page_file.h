@@ -1,6 +1,8 @@
 // The data file as pages: checked reads through the caches, and the damage that they meet. Thread-safe.
 #pragma once
 
+#include <functional>
+#include <memory>
 #include <set>
 
 #include "store/disk/free_space.h"
@@ -9,6 +11,8 @@
 #include "store/disk/segment_use.h"
 
 namespace tidemark {
+
+class Snapshot;
 
 class PageFile final : public PageSource {
  public:
@@ -35,6 +39,11 @@ class PageFile final : public PageSource {
   std::set<std::string> take_suspects();
   // Further damage is found again by the scrub, once this much has been repaired.
   static constexpr size_t kMaxSuspects = 4096;
+
+  // The version that readers are given now. A repair reaches it, and not those that were given before.
+  using NewestSnapshot = std::function<std::shared_ptr<const Snapshot>()>;
+  void set_newest(NewestSnapshot newest) { newest_ = std::move(newest); }
+  [[nodiscard]] std::shared_ptr<const Snapshot> newest() const { return newest_(); }
 
   // Call with what each new header uses. It divides the cache between pages and records.
   void note_saved(const SegmentUse& used);
@@ -69,6 +78,7 @@ class PageFile final : public PageSource {
   mutable PageCache cache_;
   mutable RecordFile records_;
   FreeSpace space_;
+  NewestSnapshot newest_;
 
   mutable std::mutex damage_mutex_;
   std::set<std::string> suspects_;

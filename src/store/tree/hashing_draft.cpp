@@ -20,16 +20,30 @@ Ref HashingDraft::add_page(unsigned level, std::span<const Cell> cells, Version 
   for (const Cell& cell : cells) {
     ++keys_;
     key_value_bytes_ += cell.key.size() + (cell.large() ? cell.large_size : cell.value.size());
-    if (on_record_) on_record_(cell.key.str(), cell.large() ? large_values_[cell.ref.hash] : cell.value);
   }
-  large_values_.clear();
+  if (on_record_) give_rest(cells);
+  given_ = 0;
   return ref;
 }
 
 Ref HashingDraft::add_value(Bytes value, Version birth, const Ref* /*held*/) {
-  const Ref ref = builder_.add_value(value, birth, nullptr);
-  if (on_record_) large_values_.emplace(ref.hash, value);
-  return ref;
+  return builder_.add_value(value, birth, nullptr);
+}
+
+// At once, since the values of one leaf can take gigabytes.
+void HashingDraft::announce_value(std::span<const Cell> before, Bytes key, Bytes value) {
+  if (!on_record_) return;
+  give_rest(before);
+  on_record_(key, value);
+  ++given_;
+}
+
+void HashingDraft::give_rest(std::span<const Cell> cells) {
+  for (; given_ < cells.size(); ++given_) {
+    const Cell& cell = cells[given_];
+    if (cell.large()) fail(Code::kCorrupt, "a snapshot points to a value that it does not give");
+    on_record_(cell.key.str(), cell.value);
+  }
 }
 
 Ref HashingDraft::amend_page(const Ref& /*held*/, const Page& /*page*/,

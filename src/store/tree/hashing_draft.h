@@ -2,22 +2,20 @@
 // it. It can build nothing that refers to earlier pages' content, as a snapshot does not.
 #pragma once
 
-#include <map>
-
 #include "store/tree/tree_builder.h"
 
 namespace tidemark {
 
 class HashingDraft final : public Draft {
  public:
-  // `empty` has no keys. `on_record`, if set, sees each leaf's records as the leaf is added, and its result
-  // is ignored.
+  // `empty` has no keys. `on_record`, if set, sees each record in key order, and its result is ignored.
   HashingDraft(const Snapshot& empty, Visitor on_record);
 
   [[nodiscard]] const Snapshot& base() const override { return empty_; }
   [[nodiscard]] const PageSource& pages() const override { return empty_.pages(); }
   Ref add_page(unsigned level, std::span<const Cell> cells, Version birth, const Ref* held) override;
   Ref add_value(Bytes value, Version birth, const Ref* held) override;
+  void announce_value(std::span<const Cell> before, Bytes key, Bytes value) override;
   Ref amend_page(const Ref& held, const Page& page, std::span<const Amendment> amendments,
                  Version birth) override;
   // Not from several threads.
@@ -28,10 +26,12 @@ class HashingDraft final : public Draft {
   [[nodiscard]] uint64_t key_value_bytes() const { return key_value_bytes_; }
 
  private:
+  void give_rest(std::span<const Cell> cells);
+
   const Snapshot& empty_;
   const Visitor on_record_;
   TreeBuilder builder_;
-  std::map<Digest, std::string> large_values_;  // of the leaf that is being built
+  size_t given_ = 0;  // of the cells of the leaf that is being built
   uint64_t pages_ = 0;
   uint64_t keys_ = 0;
   uint64_t key_value_bytes_ = 0;

@@ -29,10 +29,35 @@ bool needs_siblings(const Page& leaf, const Operation& operation, Geometry geome
 
 }  // namespace
 
+// `key` is one that the damaged page or value is for.
+std::optional<Ref> TreeReader::repair_of(const Ref& damaged, Bytes key) const {
+  if (!uses_repairs_) return {};
+  SnapshotPtr newest = file_.newest();
+  if (newest->root().where == root_.where) return {};
+  const TreeReader reader(file_, newest->root(), access_);
+  Ref ref = newest->root();
+  while (ref.birth != damaged.birth || hash_of(ref) != damaged.hash) {
+    const PageHandle page = reader.load(ref, {key, {}});
+    if (page->is_interior()) {
+      ref = page->ref(page->child_for(key));
+      continue;
+    }
+    const size_t index = page->lower_bound(key);
+    if (!page->holds(index, key) || !page->cell(index).large()) return {};
+    ref = page->cell(index).ref;
+    if (hash_of(ref) != damaged.hash) return {};
+    break;
+  }
+  if (ref.where == damaged.where) return {};
+  lenders_.push_back(std::move(newest));
+  return ref;
+}
+
 PageHandle TreeReader::load(const Ref& ref, const Key& key) const {
   try {
     return file_.load(ref, access_);
   } catch (const Error&) {
+    if (const auto repair = repair_of(ref, key.str())) return load(*repair, key);
     file_.suspect(key.str());
     throw;
   }
@@ -40,9 +65,16 @@ PageHandle TreeReader::load(const Ref& ref, const Key& key) const {
 
 void TreeReader::append_large(const Cell& cell, std::string& out) const {
   if (const size_t needed = out.size() + cell.large_size; needed > out.capacity()) out.reserve(needed);
+  const size_t start = out.size();
   try {
     append_large_value(file_, cell.ref, access_, out);
   } catch (const Error&) {
+    if (const auto repair = repair_of(cell.ref, cell.key.str())) {
+      Cell repaired = cell;
+      repaired.ref = *repair;
+      out.resize(start);
+      return append_large(repaired, out);
+    }
     file_.suspect(cell.key.str());
     throw;
   }
@@ -50,8 +82,15 @@ void TreeReader::append_large(const Cell& cell, std::string& out) const {
 
 PageHandle TreeReader::load_top(size_t slot, const Ref& ref, Bytes key) const {
   const auto from_file = [&] { return load(ref, {key, {}}); };
-  if (top_ == nullptr || ref.unsaved() != nullptr || access_ == Access::kFromDisk) return from_file();
-  return top_->find_or(slot, from_file);
+  if (top_ == nullptr || ref.unsaved() != nullptr || access_ == Access::kFromDisk || !lenders_.empty())
+    return from_file();
+  try {
+    return top_->find_or(slot, [&] { return TreeReader(file_, root_, access_).load(ref, {key, {}}); });
+  } catch (const Error&) {
+    // Another version's page must not be kept with this one's.
+    if (const auto repair = repair_of(ref, key)) return load(*repair, {key, {}});
+    throw;
+  }
 }
 
 PageHandle TreeReader::leaf_for(Bytes key) const {

@@ -14,6 +14,13 @@ class TreeReader {
   TreeReader(PageFile& file, const Ref& root, Access access, TopPages* top = nullptr)
       : file_(file), root_(root), access_(access), top_(top) {}
 
+  // In place of a damaged page, reads the same page of the newest version, if that has it sound. What such a
+  // reader returns must not outlive it.
+  TreeReader& with_repairs() {
+    uses_repairs_ = uses_cache(access_);
+    return *this;
+  }
+
   [[nodiscard]] PageHandle leaf_for(Bytes key) const;
   // Loads the leaves that a TreeEditor is likely to read for this operation.
   void warm(const Operation& operation) const;
@@ -33,6 +40,7 @@ class TreeReader {
   using Siblings = boost::container::static_vector<Ref, 2>;
   using CellVisitor = std::function<bool(const Cell&)>;
   [[nodiscard]] PageHandle load(const Ref& ref, const Key& key) const;
+  [[nodiscard]] std::optional<Ref> repair_of(const Ref& damaged, Bytes key) const;
   [[nodiscard]] PageHandle load_top(size_t slot, const Ref& ref, Bytes key) const;
   // Loads the leaf that holds `key`.
   [[nodiscard]] Siblings siblings_needed(Bytes key, const Operation& operation) const;
@@ -44,6 +52,8 @@ class TreeReader {
   Ref root_;
   Access access_;
   TopPages* top_;
+  bool uses_repairs_ = false;
+  mutable std::vector<SnapshotPtr> lenders_;  // which keep the repaired pages
 };
 
 }  // namespace tidemark
