@@ -21,12 +21,15 @@ A machine that is put back from a backup brings its witness along (K5 to K7).
 | Sign | Verdict |
 |---|---|
 | The witness's inode and birth time | No. `cp -a` over existing files keeps both, and some file systems have neither. |
-| The change time of an empty file that is never written, the seal | Chosen. No tool can set it, and every way of copying a directory moves it. |
-| The witness's change time differs from its modification time | Chosen too. `rsync -a` skips the seal as unchanged, but restores the witness's old modification time. |
+| The change time of an empty file that is never written, the seal | The first choice. No tool can set it, and every way of copying a directory moves it. |
+| The witness's change time differs from its modification time | Its companion. `rsync -a` skips the seal as unchanged, but restores the witness's old modification time. |
 
-Neither sign appears in a restart, a crash or a power loss. A rename of the data directory renames the witness, so its record
-names no seal meanwhile. `chown`, `chmod` or a move by copying does raise the alarm if the node is stopped. A running
-node knows that it has not gone back, and renews the seal.
+Those two took a `chown -R` for a copy, which containers do at each start. That was known and thought rare, which was wrong. They also missed a copy in
+place that skips the seal and keeps no times. A `chown` and `cp -a` over the same files leave the very same times, so no time of a file that stays can tell them apart.
+
+**Chosen: the seal's time of birth, and a new seal again and again.** An old witness then names a seal that has gone, however it was put back.
+That leaves a copy made under the last seal before a crash, half a second at most. Raising the alarm for any change time after a crash would close that, but
+would stop a container that crashes and runs `chown`. Two names take turns, so that commits wait for one write of the witness and not for the new file.
 
 The first start after an upgrade makes the seal. A witness of an older format beside a seal was therefore put back.
 
@@ -34,7 +37,7 @@ The first start after an upgrade makes the seal. A witness of an older format be
 
 A snapshot of the volume from time t, and a power loss at t, leave the same bytes and the same times. A node that is cut off
 must serve after the power loss, so it serves after both. Only other nodes can tell, and the primary's notes and its followers'
-headers do once they meet. Writing the witness's old bytes into it, with no other file touched, is the same case.
+headers do once they meet. Original directories that are renamed aside and back are the same case, since a plain rename must raise no alarm.
 
 ## A primary that was put back
 

@@ -1,19 +1,20 @@
-// Tells a witness that was copied or put back from the one that the node wrote. A copy can have every byte
-// and the time of the last write, but the system stamps it with the time of the copying.
-//
-// The witness is written all the time, so an empty file beside it, the seal, keeps a stamp still.
+// Tells a witness that was copied or put back from the one that the node wrote. The witness names the time
+// at which an empty file beside it, its seal, was made. A copy of the seal is made later, and the node keeps
+// replacing the seal, so a witness that is overwritten in place names one that has gone.
 #pragma once
 
 #include "io/disk.h"
 
 namespace tidemark {
 
-Path seal_of(const Path& witness);
 // When the file was made or last touched in any way, or 0 if it is missing.
 uint64_t stamp_of(Disk& disk, const Path& file);
-// Returns its stamp, which is durable.
-uint64_t make_seal(Disk& disk, const Path& witness);
-// Whether something other than a write has been done to it last, as by a tool that restores a file's times.
-bool was_backdated(Disk& disk, const Path& witness);
+
+// With a stamp of 0, whether it has any.
+bool has_seal(Disk& disk, const Path& witness, uint64_t stamp);
+// Makes one beside the seal with the stamp `kept`, if there is such. Returns its stamp, which is durable.
+uint64_t make_seal(Disk& disk, const Path& witness, uint64_t kept);
+// Durably, all but the one with that stamp.
+void remove_seals(Disk& disk, const Path& witness, uint64_t kept = 0);
 
 }  // namespace tidemark

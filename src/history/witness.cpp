@@ -100,8 +100,8 @@ std::optional<size_t> read_blocks(File& file, std::span<char> blocks) {
 
 bool is_a_copy(Disk& disk, const Path& file, const Slot& slot) {
   // No seal is made before the witness has the format for it.
-  if (slot.format < kFirstSealedFormat) return disk.exists(seal_of(file));
-  return slot.seal != 0 && (slot.seal != stamp_of(disk, seal_of(file)) || was_backdated(disk, file));
+  if (slot.format < kFirstSealedFormat) return has_seal(disk, file, 0);
+  return slot.seal != 0 && !has_seal(disk, file, slot.seal);
 }
 
 // Of a directory's canonical path.
@@ -154,15 +154,14 @@ Witness::Witness(Disk& disk, const Path& state_directory, const Path& directory,
     }
   }
   disk.sync_directory(state_directory);
-  if (witnessed_ && seal_ == 0) seal(*witnessed_);
+  if (witnessed_ && seal_ == 0) renew_seal();
 }
 
 void Witness::move_from(const Path& former_file) {
   const auto locked_meanwhile = std::move(file_);
   load(former_file);
-  // A rename touches the file as a copy would.
   if (witnessed_) write(*witnessed_, 0);
-  disk_.remove(seal_of(former_file));
+  remove_seals(disk_, former_file);
   // They go first, since nothing leads to them once the witness has gone.
   const auto former_marks = marks_beside(former_file);
   for (size_t index = 0; index < former_marks.size(); ++index) {
@@ -198,11 +197,6 @@ void Witness::load(const Path& file) {
     next_slot_ = (newest_index + 1) % kSlots;
   }
   const bool copied = newest && is_a_copy(disk_, file, *newest);
-  // Any write hides the signs of a copy, so they are made to last first.
-  if (copied && newest->format >= kFirstSealedFormat) {
-    disk_.remove(seal_of(file));
-    disk_.sync_directory(file.parent_path());
-  }
 
   if (const uint64_t size = file_->size(); size < blocks.size()) {
     // Takes its room now, so that a full disk cannot stop a write later.
@@ -235,14 +229,14 @@ std::optional<WitnessRecord> Witness::read(const DatabaseId& database) const {
 
 void Witness::save(const WitnessRecord& witnessed) {
   const std::lock_guard lock(writing_);
-  seal_ == 0 ? seal(witnessed) : write(witnessed, seal_);
+  change_to(witnessed);
   note_path(disk_, directory_, *log_);
 }
 
 void Witness::update(const std::function<bool(WitnessRecord&)>& change) {
   const std::lock_guard lock(writing_);
   std::optional<WitnessRecord> next = witnessed_;
-  if (next && change(*next) && next != witnessed_) write(*next, seal_);
+  if (next && change(*next) && next != witnessed_) change_to(*next);
 }
 
 void Witness::raise(Doubt doubt) {
@@ -264,15 +258,42 @@ void Witness::require_writable() {
 
 void Witness::look_after() {
   require_writable();
-  const uint64_t stamp = stamp_of(disk_, seal_of(path_));
-  const std::lock_guard lock(writing_);
-  if (witnessed_ && (seal_ == 0 || stamp != seal_)) seal(*witnessed_);
+  std::unique_lock lock(writing_);
+  if (!witnessed_ || (seal_ != 0 && !changed_under_seal_ && has_seal(disk_, path_, seal_))) return;
+  lock.unlock();
+  renew_seal();
 }
 
-// The record names no seal while one is being made, so a crash meanwhile raises no alarm.
-void Witness::seal(const WitnessRecord& witnessed) {
+// The record names one of two seals throughout, so a crash raises no alarm, and changes wait for one write.
+void Witness::renew_seal() {
+  std::unique_lock lock(writing_);
+  renewed_ = true;
+  const uint64_t old = seal_;
+  lock.unlock();
+  const uint64_t made = make_seal(disk_, path_, old);
+  lock.lock();
+  write(*witnessed_, made);
+  changed_under_seal_ = false;
+  lock.unlock();
+  remove_seals(disk_, path_, made);
+}
+
+// A copy from before this run must be told as soon as the run has changed anything.
+void Witness::change_to(const WitnessRecord& witnessed) {
+  if (renewed_) {
+    write(witnessed, seal_);
+    changed_under_seal_ = true;
+    return;
+  }
   write(witnessed, 0);
-  write(witnessed, make_seal(disk_, path_));
+  remove_seals(disk_, path_);
+  renewed_ = true;
+  try {
+    write(witnessed, make_seal(disk_, path_, 0));
+  } catch (const Error& error) {
+    // A full disk must not stop the change. look_after() tries again.
+    if (error.code() != Code::kNoSpace) throw;
+  }
 }
 
 void Witness::write(const WitnessRecord& witnessed, uint64_t seal) {

@@ -83,7 +83,7 @@ class Witness {
   [[nodiscard]] std::optional<Error> trouble() const;
   // After a failed write, writes again, which throws while the disk is no better.
   void require_writable();
-  // For now and then. As require_writable(), and it renews a seal that was touched while the node ran.
+  // For one thread, now and then and at a stop. As require_writable(), and after a change it renews the seal.
   void look_after();
   // Durably, and never in place of kNeedsVoucher. Call it before giving up data, which leaves no trace in the
   // directory.
@@ -96,8 +96,9 @@ class Witness {
  private:
   void load(const Path& file);
   void move_from(const Path& former_file);
+  void renew_seal();
   // These need `writing_`.
-  void seal(const WitnessRecord& witnessed);
+  void change_to(const WitnessRecord& witnessed);
   void write(const WitnessRecord& witnessed, uint64_t seal);
 
   Disk& disk_;
@@ -109,7 +110,9 @@ class Witness {
 
   std::mutex writing_;
   uint64_t sequence_ = 0;
-  uint64_t seal_ = 0;  // its stamp, or 0 while there is none to go by
+  uint64_t seal_ = 0;     // its stamp, or 0 while there is none to go by
+  bool renewed_ = false;  // in this run
+  bool changed_under_seal_ = false;
   size_t next_slot_ = 0;
   size_t next_copy_ = 0;  // stays on a copy whose write failed, so that the other is not torn too
 

@@ -48,7 +48,7 @@ enum class Open : uint8_t { kRead, kExisting, kCreate /* if missing, with mode 0
 
 // In nanoseconds.
 struct FileTimes {
-  uint64_t written = 0;  // a copy can be given the original's
+  uint64_t born = 0;     // no tool can set it; 0 if the file system does not keep it
   uint64_t changed = 0;  // written, made, renamed, or given another owner, mode or time; no tool can set it
 };
 

@@ -53,8 +53,6 @@ void copy_to(const Path& path, int source) {
     copy->sync();
     if (disk.exists(path)) fail(Code::kIo, "another file has taken its name");
     disk.rename(temporary, path);
-    // Or the rename would make a witness look like one from a backup.
-    ::utimensat(AT_FDCWD, path.c_str(), nullptr, 0);
   } catch (const Error&) {
     disk.remove(temporary);
     throw;

@@ -211,12 +211,13 @@ class PosixDisk final : public Disk {
   }
 
   FileTimes times(const Path& path) override {
-    struct stat found{};
-    if (::stat(path.c_str(), &found) != 0) fail_to("look at", path);
-    const auto nanoseconds = [](const timespec& time) {
-      return static_cast<uint64_t>(time.tv_sec) * 1'000'000'000 + static_cast<uint64_t>(time.tv_nsec);
+    struct statx found{};
+    if (::statx(AT_FDCWD, path.c_str(), 0, STATX_BTIME | STATX_CTIME, &found) != 0) fail_to("look at", path);
+    const auto nanoseconds = [](const statx_timestamp& time) {
+      return static_cast<uint64_t>(time.tv_sec) * 1'000'000'000 + time.tv_nsec;
     };
-    return {nanoseconds(found.st_mtim), nanoseconds(found.st_ctim)};
+    return {(found.stx_mask & STATX_BTIME) != 0 ? nanoseconds(found.stx_btime) : 0,
+            nanoseconds(found.stx_ctime)};
   }
 
   std::vector<std::string> list(const Path& directory) override {

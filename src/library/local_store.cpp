@@ -48,7 +48,15 @@ LocalStore::LocalStore(const Path& directory, const LocalStoreOptions& options)
 
 LocalStore::~LocalStore() {
   // With the lock still held, so that nobody opens a directory that is half put back.
-  guard_.review(true);
+  review_files(true);
+}
+
+void LocalStore::review_files(bool last) {
+  guard_.review(last);
+  try {
+    if (witness_) witness_->look_after();
+  } catch (const Error&) {  // NOLINT(bugprone-empty-catch): if it matters, the next commit says so
+  }
 }
 
 WitnessRecord LocalStore::witnessed() const {

@@ -29,7 +29,7 @@ class LocalStore {
   // The last version before the commits that were given up at opening, or 0 if none were.
   [[nodiscard]] Version lost_after() const { return lost_after_; }
   // Call it every half second.
-  void review_files() { guard_.review(false); }
+  void review_files(bool last = false);
 
  private:
   [[nodiscard]] WitnessRecord witnessed() const;

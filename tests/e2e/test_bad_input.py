@@ -9,6 +9,7 @@ from contextlib import suppress
 import pytest
 
 from harness import free_address, records, wait_until
+from harness.witness import crc32c
 
 
 def files_in(directory):
@@ -53,15 +54,6 @@ def test_a_directory_of_other_files_is_left_alone(lab, primary):
     follower.directory.mkdir()
     (follower.directory / "data").write_text("somebody's notes\n" * 5000)
     assert str(follower.directory) in refusal_of(lab, follower)
-
-
-def crc32c(content):
-    crc = 0xFFFFFFFF
-    for byte in content:
-        crc ^= byte
-        for _ in range(8):
-            crc = crc >> 1 ^ 0x82F63B78 * (crc & 1)
-    return crc ^ 0xFFFFFFFF
 
 
 def test_an_unknown_format_is_refused(lab, primary, follower):

@@ -39,7 +39,7 @@ def test_script(script, scratch):
     if "TIDEMARK_OLD" in path.read_text() and not OLD_RELEASE.exists():
         pytest.skip("needs release 0.1.0, which is built from the git history")
     settings = {
-        "PYTHONPATH": str(HERE),
+        "PYTHONPATH": f"{HERE}:{HERE.parent}",
         "PYTHONUNBUFFERED": "1",
         "TIDEMARK": str(BINARY),
         "TIDEMARK_OLD": str(OLD_RELEASE),

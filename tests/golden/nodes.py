@@ -38,7 +38,8 @@ def lay_out(node, release, name=None):
         path.unlink()
     node.state_dir.mkdir(exist_ok=True)
     # Beside the seal of this build's `init`, an old release's witness would be one that was put back.
-    Path(f"{witness_of(node)}.seal").unlink(missing_ok=True)
+    for seal in node.state_dir.glob(f"{witness_of(node).name}*.seal"):
+        seal.unlink()
     for path in release.glob(f"{name}.witness*"):
         shutil.copy(path, node.state_dir / (witness_of(node).stem + path.name.removeprefix(name)))
     return node

@@ -8,6 +8,8 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
+from harness.witness import roll_back
+
 from .fleet import Fleet, Node, Unexpected
 from .record import Fault, Record
 from .recorder import served_version, wait_until
@@ -24,8 +26,7 @@ def copy_directory(source: Path, target: Path) -> None:
 def roll_back_state(source: Path, target: Path) -> None:
     """As a snapshot of the volume would: the witness has its old bytes, and nothing shows a copy."""
     for witness in source.glob("*.witness"):
-        (target / witness.name).write_bytes(witness.read_bytes())
-        subprocess.run(["sync", target / witness.name], check=True)
+        roll_back(target / witness.name, witness.read_bytes())
 
 
 class Stage:

@@ -58,6 +58,40 @@ TEST(Witness, TellsACopyOfItselfWhereverAStartIsCutShort) {
   }
 }
 
+TEST(Witness, TellsOldBytesThatWerePutBackInPlace) {
+  for (const bool same_run : {false, true}) {
+    SimEnvironment world;
+    std::optional<Witness> witness(std::in_place, world.disk, "/state", "/db");
+    witness->save({.shown = {1, 5}});
+    const Path file = witness->path();
+    const std::string old = read_file(world.disk, file);
+    if (!same_run) witness.emplace(world.disk, "/state", "/db");
+    witness->save({.shown = {1, 6}});
+    if (same_run) witness->look_after();
+    witness.reset();
+    world.disk.open(file, Open::kExisting)->write(0, old);
+    EXPECT_TRUE(Witness(world.disk, "/state", "/db").read({}).value().copied) << same_run;
+  }
+}
+
+TEST(Witness, RaisesNoAlarmWhereverARenewalOfItsSealIsCutShort) {
+  for (uint64_t changes = 0; changes < 100; ++changes) {
+    SimEnvironment world(changes);
+    Witness(world.disk, "/state", "/db").save({.shown = {1, 5}});
+    world.disk.fault_after(changes / 2, DiskFault::kHalt);
+    code_thrown_by([&] {
+      Witness witness(world.disk, "/state", "/db");
+      for (Version version = 6; version < 10; ++version) {
+        witness.save({.shown = {1, version}});
+        witness.look_after();
+      }
+    });
+    world.disk.fault_after(0, DiskFault::kNone);
+    changes % 2 == 0 ? world.disk.crash() : world.disk.restart();
+    EXPECT_FALSE(Witness(world.disk, "/state", "/db").read({}).value().copied) << changes;
+  }
+}
+
 TEST(Witness, RaisesNoAlarmForASealThatWasTouchedWhileItsNodeRan) {
   SimEnvironment world;
   {

@@ -7,6 +7,7 @@ import shutil
 from pathlib import Path
 
 from faults import CONTROL, copy_out, put, read
+from harness.witness import roll_back
 from rig import Node, finish, free_port, until
 
 p = Node("p").init().primary()
@@ -21,7 +22,7 @@ os.rename(p.dir, old.dir), shutil.copytree(p.state, old.state), os.remove(f"{old
 old.follower(f"127.0.0.1:{free_port()}").stop()  # its witness follows the move
 os.mkdir(p.dir), put_back()
 for path, content in witnesses.items():
-    path.write_bytes(content)  # in place, as a snapshot of the volume does, since a copied witness is noticed
+    roll_back(path, content)  # a copied witness would be noticed
 read(p.start(), "k")
 for i in range(5):
     put(p, "k", "second")

@@ -1,0 +1,30 @@
+"""What a snapshot of a volume does to a witness, which no copy of files can."""
+
+import os
+
+_BLOCK, _CHECKED, _HAS_HEADER, _HEADER_BYTES, _SEAL = 4096, 508, 79, 181, 104
+
+
+def crc32c(content):
+    crc = 0xFFFFFFFF
+    for byte in content:
+        crc ^= byte
+        for _ in range(8):
+            crc = crc >> 1 ^ (0x82F63B78 if crc & 1 else 0)
+    return crc ^ 0xFFFFFFFF
+
+
+def roll_back(witness, old_bytes):
+    """A snapshot would bring the old seal back too. This witness names none instead."""
+    blocks = bytearray(old_bytes)
+    for start in range(0, len(blocks), _BLOCK):
+        record = memoryview(blocks)[start : start + _CHECKED + 4]
+        if record[_CHECKED:] != crc32c(record[:_CHECKED]).to_bytes(4, "little"):
+            continue
+        seal = _SEAL + _HEADER_BYTES * record[_HAS_HEADER]
+        record[seal : seal + 8] = bytes(8)
+        record[_CHECKED:] = crc32c(record[:_CHECKED]).to_bytes(4, "little")
+    with open(witness, "wb") as file:
+        file.write(blocks)
+        file.flush()
+        os.fsync(file.fileno())
