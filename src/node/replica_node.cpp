@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "io/cores.h"
-#include "replica/follower/abandoned_records.h"
 
 namespace tidemark {
 namespace {
@@ -64,7 +63,6 @@ NodeStatus ReplicaNode::common_status(const Source* source) const {
   status.database_id = to_hex(bytes_of(database_id_of(replica_->database_key())));
   status.fleet_bytes_received = bytes.received;
   status.fleet_bytes_sent = bytes.sent;
-  status.abandoned_file = newest_abandoned_file(context_.environment.disk, context_.directory);
   if (const SealedPtr newest = replica_->newest()) {
     status.sealed_version = newest->position.version();
     status.root_hash = to_hex(bytes_of(newest->position.header.root_hash));

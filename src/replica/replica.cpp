@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "history/last_path.h"
+#include "replica/follower/abandoned_records.h"
 #include "replica/repair_body.h"
 #include "store/room.h"
 
@@ -111,6 +112,10 @@ NodeStatus Replica::status() {
   if (std::string failure = environment_.disk.failure(); !failure.empty())
     status.store.failure = std::move(failure);
   status.damaged_ranges = damage().size();
+  {
+    const std::lock_guard lock(mutex_);
+    status.abandoned_file = abandoned_file_;
+  }
   status.repairs_applied = repairs_;
   status.free_disk_bytes = free_disk_bytes_;
   if (status.damaged_ranges > 0) {
@@ -183,6 +188,7 @@ void Replica::replace_store(const std::function<std::unique_ptr<Store>()>& open)
 void Replica::start_upkeep() {
   if (witness_.read(database_id_of(database_key_))) note_path(environment_.disk, options_.directory);
   measure_free_disk();
+  look_for_abandoned_file();
   upkeep_alarm_.ring_within(tuning().upkeep_interval);
   const Instant first = environment_.clock.now() + tuning().upkeep_interval;
   keep_saving(first, tuning().witness_interval, [this] { witness_.look_after(); });
@@ -294,6 +300,7 @@ void Replica::keep_up() {
     reported_trouble_ = std::move(trouble);
   }
   measure_free_disk();
+  look_for_abandoned_file();
   refresh_newest();
   review_role(stats);
   scrub(now);
@@ -306,6 +313,13 @@ void Replica::refresh_newest() {
   SnapshotPtr current = store_->current();
   if (!newest_ || newest_->snapshot == current || newest_->position.version() != current->version()) return;
   newest_ = std::make_shared<const Sealed>(std::move(current), newest_->position);
+}
+
+void Replica::look_for_abandoned_file() {
+  const std::lock_guard looking(looking_);
+  Path file = newest_abandoned_file(environment_.disk, options_.directory);
+  const std::lock_guard lock(mutex_);
+  abandoned_file_ = std::move(file);
 }
 
 void Replica::measure_free_disk() {

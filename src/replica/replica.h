@@ -120,6 +120,8 @@ class Replica {
   // Mends the tip, and makes that current. A checkpoint follows soon.
   std::expected<void, Error> graft(const Damage& damage, const std::vector<std::string>& chunks);
   void review_damage();
+  // For status(), which must not wait for the disk.
+  void look_for_abandoned_file();
   void count_repairs(uint64_t ranges) { repairs_ += ranges; }
 
  private:
@@ -158,6 +160,8 @@ class Replica {
   Error refusal_{Code::kLoading, "this node is starting"};
   SealedPtr newest_;
   std::vector<Damage> damage_;
+  Path abandoned_file_;
+  std::mutex looking_;  // for that file, so that no older finding replaces a newer one
 
   std::mutex listener_mutex_;
   std::function<void(SealedPtr)> listener_;

@@ -20,8 +20,11 @@ constexpr size_t kLookupsPerTurn = 64;
 // A peer that moves less than this within the stall timeout has stalled.
 constexpr size_t kProgressBytes = 16 * kKiB;
 constexpr milliseconds kMemoryPatience{2000};
+// A peer that takes no reply for this long is probably still sending its pipeline.
+constexpr milliseconds kDeafAfter{500};
 constexpr milliseconds kLinger{2000};
-// A backup or a large transaction may pause for this many stall timeouts.
+// In stall timeouts: how long a backup or a large transaction may pause, and how long a peer that has ended
+// its sending may wait for a reply.
 constexpr int kHolderPatience = 20;
 
 }  // namespace
@@ -59,6 +62,7 @@ void Connection::start() {
 
 void Connection::on_ready(Interest ready, bool broken) {
   guarded([&] {
+    peer_ending_ |= ready.end;
     serve(ready.read || read_needs_write_);
     if (broken && !(ready.read && wants_input())) close();
   });
@@ -106,6 +110,7 @@ Bytes Connection::receive() {
   note_moved(size);
   read_needs_write_ = stop == Stream::Stop::kNeedsWrite;
   peer_ended_ = stop == Stream::Stop::kEnded;
+  peer_ending_ |= peer_ended_;
   if (stop == Stream::Stop::kBroken) close();
   if (stop == Stream::Stop::kNotTls) {
     stream_.drop_tls();
@@ -142,6 +147,10 @@ void Connection::send() {
   counters().add(Count::kBytesSent, size);
   note_moved(size);
   sent_ += size;
+  if (size > 0) {
+    peer_took_ = loop_.now();
+    queued_at_check_ = 0;
+  }
   write_needs_read_ = stop == Stream::Stop::kNeedsRead;
   if (stop != Stream::Stop::kNone && stop != Stream::Stop::kNeedsWrite && !write_needs_read_) {
     close();
@@ -173,7 +182,8 @@ void Connection::settle() {
   if ((!input_.empty() && !starved_ && can_take()) || (reading && stream_.has_decrypted())) schedule();
   const bool writing = backlog() > 0;
   const Interest interest{.read = (reading && !read_needs_write_) || (writing && write_needs_read_),
-                          .write = (writing && !write_needs_read_) || (reading && read_needs_write_)};
+                          .write = (writing && !write_needs_read_) || (reading && read_needs_write_),
+                          .end = !peer_ending_};
   if (interest != interest_) loop_.poller().change(stream_.fd(), *this, interest_ = interest);
 }
 
@@ -198,7 +208,14 @@ bool Connection::wants_input() const {
   // A little is always read ahead, to notice a peer that leaves while its requests wait.
   if (phase_ != Phase::kOpen || input_.size() < kAllowanceBytes / 2 || starved_) return true;
   // Many clients send a whole pipeline before they read a reply, and would block for good.
-  return backlogged() && input_.size() < kMaxRequestBytes && logged_in();
+  return backlogged() && logged_in() &&
+         (input_.size() < kMaxRequestBytes || loop_.now() - peer_took_ > kDeafAfter);
+}
+
+bool Connection::may_drop_peer() const {
+  const Context& shared = loop_.context();
+  return peer_ending_ && (shared.open_connections > shared.limits.max_connections / 2 ||
+                          shared.budget.used() > shared.budget.limit() / 2);
 }
 
 void Connection::append_output(std::string bytes) {
@@ -236,11 +253,14 @@ void Connection::close() {
   if (std::exchange(phase_, Phase::kClosed) == Phase::kClosed) return;
   loop_.poller().remove(stream_.fd());
   loop_.forget(*this);
+  if (commit_line_) loop_.commits().abandon(*commit_line_);
   stream_.close();
 }
 
-void Connection::commit(Commit commit) {
-  outstanding_bytes_ += loop_.commits().add(std::move(commit), shared_from_this());
+void Connection::commit(Commit commit, size_t reply_bytes) {
+  if (phase_ == Phase::kClosed) return;
+  if (!commit_line_) commit_line_ = std::make_shared<CommitLine>(this);
+  outstanding_bytes_ += loop_.commits().add(std::move(commit), commit_line_, reply_bytes);
 }
 
 void Connection::finish_commit(const CommitResult& result, size_t bytes) {
@@ -257,7 +277,7 @@ void Connection::resume(const std::function<void()>& then) {
   --tasks_;
   guarded([&] {
     then();
-    note_progress();
+    if (tasks_ == 0 || !peer_ending_) note_progress();  // a wait that is only renewed is none
     schedule();
   });
 }
@@ -299,8 +319,39 @@ void Connection::note_progress() {
   moved_since_progress_ = 0;
 }
 
+// The kernel takes more only once much of its queue is gone, which on a narrow link takes longer than a
+// stall.
+void Connection::note_what_peer_took() {
+  const size_t queued = stream_.queued_bytes();
+  if (queued < queued_at_check_) {
+    note_moved(queued_at_check_ - queued);
+    peer_took_ = loop_.now();
+  }
+  queued_at_check_ = queued;
+}
+
+// Its further requests are kept while the budget has room. After a refusal they are read and dropped, so that
+// it comes to read its replies, and the reason.
+void Connection::check_deaf_peer() {
+  if (!short_of_memory_since_) {
+    if (!interest_.read && wants_input()) schedule();
+    return;
+  }
+  const bool hoards =
+      input_.size() >= kMaxRequestBytes && loop_.now() - std::max(peer_took_, progressed_) > kMemoryPatience;
+  if (!hoards && loop_.now() - progressed_ <= context().limits.stall_timeout) return;
+  refuse({Code::kNoSpace,
+          fmt::format(
+              "a pipeline whose replies are not read has filled the server's {} MiB of client buffers, so "
+              "this request and the later ones were not run; send fewer at once, or raise --max-buffer-mb",
+              context().budget.limit() / kMiB)},
+         Count::kRefusedForMemory);
+}
+
 void Connection::check() {
   guarded([&] {
+    if (backlog() > 0) note_what_peer_took();
+    if (backlogged() && phase_ == Phase::kOpen) check_deaf_peer();
     const ServerLimits& limits = context().limits;
     const Duration age = loop_.now() - opened_;
     const Duration still = loop_.now() - progressed_;
@@ -318,18 +369,18 @@ void Connection::check() {
       close();
     } else if (short_of_memory_since_) {
       // Memory that commits hold comes back by itself, so for that the client is only slowed down.
-      const bool draining = context().outstanding_commit_bytes > context().budget.limit() / 4;
-      if (starved_ &&
-          loop_.now() - *short_of_memory_since_ > (draining ? limits.stall_timeout : kMemoryPatience)) {
+      if (context().outstanding_commit_bytes > context().budget.limit() / 4)
+        short_of_memory_since_ = loop_.now();
+      if (starved_ && loop_.now() - *short_of_memory_since_ > kMemoryPatience)
         refuse(input_.refusal(), Count::kRefusedForMemory);
-      }
+      if (may_drop_peer() && still > limits.stall_timeout) return close();
       schedule();
     } else if (!logged_in() && age > limits.stall_timeout) {
       time_out("the client gave no valid password", limits.stall_timeout);
     } else if (tasks_ > 0 || outstanding_bytes_ > 0 || scheduled_) {
       // The server is the one that is busy. But clients that gave up must not use up the connections.
-      if (!peer_ended_) note_progress();
-      if (peer_ended_ && still > limits.stall_timeout) close();
+      if (!peer_ending_) note_progress();
+      if (peer_ending_ && still > (may_drop_peer() ? 1 : kHolderPatience) * limits.stall_timeout) close();
     } else if ((starved_ || in_request()) && still > limits.stall_timeout) {
       time_out("the request stalled", limits.stall_timeout);
     } else if (holds_resources() && still > kHolderPatience * limits.stall_timeout) {

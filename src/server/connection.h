@@ -60,11 +60,14 @@ class Connection : public Watcher, public std::enable_shared_from_this<Connectio
   // primary.
   SnapshotPtr current_view(std::optional<Duration> pin = {});
 
+  // The client has had an answer that needs no password, so its time to give one begins again.
+  void allow_time_to_log_in() { opened_ = loop_.now(); }
   // Sends the replies owed, and takes no more requests.
   void close_after_replies();
   void refuse(const Error& error, Count reason);
 
-  void commit(Commit commit);
+  // `reply_bytes` are what the connection keeps to reply with.
+  void commit(Commit commit, size_t reply_bytes = 0);
   // If commits are outstanding, returns true, and no request is taken until they have finished.
   bool wait_for_commits() { return awaits_commits_ = outstanding_bytes_ > 0; }
 
@@ -123,6 +126,10 @@ class Connection : public Watcher, public std::enable_shared_from_this<Connectio
   std::optional<Error> refusal_if_demoted();
   void note_moved(size_t bytes);
   void note_progress();
+  void note_what_peer_took();
+  void check_deaf_peer();
+  // A peer that has ended its sending may still read, or may be gone. This is whether others need its place.
+  [[nodiscard]] bool may_drop_peer() const;
   template <class Work>
   void guarded(const Work& work);
   [[nodiscard]] size_t backlog() const { return output_.size() - sent_; }
@@ -138,12 +145,14 @@ class Connection : public Watcher, public std::enable_shared_from_this<Connectio
   Claim output_claim_;
 
   Phase phase_ = Phase::kOpen;
-  Interest interest_{.read = true};
+  Interest interest_{.read = true, .end = true};
+  std::shared_ptr<CommitLine> commit_line_;
   size_t outstanding_bytes_ = 0;  // of commits
   size_t turn_lookups_ = 0;
   unsigned tasks_ = 0;
   bool awaits_commits_ = false;
-  bool starved_ = false;  // the input holds only part of a request
+  bool starved_ = false;      // the input holds only part of a request
+  bool peer_ending_ = false;  // as peer_ended_, but perhaps with input still to read
   bool peer_ended_ = false;
   bool scheduled_ = false;
   bool turned_away_ = false;
@@ -153,6 +162,8 @@ class Connection : public Watcher, public std::enable_shared_from_this<Connectio
   const uint64_t demotions_ = loop_.context().node.demotions();
   Instant opened_;
   Instant progressed_;
+  Instant peer_took_;           // when it last took any of its replies
+  size_t queued_at_check_ = 0;  // in the kernel, if nothing has been written since
   size_t moved_since_progress_ = 0;
   std::optional<Instant> short_of_memory_since_;
 };

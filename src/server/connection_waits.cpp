@@ -24,7 +24,7 @@ void Connection::wait_until(Version version, Instant deadline, Done<Label> then)
   auto renew = [this, version, deadline, last = left <= kWaitSlice,
                 then = std::move(then)](std::expected<Label, Error> label) mutable {
     if (auto refusal = refusal_if_demoted()) label = std::unexpected(std::move(*refusal));
-    if (label || label.error().code() != Code::kTimeout || last || peer_ended_) {
+    if (label || label.error().code() != Code::kTimeout || last || may_drop_peer()) {
       then(std::move(label));
     } else {
       wait_until(version, deadline, std::move(then));
@@ -52,7 +52,7 @@ void Connection::watch_until(const ChangesQuery& query, Instant deadline, Done<v
   const Duration left = time_until(deadline);
   auto renew = [this, query, deadline, last = left <= kWaitSlice,
                 then = std::move(then)](const std::expected<bool, Error>& read_now) mutable {
-    if (read_now.value_or(true) || last || peer_ended_) return then({});
+    if (read_now.value_or(true) || last || may_drop_peer()) return then({});
     watch_until(query, deadline, std::move(then));
   };
   context().change_watch.add(query.since, query.range, std::min<Duration>(left, kWaitSlice),

@@ -30,6 +30,7 @@ struct Context {
   ChangeWatch change_watch{node};
   std::atomic<size_t> open_connections = 0;
   std::atomic<size_t> outstanding_commit_bytes = 0;
+  std::atomic<size_t> abandoned_commits = 0;  // without a result, and with no client to get it
 
   [[nodiscard]] uint64_t total(Count count) const {
     uint64_t sum = 0;

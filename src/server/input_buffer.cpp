@@ -1,23 +1,22 @@
 #include "server/input_buffer.h"
 
 #include <algorithm>
+#include <tuple>
 
 namespace tidemark::server {
 
 std::span<char> InputBuffer::space(size_t expected) {
   const size_t needed = std::max(expected, size() + 1);
   // Sliding no more bytes than were consumed keeps the copying linear.
-  if (begin_ > 0 && (begin_ >= size() || expected > capacity_ - begin_) && needed <= capacity_) {
-    std::memmove(data_.get(), data_.get() + begin_, size());
-    end_ -= std::exchange(begin_, 0);
-  }
+  if (begin_ > 0 && (begin_ >= size() || expected > capacity_ - begin_) && needed <= capacity_) slide();
   if (needed > capacity_ - begin_) {
-    const size_t ample = std::max({needed + kAllowanceBytes, std::min(2 * size(), kMaxRequestBytes)});
+    const size_t ample =
+        std::max({needed + kAllowanceBytes, std::min(2 * size(), kMaxRequestBytes), size() + size() / 8});
     const size_t least = std::max({needed, size() + size() / 8, kAllowanceBytes});
     if (claim_.try_set(ample)) {
-      move_to(ample);
+      grow_to(ample);
     } else if (claim_.try_set(least)) {
-      move_to(least);
+      grow_to(least);
     } else {
       return {};
     }
@@ -28,7 +27,7 @@ std::span<char> InputBuffer::space(size_t expected) {
 void InputBuffer::assign(Bytes bytes) {
   if (bytes.size() > capacity_) {
     claim_.set(bytes.size());
-    move_to(bytes.size());
+    grow_to(bytes.size());
   }
   bytes.copy(data_.get(), bytes.size());
   end_ = bytes.size();
@@ -45,12 +44,20 @@ void InputBuffer::release() {
   claim_.set(0);
 }
 
-void InputBuffer::move_to(size_t capacity) {
-  auto moved = std::make_unique_for_overwrite<char[]>(capacity);
-  bytes().copy(moved.get(), size());
-  data_ = std::move(moved);
-  capacity_ = capacity;
+void InputBuffer::slide() {
+  if (begin_ == 0) return;
+  std::memmove(data_.get(), data_.get() + begin_, size());
   end_ -= std::exchange(begin_, 0);
+}
+
+// realloc moves a large block's pages, so the bytes are never held twice.
+void InputBuffer::grow_to(size_t capacity) {
+  slide();
+  char* grown = static_cast<char*>(std::realloc(data_.get(), capacity));
+  if (grown == nullptr) throw std::bad_alloc();
+  std::ignore = data_.release();
+  data_.reset(grown);
+  capacity_ = capacity;
 }
 
 }  // namespace tidemark::server

@@ -1,6 +1,7 @@
 // The bytes that a connection has received and not yet handled. Its memory is claimed before it is taken.
 #pragma once
 
+#include <cstdlib>
 #include <memory>
 #include <span>
 
@@ -29,10 +30,15 @@ class InputBuffer {
   [[nodiscard]] Error refusal() const { return claim_.refusal(); }
 
  private:
-  void move_to(size_t capacity);
+  struct Free {
+    void operator()(char* data) const { std::free(data); }
+  };
+
+  void slide();
+  void grow_to(size_t capacity);
 
   Claim claim_;
-  std::unique_ptr<char[]> data_;
+  std::unique_ptr<char, Free> data_;
   size_t capacity_ = 0;
   size_t begin_ = 0;
   size_t end_ = 0;

@@ -25,7 +25,8 @@ struct Poller::State {
 namespace {
 
 uint32_t mask_of(Interest interest) {
-  return (interest.read ? uint32_t{EPOLLIN} : 0) | (interest.write ? uint32_t{EPOLLOUT} : 0);
+  return (interest.read ? uint32_t{EPOLLIN} : 0) | (interest.write ? uint32_t{EPOLLOUT} : 0) |
+         (interest.end ? uint32_t{EPOLLRDHUP} : 0);
 }
 
 }  // namespace
@@ -57,7 +58,8 @@ void Poller::wait(std::chrono::milliseconds timeout) {
 void Poller::dispatch() {
   for (const epoll_event& event : std::span(state_->events).first(state_->ready)) {
     if (event.data.ptr == nullptr) continue;
-    const Interest ready{(event.events & EPOLLIN) != 0, (event.events & EPOLLOUT) != 0};
+    const Interest ready{(event.events & EPOLLIN) != 0, (event.events & EPOLLOUT) != 0,
+                         (event.events & EPOLLRDHUP) != 0};
     static_cast<Watcher*>(event.data.ptr)->on_ready(ready, (event.events & (EPOLLERR | EPOLLHUP)) != 0);
   }
 }

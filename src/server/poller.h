@@ -10,6 +10,7 @@ namespace tidemark::server {
 struct Interest {
   bool read = false;
   bool write = false;
+  bool end = false;  // of the peer's sending, though its bytes are still unread
   bool operator==(const Interest&) const = default;
 };
 

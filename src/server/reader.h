@@ -38,13 +38,11 @@ class Reader {
   // Returns whether keys were left out.
   bool scan(const Snapshot& snapshot, const RangeQuery& query,
             const std::function<void(Bytes, Bytes)>& visit);
+  // Stops once it has `most_bytes` of keys and values.
   // Throws kTimeout if the snapshot is behind the query's version, and kAbandoned if it is off its history.
-  Changes changes(const Snapshot& snapshot, ChangesQuery query);
-  // For memory that the reply takes beyond its keys and values.
-  void charge(size_t bytes) {
-    make_room(bytes, 1);
-    bytes_ += bytes;
-  }
+  Changes changes(const Snapshot& snapshot, ChangesQuery query, size_t most_bytes = kMaxRangeBytes);
+  // For bytes that the reply takes beyond its keys, its values and their framing.
+  void charge(size_t bytes) { add(bytes, 0); }
   [[nodiscard]] size_t lookups() const { return lookups_; }
 
  private:
@@ -52,13 +50,18 @@ class Reader {
   static constexpr size_t kShortBytes = 512 * kKiB;
   static constexpr size_t kShortLookups = 128;
 
-  void make_room(size_t bytes, size_t copies);
+  // Each is for `bytes` that the reply is sure to have, and up to `framing` more.
+  void make_room(size_t bytes, size_t framing, size_t copies);
+  void add(size_t bytes, size_t framing);
+  void add_record(size_t bytes);
   void count_lookup();
   [[nodiscard]] Access access(bool walk) const;
 
   Claim claim_;
   ReadTier tier_;
-  size_t bytes_ = 0;
+  size_t bytes_ = 0;         // of the reply, at most
+  size_t least_bytes_ = 0;   // and at least
+  size_t listed_bytes_ = 0;  // of what is gathered before the reply is made
   size_t claimed_ = kAllowanceBytes;
   size_t lookups_ = 0;
   size_t short_bytes_ = kShortBytes;

@@ -1,7 +1,9 @@
 #include "server/stream.h"
 
+#include <linux/sockios.h>
 #include <openssl/err.h>
 #include <openssl/ssl.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 namespace tidemark::server {
@@ -87,6 +89,12 @@ Stream::Stop Stream::tls_stop() const {
 bool Stream::has_decrypted() const { return tls_ && SSL_pending(tls_.get()) > 0; }
 
 bool Stream::in_handshake() const { return tls_ && SSL_is_init_finished(tls_.get()) != 1; }
+
+size_t Stream::queued_bytes() const {
+  int bytes = 0;
+  checked(ioctl(fd(), SIOCOUTQ, &bytes), "look at a socket's queue");
+  return static_cast<size_t>(bytes);
+}
 
 void Stream::end_writing() {
   if (tls_) {

@@ -37,6 +37,8 @@ class Stream {
   // Whether read() has bytes that the socket will not announce.
   [[nodiscard]] bool has_decrypted() const;
   [[nodiscard]] bool in_handshake() const;
+  // Written, and not yet acknowledged by the peer's machine.
+  [[nodiscard]] size_t queued_bytes() const;
   // Goes on in plain text, to tell a peer that it should have spoken TLS.
   void drop_tls() { tls_.reset(); }
   void end_writing();

@@ -25,8 +25,12 @@ void Commit::add(const Operation& operation) {
   payload_bytes_ += bytes;
   ++counts_[static_cast<size_t>(operation.kind)];
   constexpr size_t kFraming = 8;
-  if (encoded_.capacity() < encoded_.size() + bytes + kFraming)
-    encoded_.reserve(encoded_.size() + bytes + kFraming);
+  if (const size_t needed = encoded_.size() + bytes + kFraming; encoded_.capacity() < needed) {
+    // Doubling the largest commit holds up its thread for most of a second, and pages not yet used cost
+    // nothing.
+    constexpr size_t kManyOperations = size_t{1} << 21;
+    encoded_.reserve(size() > kManyOperations ? std::max(needed, 3 * kMaxCommitBytes + kFraming) : needed);
+  }
   put_fixed(encoded_, operation.kind);
   put_sized(encoded_, operation.key);
   put_sized(encoded_, operation.value);

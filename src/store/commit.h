@@ -2,6 +2,8 @@
 #pragma once
 
 #include <array>
+#include <memory>
+#include <numeric>
 #include <optional>
 #include <string>
 
@@ -46,11 +48,14 @@ class Commit {
   // For a commit with an id: any version seen before it was first sent. It fails with kUnknown if the store
   // may have forgotten it.
   void set_since(Version version) { since_ = version; }
+  // It is dropped with the commit, so that its sender can tell when the memory is free.
+  void attach(std::shared_ptr<void> receipt) { receipt_ = std::move(receipt); }
 
   [[nodiscard]] const std::optional<CommitId>& id() const { return id_; }
   [[nodiscard]] std::optional<Version> since() const { return since_; }
   [[nodiscard]] Bytes encoded() const { return encoded_; }
   [[nodiscard]] size_t count(Operation::Kind kind) const { return counts_[static_cast<size_t>(kind)]; }
+  [[nodiscard]] size_t size() const { return std::reduce(counts_.begin(), counts_.end(), size_t{0}); }
   [[nodiscard]] bool has_conditions() const {
     return count(Operation::Kind::kRequire) + count(Operation::Kind::kRequireAbsent) != 0;
   }
@@ -61,6 +66,7 @@ class Commit {
   std::optional<Version> since_;
   size_t payload_bytes_ = 0;
   std::array<uint32_t, 6> counts_{};
+  std::shared_ptr<void> receipt_;
 };
 
 // Tells a resend from another commit with its id. Takes Commit::encoded(). A CRC would be the same for all

@@ -3,6 +3,7 @@
 import contextlib
 import os
 import resource
+import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -169,6 +170,26 @@ def test_a_whole_pipeline_can_be_sent_before_any_reply_is_read(primary):
     word = b"w" * 1000
     wire = Wire(primary.address).send(encode("ECHO", word) * 40_000)
     assert all(wire.reply() == word for _ in range(40_000))
+
+
+def test_a_pipeline_past_the_budget_gets_its_replies_and_the_reason(lab):
+    node = lab.primary("--max-buffer-mb", 8, "--stall-timeout", "2s")
+    word = b"w" * 1000
+    wire, answered = Wire(node.address).send(encode("ECHO", word) * 100_000), 0
+    while (reply := wire.reply()) == word:
+        answered += 1
+    assert answered > 0 and reply.startswith("NOSPACE a pipeline")
+    assert wire.rest() == b""
+
+
+@pytest.mark.sanitized
+def test_a_client_that_has_shut_its_sending_side_gets_its_commits_replies(lab):
+    node = lab.primary("--sync-followers", 1, "--stall-timeout", "1s")
+    wire = Wire(node.address).send(encode("SET", "a", "1") * 100)
+    wire.socket.shutdown(socket.SHUT_WR)
+    time.sleep(3)
+    lab.follower(node)
+    assert wire.rest() == b"+OK\r\n" * 100
 
 
 def test_greedy_clients_are_refused_within_the_memory_cap(lab):

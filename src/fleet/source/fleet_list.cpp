@@ -68,7 +68,7 @@ void FleetList::lead(bool synchronous) {
       away_since_[id] = version;
       continue;
     }
-    if (follower.newcomer) newcomers_.insert(id);
+    if (follower.newcomer) await_introduction(id);
     heard_[id] = context_.now();
     // The old primary would have said if it had been silent for that long, or lagged by as much.
     const uint64_t most_ms = to_millis(context_.tuning.absent_after);
@@ -101,7 +101,9 @@ bool FleetList::enrol(const FollowerRow& row, Duration quiet) {
   auto& followers = known_.list.followers;
   // One that came and went between two reports of its relay is first heard of as absent.
   if (row.state == NodeState::kAbsent && followers.contains(row.id)) {
-    if (heard_.contains(row.id)) left_[row.id] = context_.replica.status().label.version;
+    if (!heard_.contains(row.id)) return false;
+    const Version version = left_[row.id] = context_.replica.status().label.version;
+    left_in_order_.emplace(followers.at(row.id).name, followers.at(row.id).address, version, row.id);
     return false;
   }
   left_.erase(row.id);
@@ -109,13 +111,13 @@ bool FleetList::enrol(const FollowerRow& row, Duration quiet) {
   replace_those_left(row);
   if (known_.list.forgotten.erase(row.id) > 0) begin_edition();
   if (followers.size() >= kMostKnownFollowers && !followers.contains(row.id)) {
-    const auto oldest = std::ranges::min_element(
-        followers, {}, [](const auto& each) { return std::pair(!each.second.away, each.second.serial); });
-    heard_.erase(oldest->first);
-    paced_.erase(oldest->first);
-    newcomers_.erase(oldest->first);
-    left_.erase(oldest->first);
-    away_since_.erase(oldest->first);
+    const uint64_t oldest = evictions_.next(
+        followers, [](const KnownFollower& each) { return std::pair(!each.away, each.serial); });
+    heard_.erase(oldest);
+    paced_.erase(oldest);
+    newcomers_.erase(oldest);
+    left_.erase(oldest);
+    away_since_.erase(oldest);
     followers.erase(oldest);
     begin_edition();
   }
@@ -126,7 +128,7 @@ bool FleetList::enrol(const FollowerRow& row, Duration quiet) {
   heard_[row.id] = context_.now() + quiet;
   const bool is_new = !followers.contains(row.id);
   KnownFollower& follower = followers[row.id];
-  if (follower.newcomer) newcomers_.insert(row.id);
+  if (follower.newcomer) await_introduction(row.id);
   const uint64_t heard_ms = unix_ms() - std::min(unix_ms(), row.last_contact_ms);
   follower.last = {heard_ms, row.lag_ms, row.version, row.restore_id, row.token};
   reports_unsaved_ = true;
@@ -146,6 +148,7 @@ bool FleetList::enrol(const FollowerRow& row, Duration quiet) {
               .newcomer = newcomers_.contains(row.id),
               .last = follower.last};
   stamp(follower);
+  if (follower.newcomer) await_introduction(row.id);
   if (is_new) note_new_id();
   save_if_due();
   if (followers.size() <= kSmallFleet) changed_();
@@ -164,12 +167,22 @@ bool FleetList::distinct(const FollowerProgress& progress) const {
 
 // A follower that lost its witness is back within seconds under a new id, and soon holds all that it held.
 void FleetList::replace_those_left(const FollowerRow& row) {
-  std::erase_if(left_, [&](const auto& left) {
-    const KnownFollower& follower = known_.list.followers.at(left.first);
-    if (follower.name != row.name || follower.address != row.relay || row.version < left.second) return false;
-    replace(left.first);
-    return true;
-  });
+  const auto end = left_in_order_.upper_bound({row.name, row.relay, row.version, UINT64_MAX});
+  for (auto left = left_in_order_.lower_bound({row.name, row.relay, 0, 0}); left != end;
+       left = left_in_order_.erase(left)) {
+    if (!still_holds(*left)) continue;
+    const uint64_t id = std::get<3>(*left);
+    replace(id);
+    left_.erase(id);
+  }
+}
+
+bool FleetList::still_holds(const Departure& departure) const {
+  const auto& [name, address, version, id] = departure;
+  const auto left = left_.find(id);
+  if (left == left_.end() || left->second != version) return false;
+  const KnownFollower& follower = known_.list.followers.at(id);
+  return follower.name == name && follower.address == address;
 }
 
 // The two may be different machines, and the old one may yet return.
@@ -201,16 +214,23 @@ bool FleetList::established(uint64_t id) const {
   return follower != known_.list.followers.end() && !follower->second.newcomer && !unsaved_.contains(id);
 }
 
+void FleetList::await_introduction(uint64_t id) {
+  newcomers_.insert(id);
+  newcomers_in_order_.emplace(known_.list.followers.at(id).serial, id);
+}
+
 void FleetList::establish_newcomers(uint64_t up_to_serial) {
-  std::erase_if(newcomers_, [&](uint64_t id) {
+  while (!newcomers_in_order_.empty() && newcomers_in_order_.begin()->first <= up_to_serial) {
+    const auto [serial, id] = newcomers_in_order_.extract(newcomers_in_order_.begin()).value();
+    if (!newcomers_.contains(id)) continue;
     KnownFollower& follower = known_.list.followers.at(id);
-    if (follower.serial > up_to_serial) return false;
+    if (follower.serial != serial) continue;
+    newcomers_.erase(id);
     follower.newcomer = false;
     ++revision_;
     // A change of the list makes it report again, and this time its version counts.
     if (known_.list.synchronous) stamp(follower);
-    return true;
-  });
+  }
 }
 
 void FleetList::forget(uint64_t id) {
@@ -255,6 +275,10 @@ void FleetList::review_list() {
   next_review_ = now + context_.tuning.report_interval;
   std::erase_if(heard_, [&](const auto& each) { return now - each.second > context_.tuning.absent_after; });
   std::erase_if(left_, [&](const auto& each) { return !heard_.contains(each.first); });
+  std::erase_if(left_in_order_, [&](const Departure& each) { return !still_holds(each); });
+  std::erase_if(newcomers_in_order_, [&](const auto& each) {
+    return !newcomers_.contains(each.second) || known_.list.followers.at(each.second).serial != each.first;
+  });
   std::map<std::pair<std::string_view, std::string_view>, Version> present;
   for (auto& [id, follower] : known_.list.followers) {
     if (heard_.contains(id)) {

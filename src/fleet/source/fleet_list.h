@@ -2,6 +2,7 @@
 // the changes on, and each node keeps its file a moment behind.
 #pragma once
 
+#include "base/evictions.h"
 #include "fleet/context.h"
 #include "fleet/frames.h"
 
@@ -70,6 +71,11 @@ class FleetList {
   [[nodiscard]] bool accounts_for(uint64_t id) const;
 
  private:
+  using Departure = std::tuple<std::string, std::string, Version, uint64_t>;  // name, address, version, id
+
+  [[nodiscard]] bool still_holds(const Departure& departure) const;
+  // Call it again after each change of that newcomer's serial.
+  void await_introduction(uint64_t id);
   void stamp(KnownFollower& follower);
   void recall_membership();
   void take_reports(const FollowerList& list);
@@ -107,6 +113,10 @@ class FleetList {
   // The followers whose links have closed and that are not away yet, with the primary's version then.
   std::map<uint64_t, Version> left_;
   std::map<uint64_t, Version> away_since_;  // likewise, for those that are away
+  // So that no report costs a pass over the fleet. Until the next review they may have outdated entries too.
+  std::set<Departure> left_in_order_;
+  std::set<std::pair<uint64_t, uint64_t>> newcomers_in_order_;  // serial and id
+  Evictions<std::pair<bool, uint64_t>> evictions_;
   // In a synchronous list, the followers that a crash would still erase, with the revision that added them.
   std::map<uint64_t, uint64_t> unsaved_;
   // When the last new id was listed, and who has since reported that list or a later one.

@@ -5,6 +5,7 @@
 #include <numeric>
 #include <ranges>
 #include <set>
+#include <utility>
 
 #include "fleet/tree/placement.h"
 
@@ -13,6 +14,20 @@ namespace {
 
 constexpr size_t kMostAdviceAtOnce = 32;
 constexpr uint64_t kSameDistanceMs = 20;
+
+// Reports can describe any tree, and the fleet's loop has other work. So a round ends after visiting so many
+// nodes, which is a hundred times what an ordinary fleet takes for one piece of advice.
+class Visits {
+ public:
+  // Returns whether there was any left.
+  bool spend(const FleetTree& tree, size_t passes = 1) {
+    return std::exchange(visited_, visited_ + passes * tree.places().size()) < kMostVisits;
+  }
+
+ private:
+  static constexpr size_t kMostVisits = 2'000'000;
+  size_t visited_ = 0;
+};
 
 struct Relocation {
   const PlacedNode* follower = nullptr;
@@ -34,7 +49,7 @@ std::optional<Relocation> shed_from(const FleetTree& tree, const PlacedNode& sou
   return Relocation{&*child, std::move(sources)};
 }
 
-std::optional<Relocation> shed(const FleetTree& tree) {
+std::optional<Relocation> shed(const FleetTree& tree, Visits& visits) {
   if (tree.source().load > tree.source().capacity) {
     if (auto change = shed_from(tree, tree.source())) return change;
   }
@@ -45,6 +60,7 @@ std::optional<Relocation> shed(const FleetTree& tree) {
                        std::ranges::none_of(tree.children(relay),
                                             [&](const PlacedNode& child) { return extends(relay, child); });
     if (!stuck && !relay.lossy) continue;
+    if (relay.children > 0 && !visits.spend(tree)) break;
     if (auto change = shed_from(tree, relay)) return change;
   }
   return std::nullopt;
@@ -101,11 +117,12 @@ std::vector<const PlacedNode*> openings(const FleetTree& tree) {
 
 // An orphan brings its whole branch to the first free place, so faults make the tree deeper. The highest
 // opening goes to the branch that gains most by it. A move would interrupt a transfer, so those wait.
-std::optional<Relocation> lift(const FleetTree& tree) {
+std::optional<Relocation> lift(const FleetTree& tree, Visits& visits) {
   const unsigned wanted_depth = least_depth(tree);
   if (tree.source().depth > 0 || tree.places().back().depth <= wanted_depth) return std::nullopt;
   const std::vector<BranchFacts> branches = branches_of(tree, wanted_depth);
   for (const PlacedNode* opening : openings(tree)) {
+    if (!visits.spend(tree)) break;
     const PlacedNode* best = nullptr;
     std::pair<uint64_t, bool> best_gain{0, true};
     for (const PlacedNode& node : tree.places()) {
@@ -143,9 +160,11 @@ unsigned least_depth(const FleetTree& tree) {
 
 std::vector<Advice> reshape(FleetTree tree) {
   std::vector<Advice> all;
-  while (all.size() < kMostAdviceAtOnce) {
-    auto change = shed(tree);
-    if (!change) change = lift(tree);
+  Visits visits;
+  constexpr size_t kPassesToRebuild = 16;
+  while (all.size() < kMostAdviceAtOnce && visits.spend(tree, kPassesToRebuild)) {
+    auto change = shed(tree, visits);
+    if (!change) change = lift(tree, visits);
     if (!change) break;
     const PlacedNode& to = *change->sources.front();
     Advice& advice = all.emplace_back(change->follower->id, to.id);

@@ -12,6 +12,8 @@ namespace {
 
 constexpr Envelope kTicketEnvelope{"TIDETCKT"};
 constexpr size_t kChunksAhead = 8;
+// A chunk is as large as its largest value.
+constexpr size_t kBytesAhead = size_t{8} << 20;
 // Unpacking and checking pages takes longer than encoding them.
 constexpr size_t kReadingHelpers = 3;
 
@@ -58,6 +60,7 @@ class Export : public std::enable_shared_from_this<Export> {
     std::optional<std::string> packed;
     uint32_t permille = 0;
     bool last = false;
+    size_t bytes = 0;  // before packing
   };
 
   // Unlocks.
@@ -68,7 +71,7 @@ class Export : public std::enable_shared_from_this<Export> {
     } else if (reader_ && !slots_.empty() && slots_.front().packed) {
       answer = take_piece();
     }
-    if (encoder_ && slots_.size() < kChunksAhead) {
+    if (encoder_ && slots_.size() < kChunksAhead && bytes_ahead_ < kBytesAhead) {
       workers_.post([self = shared_from_this(), encoder = std::move(encoder_)]() mutable {
         self->encode(std::move(encoder));
       });
@@ -82,6 +85,7 @@ class Export : public std::enable_shared_from_this<Export> {
   Download::Piece take_piece() {
     const Slot slot = std::move(slots_.front());
     slots_.pop_front();
+    bytes_ahead_ -= slot.bytes;
     writer_.append(slot.packed.value_or(""));
     if (slot.last) {
       writer_.finish();
@@ -94,7 +98,8 @@ class Export : public std::enable_shared_from_this<Export> {
     try {
       const Chunk chunk = encoder->next({&workers_, kReadingHelpers});
       Lock lock(mutex_);
-      Slot& slot = slots_.emplace_back(std::nullopt, chunk.permille, chunk.last);
+      Slot& slot = slots_.emplace_back(std::nullopt, chunk.permille, chunk.last, chunk.raw.size());
+      bytes_ahead_ += slot.bytes;
       if (chunk.last || failure_) {
         encoder.reset();
         hold_.reset();
@@ -121,6 +126,7 @@ class Export : public std::enable_shared_from_this<Export> {
   std::shared_ptr<void> hold_;
   std::unique_ptr<Encoder> encoder_;  // null while a worker has it, and at the end
   std::deque<Slot> slots_;
+  size_t bytes_ahead_ = 0;
   std::string unsent_;
   BodyFileWriter writer_;
   Done<Download::Piece> reader_;

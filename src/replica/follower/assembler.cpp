@@ -24,14 +24,16 @@ bool same_body(const Offer& a, const Offer& b) {
 }  // namespace
 
 Assembler::Assembler(Disk& disk, Store& store, const PublicKey& key, const ReplicaOptions& options,
-                     SpareThreads threads, const Proofs& proofs, RestoreIds restore_ids)
+                     SpareThreads threads, const Proofs& proofs, RestoreIds restore_ids,
+                     std::function<void()> saved_abandoned)
     : disk_(disk),
       store_(store),
       key_(key),
       options_(options),
       threads_(threads),
       proofs_(proofs),
-      restore_ids_(std::move(restore_ids)) {
+      restore_ids_(std::move(restore_ids)),
+      saved_abandoned_(std::move(saved_abandoned)) {
   const SnapshotPtr current = store.current();
   restore_id_ = current->label().restore_id;
   if (const auto history = StoredHistory::of(current->label())) {
@@ -315,8 +317,9 @@ void Assembler::adopt_staged(const Body& body, uint64_t restore_id) {
 }
 
 void Assembler::save_if_abandoned(const Draft& draft, const Ref& root, const Position& target) const {
-  if (tip_ && relate(*tip_, target) == Relation::kAbandoned)
-    save_abandoned_records(disk_, options_.directory, draft, *tip_, root, target);
+  if (!tip_ || relate(*tip_, target) != Relation::kAbandoned) return;
+  save_abandoned_records(disk_, options_.directory, draft, *tip_, root, target);
+  saved_abandoned_();
 }
 
 void Assembler::stage(Body& body) try {

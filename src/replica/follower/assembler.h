@@ -20,7 +20,8 @@ class Assembler {
 
   // Takes up a staged body, if the store has one.
   Assembler(Disk& disk, Store& store, const PublicKey& key, const ReplicaOptions& options,
-            SpareThreads threads, const Proofs& proofs, RestoreIds restore_ids);
+            SpareThreads threads, const Proofs& proofs, RestoreIds restore_ids,
+            std::function<void()> saved_abandoned);
 
   // kApplied means that the target is the tip. After kNoSpace the chunk is kept: call retry().
   Outcome take(const OfferPtr& offer, uint64_t index, ArrivedChunk chunk);
@@ -100,6 +101,7 @@ class Assembler {
   SpareThreads threads_;
   const Proofs& proofs_;
   RestoreIds restore_ids_;
+  std::function<void()> saved_abandoned_;
   std::optional<Position> tip_;
   bool tip_signed_ = false;
   bool tip_came_whole_ = false;

@@ -185,7 +185,8 @@ class FollowerEngine final : public Follower, private Applier::Work {
     replace_store(open);
     assembler_ = std::make_unique<Assembler>(
         environment().disk, store(), database_key(), options(), spare_threads(), proofs_,
-        [this](const Position& target) { return gate_->restore_id_for(target); });
+        [this](const Position& target) { return gate_->restore_id_for(target); },
+        [this] { look_for_abandoned_file(); });
   }
 
   void recover_store() {

@@ -11,6 +11,8 @@ namespace {
 
 // A caller with this many probably has more to read, and probing would take over half of its time.
 constexpr size_t kEditsProbedByLoader = 48;
+// To list more would keep the caller from its other clients for over a millisecond.
+constexpr size_t kOperationsListedByCaller = 100'000;
 constexpr size_t kMostWaitingForFollowers = size_t{1} << 20;
 constexpr size_t kLeastBatchEdits = 256;
 // A larger batch leaves the processor's cache, and costs more when a split makes the writer do it again
@@ -52,6 +54,7 @@ struct Gathering {
 CommitPipeline::CommitPipeline(Store& store, Clock& clock, Scheduler& scheduler,
                                const ReplicaOptions& options, bool wait_for_followers, Hooks hooks)
     : store_(store),
+      clock_(clock),
       tuning_(options.tuning),
       batch_edits_(
           std::max<size_t>(kLeastBatchEdits, options.store.cache_bytes / store.geometry().page_size / 64)),
@@ -99,11 +102,15 @@ void CommitPipeline::enqueue(std::vector<Commit> commits, CommitDone done, Calle
   for (const Commit& commit : entry->commits) {
     entry->bytes += commit.encoded().size();
     entry->edits += edits_in(commit);
+    entry->operations += commit.size();
   }
-  entry->cold = operations_of(*entry);
-  entry->probed = entry->edits < kEditsProbedByLoader || entry->count == 1;
-  if (entry->probed) drop_warm(entry->cold);
-  entry->most_cold = entry->cold.size();
+  entry->most_cold = std::min(entry->operations, most_loads_);
+  if (entry->operations <= kOperationsListedByCaller) {
+    entry->cold = operations_of(*entry);
+    entry->probed = entry->edits < kEditsProbedByLoader || entry->count == 1;
+    if (entry->probed) drop_warm(entry->cold);
+    entry->most_cold = entry->cold.size();
+  }
   const size_t loads = entry->loads_left = entry->probed ? loads_for(*entry) : 1;
 
   Lock lock(mutex_);
@@ -120,7 +127,7 @@ void CommitPipeline::enqueue(std::vector<Commit> commits, CommitDone done, Calle
     write_batch(lock);
     if (can_sync()) return sync_written(lock);
   }
-  if (!entry->cold.empty()) unloaded_.push_back(entry);
+  if (entry->most_cold > 0) unloaded_.push_back(entry);
   const Entries loadable = take_loadable();
   summon(lock);
   load(loadable);
@@ -135,6 +142,11 @@ void CommitPipeline::release(Version held) {
 size_t CommitPipeline::unacknowledged() {
   const Lock lock(mutex_);
   return synced_commits_;
+}
+
+Duration CommitPipeline::longest_wait() {
+  const Lock lock(mutex_);
+  return synced_.empty() ? Duration() : clock_.now() - synced_.front()->synced;
 }
 
 void CommitPipeline::close(const Error& why) {
@@ -349,9 +361,13 @@ void CommitPipeline::sync_written(Lock& lock) {
   }
   syncing_ = false;
   if (wait_for_followers_ && !failure) {
+    const Instant now = clock_.now();
     for (auto& entry : std::exchange(group, {})) {
       entry->durable_at = durable;
+      entry->synced = now;
       entry->commits = std::vector<Commit>();
+      if (!entry->cold.empty())
+        entry->cold = std::vector<Operation>();  // a probe may still look at an empty one
       synced_commits_ += entry->count;
       synced_.push_back(std::move(entry));
     }

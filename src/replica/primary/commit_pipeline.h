@@ -36,6 +36,8 @@ class CommitPipeline {
   void release(Version held);
   // Commits that are durable here and wait for followers.
   [[nodiscard]] size_t unacknowledged();
+  // How long the first of those has waited.
+  [[nodiscard]] Duration longest_wait();
   // Ends every commit that is not yet written, or waits for followers, and all later ones, with this error.
   void close(const Error& why);
 
@@ -47,12 +49,14 @@ class CommitPipeline {
     size_t count = 0;
     size_t bytes = 0;
     size_t edits = 0;
+    size_t operations = 0;
     std::vector<Operation> cold;  // whose pages the loaders read first
     bool probed = false;          // until then, all of its operations count as cold
     size_t most_cold = 0;         // under the lock, unlike `cold`
     size_t loads_left = 0;
     std::vector<CommitResult> results;  // of its first commits, if the rest wait for room
     Version durable_at = 0;
+    Instant synced;
 
     [[nodiscard]] bool answered() const { return results.size() == count; }
     std::span<Commit> unanswered() { return std::span(commits).subspan(results.size()); }
@@ -99,6 +103,7 @@ class CommitPipeline {
   static void end(const Entries& entries, const std::optional<Error>& error = {});
 
   Store& store_;
+  Clock& clock_;
   const ReplicaTuning& tuning_;
   const size_t batch_edits_;  // each may copy a leaf, and several batches' copies are alive at once
   const size_t most_loads_;   // for one entry

@@ -14,15 +14,20 @@ constexpr int kEntriesAfterCold = 1000;
 }  // namespace
 
 std::vector<Operation> CommitPipeline::operations_of(const Entry& entry) const {
+  const size_t total = entry.operations;
+  // Either more share leaves, and a spread of them finds most, or their leaves do not fit in the cache.
+  const size_t wanted = std::min(total, most_loads_);
   std::vector<Operation> operations;
-  operations.reserve(entry.edits);
+  operations.reserve(wanted);
+  size_t owed = 0;
   for (const Commit& commit : entry.commits) {
-    for (ByteReader reader(commit.encoded()); !reader.done();) operations.push_back(read_operation(reader));
-  }
-  if (operations.size() > most_loads_) {
-    // Either they share leaves, and a spread of them finds most, or their leaves do not fit in the cache.
-    for (size_t i = 0; i < most_loads_; ++i) operations[i] = operations[i * operations.size() / most_loads_];
-    operations.resize(most_loads_);
+    for (ByteReader reader(commit.encoded()); !reader.done();) {
+      const Operation operation = read_operation(reader);
+      owed += wanted;
+      if (owed < total) continue;
+      owed -= total;
+      operations.push_back(operation);
+    }
   }
   return operations;
 }
@@ -44,7 +49,7 @@ void CommitPipeline::drop_warm(std::vector<Operation>& operations) {
   for (size_t probe = 0; probe < kMostProbes; ++probe) {
     if (!is_warm(operations[probe * operations.size() / kMostProbes], Access::kCachedOnly)) return;
   }
-  operations.clear();
+  operations = std::vector<Operation>();
 }
 
 // Pages that were read much earlier would have left the cache by the time that they are needed.
@@ -68,6 +73,7 @@ void CommitPipeline::load(const Entries& entries) {
 }
 
 void CommitPipeline::probe(const std::shared_ptr<Entry>& entry) {
+  if (entry->cold.empty()) entry->cold = operations_of(*entry);
   drop_warm(entry->cold);
   Lock lock(mutex_);
   entry->loads_left = loads_for(*entry);

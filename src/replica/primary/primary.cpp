@@ -164,7 +164,6 @@ class PrimaryEngine final : public Primary {
     if (!note(name, progress) || !lineage_.contains(progress.held)) return;
     if (const auto held = notes_.count(name, progress.follower_id, progress.held.version)) {
       followers_hold_ = *held;
-      waiting_since_ = environment().clock.now();
       pipeline_->release(*held);
       if (store().current()->version() > sealed_version_) plan_seal();
     }
@@ -330,7 +329,6 @@ class PrimaryEngine final : public Primary {
     SnapshotPtr snapshot = store().current();
     if (const SealedPtr last = newest(); last && last->snapshot == snapshot) return;
     seal_pace_.begin(*snapshot, environment().clock.now());
-    if (followers_hold_ >= sealed_version_) waiting_since_ = seal_pace_.last();
     sealed_version_ = snapshot->version();
     sealing_ = true;
     Position position = sign(*snapshot);
@@ -397,7 +395,7 @@ class PrimaryEngine final : public Primary {
   // Why acknowledgements have waited unusually long, or nothing.
   std::string hold_up() {
     const size_t waiting = pipeline_->unacknowledged();
-    if (waiting == 0 || environment().clock.now() <= waiting_since_.load() + kUsualFollowerWait) return {};
+    if (waiting == 0 || pipeline_->longest_wait() <= kUsualFollowerWait) return {};
     return fmt::format(
         "{} commits are unacknowledged, since too few followers have them; bring a follower back, or "
         "add one and 'tidemark forget' those that are gone, or restart with --sync-followers below {}",
@@ -453,7 +451,6 @@ class PrimaryEngine final : public Primary {
   SealPace seal_pace_{tuning()};
   std::atomic<Version> sealed_version_ = 0;
   std::atomic<Version> followers_hold_ = 0;
-  std::atomic<Instant> waiting_since_;  // for followers to hold more
 };
 
 }  // namespace

@@ -42,7 +42,7 @@ HttpResponse read_range(const Snapshot& snapshot, Reader& reader, const RangeQue
     const size_t before = body.size();
     if (body.back() != '[') body += ',';
     append_json_record(body, key, value);
-    reader.charge(body.size() - before - key.size() - value.size());
+    reader.charge(json_overhead(body.size() - before, key, value));
   });
   body += fmt::format("],\"more\":{}}}\n", more);
   return response;
@@ -65,6 +65,9 @@ void HttpConnection::authorize(const HttpHead& head) {
     if (path == "/v1/commit" && rights != Rights::kFull) {
       fail(Code::kReadOnly, "a commit needs the full password, and this request gave the read-only one");
     }
+  } else {
+    logged_in_ |= !context().passwords.required();
+    allow_time_to_log_in();
   }
   if (head.method != (posts ? "POST" : "GET")) {
     throw HttpError(

@@ -7,7 +7,8 @@ namespace tidemark::server {
 namespace {
 
 HttpResponse read_changes(const Snapshot& snapshot, Reader& reader, const ChangesQuery& query) {
-  const Changes changes = reader.changes(snapshot, query);
+  // The list cannot be cut once it is made, and escapes can make it six times as large.
+  const Changes changes = reader.changes(snapshot, query, kMaxRangeBytes / 2);
   HttpResponse response;
   response.add_label(snapshot.label());
   std::string& body = response.body;
@@ -22,7 +23,7 @@ HttpResponse read_changes(const Snapshot& snapshot, Reader& reader, const Change
     body += ',';
     append_json_member(body, put ? "value" : "end", change.value);
     body += '}';
-    reader.charge(body.size() - before - change.key.size() - change.value.size());
+    reader.charge(json_overhead(body.size() - before, change.key, change.value));
   }
   body += "],";
   if (changes.next) {

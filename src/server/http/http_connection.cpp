@@ -1,7 +1,6 @@
 #include "server/http/http_connection.h"
 
-#include <boost/beast/http/parser.hpp>
-#include <boost/beast/http/string_body.hpp>
+#include "server/http/http_parser.h"
 
 namespace tidemark::server {
 namespace {
@@ -31,9 +30,13 @@ struct HttpConnection::Incoming {
     parser.body_limit(kMaxRequestBytes);
   }
 
-  http::request_parser<http::string_body> parser;
-  HttpHead head;
-  Claim claim;  // for the body
+  void claim_memory() {
+    const size_t announced = parser.is_header_done() ? parser.content_length().value_or(0) : 0;
+    claim.require(parser.head_bytes() + std::max(announced, parser.body.capacity()));
+  }
+
+  HttpParser parser;
+  Claim claim;
 };
 
 HttpConnection::HttpConnection(Loop& loop, Stream stream) : Connection(loop, std::move(stream)) {}
@@ -53,7 +56,7 @@ size_t HttpConnection::take_request(Bytes input) {
     const bool had_head = incoming_->parser.is_header_done();
     size = parse(input);
     if (!had_head && incoming_->parser.is_header_done()) accept_head();
-    if (incoming_->parser.chunked()) incoming_->claim.require(incoming_->parser.get().body().capacity());
+    incoming_->claim_memory();
   } catch (const Error& error) {
     // With a body unread, the next request cannot be found.
     if (!incoming_->parser.is_done()) framing_.keep_alive = false;
@@ -63,7 +66,7 @@ size_t HttpConnection::take_request(Bytes input) {
   }
   if (incoming_->parser.is_done()) {
     const std::unique_ptr<Incoming> request = std::move(incoming_);
-    or_error([&] { route(request->head, std::move(request->parser.get().body())); });
+    or_error([&] { route(request->parser.head, std::move(request->parser.body)); });
   }
   return size;
 }
@@ -85,28 +88,19 @@ size_t HttpConnection::parse(Bytes input) {
 // Everything that can be refused without the body is refused before it is read.
 void HttpConnection::accept_head() {
   auto& parser = incoming_->parser;
-  const auto& message = parser.get();
+  HttpHead& head = parser.head;
   counters().add(Count::kRequests);
-  // Beast ignores other codings, and would take the body for the next request.
-  if (const size_t codings = message.count(http::field::transfer_encoding);
-      codings > 1 ||
-      (codings == 1 && !boost::beast::iequals(message[http::field::transfer_encoding], "chunked"))) {
+  if (parser.has_unknown_coding) {
     framing_.keep_alive = false;
     fail(Code::kInvalid, "the only Transfer-Encoding that is understood is chunked");
   }
-  framing_ = {.keep_alive = parser.keep_alive(), .head_only = message.method() == http::verb::head};
-  incoming_->head = {.method = framing_.head_only ? "GET" : std::string(message.method_string()),
-                     .target = std::string(message.target()),
-                     .host = std::string(message[http::field::host]),
-                     .origin = std::string(message[http::field::origin]),
-                     .fetch_site = std::string(message["Sec-Fetch-Site"]),
-                     .authorization = std::string(message[http::field::authorization]),
-                     .content_type = std::string(message[http::field::content_type])};
-  authorize(incoming_->head);
+  framing_ = {.keep_alive = parser.keep_alive(), .head_only = head.method == "HEAD"};
+  if (framing_.head_only) head.method = "GET";
+  authorize(head);
   if (parser.is_done()) return;
-  if (incoming_->head.method != "POST") fail(Code::kInvalid, "only a POST may have a body");
-  incoming_->claim.require(parser.content_length().value_or(0));
-  if (boost::beast::iequals(message[http::field::expect], "100-continue")) {
+  if (head.method != "POST") fail(Code::kInvalid, "only a POST may have a body");
+  incoming_->claim_memory();
+  if (parser.expects_continue) {
     output() += "HTTP/1.1 100 Continue\r\n\r\n";
   }
 }

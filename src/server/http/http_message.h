@@ -64,6 +64,12 @@ struct HttpFraming {
   bool head_only = false;
 };
 
+// What JSON has added to a record beyond the framing that a Reader counts for any.
+inline size_t json_overhead(size_t json_bytes, Bytes key, Bytes value) {
+  constexpr size_t kCounted = 20;
+  return json_bytes - key.size() - value.size() - kCounted;
+}
+
 constexpr Bytes kJsonType = "application/json";
 constexpr Bytes kTextType = "text/plain; charset=utf-8";
 

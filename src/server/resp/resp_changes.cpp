@@ -1,5 +1,7 @@
 #include "server/resp/resp_changes.h"
 
+#include <array>
+
 #include "server/numbers.h"
 #include "server/resp/resp_connection.h"
 
@@ -44,7 +46,11 @@ void answer_changes(const Snapshot& snapshot, const ChangesQuery& query, Reader&
 void RespConnection::changes(Arguments request) {
   const ChangesRequest parsed = parse_changes(request.subspan(1));
   view_.reset();
-  wait_for_changes(parsed, or_error<void>([this, owned = OwnedArguments(request)] {
+  // The client's own words can be of any length, and the wait is outside the budget.
+  const std::string since = std::to_string(parsed.query.since);
+  const std::string limit = std::to_string(parsed.query.limit);
+  const std::array<Bytes, 6> plain{"CHANGES", since, request[2], request[3], "LIMIT", limit};
+  wait_for_changes(parsed, or_error<void>([this, owned = OwnedArguments(plain)] {
                      try {
                        read_at(current_view(), owned.get());
                      } catch (const Error& error) {

@@ -12,7 +12,10 @@ constexpr resp::RequestLimits kLimitsBeforeLogin{kAllowanceBytes / 2, 16};
 }  // namespace
 
 RespConnection::RespConnection(Loop& loop, Stream stream)
-    : Connection(loop, std::move(stream)), rights_(loop.context().passwords.without_password()) {}
+    : Connection(loop, std::move(stream)),
+      rights_(loop.context().passwords.without_password()),
+      deferred_claim_(loop.context().budget),
+      download_claim_(loop.context().budget) {}
 
 size_t RespConnection::take_request(Bytes input) {
   if (deferred_.size() > kAllowanceBytes && wait_for_commits()) return 0;
@@ -28,6 +31,7 @@ size_t RespConnection::take_request(Bytes input) {
   if (size > confirmed_bytes_) confirmation_.reset();
   const bool waits = !parser_.arguments().empty() && !handle(parser_.arguments());
   parser_.release();
+  deferred_claim_.set(deferred_.capacity());
   if (waits) return 0;
   confirmed_bytes_ -= std::min(confirmed_bytes_, size);
   return size;
@@ -102,8 +106,9 @@ void RespConnection::write(Arguments request) {
 }
 
 void RespConnection::submit(Commit commit, WriteReply reply, std::unique_ptr<Transaction> transaction) {
+  const size_t reply_bytes = transaction ? transaction->uncounted_bytes() : 0;
   pending_.push_back({reply, std::move(transaction), deferred_.size()});
-  Connection::commit(std::move(commit));
+  Connection::commit(std::move(commit), reply_bytes);
 }
 
 void RespConnection::reply_to_commit(const CommitResult& result) {
@@ -121,6 +126,7 @@ void RespConnection::reply_to_commit(const CommitResult& result) {
   const size_t end = pending_.empty() ? deferred_.size() : pending_.front().deferred_before;
   output().append(deferred_, finished.deferred_before, end - finished.deferred_before);
   if (pending_.empty()) std::string().swap(deferred_);
+  deferred_claim_.set(deferred_.capacity());
 }
 
 const SnapshotPtr& RespConnection::view() {
@@ -146,7 +152,9 @@ void RespConnection::read_at(const SnapshotPtr& snapshot, Arguments request) {
 
   Claim claim(context().budget);
   std::string spare = take_spare_output();
-  claim.require(OwnedArguments::memory_for(request) + spare.capacity());
+  const size_t memory = OwnedArguments::memory_for(request) + spare.capacity();
+  // That is the most that a request within the allowance can take, and it must not be refused.
+  memory <= 4 * kAllowanceBytes ? claim.set(memory) : claim.require(memory);
   reply_from_pool(*tier, [snapshot, owned = OwnedArguments(request), claim = std::move(claim),
                           spare = std::move(spare), protocol = protocol_](Reader& reader) mutable {
     std::string reply = std::exchange(spare, {});

@@ -71,6 +71,7 @@ class RespConnection final : public Connection {
   void read_at(const SnapshotPtr& snapshot, Arguments request);
   void reply_from_pool(ReadTier tier, std::move_only_function<std::string(Reader&)> work);
   void log_in(Bytes password);
+  void end_download();
   void start_download(const std::function<void(Done<std::unique_ptr<Download>>)>& start);
 
   // Passes the value to `reply`, or replies with the error.
@@ -139,8 +140,10 @@ class RespConnection final : public Connection {
   SnapshotPtr view_;                                      // for one round of requests
   std::deque<PendingCommit> pending_;
   std::string deferred_;  // replies that are ready but come after a pending commit's
+  Claim deferred_claim_;
   std::unique_ptr<Transaction> transaction_;
   std::unique_ptr<Download> download_;
+  Claim download_claim_;
   std::unique_ptr<Upload> upload_;
 };
 

@@ -8,6 +8,9 @@
 namespace tidemark::server {
 namespace {
 
+// The chunks that are encoded ahead, and the encoder. A quarter of a small budget stands for it.
+constexpr size_t kDownloadBytes = 10 * kMiB;
+
 std::string as_bulk(Bytes bytes) {
   std::string reply;
   resp::put_bulk(reply, bytes);
@@ -42,13 +45,23 @@ void RespConnection::status(Arguments request) {
                   [&context = context()](Reader&) { return as_bulk(status_json(context, true)); });
 }
 
+void RespConnection::end_download() {
+  download_.reset();
+  download_claim_.set(0);
+}
+
 void RespConnection::start_download(const std::function<void(Done<std::unique_ptr<Download>>)>& start) {
   using Started = std::unique_ptr<Download>;
-  download_.reset();
-  start(resume_with<Started>(or_error<Started>([this](Started download) {
-    download_ = std::move(download);
+  end_download();
+  download_claim_.require(std::min(kDownloadBytes, context().budget.limit() / 4));
+  start(resume_with<Started>([this](std::expected<Started, Error> started) {
+    if (!started) {
+      end_download();
+      return reply_with_error(started.error());
+    }
+    download_ = std::move(*started);
     resp::put_integer(out(), download_->version());
-  })));
+  }));
 }
 
 void RespConnection::backup(Arguments /*request*/) {
@@ -58,7 +71,7 @@ void RespConnection::backup(Arguments /*request*/) {
 void RespConnection::next(Arguments /*request*/) {
   if (!download_) fail(Code::kInvalid, "nothing is being downloaded; send BACKUP or DELTA MAKE first");
   download_->next(resume_with<Download::Piece>([this](const std::expected<Download::Piece, Error>& piece) {
-    if (!piece || piece->last) download_.reset();
+    if (!piece || piece->last) end_download();
     if (!piece) {
       reply_with_error(piece.error());
       return;
@@ -88,15 +101,18 @@ void RespConnection::delta(Arguments request) {
   } else if (!upload_) {
     fail(Code::kInvalid, "no delta is being applied; send DELTA BEGIN first");
   } else if (asks("WRITE", 1)) {
-    upload_->write(std::string(request[2]),
-                   resume_with<void>([this](const std::expected<void, Error>& written) {
-                     if (written) {
-                       resp::put_status(out(), "OK");
-                     } else {
-                       upload_.reset();
-                       reply_with_error(written.error());
-                     }
-                   }));
+    Claim claim(context().budget);
+    claim.set(request[2].size());  // in place of the input's
+    upload_->write(
+        std::string(request[2]),
+        resume_with<void>([this, claim = std::move(claim)](const std::expected<void, Error>& written) {
+          if (written) {
+            resp::put_status(out(), "OK");
+          } else {
+            upload_.reset();
+            reply_with_error(written.error());
+          }
+        }));
   } else {
     upload_->finish(resume_with<Version>([this](std::expected<Version, Error> version) {
       upload_.reset();

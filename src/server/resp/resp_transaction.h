@@ -24,6 +24,9 @@ class Transaction {
   [[nodiscard]] bool writes() const { return writes_; }
   [[nodiscard]] bool large() const { return memory() > kAllowanceBytes; }
 
+  // The part of what it holds that its own claim leaves out.
+  [[nodiscard]] size_t uncounted_bytes() const { return std::min(memory(), kAllowanceBytes); }
+
   Commit take_commit();
   // Both append EXEC's reply.
   void answer(const CommitResult& result, std::string& out) const;
