@@ -7,7 +7,6 @@
 #include "history/witness.h"
 #include "replica/logged_step.h"
 #include "replica/saved_revocations.h"
-#include "replica/start_up.h"
 #include "replica/stored_history.h"
 #include "store/directory.h"
 #include "store/disk/manifest.h"
@@ -74,13 +73,10 @@ class SyncedLog {
   void apply(bool accept_damage) {
     Disk& disk = environment_.disk;
     const Path& directory = options_.directory;
-    StoreOptions settings = with_step_replay(options_.store);
-    settings.keep_log_open = true;
-    settings.on_lost_ids = report_lost_ids;
-    Store store(environment_, directory, settings);
+    Store store(environment_, directory, store_options());
     const auto history = StoredHistory::of(store.current()->label());
     // The restore refuses the first, and an earlier try has made the second.
-    if (!history || (base_.index != 0 && history->lineage->latest_jump() > base_.version)) return;
+    if (!history || has_jumped(*history)) return;
     const Version held = store.current()->version();
     const std::vector<EntryPtr> entries = entries_after(held, accept_damage);
     store.end_replay();
@@ -109,6 +105,23 @@ class SyncedLog {
     store.sync();
   }
 
+  [[nodiscard]] std::optional<Survivor> inspect() const {
+    Disk& disk = environment_.disk;
+    if (!try_to_take_back(disk, options_.directory)) return std::nullopt;
+    const Label label = Store(environment_, options_.directory, store_options()).current()->label();
+    const auto history = StoredHistory::of(label);
+    if (!history || has_jumped(*history)) return std::nullopt;
+    Survivor survivor{.plan = {.key = history->key,
+                               .kept = {history->lineage, label.version, label.version},
+                               .expects_strangers = true,
+                               .known = read_known_fleet(disk, options_.directory),
+                               .revoked = SavedRevocations(disk, options_, history->key).read()}};
+    if (base_.version > label.version && !follow_on(past_damage_, label.version)) return survivor;
+    for (const EntryPtr& entry : follow_on(past_damage_, label.version) ? past_damage_ : entries_)
+      survivor.logged[entry->epoch] = entry->version;
+    return survivor;
+  }
+
   void unlock() { witness_.reset(); }
 
   void leave(const PrimaryKey& key) {
@@ -122,6 +135,17 @@ class SyncedLog {
   }
 
  private:
+  [[nodiscard]] StoreOptions store_options() const {
+    StoreOptions settings = with_step_replay(options_.store);
+    settings.keep_log_open = true;
+    settings.on_lost_ids = [](const Error& /*damage*/) {};  // the jump ends them anyway
+    return settings;
+  }
+
+  [[nodiscard]] bool has_jumped(const StoredHistory& history) const {
+    return base_.index != 0 && history.lineage->latest_jump() > base_.version;
+  }
+
   void give_up(std::string_view why, bool accepted) const {
     if (!accepted) {
       fail(
@@ -169,6 +193,16 @@ Restored restore_member(Environment environment, const ReplicaOptions& options,
   const Restored restored = restore_directory(environment, options, backup, progress, checks);
   log.leave(key);
   return restored;
+}
+
+bool Survivor::lacks(const Point& point) const {
+  const auto epoch = logged.find(point.epoch);
+  return plan.kept.loses(point) && (epoch == logged.end() || epoch->second < point.version);
+}
+
+std::optional<Survivor> inspect_survivor(Environment environment, const ReplicaOptions& options) {
+  require_database(environment.disk, options.directory);
+  return SyncedLog(environment, options).inspect();
 }
 
 void take_back_leaving(Disk& disk, const Path& directory) {

@@ -1,6 +1,8 @@
 // The way out for a group that has lost its majority for good.
 #pragma once
 
+#include <map>
+
 #include "replica/offline/offline.h"
 
 namespace tidemark::group {
@@ -12,6 +14,17 @@ namespace tidemark::group {
 Restored restore_member(Environment environment, const ReplicaOptions& options,
                         const std::optional<Path>& backup = {}, const RestoreProgress& progress = {},
                         RestoreChecks checks = {});
+
+// What a stopped member has, to compare with its followers.
+struct Survivor {
+  JumpPlan plan;                       // which keeps its store
+  std::map<uint64_t, Version> logged;  // the last version of each epoch in its entries
+
+  [[nodiscard]] bool lacks(const Point& point) const;
+};
+
+// Nothing if it has no version, or an earlier restore has gone too far to be taken back.
+std::optional<Survivor> inspect_survivor(Environment environment, const ReplicaOptions& options);
 
 // Before a member opens its store: drops from it the entries that an unfinished restore has applied, since
 // the group may never commit them. Throws kInvalid if it is too late for that.

@@ -111,6 +111,13 @@ std::optional<MemberState> MemberFiles::peek(Disk& disk, const Path& directory) 
   return read_wrapped(disk, directory / kMemberFile, kStateEnvelope).transform(decoded<MemberState>);
 }
 
+void MemberFiles::note_copying(Disk& disk, const Path& directory) {
+  auto saved = read_wrapped(disk, directory / kMemberFile, kStateEnvelope).transform(decoded<Saved>);
+  if (!saved) return;
+  saved->state.copying = true;
+  replace_file(disk, directory / kMemberFile, kStateEnvelope.wrap(encoded(*saved)));
+}
+
 void MemberFiles::destroy(Disk& disk, const Path& directory, const Path& witness) {
   for (const Path& mark : marks_beside(witness)) disk.remove(mark);
   disk.sync_directory(witness.parent_path());

@@ -34,4 +34,11 @@ std::string Address::text() const {
   return fmt::format("{}:{}", host.contains(':') ? "[" + host + "]" : host, port);
 }
 
+std::string dialable(const std::string& advertised, const std::string& caller) {
+  if (advertised.empty()) return advertised;
+  const Address address = Address::parse(advertised);
+  if (address.host != "0.0.0.0" && address.host != "::") return advertised;
+  return Address{Address::parse(caller).host, address.port}.text();
+}
+
 }  // namespace tidemark

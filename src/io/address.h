@@ -16,4 +16,7 @@ struct Address {
   uint16_t port = 0;
 };
 
+// A node that listens on every interface is reached at the host that it called from. Throws kInvalid.
+std::string dialable(const std::string& advertised, const std::string& caller);
+
 }  // namespace tidemark

@@ -65,7 +65,6 @@ class FollowerNode final : public ReplicaNode {
 
 std::unique_ptr<FollowerNode> open_node(Environment environment, Scheduler& scheduler, Network& network,
                                         const FollowerNodeOptions& options, Purpose purpose) {
-  require_no_member(environment.disk, options.directory);
   const Token token = Token::parse(options.token);
   return std::make_unique<FollowerNode>(environment, scheduler, network, options,
                                         Follower::open(environment, scheduler, replica_options(options),
@@ -82,6 +81,7 @@ std::unique_ptr<Node> open_follower(Environment environment, Scheduler& schedule
   if (options.advertise.size() > kMaxLabelBytes) fail(Code::kInvalid, "the advertised address is too long");
   if (!options.advertise.empty()) options.advertise = Address::parse(options.advertise).text();
   if (options.name.empty()) options.name = options.directory.filename().string();
+  require_no_member(environment.disk, options.directory);
   auto node = open_node(environment, scheduler, network, options, Purpose::kFollowing);
   node->follow({.addresses = options.source.empty() ? options.primaries : std::vector{options.source},
                 .tied = !options.source.empty(),

@@ -6,6 +6,8 @@
 
 #include "fleet/uplink/announcement.h"
 #include "fleet/uplink/survey.h"
+#include "group/leave.h"
+#include "group/member_files.h"
 #include "node/replica_node.h"
 #include "replica/saved_revocations.h"
 
@@ -63,6 +65,39 @@ Findings survey_fleet(const FleetAccess& fleet, const JumpPlan& plan, std::vecto
 
 void check_restore(const FleetAccess& fleet, const JumpPlan& plan) {
   if (const auto error = objection(plan, survey_fleet(fleet, plan))) throw Error(*error);
+}
+
+std::string gather_for_survivor(const FleetAccess& fleet, FollowerNodeOptions node,
+                                const std::function<void(const TransferProgress&)>& progress) {
+  Disk& disk = fleet.environment.disk;
+  const ReplicaOptions member = replica_options(node);
+  auto survivor = group::inspect_survivor(fleet.environment, member);
+  if (!survivor) return {};
+  Findings findings = survey_fleet(fleet, survivor->plan);
+  std::vector<Findings::Holder> holders = findings.hearsay;
+  for (const auto& [id, caller] : findings.callers) holders.push_back({caller.name, caller.held});
+  for (const auto& [address, peer] : findings.answered) holders.push_back({peer.name, peer.held});
+
+  const Kept kept = survivor->plan.kept;
+  std::erase_if(findings.answered, [&](const auto& each) {
+    const auto& position = each.second.position;
+    return !position || !survivor->lacks(position->point()) ||
+           position->lineage->latest_jump() != kept.lineage->latest_jump() ||
+           !position->includes(kept.lineage->point_at(kept.version));
+  });
+  if (!findings.answered.empty()) {
+    group::MemberFiles::note_copying(disk, node.directory);
+    // It catches up as a follower, which must not touch the member's witness.
+    node.state_directory /= fmt::format("restoring-{:x}", fleet.environment.random.next());
+    catch_up(fleet, node, std::move(findings), progress);
+    for (const std::string& name : disk.list(node.state_directory)) disk.remove(node.state_directory / name);
+    disk.remove(node.state_directory);
+    survivor = group::inspect_survivor(fleet.environment, member);
+    if (!survivor) return {};
+  }
+  std::erase_if(
+      holders, [&](const Findings::Holder& each) { return each.held.none() || !survivor->lacks(each.held); });
+  return holders_beyond(survivor->plan.kept, holders);
 }
 
 Prepared prepare_promotion(const FleetAccess& fleet, const FollowerNodeOptions& node,

@@ -25,6 +25,11 @@ Findings survey_fleet(const FleetAccess& fleet, const JumpPlan& plan, std::vecto
 // Throws Error(kConflict), in words, if the restore may abandon commits.
 void check_restore(const FleetAccess& fleet, const JumpPlan& plan);
 
+// Before a member's restore: brings its store up to the most advanced follower that has commits which it
+// lacks. It stays a member. Returns, in words, the followers whose commits could not be fetched.
+std::string gather_for_survivor(const FleetAccess& fleet, FollowerNodeOptions node,
+                                const std::function<void(const TransferProgress&)>& progress = {});
+
 struct PromotionOptions {
   std::vector<std::string> peers;
   bool force = false;

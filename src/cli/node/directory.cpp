@@ -22,6 +22,12 @@ auto reporting_to(Progress& progress) {
   };
 }
 
+auto reporting_transfer_to(Progress& progress) {
+  return [&progress](const TransferProgress& transfer) {
+    progress.update(transfer.bytes_done, transfer.permille / 1000.0);
+  };
+}
+
 Token passing_token(const PrimaryKey& key, std::string_view purpose) {
   Random& random = system_environment().random;
   return key.issue(fmt::format("{}-{:x}", purpose, random.next()), random);
@@ -38,9 +44,7 @@ Prepared prepare(const PromoteCommand& command, const FleetAccess& fleet, const 
   place_node(node, command.local);
   node.token = token.text();
   Progress progress("Catching up");
-  return prepare_promotion(fleet, node, {command.peers, command.force, [&](const TransferProgress& transfer) {
-                                           progress.update(transfer.bytes_done, transfer.permille / 1000.0);
-                                         }});
+  return prepare_promotion(fleet, node, {command.peers, command.force, reporting_transfer_to(progress)});
 } catch (const Error& error) {
   if (error.code() != Code::kConflict) throw;
   fail(Code::kConflict,
@@ -53,6 +57,19 @@ void approve_restore(const RestoreCommand& command, const JumpPlan& plan) {
   const PrimaryKey key = read_primary_key(system_environment().disk, command.local.directory / kKeyFile);
   const auto network = make_tls_network(passing_token(key, "restore"));
   check_restore(access_by(*network, command.patience), plan);
+}
+
+void gather_from_followers(const RestoreCommand& command) {
+  const PrimaryKey key = read_primary_key(system_environment().disk, command.local.directory / kKeyFile);
+  const Token token = passing_token(key, "restore");
+  const auto network = make_tls_network(token);
+  FollowerNodeOptions node;
+  place_node(node, command.local);
+  node.token = token.text();
+  Progress progress("Catching up");
+  const std::string left =
+      gather_for_survivor(access_by(*network, command.patience), node, reporting_transfer_to(progress));
+  if (!left.empty()) fmt::print("Going on, although {}.\n", without_controls(left));
 }
 
 DirectoryReport verify(const Local& local) {
@@ -74,6 +91,7 @@ Restored restore(const RestoreCommand& command) try {
   const ReplicaOptions options = replica_options(command.local);
   if (!command.force || !environment.disk.exists(options.directory / kMemberFile))
     return restore_directory(environment, options, backup, reporting_to(progress), checks);
+  if (!backup) gather_from_followers(command);
   const Restored restored =
       group::restore_member(environment, options, backup, reporting_to(progress), checks);
   fmt::print("It has left its group. Never start the other members on their old directories.\n");

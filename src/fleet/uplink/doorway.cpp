@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "io/address.h"
+
 namespace tidemark {
 
 Doorway::Doorway(Network& network, Executor& loop, const std::string& address, Greeted greeted)
@@ -25,9 +27,11 @@ void Doorway::accept(std::unique_ptr<Link> link) {
 void Doorway::receive(uint64_t serial, const Message& message) {
   const std::unique_ptr<Link> link = std::move(links_.extract(serial).mapped());
   try {
-    const Frame frame = decode_frame(*message);
-    if (const auto* hello = std::get_if<Hello>(&frame))
-      link->send(encode_frame(greeted_(link->peer(), *hello)));
+    Frame frame = decode_frame(*message);
+    auto* hello = std::get_if<Hello>(&frame);
+    if (hello == nullptr) return;
+    hello->follower.row.relay = dialable(hello->follower.row.relay, link->peer_address());
+    link->send(encode_frame(greeted_(link->peer(), *hello)));
   } catch (const Error& error) {
     spdlog::warn("closed the fleet link from {}: {}", link->peer_address(), error.what());
   }

@@ -143,6 +143,7 @@ Refusal Survey::greet(const Identity& caller, const Hello& hello) {
   const bool room = found_.callers.size() < kMostKnownFollowers;
   if (room && row.id != 0 && hello.approach != Approach::kPromoting && !is_fed(row.state)) {
     found_.called_here.insert(row.id);
+    if (plan_.expects_strangers && !row.relay.empty() && peers_.size() < kMostKnownFollowers) dial(row.relay);
     found_.callers[row.id] = {.name = row.name,
                               .id = row.id,
                               .held = hello.follower.progress.held,
@@ -184,7 +185,9 @@ void Survey::tick() {
            peers_, [](const auto& each) { return each.second.call && each.second.settled; })) &&
       std::ranges::any_of(
           so_far.unheard(plan_), [](const auto& each) { return each.second.address.empty(); });
-  if (now > deadline_ || (!awaited && !may_call)) {
+  const bool strangers =
+      plan_.expects_strangers && doorway_->open() && now - began_ < 2 * tuning_.silence_limit;
+  if (now > deadline_ || (!awaited && !may_call && !strangers)) {
     peers_.clear();
     doorway_.reset();
     return done_(std::move(so_far));
