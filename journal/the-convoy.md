@@ -124,6 +124,17 @@ Both bounds made it worse, so neither was kept. I had taken the encoder's reads 
 
 What should help is a target that a checkpoint has just saved, which would hold only room on the disk. It needs a checkpoint to capture a sealed version, and a hold that keeps no pages in memory. It was not built.
 
+The inference was later confirmed with `tests/faults/fleet/returning_follower_holds_up_commits.py`: a cache of 32 MB, 3,000 IOPS and 420 commits/s. The target kept 6 to 11 MB.
+
+| Held pages | Most unsaved | Commits' p99 during the return |
+|---|---:|---:|
+| Come out of the commits' room | 16 MB | 3.4 s |
+| The first 128 MiB do not (kept) | 22 MB | 0.9 s |
+
+With the follower away it is 1.2 s, so no delay is left that the return explains. The price is up to 128 MiB beyond the cache, and only once the cached pages are gone. A saved target would cost no memory,
+but its version is not on the chain of steps, each body would wait for a checkpoint, and the last body of a return would still need a target in memory. Resumed bodies now end at a version that another
+body holds already, so that a crowd of them keeps one set of pages.
+
 ## Ships that fell out of step again
 
 With [deltas in memory](cheap-staging.md#a-delta-in-memory), all 30 ships among 110 followers had applied their bodies 7.1 s after the return (62e5c7d). Yet the benchmark gave 57.5 s for the slowest, since it counts

@@ -11,6 +11,8 @@ constexpr double kFillWhenPressed = 0.75;
 constexpr double kFillNearWaiting = 0.06;  // below what is allowed
 // A change that has to wait does so for one step.
 constexpr uint64_t kMostStepBytes = 2 << 20;
+// Of pages that old snapshots keep, so much may lie outside the cache: journal/the-convoy.md.
+constexpr uint64_t kMostExcusedBytes = uint64_t{128} << 20;
 constexpr size_t kStepsAfterLongWait = 16;
 constexpr size_t kPagesPerCleaning = 256;
 // A small tree is counted again before its header is written.
@@ -59,14 +61,15 @@ void Checkpointer::measure_room() {
   parts_.ids.set_file_bytes(log_file_bytes());
 }
 
-// Pages in memory that old snapshots keep come out of the same cache. Some room always stays, so that a pin
+// Further pages in memory that old snapshots keep come out of the same cache. Some room always stays, so that a pin
 // can make checkpoints frequent but cannot stop changes. A snapshot can keep all that was unsaved when it was
 // taken, so in a large cache that is only half, and the other half does for the changes made meanwhile.
 uint64_t Checkpointer::memory_for_unsaved() const {
   const uint64_t cache = parts_.file.page_budget_bytes();
   const uint64_t least = std::min(cache / 8, parts_.options.unsaved_bytes / 7);
   const uint64_t shared = cache / 8 * 7;
-  const uint64_t held = parts_.tip.lifetimes().held_pages() * parts_.file.geometry().page_size;
+  uint64_t held = parts_.tip.lifetimes().held_pages() * parts_.file.geometry().page_size;
+  held -= std::min({held, cache, kMostExcusedBytes});
   return std::min(shared - std::min(held, shared - least), std::max(parts_.options.unsaved_bytes, cache / 2));
 }
 
