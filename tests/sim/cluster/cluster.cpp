@@ -226,42 +226,34 @@ bool Cluster::run_under_stalls_until(const std::function<bool()>& done, Duration
 
 // Stalls are a fault too, and with tiny chunks they slow a transfer to a few KB/s, so that no fixed limit
 // suits every size. They end only if each follower has gained ground in every ten seconds up to half the
-// limit. One that hangs under them, or keeps starting over, meets them to the end. So does one that is
-// queued, but the time that it spends behind another's transfer is added to the limit, for as long as each
-// follower then gains.
+// limit. One that hangs under them, or keeps starting over, meets them to the end.
 bool Cluster::wait_under_stalls(const std::function<bool(Duration)>& wait, Duration limit) {
   constexpr Duration kSlice = 10s;
   Furthest furthest;
   bool steady = true;
-  Duration queued{};
-  for (Duration spent{}; spent < limit + queued; spent += kSlice) {
+  for (Duration spent{}; spent < limit; spent += kSlice) {
     if (steady && spent >= limit / 2) {
       note("transfers that outlasted the stalls");
       scheduler.end_stalls();
       return wait(limit - spent);
     }
-    if (wait(std::min(kSlice, limit + queued - spent))) return true;
-    const Gains gains = gains_since(furthest);
-    if (spent + kSlice >= limit && gains != Gains::kEach) return false;
-    if (gains == Gains::kInTurn) queued += kSlice;
+    if (wait(std::min(kSlice, limit - spent))) return true;
     // At first a follower may rightly wait for a link or a seat that the faults left behind to time out.
-    steady &= gains == Gains::kEach || spent <= settings.fleet.drop_limit;
+    steady &= each_gained_since(furthest) || spent <= settings.fleet.drop_limit;
   }
   return false;
 }
 
 // A follower that is in step need not gain, nor one that is waiting for a relay that gains. But one must
 // gain, or the wait is not for a transfer.
-Cluster::Gains Cluster::gains_since(Furthest& furthest) {
+bool Cluster::each_gained_since(Furthest& furthest) {
   std::set<std::string> gaining;
-  std::set<std::string> busy_sources;
   std::map<std::string, std::string> waiting_for;
   for (Machine& machine : machines) {
     if (machine.held || machine.is_primary) continue;
     const NodeStatus status = machine.node() != nullptr ? machine.status() : NodeStatus();
     const std::pair reached(status.label.version, status.transfer.bytes_done);
     if (reached > furthest[&machine]) {
-      if (status.transfer.bytes_done > 0) busy_sources.insert(status.source);
       furthest[&machine] = reached;
       gaining.insert(machine.address());
     } else if (version(machine) != version(primary())) {
@@ -273,9 +265,7 @@ Cluster::Gains Cluster::gains_since(Furthest& furthest) {
   };
   while (std::erase_if(waiting_for, served) > 0) {
   }
-  if (waiting_for.empty()) return gaining.empty() ? Gains::kTooFew : Gains::kEach;
-  const auto queued = [&](const auto& waiter) { return busy_sources.contains(waiter.second); };
-  return std::ranges::any_of(waiting_for, queued) ? Gains::kInTurn : Gains::kTooFew;
+  return waiting_for.empty() && !gaining.empty();
 }
 
 std::vector<std::string> Cluster::verify(Machine& machine, Stop how) {

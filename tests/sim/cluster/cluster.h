@@ -72,11 +72,9 @@ class Cluster {
 
   // The version, and the bytes of a transfer beyond it.
   using Furthest = std::map<const Machine*, std::pair<Version, uint64_t>>;
-  // kInTurn: a follower stood still while its source sent a body to another.
-  enum class Gains : uint8_t { kEach, kInTurn, kTooFew };
 
   bool wait_under_stalls(const std::function<bool(Duration)>& wait, Duration limit);
-  Gains gains_since(Furthest& furthest);
+  bool each_gained_since(Furthest& furthest);
   void after_step();
   void notice_crash(Machine& machine);
   void observe(Machine& machine);
