@@ -1,6 +1,7 @@
 // usage: browser.mjs CHROMIUM SCENARIO URL ...
 // With SCREENSHOTS set to a directory, it saves what it sees there.
 import assert from "node:assert/strict";
+import { writeFileSync } from "node:fs";
 import { chromium } from "playwright-core";
 import { checkGroup } from "./group_page.mjs";
 import { hourOfLag, largeFleet } from "./large_fleet.mjs";
@@ -77,6 +78,33 @@ const scenarios = {
     await page.locator("tbody td:nth-child(6)", { hasText: /^(1[2-9]|[2-5]\d) s$/ }).waitFor();
     assert.equal(await rows("absent").count(), 1, "a relay keeps its dead follower");
     await screenshot("relay");
+  },
+
+  async unknowns(loadingPid, primaryPid, passwordFile) {
+    await page.goto(url);
+    await page.locator('tbody [data-state="loading"]').waitFor();
+    assert.equal(await page.locator("tbody td").nth(2).textContent(), "unknown");
+    process.kill(Number(loadingPid), "SIGSTOP");
+    await page.locator('tbody [data-state="silent"]').waitFor();
+    process.kill(Number(loadingPid), "SIGCONT");
+
+    writeFileSync(passwordFile, "another");
+    process.kill(Number(primaryPid), "SIGHUP");
+    await page.getByText("Reload the page to sign in").waitFor();
+  },
+
+  async realGroup(standbyUrl, primaryPid) {
+    const conditions = () => page.locator("#group .state").allTextContents();
+    await page.goto(standbyUrl);
+    await page.getByText("standby, condition unknown").waitFor();
+    assert.deepEqual((await conditions()).sort(), ["primary", "standby", "standby, condition unknown"]);
+
+    await page.goto(url);
+    await page.locator("#group .state").first().waitFor();
+    process.kill(Number(primaryPid), "SIGSTOP");
+    await page.getByText("The node has not answered").waitFor();
+    assert.deepEqual(await conditions(), ["unknown", "unknown", "unknown"]);
+    process.kill(Number(primaryPid), "SIGCONT");
   },
 
   async absentFor(leastSeconds) {

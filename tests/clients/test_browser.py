@@ -1,5 +1,6 @@
 """The fleet page and the rules on origins, in headless Chromium. browser.mjs has the steps."""
 
+import os
 import shutil
 
 from harness import ROOT, run_program, wait_until
@@ -62,6 +63,24 @@ def test_the_page_looks_no_healthier_than_the_fleet(lab):
     lab.run("forget", "old-primary", primary.address)
     assert not lags()
     wait_until(lambda: not fetch(relays[1], "/v1/status").json["fleet"])
+
+
+def test_a_loading_follower_that_freezes_and_a_password_that_changes(lab):
+    password = lab.directory / "password"
+    password.write_text("s3cret")
+    options = ("--password-file", password, "--password-grace", "0s")
+    primary = lab.primary(*options, http=True, client_options={"password": "s3cret"})
+    primary.put({f"key{number}": os.urandom(4000) for number in range(1000)})
+    ship = lab.follower(primary, "--max-rate", "20kB")
+    pids = [str(node.process.pid) for node in (ship, primary)]
+    browse("unknowns", f"http://operator:s3cret@{primary.http_address}/", *pids, password)
+
+
+def test_what_members_do_not_know_of_each_other(lab):
+    group = lab.group()
+    primary, standby = group.primary(), group.standbys()[0]
+    urls = [f"http://{node.http_address}/" for node in (primary, standby)]
+    browse("realGroup", *urls, str(primary.process.pid))
 
 
 def test_twelve_hundred_followers(lab):

@@ -24,7 +24,7 @@ class Clocks : public Fleet {
       const auto next = committed_.upper_bound(status.label.version);
       if (!check || next == committed_.end()) continue;
       const uint64_t stale_ms = to_millis(world.clock.now() - next->second);
-      ASSERT_GE(status.lag_ms + 300, stale_ms) << state_name(status.state);
+      ASSERT_GE(status.lag_ms + slack_ms, stale_ms) << state_name(status.state);
     }
   }
 
@@ -45,6 +45,7 @@ class Clocks : public Fleet {
 
   Host& relay = add_relay("relay");
   Host& ship = add("ship");
+  uint64_t slack_ms = 300;
 
  private:
   std::map<Version, Instant> committed_;
@@ -106,6 +107,26 @@ TEST_F(Clocks, AFollowerThatStartsAloneWithASlowClockCountsItsOwnTime) {
   start(ship);
   run_for(30s);
   EXPECT_GE(ship.status().lag_ms, 29'000);
+}
+
+TEST_F(Clocks, SmallStepsOfThePrimarysWallClockHideNoLag) {
+  slack_ms = 0;
+  // The proofs are from the quick link, so no round trip makes up for a date that is too late.
+  network.block("ship", "relay");
+  network.set_conditions("primary", {.delay = 300ms});
+  for (int step = 0; step < 50; ++step) {
+    first.clock.wall_error += 150ms;
+    watch(170ms);
+  }
+}
+
+TEST_F(Clocks, ARelayOfTheFirstProtocolHidesNoLag) {
+  slack_ms = 0;
+  network.set_protocol("relay", 1);
+  network.set_conditions("primary", {.delay = 500ms});
+  network.cut("relay");
+  watch(15s);
+  EXPECT_EQ(ship.state(), NodeState::kInStep);
 }
 
 }  // namespace

@@ -74,5 +74,37 @@ TEST_F(Cloned, AFollowerThatRestartsAgainAndAgainIsNoClone) {
   EXPECT_EQ(ids_present(), ids);
 }
 
+TEST_F(Cloned, ACloneOfARelayFurtherUpIsFedBelowIt) {
+  image.options.fleet_listen = image.address();
+  join(image);
+  Host& middle = add_relay("middle");
+  middle.options.source = image.address();
+  join(middle);
+  Host& copy = clone("copy");
+  copy.options.source = middle.address();
+  start(copy);
+  run_for(10s);
+  EXPECT_EQ(ids_present().size(), 2);
+  expect_all_exact();
+}
+
+TEST_F(Cloned, ARelayThatCallsItsOwnFollowerIsNoClone) {
+  image.options.fleet_listen = image.address();
+  image.options.primaries = {first.address(), "middle:7", image.address()};
+  join(image);
+  Host& middle = add_relay("middle");
+  middle.options.source = image.address();
+  join(middle);
+  const std::set<uint64_t> ids = ids_present();
+  for (const Duration outage : {1s, 3s, 8s, 25s, 2s}) {
+    network.block("primary", "image");
+    run_for(outage);
+    network.heal();
+    run_for(outage);
+  }
+  run_for(10s);
+  EXPECT_EQ(ids_present(), ids);
+}
+
 }  // namespace
 }  // namespace tidemark::fleet_test

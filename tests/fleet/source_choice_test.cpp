@@ -3,6 +3,8 @@
 
 #include <gtest/gtest.h>
 
+#include "fleet/uplink/full_disk.h"
+
 namespace tidemark {
 namespace {
 
@@ -84,6 +86,25 @@ TEST(Dialling, TheOldRelayGetsATurnOnlyInALongSearchThatNoPrimaryHasAnswered) {
   EXPECT_EQ(choose_dial(facts, kTuning).approach, Approach::kInsisting);
   facts.tied = true;
   EXPECT_EQ(choose_dial(facts, kTuning).approach, Approach::kTied);
+}
+
+TEST_F(Judging, AFollowerThatCannotWriteStillLeavesACutOffRelay) {
+  facts.follow_state = FollowState::kCutOff;
+  for (const NodeState state : {NodeState::kNoSpace, NodeState::kFailed}) {
+    facts.state = state;
+    EXPECT_EQ(course(), Course::kLookForAny);
+  }
+}
+
+TEST(FullDisk, TriesAgainIfItWasOfferedLessThanTheNewest) {
+  FullDisk disk;
+  const Instant start = Instant() + 1h;
+  EXPECT_FALSE(disk.time_to_try(true, 29, start));
+  EXPECT_TRUE(disk.time_to_try(true, 29, start + 1s));
+  disk.offered(27);
+  EXPECT_TRUE(disk.time_to_try(true, 29, start + 2s));
+  disk.offered(29);
+  EXPECT_FALSE(disk.time_to_try(true, 29, start + 1h));
 }
 
 }  // namespace

@@ -105,5 +105,30 @@ TEST_F(Spooling, APinAndABackupGiveWayToCommitsAndSaySo) {
   EXPECT_EQ(piece.error().code(), Code::kExpired);
 }
 
+TEST_F(Spooling, ACrowdThatResumesKeepsWithinOneLimitAndLetsADepotPass) {
+  constexpr uint64_t kBudget = 100'000;
+  constexpr uint64_t kMemory = 256 << 10;
+  first.options.fleet.spool_memory_bytes = kMemory;
+  begin_with(kBudget);
+  const Duration alone = time_to_load();
+  for (int i = 0; i < 40; ++i) {
+    Host& ship = add(fmt::format("slow{}", i));
+    ship.options.max_bytes_per_second = 5000;
+    start(ship);
+  }
+  run_for(20s);
+  stop(first);
+  start_primary(first);
+  churn(1);
+  uint64_t most = 0;
+  for (int look = 0; look < 1000; ++look, run_for(20ms)) most = std::max(most, first.status().spool_bytes);
+  EXPECT_GE(first.status().bodies_encoded, 40);
+  EXPECT_LE(most, kBudget + kMemory);
+  EXPECT_LT(time_to_load(), 4 * alone);
+  churn(0);
+  for (size_t i = 5; i < hosts.size(); ++i) stop(hosts[i]);
+  expect_all_exact(20min);
+}
+
 }  // namespace
 }  // namespace tidemark::fleet_test

@@ -248,5 +248,21 @@ TEST(Delta, ProgressRisesToOne) {
   EXPECT_EQ(encoder.progress(), 1);
 }
 
+TEST(Delta, AnEncoderThatRestsMakesTheSameChunks) {
+  for (uint64_t seed = 0; seed < histories() && !HasFailure(); ++seed) {
+    History history(seed);
+    const Version base = history.advance(100)->version();
+    const SnapshotPtr target = history.advance(100);
+    const Floors floors(seed % 2 == 0 ? 0 : base);
+    const ChunkLimits limits = history.small_chunks();
+    Body body;
+    for (Encoder encoder(target, floors, limits); !encoder.done();) {
+      if (history.below(3) != 0) encoder.rest();
+      body.push_back(encoder.next(next_threads()).raw);
+    }
+    EXPECT_TRUE(body == drain(Encoder(target, floors, limits))) << seed;
+  }
+}
+
 }  // namespace
 }  // namespace tidemark

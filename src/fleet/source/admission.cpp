@@ -79,8 +79,10 @@ std::optional<Redirect> Source::turn_away(const Hello& hello) {
 bool Source::is_clone_in_path(const Hello& hello) {
   const uint64_t id = hello.follower.row.id;
   if (id == context_.id) return hello.run != upstream_.run();
-  return std::ranges::find(pulse_.path, id) != pulse_.path.end() &&
-         clones_.is_clone_of_ancestor(hello, proven_);
+  if (std::ranges::find(pulse_.path, id) == pulse_.path.end()) return false;
+  // Only that relay knows its own run. It names any other in its pulses.
+  upstream_.take(Question{.challenge = Challenge{hello.run, id}});
+  return std::ranges::find(pulse_.clones, hello.run) != pulse_.clones.end();
 }
 
 void Source::admit(Child& child, Hello& hello) {

@@ -81,6 +81,11 @@ void Body::cut(std::string_view why) {
   context_.loop.post([&space = space_] { space.changed(); });
 }
 
+void Body::let_go() {
+  space_.outworn = std::max(space_.outworn, target().version());
+  cut("its version holds too many old pages");
+}
+
 void Body::lose(std::string_view why) {
   spdlog::warn("lost a transfer of version {}, and its followers will ask again: {}", target().version(),
                why);

@@ -26,6 +26,7 @@ struct SpoolSpace {
   uint64_t memory_bytes = 0;    // the part of `bytes` that is in no file
   uint64_t expected_bytes = 0;  // at most, of the chunks that are being packed
   uint64_t reserved = 0;        // of the budget, for chunks that links are waiting for
+  Version outworn = 0;  // the latest target that kept too many old pages
   // Called when a body has another chunk, or will have no more.
   std::function<void()> changed;
   // Called when a reader has moved on.
@@ -81,6 +82,8 @@ class Body : public std::enable_shared_from_this<Body> {
   void add(const ChunkInfo& info, size_t most_bytes, std::move_only_function<std::string()> pack);
   // No more chunks will come, though the last has not. Those that are here can still be read.
   void cut(std::string_view why);
+  // Cuts it, because its target's old pages are needed back.
+  void let_go();
   [[nodiscard]] bool open() const { return open_; }
   // The index of the chunk that comes next.
   [[nodiscard]] uint64_t added() const { return added_; }

@@ -22,7 +22,7 @@ BodyEncoder::BodyEncoder(const FleetContext& context, std::shared_ptr<Body> body
                                          ChunkLimits{.bytes = context.tuning.chunk_bytes})) {
   auto let_go = [&loop = context.loop, weak = std::weak_ptr(body_)] {
     loop.post([weak] {
-      if (const auto held = weak.lock()) held->cut("its version holds too many old pages");
+      if (const auto held = weak.lock()) held->let_go();
     });
   };
   hold_ = context.replica.hold(target_->position.version(), std::move(let_go), true);

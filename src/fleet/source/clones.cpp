@@ -46,20 +46,14 @@ void Clones::take_as_alive(Runs::value_type& run) {
   }
 }
 
-// The relay itself has a source and a follower whenever word of the primary comes through it.
-bool Clones::is_clone_of_ancestor(const Hello& hello, Instant proven) {
-  if (hello.follower.children > 0 && !hello.follower.row.source.empty())
-    idle_callers_.erase(hello.run);
-  else if (idle_callers_.size() < kMaxListItems)
-    idle_callers_.try_emplace(hello.run, context_.now());
-  const auto caller = idle_callers_.find(hello.run);
-  return caller != idle_callers_.end() && caller->second < proven;
+void Clones::name(uint64_t run) {
+  if (runs_.size() >= 2 * kMostKnownFollowers) return;
+  runs_[{context_.id, run}] = {.first = context_.now(), .last = context_.now(), .clone = true};
 }
 
 void Clones::name_in(Pulse& pulse) {
   const Instant oldest = context_.now() - context_.tuning.absent_after;
   std::erase_if(runs_, [&](const auto& each) { return each.second.last + 2 * each.second.quiet < oldest; });
-  std::erase_if(idle_callers_, [&](const auto& each) { return each.second < oldest; });
   for (const auto& [ids, run] : runs_) {
     if (run.clone && pulse.clones.size() < kMaxListItems) pulse.clones.push_back(ids.second);
     if (run.asked && pulse.clones.size() < kMaxListItems) pulse.clones.push_back(sign_of_life(ids.second));

@@ -19,9 +19,8 @@ class Clones {
 
   void see(const FollowerReport& follower);
   void see(const Challenge& challenge);
-  // For a caller with the id of a relay above this source, which is that relay or a clone of it.
-  // `proven` is a time after which the primary is known to have been heard through that relay.
-  bool is_clone_of_ancestor(const Hello& hello, Instant proven);
+  // For a run that has this relay's id, and is not its own.
+  void name(uint64_t run);
   // Adds the runs that must take a new id or give a sign of life to a pulse's, and forgets those that have
   // gone quiet.
   void name_in(Pulse& pulse);
@@ -43,7 +42,6 @@ class Clones {
 
   const FleetContext& context_;
   Runs runs_;
-  std::map<uint64_t, Instant> idle_callers_;  // by run id: since when each has said that it feeds nobody
 };
 
 }  // namespace tidemark

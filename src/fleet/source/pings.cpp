@@ -20,7 +20,6 @@ void Source::handle(Child& child, Ping& ping) {
 }
 
 void Source::prove(const Heartbeat& heartbeat, Instant asked, Duration waited) {
-  proven_ = asked;
   for (auto& [serial, child] : children_) {
     std::optional<WaitingPing> latest;
     for (; !child.pings.empty() && child.pings.front().came <= asked; child.pings.pop_front())

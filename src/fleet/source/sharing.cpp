@@ -75,6 +75,8 @@ std::optional<double> extra_cost(const Need& need, Version floor, const Position
 }
 
 bool may_end_at(const Need& need, const Position& target) {
+  // It is no staler than the body that was broken off.
+  if (need.built) return target.includes(need.built->point()) && need.head->position.includes(target.point());
   const auto cost = need.base ? extra_cost(need, need.base->version(), target, 0) : std::nullopt;
   return cost && *cost <= kMostExtraCost - kMostFloorCost;
 }

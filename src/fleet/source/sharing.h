@@ -19,6 +19,7 @@ struct Need {
   std::optional<Position> base;  // the follower's
   Version held = 0;              // no earlier target is of use
   std::optional<Floors> floors;  // of a body that is made here; nothing if the head is of no use
+  std::optional<Position> built;  // the target of the part that those floors build on
   bool shareable = true;         // the floors are just the base, or 0, and any stored body will do
   bool recent = false;           // the base is so new that the body is short
   bool narrow = false;           // as in Flow
@@ -38,7 +39,7 @@ uint64_t commits_between(const Lineage& lineage, Version from, Version to);
 // its size.
 std::optional<double> extra_cost(const Need& need, Version floor, const Position& target, double churn);
 
-// Whether a new delta for that need may end at this earlier target instead of the head.
+// Whether a new body for that need may end at this earlier target instead of the head.
 bool may_end_at(const Need& need, const Position& target);
 
 // The floor for a new delta from `base`: the earliest of the other followers' versions that costs it little.

@@ -155,6 +155,10 @@ void Source::take_evidence(const Ask& ask, Question& question) {
 
 void Source::handle(Child& child, Question& question) {
   if (question.evidence.size() > kMaxEvidence) fail(Code::kCorrupt, "a follower sent too many headers");
+  if (context_.id != 0 && question.challenge && question.challenge->follower_id == context_.id) {
+    if (question.challenge->nonce != upstream_.run()) clones_.name(question.challenge->nonce);
+    question.challenge.reset();
+  }
   if (question.challenge) clones_.see(*question.challenge);
   if (question.challenge && routes_.size() < kMaxRoutes) {
     routes_[question.challenge->nonce] = {child.serial, context_.now()};

@@ -176,7 +176,6 @@ class Source {
   Message announced_;
   Pulse pulse_;
   Instant pulsed_;
-  Instant proven_;  // as `asked` in the last prove()
   Instant awake_ = context_.now();
   Instant stalled_;  // the start and the end of this node's last long pause
   Instant resumed_;

@@ -148,10 +148,15 @@ function draw() {
   );
 }
 
+/**
+ * Not relative to the whole address, which fetch refuses if it holds a password.
+ * @type {(path: string) => URL}
+ */
+const addressOf = (path) => new URL(path, location.origin + location.pathname);
+
 /** @type {(path: string) => Promise<any>} */
 async function get(path) {
-  // Not relative to the whole address, which fetch refuses if it holds a password.
-  const response = await fetch(new URL(path, location.origin + location.pathname), {
+  const response = await fetch(addressOf(path), {
     signal: AbortSignal.timeout(PATIENCE_MS),
   });
   if (!response.ok) throw new Error(`HTTP ${response.status}`, { cause: response.status });
@@ -166,15 +171,32 @@ function rememberLags(fleet) {
   for (const time of lagsByTime.keys()) if (time < history[0].time_ms) lagsByTime.delete(time);
 }
 
+/**
+ * A browser holds a refused request back while it asks for a password. So if a small request is not `answered`
+ * well after the node has turned away one with no password, the node is not the one that is late.
+ * @type {(answered: Promise<unknown>) => Promise<void>}
+ */
+async function noticeSignOut(answered) {
+  /** @type {(ms: number) => Promise<boolean>} */
+  const lateAfter = (ms) =>
+    Promise.race([answered.then(() => false), new Promise((resolve) => setTimeout(resolve, ms, true))]);
+  if (!(await lateAfter(POLL_MS / 2))) return;
+  const probe = await fetch(addressOf("v1/lag"), { cache: "no-store", credentials: "omit", signal: AbortSignal.timeout(OVERDUE_MS) }).catch(() => undefined);
+  signedOut = probe?.status === 401 && (await lateAfter(POLL_MS));
+}
+
 async function poll() {
   try {
-    [answer, history] = await Promise.all([get("v1/status"), get("v1/lag")]);
+    const lags = get("v1/lag");
+    noticeSignOut(lags.catch(() => undefined));
+    [answer, history] = await Promise.all([get("v1/status"), lags]);
     answeredAt = Date.now();
     rememberLags(answer?.fleet ?? []);
     failure = "";
     signedOut = false;
   } catch (error) {
-    signedOut = error instanceof Error && error.cause === 401;
+    // A request that was held back ends by its time running out.
+    if (error instanceof Error && error.name !== "TimeoutError") signedOut = error.cause === 401;
     failure = ` (${error})`;
   }
   setTimeout(poll, POLL_MS);

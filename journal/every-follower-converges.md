@@ -1,0 +1,35 @@
+# Every follower converges, and tells its true lag
+
+## A source's memory
+
+Sixty slow followers resume a snapshot of 200 MB after a restart of the primary, whose cache is 64 MB. It took 530 MB.
+
+| Option | Verdict |
+|---|---|
+| Share one body among those that resume | Each would repeat up to the whole distance to the last of them, against the promised 10 MiB. |
+| Cap the encoders | Slow links would hold the turns for hours. |
+| Encode a slice for each, and end the body | Each slice begins with the changes to what is built, so under load it may never get further. |
+| **One limit for all chunks, and encoders that free their buffers between chunks** | Kept: 111 MB. A rested encoder reads its parents again for each chunk. |
+
+Bounded memory and "no follower waits for another's link" conflict once the next chunks of all bodies exceed both the spools' room and the limit. Memory wins. Narrow links get only half of it, so a depot still passes.
+
+Resumed bodies join a version that another body holds. My first version rejoined the very version that had just been ended for keeping too many pages, and the simulator showed four followers
+that were cut off every few seconds. Such a version is no longer joined.
+
+## Proofs below a relay of 0.1.0
+
+Never saying `in_step` there would have been true, but followers would have left such relays during an upgrade. A challenge is the one question that 0.1.0 passes to the primary, so the ping travels as one.
+It costs the primary a signature a second for each such follower, and takes that follower out of the count for `--sync-followers` until its next confirmation.
+
+## Late reports
+
+| Option | Verdict |
+|---|---|
+| Date reports by the stamps of pings | A clock that stood still looks like a slow link for good. |
+| Have reports echo a pulse | A new protocol, and a full link toward the follower would make it look silent. |
+| **A source dates by its own pauses, and asks a suspected original for a sign of life** | Kept. A report that was slow on the link is still dated by its arrival, so `last_contact_ms` lacks that delay. |
+
+## Listed relays
+
+Remembering only the last relay fails when that one is down too. So a follower tries all in its list, after 10 s, which leaves short outages to the tree's own rules. The list does not say which relays have a pace
+or a cap, so a follower may borrow a ship's relay. It therefore asks its own addresses again every 20 s.

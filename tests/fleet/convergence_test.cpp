@@ -1,0 +1,106 @@
+// Followers that are set up as in the manual, with only the primary's address, get what any node has.
+#include "fleet/fleet_rig.h"
+
+namespace tidemark::fleet_test {
+namespace {
+
+class Converging : public Fleet, public testing::WithParamInterface<unsigned> {};
+
+TEST_P(Converging, WithoutThePrimaryAllReachTheNewestVersionOfAnyRelay) {
+  SeededRandom random(GetParam());
+  load(300);
+  for (int i = 0; i < 12; ++i) join(i % 2 == 0 ? add_relay(fmt::format("relay{}", i)) : add(fmt::format("ship{}", i)));
+  run_for(3s);
+  for (Host& host : hosts) {
+    write(20);
+    run_for(300ms);
+    if (&host != &hosts.front() && random.chance(0.6)) random.chance(0.5) ? stop(host) : lose_power(host);
+  }
+  write(20);
+  ASSERT_TRUE(in_step(hosts.front(), 60s));
+  lose_power(first);
+  for (Host& host : hosts) {
+    if (!host.node) start(host);
+  }
+  const Version goal = hosts.front().version();
+  EXPECT_TRUE(within(3min, [&] {
+    return std::ranges::all_of(hosts, [&](const Host& host) { return host.version() >= goal; });
+  }));
+  start_primary(first);
+  run_for(5s);
+  write();
+  expect_all_exact();
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, Converging, testing::Range(0U, 12U));
+
+TEST_F(Fleet, AFollowerThatCannotReachThePrimaryBorrowsARelayAndThenGoesBack) {
+  const Host& relay = join(add_relay("relay"));
+  const Host& ship = join(add("ship"));
+  run_for(2s);
+  network.block("ship", "primary");
+  network.block("primary", "ship");
+  write();
+  EXPECT_TRUE(in_step(ship, 30s));
+  EXPECT_EQ(ship.status().source, relay.address());
+  network.heal();
+  EXPECT_TRUE(within(60s, [&] { return ship.status().source == first.address(); }));
+}
+
+TEST_F(Fleet, AFollowerThatWasGivenOnlyARelayTriesNoOther) {
+  join(add_relay("shore"));
+  Host& bridge = join(add_relay("bridge"));
+  Host& cabin = add("cabin");
+  cabin.options.primaries = {bridge.address()};
+  join(cabin);
+  run_for(2s);
+  stop(bridge);
+  EXPECT_FALSE(within(2min, [&] { return cabin.status().source == "shore:7"; }));
+}
+
+TEST_F(Fleet, AStallDoesNotCostASlowLinkItsChunk) {
+  stop(first);
+  first.options.fleet.chunk_bytes = 64 << 10;
+  start_primary(first);
+  load(1000);
+  Host& ship = add("ship");
+  network.set_conditions("ship", {.bytes_per_second = 1200, .delay = 50ms});
+  start(ship);
+  for (int stall = 0; stall < 15 && ship.state() == NodeState::kLoading; ++stall) {
+    run_for(20s);
+    network.block("primary", "ship");
+    run_for(4s);
+    network.heal();
+  }
+  EXPECT_EQ(ship.version(), first.version());
+}
+
+TEST_F(Fleet, ALinkThatClosesLateDoesNotMakeItsFollowerAbsent) {
+  Host& ship = add("ship");
+  ship.options.pace = 120s;
+  join(ship);
+  run_for(2s);
+  // The process is kept but never runs again, so its link stays open and silent.
+  ship.process->pause_for(24h);
+  Host& again = add("again");
+  again.options = ship.options;
+  again.disk.copy_tree(ship.disk, "/", "/");
+  join(again);
+  EXPECT_FALSE(within(2min, [&] { return first.status().fleet.at(0).state == NodeState::kAbsent; }));
+  EXPECT_EQ(first.status().fleet.size(), 1);
+}
+
+TEST_F(Fleet, AShortPaceDoesNotKeepANewcomerLoading) {
+  load(300);
+  churn(1);
+  for (const char* name : {"early", "late"}) {
+    Host& ship = add(name);
+    ship.options.pace = 10s;
+    start(ship);
+    EXPECT_TRUE(within(2s, [&] { return ship.status().ready; })) << name;
+    run_for(2s);
+  }
+}
+
+}  // namespace
+}  // namespace tidemark::fleet_test
