@@ -61,9 +61,10 @@ void Checkpointer::measure_room() {
   parts_.ids.set_file_bytes(log_file_bytes());
 }
 
-// Further pages in memory that old snapshots keep come out of the same cache. Some room always stays, so that a pin
-// can make checkpoints frequent but cannot stop changes. A snapshot can keep all that was unsaved when it was
-// taken, so in a large cache that is only half, and the other half does for the changes made meanwhile.
+// Further pages in memory that old snapshots keep come out of the same cache. Some room always stays, so that
+// a pin can make checkpoints frequent but cannot stop changes. A snapshot can keep all that was unsaved when
+// it was taken, so in a large cache that is only half, and the other half does for the changes made
+// meanwhile.
 uint64_t Checkpointer::memory_for_unsaved() const {
   const uint64_t cache = parts_.file.page_budget_bytes();
   const uint64_t least = std::min(cache / 8, parts_.options.unsaved_bytes / 7);

@@ -9,7 +9,8 @@ class Converging : public Fleet, public testing::WithParamInterface<unsigned> {}
 TEST_P(Converging, WithoutThePrimaryAllReachTheNewestVersionOfAnyRelay) {
   SeededRandom random(GetParam());
   load(300);
-  for (int i = 0; i < 12; ++i) join(i % 2 == 0 ? add_relay(fmt::format("relay{}", i)) : add(fmt::format("ship{}", i)));
+  for (int i = 0; i < 12; ++i)
+    join(i % 2 == 0 ? add_relay(fmt::format("relay{}", i)) : add(fmt::format("ship{}", i)));
   run_for(3s);
   for (Host& host : hosts) {
     write(20);

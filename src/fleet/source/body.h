@@ -26,7 +26,7 @@ struct SpoolSpace {
   uint64_t memory_bytes = 0;    // the part of `bytes` that is in no file
   uint64_t expected_bytes = 0;  // at most, of the chunks that are being packed
   uint64_t reserved = 0;        // of the budget, for chunks that links are waiting for
-  Version outworn = 0;  // the latest target that kept too many old pages
+  Version outworn = 0;          // the latest target that kept too many old pages
   // Called when a body has another chunk, or will have no more.
   std::function<void()> changed;
   // Called when a reader has moved on.

@@ -141,7 +141,8 @@ bool Feed::send_first() {
       return wait_for_body();
     if (relation == Relation::kAhead) return false;
     if (relation == Relation::kSame || relation == Relation::kAncestor) {
-      auto body = queue_for({.head = target, .floors = partial->floors, .built = partial->offer.target, .shareable = false});
+      auto body = queue_for(
+          {.head = target, .floors = partial->floors, .built = partial->offer.target, .shareable = false});
       if (!body) return wait_for_body();
       spdlog::info("resuming the transfer to {} toward version {}", name_, target->position.version());
       const Offer offer{body->target(), partial->offer.base, body->id(), true};

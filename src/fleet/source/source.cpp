@@ -15,14 +15,6 @@ Refusal revoked(const Identity& identity) {
   return {Code::kNoAuth, fmt::format("the token {} has been revoked; ask for a new one", identity.name)};
 }
 
-// A relay that listens on every interface is reached at the address that it called from.
-std::string reachable(const std::string& advertised, const std::string& caller) {
-  if (advertised.empty()) return advertised;
-  const Address address = Address::parse(advertised);
-  if (address.host != "0.0.0.0" && address.host != "::") return advertised;
-  return Address{Address::parse(caller).host, address.port}.text();
-}
-
 }  // namespace
 
 Source::Source(const FleetContext& context, RevocationFile& revocations, Upstream& upstream)
@@ -196,7 +188,7 @@ void Source::note(Child& child, FollowerReport follower) {
   follower.row.source = context_.name;
   follower.row.link = child.link->figures();
   follower.row.depth = pulse_.path.size() + 1;
-  follower.row.relay = reachable(follower.row.relay, child.link->peer_address()).substr(0, kMaxLabelBytes);
+  follower.row.relay = dialable(follower.row.relay, child.link->peer_address()).substr(0, kMaxLabelBytes);
   follower.row.last_contact_ms = child.feed ? to_millis(time_unread()) : 0;
   clones_.see(follower);
   child.follower = std::move(follower);

@@ -85,8 +85,9 @@ std::shared_ptr<Body> Spools::find(const Need& need) const {
 std::shared_ptr<Body> Spools::begin(const Need& need) {
   // Only a body that a link is waiting for counts, so no number of slow or absent followers takes a turn
   // away. Short bodies have turns of their own, so that a follower just out of step never waits for a crowd.
-  const auto rivals = std::ranges::count_if(
-      entries_, [&](const Entry& entry) { return entry.recent == need.recent && entry.hungry() && has_memory_for(entry, 0); });
+  const auto rivals = std::ranges::count_if(entries_, [&](const Entry& entry) {
+    return entry.recent == need.recent && entry.hungry() && has_memory_for(entry, 0);
+  });
   if (rivals >= context_.tuning.max_encoders) return nullptr;
 
   SealedPtr target = need.head;
@@ -95,8 +96,10 @@ std::shared_ptr<Body> Spools::begin(const Need& need) {
   const bool long_delta = need.shareable && base != 0 && !need.recent;
   // A long body holds its version for minutes, and there is room for only a few such versions.
   for (const Entry& entry : entries_) {
-    const bool going = entry.encoder && entry.body->open() && !entry.retired && entry.body->target().version() > space_.outworn;
-    if ((long_delta || need.built) && going && may_end_at(need, entry.body->target())) target = entry.encoder->target();
+    const bool going = entry.encoder && entry.body->open() && !entry.retired &&
+                       entry.body->target().version() > space_.outworn;
+    if ((long_delta || need.built) && going && may_end_at(need, entry.body->target()))
+      target = entry.encoder->target();
   }
   if (long_delta) {
     std::vector<Version> others;
@@ -178,8 +181,8 @@ void Spools::encode(bool tick) {
   }
 }
 
-// Narrow links keep a chunk for long, so they leave some to the rest. Short bodies have some to themselves, so
-// that a follower just out of step never waits for a crowd.
+// Narrow links keep a chunk for long, so they leave some to the rest. Short bodies have some to themselves,
+// so that a follower just out of step never waits for a crowd.
 bool Spools::has_memory_for(const Entry& entry, unsigned walking) const {
   const uint64_t chunk = context_.tuning.chunk_bytes;
   const uint64_t held = (space_.spent() ? space_.memory_bytes : 0) + space_.expected_bytes + walking * chunk;

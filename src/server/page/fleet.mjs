@@ -181,7 +181,11 @@ async function noticeSignOut(answered) {
   const lateAfter = (ms) =>
     Promise.race([answered.then(() => false), new Promise((resolve) => setTimeout(resolve, ms, true))]);
   if (!(await lateAfter(POLL_MS / 2))) return;
-  const probe = await fetch(addressOf("v1/lag"), { cache: "no-store", credentials: "omit", signal: AbortSignal.timeout(OVERDUE_MS) }).catch(() => undefined);
+  const probe = await fetch(addressOf("v1/lag"), {
+    cache: "no-store",
+    credentials: "omit",
+    signal: AbortSignal.timeout(OVERDUE_MS),
+  }).catch(() => undefined);
   signedOut = probe?.status === 401 && (await lateAfter(POLL_MS));
 }
 
