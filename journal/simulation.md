@@ -159,6 +159,18 @@ My first version (204452b) was again less strict: with a planted hang of 125 s i
 now runs only while every follower that is behind gains (a259ad6). That catches every lasting hang that the old limit did, but a delay that
 ends within 110 s now mostly escapes. [history-checker.md](history-checker.md) has the planted bugs.
 
+The added time has since been taken out, so the limit is the two minutes that it was. Of 400 seeds forced to four followers, 8,000 keys, 512-byte chunks and stalls of up to 400 ms, five fail it.
+Each was traced, in slices of ten seconds:
+
+| Seeds | Why |
+|---|---|
+| 67, 135, 339 | Every turn at the encoders was taken for 60 to 110 s, by bodies that gained in every slice. The last follower began when a turn came free, and gained from then on. |
+| 374 | A follower waited for its relay, and then for two bodies in a row, at 8 to 15 kB/s. |
+| 303 | A commit waited for two followers, which took 91 s over one delta of 2.5 MB. |
+
+None hung, and all are the price of a stall at each of thousands of hand-offs. Unforced, about one seed in 100,000 met the limit so. The same sweep did find a real bug,
+in a change that had not landed: see [every-follower-converges.md](every-follower-converges.md).
+
 ## Two excuses made narrow
 
 | Check | Was excused | Is excused |

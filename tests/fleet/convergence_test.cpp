@@ -103,5 +103,25 @@ TEST_F(Fleet, AShortPaceDoesNotKeepANewcomerLoading) {
   }
 }
 
+TEST_F(Fleet, APacedRelayFetchesWhatANewcomerBelowItNeedsAndNoMore) {
+  load(300);
+  churn(1);
+  Host& bridge = add_relay("bridge");
+  bridge.options.pace = 1h;
+  join(bridge);
+  run_for(30s);
+  Host& cabin = add("cabin");
+  cabin.options.source = bridge.address();
+  start(cabin);
+  EXPECT_TRUE(within(10s, [&] { return cabin.status().ready; }));
+  run_for(10s);
+  const Version held = bridge.version();
+  stop(cabin);
+  start(cabin);
+  run_for(30s);
+  EXPECT_TRUE(cabin.status().ready);
+  EXPECT_EQ(bridge.version(), held);
+}
+
 }  // namespace
 }  // namespace tidemark::fleet_test

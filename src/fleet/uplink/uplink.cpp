@@ -143,6 +143,7 @@ void Uplink::joined(CallPtr call, const Hello& hello, const Welcome& welcome) {
 void Uplink::vouched(const Voucher& voucher) {
   follower_.take_voucher(voucher);
   source_.deliver(voucher);
+  if (voucher.signed_by(follower_.database_key())) vouched_ = voucher.current.version;
 }
 
 void Uplink::refused(const Call& call, const Refusal& refusal) {
@@ -379,6 +380,20 @@ void Uplink::tick() {
   source_.tick();
 }
 
+bool Uplink::keeps_a_follower_loading() {
+  const auto waits = [&](const FollowerRow& row) {
+    return row.state == NodeState::kLoading && row.version >= view_.held;
+  };
+  if (options_.pace == Duration::zero() || view_.held >= vouched_ ||
+      std::ranges::none_of(source_.roster().rows(), waits)) {
+    loading_below_since_.reset();
+    return false;
+  }
+  // One that has merely restarted is loading for a moment too.
+  loading_below_since_ = loading_below_since_.value_or(context_.now());
+  return context_.now() - *loading_below_since_ > context_.tuning.report_interval;
+}
+
 void Uplink::watch_own_health(const NodeStatus& status) {
   const Instant now = context_.now();
   const FleetTuning& tuning = context_.tuning;
@@ -387,7 +402,8 @@ void Uplink::watch_own_health(const NodeStatus& status) {
   if (receiver_.holding() && follower_.status().takes_data) return ask_again();
   if (full || status.state == NodeState::kFailed) return;
   const bool in_transfer = receiver_.transfer().kind != TransferKind::kNone;
-  if (receiver_.taking() && !in_transfer && now >= next_repair_ && status.damaged_ranges > 0) {
+  const bool urgent = keeps_a_follower_loading() || status.damaged_ranges > 0;
+  if (receiver_.taking() && !in_transfer && now >= next_repair_ && urgent) {
     next_repair_ = now + tuning.report_interval + 2 * tuning.silence_limit + 4 * call_->round_trip;
     ask_again();
   }

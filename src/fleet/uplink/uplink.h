@@ -67,6 +67,8 @@ class Uplink final : private SourceFinder::Client, private Call::Owner, private 
   void ask_again(Duration least_delay = {});
   void tick();
   void watch_own_health(const NodeStatus& status);
+  // Whether a follower below has all that this paced relay has, and may show nothing without more.
+  bool keeps_a_follower_loading();
   void set_trouble(std::string trouble);
   void set_divergence(std::string divergence);
 
@@ -145,6 +147,8 @@ class Uplink final : private SourceFinder::Client, private Call::Owner, private 
   Instant excused_;         // when the source last had a reason to send nothing
   Instant excused_by_source_;
   Instant next_repair_;
+  Version vouched_ = 0;  // as the last voucher named it
+  std::optional<Instant> loading_below_since_;
   Instant idle_;  // when it last had nothing to apply
   std::optional<Instant> next_look_;
   unsigned looks_ = 0;
