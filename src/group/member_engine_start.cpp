@@ -13,6 +13,14 @@ namespace {
 
 constexpr std::string_view kMendAlone = "start it as a single primary first, which mends what it can";
 
+// Where an empty store stands in for one that does not open.
+constexpr std::string_view kStandInDirectory = "stand-in";
+
+void remove_stand_in(Disk& disk, const Path& directory) {
+  Store::destroy(disk, directory / kStandInDirectory);
+  disk.remove(directory / kStandInDirectory);
+}
+
 // A name that was not given is the address, and so changes with it.
 bool is_another_machine(const Contact& was, const Contact& now) {
   return was.name != was.fleet_address && was.name != now.name && was.fleet_address != now.fleet_address;
@@ -24,7 +32,12 @@ bool is_another_machine(const Contact& was, const Contact& now) {
 void MemberEngine::open_store(bool replaceable) {
   const Path& directory = options().directory;
   Disk& disk = environment().disk;
-  if (!Store::exists(disk, directory)) Store::create(environment(), directory, {}, {});
+  remove_stand_in(disk, directory);
+  if (!Store::exists(disk, directory)) {
+    if (files_->state().base.index != 0)
+      return start_store_over(Error(Code::kCorrupt, "its headers are missing"));
+    Store::create(environment(), directory, {}, {});
+  }
   StoreOptions settings = store_options();
   settings.abandon_damaged_log = replaceable;
   settings.keep_log_open = !replaceable;
@@ -51,14 +64,18 @@ void MemberEngine::open_store(bool replaceable) {
 void MemberEngine::start_store_over(const Error& damage) {
   const Path& directory = options().directory;
   const auto witnessed = witness().read(database_id_of(database_key()));
-  const bool others_have_it = witnessed && (!witnessed->primary || files_->config().members.size() > 1);
+  const bool others_have_it = files_->config().members.size() > 1 || (witnessed && !witnessed->primary);
   if (!others_have_it) {
     fail(Code::kCorrupt, "{} is damaged: {}; if other members are sound, empty it and start this one again",
          directory.string(), damage.what());
   }
   spdlog::error("{} is damaged: {}; copying the primary's data again; check the disk", directory.string(),
                 damage.what());
-  replace_store([&] { return make_empty_store(environment(), directory, store_options(), {}); });
+  // The files stay until a copy begins, since the missing one may yet be put back.
+  replace_store(
+      [&] { return make_empty_store(environment(), directory / kStandInDirectory, store_options(), {}); });
+  store_lost_ = true;
+  files_->distrust(damage.what());
 }
 
 void MemberEngine::judge_files(const Contact& self) {
@@ -66,8 +83,13 @@ void MemberEngine::judge_files(const Contact& self) {
   const auto data = held();
   if (data && found.base.index != 0 && data->lineage->latest_jump() > found.base.version)
     refuse_unfinished_restore(options().directory);
-  if (witness().read(database_id_of(database_key())).value_or(WitnessRecord()).copied)
-    files_->distrust("its state directory was copied, put back or changed, so it may be an old one");
+  if (witness().read(database_id_of(database_key())).value_or(WitnessRecord()).copied) {
+    files_->distrust(
+        fmt::format("its state directory was copied, put back or changed, so it may be an old one; if you "
+                    "are sure that it "
+                    "is the newest, stop this member, remove {} and no other file, and start it",
+                    witness().path().string()));
+  }
   for (const Contact& was : files_->config().members) {
     if (was.id != found.id || !is_another_machine(was, self)) continue;
     files_->distrust(
@@ -151,6 +173,7 @@ void MemberEngine::become_member() {
 void MemberEngine::finish_copy(const Ref& root, const Position& target, uint64_t primary_restore_id,
                                bool first) {
   become_member();
+  remove_stand_in(environment().disk, options().directory);
   const WitnessRecord before = witness().read(database_id_of(database_key())).value_or(WitnessRecord());
   const auto data = held();
   const bool abandons = data && relate(*data, target) == Relation::kAbandoned;

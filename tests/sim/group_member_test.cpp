@@ -1,0 +1,170 @@
+// A member's files: slips that are put right, machines that are put back, and restores that are cut short.
+#include "group/leave.h"
+#include "sim/group_scenario.h"
+
+namespace tidemark::sim {
+namespace {
+
+using testing::HasSubstr;
+
+class Member : public Group {
+ protected:
+  void goes_on(Region& region) {
+    become_whole();
+    const Version before = region.acknowledged();
+    EXPECT_TRUE(region.run_until([&] { return region.acknowledged() > before; })) << region.describe();
+    region.converge();
+  }
+};
+
+// Each is a file or a directory that is away for one start.
+TEST_F(Member, ASlipOnAnyNumberOfMembersCostsNothingOnceItIsPutRight) {
+  for (const Path& away :
+       {Path(kStateDirectory), Path(kDataDirectory), kDataDirectory / "member", kDataDirectory / "data"}) {
+    for (const size_t count : {2U, 3U}) {
+      SCOPED_TRACE(fmt::format("{} on {}", away.string(), count));
+      Region& region = begin();
+      const bool is_file = away.parent_path() == kDataDirectory;
+      const Path tree = is_file ? kDataDirectory : away;
+      std::deque<SimDisk> kept(count);
+      // The primary, if any is left, runs on and has no majority.
+      std::vector<Machine*> machines = region.standbys();
+      machines.push_back(region.primary());
+      machines.resize(count);
+      for (Machine* machine : machines) region.stop(*machine, Stop::kKill);
+      region.run_for(1s);
+      for (size_t i = 0; i < count; ++i) {
+        SimDisk& disk = machines[i]->disk;
+        kept[i].copy_tree(disk, tree, tree);
+        is_file ? disk.remove(away) : disk.remove_tree(away);
+        region.start(*machines[i]);
+      }
+      region.run_for(5s);
+      for (Machine* machine : machines) region.stop(*machine, Stop::kClean);
+      for (size_t i = 0; i < count; ++i) {
+        SimDisk& disk = machines[i]->disk;
+        is_file ? replace_file(disk, away, read_file(kept[i], away)) : disk.copy_tree(kept[i], away, away);
+        region.start(*machines[i]);
+      }
+      goes_on(region);
+    }
+  }
+}
+
+TEST_F(Member, OneWhoseFilesWereAllCopiedBackMakesNoMajority) {
+  Region& region = begin();
+  Machine& old = *region.primary();
+  Machine& copied = *region.standbys().front();
+  Machine& behind = *region.standbys().back();
+  region.stop(copied, Stop::kClean);
+  SimDisk backup;
+  backup.copy_tree(copied.disk, "/", "/");
+  region.start(copied);
+  become_whole();
+  region.stop(behind, Stop::kKill);
+  region.run_for(3s);
+  region.stop(old, Stop::kKill);
+  region.stop(copied, Stop::kKill);
+  copied.disk.copy_tree(backup, "/", "/");
+  copied.disk.touch_tree("/");
+  region.start(copied);
+  region.start(behind);
+  region.run_for(10s);
+  EXPECT_EQ(region.primary(), nullptr);
+  EXPECT_THAT(copied.status().state_reason, HasSubstr("casts no vote"));
+  region.start(old);
+  goes_on(region);
+}
+
+TEST_F(Member, AfterAChangeOfOwnerOnAllTheyGoOnAsTheStatusSays) {
+  Region& region = begin();
+  for (Machine& machine : region.members) region.stop(machine, Stop::kClean);
+  for (Machine& machine : region.members) {
+    machine.disk.touch_tree("/");
+    region.start(machine);
+  }
+  region.run_for(3s);
+  for (Machine& machine : region.members) {
+    const std::string advice = machine.status().state_reason;
+    region.stop(machine, Stop::kClean);
+    for (const Path& file : machine.disk.files(kStateDirectory)) {
+      if (advice.contains("remove " + file.string() + " ")) machine.disk.remove(file);
+    }
+    region.start(machine);
+  }
+  goes_on(region);
+}
+
+// The old primary has entries that no majority has, and the others come back and commit different ones.
+TEST_F(Member, ARestoreThatIsCutShortLeavesAMemberOrCanBeRepeated) {
+  std::set<std::string> outcomes;
+  for (uint64_t changes = 0; !outcomes.contains("finished"); ++changes) {
+    SCOPED_TRACE(changes);
+    Region& region = begin();
+    Machine& old = *region.primary();
+    const std::vector<Machine*> standbys = region.standbys();
+    for (Machine* standby : standbys) region.stop(*standby, Stop::kKill);
+    Commit doomed;
+    doomed.put("never acknowledged", "");
+    old.node()->commit({doomed}, [](const auto& /*results*/) {});
+    region.run_for(1s);
+    region.stop(old, Stop::kKill);
+    const Version acknowledged = region.acknowledged();
+
+    old.disk.fault_after(changes, DiskFault::kHalt);
+    try {
+      EXPECT_GT(group::restore_member(old.environment(), old.replica_options()).from, acknowledged);
+      outcomes.insert("finished");
+      continue;
+    } catch (const Error&) {
+      old.disk.crash(changes % 2 == 0 ? std::optional(1.0) : std::nullopt);
+    }
+    if (!old.disk.exists(kDataDirectory / "member")) continue;
+    try {
+      old.start();
+    } catch (const Error& error) {
+      EXPECT_THAT(error.what(), HasSubstr("run it again"));
+      region.run_for(1s);
+      EXPECT_GT(group::restore_member(old.environment(), old.replica_options()).from, acknowledged);
+      outcomes.insert("repeated");
+      continue;
+    }
+    region.stop(old, Stop::kKill);
+    for (Machine* standby : standbys) region.start(*standby);
+    region.run_until([&] { return region.acknowledged() > acknowledged + 5; });
+    region.start(old);
+    goes_on(region);
+    outcomes.insert("a member");
+  }
+  EXPECT_EQ(outcomes.size(), 3);
+}
+
+TEST_F(Member, ARestoreGetsPastDamageInEntriesThatTheStoreHasAndRefusesOtherDamage) {
+  for (const bool needed : {false, true}) {
+    Region& region = begin();
+    Machine& old = *region.primary();
+    for (Machine* standby : region.standbys()) region.stop(*standby, Stop::kKill);
+    for (const std::string_view key :
+         {"first unapplied", "second unapplied", "third unapplied", "last unapplied"}) {
+      Commit commit;
+      commit.put(key, std::string(100, '.'));
+      old.node()->commit({commit}, [](const auto& /*results*/) {});
+      region.run_for(50ms);
+    }
+    region.stop(old, Stop::kClean);
+    size_t rotted = 0;
+    for (const Path& file : old.disk.files(kDataDirectory)) {
+      const size_t at = read_file(old.disk, file).find(needed ? "first unapplied" : "token/");
+      if (file.stem() != "entries" || at == std::string::npos || rotted++ != 0) continue;
+      for (size_t next = 0; next < 40; ++next) old.disk.rot(file, at + next);
+    }
+    ASSERT_GT(rotted, 0);
+    if (needed) EXPECT_THROW(group::restore_member(old.environment(), old.replica_options()), Error);
+    const Restored restored = group::restore_member(old.environment(), old.replica_options(), {}, {},
+                                                    {.accept_damaged_pages = needed});
+    EXPECT_GE(restored.from, region.acknowledged() + (needed ? 0 : 4));
+  }
+}
+
+}  // namespace
+}  // namespace tidemark::sim
