@@ -187,7 +187,8 @@ void add_node_commands(App& root) {
       const auto pass_on = [&options = command.shared_options, name](const std::string& value) {
         options.insert(options.end(), {name, value});
       };
-      app.add_option_function<std::string>(name, pass_on, "Passed to every node");
+      Option* option = app.add_option_function<std::string>(name, pass_on, "Passed to every node");
+      if (name == "--cache-mb") option->transform(as_decimal)->type_name("N");
     }
   }
   {

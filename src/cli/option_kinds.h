@@ -60,6 +60,12 @@ Option* add_time(App& app, const std::string& name, T& time, const std::string& 
       ->type_name("TIME");
 }
 
+// Units are read in any case, which would turn these into the opposite of their usual meaning.
+inline std::string bits_or_bytes(const std::string& rate) {
+  const bool is_doubtful = std::ranges::any_of(std::array{"Bps", "Kb", "Mb", "Gb", "Kb/s", "Mb/s", "Gb/s"}, [&](const char* unit) { return rate.ends_with(unit); });
+  return is_doubtful ? fmt::format("'{}' may be bits or bytes: write it as in 10Mbit or 10MB", rate) : "";
+}
+
 inline void add_rate(App& app, const std::string& name, uint64_t& bytes_per_second, const std::string& help) {
   std::map<std::string, double> units;
   for (const auto& [prefix, scale] : {std::pair{"", 1.0}, {"k", 1e3}, {"m", 1e6}, {"g", 1e9}}) {
@@ -72,6 +78,7 @@ inline void add_rate(App& app, const std::string& name, uint64_t& bytes_per_seco
       app, name, units, [&](double rate) { bytes_per_second = std::ceil(rate); },
       bytes_per_second == 0 ? help : fmt::format("{} (default {:.2g}MB)", help, bytes_per_second / 1e6),
       "a rate, such as 500kB or 10Mbit")
+      ->check(bits_or_bytes)
       ->type_name("RATE");
 }
 

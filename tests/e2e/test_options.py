@@ -83,6 +83,8 @@ def test_the_default_state_directory(lab, monkeypatch, variables, expected):
         ("follower db --primary a:1 --token-file t --pace 5", "250ms"),
         ("follower db --primary a:1 --token-file t --pace -1s", "250ms"),
         ("follower db --primary a:1 --token-file t --max-rate fast", "10Mbit"),
+        ("follower db --primary a:1 --token-file t --max-rate 10Mb/s", "bits or bytes"),
+        ("follower db --primary a:1 --token-file t --max-rate 10MBps", "bits or bytes"),
         ("follower db --primary a:1 --token-file missing.token", "missing.token"),
         ("init db --page-size 5000", "4096,8192,16384"),
         ("init db --state-dir db/state", "inside"),
