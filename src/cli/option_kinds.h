@@ -62,7 +62,8 @@ Option* add_time(App& app, const std::string& name, T& time, const std::string& 
 
 // Units are read in any case, which would turn these into the opposite of their usual meaning.
 inline std::string bits_or_bytes(const std::string& rate) {
-  const bool is_doubtful = std::ranges::any_of(std::array{"Bps", "Kb", "Mb", "Gb", "Kb/s", "Mb/s", "Gb/s"}, [&](const char* unit) { return rate.ends_with(unit); });
+  const bool is_doubtful = std::ranges::any_of(std::array{"Bps", "Kb", "Mb", "Gb", "Kb/s", "Mb/s", "Gb/s"},
+                                               [&](const char* unit) { return rate.ends_with(unit); });
   return is_doubtful ? fmt::format("'{}' may be bits or bytes: write it as in 10Mbit or 10MB", rate) : "";
 }
 

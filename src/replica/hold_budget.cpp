@@ -10,6 +10,7 @@ namespace {
 constexpr uint64_t kLeastDiskBudget = uint64_t{256} << 20;
 constexpr uint64_t kLeastMemoryBudget = uint64_t{64} << 20;
 constexpr size_t kMostPins = 16384;
+constexpr size_t kMostHoldersOfAPin = 64;
 // Newcomers are refused first, so that holds already promised are rarely broken.
 constexpr double kRefuseAbove = 0.75;
 // For this long a transfer is no company, so that it does not end a lone holder.
@@ -17,21 +18,35 @@ constexpr Duration kBrief = std::chrono::seconds(5);
 
 }  // namespace
 
+bool HoldBudget::Pin::has_ended(Instant now) const {
+  return expiry <= now &&
+         std::ranges::all_of(holders, [now](const auto& held) { return held.second <= now; });
+}
+
 void HoldBudget::pin(const SnapshotPtr& snapshot, Duration ttl) {
   const std::lock_guard lock(mutex_);
   if (!pins_.contains(snapshot->version())) require_room();
   Pin& pin = pins_[snapshot->version()];
-  pin = {snapshot, std::max(pin.expiry, deadline_in(clock_, ttl))};
+  pin.snapshot = snapshot;
+  pin.expiry = std::max(pin.expiry, deadline_in(clock_, ttl));
 }
 
-SnapshotPtr HoldBudget::pinned(Version version, Duration renewal) {
+SnapshotPtr HoldBudget::pinned(Version version, Duration renewal, std::optional<uint64_t> holder) {
   const std::lock_guard lock(mutex_);
   const auto found = pins_.find(version);
-  if (found == pins_.end() || found->second.expiry <= clock_.now()) {
+  if (found == pins_.end() || found->second.has_ended(clock_.now())) {
     fail(Code::kExpired, "version {} is not pinned on this node; PIN again and start over", version);
   }
-  found->second.expiry = std::max(found->second.expiry, deadline_in(clock_, renewal));
-  return found->second.snapshot;
+  Pin& pin = found->second;
+  const Instant expiry = deadline_in(clock_, renewal);
+  if (holder)
+    std::erase_if(pin.holders, [now = clock_.now()](const auto& held) { return held.second <= now; });
+  if (holder && (pin.holders.contains(*holder) || pin.holders.size() < kMostHoldersOfAPin)) {
+    pin.holders[*holder] = expiry;
+  } else {
+    pin.expiry = std::max(pin.expiry, expiry);
+  }
+  return pin.snapshot;
 }
 
 std::shared_ptr<void> HoldBudget::hold(Version version, Task let_go, bool transfer) {
@@ -48,7 +63,7 @@ void HoldBudget::review(const StoreStats& stats, const BytesByVersion& held_disk
   std::vector<std::shared_ptr<Task>> evicted;
   {
     const std::lock_guard lock(mutex_);
-    std::erase_if(pins_, [now = clock_.now()](const auto& pin) { return pin.second.expiry <= now; });
+    std::erase_if(pins_, [now = clock_.now()](const auto& pin) { return pin.second.has_ended(now); });
     std::erase_if(hold_budget_, [](const auto& hold) { return hold.second.let_go.expired(); });
     const size_t holders = versions_held();
     const uint64_t disk_bytes = holders_part(held_disk);

@@ -15,7 +15,7 @@ class HoldBudget {
 
   // These three are as in Replica.
   void pin(const SnapshotPtr& snapshot, Duration ttl);
-  SnapshotPtr pinned(Version version, Duration renewal);
+  SnapshotPtr pinned(Version version, Duration renewal, std::optional<uint64_t> holder);
   std::shared_ptr<void> hold(Version version, Task let_go, bool transfer);
 
   // Drops the pins that have run out, and the oldest holds while the budget is overrun or the disk is short.
@@ -24,7 +24,10 @@ class HoldBudget {
  private:
   struct Pin {
     SnapshotPtr snapshot;
-    Instant expiry;
+    Instant expiry;  // for all who gave no number
+    std::map<uint64_t, Instant> holders;
+
+    [[nodiscard]] bool has_ended(Instant now) const;
   };
 
   struct Hold {

@@ -94,9 +94,9 @@ SnapshotPtr Replica::pin(Duration ttl) {
   return snapshot;
 }
 
-SnapshotPtr Replica::pinned(Version version, Duration renewal) {
+SnapshotPtr Replica::pinned(Version version, Duration renewal, std::optional<uint64_t> holder) {
   if (!showing()) throw refusal();
-  return hold_budget_.pinned(version, renewal);
+  return hold_budget_.pinned(version, renewal, holder);
 }
 
 void Replica::wait_version(Version version, Duration timeout, Done<Label> done) {

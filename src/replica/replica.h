@@ -41,8 +41,9 @@ class Replica {
   virtual SnapshotPtr view();
   // Keeps view() readable through pinned() for `ttl`. Throws kNoSpace if the budget for old pages is spent.
   SnapshotPtr pin(Duration ttl);
-  // Also keeps it for at least `renewal` from now. Throws kExpired.
-  SnapshotPtr pinned(Version version, Duration renewal = {});
+  // Also keeps it for at least `renewal` from now. That replaces what `holder` asked for before.
+  // Throws kExpired.
+  SnapshotPtr pinned(Version version, Duration renewal = {}, std::optional<uint64_t> holder = {});
   // Ends with a version at or past the one given, or with kTimeout, kAbandoned or kFenced.
   void wait_version(Version version, Duration timeout, Done<Label> done);
 

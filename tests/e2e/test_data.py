@@ -11,6 +11,7 @@ import sys
 import time
 
 import pytest
+import redis
 
 from harness import BINARY, records, wait_until
 
@@ -460,3 +461,25 @@ def test_diff_keeps_large_and_small_values_in_order(lab, primary):
     primary.call("COMMIT", "DELRANGE", "0100", "1400", "PUT", "0500x", "new")
     lab.run("import", primary.address, "-", input=lab.run("diff", primary.address, "backup").stdout)
     assert primary.contents() == expected
+
+
+def test_an_export_that_is_over_ends_its_pin(lab, primary):
+    def is_pinned(version):
+        try:
+            return bool(primary.call("AT", version, "READ", "a"))
+        except redis.ResponseError as error:
+            assert str(error).startswith("EXPIRED")
+            return False
+
+    stopped = primary.put(records(40_000))
+    lab.run("export", primary.address, "all.csv", file_size_limit=3_000_000, expect=4)
+    lab.run("export", primary.address, "beside.csv")
+    finished = primary.put({"a": "1"})
+    lab.run("export", primary.address, "other.csv")
+    cut_short = primary.put({"a": "2"})
+    with open("/dev/full", "w") as full:
+        assert subprocess.run([BINARY, "export", primary.address], stdout=full).returncode == 4
+    wait_until(lambda: not is_pinned(finished) and not is_pinned(cut_short))
+    assert is_pinned(stopped)
+    lab.run("export", primary.address, "all.csv", "--resume")
+    wait_until(lambda: not is_pinned(stopped))

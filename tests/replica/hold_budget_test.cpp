@@ -30,6 +30,22 @@ TEST_F(HoldsTest, KeepsAPinForItsTime) {
   EXPECT_EQ(head.node().status().store.held_disk_bytes, 0);
 }
 
+TEST_F(HoldsTest, AHolderShortensItsOwnShareOfAPinAlone) {
+  const Version version = write(100);
+  head.node().pin(10s);
+  head.node().pinned(version, 1h, 1);
+  head.node().pinned(version, 1h, 2);
+  write(100);
+  head.node().pinned(version, 1ms, 1);
+  world.scheduler.run_for(20s);
+  head.node().pinned(version, 10s);
+  head.node().pinned(version, 1ms, 2);
+  world.scheduler.run_for(5s);
+  EXPECT_EQ(head.node().pinned(version)->version(), version);
+  world.scheduler.run_for(10s);
+  EXPECT_EQ(code_thrown_by([&] { head.node().pinned(version); }), Code::kExpired);
+}
+
 TEST_F(HoldsTest, PinsAloneNeverKeepABackupWaitingAndNothingATransfer) {
   const auto cost_of_a_pin = [&] {
     write(1000, Values::kNoise);

@@ -1,4 +1,4 @@
-#include "cli/data/periodic.h"
+#include "cli/data/pin_keeper.h"
 #include "cli/data/resume_note.h"
 #include "cli/records/record.h"
 #include "cli/remote/connect.h"
@@ -11,38 +11,6 @@ namespace {
 
 constexpr Bytes kKeysPerRequest = "10000";
 constexpr Duration kNoteInterval = std::chrono::seconds(2);
-constexpr Duration kLongestPin = std::chrono::weeks(1);
-constexpr Duration kLongestRenewalInterval = std::chrono::seconds(10);
-
-std::string milliseconds_text(Duration duration) {
-  return fmt::to_string(std::chrono::ceil<std::chrono::milliseconds>(duration).count());
-}
-
-// Keeps a version pinned however long the output blocks, and for `life` after the process stops.
-class PinKeeper {
- public:
-  PinKeeper(LastingClient client, std::string version, Duration life)
-      : client_(std::move(client)), version_(std::move(version)) {
-    const Duration interval = std::min(life / 4, kLongestRenewalInterval);
-    ttl_ms_ = milliseconds_text(std::min(life + interval, kLongestPin));
-    renew();
-    thread_ = run_periodically(interval, [this] {
-      try {
-        renew();
-      } catch (const std::exception&) {
-        // The next try may be in time. If not, the export's next read reports it.
-      }
-    });
-  }
-
- private:
-  void renew() { client_.call({"AT", version_, "PIN", ttl_ms_}); }
-
-  LastingClient client_;
-  std::string version_;
-  std::string ttl_ms_;
-  std::jthread thread_;
-};
 
 class Exporter {
  public:
@@ -56,12 +24,30 @@ class Exporter {
   void run() {
     done_ = {.job = fmt::format("{} {} {} {}", clients_[0].info("database_id"), format_.name,
                                 to_hex(bytes_of(sha256({command_.start}))), command_.end),
-             .next_key = command_.start};
+             .next_key = command_.start,
+             .holder = system_environment().random.next()};
     const bool resumed = command_.resume && load_note();
-    if (!resumed) done_.version = pin_current();
+    PinKeeper keeper(new_client(), done_.holder, command_.pin);
+    if (!resumed) {
+      done_.version = keeper.keep_current();
+    } else if (!keeper.keep(done_.version)) {
+      fail(Code::kExpired,
+           "the node no longer holds version {} of the unfinished export: run again without --resume",
+           done_.version);
+    }
     version_ = fmt::to_string(done_.version);
-    const PinKeeper keeper(new_client(), version_, command_.pin);
+    try {
+      write_file(resumed);
+    } catch (const Error& error) {
+      // Without a note, nothing can go on from here. A silent node would only keep us waiting again.
+      if (!resumed && !has_note_ && error.code() != Code::kTimeout) keeper.release();
+      throw;
+    }
+    keeper.release();
+  }
 
+ private:
+  void write_file(bool resumed) {
     OutputFile file(command_.output, resumed ? std::optional(done_.bytes) : std::nullopt);
     if (!resumed) {
       if (file.is_regular()) std::filesystem::remove(note_path_);
@@ -74,16 +60,11 @@ class Exporter {
     progress_.finish(fmt::format("Exported {} records of version {}", done_.records, version_), file.size());
   }
 
- private:
   [[nodiscard]] LastingClient new_client() const { return {command_.remote.address, options_}; }
 
   // Zero if the node's release lacks it.
   [[nodiscard]] double figure(const std::string& field) const {
     return std::strtod(clients_[0].info(field).c_str(), nullptr);
-  }
-
-  Version pin_current() {
-    return clients_[0].call({"PIN", milliseconds_text(command_.pin)}).elements.at(0).integer;
   }
 
   bool load_note() {
@@ -93,26 +74,10 @@ class Exporter {
       fail(Code::kInvalid,
            "the unfinished export is of another database, format or range: run again without --resume");
     }
-    if (!holds(note->version)) {
-      fail(Code::kExpired,
-           "the node no longer holds version {} of the unfinished export: run again without --resume",
-           note->version);
-    }
+    const uint64_t holder = note->holder != 0 ? note->holder : done_.holder;
     done_ = *note;
+    done_.holder = holder;
     return true;
-  }
-
-  // Asks for a new pin only where it must, since a node that is short of room keeps old pins and takes no
-  // new.
-  bool holds(Version version) {
-    try {
-      clients_[0].call({"AT", fmt::to_string(version), "PIN", milliseconds_text(command_.pin)});
-      return true;
-    } catch (const Error& error) {
-      if (error.code() != Code::kExpired && error.code() != Code::kAbandoned) throw;
-    }
-    const Version current = clients_[0].call({"VERSION"}).elements.at(0).integer;
-    return current == version && pin_current() == version;
   }
 
   void request_next(LastingClient& client) {
@@ -159,6 +124,7 @@ class Exporter {
     if (!file.is_regular() || Instant::clock::now() < next_note_) return;
     file.keep();
     note.save(note_path_);
+    has_note_ = true;
     next_note_ = Instant::clock::now() + kNoteInterval;
   }
 
@@ -169,6 +135,7 @@ class Exporter {
   Path note_path_;
   ExportNote done_;
   Instant next_note_;
+  bool has_note_ = false;
   std::string version_;
   Progress progress_{"Exporting"};
 };

@@ -61,7 +61,8 @@ std::optional<ExportNote> ExportNote::load(const Path& path) {
                     .version = reader.varint(),
                     .records = reader.varint(),
                     .bytes = reader.varint(),
-                    .next_key = std::string(reader.sized())};
+                    .next_key = std::string(reader.sized()),
+                    .holder = reader.done() ? 0 : reader.varint()};
 }
 
 void ExportNote::save(const Path& path) const {
@@ -71,6 +72,7 @@ void ExportNote::save(const Path& path) const {
   put_varint(content, records);
   put_varint(content, bytes);
   put_sized(content, next_key);
+  put_varint(content, holder);
   save_note(path, kExportEnvelope, content);
 }
 

@@ -43,6 +43,7 @@ struct ExportNote {
   uint64_t records = 0;
   uint64_t bytes = 0;
   std::string next_key;
+  uint64_t holder = 0;  // of the pin
 
   static std::optional<ExportNote> load(const Path& path);
   void save(const Path& path) const;

@@ -60,10 +60,12 @@ SnapshotPtr pinned_for(Node& node, Arguments request) {
   const Version version = require_number(request[1], "the version");
   if (is_word(request[2], "PIN") && request.size() <= 4)
     return node.replica().pinned(version, pin_ttl(request.subspan(2)));
+  if (is_word(request[2], "PIN") && request.size() == 6 && is_word(request[4], "HOLDER"))
+    return node.replica().pinned(version, pin_ttl(request.subspan(2)), require_number(request[5], "HOLDER"));
   if (!is_word(request[2], "READ") && !is_word(request[2], "RANGE") && !is_word(request[2], "CHANGES")) {
-    fail(
-        Code::kInvalid,
-        "write AT version READ ..., AT version RANGE ..., AT version CHANGES ... or AT version PIN [ttl_ms]");
+    fail(Code::kInvalid,
+         "write AT version READ ..., AT version RANGE ..., AT version CHANGES ... or AT version PIN [ttl_ms "
+         "[HOLDER n]]");
   }
   return node.replica().pinned(version);
 }
