@@ -53,12 +53,14 @@ void apply_entry(Store& store, const Entry& entry, uint64_t& epoch) {
   store.apply_record(entry.record);
 }
 
-Applier::Applier(Scheduler& scheduler, const ReplicaOptions& options, Index applied, Hooks hooks)
+Applier::Applier(Clock& clock, Scheduler& scheduler, const ReplicaOptions& options, Index applied, Hooks hooks)
     : tuning_(options.tuning),
       batch_edits_(std::max(kLeastBatchEdits, options.store.cache_bytes / kUsualPageBytes / 64)),
       hooks_(std::move(hooks)),
       writer_(scheduler.make_prompt_executor("apply", 1)),
       saver_(scheduler.make_executor("sync", 1)),
+      room_(clock),
+      room_wait_(clock),
       applied_(applied),
       saved_(applied) {}
 
@@ -185,7 +187,7 @@ bool Applier::can_rehearse() const {
   if (closed_ || paused_ || held_ || !admitted_ || suspended_ || arrived_.empty() || applied_ < opening_)
     return false;
   // A batch does not wait for a sync, as on a single primary, since each member gathers entries for its own.
-  if (proposed_.size() >= kMostProposals) return false;
+  if (proposed_.size() >= (may_not_fit_ ? 1 : kMostProposals)) return false;
   size_t ahead = 0;
   for (const Proposal& proposal : proposed_) ahead += proposal.entry->record.size();
   // With more under way than a standby's window takes, one that is not waited for could never catch up.
@@ -215,7 +217,10 @@ void Applier::work() {
     if (apply_trouble_) return again_after(tuning_.retry_interval);
   }
   apply_trouble_.reset();
-  if (can_rehearse()) rehearse(lock);
+  if (can_rehearse() && !rehearse(lock)) {
+    lock.unlock();
+    return again_after(store.maintain() ? Duration() : kPoll);
+  }
   summoned_ = false;
   summon();
 }
@@ -236,6 +241,7 @@ void Applier::apply_next(Lock& lock) {
   } catch (const Error& error) {
     failure = error;
   }
+  if (room_.needs_watching()) room_.measure(hooks_.store());
   lock.lock();
   apply_trouble_ = failure;
   if (failure) return;
@@ -285,12 +291,20 @@ void Applier::save() {
   }
 }
 
-void Applier::rehearse(Lock& lock) {
+void Applier::put_back(Batch& batch, std::vector<Commit>& commits, size_t first) {
+  for (; batch.size() > first; batch.pop_back()) {
+    batch.back().commit = std::move(commits[batch.size() - 1]);
+    arrived_.push_front(std::move(batch.back()));
+  }
+}
+
+bool Applier::rehearse(Lock& lock) {
   Batch batch;
   std::vector<Commit> commits;
   bool reads = false;
   for (size_t bytes = 0, edits = 0; !arrived_.empty() && bytes < tuning_.batch_bytes && edits < batch_edits_;
        arrived_.pop_front()) {
+    if (singly_ && !batch.empty()) break;
     const Commit& commit = commits.emplace_back(std::move(arrived_.front().commit));
     bytes += commit.encoded().size();
     edits += 1 + commit.count(Operation::Kind::kPut) + commit.count(Operation::Kind::kErase);
@@ -301,7 +315,9 @@ void Applier::rehearse(Lock& lock) {
   const uint64_t epoch = epoch_;
   std::vector<EntryPtr> entries_ahead;
   std::vector<Bytes> ahead;
+  RoomLimit limit{.elsewhere = room_.majoritys()};
   for (const Proposal& proposal : proposed_) {
+    limit.taken += proposal.entry->record.empty() ? 0 : proposal.most_bytes;
     if (!proposal.entry->record.empty())
       ahead.emplace_back(entries_ahead.emplace_back(proposal.entry)->record);
   }
@@ -310,24 +326,38 @@ void Applier::rehearse(Lock& lock) {
 
   Store& store = hooks_.store();
   std::optional<Error> failure;
-  EntryPtr entry;
+  DryRun dry_run;
   try {
     if (reads) prefetch(*store.current(), commits);
-    DryRun dry_run = store.rehearse(commits, ahead);
-    for (size_t i = 0; i < batch.size(); ++i)
-      batch[i].call->results[batch[i].place] = std::move(dry_run.results[i]);
-    // Even if it changes nothing, since only a majority can tell that its answers are not stale.
-    entry = std::make_shared<const Entry>(term, dry_run.version, std::move(dry_run.record), epoch);
+    dry_run = store.rehearse(commits, ahead, limit);
   } catch (const Error& error) {
     failure = error;
   }
+  const size_t tried = dry_run.results.size();
+  for (size_t i = 0; i < tried; ++i) batch[i].call->results[batch[i].place] = std::move(dry_run.results[i]);
+  singly_ = !failure && tried == 0 && ahead.empty();
+  if (singly_ || !dry_run.record.empty()) room_.note_lack(singly_);
+  if (tried != 0) room_wait_.end();
+  const bool waits = singly_ && room_wait_.goes_on(store.stats());
 
   lock.lock();
   rehearsing_ = false;
   if (!failure) failure = closed_;
   if (!failure && term != term_)
     failure = Error(Code::kReadOnly, "the primary changed meanwhile; send it again");
-  if (!failure) proposed_.push_back({entry, std::exchange(batch, {})});
+  may_not_fit_ = tried < batch.size();
+  if (!failure && singly_ && !waits) {
+    put_back(batch, commits, 1);
+    failure = Error(Code::kNoSpace,
+                    "the group's disks have too little room for this commit; free some, or delete data, then "
+                    "send it again");
+  }
+  if (!failure) put_back(batch, commits, tried);
+  if (batch.empty()) return !waits;
+
+  // Even if it changes nothing, since only a majority can tell that its answers are not stale.
+  EntryPtr entry = std::make_shared<const Entry>(term, dry_run.version, std::move(dry_run.record), epoch);
+  if (!failure) proposed_.push_back({entry, std::exchange(batch, {}), dry_run.most_bytes});
   lock.unlock();
   if (failure) {
     end(batch, failure);
@@ -335,6 +365,7 @@ void Applier::rehearse(Lock& lock) {
     hooks_.propose(std::move(entry));
   }
   lock.lock();
+  return true;
 }
 
 void Applier::end(const Batch& batch, const std::optional<Error>& error) {

@@ -9,7 +9,9 @@
 #include <mutex>
 
 #include "group/entry.h"
+#include "group/member_room.h"
 #include "replica/primary/primary.h"
+#include "replica/primary/room_wait.h"
 
 namespace tidemark::group {
 
@@ -25,10 +27,12 @@ class Applier {
     std::function<void(Index)> published;
   };
 
-  Applier(Scheduler& scheduler, const ReplicaOptions& options, Index applied, Hooks hooks);
+  Applier(Clock& clock, Scheduler& scheduler, const ReplicaOptions& options, Index applied, Hooks hooks);
   void stop();
   // The one thread that changes the store.
   [[nodiscard]] Executor& writer() const { return *writer_; }
+
+  [[nodiscard]] MemberRoom& room() { return room_; }
 
   void submit(std::vector<Commit> commits, CommitDone done);
   // Takes commits, and proposes them once the entry that opened the term has been applied.
@@ -78,6 +82,7 @@ class Applier {
   struct Proposal {
     EntryPtr entry;
     Batch batch;  // empty once it has been told that its outcome is unknown
+    uint64_t most_bytes = 0;  // of the disk
   };
   using Lock = std::unique_lock<std::mutex>;
 
@@ -86,7 +91,10 @@ class Applier {
   void summon();
   void work();
   void apply_next(Lock& lock);
-  void rehearse(Lock& lock);
+  // Returns false if the next commit waits for the store to free some room.
+  bool rehearse(Lock& lock);
+  // Those of the batch from `first` on go back to the head of the queue.
+  void put_back(Batch& batch, std::vector<Commit>& commits, size_t first);
   void show(Lock& lock);
   void save();
   static void end(const Batch& batch, const std::optional<Error>& error = {});
@@ -97,7 +105,12 @@ class Applier {
   const std::unique_ptr<Executor> writer_;
   const std::unique_ptr<Executor> saver_;
 
-  uint64_t store_epoch_ = 0;  // for the writer alone
+  MemberRoom room_;
+
+  // For the writer alone.
+  uint64_t store_epoch_ = 0;
+  RoomWait room_wait_;
+  bool singly_ = false;  // since the last commit did not fit
 
   std::mutex mutex_;
   std::optional<Error> closed_ = Error(Code::kReadOnly, "this member is starting");
@@ -110,6 +123,7 @@ class Applier {
   size_t window_bytes_ = 0;
   std::deque<Waiting> arrived_;
   bool rehearsing_ = false;
+  bool may_not_fit_ = false;  // beside the proposals, so the next batch waits for those
   std::deque<Proposal> proposed_;
 
   std::deque<std::pair<Index, EntryPtr>> committed_;

@@ -58,7 +58,11 @@ void GroupMember::publish_view() {
                             .coordinator_trouble = core_.registry.trouble()},
                   .primary = serving_};
   core_.engine.page_holders().set_members(core_.log.config(), core_.self.id);
-  core_.engine.note_log_full(!core_.log.trouble().empty() && !core_.log.failed());
+  const std::string short_of_room = leader_ ? leader_->short_of_room() : "";
+  core_.engine.note_full((!core_.log.trouble().empty() && !core_.log.failed()) ||
+                             (core_.engine.applier().room().lacks() && short_of_room.empty()));
+  if (!short_of_room.empty())
+    view.trouble = "commits that add data are refused, for want of room on the disks of " + short_of_room;
   std::vector<GroupRow>& rows = view.group.members;
   if (leader_) {
     view.group.has_majority = leader_->can_commit();

@@ -28,6 +28,7 @@ Leader::Leader(Core& core, Instant current_at)
 void Leader::resign(const Error& why) {
   core_.engine.serve_nothing("this member was the primary, and has yet to hear from the next");
   core_.engine.take_repairs(false);
+  core_.engine.applier().room().note_lack(false);
   core_.engine.applier().close(why);
   for (auto& [after, done] : std::exchange(confirmations_, {}))
     done(std::unexpected(Error(Code::kLoading, "this member has stopped being the primary; connect again")));
@@ -119,6 +120,7 @@ void Leader::take(const Contact& from, const Appended& answer) {
   const bool first = !std::exchange(other.answered, true);
   other.member = from;
   other.clock = answer.clock;
+  other.room = answer.room;
   other.could_claim = answer.could_claim;
   other.trouble.reset();
   if (!answer.trouble.empty())
@@ -216,6 +218,40 @@ void Leader::watch_disk() {
       core_.note_hung();
       break;
   }
+}
+
+// Commits must fit on a majority. If they would, but for its own disk, it makes way.
+void Leader::review_room() {
+  MemberRoom& room = core_.engine.applier().room();
+  const auto majority_room = [&](uint64_t own) {
+    return log_.config().majority_has([&](MemberId id) -> std::optional<uint64_t> {
+      if (id == core_.self.id) return own;
+      return hindrance(id) ? std::nullopt : std::optional(others_.at(id).room);
+    });
+  };
+  room.set_majoritys(majority_room(UINT64_MAX).value_or(UINT64_MAX));
+
+  const Instant now = core_.context.now();
+  if (!room.lacks() || successor_ || refusal_ || now < next_move_for_room_) return;
+  // By a margin, or members with equal disks would take turns.
+  const auto roomier = [&](uint64_t bytes) { return bytes / 2 > room.own() + MemberRoom::kLittleBytes / 2; };
+  if (!roomier(majority_room(0).value_or(0))) return;
+  for (const auto& [id, other] : others_) {
+    if (!could_succeed(other) || !roomier(other.room)) continue;
+    next_move_for_room_ = now + tuning_.silence;
+    return switchover(other.member.name, [](const std::expected<std::string, Error>& /*successor*/) {});
+  }
+}
+
+std::string Leader::short_of_room() const {
+  const MemberRoom& room = core_.engine.applier().room();
+  std::string names;
+  if (!room.lacks() || room.own() <= room.majoritys()) return names;
+  for (const auto& [id, other] : others_) {
+    if (log_.config().has(id) && other.room <= room.majoritys())
+      names += (names.empty() ? "" : ", ") + other.member.name;
+  }
+  return names;
 }
 
 // A caretaker that has its pages goes on without the commit ids that it lacks, if no member can do better.
@@ -358,6 +394,7 @@ void Leader::tick() {
   pass_on_if_behind();
   watch_disk();
   review_lost_ids();
+  review_room();
   review_switchover();
   advance();
   review_refusal();

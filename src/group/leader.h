@@ -36,6 +36,8 @@ class Leader {
   [[nodiscard]] size_t kept_bytes() const { return copies_.kept_bytes(); }
   // Why it takes no commits, or nothing.
   [[nodiscard]] const std::optional<Error>& refusal() const { return refusal_; }
+  // The standbys for want of whose room it refuses commits, or nothing.
+  [[nodiscard]] std::string short_of_room() const;
   [[nodiscard]] std::vector<GroupRow> rows() const;
   [[nodiscard]] std::vector<Contact> answering() const;
   void send_to_all(const Content& content);
@@ -76,6 +78,7 @@ class Leader {
     std::optional<bool> could_claim;
     std::optional<Error> trouble;  // that keeps it from syncing
     uint64_t clock = 0;
+    uint64_t room = UINT64_MAX;
     Version version = 0;
     Index told_shown = 0;
     Instant sent;
@@ -117,6 +120,7 @@ class Leader {
   void wait_for_those_behind();
   void watch_disk();
   void review_lost_ids();
+  void review_room();
 
   // In leader_changes.cpp.
   void review_changes();
@@ -145,6 +149,7 @@ class Leader {
   std::deque<std::pair<Instant, Done<void>>> confirmations_;  // each needs a later stamp to come back
   Instant asked_after_;                                       // every member has been sent a later stamp
   bool seeks_heir_ = false;
+  Instant next_move_for_room_;
   Instant ids_hoped_for_ = began_;
   std::shared_ptr<bool> giving_up_ids_;
   std::deque<Change> changes_;

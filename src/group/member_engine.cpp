@@ -55,7 +55,7 @@ MemberEngine::MemberEngine(Environment environment, Scheduler& scheduler, Replic
     listener_.published(index);
   };
   applier_ = std::make_unique<Applier>(
-      scheduler, this->options(), files_->state().base.index,
+      environment.clock, scheduler, this->options(), files_->state().base.index,
       Applier::Hooks{.store = [this]() -> Store& { return store(); },
                      .propose = [this](EntryPtr entry) { listener_.propose(std::move(entry)); },
                      .published = published});
@@ -229,7 +229,7 @@ void MemberEngine::add_role_status(NodeStatus& status) {
   status.deltas_applied = deltas_applied_;
   if (status.ready && !stands_by() && status.damaged_ranges > 0)
     status.state_reason = describe_lost_pages(*this);
-  if (const auto trouble = applier_->trouble(); log_full_ || (trouble && trouble->code() == Code::kNoSpace))
+  if (const auto trouble = applier_->trouble(); full_ || (trouble && trouble->code() == Code::kNoSpace))
     report_no_space(status, status.store.unsaved_bytes + options().store.log_segment_bytes);
 }
 

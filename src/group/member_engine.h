@@ -33,7 +33,7 @@ class MemberEngine final : public Primary {
   [[nodiscard]] PageHolders& page_holders() { return page_holders_; }
   // Not as a standby, since a repair would discard its copy.
   void take_repairs(bool takes) { takes_repairs_ = takes; }
-  void note_log_full(bool full) { log_full_ = full; }
+  void note_full(bool full) { full_ = full; }
   using Replica::showing;
   using Replica::store;
 
@@ -108,6 +108,7 @@ class MemberEngine final : public Primary {
   void halt_role() override;
   void prepare_to_stop() override {}
   void save_notes() override { notes_.save(); }
+  void review_role(const StoreStats& /*stats*/) override { applier_->room().measure(store()); }
   void add_role_status(NodeStatus& status) override;
 
   const PrimaryKey key_;
@@ -133,7 +134,7 @@ class MemberEngine final : public Primary {
   std::vector<SignedHeader> unjudged_;
   std::optional<SignedHeader> unsaved_fence_;
   std::atomic<bool> takes_repairs_ = false;
-  std::atomic<bool> log_full_ = false;
+  std::atomic<bool> full_ = false;
   uint64_t run_ = 0;  // random for each time that it leads
   Instant led_since_;
 

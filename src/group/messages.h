@@ -68,9 +68,10 @@ struct Appended {
   std::optional<bool> could_claim;  // the coordinator has just answered it
   std::string trouble;              // why it can sync no entries, or nothing
   bool no_space = false;            // that is a full disk
+  uint64_t room = UINT64_MAX;  // for entries after `synced`
 
   static auto fields(auto& v) { return std::tie(v.stamp, v.synced, v.retry_at, v.fit, v.version, v.applied); }
-  static auto added_fields(auto& v) { return std::tie(v.clock, v.could_claim, v.trouble, v.no_space); }
+  static auto added_fields(auto& v) { return std::tie(v.clock, v.could_claim, v.trouble, v.no_space, v.room); }
 };
 
 // A primary has stepped down.

@@ -57,7 +57,8 @@ void Standby::try_coordinator() {
 
 bool Standby::overfull() const {
   const GroupLog& log = core_.log;
-  return log.bytes_between(core_.applied(), std::min(core_.committed(), log.last())) >
+  // A primary that does not serve makes no commits, and may need this member before it can give it a copy.
+  return primary_serves_ && log.bytes_between(core_.applied(), std::min(core_.committed(), log.last())) >
          4 * core_.context.tuning.kept_bytes;
 }
 
@@ -90,6 +91,9 @@ void Standby::answer() {
   std::optional<Error> trouble = core_.cannot_sync();
   if (!trouble && overfull())
     trouble = core_.unfit().value_or(Error(Code::kLoading, "it has too many entries left to apply"));
+  const uint64_t room = core_.engine.applier().room().own();
+  // Once in the store's log, and once in pages.
+  const uint64_t unapplied = 2 * log.bytes_between(core_.applied(), log.last());
   core_.send(primary_.fleet_address,
              Appended{.stamp = stamp_,
                       .synced = answered_,
@@ -100,7 +104,8 @@ void Standby::answer() {
                       .clock = static_cast<uint64_t>(answered_at_.time_since_epoch().count()) + clock_offset_,
                       .could_claim = answered_at_ < could_claim_until_,
                       .trouble = trouble ? trouble->what() : "",
-                      .no_space = trouble && trouble->code() == Code::kNoSpace});
+                      .no_space = trouble && trouble->code() == Code::kNoSpace,
+ .room = room - std::min(room, unapplied)});
 }
 
 void Standby::advance() {

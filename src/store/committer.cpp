@@ -12,6 +12,8 @@ namespace {
 
 using Kind = Operation::Kind;
 
+// With less to spare than this, a rehearsal does not rely on an earlier measure of the room.
+constexpr uint64_t kStaleRoomBytes = uint64_t{256} << 20;
 // Bounds the memory that reading ahead takes for one huge commit.
 constexpr size_t kMostKeysAhead = 65'536;
 constexpr size_t kKeptBufferBytes = 2 << 20;
@@ -60,11 +62,13 @@ std::optional<size_t> edits_to_share(std::span<const Commit> commits, size_t mos
   return edits;
 }
 
+size_t most_edits(const Commit& commit) {
+  return commit.count(Kind::kPut) + commit.count(Kind::kErase) + 2 * commit.count(Kind::kEraseRange);
+}
+
 // Whether only making every edit shows its result: it may be near the limit on pages, or name a page.
 bool needs_every_edit(const Commit& commit, size_t most_pages) {
-  const size_t edits =
-      commit.count(Kind::kPut) + commit.count(Kind::kErase) + 2 * commit.count(Kind::kEraseRange);
-  return edits * kPagesPerEdit > most_pages || commit.count(Kind::kClearPage) != 0;
+  return most_edits(commit) * kPagesPerEdit > most_pages || commit.count(Kind::kClearPage) != 0;
 }
 
 // Returns false if it met an edit that needs all the others.
@@ -114,7 +118,7 @@ std::vector<CommitResult> Committer::commit(std::span<const Commit> commits, uin
   std::vector<bool> refused(commits.size());
   const auto lock = tip_.lock();
   const size_t edits = edits_to_share(commits, most_pages_).value_or(0);
-  const bool shared = threads.count > 0 && edits >= 2 * edits_per_thread && surely_fit(commits, edits) &&
+  const bool shared = threads.count > 0 && edits >= 2 * edits_per_thread && surely_fit(commits) &&
                       has_parts(file_, tip_.snapshot()->root());
   threads.count = shared ? std::min(threads.count, (edits - 1) / edits_per_thread) : 0;
   while (!try_commit(commits.first(results.size()), time_ms, results, refused, threads)) threads = {};
@@ -125,11 +129,19 @@ std::vector<CommitResult> Committer::commit(std::span<const Commit> commits, uin
   return results;
 }
 
-bool Committer::surely_fit(std::span<const Commit> commits, size_t edits) const {
+std::pair<uint64_t, uint64_t> Committer::worst_case(std::span<const Commit> commits) const {
   uint64_t bytes = 0;
-  for (const Commit& commit : commits) bytes += commit.encoded().size() + sizeof(CommitId) + 8;
+  uint64_t edits = 0;
+  for (const Commit& commit : commits) {
+    bytes += commit.encoded().size() + sizeof(CommitId) + 8;
+    edits += most_edits(commit);
+  }
   // A large value's pages may be half empty.
-  const uint64_t pages = edits * kPagesPerEdit + 2 * bytes / file_.geometry().page_size;
+  return {bytes, edits * kPagesPerEdit + 2 * bytes / file_.geometry().page_size};
+}
+
+bool Committer::surely_fit(std::span<const Commit> commits) const {
+  const auto [bytes, pages] = worst_case(commits);
   return room_.admits_any(bytes, tip_.unsaved_pages() + pages);
 }
 
@@ -153,15 +165,25 @@ std::vector<CommitResult> Committer::refuse(std::span<const Commit> commits, con
   return results;
 }
 
-DryRun Committer::rehearse(std::span<const Commit> commits, std::span<const Bytes> ahead, uint64_t time_ms) {
+DryRun Committer::rehearse(std::span<const Commit> commits, std::span<const Bytes> ahead, RoomLimit limit, uint64_t time_ms) {
   std::vector<bool> refused(commits.size());
   const auto lock = tip_.lock();
-  DryRun dry_run{.results = std::vector<CommitResult>(commits.size())};
+  const auto [bytes, pages] = worst_case(commits);
+  DryRun dry_run{.most_bytes = 2 * bytes + pages * file_.geometry().page_size};
+  const uint64_t needed = limit.taken + dry_run.most_bytes;
+  // The caller's own files have grown since it was last measured.
+  if (!room_.admits_any(needed + kStaleRoomBytes, tip_.unsaved_pages())) room_.measure();
+  const uint64_t withheld = room_.bytes() - std::min(room_.bytes(), limit.elsewhere);
+  const bool surely = room_.admits_any(withheld + needed, tip_.unsaved_pages());
+  if (!surely && !ahead.empty()) return {};
+
   const ReadSet reads(commits);
   const auto needs_all = [this](const Commit& commit) { return needs_every_edit(commit, most_pages_); };
-  const bool all = std::ranges::any_of(commits, needs_all);
-  const ReadSet* only = all ? nullptr : &reads;
-  while (!try_commit(commits, time_ms, dry_run.results, refused, {}, &dry_run, ahead, only)) only = nullptr;
+  const bool all = !surely || std::ranges::any_of(commits, needs_all);
+  Rehearsal rehearsal{dry_run, ahead, all ? nullptr : &reads, surely ? std::nullopt : std::optional(withheld)};
+  dry_run.results.resize(commits.size());
+  while (!try_commit(commits.first(dry_run.results.size()), time_ms, dry_run.results, refused, {}, &rehearsal))
+    rehearsal.only = nullptr;
   std::string().swap(record_);
   return dry_run;
 }
@@ -171,13 +193,13 @@ DryRun Committer::rehearse(std::span<const Commit> commits, std::span<const Byte
 // At the first that the disk has no room for, `results` is cut short.
 bool Committer::try_commit(std::span<const Commit> commits, uint64_t time_ms,
                            std::vector<CommitResult>& results, std::vector<bool>& refused,
-                           SpareThreads threads, DryRun* dry_run, std::span<const Bytes> ahead,
-                           const ReadSet* only) {
+                           SpareThreads threads, const Rehearsal* rehearsal) {
+  const ReadSet* only = rehearsal != nullptr ? rehearsal->only : nullptr;
   TreeChange change(file_, tip_.next_generation());
   TreeEditor editor(file_, change, tip_.snapshot()->root());
   Label label = tip_.snapshot()->label();
   CommitIds::Pending new_ids;
-  if (!run_records(ahead, editor, label, new_ids, only)) return false;
+  if (rehearsal != nullptr && !run_records(rehearsal->ahead, editor, label, new_ids, only)) return false;
   std::vector<KeyEdit>& shared_edits = shared_edits_;
   std::string& record = record_;
   shared_edits.clear();
@@ -214,7 +236,11 @@ bool Committer::try_commit(std::span<const Commit> commits, uint64_t time_ms,
       refused[i] = true;
       return false;
     }
-    if (dry_run == nullptr && threads.count == 0 && !fits(commit, record.size(), change)) {
+    const bool fitted =
+        rehearsal == nullptr
+            ? threads.count > 0 || fits(commit, record.size(), change)
+            : !rehearsal->withheld || fits(commit, *rehearsal->withheld + 2 * record.size() + commit.encoded().size(), change);
+    if (!fitted) {
       results.resize(i);
       return false;
     }
@@ -223,10 +249,10 @@ bool Committer::try_commit(std::span<const Commit> commits, uint64_t time_ms,
     // After the copy, which has brought the commit into this core's cache far faster than parsing would.
     if (threads.count > 0) list_edits(commit, label.version, result.erased, shared_edits);
   }
-  if (dry_run != nullptr) {
+  if (rehearsal != nullptr) {
     require_forward(tip_.snapshot()->label(), label);
-    if (record.size() != empty_size) dry_run->record = std::move(record);
-    dry_run->version = label.version;
+    if (record.size() != empty_size) rehearsal->dry_run.record = std::move(record);
+    rehearsal->dry_run.version = label.version;
     return true;
   }
   if (record.size() == empty_size) return true;

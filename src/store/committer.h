@@ -21,7 +21,7 @@ class Committer {
   std::vector<CommitResult> commit(std::span<const Commit> commits, uint64_t time_ms, SpareThreads threads,
                                    size_t edits_per_thread);
   std::vector<CommitResult> refuse(std::span<const Commit> commits, const Error& why);
-  DryRun rehearse(std::span<const Commit> commits, std::span<const Bytes> ahead, uint64_t time_ms);
+  DryRun rehearse(std::span<const Commit> commits, std::span<const Bytes> ahead, RoomLimit limit, uint64_t time_ms);
   void apply_record(Bytes record);
   void forget_ids();
   void save_ids_again();
@@ -51,12 +51,20 @@ class Committer {
   // kOldCommits is no longer written. It is a kCommits that holds no conflict.
   enum class Record : uint8_t { kOldCommits = 1, kStep = 2, kLabel = 3, kGraft = 4, kCommits = 5, kSkip = 6 };
 
-  bool try_commit(std::span<const Commit> commits, uint64_t time_ms, std::vector<CommitResult>& results,
-                  std::vector<bool>& refused, SpareThreads threads, DryRun* dry_run = nullptr,
-                  std::span<const Bytes> ahead = {}, const ReadSet* only = nullptr);
+  struct Rehearsal {
+    DryRun& dry_run;
+    std::span<const Bytes> ahead;
+    const ReadSet* only = nullptr;
+    std::optional<uint64_t> withheld;  // of the room; not set if all surely fit
+  };
 
+  bool try_commit(std::span<const Commit> commits, uint64_t time_ms, std::vector<CommitResult>& results,
+                  std::vector<bool>& refused, SpareThreads threads, const Rehearsal* rehearsal = nullptr);
+
+  // The most bytes of the log, and the most pages, that they can make.
+  [[nodiscard]] std::pair<uint64_t, uint64_t> worst_case(std::span<const Commit> commits) const;
   // Whether the disk has room for them all, however their edits fall.
-  [[nodiscard]] bool surely_fit(std::span<const Commit> commits, size_t edits) const;
+  [[nodiscard]] bool surely_fit(std::span<const Commit> commits) const;
   bool fits(const Commit& commit, size_t record_bytes, const TreeChange& change);
 
   static bool holds_commits(Bytes record);

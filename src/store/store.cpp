@@ -77,8 +77,11 @@ std::vector<CommitResult> Store::refuse(std::span<const Commit> commits, const E
   return impl_->committer.refuse(commits, why);
 }
 
-DryRun Store::rehearse(std::span<const Commit> commits, std::span<const Bytes> ahead) {
-  return impl_->committer.rehearse(commits, ahead, impl_->environment.clock.unix_micros() / 1000);
+DryRun Store::rehearse(std::span<const Commit> commits, std::span<const Bytes> ahead, RoomLimit limit) {
+  DryRun dry_run =
+      impl_->committer.rehearse(commits, ahead, limit, impl_->environment.clock.unix_micros() / 1000);
+  if (ahead.empty() && dry_run.results.size() < commits.size()) impl_->checkpointer.hurry_for_room();
+  return dry_run;
 }
 
 void Store::apply_record(Bytes record) {

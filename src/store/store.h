@@ -135,6 +135,13 @@ struct DryRun {
   std::vector<CommitResult> results;
   std::string record;  // empty if they change nothing
   Version version = 0;
+  uint64_t most_bytes = 0;  // that making them can take of a disk
+};
+
+// What else a rehearsal must fit in, beside the store's own room.
+struct RoomLimit {
+  uint64_t elsewhere = UINT64_MAX;  // the room of another store that will make the commits
+  uint64_t taken = 0;               // DryRun::most_bytes of the records ahead
 };
 
 // Some of the commit ids that the last checkpoint saved.
@@ -187,8 +194,10 @@ class Store {
   // Gives up on commits for lack of room, and writes nothing. A resend gets its first answer all the same,
   // which may be reported after a later sync().
   std::vector<CommitResult> refuse(std::span<const Commit> commits, const Error& why);
-  // As commit() would after the rehearsed records `ahead`, but changes nothing.
-  DryRun rehearse(std::span<const Commit> commits, std::span<const Bytes> ahead);
+  // As commit() would after the rehearsed records `ahead`, but changes nothing. The record counts twice
+  // against the room, since the caller keeps it too. The results end before a commit that does not fit. With
+  // records ahead there are none unless all surely fit.
+  DryRun rehearse(std::span<const Commit> commits, std::span<const Bytes> ahead, RoomLimit limit = {});
   // Makes the commits that any store rehearsed on this same tip. Does nothing if the tip is past them.
   void apply_record(Bytes record);
   // The two halves of sync(), for a caller that has made its records durable elsewhere.

@@ -184,6 +184,53 @@ TEST_F(Quorum, AMemberThatLacksIdsHandsItsLongerLogToOneThatHasThem) {
   EXPECT_EQ(send(hurt, once).version, version);
 }
 
+TEST_F(Quorum, AMemberThatAwaitsACopyWithMuchToApplyStillMakesANewPrimarysMajority) {
+  settings.group.kept_bytes = 1000;
+  Region& region = begin();
+  region.converge();
+  Machine& old = *region.primary();
+  Machine& heir = *region.standbys().front();
+  region.stop(*region.standbys().back(), Stop::kKill);
+  Commit large;
+  large.put("large", std::string(10'000, 'x'));
+  for (int count = 0; count < 3; ++count) send(old, large);
+  // The heir is not told that the last has been shown.
+  region.stop(old, Stop::kClean);
+  rot_ids(old);
+  region.start(old);
+  ASSERT_LT(heir.status().label.version, old.status().label.version);
+
+  EXPECT_LT(time_to_resume(old), 5s) << region.describe();
+}
+
+TEST_F(Quorum, CommitsStopShortOfAMajoritysRoomAndADeleteIsTakenThen) {
+  for (const bool primary_too : {true, false}) {
+    Region& region = begin();
+    region.converge();
+    Machine& primary = *region.primary();
+    for (Machine& machine : region.members) {
+      if (primary_too || &machine != &primary) machine.disk.set_capacity(machine.disk.bytes_in_use() + (4 << 20));
+    }
+    region.run_for(1s);
+    const auto put = [&](int key) {
+      Commit commit;
+      commit.put(fmt::format("bulk/{}", key), region.random.bytes(20'000));
+      return send(primary, commit);
+    };
+    int taken = 0;
+    while (taken < 1000 && !put(taken).error) ++taken;
+    EXPECT_GT(taken, 50);
+    region.run_for(100ms);
+    EXPECT_THAT(primary.status().state_reason, HasSubstr(primary_too ? "disk" : "room on the disks of"));
+
+    Commit clear;
+    clear.erase_range("bulk/", "bulk0");
+    EXPECT_FALSE(send(primary, clear).error) << region.describe();
+    region.run_for(1min);
+    EXPECT_FALSE(put(0).error) << region.describe();
+  }
+}
+
 TEST_F(Quorum, IfEveryMemberLacksIdsOneGoesOnAndSaysWhatItCannotTell) {
   for (const size_t members : {1, 3}) {
     settings.members = members;

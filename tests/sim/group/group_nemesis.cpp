@@ -94,7 +94,7 @@ class GroupNemesis {
     if (primary == nullptr) return;
     region_.note("full majorities");
     for (Machine* machine : region_.standbys()) {
-      machine->full = true;
+      machine->full = region_.ids_may_be_lost = true;
       machine->disk.set_capacity(machine->disk.bytes_in_use());
     }
     region_.run_for(span());
@@ -176,7 +176,7 @@ class GroupNemesis {
   void fill_disk() {
     Machine& machine = victim();
     region_.note("full disks", machine.name);
-    machine.full = true;
+    machine.full = region_.ids_may_be_lost = true;
     machine.disk.set_capacity(machine.disk.bytes_in_use());
     later([&machine] { machine.disk.set_capacity(UINT64_MAX); });
   }
@@ -205,6 +205,7 @@ class GroupNemesis {
       expect(seconds < 120, "a page is not mended:{}", seconds < 120 ? "" : region_.describe());
       region_.run_for(1s);
     }
+    machine.damaged = false;
   }
   void rot_ids(Machine& machine) {
     region_.note("rotted IDs", machine.name);

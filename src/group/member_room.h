@@ -1,0 +1,48 @@
+// How much room a member has, and on the primary how much a majority has. Thread-safe.
+#pragma once
+
+#include <atomic>
+
+#include "store/store.h"
+
+namespace tidemark::group {
+
+class MemberRoom {
+ public:
+  static constexpr uint64_t kLittleBytes = uint64_t{16} << 20;
+
+  explicit MemberRoom(Clock& clock) : clock_(clock) {}
+
+  // It may wait for the disk.
+  void measure(const Store& store) {
+    try {
+      own_ = store.room_bytes();
+    } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the next write will tell what is wrong
+    }
+  }
+  // As last measured.
+  [[nodiscard]] uint64_t own() const { return own_; }
+  // Whether it could run out between two reviews.
+  [[nodiscard]] bool needs_watching() const { return own_ < kAmpleBytes; }
+
+  void set_majoritys(uint64_t bytes) { majoritys_ = bytes; }
+  [[nodiscard]] uint64_t majoritys() const { return majoritys_; }
+
+  void note_lack(bool lacks) { lacked_at_ = lacks ? clock_.now() : Instant::min(); }
+  // Whether the last commit that was tried did not fit, and no room has turned up since.
+  [[nodiscard]] bool lacks() const {
+    const Instant at = lacked_at_;
+    return at != Instant::min() && (clock_.now() < at + kLately || std::min(own(), majoritys()) < kLittleBytes);
+  }
+
+ private:
+  static constexpr uint64_t kAmpleBytes = uint64_t{2} << 30;
+  static constexpr Duration kLately = std::chrono::seconds(2);
+
+  Clock& clock_;
+  std::atomic<uint64_t> own_ = UINT64_MAX;
+  std::atomic<uint64_t> majoritys_ = UINT64_MAX;
+  std::atomic<Instant> lacked_at_ = Instant::min();
+};
+
+}  // namespace tidemark::group
