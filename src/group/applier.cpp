@@ -53,7 +53,8 @@ void apply_entry(Store& store, const Entry& entry, uint64_t& epoch) {
   store.apply_record(entry.record);
 }
 
-Applier::Applier(Clock& clock, Scheduler& scheduler, const ReplicaOptions& options, Index applied, Hooks hooks)
+Applier::Applier(Clock& clock, Scheduler& scheduler, const ReplicaOptions& options, Index applied,
+                 Hooks hooks)
     : tuning_(options.tuning),
       batch_edits_(std::max(kLeastBatchEdits, options.store.cache_bytes / kUsualPageBytes / 64)),
       hooks_(std::move(hooks)),

@@ -81,7 +81,7 @@ class Applier {
   using Batch = std::vector<Waiting>;
   struct Proposal {
     EntryPtr entry;
-    Batch batch;  // empty once it has been told that its outcome is unknown
+    Batch batch;              // empty once it has been told that its outcome is unknown
     uint64_t most_bytes = 0;  // of the disk
   };
   using Lock = std::unique_lock<std::mutex>;

@@ -60,6 +60,7 @@ struct CopyIn::Work {
     if (!body) fail(Code::kCorrupt, "pages came out of turn");
     try {
       body->apply(unpack(pages.chunk), {});
+      for (const std::string& chunk : pages.more) body->apply(unpack(chunk), {});
       // Only to free what it has superseded.
       if (!body->done()) body->save(UINT64_MAX);
     } catch (const LocalDamage& damage) {
@@ -95,7 +96,7 @@ CopyIn::CopyIn(Core& core, Contact primary)
 }
 
 void CopyIn::begin() {
-  state_->request = {.copy = core_.context.fleet.environment.random.next()};
+  state_->request = {.copy = core_.context.fleet.environment.random.next(), .chunks = state_->request.chunks};
   state_->asked = {};
   ask();
 }
@@ -105,6 +106,16 @@ void CopyIn::ask() {
   if (!core_.log.promised()) return;
   state_->asked = core_.context.now();
   core_.send(primary_.fleet_address, state_->request);
+}
+
+// On a long way one chunk in each round trip could be slower than the commits. A piece must still arrive
+// before it is asked for again.
+void CopyIn::size_next_piece() {
+  const Duration took = core_.context.now() - state_->wanted;
+  const Duration silence = core_.context.tuning.silence;
+  unsigned& chunks = state_->request.chunks;
+  if (took < silence * 2 / 3) chunks = std::min(chunks + 1, kMostCopyChunks);
+  if (took > silence * 4 / 3) chunks = std::max(chunks / 2, 1U);
 }
 
 void CopyIn::tick() {
@@ -117,6 +128,7 @@ void CopyIn::take(CopyPiece piece) {
   const auto* failure = std::get_if<CopyFailure>(&piece.content);
   if (failure != nullptr && failure->reason == kCopyGivenUp && !state.has_pages) return begin();
   if (const auto* start = std::get_if<CopyStart>(&piece.content)) state.base = start->base;
+  if (std::holds_alternative<CopyPages>(piece.content)) size_next_piece();
   state.working = true;
   core_.context.fleet.offload(
       core_.engine.applier().writer(),
@@ -135,7 +147,9 @@ void CopyIn::take(CopyPiece piece) {
         if (outcome->has_pages) core_.log.promise([](MemberState& member) { member.copying = true; });
         state_->working = false;
         state_->asked = {};
-        state_->request = {state_->request.copy, state_->request.piece + 1, std::move(outcome->floors)};
+        state_->wanted = core_.context.now();
+        ++state_->request.piece;
+        state_->request.floors = std::move(outcome->floors);
         ask();
       });
 }

@@ -25,6 +25,7 @@ class CopyIn {
   struct State {
     CopyRequest request;
     Instant asked;
+    Instant wanted;  // when it first asked for this piece
     bool working = false;
     bool has_pages = false;
     bool done = false;
@@ -35,6 +36,7 @@ class CopyIn {
   // With what earlier ones have staged, if the primary gave those up.
   void begin();
   void ask();
+  void size_next_piece();
   void wait_for_primary();
   void finish();
 

@@ -19,11 +19,15 @@ struct CopyOut::Work {
   std::optional<Encoder> encoder;
   std::optional<uint64_t> next_ids;
 
-  decltype(CopyPiece::content) next(MemberEngine& engine, std::optional<Floors> floors, size_t bytes) {
-    if (floors && snapshot)
-      encoder.emplace(std::exchange(snapshot, nullptr), std::move(*floors), ChunkLimits{.bytes = bytes});
+  decltype(CopyPiece::content) next(MemberEngine& engine, CopyRequest request, size_t bytes) {
+    if (request.floors && snapshot)
+      encoder.emplace(std::exchange(snapshot, nullptr), std::move(*request.floors),
+                      ChunkLimits{.bytes = bytes});
     if (encoder) {
-      CopyPages pages{pack(next_chunk(*encoder, engine).raw, Effort::kFast)};
+      const auto packed = [&](Encoder& from) { return pack(next_chunk(from, engine).raw, Effort::kFast); };
+      CopyPages pages{packed(*encoder)};
+      while (!encoder->done() && 1 + pages.more.size() < std::min(request.chunks, kMostCopyChunks))
+        pages.more.push_back(packed(*encoder));
       if (encoder->done()) {
         encoder.reset();
         hold.reset();
@@ -91,9 +95,9 @@ void CopyOut::take(const Contact& from, CopyRequest request) {
   const FleetContext& fleet = core_.context.fleet;
   fleet.offload(
       fleet.workers,
-      [work = copy->work, &engine = core_.engine, floors = std::move(request.floors),
+      [work = copy->work, &engine = core_.engine, request,
        bytes = core_.context.tuning.piece_bytes]() mutable {
-        return work->next(engine, std::move(floors), bytes);
+        return work->next(engine, std::move(request), bytes);
       },
       [wanted = std::weak_ptr(copy), piece = request.piece, send](auto content) {
         const auto same = wanted.lock();

@@ -69,8 +69,9 @@ void GroupMember::tick() {
   if (leader_) share_fleet();
   const GroupTuning& tuning = context_.tuning;
   // Applied entries only spare others a copy, so they get a quarter of the room that is left.
-  const size_t kept = std::min(leader_ ? leader_->kept_bytes() : tuning.kept_bytes,
-      std::max({core_.engine.applier().room().own() / 4, tuning.window_bytes, tuning.piece_bytes}));
+  const size_t kept =
+      std::min(leader_ ? leader_->kept_bytes() : tuning.kept_bytes,
+               std::max({core_.engine.applier().room().own() / 4, tuning.window_bytes, tuning.piece_bytes}));
   if (!core_.log.state().copying)
     core_.log.trim(std::min(core_.applied(), core_.engine.applier().saved()), kept);
   publish_view();

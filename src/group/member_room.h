@@ -32,7 +32,8 @@ class MemberRoom {
   // Whether the last commit that was tried did not fit, and no room has turned up since.
   [[nodiscard]] bool lacks() const {
     const Instant at = lacked_at_;
-    return at != Instant::min() && (clock_.now() < at + kLately || std::min(own(), majoritys()) < kLittleBytes);
+    return at != Instant::min() &&
+           (clock_.now() < at + kLately || std::min(own(), majoritys()) < kLittleBytes);
   }
 
  private:

@@ -68,10 +68,12 @@ struct Appended {
   std::optional<bool> could_claim;  // the coordinator has just answered it
   std::string trouble;              // why it can sync no entries, or nothing
   bool no_space = false;            // that is a full disk
-  uint64_t room = UINT64_MAX;  // for entries after `synced`
+  uint64_t room = UINT64_MAX;       // for entries after `synced`
 
   static auto fields(auto& v) { return std::tie(v.stamp, v.synced, v.retry_at, v.fit, v.version, v.applied); }
-  static auto added_fields(auto& v) { return std::tie(v.clock, v.could_claim, v.trouble, v.no_space, v.room); }
+  static auto added_fields(auto& v) {
+    return std::tie(v.clock, v.could_claim, v.trouble, v.no_space, v.room);
+  }
 };
 
 // A primary has stepped down.
@@ -82,13 +84,17 @@ struct TakeOver {
   static auto fields(auto& v) { return std::tie(v.term, v.released); }
 };
 
+constexpr unsigned kMostCopyChunks = 8;
+
 // A copy is a start, then pages, then commit ids. Asking for a piece again gives the same.
 struct CopyRequest {
   uint64_t copy = 0;
   uint64_t piece = 0;
   std::optional<Floors> floors;  // with piece 1
+  unsigned chunks = 1;           // of pages, that the piece may have
 
   static auto fields(auto& v) { return std::tie(v.copy, v.piece, v.floors); }
+  static auto added_fields(auto& v) { return std::tie(v.chunks); }
 };
 
 struct CopyStart {
@@ -101,8 +107,10 @@ struct CopyStart {
 
 struct CopyPages {
   std::string chunk;  // packed
+  std::vector<std::string> more;
 
   static auto fields(auto& v) { return std::tie(v.chunk); }
+  static auto added_fields(auto& v) { return std::tie(v.more); }
 };
 
 struct CopyIds {

@@ -59,7 +59,7 @@ bool Standby::overfull() const {
   const GroupLog& log = core_.log;
   // A primary that does not serve makes no commits, and may need this member before it can give it a copy.
   return primary_serves_ && log.bytes_between(core_.applied(), std::min(core_.committed(), log.last())) >
-         4 * core_.context.tuning.kept_bytes;
+                                4 * core_.context.tuning.kept_bytes;
 }
 
 std::optional<Index> Standby::put_entries(const Append& append) {
@@ -105,7 +105,7 @@ void Standby::answer() {
                       .could_claim = answered_at_ < could_claim_until_,
                       .trouble = trouble ? trouble->what() : "",
                       .no_space = trouble && trouble->code() == Code::kNoSpace,
- .room = room - std::min(room, unapplied)});
+                      .room = room - std::min(room, unapplied)});
 }
 
 void Standby::advance() {

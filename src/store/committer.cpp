@@ -12,6 +12,8 @@ namespace {
 
 using Kind = Operation::Kind;
 
+// A rehearsed put leaves this much more, since its record cannot be refused when a log's file fails to grow.
+constexpr uint64_t kLeftForLogsBytes = uint64_t{1} << 20;
 // With less to spare than this, a rehearsal does not rely on an earlier measure of the room.
 constexpr uint64_t kStaleRoomBytes = uint64_t{256} << 20;
 // Bounds the memory that reading ahead takes for one huge commit.
@@ -145,10 +147,15 @@ bool Committer::surely_fit(std::span<const Commit> commits) const {
   return room_.admits_any(bytes, tip_.unsaved_pages() + pages);
 }
 
-bool Committer::fits(const Commit& commit, size_t record_bytes, const TreeChange& change) {
+bool Committer::fits(const Commit& commit, size_t record_bytes, const TreeChange& change,
+                     const Rehearsal* rehearsal) {
+  uint64_t bytes = record_bytes + commit.encoded().size();
+  if (rehearsal != nullptr) {
+    if (!rehearsal->withheld) return true;
+    bytes = 2 * bytes + *rehearsal->withheld + (commit.count(Kind::kPut) != 0 ? kLeftForLogsBytes : 0);
+  }
   const auto admitted = [&] {
-    return room_.admits(commit, record_bytes + commit.encoded().size(),
-                        tip_.unsaved_pages() + change.made().size());
+    return room_.admits(commit, bytes, tip_.unsaved_pages() + change.made().size());
   };
   if (admitted()) return true;
   room_.measure();
@@ -165,12 +172,13 @@ std::vector<CommitResult> Committer::refuse(std::span<const Commit> commits, con
   return results;
 }
 
-DryRun Committer::rehearse(std::span<const Commit> commits, std::span<const Bytes> ahead, RoomLimit limit, uint64_t time_ms) {
+DryRun Committer::rehearse(std::span<const Commit> commits, std::span<const Bytes> ahead, RoomLimit limit,
+                           uint64_t time_ms) {
   std::vector<bool> refused(commits.size());
   const auto lock = tip_.lock();
   const auto [bytes, pages] = worst_case(commits);
   DryRun dry_run{.most_bytes = 2 * bytes + pages * file_.geometry().page_size};
-  const uint64_t needed = limit.taken + dry_run.most_bytes;
+  const uint64_t needed = limit.taken + dry_run.most_bytes + kLeftForLogsBytes;
   // The caller's own files have grown since it was last measured.
   if (!room_.admits_any(needed + kStaleRoomBytes, tip_.unsaved_pages())) room_.measure();
   const uint64_t withheld = room_.bytes() - std::min(room_.bytes(), limit.elsewhere);
@@ -180,9 +188,11 @@ DryRun Committer::rehearse(std::span<const Commit> commits, std::span<const Byte
   const ReadSet reads(commits);
   const auto needs_all = [this](const Commit& commit) { return needs_every_edit(commit, most_pages_); };
   const bool all = !surely || std::ranges::any_of(commits, needs_all);
-  Rehearsal rehearsal{dry_run, ahead, all ? nullptr : &reads, surely ? std::nullopt : std::optional(withheld)};
+  Rehearsal rehearsal{dry_run, ahead, all ? nullptr : &reads,
+                      surely ? std::nullopt : std::optional(withheld)};
   dry_run.results.resize(commits.size());
-  while (!try_commit(commits.first(dry_run.results.size()), time_ms, dry_run.results, refused, {}, &rehearsal))
+  while (
+      !try_commit(commits.first(dry_run.results.size()), time_ms, dry_run.results, refused, {}, &rehearsal))
     rehearsal.only = nullptr;
   std::string().swap(record_);
   return dry_run;
@@ -236,11 +246,7 @@ bool Committer::try_commit(std::span<const Commit> commits, uint64_t time_ms,
       refused[i] = true;
       return false;
     }
-    const bool fitted =
-        rehearsal == nullptr
-            ? threads.count > 0 || fits(commit, record.size(), change)
-            : !rehearsal->withheld || fits(commit, *rehearsal->withheld + 2 * record.size() + commit.encoded().size(), change);
-    if (!fitted) {
+    if (threads.count == 0 && !fits(commit, record.size(), change, rehearsal)) {
       results.resize(i);
       return false;
     }

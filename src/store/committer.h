@@ -21,7 +21,8 @@ class Committer {
   std::vector<CommitResult> commit(std::span<const Commit> commits, uint64_t time_ms, SpareThreads threads,
                                    size_t edits_per_thread);
   std::vector<CommitResult> refuse(std::span<const Commit> commits, const Error& why);
-  DryRun rehearse(std::span<const Commit> commits, std::span<const Bytes> ahead, RoomLimit limit, uint64_t time_ms);
+  DryRun rehearse(std::span<const Commit> commits, std::span<const Bytes> ahead, RoomLimit limit,
+                  uint64_t time_ms);
   void apply_record(Bytes record);
   void forget_ids();
   void save_ids_again();
@@ -65,7 +66,7 @@ class Committer {
   [[nodiscard]] std::pair<uint64_t, uint64_t> worst_case(std::span<const Commit> commits) const;
   // Whether the disk has room for them all, however their edits fall.
   [[nodiscard]] bool surely_fit(std::span<const Commit> commits) const;
-  bool fits(const Commit& commit, size_t record_bytes, const TreeChange& change);
+  bool fits(const Commit& commit, size_t record_bytes, const TreeChange& change, const Rehearsal* rehearsal);
 
   static bool holds_commits(Bytes record);
   bool pass_over(Bytes record);

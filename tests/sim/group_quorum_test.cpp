@@ -190,13 +190,15 @@ TEST_F(Quorum, AMemberThatAwaitsACopyWithMuchToApplyStillMakesANewPrimarysMajori
   region.converge();
   Machine& old = *region.primary();
   Machine& heir = *region.standbys().front();
-  region.stop(*region.standbys().back(), Stop::kKill);
+  Machine& lost = *region.standbys().back();
+  region.network.block(old.name, heir.name);
   Commit large;
   large.put("large", std::string(10'000, 'x'));
   for (int count = 0; count < 3; ++count) send(old, large);
-  // The heir is not told that the last has been shown.
+  region.stop(lost, Stop::kKill);
   region.stop(old, Stop::kClean);
   rot_ids(old);
+  region.network.heal();
   region.start(old);
   ASSERT_LT(heir.status().label.version, old.status().label.version);
 
@@ -209,7 +211,8 @@ TEST_F(Quorum, CommitsStopShortOfAMajoritysRoomAndADeleteIsTakenThen) {
     region.converge();
     Machine& primary = *region.primary();
     for (Machine& machine : region.members) {
-      if (primary_too || &machine != &primary) machine.disk.set_capacity(machine.disk.bytes_in_use() + (4 << 20));
+      if (primary_too || &machine != &primary)
+        machine.disk.set_capacity(machine.disk.bytes_in_use() + (4 << 20));
     }
     region.run_for(1s);
     const auto put = [&](int key) {
