@@ -40,6 +40,10 @@ whenever another program fills the disk for a moment. Only the saved copy shrink
 
 A commit needs room for its bytes twice, uncompressed, where the log alone had to fit. `NOSPACE` comes 2 to 4 MiB earlier. With under 2 GiB free, checkpoints are more frequent.
 
-## Not done
+## In a group
 
-A group's members apply entries that the primary has rehearsed, which does not pass through `Room::admits`. They get the smaller log and ID files, but no reserve.
+A member cannot refuse a committed entry, so the primary's rehearsal admits each commit, against its own room and that of the best majority. Batches overlap only while
+the worst case of all of them fits. Otherwise one at a time is rehearsed in full, and its pages are counted. Three disks of 100 MB took 44 MB and then no delete. They now take 71 MB, and a delete.
+
+- **Wrong guess: the store's reserve is enough.** With small pages it is less than the 64 KiB by which a log's file grows, and a member cannot refuse the record then. A put leaves 1 MiB more.
+- Not built: a reserve on a standby outside that majority. It would have to stop taking entries, and then need a copy for which it has no room.
