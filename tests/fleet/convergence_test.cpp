@@ -64,12 +64,17 @@ TEST_F(Fleet, AStallDoesNotCostASlowLinkItsChunk) {
   first.options.fleet.chunk_bytes = 64 << 10;
   start_primary(first);
   load(1000);
+  // So that a new link can be had while the old one stalls.
+  Host& relay = add_relay("relay");
+  relay.options.fleet.chunk_bytes = first.options.fleet.chunk_bytes;
+  join(relay);
   Host& ship = add("ship");
+  ship.options.primaries = {first.address(), relay.address()};
   network.set_conditions("ship", {.bytes_per_second = 1200, .delay = 50ms});
   start(ship);
   for (int stall = 0; stall < 15 && ship.state() == NodeState::kLoading; ++stall) {
     run_for(20s);
-    network.block("primary", "ship");
+    network.block(ship.status().source == first.address() ? "primary" : "relay", "ship");
     run_for(4s);
     network.heal();
   }
