@@ -54,8 +54,9 @@ def test_after_a_takeover_a_dead_follower_has_its_last_report(lab):
 
     new = group.primary()
     row = wait_until(lambda: row_of(new, ship))
-    assert row["version"] == last and row["state"] == "absent" and not row["second_hand"]
+    assert row["version"] == last and row["state"] == "absent"
     assert 4000 <= row["lag_ms"] < (time.monotonic() - reported) * 1000 + 10_000
+    assert not row["second_hand"]
     lines = lab.run("status", new.address).stdout.splitlines()
     [lost] = [line for line in lines if line.startswith(old.name)]
     assert "unknown" in lost
