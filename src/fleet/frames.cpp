@@ -4,6 +4,8 @@
 #include <concepts>
 #include <limits>
 
+#include "fleet/context.h"
+
 namespace tidemark {
 namespace {
 
@@ -165,6 +167,8 @@ void complete(FollowerReport& follower) {
   }
   if (row.token.size() > kLongestTokenName) row.token = row.token.substr(0, kLongestTokenName);
   follower.quiet_ms = std::min<uint64_t>(follower.quiet_ms, kLongestQuiet / std::chrono::milliseconds(1));
+  // Each node above adds to these.
+  for (uint64_t* millis : {&row.lag_ms, &row.last_contact_ms}) *millis = to_millis(from_millis(*millis));
   row.id = follower.progress.follower_id;
   row.version = follower.progress.held.version;
   row.restore_id = follower.progress.restore_id;

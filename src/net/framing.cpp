@@ -79,8 +79,9 @@ Message FrameReader::take(Bytes& bytes) {
   const auto length = load_fixed<Length>(length_.data());
   const Length size = length & ~kIsNote;
   took_note_ = size != length;
-  if (size > kMaxMessageBytes) {
-    fail(Code::kCorrupt, "the peer sent a message of {} bytes, past the limit of {}", size, kMaxMessageBytes);
+  // A note fits a TLS record, and each of a link's connections may have one waiting.
+  if (const size_t most = took_note_ ? kSmallMessageBytes : kMaxMessageBytes; size > most) {
+    fail(Code::kCorrupt, "the peer sent a message of {} bytes, past the limit of {}", size, most);
   }
   if (!incoming_) incoming_ = std::make_shared<Incoming>(size, held_);
   if (!top_up(incoming_->bytes, size, bytes)) return nullptr;

@@ -34,6 +34,14 @@ std::string address_of(const Tcp::endpoint& endpoint) {
   return Address{endpoint.address().to_string(), endpoint.port()}.text();
 }
 
+std::optional<Error> tunnel_refusal(Bytes reply, size_t head_bytes) {
+  const Bytes status = reply.substr(0, reply.find('\r'));
+  const Bytes code = status.substr(std::min(status.size(), status.find(' '))).substr(0, 4);
+  if (status.starts_with("HTTP/1.") && code.size() == 4 && code.starts_with(" 2") && head_bytes == reply.size())
+    return std::nullopt;
+  return Error(Code::kIo, fmt::format("the proxy did not open a tunnel: {}", printable(status.substr(0, 80))));
+}
+
 template <class Next>
 auto TlsConnection::then(const char* action, Next next) {
   return
@@ -154,14 +162,8 @@ void TlsConnection::resolve(const std::string& address, std::function<void()> co
 
 void TlsConnection::open_tunnel(const std::string& address) {
   const auto check_reply = [this](size_t size) {
-    const Bytes status = Bytes(incoming_).substr(0, incoming_.find('\r'));
-    const Bytes code = status.substr(std::min(status.size(), status.find(' '))).substr(0, 4);
-    if (status.starts_with("HTTP/1.") && code.size() == 4 && code.starts_with(" 2") &&
-        size == incoming_.size()) {
-      return shake_hands();
-    }
-    close(Error(Code::kIo,
-                fmt::format("the proxy did not open a tunnel: {}", printable(status.substr(0, 80)))));
+    if (const auto refusal = tunnel_refusal(incoming_, size)) return close(*refusal);
+    shake_hands();
   };
   outgoing_ = fmt::format("CONNECT {0} HTTP/1.1\r\nHost: {0}\r\n\r\n", address);
   asio::async_write(

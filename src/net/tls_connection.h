@@ -34,6 +34,8 @@ struct ConnectionContext {
 };
 
 std::string address_of(const Tcp::endpoint& endpoint);
+// Nothing if a proxy's reply to CONNECT opens a tunnel. No byte may follow its head.
+std::optional<Error> tunnel_refusal(Bytes reply, size_t head_bytes);
 
 class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
  public:

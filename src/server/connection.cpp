@@ -127,6 +127,7 @@ size_t Connection::take_requests(Bytes input) {
   size_t taken = 0;
   turn_lookups_ = 0;
   leave_if_demoted();
+  leave_if_login_ended();
   for (unsigned i = 0;
        i < kRequestsPerTurn && turn_lookups_ < kLookupsPerTurn && taken < input.size() && can_take(); ++i) {
     const size_t size = take_request(input.substr(taken));
@@ -235,6 +236,13 @@ std::string Connection::take_spare_output() {
 
 void Connection::close_after_replies() {
   if (phase_ == Phase::kOpen) phase_ = Phase::kClosing;
+}
+
+// Stock clients then connect again, with the password that they have now.
+void Connection::leave_if_login_ended() {
+  if (!login_.ended(loop_.now())) return;
+  close_after_replies();
+  schedule();
 }
 
 void Connection::refuse(const Error& error, Count reason) {
@@ -350,6 +358,8 @@ void Connection::check_deaf_peer() {
 
 void Connection::check() {
   guarded([&] {
+    if (tasks_ > 0 && login_.ended(loop_.now())) return close();  // a wait can last a week
+    if (phase_ == Phase::kOpen) leave_if_login_ended();
     if (backlog() > 0) note_what_peer_took();
     if (backlogged() && phase_ == Phase::kOpen) check_deaf_peer();
     const ServerLimits& limits = context().limits;

@@ -62,6 +62,8 @@ class Connection : public Watcher, public std::enable_shared_from_this<Connectio
 
   // The client has had an answer that needs no password, so its time to give one begins again.
   void allow_time_to_log_in() { opened_ = loop_.now(); }
+  // The connection closes once that password is no longer valid.
+  void end_with(Login login) { login_ = std::move(login); }
   // Sends the replies owed, and takes no more requests.
   void close_after_replies();
   void refuse(const Error& error, Count reason);
@@ -123,6 +125,7 @@ class Connection : public Watcher, public std::enable_shared_from_this<Connectio
   void wait_until(Version version, Instant deadline, Done<Label> then);
   void watch_until(const ChangesQuery& query, Instant deadline, Done<void> then);
   bool leave_if_demoted();
+  void leave_if_login_ended();
   std::optional<Error> refusal_if_demoted();
   void note_moved(size_t bytes);
   void note_progress();
@@ -160,6 +163,7 @@ class Connection : public Watcher, public std::enable_shared_from_this<Connectio
   bool write_needs_read_ = false;
 
   const uint64_t demotions_ = loop_.context().node.demotions();
+  Login login_;
   Instant opened_;
   Instant progressed_;
   Instant peer_took_;           // when it last took any of its replies

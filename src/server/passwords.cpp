@@ -16,14 +16,14 @@ Passwords::Passwords(Bytes full, Bytes read_only) : required_(!full.empty() || !
   replace(full, read_only, {});
 }
 
-Rights Passwords::check(Bytes password) const {
+Login Passwords::check(Bytes password) const {
   const Digest given = sha256({password});
   const std::lock_guard lock(mutex_);
   for (const Known& known : known_) {
-    if (CRYPTO_memcmp(known.hash.data(), given.data(), given.size()) == 0 && Clock::now() < known.until)
-      return known.rights;
+    if (CRYPTO_memcmp(known.hash.data(), given.data(), given.size()) == 0 && Clock::now() < known.until->load())
+      return {known.rights, known.until};
   }
-  return without_password();
+  return {without_password()};
 }
 
 void Passwords::replace(Bytes full, Bytes read_only, std::chrono::milliseconds grace) {
@@ -38,8 +38,16 @@ void Passwords::replace(Bytes full, Bytes read_only, std::chrono::milliseconds g
   const Clock::time_point now = Clock::now();
   const std::lock_guard lock(mutex_);
   for (const Known& old : known_) {
-    if (old.until > now && std::ranges::find(next, old.hash, &Known::hash) == next.end())
-      next.push_back({old.hash, old.rights, std::min(old.until, now + grace)});
+    const Login::Time until = *old.until;
+    if (until <= now) continue;
+    const auto same = std::ranges::find_if(next, [&](const Known& each) { return each.hash == old.hash && each.rights == old.rights; });
+    if (same != next.end()) {
+      *old.until = Login::Time::max();
+      same->until = old.until;
+    } else {
+      *old.until = std::min(until, now + grace);
+      next.push_back(old);
+    }
   }
   known_ = std::move(next);
 }

@@ -48,10 +48,14 @@ def test_an_old_password_expires_however_often_the_node_reloads(lab):
     node, full, _ = guarded_primary(lab, "--password-grace", "500ms")
     logged_in = Wire(node.address)
     logged_in.call("AUTH", "full-1")
+    waiting, reader = Wire(node.address), Wire(node.address)
+    assert waiting.call("AUTH", "full-1") == reader.call("AUTH", "read-1") == "OK"
+    waiting.send(b"WAITVERSION 1000 600000\r\n")
     full.write_text("full-2\n")
     wait_until(lambda: reload(node) or not Wire(node.address).call("AUTH", "full-1") == "OK")
     assert [rights(node, word) for word in ("full-1", "full-2", "read-1")] == [False, "full", "read"]
-    assert logged_in.call("SET", "a", "2") == "OK"
+    assert logged_in.send(b"SET a 2\r\n").rest() == waiting.rest() == b""
+    assert reader.call("READ", "a")[2] != [b"2"]
 
 
 @pytest.mark.parametrize("content", [None, "", "read-2\n", "x" * 2000])

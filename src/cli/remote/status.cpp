@@ -17,7 +17,9 @@ std::string text_of(const Json& value) {
 }
 std::string size_of(const Json& bytes) { return size_text(bytes.to_number<double>()); }
 std::string time_of(const Json& millis) {
-  return duration_text(std::chrono::milliseconds(millis.to_number<int64_t>()));
+  // A follower can report any number.
+  constexpr uint64_t kLongest = Duration::max() / std::chrono::milliseconds(1);
+  return duration_text(std::chrono::milliseconds(std::min(millis.to_number<uint64_t>(), kLongest)));
 }
 
 // A node without data has no lag that could be compared with others'.

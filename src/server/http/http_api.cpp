@@ -56,12 +56,14 @@ void HttpConnection::authorize(const HttpHead& head) {
   // Probes carry no password and any Host, and learn only the node's state.
   if (path != "/healthz" && path != "/readyz" && path != "/primaryz") {
     refuse_other_origins(head, context());
-    const Rights rights = rights_of(head, context().passwords);
+    Login login = login_of(head, context().passwords);
+    const Rights rights = login.rights;
     if (rights == Rights::kNone) {
       if (!head.authorization.empty()) counters().add(Count::kWrongPasswords);
       fail(Code::kNoAuth, "give the password, as Basic credentials with any user name or as a Bearer token");
     }
     logged_in_ = true;
+    end_with(std::move(login));
     if (path == "/v1/commit" && rights != Rights::kFull) {
       fail(Code::kReadOnly, "a commit needs the full password, and this request gave the read-only one");
     }

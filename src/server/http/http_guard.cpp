@@ -42,14 +42,14 @@ void refuse_other_origins(const HttpHead& head, const Context& context) {
   }
 }
 
-Rights rights_of(const HttpHead& head, const Passwords& passwords) {
+Login login_of(const HttpHead& head, const Passwords& passwords) {
   const Bytes header = head.authorization;
   const Bytes scheme = header.substr(0, header.find(' '));
   const Bytes value = header.substr(std::min(header.size(), scheme.size() + 1));
   if (iequals(scheme, "Bearer")) return passwords.check(value);
   std::string credentials;
   if (!iequals(scheme, "Basic") || !decode_base64(value, credentials) || !credentials.contains(':')) {
-    return passwords.without_password();
+    return {passwords.without_password()};
   }
   return passwords.check(Bytes(credentials).substr(credentials.find(':') + 1));
 }

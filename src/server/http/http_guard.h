@@ -11,6 +11,6 @@ namespace tidemark::server {
 void refuse_other_origins(const HttpHead& head, const Context& context);
 
 // From a Bearer token, or from the password of Basic credentials with any user name.
-Rights rights_of(const HttpHead& head, const Passwords& passwords);
+Login login_of(const HttpHead& head, const Passwords& passwords);
 
 }  // namespace tidemark::server

@@ -97,13 +97,14 @@ const RespConnection::Command& RespConnection::find_command(Arguments request) c
 }
 
 void RespConnection::log_in(Bytes password) {
-  const Rights rights = context().passwords.check(password);
-  if (rights == Rights::kNone) {
+  Login login = context().passwords.check(password);
+  if (login.rights == Rights::kNone) {
     counters().add(Count::kWrongPasswords);
     if (++wrong_passwords_ == kWrongPasswordsAllowed) close_after_replies();
     fail(Code::kNoAuth, "wrong password; give the content of the server's password file");
   }
-  rights_ = rights;
+  rights_ = login.rights;
+  end_with(std::move(login));
 }
 
 void RespConnection::auth(Arguments request) {

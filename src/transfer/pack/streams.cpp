@@ -1,6 +1,7 @@
 #include "transfer/pack/streams.h"
 
 #include <zstd.h>
+#include <zstd_errors.h>
 
 #include <memory>
 
@@ -12,6 +13,7 @@ constexpr size_t kEstimateBytes = size_t{64} << 10;
 constexpr int kWindowLog = 21;  // bounds the compressor's memory, whatever the size of a value
 
 size_t checked(size_t result) {
+  if (ZSTD_getErrorCode(result) == ZSTD_error_memory_allocation) throw std::bad_alloc();
   TIDEMARK_CHECK(ZSTD_isError(result) == 0);
   return result;
 }
@@ -27,6 +29,7 @@ void PackedWriter::finish(std::string& out, int zstd_level) {
   put_sized(out, numbers.finish());
 
   const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(), ZSTD_freeCCtx);
+  if (!context) throw std::bad_alloc();
   checked(ZSTD_CCtx_setParameter(context.get(), ZSTD_c_compressionLevel, zstd_level));
   checked(ZSTD_CCtx_setParameter(context.get(), ZSTD_c_windowLog, kWindowLog));
   checked(ZSTD_CCtx_setPledgedSrcSize(context.get(), text_.size()));
@@ -36,10 +39,10 @@ void PackedWriter::finish(std::string& out, int zstd_level) {
   ZSTD_inBuffer input{text_.data(), 0, 0};
   for (const size_t end : breaks_) {
     input.size = end;
-    TIDEMARK_CHECK(ZSTD_compressStream2(context.get(), &output, &input, ZSTD_e_flush) == 0);
+    TIDEMARK_CHECK(checked(ZSTD_compressStream2(context.get(), &output, &input, ZSTD_e_flush)) == 0);
   }
   input.size = text_.size();
-  TIDEMARK_CHECK(ZSTD_compressStream2(context.get(), &output, &input, ZSTD_e_end) == 0);
+  TIDEMARK_CHECK(checked(ZSTD_compressStream2(context.get(), &output, &input, ZSTD_e_end)) == 0);
   out.resize(output.pos);
   out.shrink_to_fit();
 }

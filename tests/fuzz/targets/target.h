@@ -31,6 +31,7 @@ using Targets = std::map<std::string, Target>;
 
 Targets client_targets();
 Targets fleet_targets();
+Targets link_targets();
 Targets file_targets();
 Targets store_targets();
 Targets group_targets();
@@ -41,6 +42,7 @@ Targets import_targets();
 inline Targets all_targets() {
   Targets all = client_targets();
   all.merge(fleet_targets());
+  all.merge(link_targets());
   all.merge(file_targets());
   all.merge(store_targets());
   all.merge(group_targets());
