@@ -90,6 +90,7 @@ struct RestoreCommand {
   Path from;  // empty to accept what the directory holds
   bool force = false;
   bool accept_damage = false;
+  std::vector<std::string> peers;
   Duration patience = std::chrono::seconds(10);
 };
 

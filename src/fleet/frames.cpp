@@ -183,8 +183,8 @@ void check(const Redirect& redirect) {
 }
 
 // A relay passes it on.
-void check(const Confirmation& confirmation) {
-  if (confirmation.name.size() > kMaxLabelBytes)
+void check_name(const std::string& name) {
+  if (name.size() > kMaxLabelBytes)
     fail(Code::kCorrupt, "a follower's name is longer than {} bytes", kMaxLabelBytes);
 }
 
@@ -203,6 +203,7 @@ void get(Input& in, T& value) {
     for (uint64_t left = get_up_to(reader, kMaxListItems); left > 0; --left) get(in, value.emplace_back());
   } else if constexpr (SelfCoding<T>) {
     value = T::decode(reader);
+    if constexpr (Is<T, Challenge>) check_name(value.name);
   } else {
     const auto get_all = [&](auto&... field) { (get(in, field), ...); };
     std::apply(get_all, fields(value));
@@ -212,7 +213,8 @@ void get(Input& in, T& value) {
     if constexpr (Is<T, FollowerReport>) complete(value);
     if constexpr (Is<T, LinkFigures>)
       value.congestion_control = plain_text(value.congestion_control.substr(0, 16));
-    if constexpr (Is<T, Redirect> || Is<T, Confirmation>) check(value);
+    if constexpr (Is<T, Redirect>) check(value);
+    if constexpr (Is<T, Confirmation>) check_name(value.name);
   }
 }
 

@@ -63,17 +63,20 @@ Findings survey_fleet(const FleetAccess& fleet, const JumpPlan& plan, std::vecto
   return findings;
 }
 
-void check_restore(const FleetAccess& fleet, const JumpPlan& plan) {
-  if (const auto error = objection(plan, survey_fleet(fleet, plan))) throw Error(*error);
+Revocations check_restore(const FleetAccess& fleet, const JumpPlan& plan, std::vector<std::string> peers, bool force) {
+  const Findings findings = survey_fleet(fleet, plan, std::move(peers));
+  if (const auto error = objection(plan, findings); error && !force) throw Error(*error);
+  return findings.revoked;
 }
 
 std::string gather_for_survivor(const FleetAccess& fleet, FollowerNodeOptions node,
-                                const std::function<void(const TransferProgress&)>& progress) {
+                                const std::function<void(const TransferProgress&)>& progress, std::vector<std::string> peers) {
   Disk& disk = fleet.environment.disk;
   const ReplicaOptions member = replica_options(node);
   auto survivor = group::inspect_survivor(fleet.environment, member);
   if (!survivor) return {};
-  Findings findings = survey_fleet(fleet, survivor->plan);
+  Findings findings = survey_fleet(fleet, survivor->plan, std::move(peers));
+  SavedRevocations(disk, member, survivor->plan.key).add(findings.revoked);
   std::vector<Findings::Holder> holders = findings.hearsay;
   for (const auto& [id, caller] : findings.callers) holders.push_back({caller.name, caller.held});
   for (const auto& [address, peer] : findings.answered) holders.push_back({peer.name, peer.held});

@@ -22,13 +22,15 @@ struct FleetAccess {
 // Asks the nodes that the plan knows of, and the `peers` that an operator names by fleet address.
 Findings survey_fleet(const FleetAccess& fleet, const JumpPlan& plan, std::vector<std::string> peers = {});
 
-// Throws Error(kConflict), in words, if the restore may abandon commits.
-void check_restore(const FleetAccess& fleet, const JumpPlan& plan);
+// Returns the revocations that the fleet knows of. Unless `force`, it throws Error(kConflict), in words, if the
+// restore may abandon commits.
+Revocations check_restore(const FleetAccess& fleet, const JumpPlan& plan, std::vector<std::string> peers = {},
+                          bool force = false);
 
 // Before a member's restore: brings its store up to the most advanced follower that has commits which it
 // lacks. It stays a member. Returns, in words, the followers whose commits could not be fetched.
 std::string gather_for_survivor(const FleetAccess& fleet, FollowerNodeOptions node,
-                                const std::function<void(const TransferProgress&)>& progress = {});
+                                const std::function<void(const TransferProgress&)>& progress = {}, std::vector<std::string> peers = {});
 
 struct PromotionOptions {
   std::vector<std::string> peers;

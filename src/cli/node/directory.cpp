@@ -11,6 +11,7 @@
 #include "net/tls_network.h"
 #include "node/succession.h"
 #include "replica/offline/backup_file.h"
+#include "replica/saved_revocations.h"
 #include "status/node_status.h"
 
 namespace tidemark::cli {
@@ -56,7 +57,8 @@ Prepared prepare(const PromoteCommand& command, const FleetAccess& fleet, const 
 void approve_restore(const RestoreCommand& command, const JumpPlan& plan) {
   const PrimaryKey key = read_primary_key(system_environment().disk, command.local.directory / kKeyFile);
   const auto network = make_tls_network(passing_token(key, "restore"));
-  check_restore(access_by(*network, command.patience), plan);
+  SavedRevocations(system_environment().disk, replica_options(command.local), plan.key)
+      .add(check_restore(access_by(*network, command.patience), plan, command.peers, command.force));
 }
 
 void gather_from_followers(const RestoreCommand& command) {
@@ -68,7 +70,7 @@ void gather_from_followers(const RestoreCommand& command) {
   node.token = token.text();
   Progress progress("Catching up");
   const std::string left =
-      gather_for_survivor(access_by(*network, command.patience), node, reporting_transfer_to(progress));
+      gather_for_survivor(access_by(*network, command.patience), node, reporting_transfer_to(progress), command.peers);
   if (!left.empty()) fmt::print("Going on, although {}.\n", without_controls(left));
 }
 
@@ -86,12 +88,15 @@ Restored restore(const RestoreCommand& command) try {
   const Environment environment = system_environment();
   Progress progress("Restoring");
   RestoreChecks checks{.accept_damaged_pages = command.accept_damage};
-  if (!command.force) checks.approve = [&](const JumpPlan& plan) { approve_restore(command, plan); };
+  checks.approve = [&](const JumpPlan& plan) { approve_restore(command, plan); };
   const auto backup = command.from.empty() ? std::nullopt : std::optional(command.from);
   const ReplicaOptions options = replica_options(command.local);
   if (!command.force || !environment.disk.exists(options.directory / kMemberFile))
     return restore_directory(environment, options, backup, reporting_to(progress), checks);
-  if (!backup) gather_from_followers(command);
+  if (!backup) {
+    gather_from_followers(command);
+    checks.approve = nullptr;  // the fleet has just been asked
+  }
   const Restored restored =
       group::restore_member(environment, options, backup, reporting_to(progress), checks);
   fmt::print("It has left its group. Never start the other members on their old directories.\n");

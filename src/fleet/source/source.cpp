@@ -61,6 +61,7 @@ void Source::accept(std::unique_ptr<Link> link) {
             close(*gone);
           },
   });
+  if (revocations_.covers(child.link->peer())) close(child, revoked(child.link->peer()));
 }
 
 Source::Child* Source::find(uint64_t serial) {
@@ -235,10 +236,9 @@ void Source::close(Child& child, const std::optional<Frame>& farewell) {
 
 void Source::refuse_revoked() {
   for (auto& [serial, child] : children_) {
-    if (!child.feed) continue;
-    revocations_.send_to(*child.link);
+    if (child.feed) revocations_.send_to(*child.link);
     if (!revocations_.covers(child.link->peer())) continue;
-    spdlog::info("cut off follower {}, whose token has been revoked", printable(child.follower.row.name));
+    if (child.feed) spdlog::info("cut off follower {}, whose token has been revoked", printable(child.follower.row.name));
     close(child, revoked(child.link->peer()));
   }
 }
