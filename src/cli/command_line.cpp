@@ -201,6 +201,7 @@ void add_node_commands(App& root) {
 }
 
 void add_loss_options(App& app, auto& command) {
+  add_addresses(app, "--peers", command.peers, "Fleet addresses to ask, besides those that DIR knows of");
   app.add_flag("--force", command.force, "Go on although acknowledged commits may be lost");
   add_time(app, "--patience", command.patience, "How long to wait for other nodes to answer");
 }
@@ -235,7 +236,6 @@ void add_recovery_commands(App& root) {
                     "tidemark promote /srv/copy --key-file primary.key --peers depot1:7380,depot2:7380");
     add_local(app, command.local);
     add_path(app, "--key-file", "FILE", command.key_file, "Your copy of primary.key")->required();
-    add_addresses(app, "--peers", command.peers, "Fleet addresses to ask, besides those that DIR knows of");
     add_loss_options(app, command);
   }
 }

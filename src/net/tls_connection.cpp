@@ -37,9 +37,11 @@ std::string address_of(const Tcp::endpoint& endpoint) {
 std::optional<Error> tunnel_refusal(Bytes reply, size_t head_bytes) {
   const Bytes status = reply.substr(0, reply.find('\r'));
   const Bytes code = status.substr(std::min(status.size(), status.find(' '))).substr(0, 4);
-  if (status.starts_with("HTTP/1.") && code.size() == 4 && code.starts_with(" 2") && head_bytes == reply.size())
+  if (status.starts_with("HTTP/1.") && code.size() == 4 && code.starts_with(" 2") &&
+      head_bytes == reply.size())
     return std::nullopt;
-  return Error(Code::kIo, fmt::format("the proxy did not open a tunnel: {}", printable(status.substr(0, 80))));
+  return Error(Code::kIo,
+               fmt::format("the proxy did not open a tunnel: {}", printable(status.substr(0, 80))));
 }
 
 template <class Next>

@@ -63,14 +63,16 @@ Findings survey_fleet(const FleetAccess& fleet, const JumpPlan& plan, std::vecto
   return findings;
 }
 
-Revocations check_restore(const FleetAccess& fleet, const JumpPlan& plan, std::vector<std::string> peers, bool force) {
+Revocations check_restore(const FleetAccess& fleet, const JumpPlan& plan, std::vector<std::string> peers,
+                          bool force) {
   const Findings findings = survey_fleet(fleet, plan, std::move(peers));
   if (const auto error = objection(plan, findings); error && !force) throw Error(*error);
   return findings.revoked;
 }
 
 std::string gather_for_survivor(const FleetAccess& fleet, FollowerNodeOptions node,
-                                const std::function<void(const TransferProgress&)>& progress, std::vector<std::string> peers) {
+                                const std::function<void(const TransferProgress&)>& progress,
+                                std::vector<std::string> peers) {
   Disk& disk = fleet.environment.disk;
   const ReplicaOptions member = replica_options(node);
   auto survivor = group::inspect_survivor(fleet.environment, member);

@@ -22,15 +22,16 @@ struct FleetAccess {
 // Asks the nodes that the plan knows of, and the `peers` that an operator names by fleet address.
 Findings survey_fleet(const FleetAccess& fleet, const JumpPlan& plan, std::vector<std::string> peers = {});
 
-// Returns the revocations that the fleet knows of. Unless `force`, it throws Error(kConflict), in words, if the
-// restore may abandon commits.
+// Returns the revocations that the fleet knows of. Unless `force`, it throws Error(kConflict), in words, if
+// the restore may abandon commits.
 Revocations check_restore(const FleetAccess& fleet, const JumpPlan& plan, std::vector<std::string> peers = {},
                           bool force = false);
 
 // Before a member's restore: brings its store up to the most advanced follower that has commits which it
 // lacks. It stays a member. Returns, in words, the followers whose commits could not be fetched.
 std::string gather_for_survivor(const FleetAccess& fleet, FollowerNodeOptions node,
-                                const std::function<void(const TransferProgress&)>& progress = {}, std::vector<std::string> peers = {});
+                                const std::function<void(const TransferProgress&)>& progress = {},
+                                std::vector<std::string> peers = {});
 
 struct PromotionOptions {
   std::vector<std::string> peers;

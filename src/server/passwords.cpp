@@ -20,7 +20,8 @@ Login Passwords::check(Bytes password) const {
   const Digest given = sha256({password});
   const std::lock_guard lock(mutex_);
   for (const Known& known : known_) {
-    if (CRYPTO_memcmp(known.hash.data(), given.data(), given.size()) == 0 && Clock::now() < known.until->load())
+    if (CRYPTO_memcmp(known.hash.data(), given.data(), given.size()) == 0 &&
+        Clock::now() < known.until->load())
       return {known.rights, known.until};
   }
   return {without_password()};
@@ -40,7 +41,8 @@ void Passwords::replace(Bytes full, Bytes read_only, std::chrono::milliseconds g
   for (const Known& old : known_) {
     const Login::Time until = *old.until;
     if (until <= now) continue;
-    const auto same = std::ranges::find_if(next, [&](const Known& each) { return each.hash == old.hash && each.rights == old.rights; });
+    const auto same = std::ranges::find_if(
+        next, [&](const Known& each) { return each.hash == old.hash && each.rights == old.rights; });
     if (same != next.end()) {
       *old.until = Login::Time::max();
       same->until = old.until;

@@ -39,7 +39,8 @@ class Passwords {
   struct Known {
     Digest hash;
     Rights rights;
-    std::shared_ptr<std::atomic<Login::Time>> until = std::make_shared<std::atomic<Login::Time>>(Login::Time::max());
+    std::shared_ptr<std::atomic<Login::Time>> until =
+        std::make_shared<std::atomic<Login::Time>>(Login::Time::max());
   };
 
   const bool required_;

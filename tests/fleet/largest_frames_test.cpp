@@ -9,7 +9,12 @@ constexpr size_t kMost = kMaxMessageBytes - 256;
 
 FollowerReport widest_report(uint64_t id) {
   const std::string label(kMaxLabelBytes, 'n');
-  return {.row = {.name = label, .token = label, .source = label, .relay = label, .state = NodeState::kInStep, .lag_ms = UINT64_MAX},
+  return {.row = {.name = label,
+                  .token = label,
+                  .source = label,
+                  .relay = label,
+                  .state = NodeState::kInStep,
+                  .lag_ms = UINT64_MAX},
           .progress = {.follower_id = id},
           .parent = id / 2,
           .capacity = UINT32_MAX};
@@ -109,9 +114,13 @@ TEST_P(LargestFramesUp, CostAtMostTheirLink) { survive(ship, relay, upward(GetPa
 TEST_P(LargestFramesDown, CostAtMostTheirLink) { survive(first, relay, downward(GetParam())); }
 
 constexpr auto kByName = [](const auto& info) { return info.param; };
-INSTANTIATE_TEST_SUITE_P(Kinds, LargestFramesUp, testing::Values("Report", "Confirmations", "Question", "RepairReply", "Revoked"), kByName);
+INSTANTIATE_TEST_SUITE_P(Kinds, LargestFramesUp,
+                         testing::Values("Report", "Confirmations", "Question", "RepairReply", "Revoked"),
+                         kByName);
 INSTANTIATE_TEST_SUITE_P(Kinds, LargestFramesDown,
-                         testing::Values("Pulse", "ListChanges", "NewLineage", "Step", "Piece", "RepairRequest", "Refusal"), kByName);
+                         testing::Values("Pulse", "ListChanges", "NewLineage", "Step", "Piece",
+                                         "RepairRequest", "Refusal"),
+                         kByName);
 
 }  // namespace
 }  // namespace tidemark::fleet_test

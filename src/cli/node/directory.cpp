@@ -69,8 +69,8 @@ void gather_from_followers(const RestoreCommand& command) {
   place_node(node, command.local);
   node.token = token.text();
   Progress progress("Catching up");
-  const std::string left =
-      gather_for_survivor(access_by(*network, command.patience), node, reporting_transfer_to(progress), command.peers);
+  const std::string left = gather_for_survivor(access_by(*network, command.patience), node,
+                                               reporting_transfer_to(progress), command.peers);
   if (!left.empty()) fmt::print("Going on, although {}.\n", without_controls(left));
 }
 

@@ -238,7 +238,8 @@ void Source::refuse_revoked() {
   for (auto& [serial, child] : children_) {
     if (child.feed) revocations_.send_to(*child.link);
     if (!revocations_.covers(child.link->peer())) continue;
-    if (child.feed) spdlog::info("cut off follower {}, whose token has been revoked", printable(child.follower.row.name));
+    if (child.feed)
+      spdlog::info("cut off follower {}, whose token has been revoked", printable(child.follower.row.name));
     close(child, revoked(child.link->peer()));
   }
 }

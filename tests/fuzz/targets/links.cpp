@@ -47,7 +47,8 @@ void reassemble(Bytes input) {
 
 Samples spread_streams() {
   FrameWriter writer;
-  for (const char* text : {"a", "", "a longer message"}) writer.add(std::make_shared<const std::string>(text));
+  for (const char* text : {"a", "", "a longer message"})
+    writer.add(std::make_shared<const std::string>(text));
   std::string stream;
   writer.fill(stream, 1000);
   std::string notes;
