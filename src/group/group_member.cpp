@@ -63,7 +63,7 @@ void GroupMember::tick() {
   if (standby_) {
     standby_->tick();
     seek_primary();
-    election_.tick();
+    if (!is_twin_) election_.tick();
   }
   advance();
   if (leader_) share_fleet();
@@ -149,6 +149,22 @@ void GroupMember::enter_term(Term term) {
   });
 }
 
+// Whether the primary must not take the sender for the member that it claims to be.
+bool GroupMember::refuse_twin(const Contact& from) {
+  if (!leader_ || !core_.log.config().has(from.id)) return false;
+  const Duration silence = context_.tuning.silence;
+  if (from.id == core_.self.id) twins_.judge(core_.self, context_.now(), silence);
+  const Twins::Verdict verdict = twins_.judge(from, context_.now(), silence);
+  if (verdict == Twins::Verdict::kTwin) {
+    core_.send(
+        from.fleet_address,
+        JoinRefusal{"it is a clone of a member that is running, so it casts no vote; empty its directory, "
+                    "and give it a name of its own",
+                    true});
+  }
+  return verdict != Twins::Verdict::kMember;
+}
+
 void GroupMember::receive(GroupMessage& message) {
   const Contact& from = message.from;
   const Term term = message.term;
@@ -156,7 +172,13 @@ void GroupMember::receive(GroupMessage& message) {
   // So that a wiped member finds its way back while the coordinator is down.
   if (log.state().group == 0 && !log.state().may_found && std::holds_alternative<Append>(message.content))
     log.promise([&](MemberState& state) { state.group = message.group; });
-  if (message.group != log.state().group || message.group == 0 || from.id == core_.self.id) return;
+  if (message.group != log.state().group || message.group == 0) return;
+  if (const auto* refusal = std::get_if<JoinRefusal>(&message.content); refusal != nullptr && refusal->twin) {
+    is_twin_ = standby_.has_value();
+    if (standby_) standby_->take(*refusal);
+    return;
+  }
+  if (refuse_twin(from) || from.id == core_.self.id) return;
   core_.note(from);
   std::visit(
       [&]<class T>(T& content) {
@@ -193,6 +215,7 @@ void GroupMember::take(const Contact& from, Term term, const Append& append) {
   if (term < core_.log.term()) return core_.send(from.fleet_address, Appended());
   enter_term(term);
   TIDEMARK_CHECK(standby_.has_value());
+  is_twin_ = false;
   election_.concede();
   if (append.stamp != 0) election_.hear_primary();
   const bool served = standby_->primary_serves();
@@ -203,7 +226,7 @@ void GroupMember::take(const Contact& from, Term term, const Append& append) {
 }
 
 void GroupMember::take(const Contact& from, Term term, const VoteRequest& request) {
-  if (leader_ ? leader_->in_touch() : !election_.heeds(request)) return;
+  if (is_twin_ || (leader_ ? leader_->in_touch() : !election_.heeds(request))) return;
   if (request.poll == 0) enter_term(term);
   if (request.poll != 0 || term == core_.log.term()) election_.take(from, request);
 }

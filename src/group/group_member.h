@@ -7,6 +7,7 @@
 #include "group/fleet_port.h"
 #include "group/leader.h"
 #include "group/standby.h"
+#include "group/twins.h"
 
 namespace tidemark::group {
 
@@ -42,6 +43,7 @@ class GroupMember {
   void tick();
   void advance();
   void receive(GroupMessage& message);
+  [[nodiscard]] bool refuse_twin(const Contact& from);
   void take(const Contact& from, Term term, const Append& append);
   void take(const Contact& from, Term term, const VoteRequest& request);
   void take(FleetNotes notes);
@@ -96,6 +98,8 @@ class GroupMember {
   Instant next_fence_;
   RepairRequest asked_page_;
   size_t revoked_ = 0;  // how many of the config's names
+  Twins twins_;
+  bool is_twin_ = false;  // so a primary has said, and none has fed it since
   bool serving_ = false;
   uint64_t takeovers_ = 0;
   std::atomic<uint64_t> demotions_ = 0;

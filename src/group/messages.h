@@ -17,8 +17,10 @@ struct Join {
 
 struct JoinRefusal {
   std::string reason;
+  bool twin = false;  // another machine answers under the receiver's id
 
   static auto fields(auto& v) { return std::tie(v.reason); }
+  static auto added_fields(auto& v) { return std::tie(v.twin); }
 };
 
 struct VoteRequest {

@@ -76,6 +76,39 @@ TEST_F(Member, OneWhoseFilesWereAllCopiedBackMakesNoMajority) {
   goes_on(region);
 }
 
+// Its volumes are cloned and its name is kept, so only the primary can tell.
+TEST_F(Member, ACloneOfARunningMemberIsRefusedAndCastsNoVote) {
+  for (const bool of_primary : {false, true}) {
+    Region& region = begin();
+    Machine& old = *region.primary();
+    Machine& behind = *region.standbys().back();
+    Machine& other = *region.standbys().front();
+    Machine& original = of_primary ? old : other;
+    Machine clone("clone", settings, region.scheduler, region.network, 1, [](Machine& /*ran*/) {});
+    clone.disk.copy_tree(original.disk, "/", "/");
+    clone.is_primary = true;
+    clone.coordinator = &region.coordinator;
+    clone.options.name = original.options.name;
+    clone.options.fleet_listen = clone.options.advertise = clone.address();
+    clone.start();
+    region.run_for(3s);
+    EXPECT_THAT(clone.status().state_reason, HasSubstr("it is a clone"));
+
+    region.stop(behind, Stop::kKill);
+    region.run_for(3s);
+    region.stop(old, Stop::kKill);
+    region.stop(other, Stop::kKill);
+    region.start(behind);
+    region.run_for(5s);
+    EXPECT_EQ(behind.status().role, Role::kStandby);
+    EXPECT_EQ(clone.status().role, Role::kStandby);
+    clone.stop(Stop::kKill);
+    region.start(old);
+    region.start(other);
+    goes_on(region);
+  }
+}
+
 TEST_F(Member, AfterAChangeOfOwnerOnAllTheyGoOnAsTheStatusSays) {
   Region& region = begin();
   for (Machine& machine : region.members) region.stop(machine, Stop::kClean);

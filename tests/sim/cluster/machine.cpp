@@ -49,7 +49,7 @@ void Machine::boot() {
   attachment_ = network_.attach(name, is_primary ? founding.primary_token : founding.follower_token);
   options.directory = kDataDirectory;
   options.state_directory = kStateDirectory;
-  options.name = name;
+  if (options.name.empty()) options.name = name;
   options.store = settings_.store;
   options.replica = settings_.replica;
   options.fleet = settings_.fleet;

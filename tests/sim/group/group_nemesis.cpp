@@ -105,6 +105,41 @@ class GroupNemesis {
     expect(region_.run_until([&] { return *answered; }, 20s), "a commit hangs");
   }
 
+  // A majority runs for a while with an empty state directory, and then with its own again.
+  void mistype_state_directories() {
+    region_.note("mistyped state directories");
+    std::vector<Machine*> slipped;
+    const size_t first = random_.below(region_.members.size());
+    for (size_t next = 0; next <= region_.members.size() / 2; ++next)
+      slipped.push_back(&region_.members[(first + next) % region_.members.size()]);
+    std::deque<SimDisk> own(slipped.size());
+    for (Machine* machine : slipped) region_.stop(*machine, any_stop());
+    for (size_t i = 0; i < slipped.size(); ++i) {
+      own[i].copy_tree(slipped[i]->disk, kStateDirectory, kStateDirectory);
+      slipped[i]->disk.remove_tree(kStateDirectory);
+      region_.start(*slipped[i]);
+    }
+    region_.run_for(span());
+    for (Machine* machine : slipped) region_.stop(*machine, any_stop());
+    for (size_t i = 0; i < slipped.size(); ++i) {
+      slipped[i]->disk.copy_tree(own[i], kStateDirectory, kStateDirectory);
+      region_.start(*slipped[i]);
+    }
+  }
+
+  // Both of a member's directories are copied back from a backup.
+  void put_a_machine_back() {
+    Machine& machine = victim();
+    region_.note("machines put back", machine.name);
+    SimDisk backup;
+    backup.copy_tree(machine.disk, "/", "/");
+    region_.run_for(span());
+    region_.stop(machine, any_stop());
+    machine.disk.copy_tree(backup, "/", "/");
+    machine.disk.touch_tree("/");
+    for (Machine& each : region_.members) region_.restart(each, any_stop(), span());
+  }
+
   void calm() {
     region_.network.heal();
     region_.coordinator.down = false;
@@ -357,6 +392,10 @@ Tally run_group_seed(uint64_t seed) {
   }
   if (random.chance(0.5)) {
     nemesis.lose_a_minority();
+    become_whole(region);
+  }
+  if (random.chance(0.3)) {
+    random.chance(0.5) ? nemesis.mistype_state_directories() : nemesis.put_a_machine_back();
     become_whole(region);
   }
   region.converge();
