@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "fleet/source/encoding.h"
+#include "store/commit_ids.h"
 
 namespace tidemark::group {
 namespace {
@@ -19,7 +20,7 @@ struct CopyOut::Work {
   std::optional<Encoder> encoder;
   std::optional<uint64_t> next_ids;
 
-  decltype(CopyPiece::content) next(MemberEngine& engine, CopyRequest request, size_t bytes) {
+  decltype(CopyPiece::content) next(MemberEngine& engine, CopyRequest request, size_t bytes, bool older) {
     if (request.floors && snapshot)
       encoder.emplace(std::exchange(snapshot, nullptr), std::move(*request.floors),
                       ChunkLimits{.bytes = bytes});
@@ -43,6 +44,7 @@ struct CopyOut::Work {
       next_ids = saved.next;
       ids.complete_since = saved.complete_since;
       ids.last = saved.last;
+      if (older) saved.record = CommitIds::without_checksums(saved.record);
       taken += ids.records.emplace_back(std::move(saved.record)).size();
     }
     return ids;
@@ -70,7 +72,7 @@ void CopyOut::begin_if_sealed(Copy& copy) {
   core_.send(copy.address, *copy.last, Route::kSide);
 }
 
-void CopyOut::take(const Contact& from, CopyRequest request) {
+void CopyOut::take(const Contact& from, CopyRequest request, bool older) {
   const auto send = [&core = core_, address = from.fleet_address](CopyPiece piece) {
     core.send(address, std::move(piece), Route::kSide);
   };
@@ -95,9 +97,9 @@ void CopyOut::take(const Contact& from, CopyRequest request) {
   const FleetContext& fleet = core_.context.fleet;
   fleet.offload(
       fleet.workers,
-      [work = copy->work, &engine = core_.engine, request,
+      [work = copy->work, &engine = core_.engine, request, older,
        bytes = core_.context.tuning.piece_bytes]() mutable {
-        return work->next(engine, std::move(request), bytes);
+        return work->next(engine, std::move(request), bytes, older);
       },
       [wanted = std::weak_ptr(copy), piece = request.piece, send](auto content) {
         const auto same = wanted.lock();

@@ -141,6 +141,13 @@ void Leader::take(const Contact& from, const Appended& answer) {
   advance();
 }
 
+void Leader::take(const Contact& from, CopyRequest request) {
+  const auto other = others_.find(from.id);
+  // Only its answers tell its release. It asks again.
+  if (other == others_.end() || !other->second.answered) return;
+  copies_.take(from, std::move(request), !other->second.could_claim.has_value());
+}
+
 Index Leader::synced_by(MemberId id) const {
   return id == core_.self.id ? log_.synced() : others_.at(id).synced;
 }

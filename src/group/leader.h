@@ -23,7 +23,7 @@ class Leader {
   void propose(EntryPtr entry);
   void take(const Contact& from, const Appended& answer);
   void take(const Contact& from, const Join& join);
-  void take(const Contact& from, CopyRequest request) { copies_.take(from, std::move(request)); }
+  void take(const Contact& from, CopyRequest request);
 
   // Whether a majority has answered lately.
   [[nodiscard]] bool in_touch() const;

@@ -86,6 +86,17 @@ void IdWindow::store_again(size_t slots, const std::function<void(Version, Bytes
   }
 }
 
+std::string IdWindow::without_checksums(Bytes stored) {
+  std::string changed;
+  for (ByteReader reader(stored); !reader.done();) {
+    auto slot = reader.fixed<Slot>();
+    if (slot.kind == static_cast<uint32_t>(IdOutcome::Kind::kCommitted))
+      slot.kind = static_cast<uint32_t>(IdOutcome::Kind::kAnyOperations);
+    put_fixed(changed, slot);
+  }
+  return changed;
+}
+
 void IdWindow::push(Slot slot, std::string* stored) {
   if (stored != nullptr) put_fixed(*stored, slot);
   if (heads_.empty()) heads_.resize(std::bit_ceil(capacity_ / kSlotsPerBucket));

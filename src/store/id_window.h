@@ -42,6 +42,8 @@ class IdWindow {
   // Gives all slots as they were stored, oldest first, `slots` at a time, each time with what load() needs.
   void store_again(size_t slots,
                    const std::function<void(Version before, Bytes stored, Version newest)>& take) const;
+  // Makes stored commits answer for any operations.
+  static std::string without_checksums(Bytes stored);
   void clear();
 
   [[nodiscard]] bool empty() const { return slots_.empty(); }

@@ -2,6 +2,7 @@
 #include "group/codec.h"
 #include "group/messages.h"
 #include "sim/group_scenario.h"
+#include "store/id_window.h"
 #include "store/spoil.h"
 
 namespace tidemark::sim {
@@ -271,6 +272,37 @@ TEST_F(Quorum, APrimaryWritesItsRottedIdsAgainForACopy) {
   ASSERT_TRUE(
       await<std::string>([&](auto done) { primary.node()->switchover(joiner.name, std::move(done)); }));
   EXPECT_EQ(send(joiner, once).version, version);
+}
+
+TEST_F(Quorum, AMemberOfTheLastReleaseIsSentIdsThatNeedNoChecksum) {
+  Region& region = begin();
+  Machine& joiner = *region.standbys().front();
+  region.stop(joiner, Stop::kClean);
+  joiner.disk.remove_tree(kDataDirectory);
+  std::map<IdOutcome::Kind, int> sent;
+  region.network.set_tamper([&](const std::string& from, const auto& /*to*/, Message piece) {
+    try {
+      auto message = group::decoded<group::GroupMessage>(*piece);
+      if (auto* answer = std::get_if<group::Appended>(&message.content);
+          answer != nullptr && from == joiner.name) {
+        answer->could_claim.reset();
+        piece = std::make_shared<const std::string>(group::encoded(message) + '\1');
+      }
+      const auto* part = std::get_if<group::CopyPiece>(&message.content);
+      const auto* ids = part != nullptr ? std::get_if<group::CopyIds>(&part->content) : nullptr;
+      for (const std::string& record : ids != nullptr ? ids->records : std::vector<std::string>()) {
+        IdWindow::read(0, Bytes(record).substr(1 + sizeof(Version)),
+                       [&](const CommitId& /*id*/, const IdOutcome& outcome) { ++sent[outcome.kind]; });
+      }
+    } catch (const Error&) {  // NOLINT(bugprone-empty-catch): not a member's message
+    }
+    return std::vector{std::move(piece)};
+  });
+  region.start(joiner);
+  become_whole();
+  region.network.set_tamper({});
+  EXPECT_GT(sent[IdOutcome::Kind::kAnyOperations], 10);
+  EXPECT_EQ(sent[IdOutcome::Kind::kCommitted], 0);
 }
 
 TEST_F(Quorum, APageCanBeGivenUpOnlyOnceEveryMemberHasSaidThatItLacksIt) {
