@@ -11,6 +11,7 @@
 
 #include "cli/command_line.h"
 #include "cli/exit_code.h"
+#include "cli/shell/files.h"
 #include "cli/shell/text.h"
 
 namespace tidemark::cli {
@@ -46,6 +47,7 @@ std::string reason_for(const std::exception& error) {
 
 void prepare_process() {
   occupy_closed_streams();
+  note_inherited_descriptors();
   std::set_terminate(end_on_uncaught);
 
   // Both then come back as errors from the write itself.

@@ -13,7 +13,7 @@ import time
 import pytest
 import redis
 
-from harness import BINARY, records, wait_until
+from harness import BINARY, free_address, records, wait_until
 
 AWKWARD = {
     b"plain": b"text",
@@ -483,3 +483,37 @@ def test_an_export_that_is_over_ends_its_pin(lab, primary):
     assert is_pinned(stopped)
     lab.run("export", primary.address, "all.csv", "--resume")
     wait_until(lambda: not is_pinned(stopped))
+
+
+@pytest.mark.parametrize("source", ["-", "data.jsonl"])
+@pytest.mark.parametrize("failure", ["node down", "wrong address", "bad first line"])
+def test_a_resume_never_takes_the_note_of_a_finished_import_for_its_own(lab, primary, source, failure):
+    def load(address, text, *options):
+        (lab.directory / "data.jsonl").write_text(text)
+        words = [BINARY, "import", address, source, *options]
+        return subprocess.run(words, input=text, text=True, cwd=lab.directory).returncode
+
+    good = as_lines({b"tariff": b"good"})
+    assert load(primary.address, good) == 0
+    primary.put({"tariff": "bad"})
+    primary.stop()
+    address = free_address() if failure == "wrong address" else primary.address
+    assert load(address, "oops\n" * (failure == "bad first line") + good) != 0
+    is_certain = failure == "node down" or (failure, source) == ("bad first line", "data.jsonl")
+    assert load(primary.start().address, good, "--resume") == (0 if is_certain else 2)
+    assert is_certain or load(primary.address, good) == 0
+    assert primary.read("tariff") == b"good"
+    primary.put({"tariff": "later"})
+    assert load(primary.address, good, "--resume") == 0 and primary.read("tariff") == b"later"
+
+
+def test_pipes_resume_whether_or_not_they_reached_the_primary(lab, primary):
+    first, second = as_lines({b"a": b"1"}), as_lines({b"b": b"1"})
+    lab.run("import", primary.address, "-", input=first + "oops\n", expect=2)
+    primary.put({"a": "later"})
+    primary.stop()
+    lab.run("import", primary.address, "-", input=second, expect=1)
+    primary.start()
+    for lines in (first, second):
+        lab.run("import", primary.address, "-", "--resume", input=lines)
+    assert primary.contents() == {b"a": b"later", b"b": b"1"}

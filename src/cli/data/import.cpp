@@ -2,6 +2,7 @@
 // rest are sorted first, because a tree takes ascending keys several times faster and leaves its pages full.
 // Repeating a stretch of the work gives the same result, so the resume note may trail what was committed.
 #include "cli/data/bulk_writer.h"
+#include "cli/data/import_attempt.h"
 #include "cli/data/import_slot.h"
 #include "cli/data/record_sorter.h"
 #include "cli/remote/connect.h"
@@ -31,15 +32,11 @@ void with_advice(std::string_view advice, const auto& action) {
 
 class Importer {
  public:
-  explicit Importer(const ImportCommand& command)
+  Importer(const ImportCommand& command, Path state_directory, std::optional<ImportAttempt> attempt)
       : command_(command),
         file_(command.file),
-        state_directory_(state_directory_or_default(command.state_directory)),
-        primary_(command.remote.address, client_options(command.remote), connect_to_primary) {
-    if (primary_.info("role") != "primary") {
-      fail(Code::kReadOnly, "{} is a follower: import into the primary", command.remote.address);
-    }
-  }
+        state_directory_(std::move(state_directory)),
+        attempt_(std::move(attempt)) {}
 
   void run() {
     try {
@@ -62,8 +59,15 @@ class Importer {
  private:
   // Once the first record is read, or there is none.
   void begin() {
+    if (attempt_) with_advice(kNoteAdvice, [&] { attempt_->name_first_record(read_); });
+    primary_.emplace(command_.remote.address, client_options(command_.remote),
+                     LastingClient::Connect(connect_to_primary));
+    if (primary_->info("role") != "primary") {
+      fail(Code::kReadOnly, "{} is a follower: import into the primary", command_.remote.address);
+    }
     try {
-      slot_.emplace(state_directory_, primary_.info("database_id"), command_.file, read_, command_.resume);
+      slot_.emplace(state_directory_, command_.remote.address, primary_->info("database_id"), command_.file,
+                    read_, command_.resume);
     } catch (const Error& error) {
       if (error.code() == Code::kInvalid) throw;
       fail(error.code(), "{}: {}", kNoteAdvice, error.what());
@@ -75,14 +79,15 @@ class Importer {
            "the primary no longer shows version {} of the earlier import: run again without --resume",
            earlier_.version);
     }
-    for (const OpenCommits& commits : slot_->open_commits()) shut_out(primary_, commits);
-    writer_.emplace(primary_, slot_->path(), earlier_);
+    for (const OpenCommits& commits : slot_->open_commits()) shut_out(*primary_, commits);
+    writer_.emplace(*primary_, slot_->path(), earlier_);
+    if (attempt_) attempt_->withdraw();
   }
 
   [[nodiscard]] bool shows(Version version) {
-    if (static_cast<Version>(primary_.call({"VERSION"}).elements.at(0).integer) < version) return false;
+    if (static_cast<Version>(primary_->call({"VERSION"}).elements.at(0).integer) < version) return false;
     try {
-      primary_.call({"WAITVERSION", fmt::to_string(version), "0"});
+      primary_->call({"WAITVERSION", fmt::to_string(version), "0"});
       return true;
     } catch (const Error& error) {
       if (error.code() != Code::kAbandoned) throw;
@@ -113,7 +118,7 @@ class Importer {
     }
     // Everything before a bad line goes in, so that the outcome does not depend on where commits were cut.
     if (sorter_) commit_sorted();
-    writer_->finish({.committed = read_});
+    writer_->finish({.committed = read_, .finished = !bad_input});
     if (bad_input) std::rethrow_exception(bad_input);
   }
 
@@ -168,7 +173,8 @@ class Importer {
   const ImportCommand& command_;
   InputFile file_;
   const Path state_directory_;
-  LastingClient primary_;
+  std::optional<ImportAttempt> attempt_;
+  std::optional<LastingClient> primary_;
   Progress progress_{"Importing"};
   uint64_t reported_bytes_ = 0;
 
@@ -188,7 +194,11 @@ class Importer {
 void run_import(const ImportCommand& command) {
   if (!command.key_column.empty() && command.format == kJsonLines.name)
     fail(Code::kInvalid, "--key-column is for CSV; in JSON Lines, a value may be an object already");
-  Importer(command).run();
+  const Path state_directory = state_directory_or_default(command.state_directory);
+  std::optional<ImportAttempt> attempt;
+  if (!command.resume)
+    with_advice(kNoteAdvice, [&] { attempt.emplace(state_directory, command.file, command.remote.address); });
+  Importer(command, state_directory, std::move(attempt)).run();
 }
 
 }  // namespace tidemark::cli

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "base/hash.h"
+#include "cli/data/import_attempt.h"
 #include "io/environment.h"
 
 namespace tidemark::cli {
@@ -23,35 +24,26 @@ std::optional<ImportNote> load_if_sound(const Path& path) {
   }
 }
 
-// The notes of one pipe, whatever their first records, newest first.
-std::vector<Path> notes_of_pipe(const Path& stem) {
-  std::vector<std::pair<fs::file_time_type, Path>> notes;
-  for (const std::string& name : system_environment().disk.list(stem.parent_path())) {
-    if (!name.starts_with(stem.filename().native()) || name.contains('.')) continue;
-    std::error_code just_removed;
-    notes.emplace_back(fs::last_write_time(stem.parent_path() / name, just_removed),
-                       stem.parent_path() / name);
-  }
-  std::ranges::sort(notes, std::greater());
-  const auto paths = std::views::values(notes);
-  return {paths.begin(), paths.end()};
-}
-
 }  // namespace
 
-ImportSlot::ImportSlot(const Path& state_directory, Bytes database_id, const Path& input,
+ImportSlot::ImportSlot(const Path& state_directory, Bytes address, Bytes database_id, const Path& input,
                        const RecordPrefix& first_record, bool resume) {
   Disk& disk = system_environment().disk;
-  const Path source = input == "-" ? input : fs::absolute(input).lexically_normal();
+  const Path source = source_of(input);
   const Path stem =
       state_directory / "imports" / to_hex(bytes_of(sha256({database_id, source.native()}))).substr(0, 32);
   const bool is_pipe = input == "-" || !fs::is_regular_file(input) || source.parent_path() == "/dev";
   disk.make_directory(stem.parent_path());
   lock(is_pipe ? Path(fmt::format("{}-{:08x}", stem.native(), first_record.checksum)) : stem, resume);
   if (resume) earlier_ = ImportNote::load(path_).value_or(ImportNote{});
+  if (resume && starts_over(ImportAttempt::since(path_, state_directory, input), address,
+                            is_pipe ? std::optional(first_record) : std::nullopt)) {
+    earlier_ = ImportNote{};
+    return;
+  }
   if (!is_pipe) return;
 
-  const std::vector<Path> notes = notes_of_pipe(stem);
+  const std::vector<Path> notes = notes_named(stem);
   if (resume && !disk.exists(path_)) {
     const auto has_records = [](const Path& note) {
       return load_if_sound(note).value_or(ImportNote{}).version != 0;
@@ -70,6 +62,25 @@ ImportSlot::ImportSlot(const Path& state_directory, Bytes database_id, const Pat
       disk.remove(lock_of(note));
     }
   }
+}
+
+// Whether the import to resume is one of `attempts`, which sent nothing. A file needs no `first_record`.
+bool ImportSlot::starts_over(const std::vector<AttemptNote>& attempts, Bytes address,
+                             const std::optional<RecordPrefix>& first_record) const {
+  const ImportNote earlier = earlier_.value_or(ImportNote{});
+  const AttemptNote* doubtful = nullptr;
+  for (const AttemptNote& attempt : attempts) {
+    const bool is_this_input = !first_record || attempt.first_record == *first_record;
+    if (is_this_input && (attempt.address == address || earlier.version == 0)) return true;
+    if (is_this_input || attempt.first_record.records == 0) doubtful = &attempt;
+  }
+  if (doubtful != nullptr && earlier.finished) {
+    fail(Code::kInvalid,
+         "the last import of this input here was finished, and a later one, to {}, sent nothing: run again "
+         "without --resume",
+         doubtful->address);
+  }
+  return false;
 }
 
 // Imports of one input that run side by side number their notes.

@@ -10,7 +10,7 @@ namespace tidemark::cli {
 class ImportSlot {
  public:
   // A pipe's name says nothing of what comes through it, so its note goes by `first_record` too.
-  ImportSlot(const Path& state_directory, Bytes database_id, const Path& input,
+  ImportSlot(const Path& state_directory, Bytes address, Bytes database_id, const Path& input,
              const RecordPrefix& first_record, bool resume);
 
   [[nodiscard]] const Path& path() const { return path_; }
@@ -20,6 +20,8 @@ class ImportSlot {
   [[nodiscard]] const std::vector<OpenCommits>& open_commits() const { return open_commits_; }
 
  private:
+  [[nodiscard]] bool starts_over(const std::vector<AttemptNote>& attempts, Bytes address,
+                                 const std::optional<RecordPrefix>& first_record) const;
   void lock(const Path& first, bool resume);
 
   Path path_;

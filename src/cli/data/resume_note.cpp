@@ -1,5 +1,8 @@
 #include "cli/data/resume_note.h"
 
+#include <algorithm>
+#include <ranges>
+
 #include "base/hash.h"
 #include "io/environment.h"
 
@@ -7,6 +10,7 @@ namespace tidemark::cli {
 namespace {
 
 constexpr Envelope kImportEnvelope{"TIDEIMPT"};
+constexpr Envelope kAttemptEnvelope{"TIDEATPT"};
 constexpr Envelope kExportEnvelope{"TIDEEXPT"};
 
 std::optional<std::string> load_note(const Path& path, const Envelope& envelope) {
@@ -40,7 +44,8 @@ std::optional<ImportNote> ImportNote::load(const Path& path) {
                     .committed = reader.fixed<RecordPrefix>(),
                     .sorted = reader.fixed<RecordPrefix>(),
                     .last_sorted_key = std::string(reader.sized()),
-                    .open = reader.done() ? OpenCommits{} : reader.fixed<OpenCommits>()};
+                    .open = reader.done() ? OpenCommits{} : reader.fixed<OpenCommits>(),
+                    .finished = reader.done() || reader.varint() != 0};
 }
 
 void ImportNote::save(const Path& path) const {
@@ -50,7 +55,26 @@ void ImportNote::save(const Path& path) const {
   put_fixed(content, sorted);
   put_sized(content, last_sorted_key);
   put_fixed(content, open);
+  put_varint(content, static_cast<uint64_t>(finished));
   save_note(path, kImportEnvelope, content);
+}
+
+std::optional<AttemptNote> AttemptNote::load(const Path& path) {
+  try {
+    const auto content = load_note(path, kAttemptEnvelope);
+    if (!content) return {};
+    ByteReader reader(*content);
+    return AttemptNote{.address = std::string(reader.sized()), .first_record = reader.fixed<RecordPrefix>()};
+  } catch (const Error&) {
+    return {};
+  }
+}
+
+void AttemptNote::save(const Path& path) const {
+  std::string content;
+  put_sized(content, address);
+  put_fixed(content, first_record);
+  save_note(path, kAttemptEnvelope, content);
 }
 
 std::optional<ExportNote> ExportNote::load(const Path& path) {
@@ -74,6 +98,22 @@ void ExportNote::save(const Path& path) const {
   put_sized(content, next_key);
   put_varint(content, holder);
   save_note(path, kExportEnvelope, content);
+}
+
+std::filesystem::file_time_type saved_at(const Path& note) {
+  std::error_code missing;
+  return std::filesystem::last_write_time(note, missing);
+}
+
+std::vector<Path> notes_named(const Path& stem) {
+  std::vector<std::pair<std::filesystem::file_time_type, Path>> notes;
+  for (const std::string& name : system_environment().disk.list(stem.parent_path())) {
+    if (name.starts_with(stem.filename().native()) && !name.contains('.'))
+      notes.emplace_back(saved_at(stem.parent_path() / name), stem.parent_path() / name);
+  }
+  std::ranges::sort(notes, std::greater());
+  const auto paths = std::views::values(notes);
+  return {paths.begin(), paths.end()};
 }
 
 }  // namespace tidemark::cli

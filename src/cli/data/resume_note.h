@@ -3,6 +3,7 @@
 #pragma once
 
 #include <optional>
+#include <vector>
 
 #include "io/disk.h"
 #include "page/ref.h"
@@ -32,8 +33,18 @@ struct ImportNote {
   RecordPrefix sorted;
   std::string last_sorted_key;
   OpenCommits open{};
+  bool finished = false;  // it reached the end of its input
 
   static std::optional<ImportNote> load(const Path& path);
+  void save(const Path& path) const;
+};
+
+struct AttemptNote {
+  std::string address;
+  RecordPrefix first_record{};  // of no records until it has been read
+
+  // Nothing if it is missing or damaged.
+  static std::optional<AttemptNote> load(const Path& path);
   void save(const Path& path) const;
 };
 
@@ -48,5 +59,10 @@ struct ExportNote {
   static std::optional<ExportNote> load(const Path& path);
   void save(const Path& path) const;
 };
+
+// The earliest time for a note that is missing.
+std::filesystem::file_time_type saved_at(const Path& note);
+// The notes whose paths begin with `stem`, newest first.
+std::vector<Path> notes_named(const Path& stem);
 
 }  // namespace tidemark::cli

@@ -7,6 +7,7 @@
 
 #include <cerrno>
 #include <cstdlib>
+#include <set>
 
 #include "io/environment.h"
 #include "io/state_directory.h"
@@ -35,6 +36,11 @@ Path from_environment(const char* name) {
   return value != nullptr ? value : "";
 }
 
+std::set<int>& inherited_descriptors() {
+  static std::set<int> descriptors;
+  return descriptors;
+}
+
 // The descriptor of this process that a path such as /dev/stdout or /dev/fd/3 stands for.
 std::optional<int> descriptor_named_by(Path path) {
   if (!fs::exists(path)) return {};  // which also rules out a loop of links
@@ -53,6 +59,14 @@ bool has_name(int descriptor, const Path& path) {
 }
 
 }  // namespace
+
+void note_inherited_descriptors() {
+  std::error_code no_proc;
+  for (const auto& entry : fs::directory_iterator("/proc/self/fd", no_proc))
+    inherited_descriptors().insert(std::stoi(entry.path().filename()));
+  // One of them was the listing's own.
+  std::erase_if(inherited_descriptors(), [](int descriptor) { return fcntl(descriptor, F_GETFD) < 0; });
+}
 
 void CloseStream::operator()(std::FILE* stream) const {
   if (stream != stdin && stream != stdout) std::fclose(stream);
@@ -82,6 +96,8 @@ OutputFile::OutputFile(const Path& path, std::optional<uint64_t> resume_at)
     : path_(path), size_(resume_at.value_or(0)), kept_(resume_at.has_value()) {
   // A file behind a descriptor belongs to whoever opened it, and is written where that left off.
   const std::optional<int> given = path == "-" ? STDOUT_FILENO : descriptor_named_by(path);
+  if (given > STDERR_FILENO && !inherited_descriptors().contains(*given))
+    fail(Code::kInvalid, "cannot write {}: that descriptor was not passed to this command", path.string());
   if (given || (fs::exists(path) && !fs::is_regular_file(path))) {
     if (resume_at) fail(Code::kInvalid, "{} is not a plain file: run again without --resume", path.string());
     stream_.reset(given == STDOUT_FILENO ? stdout

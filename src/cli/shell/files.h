@@ -15,6 +15,9 @@ struct CloseStream {
   void operator()(std::FILE* stream) const;
 };
 
+// Call it before anything is opened. Only these may be named as an output, as in /dev/fd/3.
+void note_inherited_descriptors();
+
 class InputFile {
  public:
   explicit InputFile(const Path& path);
