@@ -379,7 +379,8 @@ void Connection::check() {
       close();
     } else if (short_of_memory_since_) {
       // Memory that commits hold comes back by itself, so for that the client is only slowed down.
-      if (context().outstanding_commit_bytes > context().budget.limit() / 4)
+      const size_t budget = context().budget.limit();
+      if (context().outstanding_commit_bytes > budget / 4 && expected_bytes() < budget && logged_in())
         short_of_memory_since_ = loop_.now();
       if (starved_ && loop_.now() - *short_of_memory_since_ > kMemoryPatience)
         refuse(input_.refusal(), Count::kRefusedForMemory);
