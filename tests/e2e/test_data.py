@@ -367,7 +367,7 @@ def test_the_commits_of_a_killed_import_cannot_follow_the_next(lab, primary, opt
         (lab.directory / "data.jsonl").write_bytes(lines)
         with subprocess.Popen(command, cwd=lab.directory) as first, proxy.accept()[0] as link:
             held = b""
-            while not (held := link.recv(1 << 20)).count(b"COMMIT"):
+            while not (held := link.recv(1 << 20)).count(b"PUT"):
                 node.sendall(held)
                 link.sendall(node.recv(1 << 20))
             while held.count(b"COMMIT") < 4:
@@ -517,3 +517,13 @@ def test_pipes_resume_whether_or_not_they_reached_the_primary(lab, primary):
     for lines in (first, second):
         lab.run("import", primary.address, "-", "--resume", input=lines)
     assert primary.contents() == {b"a": b"later", b"b": b"1"}
+
+
+def test_an_import_works_on_a_primary_that_has_lost_its_commit_ids(lab, primary):
+    version = primary.call("COMMIT", "ID", "lost", "PUT", "a", "0")
+    primary.stop()
+    for file in primary.directory.glob("ids.*"):
+        file.write_bytes(b"X" * file.stat().st_size)
+    assert primary.start().version() == version
+    lab.run("import", primary.address, "-", input=as_lines(records(5000)))
+    assert primary.contents() == records(5000) | {b"a": b"0"}
