@@ -153,7 +153,10 @@ void MemberEngine::become_member() {
   Disk& disk = environment().disk;
   const DatabaseId database = database_id_of(database_key());
   WitnessRecord witnessed = witness().read(database).value_or(WitnessRecord{.database = database});
-  if (!witnessed.primary || witnessed.copied) {
+  // Release 0.2.0 kept a member's restore id in its store alone.
+  const uint64_t restore_id = store().current()->label().restore_id;
+  if (!witnessed.primary || witnessed.copied || witnessed.restore_id < restore_id) {
+    witnessed.restore_id = std::max(witnessed.restore_id, restore_id);
     witnessed.node_id = environment().random.next();
     witnessed.primary = true;
     witnessed.copied = false;
@@ -181,8 +184,8 @@ void MemberEngine::finish_copy(const Ref& root, const Position& target, uint64_t
     save_abandoned_records(environment().disk, options().directory, store().stage(), *data, root, target);
   // A first copy has all that the group has shown, so what else this node has shown is not the group's.
   const bool takes_back = abandons || (first && !before.shown.none() && !target.includes(before.shown));
-  uint64_t restore_id = data ? store().current()->label().restore_id : primary_restore_id;
-  restore_id = std::max(restore_id, before.restore_id);
+  uint64_t restore_id = std::max(store().current()->label().restore_id, before.restore_id);
+  if (!data && before.shown.none()) restore_id = std::max(restore_id, primary_restore_id);
   if (takes_back) restore_id = next_restore_id(restore_id, environment());
   // Before the store, from which a second try could not tell that anything was taken back.
   witness().update([&](WitnessRecord& witnessed) {

@@ -79,6 +79,9 @@ struct CutOffCaller {
 };
 using CutOffCallers = std::map<uint64_t, CutOffCaller>;  // by follower id
 
+// What a survey calls itself unless it is a listed follower's. A relay of 0.1.0 reports it as a follower.
+constexpr uint64_t kSurveyorId = UINT64_MAX;
+
 struct KnownFleet {
   FollowerList list;
   // It was running when it last lost the primary, so its list is not old merely because it was stopped.

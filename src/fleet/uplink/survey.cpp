@@ -59,7 +59,7 @@ void Survey::trust(const Identity& identity) {
 
 void Survey::opened(Call& call) {
   // A source takes the id 0 for an Inquiry, and tells that no more than its version.
-  const uint64_t id = plan_.own_id != 0 ? plan_.own_id : environment_.random.next();
+  const uint64_t id = plan_.known.list.followers.contains(plan_.own_id) ? plan_.own_id : kSurveyorId;
   call.send(Hello{.run = environment_.random.next(),
                   .follower = {.row = {.name = "the next primary", .state = NodeState::kCatchingUp},
                                .progress = {.follower_id = id}},
