@@ -259,7 +259,10 @@ void Witness::require_writable() {
 void Witness::look_after() {
   require_writable();
   std::unique_lock lock(writing_);
-  if (!witnessed_ || (seal_ != 0 && !changed_under_seal_ && has_seal(disk_, path_, seal_))) return;
+  if (!witnessed_) return;
+  if (seal_ != 0 && !has_seal(disk_, path_, seal_)) write(*witnessed_, 0);
+  // A witness that was deleted is put back as a copy, which later writes do not reach.
+  if ((seal_ != 0 && !changed_under_seal_) || !disk_.failure().empty()) return;
   lock.unlock();
   renew_seal();
 }

@@ -141,10 +141,6 @@ Restored complete_promotion(const FleetAccess& fleet, const ReplicaOptions& opti
                                 outcome = std::move(reached);
                                 finished = true;
                               });
-  if (outcome.untold > 0) {
-    spdlog::warn("{} nodes that had answered could not be told of the promotion, so start this one soon",
-                 outcome.untold);
-  }
   // All but its own jump.
   Kept kept = Kept::all_of(promoted.jump);
   kept.followed = promoted.from;
@@ -155,6 +151,16 @@ Restored complete_promotion(const FleetAccess& fleet, const ReplicaOptions& opti
          "that follower with --force to keep those commits; or start this node to abandon them",
          options.directory.string(), promoted.from, fed);
   }
+  if (outcome.untold == 0) return promoted;
+  if (prepared.findings.list.synchronous && !prepared.overruled) {
+    fail(Code::kConflict,
+         "{} was promoted at version {}, but {} followers that had answered could not be told, and may still "
+         "confirm commits for the old primary. Start them and promote again; or make sure that the old "
+         "primary is stopped for good, and start this node",
+         options.directory.string(), promoted.from, outcome.untold);
+  }
+  spdlog::warn("{} nodes that had answered could not be told of the promotion, so start this one soon",
+               outcome.untold);
   return promoted;
 }
 

@@ -285,7 +285,7 @@ void Replica::keep_up() {
   if (more && now < next_review_) return;
   const StoreStats stats = store_->stats();
   if (stats.held_disk_bytes > 0) measure_free_disk();
-  const uint64_t free = free_disk_bytes_;
+  const uint64_t free = holds_must_yield_.exchange(false) ? 0 : free_disk_bytes_.load();
   hold_budget_.review(stats, store_->held_disk_by_version(),
                       free - std::min(free, Room::reserve(store_->geometry())));
   if (now < next_review_) return;
@@ -305,6 +305,11 @@ void Replica::keep_up() {
   review_role(stats);
   scrub(now);
   review_damage();
+}
+
+void Replica::give_room(bool end_holds) {
+  refresh_newest();
+  if (end_holds && !holds_must_yield_.exchange(true)) hasten_upkeep();
 }
 
 // After a checkpoint or a repair the same version has other pages, and the old ones should be let go.

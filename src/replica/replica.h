@@ -114,6 +114,9 @@ class Replica {
   Error refusal();
   // After each change of the store's current version.
   void note_publish();
+  // Lets go of old pages, for a commit that waits for room: with `end_holds`, also those of pins and
+  // transfers.
+  void give_room(bool end_holds);
   void hasten_upkeep() { upkeep_alarm_.ring_within(Duration::zero()); }
   // One call at a time. The listener hears of it if the version is new.
   void set_newest(SealedPtr sealed);
@@ -170,6 +173,7 @@ class Replica {
   // For the upkeep executor alone.
   Instant next_review_;
   Instant patient_until_;
+  std::atomic<bool> holds_must_yield_ = false;
   Instant scrubbed_until_;
   std::string reported_trouble_;
 };

@@ -147,16 +147,14 @@ bool Committer::surely_fit(std::span<const Commit> commits) const {
   return room_.admits_any(bytes, tip_.unsaved_pages() + pages);
 }
 
-bool Committer::fits(const Commit& commit, size_t record_bytes, const TreeChange& change,
+bool Committer::fits(Room::Use use, const Commit& commit, size_t record_bytes, const TreeChange& change,
                      const Rehearsal* rehearsal) {
   uint64_t bytes = record_bytes + commit.encoded().size();
   if (rehearsal != nullptr) {
     if (!rehearsal->withheld) return true;
-    bytes = 2 * bytes + *rehearsal->withheld + (commit.count(Kind::kPut) != 0 ? kLeftForLogsBytes : 0);
+    bytes = 2 * bytes + *rehearsal->withheld + (use == Room::Use::kAdds ? kLeftForLogsBytes : 0);
   }
-  const auto admitted = [&] {
-    return room_.admits(commit, bytes, tip_.unsaved_pages() + change.made().size());
-  };
+  const auto admitted = [&] { return room_.admits(use, bytes, tip_.unsaved_pages() + change.made().size()); };
   if (admitted()) return true;
   room_.measure();
   return admitted();
@@ -233,9 +231,16 @@ bool Committer::try_commit(std::span<const Commit> commits, uint64_t time_ms,
       if (label.version < ids_.complete_since()) note_commit({}, label.version++, record, new_ids);
       continue;
     }
+    const size_t dropped = change.dropped().size();
     try {
       result.error = check_conditions(commit, editor.reader());
       if (result.error) {
+        // Its id takes room for long, as a put does.
+        if (commit.id() && threads.count == 0 &&
+            !fits(Room::Use::kAdds, commit, record.size(), change, rehearsal)) {
+          results.resize(i);
+          return false;
+        }
         note_conflict(commit, label.version, record, new_ids);
         continue;
       }
@@ -246,7 +251,8 @@ bool Committer::try_commit(std::span<const Commit> commits, uint64_t time_ms,
       refused[i] = true;
       return false;
     }
-    if (threads.count == 0 && !fits(commit, record.size(), change, rehearsal)) {
+    if (threads.count == 0 && !fits(room_.use_of(commit, change.dropped().size() - dropped), commit,
+                                    record.size(), change, rehearsal)) {
       results.resize(i);
       return false;
     }

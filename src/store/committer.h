@@ -66,7 +66,8 @@ class Committer {
   [[nodiscard]] std::pair<uint64_t, uint64_t> worst_case(std::span<const Commit> commits) const;
   // Whether the disk has room for them all, however their edits fall.
   [[nodiscard]] bool surely_fit(std::span<const Commit> commits) const;
-  bool fits(const Commit& commit, size_t record_bytes, const TreeChange& change, const Rehearsal* rehearsal);
+  bool fits(Room::Use use, const Commit& commit, size_t record_bytes, const TreeChange& change,
+            const Rehearsal* rehearsal);
 
   static bool holds_commits(Bytes record);
   bool pass_over(Bytes record);

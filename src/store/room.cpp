@@ -6,13 +6,14 @@ namespace {
 // Changes wait at four allowances, so the log never takes more than a quarter.
 constexpr uint64_t kLogAllowances = 16;
 
-// What a commit must leave, in shares. The cleaner needs three to empty a segment, and a range delete, which
-// frees whole segments, needs only its checkpoint. A share is a segment, or down to half of one in a tree so
+// What a commit must leave, in shares. The cleaner needs three to empty a segment, and a range delete that
+// drops much needs only its checkpoint. A share is a segment, or down to half of one in a tree so
 // small that moving pages changes few parents.
 constexpr uint64_t kTreeBytesPerShare = 128;
 constexpr uint64_t kLeftByPut = 4;
 constexpr uint64_t kLeftByDelete = 3;
 constexpr uint64_t kLeftByRangeDelete = 1;
+constexpr uint64_t kMuchSegments = 2;
 
 // The margin that overwrites need, which the ids give way to: a tenth of the pages, and these segments.
 constexpr uint64_t kMarginSegments = 16;
@@ -46,10 +47,17 @@ uint64_t Room::id_allowance(uint64_t id_bytes, const SegmentUse& used) const {
   return std::max(less(bytes() + waste + id_bytes, margin), kLeastIdSegments * segment);
 }
 
-bool Room::admits(const Commit& commit, uint64_t record_bytes, uint64_t pages) const {
+Room::Use Room::use_of(const Commit& commit, uint64_t dropped_pages) const {
   using enum Operation::Kind;
-  if (commit.count(kPut) != 0) return admits_any(record_bytes, pages);
-  return leaves(commit.count(kEraseRange) != 0 ? kLeftByRangeDelete : kLeftByDelete, record_bytes, pages);
+  if (commit.count(kPut) != 0) return Use::kAdds;
+  const uint64_t much = std::min(kMuchSegments * file_.layout().segment_bytes() / file_.geometry().page_size,
+                                 file_.saved_pages() / 2);
+  return commit.count(kEraseRange) != 0 && dropped_pages >= much ? Use::kFreesMuch : Use::kDeletes;
+}
+
+bool Room::admits(Use use, uint64_t record_bytes, uint64_t pages) const {
+  if (use == Use::kAdds) return admits_any(record_bytes, pages);
+  return leaves(use == Use::kFreesMuch ? kLeftByRangeDelete : kLeftByDelete, record_bytes, pages);
 }
 
 bool Room::admits_any(uint64_t record_bytes, uint64_t pages) const {

@@ -25,8 +25,10 @@ class Room {
   [[nodiscard]] uint64_t log_allowance(uint64_t log_bytes) const;
   // What the commit ids may take, where they have `id_bytes` now.
   [[nodiscard]] uint64_t id_allowance(uint64_t id_bytes, const SegmentUse& used) const;
-  // Whether a record can be logged, and so many pages then saved, with room left over that suits the commit.
-  [[nodiscard]] bool admits(const Commit& commit, uint64_t record_bytes, uint64_t pages) const;
+  enum class Use : uint8_t { kAdds, kDeletes, kFreesMuch };
+  [[nodiscard]] Use use_of(const Commit& commit, uint64_t dropped_pages) const;
+  // Whether a record can be logged, and so many pages then saved, with room left over that suits the use.
+  [[nodiscard]] bool admits(Use use, uint64_t record_bytes, uint64_t pages) const;
   // Whether that holds for any commit.
   [[nodiscard]] bool admits_any(uint64_t record_bytes, uint64_t pages) const;
 

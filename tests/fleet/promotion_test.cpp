@@ -167,6 +167,29 @@ TEST_F(Succession, ButItIsNoObstacleToAPlannedHandover) {
   EXPECT_EQ(refusal(), "none");
 }
 
+TEST_F(Succession, NorIsOneThatHasOnlyJustLeft) {
+  join(ship);
+  run_for(3s);
+  stop(ship);
+  run_for(1s);
+  stop_gracefully(first);
+  run_for(1s);
+  EXPECT_EQ(refusal(), "none");
+}
+
+TEST_F(Succession, NorOneThatLeftAsThePrimaryRestarted) {
+  join(ship);
+  run_for(3s);
+  stop_gracefully(first);
+  stop(ship);
+  start_primary(first);
+  ASSERT_TRUE(in_step(heir));
+  run_for(3s);
+  stop_gracefully(first);
+  run_for(1s);
+  EXPECT_EQ(refusal(), "none");
+}
+
 TEST_F(Succession, AfterWhichItConfirmsNothingUntilTheHeirKnowsThatItIsBack) {
   stop(join(ship));
   run_for(15s);

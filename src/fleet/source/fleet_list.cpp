@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <ranges>
+
 #include <set>
 
 namespace tidemark {
@@ -70,6 +72,7 @@ void FleetList::lead(bool synchronous) {
     }
     if (follower.newcomer) await_introduction(id);
     heard_[id] = context_.now();
+    presumed_.insert(id);
     // The old primary would have said if it had been silent for that long, or lagged by as much.
     const uint64_t most_ms = to_millis(context_.tuning.absent_after);
     if (!follower.behind && listed_ms + follower.last.lag_ms > follower.last.unix_ms + 2 * most_ms) {
@@ -106,6 +109,7 @@ bool FleetList::enrol(const FollowerRow& row, Duration quiet) {
     left_in_order_.emplace(followers.at(row.id).name, followers.at(row.id).address, version, row.id);
     return false;
   }
+  presumed_.erase(row.id);
   left_.erase(row.id);
   away_since_.erase(row.id);
   replace_those_left(row);
@@ -246,11 +250,18 @@ void FleetList::forget(uint64_t id) {
 
 void FleetList::close(bool heard, Task done) {
   if (!leads_) return done();
+  const auto is_here = [&](uint64_t id) {
+    return heard_.contains(id) && !presumed_.contains(id) && !left_.contains(id);
+  };
   // One must be left to introduce them.
-  const bool one_stays =
-      std::ranges::any_of(heard_, [&](const auto& each) { return established(each.first); });
-  for (const auto& [id, version] : away_since_) {
-    if (heard && one_stays && !known_.list.synchronous) make_newcomer(id);
+  const bool one_stays = std::ranges::any_of(heard_ | std::views::keys,
+                                             [&](uint64_t id) { return is_here(id) && established(id); });
+  if (heard && one_stays && !known_.list.synchronous) {
+    for (auto& [id, follower] : known_.list.followers) {
+      if (is_here(id)) continue;
+      follower.away = true;
+      make_newcomer(id);
+    }
   }
   when_saved([this, done = std::move(done)](const std::expected<void, Error>& saved) mutable {
     if (saved && leads_) {

@@ -51,6 +51,7 @@ class FleetList {
   void stand_by() {
     leads_ = false;
     heard_.clear();
+    presumed_.clear();
     newcomers_.clear();
     left_.clear();
     away_since_.clear();
@@ -108,8 +109,9 @@ class FleetList {
 
   bool leads_ = false;
   std::map<uint64_t, Instant> heard_;  // plus its quiet time, for each follower that is not away
-  std::set<uint64_t> newcomers_;       // that are here, and wait for an introduction
-  std::set<uint64_t> paced_;           // by so much that they count as behind
+  std::set<uint64_t> presumed_;   // those of them that were here before this run, and have not reported in it
+  std::set<uint64_t> newcomers_;  // that are here, and wait for an introduction
+  std::set<uint64_t> paced_;      // by so much that they count as behind
   // The followers whose links have closed and that are not away yet, with the primary's version then.
   std::map<uint64_t, Version> left_;
   std::map<uint64_t, Version> away_since_;  // likewise, for those that are away

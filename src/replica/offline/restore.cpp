@@ -310,6 +310,7 @@ Restored restore_from(Environment environment, const ReplicaOptions& options, Ba
               : label_for(backup.key(), position, restore_id);
   if (primary && checks.approve) checks.approve(stopped.plan(position));
   if (stopped.has_store()) backup.verify(environment, options.state_directory);
+  if (!primary) stopped.disown_old_list();
   stopped.fill(backup, label);
   return stopped.testify(primary, position.version());
 }

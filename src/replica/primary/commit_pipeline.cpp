@@ -319,6 +319,7 @@ void CommitPipeline::refuse(Entries& batch, const Error& why) {
 }
 
 void CommitPipeline::wait_for_room(Lock& lock, Entries batch) {
+  hooks_.needs_room(room_wait_.stalled());
   const bool helped = store_.maintain();
   helped_ |= helped;
   lock.lock();

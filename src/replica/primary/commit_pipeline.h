@@ -23,6 +23,8 @@ class CommitPipeline {
     std::function<void()> out_of_space;
     // The writer has done some of a checkpoint, and so turned away the thread that should do the rest.
     std::function<void()> after_helping = [] {};
+    // Again and again, while commits wait for room on the disk.
+    std::function<void(bool stalled)> needs_room = [](bool) {};
   };
 
   enum class Caller : uint8_t { kBusy, kFree /* to wait for the disk */ };

@@ -45,7 +45,8 @@ class PrimaryEngine final : public Primary {
                 },
             .after_sync = [this] { synced(); },
             .out_of_space = [this] { refused_for_space_ = this->environment().clock.now(); },
-            .after_helping = [this] { hasten_upkeep(); }});
+            .after_helping = [this] { hasten_upkeep(); },
+            .needs_room = [this](bool stalled) { give_room(stalled); }});
 
     start_.witness = witness().read(database_id_of(database_key()));
     start_.witness_file = witness().path();

@@ -15,11 +15,14 @@ class RoomWait {
   bool goes_on(const StoreStats& stats) {
     const Instant now = clock_.now();
     // A client that keeps asking for too much must not hold up the others each time.
-    if (refused_ && now - *refused_ < kAfterRefusal) return give_up(now);
+    if (refused_ && now - *refused_ < kAfterRefusal) return false;
     if (!began_) began_ = progressed_ = now;
-    if (std::exchange(written_, stats.bytes_written) != stats.bytes_written) progressed_ = now;
+    const std::pair progress(stats.bytes_written, stats.held_disk_bytes);
+    if (std::exchange(progress_, progress) != progress) progressed_ = now;
     return (now - progressed_ < kWithoutProgress && now - *began_ < kLongest) || give_up(now);
   }
+  // Whether the store's own work brings no more room.
+  [[nodiscard]] bool stalled() const { return began_ && clock_.now() - progressed_ >= kWithoutProgress / 2; }
   // The commits have been written.
   void end() { began_.reset(); }
 
@@ -38,7 +41,7 @@ class RoomWait {
   std::optional<Instant> began_;
   Instant progressed_;
   std::optional<Instant> refused_;
-  uint64_t written_ = 0;
+  std::pair<uint64_t, uint64_t> progress_;
 };
 
 }  // namespace tidemark

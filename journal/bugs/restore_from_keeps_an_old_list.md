@@ -1,0 +1,7 @@
+# `restore --from` makes an old list trusted again
+
+- **Found by:** the tester of the operator's tools.
+- **Showed:** `promote` exited 0 and abandoned 200 confirmed commits.
+- **Cause:** Only a restore in place disowned an old copy's list of followers.
+- **Fix:** Both do.
+- **Test:** `tests/faults/promotion/restore_from_keeps_an_old_list.py`.
