@@ -306,7 +306,8 @@ bool Applier::rehearse(Lock& lock) {
   for (size_t bytes = 0, edits = 0; !arrived_.empty() && bytes < tuning_.batch_bytes && edits < batch_edits_;
        arrived_.pop_front()) {
     if (singly_ && !batch.empty()) break;
-    const Commit& commit = commits.emplace_back(std::move(arrived_.front().commit));
+    Commit& commit = commits.emplace_back(std::move(arrived_.front().commit));
+    if (older_member_) commit.use_old_checksum();
     bytes += commit.encoded().size();
     edits += 1 + commit.count(Operation::Kind::kPut) + commit.count(Operation::Kind::kErase);
     reads |= reads_tree(commit);

@@ -32,6 +32,8 @@ class Applier {
   // The one thread that changes the store.
   [[nodiscard]] Executor& writer() const { return *writer_; }
 
+  // Whether a member of release 0.2.0 will apply its entries.
+  void note_older_member(bool any) { older_member_ = any; }
   [[nodiscard]] MemberRoom& room() { return room_; }
 
   void submit(std::vector<Commit> commits, CommitDone done);
@@ -106,6 +108,7 @@ class Applier {
   const std::unique_ptr<Executor> saver_;
 
   MemberRoom room_;
+  std::atomic<bool> older_member_ = false;
 
   // For the writer alone.
   uint64_t store_epoch_ = 0;

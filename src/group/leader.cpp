@@ -135,6 +135,8 @@ void Leader::take(const Contact& from, const Appended& answer) {
       answer.retry_at ? std::clamp(*answer.retry_at, log_.base().index, log_.last()) + 1 : other.next;
   const bool moved = std::exchange(other.next, next) != next;
   other.probing = answer.retry_at.has_value();
+  core_.engine.applier().note_older_member(
+      std::ranges::any_of(others_, [](const auto& each) { return each.second.older(); }));
   if (!hindrance(from.id)) other.able = other.heard;
   other.caught_up |= close_behind(other);
   send(other, moved || first);
@@ -145,7 +147,7 @@ void Leader::take(const Contact& from, CopyRequest request) {
   const auto other = others_.find(from.id);
   // Only its answers tell its release. It asks again.
   if (other == others_.end() || !other->second.answered) return;
-  copies_.take(from, std::move(request), !other->second.could_claim.has_value());
+  copies_.take(from, std::move(request), other->second.older());
 }
 
 Index Leader::synced_by(MemberId id) const {

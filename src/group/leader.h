@@ -86,6 +86,9 @@ class Leader {
     Instant heard;
     Instant able;      // when it last said that it can sync
     Instant promised;  // when the last stamp that came back was made
+
+    // Whether it runs release 0.2.0, whose answers have no added fields.
+    [[nodiscard]] bool older() const { return answered && !could_claim.has_value(); }
   };
   struct Change {
     std::function<void(Config&)> edit;  // may throw

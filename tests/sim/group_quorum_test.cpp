@@ -274,12 +274,16 @@ TEST_F(Quorum, APrimaryWritesItsRottedIdsAgainForACopy) {
   EXPECT_EQ(send(joiner, once).version, version);
 }
 
-TEST_F(Quorum, AMemberOfTheLastReleaseIsSentIdsThatNeedNoChecksum) {
+TEST_F(Quorum, AMemberOfTheLastReleaseIsSentIdsThatItCanMatch) {
   Region& region = begin();
   Machine& joiner = *region.standbys().front();
   region.stop(joiner, Stop::kClean);
   joiner.disk.remove_tree(kDataDirectory);
   std::map<IdOutcome::Kind, int> sent;
+  Commit conflicting = with_id(region.acknowledged());
+  conflicting.require("absent", "");
+  const uint32_t crc = crc32c(conflicting.encoded());
+  bool crc_sent = false;
   region.network.set_tamper([&](const std::string& from, const auto& /*to*/, Message piece) {
     try {
       auto message = group::decoded<group::GroupMessage>(*piece);
@@ -288,6 +292,7 @@ TEST_F(Quorum, AMemberOfTheLastReleaseIsSentIdsThatNeedNoChecksum) {
         answer->could_claim.reset();
         piece = std::make_shared<const std::string>(group::encoded(message) + '\1');
       }
+      crc_sent |= piece->contains(bytes_of(crc));
       const auto* part = std::get_if<group::CopyPiece>(&message.content);
       const auto* ids = part != nullptr ? std::get_if<group::CopyIds>(&part->content) : nullptr;
       for (const std::string& record : ids != nullptr ? ids->records : std::vector<std::string>()) {
@@ -300,6 +305,8 @@ TEST_F(Quorum, AMemberOfTheLastReleaseIsSentIdsThatNeedNoChecksum) {
   });
   region.start(joiner);
   become_whole();
+  EXPECT_TRUE(send(*region.primary(), conflicting).error);
+  EXPECT_TRUE(crc_sent);
   region.network.set_tamper({});
   EXPECT_GT(sent[IdOutcome::Kind::kAnyOperations], 10);
   EXPECT_EQ(sent[IdOutcome::Kind::kCommitted], 0);
