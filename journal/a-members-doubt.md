@@ -17,6 +17,6 @@ majority is one without the old id. Hence the last member to give up its files a
 
 A first start is treated the same way. So a disk that was not mounted costs no marks, and a follower's directory that never reaches the group stays a follower's.
 
-The price: a `chown` or a move by copying of the state directories of a majority, all at once, puts them all in doubt. The operator
+The price: a move by copying of the state directories of a majority, all at once, puts them all in doubt. The operator
 can vouch for each by removing its witness, which leaves the marks to go by. An election that all members join would need no operator, but
 a doubted member would then have to run under its old id, and refuse a deposed primary that it has forgotten. That was not tried.

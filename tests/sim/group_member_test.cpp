@@ -109,7 +109,7 @@ TEST_F(Member, ACloneOfARunningMemberIsRefusedAndCastsNoVote) {
   }
 }
 
-TEST_F(Member, AfterAChangeOfOwnerOnAllTheyGoOnAsTheStatusSays) {
+TEST_F(Member, AfterAMoveByCopyingOnAllTheyGoOnAsTheStatusSays) {
   Region& region = begin();
   for (Machine& machine : region.members) region.stop(machine, Stop::kClean);
   for (Machine& machine : region.members) {
