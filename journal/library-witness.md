@@ -12,4 +12,7 @@ A directory cannot know that it is an older copy, or that its last record was ac
 
 A missing witness raises no alarm, unlike a primary's: copying a library's directory elsewhere is plain use, and no follower
 can be forked by it. The database is told from another at the same path by its log's salt, which is 32 random bits.
+The node's rule, one witness for a path that follows a move, was a wrong guess here. A service that restarted on an empty directory replaced
+the witness, and a backup that was opened in place took it away. Each pair of database and path now has its own. Letting a copied witness only jump the version
+was wrong too: it opened a restored home in silence.
 An accepted loss jumps to the clock, not to the witness, because `restore` may be run by a user with another state directory.

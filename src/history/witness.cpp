@@ -154,7 +154,12 @@ Witness::Witness(Disk& disk, const Path& state_directory, const Path& directory,
     }
   }
   disk.sync_directory(state_directory);
-  if (witnessed_ && seal_ == 0) renew_seal();
+  try {
+    if (witnessed_ && seal_ == 0) renew_seal();
+  } catch (const Error& error) {
+    // A full disk must not stop reads. look_after() tries again.
+    if (error.code() != Code::kNoSpace) throw;
+  }
 }
 
 void Witness::move_from(const Path& former_file) {

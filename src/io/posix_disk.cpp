@@ -49,6 +49,8 @@ class PosixFile final : public File {
   PosixFile(const PosixFile&) = delete;
   ~PosixFile() override {
     prefetcher_.stop();
+    // A forked child shares the lock, so closing alone would not free it.
+    if (locked_) ::flock(fd_, LOCK_UN);
     if (guarded_) --guarded_->writers;
   }
 
@@ -148,6 +150,7 @@ class PosixFile final : public File {
 
   bool try_lock() override {
     if (TEMP_FAILURE_RETRY(::flock(fd_, LOCK_EX | LOCK_NB)) == 0) {
+      locked_ = true;
       if (guard_ != nullptr && !guarded_) guarded_ = guard_->open(path_, true, [] {});
       return true;
     }
@@ -192,6 +195,7 @@ class PosixFile final : public File {
   Prefetcher prefetcher_{fd_};
   std::atomic<bool> refuses_nowait_ = false;
   Residency residency_{fd_};
+  bool locked_ = false;
 };
 
 class PosixDisk final : public Disk {

@@ -70,6 +70,7 @@ class OwnedStore {
             .cache_bytes = std::clamp<uint64_t>(options.cache_bytes, kLeastCacheBytes, usable_memory_bytes()),
             .state_directory =
                 options.state_directory.empty() ? usual_state_directory(directory) : options.state_directory,
+            .needs_witness = !options.state_directory.empty(),
             .accept_loss = options.accept_loss});
   }
   OwnedStore(const OwnedStore&) = delete;

@@ -25,8 +25,10 @@ LocalStore::LocalStore(const Path& directory, const LocalStoreOptions& options)
       disk_(make_guarded_disk(guard_)) {
   const Environment system = system_environment();
   const Environment environment{*disk_, system.clock, system.random};
-  if (options.create_if_missing && !Store::exists(*disk_, directory_))
+  if (options.create_if_missing && !Store::exists(*disk_, directory_)) {
+    Store::require_no_remains(posix_disk(), directory_);
     Store::create(environment, directory_, {}, {.version = 1});
+  }
   const Store::Saved saved = Store::peek(posix_disk(), directory_);
   if (!made_by_library(saved.label))
     fail(Code::kInvalid, "{} belongs to a primary or a follower: reach it through a client",
@@ -40,10 +42,18 @@ LocalStore::LocalStore(const Path& directory, const LocalStoreOptions& options)
                    .keep_log_open = true,
                    .on_lost_ids = [](const Error&) {},
                    .before_publish = std::bind_front(&LocalStore::bear_witness, this)});
-  if (!options.state_directory.empty())
-    witness_.emplace(*disk_, disk_->canonical(options.state_directory), directory_,
-                     std::make_shared<spdlog::logger>("silent"));
-  settle_start(options.accept_loss);
+  if (!options.state_directory.empty()) open_witness(options);
+  settle_start(options);
+}
+
+// Each database has a folder for each path. So no other database at this path replaces the witness, and no
+// backup that is opened elsewhere takes it away.
+void LocalStore::open_witness(const LocalStoreOptions& options) try {
+  const std::string name = to_hex(bytes_of(sha256({bytes_of(database_), directory_.string()})).substr(0, 16));
+  witness_.emplace(*disk_, disk_->canonical(options.state_directory) / "library" / name, directory_,
+                   std::make_shared<spdlog::logger>("silent"));
+} catch (const Error& error) {
+  if (options.needs_witness || error.code() != Code::kNoSpace) throw;
 }
 
 LocalStore::~LocalStore() {
@@ -63,24 +73,28 @@ WitnessRecord LocalStore::witnessed() const {
   return (witness_ ? witness_->read(database_) : std::nullopt).value_or(WitnessRecord());
 }
 
-void LocalStore::settle_start(bool accept_loss) {
+void LocalStore::settle_start(const LocalStoreOptions& options) {
   const WitnessRecord before = witnessed();
   const Version held = store_->current()->version();
   const std::optional<LogGap> gap = store_->log_gap();
-  const bool lost = before.shown.version > held || (gap && !gap->torn);
-  if (lost && !accept_loss) {
+  const bool lost =
+      before.shown.version > held || (gap && !gap->torn) || before.copied || options.presume_loss;
+  if (lost && !options.accept_loss) {
+    std::string cause = fmt::format("it once had version {}, so it is an old copy or its log was cut short",
+                                    before.shown.version);
+    if (before.copied) cause = "its witness was copied or put back, so it may be an old copy too";
+    if (gap) cause = gap->cause;
     fail(Code::kCorrupt,
-         "{} has lost commits after version {}: {}. Put the right files back, or go on without those commits "
-         "with DatabaseOptions::accept_loss or `tidemark restore --accept-damage`",
-         directory_.string(), held,
-         gap ? gap->cause
-             : fmt::format("it once had version {}, so it is an old copy or its log was cut short",
-                           before.shown.version));
+         "{} may have lost commits after version {}: {}. Put the right files back, or go on without those "
+         "commits "
+         "with DatabaseOptions::accept_loss or `tidemark restore --accept-damage{}`",
+         directory_.string(), held, cause,
+         witness_ ? " --state-dir " + options.state_directory.string() : "");
   }
   if (lost) lost_after_ = held;
   store_->end_replay();
 
-  if (lost || before.copied) {
+  if (lost) {
     // No witness may know how far it had got.
     const Version now = std::min(system_environment().clock.unix_micros(), kVersionLimit / 2);
     move_on_to(std::max({held, before.shown.version, now}) + 1, Leap::kJump);

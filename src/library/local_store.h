@@ -10,8 +10,10 @@ namespace tidemark {
 struct LocalStoreOptions {
   bool create_if_missing = false;
   size_t cache_bytes = 0;
-  Path state_directory;  // empty for no witness
+  Path state_directory;       // empty for no witness
+  bool needs_witness = true;  // or else it goes without, if there is no room for a new one
   bool accept_loss = false;
+  bool presume_loss = false;  // for a caller that may not have the program's witness
 };
 
 // Whether the directory holds a store, and the library made it. Changes nothing.
@@ -33,7 +35,8 @@ class LocalStore {
 
  private:
   [[nodiscard]] WitnessRecord witnessed() const;
-  void settle_start(bool accept_loss);
+  void open_witness(const LocalStoreOptions& options);
+  void settle_start(const LocalStoreOptions& options);
   void move_on_to(Version version, Leap leap);
   void bear_witness(const Snapshot& snapshot);
 

@@ -97,6 +97,21 @@ std::unique_ptr<File> lock_store(Disk& disk, const Path& directory) {
 
 bool Store::exists(Disk& disk, const Path& directory) { return has_manifest(disk, directory); }
 
+void Store::require_no_remains(Disk& disk, const Path& directory) {
+  if (!disk.exists(directory)) return;
+  require_no_foreign_files(disk, directory);
+  for (const std::string& name : disk.list(directory)) {
+    if (name != kDataFile && !is_numbered(name, kLogStem)) continue;
+    // An unfinished create() leaves one page and an empty log.
+    if (disk.open(directory / name, Open::kRead)->size() >
+        (name == kDataFile ? 2 * Geometry::kLargestPage : 0)) {
+      fail(Code::kCorrupt,
+           "{} has a database's '{}' but no header.0 or header.1; put those back, or empty the directory",
+           directory.string(), name);
+    }
+  }
+}
+
 Store::Saved Store::peek(Disk& disk, const Path& directory) {
   require_store(disk, directory);
   const Manifest manifest = read_manifest(disk, directory);

@@ -158,6 +158,8 @@ class Store {
   // program's file under a name of ours.
   static void create(Environment environment, const Path& directory, Geometry geometry, const Label& label);
   static bool exists(Disk& disk, const Path& directory);
+  // Throws kCorrupt if a directory with no store has the pages or the log of one, which create() would erase.
+  static void require_no_remains(Disk& disk, const Path& directory);
   // What the last checkpoint saved. It takes no lock and changes nothing, and throws as opening does.
   struct Saved {
     Label label;

@@ -113,8 +113,11 @@ void restore_for_library(const RestoreCommand& command) {
   const ReplicaOptions options = replica_options(command.local);
   const LocalStore local(options.directory, {.cache_bytes = options.store.cache_bytes,
                                              .state_directory = options.state_directory,
-                                             .accept_loss = command.accept_damage});
-  if (local.lost_after() == 0) return fmt::print("{} has lost no commit.\n", options.directory.string());
+                                             .accept_loss = command.accept_damage,
+                                             .presume_loss = command.accept_damage});
+  if (local.lost_after() == 0)
+    return fmt::print("{} has lost no commit that its log or {} knows of.\n", options.directory.string(),
+                      options.state_directory.string());
   fmt::print("Restored {} to version {}. Later commits are abandoned, and it goes on from version {}.\n",
              options.directory.string(), local.lost_after(), local.store().current()->version());
 }

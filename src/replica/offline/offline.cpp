@@ -21,6 +21,7 @@ DatabaseId init_database(Environment environment, const ReplicaOptions& options,
          "{} already holds a database's {}; use `tidemark restore --from`, or another directory",
          directory.string(), name);
   }
+  Store::require_no_remains(disk, directory);
   Witness witness(disk, options.state_directory, directory);
   const PrimaryKey key = PrimaryKey::generate(environment.random);
   const DatabaseId database = database_id_of(key.public_key());
