@@ -70,8 +70,10 @@ uint64_t Checkpointer::memory_for_unsaved() const {
   const uint64_t least = std::min(cache / 8, parts_.options.unsaved_bytes / 7);
   const uint64_t shared = cache / 8 * 7;
   uint64_t held = parts_.tip.lifetimes().held_pages() * parts_.file.geometry().page_size;
-  held -= std::min({held, cache, kMostExcusedBytes});
-  return std::min(shared - std::min(held, shared - least), std::max(parts_.options.unsaved_bytes, cache / 2));
+  const uint64_t most = std::min(shared, std::max(parts_.options.unsaved_bytes, cache / 2));
+  // Where more than half may be unsaved, a snapshot can keep that much more.
+  held -= std::min({held, most - std::min(most, cache / 2), kMostExcusedBytes});
+  return std::min(shared - std::min(held, shared - least), most);
 }
 
 uint64_t Checkpointer::unsaved_limit() const {
