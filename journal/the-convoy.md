@@ -131,7 +131,8 @@ The inference was later confirmed with `tests/faults/fleet/returning_follower_ho
 | Come out of the commits' room | 16 MB | 3.4 s |
 | The first 128 MiB do not (kept) | 22 MB | 0.9 s |
 
-With the follower away it is 1.2 s, so no delay is left that the return explains. The price is up to 128 MiB beyond the cache, and only once the cached pages are gone. A saved target would cost no memory,
+The first version excused them in every cache, and broke the test that a large one keeps within its size. Now they are excused only by as much as the limit on unsaved pages exceeds half of the
+memory for pages, which gave 0.5 s. With the follower away it is 1.2 s, so no delay is left that the return explains. The price is up to 128 MiB beyond the cache, and only once the cached pages are gone. A saved target would cost no memory,
 but its version is not on the chain of steps, each body would wait for a checkpoint, and the last body of a return would still need a target in memory. Resumed bodies now end at a version that another
 body holds already, so that a crowd of them keeps one set of pages.
 

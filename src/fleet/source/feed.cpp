@@ -37,6 +37,8 @@ Feed::Feed(const FleetContext& context, Link& link, Spools& spools, std::shared_
 void Feed::take(const FollowerReport& follower) {
   has_followers_ = follower.children > 0;
   loading_ = follower.row.state == NodeState::kLoading;
+  if (full_at_ != follower.row.version) full_at_.reset();
+  if (follower.row.state == NodeState::kNoSpace) full_at_ = follower.row.version;
 }
 
 void Feed::take(Ask ask) {
@@ -216,6 +218,11 @@ bool Feed::send_body(const std::optional<Floors>& floors) {
 }
 
 std::shared_ptr<Body> Feed::queue_for(Need need) {
+  // An earlier target may be the very one that did not fit, and one commit can have deleted most of it.
+  if (full_at_) {
+    need.held = std::max(need.held, need.head->position.version() - 1);
+    need.built.reset();
+  }
   need.narrow = flow_.narrow();
   need.round_trip_ms = to_millis(flow_.round_trip());
   auto body = spools_.obtain(need, copy_asked_);

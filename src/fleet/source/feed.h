@@ -83,6 +83,7 @@ class Feed {
   Flow flow_;
   bool has_followers_ = false;
   bool loading_ = false;
+  std::optional<Version> full_at_;  // the follower's version, if its disk has been full since it reached that
 
   uint64_t serial_ = 0;
   bool active_ = false;
