@@ -57,7 +57,8 @@ void Region::send(Client& client) {
   const Machine* machine = &members[client.member];
   node->commit({client.commit}, [=, this, &client, token = client.token](std::vector<CommitResult> results) {
     // A page that cannot be read counts as damaged.
-    const bool unreadable = machine->disk.halted() || machine->damaged;
+    const bool unreadable = machine->disk.halted();
+    const uint64_t life = machine->life();
     scheduler.after({}, [=, this, &client, result = results.front()] {
       if (!result.error) {
         // However late it comes, and from whichever member.
@@ -71,8 +72,11 @@ void Region::send(Client& client) {
         return;
       } else {
         const Code code = result.error->code();
+        const auto met_its_rot = [&] {
+          return machine->damaged && (machine->life() != life || machine->status().store.bad_page_reads > 0);
+        };
         expect(code != Code::kUnknown && code != Code::kIdReused && code != Code::kInvalid &&
-                   (code != Code::kCorrupt || unreadable),
+                   (code != Code::kCorrupt || unreadable || met_its_rot()),
                "{} was refused: {}", token, result.error->what());
         return scheduler.after(random.between(1ms, 40ms), try_another);
       }
