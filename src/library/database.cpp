@@ -135,6 +135,14 @@ Batch& Batch::set_id(Bytes id, uint64_t since) {
 }
 
 struct View::Impl {
+  Impl(std::shared_ptr<OwnedStore> owned, SnapshotPtr viewed)
+      : store(std::move(owned)), snapshot(std::move(viewed)) {}
+  Impl(const Impl&) = delete;
+  ~Impl() {
+    // Letting it go takes locks, which a thread of the parent may have held at the fork.
+    if (store->inherited()) std::ignore = std::make_unique<SnapshotPtr>(std::move(snapshot)).release();
+  }
+
   void scan(Bytes start, Bytes end, Direction direction, const Visitor& visit) const {
     with_public_errors([&] { read().scan({std::string(start), std::string(end)}, direction, visit); });
   }
