@@ -11,7 +11,8 @@ Sixty slow followers resume a snapshot of 200 MB after a restart of the primary,
 | Encode a slice for each, and end the body | Each slice begins with the changes to what is built, so under load it may never get further. |
 | **One limit for all chunks, and encoders that free their buffers between chunks** | Kept: 111 MB. A rested encoder reads its parents again for each chunk. |
 
-Bounded memory and "no follower waits for another's link" conflict once the next chunks of all bodies exceed both the spools' room and the limit. Memory wins. Narrow links get only half of it, so a depot still passes.
+Bounded memory and "no follower waits for another's link" conflict once the next chunks of all bodies exceed both the spools' room and the limit. At first all bodies had the one limit, and 16 slow followers of 8 MB values held up a synchronous
+commit for 13 s. So it now stops only bodies for one follower alone. Shared ones go on to four times as much.
 
 Resumed bodies join a version that another body holds. My first version rejoined the very version that had just been ended for keeping too many pages, and the simulator showed four followers
 that were cut off every few seconds. Such a version is no longer joined.

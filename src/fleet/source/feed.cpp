@@ -193,7 +193,8 @@ bool Feed::reads_its_disk() const { return cache_bytes_ != 0 && context_.data_ou
 bool Feed::send_body(const std::optional<Floors>& floors) {
   const Duration spacing =
       loading_ ? std::min(std::max(spacing_, chain_->pace()), context_.tuning.heartbeat) : spacing_;
-  if (last_body_ && context_.now() < *last_body_ + spacing) return false;
+  const bool abandoned = position_ && head() && head()->position.lineage->abandons(position_->point());
+  if (last_body_ && context_.now() < *last_body_ + spacing && !abandoned) return false;
   const bool repair = want_ && want_->damaged();
   Need need = need_of(context_.tuning, head(), position_, held_);
   const bool level = repair && need.head && position_ && position_->point() == need.head->position.point();

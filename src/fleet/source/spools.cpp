@@ -15,6 +15,7 @@ constexpr size_t kManyBodies = 256;
 constexpr uint64_t kLeastBudget = uint64_t{64} << 20;
 // What a slow reader keeps: one chunk that it applies, one that it is sent, and two ahead.
 constexpr uint64_t kChunksPerBody = 4;
+constexpr uint64_t kSharedMemoryFactor = 4;
 
 }  // namespace
 
@@ -181,13 +182,14 @@ void Spools::encode(bool tick) {
   }
 }
 
-// Narrow links keep a chunk for long, so they leave some to the rest. Short bodies have some to themselves,
-// so that a follower just out of step never waits for a crowd.
+// Bodies for one follower alone come in crowds, and a few large values take them past any limit. So those
+// that are shared, which commits may be waiting for, have a far higher one.
 bool Spools::has_memory_for(const Entry& entry, unsigned walking) const {
   const uint64_t chunk = context_.tuning.chunk_bytes;
   const uint64_t held = (space_.spent() ? space_.memory_bytes : 0) + space_.expected_bytes + walking * chunk;
   const uint64_t most = context_.tuning.spool_memory_bytes;
-  return held < (entry.recent ? most : entry.body->narrow() ? most / 2 : most - most / 4);
+  if (entry.shareable) return held < kSharedMemoryFactor * most;
+  return held < (entry.body->narrow() ? most / 2 : most - most / 4);
 }
 
 // Links are waiting, so they get what others have sent already, or will not send for long.

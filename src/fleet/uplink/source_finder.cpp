@@ -48,8 +48,10 @@ void SourceFinder::probe(const std::string& current, bool patient) {
   for (const std::string& address : addresses_) {
     if (address != current) leads_.push_back({address, Approach::kConfigured});
   }
-  if (!patient) {
+  // A borrowed relay that is late may have a pace, and so stay late.
+  if (!patient || (next_look_home_ && !current.empty())) {
     failing_since_ = failing_since_.value_or(context_.now());
+    if (patient) failing_since_ = context_.now() - context_.tuning.absent_after;
     if (auto listed = next_listed(); listed && listed->address != current)
       leads_.push_back(std::move(*listed));
   }
@@ -69,16 +71,16 @@ std::optional<SourceFinder::Lead> SourceFinder::next_listed() {
     return std::nullopt;
   next_listed_ = now + context_.jittered(context_.tuning.report_interval);
   std::vector<const std::string*> relays;
-  size_t configured = 0;
+  std::set<std::string> configured = met_relays_;
   for (const auto& [id, follower] : fleet_.followers) {
     if (std::ranges::find(addresses_, follower.address) != addresses_.end()) {
-      ++configured;
+      configured.insert(follower.address);
     } else if (id != context_.id && !follower.address.empty() && !follower.replaced) {
       relays.push_back(&follower.address);
     }
   }
   // One that was given only relays, as on a ship, is meant to stay below them.
-  if (relays.empty() || (configured >= addresses_.size() && !met_primary_)) return std::nullopt;
+  if (relays.empty() || (configured.size() >= addresses_.size() && !met_primary_)) return std::nullopt;
   listed_ = *relays[listed_turn_++ % relays.size()];
   return Lead{listed_, Approach::kConfigured};
 }
@@ -161,6 +163,8 @@ void SourceFinder::opened(Call& call) {
     return closed(call, Error(Code::kNoAuth, "its token has been revoked"));
   }
   met_primary_ = met_primary_ || call.link->peer().is_primary;
+  if (!call.link->peer().is_primary && std::ranges::find(addresses_, call.address) != addresses_.end())
+    met_relays_.insert(call.address);
   for (CallPtr& other : dials_) {
     if (other.get() == &call) {
       greeting_ = other;
@@ -177,7 +181,10 @@ void SourceFinder::opened(Call& call) {
 
 void SourceFinder::greet(Hello hello) {
   hello.approach = greeting_->approach;
-  hello.patient = patient_;
+  // Relays that are in step get the first turn.
+  const bool choosy = greeting_->address == listed_ && failing_since_ &&
+                      context_.now() - *failing_since_ < 2 * context_.tuning.absent_after;
+  hello.patient = patient_ || choosy;
   // So that a relay which is cut off too takes it only to give it a newer version.
   if (greeting_->address == listed_ && hello.follower.row.source.empty()) hello.follower.row.source = listed_;
   hello.follower.round_trip_ms = to_millis(round_trip_);

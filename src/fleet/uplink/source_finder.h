@@ -3,6 +3,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "fleet/uplink/call.h"
 
@@ -97,6 +98,7 @@ class SourceFinder final : private Call::Owner {
   size_t listed_turn_;
   std::string listed_;                     // the last address that was taken from the list
   std::optional<Instant> next_look_home_;  // set while its source is such a one
+  std::set<std::string> met_relays_;       // the configured addresses at which a relay has answered
   std::deque<Shunned> shunned_;
   std::vector<CallPtr> dials_;
   CallPtr greeting_;
