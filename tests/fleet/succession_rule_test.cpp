@@ -178,6 +178,7 @@ class SuccessionRule : public Fleet, public testing::WithParamInterface<unsigned
     take_down(heir);
     network.set_protocol(heir.name, kFleetProtocol);
     std::optional<Version> from;
+    bool untold = false;
     try {
       const FleetAccess fleet = access_from(heir);
       const Prepared prepared = prepare_promotion(fleet, heir.options, {});
@@ -186,9 +187,11 @@ class SuccessionRule : public Fleet, public testing::WithParamInterface<unsigned
       note(fmt::format("promoting {} passes at version {}", heir.name, prepared.reached));
     } catch (const Error& error) {
       note(fmt::format("promoting {} is refused: {}", heir.name, error.what()));
+      untold = std::string_view(error.what()).contains("could not be told");
     }
     stop(heir);
-    return from;
+    // The error says to promote again.
+    return untold ? try_promoting(heir) : from;
   }
 
   bool restores(Host& host) {

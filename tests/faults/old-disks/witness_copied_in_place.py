@@ -26,7 +26,7 @@ before = read(f, "k")
 f.stop()
 put_data_back()
 for name in os.listdir(backup):
-    if CONTROL or not filecmp.cmp(f"{backup}/{name}", f"{f.state}/{name}", shallow=False):
+    if CONTROL or not filecmp.cmpfiles(backup, f.state, [name], shallow=False)[0]:
         shutil.copyfile(f"{backup}/{name}", f"{f.state}/{name}")
 link.cut = True
 after = read(f.start(), "k", 4)
