@@ -34,9 +34,14 @@ void Core::note(const Contact& member) {
 }
 
 GroupRecord Core::record_for(const Contact& primary) const {
-  GroupRecord record{log.state().group, log.term(), primary.name, {}, engine.latest_jump()};
+  GroupRecord record{log.state().group, log.term(), primary.name, {}, engine.latest_jump(), committed_place()};
   for (const Contact& member : log.config().members) record.addresses.push_back(latest(member).fleet_address);
   return record;
+}
+
+Place Core::committed_place() const {
+  const Index index = std::clamp(committed_, log.base().index, log.last());
+  return {log.term_at(index), index};
 }
 
 void Core::commit(Index index) {

@@ -35,6 +35,10 @@ class Core {
   [[nodiscard]] GroupRecord record_for(const Contact& primary) const;
 
   [[nodiscard]] Index committed() const { return committed_; }
+  [[nodiscard]] Place committed_place() const;
+  [[nodiscard]] Place log_end() const { return {log.term_at(log.last()), log.last()}; }
+  // What the coordinator last said that this group had committed.
+  [[nodiscard]] Place recorded() const { return registry.record().committed_by(log.state().group); }
   // And readable.
   [[nodiscard]] Index applied() const { return applied_; }
   // Entries are applied once this member has synced them, so that its store is never ahead of its log.

@@ -78,7 +78,7 @@ void Election::ask(uint64_t poll) {
 void Election::claim_if_polled() {
   if (claiming_ || !has_majority(willing_)) return;
   claiming_ = true;
-  core_.registry.claim(core_.record_for(core_.self),
+  core_.registry.claim(core_.record_for(core_.self), core_.log_end(),
                        [this, poll = poll_](const std::expected<Term, Error>& term) {
                          claiming_ = false;
                          const bool wanted = std::exchange(poll_, 0) == poll;
@@ -127,8 +127,7 @@ void Election::count() {
 
 void Election::take(const Contact& from, const VoteRequest& request) {
   GroupLog& log = core_.log;
-  const bool complete =
-      std::pair(request.last_term, request.last_index) >= std::pair(log.term_at(log.last()), log.last());
+  const bool complete = Place{request.last_term, request.last_index} >= core_.log_end();
   if (request.poll != 0) return core_.send(from.fleet_address, Vote{request.poll, complete});
   if (!complete || (log.state().voted_for != 0 && log.state().voted_for != from.id)) return;
   log.promise([&](MemberState& state) { state.voted_for = from.id; });

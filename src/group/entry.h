@@ -20,6 +20,14 @@ using MemberId = uint64_t;
 
 constexpr size_t kMostMembers = 7;
 
+// Of an entry. A log that ends at or after a committed entry's place has that entry.
+struct Place {
+  Term term = 0;
+  Index index = 0;
+
+  auto operator<=>(const Place&) const = default;
+};
+
 struct Contact {
   MemberId id = 0;
   std::string name;

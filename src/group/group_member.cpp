@@ -211,6 +211,8 @@ void GroupMember::take(const Contact& from, Term term, const Append& append) {
     lead_ = from.fleet_address;
     return;
   }
+  // It may have been rolled back to before a later term, which only the coordinator can tell it.
+  if (!consulted_) return;
   // The answer's term tells it that it was deposed.
   if (term < core_.log.term()) return core_.send(from.fleet_address, Appended());
   enter_term(term);

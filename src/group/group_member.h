@@ -6,6 +6,7 @@
 #include "group/election.h"
 #include "group/fleet_port.h"
 #include "group/leader.h"
+#include "group/record_pace.h"
 #include "group/standby.h"
 #include "group/twins.h"
 
@@ -55,6 +56,7 @@ class GroupMember {
 
   // In group_member_joining.cpp.
   void consult_coordinator();
+  [[nodiscard]] bool should_record_commits() const;
   void announce_move(GroupRecord& record) const;
   void heed(const GroupRecord& record);
   void found();
@@ -89,6 +91,9 @@ class GroupMember {
   std::optional<Leader::Successor> successor_;  // that has yet to take over
   Instant successor_due_;
   bool consulting_ = false;
+  bool consulted_ = false;  // since its start, whether or not the coordinator answered
+  RecordPace record_pace_;
+  Instant next_record_;
   bool founding_ = false;
   std::string founding_failure_;
   Instant next_consultation_;

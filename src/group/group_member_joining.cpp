@@ -6,12 +6,29 @@
 
 namespace tidemark::group {
 
+// While all members have an entry, the rollback of one cannot lose it, so the coordinator is spared.
+bool GroupMember::should_record_commits() const {
+  const Place committed = core_.committed_place();
+  const Place recorded = core_.recorded();
+  if (committed <= recorded || context_.now() < next_record_) return false;
+  // Its last chance, once it is clear that no election follows.
+  if (standby_) return standby_->primary() == nullptr && standby_->silence() > 2 * context_.tuning.silence;
+  if (!leader_ || leader_->switching_over()) return false;
+  if (!leader_->in_touch() || (leader_->established() && recorded.term < committed.term)) return true;
+  const Index config = core_.log.config_index();
+  return record_pace_.allows(context_.now()) &&
+         (leader_->leaves_one_behind() || (recorded.index < config && config <= committed.index));
+}
+
 void GroupMember::consult_coordinator() {
-  if (consulting_ || context_.now() < next_consultation_ || !core_.log.promised()) return;
+  if (consulting_ || !core_.log.promised()) return;
+  const bool records = should_record_commits();
+  if (!records && context_.now() < next_consultation_) return;
   consulting_ = true;
   core_.registry.update(
-      [this](GroupRecord& record) {
+      [this, records](GroupRecord& record) {
         const MemberState& state = core_.log.state();
+        const Place committed = std::max(record.committed_by(state.group), records ? core_.committed_place() : Place());
         if (record.group == 0 && state.may_found && core_.log.last() == 0 &&
             (state.group == 0 || state.group == state.id)) {
           record = {state.id, 0, core_.self.name, {core_.self.fleet_address}, core_.engine.latest_jump()};
@@ -25,10 +42,17 @@ void GroupMember::consult_coordinator() {
         } else if (standby_ && standby_->primary() == nullptr) {
           announce_move(record);
         }
+        if (record.group == state.group) record.committed = committed;
       },
-      [this](const std::expected<GroupRecord, Error>& record) {
+      [this, records, before = core_.recorded()](const std::expected<GroupRecord, Error>& record) {
         consulting_ = false;
+        consulted_ = true;
         const GroupTuning& tuning = context_.tuning;
+        if (records && core_.recorded() > before) {
+          record_pace_.note_write(context_.now());
+        } else if (records) {
+          next_record_ = context_.now() + tuning.silence;
+        }
         next_consultation_ =
             context_.now() + (core_.log.last() == 0 ? tuning.retry : tuning.coordinator_interval);
         if (record) heed(*record);
@@ -51,6 +75,7 @@ void GroupMember::announce_move(GroupRecord& record) const {
 }
 
 void GroupMember::heed(const GroupRecord& record) {
+  if (core_.log.last() != 0) enter_term(core_.recorded().term);
   if (core_.log.last() != 0 || record.group == 0 || founding_) return;
   if (record.group != core_.log.state().group)
     core_.log.promise([&](MemberState& state) { state.group = record.group; });

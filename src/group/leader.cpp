@@ -127,6 +127,8 @@ void Leader::take(const Contact& from, const Appended& answer) {
     other.trouble = Error(answer.no_space ? Code::kNoSpace : Code::kReadOnly, plain_text(answer.trouble));
   other.heard = core_.context.now();
   other.promised = std::max(other.promised, Instant(Duration(answer.stamp)));
+  // It may have been rolled back, and lack what it once answered for.
+  if (answer.retry_at) other.synced = std::min(other.synced, *answer.retry_at);
   other.synced = std::max(other.synced, std::min(answer.synced, log_.last()));
   other.fit = answer.fit && !answer.retry_at;
   other.version = answer.version;
@@ -320,6 +322,12 @@ bool Leader::can_commit() const {
   }) < tuning_.silence;
 }
 
+bool Leader::leaves_one_behind() const {
+  return std::ranges::any_of(others_, [&](const auto& each) {
+    return log_.config().has(each.first) && each.second.synced < committed_before_.front();
+  });
+}
+
 std::optional<Error> Leader::unfit() const {
   if (auto why = core_.unfit(); why || log_.config().has(core_.self.id)) return why;
   return Error(Code::kReadOnly, "it has been removed from the group");
@@ -397,6 +405,10 @@ void Leader::tick() {
   for (auto& [id, other] : others_) {
     send(other, now - other.sent >= tuning_.heartbeat || other.told_shown < core_.applied());
     beat_past_entries(other);
+  }
+  if (now >= next_sample_) {
+    committed_before_ = {committed_before_.back(), core_.committed()};
+    next_sample_ = now + tuning_.heartbeat;
   }
   copies_.tick();
   wait_for_those_behind();

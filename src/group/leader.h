@@ -29,6 +29,8 @@ class Leader {
   [[nodiscard]] bool in_touch() const;
   // Whether a majority has lately been able to sync, this member's own disk aside.
   [[nodiscard]] bool can_commit() const;
+  // Whether a member that counts has lacked a committed entry for a while.
+  [[nodiscard]] bool leaves_one_behind() const;
   // It has all that had been committed by then.
   [[nodiscard]] Instant current_at() const;
   // Whether it has committed and applied an entry of its own.
@@ -153,6 +155,9 @@ class Leader {
   Instant asked_after_;                                       // every member has been sent a later stamp
   bool seeks_heir_ = false;
   Instant next_move_for_room_;
+  // How far it had committed at two recent times, the earlier first.
+  std::array<Index, 2> committed_before_{};
+  Instant next_sample_;
   Instant ids_hoped_for_ = began_;
   std::shared_ptr<bool> giving_up_ids_;
   std::deque<Change> changes_;

@@ -187,7 +187,7 @@ void Leader::choose_successor() {
 
   // Before any commit waits, so that a coordinator that is slow or down costs them nothing.
   successor_->member = *best;
-  core_.registry.claim(core_.record_for(*best),
+  core_.registry.claim(core_.record_for(*best), core_.log_end(),
                        [this, wanted = std::weak_ptr(successor_)](const std::expected<Term, Error>& term) {
                          if (wanted.expired()) return;
                          if (!term)

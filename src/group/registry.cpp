@@ -42,6 +42,8 @@ GroupRecord Registry::parse(const Coordinator::Value& value) const {
               json::value_to<std::vector<std::string>>(stored.at("members"))};
     if (const json::value* jump = stored.as_object().if_contains("jump"))
       record.jump = jump->to_number<Version>();
+    if (const json::value* place = stored.as_object().if_contains("committed"))
+      record.committed = {place->at("term").to_number<Term>(), place->at("index").to_number<Index>()};
   } catch (const std::exception&) {
     fail(Code::kInvalid, "what etcd holds for the group {} is no group's record; delete it", context_.name);
   }
@@ -52,10 +54,12 @@ GroupRecord Registry::parse(const Coordinator::Value& value) const {
 }
 
 std::string Registry::text_of(const GroupRecord& record) const {
+  const json::object committed{{"term", record.committed.term}, {"index", record.committed.index}};
   return json::serialize(json::object{{"database", database_},
                                       {"founder", record.group},
                                       {"jump", record.jump},
                                       {"term", record.term},
+{"committed", committed},
                                       {"primary", record.primary},
                                       {"members", json::value_from(record.addresses)}});
 }
@@ -91,22 +95,35 @@ void Registry::update(std::function<void(GroupRecord&)> change, Done<GroupRecord
       }));
 }
 
-void Registry::claim(GroupRecord wanted, Done<Term> done) {
-  update(
-      [this, wanted = std::move(wanted)](GroupRecord& record) {
-        if (record.bars(wanted)) {
-          fail(Code::kInvalid,
-               "the name {} now belongs to another group; to join that, empty this member's directory",
-               context_.name);
-        }
-        const Term term = std::max(record.term, wanted.term) + 1;
-        record = wanted;
-        record.term = term;
-      },
-      [done = std::move(done)](const std::expected<GroupRecord, Error>& record) mutable {
-        if (!record) return done(std::unexpected(record.error()));
-        done(record->term);
-      });
+void Registry::claim(GroupRecord wanted, Place end, Done<Term> done) {
+  try_claim(std::move(wanted), end, std::nullopt, std::move(done));
+}
+
+void Registry::try_claim(GroupRecord wanted, Place end, std::optional<Term> found, Done<Term> done) {
+  const auto met = std::make_shared<std::optional<Term>>();  // set if it goes on to take the next
+  const auto take_next_term = [this, wanted, end, found, met](GroupRecord& record) {
+    if (record.bars(wanted)) {
+      fail(Code::kInvalid,
+           "the name {} now belongs to another group; to join that, empty this member's directory",
+           context_.name);
+    }
+    const Place committed = record.committed_by(wanted.group);
+    if (end < committed || found.value_or(record.term) != record.term) return;
+    *met = record.term;
+    const Term term = std::max(record.term, wanted.term) + 1;
+    record = wanted;
+    record.term = term;
+    record.committed = std::max(committed, wanted.committed);
+  };
+  update(take_next_term, [this, wanted = std::move(wanted), end, found, met, done = std::move(done)](
+                             const std::expected<GroupRecord, Error>& record) mutable {
+    // What came between may have been no rival's claim, but word of a commit.
+    if (!record && record.error().code() == Code::kConflict && !found)
+      return try_claim(std::move(wanted), end, *met, std::move(done));
+    if (!record) return done(std::unexpected(record.error()));
+    if (*met) return done(record->term);
+    done(std::unexpected(Error(Code::kConflict, "another member has gone further meanwhile; try again")));
+  });
 }
 
 }  // namespace tidemark::group

@@ -1,5 +1,5 @@
-// The group's record in the coordinator: which group has that name, its term, its primary, and where its
-// members are.
+// The group's record in the coordinator: which group has that name, its term, its primary, where its
+// members are, and an entry that every later primary must have.
 #pragma once
 
 #include <mutex>
@@ -17,7 +17,10 @@ struct GroupRecord {
   std::vector<std::string> addresses;
   // The last restore or promotion before the group was founded. Of two groups, the later has the name.
   Version jump = 0;
+  // A member that was rolled back to a snapshot cannot tell so, and would help to elect a log without it.
+  Place committed;
 
+  [[nodiscard]] Place committed_by(uint64_t asker) const { return asker == group ? committed : Place(); }
   [[nodiscard]] bool bars(const GroupRecord& other) const {
     return group != 0 && group != other.group && jump >= other.jump;
   }
@@ -34,8 +37,9 @@ class Registry {
   // Reads the record, and stores what `change` makes of it, if that differs. Ends with the stored record, or
   // with kConflict if another member came between.
   void update(std::function<void(GroupRecord&)> change, Done<GroupRecord> done);
-  // Takes a term above both the record's and `wanted.term`, for `wanted.primary`.
-  void claim(GroupRecord wanted, Done<Term> done);
+  // Takes a term above both the record's and `wanted.term`, for `wanted.primary`, whose log ends at `end`.
+  // Ends with kConflict if that is before the record's committed entry.
+  void claim(GroupRecord wanted, Place end, Done<Term> done);
 
   // As last read.
   [[nodiscard]] const GroupRecord& record() const { return record_; }
@@ -49,6 +53,8 @@ class Registry {
 
   template <class T>
   Done<T> on_loop(Done<T> done);
+  // `found` is the term that a first try met.
+  void try_claim(GroupRecord wanted, Place end, std::optional<Term> found, Done<Term> done);
   [[nodiscard]] GroupRecord parse(const Coordinator::Value& value) const;
   [[nodiscard]] std::string text_of(const GroupRecord& record) const;
   std::unexpected<Error> note(const Error& error);

@@ -1,5 +1,6 @@
 // A member's files: slips that are put right, machines that are put back, and restores that are cut short.
 #include "group/leave.h"
+#include "group/record_pace.h"
 #include "sim/group_scenario.h"
 
 namespace tidemark::sim {
@@ -74,6 +75,111 @@ TEST_F(Member, OneWhoseFilesWereAllCopiedBackMakesNoMajority) {
   EXPECT_THAT(copied.status().state_reason, HasSubstr("casts no vote"));
   region.start(old);
   goes_on(region);
+}
+
+// Unlike copied files, these cannot be told from the originals.
+class RolledBack : public Member {
+ protected:
+  void take_snapshot(const Machine& machine) { snapshot_.copy_tree(machine.disk, "/", "/"); }
+  void roll_back(Region& region, Machine& machine) {
+    region.stop(machine, Stop::kKill);
+    machine.disk.copy_tree(snapshot_, "/", "/");
+    region.forget_shown(machine);
+    region.start(machine);
+  }
+
+ private:
+  SimDisk snapshot_;
+};
+
+TEST_F(RolledBack, AMemberMakesNoMajorityWithOneThatWasBehind) {
+  for (const bool of_primary : {false, true}) {
+    for (const bool in_the_outage : {false, true}) {
+      Region& region = begin();
+      Machine& behind = *region.standbys().back();
+      Machine* rolled = region.standbys().front();
+      Machine* other = region.primary();
+      if (of_primary) std::swap(rolled, other);
+      if (!in_the_outage) take_snapshot(*rolled);
+      region.stop(behind, Stop::kKill);
+      region.run_for(1s);
+      if (in_the_outage) take_snapshot(*rolled);
+      region.run_for(2s);
+      region.stop(*other, Stop::kPowerLoss);
+      roll_back(region, *rolled);
+      region.start(behind);
+      region.run_for(10s);
+      EXPECT_EQ(region.primary(), nullptr);
+      EXPECT_THAT(rolled->status().state_reason, HasSubstr("lacks commits"));
+      EXPECT_EQ(group_of(*rolled).coordinator_trouble, "");
+      region.start(*other);
+      goes_on(region);
+    }
+  }
+}
+
+// By then the primary writes to etcd only every few seconds.
+TEST_F(RolledBack, TheLastMemberThatRunsRecordsEveryCommit) {
+  for (const bool of_primary : {false, true}) {
+    Region& region = begin();
+    Machine& behind = *region.standbys().back();
+    Machine* rolled = region.standbys().front();
+    Machine* other = region.primary();
+    if (of_primary) std::swap(rolled, other);
+    region.stop(behind, Stop::kKill);
+    region.run_for(60s);
+    const uint64_t revision = region.coordinator.value().revision;
+    region.run_until([&] { return region.coordinator.value().revision != revision; });
+    region.run_for(200ms);
+    take_snapshot(*rolled);
+    region.run_for(1s);
+    region.stop(*rolled, Stop::kKill);
+    region.run_for(2s);
+    region.stop(*other, Stop::kPowerLoss);
+    roll_back(region, *rolled);
+    region.start(behind);
+    region.run_for(10s);
+    EXPECT_EQ(region.primary(), nullptr);
+    region.start(*other);
+    goes_on(region);
+  }
+}
+
+TEST_F(RolledBack, AMemberThatForgotALaterTermDoesNotServeTheDeposedPrimary) {
+  Region& region = begin();
+  Machine& old = *region.primary();
+  const std::vector<Machine*> others = region.standbys();
+  region.network.isolate(old.name);
+  take_snapshot(*others.front());
+  old.pause_for(4s);
+  region.run_for(3900ms);
+  region.stop(*others.back(), Stop::kKill);
+  region.coordinator.longest_delay = 400ms;
+  roll_back(region, *others.front());
+  region.network.heal();
+  region.run_for(10s);
+  EXPECT_EQ(region.primary(), nullptr);
+  region.coordinator.longest_delay = 3ms;
+  region.start(*others.back());
+  goes_on(region);
+}
+
+TEST_F(Member, EtcdIsWrittenOnlyWhileOneIsBehindAndThenEverLessOften) {
+  Region& region = begin();
+  const uint64_t revision = region.coordinator.value().revision;
+  region.run_for(20s);
+  EXPECT_EQ(region.coordinator.value().revision, revision);
+
+  group::RecordPace pace;
+  unsigned writes = 0;
+  Instant last;
+  for (Instant now = last; now < Instant(240h); now += 1s) {
+    if (!pace.allows(now)) continue;
+    ASSERT_LE(now - std::exchange(last, now), 62s);
+    pace.note_write(now);
+    ++writes;
+  }
+  EXPECT_LE(writes, 240 * 60 + 480);
 }
 
 // Its volumes are cloned and its name is kept, so only the primary can tell.
