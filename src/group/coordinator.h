@@ -1,5 +1,5 @@
-// One value that a group's members change by compare-and-swap: a key in etcd. No answer rests on it, so it
-// may be down, lose the value or bring back an old one.
+// One value that a group's members change by compare-and-swap: a key in etcd. Only a rollback of a member
+// needs it, so it may be down, lose the value or bring back an old one.
 #pragma once
 
 #include <string>

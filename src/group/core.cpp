@@ -34,7 +34,8 @@ void Core::note(const Contact& member) {
 }
 
 GroupRecord Core::record_for(const Contact& primary) const {
-  GroupRecord record{log.state().group, log.term(), primary.name, {}, engine.latest_jump(), committed_place()};
+  GroupRecord record{log.state().group,    log.term(),       primary.name, {},
+                     engine.latest_jump(), committed_place()};
   for (const Contact& member : log.config().members) record.addresses.push_back(latest(member).fleet_address);
   return record;
 }

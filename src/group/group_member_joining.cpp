@@ -28,7 +28,8 @@ void GroupMember::consult_coordinator() {
   core_.registry.update(
       [this, records](GroupRecord& record) {
         const MemberState& state = core_.log.state();
-        const Place committed = std::max(record.committed_by(state.group), records ? core_.committed_place() : Place());
+        const Place committed =
+            std::max(record.committed_by(state.group), records ? core_.committed_place() : Place());
         if (record.group == 0 && state.may_found && core_.log.last() == 0 &&
             (state.group == 0 || state.group == state.id)) {
           record = {state.id, 0, core_.self.name, {core_.self.fleet_address}, core_.engine.latest_jump()};

@@ -59,7 +59,7 @@ std::string Registry::text_of(const GroupRecord& record) const {
                                       {"founder", record.group},
                                       {"jump", record.jump},
                                       {"term", record.term},
-{"committed", committed},
+                                      {"committed", committed},
                                       {"primary", record.primary},
                                       {"members", json::value_from(record.addresses)}});
 }
@@ -115,8 +115,8 @@ void Registry::try_claim(GroupRecord wanted, Place end, std::optional<Term> foun
     record.term = term;
     record.committed = std::max(committed, wanted.committed);
   };
-  update(take_next_term, [this, wanted = std::move(wanted), end, found, met, done = std::move(done)](
-                             const std::expected<GroupRecord, Error>& record) mutable {
+  update(take_next_term, [this, wanted = std::move(wanted), end, found, met,
+                          done = std::move(done)](const std::expected<GroupRecord, Error>& record) mutable {
     // What came between may have been no rival's claim, but word of a commit.
     if (!record && record.error().code() == Code::kConflict && !found)
       return try_claim(std::move(wanted), end, *met, std::move(done));

@@ -197,7 +197,8 @@ std::string Standby::trouble() const {
            core_.registry.trouble();
   if (core_.log.last() == 0) return "this member has yet to reach the group's primary";
   if (core_.log_end() < core_.recorded()) {
-    return "this member hears no primary, and lacks commits that the group has made; bring back a member that "
+    return "this member hears no primary, and lacks commits that the group has made; bring back a member "
+           "that "
            "has them, or see 'A majority is gone' in the manual";
   }
   return "this member hears no primary that has a majority; if that lasts, bring a member back, or see 'A "
