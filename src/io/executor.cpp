@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <atomic>
 #include <condition_variable>
+#include <csignal>
 #include <deque>
 #include <list>
 #include <map>
@@ -25,6 +26,24 @@ constexpr Duration kAwake = std::chrono::microseconds(300);
 constexpr unsigned kLeastCoresToSpin = 16;
 
 thread_local bool stays_awake = false;
+
+// A new thread inherits the mask. Signals for the process then go to the program's own threads, as one that
+// uses sigwait() needs. Those of a fault or a profiler must reach the thread that they concern.
+class SignalsBlocked {
+ public:
+  SignalsBlocked() {
+    sigset_t blocked;
+    sigfillset(&blocked);
+    for (const int own : {SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGPROF, SIGSEGV, SIGSYS, SIGTRAP})
+      sigdelset(&blocked, own);
+    pthread_sigmask(SIG_BLOCK, &blocked, &before_);
+  }
+  SignalsBlocked(const SignalsBlocked&) = delete;
+  ~SignalsBlocked() { pthread_sigmask(SIG_SETMASK, &before_, nullptr); }
+
+ private:
+  sigset_t before_{};
+};
 
 class ThreadPool final : public Executor {
  public:
@@ -95,6 +114,7 @@ class ThreadPool final : public Executor {
 
   bool add_thread() {
     try {
+      const SignalsBlocked blocked;
       threads_.emplace_back([this] { work(); });
     } catch (const std::system_error& error) {
       // Fewer threads only cost time. With none, tasks would wait unseen, and a poster cannot undo its work.

@@ -1,4 +1,5 @@
 // Where a program may keep a Database. The run under AddressSanitizer is the strict one.
+#include <csignal>
 #include <thread>
 
 #include "library/database_fixture.h"
@@ -42,6 +43,23 @@ TEST_F(Lifetime, AGlobalCommitsAndClosesDuringExit) {
   EXPECT_EXIT(program(), ExitedWithCode(0), "");
   EXPECT_EXIT(program(), ExitedWithCode(0), "");
   EXPECT_EQ(slots_of(directory_, "last"), 500);
+}
+
+TEST_F(Lifetime, AProgramThatBlocksASignalAfterOpeningGetsItFromSigwait) {
+  const auto program = [&] {
+    Database database(directory_);
+    book(database, "first");
+    sigset_t awaited;
+    sigemptyset(&awaited);
+    sigaddset(&awaited, SIGTERM);
+    pthread_sigmask(SIG_BLOCK, &awaited, nullptr);
+    kill(getpid(), SIGTERM);
+    book(database, "second");
+    int got = 0;
+    sigwait(&awaited, &got);
+    std::_Exit(got);
+  };
+  EXPECT_EXIT(program(), ExitedWithCode(SIGTERM), "");
 }
 
 TEST_F(Lifetime, AThreadLocalCommitsAndClosesAsItsThreadEnds) {
