@@ -71,6 +71,18 @@ def test_no_cell_of_a_csv_export_is_a_formula(lab, primary):
     assert [(row["key"], row["value"]) for row in rows] == [("", ""), ("b", ""), ("c", ""), ("d", "-5")]
 
 
+def test_no_base64_cell_of_a_csv_export_is_a_formula(lab, primary):
+    expected = {bytes([first, 0, 1]): bytes([first, 0, 2]) for first in range(256)} | {b"'+a": b"'+b"}
+    primary.put(expected)
+    lab.run("export", primary.address, "all.csv")
+    rows = parse((lab.directory / "all.csv").read_bytes(), "csv")
+    assert not [cell for row in rows for cell in row.values() if cell.startswith("+")]
+    assert decoded(rows) == expected
+    primary.call("COMMIT", "DELRANGE", "", "")
+    lab.run("import", primary.address, "all.csv")
+    assert primary.contents() == expected
+
+
 def test_an_export_takes_a_range(lab, primary):
     primary.put({"a": "1", "b": "2", "c": "3"})
     lab.run("export", primary.address, "--start", "b", "--end", "c", "--output", "part.csv")

@@ -8,6 +8,9 @@
 namespace tidemark::cli {
 namespace {
 
+// Base64 can begin with a plus sign, and would then be a formula. A spreadsheet takes it for text after this.
+constexpr Bytes kMarkedPlus = "'+";
+
 bool is_header(CsvRow row) {
   const auto has = [&](Field plain, Field encoded) {
     return std::ranges::any_of(row, [&](Bytes name) {
@@ -30,7 +33,9 @@ class TableReader {
         throw BadRecord(
             "this is not UTF-8: save the file as CSV UTF-8, with binary data in the base64 columns");
       }
-      fields[*columns_[index]] = row[index];
+      const Field field = *columns_[index];
+      const bool marked = (field == kKeyBase64 || field == kValueBase64) && row[index].starts_with(kMarkedPlus);
+      fields[field] = Bytes(row[index]).substr(marked ? 1 : 0);
     }
     decoder_.deliver(fields);
   }
@@ -98,6 +103,12 @@ void append_quoted(std::string& out, Bytes text) {
   });
 }
 
+void append_encoded(std::string& out, Bytes bytes) {
+  const size_t start = out.size();
+  append_base64(out, bytes);
+  if (out[start] == '+') out.replace(start, 1, kMarkedPlus);
+}
+
 template <char kSeparator>
 void append_row(std::string& out, Bytes key, Bytes value) {
   const bool key_is_text = is_safe_as_text(key);
@@ -106,9 +117,9 @@ void append_row(std::string& out, Bytes key, Bytes value) {
   out += kSeparator;
   if (value_is_text && !value.empty()) append_quoted(out, value);
   out += kSeparator;
-  if (!key_is_text) append_base64(out, key);
+  if (!key_is_text) append_encoded(out, key);
   out += kSeparator;
-  if (!value_is_text) append_base64(out, value);
+  if (!value_is_text) append_encoded(out, value);
   out += "\r\n";
 }
 
