@@ -144,6 +144,16 @@ def test_a_transaction_with_a_bad_request_does_nothing(wire, spoiler):
     assert wire.call("RANGE", "", "")[2] == []
 
 
+@pytest.mark.parametrize(
+    "spoiler",
+    ["RANGE a b UP", "RANGE a b LIMIT x", "CHANGES x a b", "AT x READ a", "AT 1 READ", "AT 1 PIN x"],
+)
+def test_a_badly_worded_read_is_refused_when_it_is_queued(wire, spoiler):
+    wire.call("MULTI")
+    assert wire.call(*spoiler.split()).startswith("ERR")
+    assert wire.call("EXEC").startswith("EXECABORT")
+
+
 def test_a_transaction_of_reads_sees_one_version(primary, wire):
     wire.call("MULTI")
     wire.call("READ", "a")

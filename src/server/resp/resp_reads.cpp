@@ -6,9 +6,13 @@
 namespace tidemark::server {
 namespace {
 
+Arguments parse_keys(Arguments keys) {
+  if (keys.empty()) fail(Code::kInvalid, "wrong number of arguments; write READ key [key ...]");
+  return keys;
+}
+
 void answer_keys(const Snapshot& snapshot, Arguments keys, Reader& reader, resp::Protocol protocol,
                  std::string& out) {
-  if (keys.empty()) fail(Code::kInvalid, "wrong number of arguments; write READ key [key ...]");
   put_head(out, 3, snapshot.label());
   resp::put_array(out, keys.size());
   const auto begin = [&](size_t size) { resp::begin_bulk(out, size); };
@@ -53,21 +57,41 @@ void answer_range(const Snapshot& snapshot, const RangeQuery& query, Reader& rea
   resp::put_integer(out, more ? 1 : 0);
 }
 
-}  // namespace
+struct At {
+  Version version = 0;
+  Duration renewal{};
+  std::optional<uint64_t> holder;
+};
 
-SnapshotPtr pinned_for(Node& node, Arguments request) {
-  if (!is_word(request[0], "AT")) return nullptr;
+At parse_at(Arguments request) {
   const Version version = require_number(request[1], "the version");
-  if (is_word(request[2], "PIN") && request.size() <= 4)
-    return node.replica().pinned(version, pin_ttl(request.subspan(2)));
+  if (is_word(request[2], "PIN") && request.size() <= 4) return {version, pin_ttl(request.subspan(2))};
   if (is_word(request[2], "PIN") && request.size() == 6 && is_word(request[4], "HOLDER"))
-    return node.replica().pinned(version, pin_ttl(request.subspan(2)), require_number(request[5], "HOLDER"));
+    return {version, pin_ttl(request.subspan(2)), require_number(request[5], "HOLDER")};
   if (!is_word(request[2], "READ") && !is_word(request[2], "RANGE") && !is_word(request[2], "CHANGES")) {
     fail(Code::kInvalid,
          "write AT version READ ..., AT version RANGE ..., AT version CHANGES ... or AT version PIN [ttl_ms "
          "[HOLDER n]]");
   }
-  return node.replica().pinned(version);
+  return {version};
+}
+
+}  // namespace
+
+SnapshotPtr pinned_for(Node& node, Arguments request) {
+  if (!is_word(request[0], "AT")) return nullptr;
+  const At at = parse_at(request);
+  return node.replica().pinned(at.version, at.renewal, at.holder);
+}
+
+void check_read(Arguments request) {
+  if (is_word(request[0], "AT")) {
+    parse_at(request);
+    request = request.subspan(2);
+  }
+  if (is_word(request[0], "READ")) parse_keys(request.subspan(1));
+  if (is_word(request[0], "RANGE")) parse_range(request.subspan(1));
+  if (is_word(request[0], "CHANGES")) parse_changes(request.subspan(1));
 }
 
 Duration pin_ttl(Arguments request) {
@@ -78,7 +102,7 @@ void answer_read(const Snapshot& snapshot, Arguments request, Reader& reader, re
                  std::string& out) {
   if (is_word(request[0], "AT")) request = request.subspan(2);
   if (is_word(request[0], "READ")) {
-    answer_keys(snapshot, request.subspan(1), reader, protocol, out);
+    answer_keys(snapshot, parse_keys(request.subspan(1)), reader, protocol, out);
   } else if (is_word(request[0], "RANGE")) {
     answer_range(snapshot, parse_range(request.subspan(1)), reader, out);
   } else if (is_word(request[0], "CHANGES")) {

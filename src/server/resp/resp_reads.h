@@ -12,6 +12,9 @@ namespace tidemark::server {
 // Throws kExpired.
 SnapshotPtr pinned_for(Node& node, Arguments request);
 
+// Throws what answering it would throw for its wording alone.
+void check_read(Arguments request);
+
 // Of a PIN request.
 Duration pin_ttl(Arguments request);
 

@@ -14,6 +14,7 @@ void Transaction::queue_read(Arguments request) {
   if (spoiled_) return;
   reads_ = true;
   refuse_mix();
+  check_read(request);
   make_room(OwnedArguments::memory_for(request));
   queued_.emplace_back(OwnedArguments(request));
 }
