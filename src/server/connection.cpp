@@ -238,13 +238,6 @@ void Connection::close_after_replies() {
   if (phase_ == Phase::kOpen) phase_ = Phase::kClosing;
 }
 
-// Stock clients then connect again, with the password that they have now.
-void Connection::leave_if_login_ended() {
-  if (!login_.ended(loop_.now())) return;
-  close_after_replies();
-  schedule();
-}
-
 void Connection::refuse(const Error& error, Count reason) {
   if (phase_ != Phase::kOpen) return;
   counters().add(reason);
@@ -377,6 +370,10 @@ void Connection::check() {
                                       : backlog() > 0 && still > limits.stall_timeout) {
       counters().add(Count::kTimedOut);
       close();
+    } else if (awaits_password_check()) {
+      // Guesses that were sent and left must not lengthen the line.
+      if (!peer_ending_) note_progress();
+      if (peer_ending_ && still > kLinger) close();
     } else if (short_of_memory_since_) {
       // Memory that commits hold comes back by itself, so for that the client is only slowed down.
       const size_t budget = context().budget.limit();

@@ -60,6 +60,10 @@ class Connection : public Watcher, public std::enable_shared_from_this<Connectio
   // primary.
   SnapshotPtr current_view(std::optional<Duration> pin = {});
 
+  // Nothing, if the check must wait its turn. No request is taken until then. `again` then runs, and the next
+  // call, which must be for the same password, gives the result.
+  std::optional<Login> check_password(Bytes password, Task again);
+  [[nodiscard]] bool awaits_password_check() const { return place_in_line_ != nullptr; }
   // The client has had an answer that needs no password, so its time to give one begins again.
   void allow_time_to_log_in() { opened_ = loop_.now(); }
   // The connection closes once that password is no longer valid.
@@ -164,6 +168,9 @@ class Connection : public Watcher, public std::enable_shared_from_this<Connectio
 
   const uint64_t demotions_ = loop_.context().node.demotions();
   Login login_;
+  std::optional<Digest> proven_password_;
+  std::shared_ptr<void> place_in_line_;
+  std::optional<Login> checked_in_turn_;
   Instant opened_;
   Instant progressed_;
   Instant peer_took_;           // when it last took any of its replies

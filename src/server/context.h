@@ -9,6 +9,7 @@
 #include "server/budget.h"
 #include "server/change_watch.h"
 #include "server/counters.h"
+#include "server/guess_limit.h"
 #include "server/lag_history.h"
 #include "server/passwords.h"
 #include "server/server.h"
@@ -28,6 +29,7 @@ struct Context {
   std::unique_ptr<Executor> long_pool;
   LagHistory lag_history;
   ChangeWatch change_watch{node};
+  GuessLimit guess_limit{passwords};
   std::atomic<size_t> open_connections = 0;
   std::atomic<size_t> outstanding_commit_bytes = 0;
   std::atomic<size_t> abandoned_commits = 0;  // without a result, and with no client to get it

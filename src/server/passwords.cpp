@@ -16,8 +16,7 @@ Passwords::Passwords(Bytes full, Bytes read_only) : required_(!full.empty() || !
   replace(full, read_only, {});
 }
 
-Login Passwords::check(Bytes password) const {
-  const Digest given = sha256({password});
+Login Passwords::check(const Digest& given) const {
   const std::lock_guard lock(mutex_);
   for (const Known& known : known_) {
     if (CRYPTO_memcmp(known.hash.data(), given.data(), given.size()) == 0 &&

@@ -30,7 +30,7 @@ class Passwords {
 
   [[nodiscard]] bool required() const { return required_; }
   [[nodiscard]] Rights without_password() const { return required() ? Rights::kNone : Rights::kFull; }
-  [[nodiscard]] Login check(Bytes password) const;
+  [[nodiscard]] Login check(const Digest& given) const;
   // Those that it replaces stay valid for `grace`. If it throws, nothing has changed.
   void replace(Bytes full, Bytes read_only, std::chrono::milliseconds grace);
 

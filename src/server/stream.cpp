@@ -1,6 +1,7 @@
 #include "server/stream.h"
 
 #include <linux/sockios.h>
+#include <netinet/in.h>
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 #include <sys/ioctl.h>
@@ -89,6 +90,23 @@ Stream::Stop Stream::tls_stop() const {
 bool Stream::has_decrypted() const { return tls_ && SSL_pending(tls_.get()) > 0; }
 
 bool Stream::in_handshake() const { return tls_ && SSL_is_init_finished(tls_.get()) != 1; }
+
+std::string Stream::origin() const {
+  sockaddr_in6 peer{};
+  socklen_t size = sizeof peer;
+  if (getpeername(fd(), reinterpret_cast<sockaddr*>(&peer), &size) != 0) return {};
+  Bytes address = bytes_of(peer.sin6_addr);
+  if (peer.sin6_family == AF_INET) {
+    address = bytes_of(reinterpret_cast<const sockaddr_in&>(peer).sin_addr);
+  } else if (IN6_IS_ADDR_V4MAPPED(&peer.sin6_addr)) {
+    address.remove_prefix(sizeof(in6_addr) - sizeof(in_addr));
+  } else {
+    return std::string(address.substr(0, sizeof(in6_addr) / 2));  // one machine can use a whole /64
+  }
+  // Any local program can use all of 127/8. The usual address stays apart from the rest.
+  const bool unusual_loopback = address[0] == IN_LOOPBACKNET && address != Bytes("\x7f\0\0\1", 4);
+  return std::string(unusual_loopback ? address.substr(0, 1) : address);
+}
 
 size_t Stream::queued_bytes() const {
   int bytes = 0;

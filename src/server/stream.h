@@ -31,6 +31,8 @@ class Stream {
   Stream(Descriptor socket, const TlsContext& tls);
 
   [[nodiscard]] int fd() const { return socket_.get(); }
+  // Equal for peers that are likely to be one party.
+  [[nodiscard]] std::string origin() const;
   Moved read(std::span<char> into);
   // After a partial write, the next must begin with the bytes that were left.
   Moved write(Bytes bytes);

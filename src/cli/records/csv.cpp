@@ -34,7 +34,8 @@ class TableReader {
             "this is not UTF-8: save the file as CSV UTF-8, with binary data in the base64 columns");
       }
       const Field field = *columns_[index];
-      const bool marked = (field == kKeyBase64 || field == kValueBase64) && row[index].starts_with(kMarkedPlus);
+      const bool marked =
+          (field == kKeyBase64 || field == kValueBase64) && row[index].starts_with(kMarkedPlus);
       fields[field] = Bytes(row[index]).substr(marked ? 1 : 0);
     }
     decoder_.deliver(fields);

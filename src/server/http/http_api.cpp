@@ -56,14 +56,17 @@ void HttpConnection::authorize(const HttpHead& head) {
   // Probes carry no password and any Host, and learn only the node's state.
   if (path != "/healthz" && path != "/readyz" && path != "/primaryz") {
     refuse_other_origins(head, context());
-    Login login = login_of(head, context().passwords);
-    const Rights rights = login.rights;
+    std::optional<Login> login = Login{context().passwords.without_password()};
+    if (const auto password = password_of(head))
+      login = check_password(*password, [this] { advance([this] { admit(); }); });
+    if (!login) return;
+    const Rights rights = login->rights;
     if (rights == Rights::kNone) {
       if (!head.authorization.empty()) counters().add(Count::kWrongPasswords);
       fail(Code::kNoAuth, "give the password, as Basic credentials with any user name or as a Bearer token");
     }
     logged_in_ = true;
-    end_with(std::move(login));
+    end_with(std::move(*login));
     if (path == "/v1/commit" && rights != Rights::kFull) {
       fail(Code::kReadOnly, "a commit needs the full password, and this request gave the read-only one");
     }

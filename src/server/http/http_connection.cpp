@@ -52,23 +52,32 @@ size_t HttpConnection::take_request(Bytes input) {
     framing_ = {};
   }
   size_t size = 0;
-  try {
+  const auto step = [&] {
     const bool had_head = incoming_->parser.is_header_done();
     size = parse(input);
     if (!had_head && incoming_->parser.is_header_done()) accept_head();
+  };
+  const bool goes_on = advance(std::ref(step));
+  return goes_on ? size : input.size();
+}
+
+bool HttpConnection::advance(const std::function<void()>& step) {
+  try {
+    step();
+    if (awaits_password_check()) return true;
     incoming_->claim_memory();
   } catch (const Error& error) {
     // With a body unread, the next request cannot be found.
     if (!incoming_->parser.is_done()) framing_.keep_alive = false;
     respond(error_response(error));
     incoming_.reset();
-    return framing_.keep_alive ? size : input.size();
+    return framing_.keep_alive;
   }
   if (incoming_->parser.is_done()) {
     const std::unique_ptr<Incoming> request = std::move(incoming_);
     or_error([&] { route(request->parser.head, std::move(request->parser.body)); });
   }
-  return size;
+  return true;
 }
 
 // Takes the head, or a piece of the body.
@@ -96,8 +105,15 @@ void HttpConnection::accept_head() {
   }
   framing_ = {.keep_alive = parser.keep_alive(), .head_only = head.method == "HEAD"};
   if (framing_.head_only) head.method = "GET";
+  incoming_->claim.require(parser.head_bytes());
+  admit();
+}
+
+void HttpConnection::admit() {
+  auto& parser = incoming_->parser;
+  const HttpHead& head = parser.head;
   authorize(head);
-  if (parser.is_done()) return;
+  if (awaits_password_check() || parser.is_done()) return;
   if (head.method != "POST") fail(Code::kInvalid, "only a POST may have a body");
   incoming_->claim_memory();
   if (parser.expects_continue) {

@@ -26,7 +26,11 @@ class HttpConnection final : public Connection {
 
   // In http_connection.cpp.
   size_t parse(Bytes input);
+  // Runs a step of the incoming request, and then answers it if it is whole. Returns whether another request
+  // can follow.
+  bool advance(const std::function<void()>& step);
   void accept_head();
+  void admit();
   void respond(const HttpResponse& response);
   void send_response(std::string bytes);
   void respond_from_pool(ReadTier tier, std::move_only_function<HttpResponse(Reader&)> work);

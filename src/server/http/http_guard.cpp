@@ -42,16 +42,16 @@ void refuse_other_origins(const HttpHead& head, const Context& context) {
   }
 }
 
-Login login_of(const HttpHead& head, const Passwords& passwords) {
+std::optional<std::string> password_of(const HttpHead& head) {
   const Bytes header = head.authorization;
   const Bytes scheme = header.substr(0, header.find(' '));
   const Bytes value = header.substr(std::min(header.size(), scheme.size() + 1));
-  if (iequals(scheme, "Bearer")) return passwords.check(value);
+  if (iequals(scheme, "Bearer")) return std::string(value);
   std::string credentials;
   if (!iequals(scheme, "Basic") || !decode_base64(value, credentials) || !credentials.contains(':')) {
-    return {passwords.without_password()};
+    return std::nullopt;
   }
-  return passwords.check(Bytes(credentials).substr(credentials.find(':') + 1));
+  return credentials.substr(credentials.find(':') + 1);
 }
 
 }  // namespace tidemark::server

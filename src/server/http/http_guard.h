@@ -10,7 +10,7 @@ namespace tidemark::server {
 // name to this address.
 void refuse_other_origins(const HttpHead& head, const Context& context);
 
-// From a Bearer token, or from the password of Basic credentials with any user name.
-Login login_of(const HttpHead& head, const Passwords& passwords);
+// A Bearer token, or the password of Basic credentials with any user name.
+std::optional<std::string> password_of(const HttpHead& head);
 
 }  // namespace tidemark::server

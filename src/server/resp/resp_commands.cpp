@@ -96,20 +96,21 @@ const RespConnection::Command& RespConnection::find_command(Arguments request) c
   return *command;
 }
 
-void RespConnection::log_in(Bytes password) {
-  Login login = context().passwords.check(password);
-  if (login.rights == Rights::kNone) {
+bool RespConnection::log_in(Bytes password) {
+  std::optional<Login> login = check_password(password, [] {});
+  if (!login) return false;
+  if (login->rights == Rights::kNone) {
     counters().add(Count::kWrongPasswords);
     if (++wrong_passwords_ == kWrongPasswordsAllowed) close_after_replies();
     fail(Code::kNoAuth, "wrong password; give the content of the server's password file");
   }
-  rights_ = login.rights;
-  end_with(std::move(login));
+  rights_ = login->rights;
+  end_with(std::move(*login));
+  return true;
 }
 
 void RespConnection::auth(Arguments request) {
-  log_in(request.back());
-  resp::put_status(out(), "OK");
+  if (log_in(request.back())) resp::put_status(out(), "OK");
 }
 
 void RespConnection::hello(Arguments request) {
@@ -119,7 +120,7 @@ void RespConnection::hello(Arguments request) {
   }
   for (size_t i = 2; i < request.size();) {
     if (is_word(request[i], "AUTH") && i + 2 < request.size()) {
-      log_in(request[i + 2]);
+      if (!log_in(request[i + 2])) return;
       i += 3;
     } else if (is_word(request[i], "SETNAME") && i + 1 < request.size()) {
       i += 2;

@@ -65,6 +65,7 @@ bool RespConnection::handle(Arguments request) {
       queue(command, request);
     } else {
       (this->*command.run)(request);
+      if (awaits_password_check()) return false;
     }
   } catch (const Error& error) {
     out().resize(reply_start);

@@ -70,7 +70,8 @@ class RespConnection final : public Connection {
   const SnapshotPtr& view();
   void read_at(const SnapshotPtr& snapshot, Arguments request);
   void reply_from_pool(ReadTier tier, std::move_only_function<std::string(Reader&)> work);
-  void log_in(Bytes password);
+  // Returns false if the request must wait.
+  bool log_in(Bytes password);
   void end_download();
   void start_download(const std::function<void(Done<std::unique_ptr<Download>>)>& start);
 

@@ -1,0 +1,48 @@
+// Checks passwords, and bounds how many wrong ones each origin gets checked. Past that its checks wait in
+// line, those of right passwords too, since a prompt answer would tell a guesser as much as the reply.
+// Nobody is refused. Thread-safe.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "io/executor.h"
+#include "server/passwords.h"
+
+namespace tidemark::server {
+
+class GuessLimit {
+ public:
+  explicit GuessLimit(const Passwords& passwords) : passwords_(passwords) {}
+
+  // Nothing, if the check must wait.
+  std::optional<Login> check_now(const std::string& origin, const Digest& password);
+  // `done` is called on another thread. Dropping the result leaves the line.
+  std::shared_ptr<void> check_in_turn(const std::string& origin, const Digest& password, Done<Login> done);
+
+ private:
+  struct Waiter {
+    Digest password;
+    Done<Login> done;
+  };
+
+  struct Suspect {
+    Instant forgiven;          // each wrong guess moves it on
+    std::deque<Digest> wrong;  // the latest
+    std::deque<std::weak_ptr<Waiter>> line;
+
+    [[nodiscard]] bool repeats(const Digest& password) const;
+    [[nodiscard]] bool may_guess() const;
+  };
+
+  Suspect& suspect(const std::string& origin);
+  Login check(const std::string& origin, const Digest& password);
+  void serve_lines();
+
+  const Passwords& passwords_;
+  std::mutex mutex_;
+  std::map<std::string, Suspect> suspects_;  // serve_lines() is due while there are any
+  std::unique_ptr<Executor> timer_ = system_scheduler().make_executor("guesses", 1);
+};
+
+}  // namespace tidemark::server
