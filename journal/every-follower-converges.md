@@ -27,8 +27,19 @@ It costs the primary a signature a second for each such follower, and takes that
 | Option | Verdict |
 |---|---|
 | Date reports by the stamps of pings | A clock that stood still looks like a slow link for good. |
-| Have reports echo a pulse | A new protocol, and a full link toward the follower would make it look silent. |
-| **A source dates by its own pauses, and asks a suspected original for a sign of life** | Kept. A report that was slow on the link is still dated by its arrival, so `last_contact_ms` lacks that delay. |
+| Date a report by the last pulse that its sender had read | A full link toward the follower would make it look silent. |
+| A source dates by its own pauses, and asks a suspected original for a sign of life | Kept for older followers. It misses a stall of the link. |
+| **Keep the best lower bound on the offset of the two clocks, from all pulses of the link** | Kept, with protocol 3. It decays by 100 ppm, and a report from the future lowers it, so a stopped or drifting clock is put right by the next pulse or report. |
+
+At first every pulse had the stamp and the news of the list, 22 bytes more. That stopped a snapshot on a link of 9.6 kbit/s, which pulses already fill to over a third. Now one pulse for each ping has them.
+
+## What an heir knows of the others
+
+| Option | Verdict |
+|---|---|
+| Infer it: the primary would have changed the list if one had been silent for 10 s, or 10 s late | Replaced. The bound was 20 s at best. It was false after a pause of the heir, and below a relay of 0.1.0, which passes no list on. |
+| The same, from the proven date of a heartbeat | Not built. It still assumes that the list arrived with the heartbeat. |
+| **The primary states the oldest report and the worst lag, for one named state of the list** | Kept. It is true whenever it is read, and about 2 s old in a sound fleet. Below an older node the bounds date from the list's last change. |
 
 ## Listed relays
 

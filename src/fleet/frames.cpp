@@ -11,7 +11,12 @@ namespace {
 
 constexpr size_t kStalledBytes = size_t{1} << 20;
 constexpr uint8_t kKindsOfProtocol1 = 22;
-constexpr uint8_t kHasAddedFields = 0x80;  // in a frame's first byte
+constexpr uint8_t kKindsOfProtocol2 = 33;
+// In a frame's first byte, above its kind.
+constexpr uint8_t kHasAddedFields = 0x80;
+constexpr uint8_t kHasFieldsOf3 = 0x40;
+constexpr uint8_t kKindMask = 0x3f;
+static_assert(std::variant_size_v<Frame> <= kKindMask + 1);
 
 // The fields of each record, in the order sent.
 template <class T, class U>
@@ -44,6 +49,8 @@ auto fields(Is<Move> auto& v) { return std::tie(v.follower, v.advice); }
 auto fields(Is<Ask> auto& v) { return std::tie(v.serial, v.want, v.held, v.fresh); }
 auto fields(Is<Answer> auto& v) { return std::tie(v.serial, v.position); }
 auto fields(Is<Ack> auto& v) { return std::tie(v.serial, v.received, v.applied, v.round_trip_ms); }
+auto fields(Is<ReportDate> auto& v) { return std::tie(v.made_ms, v.pulse_stamp, v.pulse_read_ms); }
+auto fields(Is<ListNews> auto& v) { return std::tie(v.list, v.heard_unix_ms, v.lag_ms); }
 auto fields(Is<Report> auto& v) { return std::tie(v.followers); }
 auto fields(Is<Ping> auto& v) { return std::tie(v.stamp); }
 auto fields(Is<Proof> auto& v) { return std::tie(v.stamp, v.heartbeat, v.waited_ms, v.link); }
@@ -90,18 +97,26 @@ auto added_fields(Is<RepairRequest> auto& v) { return std::tie(v.older_will_do);
 auto added_fields(Is<RepairReply> auto& v) { return std::tie(v.older); }
 auto added_fields(Is<Hello> auto& v) { return std::tie(v.list_held, v.cache_bytes); }
 
+// Likewise those that protocol 3 added, sent last.
+void fields_of_3(Is<Step> auto& v) = delete;
+void fields_of_3(Is<Piece> auto& v) = delete;
+auto fields_of_3(Is<Report> auto& v) { return std::tie(v.date); }
+auto fields_of_3(Is<Pulse> auto& v) { return std::tie(v.stamp, v.list_news); }
+
 template <class T>
 concept Extended = requires(T& record) { added_fields(record); };
+template <class T>
+concept ExtendedIn3 = requires(T& record) { fields_of_3(record); };
 
 struct Output {
-  bool with_added_fields = true;
-  bool has_added_fields = false;
+  unsigned protocol = kFleetProtocol;
+  uint8_t flags = 0;
   std::string bytes;
 };
 
 struct Input {
   ByteReader bytes;
-  bool has_added_fields = false;
+  uint8_t flags = 0;
 };
 
 template <class T>
@@ -146,9 +161,14 @@ void put(Output& out, const T& value) {
     const auto put_all = [&](const auto&... field) { (put(out, field), ...); };
     std::apply(put_all, fields(value));
     if constexpr (Extended<T>) {
-      if (!out.with_added_fields) return;
-      out.has_added_fields = true;
+      if (out.protocol < 2) return;
+      out.flags |= kHasAddedFields;
       std::apply(put_all, added_fields(value));
+    }
+    if constexpr (ExtendedIn3<T>) {
+      if (out.protocol < 3) return;
+      out.flags |= kHasFieldsOf3;
+      std::apply(put_all, fields_of_3(value));
     }
   }
 }
@@ -208,7 +228,10 @@ void get(Input& in, T& value) {
     const auto get_all = [&](auto&... field) { (get(in, field), ...); };
     std::apply(get_all, fields(value));
     if constexpr (Extended<T>) {
-      if (in.has_added_fields) std::apply(get_all, added_fields(value));
+      if ((in.flags & kHasAddedFields) != 0) std::apply(get_all, added_fields(value));
+    }
+    if constexpr (ExtendedIn3<T>) {
+      if ((in.flags & kHasFieldsOf3) != 0) std::apply(get_all, fields_of_3(value));
     }
     if constexpr (Is<T, FollowerReport>) complete(value);
     if constexpr (Is<T, LinkFigures>)
@@ -230,10 +253,10 @@ Frame get_frame(Input& in, size_t kind) {
   }
 }
 
-Message encode(const Frame& frame, bool with_added_fields) {
-  Output out{.with_added_fields = with_added_fields, .bytes = std::string(1, '\0')};
+Message encode(const Frame& frame, unsigned protocol) {
+  Output out{.protocol = protocol, .bytes = std::string(1, '\0')};
   std::visit([&](const auto& record) { put(out, record); }, frame);
-  out.bytes[0] = static_cast<char>(frame.index() | (out.has_added_fields ? kHasAddedFields : 0));
+  out.bytes[0] = static_cast<char>(frame.index() | out.flags);
   return std::make_shared<const std::string>(std::move(out.bytes));
 }
 
@@ -249,21 +272,22 @@ Protocol Protocol::decode(ByteReader& reader) {
   return {};
 }
 
-Message encode_frame(const Frame& frame) { return encode(frame, true); }
+Message encode_frame(const Frame& frame) { return encode(frame, kFleetProtocol); }
 
 Frame decode_frame(Bytes bytes) {
   Input in{ByteReader(bytes)};
   const auto first = in.bytes.fixed<uint8_t>();
-  in.has_added_fields = first >= kHasAddedFields;
-  Frame frame = get_frame(in, first % kHasAddedFields);
+  in.flags = first & ~kKindMask;
+  Frame frame = get_frame(in, first & kKindMask);
   if (!in.bytes.done()) fail(Code::kCorrupt, "a fleet frame has bytes after its end");
   return frame;
 }
 
-Message in_protocol_1(const Message& message) {
+Message in_protocol(unsigned protocol, const Message& message) {
   const auto first = ByteReader(*message).fixed<uint8_t>();
-  if (first % kHasAddedFields >= kKindsOfProtocol1) return nullptr;
-  return first < kHasAddedFields ? message : encode(decode_frame(*message), false);
+  if ((first & kKindMask) >= (protocol == 1 ? kKindsOfProtocol1 : kKindsOfProtocol2)) return nullptr;
+  const uint8_t unknown = protocol == 1 ? kHasAddedFields | kHasFieldsOf3 : kHasFieldsOf3;
+  return (first & unknown) == 0 ? message : encode(decode_frame(*message), protocol);
 }
 
 std::string plain_text(std::string_view words) {

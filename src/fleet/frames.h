@@ -89,8 +89,16 @@ struct Ack {
   uint64_t round_trip_ms = 0;
 };
 
+// When a report was made, by the follower's steady clock, and what ties that clock to the source's.
+struct ReportDate {
+  uint64_t made_ms = 0;
+  uint64_t pulse_stamp = 0;  // the last that a Pulse had
+  uint64_t pulse_read_ms = 0;
+};
+
 struct Report {
   std::vector<FollowerReport> followers;
+  std::optional<ReportDate> date;
 };
 
 struct Ping {
@@ -147,6 +155,15 @@ struct Answer {
 
 enum class FollowState : uint8_t { kInStep, kCatchingUp, kCutOff };
 
+// What the primary has heard from all that this list shows as neither away nor behind, by its wall clock.
+struct ListNews {
+  ListMark list;
+  uint64_t heard_unix_ms = 0;  // each has reported since then
+  uint64_t lag_ms = 0;         // and lagged by at most this at that time
+
+  bool operator==(const ListNews&) const = default;
+};
+
 struct Pulse {
   std::optional<Heartbeat> heartbeat;
   std::vector<uint64_t> path;  // the relays from the primary down to the sender
@@ -156,6 +173,8 @@ struct Pulse {
   std::vector<uint64_t>
       clones;           // the runs that share their id with another follower, and must take a new one
   std::string trouble;  // that keeps the primary from shipping
+  std::optional<uint64_t> stamp;  // the sender's steady clock, in ms
+  std::optional<ListNews> list_news;
 };
 
 // For the Step frames that follow.
@@ -285,8 +304,8 @@ using Frame =
 Message encode_frame(const Frame& frame);
 // Throws Error(kCorrupt), or Error(kInvalid) for an unknown version.
 Frame decode_frame(Bytes bytes);
-// The same frame without the fields that protocol 2 added. Null for a kind that it added.
-Message in_protocol_1(const Message& message);
+// The same frame without the fields that later protocols added. Null for a kind that they added.
+Message in_protocol(unsigned protocol, const Message& message);
 
 // A peer's words, made fit for one line of a log or of INFO.
 std::string plain_text(std::string_view words);

@@ -23,7 +23,7 @@ using Message = std::shared_ptr<const std::string>;
 constexpr size_t kMaxMessageBytes = size_t{20} << 20;
 
 // A link speaks the newest protocol that both ends know.
-constexpr unsigned kFleetProtocol = 2;
+constexpr unsigned kFleetProtocol = 3;
 constexpr unsigned kOldestFleetProtocol = 1;
 
 struct LinkEvents {
@@ -54,7 +54,7 @@ class Link {
   virtual void start(LinkEvents events) = 0;
   // Queues without limit, also before the link opens. Ignored once it has closed. A message past
   // kMaxMessageBytes closes it.
-  // An open link of protocol 1 leaves out the frames and fields that its peer does not know.
+  // An open link of an older protocol leaves out the frames and fields that its peer does not know.
   virtual void send(Message message) = 0;
   // Queued and not yet taken by the kernel, which holds little more than what is in flight.
   [[nodiscard]] virtual size_t unsent_bytes() const = 0;

@@ -7,7 +7,7 @@ namespace tidemark {
 namespace {
 
 // ALPN lists: each name follows its length. A node of protocol 1 offers none and ignores the offer.
-constexpr Bytes kLinkName = "\x0atidemark/2";
+constexpr Bytes kLinkNames = "\x0atidemark/3\x0atidemark/2";
 constexpr Bytes kSideName = "\x0ftidemark/2/side";
 
 const unsigned char* list_of(Bytes names) { return reinterpret_cast<const unsigned char*>(names.data()); }
@@ -21,7 +21,7 @@ Bytes agreed_name(const SSL* tls) {
 
 int choose_protocol(SSL* /*tls*/, const unsigned char** chosen, unsigned char* chosen_size,
                     const unsigned char* offered, unsigned offered_size, void* /*argument*/) {
-  static const std::string known = std::string(kLinkName).append(kSideName);
+  static const std::string known = std::string(kLinkNames).append(kSideName);
   unsigned char* match = nullptr;
   if (SSL_select_next_proto(&match, chosen_size, list_of(known), known.size(), offered, offered_size) !=
       OPENSSL_NPN_NEGOTIATED) {
@@ -56,13 +56,14 @@ Owned<SSL_CTX, SSL_CTX_free> make_tls_context(const Token& token) {
                  SSL_CTX_set1_sigalgs_list(context, "ed25519") == 1 &&
                  SSL_CTX_use_certificate(context, parts.certificate.get()) == 1 &&
                  SSL_CTX_use_PrivateKey(context, parts.key.get()) == 1);
-  TIDEMARK_CHECK(SSL_CTX_set_alpn_protos(context, list_of(kLinkName), kLinkName.size()) == 0);
+  TIDEMARK_CHECK(SSL_CTX_set_alpn_protos(context, list_of(kLinkNames), kLinkNames.size()) == 0);
   SSL_CTX_set_alpn_select_cb(context, choose_protocol, nullptr);
   return owned;
 }
 
 unsigned agreed_protocol(const SSL* tls) {
-  return agreed_name(tls).empty() ? kOldestFleetProtocol : kFleetProtocol;
+  const Bytes name = agreed_name(tls);
+  return name.empty() ? 1 : name == "tidemark/3" ? 3 : 2;
 }
 
 void offer_as_side(SSL* tls) {

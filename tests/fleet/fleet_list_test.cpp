@@ -91,7 +91,7 @@ TEST_F(ListOfMembers, AnAbsentOneIsShownUntilItIsForgotten) {
   first.disk.remove_tree(first.options.directory / "followers");
   start_primary(first);
   EXPECT_GT(row_of(ship).lag_ms, 295'000) << "a follower's list is all that a promoted node has";
-  EXPECT_LT(row_of(relay).lag_ms, 25'000) << "it may have been 10 s late, and then silent for 10 s";
+  EXPECT_LT(row_of(relay).lag_ms, 15'000);
   join(relay);
 
   const auto forget = [&](const char* name) {

@@ -96,11 +96,11 @@ void Source::admit(Child& child, Hello& hello) {
     child.follower = hello.follower;
     child.admitted = context_.now();
   } else {
-    note(child, hello.follower);
+    note(child, hello.follower, {});
   }
 
   child.link->send(encode_frame(Welcome{.name = context_.name}));
-  Pulse pulse = pulse_;
+  Pulse pulse = full_pulse();
   if (context_.now() - pulsed_ > 2 * context_.tuning.heartbeat) pulse.heartbeat.reset();
   child.link->send(encode_frame(pulse));
   revocations_.send_to(*child.link);

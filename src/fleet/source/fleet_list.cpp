@@ -12,6 +12,12 @@ namespace {
 // A larger fleet's changes are sent together, or each of a crowd's arrivals would cost a frame on every link.
 constexpr size_t kSmallFleet = 64;
 
+bool keeps_up(const KnownFollower& follower) {
+  return !follower.away && !follower.behind && !follower.replaced && !follower.carried_over();
+}
+
+uint64_t current_at(uint64_t unix_ms, uint64_t lag_ms) { return unix_ms - std::min(unix_ms, lag_ms); }
+
 }  // namespace
 
 FleetList::FleetList(const FleetContext& context, std::function<void()> changed)
@@ -58,12 +64,12 @@ void FleetList::lead(bool synchronous) {
   known_.list.closed = false;
   known_.outlived_primary = false;
   std::erase_if(known_.list.followers, [](const auto& each) { return each.second.carried_over(); });
-  const uint64_t listed_ms = known_.primary_heard_unix_ms;
+  const bool promoted = known_.primary_heard_unix_ms != 0;
   const Version version = context_.replica.status().label.version;
   newcomers_.clear();
   for (auto& [id, follower] : known_.list.followers) {
     // A list that lacks one of the old primary's newcomers has this node, and so leads to that one.
-    if (listed_ms != 0) follower.newcomer = false;
+    if (promoted) follower.newcomer = false;
     if (follower.replaced) follower.newcomer = true;
     if (follower.away || follower.replaced) {
       follower.away = true;
@@ -73,12 +79,6 @@ void FleetList::lead(bool synchronous) {
     if (follower.newcomer) await_introduction(id);
     heard_[id] = context_.now();
     presumed_.insert(id);
-    // The old primary would have said if it had been silent for that long, or lagged by as much.
-    const uint64_t most_ms = to_millis(context_.tuning.absent_after);
-    if (!follower.behind && listed_ms + follower.last.lag_ms > follower.last.unix_ms + 2 * most_ms) {
-      follower.last.unix_ms = listed_ms - most_ms;
-      follower.last.lag_ms = most_ms;
-    }
   }
   // The file may lack changes that followers were sent before a crash, so their serials cannot be used again.
   begin_edition();
@@ -316,10 +316,37 @@ void FleetList::review_list() {
         return each.second.replaced || (each.second.newcomer && !each.second.away);
       }))
     establish_newcomers(UINT64_MAX);
+  gather_news();
   if (now >= next_reports_save_ && std::exchange(reports_unsaved_, false)) {
     next_reports_save_ = now + context_.tuning.absent_after;
     ++revision_;
   }
+}
+
+void FleetList::gather_news() {
+  uint64_t heard_ms = unix_ms();
+  uint64_t current_ms = heard_ms;
+  for (const auto& [id, follower] : known_.list.followers) {
+    if (!keeps_up(follower)) continue;
+    heard_ms = std::min(heard_ms, follower.last.unix_ms);
+    current_ms = std::min(current_ms, current_at(follower.last.unix_ms, follower.last.lag_ms));
+  }
+  news_ = {known_.list.mark, heard_ms, heard_ms - current_ms};
+}
+
+void FleetList::take(const ListNews& news) {
+  const ListMark& held = known_.list.mark;
+  if (held.edition != news.list.edition || held.serial < news.list.serial || news_ == news) return;
+  news_ = news;
+  for (auto& [id, follower] : known_.list.followers) {
+    if (!keeps_up(follower) || follower.serial > news.list.serial) continue;
+    LastReport& last = follower.last;
+    const uint64_t current_ms =
+        std::max(current_at(last.unix_ms, last.lag_ms), current_at(news.heard_unix_ms, news.lag_ms));
+    last.unix_ms = std::max(last.unix_ms, news.heard_unix_ms);
+    last.lag_ms = last.unix_ms - current_ms;
+  }
+  reports_unsaved_ = true;
 }
 
 void FleetList::stamp(KnownFollower& follower) {

@@ -40,6 +40,8 @@ class FleetList {
   // Whether that follower is sure to have held that version under an id that it still had when the last new
   // one was listed. Otherwise the new id may be its own.
   [[nodiscard]] bool distinct(const FollowerProgress& progress) const;
+  // For pulses, so that whoever is promoted knows how recent each follower's last report was.
+  [[nodiscard]] const std::optional<ListNews>& news() const { return news_; }
   void forget(uint64_t id);
   // As the primary stops. If any follower is there to hear, a promotion can then do without those that are
   // away.
@@ -50,6 +52,7 @@ class FleetList {
   // On a group's member that is not its primary, until lead(). It is given the list by take().
   void stand_by() {
     leads_ = false;
+    news_.reset();
     heard_.clear();
     presumed_.clear();
     newcomers_.clear();
@@ -67,6 +70,7 @@ class FleetList {
   void on_saved(std::function<void()> saved) { saved_ = std::move(saved); }
   // Throws Error(kIo) if they do not fit the list that is held.
   void take(ListChanges changes);
+  void take(const ListNews& news);
   void note_contact(bool hears_primary);
   // Whether the list of a primary that has long been heard from shows that this follower is not missing.
   [[nodiscard]] bool accounts_for(uint64_t id) const;
@@ -88,6 +92,7 @@ class FleetList {
   void establish_newcomers(uint64_t up_to_serial);
   void begin_edition();
   void review_list();
+  void gather_news();
   void save_if_due();
   [[nodiscard]] uint64_t unix_ms() const { return context_.environment.clock.unix_micros() / 1000; }
 
@@ -106,6 +111,7 @@ class FleetList {
   std::vector<std::pair<uint64_t, Done<void>>> awaiting_save_;  // each with its revision
   bool hears_primary_ = false;
   Instant contact_changed_;
+  std::optional<ListNews> news_;  // the latest made or taken
 
   bool leads_ = false;
   std::map<uint64_t, Instant> heard_;  // plus its quiet time, for each follower that is not away

@@ -88,7 +88,7 @@ TreeNode Roster::node_of(const Entry& entry, Instant now) const {
   const bool advancing = in_step || row.state == NodeState::kCatchingUp || row.state == NodeState::kLoading;
   const auto promised =
       std::ranges::count_if(entry.promises, [&](Instant made) { return now - made < journey(); });
-  const Duration due = tuning.report_interval + tuning.heartbeat + from_millis(follower.quiet_ms);
+  const Duration due = tuning.report_interval + tuning.heartbeat + leeway(follower);
   return {.id = row.id,
           .parent = follower.parent,
           .address = row.relay,
@@ -114,7 +114,7 @@ FleetTree Roster::subtree(TreeNode source, unsigned depth, uint64_t except,
   for (const auto& [id, entry] : entries_) {
     const FollowerReport& follower = entry.follower;
     if (id == except || follower.row.state == NodeState::kAbsent ||
-        now - entry.heard > lately + from_millis(follower.quiet_ms)) {
+        now - entry.heard > lately + leeway(follower)) {
       continue;
     }
     TreeNode& node = nodes.emplace_back(node_of(entry, now));
@@ -195,10 +195,8 @@ FollowerRow Roster::row_of(const Entry& entry, Instant now) const {
   const bool absent = row.state == NodeState::kAbsent;
   // A follower whose report is overdue may be asleep.
   if (absent || now - entry.heard > 2 * tuning.report_interval) row.lag_ms += row.last_contact_ms;
-  const Duration on_the_way =
-      from_millis(follower.round_trip_ms) + tuning.tick * std::min(row.depth, kDeepestRelay);
-  row.silent =
-      !absent && now - entry.heard > 2 * tuning.report_interval + from_millis(follower.quiet_ms) + on_the_way;
+  const Duration in_relays = tuning.tick * std::min(row.depth, kDeepestRelay);
+  row.silent = !absent && now - entry.heard > 2 * tuning.report_interval + leeway(follower) + in_relays;
   if (row.silent && row.state == NodeState::kInStep) row.state = NodeState::kCatchingUp;
   if (absent) {
     row.transfer = {};

@@ -56,6 +56,10 @@ class Roster {
     uint64_t advised_to = 0;
   };
 
+  // The age that its report may have beyond the usual interval, with nothing wrong.
+  [[nodiscard]] static Duration leeway(const FollowerReport& follower) {
+    return from_millis(follower.quiet_ms) + from_millis(follower.round_trip_ms);
+  }
   [[nodiscard]] bool is_overdue(const Entry& entry, Instant now) const;
   [[nodiscard]] FollowerRow row_of(const Entry& entry, Instant now) const;
   [[nodiscard]] FollowerReport aged(const Entry& entry, Instant now) const;

@@ -169,20 +169,21 @@ void Source::deliver(const Voucher& voucher) {
 }
 
 void Source::handle(Child& child, Report& report) {
+  const Duration age = report.date ? child.clock.age(*report.date, context_.now()) : time_unread();
   for (FollowerReport& follower : report.followers) {
     if (follower.row.id == child.follower.row.id) {
-      note(child, std::move(follower));
+      note(child, std::move(follower), age);
       continue;
     }
     if (follower.row.id == 0) continue;  // a relay of 0.1.0 reports an Inquiry
-    follower.row.last_contact_ms = to_millis(from_millis(follower.row.last_contact_ms) + time_unread());
+    follower.row.last_contact_ms = to_millis(from_millis(follower.row.last_contact_ms) + age);
     clones_.see(follower);
     if (roster_.update(follower)) upstream_.take(follower);
   }
 }
 
 // What a source knows of its own follower better than that follower does.
-void Source::note(Child& child, FollowerReport follower) {
+void Source::note(Child& child, FollowerReport follower, Duration age) {
   follower.parent = context_.id;
   follower.round_trip_ms = to_millis(from_millis(follower.round_trip_ms)) + pulse_.round_trip_ms;
   follower.row.token = child.link->peer().name;
@@ -190,7 +191,7 @@ void Source::note(Child& child, FollowerReport follower) {
   follower.row.link = child.link->figures();
   follower.row.depth = pulse_.path.size() + 1;
   follower.row.relay = dialable(follower.row.relay, child.link->peer_address()).substr(0, kMaxLabelBytes);
-  follower.row.last_contact_ms = child.feed ? to_millis(time_unread()) : 0;
+  follower.row.last_contact_ms = to_millis(age);
   clones_.see(follower);
   child.follower = std::move(follower);
   if (child.feed) child.feed->take(child.follower);
@@ -318,11 +319,21 @@ void Source::broadcast(const Pulse& pulse) {
   pulsed_ = context_.now();
   if (pulse.follow_state != FollowState::kCutOff) last_fed_ = pulsed_;
   if (children_.empty()) return;
-  const Message message = encode_frame(pulse_);
+  // Pulses are much of what a narrow link carries, so only one for each ping has everything.
+  const Message brief = encode_frame(pulse_);
+  const Message full = encode_frame(full_pulse());
   for (auto& [serial, child] : children_) {
-    const bool wanted = std::exchange(child.pinged, false) || news || child.follower.quiet_ms == 0;
-    if (child.feed && wanted) send_unless_stalled(*child.link, message);
+    const bool pinged = std::exchange(child.pinged, false);
+    if (child.feed && (pinged || news || child.follower.quiet_ms == 0))
+      send_unless_stalled(*child.link, pinged ? full : brief);
   }
+}
+
+Pulse Source::full_pulse() const {
+  Pulse pulse = pulse_;
+  pulse.stamp = to_millis(context_.now().time_since_epoch());
+  pulse.list_news = fleet_list_.news();
+  return pulse;
 }
 
 bool Source::send_to_one(const Frame& frame, uint64_t turn) {

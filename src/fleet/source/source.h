@@ -11,6 +11,7 @@
 #include "fleet/source/copy_feed.h"
 #include "fleet/source/feed.h"
 #include "fleet/source/fleet_list.h"
+#include "fleet/source/report_clock.h"
 #include "fleet/source/revocation_file.h"
 #include "fleet/source/roster.h"
 
@@ -122,6 +123,7 @@ class Source {
     Instant admitted;
     uint64_t revision_sent = 0;  // of the fleet list
     CutOffCallers callers_sent;
+    ReportClock clock;
     std::deque<WaitingPing> pings;
     bool pinged = false;  // since its last pulse
   };
@@ -140,11 +142,12 @@ class Source {
   void handle(Child& child, Question& question);
   [[nodiscard]] Answer answer(const Ask& ask) const;
   void take_evidence(const Ask& ask, Question& question);
-  void note(Child& child, FollowerReport follower);
+  void note(Child& child, FollowerReport follower, Duration age);
   // How long a message that is read now may have been waiting, because this node was not running.
   Duration time_unread();
   void note_if_ahead(const Child& caller, FollowerReport follower);
   void close(Child& child, const std::optional<Frame>& farewell = std::nullopt);
+  [[nodiscard]] Pulse full_pulse() const;
   void refuse_revoked();
   void pump_all();
 

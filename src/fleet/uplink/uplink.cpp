@@ -119,6 +119,7 @@ void Uplink::joined(CallPtr call, const Hello& hello, const Welcome& welcome) {
   call_->owner = this;
   paused_ = false;
   above_ = {};
+  date_.reset();
   source_jump_ = 0;
   rival_probe_.look_again();
   wire_received_ = 0;
@@ -294,6 +295,9 @@ void Uplink::handle(Pulse& pulse) {
   if (const uint64_t sign = sign_of_life(run_); std::ranges::find(pulse.clones, sign) != pulse.clones.end())
     call_->send(Question{.challenge = Challenge{sign, context_.id}});
   view_.trouble_above = pulse.trouble = plain_text(pulse.trouble);
+  if (const auto news = std::exchange(pulse.list_news, {})) source_.fleet_list().take(*news);
+  if (const auto stamp = std::exchange(pulse.stamp, {}))
+    date_ = ReportDate{.pulse_stamp = *stamp, .pulse_read_ms = to_millis(now.time_since_epoch())};
   above_ = std::move(pulse);
   last_pulse_above_ = now;
   view_.depth = above_.path.size() + 1;

@@ -138,7 +138,8 @@ class Uplink final : private SourceFinder::Client, private Call::Owner, private 
   Version source_jump_ = 0;         // the latest jump that the source is known to have taken
   Pulse above_;                     // the source's last
   Instant last_pulse_above_;
-  Version newest_above_ = 0;  // that any source has told of
+  std::optional<ReportDate> date_;  // for reports to this source
+  Version newest_above_ = 0;        // that any source has told of
   bool paused_ = false;
   bool finishing_ = false;
   std::function<void()> on_echo_;  // or on the loss of the source

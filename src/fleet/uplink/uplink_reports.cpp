@@ -109,7 +109,8 @@ void Uplink::take_new_id() {
 
 void Uplink::report(const NodeStatus& status) {
   const Instant now = context_.now();
-  Report report{source_.roster().take_changes()};
+  if (date_) date_->made_ms = to_millis(now.time_since_epoch());
+  Report report{source_.roster().take_changes(), date_};
   // Acknowledgements may be waiting for word that a newcomer is known here.
   const FollowerList& list = source_.fleet_list().known().list;
   const std::tuple summary(status.state, source_.load(), source_.bodies(),
