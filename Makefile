@@ -15,7 +15,11 @@ TEST_PACKAGES = git libgtest-dev libgmock-dev python3-pytest python3-pytest-xdis
   $(if $(shell command -v npm),,nodejs npm)
 # For promtool and etcd. Installing these would leave servers running.
 UNPACKED = build/prometheus build/etcd-server build/etcd-client
-OLD_RELEASE = build/release-0.1.0
+# Some scripts run earlier releases, which are built from their commits if the clone has them.
+COMMIT_0.1.0 = dc0b825
+COMMIT_0.2.0 = 49ace3a
+RELEASES = $(foreach release,0.1.0 0.2.0, \
+  $(if $(shell git rev-parse -q --verify '$(COMMIT_$(release))^{commit}'),build/release-$(release)/build/tidemark))
 LINT_PACKAGES = clang-format-19 clang-tidy-19 black flake8 mypy shellcheck
 
 files = $(wildcard $(shell git ls-files --cached --others --exclude-standard $(1) 2>/dev/null))
@@ -92,12 +96,12 @@ test-unit: test-build
 test-e2e: test-build $(UNPACKED)
 	$(PYTEST) --ignore tests/faults
 
-test-faults: test-build $(UNPACKED) $(if $(shell git rev-parse -q --verify 'dc0b825^{commit}'),$(OLD_RELEASE)/build/tidemark)
+test-faults: test-build $(UNPACKED) $(RELEASES)
 	$(PYTEST) tests/faults
 
-$(OLD_RELEASE)/build/tidemark:
-	mkdir -p $(OLD_RELEASE) && git archive dc0b825 | tar -x -C $(OLD_RELEASE)
-	cd $(OLD_RELEASE) && $(call configure,build) && $(call build,build) --target tidemark
+build/release-%/build/tidemark:
+	mkdir -p build/release-$* && git archive $(COMMIT_$*) | tar -x -C build/release-$*
+	cd build/release-$* && $(call configure,build) && $(call build,build) --target tidemark
 
 $(UNPACKED): build/%:
 	mkdir -p build && cd build && apt-get -qq download $* && dpkg-deb --extract $*_*.deb $* && rm $*_*.deb

@@ -18,7 +18,10 @@ HERE = Path(__file__).resolve().parent
 SCRIPTS = sorted(f"{path.parent.name}/{path.stem}" for path in HERE.glob("*/*.py"))
 KNOWN_ISSUES = (ROOT / "README.md").read_text().partition("\n## Known issues\n")[2]
 OPEN = set(re.findall(r"\| `([\w-]+/\w+)` \|$", KNOWN_ISSUES, re.MULTILINE))
-OLD_RELEASE = Path(os.environ.get("TIDEMARK_OLD", ROOT / "build/release-0.1.0/build/tidemark"))
+RELEASES = {
+    variable: os.environ.get(variable, f"{ROOT}/build/release-{release}/build/tidemark")
+    for variable, release in {"TIDEMARK_OLD": "0.1.0", "TIDEMARK_PREVIOUS": "0.2.0"}.items()
+}
 
 # With ports, mounts and processes of its own, a script meets no other and can leave nothing behind.
 # The shell stays as process 1, to which signals mean something else.
@@ -36,13 +39,12 @@ def case(script):
 @pytest.mark.parametrize("script", map(case, SCRIPTS))
 def test_script(script, scratch):
     path = HERE / f"{script}.py"
-    if "TIDEMARK_OLD" in path.read_text() and not OLD_RELEASE.exists():
-        pytest.skip("needs release 0.1.0, which is built from the git history")
-    settings = {
+    if any(variable in path.read_text() and not Path(built).exists() for variable, built in RELEASES.items()):
+        pytest.skip("needs an earlier release, which is built from the git history")
+    settings = RELEASES | {
         "PYTHONPATH": f"{HERE}:{HERE.parent}",
         "PYTHONUNBUFFERED": "1",
         "TIDEMARK": str(BINARY),
-        "TIDEMARK_OLD": str(OLD_RELEASE),
         "TMPDIR": scratch,
     }
     command = [*ISOLATED, sys.executable, path]
