@@ -47,6 +47,7 @@ Replica::Replica(Environment environment, Scheduler& scheduler, ReplicaOptions o
       options_(std::move(options)),
       database_key_(key),
       witness_(environment.disk, options_.state_directory, options_.directory),
+      shared_ids_(environment.disk, options_.directory, key),
       upkeep_(scheduler.make_executor("upkeep", 1)),
       savers_(scheduler.make_executor("save", 2)),
       spare_threads_(scheduler.make_executor("spare", options_.tuning.rebuild_threads + kWritingThreads)),
@@ -81,6 +82,7 @@ void Replica::stop() {
   }
   try_to_save([this] { witness_.look_after(); });
   try_to_save([this] { save_notes(); });
+  shared_ids_.save();
 }
 
 SnapshotPtr Replica::view() {
@@ -192,7 +194,10 @@ void Replica::start_upkeep() {
   upkeep_alarm_.ring_within(tuning().upkeep_interval);
   const Instant first = environment_.clock.now() + tuning().upkeep_interval;
   keep_saving(first, tuning().witness_interval, [this] { witness_.look_after(); });
-  keep_saving(first, tuning().note_interval, [this] { save_notes(); });
+  keep_saving(first, tuning().note_interval, [this] {
+    shared_ids_.save();
+    save_notes();
+  });
 }
 
 void Replica::show() {

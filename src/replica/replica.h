@@ -15,6 +15,7 @@
 #include "history/position.h"
 #include "history/witness.h"
 #include "replica/hold_budget.h"
+#include "replica/shared_ids.h"
 #include "replica/version_waiters.h"
 #include "status/node_status.h"
 
@@ -49,6 +50,7 @@ class Replica {
 
   [[nodiscard]] const PublicKey& database_key() const { return database_key_; }
   [[nodiscard]] const ReplicaOptions& options() const { return options_; }
+  SharedIds& shared_ids() { return shared_ids_; }
   // What the store and the role know. The state is kServing if all is well here; the node adds the rest.
   NodeStatus status();
 
@@ -141,6 +143,7 @@ class Replica {
   ReplicaOptions options_;
   PublicKey database_key_;
   Witness witness_;
+  SharedIds shared_ids_;
   // Taken by the calls that can run while a follower is empty, when its store may be replaced.
   std::shared_mutex store_mutex_;
   std::unique_ptr<Store> store_;

@@ -12,6 +12,10 @@ constexpr size_t kRecordHeadBytes = sizeof kFormat + sizeof(Version);
 // here.
 constexpr size_t kMostUnsavedBytes = size_t{5} << 20;
 
+// The log does not say which ids had a SINCE. Of those that a replay finds, only the last can have missed the
+// seal that shares them.
+constexpr size_t kMostListedUntaken = 4096;
+
 struct FirstEntry {
   CommitId id;
   Version version;
@@ -54,8 +58,9 @@ CommitResult answer_again(const IdOutcome& first, const Commit& commit) {
 
 }  // namespace
 
-void CommitIds::Pending::add(const CommitId& id, const IdOutcome& outcome) {
+void CommitIds::Pending::add(const CommitId& id, const IdOutcome& outcome, bool has_since) {
   in_order_.emplace_back(id, outcome);
+  if (!has_since) without_since_.emplace_back(id, outcome);
   by_id_.emplace(id, outcome);
 }
 
@@ -160,9 +165,39 @@ std::optional<CommitResult> CommitIds::answer(const Commit& commit, Version tip,
 void CommitIds::remember(const Pending& pending) {
   if (pending.empty()) return;
   if (unsaved_.empty()) unsaved_ = record_head(window_.newest());
-  for (const auto& [id, outcome] : pending.in_order_) window_.add(id, outcome, &unsaved_);
+  Version newest = window_.newest();
+  for (const auto& [id, outcome] : pending.in_order_) {
+    window_.add(id, outcome, &unsaved_);
+    newest = std::max(newest, outcome.version);
+  }
+  window_.return_to(newest, &unsaved_);
   bytes_ = window_.bytes();
   if (unsaved_.size() >= kMostUnsavedBytes) piled_up_ = true;
+  if (pending.without_since_.empty()) return;
+  const std::lock_guard lock(listing_);
+  without_since_.insert(without_since_.end(), pending.without_since_.begin(), pending.without_since_.end());
+  while (!list_is_taken_ && without_since_.size() > kMostListedUntaken) without_since_.pop_front();
+}
+
+IdOutcomes CommitIds::take_without_since(Version up_to) {
+  const std::lock_guard lock(listing_);
+  list_is_taken_ = true;
+  const auto end =
+      std::ranges::find_if(without_since_, [&](const auto& each) { return each.second.version > up_to; });
+  IdOutcomes taken(without_since_.begin(), end);
+  without_since_.erase(without_since_.begin(), end);
+  return taken;
+}
+
+size_t CommitIds::recall(const IdOutcomes& outcomes) {
+  Pending missing;
+  for (const auto& [id, outcome] : outcomes) {
+    // One that is too old for the window would push out a newer one.
+    if (outcome.version > window_.dropped_before() && !window_.find(id))
+      missing.in_order_.emplace_back(id, outcome);
+  }
+  remember(missing);
+  return missing.in_order_.size();
 }
 
 void CommitIds::clear(Version version) {

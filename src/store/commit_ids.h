@@ -1,9 +1,11 @@
 // What became of the most recent commits that carried an id. They are kept out of the tree, so that they
 // cost followers nothing: the write-ahead log has the newest, and each checkpoint moves those to a log of
-// their own. The store's write lock guards every call but save() and trim(), which only the checkpoint makes.
+// their own. The store's write lock guards every call but save() and trim(), which only the checkpoint makes,
+// and those that say so.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <mutex>
 
 #include "store/disk/manifest.h"
 #include "store/id_window.h"
@@ -15,12 +17,13 @@ class CommitIds {
   // The outcomes of commits that are not logged yet.
   class Pending {
    public:
-    void add(const CommitId& id, const IdOutcome& outcome);
+    void add(const CommitId& id, const IdOutcome& outcome, bool has_since = false);
     [[nodiscard]] bool empty() const { return in_order_.empty(); }
 
    private:
     friend class CommitIds;
-    std::vector<std::pair<CommitId, IdOutcome>> in_order_;
+    IdOutcomes in_order_;
+    IdOutcomes without_since_;  // or not known to have had one
     boost::unordered_flat_map<CommitId, IdOutcome> by_id_;
   };
   struct Record {
@@ -41,6 +44,10 @@ class CommitIds {
   [[nodiscard]] std::optional<CommitResult> answer(const Commit& commit, Version tip,
                                                    const Pending& pending) const;
   void remember(const Pending& pending);
+  // As Store::take_ids_without_since. It needs no lock.
+  IdOutcomes take_without_since(Version up_to);
+  // As Store::recall_ids.
+  size_t recall(const IdOutcomes& outcomes);
   // The outcomes in a saved record, up to that version.
   static Pending read(Bytes record, Version up_to);
   // A saved record for release 0.2.0, whose checksums differ: it would take each resend for another commit.
@@ -89,6 +96,10 @@ class CommitIds {
   std::atomic<bool> piled_up_ = false;
   std::atomic<size_t> bytes_ = 0;
   bool cleared_ = false;
+
+  std::mutex listing_;
+  std::deque<IdOutcomes::value_type> without_since_;
+  bool list_is_taken_ = false;
 
   std::deque<SavedRecord> records_;
   size_t saved_slots_ = 0;

@@ -14,7 +14,7 @@ constexpr Bytes kDataMagic = "TIDEDATA";
 constexpr std::array kHeaderFiles{"header.0", "header.1"};
 constexpr std::array kSideFiles{kStagingFile, kReceivedFile, kScrubFile};
 constexpr std::array kNodeFiles{"fleet",  "fleet.ids", "followers", "incoming.delta", "leaving",
-                                "member", "path",      "proofs",    "shortcut"};
+                                "member", "path",      "proofs",    "shared-ids",     "shortcut"};
 
 // Or is the temporary file of one of them.
 bool is_among(std::string_view name, std::span<const char* const> names) {

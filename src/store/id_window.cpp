@@ -43,8 +43,12 @@ void IdWindow::add(const CommitId& id, const IdOutcome& outcome, std::string* st
        stored);
 }
 
+void IdWindow::return_to(Version version, std::string* stored) {
+  if (version != newest_) push({.id = version - newest_, .kind = kGap}, stored);
+}
+
 void IdWindow::load(Version before, Bytes stored) {
-  if (before != newest_) push({.id = before - newest_, .kind = kGap});
+  return_to(before, nullptr);
   for (ByteReader reader(stored); !reader.done();) {
     push(reader.fixed<Slot>());
     if (reader.rest().size() < kBytesAhead + sizeof(Slot)) continue;
@@ -73,6 +77,7 @@ void IdWindow::store_again(size_t slots, const std::function<void(Version, Bytes
     }
   }
   Version version = before_oldest_;
+  Version highest = version;
   for (size_t index = 0; index < slots_.size();) {
     const Version before = version;
     std::string stored;
@@ -80,9 +85,10 @@ void IdWindow::store_again(size_t slots, const std::function<void(Version, Bytes
       Slot slot = slots_[index];
       slot.link = buckets[index];
       version += slot.advance();
+      highest = std::max(highest, version);
       put_fixed(stored, slot);
     }
-    take(before, stored, version);
+    take(before, stored, highest);
   }
 }
 

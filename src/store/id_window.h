@@ -24,6 +24,8 @@ struct IdOutcome {
   uint32_t operations = 0;  // their checksum
 };
 
+using IdOutcomes = std::vector<std::pair<CommitId, IdOutcome>>;
+
 class IdWindow {
  public:
   static constexpr size_t kSlotBytes = 16;
@@ -32,8 +34,10 @@ class IdWindow {
   explicit IdWindow(size_t slots);
 
   [[nodiscard]] std::optional<IdOutcome> find(const CommitId& id) const;
-  // Versions must not decrease. Appends the new slots to `stored`, if given.
+  // Appends the new slots to `stored`, if given.
   void add(const CommitId& id, const IdOutcome& outcome, std::string* stored = nullptr);
+  // Makes that version newest() again, after ids of earlier ones.
+  void return_to(Version version, std::string* stored);
   // Adds slots that were stored when newest() was `before`.
   void load(Version before, Bytes stored);
   // Visits what load() would add, with as much of each id as a slot keeps.

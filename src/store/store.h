@@ -12,6 +12,7 @@
 #include "io/spare_threads.h"
 #include "store/commit.h"
 #include "store/draft.h"
+#include "store/id_window.h"
 #include "store/log_gap.h"
 
 namespace tidemark {
@@ -210,6 +211,13 @@ class Store {
   SavedIdRecord saved_ids(uint64_t from);
   void forget_ids();
   void adopt_ids(Bytes record, Version complete_since);
+  // The outcomes, up to that version and since the last call, of the commits whose resend would run again if
+  // they were forgotten. The first call gives the last few of the log's replay. Keep calling after it.
+  IdOutcomes take_ids_without_since(Version up_to);
+  // Remembers those that it lacks, which must be of the tip's history. Returns how many.
+  size_t recall_ids(const IdOutcomes& outcomes);
+  // Whether conflicts at the tip's version may be lost, so that no SINCE will do until there is a later one.
+  [[nodiscard]] bool refuses_every_since() const;
   // Moves the tip to a tree that `build` makes in memory, and logs `payload`, from which
   // StoreOptions::replay_step can make it again. If `build` throws, it leaves no trace.
   void apply_step(Bytes payload, const std::function<Target(Draft&)>& build);

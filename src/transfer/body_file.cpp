@@ -42,7 +42,10 @@ void BodyFileWriter::append(Bytes packed_chunk) {
   write_record(packed_chunk);
 }
 
-void BodyFileWriter::finish() { write_record({}); }
+void BodyFileWriter::finish(Bytes trailer) {
+  write_record({});
+  if (!trailer.empty()) write_record(trailer);
+}
 
 // Each checksum continues the last, so a record that is missing or out of place fails too.
 void BodyFileWriter::write_record(Bytes payload) {
@@ -80,6 +83,8 @@ std::optional<std::string> BodyFileReader::next() {
   if (ended_) return std::nullopt;
   return chunk;
 }
+
+std::string BodyFileReader::trailer() { return read_record(kMaxBodyFileHeaderBytes); }
 
 std::string BodyFileReader::read_exactly(size_t size) {
   std::string bytes(size, '\0');

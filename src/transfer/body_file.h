@@ -28,8 +28,9 @@ class BodyFileWriter {
   // `header` is the caller's, and opaque here.
   BodyFileWriter(ByteSink sink, BodyFileKind kind, Bytes header);
   void append(Bytes packed_chunk);
-  // Writes the end mark. Syncing is left to the caller.
-  void finish();
+  // Writes the end mark, and after it any `trailer`, which older releases do not read. Syncing is left to the
+  // caller.
+  void finish(Bytes trailer = {});
 
  private:
   void write_record(Bytes payload);
@@ -46,6 +47,8 @@ class BodyFileReader {
   [[nodiscard]] const std::string& header() const { return header_; }
   // The next packed chunk, or nothing after the end mark.
   std::optional<std::string> next();
+  // After the end mark, if the input has more.
+  std::string trailer();
   [[nodiscard]] uint64_t bytes_read() const { return offset_; }
 
  private:

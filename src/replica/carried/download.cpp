@@ -27,7 +27,11 @@ class Export : public std::enable_shared_from_this<Export> {
         effort_(kind == BodyFileKind::kBackup ? Effort::kFast : Effort::kBest),
         encoder_(std::make_unique<Encoder>(target.snapshot, std::move(floors))),
         writer_([this](Bytes bytes) { unsent_.append(bytes); }, kind,
-                BodyHeader{replica.database_key(), {target.position, base}}.encode().append(revocations)) {}
+                BodyHeader{replica.database_key(), {target.position, base}}.encode().append(revocations)) {
+    if (kind != BodyFileKind::kBackup) return;
+    for (const std::string& batch : replica.shared_ids().newest({}, target.position.version(), SIZE_MAX))
+      put_sized(trailer_, batch);
+  }
 
   void start(Version version) {
     const auto let_go = [weak = weak_from_this()] {
@@ -88,7 +92,7 @@ class Export : public std::enable_shared_from_this<Export> {
     bytes_ahead_ -= slot.bytes;
     writer_.append(slot.packed.value_or(""));
     if (slot.last) {
-      writer_.finish();
+      writer_.finish(trailer_);
       failure_.emplace(Code::kInvalid, "the file has already been sent to its end");
     }
     return {std::exchange(unsent_, {}), slot.permille, slot.last};
@@ -122,6 +126,7 @@ class Export : public std::enable_shared_from_this<Export> {
   Replica& replica_;
   Executor& workers_;
   const Effort effort_;
+  std::string trailer_;
   std::mutex mutex_;
   std::shared_ptr<void> hold_;
   std::unique_ptr<Encoder> encoder_;  // null while a worker has it, and at the end

@@ -84,6 +84,16 @@ BackupFile::BackupFile(Disk& disk, const Path& path, SpareThreads threads, Resto
   }
   if (!fields.done()) revocations_.merge(fields.rest(), key());
   while (reader.next()) report(reader.bytes_read() / kCheckShare);
+  const std::string trailer = reader.bytes_read() < size_ ? reader.trailer() : "";
+  for (ByteReader batches(trailer); !batches.done();) {
+    if (!IdBatch::signed_by(id_batches_.emplace_back(batches.sized()), key()))
+      fail(Code::kCorrupt, "the commit IDs in the backup {} are not signed by its database", path.string());
+  }
+}
+
+void BackupFile::add_ids_to(SharedIds& ids) const {
+  for (const std::string& batch : id_batches_) ids.take(batch);
+  ids.save();
 }
 
 DirectoryReport BackupFile::verify(Environment environment, const Path& scratch, const Visitor& on_record) {

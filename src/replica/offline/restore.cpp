@@ -166,6 +166,8 @@ class StoppedNode {
                               {backup.position().header.page_size});
     // Before the data, so that no interruption leaves a node that serves revoked tokens.
     SavedRevocations(environment_.disk, options_, key_).add(backup.revocations());
+    SharedIds ids(environment_.disk, options_.directory, key_);
+    backup.add_ids_to(ids);
     store_->finish_staging({backup.stage_into(*store_), label});
   }
 

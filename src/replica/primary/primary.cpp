@@ -264,6 +264,7 @@ class PrimaryEngine final : public Primary {
       if (!witnessed.spent_answers) leap_ = Leap::kSkip;
     }
     if (fit) bear_witness(*data);
+    if (fit) shared_ids().recall_into(store(), lineage_);
     testifies_ = fit;
     begun_ = true;
     follow_decision();
@@ -328,6 +329,7 @@ class PrimaryEngine final : public Primary {
   void seal() {
     if (!showing()) return;
     SnapshotPtr snapshot = store().current();
+    share_ids(snapshot->version());
     if (const SealedPtr last = newest(); last && last->snapshot == snapshot) return;
     seal_pace_.begin(*snapshot, environment().clock.now());
     sealed_version_ = snapshot->version();
@@ -335,6 +337,12 @@ class PrimaryEngine final : public Primary {
     Position position = sign(*snapshot);
     sealing_ = false;
     set_newest(std::make_shared<const Sealed>(std::move(snapshot), std::move(position)));
+  }
+
+  // Before that version is shipped, so that whoever has it can have its ids.
+  void share_ids(Version up_to) {
+    shared_ids().share(store().take_ids_without_since(up_to), lineage_, key_);
+    shared_ids().save();
   }
 
   [[nodiscard]] Position sign(const Snapshot& snapshot) const {
@@ -356,9 +364,15 @@ class PrimaryEngine final : public Primary {
            lineage_.abandons(point);
   }
 
+  void take_an_empty_version() {
+    asking_ = false;
+    pipeline_->submit(std::vector<Commit>(1), [](const auto&) {}, CommitPipeline::Caller::kFree);
+  }
+
   Start follow_decision() {
     const StartDecision decision = decide_start(start_);
     if (decision.action == Start::kServe) {
+      if (store().refuses_every_since()) take_an_empty_version();
       show();
     } else if (decision.action == Start::kAsk) {
       withhold(Error(Code::kLoading, decision.reason));
@@ -386,6 +400,7 @@ class PrimaryEngine final : public Primary {
     if (!showing()) return;
     const SnapshotPtr last = store().sync();
     testifies_ = false;  // to what follows, which no client is told of
+    share_ids(last->version());
     keep_unshipped_log(store(), notes_.furthest(), tuning(), true);
     store().relabel(label_for(database_key(), sign(*last), last->label().restore_id));
     store().sync();
