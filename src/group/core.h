@@ -2,6 +2,8 @@
 // applied.
 #pragma once
 
+#include <set>
+
 #include "group/group_log.h"
 #include "group/member_engine.h"
 #include "group/peers.h"
@@ -25,6 +27,7 @@ class Core {
   Peers peers;
   Registry registry;
   Contact self;
+  std::set<MemberId> upgraded;  // those that it has heard, and that run a later release than 0.2.0
 
   // Says nothing while a promise has yet to reach the disk.
   void send(const std::string& address, Content content, Route route = Route::kMain);

@@ -60,10 +60,10 @@ void GroupMember::tick() {
   if (leader_) leader_->share_revocations(root_.revocations().names());
   if (leader_) leader_->tick();
   if (leader_ && leader_->should_give_way()) give_way();
-  if (standby_) {
+  if (standby_ && !core_.log.state().twin) {
     standby_->tick();
     seek_primary();
-    if (!is_twin_) election_.tick();
+    election_.tick();
   }
   advance();
   if (leader_) share_fleet();
@@ -158,8 +158,8 @@ bool GroupMember::refuse_twin(const Contact& from) {
   if (verdict == Twins::Verdict::kTwin) {
     core_.send(
         from.fleet_address,
-        JoinRefusal{"it is a clone of a member that is running, so it casts no vote; empty its directory, "
-                    "and give it a name of its own",
+        JoinRefusal{"it is a clone of a member that is running, so it casts no vote; restart it to have it "
+                    "join as a new member, with a name of its own unless it replaces that one",
                     true});
   }
   return verdict != Twins::Verdict::kMember;
@@ -172,14 +172,20 @@ void GroupMember::receive(GroupMessage& message) {
   // So that a wiped member finds its way back while the coordinator is down.
   if (log.state().group == 0 && !log.state().may_found && std::holds_alternative<Append>(message.content))
     log.promise([&](MemberState& state) { state.group = message.group; });
-  if (message.group != log.state().group || message.group == 0) return;
+  if (message.group != log.state().group || message.group == 0 || log.state().twin) return;
   if (const auto* refusal = std::get_if<JoinRefusal>(&message.content); refusal != nullptr && refusal->twin) {
-    is_twin_ = standby_.has_value();
-    if (standby_) standby_->take(*refusal);
-    return;
+    if (!standby_ || log.last() == 0) return;
+    // For good, since the original may fall silent only to one side of a partition.
+    log.promise([](MemberState& state) { state.twin = true; });
+    election_.concede();
+    return standby_->take(*refusal);
   }
   if (refuse_twin(from) || from.id == core_.self.id) return;
   core_.note(from);
+  if (const auto* append = std::get_if<Append>(&message.content); append != nullptr && append->echo)
+    core_.upgraded.insert(from.id);
+  if (const auto* answer = std::get_if<Appended>(&message.content); answer != nullptr && answer->could_claim)
+    core_.upgraded.insert(from.id);
   std::visit(
       [&]<class T>(T& content) {
         if constexpr (std::same_as<T, Append> || std::same_as<T, VoteRequest> || std::same_as<T, Fence>) {
@@ -217,7 +223,6 @@ void GroupMember::take(const Contact& from, Term term, const Append& append) {
   if (term < core_.log.term()) return core_.send(from.fleet_address, Appended());
   enter_term(term);
   TIDEMARK_CHECK(standby_.has_value());
-  is_twin_ = false;
   election_.concede();
   if (append.stamp != 0) election_.hear_primary();
   const bool served = standby_->primary_serves();
@@ -228,7 +233,7 @@ void GroupMember::take(const Contact& from, Term term, const Append& append) {
 }
 
 void GroupMember::take(const Contact& from, Term term, const VoteRequest& request) {
-  if (is_twin_ || (leader_ ? leader_->in_touch() : !election_.heeds(request))) return;
+  if (leader_ ? leader_->in_touch() : !election_.heeds(request)) return;
   if (request.poll == 0) enter_term(term);
   if (request.poll != 0 || term == core_.log.term()) election_.take(from, request);
 }

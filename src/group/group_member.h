@@ -104,7 +104,6 @@ class GroupMember {
   RepairRequest asked_page_;
   size_t revoked_ = 0;  // how many of the config's names
   Twins twins_;
-  bool is_twin_ = false;  // so a primary has said, and none has fed it since
   bool serving_ = false;
   uint64_t takeovers_ = 0;
   std::atomic<uint64_t> demotions_ = 0;

@@ -21,7 +21,7 @@ bool GroupMember::should_record_commits() const {
 }
 
 void GroupMember::consult_coordinator() {
-  if (consulting_ || !core_.log.promised()) return;
+  if (consulting_ || !core_.log.promised() || core_.log.state().twin) return;
   const bool records = should_record_commits();
   if (!records && context_.now() < next_consultation_) return;
   consulting_ = true;

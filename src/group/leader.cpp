@@ -19,6 +19,7 @@ Leader::Leader(Core& core, Instant current_at)
     others_[member.id] = {
         .member = core.latest(member), .next = opening_, .probing = false, .heard = began_, .able = began_};
   }
+  review_releases();
   core_.engine.take_repairs(true);
   take_commits();
   // As a config, so that no change of members begins before it is committed.
@@ -137,12 +138,18 @@ void Leader::take(const Contact& from, const Appended& answer) {
       answer.retry_at ? std::clamp(*answer.retry_at, log_.base().index, log_.last()) + 1 : other.next;
   const bool moved = std::exchange(other.next, next) != next;
   other.probing = answer.retry_at.has_value();
-  core_.engine.applier().note_older_member(
-      std::ranges::any_of(others_, [](const auto& each) { return each.second.older(); }));
+  review_releases();
   if (!hindrance(from.id)) other.able = other.heard;
   other.caught_up |= close_behind(other);
   send(other, moved || first);
   advance();
+}
+
+// One that is down gets these entries later.
+void Leader::review_releases() {
+  core_.engine.applier().note_older_member(std::ranges::any_of(others_, [&](const auto& each) {
+    return each.second.answered ? each.second.older() : !core_.upgraded.contains(each.first);
+  }));
 }
 
 void Leader::take(const Contact& from, CopyRequest request) {

@@ -126,6 +126,7 @@ class Leader {
   void watch_disk();
   void review_lost_ids();
   void review_room();
+  void review_releases();
 
   // In leader_changes.cpp.
   void review_changes();

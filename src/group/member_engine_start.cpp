@@ -90,6 +90,7 @@ void MemberEngine::judge_files(const Contact& self) {
                     "is the newest, stop this member, remove {} and no other file, and start it",
                     witness().path().string()));
   }
+  if (found.twin) files_->distrust("it is a clone of a member that was running");
   for (const Contact& was : files_->config().members) {
     if (was.id != found.id || !is_another_machine(was, self)) continue;
     files_->distrust(

@@ -22,6 +22,8 @@ struct MemberState {
   MemberId voted_for = 0;
   bool copying = false;  // the store may lack commit ids, until a copy ends
   Base base;
+  // These are saved at the file's end, where release 0.2.0 has nothing.
+  bool twin = false;  // a primary has found another machine under its id
 
   static auto fields(auto& v) {
     return std::tie(v.id, v.group, v.may_found, v.term, v.voted_for, v.copying, v.base);
@@ -80,6 +82,7 @@ class MemberFiles {
     LogOffset log_start = 0;
 
     static auto fields(auto& v) { return std::tie(v.state, v.sequence, v.salt, v.log_start); }
+    static auto added_fields(auto& v) { return std::tie(v.state.twin); }
   };
   struct Mark {
     MemberId id = 0;

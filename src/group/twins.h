@@ -17,7 +17,8 @@ class Twins {
     kTwin,
   };
 
-  // For each message from a member. An address keeps its id until it has been silent for `silence`.
+  // For each message from a member. An address keeps its id until it has been silent for `silence`. A twin
+  // stays one for as long as it talks.
   Verdict judge(const Contact& from, Instant now, Duration silence);
 
  private:
@@ -25,6 +26,7 @@ class Twins {
     std::string address;
     Instant first;
     Instant last;
+    bool twin = false;
   };
   struct Voices {
     Voice member;

@@ -20,8 +20,12 @@ std::optional<IdOutcome> IdWindow::find(const CommitId& id) const {
   size_t index = slots_.size();
   for (size_t back = age_of_head(id[1]); back != 0 && back <= index; back = slots_[index].link) {
     index -= back;
-    if (const Slot& slot = slots_[index]; slot.id == id[0] && slot.kind != kGap)
-      return IdOutcome{static_cast<IdOutcome::Kind>(slot.kind), version_at(index), slot.operations};
+    const Slot& slot = slots_[index];
+    if (slot.id != id[0] || slot.kind == kGap) continue;
+    auto kind = static_cast<IdOutcome::Kind>(slot.kind);
+    // without_checksums() leaves the sum in the slot.
+    if (kind == IdOutcome::Kind::kAnyOperations && slot.operations != 0) kind = IdOutcome::Kind::kCommitted;
+    return IdOutcome{kind, version_at(index), slot.operations};
   }
   return std::nullopt;
 }

@@ -200,6 +200,24 @@ TEST_F(Member, ACloneOfARunningMemberIsRefusedAndCastsNoVote) {
     region.run_for(3s);
     EXPECT_THAT(clone.status().state_reason, HasSubstr("it is a clone"));
 
+    // Nor does it answer for the original once that is silent, before or after a restart.
+    for (const bool restarts : {false, true}) {
+      if (of_primary) break;
+      if (restarts) clone.stop(Stop::kPowerLoss);
+      region.network.isolate(behind.name);
+      region.network.isolate(other.name);
+      region.run_for(100ms);
+      if (restarts) clone.start();
+      const Version before = region.acknowledged();
+      region.run_for(3s);
+      EXPECT_EQ(region.acknowledged(), before);
+      region.network.heal();
+      region.run_for(5s);
+      ASSERT_TRUE(await<std::string>(
+          [&](auto done) { region.primary()->node()->switchover(old.name, std::move(done)); }));
+      region.run_for(2s);
+    }
+
     region.stop(behind, Stop::kKill);
     region.run_for(3s);
     region.stop(old, Stop::kKill);
