@@ -56,6 +56,8 @@ class Link {
   // kMaxMessageBytes closes it.
   // An open link of an older protocol leaves out the frames and fields that its peer does not know.
   virtual void send(Message message) = 0;
+  // Its messages are no fleet frames, so it sends them as they are under any protocol.
+  virtual void carry_other_messages() {}
   // Queued and not yet taken by the kernel, which holds little more than what is in flight.
   [[nodiscard]] virtual size_t unsent_bytes() const = 0;
   // Asks for one `drained` event, as soon as unsent_bytes() is at most `bytes`.

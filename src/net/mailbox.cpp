@@ -129,7 +129,8 @@ void MailboxLink::send(Message message) {
         Error(Code::kCorrupt, fmt::format("a message for it has {} bytes, past the limit of {}",
                                           message->size(), kMaxMessageBytes)));
   }
-  if (const unsigned spoken = protocol(); spoken < kFleetProtocol) message = in_protocol(spoken, message);
+  if (const unsigned spoken = protocol(); carries_frames_ && spoken < kFleetProtocol)
+    message = in_protocol(spoken, message);
   if (!message) return;
   {
     const std::scoped_lock lock(mailbox_->mutex_);

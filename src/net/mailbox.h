@@ -64,6 +64,7 @@ class MailboxLink : public Link {
 
   void start(LinkEvents events) final;
   void send(Message message) final;
+  void carry_other_messages() final { carries_frames_ = false; }
   [[nodiscard]] size_t unsent_bytes() const final;
   void notify_when_drained(size_t bytes) final;
   void pause_reading() final;
@@ -79,6 +80,7 @@ class MailboxLink : public Link {
   virtual void transmit(Message message) = 0;
 
   std::shared_ptr<Mailbox> mailbox_;
+  bool carries_frames_ = true;
 };
 
 }  // namespace tidemark
