@@ -44,6 +44,7 @@ def _parse() -> argparse.Namespace:
         choices=driver.SCENARIOS | driver.GROUP_SCENARIOS,
         help="default: all, but faults of power, file systems and clocks only with --disk-mb",
     )
+    run.add_argument("--only-primary", action="store_true", help="name no relay in followers' --primary")
     run.add_argument("--page-size", type=int, default=4096)
     run.add_argument("--hold", type=float, default=2, help="seconds that a typical fault lasts")
     run.add_argument("--gap", type=float, default=0.5, help="seconds between faults")
@@ -88,6 +89,7 @@ def _run(options: argparse.Namespace) -> Record:
         seed=options.seed,
         relays=options.relays,
         followers=options.followers,
+        names_relays=not options.only_primary,
         sync_followers=options.sync_followers,
         keyspace=_keyspace(options),
         commits_per_s=options.rate,

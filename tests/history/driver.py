@@ -120,6 +120,7 @@ class Plan:
     members: int = 1  # With more, the faults must be a group's.
     relays: int = 2
     followers: int = 2
+    names_relays: bool = True  # Whether --primary has every relay too.
     sync_followers: int = 0
     keyspace: Keyspace = Keyspace(2, 200, 32)
     commits_per_s: int = 500
@@ -139,6 +140,7 @@ def run(binary: Path, root: Path, plan: Plan) -> Record:
         fleet: Fleet = GroupFleet(binary, root, plan.members, plan.relays, plan.followers)
     else:
         fleet = Fleet(binary, root, plan.relays, plan.followers, plan.sync_followers)
+    fleet.names_relays = plan.names_relays
     fleet.environment = plan.environment | (EXACT_HEAP if plan.quiet_every else {})
     for node in fleet.nodes if plan.disk_mb else ():
         faults_machine.make_disk(node, plan.disk_mb)

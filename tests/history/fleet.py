@@ -118,6 +118,7 @@ class Fleet:
         self.key = root / "primary.key"
         self.network = Network(lambda name: next((n.name for n in self._all() if n.owns(name)), None))
         self.environment: dict[str, str] = {}  # For every node.
+        self.names_relays = True  # In --primary. The manual's followers are given only the primary.
         self.nodes: list[Node] = []
         self._hidden: list[Node] = []
         self._reserved: list[socket.socket] = []
@@ -188,9 +189,8 @@ class Fleet:
             quorum = self.sync_followers if sync_followers is None else sync_followers
             words = ["primary", *words, "--sync-followers", str(quorum)]
         else:
-            sources = ",".join(
-                other.fleet_address for other in self.nodes if other.relays and other is not node
-            )
+            named = self.nodes if self.names_relays else [self.primary]
+            sources = ",".join(other.fleet_address for other in named if other.relays and other is not node)
             words = [
                 "follower",
                 *words,

@@ -7,14 +7,20 @@ from harness import BINARY
 from history import driver
 from history.checker import check
 
+WITH_ONLY_THE_PRIMARY_NAMED = """
+    kill kill_all stop pause cut restart_offline storm lost_relay relays_alone crowd tree wipe old_copy
+    restore_primary promote
+""".split()
+
 
 @pytest.mark.parametrize(
     "plan",
     [
         driver.Plan(driver.UNPRIVILEGED, seed=1),
         driver.Plan(["kill", "promote", "cut", "promote"], seed=2, sync_followers=1),
+        driver.Plan(WITH_ONLY_THE_PRIMARY_NAMED, seed=3, names_relays=False),
     ],
-    ids=["asynchronous", "synchronous"],
+    ids=["asynchronous", "synchronous", "only the primary is named"],
 )
 def test_the_promises_hold_under_faults(tmp_path, plan):
     report = check(driver.run(BINARY, tmp_path, plan))
