@@ -1,5 +1,6 @@
 // Followers that are set up as in the manual, with only the primary's address, get what any node has.
 #include "fleet/fleet_rig.h"
+#include "group/leave.h"
 
 namespace tidemark::fleet_test {
 namespace {
@@ -106,6 +107,71 @@ TEST_F(Fleet, AShortPaceDoesNotKeepANewcomerLoading) {
     EXPECT_TRUE(within(2s, [&] { return ship.status().ready; })) << name;
     run_for(2s);
   }
+}
+
+class PacedRelay : public Fleet, public testing::WithParamInterface<int> {
+ protected:
+  PacedRelay() {
+    load(300);
+    churn(1);
+    bridge.options.pace = std::chrono::seconds(GetParam());
+    cabin.options.source = bridge.address();
+    join(bridge);
+  }
+
+  Host& bridge = add_relay("bridge");
+  Host& cabin = add("cabin");
+};
+
+TEST_P(PacedRelay, KeepsNoNewcomerLoadingAndThenKeepsItsPace) {
+  run_for(500ms);
+  start(cabin);
+  EXPECT_TRUE(within(4s, [&] { return cabin.status().ready; }));
+  run_for(5s);
+  const uint64_t steps = bridge.status().deltas_applied;
+  run_for(60s);
+  EXPECT_LE(bridge.status().deltas_applied - steps, 60 / GetParam() + 1);
+}
+
+TEST_P(PacedRelay, LeavesNobodyOnAbandonedVersionsAfterARestore) {
+  start(cabin);
+  churn(0);
+  SimDisk copy;
+  run_for(1s);
+  stop(first);
+  copy.copy_tree(first.disk, "/", "/");
+  start_primary(first);
+  write(20);
+  stop(bridge);
+  ASSERT_TRUE(in_step(join(bridge)));
+  ASSERT_TRUE(within(30s, [&] { return cabin.version() == first.version(); }));
+  stop(first);
+  first.disk.remove_tree("/db");
+  first.disk.copy_tree(copy, "/db", "/db");
+  restore_directory(first.environment, {"/db", "/state"}, std::nullopt, {}, {});
+  start_primary(first);
+  run_for(3s);
+  const Version restored = first.version();
+  churn(1);
+  EXPECT_TRUE(within(6s, [&] { return cabin.version() >= restored && cabin.status().ready; }));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seconds, PacedRelay, testing::Values(10, 3600));
+
+TEST_F(Fleet, BelowACutOffRelayTheListedOnesAreTriedAboutOneEachSecond) {
+  for (int i = 0; i < 30; ++i) join(add_relay(fmt::format("relay{}", i)));
+  Host& ship = add("ship");
+  ship.options.primaries = {hosts.front().address(), first.address()};
+  join(ship);
+  run_for(3s);
+  lose_power(first);
+  run_for(3min);
+  ASSERT_NE(ship.status().source, "");
+  unsigned calls = 0;
+  tamper<Hello>([&](const std::string& from, const auto&, Hello&) { calls += from == "ship" ? 1 : 0; });
+  run_for(200s);
+  EXPECT_GT(calls, 150);
+  EXPECT_LT(calls, 250);
 }
 
 TEST_F(Fleet, APacedRelayFetchesWhatANewcomerBelowItNeedsAndNoMore) {

@@ -45,7 +45,7 @@ void Feed::take(Ask ask) {
   leave_bodies();
   flow_.restart();
   serial_ = ask.serial;
-  asked_ = context_.now();
+  asked_again_ = std::exchange(asked_, context_.now()) != Instant();
   active_ = ask.want.has_value();
   want_ = std::move(ask.want);
   fresh_ = ask.fresh;
@@ -204,6 +204,7 @@ bool Feed::send_body(const std::optional<Floors>& floors) {
   need.recent = need.recent || level;
   // With nothing newer here, there may still be a body that this relay is receiving.
   const bool due = need.floors.has_value();
+  asked_again_ = asked_again_ && due;
   if (!due && chain_->pace() != Duration::zero()) return false;
   const bool recent = need.recent;
   auto body = due ? queue_for(std::move(need)) : spools_.find(need);
@@ -234,7 +235,7 @@ std::shared_ptr<Body> Feed::queue_for(Need need) {
 void Feed::start_body(std::shared_ptr<Body> body, BodyStart start) {
   if (const Body::Part* part = body->part(start.first_chunk)) start.bytes_before = part->bytes_before;
   position_ = body->target();
-  copy_asked_ = false;
+  copy_asked_ = asked_again_ = false;
   sending_ =
       std::make_shared<BodyReader>(context_, std::move(body), follower_, start.first_chunk, flow_.narrow());
   spools_.forget_absent(follower_);

@@ -52,7 +52,9 @@ class Feed {
   bool send_piece();
 
   // Where a body ends. A pace holds back only a follower that is sound and serves.
-  [[nodiscard]] const SealedPtr& head() const { return loading_ || want_ ? live_.head() : chain_->head(); }
+  [[nodiscard]] const SealedPtr& head() const {
+    return loading_ || want_ || asked_again_ ? live_.head() : chain_->head();
+  }
   // For a step that is beyond the ring's reach.
   bool prefers_steps_from(const LiveStep& step);
   [[nodiscard]] bool reads_its_disk() const;
@@ -89,7 +91,8 @@ class Feed {
   bool active_ = false;
   std::optional<Want> want_;  // until the first transfer for it begins
   bool fresh_ = false;
-  bool copy_asked_ = false;  // for the next body
+  bool asked_again_ = false;  // as a paced relay does for one below it that cannot serve without
+  bool copy_asked_ = false;   // for the next body
   Version held_ = 0;
   Version steps_sent_ = 0;  // to take or to pass on
   std::optional<Position> position_;

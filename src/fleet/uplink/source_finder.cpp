@@ -10,6 +10,7 @@ namespace {
 constexpr size_t kMaxDials = 6;
 constexpr size_t kMaxShunned = 16;
 constexpr size_t kMaxLeads = 8;
+constexpr size_t kMostListedInAProbe = 32;
 constexpr size_t kMostRedirectsInARow = 32;
 
 }  // namespace
@@ -52,8 +53,7 @@ void SourceFinder::probe(const std::string& current, bool patient) {
   if (!patient || (next_look_home_ && !current.empty())) {
     failing_since_ = failing_since_.value_or(context_.now());
     if (patient) failing_since_ = context_.now() - context_.tuning.absent_after;
-    if (auto listed = next_listed(); listed && listed->address != current)
-      leads_.push_back(std::move(*listed));
+    add_listed(patient ? 1 : kMostListedInAProbe, current);
   }
   dial_after({});
 }
@@ -65,10 +65,11 @@ void SourceFinder::content() {
   probe({}, true);
 }
 
-std::optional<SourceFinder::Lead> SourceFinder::next_listed() {
+void SourceFinder::add_listed(size_t most, const std::string& except) {
   const Instant now = context_.now();
   if (tied_ || !failing_since_ || now - *failing_since_ < context_.tuning.absent_after || now < next_listed_)
-    return std::nullopt;
+    return;
+  const Duration saved_up = now - std::max(next_listed_, *failing_since_ + context_.tuning.absent_after);
   next_listed_ = now + context_.jittered(context_.tuning.report_interval);
   std::vector<const std::string*> relays;
   std::set<std::string> configured = met_relays_;
@@ -80,9 +81,14 @@ std::optional<SourceFinder::Lead> SourceFinder::next_listed() {
     }
   }
   // One that was given only relays, as on a ship, is meant to stay below them.
-  if (relays.empty() || (configured.size() >= addresses_.size() && !met_primary_)) return std::nullopt;
-  listed_ = *relays[listed_turn_++ % relays.size()];
-  return Lead{listed_, Approach::kConfigured};
+  if (relays.empty() || (configured.size() >= addresses_.size() && !met_primary_)) return;
+  const auto due = static_cast<size_t>(1 + saved_up / context_.tuning.report_interval);
+  for (size_t left = std::min({due, most, relays.size()}); left > 0; --left) {
+    const std::string& address = *relays[listed_turn_++ % relays.size()];
+    if (address == except) continue;
+    listed_.insert(address);
+    leads_.push_back({address, Approach::kConfigured});
+  }
 }
 
 void SourceFinder::follow(const Redirect& advice) {
@@ -123,13 +129,13 @@ void SourceFinder::dial_after(Duration delay) {
 }
 
 std::optional<SourceFinder::Lead> SourceFinder::next_lead() {
+  if (leads_.empty() && mode_ == Mode::kSearch) add_listed(1);
   if (!leads_.empty()) {
     Lead lead = std::move(leads_.front());
     leads_.pop_front();
     return lead;
   }
   if (mode_ != Mode::kSearch) return std::nullopt;
-  if (auto listed = next_listed()) return listed;
   const NextDial next = choose_dial({.addresses = addresses_.size(),
                                      .tied = tied_,
                                      .had_relay = remembers(),
@@ -182,11 +188,12 @@ void SourceFinder::opened(Call& call) {
 void SourceFinder::greet(Hello hello) {
   hello.approach = greeting_->approach;
   // Relays that are in step get the first turn.
-  const bool choosy = greeting_->address == listed_ && failing_since_ &&
-                      context_.now() - *failing_since_ < 2 * context_.tuning.absent_after;
+  const bool listed = greeting_->approach == Approach::kConfigured && listed_.contains(greeting_->address);
+  const bool choosy =
+      listed && failing_since_ && context_.now() - *failing_since_ < 2 * context_.tuning.absent_after;
   hello.patient = patient_ || choosy;
   // So that a relay which is cut off too takes it only to give it a newer version.
-  if (greeting_->address == listed_ && hello.follower.row.source.empty()) hello.follower.row.source = listed_;
+  if (listed && hello.follower.row.source.empty()) hello.follower.row.source = greeting_->address;
   hello.follower.round_trip_ms = to_millis(round_trip_);
   for (const Shunned& each : shunned_) hello.avoid.push_back(each.address);
   // The primary may not know yet that the last source is dead. It is still wanted if it has half of a body.
@@ -217,7 +224,7 @@ void SourceFinder::received(Call& call, Frame& frame, const Message& /*message*/
   call.round_trip = std::min(call.round_trip, context_.now() - greeted_);
   const Hello hello = *std::exchange(hello_, std::nullopt);
   next_look_home_.reset();
-  if (call.approach == Approach::kConfigured && call.address == listed_)
+  if (call.approach == Approach::kConfigured && listed_.contains(call.address))
     next_look_home_ = context_.now() + context_.jittered(context_.tuning.drop_limit);
   listed_.clear();
   failing_since_.reset();
@@ -248,7 +255,7 @@ void SourceFinder::add_leads(const Redirect& redirect) {
   for (size_t i = std::min(redirect.addresses.size(), kMaxLeads); i-- > 0;) {
     leads_.push_front({redirect.addresses[i], Approach::kRedirected});
   }
-  if (leads_.size() > kMaxLeads) leads_.resize(kMaxLeads);
+  if (!redirect.addresses.empty() && leads_.size() > kMaxLeads) leads_.resize(kMaxLeads);
 }
 
 void SourceFinder::end_greeting(Duration delay) {

@@ -67,8 +67,8 @@ class SourceFinder final : private Call::Owner {
   void dial_after(Duration delay);
   void dial();
   std::optional<Lead> next_lead();
-  // Each in turn, but not more often than is needed to hear its answer.
-  std::optional<Lead> next_listed();
+  // Each in turn, and one for each second since the last, up to `most`.
+  void add_listed(size_t most, const std::string& except = {});
   void greet(Hello hello);
   void redirected(Redirect redirect);
   void end_greeting(Duration delay);
@@ -96,7 +96,7 @@ class SourceFinder final : private Call::Owner {
   std::optional<Instant> failing_since_;    // the configured addresses have given it no source since then
   Instant next_listed_;
   size_t listed_turn_;
-  std::string listed_;                     // the last address that was taken from the list
+  std::set<std::string> listed_;           // taken from the list since it last found a source
   std::optional<Instant> next_look_home_;  // set while its source is such a one
   std::set<std::string> met_relays_;       // the configured addresses at which a relay has answered
   std::deque<Shunned> shunned_;
