@@ -225,6 +225,24 @@ TEST(Dictionary, IsTrainedForEachKindOfKeyAndOutlivesAPowerLoss) {
   store.expect_sound();
 }
 
+TEST(Dictionary, HoldsNothingOfOneRecordHoweverOftenThatIsWritten) {
+  TestStore store;
+  std::vector<std::string> secrets(2000);
+  for (std::string& secret : secrets) secret = store.world.random.bytes(8);
+  const auto write = [&](int first, int count) {
+    Commit all;
+    for (int i = first; i < first + count; ++i) all.put(TestStore::key(i), phrase(store.world.random) + secrets[i]);
+    store.commit(all);
+    store->checkpoint();
+  };
+  for (int round = 0; round < 30; ++round) write(0, 6);
+  write(0, 2000);
+  const std::vector<std::string> dictionaries = saved_dictionaries(store);
+  ASSERT_FALSE(dictionaries.empty());
+  for (const std::string& dictionary : dictionaries)
+    EXPECT_EQ(std::ranges::count_if(secrets, [&](Bytes secret) { return dictionary.contains(secret); }), 0);
+}
+
 TEST(Dictionary, IsNotKeptForNoise) {
   TestStore store(1, Geometry{});
   Commit all;
@@ -247,22 +265,22 @@ TEST(Record, IsCompressedAgainSoonAfterARunOfNoise) {
 TEST(Dictionary, ThatOnlyStagedPagesUseIsKeptWithThem) {
   TestStore store;
   std::vector<std::string> values;
-  const auto add_leaf = [&](Staging& staging) {
+  const auto add_leaf = [&](Staging& staging, const std::string& prefix) {
     values = {phrase(store.world.random), phrase(store.world.random)};
     return staging.add_page(0,
-                            Cells{{.key = {"a", ""}, .value = values[0], .stamp = 2},
-                                  {.key = {"b", ""}, .value = values[1], .stamp = 2}},
+                            Cells{{.key = {prefix, "a"}, .value = values[0], .stamp = 2},
+                                  {.key = {prefix, "b"}, .value = values[1], .stamp = 2}},
                             2);
   };
   Ref last;
-  for (int i = 0; i < 400; ++i) last = add_leaf(store->stage());
+  for (int i = 600; i < 1000; ++i) last = add_leaf(store->stage(), fmt::format("k{}", i));
   ASSERT_LT(FileLayout({512}).extent(last.where).size, 100);
   store->stage().save("progress");
   ASSERT_TRUE(saved_dictionaries(store).empty());
   store.crash();
   store->finish_staging({last, {.version = 2}});
   store.crash();
-  EXPECT_EQ(contents(*store->current()), (Model{{"a", values[0]}, {"b", values[1]}}));
+  EXPECT_EQ(contents(*store->current()), (Model{{"k999a", values[0]}, {"k999b", values[1]}}));
   store.expect_sound();
 }
 

@@ -4,7 +4,10 @@
 #define ZSTD_STATIC_LINKING_ONLY  // for two constants, which Packers guards
 #include <zstd.h>
 
+#include <algorithm>
+
 #include "base/per_thread.h"
+#include "store/disk/shared_text.h"
 
 namespace tidemark {
 namespace {
@@ -23,6 +26,8 @@ constexpr int kShortestMatch = 6;
 constexpr size_t kSampleBytes = 512 << 10;
 constexpr size_t kMostSamples = 160;
 constexpr size_t kEveryNthIsTested = 5;
+// Text enters a dictionary only if this many different leaves have it: journal/text-in-dictionaries.md.
+constexpr size_t kLeastLeaves = 8;
 // A trial takes as long as compressing a few thousand pages.
 constexpr uint64_t kShortestPause = 8192;
 constexpr uint64_t kLongestPause = 1 << 20;
@@ -86,35 +91,55 @@ class Packers {
   std::vector<Context> idle_;
 };
 
+}  // namespace
+
 // Makes dictionaries from the samples that are not tested. One is empty if they give nothing to learn.
-class Trainer {
+class PageCodec::Trainer {
  public:
-  Trainer(const std::vector<std::string>& samples, size_t bytes) : bytes_(bytes) {
+  Trainer(const std::vector<Sample>& samples, size_t bytes) : bytes_(bytes) {
+    std::vector<const Sample*> apart;
     for (size_t i = 0; i < samples.size(); ++i) {
       if (i % kEveryNthIsTested == 0) continue;
-      joined_.append(samples[i]);
-      sizes_.push_back(samples[i].size());
+      const Sample& sample = samples[i];
+      joined_.append(sample.flat);
+      sizes_.push_back(sample.flat.size());
+      // One record is in many samples if its leaf is written again and again.
+      const auto overlaps = [&](const Sample* other) {
+        return sample.first_key <= other->last_key && other->first_key <= sample.last_key;
+      };
+      if (std::ranges::any_of(apart, overlaps)) continue;
+      apart.push_back(&sample);
+      different_.emplace_back(sample.flat);
     }
   }
 
+  [[nodiscard]] bool has_enough_leaves() const { return different_.size() >= kLeastLeaves; }
+
   [[nodiscard]] std::string trained() const {
     std::string made(bytes_, '\0');
-    return cut(made, ZDICT_trainFromBuffer(made.data(), bytes_, joined_.data(), sizes_.data(), count()));
+    made = cut(made, ZDICT_trainFromBuffer(made.data(), bytes_, joined_.data(), sizes_.data(), count()));
+    const size_t tables = ZDICT_getDictHeaderSize(made.data(), made.size());
+    if (ZDICT_isError(tables) != 0) return {};
+    return with_tables(shared_text(Bytes(made).substr(tables), different_, kLeastLeaves));
   }
 
   // Of slices taken at even intervals. It is a few percent worse, and takes a twentieth of the time.
+  // It is only for a trial, since it holds any text.
   [[nodiscard]] std::string rough() const {
     constexpr size_t kSlices = 8;
     std::string slices;
     for (size_t i = 0; i < kSlices; ++i)
       slices.append(joined_, i * joined_.size() / kSlices, bytes_ / kSlices);
-    std::string made(bytes_, '\0');
-    return cut(made,
-               ZDICT_finalizeDictionary(made.data(), bytes_, slices.data(), slices.size(), joined_.data(),
-                                        sizes_.data(), count(), {.compressionLevel = kLevel}));
+    return with_tables(slices);
   }
 
  private:
+  [[nodiscard]] std::string with_tables(Bytes text) const {
+    if (text.empty()) return {};
+    std::string made(bytes_, '\0');
+    return cut(made, ZDICT_finalizeDictionary(made.data(), bytes_, text.data(), text.size(), joined_.data(),
+                                              sizes_.data(), count(), {.compressionLevel = kLevel}));
+  }
   static std::string cut(const std::string& made, size_t size) {
     return made.substr(0, ZDICT_isError(size) == 0 ? size : 0);
   }
@@ -123,9 +148,8 @@ class Trainer {
   size_t bytes_;
   std::string joined_;
   std::vector<size_t> sizes_;
+  std::vector<Bytes> different_;  // no record is in two of them
 };
-
-}  // namespace
 
 struct PageCodec::Dictionary {
   explicit Dictionary(std::string content)
@@ -157,7 +181,7 @@ PageCodec::Method PageCodec::compress(const Page& page, Bytes flat, std::string&
     kind = page.is_leaf() ? &kinds_.at(static_cast<uint8_t>(page.key(0)[0]) % (kinds_.size() - 1))
                           : &kinds_.back();
     ++pages_;
-    if (kind->pages++ >= kind->next_trial) sample(*kind, flat);
+    if (kind->pages++ >= kind->next_trial) sample(*kind, page, flat);
   }
   const Method method = kind != nullptr ? kind->method.load() : kPlain;
   const uint32_t failures = kind != nullptr ? kind->failures.load() : 0;
@@ -195,7 +219,7 @@ bool PageCodec::expand(Method method, Bytes content, std::string& flat) const {
 }
 
 // One kind is sampled at a time, which bounds the memory.
-void PageCodec::sample(Kind& kind, Bytes flat) {
+void PageCodec::sample(Kind& kind, const Page& page, Bytes flat) {
   std::unique_lock lock(mutex_);
   if (kind.pages <= kind.next_trial) return;
   if (sampled_ != &kind) {
@@ -204,21 +228,25 @@ void PageCodec::sample(Kind& kind, Bytes flat) {
     sampled_ = &kind;
   }
   sampled_at_ = pages_;
-  samples_.emplace_back(flat);
+  Sample& taken = samples_.emplace_back(std::string(flat));
+  if (page.is_leaf()) {
+    taken.first_key = page.key(0).str();
+    taken.last_key = page.key(page.count() - 1).str();
+  }
   if (samples_.size() < std::min(kMostSamples, kSampleBytes / geometry_.page_size)) return;
-  const std::vector<std::string> samples = std::exchange(samples_, {});
+  const std::vector<Sample> samples = std::exchange(samples_, {});
   sampled_ = nullptr;
   kind.next_trial = kind.pages + std::clamp<uint64_t>(3 * kind.pages, kShortestPause, kLongestPause);
   lock.unlock();
   kind.method = choose(samples);
 }
 
-PageCodec::Method PageCodec::choose(const std::vector<std::string>& samples) {
+PageCodec::Method PageCodec::choose(const std::vector<Sample>& samples) {
   std::string scratch(geometry_.page_size, '\0');
   const auto bytes_with = [&](const Dictionary* dictionary) {
     size_t bytes = 0;
     for (size_t i = 0; i < samples.size(); i += kEveryNthIsTested)
-      bytes += pack(dictionary, samples[i], scratch.data());
+      bytes += pack(dictionary, samples[i].flat, scratch.data());
     return bytes;
   };
   std::pair best(bytes_with(nullptr), kPlain);
@@ -231,7 +259,7 @@ PageCodec::Method PageCodec::choose(const std::vector<std::string>& samples) {
     return bytes_with(&dictionary) * 100 <= best.first * (100 - percent - count_);
   };
   // Training holds up a checkpoint, and most trials would find nothing.
-  if (!saves(Dictionary(trainer.rough()), 1)) return best.second;
+  if (!trainer.has_enough_leaves() || !saves(Dictionary(trainer.rough()), 1)) return best.second;
   auto dictionary = std::make_unique<Dictionary>(trainer.trained());
   if (!saves(*dictionary, 5)) return best.second;
   const std::lock_guard lock(mutex_);

@@ -1,6 +1,7 @@
 // Compresses single pages, with dictionaries that it trains on the pages themselves. Keys that begin alike
 // mostly have values that look alike, so it chooses a dictionary for each first byte. Thread-safe.
-// Every header and staging note carries all dictionaries, and none is ever taken away.
+// Every header and staging note carries all dictionaries, and none is ever taken away. So they hold only text
+// that many leaves share.
 #pragma once
 
 #include <array>
@@ -33,6 +34,13 @@ class PageCodec {
 
  private:
   struct Dictionary;
+  struct Sample {
+    std::string flat;
+    // Of a leaf. Both are empty for a part of a large value.
+    std::string first_key;
+    std::string last_key;
+  };
+  class Trainer;
   struct Kind {
     std::atomic<Method> method = 1;
     std::atomic<uint32_t> failures = 0;  // pages in a row that were stored as they are
@@ -42,8 +50,8 @@ class PageCodec {
 
   [[nodiscard]] const Dictionary* dictionary_of(Method method) const;
   size_t pack(const Dictionary* dictionary, Bytes flat, char* to) const;
-  void sample(Kind& kind, Bytes flat);
-  Method choose(const std::vector<std::string>& samples);
+  void sample(Kind& kind, const Page& page, Bytes flat);
+  Method choose(const std::vector<Sample>& samples);
   Method add(std::unique_ptr<Dictionary> dictionary);
 
   Geometry geometry_;
@@ -56,7 +64,7 @@ class PageCodec {
   std::mutex mutex_;  // guards adding a dictionary, and all below
   const Kind* sampled_ = nullptr;
   uint64_t sampled_at_ = 0;  // in pages
-  std::vector<std::string> samples_;
+  std::vector<Sample> samples_;
 };
 
 void write_dictionaries(std::string& out, const std::vector<std::string>& dictionaries);
