@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <set>
+
 #include "replica/alarm.h"
 
 namespace tidemark {
@@ -11,10 +13,17 @@ constexpr uint64_t kLeastDiskBudget = uint64_t{256} << 20;
 constexpr uint64_t kLeastMemoryBudget = uint64_t{64} << 20;
 constexpr size_t kMostPins = 16384;
 constexpr size_t kMostHoldersOfAPin = 64;
-// Newcomers are refused first, so that holds already promised are rarely broken.
+// Pins and backups keep only pages that existed when the last of them began. So refusing newcomers bounds
+// them at this part of the budget and one more copy of the data, and none has to be ended.
 constexpr double kRefuseAbove = 0.75;
+// Transfers behind a pin or a backup are ended only above this, or they would starve for as long as it lasts.
+constexpr double kMostBesidePromised = 2;
 // For this long a transfer is no company, so that it does not end a lone holder.
 constexpr Duration kBrief = std::chrono::seconds(5);
+
+uint64_t data_bytes(const StoreStats& stats) {
+  return stats.file_bytes - std::min(stats.file_bytes, stats.held_disk_bytes);
+}
 
 }  // namespace
 
@@ -59,35 +68,88 @@ std::shared_ptr<void> HoldBudget::hold(Version version, Task let_go, bool transf
   return token;
 }
 
+void HoldBudget::lend_to_pins(const SnapshotPtr& mended) {
+  const std::lock_guard lock(mutex_);
+  bool lent = false;
+  for (auto& [version, pin] : pins_) {
+    // Each costs as much as another pin.
+    if (refusing_ && !pin.lenders.empty()) continue;
+    pin.lenders.push_back(mended);
+    lent = true;
+  }
+  if (lent) Snapshot::lend_pages(mended);
+}
+
 void HoldBudget::review(const StoreStats& stats, const BytesByVersion& held_disk, uint64_t free_disk_bytes) {
-  std::vector<std::shared_ptr<Task>> evicted;
+  Ended ended;
   {
     const std::lock_guard lock(mutex_);
     std::erase_if(pins_, [now = clock_.now()](const auto& pin) { return pin.second.has_ended(now); });
     std::erase_if(hold_budget_, [](const auto& hold) { return hold.second.let_go.expired(); });
     const size_t holders = versions_held();
     const uint64_t disk_bytes = holders_part(held_disk);
-    const double share = std::max(holders == 0 ? 0 : spent(stats, disk_bytes, holders),
-                                  crowding(stats, disk_bytes, free_disk_bytes));
+    const double of_budget = holders == 0 ? 0 : spent(stats, disk_bytes);
+    const double of_spare_disk = crowding(stats, disk_bytes, free_disk_bytes);
+    const uint64_t chosen = options_.tuning.hold_budget_bytes;
+    // A newcomer can come to cost a copy of the data. If the chosen budget has room for one, that is set
+    // aside.
+    const bool reserved = chosen > data_bytes(stats) && disk_bytes + data_bytes(stats) > chosen;
     // A transfer loses little by being ended, so nobody is refused for its sake.
-    refusing_ = share > kRefuseAbove && (oldest_is_pin() || !hold_budget_.begin()->second.transfer);
-    if (share <= 1) return;
+    refusing_ = (reserved || std::max(of_budget, of_spare_disk) > kRefuseAbove) && !oldest_is_transfer();
 
     // Only a few at a time: the next review shows what that freed.
-    const size_t count = 1 + holders / 8;
-    for (size_t left = count; left > 0; --left) {
-      if (oldest_is_pin()) {
-        pins_.erase(pins_.begin());
-      } else if (auto let_go = hold_budget_.extract(hold_budget_.begin()).mapped().let_go.lock()) {
-        evicted.push_back(std::move(let_go));
-      }
+    size_t count = 0;
+    if (of_spare_disk > 1 || (chosen != 0 && holders > 0 && disk_bytes > chosen)) {
+      count = end_oldest(1 + holders / 8, true, ended);
+    } else if (of_budget > 1 &&
+               holders > 1) {  // one holder costs at most a copy of the data, and of the cache
+      count = end_oldest(1 + holders / 8, false, ended);
+      if (count == 0 && of_budget > kMostBesidePromised) count = end_transfers(ended);
     }
+    if (count == 0) return;
     spdlog::warn(
         "old versions keep {} MiB of disk and {} MiB of memory, with {} MiB of disk free, which is "
         "too much; ended the {} oldest pins, backups or transfers early",
         disk_bytes >> 20, stats.held_memory_bytes >> 20, free_disk_bytes >> 20, count);
   }
-  for (const auto& let_go : evicted) (*let_go)();
+  for (const auto& let_go : ended) (*let_go)();
+}
+
+void HoldBudget::end_hold(std::multimap<Version, Hold>::iterator hold, Ended& ended) {
+  if (auto let_go = hold_budget_.extract(hold).mapped().let_go.lock()) ended.push_back(std::move(let_go));
+}
+
+size_t HoldBudget::end_oldest(size_t count, bool promised_too, Ended& ended) {
+  size_t done = 0;
+  for (; done < count && (promised_too || oldest_is_transfer()); ++done) {
+    if (oldest_is_pin()) {
+      pins_.erase(pins_.begin());
+    } else {
+      end_hold(hold_budget_.begin(), ended);
+    }
+  }
+  return done;
+}
+
+// Those of one version may always run beside the pins, which can last a week.
+size_t HoldBudget::end_transfers(Ended& ended) {
+  const std::vector<Version> versions = versions_of_transfers();
+  size_t done = 0;
+  for (size_t i = 0; i + 1 < versions.size() && i <= versions.size() / 8; ++i) {
+    for (; hold_budget_.contains(versions[i]); ++done) end_hold(hold_budget_.find(versions[i]), ended);
+  }
+  return done;
+}
+
+std::vector<Version> HoldBudget::versions_of_transfers() const {
+  std::set<Version> versions;
+  for (const auto& [version, hold] : hold_budget_) {
+    if (hold.counts_from <= clock_.now() && !pins_.contains(version)) versions.insert(version);
+  }
+  for (const auto& [version, hold] : hold_budget_) {
+    if (!hold.transfer) versions.erase(version);
+  }
+  return {versions.begin(), versions.end()};
 }
 
 // Holders of one version keep the same pages, so they count as one.
@@ -105,6 +167,10 @@ bool HoldBudget::oldest_is_pin() const {
   return hold_budget_.empty() || (!pins_.empty() && pins_.begin()->first <= hold_budget_.begin()->first);
 }
 
+bool HoldBudget::oldest_is_transfer() const {
+  return !oldest_is_pin() && hold_budget_.begin()->second.transfer;
+}
+
 void HoldBudget::require_room() const {
   if (refusing_ || pins_.size() >= kMostPins) {
     fail(Code::kNoSpace, "the budget for old versions is spent; try again when a pin or a backup has ended");
@@ -112,11 +178,17 @@ void HoldBudget::require_room() const {
 }
 
 uint64_t HoldBudget::holders_part(const BytesByVersion& held_disk) const {
+  std::set<Version> lent;
+  for (const auto& [version, each] : pins_) {
+    for (const SnapshotPtr& lender : each.lenders) lent.insert(lender->version());
+  }
   uint64_t total = 0;
   auto pin = pins_.begin();
   for (const auto& [version, bytes] : held_disk) {
     while (pin != pins_.end() && pin->first < version) ++pin;
-    if ((pin != pins_.end() && pin->first == version) || hold_budget_.contains(version)) total += bytes;
+    if ((pin != pins_.end() && pin->first == version) || hold_budget_.contains(version) ||
+        lent.contains(version))
+      total += bytes;
   }
   return total;
 }
@@ -132,19 +204,14 @@ double HoldBudget::crowding(const StoreStats& stats, uint64_t disk_bytes, uint64
   return static_cast<double>(disk_bytes) / static_cast<double>(std::max<uint64_t>(spare, 1));
 }
 
-double HoldBudget::spent(const StoreStats& stats, uint64_t disk_bytes, size_t holders) const {
+double HoldBudget::spent(const StoreStats& stats, uint64_t disk_bytes) const {
   const auto share = [](uint64_t part, uint64_t whole) {
     return static_cast<double>(part) / static_cast<double>(whole);
   };
   const uint64_t chosen = options_.tuning.hold_budget_bytes;
-  const uint64_t data_bytes = stats.file_bytes - std::min(stats.file_bytes, stats.held_disk_bytes);
-  const uint64_t disk = chosen != 0 ? chosen : std::max(kLeastDiskBudget, data_bytes);
+  const uint64_t disk = chosen != 0 ? chosen : std::max(kLeastDiskBudget, data_bytes(stats));
   const uint64_t memory = std::max<uint64_t>(kLeastMemoryBudget, options_.store.cache_bytes);
-  const double of_disk = share(disk_bytes, disk);
-  const double spent = std::max(of_disk, share(stats.held_memory_bytes, memory));
-  // One holder costs at most one copy of the data, and of the cache, so only a chosen budget ends a lone one.
-  const bool over_chosen = chosen != 0 && of_disk > 1;
-  return holders == 1 && !over_chosen ? std::min(spent, 1.0) : spent;
+  return std::max(share(disk_bytes, disk), share(stats.held_memory_bytes, memory));
 }
 
 }  // namespace tidemark

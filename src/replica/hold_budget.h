@@ -18,7 +18,11 @@ class HoldBudget {
   SnapshotPtr pinned(Version version, Duration renewal, std::optional<uint64_t> holder);
   std::shared_ptr<void> hold(Version version, Task let_go, bool transfer);
 
-  // Drops the pins that have run out, and the oldest holds while the budget is overrun or the disk is short.
+  // The present pins keep this version too, for the page that has just been mended in it.
+  void lend_to_pins(const SnapshotPtr& mended);
+
+  // Drops the pins that have run out, and ends transfers while the budget is overrun. Pins and backups were
+  // promised their time, so they end only if the disk is short, or past a budget that the operator chose.
   void review(const StoreStats& stats, const BytesByVersion& held_disk, uint64_t free_disk_bytes);
 
  private:
@@ -26,6 +30,7 @@ class HoldBudget {
     SnapshotPtr snapshot;
     Instant expiry;  // for all who gave no number
     std::map<uint64_t, Instant> holders;
+    std::vector<SnapshotPtr> lenders;
 
     [[nodiscard]] bool has_ended(Instant now) const;
   };
@@ -36,13 +41,21 @@ class HoldBudget {
     bool transfer = false;
   };
 
+  using Ended = std::vector<std::shared_ptr<Task>>;
+
   void require_room() const;
   [[nodiscard]] size_t versions_held() const;
   [[nodiscard]] bool oldest_is_pin() const;
+  [[nodiscard]] bool oldest_is_transfer() const;
+  // Those that no pin or backup keeps too, in order.
+  [[nodiscard]] std::vector<Version> versions_of_transfers() const;
+  void end_hold(std::multimap<Version, Hold>::iterator hold, Ended& ended);
+  size_t end_oldest(size_t count, bool promised_too, Ended& ended);
+  size_t end_transfers(Ended& ended);
   // Leaves out what other snapshots keep, such as the node's own: ending a holder would not free it.
   [[nodiscard]] uint64_t holders_part(const BytesByVersion& held_disk) const;
   // The part of the budget in use, of disk or of memory, whichever is more.
-  [[nodiscard]] double spent(const StoreStats& stats, uint64_t disk_bytes, size_t holders) const;
+  [[nodiscard]] double spent(const StoreStats& stats, uint64_t disk_bytes) const;
   // The part in use of what the disk can spare.
   [[nodiscard]] double crowding(const StoreStats& stats, uint64_t disk_bytes, uint64_t free_disk_bytes) const;
 

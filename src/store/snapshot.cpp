@@ -10,6 +10,8 @@ Snapshot::Snapshot(PageFile& file, const Ref& root, Label label, uint64_t most_p
 
 Snapshot::~Snapshot() = default;
 
+void Snapshot::lend_pages(const SnapshotPtr& mended) { mended->file_.add_lender(mended); }
+
 const PageSource& Snapshot::pages() const { return file_; }
 
 std::optional<std::string> Snapshot::get(Bytes key, Access access) const {

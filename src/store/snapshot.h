@@ -40,6 +40,9 @@ class Snapshot {
   Snapshot(const Snapshot&) = delete;
   ~Snapshot();
 
+  // For as long as somebody holds it, older snapshots read its pages in place of their own damaged ones.
+  static void lend_pages(const std::shared_ptr<const Snapshot>& mended);
+
   [[nodiscard]] const Label& label() const { return label_; }
   [[nodiscard]] Version version() const { return label_.version; }
   [[nodiscard]] const Ref& root() const { return root_; }

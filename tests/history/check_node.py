@@ -166,13 +166,9 @@ class NodeCheck:
         return replaced or bool(self._suffered(-math.inf, time, *causes))
 
     def _over_budget(self, refused: Refused) -> bool:
-        shared = refused.request.endswith("SHARED") or self._suffered(
-            refused.time - 60, refused.time, "backup"
-        )
         logged = self._suffered(refused.time - 3, refused.time + 1, "pin-budget")
-        # A full disk ends even a lone pin.
         crowded = self._suffered(refused.time - 60, refused.time, "full-disk")
-        return bool((shared or crowded) and (logged or not self._logs_read))
+        return bool(crowded and (logged or not self._logs_read))
 
     def _check_status(self, status: Status) -> None:
         if status.state == "in_step":

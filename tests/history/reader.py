@@ -108,7 +108,7 @@ class Reader:
                 time.sleep(1 / self._setup.reads_per_s)
 
     def _feeds_others(self, link: Connection) -> bool:
-        """Only a lone holder is promised its time. A source has others anyway, so its pins overlap."""
+        """A source has other holders anyway, so its pins overlap."""
         return link.info()["bodies_encoded"] != "0"
 
     def _look_at_role(self, link: Connection) -> None:
@@ -249,7 +249,7 @@ class Reader:
         if reply.code == "LOADING" and self._has_served and not self._setup.in_group(self._node):
             self._note(Finding(now, "P5", f"{self._node} stopped serving without a restart: {reply}"))
         if request == "AT" and now < self._pinned_until.get(asked or 0, 0):
-            request = "AT-IN-TIME-SHARED" if self._feeds_others(link) else "AT-IN-TIME"
+            request = "AT-IN-TIME"
         self._note(Refused(now, request, *reply, asked))
         return None
 

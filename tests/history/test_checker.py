@@ -214,15 +214,7 @@ def test_only_an_asynchronous_promotion_may_drop_commits(tmp_path, sync_follower
     assert broken_promises(tmp_path, history, sync_followers) == broken
 
 
-def test_a_source_may_end_a_pin_early_only_over_budget(tmp_path):
-    history = sound_history()
-    history["node-f"]["pinned"] = Refused(4.6, "AT-IN-TIME-SHARED", "EXPIRED", "", 2)
-    assert broken_promises(tmp_path / "silent", history) == {"pins"}
-    history["run"]["logged"] = Fault(4.5, "f", "pin-budget")
-    assert broken_promises(tmp_path / "logged", history) == set()
-
-
-def test_a_lone_pin_may_end_early_only_on_a_full_disk(tmp_path):
+def test_a_pin_may_end_early_only_on_a_full_disk(tmp_path):
     history = sound_history()
     history["node-f"]["pinned"] = Refused(4.6, "AT-IN-TIME", "EXPIRED", "", 2)
     history["run"]["logged"] = Fault(4.5, "f", "pin-budget")

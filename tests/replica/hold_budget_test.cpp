@@ -65,10 +65,11 @@ TEST_F(HoldsTest, PinsAloneNeverKeepABackupWaitingAndNothingATransfer) {
   }
 }
 
-TEST_F(HoldsTest, ABriefHoldEndsALoneHolderOnlyIfItLasts) {
+TEST_F(HoldsTest, ABriefHoldEndsALoneTransferOnlyIfItLasts) {
   HoldBudget holds(world.clock, head.options);
   bool ended = false;
-  const auto lone = holds.hold(1, [&] { ended = true; }, false);
+  const auto lone = holds.hold(1, [&] { ended = true; }, true);
+  world.scheduler.run_for(6s);
   const StoreStats overrun{.held_memory_bytes = 2 * head.options.store.cache_bytes + (uint64_t{128} << 20)};
   holds.review(overrun, {}, kPlenty);
   const auto brief = holds.hold(2, [] {}, true);
@@ -77,6 +78,45 @@ TEST_F(HoldsTest, ABriefHoldEndsALoneHolderOnlyIfItLasts) {
   world.scheduler.run_for(6s);
   holds.review(overrun, {}, kPlenty);
   EXPECT_TRUE(ended);
+}
+
+TEST_F(HoldsTest, TheDefaultBudgetRefusesNewcomersAndEndsNoPinOrBackup) {
+  HoldBudget holds(world.clock, head.options);
+  const Version pinned = write();
+  holds.pin(head.node().view(), 1h);
+  bool ended = false;
+  const auto backup = holds.hold(write(), [&] { ended = true; }, false);
+  holds.review({.held_memory_bytes = kPlenty}, {{pinned, kPlenty / 16}}, kPlenty);
+  holds.review({.held_memory_bytes = kPlenty}, {{pinned, kPlenty / 16}}, kPlenty);
+  EXPECT_FALSE(ended);
+  EXPECT_EQ(holds.pinned(pinned, {}, {})->version(), pinned);
+  EXPECT_EQ(code_thrown_by([&] { holds.pin(head.node().view(), 1h); }), Code::kNoSpace);
+}
+
+TEST_F(HoldsTest, TransfersBehindACostlyBackupHaveRoomOfTheirOwn) {
+  constexpr uint64_t kData = uint64_t{1} << 30;
+  HoldBudget holds(world.clock, head.options);
+  std::vector<Version> ended;
+  std::vector<std::shared_ptr<void>> kept;
+  for (const Version version : {1, 2, 3, 4})
+    kept.push_back(holds.hold(version, [&, version] { ended.push_back(version); }, version > 1));
+  world.scheduler.run_for(6s);
+  holds.review({.file_bytes = kData}, {{1, kData}, {2, kData / 2}}, kPlenty);
+  EXPECT_TRUE(ended.empty());
+  for (int turn = 0; turn < 4; ++turn) holds.review({.file_bytes = kData}, {{1, 3 * kData}}, kPlenty);
+  EXPECT_EQ(ended, (std::vector<Version>{2, 3}));
+}
+
+TEST_F(HoldsTest, AChosenBudgetSetsACopyOfTheDataAside) {
+  head.options.tuning.hold_budget_bytes = 1500;
+  HoldBudget holds(world.clock, head.options);
+  const auto backup = holds.hold(1, [] {}, false);
+  const auto admits_at = [&](uint64_t held) {
+    holds.review({.file_bytes = 1000}, {{1, held}}, kPlenty);
+    return !code_thrown_by([&] { holds.hold(2, [] {}, false); });
+  };
+  EXPECT_TRUE(admits_at(500));
+  EXPECT_FALSE(admits_at(501));
 }
 
 TEST_F(HoldsTest, ADiskWithoutALimitEndsNobody) {
@@ -154,8 +194,8 @@ TEST_F(HoldsTest, KeepsPinsAndBackupsWithinTheBudget) {
     world.scheduler.run_for(30s);
     ASSERT_LE(head.node().status().store.held_disk_bytes, 200 << 10);
   }
-  EXPECT_EQ(code_thrown_by([&] { head.node().pinned(first); }), Code::kExpired);
-  EXPECT_EQ(code_thrown_by([&] { drain(std::move(stalled)); }), Code::kExpired);
+  EXPECT_EQ(code_thrown_by([&] { head.node().pinned(first); }), std::nullopt);
+  EXPECT_EQ(code_thrown_by([&] { drain(std::move(stalled)); }), std::nullopt);
 }
 
 }  // namespace

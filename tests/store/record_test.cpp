@@ -231,7 +231,8 @@ TEST(Dictionary, HoldsNothingOfOneRecordHoweverOftenThatIsWritten) {
   for (std::string& secret : secrets) secret = store.world.random.bytes(8);
   const auto write = [&](int first, int count) {
     Commit all;
-    for (int i = first; i < first + count; ++i) all.put(TestStore::key(i), phrase(store.world.random) + secrets[i]);
+    for (int i = first; i < first + count; ++i)
+      all.put(TestStore::key(i), phrase(store.world.random) + secrets[i]);
     store.commit(all);
     store->checkpoint();
   };

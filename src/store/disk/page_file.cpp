@@ -276,6 +276,21 @@ void PageFile::suspect(Bytes key) {
   if (suspects_.size() < kMaxSuspects) suspects_.emplace(key);
 }
 
+void PageFile::add_lender(const std::shared_ptr<const Snapshot>& mended) {
+  const std::lock_guard lock(damage_mutex_);
+  std::erase_if(lenders_, [](const auto& lender) { return lender.expired(); });
+  lenders_.insert(lenders_.begin(), mended);
+}
+
+std::vector<std::shared_ptr<const Snapshot>> PageFile::lenders() const {
+  std::vector all{newest_()};
+  const std::lock_guard lock(damage_mutex_);
+  for (const auto& lender : lenders_) {
+    if (auto held = lender.lock()) all.push_back(std::move(held));
+  }
+  return all;
+}
+
 std::set<std::string> PageFile::take_suspects() {
   const std::lock_guard lock(damage_mutex_);
   return std::exchange(suspects_, {});

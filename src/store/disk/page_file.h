@@ -43,7 +43,10 @@ class PageFile final : public PageSource {
   // The version that readers are given now. A repair reaches it, and not those that were given before.
   using NewestSnapshot = std::function<std::shared_ptr<const Snapshot>()>;
   void set_newest(NewestSnapshot newest) { newest_ = std::move(newest); }
-  [[nodiscard]] std::shared_ptr<const Snapshot> newest() const { return newest_(); }
+  // A version that a repair made. Its page may have changed in the newest.
+  void add_lender(const std::shared_ptr<const Snapshot>& mended);
+  // The newest version, and then those that are still held, the latest first.
+  [[nodiscard]] std::vector<std::shared_ptr<const Snapshot>> lenders() const;
 
   // Call with what each new header uses. It divides the cache between pages and records.
   void note_saved(const SegmentUse& used);
@@ -82,6 +85,7 @@ class PageFile final : public PageSource {
 
   mutable std::mutex damage_mutex_;
   std::set<std::string> suspects_;
+  std::vector<std::weak_ptr<const Snapshot>> lenders_;
   mutable std::set<Place> rotten_;
   mutable std::atomic<bool> any_rotten_ = false;
 

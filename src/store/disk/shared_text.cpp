@@ -23,7 +23,8 @@ struct Place {
 
 std::string shared_text(Bytes text, std::span<const Bytes> samples, size_t least) {
   boost::unordered_flat_map<Bytes, std::vector<Place>> places;  // by how they begin
-  for (size_t at = 0; at + kShortestRun <= text.size(); ++at) places.try_emplace(text.substr(at, kShortestRun));
+  for (size_t at = 0; at + kShortestRun <= text.size(); ++at)
+    places.try_emplace(text.substr(at, kShortestRun));
   for (size_t i = 0; i < samples.size(); ++i) {
     for (Bytes rest = samples[i]; rest.size() >= kShortestRun; rest.remove_prefix(1)) {
       const auto found = places.find(rest.substr(0, kShortestRun));

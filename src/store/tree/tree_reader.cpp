@@ -29,15 +29,11 @@ bool needs_siblings(const Page& leaf, const Operation& operation, Geometry geome
 
 }  // namespace
 
-// `key` is one that the damaged page or value is for.
-std::optional<Ref> TreeReader::repair_of(const Ref& damaged, Bytes key) const {
-  if (!uses_repairs_) return {};
-  SnapshotPtr newest = file_.newest();
-  if (newest->root().where == root_.where) return {};
-  const TreeReader reader(file_, newest->root(), access_);
-  Ref ref = newest->root();
-  while (ref.birth != damaged.birth || hash_of(ref) != damaged.hash) {
-    const PageHandle page = reader.load(ref, {key, {}});
+// `key` is one that the other tree's page or value is for.
+std::optional<Ref> TreeReader::find_same(const Ref& other, Bytes key) const {
+  Ref ref = root_;
+  while (ref.birth != other.birth || hash_of(ref) != other.hash) {
+    const PageHandle page = load(ref, {key, {}});
     if (page->is_interior()) {
       ref = page->ref(page->child_for(key));
       continue;
@@ -45,19 +41,34 @@ std::optional<Ref> TreeReader::repair_of(const Ref& damaged, Bytes key) const {
     const size_t index = page->lower_bound(key);
     if (!page->holds(index, key) || !page->cell(index).large()) return {};
     ref = page->cell(index).ref;
-    if (hash_of(ref) != damaged.hash) return {};
+    if (hash_of(ref) != other.hash) return {};
     break;
   }
-  if (ref.where == damaged.where) return {};
-  lenders_.push_back(std::move(newest));
   return ref;
+}
+
+bool TreeReader::borrow(const Ref& damaged, Bytes key, const std::function<void(const Ref&)>& read) const {
+  if (!uses_repairs_) return false;
+  for (SnapshotPtr& lender : file_.lenders()) {
+    if (lender->root().where == root_.where) continue;
+    try {
+      const auto copy = TreeReader(file_, lender->root(), access_).find_same(damaged, key);
+      if (!copy || copy->where == damaged.where) continue;
+      read(*copy);
+      lenders_.push_back(std::move(lender));
+      return true;
+    } catch (const Error&) {  // NOLINT(bugprone-empty-catch): another may have it sound
+    }
+  }
+  return false;
 }
 
 PageHandle TreeReader::load(const Ref& ref, const Key& key) const {
   try {
     return file_.load(ref, access_);
   } catch (const Error&) {
-    if (const auto repair = repair_of(ref, key.str())) return load(*repair, key);
+    PageHandle page;
+    if (borrow(ref, key.str(), [&](const Ref& copy) { page = file_.load(copy, access_); })) return page;
     file_.suspect(key.str());
     throw;
   }
@@ -65,16 +76,14 @@ PageHandle TreeReader::load(const Ref& ref, const Key& key) const {
 
 void TreeReader::append_large(const Cell& cell, std::string& out) const {
   if (const size_t needed = out.size() + cell.large_size; needed > out.capacity()) out.reserve(needed);
-  const size_t start = out.size();
+  const auto append = [&, start = out.size()](const Ref& value) {
+    out.resize(start);
+    append_large_value(file_, value, access_, out);
+  };
   try {
-    append_large_value(file_, cell.ref, access_, out);
+    append(cell.ref);
   } catch (const Error&) {
-    if (const auto repair = repair_of(cell.ref, cell.key.str())) {
-      Cell repaired = cell;
-      repaired.ref = *repair;
-      out.resize(start);
-      return append_large(repaired, out);
-    }
+    if (borrow(cell.ref, cell.key.str(), append)) return;
     file_.suspect(cell.key.str());
     throw;
   }
@@ -88,7 +97,8 @@ PageHandle TreeReader::load_top(size_t slot, const Ref& ref, Bytes key) const {
     return top_->find_or(slot, [&] { return TreeReader(file_, root_, access_).load(ref, {key, {}}); });
   } catch (const Error&) {
     // Another version's page must not be kept with this one's.
-    if (const auto repair = repair_of(ref, key)) return load(*repair, {key, {}});
+    PageHandle page;
+    if (borrow(ref, key, [&](const Ref& copy) { page = file_.load(copy, access_); })) return page;
     throw;
   }
 }

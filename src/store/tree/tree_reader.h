@@ -14,7 +14,7 @@ class TreeReader {
   TreeReader(PageFile& file, const Ref& root, Access access, TopPages* top = nullptr)
       : file_(file), root_(root), access_(access), top_(top) {}
 
-  // In place of a damaged page, reads the same page of the newest version, if that has it sound. What such a
+  // In place of a damaged page, reads the same page of a later version, if one has it sound. What such a
   // reader returns must not outlive it.
   TreeReader& with_repairs() {
     uses_repairs_ = uses_cache(access_);
@@ -40,7 +40,9 @@ class TreeReader {
   using Siblings = boost::container::static_vector<Ref, 2>;
   using CellVisitor = std::function<bool(const Cell&)>;
   [[nodiscard]] PageHandle load(const Ref& ref, const Key& key) const;
-  [[nodiscard]] std::optional<Ref> repair_of(const Ref& damaged, Bytes key) const;
+  [[nodiscard]] std::optional<Ref> find_same(const Ref& other, Bytes key) const;
+  // Calls `read` with copies of the damaged page or value until it does not throw. Returns whether one did.
+  bool borrow(const Ref& damaged, Bytes key, const std::function<void(const Ref&)>& read) const;
   [[nodiscard]] PageHandle load_top(size_t slot, const Ref& ref, Bytes key) const;
   // Loads the leaf that holds `key`.
   [[nodiscard]] Siblings siblings_needed(Bytes key, const Operation& operation) const;
