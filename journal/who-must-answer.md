@@ -57,7 +57,15 @@ These two are alike as well, and here both are refused, since the first is rare 
 1. Every machine loses power at once.
 2. Every listed follower is stopped. The primary feeds a newcomer, and then dies.
 
-Two clones that are never connected together (K12) send what one follower would that is put back now and then.
+Two clones that have one name and are never connected together (K12) send what one follower would whose volume is rolled back now and then.
+
+## Clones with different names
+
+| Option | Outcome |
+|---|---|
+| A follower takes a new id when its name changes | Each restart of a container with a new host name leaves a listed ghost, and every later failover needs `--force`. |
+| It takes a new id when it finds that it was rolled back | A clone that has not called yet still answers for its twin. A primary with a copied witness waits for ids that no longer exist. |
+| **An answer counts only under the listed name, and a new name needs an introduction** | Kept. A renamed follower confirms nothing while all earlier ones are away, and one that is renamed during an outage must be run under its old name. |
 
 ## Wrong guesses
 

@@ -35,10 +35,16 @@ struct FollowerReport {
   uint32_t children = 0;
   uint32_t bodies = 0;         // that it is encoding
   uint64_t round_trip_ms = 0;  // summed over the links from the primary
-  uint64_t quiet_ms = 0;  // if set, it may report and ping only this often, and gets a pulse for each ping
-  uint64_t run = 0;       // as in Hello
-  bool anchored = false;  // its addresses lead to a relay, below which it must stay
-  ListMark list_held;     // on its disk
+  uint64_t quiet_ms = 0;     // if set, it may report and ping only this often, and gets a pulse for each ping
+  uint64_t run = 0;          // as in Hello
+  bool anchored = false;     // its addresses lead to a relay, below which it must stay
+  ListMark list_held;        // on its disk
+  bool in_doubt = false;     // its directory may be an old copy
+  std::optional<Point> had;  // if it has had more than it holds
+
+  // What a promotion may take from one that cannot be dialled.
+  [[nodiscard]] Point furthest() const { return had.value_or(progress.held); }
+  [[nodiscard]] bool doubtful() const { return in_doubt || row.state == NodeState::kLoading; }
 };
 
 // From a follower.

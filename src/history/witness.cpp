@@ -48,6 +48,7 @@ std::string encode_slot(const Slot& slot) {
   put_fixed(out, witnessed.spent_answers);
   put_fixed(out, witnessed.list_edition);
   put_fixed(out, witnessed.list_serial);
+  put_fixed(out, witnessed.given_up);
   TIDEMARK_CHECK(out.size() <= kRecordBytes - kEnvelope.overhead());
   out.resize(kRecordBytes - kEnvelope.overhead());
   return kEnvelope.wrap(out);
@@ -79,6 +80,7 @@ std::optional<Slot> decode_slot(Bytes slot, const Path& path) {
   witnessed.spent_answers = reader.fixed<uint8_t>() != 0;
   witnessed.list_edition = reader.fixed<uint64_t>();
   witnessed.list_serial = reader.fixed<uint64_t>();
+  witnessed.given_up = reader.fixed<Point>();
   return Slot{sequence, seal, witnessed, record->format};
 }
 

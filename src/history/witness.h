@@ -51,6 +51,7 @@ struct WitnessRecord {
   // have the same version and an older list.
   uint64_t list_edition = 0;
   uint64_t list_serial = 0;
+  Point given_up;  // the newest that a follower had before it was restored, until it is as far again
   // The rest is a single primary's. Conflicts take no version, so only its log's end shows that they are
   // there.
   uint64_t log_end = 0;

@@ -43,6 +43,11 @@ std::string FollowerList::name_of(uint64_t id) const {
   return follower != followers.end() ? follower->second.name : fmt::format("{:016x}", id);
 }
 
+bool FollowerList::has_under_other_name(uint64_t id, std::string_view name) const {
+  const auto follower = followers.find(id);
+  return follower != followers.end() && follower->second.is_other_than(name);
+}
+
 void KnownFleet::encode(std::string& out) const {
   put_fixed(out, list.mark);
   put_varint(out, list.as_of);
@@ -117,6 +122,7 @@ KnownFleet read_known_fleet(Disk& disk, const Path& directory) {
     KnownFleet known = KnownFleet::decode(reader);
     known.cut_off.clear();  // which format 1 kept
     if (!reader.done()) known.listen = reader.sized();
+    if (!reader.done()) known.name = reader.sized();
     return known;
   } catch (const Error& error) {
     spdlog::warn("the list of the fleet's members is lost, since {} cannot be read: {}", file.string(),
@@ -129,6 +135,7 @@ void write_known_fleet(Disk& disk, const Path& directory, const KnownFleet& know
   std::string content;
   known.encode(content);
   put_sized(content, known.listen);
+  put_sized(content, known.name);
   replace_file(disk, directory / kFile, kEnvelope.wrap(content));
 }
 

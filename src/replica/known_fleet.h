@@ -48,6 +48,11 @@ struct KnownFollower {
 
   // From an older list, whose version `last` then has.
   [[nodiscard]] bool carried_over() const { return serial == 0; }
+  // Clones of one machine share an id, and neither has what the other confirmed. A follower that was only
+  // recalled has no report, and its name is not known.
+  [[nodiscard]] bool is_other_than(std::string_view caller) const {
+    return last.unix_ms != 0 && name != caller;
+  }
   bool operator==(const KnownFollower&) const = default;
 };
 
@@ -67,6 +72,7 @@ struct FollowerList {
   void forget(uint64_t id);
   // Its id, if it is not listed.
   [[nodiscard]] std::string name_of(uint64_t id) const;
+  [[nodiscard]] bool has_under_other_name(uint64_t id, std::string_view name) const;
   bool operator==(const FollowerList&) const = default;
 };
 
@@ -94,6 +100,7 @@ struct KnownFleet {
   // As a follower, when it last had word from the primary. A promoted node clears it at its first follower.
   uint64_t primary_heard_unix_ms = 0;
   std::string listen;    // only in the file: its own fleet address when it last ran
+  std::string name;      // likewise
   bool damaged = false;  // its file could not be read
 
   void encode(std::string& out) const;

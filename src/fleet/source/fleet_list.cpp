@@ -132,6 +132,8 @@ bool FleetList::enrol(const FollowerRow& row, Duration quiet) {
   heard_[row.id] = context_.now() + quiet;
   const bool is_new = !followers.contains(row.id);
   KnownFollower& follower = followers[row.id];
+  // A promotion with an older list would take the answer of the one with the old name.
+  if (follower.is_other_than(row.name) && !first) newcomers_.insert(row.id);
   if (follower.newcomer) await_introduction(row.id);
   const uint64_t heard_ms = unix_ms() - std::min(unix_ms(), row.last_contact_ms);
   follower.last = {heard_ms, row.lag_ms, row.version, row.restore_id, row.token};
@@ -253,9 +255,8 @@ void FleetList::close(bool heard, Task done) {
   const auto is_here = [&](uint64_t id) {
     return heard_.contains(id) && !presumed_.contains(id) && !left_.contains(id);
   };
-  // One must be left to introduce them.
-  const bool one_stays = std::ranges::any_of(heard_ | std::views::keys,
-                                             [&](uint64_t id) { return is_here(id) && established(id); });
+  // One must be left to hear of their return.
+  const bool one_stays = std::ranges::any_of(heard_ | std::views::keys, is_here);
   if (heard && one_stays && !known_.list.synchronous) {
     for (auto& [id, follower] : known_.list.followers) {
       if (is_here(id)) continue;
@@ -311,9 +312,10 @@ void FleetList::review_list() {
     if (namesake != present.end() && namesake->second >= version) replace(id);
   }
   // The followers that had not heard of them have all been forgotten or replaced. One that is merely away may
-  // once have counted, and may be promoted.
-  if (std::ranges::all_of(known_.list.followers, [](const auto& each) {
-        return each.second.replaced || (each.second.newcomer && !each.second.away);
+  // once have counted, and may be promoted. So may one that still has a list which excuses the others.
+  if (std::ranges::all_of(known_.list.followers, [&](const auto& each) {
+        const auto& [id, follower] = each;
+        return follower.replaced || (follower.newcomer && !follower.away && outlived_new_id_.contains(id));
       }))
     establish_newcomers(UINT64_MAX);
   gather_news();
@@ -364,6 +366,7 @@ void FleetList::begin_edition() {
 
 void FleetList::note_listening(std::string address) {
   if (std::exchange(known_.listen, std::move(address)) != known_.listen) ++revision_;
+  if (std::exchange(known_.name, context_.name) != known_.name) ++revision_;
 }
 
 void FleetList::follow(std::vector<std::string> primaries) {

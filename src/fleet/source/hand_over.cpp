@@ -45,8 +45,11 @@ HandOver::HandOver(const FleetContext& context, Source& source, std::move_only_f
 }
 
 void HandOver::check() {
-  // Read each time: commits that were under way still take versions, and are sealed as usual.
+  // Read each time: commits that were under way still take versions.
   const Version version = context_.replica.status().label.version;
+  // The next usual seal may come after the deadline.
+  if (std::exchange(sealed_, version) != version)
+    context_.replica.seal_current([](const auto& /*sealed*/) {});
   source_.lift_paces();
 
   size_t holders = 0;

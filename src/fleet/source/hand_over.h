@@ -22,6 +22,7 @@ class HandOver {
   const FleetContext& context_;
   Source& source_;
   const Instant deadline_;
+  Version sealed_ = 0;
   std::move_only_function<void(Lacking)> done_;
   std::map<uint64_t, Version> held_;  // by follower; sooner than the roster has it
 };

@@ -128,8 +128,9 @@ void Root::hand_over(std::move_only_function<void(HandOver::Lacking)> done) {
 // A commit that only a newcomer holds would be lost by promoting a follower that has not heard of it.
 void Root::hear(std::string_view name, const FollowerProgress& progress) {
   const FleetList& list = source_.fleet_list();
-  if (sync_followers_ == 0 ||
-      (list.established(progress.follower_id) && (sync_followers_ == 1 || list.distinct(progress))))
+  const bool listed = list.established(progress.follower_id) &&
+                      !list.known().list.has_under_other_name(progress.follower_id, name);
+  if (sync_followers_ == 0 || (listed && (sync_followers_ == 1 || list.distinct(progress))))
     return primary_.hear(name, progress);
   primary_.note(name, progress);
 }

@@ -89,10 +89,15 @@ void add_holders(Words& words, const Kept& kept, const Findings& findings) {
 
 void add_silence(Words& words, const JumpPlan& plan, const Findings& findings) {
   Words unknown;
+  const auto nodes = nodes_of(findings);
   for (const auto& [id, follower] : findings.unheard(plan)) {
     const auto why = findings.silent.find(follower.address);
     std::string where = "it has no --fleet-listen, and has not called";
-    if (why != findings.silent.end()) {
+    const auto twin = std::ranges::find(nodes, id, &SurveyedNode::id);
+    if (id == plan.own_id || twin != nodes.end()) {
+      where = fmt::format("{} has its id: if that is no clone, run it under the old --name",
+                          printable(id == plan.own_id ? plan.known.name : (*twin)->name));
+    } else if (why != findings.silent.end()) {
       where = fmt::format("{}: {}", printable(follower.address), why->second);
     } else if (!follower.address.empty()) {
       where = fmt::format("{}: another node, or one that was wiped", printable(follower.address));
@@ -163,8 +168,13 @@ Kept as_followed(Kept kept, const Findings& findings) {
 }  // namespace
 
 std::map<uint64_t, KnownFollower> Findings::unheard(const JumpPlan& plan) const {
-  std::set<uint64_t> heard{plan.own_id};
-  for (const SurveyedNode* node : nodes_of(*this)) heard.insert(node->id);
+  std::set<uint64_t> heard;
+  // An earlier release did not save the name.
+  if (plan.known.name.empty() || !list.has_under_other_name(plan.own_id, plan.known.name))
+    heard.insert(plan.own_id);
+  for (const SurveyedNode* node : nodes_of(*this)) {
+    if (!list.has_under_other_name(node->id, node->name)) heard.insert(node->id);
+  }
   const Kept kept = as_followed(plan.kept, *this);
   std::map<uint64_t, KnownFollower> followers;
   for (const auto& [id, follower] : list.followers) {
@@ -205,6 +215,11 @@ std::optional<Error> objection(JumpPlan plan, const Findings& findings) {
   add_own_losses(words, plan);
   add_running_primary(words, findings);
   add_holders(words, plan.kept, findings);
+  if (findings.list.closed && findings.list.as_of > plan.kept.version) {
+    words.push_back(
+        fmt::format("the primary was stopped at version {}, and can be started again to hand it over",
+                    findings.list.as_of));
+  }
   add_silence(words, plan, findings);
   add_doubts_of_list(words, plan, findings);
   if (words.empty()) return std::nullopt;

@@ -146,9 +146,9 @@ Refusal Survey::greet(const Identity& caller, const Hello& hello) {
     if (plan_.expects_strangers && !row.relay.empty() && peers_.size() < kMostKnownFollowers) dial(row.relay);
     found_.callers[row.id] = {.name = row.name,
                               .id = row.id,
-                              .held = hello.follower.progress.held,
+                              .held = hello.follower.furthest(),
                               .list = hello.follower.list_held,
-                              .in_doubt = row.state == NodeState::kLoading};
+                              .in_doubt = hello.follower.doubtful()};
   }
   return {Code::kLoading, "that node is being promoted or restored"};
 }
@@ -217,9 +217,8 @@ Findings Survey::findings() const {
     found.hearsay.push_back(peer.furthest);
     for (const auto& [id, caller] : peer.callers) {
       SurveyedNode& known = found.callers[id];
-      known.id = id;
-      known.name = found.list.name_of(id);
-      known.in_doubt = false;  // a relay leaves out those that are loading
+      if (known.id == 0) known = {.name = found.list.name_of(id), .id = id};
+      known.in_doubt = false;  // a relay leaves out those in doubt
       if (caller.held.version >= known.held.version) known.held = caller.held;
       known.list = std::max(known.list, caller.list);
     }

@@ -75,6 +75,8 @@ FollowerReport Uplink::describe(const NodeStatus& status) const {
   // A follower that holds itself back would hold back whoever was sent to it.
   const bool offers =
       !options_.listen.empty() && options_.pace == Duration::zero() && options_.max_bytes_per_second == 0;
+  const FollowerProgress progress = follower_.progress();
+  const Follower::Standing standing = follower_.standing();
   return {.row = {.name = context_.name,
                   .source = view_.source,
                   .relay = options_.listen.empty() ? "" : options_.advertise,
@@ -83,7 +85,7 @@ FollowerReport Uplink::describe(const NodeStatus& status) const {
                   .bytes_received = bytes.received,
                   .bytes_sent = bytes.sent,
                   .transfer = view_.transfer},
-          .progress = follower_.progress(),
+          .progress = progress,
           .capacity = offers ? context_.tuning.max_children : 0,
           .children = source_.load(),
           .bodies = source_.bodies(),
@@ -91,7 +93,10 @@ FollowerReport Uplink::describe(const NodeStatus& status) const {
           .quiet_ms = to_millis(quiet()),
           .run = run_,
           .anchored = finder_.anchored(),
-          .list_held = source_.fleet_list().saved_mark()};
+          .list_held = source_.fleet_list().saved_mark(),
+          .in_doubt = standing.in_doubt,
+          .had = standing.furthest.version > progress.held.version ? std::optional(standing.furthest)
+                                                                   : std::nullopt};
 }
 
 void Uplink::take_new_id() {

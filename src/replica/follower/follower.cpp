@@ -121,7 +121,7 @@ class FollowerEngine final : public Follower, private Applier::Work {
     const auto witnessed = witness().read(database_id_of(database_key()));
     const Point held = progress().held;
     if (!witnessed) return {held, true};
-    return {witnessed->shown.version > held.version ? witnessed->shown : held,
+    return {std::ranges::max({held, witnessed->shown, witnessed->given_up}, {}, &Point::version),
             witnessed->doubt != Doubt::kNone};
   }
 

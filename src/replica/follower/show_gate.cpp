@@ -57,6 +57,7 @@ void ShowGate::bear_witness(Witness& witness, const SignedHeader& header, const 
     if (!replaces && !(follows && restore_id >= witnessed.restore_id)) return false;
     // A former primary's fence stands until it has followed another past that version.
     if (header.point != shown && witnessed.fenced_by <= header.point.version) witnessed.fenced_by = 0;
+    if (witnessed.given_up.version <= header.point.version) witnessed.given_up = {};
     witnessed.shown = header.point;
     witnessed.restore_id = restore_id;
     // The data of a primary that was killed has no signature.

@@ -174,6 +174,9 @@ class StoppedNode {
   Restored testify(bool primary, Version from) {
     const Label label = store_->current()->label();
     const StoredHistory history = StoredHistory::of(label).value_or(StoredHistory());
+    // The primary may have counted on what a follower had, so a promotion must still hear of it.
+    const Point had =
+        witnessed_ ? std::ranges::max(witnessed_->shown, witnessed_->given_up, {}, &Point::version) : Point();
     // They would keep it from founding a group, even if its directory was emptied.
     for (const Path& mark : marks_beside(witness_.path())) environment_.disk.remove(mark);
     environment_.disk.sync_directory(witness_.path().parent_path());
@@ -183,7 +186,8 @@ class StoppedNode {
                    .restore_id = label.restore_id,
                    .header = history.header,
                    .primary = primary,
-                   .just_restored = true});
+                   .just_restored = true,
+                   .given_up = !primary && had.version > label.version ? had : Point()});
     return {primary, from, label.version, label.restore_id};
   }
 
@@ -222,6 +226,7 @@ class StoppedNode {
                   .known = read_known_fleet(disk, options_.directory),
                   .revoked = SavedRevocations(disk, options_, key_).read()};
     plan.in_doubt |= plan.known.list.mark < ListMark{witnessed.list_edition, witnessed.list_serial};
+    if (!witnessed.given_up.none()) plan.had.push_back(witnessed.given_up);
     for (const Point& point : plan.had) plan.kept.note_reached(point);
     if (heard_of_ && kept.lineage->latest_jump() < heard_of_->lineage->latest_jump())
       plan.heard_of = heard_of_->point();

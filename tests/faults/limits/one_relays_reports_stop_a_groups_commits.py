@@ -7,37 +7,14 @@ import os
 import re
 import socket
 import ssl
-import struct
 import subprocess
 import threading
 import time
 
 from rig import TMP, Node, finish, until
+from wire import number, report
 
 COUNT, SECONDS = 1000 if os.environ.get("CONTROL") else 40000, 40
-
-
-def crc32c(data):
-    crc = 0xFFFFFFFF
-    for byte in data:
-        crc ^= byte
-        for _ in range(8):
-            crc = crc >> 1 ^ 0x82F63B78 * (crc & 1)
-    return crc ^ 0xFFFFFFFF
-
-
-def number(n):
-    return bytes([n]) if n < 128 else bytes([n & 127 | 128]) + number(n >> 7)
-
-
-def report(follower, name, token=b"", address=b""):
-    progress = struct.pack("<BQQQQB", 1, follower, 0, 0, 0, 0)
-    texts = b"".join(number(len(text)) + text for text in (name, token, b"", address))
-    return (
-        texts + bytes([3]) + bytes(10) + progress + struct.pack("<I", crc32c(progress)) + number(1) + bytes(4)
-    )
-
-
 etcd, members = Node("etcd"), [Node(f"member{i}") for i in range(3)]
 url, peer = f"http://127.0.0.1:{etcd.port}", f"http://{etcd.addr}"
 etcd.proc = subprocess.Popen(

@@ -5,48 +5,15 @@ a new follower, also after restarts. CONTROL=1 reports as many followers with na
 """
 import json
 import os
-import re
-import socket
-import ssl
-import struct
 import time
 
-from rig import TMP, Node, finish, until
+from rig import Node, finish, until
+from wire import call_as_relay, number, report, send
 
 COUNT, LENGTH = 14000, 20 if os.environ.get("CONTROL") else 512
-
-
-def crc32c(data):
-    crc = 0xFFFFFFFF
-    for byte in data:
-        crc ^= byte
-        for _ in range(8):
-            crc = crc >> 1 ^ 0x82F63B78 * (crc & 1)
-    return crc ^ 0xFFFFFFFF
-
-
-def number(n):
-    return bytes([n]) if n < 128 else bytes([n & 127 | 128]) + number(n >> 7)
-
-
-def report(follower, name, token=b"", address=b""):
-    progress = struct.pack("<BQQQQB", 1, follower, 0, 0, 0, 0)
-    texts = b"".join(number(len(text)) + text for text in (name, token, b"", address))
-    return (
-        texts + bytes([3]) + bytes(10) + progress + struct.pack("<I", crc32c(progress)) + number(1) + bytes(4)
-    )
-
-
 primary = Node("primary").init().primary()
 version = primary.call("COMMIT", "PUT", "a", "1")
-certificate, _, key = re.findall(
-    r"-----BEGIN.*?-----END[^\n]*\n", primary.call("TOKEN", "ISSUE", "ship").decode(), re.S
-)
-open(f"{TMP}/ship.pem", "w").write(certificate + key)
-tls = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-tls.check_hostname, tls.verify_mode = False, ssl.CERT_NONE
-tls.load_cert_chain(f"{TMP}/ship.pem")
-frames = [b"\0\1\1" + report(1, b"ship") + bytes(11)]  # Hello
+frames = []
 for first in range(2, COUNT + 2, 2000):  # Reports
     frames.append(
         b"\7"
@@ -56,9 +23,9 @@ for first in range(2, COUNT + 2, 2000):  # Reports
             for i in range(first, first + 2000)
         )
     )
-link = tls.wrap_socket(socket.create_connection(("127.0.0.1", primary.fleet), 30))
+link = call_as_relay(primary, "ship")
 for frame in frames:
-    link.sendall(len(frame).to_bytes(4, "little") + frame)
+    send(link, frame)
 until(lambda: len(json.loads(primary.call("STATUS", "FLEET"))["fleet"]) > COUNT, 30, 1)
 time.sleep(3)
 link.close()

@@ -1,7 +1,7 @@
 """A follower without --fleet-listen has a full disk. The primary's machine is then put back to an earlier
 image.
 
-The follower holds commits that the primary lacks, so the primary should be fenced as soon as it calls. The
+The follower holds commits that the primary lacks, so the primary must take none until it has them. The
 disk is a tmpfs in a mount namespace of the script's own, so it needs root. CONTROL=1 leaves the disk with
 room.
 """
@@ -54,7 +54,7 @@ assert ship.reaches(version, 20)
 
 if not os.environ.get("CONTROL"):
     subprocess.run(f"cat /dev/zero > {disk}/ballast", shell=True, stderr=subprocess.DEVNULL)
-primary.call("COMMIT", "PUT", "manifest", os.urandom(12 << 20))
+primary.call("COMMIT", "PUT", "manifest", manifest := os.urandom(12 << 20))
 time.sleep(4)
 held = ship.status()
 
@@ -71,8 +71,11 @@ rows = [
     (row["name"], row["state"], row["version"])
     for row in json.loads(primary.call("STATUS", "FLEET"))["fleet"]
 ]
+# With room the follower has every commit, and the primary can mend itself from it.
+kept = primary.call("READ", "manifest")
+mended = isinstance(kept, list) and kept[2] == [manifest] and min(taken, default=0) > held["version"]
 finish(
-    not taken,
+    not taken or mended,
     (
         f"the follower was {held['state']} at version {held['version']}; the primary is"
         f" {primary.status()['state']}, lists {rows}, and acknowledged {len(taken)} commits"

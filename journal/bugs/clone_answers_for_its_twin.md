@@ -1,0 +1,7 @@
+# A clone answered a promotion for its twin (K12)
+
+- Found by: the authors of the manual, which admitted it.
+- Showed: exit 0, and a commit that only the twin had confirmed was lost.
+- Cause: the list and the survey went by id alone.
+- Fix: they also go by name; see ../who-must-answer.md.
+- Test: `clone_answers_for_its_twin`, `clone_is_promoted_without_its_twin` and `clones_take_turns_unseen_by_the_standby` in `tests/faults/promotion`. All three failed before.

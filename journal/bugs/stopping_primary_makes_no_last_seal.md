@@ -1,0 +1,7 @@
+# A stopping primary waited for its next usual seal
+
+- Found by: the tester of the operator's tools.
+- Showed: with `--seal-interval 10s`, a planned handover lost 100 of 100 commits. 0.2.0 did the same.
+- Cause: the hand-over gives up after 5 s.
+- Fix: it seals at once.
+- Test: `tests/faults/promotion/stopping_primary_makes_no_last_seal.py`.
