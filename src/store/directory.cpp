@@ -10,6 +10,8 @@ namespace tidemark {
 namespace {
 
 constexpr Bytes kDataMagic = "TIDEDATA";
+// Once destroy() has begun. It tells what that left behind from a store that lost its headers.
+constexpr Bytes kDiscardedMagic = "TIDEDATAGONE";
 // The names that are replaced or removed in a directory of ours: the store's, and those of the layers above.
 constexpr std::array kHeaderFiles{"header.0", "header.1"};
 constexpr std::array kSideFiles{kStagingFile, kReceivedFile, kScrubFile};
@@ -47,6 +49,12 @@ void remove_all_but_data(Disk& disk, const Path& directory) {
   }
 }
 
+std::string start_of(File& file, size_t bytes) {
+  std::string start(bytes, '\0');
+  start.resize(file.read(0, start));
+  return start;
+}
+
 // An unfinished create() leaves a data file with all, part or none of its mark, and then nothing more.
 bool is_our_data(File& data, Bytes start) {
   return start == kDataMagic ||
@@ -68,8 +76,7 @@ void require_no_foreign_files(Disk& disk, const Path& directory) {
         !is_among(name, kNodeFiles))
       continue;
     const auto file = disk.open(directory / name, Open::kRead);
-    std::string start(kDataMagic.size(), '\0');
-    start.resize(file->read(0, start));
+    const std::string start = start_of(*file, kDataMagic.size());
     if (name == kDataFile && !is_our_data(*file, start)) refuse(name);
     if (start.starts_with("TIDE")) {
       was_ours = true;
@@ -100,6 +107,9 @@ bool Store::exists(Disk& disk, const Path& directory) { return has_manifest(disk
 void Store::require_no_remains(Disk& disk, const Path& directory) {
   if (!disk.exists(directory)) return;
   require_no_foreign_files(disk, directory);
+  const Path data = directory / kDataFile;
+  if (disk.exists(data) && start_of(*disk.open(data, Open::kRead), kDiscardedMagic.size()) == kDiscardedMagic)
+    return;
   for (const std::string& name : disk.list(directory)) {
     if (name != kDataFile && !is_numbered(name, kLogStem)) continue;
     // An unfinished create() leaves one page and an empty log.
@@ -122,7 +132,7 @@ void Store::create(Environment environment, const Path& directory, Geometry geom
   if (!geometry.valid()) fail(Code::kInvalid, "the page size must be a power of two from 512 to 16384");
   Disk& disk = environment.disk;
   disk.make_directory(directory);
-  if (!exists(disk, directory)) require_no_foreign_files(disk, directory);
+  if (!exists(disk, directory)) require_no_remains(disk, directory);
   const auto data = lock_data(disk, directory, Open::kCreate);
   if (exists(disk, directory)) fail(Code::kInvalid, "{} already holds a database", directory.string());
   remove_all_but_data(disk, directory);
@@ -156,7 +166,7 @@ void Store::destroy(Disk& disk, const Path& directory) {
   const auto data = lock_data(disk, directory, Open::kCreate);
   if (data->size() >= kDataMagic.size()) {
     // Once the headers are gone, only the mark says whose file this is.
-    data->write(0, kDataMagic);
+    data->write(0, kDiscardedMagic);
     data->sync();
   }
   remove_all_but_data(disk, directory);

@@ -37,7 +37,15 @@ std::unique_ptr<Store> open_follower_store(Environment environment, const Path& 
                                            const StoreOptions& options, const PublicKey& key,
                                            Witness& witness) {
   environment.disk.make_directory(directory);
-  if (!Store::exists(environment.disk, directory)) Store::create(environment, directory, {}, {});
+  try {
+    if (!Store::exists(environment.disk, directory)) Store::create(environment, directory, {}, {});
+  } catch (const Error& error) {
+    const StartDecision decision =
+        decide_start({.witness = witness.read(database_id_of(key)), .damage = StoreDamage::kWhole});
+    if (error.code() != Code::kCorrupt || decision.action == Start::kExit) throw;
+    spdlog::error("{} has lost its headers; {}", directory.string(), decision.reason);
+    return make_empty_store(environment, directory, options, {});
+  }
   environment.disk.remove(directory / "shortcut");  // which 0.1.0 kept beside the log, to replay it faster
   StoreOptions attempt = options;
   for (const StoreDamage damage : {StoreDamage::kLog, StoreDamage::kWhole}) {
