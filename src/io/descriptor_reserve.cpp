@@ -7,13 +7,15 @@
 #include <mutex>
 #include <vector>
 
+#include "io/forks.h"
+
 namespace tidemark {
 namespace {
 
 constexpr size_t kReserved = 24;
 
 struct Reserve {
-  std::mutex mutex;
+  std::mutex& mutex = process_mutex<Reserve>();
   std::vector<Descriptor> spare;
 };
 

@@ -139,10 +139,10 @@ SpareThreads system_spare_threads() {
   static const unsigned count = std::min(8U, usable_cores()) - 1;
   // Never destroyed, since a store may live until the process exits. Two more threads are for tasks that
   // wait for a disk or a socket. A forked child needs its own.
-  static std::mutex mutex;
   static auto& by_depth = *new std::map<unsigned, std::unique_ptr<Executor>>;
-  const std::lock_guard lock(mutex);
-  auto& executor = by_depth[fork_depth()];
+  const unsigned depth = fork_depth();
+  const std::lock_guard lock(process_mutex<SpareThreads>());
+  auto& executor = by_depth[depth];
   if (!executor) executor = system_scheduler().make_executor("spare", count + 2);
   return {executor.get(), count};
 }

@@ -57,7 +57,9 @@ void LocalStore::open_witness(const LocalStoreOptions& options) try {
 }
 
 LocalStore::~LocalStore() {
-  // With the lock still held, so that nobody opens a directory that is half put back.
+  // With the lock still held, so that nobody opens a directory that is half put back. The first review lets
+  // a deleted witness drop its seal, which its copy would not match.
+  review_files(false);
   review_files(true);
 }
 

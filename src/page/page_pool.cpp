@@ -1,5 +1,7 @@
 #include "page/page_pool.h"
 
+#include <pthread.h>
+
 #include <algorithm>
 #include <array>
 #include <bit>
@@ -18,6 +20,14 @@ constexpr bool kPooled = true;
 
 constexpr std::align_val_t kAlignment{alignof(Page)};
 
+Slabs& slabs_for(uint32_t page_size);
+
+template <auto kAction>
+void for_every_size() {
+  for (uint32_t size = Geometry::kSmallestPage; size <= Geometry::kLargestPage; size *= 2)
+    (slabs_for(size).*kAction)();
+}
+
 Slabs& slabs_for(uint32_t page_size) {
   // Never destroyed: pages may be released while the process exits.
   static const auto pools = [] {
@@ -25,6 +35,8 @@ Slabs& slabs_for(uint32_t page_size) {
     for (uint32_t size = Geometry::kSmallestPage; size <= Geometry::kLargestPage; size *= 2) {
       all[std::countr_zero(size)] = new Slabs(sizeof(Page) + size);
     }
+    pthread_atfork(for_every_size<&Slabs::lock>, for_every_size<&Slabs::unlock>,
+                   for_every_size<&Slabs::unlock>);
     return all;
   }();
   return *pools[std::countr_zero(page_size)];

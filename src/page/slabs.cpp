@@ -89,6 +89,16 @@ size_t Slabs::taken() {
   return frames;
 }
 
+void Slabs::lock() {
+  trim_mutex_.lock();
+  mutex_.lock();
+}
+
+void Slabs::unlock() {
+  mutex_.unlock();
+  trim_mutex_.unlock();
+}
+
 size_t Slabs::grow() {
   Slab slab{.start = map_slab()};
   slab.free.resize(kSlabBytes / frame_size_);

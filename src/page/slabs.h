@@ -31,6 +31,9 @@ class Slabs {
   void trim(unsigned idle_trims = kIdleTrims);
   // The frames that were taken and not given back. A trim that is under way adds those of one slab.
   size_t taken();
+  // Around a fork(), whose child would otherwise inherit a lock that no thread of its own holds.
+  void lock();
+  void unlock();
 
  private:
   struct Slab {
