@@ -1,5 +1,7 @@
 // Merges a backup's records with a running node's, both in key order, and writes what would turn the node's
 // into the backup's. Each key stands alone, so the node's are read as they are, with no pin.
+#include <thread>
+
 #include "cli/remote/connect.h"
 #include "cli/remote/lasting_client.h"
 #include "cli/shell/files.h"
@@ -91,12 +93,27 @@ class Differences {
   uint64_t added_ = 0;
 };
 
+// The file is for the primary, so it must not leave out commits that a follower has yet to get.
+void await_earlier_commits(LastingClient& client, const std::string& address) {
+  using namespace std::chrono_literals;
+  const auto began = std::chrono::steady_clock::now();
+  for (auto waited = 0ms; waited < 3s; std::this_thread::sleep_for(100ms)) {
+    waited = std::chrono::floor<std::chrono::milliseconds>(std::chrono::steady_clock::now() - began);
+    auto info = client.connection().info();
+    if (info["role"] != "follower") return;
+    if (info["state"] == "in_step" && std::stoll(info["lag_ms"]) <= waited.count()) return;
+  }
+  fail(Code::kReadOnly, "{} is a follower that lags, so it may lack the commits to undo; give the primary",
+       address);
+}
+
 }  // namespace
 
 void run_diff(const DiffCommand& command) {
   const KeyRange range{command.start, command.end};
   if (!range.high.empty() && range.high <= range.low) fail(Code::kInvalid, "--end must come after --start");
-  LastingClient client(command.remote.address, client_options(command.remote));
+  LastingClient client(command.remote.address, client_options(command.remote),
+                       LastingClient::Connect(connect_to_primary));
   const std::string database = client.info("database_id");
   const Environment environment = system_environment();
   Progress progress("Comparing");
@@ -108,6 +125,7 @@ void run_diff(const DiffCommand& command) {
          database);
   }
 
+  await_earlier_commits(client, command.remote.address);
   Differences differences(client, range, command.output);
   backup.verify(environment, temp_directory_or_default({}), [&](Bytes key, Bytes value) {
     if (range.contains(key)) differences.take(key, value);

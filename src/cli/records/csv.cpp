@@ -77,9 +77,9 @@ bool is_formula(Bytes cell) {
 }
 
 // A spreadsheet that expects another separator overlooks the quotes, and begins a cell after each of these.
-bool holds_formula(Bytes text) {
-  const auto ends_cell = [](char byte) {
-    return byte == ';' || byte == '\t' || byte == '\r' || byte == '\n';
+bool holds_formula(Bytes text, char separator) {
+  const auto ends_cell = [separator](char byte) {
+    return (byte == ',' && separator != ',') || byte == ';' || byte == '\t' || byte == '\r' || byte == '\n';
   };
   while (true) {
     const size_t size = std::ranges::find_if(text, ends_cell) - text.begin();
@@ -90,9 +90,9 @@ bool holds_formula(Bytes text) {
 }
 
 // Whether a spreadsheet shows it as text, and CSV readers give it back unchanged.
-bool is_safe_as_text(Bytes bytes) {
+bool is_safe_as_text(Bytes bytes, char separator) {
   const bool is_blank = !bytes.empty() && bytes.find_first_not_of(" \t") == Bytes::npos;
-  return is_utf8(bytes) && !bytes.contains('\0') && !holds_formula(bytes) && !is_blank &&
+  return is_utf8(bytes) && !bytes.contains('\0') && !holds_formula(bytes, separator) && !is_blank &&
          !bytes.starts_with(kByteOrderMark);
 }
 
@@ -112,8 +112,8 @@ void append_encoded(std::string& out, Bytes bytes) {
 
 template <char kSeparator>
 void append_row(std::string& out, Bytes key, Bytes value) {
-  const bool key_is_text = is_safe_as_text(key);
-  const bool value_is_text = is_safe_as_text(value);
+  const bool key_is_text = is_safe_as_text(key, kSeparator);
+  const bool value_is_text = is_safe_as_text(value, kSeparator);
   if (key_is_text) append_quoted(out, key);
   out += kSeparator;
   if (value_is_text && !value.empty()) append_quoted(out, value);

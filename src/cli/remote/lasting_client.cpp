@@ -1,7 +1,12 @@
 #include "cli/remote/lasting_client.h"
 
+#include <thread>
+
 namespace tidemark::cli {
 namespace {
+
+constexpr std::chrono::seconds kLoadingPatience{10};
+constexpr std::chrono::milliseconds kLoadingPause{50};
 
 // Release 0.1.0 says TIMEOUT before it closes an idle connection.
 bool is_closed(const Error& error) {
@@ -46,6 +51,21 @@ void LastingClient::ask(std::initializer_list<Bytes> words) {
 }
 
 const resp::Reply& LastingClient::answer() {
+  const auto deadline = std::chrono::steady_clock::now() + kLoadingPatience;
+  while (true) {
+    try {
+      const resp::Reply& reply = answer_once();
+      served_ = true;
+      return reply;
+    } catch (const Error& error) {
+      if (error.code() != Code::kLoading || !served_ || std::chrono::steady_clock::now() > deadline) throw;
+    }
+    client_.reset();
+    std::this_thread::sleep_for(kLoadingPause);
+  }
+}
+
+const resp::Reply& LastingClient::answer_once() {
   try {
     if (client_) return receive();
   } catch (const Error& error) {

@@ -19,7 +19,8 @@ class LastingClient {
   Client& connection();
 
   // The rest is for one request at a time that is safe to repeat. If the node has closed the connection, the
-  // request is sent once more on a new one, to the same database.
+  // request is sent once more on a new one, to the same database. A node that has served and then says
+  // LOADING, as in a switchover, is given a while.
   void ask(std::initializer_list<Bytes> words);
   // Valid until the next call. An error reply is thrown.
   const resp::Reply& answer();
@@ -32,6 +33,7 @@ class LastingClient {
   static Client connect_directly(const std::string& address, const ClientOptions& options) {
     return Client(address, options);
   }
+  const resp::Reply& answer_once();
   const resp::Reply& receive();
 
   std::string address_;
@@ -40,6 +42,7 @@ class LastingClient {
   std::optional<Client> client_;
   std::map<std::string, std::string> info_;
   std::string request_;
+  bool served_ = false;
 };
 
 }  // namespace tidemark::cli
