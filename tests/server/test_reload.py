@@ -3,6 +3,7 @@
 import shutil
 import signal
 import ssl
+import time
 
 import pytest
 from harness import wait_until
@@ -42,6 +43,19 @@ def test_old_and_new_passwords_both_work_for_a_while(lab):
     full.write_text("full-4\n"), read.write_text("full-3\n")
     reload(node)
     assert rights(node, "full-3") == "read"
+
+
+def test_a_login_lasts_while_its_replaced_password_does(lab):
+    node, full, _ = guarded_primary(lab, "--stall-timeout", "1s")
+    logged_in, waiting = Wire(node.address), Wire(node.address)
+    assert logged_in.call("AUTH", "full-1") == waiting.call("AUTH", "full-1") == "OK"
+    awaited = logged_in.call("VERSION")[0] + 1
+    waiting.send(b"WAITVERSION %d 600000\r\n" % awaited)
+    full.write_text("full-2\n")
+    reload(node)
+    time.sleep(1)  # the node looks at each connection four times meanwhile
+    assert logged_in.call("SET", "a", "1") == "OK"
+    assert waiting.reply()[0] == awaited
 
 
 def test_an_old_password_expires_however_often_the_node_reloads(lab):
