@@ -12,7 +12,6 @@ from .recorder import served_version
 from .resp import Connection, Refusal
 from .stage import Stage, copy_directory, roll_back_state
 
-_LARGEST_PAGE = 16384
 _WITNESS_BLOCK = 4096
 
 
@@ -168,34 +167,9 @@ def live_damage(stage: Stage) -> None:
 
     with stage.outage(node is fleet.primary):
         stage.note(node, "damage")
-        if node is fleet.primary:
-            _rot_shipped_pages(stage, node, 10)
-        else:
-            _rot(stage, node.data / "data", 10)
+        _rot(stage, node.data / "data", 10)
         stage.hold()
         stage.expect("damage", f"{node.name} mends its disk", is_sound)
-
-
-def _rot_shipped_pages(stage: Stage, primary: Node, places: int) -> None:
-    """Spares only pages so new that no follower may have them, since nothing could mend those."""
-    with (primary.data / "data").open("r+b", buffering=0) as file:
-
-        def page_at(place: int) -> bytes:
-            return os.pread(file.fileno(), _LARGEST_PAGE + 2, place - place % _LARGEST_PAGE)
-
-        while places:
-            drawn = draw_offsets(primary.data, stage.random, places)
-            pages = [page_at(place) for place in drawn]
-            goal = served_version(primary.address) or 0
-            stage.expect(
-                "converge",
-                f"a follower reaches version {goal}",
-                lambda: any((served_version(node.address) or 0) >= goal for node in stage.fleet.followers),
-            )
-            unchanged = [place for place, page in zip(drawn, pages) if page_at(place) == page]
-            for place in unchanged:
-                os.pwrite(file.fileno(), b"rot", place)
-            places -= places * len(unchanged) // len(drawn)
 
 
 def damage_files(stage: Stage) -> None:

@@ -10,6 +10,7 @@
 #include "replica/primary/lost_page.h"
 #include "replica/primary/mending.h"
 #include "replica/primary/seal_pace.h"
+#include "replica/primary/spare_header.h"
 #include "replica/start_up.h"
 #include "replica/stored_history.h"
 
@@ -183,6 +184,7 @@ class PrimaryEngine final : public Primary {
     settings.before_publish = [this](const Snapshot& snapshot) {
       if (testifies_) bear_witness(snapshot);
     };
+    spare_header_.put_back_if_needed();
     try {
       replace_store([&] { return std::make_unique<Store>(environment(), options().directory, settings); });
     } catch (const Error& error) {
@@ -406,7 +408,10 @@ class PrimaryEngine final : public Primary {
     store().sync();
   }
 
-  void save_notes() override { notes_.save(); }
+  void save_notes() override {
+    if (showing()) spare_header_.keep_up(store().stats().checkpoints);
+    notes_.save();
+  }
 
   // Why acknowledgements have waited unusually long, or nothing.
   std::string hold_up() {
@@ -454,6 +459,7 @@ class PrimaryEngine final : public Primary {
   std::optional<SignedHeader> left_header_;  // for bear_witness() alone
   std::unique_ptr<Mending> mending_;
   std::atomic<bool> begun_ = false;
+  SpareHeader spare_header_{environment().disk, options().directory, witness().path()};
   FollowerNotes notes_;
   std::unique_ptr<CommitPipeline> pipeline_;
   std::atomic<bool> asking_ = false;  // commits wait

@@ -119,6 +119,20 @@ Manifest recover_manifest(Disk& disk, Health& health, const Path& directory) {
   return std::move(newest);
 }
 
+void copy_manifest(Disk& disk, const Path& directory, const Path& copy) {
+  replace_file(disk, copy, encode(read_manifest(disk, directory)));
+}
+
+bool mend_manifest(Disk& disk, const Path& directory, const Path& copy) try {
+  read_manifest(disk, directory);
+  return false;
+} catch (const Error& error) {
+  // An error of the device may pass, and the header behind it may be newer.
+  const auto content = error.code() == Code::kCorrupt ? read_wrapped(disk, copy, kEnvelope) : std::nullopt;
+  if (content) replace_file(disk, directory / kCopies[0], kEnvelope.wrap(*content));
+  return content.has_value();
+}
+
 void write_manifest(Disk& disk, Health& health, const Path& directory, const Manifest& manifest) {
   const std::string content = encode(manifest);
   const auto temporary = [&](const char* name) { return (directory / name) += ".new"; };

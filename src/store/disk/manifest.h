@@ -35,6 +35,10 @@ Manifest read_manifest(Disk& disk, const Path& directory);
 Manifest recover_manifest(Disk& disk, Health& health, const Path& directory);
 // If it throws kNoSpace, both copies are as before.
 void write_manifest(Disk& disk, Health& health, const Path& directory, const Manifest& manifest);
+// Durably, to a file outside the directory.
+void copy_manifest(Disk& disk, const Path& directory, const Path& copy);
+// Puts such a copy in the place of two damaged ones, if it is sound. Returns whether it did.
+bool mend_manifest(Disk& disk, const Path& directory, const Path& copy);
 
 void write_label(std::string& out, const Label& label);
 Label read_label(ByteReader& reader);
