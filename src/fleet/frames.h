@@ -11,6 +11,7 @@
 #include "history/voucher.h"
 #include "replica/known_fleet.h"
 #include "replica/offer.h"
+#include "replica/shared_ids.h"
 #include "status/follower_row.h"
 #include "store/store.h"
 
@@ -300,12 +301,22 @@ struct StepToPass {
   Step step;
 };
 
+// A follower's request for the newest of the shared commit ids in a range.
+struct IdRequest {
+  IdRange range;
+};
+
+struct IdBatches {
+  std::vector<std::string> batches;
+  bool requested = false;  // if so, and there are none, the source has none
+};
+
 // A frame's first byte is its place in this list, so new kinds go at the end.
 using Frame =
     std::variant<Hello, Refusal, Welcome, Redirect, Ask, Answer, Ack, Report, Ping, Confirmations, Question,
                  Voucher, Pulse, NewLineage, Step, BodyStart, Piece, BodyLost, RepairRequest, RepairReply,
                  Revoked, Waiting, ListChanges, Proof, MendRequest, MendReply, CopyRequest, CopyStart,
-                 CopyCredit, CopyPiece, CopyEnd, Move, StepToPass>;
+                 CopyCredit, CopyPiece, CopyEnd, Move, StepToPass, IdRequest, IdBatches>;
 
 Message encode_frame(const Frame& frame);
 // Throws Error(kCorrupt), or Error(kInvalid) for an unknown version.

@@ -10,8 +10,9 @@ namespace tidemark {
 // When the file was made or last touched in any way, or 0 if it is missing.
 uint64_t stamp_of(Disk& disk, const Path& file);
 
-// With a stamp of 0, whether it has any.
 bool has_seal(Disk& disk, const Path& witness, uint64_t stamp);
+// Whether it has any that was made at or after that Unix time.
+bool has_seal_since(Disk& disk, const Path& witness, uint64_t unix_micros);
 // Makes one beside the seal with the stamp `kept`, if there is such. Returns its stamp, which is durable.
 uint64_t make_seal(Disk& disk, const Path& witness, uint64_t kept);
 // Durably, all but the one with that stamp.

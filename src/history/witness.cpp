@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "history/copy_count.h"
 #include "history/last_path.h"
 #include "history/seal.h"
 
@@ -20,6 +21,7 @@ struct Slot {
   uint64_t sequence = 0;
   uint64_t seal = 0;
   WitnessRecord witnessed;
+  uint64_t copies = 0;
   uint32_t format = kEnvelope.format;
 };
 
@@ -49,6 +51,7 @@ std::string encode_slot(const Slot& slot) {
   put_fixed(out, witnessed.list_edition);
   put_fixed(out, witnessed.list_serial);
   put_fixed(out, witnessed.given_up);
+  put_fixed(out, slot.copies);
   TIDEMARK_CHECK(out.size() <= kRecordBytes - kEnvelope.overhead());
   out.resize(kRecordBytes - kEnvelope.overhead());
   return kEnvelope.wrap(out);
@@ -81,7 +84,7 @@ std::optional<Slot> decode_slot(Bytes slot, const Path& path) {
   witnessed.list_edition = reader.fixed<uint64_t>();
   witnessed.list_serial = reader.fixed<uint64_t>();
   witnessed.given_up = reader.fixed<Point>();
-  return Slot{sequence, seal, witnessed, record->format};
+  return Slot{sequence, seal, witnessed, reader.fixed<uint64_t>(), record->format};
 }
 
 // Returns the block that cannot be read, if any. Two could hide both copies of the newest slot, so they
@@ -101,8 +104,9 @@ std::optional<size_t> read_blocks(File& file, std::span<char> blocks) {
 }
 
 bool is_a_copy(Disk& disk, const Path& file, const Slot& slot) {
-  // No seal is made before the witness has the format for it.
-  if (slot.format < kFirstSealedFormat) return has_seal(disk, file, 0);
+  // No seal is made before the witness has the format for it. But an upgrade can be undone, by a restore with
+  // the older release, which leaves the seal and jumps to the time in microseconds.
+  if (slot.format < kFirstSealedFormat) return has_seal_since(disk, file, slot.witnessed.shown.version);
   return slot.seal != 0 && !has_seal(disk, file, slot.seal);
 }
 
@@ -157,7 +161,10 @@ Witness::Witness(Disk& disk, const Path& state_directory, const Path& directory,
   }
   disk.sync_directory(state_directory);
   try {
-    if (witnessed_ && seal_ == 0) renew_seal();
+    if (!witnessed_ || seal_ != 0) return;
+    // A seal beside a witness of an older format would pass for the sign of a copy.
+    write(*witnessed_, 0);
+    renew_seal();
   } catch (const Error& error) {
     // A full disk must not stop reads. look_after() tries again.
     if (error.code() != Code::kNoSpace) throw;
@@ -203,7 +210,9 @@ void Witness::load(const Path& file) {
     witnessed_ = newest->witnessed;
     next_slot_ = (newest_index + 1) % kSlots;
   }
-  const bool copied = newest && is_a_copy(disk_, file, *newest);
+  const uint64_t copies_run = read_copy_count(disk_, file, directory_);
+  copies_ = std::max(copies_run, newest ? newest->copies : 0);
+  const bool copied = newest && (is_a_copy(disk_, file, *newest) || newest->copies < copies_run);
 
   if (const uint64_t size = file_->size(); size < blocks.size()) {
     // Takes its room now, so that a full disk cannot stop a write later.
@@ -290,6 +299,8 @@ void Witness::renew_seal() {
 
 // A copy from before this run must be told as soon as the run has changed anything.
 void Witness::change_to(const WitnessRecord& witnessed) {
+  // Not before it goes on, so that the originals can still be put back after a copy was only refused.
+  if (witnessed_ && witnessed_->copied && !witnessed.copied) write_copy_count(disk_, path_, directory_, ++copies_, *log_);
   if (renewed_) {
     write(witnessed, seal_);
     changed_under_seal_ = true;
@@ -307,7 +318,7 @@ void Witness::change_to(const WitnessRecord& witnessed) {
 }
 
 void Witness::write(const WitnessRecord& witnessed, uint64_t seal) {
-  const std::string record = encode_slot({++sequence_, seal, witnessed});
+  const std::string record = encode_slot({++sequence_, seal, witnessed, copies_});
   try {
     for (int left = 2; left > 0; --left) {
       file_->write((next_slot_ + next_copy_ * kSlots) * kBlockBytes, record);

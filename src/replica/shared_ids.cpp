@@ -151,7 +151,7 @@ void SharedIds::rewrite(size_t room) {
   file_bytes_ = records.size();
 }
 
-void SharedIds::recall_into(Store& store, const Lineage& lineage) const {
+bool SharedIds::recall_into(Store& store, const Lineage& lineage) const {
   const Version tip = store.current()->version();
   IdOutcomes kept;
   for (const std::string& batch : newest({}, tip, most_bytes_)) {
@@ -160,8 +160,9 @@ void SharedIds::recall_into(Store& store, const Lineage& lineage) const {
       if (each.second.version <= tip && lineage.contains({epoch, each.second.version})) kept.push_back(each);
     }
   }
-  if (const size_t count = store.recall_ids(kept); count > 0)
-    spdlog::info("took {} commit IDs from {}", count, path_.string());
+  const size_t count = store.recall_ids(kept);
+  if (count > 0) spdlog::info("took {} commit IDs from {}", count, path_.string());
+  return count > 0;
 }
 
 std::vector<std::string> SharedIds::newest(const IdRange& range, Version up_to, size_t most_bytes) const {

@@ -34,8 +34,8 @@ class SharedIds {
   void take(Bytes batch);
   // Makes them durable, as far as the disk allows.
   void save();
-  // Gives the store those that it lacks and whose versions it has.
-  void recall_into(Store& store, const Lineage& lineage) const;
+  // Gives the store those that it lacks and whose versions it has. Returns whether there were any.
+  bool recall_into(Store& store, const Lineage& lineage) const;
 
   // The newest in the range that begin at or before `up_to` and fit `most_bytes`, or one alone. Oldest first.
   [[nodiscard]] std::vector<std::string> newest(const IdRange& range, Version up_to, size_t most_bytes) const;

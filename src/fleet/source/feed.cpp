@@ -30,7 +30,8 @@ Feed::Feed(const FleetContext& context, Link& link, Spools& spools, std::shared_
       cache_bytes_(hello.cache_bytes),
       name_(printable(hello.follower.row.name)),
       wake_(std::move(wake)),
-      flow_(context.tuning, hello.max_bytes_per_second, from_millis(hello.follower.round_trip_ms)) {
+      flow_(context.tuning, hello.max_bytes_per_second, from_millis(hello.follower.round_trip_ms)),
+      ids_(context, link, flow_, hello) {
   take(hello.follower);
 }
 
@@ -70,6 +71,11 @@ void Feed::take(const Ack& ack) {
   pump();
 }
 
+void Feed::take(const IdRequest& request) {
+  ids_.take(request);
+  pump();
+}
+
 // The version that the follower has part of may never come here, and an earlier one is better than none. But
 // that costs it the part, so the more it has, the longer it waits.
 void Feed::source_cut_off(Instant since) {
@@ -91,6 +97,7 @@ void Feed::pump() {
     if (!(sending_ ? send_piece() : send_next())) break;
   }
   pass_steps();
+  if (active_ && position_) ids_.send_up_to(position_->version());
 }
 
 bool Feed::link_takes_more() {
@@ -120,6 +127,7 @@ void Feed::pass_steps() {
   if (chain_->pace() != Duration::zero() || spacing_ != Duration::zero() || flow_.capped()) return;
   for (const LiveStep* step = nullptr;
        (step = chain_->step_after(steps_sent_)) != nullptr && link_takes_more();) {
+    ids_.send_up_to(step->target.version());
     link_.send(encode_frame(StepToPass{*step->target.lineage, std::get<Step>(decode_frame(*step->frame))}));
     steps_sent_ = step->target.version();
   }
@@ -166,6 +174,7 @@ bool Feed::send_step() {
   const Digest& lineage = step->target.header.lineage_hash;
   if (std::exchange(lineage_sent_, lineage) != lineage)
     link_.send(encode_frame(NewLineage{*step->target.lineage}));
+  ids_.send_up_to(step->target.version());
   send_data(step->frame);
   position_ = step->target;
   steps_sent_ = std::max(steps_sent_, position_->version());
@@ -235,6 +244,7 @@ std::shared_ptr<Body> Feed::queue_for(Need need) {
 void Feed::start_body(std::shared_ptr<Body> body, BodyStart start) {
   if (const Body::Part* part = body->part(start.first_chunk)) start.bytes_before = part->bytes_before;
   position_ = body->target();
+  ids_.send_up_to(position_->version());
   copy_asked_ = asked_again_ = false;
   sending_ =
       std::make_shared<BodyReader>(context_, std::move(body), follower_, start.first_chunk, flow_.narrow());

@@ -7,6 +7,7 @@
 
 #include "fleet/source/body_reader.h"
 #include "fleet/source/flow.h"
+#include "fleet/source/id_feed.h"
 #include "fleet/source/spools.h"
 #include "fleet/source/step_chain.h"
 
@@ -22,6 +23,7 @@ class Feed {
 
   void take(Ask ask);
   void take(const Ack& ack);
+  void take(const IdRequest& request);
   // Tells it that this source has had no way to newer versions since then.
   void source_cut_off(Instant since);
   void take(const FollowerReport& follower);
@@ -83,6 +85,7 @@ class Feed {
   const std::string name_;
   const std::function<void(Instant)> wake_;
   Flow flow_;
+  IdFeed ids_;
   bool has_followers_ = false;
   bool loading_ = false;
   std::optional<Version> full_at_;  // the follower's version, if its disk has been full since it reached that

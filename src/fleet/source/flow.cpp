@@ -26,6 +26,10 @@ void Flow::restart() {
 void Flow::count_sent(size_t bytes, Instant now) {
   sent_ += bytes;
   unapplied_.push_back({sent_, now});
+  count_against_cap(bytes, now);
+}
+
+void Flow::count_against_cap(size_t bytes, Instant now) {
   if (max_bytes_per_second_ == 0) return;
   const auto cap = static_cast<double>(max_bytes_per_second_);
   const std::chrono::duration<double> time(static_cast<double>(bytes) * kWireOverhead /

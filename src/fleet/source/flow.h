@@ -17,6 +17,8 @@ class Flow {
   // Begins the counts again, for a new Ask.
   void restart();
   void count_sent(size_t bytes, Instant now);
+  // For bytes that the follower does not acknowledge.
+  void count_against_cap(size_t bytes, Instant now);
   // Throws Error(kCorrupt) if it counts more than was sent.
   void take(const Ack& ack, Instant now);
 

@@ -69,6 +69,8 @@ void PeerCatchUp::received(Call& /*call*/, Frame& frame, const Message& message)
           receiver_.take(record, message);
         } else if constexpr (requires { this->receiver_.take(record); }) {
           receiver_.take(record);
+        } else if constexpr (std::same_as<T, IdBatches>) {
+          for (const std::string& batch : record.batches) follower_.shared_ids().take(batch);
         } else if constexpr (std::same_as<T, BodyLost>) {
           fail(Code::kIo, "it could not finish the transfer");
         }
