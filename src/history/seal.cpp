@@ -21,7 +21,8 @@ uint64_t birth_of(Disk& disk, const Path& seal) {
 uint64_t stamp_of(Disk& disk, const Path& file) { return disk.exists(file) ? disk.times(file).changed : 0; }
 
 bool has_seal(Disk& disk, const Path& witness, uint64_t stamp) {
-  return std::ranges::any_of(seals_of(witness), [&](const Path& seal) { return birth_of(disk, seal) == stamp; });
+  return std::ranges::any_of(seals_of(witness),
+                             [&](const Path& seal) { return birth_of(disk, seal) == stamp; });
 }
 
 bool has_seal_since(Disk& disk, const Path& witness, uint64_t unix_micros) {

@@ -300,7 +300,8 @@ void Witness::renew_seal() {
 // A copy from before this run must be told as soon as the run has changed anything.
 void Witness::change_to(const WitnessRecord& witnessed) {
   // Not before it goes on, so that the originals can still be put back after a copy was only refused.
-  if (witnessed_ && witnessed_->copied && !witnessed.copied) write_copy_count(disk_, path_, directory_, ++copies_, *log_);
+  if (witnessed_ && witnessed_->copied && !witnessed.copied)
+    write_copy_count(disk_, path_, directory_, ++copies_, *log_);
   if (renewed_) {
     write(witnessed, seal_);
     changed_under_seal_ = true;

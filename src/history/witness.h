@@ -111,7 +111,7 @@ class Witness {
 
   std::mutex writing_;
   uint64_t sequence_ = 0;
-  uint64_t copies_ = 0;  // that have been run in its place
+  uint64_t copies_ = 0;   // that have been run in its place
   uint64_t seal_ = 0;     // its stamp, or 0 while there is none to go by
   bool renewed_ = false;  // in this run
   bool changed_under_seal_ = false;

@@ -19,7 +19,9 @@ class SharedIdsFile : public testing::Test {
       ids.save();
     }
   }
-  static std::vector<std::string> all(const SharedIds& ids) { return ids.newest({}, kVersionLimit, SIZE_MAX); }
+  static std::vector<std::string> all(const SharedIds& ids) {
+    return ids.newest({}, kVersionLimit, SIZE_MAX);
+  }
 
   SimEnvironment world;
   const PrimaryKey key = PrimaryKey::generate(world.random);

@@ -175,7 +175,8 @@ class StoppedNode {
     const Label label = store_->current()->label();
     const StoredHistory history = StoredHistory::of(label).value_or(StoredHistory());
     // A single primary recalls them at each start, but this one may found a group.
-    if (primary && SharedIds(environment_.disk, options_.directory, key_).recall_into(*store_, *history.lineage))
+    if (primary &&
+        SharedIds(environment_.disk, options_.directory, key_).recall_into(*store_, *history.lineage))
       relabel(label);
     // The primary may have counted on what a follower had, so a promotion must still hear of it.
     const Point had =

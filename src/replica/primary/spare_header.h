@@ -1,6 +1,7 @@
 // A third copy of a primary's header, beside its witness. Without a header nothing in the data can be found,
-// and only a primary has commits that no other node may have. The copy follows each checkpoint within moments.
-// If it is older, the pages and the log that have changed since fail their checksums, and are mended as damage.
+// and only a primary has commits that no other node may have. The copy follows each checkpoint within
+// moments. If it is older, the pages and the log that have changed since fail their checksums, and are mended
+// as damage.
 #pragma once
 
 #include "io/disk.h"
