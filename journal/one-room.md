@@ -31,6 +31,19 @@ The case is `overwrites_fill_a_disk`: 60 MB that do not compress, 8 MB to spare,
   that the wait was for. The property test found that at the documented margin, in 2 of its 3 sizes.
 - A refusal first set the flag of a failed write. Then a flood of refused puts made the pipeline refuse the delete behind them, so refusals have a flag of their own.
 
+## Scattered deletes
+
+A DEL writes a leaf and its parents, and leaves the old ones as waste all over the file. The cleaner gains from a segment only if that holds more waste than moving it makes in parents,
+so the slack that deletes need grows with the tree, and no fixed reserve will do.
+
+| Option | Verdict |
+|---|---|
+| Store such a delete as a patch | Not built. It is small, but frees nothing. |
+| Make a hole of each dead record | Not built. A record seldom covers a whole block. |
+| **Puts leave 4% of the tree, in room and waste together** | Kept. Overwrites only turn room into waste, so they go on, and 4% is within the documented tenth. Pins and spools leave it too. |
+
+With it, a wasteful open segment is closed, and a victim need only be sparser than the average. The three went in together: 19,160 deletes of 19,160 were taken, where about 40 had been.
+
 ## Commit IDs
 
 They give way only when room, waste and IDs together fall under the documented margin, and never below 2 MiB. A simple share of the room would drop nearly all of them
@@ -38,7 +51,8 @@ whenever another program fills the disk for a moment. Only the saved copy shrink
 
 ## Costs
 
-A commit needs room for its bytes twice, uncompressed, where the log alone had to fit. `NOSPACE` comes 2 to 4 MiB earlier. With under 2 GiB free, checkpoints are more frequent.
+A commit needs room for its bytes twice, uncompressed, where the log alone had to fit. `NOSPACE` comes 2 to 4 MiB earlier, and for a tree without waste 4% of its size more. With under 2 GiB free, checkpoints are more frequent,
+and with under 128 MiB each is followed by making holes.
 
 ## In a group
 

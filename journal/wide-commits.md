@@ -25,4 +25,4 @@ Commits that one network thread hands over together used to form one batch, in w
 pipeline now splits such a call wherever its keys pass a quarter of the bound, so a checkpoint can come between the
 parts. Splitting at the batch's much lower cap on edits would also have changed the path of ordinary loads.
 
-Not bounded: a range deletion keeps 16 bytes for each page that it drops.
+A range deletion lists a large subtree by its root: bugs/range_delete_keeps_memory_for_each_page.md.

@@ -36,8 +36,9 @@ class File {
   virtual void begin_sync() {}
   virtual uint64_t size() = 0;
   virtual void truncate(uint64_t size) = 0;
-  // Gives a range back to the file system, if it can take it. The range's content is then undefined.
-  virtual void discard(uint64_t offset, uint64_t size) = 0;
+  // Gives a range back to the file system, and returns whether that could take it. The range's content is
+  // then undefined.
+  virtual bool discard(uint64_t offset, uint64_t size) = 0;
   // A hint, which does not wait, that the range will be read soon.
   virtual void prefetch(uint64_t offset, uint64_t size) = 0;
   // Takes the file's exclusive lock until it is closed. False if another holder has it.

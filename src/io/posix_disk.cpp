@@ -134,13 +134,14 @@ class PosixFile final : public File {
     if (TEMP_FAILURE_RETRY(::ftruncate(fd_, to_offset(size))) != 0) fail_to("resize", path_);
   }
 
-  void discard(uint64_t offset, uint64_t size) override {
-    if (size == 0) return;
+  bool discard(uint64_t offset, uint64_t size) override {
+    if (size == 0) return true;
     before_write();
     constexpr int kPunch = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE;
-    if (TEMP_FAILURE_RETRY(::fallocate(fd_, kPunch, to_offset(offset), to_offset(size))) == 0) return;
+    if (TEMP_FAILURE_RETRY(::fallocate(fd_, kPunch, to_offset(offset), to_offset(size))) == 0) return true;
     // Splitting an extent can itself need room.
     if (errno != EOPNOTSUPP && errno != ENOSPC) fail_to("give back space in", path_);
+    return false;
   }
 
   void prefetch(uint64_t offset, uint64_t size) override {

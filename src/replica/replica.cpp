@@ -5,7 +5,6 @@
 #include "history/last_path.h"
 #include "replica/follower/abandoned_records.h"
 #include "replica/repair_body.h"
-#include "store/room.h"
 
 namespace tidemark {
 namespace {
@@ -291,8 +290,7 @@ void Replica::keep_up() {
   const StoreStats stats = store_->stats();
   if (stats.held_disk_bytes > 0) measure_free_disk();
   const uint64_t free = holds_must_yield_.exchange(false) ? 0 : free_disk_bytes_.load();
-  hold_budget_.review(stats, store_->held_disk_by_version(),
-                      free - std::min(free, Room::reserve(store_->geometry())));
+  hold_budget_.review(stats, store_->held_disk_by_version(), free - std::min(free, stats.reserved_bytes));
   if (now < next_review_) return;
   next_review_ = now + tuning().idle_upkeep_interval;
 

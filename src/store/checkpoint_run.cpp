@@ -25,10 +25,12 @@ CheckpointRun::CheckpointRun(Tip& tip, PageFile& file, PageSink& sink, const Pag
 void CheckpointRun::step(size_t pages, const SpareThreads& threads) {
   if (batch_.empty()) gather(pages);
   if (!batch_.empty()) return save_batch(threads);
-  count_dropped(std::min(tree_.dropped.size() - counted_, pages * kDroppedPerPage), threads);
+  count_dropped(pages * kDroppedPerPage, threads);
 }
 
-void CheckpointRun::count_dropped(size_t pages, const SpareThreads& threads) {
+void CheckpointRun::count_dropped(size_t most_pages, const SpareThreads& threads) {
+  const std::vector<uint64_t> places = uncounted_.next(most_pages);
+  const size_t pages = places.size();
   const auto still_needed = [&](uint64_t record) {
     return saver_.builds_on(record) || copied_.built_on.contains(record);
   };
@@ -37,10 +39,10 @@ void CheckpointRun::count_dropped(size_t pages, const SpareThreads& threads) {
   threads.share(jobs, [&](size_t job) {
     DroppedRecords& part = job < parts.size() ? parts[job] : dropped_;
     for (size_t i = job * pages / jobs; i < (job + 1) * pages / jobs; ++i)
-      part.add(file_, tree_.dropped[counted_ + i], still_needed);
+      part.add(file_, places[i], still_needed);
   });
   for (const DroppedRecords& part : parts) dropped_.add(part);
-  counted_ += pages;
+  dropped_.leaked |= uncounted_.leaked();
 }
 
 void CheckpointRun::gather(size_t pages) {

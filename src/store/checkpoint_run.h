@@ -15,9 +15,7 @@ class CheckpointRun {
   // With the tip's lock.
   CheckpointRun(Tip& tip, PageFile& file, PageSink& sink, const PageSaver::Plan& plan, CopiedLeaves copied);
 
-  [[nodiscard]] bool done() const {
-    return stack_.empty() && batch_.empty() && counted_ == tree_.dropped.size();
-  }
+  [[nodiscard]] bool done() const { return stack_.empty() && batch_.empty() && uncounted_.done(); }
   // Saves about this many pages.
   void step(size_t pages, const SpareThreads& threads);
   // From 0 to 1.
@@ -35,7 +33,7 @@ class CheckpointRun {
     size_t next_child;
   };
 
-  void count_dropped(size_t pages, const SpareThreads& threads);
+  void count_dropped(size_t most_pages, const SpareThreads& threads);
   void gather(size_t pages);
   void save_batch(const SpareThreads& threads);
 
@@ -47,7 +45,7 @@ class CheckpointRun {
   std::vector<Visit> stack_;
   std::vector<Ref> batch_;
   uint64_t saved_ = 0;
-  size_t counted_ = 0;
+  DroppedWalk uncounted_{file_, tree_.dropped};
   DroppedRecords dropped_;
 };
 

@@ -86,7 +86,7 @@ uint64_t Checkpointer::memory_for_a_change() const {
 }
 
 bool Checkpointer::nearly_full() const {
-  return !parts_.room.admits_any(parts_.file.layout().segment_bytes(), parts_.tip.unsaved_pages());
+  return !parts_.room.has_working_room(parts_.file.layout().segment_bytes(), parts_.tip.unsaved_pages());
 }
 
 bool Checkpointer::overdue() const {
@@ -177,6 +177,7 @@ bool Checkpointer::move_pages() {
   if ((review_due_ || room_wanted_ || freed) && !running()) {
     held_at_review_ = held;
     cleaner_.review(manifest_.used, pass_saved_, parts_.room.measure(), room_wanted_.exchange(false));
+    parts_.room.set_waste(cleaner_.waste());
     review_due_ = false;
   }
   if (!cleaning_is_due()) {
@@ -284,7 +285,7 @@ std::vector<RetiredSegment> Checkpointer::replace_manifest(Manifest next, const 
   }
   manifest_ = std::move(next);
   parts_.file.note_saved(manifest_.used);
-  sink_.hand_over(manifest_.used);
+  sink_.hand_over(manifest_.used, cleaner_.cramped());
   if (run_) parts_.file.space().settle(run_->pages.copied().segments);
   log_start_ = manifest_.log_start;
   saved_version_ = manifest_.label.version;
@@ -351,6 +352,21 @@ void Checkpointer::shrink_files() {
   parts_.file.space().shrink(idle || parts_.health.out_of_space() ? 0 : 1 + last_segments_written_);
 }
 
+bool Checkpointer::give_back_spare() {
+  if (!spare_wanted_.exchange(false) && !disk_is_short() && !parts_.room.little_outside()) return false;
+  if (log_bytes() == 0) {
+    // First, or the new file would be an old one, as large.
+    drop_spare_log();
+    const auto lock = parts_.tip.lock();
+    parts_.log.leave_large_file();
+  }
+  drop_spare_log();
+  const bool more = parts_.file.space().shrink(0);
+  if (more) spare_wanted_ = true;
+  measure_room();
+  return more;
+}
+
 SegmentUse Checkpointer::use_with_copies() const {
   SegmentUse use = manifest_.used;
   use.add(cleaner_.copied().use);
@@ -358,8 +374,8 @@ SegmentUse Checkpointer::use_with_copies() const {
   return use;
 }
 
-std::vector<uint64_t> Checkpointer::pages_dropped() const {
-  return run_ ? run_->pages.tree().dropped : std::vector<uint64_t>();
+DroppedPages Checkpointer::pages_dropped() const {
+  return run_ ? run_->pages.tree().dropped : DroppedPages();
 }
 
 }  // namespace tidemark

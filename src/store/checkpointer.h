@@ -47,6 +47,9 @@ class Checkpointer {
                     std::optional<Version> lost_ids);
   // Gives back the free space that the next checkpoint is unlikely to need.
   void shrink_files();
+  // Gives back all of it, if the disk is short or a commit lacks room. The log, the headers and open
+  // segments cannot use free ones. Returns whether to call again. There may be no staged tree.
+  bool give_back_spare();
   void drop_spare_log();
   // Asks the disk for its room, and sizes the log's files to suit.
   void measure_room();
@@ -54,7 +57,7 @@ class Checkpointer {
   [[nodiscard]] const Manifest& manifest() const { return manifest_; }
   // Whether a checkpoint has begun and has not replaced the header, and the pages that it is about to drop.
   [[nodiscard]] bool writing() const { return run_ != nullptr; }
-  [[nodiscard]] std::vector<uint64_t> pages_dropped() const;
+  [[nodiscard]] DroppedPages pages_dropped() const;
   // What the header uses, with the leaves that the cleaner has copied since.
   [[nodiscard]] SegmentUse use_with_copies() const;
   [[nodiscard]] bool may_have_leaked() const {
@@ -64,7 +67,7 @@ class Checkpointer {
   // These may be called from any thread.
   void hurry() { hurried_ = true; }
   // A commit waits for whatever a checkpoint and the cleaner can free.
-  void hurry_for_room() { hurried_ = room_wanted_ = true; }
+  void hurry_for_room() { hurried_ = room_wanted_ = spare_wanted_ = true; }
   void note_behind();
   [[nodiscard]] bool behind() const { return parts_.environment.clock.now() < behind_until_.load(); }
   [[nodiscard]] bool overdue() const;
@@ -134,6 +137,7 @@ class Checkpointer {
   std::atomic<double> allowed_fill_ = 1;
   std::atomic<bool> hurried_ = false;
   std::atomic<bool> room_wanted_ = false;
+  std::atomic<bool> spare_wanted_ = false;
   std::atomic<Instant> behind_until_{};
   std::atomic<LogOffset> log_start_;
   std::atomic<Version> saved_version_;

@@ -21,6 +21,8 @@ constexpr double kWrittenDuringPass = 0.5;
 // A fuller segment costs more to empty than it gives back, unless the disk is short.
 constexpr double kFullestVictim = 0.8;
 constexpr double kFullestUrgentVictim = 0.95;
+// Where the waste is spread thinly, and a commit lacks room.
+constexpr double kFullestLastVictim = 0.995;
 // Changes wait rather than take the room that the cleaner needs to make more.
 constexpr uint64_t kReservedSegments = 6;
 // Of room and waste together. With less, few segments are sparse enough to be worth emptying.
@@ -69,6 +71,10 @@ void Cleaner::review(const SegmentUse& used, bool pass_saved, uint64_t room_byte
   const bool starved = room_bytes < kReservedSegments * segment_bytes;
   urgent_ = starved || room_wanted || room_bytes < waste;
   cramped_ = room_bytes + waste < share_of(needed, kLeastSlack) + 2 * kReservedSegments * segment_bytes;
+  waste_ = waste;
+  fullest_victim_ = urgent_ ? kFullestUrgentVictim : kFullestVictim;
+  if (room_bytes < waste || (starved && room_wanted))
+    fullest_victim_ = std::clamp(ratio(needed, needed + waste), kFullestUrgentVictim, kFullestLastVictim);
   if (urgent_) allowed = std::min(allowed, (waste + (starved || room_wanted ? 0 : room_bytes)) / 2);
   if (victims_.segments.size() == 0 && waste > allowed && may_gain(waste, room_wanted))
     begin_pass(used, candidates, waste, allowed, room_bytes);
@@ -117,7 +123,7 @@ void Cleaner::begin_pass(const SegmentUse& used, const SegmentSet& candidates, u
                              {.gained_bytes = waste - share_of(allowed, kLeftByPass),
                               .most_bytes = most_bytes,
                               .most_needed_bytes = allowed / 2,
-                              .fullest = urgent_ ? kFullestUrgentVictim : kFullestVictim});
+                              .fullest = fullest_victim_});
   pace_ =
       ratio(std::min(share_of(victims_.gained_bytes, kWrittenDuringPass), room_bytes / 4), victims_.bytes);
   paid_until_ = bytes_saved();

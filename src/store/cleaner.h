@@ -42,6 +42,8 @@ class Cleaner {
   [[nodiscard]] bool cramped() const { return cramped_; }
   // Whether changes must wait until the pass has freed its victims.
   [[nodiscard]] bool holds_changes() const { return most_unsaved_bytes_ == 0; }
+  // As of the last review, in segments that it could empty.
+  [[nodiscard]] uint64_t waste() const { return waste_; }
   // Call when neither a step nor a checkpoint is coming, so that changes do not wait for them.
   void rest();
 
@@ -74,6 +76,8 @@ class Cleaner {
   CopiedLeaves copied_;
   Victims victims_;
   SegmentSet stuck_;  // a whole pass did not empty them, as when a page is damaged
+  uint64_t waste_ = 0;
+  double fullest_victim_ = 0;
   bool walking_ = false;
   bool pressed_ = false;
   bool urgent_ = false;

@@ -231,7 +231,7 @@ bool Committer::try_commit(std::span<const Commit> commits, uint64_t time_ms,
       if (label.version < ids_.complete_since()) note_commit({}, label.version++, record, new_ids);
       continue;
     }
-    const size_t dropped = change.dropped().size();
+    const uint64_t dropped = change.dropped_count();
     try {
       result.error = check_conditions(commit, editor.reader());
       if (result.error) {
@@ -251,7 +251,7 @@ bool Committer::try_commit(std::span<const Commit> commits, uint64_t time_ms,
       refused[i] = true;
       return false;
     }
-    if (threads.count == 0 && !fits(room_.use_of(commit, change.dropped().size() - dropped), commit,
+    if (threads.count == 0 && !fits(room_.use_of(commit, change.dropped_count() - dropped), commit,
                                     record.size(), change, rehearsal)) {
       results.resize(i);
       return false;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "store/disk/page_file.h"
+#include "store/tree/dropped_pages.h"
 
 namespace tidemark {
 
@@ -17,6 +18,13 @@ struct DroppedRecords {
       }
     } catch (const Error&) {
       leaked = true;
+    }
+  }
+
+  void add_all(PageFile& file, const DroppedPages& pages, const auto& still_needed) {
+    constexpr size_t kAtOnce = 4096;
+    for (DroppedWalk walk(file, pages); !walk.done(); leaked |= walk.leaked()) {
+      for (const uint64_t where : walk.next(kAtOnce)) add(file, where, still_needed);
     }
   }
 

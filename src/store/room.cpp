@@ -14,6 +14,9 @@ constexpr uint64_t kLeftByPut = 4;
 constexpr uint64_t kLeftByDelete = 3;
 constexpr uint64_t kLeftByRangeDelete = 1;
 constexpr uint64_t kMuchSegments = 2;
+// Scattered deletes turn room into waste, of which there must be this part before the cleaner gains by it. So
+// a put leaves that much more, in room and waste together.
+constexpr uint64_t kTreeBytesPerSlack = 25;
 
 // The margin that overwrites need, which the ids give way to: a tenth of the pages, and these segments.
 constexpr uint64_t kMarginSegments = 16;
@@ -25,10 +28,22 @@ uint64_t less(uint64_t bytes, uint64_t taken) { return bytes - std::min(bytes, t
 
 uint64_t Room::reserve(Geometry geometry) { return kLeftByPut * FileLayout(geometry).segment_bytes(); }
 
+uint64_t Room::share() const {
+  const uint64_t segment = file_.layout().segment_bytes();
+  return std::clamp(file_.saved_bytes() / kTreeBytesPerShare, segment / 2, segment);
+}
+
+uint64_t Room::reserve() const {
+  return kLeftByPut * share() + less(file_.saved_bytes() / kTreeBytesPerSlack, waste_);
+}
+
 uint64_t Room::measure() {
   const LogOffset end = log_.end();
   try {
-    full_at_ = end + disk_.free_bytes_plus(directory_, file_.space().spare_bytes());
+    const uint64_t spare = file_.space().spare_bytes();
+    const uint64_t room = disk_.free_bytes_plus(directory_, spare);
+    full_at_ = end + room;
+    little_outside_ = room - spare < kMarginSegments * file_.layout().segment_bytes();
   } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the next write will tell what is wrong
   }
   return bytes();
@@ -50,25 +65,36 @@ uint64_t Room::id_allowance(uint64_t id_bytes, const SegmentUse& used) const {
 Room::Use Room::use_of(const Commit& commit, uint64_t dropped_pages) const {
   using enum Operation::Kind;
   if (commit.count(kPut) != 0) return Use::kAdds;
-  const uint64_t much = std::min(kMuchSegments * file_.layout().segment_bytes() / file_.geometry().page_size,
-                                 file_.saved_pages() / 2);
-  return commit.count(kEraseRange) != 0 && dropped_pages >= much ? Use::kFreesMuch : Use::kDeletes;
+  return commit.count(kEraseRange) != 0 && is_much(dropped_pages) ? Use::kFreesMuch : Use::kDeletes;
+}
+
+bool Room::is_much(uint64_t dropped_pages) const {
+  return dropped_pages >=
+         std::min(kMuchSegments * file_.layout().segment_bytes() / file_.geometry().page_size,
+                  file_.saved_pages() / 2);
+}
+
+uint64_t Room::left_by_tree(uint64_t added, uint64_t dropped) const {
+  if (added > dropped) return kLeftByPut * share();
+  return is_much(dropped - added) ? 0 : kLeftByDelete * share();
 }
 
 bool Room::admits(Use use, uint64_t record_bytes, uint64_t pages) const {
   if (use == Use::kAdds) return admits_any(record_bytes, pages);
-  return leaves(use == Use::kFreesMuch ? kLeftByRangeDelete : kLeftByDelete, record_bytes, pages);
+  return leaves((use == Use::kFreesMuch ? kLeftByRangeDelete : kLeftByDelete) * share(), record_bytes, pages);
 }
 
 bool Room::admits_any(uint64_t record_bytes, uint64_t pages) const {
-  return leaves(kLeftByPut, record_bytes, pages);
+  return leaves(reserve(), record_bytes, pages);
+}
+
+bool Room::has_working_room(uint64_t record_bytes, uint64_t pages) const {
+  return leaves(kLeftByPut * share(), record_bytes, pages);
 }
 
 // The pages count at their full size, since nobody knows yet how well they compress.
-bool Room::leaves(uint64_t shares, uint64_t record_bytes, uint64_t pages) const {
-  const uint64_t segment = file_.layout().segment_bytes();
-  const uint64_t share = std::clamp(file_.saved_bytes() / kTreeBytesPerShare, segment / 2, segment);
-  return bytes() >= shares * share + record_bytes + pages * file_.geometry().page_size;
+bool Room::leaves(uint64_t left, uint64_t record_bytes, uint64_t pages) const {
+  return bytes() >= left + record_bytes + pages * file_.geometry().page_size;
 }
 
 }  // namespace tidemark

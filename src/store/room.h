@@ -13,13 +13,20 @@ class Room {
   Room(Disk& disk, Path directory, PageFile& file, const Log& log)
       : disk_(disk), directory_(std::move(directory)), file_(file), log_(log) {}
 
-  // The most that it keeps back from a put.
+  // The most that it keeps back from a put in a tree with some waste.
   static uint64_t reserve(Geometry geometry);
+  // What it keeps back from a put.
+  [[nodiscard]] uint64_t reserve() const;
+  // What the cleaner could free.
+  void set_waste(uint64_t bytes) { waste_ = bytes; }
 
   // Asks the file system, and returns bytes(). If that cannot say, the last answer stands.
   uint64_t measure();
   // As last measured, less what has been logged since. The data file's free segments count.
   [[nodiscard]] uint64_t bytes() const;
+
+  // Whether the file system itself had little when last asked, whatever free segments there are.
+  [[nodiscard]] bool little_outside() const { return little_outside_; }
 
   // How much log makes a checkpoint due, where it has `log_bytes` now.
   [[nodiscard]] uint64_t log_allowance(uint64_t log_bytes) const;
@@ -31,14 +38,22 @@ class Room {
   [[nodiscard]] bool admits(Use use, uint64_t record_bytes, uint64_t pages) const;
   // Whether that holds for any commit.
   [[nodiscard]] bool admits_any(uint64_t record_bytes, uint64_t pages) const;
+  // Whether the checkpoint and the cleaner would have all the room that they need after that.
+  [[nodiscard]] bool has_working_room(uint64_t record_bytes, uint64_t pages) const;
+  // What a staged tree must leave that adds and drops so many pages.
+  [[nodiscard]] uint64_t left_by_tree(uint64_t added, uint64_t dropped) const;
 
  private:
-  [[nodiscard]] bool leaves(uint64_t shares, uint64_t record_bytes, uint64_t pages) const;
+  [[nodiscard]] uint64_t share() const;
+  [[nodiscard]] bool is_much(uint64_t dropped_pages) const;
+  [[nodiscard]] bool leaves(uint64_t left, uint64_t record_bytes, uint64_t pages) const;
 
   Disk& disk_;
   Path directory_;
   PageFile& file_;
   const Log& log_;
+  std::atomic<bool> little_outside_ = false;
+  std::atomic<uint64_t> waste_ = 0;
   std::atomic<LogOffset> full_at_ = UINT64_MAX / 2;  // where the log would end with no room left
 };
 

@@ -18,9 +18,8 @@ void require_none(TreeCensus& census, SegmentSet segments, const SegmentSet& exc
 void audit_space(TreeCensus& census, PageFile& file, const Tip& tip, const Checkpointer& checkpointer) {
   // What the header uses is in the tree, or has been dropped from it since.
   DroppedRecords dropped(file.geometry());
-  for (const std::vector<uint64_t>& pages : {tip.dropped(), checkpointer.pages_dropped()}) {
-    for (const uint64_t where : pages) dropped.add(file, where, [](uint64_t) { return true; });
-  }
+  for (const DroppedPages& pages : {tip.dropped(), checkpointer.pages_dropped()})
+    dropped.add_all(file, pages, [](uint64_t) { return true; });
   SegmentUse accounted = census.stored;
   accounted.add(dropped.use);
   accounted.add(census.saved_and_in_memory);

@@ -245,8 +245,8 @@ StagedTree::Completion StagedTree::complete(const Ref& root) {
       built_on.insert(chain.begin() + 1, chain.end());
       return true;
     });
-    for (const uint64_t where : change.dropped())
-      part.dropped.add(home_.file, where, [&](uint64_t record) { return built_on.contains(record); });
+    part.dropped.add_all(home_.file, change.dropped(),
+                         [&](uint64_t record) { return built_on.contains(record); });
     const std::lock_guard lock(mutex);
     all.kept.add(part.kept);
     all.dropped.use.add(part.dropped.use);

@@ -26,6 +26,7 @@ StoreStats Store::stats() const {
           .unsaved_bytes = impl_->checkpointer.unsaved_bytes(),
           .held_memory_bytes = impl_->tip.lifetimes().held_pages() * page,
           .held_disk_bytes = impl_->tip.lifetimes().held_segments() * impl_->file.layout().segment_bytes(),
+          .reserved_bytes = impl_->room.reserve(),
           .pages_read = impl_->file.pages_read(),
           .pages_written = impl_->file.pages_written(),
           .bytes_written = impl_->file.records().bytes_written(),
@@ -204,12 +205,20 @@ Staging& Store::stage() {
 
 bool Store::has_staging() const { return impl_->has_staging; }
 
-SnapshotPtr Store::finish_staging(const Target& target) {
+SnapshotPtr Store::finish_staging(const Target& target, bool keeps_reserve) {
   const std::lock_guard lock(impl_->checkpoint_mutex);
   if (impl_->staging) {
     require_forward(impl_->tip.state().snapshot->label(), target.label);
     impl_->save_tip();
+    const auto require_room = [&] {
+      const auto& [root, needed] = impl_->unfinished;
+      if (keeps_reserve && root == target.root.hash && impl_->room.measure() < needed)
+        fail(Code::kNoSpace, "the disk is all but full");
+    };
+    require_room();
     const auto [kept, dropped] = impl_->staging->complete(target.root);
+    impl_->unfinished = {target.root.hash, impl_->room.left_by_tree(kept.pages(), dropped.use.pages())};
+    require_room();
     std::optional<Version> lost_ids;
     if (impl_->recovery) lost_ids = impl_->recovery->newest_unlogged(target.label.version);
     impl_->checkpointer.adopt_staged(target, kept, dropped, lost_ids);

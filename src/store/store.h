@@ -87,6 +87,7 @@ struct StoreStats {
   uint64_t unsaved_bytes = 0;
   uint64_t held_memory_bytes = 0;  // kept only for old snapshots, a running checkpoint's included
   uint64_t held_disk_bytes = 0;    // likewise
+  uint64_t reserved_bytes = 0;     // of the disk's room, which a put must leave
   uint64_t pages_read = 0;
   uint64_t pages_written = 0;
   uint64_t bytes_written = 0;  // to the data file
@@ -251,8 +252,9 @@ class Store {
   Staging& stage();
   [[nodiscard]] bool has_staging() const;
   // Makes the target durable and current. The caller has checked its root hash. Can be repeated after
-  // kNoSpace.
-  SnapshotPtr finish_staging(const Target& target);
+  // kNoSpace. With `keeps_reserve` it must leave as much room as a commit would, since a smaller tree needs
+  // some before it can free any.
+  SnapshotPtr finish_staging(const Target& target, bool keeps_reserve = false);
   void discard_staging();
 
   // Does a bounded piece of a checkpoint and of cleaning, if either is due, and frees what old snapshots have

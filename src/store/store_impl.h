@@ -67,6 +67,7 @@ class Store::Impl {
   void set_staging(std::unique_ptr<StagedTree> tree) {
     staging = std::move(tree);
     has_staging = staging != nullptr;
+    unfinished = {};
   }
 
   // With checkpoint_mutex. Changes made meanwhile by other threads are not waited for.
@@ -85,8 +86,9 @@ class Store::Impl {
     if (const auto tip_lock = tip.try_lock()) tip.collect();
     checkpointer.measure_room();
     if (open_step) return false;
+    const bool shrinking = !staging && !health.failed() && checkpointer.give_back_spare();
     const bool cleaned = !staging && checkpointer.clean();
-    if (!checkpointer.due() || (cleaned && checkpointer.cleaning_goes_first())) return cleaned;
+    if (!checkpointer.due() || (cleaned && checkpointer.cleaning_goes_first())) return cleaned || shrinking;
     checkpointer.step();
     return true;
   }
@@ -146,6 +148,8 @@ class Store::Impl {
   Checkpointer checkpointer;
   std::unique_ptr<StagedTree> staging;
   std::atomic<bool> has_staging = false;
+  // The root that last lacked room to be finished, and how much it must leave. Finding that takes a walk.
+  std::pair<Digest, uint64_t> unfinished{};
   std::unique_ptr<OpenStep> open_step;
   std::atomic<bool> has_open_step = false;
   LogOffset old_log_start = log.start();

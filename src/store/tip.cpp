@@ -36,21 +36,22 @@ void Tip::adopt(TreeChange& change) {
   TIDEMARK_CHECK(change.generation() == next_generation());
   uint64_t unsaved = unsaved_pages_ + change.adopt();
   // Other cores have just used these pages, and the misses of the processor's cache can overlap.
-  for (const uint64_t dropped : change.dropped()) __builtin_prefetch(Ref{.where = dropped}.unsaved());
-  for (const uint64_t dropped : change.dropped()) {
+  for (const uint64_t dropped : change.dropped().singles) __builtin_prefetch(Ref{.where = dropped}.unsaved());
+  for (const uint64_t dropped : change.dropped().singles) {
     const Page* page = Ref{.where = dropped}.unsaved();
     if (page == nullptr) {
-      dropped_.push_back(dropped);
+      dropped_.singles.push_back(dropped);
       continue;
     }
     if (page->maker <= being_saved_) {
       dropped_while_saving_.push_back(page);
     } else if (const uint64_t where = page->saved_where; where != 0) {
-      dropped_.push_back(where);
+      dropped_.singles.push_back(where);
     }
     lifetimes_.retire_memory(page);
     --unsaved;
   }
+  std::ranges::copy(change.dropped().subtrees, std::back_inserter(dropped_.subtrees));
   unsaved_pages_ = unsaved;
   leaked_ |= change.leaked();
 }
@@ -61,9 +62,10 @@ void Tip::advance(TreeChange& change, const Ref& root, const Label& label) {
 }
 
 void Tip::advance_only(TreeChange& change, const Ref& root, const Label& label) {
-  const size_t before = dropped_.size() + dropped_while_saving_.size();
+  const size_t before = dropped_.singles.size() + dropped_while_saving_.size();
   adopt(change);
-  replaced_pages_ += dropped_.size() + dropped_while_saving_.size() - before;
+  replaced_pages_ += dropped_.singles.size() + dropped_while_saving_.size() - before;
+  replaced_pages_ += change.dropped_count() - change.dropped().singles.size();
   file_.records().cache().pass_time(label.version - snapshot_->version());
   ++changes_;
   move_to(root, label);
@@ -100,7 +102,8 @@ Tip::Capture Tip::begin_checkpoint() {
 }
 
 void Tip::end_checkpoint(const Capture& capture, const std::vector<RetiredSegment>& retired) {
-  for (const Page* page : std::exchange(dropped_while_saving_, {})) dropped_.push_back(page->saved_where);
+  for (const Page* page : std::exchange(dropped_while_saving_, {}))
+    dropped_.singles.push_back(page->saved_where);
   being_saved_ = 0;
   lifetimes_.retire_segments(retired, capture.generation);
 }

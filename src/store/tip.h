@@ -6,6 +6,7 @@
 #include "store/current_snapshot.h"
 #include "store/lifetimes.h"
 #include "store/snapshot.h"
+#include "store/tree/dropped_pages.h"
 
 namespace tidemark {
 
@@ -15,7 +16,7 @@ class Tip {
   struct Capture {
     SnapshotPtr snapshot;
     Generation generation = 0;
-    std::vector<uint64_t> dropped;
+    DroppedPages dropped;
     bool leaked = false;
   };
 
@@ -49,8 +50,8 @@ class Tip {
   // Keeps the memory for this many pages of an open step out of the cache.
   void reserve_for_draft(uint64_t pages);
 
-  // The Ref::where of dropped pages that the durable header still has.
-  [[nodiscard]] const std::vector<uint64_t>& dropped() const { return dropped_; }
+  // Those that the durable header still has.
+  [[nodiscard]] const DroppedPages& dropped() const { return dropped_; }
   [[nodiscard]] bool leaked() const { return leaked_; }
   [[nodiscard]] const Lifetimes& lifetimes() const { return lifetimes_; }
 
@@ -85,7 +86,7 @@ class Tip {
 
   uint64_t draft_pages_ = 0;
 
-  std::vector<uint64_t> dropped_;
+  DroppedPages dropped_;
   bool leaked_ = false;
   Generation being_saved_ = 0;
   std::vector<const Page*> dropped_while_saving_;  // their places are known when the checkpoint ends

@@ -7,6 +7,7 @@ from rig import BIN, NODES, TMP, Err
 SOURCE = r"""
 #include <tidemark/database.h>
 #include <iostream>
+#include <random>
 using namespace tidemark;
 int main(int, char** argv) try {
   Database database(argv[1]);
@@ -14,6 +15,17 @@ int main(int, char** argv) try {
   for (std::string verb, key; std::cin >> verb >> key;) try {
     uint64_t answer = 0;
     if (verb == "put") answer = database.commit(Batch().put(key, std::string(200, 'v')));
+    if (verb == "fill") {
+      Batch batch;
+      std::mt19937 random(std::hash<std::string>()(key));
+      for (int i = 0; i < 20; ++i) {
+        std::string value(1000, 0);
+        for (char& byte : value) byte = random();
+        batch.put(key + "." + std::to_string(i), value);
+      }
+      answer = database.commit(batch);
+    }
+    if (verb == "erase") answer = database.commit(Batch().erase(key));
     if (verb == "count") database.view().scan(key, key + "~", [&](auto, auto) { return ++answer; });
     std::cout << answer << std::endl;
   } catch (const DatabaseError& error) {

@@ -107,6 +107,74 @@ TEST_P(FullDisk, ADeleteGetsAStoreOutOfADiskThatItFilled) {
   disk.store.expect_sound();
 }
 
+// With new keys, until puts are refused even after a rest. Returns how many keys there are.
+int fill_up(ShortDisk& disk, int keys) {
+  disk.leave(disk.store.world.disk.bytes_in_use() - disk.store->stats().used_bytes + 12'000'000);
+  for (int refusals = 0; refusals < 3;) {
+    Commit commit;
+    for (int i = 0; i < 20; ++i) commit.put(TestStore::key(keys + i), disk.value());
+    if (is_refused(disk.send({commit}).at(0))) {
+      ++refusals;
+      disk.store.world.scheduler.run_for(1s);
+    } else {
+      keys += 20;
+    }
+  }
+  return keys;
+}
+
+TEST_P(FullDisk, ScatteredDeletesAreTakenUntilPutsFitAgain) {
+  ShortDisk disk(GetParam(), GetParam());
+  const int keys = fill_up(disk, GetParam());
+  std::vector<Commit> commits;
+  for (int key = 0, stride = 7919; key < keys / 5; ++key) {
+    commits.emplace_back().erase(TestStore::key(static_cast<int>(int64_t{key} * stride % keys)));
+    if (commits.size() < 20) continue;
+    for (const CommitResult& result : disk.send(std::exchange(commits, {})))
+      ASSERT_FALSE(result.error) << key << ": " << result.error->what();
+  }
+  EXPECT_FALSE(disk.send({put("again", disk.value())}).at(0).error);
+  disk.store.expect_sound();
+}
+
+TEST(FullDiskBatch, ARefusedDeleteDoesNotTakeTheNextWithIt) {
+  ShortDisk disk(1, 20'000);
+  const int keys = fill_up(disk, 20'000);
+  std::vector<Commit> commits(2);
+  for (int key = 0; key < keys; key += 10) commits[0].erase(TestStore::key(key));
+  commits[1].erase_range(TestStore::key(keys / 2), "");
+  const auto results = disk.send(commits);
+  EXPECT_TRUE(is_refused(results.at(0)));
+  EXPECT_FALSE(results.at(1).error);
+}
+
+TEST(FullDiskLog, ALargeCommitsFileGoesSoThatItsRepeatFits) {
+  ShortDisk disk(1, 1000);
+  disk.leave(95'000'000);
+  for (int repeat = 0; repeat < 3; ++repeat) {
+    Commit commit;
+    for (int key = 0; key < 26; ++key)
+      commit.put(TestStore::key(key), disk.store.world.random.bytes(1'000'000));
+    ASSERT_FALSE(disk.send({commit}).at(0).error) << repeat;
+  }
+  disk.store.crash();
+  disk.store.expect_sound();
+}
+
+TEST(FullDiskHoles, AreNotTakenForRoom) {
+  ShortDisk disk(1, 20'000);
+  Commit purge;
+  purge.erase_range("", TestStore::key(15'000));
+  disk.store.commit(purge);
+  disk.store->checkpoint();
+  disk.store.world.scheduler.run_for(1min);
+  disk.store->free_disk();
+  disk.store.open();
+  disk.store.world.disk.set_capacity(disk.store.world.disk.bytes_in_use() + 3'000'000);
+  ASSERT_GT(disk.store->stats().file_bytes, 2 * disk.store.world.disk.bytes_in_use());
+  EXPECT_LT(disk.store->room_bytes(), 4'000'000);
+}
+
 TEST(FullDiskIds, AreLetGoEarlyAndTheirResendsThenGetUnknown) {
   TestStore store;
   const auto numbered = [](int number) {

@@ -98,10 +98,12 @@ class SimDisk::Handle final : public File {
     content().truncate(size);
   }
 
-  void discard(uint64_t offset, uint64_t size) override {
+  bool discard(uint64_t offset, uint64_t size) override {
     const auto [lock, fault] = begin(Kind::kDiscard, offset, size);
     disk_.strike(fault, path_);
+    if (!disk_.makes_holes_) return false;
     content().discard(offset, size);
+    return true;
   }
 
   void prefetch(uint64_t offset, uint64_t size) override {

@@ -93,7 +93,9 @@ class SimDisk final : public Disk {
   }
   // Writes that need more than this in all throw kNoSpace, having done the part that fits.
   void set_capacity(uint64_t bytes);
-  // Likewise for a file's size. Holes take memory here, so there is always a limit.
+  // Otherwise discard() gives nothing back, as on NFS 3. Set it first.
+  void set_makes_holes(bool makes_holes) { makes_holes_ = makes_holes; }
+  // As set_capacity(), for a file's size. Holes take memory here, so there is always a limit.
   void set_largest_file(uint64_t bytes) { largest_file_ = bytes; }
   // Allocated by the files under a directory, with those that are removed but still open.
   [[nodiscard]] uint64_t bytes_in_use(const Path& directory = "/") const;
@@ -135,6 +137,7 @@ class SimDisk final : public Disk {
 
   std::function<void(DiskOperation::Kind)> wait_;
   std::function<void(uint64_t, uint64_t)> on_prefetch_;
+  bool makes_holes_ = true;
   mutable std::recursive_mutex mutex_;  // guards all below, and every inode
   SeededRandom random_;
   Entries entries_;

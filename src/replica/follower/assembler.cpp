@@ -305,11 +305,8 @@ void Assembler::log_step(const Position& target, const LoggedChunks& bodies, uin
 void Assembler::adopt_staged(const Body& body, uint64_t restore_id) {
   const Position& target = body.offer->target;
   save_if_abandoned(body.staged->draft(), body.staged->root(), target);
-  const bool smaller = tip_ && target.header.most_pages < tip_->header.most_pages;
-  if (!smaller && store_.room_bytes() < kReservedPages * store_.geometry().page_size)
-    fail(Code::kNoSpace, "the disk is all but full");
   try {
-    store_.finish_staging({body.staged->root(), label_for(key_, target, restore_id)});
+    store_.finish_staging({body.staged->root(), label_for(key_, target, restore_id)}, /*keeps_reserve=*/true);
   } catch (const Error&) {
     // If the staging is gone, the target is the tip and only publishing failed, which the next sync repeats.
     if (store_.has_staging()) throw;

@@ -299,7 +299,7 @@ void CommitPipeline::write(Entries& batch) {
 
 // A much smaller commit behind the one that failed may fit, and a delete may be what frees the disk.
 void CommitPipeline::refuse(Entries& batch, const Error& why) {
-  size_t worth_trying = store_.needs_checkpoint_first() ? 0 : SIZE_MAX;
+  size_t worth_trying = store_.needs_checkpoint_first() && store_.stats().write_lacked_room ? 0 : SIZE_MAX;
   const auto answer = [&](const Commit& commit) -> CommitResult {
     const size_t bytes = commit.count(Operation::Kind::kPut) == 0 ? 0 : commit.encoded().size();
     if (bytes >= worth_trying) return store_.refuse({&commit, 1}, why).front();
@@ -309,7 +309,7 @@ void CommitPipeline::refuse(Entries& batch, const Error& why) {
     } catch (const Error& error) {
       if (error.code() != Code::kNoSpace) return {.error = error};
       // A full disk can be slow to refuse a write.
-      worth_trying = commit.count(Operation::Kind::kPut) == 0 ? 0 : bytes / 2 + 1;
+      worth_trying = bytes == 0 && store_.stats().write_lacked_room ? 0 : bytes / 2 + 1;
       return store_.refuse({&commit, 1}, error).front();
     }
   };

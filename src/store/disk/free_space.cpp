@@ -34,7 +34,9 @@ Segment FreeSpace::take(Generation made) {
     fail(Code::kNoSpace, "the data file has reached its limit of {} TiB", FileLayout::kLargestFile >> 40);
   busy_.insert(segment);
   unsettled_.insert(segment);
+  if (spare_.contains(segment)) spare_bytes_ -= occupied(segment);
   spare_.erase(segment);
+  unreturnable_.erase(segment);
   if (segment >= made_.size()) made_.resize(segment + 1);
   made_[segment] = made;
   return segment;
@@ -49,7 +51,10 @@ void FreeSpace::take_all(const SegmentSet& segments) {
   const std::lock_guard lock(mutex_);
   busy_.insert(segments);
   unsettled_.insert(segments);
+  segments.for_each(
+      [&](Segment segment) { spare_bytes_ -= spare_.contains(segment) ? occupied(segment) : 0; });
   spare_.erase(segments);
+  unreturnable_.erase(segments);
 }
 
 void FreeSpace::settle(const SegmentSet& segments) {
@@ -73,6 +78,7 @@ void FreeSpace::release(Segment segment) {
   TIDEMARK_CHECK(busy_.contains(segment));
   unsettled_.erase(segment);
   retired_.erase(segment);
+  if (!released_.contains(segment)) spare_bytes_ += occupied(segment);
   released_.insert(segment);
 }
 
@@ -89,14 +95,16 @@ void FreeSpace::sweep() {
   spare_.insert(swept);
 }
 
-void FreeSpace::shrink(uint64_t spare) {
+bool FreeSpace::shrink(uint64_t spare) {
   std::unique_lock lock(mutex_);
-  if (spare_.size() + released_.size() <= spare + (spare == 0 ? 0 : busy_.size() / 64)) return;
+  const uint64_t returnable = spare_.size() + released_.size() - unreturnable_.size();
+  if (returnable <= spare + (spare == 0 ? 0 : busy_.size() / 64)) return false;
   lock.unlock();
   sweep();
   lock.lock();
   // The lowest are taken first, so those are the ones to keep.
   SegmentSet surplus = spare_;
+  const SegmentSet unreturnable = unreturnable_;
   Segment end = busy_.end();
   lock.unlock();
   for (uint64_t kept = 0; kept < spare && surplus.size() != 0; ++kept) {
@@ -105,20 +113,29 @@ void FreeSpace::shrink(uint64_t spare) {
   }
 
   SegmentSet returned;
+  SegmentSet refused;
+  size_t holes = 0;
   health_.attempt(Health::Writer::kPages, [&] {
     if (const uint64_t bytes = layout_.segment(end).offset; bytes < file_bytes_) {
       file_.truncate(bytes);
       file_bytes_ = bytes;
     }
-    size_t holes = 0;
     surplus.for_each([&](Segment segment) {
-      if (segment < end && ++holes > kHolesPerCall) return;
-      if (segment < end) file_.discard(layout_.segment(segment).offset, layout_.segment(segment).size);
-      returned.insert(segment);
+      if (segment < end && (unreturnable.contains(segment) || ++holes > kHolesPerCall)) return;
+      const Extent extent = layout_.segment(segment);
+      (segment >= end || file_.discard(extent.offset, extent.size) ? returned : refused).insert(segment);
     });
   });
   lock.lock();
+  returned.for_each([&](Segment segment) { spare_bytes_ -= set_occupied(segment, 0); });
   spare_.erase(returned);
+  unreturnable_.erase(returned);
+  // Where there can be no holes, these are the only room that a delete makes.
+  refused.for_each([&](Segment segment) {
+    spare_bytes_ += layout_.segment(segment).size - set_occupied(segment, layout_.segment(segment).size);
+  });
+  unreturnable_.insert(refused);
+  return holes > kHolesPerCall;
 }
 
 void FreeSpace::keep_only(Segment segment, const SegmentSet& blocks) {
@@ -128,6 +145,8 @@ void FreeSpace::keep_only(Segment segment, const SegmentSet& blocks) {
     while (end < whole.end() && !blocks.contains(end / block)) end += block;
     if (end > start) health_.attempt(Health::Writer::kPages, [&] { file_.discard(start, end - start); });
   }
+  const std::lock_guard lock(mutex_);
+  set_occupied(segment, 0);
 }
 
 bool FreeSpace::may_hold(Segment segment) const {
@@ -135,9 +154,21 @@ bool FreeSpace::may_hold(Segment segment) const {
   return busy_.contains(segment);
 }
 
-void FreeSpace::grew_to(uint64_t bytes) {
+void FreeSpace::note_written(Extent written) {
   const std::lock_guard lock(mutex_);
-  file_bytes_ = std::max<uint64_t>(file_bytes_, bytes);
+  file_bytes_ = std::max<uint64_t>(file_bytes_, written.end());
+  const Segment segment = layout_.segment_at(written.offset);
+  if (!unsettled_.contains(segment)) return;
+  set_occupied(segment, std::max(occupied(segment), written.end() - layout_.segment(segment).offset));
+}
+
+uint64_t FreeSpace::occupied(Segment segment) const {
+  return segment < occupied_.size() ? occupied_[segment] : 0;
+}
+
+uint64_t FreeSpace::set_occupied(Segment segment, uint64_t bytes) {
+  if (segment >= occupied_.size()) occupied_.resize(segment + 1);
+  return std::exchange(occupied_[segment], static_cast<uint32_t>(bytes));
 }
 
 SegmentSet FreeSpace::taken() const {
@@ -162,7 +193,7 @@ SegmentSet FreeSpace::retired() const {
 
 uint64_t FreeSpace::spare_bytes() const {
   const std::lock_guard lock(mutex_);
-  return (spare_.size() + released_.size()) * layout_.segment_bytes();
+  return spare_bytes_;
 }
 
 }  // namespace tidemark

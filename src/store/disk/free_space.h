@@ -32,23 +32,27 @@ class FreeSpace {
   std::vector<RetiredSegment> retire_all_but(const SegmentSet& needed);
   void release(Segment segment);
   // Gives some free space back to the file system if there is much more than `spare` segments of it.
-  // Nothing may be taken meanwhile.
-  void shrink(uint64_t spare);
+  // Nothing may be taken meanwhile. Returns whether another call would give more.
+  bool shrink(uint64_t spare);
   // Gives the other blocks of a segment back to the file system. Nothing more may be written to it.
   void keep_only(Segment segment, const SegmentSet& blocks);
-  void grew_to(uint64_t bytes);
+  // Within one segment.
+  void note_written(Extent written);
 
   [[nodiscard]] bool may_hold(Segment segment) const;
   // Those that are taken, and not yet retired.
   [[nodiscard]] SegmentSet taken() const;
   [[nodiscard]] SegmentSet settled() const;
   [[nodiscard]] SegmentSet retired() const;
-  // Of free segments that still occupy the disk.
+  // What free segments are known to occupy of the disk. One may be partly written, or a hole.
   [[nodiscard]] uint64_t spare_bytes() const;
   [[nodiscard]] uint64_t file_bytes() const { return file_bytes_; }
 
  private:
   void sweep();
+  // With the lock. Returns what was known before.
+  uint64_t set_occupied(Segment segment, uint64_t bytes);
+  [[nodiscard]] uint64_t occupied(Segment segment) const;
 
   File& file_;
   Health& health_;
@@ -63,6 +67,9 @@ class FreeSpace {
   SegmentSet retired_;
   SegmentSet released_;
   SegmentSet spare_;
+  SegmentSet unreturnable_;  // spare ones that the file system would not take
+  std::vector<uint32_t> occupied_;
+  uint64_t spare_bytes_ = 0;  // of the spare and the released
   std::vector<Generation> made_;
 };
 

@@ -215,6 +215,13 @@ void Log::ensure_file() {
   if (!file_) begin_segment();
 }
 
+void Log::leave_large_file() try {
+  if (file_ && end_ != file_start_ && file_bytes_ > 2 * segment_bytes_ + kGrowthBytes) begin_segment();
+} catch (const Error& error) {
+  if (error.code() != Code::kNoSpace) throw;
+  health_.forget_full(Health::Writer::kLog);
+}
+
 // After a failed sync the kernel can show bytes that it will never write, unless they are written again.
 // On a copy-on-write file system that needs room.
 void Log::write_unproven_again(File& file, LogOffset file_start) {

@@ -34,6 +34,10 @@ class Log {
   // Begins a file at end() if there is none, as after a loss of them all.
   void ensure_file();
 
+  // Begins another file if the last has far more room than it should, so that trim() can remove that. For
+  // the thread that appends.
+  void leave_large_file();
+
   // From now on a file takes no more records once it has this much. From any thread.
   void set_segment_bytes(uint64_t bytes) { segment_bytes_ = bytes; }
 

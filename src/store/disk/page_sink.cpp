@@ -131,7 +131,7 @@ void PageSink::write_until(size_t batches_left) {
     const Batch* batch = oldest_beyond(batches_left);
     if (batch == nullptr) return;
     file_.records().write(batch->offset, batch->bytes);
-    file_.space().grew_to(batch->end());
+    file_.space().note_written({batch->offset, batch->bytes.size()});
     if (file_.records().unsynced_bytes() >= file_.layout().segment_bytes()) syncer_.request();
     const std::lock_guard lock(mutex_);
     closed_.pop_front();
@@ -163,9 +163,13 @@ bool PageSink::owns(uint64_t where) const {
   return segments_.contains(file_.layout().segment_of(where));
 }
 
-void PageSink::hand_over(const SegmentUse& used) {
+void PageSink::hand_over(const SegmentUse& used, bool cramped) {
+  const FileLayout& layout = file_.layout();
   for (Open& open : open_) {
-    if (used[file_.layout().segment_at(open.batch.offset)].records == 0) open = {};
+    const SegmentUse::Entry& needed = used[layout.segment_at(open.batch.offset)];
+    const uint64_t written = open.batch.offset % layout.segment_bytes();
+    const bool wasteful = cramped && written > 2 * needed.bytes + layout.segment_bytes() / 8;
+    if (needed.records == 0 || wasteful) open = {};
   }
   file_.space().settle(take_full_segments());
   added_ = SegmentUse(file_.geometry());

@@ -42,8 +42,8 @@ class PageSink {
   [[nodiscard]] const SegmentUse& added() const { return added_; }
   [[nodiscard]] const SegmentSet& segments() const { return segments_; }
   // After a flush, once a header has `used`. It keeps only the segments that it can still fill, and are in
-  // use.
-  void hand_over(const SegmentUse& used);
+  // use. On a cramped disk it also gives up those that are mostly waste, so that they can be emptied.
+  void hand_over(const SegmentUse& used, bool cramped);
   // After a flush. Gives up the segments that are full.
   SegmentSet take_full_segments();
 

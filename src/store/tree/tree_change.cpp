@@ -24,8 +24,19 @@ void TreeChange::drop(const Ref& ref) {
   if (Page* page = own_page(ref)) {
     just_dropped_.push_back(page);
   } else {
-    dropped_.push_back(ref.where);
+    dropped_.singles.push_back(ref.where);
   }
+}
+
+void TreeChange::summarize(const Ref& root, const Mark& before) {
+  const uint64_t count = dropped_count();
+  if (count - before.count < kLeastSubtreePages || exceptions_ != before.exceptions ||
+      root.unsaved() != nullptr)
+    return;
+  dropped_.singles.resize(before.singles);
+  dropped_.subtrees.resize(before.subtrees);
+  dropped_.subtrees.push_back(root);
+  pages_in_subtrees_ = count - before.singles;
 }
 
 void TreeChange::recycle() {
@@ -44,7 +55,9 @@ void TreeChange::absorb(TreeChange& part) {
   part.recycle();
   move_all(part.made_, made_);
   move_all(part.spare_, spare_);
-  move_all(part.dropped_, dropped_);
+  move_all(part.dropped_.singles, dropped_.singles);
+  move_all(part.dropped_.subtrees, dropped_.subtrees);
+  pages_in_subtrees_ += std::exchange(part.pages_in_subtrees_, 0);
   leaked_ |= part.leaked_;
 }
 

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "store/generation.h"
-#include "store/page_source.h"
+#include "store/tree/dropped_pages.h"
 
 namespace tidemark {
 
@@ -41,26 +41,47 @@ class TreeChange {
 
   [[nodiscard]] Generation generation() const { return generation_; }
   [[nodiscard]] const std::vector<Page*>& made() const { return made_; }
-  // The Ref::where of each.
-  [[nodiscard]] const std::vector<uint64_t>& dropped() const { return dropped_; }
+  [[nodiscard]] const DroppedPages& dropped() const { return dropped_; }
+  [[nodiscard]] uint64_t dropped_count() const { return dropped_.singles.size() + pages_in_subtrees_; }
   // Whether damage hid some of the pages that should have been dropped.
   [[nodiscard]] bool leaked() const { return leaked_; }
   // Gives up the pages that are in the new tree. Returns how many they are.
   size_t adopt();
 
  private:
+  // A subtree that is listed by its root has its pointers read a second time.
+  static constexpr uint64_t kLeastSubtreePages = 128;
+
+  // What had been dropped, and kept, when a walk came to a page.
+  struct Mark {
+    size_t singles;
+    size_t subtrees;
+    uint64_t count;
+    uint64_t exceptions;
+  };
+  [[nodiscard]] Mark mark() const {
+    return {dropped_.singles.size(), dropped_.subtrees.size(), dropped_count(), exceptions_};
+  }
+  void summarize(const Ref& root, const Mark& before);
+
   const PageSource& pages_;
   Generation generation_;
   std::vector<Page*> made_;
   std::vector<Page*> just_dropped_;
   std::vector<Page*> spare_;
-  std::vector<uint64_t> dropped_;
+  DroppedPages dropped_;
+  uint64_t pages_in_subtrees_ = 0;
+  uint64_t exceptions_ = 0;  // pages that drop_tree() has let stay, or could not read
   bool leaked_ = false;
 };
 
 template <class Stays>
 bool TreeChange::drop_tree(const Ref& ref, const Stays& stays) {
-  if (stays(ref)) return false;
+  if (stays(ref)) {
+    ++exceptions_;
+    return false;
+  }
+  const Mark before = mark();
   if (!ref.childless()) {
     PageHandle page;
     try {
@@ -68,6 +89,7 @@ bool TreeChange::drop_tree(const Ref& ref, const Stays& stays) {
     } catch (const Error& error) {
       if (error.code() != Code::kCorrupt) throw;
       leaked_ = true;
+      ++exceptions_;
     }
     const size_t count = page ? page->ref_count() : 0;
     for (size_t i = 0, run = 0, asked = 0; i < count; ++i) {
@@ -78,6 +100,7 @@ bool TreeChange::drop_tree(const Ref& ref, const Stays& stays) {
     }
   }
   drop(ref);
+  summarize(ref, before);
   return true;
 }
 

@@ -57,7 +57,7 @@ class CountedFile final : public File {
     return file_->read(offset, into);
   }
   bool read_if_in_memory(uint64_t offset, std::span<char> into) override {
-    return device_->has(offset, into.size()) && read(offset, into) == into.size();
+    return (device_ == nullptr || device_->has(offset, into.size())) && read(offset, into) == into.size();
   }
   size_t read_from_device(uint64_t offset, std::span<char> into) override { return read(offset, into); }
   void drop_cached_copy() override {}
@@ -68,7 +68,7 @@ class CountedFile final : public File {
   void sync() override {}
   uint64_t size() override { return file_->size(); }
   void truncate(uint64_t size) override { file_->truncate(size); }
-  void discard(uint64_t offset, uint64_t size) override { file_->discard(offset, size); }
+  bool discard(uint64_t offset, uint64_t size) override { return file_->discard(offset, size); }
   void prefetch(uint64_t offset, uint64_t size) override {
     if (device_ != nullptr) device_->read(offset, size);
   }
