@@ -37,7 +37,11 @@ The first start after an upgrade makes the seal. A witness of an older format be
 
 A snapshot of the volume from time t, and a power loss at t, leave the same bytes and the same times. A node that is cut off
 must serve after the power loss, so it serves after both. Only other nodes can tell, and the primary's notes and its followers'
-headers do once they meet. Original directories that are renamed aside and back are the same case, since a plain rename must raise no alarm.
+headers do once they meet.
+
+Original directories that are renamed back were put in the same class, wrongly. They cannot tell, but the run on their copies knew that it was one, and can say
+so where the rename does not reach: in the parents of both directories. It does so only when it goes on, since putting the originals back is the remedy for a primary that a copy has fenced.
+That needs one of the parents to be writable, and to stay.
 
 ## A primary that was put back
 

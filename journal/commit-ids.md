@@ -65,9 +65,4 @@ clients without a pool. `SINCE` is how a client says which it means.
 
 ## Promotions
 
-[log-and-header.md](log-and-header.md#commit-ids) has why IDs do not go to followers. So a promoted follower cannot give the first
-answer again. With `SINCE` it says so and changes nothing. Without, it cannot tell a resend from a new commit.
-
-Refusing unknown IDs for a while after a promotion would refuse every new commit of a program written for 0.1.0. Sending IDs only to relays would cost each
-such link the 2 Mbit/s, need the primary's signature, and still miss those that a body, a file or a power loss skips. Neither was built. A group's standbys
-have every ID, so that is the set-up for clients that cannot send `SINCE`.
+See [ids-across-a-promotion.md](ids-across-a-promotion.md).

@@ -34,7 +34,7 @@ map, 6 MB at 200 GB, be part of the header. It costs three syncs a checkpoint.
 
 In the tree, IDs would survive a promotion. But each would dirty a random leaf and put 16 incompressible bytes on every
 ship's link: about 2 Mbit/s at 15,000 commits/s, more than the whole live stream. They are kept in a log of their own
-on the primary, and a promotion forgets them. [commit-ids.md](commit-ids.md) has what makes that safe.
+on the primary, and a promotion forgets those that had a `SINCE`. [commit-ids.md](commit-ids.md) has what makes that safe.
 
 ## Checkpoints against the log's latency
 

@@ -21,3 +21,16 @@ simulator's test that absent followers cost the primary nothing failed: 840 kB a
 
 **A trap.** With `--sync-followers`, the commit that mends one page is not acknowledged while a second page holds the followers up.
 So the mender does not wait for it.
+
+## When the log has gone too
+
+The page's bytes then exist nowhere, and every later version has that page, so followers wait for `give-up` (K23).
+
+| Option | What stands against it |
+|---|---|
+| Give the keys up unasked | A primary sees the same whether no node has the page or a ship at sea has it. In the second case it would destroy acknowledged records that could have been mended. |
+| Send followers the page's hash alone, as a hole | A follower would drop its older copy of those keys, which is the last, and answer `CORRUPT` where it could serve an exact older version. Followers of older releases would take such a body for a bad one, and ask for a snapshot. Not tried in code. |
+
+Followers may lag without limit, so they wait, and every node's status names the page.
+
+`live_damage` had spared a primary's pages that no follower had yet. It rots any page again, and passed three runs of 100 s.

@@ -1,8 +1,8 @@
 # Resend applies twice
 
 - **Found by:** the tester of damage and mending.
-- **Showed:** Without `SINCE`, one ID got `CONFLICT` and then a version. Another was applied again after a clean promotion.
-- **Cause:** A conflict was logged only with `SINCE`. Followers are sent no IDs.
-- **Fix:** Every conflict with an ID is now remembered. The promotion is still open: a promoted follower cannot tell a
-  forgotten ID from a new one, since both are the same bytes, so it needs the IDs sent to it beforehand.
-- **Test:** `tests/faults/damage/resend_applies_twice.py`, which still fails, and `tests/store/commit_ids_test.cpp`.
+- **Showed:** Without `SINCE`, one ID got `CONFLICT` and then a version. Another was applied again after a promotion, a restore or damage to `ids.*`.
+- **Cause:** A conflict was logged only with `SINCE`. Only the primary's store had the IDs.
+- **Fix:** Every conflict with an ID is remembered. The newest IDs that lack `SINCE` go to every follower and into backups, and a primary takes
+  them back at its start. [ids-across-a-promotion.md](../ids-across-a-promotion.md) has the design, and why an ID that no node has cannot be helped.
+- **Test:** `tests/faults/damage/resend_*.py`, of which `resend_of_a_forgotten_id_applies_twice` is expected to fail, and `shared_ids_test.cpp` in `tests/fleet` and `tests/replica`.

@@ -115,6 +115,17 @@ TEST_F(SharedIdsInAFleet, ThoseThatACrashKeptFromTheSealAreSharedAtTheNextStart)
   EXPECT_EQ(send(numbered(0, 50)), answers);
 }
 
+TEST_F(SharedIdsInAFleet, AGenerousCapLetsThemThrough) {
+  Host& heir = add("heir");
+  heir.options.max_bytes_per_second = 10'000'000;
+  join(heir);
+  const auto answers = send(numbered(0, 5000));
+  run_for(3s);
+  lose_power(first);
+  promote(heir);
+  EXPECT_EQ(send(numbered(0, 5000)), answers);
+}
+
 TEST_F(SharedIdsInAFleet, ARelayCannotMakeOneUp) {
   add_chain();
   Host& ship = hosts[1];
@@ -128,7 +139,7 @@ TEST_F(SharedIdsInAFleet, ARelayCannotMakeOneUp) {
   EXPECT_FALSE(ship.disk.exists(replica_options(ship.options).directory / "shared-ids"));
 }
 
-TEST_F(SharedIdsInAFleet, ThoseWithASinceAreNotSentAndACappedLinkGetsATrickle) {
+TEST_F(SharedIdsInAFleet, ThoseWithASinceAreNotSentAndANarrowLinkGetsATrickle) {
   Host& ship = add("ship");
   ship.options.max_bytes_per_second = 100'000;
   join(ship);

@@ -15,14 +15,15 @@ class IdFeed {
   void take(const IdRequest& request);
 
  private:
-  // Whether the link is one on which ids get only a trickle.
-  [[nodiscard]] bool sparing() const { return paced_ || flow_.capped() || flow_.narrow(); }
+  // What ids may take of the link each second, or SIZE_MAX.
+  [[nodiscard]] size_t rate() const;
   void send(IdBatches batches);
 
   const FleetContext& context_;
   Link& link_;
   Flow& flow_;
   const bool paced_;
+  const uint64_t cap_;
   const bool promoting_;
   IdMark sent_;
   std::optional<IdRequest> request_;
