@@ -26,8 +26,6 @@ uint64_t less(uint64_t bytes, uint64_t taken) { return bytes - std::min(bytes, t
 
 }  // namespace
 
-uint64_t Room::reserve(Geometry geometry) { return kLeftByPut * FileLayout(geometry).segment_bytes(); }
-
 uint64_t Room::share() const {
   const uint64_t segment = file_.layout().segment_bytes();
   return std::clamp(file_.saved_bytes() / kTreeBytesPerShare, segment / 2, segment);

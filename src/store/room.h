@@ -13,8 +13,6 @@ class Room {
   Room(Disk& disk, Path directory, PageFile& file, const Log& log)
       : disk_(disk), directory_(std::move(directory)), file_(file), log_(log) {}
 
-  // The most that it keeps back from a put in a tree with some waste.
-  static uint64_t reserve(Geometry geometry);
   // What it keeps back from a put.
   [[nodiscard]] uint64_t reserve() const;
   // What the cleaner could free.

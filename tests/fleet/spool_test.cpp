@@ -88,6 +88,35 @@ TEST_F(Spooling, ASpoolGivesWayWhenTheDiskFillsLater) {
   expect_all_exact(10min);
 }
 
+class SpoolHoles : public Spooling, public testing::WithParamInterface<bool> {
+ protected:
+  SpoolHoles() { first.disk.set_makes_holes(GetParam()); }
+};
+INSTANTIATE_TEST_SUITE_P(FileSystem, SpoolHoles, testing::Bool());
+
+TEST_P(SpoolHoles, TheFilesKeepWithinTheBudget) {
+  constexpr uint64_t kBudget = 100'000;
+  begin_with(kBudget);
+  start_ship({.bytes_per_second = 50'000});
+  uint64_t most = 0;
+  for (int look = 0; look < 1000; ++look, run_for(50ms))
+    most = std::max(most, first.disk.bytes_in_use("/db/spool"));
+  EXPECT_GT(most, kBudget / 2);
+  EXPECT_LE(most, kBudget + 2 * first.options.fleet.chunk_bytes);
+  expect_all_exact(1min);
+}
+
+TEST_P(SpoolHoles, TheFilesGiveWayWhenTheDiskFills) {
+  begin_with(0);
+  start_ship(kCrawl);
+  run_for(2s);
+  const uint64_t spooled = first.disk.bytes_in_use("/db/spool");
+  first.disk.set_capacity(first.disk.bytes_in_use());
+  run_for(1s);
+  EXPECT_LT(first.disk.bytes_in_use("/db/spool"), spooled * 2 / 3);
+  expect_all_exact(10min);
+}
+
 TEST_F(Spooling, APinAndABackupGiveWayToCommitsAndSaySo) {
   begin_with(0);
   first.disk.set_capacity(first.disk.bytes_in_use() * 8 / 5);

@@ -13,7 +13,7 @@ Body::Body(const FleetContext& context, SpoolSpace& space, Plan plan)
       started_(context.now()),
       file_(std::make_shared<SpoolFile>(
           context.environment.disk,
-          space.directory / fmt::format("{:016x}", context.environment.random.next()))),
+          space.directory / fmt::format("{:016x}", context.environment.random.next()), space.unreturned)),
       added_(plan_.first_chunk),
       ready_(plan_.first_chunk),
       ready_bytes_(plan_.bytes_before),

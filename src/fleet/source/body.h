@@ -27,12 +27,16 @@ struct SpoolSpace {
   uint64_t expected_bytes = 0;  // at most, of the chunks that are being packed
   uint64_t reserved = 0;        // of the budget, for chunks that links are waiting for
   Version outworn = 0;          // the latest target that kept too many old pages
+  SpoolFile::Unreturned unreturned = std::make_shared<std::atomic<uint64_t>>(0);  // beside `bytes`
   // Called when a body has another chunk, or will have no more.
   std::function<void()> changed;
   // Called when a reader has moved on.
   std::function<void()> consumed;
 
-  [[nodiscard]] bool spent(uint64_t more = 0) const { return bytes + expected_bytes + more >= budget; }
+  [[nodiscard]] bool spent(uint64_t more = 0) const {
+    return bytes + *unreturned + expected_bytes + more >= budget;
+  }
+  [[nodiscard]] uint64_t disk_bytes() const { return bytes - memory_bytes + *unreturned; }
 };
 
 class Body : public std::enable_shared_from_this<Body> {
@@ -125,6 +129,9 @@ class Body : public std::enable_shared_from_this<Body> {
   // Drops up to that many bytes from the end, but nothing that a connected reader is about to send.
   void shrink(uint64_t bytes);
   [[nodiscard]] uint64_t stored_bytes() const { return stored_bytes_; }
+  // What it has dropped and its file still takes, on a file system without holes. Only lose() frees that.
+  [[nodiscard]] uint64_t unreturned_bytes() const { return file_ ? file_->unreturned_bytes() : 0; }
+  void lose(std::string_view why);
   // Since when it has had no bookmark, if it has none.
   [[nodiscard]] std::optional<Instant> unused_since() const;
 
@@ -135,7 +142,6 @@ class Body : public std::enable_shared_from_this<Body> {
   [[nodiscard]] bool near(const Bookmark& bookmark, uint64_t chunk) const;
   void drop_unneeded();
   void drop(Parts::iterator part);
-  void lose(std::string_view why);
   void drop_all();
 
   const FleetContext& context_;

@@ -5,6 +5,11 @@
 #include <utility>
 
 namespace tidemark {
+namespace {
+
+constexpr uint64_t kLargestBlock = 128 << 10;
+
+}  // namespace
 
 SpoolFile::~SpoolFile() {
   try {
@@ -12,6 +17,7 @@ SpoolFile::~SpoolFile() {
   } catch (const Error& error) {
     spdlog::warn("a spool file stays until the next start: {}", error.what());
   }
+  *all_unreturned_ -= unreturned_;
 }
 
 std::optional<uint64_t> SpoolFile::append(Bytes bytes) try {
@@ -21,6 +27,7 @@ std::optional<uint64_t> SpoolFile::append(Bytes bytes) try {
     file_ = disk_.open(path_, Open::kCreate);
   }
   const uint64_t offset = std::exchange(size_, size_ + bytes.size());
+  kept_.emplace(offset, size_);
   lock.unlock();
   file_->write(offset, bytes);
   return offset;
@@ -39,10 +46,23 @@ std::string SpoolFile::read(uint64_t offset, size_t size) {
   return bytes;
 }
 
-void SpoolFile::discard(uint64_t offset, uint64_t size) try {
-  file_->discard(offset, size);
-} catch (const Error& error) {
-  spdlog::debug("part of a spool stays on disk for now: {}", error.what());
+void SpoolFile::discard(uint64_t offset, uint64_t size) {
+  // A block that two ranges share is freed only by a hole that covers it.
+  std::unique_lock lock(mutex_);
+  kept_.erase(offset);
+  const auto next = kept_.lower_bound(offset);
+  const uint64_t start =
+      std::max(next == kept_.begin() ? 0 : std::prev(next)->second, offset / kLargestBlock * kLargestBlock);
+  const uint64_t end = std::min(next == kept_.end() ? size_ : next->first,
+                                ((offset + size) / kLargestBlock + 1) * kLargestBlock);
+  lock.unlock();
+  try {
+    if (file_->discard(start, end - start)) return;
+  } catch (const Error& error) {
+    spdlog::debug("part of a spool stays on disk for now: {}", error.what());
+  }
+  unreturned_ += size;
+  *all_unreturned_ += size;
 }
 
 }  // namespace tidemark

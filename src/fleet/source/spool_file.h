@@ -2,6 +2,8 @@
 // Thread-safe: workers append while the loop reads.
 #pragma once
 
+#include <atomic>
+#include <map>
 #include <mutex>
 #include <optional>
 
@@ -11,13 +13,18 @@ namespace tidemark {
 
 class SpoolFile {
  public:
-  SpoolFile(Disk& disk, Path path) : disk_(disk), path_(std::move(path)) {}
+  // Counts, for all of a node's files, what was discarded and the file system would not take back.
+  using Unreturned = std::shared_ptr<std::atomic<uint64_t>>;
+
+  SpoolFile(Disk& disk, Path path, Unreturned all)
+      : disk_(disk), path_(std::move(path)), all_unreturned_(std::move(all)) {}
   SpoolFile(const SpoolFile&) = delete;
   ~SpoolFile();
 
   // The offset, or nothing if the disk will not take it.
   std::optional<uint64_t> append(Bytes bytes);
   [[nodiscard]] bool used();
+  [[nodiscard]] uint64_t unreturned_bytes() const { return unreturned_; }
 
   // The rest are for ranges that were appended. This one throws Error.
   std::string read(uint64_t offset, size_t size);
@@ -30,6 +37,9 @@ class SpoolFile {
   std::mutex mutex_;
   std::unique_ptr<File> file_;
   uint64_t size_ = 0;
+  std::map<uint64_t, uint64_t> kept_;  // the start and end of each range that has not been discarded
+  std::atomic<uint64_t> unreturned_ = 0;
+  const Unreturned all_unreturned_;
 };
 
 }  // namespace tidemark

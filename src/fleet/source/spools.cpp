@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "store/room.h"
 #include "transfer/delta_size.h"
 
 namespace tidemark {
@@ -232,9 +231,7 @@ void Spools::tick() {
                                : entry.extended(tuning.spool_keep));
   }
   drop_unused();
-  // With some slack, since the free disk varies with each checkpoint.
-  if (const uint64_t on_disk = space_.bytes - space_.memory_bytes; on_disk > spare + spare / 4)
-    give_back(on_disk - spare);
+  fit_into(spare);
   relieve_hunger();
   encode(true);
 }
@@ -252,10 +249,9 @@ uint64_t Spools::set_budget() {
     spdlog::debug("spools take no disk for now: {}", error.what());
   }
   // Spools leave commits what the next checkpoint needs, and half of the rest.
-  const uint64_t pool = space_.bytes - space_.memory_bytes + free;
-  const SealedPtr newest = context_.replica.newest();
-  const uint64_t reserve = Room::reserve(newest ? newest->snapshot->pages().geometry() : Geometry());
-  const uint64_t spare = (pool - std::min(pool, status.store.unsaved_bytes + reserve)) / 2;
+  const uint64_t pool = space_.disk_bytes() + free;
+  const uint64_t spare =
+      (pool - std::min(pool, status.store.unsaved_bytes + status.store.reserved_bytes)) / 2;
   const uint64_t chosen = context_.tuning.spool_budget_bytes;
   space_.budget = std::min(spare, chosen != 0 ? chosen : std::max(kLeastBudget, tree_bytes_));
   return spare;
@@ -271,6 +267,18 @@ void Spools::drop_unused() {
     const bool may_serve = entry.origin == Origin::kReceived || (!entry.body->open() && entry.body->whole());
     return since && (pressed || entry.retired || !may_serve || now - *since > entry.extended(linger));
   });
+}
+
+void Spools::fit_into(uint64_t spare) {
+  const uint64_t stored = space_.bytes - space_.memory_bytes;
+  uint64_t unreturned = 0;
+  for (const Entry& entry : entries_) unreturned += entry.body->unreturned_bytes();
+  // With some slack, since the free disk varies with each checkpoint.
+  if (stored + unreturned <= spare + spare / 4) return;
+  if (unreturned <= spare / 4) return give_back(stored - std::min(stored, spare - unreturned));
+  const auto worst = std::ranges::max_element(
+      entries_, {}, [](const Entry& entry) { return entry.body->unreturned_bytes(); });
+  worst->body->lose("the disk is needed for other things, and its file system frees only whole files");
 }
 
 void Spools::give_back(uint64_t bytes) {

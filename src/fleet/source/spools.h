@@ -36,7 +36,7 @@ class Spools {
   // A relay needs its processor for live steps: each body gets one chunk a tick.
   void set_yielding(bool yielding);
 
-  [[nodiscard]] uint64_t bytes() const { return space_.bytes; }
+  [[nodiscard]] uint64_t bytes() const { return space_.bytes + *space_.unreturned; }
   [[nodiscard]] uint64_t bodies_begun() const { return bodies_begun_; }
   [[nodiscard]] uint64_t bodies_copied() const { return bodies_copied_; }
   [[nodiscard]] Copier& copier() { return copier_; }
@@ -72,6 +72,7 @@ class Spools {
   uint64_t set_budget();
   void drop_unused();
   void give_back(uint64_t bytes);
+  void fit_into(uint64_t spare);
 
   const FleetContext& context_;
   const Roster& roster_;
