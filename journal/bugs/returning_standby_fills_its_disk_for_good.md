@@ -1,7 +1,10 @@
-# A returning standby fills its disk for good (open)
+# A returning standby filled its disk for good
 
-- **Found by:** the tester of the group's fixes.
-- **Showed:** A standby with less room than the others came back to 86 MB of overwrites and a delete of everything, and stayed `no_space`, also after a restart. Nothing is lost. More room, or an emptied directory, gets it going.
-- **Cause (read, not traced):** It takes entries whatever its room. Unapplied ones cannot be trimmed, so its store has no room to apply them, and a full disk never makes it ask for a copy.
-- **Fix:** None tried yet. It should take entries only while they fit beside the store's reserve, and take a copy when it is stuck for room. It may drop no entry that it has answered for.
-- **Test:** `tests/faults/group/returning_standby_fills_its_disk_for_good.py`, expected to fail.
+- **Found by** the tester of the group's fixes.
+- **How it showed.** A standby with less room than the others came back to 86 MB of overwrites and a delete of everything, and stayed `no_space`, also after a restart. So did one whose copy had not fit.
+- **Cause.** It was sent entries whatever its room. Unapplied ones cannot be trimmed, so its store had no room to apply them. A copy that failed kept its pages.
+- **Fix.** The primary sends an entry only if it fits beside a reserve, unless the majority needs that standby for it. One that has waited 750 ms frees what it can and asks for a copy,
+  which must leave the reserve too unless it is smaller. A failed copy's pages are dropped.
+  A refusal by the standby was the first plan, but the primary would then send each window again and again, and only the primary knows whom it needs.
+  The first try counted a standby as waiting only once it had applied all that it had. Seed 1345 then hung a commit behind a store that was full.
+- **Test.** `tests/faults/group/returning_standby_fills_its_disk_for_good.py`.

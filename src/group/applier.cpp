@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "replica/stored_history.h"
+#include "store/disk/read_count.h"
 #include "store/logged_commits.h"
 
 namespace tidemark::group {
@@ -27,6 +28,14 @@ void prefetch(const Snapshot& snapshot, std::span<const Commit> commits) {
     for (ByteReader reader(commit.encoded()); !reader.done() && ++keys <= kMostKeysAhead;)
       snapshot.prefetch(read_operation(reader).key);
   }
+}
+
+Error ask_later(const std::string& members) {
+  return {Code::kLoading,
+          fmt::format("this may be a resend, and this primary has yet to get the commit IDs that it lost from the "
+                      "other members ({}); nothing changed, so send it again, and if that lasts give SINCE, or bring "
+                      "back or remove those members",
+                      members)};
 }
 
 }  // namespace
@@ -68,6 +77,22 @@ Applier::Applier(Clock& clock, Scheduler& scheduler, const ReplicaOptions& optio
 void Applier::stop() {
   writer_->stop();
   saver_->stop();
+}
+
+void Applier::measure_ids() {
+  const IdReach ids = hooks_.store().id_reach();
+  const Lock lock(mutex_);
+  ids_ = ids;
+}
+
+IdReach Applier::ids() {
+  const Lock lock(mutex_);
+  return ids_;
+}
+
+void Applier::doubt_ids(IdDoubt doubt) {
+  const Lock lock(mutex_);
+  id_doubt_ = std::move(doubt);
 }
 
 void Applier::submit(std::vector<Commit> commits, CommitDone done) {
@@ -142,6 +167,11 @@ Applier::Activity Applier::activity() {
   const Lock lock(mutex_);
   if (rehearsing_) return Activity::kRehearsing;
   return summoned_ ? Activity::kApplying : Activity::kIdle;
+}
+
+std::optional<uint64_t> Applier::rehearsal_reads() {
+  const Lock lock(mutex_);
+  return rehearsing_ ? std::optional(writers_reads_->load()) : std::nullopt;
 }
 
 bool Applier::settled() {
@@ -242,6 +272,7 @@ void Applier::apply_next(Lock& lock) {
   } catch (const Error& error) {
     failure = error;
   }
+  measure_ids();
   if (room_.needs_watching()) room_.measure(hooks_.store());
   lock.lock();
   apply_trouble_ = failure;
@@ -303,11 +334,18 @@ bool Applier::rehearse(Lock& lock) {
   Batch batch;
   std::vector<Commit> commits;
   bool reads = false;
+  const bool doubts = ids_.lacks_before(id_doubt_.since);
+  const IdDoubt doubt = id_doubt_;
   for (size_t bytes = 0, edits = 0; !arrived_.empty() && bytes < tuning_.batch_bytes && edits < batch_edits_;
        arrived_.pop_front()) {
     if (singly_ && !batch.empty()) break;
     Commit& commit = commits.emplace_back(std::move(arrived_.front().commit));
     if (older_member_) commit.use_old_checksum();
+    // So that the store answers a resend that it knows, and runs no other.
+    if (doubts && commit.id() && !commit.since()) {
+      commit.set_since(0);
+      arrived_.front().lacks_since = true;
+    }
     bytes += commit.encoded().size();
     edits += 1 + commit.count(Operation::Kind::kPut) + commit.count(Operation::Kind::kErase);
     reads |= reads_tree(commit);
@@ -324,6 +362,7 @@ bool Applier::rehearse(Lock& lock) {
       ahead.emplace_back(entries_ahead.emplace_back(proposal.entry)->record);
   }
   rehearsing_ = true;
+  writers_reads_ = &pages_read_by_this_thread;
   lock.unlock();
 
   Store& store = hooks_.store();
@@ -336,11 +375,19 @@ bool Applier::rehearse(Lock& lock) {
     failure = error;
   }
   const size_t tried = dry_run.results.size();
-  for (size_t i = 0; i < tried; ++i) batch[i].call->results[batch[i].place] = std::move(dry_run.results[i]);
+  for (size_t i = 0; i < tried; ++i) {
+    CommitResult& result = batch[i].call->results[batch[i].place] = std::move(dry_run.results[i]);
+    if (result.error && result.error->code() == Code::kUnknown &&
+        (batch[i].lacks_since || (doubts && doubt.passing)))
+      result.error = ask_later(doubt.members);
+  }
   singly_ = !failure && tried == 0 && ahead.empty();
   if (singly_ || !dry_run.record.empty()) room_.note_lack(singly_);
   if (tried != 0) room_wait_.end();
   const bool waits = singly_ && room_wait_.goes_on(store.stats());
+  const bool stalled = waits && room_wait_.stalled();
+  room_.note_stall(stalled);
+  if (waits) hooks_.needs_room(stalled && store.room_bytes() <= room_.majoritys());
 
   lock.lock();
   rehearsing_ = false;
@@ -371,7 +418,7 @@ bool Applier::rehearse(Lock& lock) {
 }
 
 void Applier::end(const Batch& batch, const std::optional<Error>& error) {
-  for (const auto& [commit, call, place] : batch) {
+  for (const auto& [commit, call, place, lacks_since] : batch) {
     if (error) call->results[place] = {.error = error};
     if (--call->missing == 0) call->done(std::move(call->results));
   }

@@ -25,6 +25,7 @@ class Applier {
     std::function<Store&()> store;
     std::function<void(EntryPtr)> propose;
     std::function<void(Index)> published;
+    std::function<void(bool stalled)> needs_room;  // as CommitPipeline's
   };
 
   Applier(Clock& clock, Scheduler& scheduler, const ReplicaOptions& options, Index applied, Hooks hooks);
@@ -35,6 +36,18 @@ class Applier {
   // Whether a member of release 0.2.0 will apply its entries.
   void note_older_member(bool any) { older_member_ = any; }
   [[nodiscard]] MemberRoom& room() { return room_; }
+
+  // For writer(), after it has changed the store's commit ids by other means than entries.
+  void measure_ids();
+  [[nodiscard]] IdReach ids();
+  // Other members may have ids from that version on. If this one lacks some of them, it runs no commit that
+  // they could answer.
+  struct IdDoubt {
+    Version since = UINT64_MAX;
+    std::string members;
+    bool passing = false;  // it will soon know more, so UNKNOWN would be hasty
+  };
+  void doubt_ids(IdDoubt doubt);
 
   void submit(std::vector<Commit> commits, CommitDone done);
   // Takes commits, and proposes them once the entry that opened the term has been applied.
@@ -55,6 +68,8 @@ class Applier {
   [[nodiscard]] Queue queue();
   enum class Activity : uint8_t { kIdle, kRehearsing, kApplying };
   [[nodiscard]] Activity activity();
+  // A count that rises while a rehearsal reads pages, or nothing if none is under way.
+  [[nodiscard]] std::optional<uint64_t> rehearsal_reads();
   // Whether no batch is being rehearsed or proposed.
   [[nodiscard]] bool settled();
 
@@ -79,6 +94,7 @@ class Applier {
     Commit commit;
     std::shared_ptr<Call> call;
     size_t place = 0;
+    bool lacks_since = false;  // as the client sent it
   };
   using Batch = std::vector<Waiting>;
   struct Proposal {
@@ -120,12 +136,15 @@ class Applier {
   bool paused_ = false;
   bool held_ = false;
   bool admitted_ = true;
+  IdReach ids_;
+  IdDoubt id_doubt_;
   Term term_ = 0;
   uint64_t epoch_ = 0;
   Index opening_ = 0;
   size_t window_bytes_ = 0;
   std::deque<Waiting> arrived_;
   bool rehearsing_ = false;
+  const std::atomic<uint64_t>* writers_reads_ = nullptr;
   bool may_not_fit_ = false;  // beside the proposals, so the next batch waits for those
   std::deque<Proposal> proposed_;
 

@@ -23,6 +23,7 @@ struct CopyIn::Work {
   std::optional<StagedBody> body;
   std::optional<Ref> root;
   bool whole = false;
+  bool staged = false;
 
   static Outcome take(const CopyFailure& failure) { throw Error(Code::kIo, failure.reason); }
 
@@ -53,7 +54,15 @@ struct CopyIn::Work {
     body.reset();
     store.discard_staging();
     body.emplace(store, Offer{.target = start.position});
+    staged = true;
     return {.floors = std::move(floors)};
+  }
+
+  // A smaller tree needs room before it can free any, so others leave some.
+  void require_room() const {
+    const SealedPtr own = engine.newest();
+    if (own && start.position.header.most_pages < own->position.header.most_pages) return;
+    if (engine.store().room_bytes() < MemberRoom::kLeftByPut) fail(Code::kNoSpace, "the disk is all but full");
   }
 
   Outcome take(const CopyPages& pages) {
@@ -67,6 +76,7 @@ struct CopyIn::Work {
       engine.store().suspect(damage.key());
       throw;
     }
+    require_room();
     if (!body->done()) return {};
     root = body->root();
     body.reset();
@@ -75,13 +85,14 @@ struct CopyIn::Work {
 
   Outcome take(const CopyIds& ids) {
     Store& store = engine.store();
-    if (const auto staged = std::exchange(root, std::nullopt)) {
-      engine.finish_copy(*staged, start.position, start.restore_id, first);
+    if (const auto tree = std::exchange(root, std::nullopt)) {
+      engine.finish_copy(*tree, start.position, start.restore_id, first);
       store.forget_ids();
       engine.count_copy(whole);
     }
     for (const std::string& record : ids.records) store.adopt_ids(record, ids.complete_since);
     if (ids.last) store.checkpoint();
+    engine.applier().measure_ids();
     return {.done = ids.last};
   }
 };
@@ -139,6 +150,7 @@ void CopyIn::take(CopyPiece piece) {
         if (wanted.expired()) return;
         if (!outcome) {
           state_->failure = outcome.error().what();
+          state_->lacked_room = outcome.error().code() == Code::kNoSpace;
           return;
         }
         if (outcome->ahead) return wait_for_primary();
@@ -178,7 +190,15 @@ void CopyIn::finish() {
 
 void CopyIn::abandon() {
   // The body uses the staged tree, so it goes first.
-  core_.engine.applier().writer().post([work = std::move(work_)] { work->body.reset(); });
+  core_.context.fleet.offload(
+      core_.engine.applier().writer(),
+      [work = std::move(work_)] {
+        work->body.reset();
+        // No later copy goes on from it, and it may have filled the disk.
+        if (work->staged) work->engine.store().discard_staging();
+        return true;
+      },
+      [](const std::expected<bool, Error>& /*discarded*/) {});
   // Until its first copy the store may be replaced, so nothing else uses it.
   if (core_.log.last() != 0 && !core_.log.state().copying) core_.engine.applier().resume(0);
 }

@@ -18,6 +18,7 @@ class CopyIn {
   [[nodiscard]] const Contact& primary() const { return primary_; }
   [[nodiscard]] bool done() const { return state_->done; }
   [[nodiscard]] const std::string& failure() const { return state_->failure; }
+  [[nodiscard]] bool lacked_room() const { return state_->lacked_room; }
 
  private:
   struct Work;
@@ -30,6 +31,7 @@ class CopyIn {
     bool has_pages = false;
     bool done = false;
     std::string failure;
+    bool lacked_room = false;
     Base base;
   };
 

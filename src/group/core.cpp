@@ -73,15 +73,14 @@ void Core::tick() {
       std::exchange(synced_before_, log.synced()) == log.synced() && log.synced() < log.last();
   unsynced_for_ = stands ? unsynced_for_ + context.tuning.tick : Duration();
 
-  // Nothing is applied during a rehearsal, which is no sign of a bad disk as long as pages are being read.
-  std::optional<uint64_t> reads;
-  if (engine.applier().activity() == Applier::Activity::kRehearsing)
-    reads = engine.store().stats().pages_read;
+  // Nothing is applied during a rehearsal, which is no sign of a bad disk as long as it reads pages.
+  const std::optional<uint64_t> reads = engine.applier().rehearsal_reads();
   if (std::exchange(reads_so_far_, reads) != reads) progressed_ = context.now();
 }
 
 std::optional<Error> Core::cannot_sync() const {
   if (!log.trouble().empty()) return Error(log.failed() ? Code::kIo : Code::kNoSpace, log.trouble());
+  if (starved_) return Error(Code::kNoSpace, "its disk has no room for the next commit");
   if (hung_at_ == log.synced() ||
       unsynced_for_ > context.tuning.patience * allowance_for(log.bytes_between(log.synced(), log.last())))
     return Error(Code::kTimeout, "its disk does not answer");

@@ -52,6 +52,9 @@ class Core {
   void tick();
   // It is unfit until the log's write ends.
   void note_hung() { hung_at_ = log.synced(); }
+  // Its primary has long had no room to send it the next entry.
+  void note_starved(bool starved) { starved_ = starved; }
+  [[nodiscard]] bool starved() const { return starved_; }
   // Why it can make no entry durable, or nothing.
   [[nodiscard]] std::optional<Error> cannot_sync() const;
   // Why it should not be the primary, or nothing.
@@ -65,6 +68,7 @@ class Core {
   Instant progressed_;
   std::optional<uint64_t> reads_so_far_;  // at the last tick, if that fell in a rehearsal
   std::optional<Index> hung_at_;
+  bool starved_ = false;
   Index synced_before_ = 0;
   Duration unsynced_for_{};  // in ticks, so that a frozen process does not blame its disk
 };

@@ -25,8 +25,12 @@ GroupLog::GroupLog(const GroupContext& context, MemberFiles& files, Executor& wr
 }
 
 void GroupLog::promise(const std::function<void(MemberState&)>& change) {
-  change(state_);
   ++promises_;
+  note(change);
+}
+
+void GroupLog::note(const std::function<void(MemberState&)>& change) {
+  change(state_);
   state_changed_ = true;
   write();
 }

@@ -22,6 +22,8 @@ class GroupLog {
   // Whether that is for good, and not a full disk.
   [[nodiscard]] bool failed() const { return failed_; }
   void promise(const std::function<void(MemberState&)>& change);
+  // For a change that the member need not wait for.
+  void note(const std::function<void(MemberState&)>& change);
 
   [[nodiscard]] Index last() const { return base().index + entries_.size(); }
   [[nodiscard]] Index synced() const { return synced_; }

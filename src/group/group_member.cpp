@@ -19,7 +19,7 @@ GroupMember::GroupMember(GroupContext context, MemberEngine& engine, Coordinator
                    advance();
                  }}),
       election_(core_, [this] { lead(); }),
-      standby_(std::in_place, core_, context_.now()) {
+      standby_(std::in_place, core_, ids_, context_.now()) {
   Executor& loop = context_.fleet.loop;
   engine.set_listener({.propose =
                            [this, &loop](EntryPtr entry) {
@@ -57,6 +57,7 @@ void GroupMember::tick() {
   core_.peers.tick();
   consult_coordinator();
   share_fence();
+  review_ids();
   if (leader_) leader_->share_revocations(root_.revocations().names());
   if (leader_) leader_->tick();
   if (leader_ && leader_->should_give_way()) give_way();
@@ -75,6 +76,13 @@ void GroupMember::tick() {
   if (!core_.log.state().copying)
     core_.log.trim(std::min(core_.applied(), core_.engine.applier().saved()), kept);
   publish_view();
+}
+
+void GroupMember::review_ids() {
+  ids_.tick();
+  // After a founding or an upgrade, it takes its own for the group's.
+  if (const auto own = ids_.own(); own && !core_.log.state().ids_since)
+    core_.log.note([&](MemberState& state) { state.ids_since = own->since; });
 }
 
 void GroupMember::advance() {
@@ -115,7 +123,8 @@ void GroupMember::advance() {
 void GroupMember::lead() {
   if (!standby_) return;
   standby_->stop_copy();
-  leader_.emplace(core_, standby_->current_at());
+  core_.note_starved(false);
+  leader_.emplace(core_, ids_, standby_->current_at());
   standby_.reset();
   next_consultation_ = next_share_ = context_.now() + context_.tuning.silence;
 }
@@ -123,7 +132,7 @@ void GroupMember::lead() {
 void GroupMember::step_down(Duration wait) {
   if (!leader_) return;
   spdlog::info("this member is no longer the primary");
-  standby_.emplace(core_, leader_->current_at());
+  standby_.emplace(core_, ids_, leader_->current_at());
   leader_->resign(standby_refusal());
   leader_.reset();
   election_.release(wait);
@@ -203,6 +212,10 @@ void GroupMember::receive(GroupMessage& message) {
           if (standby_) standby_->take(std::move(content));
         } else if constexpr (std::same_as<T, PageRequest> || std::same_as<T, PageReply>) {
           take(from, std::move(content));
+        } else if constexpr (std::same_as<T, IdRequest>) {
+          ids_.take(from, content);
+        } else if constexpr (std::same_as<T, IdPiece>) {
+          ids_.take(std::move(content));
         } else if constexpr (std::same_as<T, TakeOver>) {
           if (standby_) election_.take(content);
         } else {
@@ -233,7 +246,7 @@ void GroupMember::take(const Contact& from, Term term, const Append& append) {
 }
 
 void GroupMember::take(const Contact& from, Term term, const VoteRequest& request) {
-  if (leader_ ? leader_->in_touch() : !election_.heeds(request)) return;
+  if (!consulted_ || (leader_ ? leader_->in_touch() : !election_.heeds(request))) return;
   if (request.poll == 0) enter_term(term);
   if (request.poll != 0 || term == core_.log.term()) election_.take(from, request);
 }

@@ -53,6 +53,7 @@ class GroupMember {
   void lead();
   void step_down(Duration wait);
   void give_way();
+  void review_ids();
 
   // In group_member_joining.cpp.
   void consult_coordinator();
@@ -83,6 +84,7 @@ class GroupMember {
   FleetPort& port_;
   Root& root_;
   Core core_;
+  IdExchange ids_{core_};
   Election election_;
   // Exactly one of the two.
   std::optional<Leader> leader_;

@@ -59,7 +59,7 @@ void GroupMember::publish_view() {
                   .primary = serving_};
   core_.engine.page_holders().set_members(core_.log.config(), core_.self.id);
   const std::string short_of_room = leader_ ? leader_->short_of_room() : "";
-  core_.engine.note_full((!core_.log.trouble().empty() && !core_.log.failed()) ||
+  core_.engine.note_full((!core_.log.trouble().empty() && !core_.log.failed()) || core_.starved() ||
                          (core_.engine.applier().room().lacks() && short_of_room.empty()));
   if (!short_of_room.empty())
     view.trouble = "commits that add data are refused, for want of room on the disks of " + short_of_room;

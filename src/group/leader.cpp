@@ -6,8 +6,9 @@
 
 namespace tidemark::group {
 
-Leader::Leader(Core& core, Instant current_at)
+Leader::Leader(Core& core, IdExchange& ids, Instant current_at)
     : core_(core),
+      ids_(ids),
       log_(core.log),
       tuning_(core.context.tuning),
       epoch_(core.context.fleet.environment.random.next() | 1U),
@@ -20,6 +21,7 @@ Leader::Leader(Core& core, Instant current_at)
         .member = core.latest(member), .next = opening_, .probing = false, .heard = began_, .able = began_};
   }
   review_releases();
+  review_ids();
   core_.engine.take_repairs(true);
   take_commits();
   // As a config, so that no change of members begins before it is committed.
@@ -64,7 +66,7 @@ void Leader::send(Progress& to, bool even_if_empty) {
   Append append = append_after(to, to.next - 1);
   // A member that has not answered in this term may be gone, and gets only the opening entry.
   while (!to.probing && to.next <= (to.answered ? log_.last() : opening_) &&
-         (!to.answered || log_.bytes_between(to.synced, to.next - 1) < tuning_.window_bytes)) {
+         (!to.answered || log_.bytes_between(to.synced, to.next - 1) < tuning_.window_bytes) && has_room_for(to, to.next)) {
     append.entries.push_back(log_.at(to.next++));
   }
   if (append.entries.empty() && !even_if_empty) return;
@@ -89,7 +91,11 @@ Append Leader::append_after(const Progress& to, Index previous) {
           .serving = !core_.engine.stands_by(),
           .echo = to.clock,
           .committed = core_.committed(),
-          .seeks_heir = seeks_heir_};
+          .seeks_heir = seeks_heir_,
+.ids = ids_.own(),
+.ids_since = log_.state().ids_since,
+.withholds = withholds_from(to),
+.needs_room = holds_up_a_commit(to)};
 }
 
 // Or a commit that takes long to send would pass for silence.
@@ -133,12 +139,14 @@ void Leader::take(const Contact& from, const Appended& answer) {
   other.synced = std::max(other.synced, std::min(answer.synced, log_.last()));
   other.fit = answer.fit && !answer.retry_at;
   other.version = answer.version;
+  other.ids = answer.ids;
   other.applied = std::min(answer.applied, log_.last());
   const Index next =
       answer.retry_at ? std::clamp(*answer.retry_at, log_.base().index, log_.last()) + 1 : other.next;
   const bool moved = std::exchange(other.next, next) != next;
   other.probing = answer.retry_at.has_value();
   review_releases();
+  if (first) review_ids();
   if (!hindrance(from.id)) other.able = other.heard;
   other.caught_up |= close_behind(other);
   send(other, moved || first);
@@ -156,6 +164,8 @@ void Leader::take(const Contact& from, CopyRequest request) {
   const auto other = others_.find(from.id);
   // Only its answers tell its release. It asks again.
   if (other == others_.end() || !other->second.answered) return;
+  // The copy would replace ids that only it may have.
+  if (log_.config().has(from.id) && ids_.wants(from.id, other->second.ids)) return;
   copies_.take(from, std::move(request), other->second.older());
 }
 
@@ -204,6 +214,7 @@ void Leader::wait_for_those_behind() {
     const bool behind = has_backlog(other.applied, core_.applied()) ||
                         log_.bytes_between(other.synced, core_.committed()) > tuning_.window_bytes;
     if (!reachable(id) || (!other.fit && copies == 0) || !behind) continue;
+    if (other.trouble && other.trouble->code() == Code::kNoSpace) continue;
     copies_.keep_entries_for(id);
     const bool far = log_.bytes_between(other.applied, core_.applied()) > tuning_.kept_bytes / 4;
     divisor = std::max({divisor, far ? 4U : 2U, 1U << copies});
@@ -236,72 +247,6 @@ void Leader::watch_disk() {
       core_.note_hung();
       break;
   }
-}
-
-// Commits must fit on a majority. If they would, but for its own disk, it makes way.
-void Leader::review_room() {
-  MemberRoom& room = core_.engine.applier().room();
-  const auto majority_room = [&](uint64_t own) {
-    return log_.config().majority_has([&](MemberId id) -> std::optional<uint64_t> {
-      if (id == core_.self.id) return own;
-      return hindrance(id) ? std::nullopt : std::optional(others_.at(id).room);
-    });
-  };
-  room.set_majoritys(majority_room(UINT64_MAX).value_or(UINT64_MAX));
-
-  const Instant now = core_.context.now();
-  if (!room.lacks() || successor_ || refusal_ || now < next_move_for_room_) return;
-  // By a margin, or members with equal disks would take turns.
-  const auto roomier = [&](uint64_t bytes) { return bytes / 2 > room.own() + MemberRoom::kLittleBytes / 2; };
-  if (!roomier(majority_room(0).value_or(0))) return;
-  for (const auto& [id, other] : others_) {
-    if (!could_succeed(other) || !roomier(other.room)) continue;
-    next_move_for_room_ = now + tuning_.silence;
-    return switchover(other.member.name, [](const std::expected<std::string, Error>& /*successor*/) {});
-  }
-}
-
-std::string Leader::short_of_room() const {
-  const MemberRoom& room = core_.engine.applier().room();
-  std::string names;
-  if (!room.lacks() || room.own() <= room.majoritys()) return names;
-  for (const auto& [id, other] : others_) {
-    if (log_.config().has(id) && other.room <= room.majoritys())
-      names += (names.empty() ? "" : ", ") + other.member.name;
-  }
-  return names;
-}
-
-// A caretaker that has its pages goes on without the commit ids that it lacks, if no member can do better.
-void Leader::review_lost_ids() {
-  if (!log_.state().copying || giving_up_ids_) return;
-  const Instant now = core_.context.now();
-  const bool heir = std::ranges::any_of(others_, [&](const auto& each) {
-    return log_.config().has(each.first) && reachable(each.first) && each.second.fit;
-  });
-  if (heir || !in_touch() || !log_.config().has(core_.self.id)) ids_hoped_for_ = now;
-  if (now - ids_hoped_for_ < tuning_.patience && !log_.config().only(core_.self.id)) return;
-  Store& store = core_.engine.store();
-  if (store.current()->version() < log_.base().version) return;
-  giving_up_ids_ = std::make_shared<bool>();
-  core_.context.fleet.offload(
-      core_.engine.applier().writer(),
-      [&store] {
-        store.discard_staging();
-        store.adopt_ids({}, store.sync()->version() + 1);
-        store.checkpoint();
-        return true;
-      },
-      [this, wanted = std::weak_ptr(giving_up_ids_)](const std::expected<bool, Error>& saved) {
-        if (wanted.expired()) return;
-        giving_up_ids_.reset();
-        ids_hoped_for_ = core_.context.now();
-        if (!saved) return;
-        spdlog::warn(
-            "no member that answers has every commit ID, so an earlier commit's resend may get UNKNOWN");
-        log_.promise([](MemberState& state) { state.copying = false; });
-        core_.engine.applier().resume(log_.base().index);
-      });
 }
 
 bool Leader::close_behind(const Progress& progress) const {
@@ -422,6 +367,7 @@ void Leader::tick() {
   pass_on_if_behind();
   watch_disk();
   review_lost_ids();
+  review_ids();
   review_room();
   review_switchover();
   advance();

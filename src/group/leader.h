@@ -1,10 +1,12 @@
 // The primary's side of the log, for one term: it sends entries, counts who has synced them, and holds the
-// lease on reads. leader_changes.cpp has the changes of members and the switchover.
+// lease on reads. leader_changes.cpp has the changes of members and the switchover,
+// leader_ids.cpp what it does without all commit ids, and leader_room.cpp what it does about short disks.
 #pragma once
 
 #include "group/copy_out.h"
 #include "group/core.h"
 #include "group/disk_watch.h"
+#include "group/id_exchange.h"
 #include "group/throttle.h"
 #include "status/group_status.h"
 
@@ -13,7 +15,7 @@ namespace tidemark::group {
 class Leader {
  public:
   // `current_at` is as a standby's.
-  Leader(Core& core, Instant current_at);
+  Leader(Core& core, IdExchange& ids, Instant current_at);
   // Stops reads and commits, and ends all that waits. Only the destructor may follow.
   void resign(const Error& why);
 
@@ -81,7 +83,9 @@ class Leader {
     std::optional<Error> trouble;  // that keeps it from syncing
     uint64_t clock = 0;
     uint64_t room = UINT64_MAX;
+    uint64_t counted_room = UINT64_MAX;  // toward the majority's
     Version version = 0;
+    std::optional<IdReach> ids;
     Index told_shown = 0;
     Instant sent;
     Instant beaten_past;
@@ -124,9 +128,17 @@ class Leader {
   [[nodiscard]] bool could_succeed(const Progress& progress) const;
   void wait_for_those_behind();
   void watch_disk();
-  void review_lost_ids();
-  void review_room();
   void review_releases();
+
+  // In leader_room.cpp.
+  void review_room();
+  [[nodiscard]] bool has_room_for(const Progress& to, Index index) const;
+  [[nodiscard]] bool withholds_from(const Progress& other) const;
+  [[nodiscard]] bool holds_up_a_commit(const Progress& other) const;
+
+  // In leader_ids.cpp.
+  void review_lost_ids();
+  void review_ids();
 
   // In leader_changes.cpp.
   void review_changes();
@@ -139,6 +151,7 @@ class Leader {
   void pass_on_if_behind();
 
   Core& core_;
+  IdExchange& ids_;
   GroupLog& log_;
   const GroupTuning& tuning_;
   const uint64_t epoch_;
@@ -161,6 +174,7 @@ class Leader {
   Instant next_sample_;
   Instant ids_hoped_for_ = began_;
   std::shared_ptr<bool> giving_up_ids_;
+  Instant next_empty_commit_;
   std::deque<Change> changes_;
   size_t revocations_shared_ = 0;
   std::shared_ptr<Successor>

@@ -58,8 +58,10 @@ MemberEngine::MemberEngine(Environment environment, Scheduler& scheduler, Replic
       environment.clock, scheduler, this->options(), files_->state().base.index,
       Applier::Hooks{.store = [this]() -> Store& { return store(); },
                      .propose = [this](EntryPtr entry) { listener_.propose(std::move(entry)); },
-                     .published = published});
+                     .published = published,
+.needs_room = [this](bool stalled) { give_room(stalled); }});
   applier_->admit(false);
+  applier_->measure_ids();
   seal();
   start_upkeep();
 }

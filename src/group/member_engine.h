@@ -34,6 +34,7 @@ class MemberEngine final : public Primary {
   // Not as a standby, since a repair would discard its copy.
   void take_repairs(bool takes) { takes_repairs_ = takes; }
   void note_full(bool full) { full_ = full; }
+  using Replica::give_room;
   using Replica::showing;
   using Replica::store;
 

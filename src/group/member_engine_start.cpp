@@ -146,6 +146,7 @@ Version MemberEngine::found_group() {
   label.version = witnessed.spent + 1;
   label.history = StoredHistory{database_key(), std::make_shared<const Lineage>(lineage)}.encode();
   store().relabel(label, witnessed.spent_answers ? Leap::kJump : Leap::kSkip);
+  applier_->measure_ids();
   return store().sync()->version();
 }
 

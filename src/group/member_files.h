@@ -24,6 +24,8 @@ struct MemberState {
   Base base;
   // These are saved at the file's end, where release 0.2.0 has nothing.
   bool twin = false;  // a primary has found another machine under its id
+  // The group has no commit ids from before this version. A member that begins later has lost some.
+  std::optional<Version> ids_since;
 
   static auto fields(auto& v) {
     return std::tie(v.id, v.group, v.may_found, v.term, v.voted_for, v.copying, v.base);
@@ -82,7 +84,7 @@ class MemberFiles {
     LogOffset log_start = 0;
 
     static auto fields(auto& v) { return std::tie(v.state, v.sequence, v.salt, v.log_start); }
-    static auto added_fields(auto& v) { return std::tie(v.state.twin); }
+    static auto added_fields(auto& v) { return std::tie(v.state.twin, v.state.ids_since); }
   };
   struct Mark {
     MemberId id = 0;

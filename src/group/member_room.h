@@ -10,6 +10,9 @@ namespace tidemark::group {
 class MemberRoom {
  public:
   static constexpr uint64_t kLittleBytes = uint64_t{16} << 20;
+  // Of a standby's room, so that it can still take a delete or a smaller copy. A rehearsal leaves no less.
+  static constexpr uint64_t kLeftByPut = uint64_t{3} << 20;
+  static constexpr uint64_t kLeftByDelete = uint64_t{512} << 10;
 
   explicit MemberRoom(Clock& clock) : clock_(clock) {}
 
@@ -29,6 +32,9 @@ class MemberRoom {
   [[nodiscard]] uint64_t majoritys() const { return majoritys_; }
 
   void note_lack(bool lacks) { lacked_at_ = lacks ? clock_.now() : Instant::min(); }
+  // A commit waits for room, and the stores' own work brings no more.
+  void note_stall(bool stalled) { stalled_ = stalled; }
+  [[nodiscard]] bool stalled() const { return stalled_ && lacks(); }
   // Whether the last commit that was tried did not fit, and no room has turned up since.
   [[nodiscard]] bool lacks() const {
     const Instant at = lacked_at_;
@@ -43,6 +49,7 @@ class MemberRoom {
   Clock& clock_;
   std::atomic<uint64_t> own_ = UINT64_MAX;
   std::atomic<uint64_t> majoritys_ = UINT64_MAX;
+  std::atomic<bool> stalled_ = false;
   std::atomic<Instant> lacked_at_ = Instant::min();
 };
 

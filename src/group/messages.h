@@ -6,6 +6,7 @@
 #include "group/entry.h"
 #include "history/position.h"
 #include "replica/known_fleet.h"
+#include "store/id_reach.h"
 #include "transfer/floors.h"
 
 namespace tidemark::group {
@@ -52,11 +53,15 @@ struct Append {
   std::optional<uint64_t> echo;  // the last Appended::clock that had come from this member, or 0
   Index committed = 0;
   bool seeks_heir = false;  // it cannot go on, so the standby should see whether it could claim a term
+  std::optional<IdReach> ids;
+  std::optional<Version> ids_since;  // as in MemberState
+  bool withholds = false;  // the next entry, for want of room on the standby
+  bool needs_room = false;  // a commit waits for room on it
 
   static auto fields(auto& v) {
     return std::tie(v.to, v.previous, v.previous_term, v.entries, v.oldest, v.shown, v.stamp, v.serving);
   }
-  static auto added_fields(auto& v) { return std::tie(v.echo, v.committed, v.seeks_heir); }
+  static auto added_fields(auto& v) { return std::tie(v.echo, v.committed, v.seeks_heir, v.ids, v.ids_since, v.withholds, v.needs_room); }
 };
 
 struct Appended {
@@ -71,10 +76,11 @@ struct Appended {
   std::string trouble;              // why it can sync no entries, or nothing
   bool no_space = false;            // that is a full disk
   uint64_t room = UINT64_MAX;       // for entries after `synced`
+  std::optional<IdReach> ids;
 
   static auto fields(auto& v) { return std::tie(v.stamp, v.synced, v.retry_at, v.fit, v.version, v.applied); }
   static auto added_fields(auto& v) {
-    return std::tie(v.clock, v.could_claim, v.trouble, v.no_space, v.room);
+    return std::tie(v.clock, v.could_claim, v.trouble, v.no_space, v.room, v.ids);
   }
 };
 
@@ -171,9 +177,26 @@ struct Fence {
   static auto fields(auto& v) { return std::tie(v.header); }
 };
 
+// For the commit ids that a member has in memory. Asking for a piece again gives the same.
+struct IdRequest {
+  uint64_t serial = 0;
+  uint64_t piece = 0;
+
+  static auto fields(auto& v) { return std::tie(v.serial, v.piece); }
+};
+
+struct IdPiece {
+  uint64_t serial = 0;
+  uint64_t piece = 0;
+  std::optional<IdReach> reach;  // nothing if it cannot give them
+  std::string record;            // empty after the last
+
+  static auto fields(auto& v) { return std::tie(v.serial, v.piece, v.reach, v.record); }
+};
+
 // New kinds go at the end.
 using Content = std::variant<Join, JoinRefusal, VoteRequest, Vote, Append, Appended, TakeOver, CopyRequest,
-                             CopyPiece, FleetNotes, PageRequest, PageReply, Fence>;
+                             CopyPiece, FleetNotes, PageRequest, PageReply, Fence, IdRequest, IdPiece>;
 
 struct GroupMessage {
   uint64_t group = 0;  // the id of its founder; 0 if the sender has yet to learn it

@@ -21,6 +21,15 @@ void Standby::take(const Contact& from, const Append& append) {
   heard_ = core_.context.now();
   stamp_ = append.stamp;
   primary_serves_ = append.serving;
+  primarys_ids_ = append.ids;
+  // What it is applying counts against its room only until then.
+  const bool applying =
+      core_.applied() < core_.committed() && !core_.engine.applier().trouble() && !copy_ && !core_.log.state().copying;
+  withheld_since_ = append.withholds && !applying ? withheld_since_.value_or(heard_) : std::optional<Instant>();
+  review_room();
+  if (append.needs_room || core_.starved()) core_.engine.give_room(true);
+  if (append.ids_since > core_.log.state().ids_since)
+    core_.log.note([&](MemberState& state) { state.ids_since = append.ids_since; });
   refused_.clear();
   out_of_reach_ = false;
   retry_at_ = put_entries(append);
@@ -105,7 +114,8 @@ void Standby::answer() {
                       .could_claim = answered_at_ < could_claim_until_,
                       .trouble = trouble ? trouble->what() : "",
                       .no_space = trouble && trouble->code() == Code::kNoSpace,
-                      .room = room - std::min(room, unapplied)});
+                      .room = room - std::min(room, unapplied),
+.ids = ids_.own()});
 }
 
 void Standby::advance() {
@@ -147,7 +157,25 @@ void Standby::stop_copy() {
 
 bool Standby::needs_copy() const {
   const auto trouble = core_.engine.applier().trouble();
-  return out_of_reach_ || core_.log.state().copying || (trouble && trouble->code() == Code::kCorrupt);
+  return out_of_reach_ || core_.starved() || core_.log.state().copying || (trouble && trouble->code() == Code::kCorrupt);
+}
+
+// What it cannot free for the next entry, later commits may have freed, and a copy goes straight to those.
+void Standby::review_room() {
+  const Instant now = core_.context.now();
+  const GroupTuning& tuning = core_.context.tuning;
+  if (silence() >= tuning.silence) withheld_since_.reset();
+  core_.note_starved(withheld_since_ && now - *withheld_since_ > tuning.silence);
+  if (!withheld_since_ || copy_ || now < next_freeing_ || core_.log.last() == 0) return;
+  next_freeing_ = now + tuning.silence;
+  core_.context.fleet.offload(
+      core_.engine.applier().writer(),
+      [&engine = core_.engine] {
+        const bool freed = engine.store().free_disk();
+        engine.applier().room().measure(engine.store());
+        return freed;
+      },
+      [](const std::expected<bool, Error>& /*freed*/) {});
 }
 
 void Standby::review_copy() {
@@ -162,7 +190,7 @@ void Standby::review_copy() {
       if (copy_failure_ != copy_->failure())
         spdlog::warn("cannot copy the primary's data: {}", plain_text(copy_->failure()));
       copy_failure_ = copy_->failure();
-      next_copy_ = now + tuning.silence;
+      next_copy_ = now + (copy_->lacked_room() ? tuning.patience : tuning.silence);
     } else if (copy_->primary().id == primary_.id && silence() < tuning.silence) {
       return copy_->tick();
     }
@@ -175,8 +203,10 @@ void Standby::review_copy() {
 }
 
 void Standby::tick() {
+  review_room();
   review_copy();
   review_reads();
+  if (primary_serves() && !needs_copy()) ids_.fetch(primary_, primarys_ids_);
 }
 
 std::string Standby::trouble() const {

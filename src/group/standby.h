@@ -3,13 +3,14 @@
 #pragma once
 
 #include "group/copy_in.h"
+#include "group/id_exchange.h"
 
 namespace tidemark::group {
 
 class Standby {
  public:
   // `current_at` is when its data was last known to be the newest.
-  Standby(Core& core, Instant current_at) : core_(core), current_at_(current_at) {}
+  Standby(Core& core, IdExchange& ids, Instant current_at) : core_(core), ids_(ids), current_at_(current_at) {}
   // Before it is dropped.
   void stop_copy();
 
@@ -42,11 +43,14 @@ class Standby {
   void try_coordinator();
   void answer();
   [[nodiscard]] bool may_copy() const;
+  void review_room();
   void review_copy();
   void review_reads();
 
   Core& core_;
+  IdExchange& ids_;
   Contact primary_;
+  std::optional<IdReach> primarys_ids_;
   Term term_ = 0;  // of all that follows
   Instant heard_ = core_.context.now();
   uint64_t stamp_ = 0;
@@ -56,6 +60,8 @@ class Standby {
   Instant answered_at_;
   bool owes_answer_ = false;
   std::optional<Index> retry_at_;
+  std::optional<Instant> withheld_since_;
+  Instant next_freeing_;
   bool out_of_reach_ = false;  // of the primary's log
 
   const Instant began_ = core_.context.now();

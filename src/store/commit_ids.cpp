@@ -200,7 +200,45 @@ size_t CommitIds::recall(const IdOutcomes& outcomes) {
   return missing.in_order_.size();
 }
 
+HeldIds CommitIds::held(Version tip, size_t record_bytes) const {
+  HeldIds ids{reach(tip)};
+  window_.store_again(1 + record_bytes / IdWindow::kSlotBytes, [&](Version before, Bytes stored, Version /*newest*/) {
+    ids.records.push_back(record_head(before) += stored);
+  });
+  return ids;
+}
+
+void CommitIds::merge(const HeldIds& others, Version tip) {
+  IdWindow merged(window_slots_);
+  Version newest = 0;
+  bool gained = false;
+  const auto add = [&](const CommitId& id, const IdOutcome& outcome) {
+    if (merged.find(id)) return;
+    merged.add(id, outcome);
+    newest = std::max(newest, outcome.version);
+  };
+  for (const std::string& record : others.records) {
+    for (const auto& [id, outcome] : read(record, tip).in_order_) {
+ gained = gained || !window_.find(id);
+ add(id, outcome);
+}
+  }
+  window_.store_again(kMostUnsavedBytes / IdWindow::kSlotBytes,
+                      [&](Version before, Bytes stored, Version /*newest*/) { IdWindow::read(before, stored, add); });
+  merged.return_to(newest, nullptr);
+
+  const Version since = complete_since();
+  merged_before_ = std::max(merged_before_, since);
+  // If they end before its own begin, those in between are missing.
+  complete_since_ = others.reach.tip >= since ? std::min(since, others.reach.since) : since;
+  if (gained && complete_since_ == since) ++gains_;
+  if (!unsaved_.empty()) to_save_again_.push_back({std::exchange(unsaved_, {}), window_.newest()});
+  window_ = std::move(merged);
+  bytes_ = window_.bytes();
+}
+
 void CommitIds::clear(Version version) {
+  merged_before_ = 0;
   complete_since_ = version;
   if (window_.empty()) return;
   window_.clear();
@@ -211,6 +249,7 @@ void CommitIds::clear(Version version) {
 }
 
 void CommitIds::save_again() {
+  merged_before_ = 0;
   unsaved_.clear();
   to_save_again_.clear();
   window_.store_again(kMostUnsavedBytes / IdWindow::kSlotBytes,
@@ -222,7 +261,7 @@ void CommitIds::save_again() {
 
 CommitIds::Capture CommitIds::capture() {
   piled_up_ = false;
-  Capture capture{std::exchange(to_save_again_, {}), complete_since(), std::exchange(cleared_, false)};
+  Capture capture{std::exchange(to_save_again_, {}), std::max(complete_since(), merged_before_), std::exchange(cleared_, false)};
   if (!unsaved_.empty()) capture.records.push_back({std::exchange(unsaved_, {}), window_.newest()});
   return capture;
 }

@@ -8,6 +8,7 @@
 #include <mutex>
 
 #include "store/disk/manifest.h"
+#include "store/id_reach.h"
 #include "store/id_window.h"
 
 namespace tidemark {
@@ -59,6 +60,11 @@ class CommitIds {
   void skip_to(Version version) { complete_since_ = std::max(complete_since_, version); }
   // For a tree that came from another node, on whose history these commits may not lie.
   void clear(Version version);
+  [[nodiscard]] IdReach reach(Version tip) const { return {complete_since(), tip, window_.full(), gains_}; }
+  [[nodiscard]] HeldIds held(Version tip, size_t record_bytes) const;
+  // Unlike recall(), it keeps them in order, so that the oldest still go first. They are in memory alone
+  // until save_again().
+  void merge(const HeldIds& others, Version tip);
   // The next checkpoint replaces the saved ids with those in memory.
   void save_again();
 
@@ -96,6 +102,8 @@ class CommitIds {
   std::atomic<bool> piled_up_ = false;
   std::atomic<size_t> bytes_ = 0;
   bool cleared_ = false;
+  Version merged_before_ = 0;  // the disk lacks earlier ids, since they came by merge()
+  uint64_t gains_ = 0;
 
   std::mutex listing_;
   std::deque<IdOutcomes::value_type> without_since_;

@@ -51,6 +51,7 @@ class IdWindow {
   void clear();
 
   [[nodiscard]] bool empty() const { return slots_.empty(); }
+  [[nodiscard]] bool full() const { return slots_.size() == capacity_; }
   [[nodiscard]] size_t bytes() const {
     return slots_.size() * kSlotBytes + heads_.size() * sizeof(uint32_t) + marks_.size() * sizeof(Version);
   }

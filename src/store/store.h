@@ -12,6 +12,7 @@
 #include "io/spare_threads.h"
 #include "store/commit.h"
 #include "store/draft.h"
+#include "store/id_reach.h"
 #include "store/id_window.h"
 #include "store/log_gap.h"
 
@@ -217,6 +218,10 @@ class Store {
   IdOutcomes take_ids_without_since(Version up_to);
   // Remembers those that it lacks, which must be of the tip's history. Returns how many.
   size_t recall_ids(const IdOutcomes& outcomes);
+  [[nodiscard]] IdReach id_reach() const;
+  // All that are in memory, for merge_ids() on a store of the same history. That saves them if it has room.
+  [[nodiscard]] HeldIds held_ids(size_t record_bytes) const;
+  void merge_ids(const HeldIds& others);
   // Whether conflicts at the tip's version may be lost, so that no SINCE will do until there is a later one.
   [[nodiscard]] bool refuses_every_since() const;
   // Moves the tip to a tree that `build` makes in memory, and logs `payload`, from which

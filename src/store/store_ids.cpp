@@ -10,6 +10,25 @@ size_t Store::recall_ids(const IdOutcomes& outcomes) {
   return impl_->ids.recall(outcomes);
 }
 
+IdReach Store::id_reach() const {
+  const auto lock = impl_->tip.lock();
+  return impl_->ids.reach(impl_->tip.snapshot()->version());
+}
+
+HeldIds Store::held_ids(size_t record_bytes) const {
+  const auto lock = impl_->tip.lock();
+  return impl_->ids.held(impl_->tip.snapshot()->version(), record_bytes);
+}
+
+void Store::merge_ids(const HeldIds& others) {
+  {
+    const auto lock = impl_->tip.lock();
+    impl_->ids.merge(others, impl_->tip.snapshot()->version());
+  }
+  // A checkpoint writes them all before it lets any go.
+  if (room_bytes() / 2 > impl_->ids.bytes()) impl_->committer.save_ids_again();
+}
+
 bool Store::refuses_every_since() const {
   const auto lock = impl_->tip.lock();
   return impl_->ids.complete_since() > impl_->tip.snapshot()->version();

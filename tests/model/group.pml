@@ -7,16 +7,21 @@
  * A member whose last change of members removed it may stand too.
  *
  * IDS, TERMS and LENGTH bound the search. FIRST is the first config, as a set of ids. CHANGES lets members be
- * added and removed, and WIPE lets one get an empty or old disk. Each BUG_ plants one. */
+ * added and removed, and WIPE lets one get an empty or old disk. SNAPSHOT, DOUBT, TWIN and FENCE each add
+ * what the part of that name says. Each BUG_ plants one. */
 
 #define NOBODY IDS
 #define STANDBY 0
 #define CANDIDATE 1
 #define PRIMARY 2
 #define GONE 3
+#define ASIDE 4 /* it takes no part, and keeps its files */
 
 #define bit_of(id) (1 << (id))
 #define size(set) (((set) & 1) + ((set) >> 1 & 1) + ((set) >> 2 & 1) + ((set) >> 3 & 1))
+#define takes_part(id) (m[id].role < GONE)
+/* Machine 3 is a clone of machine 2. */
+#define id_of(machine) (TWIN && machine == 3 -> 2 : machine)
 #define config_of(id) m[id].config[m[id].last]
 #define majority(set, id) (2 * size((set) & config_of(id)) > size(config_of(id)))
 #define last_term(id) m[id].log[m[id].last]
@@ -32,7 +37,8 @@ typedef Member {
   byte votes;              /* a candidate's */
   byte opening;            /* a primary's first entry */
   byte committed;          /* as a primary knows it */
-  byte synced[IDS]         /* likewise */
+  byte synced[IDS];        /* likewise */
+  bool fenced
 }
 
 Member m[IDS];
@@ -40,6 +46,12 @@ byte history[LENGTH + 1]; /* the term of each entry that any primary has committ
 byte committed_in[LENGTH + 1];
 byte led;                 /* the terms that have had a primary */
 bool wiped;
+byte claimed;             /* the coordinator's term */
+byte recorded;            /* its committed entry, as an index of the history */
+byte known[IDS];          /* that entry, as each member last read it */
+byte copied = NOBODY;     /* whose snapshot is kept */
+Member snapshot;
+byte told;                /* the members that have had proof that the group was replaced */
 hidden byte k, held, at;
 
 inline stand_by(id) {
@@ -146,18 +158,41 @@ inline lead(id) {
 #define elected(a) majority(m[a].votes, a)
 #endif
 
+#define reaches(a, entry) \
+  (last_term(a) > history[entry] || (last_term(a) == history[entry] && m[a].last >= entry))
+
+#ifdef BUG_NO_RECORD
+#define may_claim(a, t) (t == claimed + 1)
+#else
+#define may_claim(a, t) (t == claimed + 1 && reaches(a, recorded))
+#endif
+
+#if defined(BUG_VOTER_IGNORES_RECORD) || defined(BUG_NO_RECORD)
+#define credible(a, b) true
+#else
+#define credible(a, b) reaches(a, known[b])
+#endif
+
+#ifdef BUG_FENCED_GOES_ON
+#define may_propose(a) true
+#else
+#define may_propose(a) !m[a].fenced
+#endif
+
 #define stand(a, t) \
-  :: d_step { m[a].role != GONE && may_stand(a) && t > m[a].term && t <= TERMS -> \
+  :: d_step { takes_part(a) && may_stand(a) && t > m[a].term && t <= TERMS && (!SNAPSHOT || may_claim(a, t)) -> \
+              claimed = (SNAPSHOT -> t : 0); \
               enter(a, t); m[a].role = CANDIDATE; m[a].voted_for = a; m[a].votes = bit_of(a) }
 
 #define toward(a, b) \
-  :: d_step { m[a].role == CANDIDATE && m[b].role != GONE && m[a].term >= m[b].term -> \
+  :: d_step { m[a].role == CANDIDATE && takes_part(b) && m[a].term >= m[b].term -> \
               enter(b, m[a].term); \
               if \
-              :: may_vote(b) && complete(a, b) -> m[b].voted_for = a; m[a].votes = m[a].votes | bit_of(b) \
+              :: may_vote(b) && complete(a, b) && credible(a, b) -> \
+                 m[b].voted_for = a; m[a].votes = m[a].votes | bit_of(id_of(b)) \
               :: else \
               fi } \
-  :: d_step { m[a].role == PRIMARY && m[b].role != GONE && m[a].term >= m[b].term -> \
+  :: d_step { m[a].role == PRIMARY && takes_part(b) && m[a].term >= m[b].term -> \
               enter(b, m[a].term); concede(b); \
               at = 0; \
               do \
@@ -168,7 +203,7 @@ inline lead(id) {
               :: at < m[a].last -> cut(b, at); at++; append(b, m[a].log[at], m[a].config[at]); sync(b) \
               :: else \
               fi; \
-              m[a].synced[b] = at; commit(a) } \
+              m[a].synced[id_of(b)] = at; commit(a) } \
   :: d_step { CHANGES && m[a].role == PRIMARY && m[a].last < LENGTH && may_change(a) -> \
               append(a, m[a].term, config_of(a) ^ bit_of(b)); commit(a) }
 
@@ -178,6 +213,9 @@ inline restart(id) {
   :: else
   fi;
   stand_by(id);
+#ifdef BUG_UNSYNCED_FENCE
+  m[id].fenced = false;
+#endif
 #ifdef BUG_UNSYNCED_TERM
   m[id].term = last_term(id); m[id].voted_for = NOBODY
 #endif
@@ -201,17 +239,79 @@ inline roll_back(id) {
   skip
 }
 
+inline copy_files(to, from) {
+  to.term = from.term; to.voted_for = from.voted_for; to.last = from.last; to.marked = from.marked;
+  for (k : 0 .. LENGTH) { to.log[k] = from.log[k]; to.config[k] = from.config[k] }
+  skip
+}
+
+/* SNAPSHOT: a member goes back to an earlier state, marks and all. That is safe only if the coordinator has
+ * heard of its term and of every commit, and no answer of its has yet to be counted. */
+#define counted(id, by) (by == id || (m[by].synced[id] <= recorded && !(m[by].votes & bit_of(id))))
+#define all_is_recorded(id) \
+  ((recorded == LENGTH || history[recorded + 1] == 0) && m[id].term <= history[recorded] && \
+   counted(id, 0) && counted(id, 1) && counted(id, 2))
+
+inline return_to_snapshot(id) {
+  wiped = true; stand_by(id); copy_files(m[id], snapshot); known[id] = recorded;
+#ifndef BUG_OLD_TERM_STAYS
+  enter(id, history[recorded])
+#endif
+}
+
+/* DOUBT: any number of members cannot trust their files, which may or may not be sound. Each gives them up only
+ * for a primary that has a majority without it, and so a committed entry is always left somewhere. */
+#define with(a, b) (takes_part(b) && m[b].term == m[a].term && m[a].synced[b] >= m[a].opening -> bit_of(b) : 0)
+#define serves(a) (m[a].role == PRIMARY && majority(with(a, 0) | with(a, 1) | with(a, 2), a))
+#ifdef BUG_DOUBT_DELETES
+#define may_give_up true
+#else
+#define may_give_up (serves(0) || serves(1) || serves(2))
+#endif
+#define keeps(id, entry) (m[id].role != GONE && m[id].log[entry] == history[entry])
+
+inline give_up(id) {
+  wipe(id);
+  for (at : 1 .. LENGTH) { assert(history[at] == 0 || keeps(0, at) || keeps(1, at) || keeps(2, at)) }
+  skip
+}
+
+/* TWIN: a clone that a primary has refused. One that no primary has met beside its original is not covered. */
+inline clone() {
+  copied = 2; copy_files(m[3], m[2]);
+#ifdef BUG_TWIN_RETURNS
+  m[3].role = STANDBY
+#else
+  m[3].role = ASIDE
+#endif
+}
+
+/* FENCE: a member that has had the proof proposes no commit, in whichever term and after any restart. */
+inline propose(id) {
+  assert(!(told & bit_of(id)));
+  append(id, m[id].term, config_of(id))
+}
+
 #define alone(a) \
   stand(a, 1) stand(a, 2) stand(a, 3) stand(a, 4) \
   :: d_step { m[a].role == CANDIDATE && elected(a) -> lead(a) } \
-  :: d_step { m[a].role == PRIMARY && m[a].last < LENGTH -> append(a, m[a].term, config_of(a)) } \
+  :: d_step { m[a].role == PRIMARY && m[a].last < LENGTH && may_propose(a) -> propose(a) } \
   :: d_step { m[a].role == PRIMARY -> sync(a); commit(a) } \
-  :: d_step { m[a].role != GONE -> restart(a) } \
+  :: d_step { takes_part(a) -> restart(a) } \
+  :: d_step { SNAPSHOT && m[a].committed > recorded -> recorded = m[a].committed } \
+  :: d_step { SNAPSHOT && a == 0 && copied == NOBODY && m[a].role == STANDBY -> \
+              copied = a; copy_files(snapshot, m[a]) } \
+  :: d_step { SNAPSHOT && !wiped && copied == a && all_is_recorded(a) -> return_to_snapshot(a) } \
+  :: d_step { DOUBT && takes_part(a) -> restart(a); m[a].role = ASIDE } \
+  :: d_step { DOUBT && m[a].role == ASIDE -> stand_by(a) } \
+  :: d_step { DOUBT && m[a].role == ASIDE && may_give_up -> give_up(a) } \
+  :: d_step { TWIN && a == 2 && copied == NOBODY -> clone() } \
+  :: d_step { FENCE && takes_part(a) -> m[a].fenced = true; told = told | bit_of(a) } \
   :: d_step { WIPE && !wiped -> wipe(a) } \
   :: d_step { WIPE && !wiped -> roll_back(a) }
 
 init {
-  d_step { for (k : 0 .. IDS - 1) { m[k].config[0] = FIRST }; skip }
+  d_step { for (k : 0 .. IDS - 1) { m[k].config[0] = FIRST }; m[IDS - 1].role = (TWIN -> GONE : STANDBY) }
 end:
   do
   alone(0) toward(0, 1) toward(0, 2)

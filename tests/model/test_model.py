@@ -13,7 +13,12 @@ BOUNDS = {
     "a lost disk": dict(IDS=3, FIRST=7, TERMS=3, LENGTH=3, CHANGES=1, WIPE=1),
     "a fourth member": dict(IDS=4, FIRST=7, TERMS=2, LENGTH=3, CHANGES=1, WIPE=0),
     "four members": dict(IDS=4, FIRST=15, TERMS=2, LENGTH=2, CHANGES=1, WIPE=0),
+    "a snapshot": dict(IDS=3, FIRST=7, TERMS=3, LENGTH=3, SNAPSHOT=1),
+    "doubts": dict(IDS=3, FIRST=7, TERMS=3, LENGTH=3, DOUBT=1),
+    "a clone": dict(IDS=4, FIRST=7, TERMS=3, LENGTH=2, TWIN=1),
+    "a fence": dict(IDS=3, FIRST=7, TERMS=3, LENGTH=2, FENCE=1),
 }
+OFF = dict.fromkeys(["CHANGES", "WIPE", "SNAPSHOT", "DOUBT", "TWIN", "FENCE"], 0)
 # Too large to search to the end in every run.
 WIDE = {"four members, three terms": dict(IDS=4, FIRST=15, TERMS=3, LENGTH=2, CHANGES=1, WIPE=0)}
 
@@ -28,11 +33,18 @@ BUGS = {
     "UNSYNCED_MARK": "a lost disk",
     "CANDIDATE_GOES_ON": "a fourth member",
     "EARLY_CHANGE": "four members, three terms",
+    "NO_RECORD": "a snapshot",
+    "VOTER_IGNORES_RECORD": "a snapshot",
+    "OLD_TERM_STAYS": "a snapshot",
+    "DOUBT_DELETES": "doubts",
+    "TWIN_RETURNS": "a clone",
+    "FENCED_GOES_ON": "a fence",
+    "UNSYNCED_FENCE": "a fence",
 }
 
 
 def search(directory, bounds, *bugs):
-    defines = [f"-D{name}={value}" for name, value in (BOUNDS | WIDE)[bounds].items()] + [
+    defines = [f"-D{name}={value}" for name, value in (OFF | (BOUNDS | WIDE)[bounds]).items()] + [
         f"-DBUG_{bug}" for bug in bugs
     ]
     run_program("spin", *defines, "-a", MODEL, cwd=directory)

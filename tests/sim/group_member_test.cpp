@@ -212,9 +212,12 @@ TEST_F(Member, ACloneOfARunningMemberIsRefusedAndCastsNoVote) {
       region.run_for(3s);
       EXPECT_EQ(region.acknowledged(), before);
       region.network.heal();
-      region.run_for(5s);
+      ASSERT_TRUE(region.run_until([&] {
+        const auto level = [&](Machine& each) { return each.status().label.version > before + 100; };
+        return region.primary() != nullptr && std::ranges::all_of(region.members, level);
+      }));
       ASSERT_TRUE(await<std::string>(
-          [&](auto done) { region.primary()->node()->switchover(old.name, std::move(done)); }));
+          [&](auto done) { region.primary()->node()->switchover(old.name, std::move(done)); })) << region.describe();
       region.run_for(2s);
     }
 

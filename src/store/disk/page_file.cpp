@@ -1,4 +1,5 @@
 #include "store/disk/page_file.h"
+#include "store/disk/read_count.h"
 
 #include "base/per_thread.h"
 #include "page/page_image.h"
@@ -145,6 +146,7 @@ PageHandle PageFile::read_any_copy(const Ref& ref, Access access, Chain& chain) 
     // Damage is left for the read that follows NotCached to count and report.
     if (!page && !waits_for_disk(access)) throw NotCached{};
     pages_read_.fetch_add(1, std::memory_order_relaxed);
+    pages_read_by_this_thread.fetch_add(1, std::memory_order_relaxed);
     if (!page) ++bad_reads_;
   }
   // The system's copy may be the bad one, and the scrub would never find anything to repair.

@@ -1,5 +1,6 @@
 // Shows a folder at a mount point. While the file FAULT begins with "r", reads hang; with "s", syncs; with
-// "a", every call. Usage: hanging_fs FOLDER FAULT MOUNTPOINT
+// "a", every call; with "o", the reads of the one thread that applies commits.
+// Usage: hanging_fs FOLDER FAULT MOUNTPOINT
 #define FUSE_USE_VERSION 31
 #define _GNU_SOURCE
 #include <dirent.h>
@@ -7,6 +8,7 @@
 #include <fcntl.h>
 #include <fuse.h>
 #include <stdio.h>
+#include <string.h>
 #include <sys/statvfs.h>
 #include <unistd.h>
 
@@ -23,6 +25,14 @@ static void hang(char kind) {
     close(fd);
     if (now != kind && now != 'a') return;
   }
+}
+static int caller_applies(void) {
+  char path[32], name[32] = "";
+  snprintf(path, sizeof path, "/proc/%d/comm", fuse_get_context()->pid);
+  int fd = open(path, O_RDONLY);
+  int named = read(fd, name, sizeof name - 1) > 0;
+  close(fd);
+  return named && strstr(name, "apply");
 }
 static void* init(struct fuse_conn_info* c, struct fuse_config* config) {
   config->use_ino = 1;
@@ -41,6 +51,7 @@ static int make(const char* p, mode_t m, struct fuse_file_info* f) {
 static int opn(const char* p, struct fuse_file_info* f) { return make(p, 0, f); }
 static int rd(const char* p, char* b, size_t n, off_t o, struct fuse_file_info* f) {
   hang('r');
+  if (caller_applies()) hang('o');
   ssize_t done = pread(f->fh, b, n, o);
   return done < 0 ? -errno : done;
 }

@@ -94,7 +94,7 @@ class GroupNemesis {
     if (primary == nullptr) return;
     region_.note("full majorities");
     for (Machine* machine : region_.standbys()) {
-      machine->full = region_.ids_may_be_lost = true;
+      machine->full = true;
       machine->disk.set_capacity(machine->disk.bytes_in_use());
     }
     region_.run_for(span());
@@ -211,7 +211,7 @@ class GroupNemesis {
   void fill_disk() {
     Machine& machine = victim();
     region_.note("full disks", machine.name);
-    machine.full = region_.ids_may_be_lost = true;
+    machine.full = true;
     machine.disk.set_capacity(machine.disk.bytes_in_use());
     later([&machine] { machine.disk.set_capacity(UINT64_MAX); });
   }

@@ -60,7 +60,6 @@ class Region {
   std::deque<Machine> members;
   std::deque<Machine> followers;
   Tally tally;
-  bool ids_may_be_lost = false;  // since a disk has been full
 
  private:
   // Sends one commit again and again, with the same id, until it has an answer.
@@ -78,8 +77,6 @@ class Region {
   void begin_commit(Client& client);
   void send(Client& client);
   void take(Client& client, const CommitResult& result);
-  // After UNKNOWN, as the manual says.
-  void look_up(Client& client);
   static SnapshotPtr view(Machine& machine);
 
   std::vector<Machine*> ran_;
@@ -89,7 +86,6 @@ class Region {
   uint64_t counter_ = 0;  // as last read
   std::map<Version, std::string> acknowledged_;
   std::set<std::string> conflicted_;
-  std::set<std::string> looked_up_;  // and found
   std::map<Version, Digest> roots_;
   std::map<const Machine*, Version> shown_;
   Instant next_read_;

@@ -67,9 +67,6 @@ void Region::send(Client& client) {
                "two answers conflict, for version {} and {}", result.version, token);
       } else if (result.error->code() == Code::kConflict) {
         conflicted_.insert(token);
-      } else if (result.error->code() == Code::kUnknown && ids_may_be_lost) {
-        if (client.attempt == attempt) look_up(client);
-        return;
       } else {
         const Code code = result.error->code();
         const auto met_its_rot = [&] {
@@ -100,16 +97,6 @@ void Region::take(Client& client, const CommitResult& result) {
   scheduler.after(random.between({}, settings.commit_gap), [this, &client] { begin_commit(client); });
 }
 
-void Region::look_up(Client& client) {
-  Machine* leader = primary();
-  const SnapshotPtr snapshot = leader != nullptr && !leader->damaged ? view(*leader) : nullptr;
-  if (!snapshot) return;  // it is sent again anyway
-  ++tally["unknown outcomes"];
-  if (!snapshot->get(client.token)) return client.commit.set_since(snapshot->version());
-  looked_up_.insert(client.token);
-  take(client, {});
-}
-
 void Region::check_content(const Snapshot& snapshot) {
   std::set<std::string> made;
   uint64_t counted = 0;
@@ -122,9 +109,7 @@ void Region::check_content(const Snapshot& snapshot) {
     expect(made.contains(token), "{}, version {}, is lost", token, version);
   for (const std::string& token : conflicted_)
     expect(!made.contains(token), "{} was made after its conflict", token);
-  std::set<std::string> unanswered = looked_up_;
-  for (const auto& [version, token] : acknowledged_) unanswered.erase(token);
-  expect(made.size() == acknowledged_.size() + unanswered.size(), "{} commits have {} versions", made.size(),
+  expect(made.size() == acknowledged_.size(), "{} commits have {} versions", made.size(),
          acknowledged_.size());
   expect(snapshot.get(kCounter).value_or("0") == std::to_string(counted), "the counter is not {}", counted);
   expect(snapshot.version() == 1 + made.size(), "{} commits took {} versions", made.size(),
