@@ -32,10 +32,11 @@ void prefetch(const Snapshot& snapshot, std::span<const Commit> commits) {
 
 Error ask_later(const std::string& members) {
   return {Code::kLoading,
-          fmt::format("this may be a resend, and this primary has yet to get the commit IDs that it lost from the "
-                      "other members ({}); nothing changed, so send it again, and if that lasts give SINCE, or bring "
-                      "back or remove those members",
-                      members)};
+          fmt::format(
+              "this may be a resend, and this primary has yet to get the commit IDs that it lost from the "
+              "other members ({}); nothing changed, so send it again, and if that lasts give SINCE, or bring "
+              "back or remove those members",
+              members)};
 }
 
 }  // namespace

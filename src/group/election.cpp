@@ -127,7 +127,8 @@ void Election::count() {
 
 void Election::take(const Contact& from, const VoteRequest& request) {
   GroupLog& log = core_.log;
-  const bool complete = Place{request.last_term, request.last_index} >= std::max(core_.log_end(), core_.recorded());
+  const bool complete =
+      Place{request.last_term, request.last_index} >= std::max(core_.log_end(), core_.recorded());
   if (request.poll != 0) return core_.send(from.fleet_address, Vote{request.poll, complete});
   if (!complete || (log.state().voted_for != 0 && log.state().voted_for != from.id)) return;
   log.promise([&](MemberState& state) { state.voted_for = from.id; });

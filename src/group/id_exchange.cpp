@@ -25,7 +25,8 @@ void IdExchange::fetch(const Contact& from, const std::optional<IdReach>& theirs
   const Instant now = core_.context.now();
   if (fetch_ && fetch_->from.id == from.id) fetch_->wanted = now;
   if (fetch_ || !wants(from.id, theirs)) return;
-  fetch_ = {.from = from, .request = {.serial = core_.context.fleet.environment.random.next()}, .wanted = now};
+  fetch_ = {
+      .from = from, .request = {.serial = core_.context.fleet.environment.random.next()}, .wanted = now};
   ask();
 }
 
@@ -51,7 +52,8 @@ void IdExchange::take(const Contact& from, const IdRequest& request) {
     found->second->asked = core_.context.now();
     return give(from, *found->second, request.piece);
   }
-  if (request.piece != 0 || !own()) return core_.send(from.fleet_address, IdPiece{request.serial, request.piece});
+  if (request.piece != 0 || !own())
+    return core_.send(from.fleet_address, IdPiece{request.serial, request.piece});
   const auto gift = gifts_[from.id] = std::make_shared<Gift>(request.serial, core_.context.now());
   // On the writer, and so ahead of any copy that would replace them.
   core_.context.fleet.offload(

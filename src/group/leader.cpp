@@ -66,7 +66,8 @@ void Leader::send(Progress& to, bool even_if_empty) {
   Append append = append_after(to, to.next - 1);
   // A member that has not answered in this term may be gone, and gets only the opening entry.
   while (!to.probing && to.next <= (to.answered ? log_.last() : opening_) &&
-         (!to.answered || log_.bytes_between(to.synced, to.next - 1) < tuning_.window_bytes) && has_room_for(to, to.next)) {
+         (!to.answered || log_.bytes_between(to.synced, to.next - 1) < tuning_.window_bytes) &&
+         has_room_for(to, to.next)) {
     append.entries.push_back(log_.at(to.next++));
   }
   if (append.entries.empty() && !even_if_empty) return;
@@ -92,10 +93,10 @@ Append Leader::append_after(const Progress& to, Index previous) {
           .echo = to.clock,
           .committed = core_.committed(),
           .seeks_heir = seeks_heir_,
-.ids = ids_.own(),
-.ids_since = log_.state().ids_since,
-.withholds = withholds_from(to),
-.needs_room = holds_up_a_commit(to)};
+          .ids = ids_.own(),
+          .ids_since = log_.state().ids_since,
+          .withholds = withholds_from(to),
+          .needs_room = holds_up_a_commit(to)};
 }
 
 // Or a commit that takes long to send would pass for silence.

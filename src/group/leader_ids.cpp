@@ -63,7 +63,8 @@ void Leader::review_ids() {
   core_.engine.applier().doubt_ids(std::move(doubt));
 
   // Until there is a later version, no client has a SINCE that it can vouch for.
-  if (own && own->since > own->tip && established() && !refusal_ && core_.context.now() >= next_empty_commit_) {
+  if (own && own->since > own->tip && established() && !refusal_ &&
+      core_.context.now() >= next_empty_commit_) {
     next_empty_commit_ = core_.context.now() + tuning_.patience;
     core_.engine.applier().submit({Commit()}, [](const std::vector<CommitResult>& /*results*/) {});
   }

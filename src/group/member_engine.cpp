@@ -59,7 +59,7 @@ MemberEngine::MemberEngine(Environment environment, Scheduler& scheduler, Replic
       Applier::Hooks{.store = [this]() -> Store& { return store(); },
                      .propose = [this](EntryPtr entry) { listener_.propose(std::move(entry)); },
                      .published = published,
-.needs_room = [this](bool stalled) { give_room(stalled); }});
+                     .needs_room = [this](bool stalled) { give_room(stalled); }});
   applier_->admit(false);
   applier_->measure_ids();
   seal();

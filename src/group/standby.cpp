@@ -23,9 +23,10 @@ void Standby::take(const Contact& from, const Append& append) {
   primary_serves_ = append.serving;
   primarys_ids_ = append.ids;
   // What it is applying counts against its room only until then.
-  const bool applying =
-      core_.applied() < core_.committed() && !core_.engine.applier().trouble() && !copy_ && !core_.log.state().copying;
-  withheld_since_ = append.withholds && !applying ? withheld_since_.value_or(heard_) : std::optional<Instant>();
+  const bool applying = core_.applied() < core_.committed() && !core_.engine.applier().trouble() && !copy_ &&
+                        !core_.log.state().copying;
+  withheld_since_ =
+      append.withholds && !applying ? withheld_since_.value_or(heard_) : std::optional<Instant>();
   review_room();
   if (append.needs_room || core_.starved()) core_.engine.give_room(true);
   if (append.ids_since > core_.log.state().ids_since)
@@ -115,7 +116,7 @@ void Standby::answer() {
                       .trouble = trouble ? trouble->what() : "",
                       .no_space = trouble && trouble->code() == Code::kNoSpace,
                       .room = room - std::min(room, unapplied),
-.ids = ids_.own()});
+                      .ids = ids_.own()});
 }
 
 void Standby::advance() {
@@ -157,7 +158,8 @@ void Standby::stop_copy() {
 
 bool Standby::needs_copy() const {
   const auto trouble = core_.engine.applier().trouble();
-  return out_of_reach_ || core_.starved() || core_.log.state().copying || (trouble && trouble->code() == Code::kCorrupt);
+  return out_of_reach_ || core_.starved() || core_.log.state().copying ||
+         (trouble && trouble->code() == Code::kCorrupt);
 }
 
 // What it cannot free for the next entry, later commits may have freed, and a copy goes straight to those.

@@ -10,7 +10,8 @@ namespace tidemark::group {
 class Standby {
  public:
   // `current_at` is when its data was last known to be the newest.
-  Standby(Core& core, IdExchange& ids, Instant current_at) : core_(core), ids_(ids), current_at_(current_at) {}
+  Standby(Core& core, IdExchange& ids, Instant current_at)
+      : core_(core), ids_(ids), current_at_(current_at) {}
   // Before it is dropped.
   void stop_copy();
 

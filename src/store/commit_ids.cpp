@@ -202,9 +202,10 @@ size_t CommitIds::recall(const IdOutcomes& outcomes) {
 
 HeldIds CommitIds::held(Version tip, size_t record_bytes) const {
   HeldIds ids{reach(tip)};
-  window_.store_again(1 + record_bytes / IdWindow::kSlotBytes, [&](Version before, Bytes stored, Version /*newest*/) {
-    ids.records.push_back(record_head(before) += stored);
-  });
+  window_.store_again(1 + record_bytes / IdWindow::kSlotBytes,
+                      [&](Version before, Bytes stored, Version /*newest*/) {
+                        ids.records.push_back(record_head(before) += stored);
+                      });
   return ids;
 }
 
@@ -219,12 +220,13 @@ void CommitIds::merge(const HeldIds& others, Version tip) {
   };
   for (const std::string& record : others.records) {
     for (const auto& [id, outcome] : read(record, tip).in_order_) {
- gained = gained || !window_.find(id);
- add(id, outcome);
-}
+      gained = gained || !window_.find(id);
+      add(id, outcome);
+    }
   }
-  window_.store_again(kMostUnsavedBytes / IdWindow::kSlotBytes,
-                      [&](Version before, Bytes stored, Version /*newest*/) { IdWindow::read(before, stored, add); });
+  window_.store_again(
+      kMostUnsavedBytes / IdWindow::kSlotBytes,
+      [&](Version before, Bytes stored, Version /*newest*/) { IdWindow::read(before, stored, add); });
   merged.return_to(newest, nullptr);
 
   const Version since = complete_since();
@@ -261,7 +263,8 @@ void CommitIds::save_again() {
 
 CommitIds::Capture CommitIds::capture() {
   piled_up_ = false;
-  Capture capture{std::exchange(to_save_again_, {}), std::max(complete_since(), merged_before_), std::exchange(cleared_, false)};
+  Capture capture{std::exchange(to_save_again_, {}), std::max(complete_since(), merged_before_),
+                  std::exchange(cleared_, false)};
   if (!unsaved_.empty()) capture.records.push_back({std::exchange(unsaved_, {}), window_.newest()});
   return capture;
 }

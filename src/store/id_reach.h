@@ -12,7 +12,7 @@ namespace tidemark {
 struct IdReach {
   Version since = 0;  // as CommitIds::complete_since()
   Version tip = 0;
-  bool full = false;  // it has as many as it ever keeps
+  bool full = false;   // it has as many as it ever keeps
   uint64_t gains = 0;  // merges in this run that brought ids, but could not lower `since`
 
   // Whether it would gain by the ids of a store that has them all from that version on.

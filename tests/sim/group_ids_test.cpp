@@ -116,7 +116,8 @@ TEST_F(GroupIds, OneThatWinsAfterAStartOnAShortDiskFirstTakesThoseOfTheOthers) {
 
 TEST_F(GroupIds, AResendWaitsForTheMemberThatIsDownAndHasItsId) {
   for (const bool needs_copy : {false, true}) {
-    if (needs_copy) settings.group.kept_bytes = settings.group.window_bytes = settings.group.piece_bytes = 2000;
+    if (needs_copy)
+      settings.group.kept_bytes = settings.group.window_bytes = settings.group.piece_bytes = 2000;
     Region& region = begin();
     Machine& old = *region.primary();
     const Version version = leave_it_to_one(region, old);
@@ -149,7 +150,8 @@ TEST_F(GroupIds, OnceNoMemberHasThemNothingWaits) {
     Machine& old = *region.primary();
     const Version version = leave_it_to_one(region, old);
     if (removed) {
-      EXPECT_TRUE(await<void>([&](auto done) { region.primary()->node()->remove_member(old.name, std::move(done)); }));
+      EXPECT_TRUE(await<void>(
+          [&](auto done) { region.primary()->node()->remove_member(old.name, std::move(done)); }));
     } else {
       old.disk.remove_tree(kDataDirectory);
       region.start(old);

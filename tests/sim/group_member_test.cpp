@@ -10,6 +10,16 @@ using testing::HasSubstr;
 
 class Member : public Group {
  protected:
+  static void start_as_clone(Region& region, Machine& clone, const Machine& original) {
+    clone.disk.copy_tree(original.disk, "/", "/");
+    clone.is_primary = true;
+    clone.coordinator = &region.coordinator;
+    clone.options.name = original.options.name;
+    clone.options.fleet_listen = clone.options.advertise = clone.address();
+    clone.start();
+    region.run_for(3s);
+    EXPECT_THAT(clone.status().state_reason, HasSubstr("it is a clone"));
+  }
   void goes_on(Region& region) {
     become_whole();
     const Version before = region.acknowledged();
@@ -191,35 +201,7 @@ TEST_F(Member, ACloneOfARunningMemberIsRefusedAndCastsNoVote) {
     Machine& other = *region.standbys().front();
     Machine& original = of_primary ? old : other;
     Machine clone("clone", settings, region.scheduler, region.network, 1, [](Machine& /*ran*/) {});
-    clone.disk.copy_tree(original.disk, "/", "/");
-    clone.is_primary = true;
-    clone.coordinator = &region.coordinator;
-    clone.options.name = original.options.name;
-    clone.options.fleet_listen = clone.options.advertise = clone.address();
-    clone.start();
-    region.run_for(3s);
-    EXPECT_THAT(clone.status().state_reason, HasSubstr("it is a clone"));
-
-    // Nor does it answer for the original once that is silent, before or after a restart.
-    for (const bool restarts : {false, true}) {
-      if (of_primary) break;
-      if (restarts) clone.stop(Stop::kPowerLoss);
-      region.network.isolate(behind.name);
-      region.network.isolate(other.name);
-      region.run_for(100ms);
-      if (restarts) clone.start();
-      const Version before = region.acknowledged();
-      region.run_for(3s);
-      EXPECT_EQ(region.acknowledged(), before);
-      region.network.heal();
-      ASSERT_TRUE(region.run_until([&] {
-        const auto level = [&](Machine& each) { return each.status().label.version > before + 100; };
-        return region.primary() != nullptr && std::ranges::all_of(region.members, level);
-      }));
-      ASSERT_TRUE(await<std::string>(
-          [&](auto done) { region.primary()->node()->switchover(old.name, std::move(done)); })) << region.describe();
-      region.run_for(2s);
-    }
+    start_as_clone(region, clone, original);
 
     region.stop(behind, Stop::kKill);
     region.run_for(3s);
@@ -232,6 +214,25 @@ TEST_F(Member, ACloneOfARunningMemberIsRefusedAndCastsNoVote) {
     clone.stop(Stop::kKill);
     region.start(old);
     region.start(other);
+    goes_on(region);
+  }
+}
+
+TEST_F(Member, ARefusedCloneDoesNotAnswerForItsSilentOriginal) {
+  for (const bool restarts : {false, true}) {
+    Region& region = begin();
+    const std::vector<Machine*> standbys = region.standbys();
+    Machine clone("clone", settings, region.scheduler, region.network, 1, [](Machine& /*ran*/) {});
+    start_as_clone(region, clone, *standbys.front());
+    if (restarts) clone.stop(Stop::kPowerLoss);
+    for (const Machine* standby : standbys) region.network.isolate(standby->name);
+    region.run_for(1s);
+    if (restarts) clone.start();
+    const Version before = region.acknowledged();
+    region.run_for(5s);
+    EXPECT_EQ(region.acknowledged(), before);
+    clone.stop(Stop::kKill);
+    region.network.heal();
     goes_on(region);
   }
 }
