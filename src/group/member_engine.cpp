@@ -151,6 +151,7 @@ void MemberEngine::commit(std::vector<Commit> commits, CommitDone done) {
       if (since && sealed->position.lineage->point_at(*since).none()) commit.set_since(0);
     }
   }
+  for (const Commit& commit : commits) ids_to_share_.note(commit);
   applier_->submit(std::move(commits), std::move(done));
 }
 
@@ -204,8 +205,10 @@ void MemberEngine::seal_current(Done<SealedPtr> done) {
 // A standby seals too, so that it has no pages left to hash when it takes over.
 void MemberEngine::seal() {
   SnapshotPtr snapshot = store().current();
-  if (const SealedPtr last = newest(); snapshot->version() == 0 || (last && last->snapshot == snapshot))
-    return;
+  if (snapshot->version() == 0) return;
+  shared_ids().share(ids_to_share_.pick(store().take_ids_without_since(snapshot->version())),
+                     *lineage_of(snapshot->label()), key_);
+  if (const SealedPtr last = newest(); last && last->snapshot == snapshot) return;
   seal_pace_.begin(*snapshot, environment().clock.now());
   Position position = position_of(*snapshot, database_key(), *lineage_of(snapshot->label()));
   position.header.sign(key_);

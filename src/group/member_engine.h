@@ -3,6 +3,7 @@
 #pragma once
 
 #include "group/applier.h"
+#include "group/ids_to_share.h"
 #include "group/member_files.h"
 #include "group/page_holders.h"
 #include "replica/primary/follower_notes.h"
@@ -115,6 +116,7 @@ class MemberEngine final : public Primary {
   const PrimaryKey key_;
   FollowerNotes notes_;
   PageHolders page_holders_;
+  IdsToShare ids_to_share_;
   std::unique_ptr<Executor> sealer_;
   std::unique_ptr<Executor> files_writer_;
   Alarm seal_alarm_;
