@@ -36,6 +36,7 @@ struct FleetContext {
   mutable uint64_t id = 0;  // 0 on a primary. A follower that turns out to be a clone changes it.
   std::string name;
   mutable Revocations revoked;  // that the node enforces; only its RevocationFile changes them
+  mutable std::function<void(Bytes)> take_revocations = [](Bytes) {};  // its RevocationFile::merge
 
   [[nodiscard]] Instant now() const { return environment.clock.now(); }
   // Whether a node with that cache reads its disk for many of the pages that it needs.

@@ -29,25 +29,26 @@ class PrimaryNode final : public ReplicaNode {
   }
 
   void issue_token(std::string name, Done<std::string> done) override {
-    once_serving(std::move(done), [this, name = std::move(name)] { return root_.issue(name); });
+    once_serving(std::move(done), [this, name = std::move(name)](auto& done) { done(root_.issue(name)); });
   }
 
   void revoke_token(std::string name, Done<void> done) override {
-    once_serving(std::move(done), [this, name = std::move(name)] {
+    once_serving(std::move(done), [this, name = std::move(name)](auto& done) {
       root_.revoke(name);
-      return std::expected<void, Error>();
+      root_.when_revocations_saved(std::move(done));
     });
   }
 
   void forget_follower(const std::string& name_or_id, Done<void> done) override {
     context().loop.post([this, name = name_or_id, done = std::move(done)]() mutable {
-      root_.forget_follower(name, std::move(done));
+      // One that is mending its log may be waiting for just that follower.
+      if (primary_.mending() != nullptr) return root_.forget_follower(name, std::move(done));
+      once_serving(std::move(done), [this, name](auto& done) { root_.forget_follower(name, std::move(done)); });
     });
   }
 
   void forget_old_primary(Done<void> done) override {
-    context().loop.post(
-        [this, done = std::move(done)]() mutable { root_.forget_old_primary(std::move(done)); });
+    once_serving(std::move(done), [this](auto& done) { root_.forget_old_primary(std::move(done)); });
   }
 
   void hand_over(std::move_only_function<void(std::vector<std::string>)> done) override {
@@ -61,18 +62,22 @@ class PrimaryNode final : public ReplicaNode {
   }
 
  private:
-  // As on_loop(). No node would hear of what a fenced primary does, and one that is starting may turn out to
-  // be fenced.
+  // Runs `work` on the fleet's loop. It ends `done`, or throws before it has taken that. No node would hear of
+  // what a fenced primary does, and one that is starting may turn out to be fenced.
   template <class T, class Work>
   void once_serving(Done<T> done, Work work) {
     constexpr Duration kPatience = std::chrono::seconds(5);
-    primary_.wait_version(
-        0, kPatience, [this, done = std::move(done), work = std::move(work)](const auto& /*label*/) mutable {
-          on_loop(std::move(done), [this, work = std::move(work)] {
-            primary_.view();
-            return work();
-          });
-        });
+    auto run = [this, done = std::move(done), work = std::move(work)]() mutable {
+      try {
+        primary_.view();
+        work(done);
+      } catch (const Error& error) {
+        done(std::unexpected(error));
+      }
+    };
+    primary_.wait_version(0, kPatience, [this, run = std::move(run)](const auto& /*label*/) mutable {
+      context().loop.post(std::move(run));
+    });
   }
 
   Primary& primary_;

@@ -18,8 +18,10 @@ class RevocationFile {
 
   // Each is called, later, when the list has grown.
   void on_growth(std::function<void()> listener) { listeners_.push_back(std::move(listener)); }
-  // Throws Error if it cannot be made durable now. It holds all the same.
+  // It holds at once, and is saved soon. Throws kInvalid for a bad name.
   void revoke(std::string_view name, const PrimaryKey& key);
+  // Ends when the present list is durable, or a try to make it so has failed.
+  void when_saved(Done<void> done);
   // Throws Error(kCorrupt) for a list that the primary did not sign.
   void merge(Bytes list);
 
@@ -27,19 +29,24 @@ class RevocationFile {
   [[nodiscard]] bool covers(const Identity& identity) const { return list_.covers(identity); }
   // Does nothing while the list is empty.
   void send_to(Link& link) const;
+  // The same for a caller that will not be welcomed. One of an older protocol would take that for an error.
+  void send_to_caller(Link& link) const;
 
  private:
   void publish();
-  // If it throws, it is tried again later.
+  // On a worker, since a disk may hang. It is tried again until it works.
   void save();
-  void try_to_save();
-  void retry_later();
+  void finish_save(size_t names, const std::expected<void, Error>& result);
+  bool write_now();
 
   const FleetContext& context_;
   const SavedRevocations saved_;
   Revocations& list_;
-  bool unsaved_ = false;
+  size_t saved_names_ = 0;  // the list only grows
+  bool saving_ = false;
+  bool failed_ = false;
   bool retrying_ = false;
+  std::vector<std::pair<size_t, Done<void>>> awaiting_save_;  // with how many names each needs saved
   Message frame_;
   std::vector<std::function<void()>> listeners_;
 };

@@ -17,6 +17,7 @@ class Root final : private Upstream {
   std::string issue(std::string_view name);
   // As RevocationFile::revoke.
   void revoke(std::string_view name) { revocations_.revoke(name, primary_.key()); }
+  void when_revocations_saved(Done<void> done) { revocations_.when_saved(std::move(done)); }
   [[nodiscard]] bool revoked(const Identity& identity) const { return revocations_.covers(identity); }
   [[nodiscard]] const Revocations& revocations() const { return revocations_.list(); }
   [[nodiscard]] Mender& mender() { return mender_; }

@@ -69,6 +69,7 @@ void StartMender::receive(uint64_t serial, const Message& message) try {
   }
   if (auto* reply = std::get_if<RepairReply>(&frame)) handle(*reply);
   if (auto* reply = std::get_if<MendReply>(&frame)) handle(*reply);
+  if (const auto* revoked = std::get_if<Revoked>(&frame)) revocations_.merge(revoked->list);
 } catch (const Error& error) {
   spdlog::warn("closed a fleet link: {}", error.what());
   dismiss(serial);

@@ -29,6 +29,7 @@ void Inquiry::received(Call& /*call*/, Frame& frame, const Message& /*message*/)
     if (refusal->code == Code::kLoading) fail(refusal->code, "it is not ready");
     return end(std::nullopt);
   }
+  if (const auto* revoked = std::get_if<Revoked>(&frame)) context_.take_revocations(revoked->list);
   auto* answer = std::get_if<Answer>(&frame);
   if (answer == nullptr) return;
   if (answer->position && !answer->position->authentic(context_.replica.database_key())) {
