@@ -13,6 +13,7 @@
 
 #include "io/descriptor_reserve.h"
 #include "io/file_guard.h"
+#include "io/forks.h"
 #include "io/prefetcher.h"
 #include "io/residency.h"
 
@@ -49,7 +50,7 @@ class PosixFile final : public File {
   PosixFile(const PosixFile&) = delete;
   ~PosixFile() override {
     prefetcher_.stop();
-    // A forked child shares the lock, so closing alone would not free it.
+    // A child that is about to exec shares the lock, so closing alone would not free it.
     if (locked_) ::flock(fd_, LOCK_UN);
     if (guarded_) --guarded_->writers;
   }
@@ -151,7 +152,7 @@ class PosixFile final : public File {
 
   bool try_lock() override {
     if (TEMP_FAILURE_RETRY(::flock(fd_, LOCK_EX | LOCK_NB)) == 0) {
-      locked_ = true;
+      locked_.emplace(fd_);
       if (guard_ != nullptr && !guarded_) guarded_ = guard_->open(path_, true, [] {});
       return true;
     }
@@ -196,7 +197,7 @@ class PosixFile final : public File {
   Prefetcher prefetcher_{fd_};
   std::atomic<bool> refuses_nowait_ = false;
   Residency residency_{fd_};
-  bool locked_ = false;
+  std::optional<KeptFromChildren> locked_;
 };
 
 class PosixDisk final : public Disk {
