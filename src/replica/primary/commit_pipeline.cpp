@@ -319,7 +319,9 @@ void CommitPipeline::refuse(Entries& batch, const Error& why) {
 }
 
 void CommitPipeline::wait_for_room(Lock& lock, Entries batch) {
-  hooks_.needs_room(room_wait_.stalled());
+  const auto first = std::ranges::find_if_not(batch, &Entry::answered);
+  hooks_.needs_room(room_wait_.stalled() &&
+                    (first == batch.end() || RoomWait::could_fit(store_, (*first)->unanswered().front())));
   const bool helped = store_.maintain();
   helped_ |= helped;
   lock.lock();
