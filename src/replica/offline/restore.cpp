@@ -14,6 +14,7 @@
 #include "replica/saved_revocations.h"
 #include "replica/start_up.h"
 #include "replica/stored_history.h"
+#include "store/directory.h"
 
 namespace tidemark {
 namespace {
@@ -320,7 +321,8 @@ Restored restore_from(Environment environment, const ReplicaOptions& options, Ba
       primary ? stopped.jumped(*position.lineage, stopped.plan_jump(position.version()), restore_id)
               : label_for(backup.key(), position, restore_id);
   if (primary && checks.approve) checks.approve(stopped.plan(position));
-  if (stopped.has_store()) backup.verify(environment, options.state_directory);
+  // Pages without their headers may yet be put right.
+  if (stopped.has_store() || environment.disk.exists(options.directory / kDataFile)) backup.verify(environment, options.state_directory);
   if (!primary) stopped.disown_old_list();
   stopped.fill(backup, label);
   return stopped.testify(primary, position.version());
