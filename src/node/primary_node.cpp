@@ -43,7 +43,8 @@ class PrimaryNode final : public ReplicaNode {
     context().loop.post([this, name = name_or_id, done = std::move(done)]() mutable {
       // One that is mending its log may be waiting for just that follower.
       if (primary_.mending() != nullptr) return root_.forget_follower(name, std::move(done));
-      once_serving(std::move(done), [this, name](auto& done) { root_.forget_follower(name, std::move(done)); });
+      once_serving(std::move(done),
+                   [this, name](auto& done) { root_.forget_follower(name, std::move(done)); });
     });
   }
 
@@ -62,8 +63,8 @@ class PrimaryNode final : public ReplicaNode {
   }
 
  private:
-  // Runs `work` on the fleet's loop. It ends `done`, or throws before it has taken that. No node would hear of
-  // what a fenced primary does, and one that is starting may turn out to be fenced.
+  // Runs `work` on the fleet's loop. It ends `done`, or throws before it has taken that. No node would hear
+  // of what a fenced primary does, and one that is starting may turn out to be fenced.
   template <class T, class Work>
   void once_serving(Done<T> done, Work work) {
     constexpr Duration kPatience = std::chrono::seconds(5);

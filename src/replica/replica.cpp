@@ -234,7 +234,7 @@ std::expected<void, Error> Replica::graft(const Damage& damage, const std::vecto
     graft_repair(*store_, damage, chunks);
     store_->sync();
     refresh_newest();
-    ++repairs_;
+    count_repairs(1);
     spdlog::info("repaired a damaged page from a sound copy");
     const bool outline = !damage.is_value && stands_alone(chunks.front());
     if (outline) store_->look_for_damage(damage.range.low, kNeighbourPages);
@@ -246,6 +246,11 @@ std::expected<void, Error> Replica::graft(const Damage& damage, const std::vecto
   } catch (const Error& error) {
     return std::unexpected(error);
   }
+}
+
+void Replica::count_repairs(uint64_t ranges) {
+  if (ranges > 0) hold_budget_.lend_to_pins(store_->current());
+  repairs_ += ranges;
 }
 
 size_t Replica::strike_off(const Damage& mended) {

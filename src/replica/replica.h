@@ -128,7 +128,8 @@ class Replica {
   void review_damage();
   // For status(), which must not wait for the disk.
   void look_for_abandoned_file();
-  void count_repairs(uint64_t ranges) { repairs_ += ranges; }
+  // Once the current version has them mended.
+  void count_repairs(uint64_t ranges);
 
  private:
   // Returns how many pages are left.

@@ -68,7 +68,9 @@ void RevocationFile::save() {
         saved_.write(list);
         return true;
       },
-      [this, names](const std::expected<bool, Error>& saved) { finish_save(names, saved ? std::expected<void, Error>() : std::unexpected(saved.error())); });
+      [this, names](const std::expected<bool, Error>& saved) {
+        finish_save(names, saved ? std::expected<void, Error>() : std::unexpected(saved.error()));
+      });
 }
 
 void RevocationFile::finish_save(size_t names, const std::expected<void, Error>& result) {

@@ -322,7 +322,8 @@ Restored restore_from(Environment environment, const ReplicaOptions& options, Ba
               : label_for(backup.key(), position, restore_id);
   if (primary && checks.approve) checks.approve(stopped.plan(position));
   // Pages without their headers may yet be put right.
-  if (stopped.has_store() || environment.disk.exists(options.directory / kDataFile)) backup.verify(environment, options.state_directory);
+  if (stopped.has_store() || environment.disk.exists(options.directory / kDataFile))
+    backup.verify(environment, options.state_directory);
   if (!primary) stopped.disown_old_list();
   stopped.fill(backup, label);
   return stopped.testify(primary, position.version());

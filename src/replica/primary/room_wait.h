@@ -23,7 +23,8 @@ class RoomWait {
   }
   // Whether the store's own work brings no more room.
   [[nodiscard]] bool stalled() const { return began_ && clock_.now() - progressed_ >= kWithoutProgress / 2; }
-  // Whether the commit might fit once all old versions and all waste were gone. If not, no pin should end for it.
+  // Whether the commit might fit once all old versions and all waste were gone. If not, no pin should end for
+  // it.
   [[nodiscard]] static bool could_fit(const Store& store, const Commit& commit) {
     const StoreStats stats = store.stats();
     const uint64_t reclaimable = stats.file_bytes - std::min(stats.file_bytes, stats.used_bytes);

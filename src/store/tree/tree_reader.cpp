@@ -32,7 +32,7 @@ bool needs_siblings(const Page& leaf, const Operation& operation, Geometry geome
 // `key` is one that the other tree's page or value is for.
 std::optional<Ref> TreeReader::find_same(const Ref& other, Bytes key) const {
   Ref ref = root_;
-  while (ref.birth != other.birth || hash_of(ref) != other.hash) {
+  while (ref.birth != other.birth || hash_of(ref) != hash_of(other)) {
     const PageHandle page = load(ref, {key, {}});
     if (page->is_interior()) {
       ref = page->ref(page->child_for(key));
@@ -41,7 +41,7 @@ std::optional<Ref> TreeReader::find_same(const Ref& other, Bytes key) const {
     const size_t index = page->lower_bound(key);
     if (!page->holds(index, key) || !page->cell(index).large()) return {};
     ref = page->cell(index).ref;
-    if (hash_of(ref) != other.hash) return {};
+    if (hash_of(ref) != hash_of(other)) return {};
     break;
   }
   return ref;
