@@ -50,6 +50,19 @@ void remember(Disk& disk, const ReplicaOptions& options, const JumpPlan& plan, c
   if (known != plan.known) write_known_fleet(disk, options.directory, known);
 }
 
+// A relay tells its followers at once. One that it still hears after the limit on silence has heard it too.
+void ask_relays_who_was_told(const FleetAccess& fleet, const JumpPlan& plan, Announcement::Outcome& outcome) {
+  Clock& clock = fleet.environment.clock;
+  const Instant settled = clock.now() + FleetTuning().silence_limit;
+  fleet.wait_until([&] { return clock.now() >= settled; });
+  Findings after = survey_fleet(fleet, plan);
+  std::ranges::move(after.hearsay, std::back_inserter(outcome.told));
+  for (const auto& [id, caller] : after.callers) {
+    if (!after.called_here.contains(id) || caller.held.version >= plan.kept.lineage->latest_jump())
+      outcome.missed.erase(id);
+  }
+}
+
 }  // namespace
 
 Findings survey_fleet(const FleetAccess& fleet, const JumpPlan& plan, std::vector<std::string> peers) {
@@ -135,15 +148,21 @@ Restored complete_promotion(const FleetAccess& fleet, const ReplicaOptions& opti
   Promoted promoted = promote_directory(fleet.environment, options, key);
   Announcement::Outcome outcome;
   std::atomic<bool> finished = false;
-  run_on_a_loop<Announcement>(fleet, finished, promoted.jump,
-                              read_known_fleet(fleet.environment.disk, options.directory), prepared.findings,
-                              fleet.patience, [&](Announcement::Outcome reached) {
+  const KnownFleet known = read_known_fleet(fleet.environment.disk, options.directory);
+  run_on_a_loop<Announcement>(fleet, finished, promoted.jump, known, prepared.findings, fleet.patience,
+                              [&](Announcement::Outcome reached) {
                                 outcome = std::move(reached);
                                 finished = true;
                               });
   // All but its own jump.
   Kept kept = Kept::all_of(promoted.jump);
   kept.followed = promoted.from;
+  const bool must_tell_all = prepared.findings.list.synchronous && !prepared.overruled;
+  if (must_tell_all && !outcome.missed.empty()) {
+    ask_relays_who_was_told(
+        fleet, {.key = key.public_key(), .kept = kept, .known = known, .revoked = prepared.findings.revoked},
+        outcome);
+  }
   if (const std::string fed = holders_beyond(kept, outcome.told); !fed.empty() && !prepared.overruled) {
     fail(Code::kConflict,
          "{} was promoted at version {}, but the old primary has run again meanwhile, and {}. Stop it, and "
@@ -151,16 +170,17 @@ Restored complete_promotion(const FleetAccess& fleet, const ReplicaOptions& opti
          "that follower with --force to keep those commits; or start this node to abandon them",
          options.directory.string(), promoted.from, fed);
   }
-  if (outcome.untold == 0) return promoted;
-  if (prepared.findings.list.synchronous && !prepared.overruled) {
+  const size_t untold = outcome.untold + (must_tell_all ? outcome.missed.size() : 0);
+  if (untold == 0) return promoted;
+  if (must_tell_all) {
     fail(Code::kConflict,
          "{} was promoted at version {}, but {} followers that had answered could not be told, and may still "
          "confirm commits for the old primary. Start them and promote again; or make sure that the old "
          "primary is stopped for good, and start this node",
-         options.directory.string(), promoted.from, outcome.untold);
+         options.directory.string(), promoted.from, untold);
   }
   spdlog::warn("{} nodes that had answered could not be told of the promotion, so start this one soon",
-               outcome.untold);
+               untold);
   return promoted;
 }
 

@@ -178,7 +178,6 @@ class SuccessionRule : public Fleet, public testing::WithParamInterface<unsigned
     take_down(heir);
     network.set_protocol(heir.name, kFleetProtocol);
     std::optional<Version> from;
-    bool untold = false;
     try {
       const FleetAccess fleet = access_from(heir);
       const Prepared prepared = prepare_promotion(fleet, heir.options, {});
@@ -187,11 +186,9 @@ class SuccessionRule : public Fleet, public testing::WithParamInterface<unsigned
       note(fmt::format("promoting {} passes at version {}", heir.name, prepared.reached));
     } catch (const Error& error) {
       note(fmt::format("promoting {} is refused: {}", heir.name, error.what()));
-      untold = std::string_view(error.what()).contains("could not be told");
     }
     stop(heir);
-    // The error says to promote again.
-    return untold ? try_promoting(heir) : from;
+    return from;
   }
 
   bool restores(Host& host) {

@@ -60,6 +60,11 @@ void FleetList::tick() {
 void FleetList::lead(bool synchronous) {
   leads_ = true;
   if (known_.list.mark.edition == 0) recall_membership();
+  // The last run may have closed its list without being able to save that.
+  const bool away_excused =
+      !known_.list.closed && !known_.list.synchronous && known_.primary_heard_unix_ms == 0 &&
+      known_.list.mark.edition != 0 &&
+      std::ranges::any_of(known_.list.followers, [](const auto& each) { return !each.second.away; });
   known_.list.synchronous = synchronous;
   known_.list.closed = false;
   known_.outlived_primary = false;
@@ -70,7 +75,7 @@ void FleetList::lead(bool synchronous) {
   for (auto& [id, follower] : known_.list.followers) {
     // A list that lacks one of the old primary's newcomers has this node, and so leads to that one.
     if (promoted) follower.newcomer = false;
-    if (follower.replaced) follower.newcomer = true;
+    if (follower.replaced || (follower.away && away_excused)) follower.newcomer = true;
     if (follower.away || follower.replaced) {
       follower.away = true;
       away_since_[id] = version;
@@ -265,7 +270,11 @@ void FleetList::close(bool heard, Task done) {
     }
   }
   when_saved([this, done = std::move(done)](const std::expected<void, Error>& saved) mutable {
-    if (saved && leads_) {
+    // A node that has stopped writing excuses only those whom its next run will take for newcomers.
+    const auto is_known = [&](const auto& each) {
+      return !each.second.away || saved_away_.contains(each.first);
+    };
+    if (leads_ && (saved || std::ranges::all_of(known_.list.followers, is_known))) {
       known_.list.closed = true;
       known_.list.as_of = context_.replica.status().label.version;
       ++known_.list.mark.serial;
@@ -446,6 +455,10 @@ void FleetList::save_if_due() {
   next_save_ = context_.now() + context_.tuning.report_interval;
   std::optional<Membership> members = leads_ ? std::optional(membership_of(known_.list)) : std::nullopt;
   if (std::exchange(saved_membership_, members) == members) members.reset();
+  std::set<uint64_t> away;
+  for (const auto& [id, follower] : known_.list.followers) {
+    if (leads_ && follower.away) away.insert(away.end(), id);
+  }
   context_.offload(
       context_.workers,
       [&context = context_, known = known_, members = std::move(members), &testify = testify_,
@@ -455,8 +468,10 @@ void FleetList::save_if_due() {
         if (testify && known.list.synchronous && known.list.mark != ListMark()) testify(known.list.mark);
         return revision;
       },
-      [this, revision = revision_, mark = known_.list.mark](const std::expected<uint64_t, Error>& saved) {
+      [this, revision = revision_, mark = known_.list.mark,
+       away = std::move(away)](const std::expected<uint64_t, Error>& saved) {
         saving_ = false;
+        if (saved) saved_away_ = away;
         saved ? note_saved(revision, mark) : saved_membership_.reset();
         if (!std::exchange(save_failed_, !saved) && !saved)
           spdlog::warn("cannot save the list of the fleet's members yet: {}", saved.error().what());

@@ -131,6 +131,7 @@ class FleetList {
   ListMark new_id_mark_;
   Version new_id_version_ = 0;
   std::set<uint64_t> outlived_new_id_;
+  std::set<uint64_t> saved_away_;  // in the list that was last saved
   Instant next_review_;
   bool reports_unsaved_ = false;
   Instant next_reports_save_;

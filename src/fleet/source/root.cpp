@@ -40,7 +40,8 @@ std::string Root::issue(std::string_view name) {
 
 void Root::feed(const std::string& address) {
   FleetList& list = source_.fleet_list();
-  if (list.known().damaged) {
+  // Its file is damaged or missing, or the directory is from 0.1.0.
+  if (list.known().list.mark.edition == 0) {
     for (const FollowerNote& note : primary_.notes()) list.recall(note.follower_id, note.name);
   }
   list.lead(sync_followers_ > 0);

@@ -1,5 +1,6 @@
 #include "fleet/uplink/announcement.h"
 
+#include "fleet/tuning.h"
 #include "fleet/uplink/inquiry.h"
 
 namespace tidemark {
@@ -8,7 +9,9 @@ Announcement::Announcement(Environment environment, Network& network, Executor& 
                            const KnownFleet& known, const Findings& findings, Duration patience,
                            std::move_only_function<void(Outcome)> done)
     : jump_(std::move(jump)), done_(std::move(done)), awaited_callers_(findings.called_here) {
+  for (const auto& [id, caller] : findings.callers) outcome_.missed.insert(id);
   for (const auto& [address, node] : findings.answered) {
+    outcome_.missed.erase(node.id);
     awaited_[address] = node.name;
     awaited_callers_.erase(node.id);
   }
@@ -18,6 +21,11 @@ Announcement::Announcement(Environment environment, Network& network, Executor& 
     for (const auto& [address, name] : awaited_)
       calls_[address] = Call::dial(network, loop, environment.clock, address, Approach::kPromoting, *this);
     loop.post_after(patience, [this] { finish(true); });
+    // One that has not called by then has settled below a relay.
+    loop.post_after(3 * FleetTuning().silence_limit, [this] {
+      awaited_callers_.clear();
+      finish(false);
+    });
     finish(false);
   });
 }
@@ -42,7 +50,8 @@ void Announcement::closed(Call& call, const Error& /*error*/) {
 
 Refusal Announcement::greet(const Hello& hello) {
   const FollowerReport& caller = hello.follower;
-  if (awaited_callers_.erase(caller.row.id) > 0)
+  awaited_callers_.erase(caller.row.id);
+  if (outcome_.missed.erase(caller.row.id) > 0)
     outcome_.told.push_back({caller.row.name, caller.progress.held});
   finish(false);
   return {Code::kLoading, "that node has been promoted, and has not started yet", jump_};
@@ -51,7 +60,7 @@ Refusal Announcement::greet(const Hello& hello) {
 void Announcement::finish(bool time_is_up) {
   const size_t missing = awaited_.size() + awaited_callers_.size();
   if (!done_ || (missing > 0 && !time_is_up)) return;
-  outcome_.untold += missing;
+  outcome_.untold += awaited_.size();
   std::exchange(done_, nullptr)(outcome_);
 }
 

@@ -14,7 +14,8 @@ class Announcement final : private Call::Owner {
  public:
   struct Outcome {
     std::vector<Findings::Holder> told;  // with what each had by then
-    size_t untold = 0;
+    size_t untold = 0;                   // of those that were dialled
+    std::set<uint64_t> missed;           // the callers that did not call here, and that a relay may tell
   };
 
   // Runs on `loop`, which must stop before the announcement is destroyed.

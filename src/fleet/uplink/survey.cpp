@@ -185,9 +185,13 @@ void Survey::tick() {
            peers_, [](const auto& each) { return each.second.call && each.second.settled; })) &&
       std::ranges::any_of(
           so_far.unheard(plan_), [](const auto& each) { return each.second.address.empty(); });
+  // A follower that has only just started cannot vouch for its data yet.
+  const bool may_settle =
+      now - began_ < 3 * tuning_.silence_limit &&
+      std::ranges::any_of(found_.callers, [](const auto& each) { return each.second.in_doubt; });
   const bool strangers =
       plan_.expects_strangers && doorway_->open() && now - began_ < 2 * tuning_.silence_limit;
-  if (now > deadline_ || (!awaited && !may_call && !strangers)) {
+  if (now > deadline_ || (!awaited && !may_call && !may_settle && !strangers)) {
     peers_.clear();
     doorway_.reset();
     return done_(std::move(so_far));

@@ -283,6 +283,9 @@ void Uplink::handle(Pulse& pulse) {
     view_.hears_primary_until = now + quiet() + context_.tuning.silence_limit + 4 * call_->round_trip;
   } else {
     pulse.heartbeat.reset();
+    // A promotion must hear from a quiet follower sooner than its next report.
+    if (pulse.follow_state == FollowState::kCutOff && quiet() > Duration())
+      view_.hears_primary_until = std::min(view_.hears_primary_until, now);
   }
   // It is on the running primary's own branch, though the source may have answered before it could say so.
   const Point held = follower_.progress().held;

@@ -12,10 +12,8 @@ std::optional<Position> Uplink::jump_ahead() const {
 }
 
 void Uplink::hear_of(const Position& position) {
-  const SealedPtr newest = follower_.newest();
-  if (!follower_.proofs().take(position, newest ? &newest->position : nullptr)) return;
   // Before any answer, since a promotion relies on that.
-  follower_.proofs().save();
+  if (!follower_.hear_of(position)) return;
   spread_jump();
   if (call_) call_->send(Question{.evidence = {position.header}});
 }

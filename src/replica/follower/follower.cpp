@@ -117,6 +117,24 @@ class FollowerEngine final : public Follower, private Applier::Work {
 
   Proofs& proofs() override { return proofs_; }
 
+  bool hear_of(const Position& position) override {
+    const SealedPtr own = newest();
+    if (!proofs_.take(position, own ? &own->position : nullptr)) return false;
+    proofs_.save();
+    // The witness needs no room, and outlasts the directory.
+    const Point jump = position.lineage->point_at(position.lineage->latest_jump());
+    try {
+      witness().update([&](WitnessRecord& witnessed) {
+        if (jump.version <= std::max(witnessed.shown.version, witnessed.given_up.version)) return false;
+        witnessed.given_up = jump;
+        return true;
+      });
+    } catch (const Error& error) {
+      spdlog::warn("cannot note a promotion or restore in the witness: {}", error.what());
+    }
+    return true;
+  }
+
   Standing standing() override {
     const auto witnessed = witness().read(database_id_of(database_key()));
     const Point held = progress().held;

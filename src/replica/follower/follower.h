@@ -67,6 +67,8 @@ class Follower : public Replica {
   virtual std::optional<SignedHeader> evidence() = 0;
   // It takes no version that the jump among them abandons.
   virtual Proofs& proofs() = 0;
+  // Takes the position among the proofs, durably. Returns whether it tells of a new jump.
+  virtual bool hear_of(const Position& position) = 0;
   struct Standing {
     Point furthest;         // that it holds or has shown, signed or not
     bool in_doubt = false;  // its directory may be an old copy

@@ -8,7 +8,7 @@ namespace tidemark {
 
 ShowGate::ShowGate(Environment environment, Witness& witness, const DatabaseId& database,
                    const std::optional<Position>& data, uint64_t data_restore_id)
-    : environment_(environment), witness_(witness), nonce_(environment.random.next()) {
+    : environment_(environment), witness_(witness), database_(database), nonce_(environment.random.next()) {
   std::optional<WitnessRecord> witnessed = witness.read(database);
   const Doubt found = doubt_of(witnessed, data);
   knows_last_shown_ = found == Doubt::kNone || found == Doubt::kWasPrimary;
@@ -144,6 +144,13 @@ void ShowGate::take_voucher(const Voucher& voucher, const std::optional<Position
   vouched_current_ = voucher.current;
   nonce_.reset();
   asking_ = false;
+}
+
+bool ShowGate::vouched() const {
+  if (!opened_at_ || nonce_) return false;
+  // A primary that lacks a version of which the witness knows has been replaced, or has lost commits.
+  const Point ahead = witness_.read(database_).value_or(WitnessRecord()).given_up;
+  return ahead.version <= vouched_current_.value_or(Point()).version;
 }
 
 void ShowGate::take_new_id() {

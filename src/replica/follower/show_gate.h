@@ -39,7 +39,8 @@ class ShowGate {
 
   [[nodiscard]] std::optional<uint64_t> nonce() const { return nonce_; }
   [[nodiscard]] uint64_t node_id() const { return node_id_; }
-  [[nodiscard]] bool vouched() const { return opened_at_ && !nonce_; }
+  // Whether the primary may count on it.
+  [[nodiscard]] bool vouched() const;
 
  private:
   struct Mark {
@@ -53,6 +54,7 @@ class ShowGate {
 
   Environment environment_;
   Witness& witness_;
+  const DatabaseId database_;
   uint64_t node_id_ = 0;
   Version started_at_ = 0;  // these two as WitnessRecord's unvouched_start and unvouched_served
   Version first_served_ = 0;
