@@ -55,11 +55,16 @@ void ask_relays_who_was_told(const FleetAccess& fleet, const JumpPlan& plan, Ann
   Clock& clock = fleet.environment.clock;
   const Instant settled = clock.now() + FleetTuning().silence_limit;
   fleet.wait_until([&] { return clock.now() >= settled; });
-  Findings after = survey_fleet(fleet, plan);
-  std::ranges::move(after.hearsay, std::back_inserter(outcome.told));
-  for (const auto& [id, caller] : after.callers) {
-    if (!after.called_here.contains(id) || caller.held.version >= plan.kept.lineage->latest_jump())
-      outcome.missed.erase(id);
+  // One that knows the relays only from the list tries them seldom.
+  while (!outcome.missed.empty() && clock.now() < settled + FleetTuning().drop_limit) {
+    const Instant next = clock.now() + FleetTuning().redial;
+    Findings after = survey_fleet(fleet, plan);
+    std::ranges::move(after.hearsay, std::back_inserter(outcome.told));
+    for (const auto& [id, caller] : after.callers) outcome.missed.erase(id);
+    for (const auto& [address, node] : after.answered) {
+      if (node.held.version >= plan.kept.version) outcome.missed.erase(node.id);
+    }
+    fleet.wait_until([&] { return clock.now() >= next; });
   }
 }
 
@@ -159,9 +164,13 @@ Restored complete_promotion(const FleetAccess& fleet, const ReplicaOptions& opti
   kept.followed = promoted.from;
   const bool must_tell_all = prepared.findings.list.synchronous && !prepared.overruled;
   if (must_tell_all && !outcome.missed.empty()) {
-    ask_relays_who_was_told(
-        fleet, {.key = key.public_key(), .kept = kept, .known = known, .revoked = prepared.findings.revoked},
-        outcome);
+    ask_relays_who_was_told(fleet,
+                            {.key = key.public_key(),
+                             .kept = kept,
+                             .known = known,
+                             .revoked = prepared.findings.revoked,
+                             .jump = promoted.jump},
+                            outcome);
   }
   if (const std::string fed = holders_beyond(kept, outcome.told); !fed.empty() && !prepared.overruled) {
     fail(Code::kConflict,

@@ -150,7 +150,7 @@ Refusal Survey::greet(const Identity& caller, const Hello& hello) {
                               .list = hello.follower.list_held,
                               .in_doubt = hello.follower.doubtful()};
   }
-  return {Code::kLoading, "that node is being promoted or restored"};
+  return {Code::kLoading, "that node is being promoted or restored", plan_.jump};
 }
 
 void Survey::closed(Call& call, const Error& error) {

@@ -19,6 +19,7 @@ struct JumpPlan {
   bool expects_strangers = false;  // followers that its list lacks may call, and are waited for and asked
   KnownFleet known;
   Revocations revoked;
+  std::optional<Position> jump;  // once it is made: whoever calls is told of it
 };
 
 }  // namespace tidemark
