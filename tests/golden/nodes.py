@@ -2,6 +2,7 @@
 
 import gzip
 import hashlib
+import json
 import shutil
 from pathlib import Path
 
@@ -18,6 +19,18 @@ def witness_of(node):
     return node.state_dir / witness_name(node.directory.resolve())
 
 
+def revocations_of(node):
+    """The copy beside the witness, which is named after the directory and the database."""
+    database = witness_of(node).read_bytes()[20:36]
+    name = hashlib.sha256(bytes(node.directory.resolve()) + b"/" + database).hexdigest()[:32]
+    return node.state_dir / f"{name}.revocations"
+
+
+def restore_id_of_follower(release):
+    """Before 0.3.0 every new follower's was 0."""
+    return json.loads((release / "expected.json").read_text()).get("restore_id", 0)
+
+
 def save(node, release, name):
     shutil.copytree(node.directory, release / name)
     for path in list((release / name).iterdir()):
@@ -27,6 +40,8 @@ def save(node, release, name):
     witness = witness_of(node)
     for path in node.state_dir.glob(f"{witness.name}*"):
         shutil.copy(path, release / (name + path.name.removeprefix(witness.stem)))
+    if revocations_of(node).exists():
+        shutil.copy(revocations_of(node), release / f"{name}.revocations")
 
 
 def lay_out(node, release, name=None):
@@ -42,4 +57,6 @@ def lay_out(node, release, name=None):
         seal.unlink()
     for path in release.glob(f"{name}.witness*"):
         shutil.copy(path, node.state_dir / (witness_of(node).stem + path.name.removeprefix(name)))
+    for path in release.glob(f"{name}.revocations"):
+        shutil.copy(path, revocations_of(node))
     return node

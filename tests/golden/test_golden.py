@@ -7,7 +7,7 @@ import pytest
 import redis
 
 from golden.commits import as_csv, contents_after, exported, imported, stage
-from golden.nodes import FILES, lay_out
+from golden.nodes import FILES, lay_out, restore_id_of_follower
 from harness import free_address, wait_until
 
 pytestmark = pytest.mark.parametrize(
@@ -19,7 +19,8 @@ def expect_final_state(node, release):
     expected = json.loads((release / "expected.json").read_text())
     node.wait_version(expected["version"])
     assert node.version() == expected["version"]
-    assert node.info()["root_hash"] == expected["root_hash"]
+    # A primary serves a moment before its first seal.
+    assert wait_until(lambda: node.info()["root_hash"]) == expected["root_hash"]
     assert node.contents() == contents_after(3)
 
 
@@ -56,7 +57,7 @@ def test_a_follower_serves_on_its_witness_alone_and_goes_on_by_delta(lab, old_pr
     expect_final_state(follower.start(), release)
     follower.wait_version(old_primary.start().put({"new": "1"}))
     assert follower.info()["snapshots_applied"] == "0"
-    assert follower.call("VERSION")[1] == 0
+    assert follower.call("VERSION")[1] == restore_id_of_follower(release)
 
 
 def test_a_backup_restores_and_a_delta_file_applies_to_it(lab, old_primary, release):

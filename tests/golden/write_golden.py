@@ -18,6 +18,7 @@ import redis
 from golden.commits import as_csv, conflicting, exported, imported, stage
 from golden.nodes import FILES, lay_out, save
 from harness import BINARY, Lab, wait_until
+from harness.witness import roll_back
 
 
 def commit_stage(primary, number):
@@ -29,6 +30,14 @@ def commit_stage(primary, number):
 def meet_conflict(primary, token):
     with pytest.raises(redis.ResponseError, match="CONFLICT"):
         primary.call(*conflicting(token))
+
+
+def unseal(release):
+    """No copy keeps the time at which a seal was made, so these witnesses name none."""
+    for seal in list(release.rglob("*.seal")):
+        seal.unlink()
+    for witness in release.rglob("*.witness"):
+        roll_back(witness, witness.read_bytes())
 
 
 def write(lab, out):
@@ -56,9 +65,9 @@ def write(lab, out):
         follower.wait_version(version)
     meet_conflict(primary, "logged")
     lab.run("delta", "make", primary.address, out / "ticket", out / "delta")
-    (out / "expected.json").write_text(
-        json.dumps({"version": version, "root_hash": follower.info()["root_hash"]}) + "\n"
-    )
+    info = follower.info()
+    expected = {"version": version, "root_hash": info["root_hash"], "restore_id": int(info["restore_id"])}
+    (out / "expected.json").write_text(json.dumps(expected) + "\n")
     for node in (follower, primary):
         node.kill()
         save(node, out, node.role)
@@ -116,6 +125,20 @@ def write_unfinished(lab, release):
     primary.kill()
 
 
+def write_told(lab, release):
+    """A follower that has heard of a promotion, and has not reached the new primary."""
+    primary = lay_out(lab.primary(name="replaced", start=False), release).start()
+    heir, told = (lab.follower(primary, name=name, relay=True) for name in ("heir", "told"))
+    for node in (heir, told):
+        node.wait_version(primary.version())
+    wait_until(lambda: b"told" in (heir.directory / "fleet").read_bytes())
+    primary.kill()
+    heir.stop()
+    lab.run_on(heir, "promote", "--key-file", primary.key_file, "--force")
+    told.kill()
+    save(told, release, "told")
+
+
 if __name__ == "__main__":
     release = (FILES / sys.argv[1]).resolve()
     release.mkdir()
@@ -123,8 +146,11 @@ if __name__ == "__main__":
         lab = Lab(Path(scratch))
         try:
             write(lab, release)
+            unseal(release)
             write_backup_with_revocations(lab, release)
             write_unfinished(lab, release)
             write_member(lab, release)
+            write_told(lab, release)
+            unseal(release)
         finally:
             lab.close()
