@@ -69,6 +69,8 @@ class Link {
   // Valid once open.
   [[nodiscard]] virtual const Identity& peer() const = 0;
   [[nodiscard]] virtual unsigned protocol() const = 0;
+  // The time since its handshake began, which no message on it is older than.
+  [[nodiscard]] virtual Duration age() const = 0;
   // host:port. The numeric address once open.
   [[nodiscard]] virtual std::string peer_address() const = 0;
   [[nodiscard]] virtual WireBytes wire_bytes() const = 0;

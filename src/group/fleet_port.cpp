@@ -31,6 +31,7 @@ class FleetPort::PeekedLink final : public Link {
   void resume_reading() override { link_->resume_reading(); }
   [[nodiscard]] const Identity& peer() const override { return link_->peer(); }
   [[nodiscard]] unsigned protocol() const override { return link_->protocol(); }
+  [[nodiscard]] Duration age() const override { return link_->age(); }
   [[nodiscard]] std::string peer_address() const override { return link_->peer_address(); }
   [[nodiscard]] WireBytes wire_bytes() const override { return link_->wire_bytes(); }
   [[nodiscard]] LinkFigures figures() const override { return link_->figures(); }

@@ -19,6 +19,11 @@ void Mailbox::open(Identity peer, std::string address, bool dialled, unsigned pr
   schedule_delivery();
 }
 
+void Mailbox::set_began(Instant began) {
+  const std::scoped_lock lock(mutex_);
+  began_ = began;
+}
+
 bool Mailbox::receive(Message message) {
   const std::scoped_lock lock(mutex_);
   if (executor_ == nullptr) return true;
@@ -164,6 +169,11 @@ void MailboxLink::resume_reading() {
 unsigned MailboxLink::protocol() const {
   const std::scoped_lock lock(mailbox_->mutex_);
   return mailbox_->protocol_;
+}
+
+Duration MailboxLink::age() const {
+  const std::scoped_lock lock(mailbox_->mutex_);
+  return mailbox_->began_ ? std::chrono::steady_clock::now() - *mailbox_->began_ : Duration();
 }
 
 std::string MailboxLink::peer_address() const {

@@ -20,6 +20,8 @@ class Mailbox : public std::enable_shared_from_this<Mailbox> {
 
   // `dialled` says whether the link's user awaits an `opened` event.
   void open(Identity peer, std::string address, bool dialled, unsigned protocol);
+  // Without it, as in a simulation, the link has no age.
+  void set_began(Instant began);
   // Returns whether there is room for more. If not, `on_room` is called on the executor once there is.
   bool receive(Message message);
   void set_on_room(std::function<void()> on_room) { on_room_ = std::move(on_room); }
@@ -42,6 +44,7 @@ class Mailbox : public std::enable_shared_from_this<Mailbox> {
   std::shared_ptr<const LinkEvents> events_;
   Identity peer_;
   unsigned protocol_ = kFleetProtocol;
+  std::optional<Instant> began_;
   std::string address_;
   WireBytes wire_bytes_;
   LinkFigures figures_;
@@ -71,6 +74,7 @@ class MailboxLink : public Link {
   void resume_reading() final;
   [[nodiscard]] const Identity& peer() const final { return mailbox_->peer_; }
   [[nodiscard]] unsigned protocol() const final;
+  [[nodiscard]] Duration age() const final;
   [[nodiscard]] std::string peer_address() const final;
   [[nodiscard]] WireBytes wire_bytes() const final;
   [[nodiscard]] LinkFigures figures() const final;

@@ -94,6 +94,7 @@ class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
   [[nodiscard]] ConnectionContext& context() const { return context_; }
   [[nodiscard]] bool closed() const { return state_ == State::kClosed; }
   [[nodiscard]] bool dialled() const { return !place_; }
+  [[nodiscard]] Instant began() const { return began_; }
   // These once it is open.
   [[nodiscard]] Identity peer();
   [[nodiscard]] const std::string& peer_address() const { return peer_address_; }
@@ -143,7 +144,8 @@ class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
   WireBytes metered_bytes_;
   TcpReading metered_reading_;
   Instant next_reading_;
-  Instant key_made_ = std::chrono::steady_clock::now();
+  const Instant began_ = std::chrono::steady_clock::now();
+  Instant key_made_ = began_;
   uint64_t sent_before_key_ = 0;
   bool keeps_no_queue_ = false;
   bool reading_ = false;

@@ -30,6 +30,7 @@ class MainEnd final : public TlsConnection::Owner {
   void opened(TlsConnection& main) override {
     may_spread_ = !main.dialled() && main.protocol() > 1;
     spread_if_needed(main);
+    mailbox_->set_began(main.began());
     mailbox_->open(main.peer(), main.peer_address(), main.dialled(), main.protocol());
   }
   bool received(Message message) override { return mailbox_->receive(std::move(message)); }

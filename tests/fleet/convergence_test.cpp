@@ -97,6 +97,24 @@ TEST_F(Fleet, ALinkThatClosesLateDoesNotMakeItsFollowerAbsent) {
   EXPECT_EQ(first.status().fleet.size(), 1);
 }
 
+TEST_F(Fleet, ALongSealIntervalCostsNobodyItsLink) {
+  stop(first);
+  first.options.replica.seal_interval = 20s;
+  start_primary(first);
+  join(add_relay("relay"));
+  Host& ship = add("ship");
+  ship.options.source = "relay:7";
+  join(ship);
+  unsigned calls = 0;
+  tamper<Hello>([&](const auto&, const auto& to, Hello& hello) {
+    calls += to == "primary" && hello.follower.row.id != 0 ? 1 : 0;
+  });
+  churn(1);
+  run_for(70s);
+  EXPECT_EQ(calls, 0);
+  EXPECT_GE(ship.status().deltas_applied, 3);
+}
+
 TEST_F(Fleet, AShortPaceDoesNotKeepANewcomerLoading) {
   load(300);
   churn(1);

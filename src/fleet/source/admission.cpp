@@ -96,7 +96,7 @@ void Source::admit(Child& child, Hello& hello) {
     child.follower = hello.follower;
     child.admitted = context_.now();
   } else {
-    note(child, hello.follower, {});
+    note(child, hello.follower, child.link->age());
   }
 
   child.link->send(encode_frame(Welcome{.name = context_.name}));

@@ -213,7 +213,7 @@ void Source::note_if_ahead(const Child& caller, FollowerReport follower) {
   if (pulse_.follow_state != FollowState::kCutOff || follower.row.version <= version()) return;
   follower.parent = 0;
   follower.row.token = caller.link->peer().name;
-  follower.row.last_contact_ms = 0;
+  follower.row.last_contact_ms = to_millis(caller.link->age());
   roster_.update(follower);
 }
 
@@ -322,10 +322,15 @@ void Source::broadcast(const Pulse& pulse) {
   // Pulses are much of what a narrow link carries, so only one for each ping has everything.
   const Message brief = encode_frame(pulse_);
   const Message full = encode_frame(full_pulse());
+  const Version sealed = version();
+  const bool unsealed = context_.id == 0 && pulse.heartbeat && pulse.heartbeat->newest.version > sealed;
   for (auto& [serial, child] : children_) {
     const bool pinged = std::exchange(child.pinged, false);
     if (child.feed && (pinged || news || child.follower.quiet_ms == 0))
       send_unless_stalled(*child.link, pinged ? full : brief);
+    // With a long --seal-interval it would otherwise take the link for broken.
+    if (child.feed && pinged && unsealed && child.follower.row.version == sealed)
+      send_unless_stalled(*child.link, encode_frame(Waiting{}));
   }
 }
 
