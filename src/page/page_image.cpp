@@ -17,7 +17,7 @@ Ref saved_ref(const Ref& ref) {
   return page == nullptr ? ref : Ref{ref.birth, page->hash(), page->saved_where};
 }
 
-void PageImage::flatten(const Page& page, std::string& flat) {
+void PageImage::flatten_cells(const Page& page, std::string& flat) {
   static_assert(kSaved == sizeof(Page::Layout) - kFlatHeader);
   const Page::Layout& layout = page.layout();
   flat.assign(1, static_cast<char>(layout.level));
@@ -26,6 +26,15 @@ void PageImage::flatten(const Page& page, std::string& flat) {
   char* const slots = flat.data() + kFlatHeader + layout.prefix;
   for (size_t i = 1; i < layout.keys; ++i)
     store_fixed(slots + 2 * i, static_cast<uint16_t>(page.slot(i) - page.cell_end(i - 1)));
+}
+
+void PageImage::flatten(const Page& page, std::span<const Ref> children, std::string& flat) {
+  flatten_cells(page, flat);
+  for (const Ref& child : children) put_fixed(flat, child);
+}
+
+void PageImage::flatten(const Page& page, std::string& flat) {
+  flatten_cells(page, flat);
   for (size_t i = 0; i < page.ref_count(); ++i) {
     const Ref child = saved_ref(page.ref(i));
     TIDEMARK_CHECK(child.where != 0);

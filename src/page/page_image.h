@@ -13,6 +13,8 @@ class PageImage {
   // Every page that `page` points to must have been saved. The result is kSaved bytes shorter than the page,
   // at least.
   static void flatten(const Page& page, std::string& flat);
+  // The same, with these in place of its own pointers.
+  static void flatten(const Page& page, std::span<const Ref> children, std::string& flat);
   static constexpr size_t kSaved = 9;
 
   // These fill the page, and return whether it is the one that `ref` names. If not, nothing may look at it.
@@ -23,6 +25,7 @@ class PageImage {
   static bool from_bare(Bytes image, const Ref& ref, Page& page);
 
  private:
+  static void flatten_cells(const Page& page, std::string& flat);
   static bool matches(const Page& page, const Ref& ref);
 };
 

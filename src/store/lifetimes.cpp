@@ -18,10 +18,17 @@ Lifetimes::~Lifetimes() {
 std::shared_ptr<Lease> Lifetimes::lease(Generation generation, Version version) {
   TIDEMARK_CHECK(leases_.empty() || leases_.back().version_ <= version);
   const auto position = leases_.emplace(leases_.end(), generation, version);
-  return {&*position, [this, position](Lease*) {
-            const std::lock_guard lock(released_mutex_);
-            released_.push_back(position);
+  std::shared_ptr<Lease> segments(&*position, [this, position](Lease*) { release(position); });
+  position->segments_share_ = segments;
+  return {&*position, [this, position, segments = std::move(segments)](Lease*) mutable {
+            release(position);
+            segments.reset();
           }};
+}
+
+void Lifetimes::release(Position lease) {
+  const std::lock_guard lock(released_mutex_);
+  released_.push_back(lease);
 }
 
 void Lifetimes::retire_memory(const Page* page) {
@@ -69,24 +76,33 @@ void Lifetimes::collect() {
     released.swap(released_);
   }
   for (const Position lease : released) {
-    Lease* older = lease == leases_.begin() ? nullptr : &*std::prev(lease);
-    uint64_t freed = 0;
-    for (const Lease::DeadPage& dead : lease->pages_) {
-      if (older != nullptr && dead.made <= older->generation_) {
-        older->pages_.push_back(dead);
-      } else {
-        lease->pages_[freed++] = dead;
-      }
+    if (std::exchange(lease->keeps_pages_, false)) {
+      hand_over_pages(lease);
+      continue;
     }
-    for (size_t i = 0; i < freed; ++i) {
-      if (i + kPagesAhead < freed) __builtin_prefetch(lease->pages_[i + kPagesAhead].page, 1);
-      PageHandle::release(lease->pages_[i].page);
-    }
-    held_pages_ -= freed;
     if (!lease->segments_.empty()) count(lease->version_, 0, lease->segments_.size());
-    hand_over(older, lease->segments_);
+    hand_over(lease == leases_.begin() ? nullptr : &*std::prev(lease), lease->segments_);
     leases_.erase(lease);
   }
+}
+
+void Lifetimes::hand_over_pages(Position lease) {
+  const auto older = std::find_if(std::reverse_iterator(lease), leases_.rend(),
+                                  [](const Lease& each) { return each.keeps_pages_; });
+  std::vector<Lease::DeadPage> pages = std::move(lease->pages_);
+  uint64_t freed = 0;
+  for (const Lease::DeadPage& dead : pages) {
+    if (older != leases_.rend() && dead.made <= older->generation_) {
+      older->pages_.push_back(dead);
+    } else {
+      pages[freed++] = dead;
+    }
+  }
+  for (size_t i = 0; i < freed; ++i) {
+    if (i + kPagesAhead < freed) __builtin_prefetch(pages[i + kPagesAhead].page, 1);
+    PageHandle::release(pages[i].page);
+  }
+  held_pages_ -= freed;
 }
 
 }  // namespace tidemark

@@ -15,6 +15,9 @@ class Lease {
  public:
   Lease(Generation generation, Version version) : generation_(generation), version_(version) {}
 
+  // A share in the lease that keeps its segments, and none of its pages in memory.
+  [[nodiscard]] std::shared_ptr<const void> segments_only() const { return segments_share_.lock(); }
+
  private:
   friend class Lifetimes;
   struct DeadPage {
@@ -24,6 +27,8 @@ class Lease {
 
   Generation generation_;
   Version version_;
+  std::weak_ptr<Lease> segments_share_;
+  bool keeps_pages_ = true;
   std::vector<DeadPage> pages_;
   std::vector<RetiredSegment> segments_;
 };
@@ -48,13 +53,15 @@ class Lifetimes {
 
  private:
   using Position = std::list<Lease>::iterator;
+  void release(Position lease);
+  void hand_over_pages(Position lease);
   void hand_over(Lease* holder, const std::vector<RetiredSegment>& segments);
   void count(Version version, uint64_t more, uint64_t fewer);
 
   FreeSpace& space_;
   std::list<Lease> leases_;
   std::mutex released_mutex_;
-  std::vector<Position> released_;
+  std::vector<Position> released_;  // each lease comes twice: for its pages, and then for its segments
   std::atomic<uint64_t> held_pages_ = 0;
   std::atomic<uint64_t> held_segments_ = 0;
   mutable std::mutex by_version_mutex_;

@@ -1,5 +1,6 @@
 #include "store/snapshot.h"
 
+#include "store/lifetimes.h"
 #include "store/tree/tree_reader.h"
 
 namespace tidemark {
@@ -13,6 +14,8 @@ Snapshot::~Snapshot() = default;
 void Snapshot::lend_pages(const SnapshotPtr& mended) { mended->file_.add_lender(mended); }
 
 const PageSource& Snapshot::pages() const { return file_; }
+
+std::shared_ptr<const void> Snapshot::keep_stored_pages() const { return lease_->segments_only(); }
 
 std::optional<std::string> Snapshot::get(Bytes key, Access access) const {
   return TreeReader(file_, root_, access, &top_).with_repairs().get(key);

@@ -52,6 +52,8 @@ class Snapshot {
   [[nodiscard]] uint64_t most_pages() const { return most_pages_; }
   // Valid for the Refs reached from root(), while this snapshot is held.
   [[nodiscard]] const PageSource& pages() const;
+  // While this is held, pages() stays valid for those of them that are not in memory.
+  [[nodiscard]] std::shared_ptr<const void> keep_stored_pages() const;
 
   [[nodiscard]] std::optional<std::string> get(Bytes key, Access access = Access::kKeep) const;
   // Returns whether the key is there. If so, calls `before` with the size of its value, and then appends it.

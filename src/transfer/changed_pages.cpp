@@ -7,12 +7,12 @@ namespace tidemark {
 void ChangedPages::open_root(const Subtree& root) {
   path_ = std::vector<PageVisit>(root.level + 1);
   path_[0].subtree = root;
-  path_[0].page = load_on_path(pages_, root.ref, Access::kOnce, root.range.low);
+  path_[0].page = load_on_path(*pages_, root.ref, Access::kOnce, root.range.low);
   depth_ = 1;
   if (root.level > 1) {
-    lower_.emplace(pages_, floors_, root);
+    lower_.emplace(*pages_, floors_, root);
   } else {
-    prefetch_changed(pages_, floors_, root, *path_[0].page);
+    prefetch_changed(*pages_, floors_, root, *path_[0].page);
   }
 }
 
@@ -30,11 +30,26 @@ void ChangedPages::open_child(SpareThreads threads) {
   enter_child(parent.subtree, *parent.page, parent.next, subtree);
   if (lower_ && subtree.level <= 1)
     page = subtree.level == 1 ? lower_->next_parent(threads) : lower_->next_leaf(threads);
-  if (!page) page = load_on_path(pages_, subtree.ref, Access::kOnce, subtree.range.low);
-  if (subtree.level == 0) prefetch_changed(pages_, floors_, subtree, *page);
+  if (!page) page = load_on_path(*pages_, subtree.ref, Access::kOnce, subtree.range.low);
+  if (subtree.level == 0) prefetch_changed(*pages_, floors_, subtree, *page);
   next = 0;
   ++parent.next;
   ++depth_;
+}
+
+void ChangedPages::leave_for(const PageSource& pages) {
+  pages_ = &pages;
+  lower_.reset();
+  for (PageVisit& visit : path_) visit.page = {};
+}
+
+void ChangedPages::reopen(const Ref& root) {
+  for (size_t depth = 0; depth < depth_; ++depth) {
+    auto& [subtree, page, next] = path_[depth];
+    subtree.ref = depth == 0 ? root : path_[depth - 1].page->ref(path_[depth - 1].next - 1);
+    page = load_on_path(*pages_, subtree.ref, Access::kOnce, subtree.range.low);
+  }
+  if (depth_ > 0 && path_[0].subtree.level > 1) lower_.emplace(*pages_, floors_, path());
 }
 
 void ChangedPages::close() { path_[--depth_].page = {}; }

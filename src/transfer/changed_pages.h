@@ -7,7 +7,7 @@ namespace tidemark {
 
 class ChangedPages {
  public:
-  ChangedPages(const PageSource& pages, Floors floors) : pages_(pages), floors_(std::move(floors)) {}
+  ChangedPages(const PageSource& pages, Floors floors) : pages_(&pages), floors_(std::move(floors)) {}
   ChangedPages(const ChangedPages&) = delete;
 
   [[nodiscard]] const Floors& floors() const { return floors_; }
@@ -21,13 +21,16 @@ class ChangedPages {
   // Opens the top page's next child, which is not held.
   void open_child(SpareThreads threads);
   void close();
+  // Lets go of every page. After reopen() the walk goes on from the same place, in this copy of the tree.
+  void leave_for(const PageSource& pages);
+  void reopen(const Ref& root);
   // As in LowerPages.
   void rest() {
     if (lower_) lower_->rest();
   }
 
  private:
-  const PageSource& pages_;
+  const PageSource* pages_;
   Floors floors_;
   std::vector<PageVisit> path_;
   size_t depth_ = 0;

@@ -28,30 +28,40 @@ Digest empty_leaf_hash(Geometry geometry) { return make_empty_leaf(geometry.page
 
 class Encoder::Walk {
  public:
-  Walk(SnapshotPtr target, Floors floors, SnapshotPtr base, ChunkLimits limits,
+  Walk(TargetTree target, Floors floors, SnapshotPtr base, ChunkLimits limits,
        std::optional<Subtree> root = {})
       : target_(std::move(target)),
         base_(std::move(base)),
         limits_{std::min(limits.bytes, kLargestByteLimit), std::min(limits.pages, kLargestPageLimit)},
         root_(std::move(root)),
-        walk_(target_->pages(), std::move(floors)) {}
+        walk_(*target_.pages, std::move(floors)) {}
 
   Chunk next(SpareThreads threads) {
     TIDEMARK_CHECK(!done());
     threads_ = threads;
     pages_ = 0;
+    if (std::exchange(moved_, false)) walk_.reopen(target_.root);
     if (chunks_ == 0) begin();
     for (bool first = true; !walk_.path().empty(); first = false) {
       if (!advance(first || !full())) break;
     }
     const ChunkInfo info{pages_, walk_.path().empty(), static_cast<uint32_t>(1000 * progress())};
-    const ChunkHeader header{info, chunks_++, target_->version(), base_ != nullptr, check()};
-    return {info, out_.take(header)};
+    const ChunkHeader header{info, chunks_++, target_.version, base_ != nullptr, check()};
+    Chunk chunk{info, out_.take(header)};
+    if (chunk.raw.size() > 2 * limits_.bytes) free_buffers();
+    return chunk;
   }
 
   void rest() {
     walk_.rest();
-    out_.shrink();
+    free_buffers();
+  }
+
+  void move_to(TargetTree copy) {
+    walk_.leave_for(*copy.pages);
+    if (leaves_) leaves_->read_from(*copy.pages);
+    target_ = std::move(copy);
+    moved_ = true;
   }
 
   [[nodiscard]] bool done() const { return chunks_ > 0 && walk_.path().empty(); }
@@ -60,7 +70,7 @@ class Encoder::Walk {
     double passed = done() ? 1 : 0;
     double share = 1;
     for (const auto& visit : walk_.path()) {
-      if (visit.page->is_leaf()) break;
+      if (!visit.page || visit.page->is_leaf()) break;
       share /= static_cast<double>(visit.page->count());
       passed += share * static_cast<double>(finished_children(visit));
     }
@@ -70,10 +80,15 @@ class Encoder::Walk {
  private:
   [[nodiscard]] bool full() const { return out_.bytes() >= limits_.bytes || pages_ >= limits_.pages; }
 
+  void free_buffers() {
+    out_.shrink();
+    if (leaves_) leaves_->rest();
+  }
+
   void begin() {
-    if (!root_) root_ = whole_tree(*target_);
+    if (!root_) root_ = whole_tree(*target_.pages, target_.root);
     if (base_) base_tree_.emplace(base_->pages(), std::vector{whole_tree(*base_)});
-    leaves_.emplace(target_->pages(), walk_.floors(), base_tree_ ? &*base_tree_ : nullptr, out_);
+    leaves_.emplace(*target_.pages, walk_.floors(), base_tree_ ? &*base_tree_ : nullptr, out_);
     out_.add({.op = Op::kBegin, .number = root_->level, .record = {0, root_->range.low, root_->range.high}});
     if (is_held(*root_, walk_.floors())) {
       out_.add({.op = Op::kCopyPages, .number = 1});
@@ -123,7 +138,7 @@ class Encoder::Walk {
   [[nodiscard]] bool has_key(unsigned level, const Ref& ref) const {
     if (level == 0) return hash_of(ref) != empty_leaf_;
     try {
-      return target_->pages().load(ref, Access::kKeep)->count() > 1;
+      return target_.pages->load(ref, Access::kKeep)->count() > 1;
     } catch (const Error&) {
       return true;  // nearly all do, and damage to a page that is not sent should not stop or change a body
     }
@@ -151,7 +166,7 @@ class Encoder::Walk {
     if (birth == newest_entry(*visit.page)) {
       out_.add({Op::kClose});
     } else {
-      out_.add({.op = Op::kCloseAged, .number = target_->version() - birth});
+      out_.add({.op = Op::kCloseAged, .number = target_.version - birth});
     }
     ++pages_;
     walk_.close();
@@ -172,12 +187,13 @@ class Encoder::Walk {
     return check;
   }
 
-  SnapshotPtr target_;
+  TargetTree target_;
+  bool moved_ = false;  // since the last chunk
   SnapshotPtr base_;  // may be null
   ChunkLimits limits_;
   std::optional<Subtree> root_;
   ChangedPages walk_;
-  Digest empty_leaf_ = empty_leaf_hash(target_->pages().geometry());  // spares reading held leaves
+  Digest empty_leaf_ = empty_leaf_hash(target_.pages->geometry());  // spares reading held leaves
   InstructionWriter out_;
   std::optional<HeldTree> base_tree_;
   std::optional<LeafEncoder> leaves_;
@@ -188,16 +204,19 @@ class Encoder::Walk {
 
 Encoder::Encoder(std::unique_ptr<Walk> walk) : walk_(std::move(walk)) {}
 
-Encoder::Encoder(SnapshotPtr target, Floors floors, ChunkLimits limits)
+Encoder::Encoder(const SnapshotPtr& target, Floors floors, ChunkLimits limits)
+    : Encoder(TargetTree::of(target), std::move(floors), limits) {}
+
+Encoder::Encoder(TargetTree target, Floors floors, ChunkLimits limits)
     : Encoder(std::make_unique<Walk>(std::move(target), std::move(floors), nullptr, limits)) {}
 
-Encoder::Encoder(SnapshotPtr target, SnapshotPtr base, ChunkLimits limits)
-    : Encoder(std::make_unique<Walk>(std::move(target), Floors(base->version()), base, limits)) {}
+Encoder::Encoder(const SnapshotPtr& target, const SnapshotPtr& base, ChunkLimits limits)
+    : Encoder(std::make_unique<Walk>(TargetTree::of(target), Floors(base->version()), base, limits)) {}
 
-std::optional<Encoder> Encoder::for_damage(SnapshotPtr source, const Damage& damage, ChunkLimits limits) {
+std::optional<Encoder> Encoder::for_damage(const SnapshotPtr& source, const Damage& damage, ChunkLimits limits) {
   const auto found = find_subtree(*source, damage.range, damage.hash);
   if (!found) return std::nullopt;
-  return Encoder(std::make_unique<Walk>(std::move(source), Floors(0), nullptr, limits, found));
+  return Encoder(std::make_unique<Walk>(TargetTree::of(source), Floors(0), nullptr, limits, found));
 }
 
 Encoder::Encoder(Encoder&& other) noexcept = default;
@@ -206,6 +225,7 @@ Encoder::~Encoder() = default;
 
 Chunk Encoder::next(SpareThreads threads) { return walk_->next(threads); }
 void Encoder::rest() { walk_->rest(); }
+void Encoder::move_to(TargetTree copy) { walk_->move_to(std::move(copy)); }
 bool Encoder::done() const { return walk_->done(); }
 double Encoder::progress() const { return walk_->progress(); }
 

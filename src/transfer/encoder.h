@@ -10,6 +10,7 @@
 #include "store/store.h"
 #include "transfer/chunk.h"
 #include "transfer/floors.h"
+#include "transfer/target_tree.h"
 
 namespace tidemark {
 
@@ -21,13 +22,14 @@ struct ChunkLimits {
 
 class Encoder {
  public:
-  Encoder(SnapshotPtr target, Floors floors, ChunkLimits limits = {});
+  Encoder(const SnapshotPtr& target, Floors floors, ChunkLimits limits = {});
+  Encoder(TargetTree target, Floors floors, ChunkLimits limits = {});
   // A smaller body, with values encoded against their old bytes, which serves exactly this base.
   // The base is an earlier snapshot of the same history.
-  Encoder(SnapshotPtr target, SnapshotPtr base, ChunkLimits limits = {});
+  Encoder(const SnapshotPtr& target, const SnapshotPtr& base, ChunkLimits limits = {});
   // A body for the subtree that another node has lost, whose rebuilt root suits Store::graft.
   // Empty if `source` has no page with that range and hash. Throws LocalDamage.
-  static std::optional<Encoder> for_damage(SnapshotPtr source, const Damage& damage, ChunkLimits limits = {});
+  static std::optional<Encoder> for_damage(const SnapshotPtr& source, const Damage& damage, ChunkLimits limits = {});
 
   Encoder(Encoder&& other) noexcept;
   Encoder& operator=(Encoder&& other) noexcept;
@@ -38,6 +40,9 @@ class Encoder {
   Chunk next(SpareThreads threads = {});
   // Frees its buffers and the pages that it has read ahead, which are some megabytes. No chunk changes.
   void rest();
+  // Releases its target, and reads the same version from `copy` instead. No chunk changes. Not for the body
+  // of a subtree.
+  void move_to(TargetTree copy);
   [[nodiscard]] bool done() const;
   // An estimate, from 0 to 1, of how much of the tree has been passed.
   [[nodiscard]] double progress() const;

@@ -59,13 +59,13 @@ uint64_t LeafEncoder::add_changed(const Cell& cell, Version floor) {
     return 0;
   }
   if (written != cell.stamp) out_.add({.op = Op::kWritten, .number = cell.stamp - written});
-  record.value = value_on_path(pages_, cell, value_);
+  record.value = value_on_path(*pages_, cell, value_);
   if (old) {
     add_against(*old, record);
   } else {
     out_.add({.op = Op::kLiteral, .record = record});
   }
-  return cell.large() ? pages_of_value(cell.large_size, pages_.geometry()) : 0;
+  return cell.large() ? pages_of_value(cell.large_size, pages_->geometry()) : 0;
 }
 
 // Packing finds what a key shares with the last one sent, but not what it shares with a held neighbour.

@@ -12,11 +12,16 @@ class LeafEncoder {
  public:
   // `base` is the receiver's tree, or null if the source does not have it.
   LeafEncoder(const PageSource& pages, const Floors& floors, HeldTree* base, InstructionWriter& out)
-      : pages_(pages), floors_(floors), base_(base), out_(out) {}
+      : pages_(&pages), floors_(floors), base_(base), out_(out) {}
 
   // Encodes cells from `next` on, and advances it. Stops after a large value, since a leaf's values together
   // can be far larger than a chunk. Returns the pages that the value counts for.
   uint64_t encode(const Page& leaf, const KeyRange& range, size_t& next);
+  void read_from(const PageSource& pages) { pages_ = &pages; }
+  // Frees its copies of large values.
+  void rest() {
+    for (std::string* buffer : {&value_, &old_value_, &patch_}) std::string().swap(*buffer);
+  }
 
  private:
   void add_copies(size_t count, bool ends_leaf);
@@ -26,7 +31,7 @@ class LeafEncoder {
   // The base's leaf at the cursor, and the first cell there that the cursor has not passed.
   std::pair<const Page&, size_t> base_position();
 
-  const PageSource& pages_;
+  const PageSource* pages_;
   const Floors& floors_;
   HeldTree* base_;
   InstructionWriter& out_;

@@ -14,6 +14,13 @@ void in_groups(SpareThreads threads, size_t count, const std::function<void(size
   });
 }
 
+std::vector<Ref> changed_children(const Floors& floors, const Subtree& parent, const Page& page, size_t from) {
+  std::vector<Ref> children;
+  for (size_t i = from; (i = next_changed(floors, parent, page, i)) < page.count(); ++i)
+    children.push_back(page.ref(i));
+  return children;
+}
+
 }  // namespace
 
 size_t next_changed(const Floors& floors, const Subtree& parent, const Page& page, size_t index) {
@@ -46,6 +53,17 @@ LowerPages::LowerPages(const PageSource& pages, const Floors& floors, const Subt
   descend(root);
 }
 
+LowerPages::LowerPages(const PageSource& pages, const Floors& floors, std::span<const PageVisit> path)
+    : pages_(pages), floors_(floors) {
+  for (const PageVisit& visit : path) {
+    if (visit.subtree.level > 1) path_.push_back(visit);
+    if (visit.subtree.level != 1) continue;
+    families_.push_back({visit.subtree, visit.page, changed_children(floors, visit.subtree, *visit.page, visit.next)});
+    begun_ = true;
+  }
+  rest();
+}
+
 void LowerPages::descend(const Subtree& subtree) {
   path_.push_back({subtree, load_on_path(pages_, subtree.ref, Access::kOnce, subtree.range.low)});
   prefetch_changed(pages_, floors_, subtree, *path_.back().page);
@@ -75,9 +93,7 @@ void LowerPages::read_parents(SpareThreads threads) {
   in_groups(threads, count, [&](size_t index) {
     auto& [subtree, parent, leaves] = families_[parents_read_ + index];
     parent = load_on_path(pages_, subtree.ref, Access::kOnce, subtree.range.low);
-    for (size_t i = 0; (i = next_changed(floors_, subtree, *parent, i)) < parent->count(); ++i) {
-      leaves.push_back(parent->ref(i));
-    }
+    leaves = changed_children(floors_, subtree, *parent, 0);
   });
   parents_read_ += count;
 }

@@ -30,6 +30,8 @@ class LowerPages {
  public:
   // The root is at level 2 or above.
   LowerPages(const PageSource& pages, const Floors& floors, const Subtree& root);
+  // For a walk that has come that far.
+  LowerPages(const PageSource& pages, const Floors& floors, std::span<const PageVisit> path);
 
   // Call it once for each changed page of level 1...
   PageHandle next_parent(SpareThreads threads);

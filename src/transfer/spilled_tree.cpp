@@ -1,0 +1,98 @@
+#include "transfer/spilled_tree.h"
+
+#include <algorithm>
+
+#include "page/page_image.h"
+#include "page/page_pool.h"
+
+namespace tidemark {
+namespace {
+
+constexpr size_t kWriteBytes = size_t{1} << 20;
+
+// A spilled page's `where` has its offset and its size, and a pair of flags that no stored page has.
+constexpr uint64_t kSpilled = Ref::kPatch;
+constexpr unsigned kSizeBits = 16;
+
+bool is_spilled(const Ref& ref) { return (ref.where & (Ref::kRecord | Ref::kPatch)) == kSpilled; }
+uint64_t offset_of(const Ref& ref) { return (ref.where & (kSpilled - 1)) >> kSizeBits; }
+size_t size_of(const Ref& ref) { return ref.where & ((uint64_t{1} << kSizeBits) - 1); }
+
+class SpilledPages final : public PageSource {
+ public:
+  SpilledPages(const Snapshot& snapshot, std::unique_ptr<File> file)
+      : stored_(snapshot.pages()), lease_(snapshot.keep_stored_pages()), file_(std::move(file)) {}
+
+  [[nodiscard]] PageHandle load(const Ref& ref, Access access) const override {
+    if (!is_spilled(ref)) return stored_.load(ref, access);
+    std::string flat(size_of(ref), '\0');
+    Page* page = PagePool::take(geometry().page_size);
+    PageHandle handle = PageHandle::adopt(page);
+    // Not kCorrupt, which would say that the database is damaged.
+    if (file_->read(offset_of(ref), flat) != flat.size() || !PageImage::from_flat(flat, ref, *page))
+      fail(Code::kIo, "its temporary file is damaged");
+    return handle;
+  }
+
+  void prefetch(const Ref& ref) const override {
+    is_spilled(ref) ? file_->prefetch(offset_of(ref), size_of(ref)) : stored_.prefetch(ref);
+  }
+
+  void prefetch_all(std::span<const Ref> refs) const override {
+    std::vector<Ref> stored;
+    for (const Ref& ref : refs) is_spilled(ref) ? prefetch(ref) : stored.push_back(ref);
+    stored_.prefetch_all(stored);
+  }
+
+  [[nodiscard]] Geometry geometry() const override { return stored_.geometry(); }
+
+ private:
+  const PageSource& stored_;
+  const std::shared_ptr<const void> lease_;
+  const std::unique_ptr<File> file_;
+};
+
+class SpillWriter {
+ public:
+  SpillWriter(File& file, uint64_t most_bytes) : file_(file), most_bytes_(most_bytes) {}
+
+  // Children go first, since a parent names their places.
+  Ref add(const Ref& ref) {
+    const Page* page = ref.unsaved();
+    if (page == nullptr) return ref;
+    std::vector<Ref> children;
+    for (size_t i = 0; i < page->ref_count(); ++i) children.push_back(add(page->ref(i)));
+    PageImage::flatten(*page, children, flat_);
+    const uint64_t offset = written_ + waiting_.size();
+    if (offset + flat_.size() > most_bytes_) fail(Code::kNoSpace, "the disk has no room for them");
+    waiting_ += flat_;
+    if (waiting_.size() >= kWriteBytes) flush();
+    return {ref.birth, page->hash(), kSpilled | offset << kSizeBits | flat_.size()};
+  }
+
+  // Returns the size of the file.
+  uint64_t flush() {
+    file_.write(written_, waiting_);
+    written_ += waiting_.size();
+    waiting_.clear();
+    return written_;
+  }
+
+ private:
+  File& file_;
+  const uint64_t most_bytes_;
+  uint64_t written_ = 0;
+  std::string waiting_;
+  std::string flat_;
+};
+
+}  // namespace
+
+SpilledTree spill(const Snapshot& snapshot, std::unique_ptr<File> file, uint64_t most_bytes) {
+  SpillWriter writer(*file, most_bytes);
+  const Ref root = writer.add(snapshot.root());
+  const uint64_t bytes = writer.flush();
+  return {{std::make_shared<SpilledPages>(snapshot, std::move(file)), root, snapshot.version()}, bytes};
+}
+
+}  // namespace tidemark
