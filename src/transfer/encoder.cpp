@@ -189,7 +189,7 @@ class Encoder::Walk {
 
   TargetTree target_;
   bool moved_ = false;  // since the last chunk
-  SnapshotPtr base_;  // may be null
+  SnapshotPtr base_;    // may be null
   ChunkLimits limits_;
   std::optional<Subtree> root_;
   ChangedPages walk_;
@@ -213,7 +213,8 @@ Encoder::Encoder(TargetTree target, Floors floors, ChunkLimits limits)
 Encoder::Encoder(const SnapshotPtr& target, const SnapshotPtr& base, ChunkLimits limits)
     : Encoder(std::make_unique<Walk>(TargetTree::of(target), Floors(base->version()), base, limits)) {}
 
-std::optional<Encoder> Encoder::for_damage(const SnapshotPtr& source, const Damage& damage, ChunkLimits limits) {
+std::optional<Encoder> Encoder::for_damage(const SnapshotPtr& source, const Damage& damage,
+                                           ChunkLimits limits) {
   const auto found = find_subtree(*source, damage.range, damage.hash);
   if (!found) return std::nullopt;
   return Encoder(std::make_unique<Walk>(TargetTree::of(source), Floors(0), nullptr, limits, found));

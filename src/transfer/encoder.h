@@ -29,7 +29,8 @@ class Encoder {
   Encoder(const SnapshotPtr& target, const SnapshotPtr& base, ChunkLimits limits = {});
   // A body for the subtree that another node has lost, whose rebuilt root suits Store::graft.
   // Empty if `source` has no page with that range and hash. Throws LocalDamage.
-  static std::optional<Encoder> for_damage(const SnapshotPtr& source, const Damage& damage, ChunkLimits limits = {});
+  static std::optional<Encoder> for_damage(const SnapshotPtr& source, const Damage& damage,
+                                           ChunkLimits limits = {});
 
   Encoder(Encoder&& other) noexcept;
   Encoder& operator=(Encoder&& other) noexcept;

@@ -14,7 +14,8 @@ void in_groups(SpareThreads threads, size_t count, const std::function<void(size
   });
 }
 
-std::vector<Ref> changed_children(const Floors& floors, const Subtree& parent, const Page& page, size_t from) {
+std::vector<Ref> changed_children(const Floors& floors, const Subtree& parent, const Page& page,
+                                  size_t from) {
   std::vector<Ref> children;
   for (size_t i = from; (i = next_changed(floors, parent, page, i)) < page.count(); ++i)
     children.push_back(page.ref(i));
@@ -58,7 +59,8 @@ LowerPages::LowerPages(const PageSource& pages, const Floors& floors, std::span<
   for (const PageVisit& visit : path) {
     if (visit.subtree.level > 1) path_.push_back(visit);
     if (visit.subtree.level != 1) continue;
-    families_.push_back({visit.subtree, visit.page, changed_children(floors, visit.subtree, *visit.page, visit.next)});
+    families_.push_back(
+        {visit.subtree, visit.page, changed_children(floors, visit.subtree, *visit.page, visit.next)});
     begun_ = true;
   }
   rest();

@@ -48,7 +48,9 @@ TEST(SpilledTree, KeepsNoPageInMemory) {
   };
   const uint64_t with_none = held_with([](const SnapshotPtr&) { return 0; });
   EXPECT_GT(held_with([](const SnapshotPtr& snapshot) { return snapshot; }), with_none);
-  EXPECT_EQ(held_with([&](const SnapshotPtr& snapshot) { return spill(*snapshot, scratch_file(disk), UINT64_MAX); }),
+  EXPECT_EQ(held_with([&](const SnapshotPtr& snapshot) {
+              return spill(*snapshot, scratch_file(disk), UINT64_MAX);
+            }),
             with_none);
 }
 

@@ -26,9 +26,14 @@ void Body::add(const ChunkInfo& info, size_t most_bytes, std::move_only_function
   ends_ = info.last;
   open_ = !info.last;
   // A short body never touches the disk.
-  const bool early = added_ - plan_.first_chunk < 2 && space_.memory_bytes < context_.tuning.ring_bytes;
-  const bool to_file = !early && !space_.spent();
+  const bool early = added_ - plan_.first_chunk < 2 &&
+                     space_.memory_bytes + space_.expected_bytes + most_bytes < context_.tuning.ring_bytes;
+  const bool spent = space_.spent();
+  const bool to_file =
+      !early && (!spent || space_.disk_bytes() + space_.expected_bytes + most_bytes <= space_.most_on_disk);
   space_.expected_bytes += most_bytes;
+  packing_bytes_ += most_bytes;
+  if (!info.last) space_.last_chunk_bytes = most_bytes;
   context_.offload(
       context_.workers,
       [info, pack = std::move(pack), file = to_file ? file_ : nullptr]() mutable {
@@ -41,14 +46,15 @@ void Body::add(const ChunkInfo& info, size_t most_bytes, std::move_only_function
         }
         return part;
       },
-      [weak = weak_from_this(), &space = space_, most_bytes, chunk = added_++, early,
+      [weak = weak_from_this(), &space = space_, most_bytes, chunk = added_++, early, spent,
        to_file](std::expected<Part, Error> part) {
         space.expected_bytes -= most_bytes;
         const auto body = weak.lock();
+        if (body) body->packing_bytes_ -= most_bytes;
         if (!body || !body->file_) return;
         if (!part) return body->lose(part.error().what());
         if (to_file) body->disk_full_ = part->memory != nullptr;
-        const bool passing = part->memory && !early;
+        const bool passing = (part->memory || spent) && !early;
         body->store(chunk, std::move(*part), passing);
       });
 }
@@ -62,6 +68,7 @@ void Body::store(uint64_t chunk, Part part, bool passing) {
     stored_bytes_ += stored.size;
     space_.bytes += stored.size;
     if (stored.memory) space_.memory_bytes += stored.size;
+    if (stored.memory) memory_bytes_ += stored.size;
     ready_permille_ = stored.permille;
     complete_ = stored.last;
     ++ready_;
@@ -208,6 +215,7 @@ void Body::drop(Parts::iterator part) {
   space_.bytes -= dropped.size;
   if (dropped.memory) {
     space_.memory_bytes -= dropped.size;
+    memory_bytes_ -= dropped.size;
   } else if (file_) {
     context_.workers.post(
         [file = file_, offset = dropped.offset, size = dropped.size] { file->discard(offset, size); });

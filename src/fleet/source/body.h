@@ -1,7 +1,8 @@
 // The packed chunks of one delta, repair or snapshot at a source, which each reader takes at its own speed.
 //
 // While there is room, chunks go to a file as fast as they are made. Once there is none, they are made only
-// just ahead of the fastest reader, and pass through memory. So no reader ever waits for another: one that
+// just ahead of the fastest reader, and are dropped once read. Those pass
+// through memory if the disk may not take them. So no reader ever waits for another: one that
 // comes to a chunk that is gone, or to the end of a body that was cut short, asks again for what it lacks.
 #pragma once
 
@@ -22,11 +23,13 @@ namespace tidemark {
 struct SpoolSpace {
   Path directory;
   uint64_t budget = 0;
+  uint64_t most_on_disk = 0;  // if over the budget, the rest is only for chunks that links are waiting for
   uint64_t bytes = 0;
-  uint64_t memory_bytes = 0;    // the part of `bytes` that is in no file
-  uint64_t expected_bytes = 0;  // at most, of the chunks that are being packed
-  uint64_t reserved = 0;        // of the budget, for chunks that links are waiting for
-  Version outworn = 0;          // the latest target that kept too many old pages
+  uint64_t memory_bytes = 0;      // the part of `bytes` that is in no file
+  uint64_t expected_bytes = 0;    // at most, of the chunks that are being packed
+  uint64_t last_chunk_bytes = 0;  // before packing; the next may hold as large a value
+  uint64_t reserved = 0;          // of the budget, for chunks that links are waiting for
+  Version outworn = 0;            // the latest target that kept too many old pages
   SpoolFile::Unreturned unreturned = std::make_shared<std::atomic<uint64_t>>(0);  // beside `bytes`
   // Called when a body has another chunk, or will have no more.
   std::function<void()> changed;
@@ -94,6 +97,8 @@ class Body : public std::enable_shared_from_this<Body> {
   [[nodiscard]] uint64_t packing() const { return added_ - ready_; }
   // The chunks before this one are needed soon by a reader that is connected.
   [[nodiscard]] uint64_t wanted() const;
+  [[nodiscard]] uint64_t packing_bytes() const { return packing_bytes_; }
+  [[nodiscard]] uint64_t memory_bytes() const { return memory_bytes_; }
   [[nodiscard]] bool hungry() const { return open_ && added_ < wanted(); }
   [[nodiscard]] bool has_room() const { return !space_.spent(space_.reserved) && !disk_full_; }
   // Whether the slowest packing saves every reader time.
@@ -152,12 +157,14 @@ class Body : public std::enable_shared_from_this<Body> {
 
   Parts parts_;
   Parts unordered_;             // packed before an earlier one
-  std::set<uint64_t> passing_;  // the chunks that are in memory for lack of room
+  std::set<uint64_t> passing_;  // the chunks that are beyond the budget
   uint64_t added_;
   uint64_t ready_;
   uint64_t ready_bytes_;
   uint32_t ready_permille_ = 0;
   uint64_t stored_bytes_ = 0;
+  uint64_t memory_bytes_ = 0;  // the part of those that is in no file
+  uint64_t packing_bytes_ = 0;
   bool open_ = true;
   bool complete_ = false;
   bool hurried_ = false;

@@ -12,24 +12,31 @@ constexpr uint64_t kMostBestChunks = 64;
 
 }  // namespace
 
-BodyEncoder::BodyEncoder(const FleetContext& context, std::shared_ptr<Body> body, SealedPtr target,
-                         std::function<void()> walked)
+BodyEncoder::BodyEncoder(const FleetContext& context, std::shared_ptr<Body> body,
+                         std::shared_ptr<BodyTarget> target, std::function<void()> walked)
     : context_(context),
       body_(std::move(body)),
       target_(std::move(target)),
       walked_(std::move(walked)),
-      encoder_(std::make_shared<Encoder>(target_->snapshot, body_->floors(),
+      encoder_(std::make_shared<Encoder>(target_->tree(), body_->floors(),
                                          ChunkLimits{.bytes = context.tuning.chunk_bytes})) {
   auto let_go = [&loop = context.loop, weak = std::weak_ptr(body_)] {
     loop.post([weak] {
       if (const auto held = weak.lock()) held->let_go();
     });
   };
-  hold_ = context.replica.hold(target_->position.version(), std::move(let_go), true);
+  hold_ = context.replica.hold(target_->position().version(), std::move(let_go), true);
 }
 
 void BodyEncoder::rest() {
   if (!walking_ && !std::exchange(rested_, true)) encoder_->rest();
+}
+
+void BodyEncoder::follow_target() {
+  const TargetTree& tree = target_->tree();
+  if (walking_ || pages_ == tree.pages.get()) return;
+  pages_ = tree.pages.get();
+  encoder_->move_to(tree);
 }
 
 void BodyEncoder::walk(unsigned helpers) {
@@ -44,6 +51,7 @@ void BodyEncoder::walk(unsigned helpers) {
         const auto self = weak.lock();
         if (!self) return;
         self->walking_ = false;
+        self->follow_target();
         if (chunk) {
           self->pack_chunk(std::move(*chunk));
         } else {

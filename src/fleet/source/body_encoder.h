@@ -3,6 +3,7 @@
 #pragma once
 
 #include "fleet/source/body.h"
+#include "fleet/source/body_target.h"
 #include "transfer/encoder.h"
 
 namespace tidemark {
@@ -10,24 +11,27 @@ namespace tidemark {
 class BodyEncoder : public std::enable_shared_from_this<BodyEncoder> {
  public:
   // `walked` is called after each walk.
-  BodyEncoder(const FleetContext& context, std::shared_ptr<Body> body, SealedPtr target,
+  BodyEncoder(const FleetContext& context, std::shared_ptr<Body> body, std::shared_ptr<BodyTarget> target,
               std::function<void()> walked);
 
   // Walks the tree for one more chunk, with that many threads to help read it.
   void walk(unsigned helpers);
   // As Encoder::rest, unless it is walking.
   void rest();
+  // Reads its target from where that is now kept, unless it is walking.
+  void follow_target();
   [[nodiscard]] bool walking() const { return walking_; }
-  [[nodiscard]] const SealedPtr& target() const { return target_; }
+  [[nodiscard]] const std::shared_ptr<BodyTarget>& target() const { return target_; }
 
  private:
   void pack_chunk(Chunk chunk);
 
   const FleetContext& context_;
   const std::shared_ptr<Body> body_;
-  const SealedPtr target_;
+  const std::shared_ptr<BodyTarget> target_;
   const std::function<void()> walked_;
   const std::shared_ptr<Encoder> encoder_;
+  const PageSource* pages_ = target_->tree().pages.get();  // that the encoder reads
   std::shared_ptr<void> hold_;
   bool walking_ = false;
   bool rested_ = true;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "transfer/delta_size.h"
 
@@ -14,7 +15,7 @@ constexpr size_t kManyBodies = 256;
 constexpr uint64_t kLeastBudget = uint64_t{64} << 20;
 // What a slow reader keeps: one chunk that it applies, one that it is sent, and two ahead.
 constexpr uint64_t kChunksPerBody = 4;
-constexpr uint64_t kSharedMemoryFactor = 4;
+constexpr uint64_t kMostHeldMemory = uint64_t{64} << 20;
 
 }  // namespace
 
@@ -85,34 +86,40 @@ std::shared_ptr<Body> Spools::find(const Need& need) const {
 std::shared_ptr<Body> Spools::begin(const Need& need) {
   // Only a body that a link is waiting for counts, so no number of slow or absent followers takes a turn
   // away. Short bodies have turns of their own, so that a follower just out of step never waits for a crowd.
+  const ChunkMemory memory = chunk_memory();
   const auto rivals = std::ranges::count_if(entries_, [&](const Entry& entry) {
-    return entry.recent == need.recent && entry.hungry() && has_memory_for(entry, 0);
+    return entry.recent == need.recent && entry.hungry() && !memory.is_held_by_links(entry.lane());
   });
   if (rivals >= context_.tuning.max_encoders) return nullptr;
 
-  SealedPtr target = need.head;
   Floors floors = *need.floors;
   const Version base = floors.lowest();
   const bool long_delta = need.shareable && base != 0 && !need.recent;
-  // A long body holds its version for minutes, and there is room for only a few such versions.
-  for (const Entry& entry : entries_) {
-    const bool going = entry.encoder && entry.body->open() && !entry.retired &&
-                       entry.body->target().version() > space_.outworn;
-    if ((long_delta || need.built) && going && may_end_at(need, entry.body->target()))
-      target = entry.encoder->target();
-  }
+  std::shared_ptr<BodyTarget> target = target_for(need, long_delta);
   if (long_delta) {
     std::vector<Version> others;
     for (const FollowerRow& row : roster_.rows()) others.push_back(row.version);
     floors = Floors(shared_floor(base, need.head->position, others));
   }
-  Entry& entry = add({context_.environment.random.next() | 1U, target->position, std::move(floors)});
+  Entry& entry = add({context_.environment.random.next() | 1U, target->position(), std::move(floors)});
   entry.encoder =
       std::make_shared<BodyEncoder>(context_, entry.body, std::move(target), [this] { encode(); });
   entry.shareable = need.shareable;
   entry.recent = need.recent;
   ++bodies_begun_;
   return entry.body;
+}
+
+// A long body holds its version for minutes, and there is room for only a few such versions.
+std::shared_ptr<BodyTarget> Spools::target_for(const Need& need, bool long_delta) const {
+  for (const Entry& entry : std::views::reverse(entries_)) {
+    if (!entry.encoder || !entry.body->open() || entry.retired) continue;
+    const Position& end = entry.body->target();
+    const bool will_do =
+        end.header == need.head->position.header || ((long_delta || need.built) && may_end_at(need, end));
+    if (will_do && end.version() > space_.outworn) return entry.encoder->target();
+  }
+  return std::make_shared<BodyTarget>(context_, *need.head);
 }
 
 std::shared_ptr<Body> Spools::keep_copy(Body::Plan plan, Origin origin) {
@@ -158,9 +165,12 @@ void Spools::encode(bool tick) {
   const unsigned few = 2 * context_.tuning.max_encoders;
   space_.reserved = encoders > few ? encoders * kChunksPerBody * context_.tuning.chunk_bytes : 0;
   if (encoders == 0 || (yielding_ && !tick)) return;
+  ChunkMemory memory = chunk_memory();
   const auto walk = [&](Entry& entry) {
     if (entry.encoder->walking() || entry.body->packing() > workers) return;
-    if (walking >= few || !has_memory_for(entry, walking)) return;
+    if ((walking >= few && entry.lane() != ChunkMemory::Lane::kRecent) || !memory.has_room(entry.lane()))
+      return;
+    memory.count_walk(entry.lane());
     entry.turn = ++turns_;
     ++walking;
     // The other half are left to pack.
@@ -181,20 +191,21 @@ void Spools::encode(bool tick) {
   }
 }
 
-// Bodies for one follower alone come in crowds, and a few large values take them past any limit. So those
-// that are shared, which commits may be waiting for, have a far higher one.
-bool Spools::has_memory_for(const Entry& entry, unsigned walking) const {
-  const uint64_t chunk = context_.tuning.chunk_bytes;
-  const uint64_t held = (space_.spent() ? space_.memory_bytes : 0) + space_.expected_bytes + walking * chunk;
-  const uint64_t most = context_.tuning.spool_memory_bytes;
-  if (entry.shareable) return held < kSharedMemoryFactor * most;
-  return held < (entry.body->narrow() ? most / 2 : most - most / 4);
+ChunkMemory Spools::chunk_memory() const {
+  ChunkMemory memory(context_.tuning.spool_memory_bytes,
+                     std::max<uint64_t>(context_.tuning.chunk_bytes, space_.last_chunk_bytes));
+  for (const Entry& entry : entries_) {
+    memory.count(entry.lane(), space_.spent() ? entry.body->memory_bytes() : 0, entry.body->packing_bytes());
+    if (entry.encoder && entry.encoder->walking()) memory.count_walk(entry.lane());
+  }
+  return memory;
 }
 
 // Links are waiting, so they get what others have sent already, or will not send for long.
 void Spools::relieve_hunger() {
+  const ChunkMemory memory = chunk_memory();
   const uint64_t starved = std::ranges::count_if(
-      entries_, [&](const Entry& entry) { return entry.hungry() && !has_memory_for(entry, 0); });
+      entries_, [&](const Entry& entry) { return entry.hungry() && memory.is_held_by_links(entry.lane()); });
   if (starved == 0 || !space_.spent()) return;
   for (const Entry& entry : entries_) entry.body->drop_sent();
   if (!space_.spent()) return;
@@ -232,8 +243,37 @@ void Spools::tick() {
   }
   drop_unused();
   fit_into(spare);
+  spill_targets(spare);
   relieve_hunger();
   encode(true);
+}
+
+// What a target keeps in memory is taken from the commits: journal/the-convoy.md.
+void Spools::spill_targets(uint64_t spare) {
+  std::vector<BodyTarget*> targets;
+  uint64_t spilled = 0;
+  for (const Entry& entry : entries_) {
+    if (!entry.encoder) continue;
+    entry.encoder->follow_target();
+    BodyTarget* target = entry.encoder->target().get();
+    if (std::ranges::find(targets, target) != targets.end()) continue;
+    targets.push_back(target);
+    spilled += target->spilled_bytes();
+  }
+  // They then take more of the disk than they leave.
+  if (spilled > 2 * spare) {
+    const BodyTarget* largest = std::ranges::max(targets, {}, &BodyTarget::spilled_bytes);
+    for (const Entry& entry : entries_) {
+      if (entry.encoder && entry.encoder->target().get() == largest) entry.body->let_go();
+    }
+    return;
+  }
+  const auto next = std::ranges::find_if(targets, &BodyTarget::may_spill);
+  if (next == targets.end() || std::ranges::any_of(targets, &BodyTarget::spilling)) return;
+  const uint64_t cache = context_.replica.options().store.cache_bytes;
+  if (context_.replica.status().store.held_memory_bytes < std::min(cache / 8, kMostHeldMemory)) return;
+  const uint64_t most = std::min(spare, std::max(kLeastBudget, tree_bytes_));
+  (*next)->begin_spill(space_.directory, most - std::min(most, spilled));
 }
 
 void Spools::set_yielding(bool yielding) {
@@ -254,6 +294,7 @@ uint64_t Spools::set_budget() {
       (pool - std::min(pool, status.store.unsaved_bytes + status.store.reserved_bytes)) / 2;
   const uint64_t chosen = context_.tuning.spool_budget_bytes;
   space_.budget = std::min(spare, chosen != 0 ? chosen : std::max(kLeastBudget, tree_bytes_));
+  space_.most_on_disk = chosen != 0 ? space_.budget : spare;
   return spare;
 }
 

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "fleet/source/body_encoder.h"
+#include "fleet/source/chunk_memory.h"
 #include "fleet/source/copier.h"
 #include "fleet/source/roster.h"
 #include "fleet/source/sharing.h"
@@ -57,6 +58,10 @@ class Spools {
 
     [[nodiscard]] bool hungry() const { return encoder && body->hungry(); }
     [[nodiscard]] bool running() const { return hungry() || (encoder && body->has_room()); }
+    [[nodiscard]] ChunkMemory::Lane lane() const {
+      using enum ChunkMemory::Lane;
+      return body->narrow() ? kNarrow : !shareable ? kOwn : recent ? kRecent : kShared;
+    }
     // What was dear to make is worth keeping for longer.
     [[nodiscard]] Duration extended(Duration time) const { return time + 4 * work; }
   };
@@ -65,8 +70,9 @@ class Spools {
   Entry& add(Body::Plan plan);
   std::shared_ptr<Body> keep_copy(Body::Plan plan, Origin origin);
   void encode(bool tick = false);
-  // Whether another chunk may be made while that many are.
-  [[nodiscard]] bool has_memory_for(const Entry& entry, unsigned walking) const;
+  [[nodiscard]] std::shared_ptr<BodyTarget> target_for(const Need& need, bool long_delta) const;
+  [[nodiscard]] ChunkMemory chunk_memory() const;
+  void spill_targets(uint64_t spare);
   void relieve_hunger();
   // Returns the most that the disk can spare.
   uint64_t set_budget();

@@ -1,0 +1,44 @@
+"""Slow followers join one after another while large values are overwritten, so each gets a shareable body of
+its own. Commits under `--sync-followers 1`, with a depot on a fast link, must not wait for the slow links.
+CONTROL=1 has them all join at once.
+"""
+import os
+import time
+
+from faults import CONTROL
+from rig import TMP, Node, finish
+
+VALUE, KEYS = int(os.environ.get("VALUE", 8_000_000)), int(os.environ.get("KEYS", 8))
+primary = Node("primary").init().primary("--cache-mb", 64, "--sync-followers", 1)
+depot = Node("depot").follower(primary.addr, "--cache-mb", 64)
+took = []
+
+
+def commit(count):
+    for _ in range(count):
+        value = os.urandom(VALUE)
+        began = time.time()
+        reply = primary.call("SET", f"k{len(took) % KEYS:05}", value, timeout=20)
+        took.append(round(time.time() - began, 1))
+        if reply != b"OK":
+            print(reply, primary.status()["state_reason"], "; the depot is", depot.status()["state"])
+            return
+
+
+commit(KEYS)
+ships = [Node(f"ship{i}") for i in range(int(os.environ.get("FOLLOWERS", 24)))]
+for ship in ships:
+    ship.args = ["follower", "--primary", primary.addr, "--token-file", f"{TMP}/join.token"]
+    ship.args += ["--source", primary.addr, "--cache-mb", 16, "--max-rate", "50kB"]
+    if CONTROL:
+        ship.start(wait=0)
+for ship in ships:
+    if not CONTROL:
+        ship.start()
+    time.sleep(0.3)
+    commit(KEYS // 3 + 1)
+    if max(took) > 10:
+        break
+beyond = primary.rss_mb("VmHWM") - 64
+joined = sum(ship.proc is not None for ship in ships)
+finish(max(took) < 5, f"{joined} ships; slowest commits {sorted(took)[-3:]} s; {beyond} MB beyond the cache")
