@@ -386,7 +386,7 @@ bool Applier::rehearse(Lock& lock) {
   if (singly_ || !dry_run.record.empty()) room_.note_lack(singly_);
   if (tried != 0) room_wait_.end();
   const bool waits = singly_ && room_wait_.goes_on(store.stats());
-  const bool stalled = waits && room_wait_.stalled();
+  const bool stalled = waits && room_wait_.stalled() && RoomWait::could_fit(store, commits.front());
   room_.note_stall(stalled);
   if (waits) hooks_.needs_room(stalled && store.room_bytes() <= room_.majoritys());
 

@@ -27,7 +27,7 @@ void GroupMember::revoke_tokens() {
     try {
       if (!root_.revoked({.name = names[revoked_]})) root_.revoke(names[revoked_]);
     } catch (const Error& error) {
-      spdlog::warn("a revoked token is refused, but is noted only in the group's log: {}", error.what());
+      spdlog::warn("the group's log revokes a name that no token can have: {}", error.what());
     }
   }
 }
