@@ -21,11 +21,12 @@ While all members have an entry, one rollback leaves it on a member of every maj
 - by a primary that has lost its majority, and by a standby that has heard none for 1.5 s. Nothing more is committed then, so one write covers all.
 
 The last rule does the most. Rolling a machine back means stopping it, and the member that is left records every commit within 2 s.
+A standby [learnt of a commit only after the client had](bugs/rolled_back_member_loses_the_last_commits.md), so while a member is away the primary now tells it first.
 
 ## What cannot be told
 
 Members A and B acknowledge a commit that C lacks, and etcd has not heard of it. Then A stops and B is rolled back. In another history
 that commit was never sent, A stops and B loses power. B, C and etcd hold the same bytes in both, and in the second they must go on.
 
-That takes an etcd that is down or put back, or both holders stopping within 2 s of each other. In the latter case C and the snapshot may lack only what was committed since
+That takes an etcd that is down or put back, or two members stopping within 2 s of each other. In the latter case C and the snapshot may lack only what was committed since
 the last write. `tests/faults/group/rolled_back_member_while_etcd_is_down.py` shows the former, and is expected to fail.

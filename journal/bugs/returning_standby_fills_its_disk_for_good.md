@@ -7,4 +7,5 @@
   which must leave the reserve too unless it is smaller. A failed copy's pages are dropped.
   A refusal by the standby was the first plan, but the primary would then send each window again and again, and only the primary knows whom it needs.
   The first try counted a standby as waiting only once it had applied all that it had. Seed 1345 then hung a commit behind a store that was full.
+  A fixed 5 s between copies that lacked room failed seed 2296, so one is also tried as soon as the room has doubled.
 - **Test.** `tests/faults/group/returning_standby_fills_its_disk_for_good.py`.

@@ -41,7 +41,7 @@ GroupRecord Core::record_for(const Contact& primary) const {
 }
 
 Place Core::committed_place() const {
-  const Index index = std::clamp(committed_, log.base().index, log.last());
+  const Index index = std::clamp(decided(), log.base().index, log.last());
   return {log.term_at(index), index};
 }
 

@@ -38,6 +38,9 @@ class Core {
   [[nodiscard]] GroupRecord record_for(const Contact& primary) const;
 
   [[nodiscard]] Index committed() const { return committed_; }
+  // Committed, though perhaps not to be applied yet.
+  [[nodiscard]] Index decided() const { return std::max(decided_, committed_); }
+  void note_decided(Index index) { decided_ = std::max(decided_, index); }
   [[nodiscard]] Place committed_place() const;
   [[nodiscard]] Place log_end() const { return {log.term_at(log.last()), log.last()}; }
   // What the coordinator last said that this group had committed.
@@ -63,6 +66,7 @@ class Core {
  private:
   std::map<MemberId, Contact> contacts_;
   Index committed_;
+  Index decided_ = 0;
   Index handed_;  // to the applier
   Index applied_;
   Instant progressed_;

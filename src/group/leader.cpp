@@ -91,7 +91,7 @@ Append Leader::append_after(const Progress& to, Index previous) {
           .stamp = in_touch() ? next_stamp() : 0,
           .serving = !core_.engine.stands_by(),
           .echo = to.clock,
-          .committed = core_.committed(),
+          .committed = core_.decided(),
           .seeks_heir = seeks_heir_,
           .ids = ids_.own(),
           .ids_since = log_.state().ids_since,
@@ -141,6 +141,7 @@ void Leader::take(const Contact& from, const Appended& answer) {
   other.fit = answer.fit && !answer.retry_at;
   other.version = answer.version;
   other.ids = answer.ids;
+  other.decided = answer.decided;
   other.applied = std::min(answer.applied, log_.last());
   const Index next =
       answer.retry_at ? std::clamp(*answer.retry_at, log_.base().index, log_.last()) + 1 : other.next;
@@ -183,7 +184,20 @@ void Leader::advance() {
   const Index held = std::min(held_by_majority(), log_.synced());
   // An entry of an earlier term can be replaced although a majority has it, until one of this term follows
   // it.
-  core_.commit(held >= opening_ ? held : 0);
+  const Index before = core_.decided();
+  core_.note_decided(held >= opening_ ? held : 0);
+  const auto answers = [&](const Contact& member) { return reachable(member.id); };
+  if (!leaves_one_behind() && std::ranges::all_of(log_.config().members, answers)) {
+    core_.commit(core_.decided());
+  } else {
+    // Before any client is answered, so that whoever outlives this member can tell the coordinator.
+    for (auto& [id, other] : others_) {
+      if (core_.decided() > before && reachable(id) && !other.probing) send(other, true);
+    }
+    core_.commit(std::min(core_.decided(), log_.config().majority_has([&](MemberId id) {
+      return id == core_.self.id ? UINT64_MAX : others_.at(id).decided;
+    })));
+  }
   review_changes();
   review_duty();
   review_confirmations();

@@ -75,6 +75,7 @@ class Leader {
     Index next = 0;
     Index synced = 0;
     Index applied = 0;
+    Index decided = 0;
     bool probing = true;  // for where its log agrees
     bool answered = false;
     bool fit = false;

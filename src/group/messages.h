@@ -79,10 +79,11 @@ struct Appended {
   bool no_space = false;            // that is a full disk
   uint64_t room = UINT64_MAX;       // for entries after `synced`
   std::optional<IdReach> ids;
+  Index decided = UINT64_MAX;  // as far as it knows entries to be committed
 
   static auto fields(auto& v) { return std::tie(v.stamp, v.synced, v.retry_at, v.fit, v.version, v.applied); }
   static auto added_fields(auto& v) {
-    return std::tie(v.clock, v.could_claim, v.trouble, v.no_space, v.room, v.ids);
+    return std::tie(v.clock, v.could_claim, v.trouble, v.no_space, v.room, v.ids, v.decided);
   }
 };
 

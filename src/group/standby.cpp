@@ -37,6 +37,7 @@ void Standby::take(const Contact& from, const Append& append) {
   if (const auto date = date_of(append); date && append.serving && append.stamp != 0 && !goal_)
     goal_ = {std::max(append.shown, append.committed), *date};
   if (append.seeks_heir) try_coordinator();
+  core_.note_decided(std::min(append.committed, matched_));
   core_.commit(std::min(append.shown, matched_));
   // New entries are answered once they are synced, unless the disk keeps the primary waiting.
   owes_answer_ |= append.entries.empty() || retry_at_ || matched_ <= core_.log.synced() ||
@@ -116,7 +117,8 @@ void Standby::answer() {
                       .trouble = trouble ? trouble->what() : "",
                       .no_space = trouble && trouble->code() == Code::kNoSpace,
                       .room = room - std::min(room, unapplied),
-                      .ids = ids_.own()});
+                      .ids = ids_.own(),
+                      .decided = core_.decided()});
 }
 
 void Standby::advance() {
@@ -192,15 +194,20 @@ void Standby::review_copy() {
       if (copy_failure_ != copy_->failure())
         spdlog::warn("cannot copy the primary's data: {}", plain_text(copy_->failure()));
       copy_failure_ = copy_->failure();
-      next_copy_ = now + (copy_->lacked_room() ? tuning.patience : tuning.silence);
+      next_copy_ = now + tuning.silence;
+      if (copy_->lacked_room()) short_of_room_until_ = now + tuning.patience;
     } else if (copy_->primary().id == primary_.id && silence() < tuning.silence) {
       return copy_->tick();
     }
     return stop_copy();
   }
+  // After a copy that did not fit, only much more room is a reason to try again at once.
+  const uint64_t room = core_.engine.applier().room().own();
+  if (now < short_of_room_until_ && room / 2 <= room_before_copy_ + MemberRoom::kLeftByPut) return;
   if (now < next_copy_ || primary_.id == 0 || silence() >= tuning.silence || !may_copy()) return;
   if (!needs_copy() && (now < next_repair_ || core_.engine.damage().empty())) return copy_failure_.clear();
   next_repair_ = now + 4 * tuning.patience;
+  room_before_copy_ = room;
   copy_.emplace(core_, primary_);
 }
 

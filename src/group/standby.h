@@ -75,6 +75,8 @@ class Standby {
   std::optional<CopyIn> copy_;
   Instant next_copy_;
   Instant next_repair_;
+  Instant short_of_room_until_;
+  uint64_t room_before_copy_ = 0;
   std::string copy_failure_;
   std::string refused_;
 };

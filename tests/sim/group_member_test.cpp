@@ -155,6 +155,25 @@ TEST_F(RolledBack, TheLastMemberThatRunsRecordsEveryCommit) {
   }
 }
 
+TEST_F(RolledBack, AStandbyRecordsTheCommitThatThePrimaryAcknowledgedLast) {
+  Region& region = begin();
+  Machine& old = *region.primary();
+  Machine& behind = *region.standbys().back();
+  Machine& rolled = *region.standbys().front();
+  region.converge();
+  region.stop(behind, Stop::kKill);
+  region.run_for(3s);
+  take_snapshot(rolled);
+  EXPECT_FALSE(commit_on(old).error);
+  region.network.isolate(old.name);
+  region.stop(old, Stop::kPowerLoss);
+  region.run_for(3s);
+  roll_back(region, rolled);
+  region.start(behind);
+  region.run_for(10s);
+  EXPECT_EQ(region.primary(), nullptr);
+}
+
 TEST_F(RolledBack, AMemberThatForgotALaterTermDoesNotServeTheDeposedPrimary) {
   Region& region = begin();
   Machine& old = *region.primary();
