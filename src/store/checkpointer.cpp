@@ -26,7 +26,8 @@ Checkpointer::Checkpointer(Parts parts, Manifest manifest)
     : parts_(std::move(parts)),
       manifest_(std::move(manifest)),
       sink_(parts_.file, parts_.options.spare_threads.executor),
-      cleaner_(parts_.file, parts_.tip, parts_.environment.clock, parts_.options.spare_threads.executor),
+      cleaner_(parts_.file, parts_.tip, parts_.room, parts_.environment.clock,
+               parts_.options.spare_threads.executor),
       last_begun_(parts_.environment.clock.now()),
       log_start_(manifest_.log_start),
       saved_version_(manifest_.label.version) {
@@ -183,6 +184,14 @@ bool Checkpointer::move_pages() {
   if (!cleaning_is_due()) {
     if (!has_work()) cleaner_.rest();
     return false;
+  }
+  if (!cleaner_.step_fits()) {
+    if (has_work()) {
+      hurry();
+      return false;
+    }
+    cleaner_.give_up();
+    return review_due_ = true;
   }
   cleaner_.step(std::min(kPagesPerCleaning, parts_.options.pages_per_checkpoint_step),
                 pressed() ? parts_.options.spare_threads : SpareThreads());

@@ -68,7 +68,7 @@ void Cleaner::review(const SegmentUse& used, bool pass_saved, uint64_t room_byte
   });
   uint64_t allowed = allowed_waste(used, needed);
   pressed_ = waste > share_of(allowed, kFarTooMuch);
-  const bool starved = room_bytes < kReservedSegments * segment_bytes;
+  const bool starved = room_bytes < kReservedSegments * segment_bytes + room_.for_parents();
   urgent_ = starved || room_wanted || room_bytes < waste;
   cramped_ = room_bytes + waste < share_of(needed, kLeastSlack) + 2 * kReservedSegments * segment_bytes;
   waste_ = waste;
@@ -132,6 +132,14 @@ void Cleaner::begin_pass(const SegmentUse& used, const SegmentSet& candidates, u
   from_.clear();
 }
 
+// A page that it looks at may be written twice, or stand for several patched leaves.
+uint64_t Cleaner::most_step_pages() const { return room_.pages_for_cleaner(tip_.unsaved_pages()) / 4; }
+
+void Cleaner::give_up() {
+  walking_ = false;
+  victims_ = {};
+}
+
 bool Cleaner::step_is_due(Changes changes, uint64_t most_pages) {
   if (!walking_ || made_since_review_ > (urgent_ ? std::min(most_pages, room_for_pages_) : most_pages))
     return false;
@@ -156,7 +164,8 @@ void Cleaner::step(size_t pages, const SpareThreads& threads) {
        .cold_until = urgent_ ? 0 : version - std::min(version, kColdCommitsPerPage * file_.saved_pages()),
        .made = state.generation + 1,
        .from = from_},
-      pressed_ ? std::clamp<size_t>(threads.count + 1, 4, 8) * pages : pages);
+      std::clamp<uint64_t>(most_step_pages(), 1,
+                           pressed_ ? std::clamp<size_t>(threads.count + 1, 4, 8) * pages : pages));
   try {
     sweep.look(state.snapshot->root(), threads);
     sink_->flush();

@@ -4,6 +4,7 @@
 #pragma once
 
 #include "io/environment.h"
+#include "store/room.h"
 #include "store/sweep.h"
 #include "store/tip.h"
 #include "store/victim_chooser.h"
@@ -18,9 +19,10 @@ class Cleaner {
     kBehind,  // it does so only if the disk has too little room or far too much waste
   };
 
-  Cleaner(PageFile& file, Tip& tip, Clock& clock, Executor* spare_threads)
+  Cleaner(PageFile& file, Tip& tip, const Room& room, Clock& clock, Executor* spare_threads)
       : file_(file),
         tip_(tip),
+        room_(room),
         clock_(clock),
         spare_threads_(spare_threads),
         chooser_(file.layout()),
@@ -33,6 +35,10 @@ class Cleaner {
   [[nodiscard]] bool walking() const { return walking_; }
   // Between two reviews it leaves about `most_pages` for the checkpoints to write.
   bool step_is_due(Changes changes, uint64_t most_pages);
+  // Whether the disk has room for one, and for the checkpoint after it.
+  [[nodiscard]] bool step_fits() const { return most_step_pages() != 0; }
+  // Ends the pass. The next will prefer what this one has begun to empty, and the parents that it replaced.
+  void give_up();
   // Looks at about this many pages.
   void step(size_t pages, const SpareThreads& threads);
   // Whether the disk is so short that checkpoints, and so changes, must wait for the steps that are due.
@@ -62,6 +68,7 @@ class Cleaner {
   [[nodiscard]] uint64_t allowed_waste(const SegmentUse& used, uint64_t needed) const;
   void begin_pass(const SegmentUse& used, const SegmentSet& candidates, uint64_t waste, uint64_t allowed,
                   uint64_t room_bytes);
+  [[nodiscard]] uint64_t most_step_pages() const;
   bool may_gain(uint64_t waste, bool room_wanted);
   void close_sink();
   // By the checkpoints.
@@ -69,6 +76,7 @@ class Cleaner {
 
   PageFile& file_;
   Tip& tip_;
+  const Room& room_;
   Clock& clock_;
   Executor* spare_threads_;
   VictimChooser chooser_;

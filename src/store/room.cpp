@@ -6,13 +6,17 @@ namespace {
 // Changes wait at four allowances, so the log never takes more than a quarter.
 constexpr uint64_t kLogAllowances = 16;
 
-// What a commit must leave, in shares. The cleaner needs three to empty a segment, and a range delete that
-// drops much needs only its checkpoint. A share is a segment, or down to half of one in a tree so
-// small that moving pages changes few parents.
+// What a commit must leave, in shares. The cleaner needs three to empty a segment, and room for its pages'
+// parents. A range delete that drops much needs only its checkpoint, so it may take what the cleaner leaves.
+// A share is a segment, or down to half of one in a small tree.
 constexpr uint64_t kTreeBytesPerShare = 128;
 constexpr uint64_t kLeftByPut = 4;
 constexpr uint64_t kLeftByDelete = 3;
-constexpr uint64_t kLeftByRangeDelete = 1;
+constexpr uint64_t kCleanerFloorsPerShare = 2;
+constexpr uint64_t kRangeDeleteFloorsPerShare = 4;
+constexpr uint64_t kPageBytesPerChild = 80;
+constexpr uint64_t kTreeBytesPerParentByte = 32;
+constexpr uint64_t kHeaderBytesPerSegment = 32;  // in both copies
 constexpr uint64_t kMuchSegments = 2;
 // Scattered deletes turn room into waste, of which there must be this part before the cleaner gains by it. So
 // a put leaves that much more, in room and waste together.
@@ -31,8 +35,38 @@ uint64_t Room::share() const {
   return std::clamp(file_.saved_bytes() / kTreeBytesPerShare, segment / 2, segment);
 }
 
+uint64_t Room::parent_bytes(uint64_t pages) const {
+  const uint64_t page_size = file_.geometry().page_size;
+  const uint64_t children = page_size / kPageBytesPerChild;
+  uint64_t level = file_.saved_pages() / children;
+  uint64_t parents = std::min(pages, level);
+  // Those above are written twice.
+  while ((level /= children) != 0) parents += 2 * std::min(pages, level);
+  return parents * page_size;
+}
+
+uint64_t Room::for_parents() const {
+  const uint64_t tree = file_.saved_bytes();
+  const uint64_t pages = file_.saved_pages() * file_.layout().segment_bytes() / (tree + 1);
+  return std::min(parent_bytes(pages), tree / kTreeBytesPerParentByte);
+}
+
+uint64_t Room::for_headers() const {
+  return file_.space().file_bytes() / file_.layout().segment_bytes() * kHeaderBytesPerSegment;
+}
+
+uint64_t Room::pages_for_cleaner(uint64_t unsaved_pages) const {
+  const uint64_t usable = less(bytes(), share() / kCleanerFloorsPerShare + for_headers());
+  return less(usable / file_.geometry().page_size, unsaved_pages);
+}
+
+uint64_t Room::left_by(Use use) const {
+  if (use == Use::kFreesMuch) return share() / kRangeDeleteFloorsPerShare + for_headers();
+  return (use == Use::kAdds ? kLeftByPut : kLeftByDelete) * share() + for_parents() + for_headers();
+}
+
 uint64_t Room::reserve() const {
-  return kLeftByPut * share() + less(file_.saved_bytes() / kTreeBytesPerSlack, waste_);
+  return left_by(Use::kAdds) + less(file_.saved_bytes() / kTreeBytesPerSlack, waste_);
 }
 
 uint64_t Room::measure() {
@@ -73,13 +107,13 @@ bool Room::is_much(uint64_t dropped_pages) const {
 }
 
 uint64_t Room::left_by_tree(uint64_t added, uint64_t dropped) const {
-  if (added > dropped) return kLeftByPut * share();
-  return is_much(dropped - added) ? 0 : kLeftByDelete * share();
+  if (added > dropped) return left_by(Use::kAdds);
+  return is_much(dropped - added) ? 0 : left_by(Use::kDeletes);
 }
 
 bool Room::admits(Use use, uint64_t record_bytes, uint64_t pages) const {
   if (use == Use::kAdds) return admits_any(record_bytes, pages);
-  return leaves((use == Use::kFreesMuch ? kLeftByRangeDelete : kLeftByDelete) * share(), record_bytes, pages);
+  return leaves(left_by(use), record_bytes, pages);
 }
 
 bool Room::admits_any(uint64_t record_bytes, uint64_t pages) const {
@@ -87,7 +121,7 @@ bool Room::admits_any(uint64_t record_bytes, uint64_t pages) const {
 }
 
 bool Room::has_working_room(uint64_t record_bytes, uint64_t pages) const {
-  return leaves(kLeftByPut * share(), record_bytes, pages);
+  return leaves(left_by(Use::kAdds), record_bytes, pages);
 }
 
 // The pages count at their full size, since nobody knows yet how well they compress.

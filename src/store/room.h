@@ -41,8 +41,17 @@ class Room {
   // What a staged tree must leave that adds and drops so many pages.
   [[nodiscard]] uint64_t left_by_tree(uint64_t added, uint64_t dropped) const;
 
+  // What emptying one segment may take for the parents of its pages.
+  [[nodiscard]] uint64_t for_parents() const;
+  // How many more pages the cleaner may write or make, and be sure of the checkpoint that saves them.
+  [[nodiscard]] uint64_t pages_for_cleaner(uint64_t unsaved_pages) const;
+
  private:
+  // What the parents of so many pages take, if those lie all over the tree.
+  [[nodiscard]] uint64_t parent_bytes(uint64_t pages) const;
   [[nodiscard]] uint64_t share() const;
+  [[nodiscard]] uint64_t left_by(Use use) const;
+  [[nodiscard]] uint64_t for_headers() const;
   [[nodiscard]] bool is_much(uint64_t dropped_pages) const;
   [[nodiscard]] bool leaves(uint64_t left, uint64_t record_bytes, uint64_t pages) const;
 

@@ -155,6 +155,21 @@ TEST_P(SmallDisk, OneThatFilledUpByStepsDoesToo) {
   expect_sound(cluster.follower());
 }
 
+TEST_P(SmallDisk, OneThatCouldStillGetStepsIsNotGivenTheSameAgain) {
+  settings.fleet.ring_reach = 10min;
+  settings.replica.save_bytes = 1 << 20;
+  settings.fleet.step_bytes = settings.replica.step_bytes = 1 << 20;
+  Cluster& cluster = begin_with_little();
+  for (int steps = 0; cluster.follower().status().state != NodeState::kNoSpace; ++steps) {
+    ASSERT_LT(steps, 500);
+    cluster.writer.load(0.01);
+    cluster.run_for(200ms);
+  }
+  cluster.writer.purge(0.99);
+  converge(30s);
+  expect_sound(cluster.follower());
+}
+
 TEST_P(SmallDisk, OneThatNothingFitsSaysSoKeepsItsWorkAndSparesItsLink) {
   Cluster& cluster = begin_with_little();
   Machine& follower = cluster.follower();

@@ -184,6 +184,29 @@ TEST_F(Overwrites, NeverFillADiskWithLittleToSpare) {
   store.expect_sound();
 }
 
+// Each leaf that it moves has another parent, and those take more than the segment gives.
+TEST_F(Overwrites, LeaveTheCleanerNoWayToTakeTheLastBlock) {
+  for (int round = 0; round < 1500; ++round) overwrite();
+  store->checkpoint();
+  for (uint64_t room = 2'400'000; room > 600'000; room -= 300'000) {
+    store.open();
+    store.world.disk.set_capacity(store.world.disk.bytes_in_use() + room);
+    for (int step = 0; step < 300; ++step) {
+      store->maintain();
+      store.world.disk.set_capacity(
+          std::min(store.world.disk.bytes_in_use() + room,
+                   store.world.disk.bytes_in_use() + store.world.disk.free_bytes("/db")));
+      ASSERT_FALSE(store->stats().write_lacked_room) << room;
+    }
+  }
+  store->free_disk();
+  Commit purge;
+  purge.erase_range(TestStore::key(kKeys / 2), "");
+  EXPECT_FALSE(store.commit(purge).error);
+  store->checkpoint();
+  store.expect_sound();
+}
+
 TEST_F(Overwrites, DoNotMakeTheTreeLargerOnADiskThatHasNoRoomForThat) {
   store.world.disk.set_capacity(one_copy + (15 << 20));
   const uint64_t needed = store->stats().used_bytes;

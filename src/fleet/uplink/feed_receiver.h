@@ -27,6 +27,8 @@ class FeedReceiver {
   // That Ask has been sent. Data that comes before its Answer is dropped.
   void expect(const Ask& ask);
   void stop_taking();
+  // The next Ask is for a body that is made for it, and not for steps.
+  void want_fresh() { fresh_ = true; }
   // Runs the task once all that has arrived has been applied.
   void when_applied(Task task) { unpacker_.when_idle(std::move(task)); }
 

@@ -220,16 +220,17 @@ void CommitPipeline::write_batch(Lock& lock) {
     end(std::exchange(batch, {}), failure);
   } else if (!failure) {
     room_wait_.end();
-    if (!batch.empty() && !batch.back()->answered()) {
-      // Until what was written is synced, the current version keeps the pages that it replaced.
-      batch.insert(batch.begin(), std::make_shared<Entry>(std::vector<Commit>(), [](const auto&) {}));
-      return wait_for_room(lock, std::move(batch));
-    }
-  } else if (room_wait_.goes_on(store_.stats())) {
+  } else if (const StoreStats stats = store_.stats();
+             room_wait_.goes_on(stats, !stats.write_lacked_room && begins_with_delete(batch))) {
     return wait_for_room(lock, std::move(batch));
   } else {
     hooks_.out_of_space();
     refuse(batch, *failure);
+  }
+  if (!batch.empty() && !batch.back()->answered()) {
+    // Until what was written is synced, the current version keeps the pages that it replaced.
+    batch.insert(batch.begin(), std::make_shared<Entry>(std::vector<Commit>(), [](const auto&) {}));
+    return wait_for_room(lock, std::move(batch));
   }
   lock.lock();
   std::ranges::move(batch, std::back_inserter(written_));
@@ -297,24 +298,36 @@ void CommitPipeline::write(Entries& batch) {
   hand_back();
 }
 
-// A much smaller commit behind the one that failed may fit, and a delete may be what frees the disk.
+bool CommitPipeline::begins_with_delete(const Entries& batch) {
+  const auto first = std::ranges::find_if_not(batch, &Entry::answered);
+  return first != batch.end() && RoomWait::only_deletes((*first)->unanswered().front());
+}
+
+// A much smaller commit behind the one that failed may fit, and a delete may be what frees the disk. So it
+// stops at a delete that has not had a wait of its own.
 void CommitPipeline::refuse(Entries& batch, const Error& why) {
   size_t worth_trying = store_.needs_checkpoint_first() && store_.stats().write_lacked_room ? 0 : SIZE_MAX;
-  const auto answer = [&](const Commit& commit) -> CommitResult {
-    const size_t bytes = commit.count(Operation::Kind::kPut) == 0 ? 0 : commit.encoded().size();
+  const auto answer = [&](const Commit& commit) -> std::optional<CommitResult> {
+    const size_t bytes = RoomWait::only_deletes(commit) ? 0 : commit.encoded().size();
     if (bytes >= worth_trying) return store_.refuse({&commit, 1}, why).front();
     try {
       hooks_.before_write();
       return store_.commit({&commit, 1}).front();
     } catch (const Error& error) {
-      if (error.code() != Code::kNoSpace) return {.error = error};
+      if (error.code() != Code::kNoSpace) return CommitResult{.error = error};
+      const bool write_failed = store_.stats().write_lacked_room;
+      if (bytes == 0 && !write_failed && room_wait_.would_wait(true)) return std::nullopt;
       // A full disk can be slow to refuse a write.
-      worth_trying = bytes == 0 && store_.stats().write_lacked_room ? 0 : bytes / 2 + 1;
+      worth_trying = bytes == 0 && write_failed ? 0 : bytes / 2 + 1;
       return store_.refuse({&commit, 1}, error).front();
     }
   };
   for (const auto& entry : batch) {
-    for (const Commit& commit : entry->unanswered()) entry->results.push_back(answer(commit));
+    for (const Commit& commit : entry->unanswered()) {
+      std::optional<CommitResult> result = answer(commit);
+      if (!result) return;
+      entry->results.push_back(std::move(*result));
+    }
   }
 }
 

@@ -90,9 +90,10 @@ class CommitPipeline {
   void write_batch(Lock& lock);
   Entries take_batch();
   void prepare_memory(const Entries& batch);
-  // Each adds to the results of the commits that have none yet. After write() some may still lack them.
+  // Each adds to the results of the commits that have none yet. Some may still lack them, and wait for room.
   void write(Entries& batch);
   void refuse(Entries& batch, const Error& why);
+  static bool begins_with_delete(const Entries& batch);
   // Puts the entries that lack results back in the queue, and the others on their way.
   void wait_for_room(Lock& lock, Entries batch);
   // Unlocks.

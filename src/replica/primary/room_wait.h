@@ -11,15 +11,22 @@ class RoomWait {
  public:
   explicit RoomWait(Clock& clock) : clock_(clock) {}
 
+  static bool only_deletes(const Commit& commit) { return commit.count(Operation::Kind::kPut) == 0; }
+
   // Begins a wait, or says whether it is worth going on with.
-  bool goes_on(const StoreStats& stats) {
+  bool goes_on(const StoreStats& stats, bool for_delete = false) {
     const Instant now = clock_.now();
-    // A client that keeps asking for too much must not hold up the others each time.
-    if (refused_ && now - *refused_ < kAfterRefusal) return false;
+    if (!would_wait(for_delete)) return false;
     if (!began_) began_ = progressed_ = now;
     const std::pair progress(stats.bytes_written, stats.held_disk_bytes);
     if (std::exchange(progress_, progress) != progress) progressed_ = now;
-    return (now - progressed_ < kWithoutProgress && now - *began_ < kLongest) || give_up(now);
+    return (now - progressed_ < kWithoutProgress && now - *began_ < kLongest) || give_up(now, for_delete);
+  }
+  // A client that keeps asking for too much must not hold up the others each time. But a refused put says
+  // nothing about a delete, which needs less.
+  [[nodiscard]] bool would_wait(bool for_delete) const {
+    const std::optional<Instant>& refused = for_delete ? delete_refused_ : refused_;
+    return !refused || clock_.now() - *refused >= kAfterRefusal;
   }
   // Whether the store's own work brings no more room.
   [[nodiscard]] bool stalled() const { return began_ && clock_.now() - progressed_ >= kWithoutProgress / 2; }
@@ -40,8 +47,9 @@ class RoomWait {
   static constexpr Duration kLongest = std::chrono::seconds(5);
   static constexpr Duration kAfterRefusal = std::chrono::milliseconds(500);
 
-  bool give_up(Instant now) {
+  bool give_up(Instant now, bool for_delete) {
     refused_ = now;
+    if (for_delete) delete_refused_ = now;
     began_.reset();
     return false;
   }
@@ -50,6 +58,7 @@ class RoomWait {
   std::optional<Instant> began_;
   Instant progressed_;
   std::optional<Instant> refused_;
+  std::optional<Instant> delete_refused_;
   std::pair<uint64_t, uint64_t> progress_;
 };
 
