@@ -385,7 +385,9 @@ bool Applier::rehearse(Lock& lock) {
   singly_ = !failure && tried == 0 && ahead.empty();
   if (singly_ || !dry_run.record.empty()) room_.note_lack(singly_);
   if (tried != 0) room_wait_.end();
-  const bool waits = singly_ && room_wait_.goes_on(store.stats());
+  const bool waits =
+      singly_ &&
+      room_wait_.goes_on(store.stats(), !commits.empty() && RoomWait::only_deletes(commits.front()));
   const bool stalled = waits && room_wait_.stalled() && RoomWait::could_fit(store, commits.front());
   room_.note_stall(stalled);
   if (waits) hooks_.needs_room(stalled && store.room_bytes() <= room_.majoritys());
