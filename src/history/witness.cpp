@@ -161,8 +161,8 @@ Witness::Witness(Disk& disk, const Path& state_directory, const Path& directory,
   }
   disk.sync_directory(state_directory);
   try {
-    if (!witnessed_ || seal_ != 0) return;
-    // A seal beside a witness of an older format would pass for the sign of a copy.
+    // After a command that refuses, the older release must still be able to read its witness.
+    if (!witnessed_ || seal_ != 0 || older_format_) return;
     write(*witnessed_, 0);
     renew_seal();
   } catch (const Error& error) {
@@ -174,7 +174,7 @@ Witness::Witness(Disk& disk, const Path& state_directory, const Path& directory,
 void Witness::move_from(const Path& former_file) {
   const auto locked_meanwhile = std::move(file_);
   load(former_file);
-  if (witnessed_) write(*witnessed_, 0);
+  if (witnessed_ && !older_format_) write(*witnessed_, 0);
   remove_seals(disk_, former_file);
   // They go first, since nothing leads to them once the witness has gone.
   const auto former_marks = marks_beside(former_file);
@@ -207,6 +207,7 @@ void Witness::load(const Path& file) {
   if (newest) {
     sequence_ = newest->sequence;
     seal_ = newest->seal;
+    older_format_ = newest->format < kFirstSealedFormat;
     witnessed_ = newest->witnessed;
     next_slot_ = (newest_index + 1) % kSlots;
   }
@@ -276,7 +277,8 @@ void Witness::look_after() {
   require_writable();
   std::unique_lock lock(writing_);
   if (!witnessed_) return;
-  if (seal_ != 0 && !has_seal(disk_, path_, seal_)) write(*witnessed_, 0);
+  // A seal beside a witness of an older format would pass for the sign of a copy.
+  if (older_format_ || (seal_ != 0 && !has_seal(disk_, path_, seal_))) write(*witnessed_, 0);
   // A witness that was deleted is put back as a copy, which later writes do not reach.
   if ((seal_ != 0 && !changed_under_seal_) || !disk_.failure().empty()) return;
   lock.unlock();
@@ -334,6 +336,7 @@ void Witness::write(const WitnessRecord& witnessed, uint64_t seal) {
   }
   next_slot_ = (next_slot_ + 1) % kSlots;
   seal_ = seal;
+  older_format_ = false;
   const std::lock_guard lock(mutex_);
   witnessed_ = witnessed;
   trouble_.reset();

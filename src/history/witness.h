@@ -115,6 +115,7 @@ class Witness {
   uint64_t seal_ = 0;     // its stamp, or 0 while there is none to go by
   bool renewed_ = false;  // in this run
   bool changed_under_seal_ = false;
+  bool older_format_ = false;  // until the first change or look_after()
   size_t next_slot_ = 0;
   size_t next_copy_ = 0;  // stays on a copy whose write failed, so that the other is not torn too
 

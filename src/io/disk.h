@@ -35,13 +35,15 @@ class File {
   // A hint that sync() follows. It sends what was written on its way, so that two files' syncs overlap.
   virtual void begin_sync() {}
   virtual uint64_t size() = 0;
+  // What removing it would give back to the file system, which holes and other links to it lessen.
+  virtual uint64_t occupied_bytes() { return size(); }
   virtual void truncate(uint64_t size) = 0;
   // Gives a range back to the file system, and returns whether that could take it. The range's content is
   // then undefined.
   virtual bool discard(uint64_t offset, uint64_t size) = 0;
   // A hint, which does not wait, that the range will be read soon.
   virtual void prefetch(uint64_t offset, uint64_t size) = 0;
-  // Takes the file's exclusive lock until it is closed. False if another holder has it.
+  // Takes the file's exclusive lock until it is closed. False if another holder has it. Readers share it.
   virtual bool try_lock() = 0;
 };
 

@@ -129,6 +129,12 @@ class PosixFile final : public File {
     return static_cast<uint64_t>(end);
   }
 
+  uint64_t occupied_bytes() override {
+    struct stat status{};
+    if (::fstat(fd_, &status) != 0) fail_to("get the size of", path_);
+    return status.st_nlink > 1 ? 0 : static_cast<uint64_t>(status.st_blocks) * S_BLKSIZE;
+  }
+
   void truncate(uint64_t size) override {
     before_write();
     if (guarded_) guarded_->least_size = std::min<uint64_t>(guarded_->least_size, size);
@@ -151,7 +157,9 @@ class PosixFile final : public File {
   }
 
   bool try_lock() override {
-    if (TEMP_FAILURE_RETRY(::flock(fd_, LOCK_EX | LOCK_NB)) == 0) {
+    // NFS gives an exclusive lock only to a writer.
+    const int kind = (::fcntl(fd_, F_GETFL) & O_ACCMODE) == O_RDONLY ? LOCK_SH : LOCK_EX;
+    if (TEMP_FAILURE_RETRY(::flock(fd_, kind | LOCK_NB)) == 0) {
       locked_.emplace(fd_);
       if (guard_ != nullptr && !guarded_) guarded_ = guard_->open(path_, true, [] {});
       return true;

@@ -1,3 +1,6 @@
+#include <spdlog/spdlog.h>
+
+#include "base/printable.h"
 #include "group/group_member.h"
 #include "io/address.h"
 #include "node/replica_node.h"
@@ -35,7 +38,10 @@ class MemberNode final : public ReplicaNode {
         port_(std::move(port)),
         root_(context(), engine_, options.fleet_listen, 0),
         member_({context(), options.group_tuning, options.group}, engine_, coordinator, *port_, root_,
-                contact_of(options, port_->address())) {}
+                contact_of(options, port_->address())) {
+    const Duration interval = options.group_tuning.fleet_interval;
+    context().repeat(interval, [this] { forget_followers_that_joined(); }, interval);
+  }
   ~MemberNode() override { stop(); }
 
   void commit(std::vector<Commit> commits, CommitDone done) override {
@@ -113,6 +119,19 @@ class MemberNode final : public ReplicaNode {
   }
 
  private:
+  // A follower that is made a member keeps its name, but not its id. The member has all that it had.
+  void forget_followers_that_joined() {
+    if (member_.not_primary()) return;
+    const std::vector<GroupRow> members = member_.view().group.members;
+    for (const FollowerRow& row : root_.rows()) {
+      const auto is_it = [&](const GroupRow& member) { return member.counts && member.name == row.name; };
+      if (row.state != NodeState::kAbsent || std::ranges::none_of(members, is_it)) continue;
+      spdlog::info("forgot follower {}, which is now a member", printable(row.name));
+      root_.source().fleet_list().forget(row.id);
+      root_.source().drop_row(row.id);
+    }
+  }
+
   MemberEngine& engine_;
   const std::unique_ptr<FleetPort> port_;
   Root root_;

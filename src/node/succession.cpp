@@ -30,8 +30,9 @@ void run_on_a_loop(const FleetAccess& fleet, const std::atomic<bool>& finished, 
   fleet.wait_until([&] { return finished.load(); });
 }
 
-void catch_up(const FleetAccess& fleet, const FollowerNodeOptions& options, Findings findings,
-              const std::function<void(const TransferProgress&)>& progress) {
+// Returns the error to refuse with, if it ended on a full disk.
+std::optional<Error> catch_up(const FleetAccess& fleet, const FollowerNodeOptions& options, Findings findings,
+                              const std::function<void(const TransferProgress&)>& progress) {
   std::atomic<bool> finished = false;
   const auto node = catch_up_from_peers(fleet.environment, fleet.scheduler, fleet.network, options,
                                         std::move(findings), fleet.patience, [&] { finished = true; });
@@ -39,6 +40,12 @@ void catch_up(const FleetAccess& fleet, const FollowerNodeOptions& options, Find
     if (progress) progress(node->status(false).transfer);
     return finished.load();
   });
+  if (node->status(false).state != NodeState::kNoSpace) return std::nullopt;
+  return Error(
+      Code::kNoSpace,
+      fmt::format(
+          "{} has no room to catch up with the fleet, so no commit was abandoned. Free some, and try again",
+          options.directory.string()));
 }
 
 // The new primary must know what happened in the fleet after this node last heard.
@@ -112,9 +119,10 @@ std::string gather_for_survivor(const FleetAccess& fleet, FollowerNodeOptions no
     group::MemberFiles::note_copying(disk, node.directory);
     // It catches up as a follower, which must not touch the member's witness.
     node.state_directory /= fmt::format("restoring-{:x}", fleet.environment.random.next());
-    catch_up(fleet, node, std::move(findings), progress);
+    const auto full = catch_up(fleet, node, std::move(findings), progress);
     for (const std::string& name : disk.list(node.state_directory)) disk.remove(node.state_directory / name);
     disk.remove(node.state_directory);
+    if (full) throw Error(*full);
     survivor = group::inspect_survivor(fleet.environment, member);
     if (!survivor) return {};
   }
@@ -138,9 +146,10 @@ Prepared prepare_promotion(const FleetAccess& fleet, const FollowerNodeOptions& 
     JumpPlan hoped = plan;
     hoped.kept = Kept::all_of(ahead.back().second);
     decide(hoped);
-    catch_up(fleet, node, findings, options.progress);
+    const auto full = catch_up(fleet, node, findings, options.progress);
     // That can take long, and a peer may have failed.
     plan.kept = plan_promotion(fleet.environment, replica, key).kept;
+    if (full && !options.force && !findings.ahead_of(plan.kept).empty()) throw Error(*full);
     findings = survey_fleet(fleet, plan, options.peers);
   }
   auto overruled = decide(plan);

@@ -36,14 +36,15 @@ std::unique_ptr<File> lock_data(Disk& disk, const Path& directory, Open mode) {
   return file;
 }
 
+bool goes_with_data(std::string_view name) {
+  return is_numbered(name, kLogStem) || is_numbered(name, kCommitIdsStem) || is_among(name, kSideFiles);
+}
+
 // The headers go first and durably, so that a crash leaves no store rather than a damaged one.
 void remove_all_but_data(Disk& disk, const Path& directory) {
   for (const bool headers : {true, false}) {
     for (const std::string& name : disk.list(directory)) {
-      if (headers ? is_among(name, kHeaderFiles)
-                  : is_numbered(name, kLogStem) || is_numbered(name, kCommitIdsStem) ||
-                        is_among(name, kSideFiles))
-        disk.remove(directory / name);
+      if (headers ? is_among(name, kHeaderFiles) : goes_with_data(name)) disk.remove(directory / name);
     }
     disk.sync_directory(directory);
   }
@@ -100,6 +101,15 @@ std::unique_ptr<File> lock_store(Disk& disk, const Path& directory) {
   if (!disk.exists(directory / kDataFile))
     fail(Code::kCorrupt, "{} is missing", (directory / kDataFile).string());
   return lock_data(disk, directory, Open::kExisting);
+}
+
+uint64_t occupied_by_store(Disk& disk, const Path& directory) {
+  uint64_t bytes = 0;
+  for (const std::string& name : disk.list(directory)) {
+    if (name == kDataFile || goes_with_data(name))
+      bytes += disk.open(directory / name, Open::kRead)->occupied_bytes();
+  }
+  return bytes;
 }
 
 bool Store::exists(Disk& disk, const Path& directory) { return has_manifest(disk, directory); }

@@ -18,4 +18,7 @@ bool is_numbered(std::string_view name, std::string_view stem);
 // Opens the data file and takes the directory's lock. Throws kInvalid if there is no store, or it is in use.
 std::unique_ptr<File> lock_store(Disk& disk, const Path& directory);
 
+// What Store::destroy would give back to the file system.
+uint64_t occupied_by_store(Disk& disk, const Path& directory);
+
 }  // namespace tidemark

@@ -77,7 +77,6 @@ void gather_from_followers(const RestoreCommand& command) {
 DirectoryReport verify(const Local& local) {
   const Environment environment = system_environment();
   const bool is_backup = std::filesystem::is_regular_file(local.directory);
-  if (!is_backup) create_files_as_owner(local);
   Progress progress("Verifying");
   if (!is_backup) return verify_directory(environment, replica_options(local), reporting_to(progress));
   return BackupFile(environment.disk, local.directory, system_spare_threads(), reporting_to(progress))
@@ -140,11 +139,14 @@ void run_init(const InitCommand& command) {
 void run_verify(const Local& local) {
   const DirectoryReport report = verify(local);
   for (const std::string& problem : report.problems) fmt::print("{}\n", without_controls(problem));
+  if (!report.key_problem.empty()) fmt::print("{}\n", without_controls(report.key_problem));
   if (!report.problems.empty()) {
     fail(Code::kCorrupt,
          "{} is damaged. Start the node to have it repaired from the fleet, or restore a backup",
          local.directory.string());
   }
+  if (!report.key_problem.empty())
+    fail(Code::kCorrupt, "the data in {} is sound, but {} is not", local.directory.string(), kKeyFile);
   fmt::print("{} is sound: version {}, {} keys, {} of keys and values, {} pages, root hash {}\n",
              local.directory.string(), report.version, report.keys, size_text(report.key_value_bytes),
              report.pages, to_hex(bytes_of(report.root_hash)));

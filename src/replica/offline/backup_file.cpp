@@ -104,6 +104,19 @@ DirectoryReport BackupFile::verify(Environment environment, const Path& scratch,
   return {{draft.page_count(), draft.keys(), draft.key_value_bytes()}, position().version(), root.hash};
 }
 
+uint64_t BackupFile::verify_and_measure(Environment environment, const Path& scratch) {
+  const Geometry geometry{position().header.page_size};
+  const EmptyStore empty(environment, scratch, geometry);
+  const SnapshotPtr base = empty.snapshot();
+  StoredSize size(geometry);
+  HashingDraft draft(*base, {}, &size);
+  rebuild(draft, {});
+  uint64_t bytes = size.bytes();
+  // A primary keeps them in its store too.
+  for (const std::string& batch : id_batches_) bytes += 2 * batch.size();
+  return bytes;
+}
+
 Ref BackupFile::stage_into(Store& store) { return rebuild(store.stage(), threads_); }
 
 Ref BackupFile::rebuild(Draft& draft, SpareThreads builders) {

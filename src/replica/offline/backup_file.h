@@ -20,6 +20,8 @@ class BackupFile {
   // Rebuilds every page and keeps none. Throws kCorrupt unless they have the signed root hash, by when
   // `on_record` has seen every record, in key order. It needs a few KB in `scratch` meanwhile.
   DirectoryReport verify(Environment environment, const Path& scratch, const Visitor& on_record = {});
+  // Verifies it likewise, and returns what a directory would take for it.
+  uint64_t verify_and_measure(Environment environment, const Path& scratch);
   // Stages the tree in an empty store, and returns its root, checked against the signed one.
   Ref stage_into(Store& store);
 

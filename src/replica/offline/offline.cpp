@@ -3,11 +3,23 @@
 #include <spdlog/spdlog.h>
 
 #include "history/witness.h"
+#include "io/read_only_disk.h"
 #include "replica/logged_step.h"
 #include "replica/stored_history.h"
 #include "store/directory.h"
 
 namespace tidemark {
+namespace {
+
+// Of a directory that has the primary's key. Empty if it is that database's.
+std::string key_problem(Disk& disk, const Path& file, const PublicKey& key) try {
+  if (read_primary_key(disk, file).public_key() == key) return {};
+  return fmt::format("{} is damaged, or is another database's: use your copy of it", file.string());
+} catch (const Error& error) {
+  return error.what();
+}
+
+}  // namespace
 
 DatabaseId init_database(Environment environment, const ReplicaOptions& options, Geometry geometry) {
   Disk& disk = environment.disk;
@@ -50,12 +62,19 @@ DirectoryReport verify_directory(Environment environment, const ReplicaOptions& 
   StoreOptions settings = with_step_replay(options.store);
   // A primary must still see a tail that cannot be read when it starts.
   settings.keep_log_open = true;
-  Store store(environment, options.directory, settings);
+  const auto disk = make_read_only_disk(environment.disk);
+  Store store({*disk, environment.clock, environment.random}, options.directory, settings);
   if (const auto gap = store.log_gap()) {
     if (!gap->torn) fail(Code::kCorrupt, "{}", gap->cause);
     spdlog::warn("{}, which a power loss would explain; the node asks the fleet when it starts", gap->cause);
   }
-  return verify_store(store, progress);
+  DirectoryReport report = verify_store(store, progress);
+  const Label label = store.current()->label();
+  if (const Path file = options.directory / kKeyFile; !label.history->empty() && disk->exists(file)) {
+    if (const auto history = StoredHistory::of(label))
+      report.key_problem = key_problem(*disk, file, history->key);
+  }
+  return report;
 }
 
 DirectoryReport verify_store(Store& store, const RestoreProgress& progress) {

@@ -309,6 +309,17 @@ Restored restore_in_place(Environment environment, const ReplicaOptions& options
   return stopped.testify(primary, from);
 }
 
+// The old data is removed first, so its room counts.
+void require_room(Disk& disk, const Path& directory, uint64_t needed) {
+  const uint64_t room = disk.free_bytes_plus(directory, occupied_by_store(disk, directory));
+  if (room >= needed) return;
+  fail(
+      Code::kNoSpace,
+      "the backup needs about {} MB, and the disk has {} MB for it, even in place of the data in {}. Nothing "
+      "was restored. Free some room, and try again",
+      needed / 1'000'000 + 1, room / 1'000'000, directory.string());
+}
+
 Restored restore_from(Environment environment, const ReplicaOptions& options, BackupFile& backup,
                       const RestoreChecks& checks) {
   const Position& position = backup.position();
@@ -323,7 +334,8 @@ Restored restore_from(Environment environment, const ReplicaOptions& options, Ba
   if (primary && checks.approve) checks.approve(stopped.plan(position));
   // Pages without their headers may yet be put right.
   if (stopped.has_store() || environment.disk.exists(options.directory / kDataFile))
-    backup.verify(environment, options.state_directory);
+    require_room(environment.disk, options.directory,
+                 backup.verify_and_measure(environment, options.state_directory));
   if (!primary) stopped.disown_old_list();
   stopped.fill(backup, label);
   return stopped.testify(primary, position.version());

@@ -4,14 +4,16 @@
 
 namespace tidemark {
 
-HashingDraft::HashingDraft(const Snapshot& empty, Visitor on_record)
+HashingDraft::HashingDraft(const Snapshot& empty, Visitor on_record, StoredSize* size)
     : empty_(empty),
       on_record_(std::move(on_record)),
-      builder_(empty.pages(), [this](const auto& fill, Version birth) {
+      builder_(empty.pages(), [this, size](const auto& fill, Version birth) {
         Page* page = PagePool::take(pages().geometry().page_size);
         const PageHandle owner = PageHandle::adopt(page);
         fill(*page);
-        return Ref{birth, page->hash(), ++pages_};
+        const Ref ref{birth, page->hash(), ++pages_};
+        if (size != nullptr) size->add(*page);
+        return ref;
       }) {}
 
 Ref HashingDraft::add_page(unsigned level, std::span<const Cell> cells, Version birth, const Ref* /*held*/) {

@@ -2,6 +2,7 @@
 // it. It can build nothing that refers to earlier pages' content, as a snapshot does not.
 #pragma once
 
+#include "store/disk/stored_size.h"
 #include "store/tree/tree_builder.h"
 
 namespace tidemark {
@@ -9,7 +10,8 @@ namespace tidemark {
 class HashingDraft final : public Draft {
  public:
   // `empty` has no keys. `on_record`, if set, sees each record in key order, and its result is ignored.
-  HashingDraft(const Snapshot& empty, Visitor on_record);
+  // `size`, if set, is given each page.
+  HashingDraft(const Snapshot& empty, Visitor on_record, StoredSize* size = nullptr);
 
   [[nodiscard]] const Snapshot& base() const override { return empty_; }
   [[nodiscard]] const PageSource& pages() const override { return empty_.pages(); }
