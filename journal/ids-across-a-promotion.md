@@ -20,9 +20,9 @@ the full rate, and an hour or more at a few a second, where each batch has one I
 - The primary signs them at each seal, in batches of up to 128, and syncs them before it ships that version. A relay could otherwise make a later primary drop a commit as done.
 - A source sends them ahead of the step or body that has their versions, and a follower syncs them before it shows that version. So
   the last version before a crash has its IDs, which a stream that merely followed the steps would lack.
-- Sending a returning follower its whole backlog first would hold its delta up for two hours on a link of 9.6 kbit/s. So at most 64 KiB go ahead, and one batch on
-  a link that has carried nothing yet. Each batch names the one before, and the follower asks for the gaps, newest first, for a quarter of the time.
-- A paced or narrow link gets 512 bytes a second, and a capped one an eighth of its cap. `promote` gets them all with its catch-up, if it needs one.
+- Sending a returning follower its whole backlog first would hold its delta up for two hours on a link of 9.6 kbit/s. A fixed 64 KiB for each step, the first try, still starved it.
+  Now IDs are acknowledged, and only what the link carries in a second is in flight. Each batch names the one before, and the follower asks for the gaps, newest first, for a quarter of the time.
+- A paced or narrow link gets 512 bytes a second, and a capped one an eighth of its cap. `promote` asks for them after its catch-up, if it needs one.
 - A backup carries them after its end mark, where older releases do not look.
 
 A primary takes from its file, at each start, those whose epoch and version are in its history. That one rule covers a promotion, a restore,

@@ -311,12 +311,15 @@ struct IdBatches {
   bool requested = false;  // if so, and there are none, the source has none
 };
 
+// For each IdBatches, as it arrives.
+struct IdAck {};
+
 // A frame's first byte is its place in this list, so new kinds go at the end.
 using Frame =
     std::variant<Hello, Refusal, Welcome, Redirect, Ask, Answer, Ack, Report, Ping, Confirmations, Question,
                  Voucher, Pulse, NewLineage, Step, BodyStart, Piece, BodyLost, RepairRequest, RepairReply,
                  Revoked, Waiting, ListChanges, Proof, MendRequest, MendReply, CopyRequest, CopyStart,
-                 CopyCredit, CopyPiece, CopyEnd, Move, StepToPass, IdRequest, IdBatches>;
+                 CopyCredit, CopyPiece, CopyEnd, Move, StepToPass, IdRequest, IdBatches, IdAck>;
 
 Message encode_frame(const Frame& frame);
 // Throws Error(kCorrupt), or Error(kInvalid) for an unknown version.

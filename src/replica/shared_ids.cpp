@@ -104,6 +104,16 @@ void SharedIds::take(Bytes batch) {
   if (keep(batch)) unsaved_.push_back(IdBatch::head_of(batch).mark);
 }
 
+void SharedIds::drop_after(Version version) {
+  const std::scoped_lock lock(saving_, mutex_);
+  while (!batches_.empty() && IdBatch::head_of(batches_.rbegin()->second).first > version) {
+    const auto dropped = batches_.extract(std::prev(batches_.end()));
+    bytes_ -= record_bytes(dropped.mapped().size());
+    after_gaps_.erase(dropped.key());
+    file_is_sound_ = false;
+  }
+}
+
 void SharedIds::save() {
   const std::lock_guard saving(saving_);
   std::unique_lock lock(mutex_);

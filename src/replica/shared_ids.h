@@ -32,6 +32,8 @@ class SharedIds {
   void share(const IdOutcomes& outcomes, const Lineage& lineage, const PrimaryKey& key);
   // Keeps another node's batch. Throws kCorrupt unless the primary signed it.
   void take(Bytes batch);
+  // For a restore, so that the batches that it abandons do not crowd out those that it keeps.
+  void drop_after(Version version);
   // Makes them durable, as far as the disk allows.
   void save();
   // Gives the store those that it lacks and whose versions it has. Returns whether there were any.

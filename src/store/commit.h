@@ -50,12 +50,15 @@ class Commit {
   void set_since(Version version) { since_ = version; }
   // Its conflict, if any, is logged with the checksum by which release 0.2.0 tells a resend.
   void use_old_checksum() { old_checksum_ = true; }
+  // Its conflict, if any, is followed by an empty commit, so that there is a version to wait for.
+  void give_conflict_a_version() { conflict_has_version_ = true; }
   // It is dropped with the commit, so that its sender can tell when the memory is free.
   void attach(std::shared_ptr<void> receipt) { receipt_ = std::move(receipt); }
 
   [[nodiscard]] const std::optional<CommitId>& id() const { return id_; }
   [[nodiscard]] std::optional<Version> since() const { return since_; }
   [[nodiscard]] bool has_old_checksum() const { return old_checksum_; }
+  [[nodiscard]] bool conflict_has_version() const { return conflict_has_version_; }
   [[nodiscard]] Bytes encoded() const { return encoded_; }
   [[nodiscard]] size_t count(Operation::Kind kind) const { return counts_[static_cast<size_t>(kind)]; }
   [[nodiscard]] size_t size() const { return std::reduce(counts_.begin(), counts_.end(), size_t{0}); }
@@ -70,6 +73,7 @@ class Commit {
   size_t payload_bytes_ = 0;
   std::array<uint32_t, 6> counts_{};
   bool old_checksum_ = false;
+  bool conflict_has_version_ = false;
   std::shared_ptr<void> receipt_;
 };
 

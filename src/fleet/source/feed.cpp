@@ -71,6 +71,11 @@ void Feed::take(const Ack& ack) {
   pump();
 }
 
+void Feed::take(const IdAck& ack) {
+  ids_.take(ack);
+  pump();
+}
+
 void Feed::take(const IdRequest& request) {
   ids_.take(request);
   pump();

@@ -24,6 +24,7 @@ class Feed {
   void take(Ask ask);
   void take(const Ack& ack);
   void take(const IdRequest& request);
+  void take(const IdAck& ack);
   // Tells it that this source has had no way to newer versions since then.
   void source_cut_off(Instant since);
   void take(const FollowerReport& follower);

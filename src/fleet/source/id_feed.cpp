@@ -3,11 +3,15 @@
 namespace tidemark {
 namespace {
 
+constexpr size_t kLargestWindow = 256 << 10;
 // A quarter of a second at 15,000 commits a second.
 constexpr size_t kAheadBytes = 64 << 10;
 constexpr size_t kRequestedBytes = 8 << 10;
 constexpr size_t kTrickleBytesPerSecond = 512;
 constexpr size_t kShareOfCap = 8;
+// Of TLS and TCP, so that even an empty frame says something of the link.
+constexpr size_t kFrameOverhead = 64;
+constexpr Duration kLongestDelay = std::chrono::seconds(1);  // that ids should add to the data behind them
 
 }  // namespace
 
@@ -17,37 +21,60 @@ IdFeed::IdFeed(const FleetContext& context, Link& link, Flow& flow, const Hello&
       flow_(flow),
       paced_(hello.pace_ms != 0),
       cap_(hello.max_bytes_per_second),
-      promoting_(hello.approach == Approach::kPromoting),
-      sent_(promoting_ ? IdMark() : IdMark{hello.follower.row.version, UINT64_MAX}) {}
+      sent_{hello.follower.row.version, UINT64_MAX} {}
 
 size_t IdFeed::rate() const {
-  if (promoting_) return SIZE_MAX;
-  if (paced_ || flow_.narrow()) return kTrickleBytesPerSecond;
-  return cap_ != 0 ? cap_ / kShareOfCap : SIZE_MAX;
+  const size_t share = cap_ != 0 ? std::max<size_t>(cap_ / kShareOfCap, 1) : SIZE_MAX;
+  return paced_ || flow_.narrow() ? std::min(share, kTrickleBytesPerSecond) : share;
+}
+
+bool IdFeed::may_send() const {
+  return link_.protocol() >= 3 && context_.now() >= next_send_ && (in_flight_.empty() || bytes_ < window_);
 }
 
 void IdFeed::send_up_to(Version version) {
-  if (link_.protocol() < 3 || context_.now() < next_send_) return;
-  const SharedIds& ids = context_.replica.shared_ids();
-  // Until something has arrived, the link may be a very slow one.
-  const size_t most = promoting_ ? SIZE_MAX : flow_.received() == 0 ? 0 : std::min(rate(), kAheadBytes);
-  std::vector<std::string> batches = ids.newest({.after = sent_}, version, most);
-  if (!batches.empty()) sent_ = IdBatch::head_of(batches.back()).mark;
-  for (auto next = batches.begin(); next != batches.end();) {
-    const auto first = std::exchange(next, next + std::min<ptrdiff_t>(batches.end() - next, kMaxListItems));
-    send({.batches = {std::make_move_iterator(first), std::make_move_iterator(next)}});
+  const auto newest = [&](const IdRange& range, size_t most) {
+    const size_t room = window_ - std::min(window_, bytes_);
+    return context_.replica.shared_ids().newest(range, version, std::min({most, room, rate()}));
+  };
+  if (!may_send()) return;
+  if (auto batches = newest({.after = sent_}, kAheadBytes); !batches.empty()) {
+    sent_ = IdBatch::head_of(batches.back()).mark;
+    if (fits_cap(batches)) send({.batches = std::move(batches)});
   }
-  if (!request_ || context_.now() < next_send_ || link_.unsent_bytes() > kAheadBytes) return;
-  const IdRange range = std::exchange(request_, std::nullopt).value_or(IdRequest()).range;
-  send({.batches = ids.newest(range, version, std::min(rate(), kRequestedBytes)), .requested = true});
+  if (!request_ || !may_send()) return;
+  auto batches = newest(std::exchange(request_, std::nullopt).value_or(IdRequest()).range, kRequestedBytes);
+  if (!fits_cap(batches)) batches.clear();
+  send({.batches = std::move(batches), .requested = true});
+}
+
+// One batch always goes whole, and under a tiny cap the data would wait so long that the follower leaves.
+bool IdFeed::fits_cap(const std::vector<std::string>& batches) const {
+  return batches.empty() || flow_.cap_allows(batches.back().size(), kLongestDelay / 2);
 }
 
 void IdFeed::take(const IdRequest& request) { request_ = request; }
 
+void IdFeed::take(const IdAck& /*ack*/) {
+  if (in_flight_.empty()) return;
+  const InFlight frame = in_flight_.front();
+  in_flight_.pop_front();
+  bytes_ -= frame.bytes;
+  const Duration took = std::max<Duration>(context_.now() - frame.sent, std::chrono::microseconds(100));
+  const Duration allowed = kLongestDelay + 2 * flow_.round_trip();
+  const double fits = static_cast<double>(frame.bytes_with_earlier) * to_seconds(allowed) / to_seconds(took);
+  const auto window = static_cast<size_t>(std::min<double>(fits, kLargestWindow));
+  window_ = took > allowed ? window : std::max(window_, window);
+}
+
 void IdFeed::send(IdBatches batches) {
   Message frame = encode_frame(std::move(batches));
-  flow_.count_against_cap(frame->size(), context_.now());
-  next_send_ = context_.now() + from_millis(1000 * frame->size() / rate());
+  const Instant now = context_.now();
+  const size_t bytes = frame->size() + kFrameOverhead;
+  bytes_ += bytes;
+  in_flight_.push_back({now, bytes, bytes_});
+  flow_.count_against_cap(frame->size(), now);
+  next_send_ = now + from_millis(1000 * frame->size() / rate());
   link_.send(std::move(frame));
 }
 

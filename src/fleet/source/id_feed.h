@@ -13,10 +13,19 @@ class IdFeed {
   // Before a transfer to that version, and while the follower stays there.
   void send_up_to(Version version);
   void take(const IdRequest& request);
+  void take(const IdAck& ack);
 
  private:
+  struct InFlight {
+    Instant sent;
+    size_t bytes = 0;
+    size_t bytes_with_earlier = 0;
+  };
+
   // What ids may take of the link each second, or SIZE_MAX.
   [[nodiscard]] size_t rate() const;
+  [[nodiscard]] bool may_send() const;
+  [[nodiscard]] bool fits_cap(const std::vector<std::string>& batches) const;
   void send(IdBatches batches);
 
   const FleetContext& context_;
@@ -24,10 +33,12 @@ class IdFeed {
   Flow& flow_;
   const bool paced_;
   const uint64_t cap_;
-  const bool promoting_;
   IdMark sent_;
   std::optional<IdRequest> request_;
   Instant next_send_;
+  std::deque<InFlight> in_flight_;
+  size_t bytes_ = 0;   // of those
+  size_t window_ = 0;  // for them: what the link has been seen to carry in a second. One batch always may go.
 };
 
 }  // namespace tidemark

@@ -140,6 +140,7 @@ class Source {
   void handle(Child& child, Report& report);
   void handle(Child& child, Ping& ping);
   void handle(Child& child, Question& question);
+  static void handle(Child& child, IdAck& ack) { child.feed->take(ack); }
   static void handle(Child& child, IdRequest& request) { child.feed->take(request); }
   [[nodiscard]] Answer answer(const Ask& ask) const;
   void take_evidence(const Ask& ask, Question& question);

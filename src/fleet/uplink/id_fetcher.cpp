@@ -16,8 +16,9 @@ void IdFetcher::attach(Link* link) {
 }
 
 void IdFetcher::take(const IdBatches& arrived) {
+  if (link_ != nullptr) link_->send(encode_frame(IdAck{}));
   for (const std::string& batch : arrived.batches) context_.replica.shared_ids().take(batch);
-  if (!arrived.requested || !asked_) return;
+  if (!arrived.requested || !asked_) return tick();
   const Duration rest = kRestPerRequest * (context_.now() - *asked_);
   asked_.reset();
   next_ask_ = context_.now() + rest;
@@ -32,13 +33,19 @@ void IdFetcher::tick() {
   if (link_ == nullptr || asked_ || context_.now() < next_ask_) return;
   if (const auto gap = context_.replica.shared_ids().gap_before(before_)) return ask(*gap);
   if (std::exchange(before_, IdRange().before) == IdRange().before) return;
+  round_ended_ = true;
   // A relay may still be fetching them itself.
   next_ask_ = context_.now() + pause_;
   pause_ = std::min(2 * pause_, kLongestPause);
 }
 
+bool IdFetcher::busy() const {
+  return link_ != nullptr && (asked_ || (!round_ended_ && context_.replica.shared_ids().gap_before(before_)));
+}
+
 void IdFetcher::ask(const IdRange& range) {
   asked_ = context_.now();
+  round_ended_ = false;
   before_ = range.before;
   link_->send(encode_frame(IdRequest{range}));
 }

@@ -16,6 +16,8 @@ class IdFetcher {
   // Throws kCorrupt for a batch that the primary has not signed.
   void take(const IdBatches& arrived);
   void tick();
+  // Whether it has yet to hear of some gap, in this round.
+  [[nodiscard]] bool busy() const;
 
  private:
   void ask(const IdRange& range);
@@ -24,6 +26,7 @@ class IdFetcher {
   Link* link_ = nullptr;
   std::optional<Instant> asked_;
   IdMark before_;  // the gaps from here on have been tried in this round
+  bool round_ended_ = false;
   Instant next_ask_;
   Duration pause_{};  // between rounds that bring nothing
 };

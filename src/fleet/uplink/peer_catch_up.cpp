@@ -64,13 +64,15 @@ void PeerCatchUp::received(Call& /*call*/, Frame& frame, const Message& message)
         if constexpr (std::same_as<T, Refusal>) {
           fail(record.code, "{}", plain_text(record.reason));
         } else if constexpr (std::same_as<T, Welcome>) {
-          if (!std::exchange(welcomed_, true)) ask();
+          if (std::exchange(welcomed_, true)) return;
+          id_fetcher_.attach(call_->link.get());
+          ask();
         } else if constexpr (requires { this->receiver_.take(record, message); }) {
           receiver_.take(record, message);
         } else if constexpr (requires { this->receiver_.take(record); }) {
           receiver_.take(record);
         } else if constexpr (std::same_as<T, IdBatches>) {
-          for (const std::string& batch : record.batches) follower_.shared_ids().take(batch);
+          id_fetcher_.take(record);
         } else if constexpr (std::same_as<T, BodyLost>) {
           fail(Code::kIo, "it could not finish the transfer");
         }
@@ -87,6 +89,8 @@ void PeerCatchUp::give_up(std::string_view why) {
 
 void PeerCatchUp::next_peer() {
   receiver_.stop_taking();
+  id_fetcher_.attach(nullptr);
+  ids_until_.reset();
   call_.reset();
   welcomed_ = false;
   peers_.pop_back();
@@ -95,6 +99,12 @@ void PeerCatchUp::next_peer() {
 void PeerCatchUp::tick() {
   if (!done_) return;
   const auto own = held_position(follower_);
+  id_fetcher_.tick();
+  // The commit ids come after the data, and only for a while, since a promotion can do without them.
+  if (id_fetcher_.busy() && !is_ahead(peers_.back().position, own)) {
+    ids_until_ = ids_until_.value_or(context_.now() + patience_ / 2);
+    if (context_.now() < ids_until_) return call_->send(Ping{});
+  }
   while (!peers_.empty() && !is_ahead(peers_.back().position, own)) next_peer();
   if (peers_.empty()) return std::exchange(done_, nullptr)();
   const Instant now = context_.now();

@@ -5,6 +5,7 @@
 #include "fleet/uplink/call.h"
 #include "fleet/uplink/feed_receiver.h"
 #include "fleet/uplink/findings.h"
+#include "fleet/uplink/id_fetcher.h"
 
 namespace tidemark {
 
@@ -38,6 +39,8 @@ class PeerCatchUp final : private Call::Owner {
   CallPtr call_;             // to the last
   bool welcomed_ = false;
   Instant deadline_;
+  IdFetcher id_fetcher_{context_};
+  std::optional<Instant> ids_until_;  // once it has the peer's version
 };
 
 }  // namespace tidemark

@@ -280,6 +280,8 @@ class PrimaryEngine final : public Primary {
     // The store takes every version since its oldest id for one of this history.
     for (Commit& commit : commits) {
       if (const auto since = commit.since(); since && lineage_.point_at(*since).none()) commit.set_since(0);
+      // Followers confirm only versions, and get an id ahead of the next one.
+      if (sync_followers_ > 0 && commit.id() && !commit.since()) commit.give_conflict_a_version();
     }
     pipeline_->submit(std::move(commits), std::move(done), caller);
   }
