@@ -109,6 +109,7 @@ void GroupLog::write() {
   auto change = std::make_shared<MemberFiles::Change>();
   if (std::exchange(state_changed_, false)) change->state = state_;
   change->drop_entries = std::exchange(entries_dropped_, false);
+  change->file_bytes = file_bytes_;
   change->first = handed_ + 1;
   while (handed_ < last()) change->entries.push_back(at(++handed_));
   hand_to_writer(std::move(change), promises_);

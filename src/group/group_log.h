@@ -54,6 +54,8 @@ class GroupLog {
   void put(Index index, EntryPtr entry);
   // Lets go of the oldest entries up to `applied`, once there are clearly more than `kept_bytes` of those.
   void trim(Index applied, uint64_t kept_bytes);
+  // Entries give their room back only as whole files.
+  void limit_files(uint64_t bytes) { file_bytes_ = bytes; }
   // The store has come to hold this. Later entries stay if they follow it.
   void move_to(const Base& base);
 
@@ -77,6 +79,7 @@ class GroupLog {
   std::deque<Held> entries_;
   std::deque<Index> configs_;  // the entries that have one
   uint64_t base_bytes_ = 0;
+  uint64_t file_bytes_ = UINT64_MAX;
 
   bool state_changed_ = false;
   bool entries_dropped_ = false;

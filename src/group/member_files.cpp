@@ -242,6 +242,7 @@ void MemberFiles::write(const Change& change) {
     if (!change.state || (!change.state->copying && change.state->base.index == 0)) return;
     replace_old_files();
   }
+  log_->set_segment_bytes(std::min(segment_bytes_, change.file_bytes));
   if (!started_) finish_start();
   if (change.state) {
     const size_t passed =

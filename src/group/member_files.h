@@ -72,6 +72,7 @@ class MemberFiles {
     bool drop_entries = false;  // even those past the new base
     Index first = 0;            // entries from here on are replaced, if there are new ones
     std::vector<EntryPtr> entries;
+    uint64_t file_bytes = UINT64_MAX;  // if less than usual, for a short disk
   };
   // Durably. It can be repeated after kNoSpace.
   void write(const Change& change);

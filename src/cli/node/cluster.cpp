@@ -156,7 +156,8 @@ class Cluster {
                             password_file.empty() ? shared_option("--read-password-file") : password_file),
                         .tls_ca_file = shared_option("--tls-cert")})
                     .info();
-    return info["group_has_majority"] == "1" && info["group_members"] == std::to_string(command_.members);
+    return info["ready"] == "1" && info["group_has_majority"] == "1" &&
+           info["group_members"] == std::to_string(command_.members);
   } catch (const Error&) {
     return true;  // There is no asking, as when its certificate is for another name.
   }
