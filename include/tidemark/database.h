@@ -50,8 +50,9 @@ class Batch {
   // If a condition fails, the commit throws kConflict and changes nothing.
   Batch& require(std::string_view key, std::string_view value);
   Batch& require_absent(std::string_view key);
-  // A batch with one of the last 13,600,000 ids changes nothing. It gets that commit's version, or throws
-  // kIdReused if its operations differ. One that has met a conflict meets it again.
+  // A batch with an id that is still kept changes nothing. It gets that commit's version, or throws kIdReused
+  // if its operations differ. One that has met a conflict meets it again. The last 13,600,000 are kept, less
+  // what docs/protocol.md says under Resending.
   Batch& set_id(std::string_view id);
   // `since` is any version seen before the batch was first tried. The commit throws kUnknown if the id may
   // have been forgotten.
