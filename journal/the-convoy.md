@@ -136,6 +136,21 @@ memory for pages, which gave 0.5 s. With the follower away it is 1.2 s, so no de
 but its version is not on the chain of steps, each body would wait for a checkpoint, and the last body of a return would still need a target in memory. Resumed bodies now end at a version that another
 body holds already, so that a crowd of them keeps one set of pages.
 
+## Spilling a target
+
+The limit of that fix was far below 128 MiB in a small cache. With a cache of 32 MB, four ships that each held a version kept 20 to 35 MB, and commits' p99 was 8 and 28 s.
+
+| Option | Verdict |
+|---|---|
+| Excuse all held pages | Not built. It adds up to a whole cache to the memory. |
+| End the oldest transfer sooner | Not built. A slow ship would be sent the changes to its part again and again. |
+| Encode from a checkpoint's saved root | Not built, for the reasons above. |
+| **Write the target's unsaved pages to a file of its own, and lease only its segments** | Kept. It serves any sealed version, on a relay too, and an encoder changes over between two chunks. It costs one sequential write of those pages. |
+
+I expected that to be enough, but the p99 stayed at 7.4 and 9.2 s with 3 MB held. One checkpoint took 20 s and wrote nothing for 12 of them: four encoders and their helpers had nearly all the disk's reads.
+Slowing the encoders had made things worse before, since they then held their pages for longer. Now it does not. While over half of the room for unsaved pages is in use and the data outgrows the cache,
+one long body is walked at a time, with no helpers. The p99 was then 0.04 and 0.06 s. That rule was not measured without the spill. A disk without room for the file leaves the pages in memory, as before.
+
 ## Ships that fell out of step again
 
 With [deltas in memory](cheap-staging.md#a-delta-in-memory), all 30 ships among 110 followers had applied their bodies 7.1 s after the return (62e5c7d). Yet the benchmark gave 57.5 s for the slowest, since it counts
@@ -184,5 +199,5 @@ Next time, allow about 400 core-hours before the first follower starts, and 17 f
 - **Seeding** is bound by the slowest machine, as [above](#spreading-a-crowd). A quarter of its core goes to compressing and a fifth to unpacking, and a snapshot does not fit in memory. Nothing more was tried.
 - **A relay's processor in the field case.** Keeping it in step now costs its ships time: those of the slower of two relays took up to 66 s, where the other's had their bodies after 27 to 31 s.
   Moving a ship away from a relay that is sending slowly was not built. With two relays there is nowhere to go but the primary.
-- **What encoding takes from commits** on a primary with a slow disk, as [above](#what-encoding-takes-from-commits).
+- **What encoding takes from commits** has not been measured in the `field` benchmark since [targets are spilled](#spilling-a-target).
 - **A follower's cores, and `dispatch`:** see [cheap-steps.md](cheap-steps.md#slack-on-one-core).

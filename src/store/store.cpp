@@ -24,6 +24,7 @@ StoreStats Store::stats() const {
           .log_bytes = impl_->checkpointer.log_bytes(),
           .cached_bytes = impl_->file.cache().size() * page + impl_->file.records().cache().bytes(),
           .unsaved_bytes = impl_->checkpointer.unsaved_bytes(),
+          .room_for_unsaved_bytes = impl_->checkpointer.memory_for_a_change(),
           .held_memory_bytes = impl_->tip.lifetimes().held_pages() * page,
           .held_disk_bytes = impl_->tip.lifetimes().held_segments() * impl_->file.layout().segment_bytes(),
           .reserved_bytes = impl_->room.reserve(),

@@ -86,9 +86,10 @@ struct StoreStats {
   uint64_t log_bytes = 0;
   uint64_t cached_bytes = 0;
   uint64_t unsaved_bytes = 0;
-  uint64_t held_memory_bytes = 0;  // kept only for old snapshots, a running checkpoint's included
-  uint64_t held_disk_bytes = 0;    // likewise
-  uint64_t reserved_bytes = 0;     // of the disk's room, which a put must leave
+  uint64_t room_for_unsaved_bytes = 0;  // as Store::memory_for_a_change
+  uint64_t held_memory_bytes = 0;       // kept only for old snapshots, a running checkpoint's included
+  uint64_t held_disk_bytes = 0;         // likewise
+  uint64_t reserved_bytes = 0;          // of the disk's room, which a put must leave
   uint64_t pages_read = 0;
   uint64_t pages_written = 0;
   uint64_t bytes_written = 0;  // to the data file

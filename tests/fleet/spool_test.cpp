@@ -75,6 +75,24 @@ TEST_F(Spooling, AVersionThatIsHeldForAShipGivesWayToCommits) {
   EXPECT_EQ(ship.status().snapshots_applied, 1);
 }
 
+TEST_F(Spooling, VersionsThatAreHeldForShipsLeaveTheMemoryAndThenAFullDisk) {
+  first.options.store.cache_bytes = 1 << 20;
+  begin_with(50'000);
+  for (int i = 0; i < 4; ++i) {
+    load(1500);
+    start_ship(kCrawl);
+    run_for(4s);
+  }
+  rewrite_every_page();
+  run_for(3s);
+  ASSERT_GE(first.status().bodies_encoded, 4);
+  EXPECT_LT(first.status().store.held_memory_bytes, first.options.store.cache_bytes / 8);
+  first.disk.set_capacity(first.disk.bytes_in_use());
+  rewrite_every_page();
+  first.disk.set_capacity(UINT64_MAX);
+  expect_all_exact(20min);
+}
+
 TEST_F(Spooling, ASpoolGivesWayWhenTheDiskFillsLater) {
   begin_with(0);
   start_ship(kCrawl);

@@ -158,7 +158,7 @@ void Spools::encode(bool tick) {
     if (!entry.body->open()) entry.encoder.reset();
     if (!entry.encoder) continue;
     ++encoders;
-    walking += entry.encoder->walking() ? 1 : 0;
+    walking += entry.encoder->walking() && !entry.urgent() ? 1 : 0;
     busy += entry.body->packing() + (entry.encoder->walking() ? 1 : 0);
   }
   // In a crowd, none runs ahead into the room that the others' next chunks need.
@@ -168,13 +168,13 @@ void Spools::encode(bool tick) {
   ChunkMemory memory = chunk_memory();
   const auto walk = [&](Entry& entry) {
     if (entry.encoder->walking() || entry.body->packing() > workers) return;
-    if ((walking >= few && entry.lane() != ChunkMemory::Lane::kRecent) || !memory.has_room(entry.lane()))
-      return;
+    if (!entry.urgent() && walking >= (sparing_the_disk_ ? 1 : few)) return;
+    if (!memory.has_room(entry.lane())) return;
     memory.count_walk(entry.lane());
     entry.turn = ++turns_;
-    ++walking;
+    walking += entry.urgent() ? 0 : 1;
     // The other half are left to pack.
-    entry.encoder->walk(yielding_ ? 0 : std::min(workers - 1, (workers + 1) / 2));
+    entry.encoder->walk(yielding_ || sparing_the_disk_ ? 0 : std::min(workers - 1, (workers + 1) / 2));
     ++busy;
   };
   std::vector<Entry*> hungry;
@@ -241,6 +241,10 @@ void Spools::tick() {
     entry.body->review(pressed ? std::min(tuning.drop_limit, tuning.spool_keep)
                                : entry.extended(tuning.spool_keep));
   }
+  // Commits will soon wait for a checkpoint, and that for the disk that encoders read.
+  const StoreStats store = context_.replica.status().store;
+  sparing_the_disk_ = store.unsaved_bytes > store.room_for_unsaved_bytes &&
+                      context_.data_outgrows(context_.replica.options().store.cache_bytes);
   drop_unused();
   fit_into(spare);
   spill_targets(spare);

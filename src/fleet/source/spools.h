@@ -62,6 +62,7 @@ class Spools {
       using enum ChunkMemory::Lane;
       return body->narrow() ? kNarrow : !shareable ? kOwn : recent ? kRecent : kShared;
     }
+    [[nodiscard]] bool urgent() const { return lane() == ChunkMemory::Lane::kRecent; }
     // What was dear to make is worth keeping for longer.
     [[nodiscard]] Duration extended(Duration time) const { return time + 4 * work; }
   };
@@ -91,6 +92,7 @@ class Spools {
   uint64_t tree_bytes_ = 0;
   uint64_t turns_ = 0;
   bool yielding_ = false;
+  bool sparing_the_disk_ = false;
 };
 
 }  // namespace tidemark

@@ -1,0 +1,21 @@
+# Chunks in memory
+
+A slow link needs its next chunk for minutes, and a chunk holds a whole value of up to 16 MiB. Three promises meet here: spools keep within `--spool-mb`,
+memory stays within 256 MB beyond the cache, and no follower waits for another's link. The figures are single runs, with values of 8 MB and a cache of 64 MB.
+
+| Chunks that find no room | Result |
+|---|---|
+| Wait in memory, with no limit (0.2.0) | Nobody waits. 530 MB for 60 followers that resume small records. |
+| One limit of 64 MiB | Commits under `--sync-followers` took 13 to 17 s. |
+| Four times that for bodies that can be shared | 17 ships that came in turn filled it, and commits stopped. 636 MB with 24 ships. |
+| **Go to the disk beyond the default budget. Only with `--spool-mb` or on a full disk do they wait in memory, in four lanes.** | Kept. Commits take 0.6 s. A fast follower that resumes gets 128 MB in 1.2 s, against 8 MB in 25 s. |
+| Go to the disk beyond `--spool-mb` too | Not built. It breaks the limit that the operator set. |
+| Be dropped, and made again for each megabyte that the link takes | Not built. An encoder cannot go back, and a value of 16 MiB would be packed sixteen times. |
+
+So with `--spool-mb`, a fast follower still waits behind a slow crowd of its own lane. Bodies for followers that are nearly in step have a lane to themselves.
+
+The peak was still 394 to 412 MB after that. I suspected the held versions, but it came in the first second of the first ship: the best effort takes about ten times a chunk's
+size, and several large chunks were packed at once. A lane now makes 16 MiB at a time, or 8 for narrow links, and the peak is 244 to 268 MB.
+
+Two mistakes showed in the simulator. An encoder that rested after each large chunk lost its read-ahead too, and a convoy was not through in 20 minutes. It now frees only its buffers.
+And a body's first two chunks, which never touch the disk, were left out of the lanes, so a crowd passed its limit.
