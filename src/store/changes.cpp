@@ -1,5 +1,7 @@
 #include "store/changes.h"
 
+#include "store/tree/tree_reader.h"
+
 namespace tidemark {
 namespace {
 
@@ -22,16 +24,8 @@ class ChangeWalk {
  private:
   [[nodiscard]] bool is_new(Version version) const { return version > query_.since; }
 
-  [[nodiscard]] PageHandle load(const Ref& ref, const KeyRange& own) const try {
-    return snapshot_.pages().load(ref, access_);
-  } catch (const Error&) {
-    snapshot_.warm(own.low,
-                   access_);  // which notes the damage, for repair
-    throw;
-  }
-
   bool walk(const Ref& ref, const KeyRange& own) {
-    const PageHandle page = load(ref, own);
+    const PageHandle page = reader_.load(ref, {own.low, {}});
     return page->is_leaf() ? walk_leaf(*page, own) : walk_children(*page, own);
   }
 
@@ -109,6 +103,7 @@ class ChangeWalk {
   const ChangesQuery& query_;
   const Access access_;
   const BeforeValue& before_;
+  const TreeReader reader_ = snapshot_.reader(access_);
   Changes found_;
   size_t bytes_ = 0;
   std::optional<size_t> last_erase_;

@@ -17,6 +17,8 @@ const PageSource& Snapshot::pages() const { return file_; }
 
 std::shared_ptr<const void> Snapshot::keep_stored_pages() const { return lease_->segments_only(); }
 
+TreeReader Snapshot::reader(Access access) const { return TreeReader(file_, root_, access).with_repairs(); }
+
 std::optional<std::string> Snapshot::get(Bytes key, Access access) const {
   return TreeReader(file_, root_, access, &top_).with_repairs().get(key);
 }
@@ -27,7 +29,7 @@ bool Snapshot::append_value(Bytes key, Access access, const BeforeValue& before,
 
 void Snapshot::scan(const KeyRange& range, Direction direction, const Visitor& visit, Access access,
                     const BeforeLarge& before_large) const {
-  TreeReader(file_, root_, access).with_repairs().scan(range, direction, visit, before_large);
+  reader(access).scan(range, direction, visit, before_large);
 }
 
 void Snapshot::prefetch(Bytes key) const { TreeReader(file_, root_, Access::kKeep).prefetch(key); }

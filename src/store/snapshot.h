@@ -33,6 +33,7 @@ using BeforeLarge = BeforeValue;
 
 class PageFile;
 class Lease;
+class TreeReader;
 
 class Snapshot {
  public:
@@ -54,6 +55,9 @@ class Snapshot {
   [[nodiscard]] const PageSource& pages() const;
   // While this is held, pages() stays valid for those of them that are not in memory.
   [[nodiscard]] std::shared_ptr<const void> keep_stored_pages() const;
+
+  // For a walk of its own, with the repairs that later versions lend.
+  [[nodiscard]] TreeReader reader(Access access) const;
 
   [[nodiscard]] std::optional<std::string> get(Bytes key, Access access = Access::kKeep) const;
   // Returns whether the key is there. If so, calls `before` with the size of its value, and then appends it.

@@ -21,6 +21,8 @@ class TreeReader {
     return *this;
   }
 
+  // `key` is one that the page is for. Damage is noted there, for repair.
+  [[nodiscard]] PageHandle load(const Ref& ref, const Key& key) const;
   [[nodiscard]] PageHandle leaf_for(Bytes key) const;
   // Loads the leaves that a TreeEditor is likely to read for this operation.
   void warm(const Operation& operation) const;
@@ -39,7 +41,6 @@ class TreeReader {
  private:
   using Siblings = boost::container::static_vector<Ref, 2>;
   using CellVisitor = std::function<bool(const Cell&)>;
-  [[nodiscard]] PageHandle load(const Ref& ref, const Key& key) const;
   [[nodiscard]] std::optional<Ref> find_same(const Ref& other, Bytes key) const;
   // Calls `read` with copies of the damaged page or value until it does not throw. Returns whether one did.
   bool borrow(const Ref& damaged, Bytes key, const std::function<void(const Ref&)>& read) const;
