@@ -103,7 +103,10 @@ void Source::receive(Child& child, const Message& message) try {
 void Source::handle(Child& child, Hello& hello) {
   take_evidence(hello.ask, hello.question);
   handle(child, hello.question);
-  if (auto refusal = upstream_.refusal()) return close(child, std::move(*refusal));
+  auto refusal = upstream_.refusal();
+  // A fenced primary may be the only node that knows of one.
+  if (refusal || hello.follower.row.id == 0) revocations_.send_to_caller(*child.link);
+  if (refusal) return close(child, std::move(*refusal));
   if (hello.follower.row.id == 0) return close(child, answer(hello.ask));  // an Inquiry
   for (auto& [serial, other] : children_) {
     if (other.feed && other.run == hello.run && other.follower.row.id == hello.follower.row.id) close(other);

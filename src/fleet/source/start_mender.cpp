@@ -168,6 +168,7 @@ void StartMender::send(const Frame& frame) { callers_.at(helper_->serial).link->
 void StartMender::dismiss(uint64_t serial) {
   const auto caller = callers_.extract(serial);
   if (!caller) return;
+  revocations_.send_to_caller(*caller.mapped().link);
   caller.mapped().link->send(encode_frame(Refusal{Code::kLoading, primary_.status().state_reason}));
   std::erase_if(unjudged_, [&](const Helper& each) { return each.serial == serial; });
   if (!helper_ || helper_->serial != serial) return;

@@ -209,6 +209,7 @@ void SourceFinder::greet(Hello hello) {
 }
 
 void SourceFinder::received(Call& call, Frame& frame, const Message& /*message*/) {
+  if (const auto* revoked = std::get_if<Revoked>(&frame)) return context_.take_revocations(revoked->list);
   if (const auto* refusal = std::get_if<Refusal>(&frame)) {
     client_.refused(call, *refusal);
     shun(call.address);
