@@ -42,6 +42,7 @@ struct LinkEvents {
 struct WireBytes {
   uint64_t sent = 0;
   uint64_t received = 0;
+  uint64_t held = 0;  // now, of callers' large messages that are unfinished or not handled yet
 };
 
 // A link that goes silent stays open: the caller's heartbeats find that out.

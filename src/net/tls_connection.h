@@ -27,7 +27,7 @@ struct ConnectionContext {
   std::atomic<uint64_t> bytes_sent = 0;
   std::atomic<uint64_t> bytes_received = 0;
   const std::shared_ptr<void> places = std::make_shared<char>();  // each accepted socket holds a copy
-  std::mutex mutex{};
+  mutable std::mutex mutex{};
   std::map<uint64_t, std::weak_ptr<Spreader>>
       spreaders{};                                   // by the number that they invite with; under mutex
   std::map<std::string, HeldBytes> held_by_token{};  // for accepted links; under mutex

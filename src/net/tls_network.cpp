@@ -216,7 +216,10 @@ class TlsNetwork final : public Network {
   }
 
   [[nodiscard]] WireBytes wire_bytes() const override {
-    return {context_.bytes_sent, context_.bytes_received};
+    WireBytes bytes{context_.bytes_sent, context_.bytes_received};
+    const std::scoped_lock lock(context_.mutex);
+    for (const auto& [token, held] : context_.held_by_token) bytes.held += *held;
+    return bytes;
   }
 
  private:

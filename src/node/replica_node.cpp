@@ -63,6 +63,7 @@ NodeStatus ReplicaNode::common_status(const Source* source) const {
   status.database_id = to_hex(bytes_of(database_id_of(replica_->database_key())));
   status.fleet_bytes_received = bytes.received;
   status.fleet_bytes_sent = bytes.sent;
+  status.fleet_buffered_bytes = bytes.held;
   if (const SealedPtr newest = replica_->newest()) {
     status.sealed_version = newest->position.version();
     status.root_hash = to_hex(bytes_of(newest->position.header.root_hash));

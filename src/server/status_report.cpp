@@ -109,6 +109,7 @@ Json describe(const Context& context, const NodeStatus& status) {
           {"repairs_applied", status.repairs_applied},
           {"fleet_bytes_received", status.fleet_bytes_received},
           {"fleet_bytes_sent", status.fleet_bytes_sent},
+          {"fleet_buffered_bytes", status.fleet_buffered_bytes},
           {"direct_followers", status.direct_followers},
           {"bodies_encoded", status.bodies_encoded},
           {"bodies_copied", status.bodies_copied},

@@ -46,6 +46,7 @@ struct NodeStatus {
   uint64_t repairs_applied = 0;
   uint64_t fleet_bytes_received = 0;
   uint64_t fleet_bytes_sent = 0;
+  uint64_t fleet_buffered_bytes = 0;
 
   bool takes_data = true;           // false while a follower waits to repeat a write
   bool awaiting_followers = false;  // commits are stalled, since fewer than --sync-followers have them

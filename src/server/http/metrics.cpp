@@ -83,6 +83,7 @@ void add_transfers(Exposition& out, const NodeStatus& node) {
   out.counter("bodies_encoded_total", node.bodies_encoded, "Catch-up deltas and snapshots made for others.");
   out.counter("fleet_received_bytes_total", node.fleet_bytes_received, "Bytes received on fleet links.");
   out.counter("fleet_sent_bytes_total", node.fleet_bytes_sent, "Bytes sent on fleet links.");
+  out.gauge("fleet_buffered_bytes", node.fleet_buffered_bytes, "Large messages from followers in memory.");
   out.gauge("direct_followers", node.direct_followers, "Followers that this node feeds.");
   out.gauge("transfer_received_bytes", node.transfer.bytes_done, "Bytes received of the running transfer.");
   out.gauge("transfer_progress_ratio", node.transfer.permille / 1e3,
