@@ -55,7 +55,7 @@ reading the manual against the code and the README's known issues. A name in bac
 | W26 | A follower needs a link after a loss | Stays: it would otherwise go back unreported. A relay or a delta file now does for a lost log. |
 | W27 | Overwrites fill a disk for good | Removed: `one-room.md`. A start on a full btrfs or ZFS stays, since any write there needs room. |
 | W28 | A failed sync or a replaced file | Stays: the disk's content is unknown. |
-| W29 | Encoding and checkpoints hold up commits | Narrowed: `returning_follower_holds_up_commits`. Stays on a slow disk, a known issue. |
+| W29 | Encoding and checkpoints hold up commits | Removed for encoding: `returning_follower_holds_up_commits`, `ships_that_hold_versions_hold_up_commits`. Commits still slow down for a checkpoint on a slow disk, which bounds memory. |
 | W30 | Scale, the soak, and memory outside the caps | The sizes that were run stay as they were, and a large commit's copies are a known issue. The guarantees say what was soaked. |
 | W31 | A group's primary has not synced | Removed. See Z1. |
 | W32 | A member that was rolled back | Narrowed by etcd's record: `a-member-that-was-rolled-back.md`. The rest is a known issue. |
