@@ -104,7 +104,7 @@ auto added_fields(Is<Hello> auto& v) { return std::tie(v.list_held, v.cache_byte
 // Likewise those that protocol 3 added, sent last.
 void fields_of_3(Is<Step> auto& v) = delete;
 void fields_of_3(Is<Piece> auto& v) = delete;
-auto fields_of_3(Is<FollowerReport> auto& v) { return std::tie(v.in_doubt, v.had); }
+auto fields_of_3(Is<FollowerReport> auto& v) { return std::tie(v.in_doubt, v.had, v.heard_jump); }
 auto fields_of_3(Is<Report> auto& v) { return std::tie(v.date); }
 auto fields_of_3(Is<Pulse> auto& v) { return std::tie(v.stamp, v.list_news); }
 

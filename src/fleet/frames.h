@@ -43,6 +43,11 @@ struct FollowerReport {
   bool in_doubt = false;     // its directory may be an old copy
   std::optional<Point> had;  // if it has had more than it holds
 
+  std::optional<Version> heard_jump;  // by its witness, or 0. An older release does not say.
+
+  [[nodiscard]] bool is_unaware_of(Version jump) const {
+    return heard_jump && std::max(*heard_jump, progress.held.version) < jump;
+  }
   // What a promotion may take from one that cannot be dialled.
   [[nodiscard]] Point furthest() const { return had.value_or(progress.held); }
   [[nodiscard]] bool doubtful() const { return in_doubt || row.state == NodeState::kLoading; }

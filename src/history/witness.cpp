@@ -52,6 +52,8 @@ std::string encode_slot(const Slot& slot) {
   put_fixed(out, witnessed.list_serial);
   put_fixed(out, witnessed.given_up);
   put_fixed(out, slot.copies);
+  put_fixed(out, witnessed.heard_jump);
+  put_fixed(out, witnessed.doubt_accepted);
   TIDEMARK_CHECK(out.size() <= kRecordBytes - kEnvelope.overhead());
   out.resize(kRecordBytes - kEnvelope.overhead());
   return kEnvelope.wrap(out);
@@ -84,7 +86,10 @@ std::optional<Slot> decode_slot(Bytes slot, const Path& path) {
   witnessed.list_edition = reader.fixed<uint64_t>();
   witnessed.list_serial = reader.fixed<uint64_t>();
   witnessed.given_up = reader.fixed<Point>();
-  return Slot{sequence, seal, witnessed, reader.fixed<uint64_t>(), record->format};
+  const auto copies = reader.fixed<uint64_t>();
+  witnessed.heard_jump = reader.fixed<Version>();
+  witnessed.doubt_accepted = reader.fixed<uint8_t>() != 0;
+  return Slot{sequence, seal, witnessed, copies, record->format};
 }
 
 // Returns the block that cannot be read, if any. Two could hide both copies of the newest slot, so they

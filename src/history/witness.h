@@ -51,7 +51,10 @@ struct WitnessRecord {
   // have the same version and an older list.
   uint64_t list_edition = 0;
   uint64_t list_serial = 0;
-  Point given_up;  // the newest that a follower had before it was restored, until it is as far again
+  Point given_up;          // the newest that a follower had before it was restored, until it is as far again
+  Version heard_jump = 0;  // the latest that a follower has heard of, and its data may lack
+  // A follower was restored while it could not tell how far it had been, and has not been current since.
+  bool doubt_accepted = false;
   // The rest is a single primary's. Conflicts take no version, so only its log's end shows that they are
   // there.
   uint64_t log_end = 0;

@@ -57,19 +57,24 @@ void remember(Disk& disk, const ReplicaOptions& options, const JumpPlan& plan, c
   if (known != plan.known) write_known_fleet(disk, options.directory, known);
 }
 
-// A relay tells its followers at once. One that it still hears after the limit on silence has heard it too.
+// A relay names only the followers that say they have heard. Those of older releases cannot, and get the
+// limit on silence to hear it.
 void ask_relays_who_was_told(const FleetAccess& fleet, const JumpPlan& plan, Announcement::Outcome& outcome) {
   Clock& clock = fleet.environment.clock;
   const Instant settled = clock.now() + FleetTuning().silence_limit;
   fleet.wait_until([&] { return clock.now() >= settled; });
   // One that knows the relays only from the list tries them seldom.
-  while (!outcome.missed.empty() && clock.now() < settled + FleetTuning().drop_limit) {
+  while (!outcome.missed.empty() && clock.now() < settled + 2 * FleetTuning().drop_limit) {
     const Instant next = clock.now() + FleetTuning().redial;
     Findings after = survey_fleet(fleet, plan);
     std::ranges::move(after.hearsay, std::back_inserter(outcome.told));
-    for (const auto& [id, caller] : after.callers) outcome.missed.erase(id);
+    for (const auto& [id, caller] : after.callers) {
+      outcome.missed.erase(id);
+      outcome.told.push_back({caller.name, caller.held});
+    }
     for (const auto& [address, node] : after.answered) {
       if (node.held.version >= plan.kept.version) outcome.missed.erase(node.id);
+      if (node.position) outcome.told.push_back({node.name, node.position->point()});
     }
     fleet.wait_until([&] { return clock.now() >= next; });
   }

@@ -132,8 +132,9 @@ void Source::send_list(Child& child) {
   if (child.link->unsent_bytes() > context_.tuning.window_bytes) return;
   if (child.promoting) {
     const bool cut_off = pulse_.follow_state == FollowState::kCutOff;
+    const Version jump = upstream_.account().value_or(FollowerReport()).heard_jump.value_or(0);
     CutOffCallers callers =
-        cut_off ? roster_.cut_off(child.admitted, fleet_list_.known().list) : CutOffCallers();
+        cut_off ? roster_.cut_off(child.admitted, fleet_list_.known().list, jump) : CutOffCallers();
     if (child.revision_sent == fleet_list_.revision() && child.callers_sent == callers) return;
     child.revision_sent = fleet_list_.revision();
     ListChanges all{.fleet = fleet_list_.known()};

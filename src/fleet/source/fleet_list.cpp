@@ -6,6 +6,8 @@
 
 #include <set>
 
+#include "base/printable.h"
+
 namespace tidemark {
 namespace {
 
@@ -137,8 +139,7 @@ bool FleetList::enrol(const FollowerRow& row, Duration quiet) {
   heard_[row.id] = context_.now() + quiet;
   const bool is_new = !followers.contains(row.id);
   KnownFollower& follower = followers[row.id];
-  // A promotion with an older list would take the answer of the one with the old name.
-  if (follower.is_other_than(row.name) && !first) newcomers_.insert(row.id);
+  if (follower.is_other_than(row.name) && !first) note_new_name(row);
   if (follower.newcomer) await_introduction(row.id);
   const uint64_t heard_ms = unix_ms() - std::min(unix_ms(), row.last_contact_ms);
   follower.last = {heard_ms, row.lag_ms, row.version, row.restore_id, row.token};
@@ -164,6 +165,25 @@ bool FleetList::enrol(const FollowerRow& row, Duration quiet) {
   save_if_due();
   if (followers.size() <= kSmallFleet) changed_();
   return is_new;
+}
+
+// A promotion with an older list would take the answer of a clone with the old name.
+void FleetList::note_new_name(const FollowerRow& row) {
+  KnownFollower& follower = known_.list.followers.at(row.id);
+  if (const auto former = former_names_.find(row.id);
+      former != former_names_.end() && former->second == row.name) {
+    former_names_.erase(former);
+    newcomers_.erase(row.id);
+    follower.newcomer = false;
+    return;
+  }
+  newcomers_.insert(row.id);
+  if (follower.newcomer || !known_.list.synchronous) return;
+  former_names_[row.id] = follower.name;
+  spdlog::warn(
+      "follower {} is now named {}, so it counts toward --sync-followers only once another follower has "
+      "heard of that, or under its old --name",
+      printable(follower.name), printable(row.name));
 }
 
 void FleetList::note_new_id() {
@@ -215,6 +235,7 @@ void FleetList::introduce_to(const FollowerReport& follower) {
       (follower.run == 0 || (has_list && follower.list_held >= new_id_mark_)))
     outlived_new_id_.insert(follower.row.id);
   if (newcomers_.empty() || !established(follower.row.id)) return;
+  former_names_.clear();
   // One that is of 0.1.0, or below such a relay, gets no list, and a promotion does not take its word.
   if (follower.run == 0) return establish_newcomers(UINT64_MAX);
   if (has_list) establish_newcomers(follower.list_held.serial);
@@ -237,6 +258,7 @@ void FleetList::establish_newcomers(uint64_t up_to_serial) {
     KnownFollower& follower = known_.list.followers.at(id);
     if (follower.serial != serial) continue;
     newcomers_.erase(id);
+    former_names_.erase(id);
     follower.newcomer = false;
     ++revision_;
     // A change of the list makes it report again, and this time its version counts.

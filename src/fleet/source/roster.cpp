@@ -177,10 +177,11 @@ std::optional<FollowerReport> Roster::furthest(uint64_t except) const {
   return found;
 }
 
-CutOffCallers Roster::cut_off(Instant since, const FollowerList& list) const {
+CutOffCallers Roster::cut_off(Instant since, const FollowerList& list, Version jump) const {
   CutOffCallers callers;
   for (const auto& [id, entry] : entries_) {
-    if (list.has_under_other_name(id, entry.follower.row.name)) continue;
+    if (list.has_under_other_name(id, entry.follower.row.name) || entry.follower.is_unaware_of(jump))
+      continue;
     const NodeState state = entry.follower.row.state;
     if (!is_fed(state) && !entry.follower.doubtful() && state != NodeState::kAbsent && entry.heard >= since)
       callers[id] = {entry.follower.furthest(), entry.follower.list_held};

@@ -50,9 +50,12 @@ void Announcement::closed(Call& call, const Error& /*error*/) {
 
 Refusal Announcement::greet(const Hello& hello) {
   const FollowerReport& caller = hello.follower;
-  awaited_callers_.erase(caller.row.id);
-  if (outcome_.missed.erase(caller.row.id) > 0)
-    outcome_.told.push_back({caller.row.name, caller.progress.held});
+  // The answer tells it, and its next call says so.
+  if (!caller.is_unaware_of(jump_.version())) {
+    awaited_callers_.erase(caller.row.id);
+    if (outcome_.missed.erase(caller.row.id) > 0)
+      outcome_.told.push_back({caller.row.name, caller.furthest()});
+  }
   finish(false);
   return {Code::kLoading, "that node has been promoted, and has not started yet", jump_};
 }

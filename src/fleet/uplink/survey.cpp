@@ -140,7 +140,9 @@ Refusal Survey::greet(const Identity& caller, const Hello& hello) {
     if (!known && found_.hearsay.size() < kMostKnownFollowers && header.signed_by(plan_.key))
       found_.hearsay.push_back({row.name, header.point});
   }
-  const bool room = found_.callers.size() < kMostKnownFollowers;
+  // The answer tells it, and its next call says so.
+  const bool unaware = plan_.jump && hello.follower.is_unaware_of(plan_.jump->version());
+  const bool room = found_.callers.size() < kMostKnownFollowers && !unaware;
   if (room && row.id != 0 && hello.approach != Approach::kPromoting && !is_fed(row.state)) {
     found_.called_here.insert(row.id);
     if (plan_.expects_strangers && !row.relay.empty() && peers_.size() < kMostKnownFollowers) dial(row.relay);

@@ -56,7 +56,8 @@ std::optional<FollowerReport> Uplink::account() {
   return FollowerReport{
       .row = {.name = context_.name, .state = standing.in_doubt ? NodeState::kLoading : NodeState::kOffline},
       .progress = {.follower_id = context_.id, .held = standing.furthest},
-      .parent = context_.id};
+      .parent = context_.id,
+      .heard_jump = standing.heard_jump};
 }
 
 Question Uplink::own_question(bool with_own_header) const {
@@ -96,7 +97,8 @@ FollowerReport Uplink::describe(const NodeStatus& status) const {
           .list_held = source_.fleet_list().saved_mark(),
           .in_doubt = standing.in_doubt,
           .had = standing.furthest.version > progress.held.version ? std::optional(standing.furthest)
-                                                                   : std::nullopt};
+                                                                   : std::nullopt,
+          .heard_jump = standing.heard_jump};
 }
 
 void Uplink::take_new_id() {

@@ -122,11 +122,10 @@ class FollowerEngine final : public Follower, private Applier::Work {
     if (!proofs_.take(position, own ? &own->position : nullptr)) return false;
     proofs_.save();
     // The witness needs no room, and outlasts the directory.
-    const Point jump = position.lineage->point_at(position.lineage->latest_jump());
+    const Version jump = position.lineage->latest_jump();
     try {
       witness().update([&](WitnessRecord& witnessed) {
-        if (jump.version <= std::max(witnessed.shown.version, witnessed.given_up.version)) return false;
-        witnessed.given_up = jump;
+        witnessed.heard_jump = std::max(witnessed.heard_jump, jump);
         return true;
       });
     } catch (const Error& error) {
@@ -140,7 +139,7 @@ class FollowerEngine final : public Follower, private Applier::Work {
     const Point held = progress().held;
     if (!witnessed) return {held, true};
     return {std::ranges::max({held, witnessed->shown, witnessed->given_up}, {}, &Point::version),
-            witnessed->doubt != Doubt::kNone};
+            witnessed->doubt != Doubt::kNone || witnessed->doubt_accepted, witnessed->heard_jump};
   }
 
   ListMark witnessed_list() override {

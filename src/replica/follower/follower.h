@@ -72,6 +72,7 @@ class Follower : public Replica {
   struct Standing {
     Point furthest;         // that it holds or has shown, signed or not
     bool in_doubt = false;  // its directory may be an old copy
+    Version heard_jump = 0;
   };
   virtual Standing standing() = 0;
   // Its witness's note of the list of followers. Writing it waits for the disk, and can throw.

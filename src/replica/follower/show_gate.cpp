@@ -39,6 +39,7 @@ ShowGate::ShowGate(Environment environment, Witness& witness, const DatabaseId& 
   if (witnessed->unvouched_start != 0) started_at_ = std::min(started_at_, witnessed->unvouched_start);
   first_served_ = witnessed->unvouched_served;
   asking_ = !witnessed->just_restored;
+  doubt_accepted_ = witnessed->doubt_accepted;
   doubt_ = doubt_of(witnessed, data);
   // Once it has caught up with the witness, a later start could not tell.
   witness.raise(doubt_);
@@ -129,10 +130,14 @@ void ShowGate::end_doubt(const Position& current) {
     note_unvouched(0, 0);
     voucher_settled_ = true;
   }
-  if (doubt_ == Doubt::kNone) return;
+  if (doubt_ == Doubt::kNone && !doubt_accepted_) return;
   if (!current.includes(*vouched_current_) && !current.lineage->abandons(*vouched_current_)) return;
-  witness_.update(
-      [](WitnessRecord& witnessed) { return std::exchange(witnessed.doubt, Doubt::kNone) != Doubt::kNone; });
+  witness_.update([](WitnessRecord& witnessed) {
+    witnessed.doubt = Doubt::kNone;
+    witnessed.doubt_accepted = false;
+    return true;
+  });
+  doubt_accepted_ = false;
   doubt_ = Doubt::kNone;
   knows_last_shown_ = true;
 }
@@ -142,15 +147,26 @@ void ShowGate::take_voucher(const Voucher& voucher, const std::optional<Position
   if (voucher.nonce != nonce_ || (tip && tip->lineage->abandons(voucher.current))) return;
   if (!voucher.noted.none()) heed_note(voucher, tip);
   vouched_current_ = voucher.current;
+  if (const Version known = lacked_by_primary(); known != 0) {
+    spdlog::warn(
+        "confirms no commit for this primary, which lacks version {}. If that was a trial copy's, stop this "
+        "follower and remove {}",
+        known, witness_.path().string());
+  }
   nonce_.reset();
   asking_ = false;
 }
 
 bool ShowGate::vouched() const {
   if (!opened_at_ || nonce_) return false;
-  // A primary that lacks a version of which the witness knows has been replaced, or has lost commits.
-  const Point ahead = witness_.read(database_).value_or(WitnessRecord()).given_up;
-  return ahead.version <= vouched_current_.value_or(Point()).version;
+  return lacked_by_primary() == 0;
+}
+
+// A primary that lacks a version of which the witness knows has been replaced, or has lost commits.
+Version ShowGate::lacked_by_primary() const {
+  const WitnessRecord witnessed = witness_.read(database_).value_or(WitnessRecord());
+  const Version known = std::max(witnessed.given_up.version, witnessed.heard_jump);
+  return known > std::max(witnessed.shown.version, vouched_current_.value_or(Point()).version) ? known : 0;
 }
 
 void ShowGate::take_new_id() {

@@ -49,6 +49,7 @@ class ShowGate {
   };
 
   [[nodiscard]] bool may_leave_history(const Position& target) const;
+  [[nodiscard]] Version lacked_by_primary() const;
   void note_unvouched(Version start, Version served);
   void heed_note(const Voucher& voucher, const std::optional<Position>& tip);
 
@@ -62,6 +63,7 @@ class ShowGate {
   Mark promised_;
   Doubt doubt_ = Doubt::kNone;     // as in the witness
   bool knows_last_shown_ = false;  // the data and the witness are both sure to reach it
+  bool doubt_accepted_ = false;    // as in the witness
   bool asking_ = true;
   std::optional<uint64_t> nonce_;
   std::optional<Point> vouched_current_;
