@@ -305,11 +305,15 @@ class GroupNemesis {
     region_.network.isolate(old->name);
     region_.run_for(random_.between(1s, 2500ms));
     if (Machine* next = region_.primary()) region_.network.isolate(next->name);
+    // Every other time without etcd, which would remind them of a term that they had not synced.
+    const bool without_etcd = !region_.coordinator.down && region_.tally["double splits"] % 2 == 1;
+    if (without_etcd) region_.coordinator.down = true;
     for (Machine* machine : region_.standbys()) {
       if (machine != old) region_.restart(*machine, Stop::kPowerLoss, 10ms);
     }
     region_.network.rejoin(old->name);
     region_.run_for(random_.between(1s, 2500ms));
+    if (without_etcd) region_.coordinator.down = false;
     region_.network.heal();
   }
 
