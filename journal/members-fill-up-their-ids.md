@@ -20,5 +20,5 @@ none never waits, so an ordinary takeover is as before. A commit with `SINCE` do
 
 The primary holds back a returning member's copy until it has that member's IDs, since a copy replaces them.
 
-The cost falls only on a group that has lost IDs: both sides hold a second copy of the window, of up to 218 MB, and their commits pause while it is read or built.
+The cost falls only on a group that has lost IDs: the member that lacks them holds up to three windows of 218 MB, and applies nothing while it merges.
 IDs that no member has are gone, as on a single primary.

@@ -47,34 +47,40 @@ void IdExchange::tick() {
 }
 
 void IdExchange::take(const Contact& from, const IdRequest& request) {
-  if (const auto found = gifts_.find(from.id);
-      found != gifts_.end() && found->second->serial == request.serial) {
-    found->second->asked = core_.context.now();
-    return give(from, *found->second, request.piece);
+  auto found = gifts_.find(from.id);
+  if (found == gifts_.end() || found->second->serial != request.serial) {
+    if (request.piece != 0 || !own())
+      return core_.send(from.fleet_address, IdPiece{request.serial, request.piece});
+    return give(from, gifts_[from.id] = std::make_shared<Gift>(request.serial, core_.context.now()), 0);
   }
-  if (request.piece != 0 || !own())
-    return core_.send(from.fleet_address, IdPiece{request.serial, request.piece});
-  const auto gift = gifts_[from.id] = std::make_shared<Gift>(request.serial, core_.context.now());
-  // On the writer, and so ahead of any copy that would replace them.
-  core_.context.fleet.offload(
-      core_.engine.applier().writer(),
-      [&engine = core_.engine, bytes = core_.context.tuning.piece_bytes] {
-        return engine.store().held_ids(bytes);
-      },
-      [this, from, wanted = std::weak_ptr(gift)](std::expected<HeldIds, Error> ids) {
-        const auto same = wanted.lock();
-        if (!same || !ids) return;
-        same->ids = std::move(*ids);
-        give(from, *same, 0);
-      });
+  Gift& gift = *found->second;
+  gift.asked = core_.context.now();
+  if (!gift.last) return;
+  if (request.piece == gift.last->piece) return core_.send(from.fleet_address, *gift.last, Route::kSide);
+  if (request.piece == gift.last->piece + 1) give(from, found->second, request.piece);
 }
 
-void IdExchange::give(const Contact& to, const Gift& gift, uint64_t piece) {
-  if (!gift.ids) return;
-  const std::vector<std::string>& records = gift.ids->records;
-  core_.send(to.fleet_address,
-             IdPiece{gift.serial, piece, gift.ids->reach, piece < records.size() ? records[piece] : ""},
-             Route::kSide);
+// On the writer, so that the first step is ahead of any copy, and commits take turns with the others.
+void IdExchange::give(const Contact& to, const std::shared_ptr<Gift>& gift, uint64_t piece) {
+  gift->last.reset();
+  core_.context.fleet.offload(
+      core_.engine.applier().writer(),
+      [&engine = core_.engine, cursor = gift->cursor, bytes = core_.context.tuning.piece_bytes] {
+        return engine.store().read_ids(*cursor, bytes);
+      },
+      [this, to, piece, wanted = std::weak_ptr(gift)](std::expected<std::optional<std::string>, Error> read) {
+        const auto same = wanted.lock();
+        if (!same) return;
+        IdPiece next{same->serial, piece};
+        if (read) {
+          std::optional<std::string>& record = *read;
+          if (!record) return give(to, same, piece);
+          next.reach = same->cursor->reach;
+          next.record = std::move(*record);
+        }
+        same->last = next;
+        core_.send(to.fleet_address, std::move(next), Route::kSide);
+      });
 }
 
 void IdExchange::take(IdPiece piece) {

@@ -33,11 +33,12 @@ class IdExchange {
   struct Gift {
     uint64_t serial = 0;
     Instant asked;
-    std::optional<HeldIds> ids;  // once they have been read
+    std::shared_ptr<IdCursor> cursor = std::make_shared<IdCursor>();
+    std::optional<IdPiece> last;  // that was sent; nothing while the next is being read
   };
 
   void ask();
-  void give(const Contact& to, const Gift& gift, uint64_t piece);
+  void give(const Contact& to, const std::shared_ptr<Gift>& gift, uint64_t piece);
 
   Core& core_;
   std::optional<Fetch> fetch_;

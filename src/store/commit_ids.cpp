@@ -200,13 +200,17 @@ size_t CommitIds::recall(const IdOutcomes& outcomes) {
   return missing.in_order_.size();
 }
 
-HeldIds CommitIds::held(Version tip, size_t record_bytes) const {
-  HeldIds ids{reach(tip)};
-  window_.store_again(1 + record_bytes / IdWindow::kSlotBytes,
-                      [&](Version before, Bytes stored, Version /*newest*/) {
-                        ids.records.push_back(record_head(before) += stored);
-                      });
-  return ids;
+std::optional<std::string> CommitIds::read_on(IdCursor& cursor, Version tip, size_t record_bytes) const {
+  if (!cursor.edition) {
+    cursor = {.edition = edition_, .reach = reach(tip)};
+    window_.begin(cursor);
+  }
+  if (cursor.edition != edition_) fail(Code::kConflict, "the commit IDs were replaced meanwhile");
+  const size_t slots = 1 + record_bytes / IdWindow::kSlotBytes;
+  if (!window_.find_buckets(cursor, slots)) return std::nullopt;
+  cursor.reach.since = complete_since();
+  const IdWindow::Stored stored = window_.store_next(cursor, slots);
+  return stored.slots.empty() ? std::string() : record_head(stored.before) + stored.slots;
 }
 
 void CommitIds::merge(const HeldIds& others, Version tip) {
@@ -236,10 +240,12 @@ void CommitIds::merge(const HeldIds& others, Version tip) {
   if (gained && complete_since_ == since) ++gains_;
   if (!unsaved_.empty()) to_save_again_.push_back({std::exchange(unsaved_, {}), window_.newest()});
   window_ = std::move(merged);
+  ++edition_;
   bytes_ = window_.bytes();
 }
 
 void CommitIds::clear(Version version) {
+  ++edition_;
   merged_before_ = 0;
   complete_since_ = version;
   if (window_.empty()) return;

@@ -61,7 +61,8 @@ class CommitIds {
   // For a tree that came from another node, on whose history these commits may not lie.
   void clear(Version version);
   [[nodiscard]] IdReach reach(Version tip) const { return {complete_since(), tip, window_.full(), gains_}; }
-  [[nodiscard]] HeldIds held(Version tip, size_t record_bytes) const;
+  // As Store::read_ids.
+  std::optional<std::string> read_on(IdCursor& cursor, Version tip, size_t record_bytes) const;
   // Unlike recall(), it keeps them in order, so that the oldest still go first. They are in memory alone
   // until save_again().
   void merge(const HeldIds& others, Version tip);
@@ -104,6 +105,7 @@ class CommitIds {
   bool cleared_ = false;
   Version merged_before_ = 0;  // the disk lacks earlier ids, since they came by merge()
   uint64_t gains_ = 0;
+  uint64_t edition_ = 0;  // rises when the window is replaced
 
   std::mutex listing_;
   std::deque<IdOutcomes::value_type> without_since_;

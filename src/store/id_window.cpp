@@ -71,29 +71,48 @@ void IdWindow::read(Version before, Bytes stored,
 }
 
 void IdWindow::store_again(size_t slots, const std::function<void(Version, Bytes, Version)>& take) const {
-  // Only its chain still tells a slot's bucket.
-  std::vector<uint32_t> buckets(slots_.size());
-  for (uint32_t each = 0; each < heads_.size(); ++each) {
+  IdCursor cursor;
+  begin(cursor);
+  find_buckets(cursor, SIZE_MAX);
+  Version highest = 0;
+  for (Stored stored; !(stored = store_next(cursor, slots)).slots.empty();) {
+    highest = std::max(highest, stored.highest);
+    take(stored.before, stored.slots, highest);
+  }
+}
+
+void IdWindow::begin(IdCursor& cursor) const {
+  cursor.first = cursor.next = first_number_;
+  cursor.buckets.resize(slots_.size());
+}
+
+// Only its chain still tells a slot's bucket.
+bool IdWindow::find_buckets(IdCursor& cursor, size_t slots) const {
+  for (size_t walked = 0; cursor.next_bucket < heads_.size() && walked < slots; ++cursor.next_bucket) {
     size_t index = slots_.size();
-    for (size_t back = age_of_head(each); back != 0 && back <= index; back = slots_[index].link) {
+    for (size_t back = age_of_head(cursor.next_bucket); back != 0 && back <= index; back = slots_[index].link) {
       index -= back;
-      buckets[index] = each;
+      ++walked;
+      if (const uint64_t place = first_number_ + index - cursor.first; place < cursor.buckets.size())
+        cursor.buckets[place] = static_cast<uint32_t>(cursor.next_bucket);
     }
   }
-  Version version = before_oldest_;
-  Version highest = version;
-  for (size_t index = 0; index < slots_.size();) {
-    const Version before = version;
-    std::string stored;
-    for (const size_t end = std::min(index + slots, slots_.size()); index < end; ++index) {
-      Slot slot = slots_[index];
-      slot.link = buckets[index];
-      version += slot.advance();
-      highest = std::max(highest, version);
-      put_fixed(stored, slot);
-    }
-    take(before, stored, highest);
+  return cursor.next_bucket == heads_.size();
+}
+
+IdWindow::Stored IdWindow::store_next(IdCursor& cursor, size_t slots) const {
+  cursor.next = std::max(cursor.next, first_number_);
+  const uint64_t end = std::min<uint64_t>(cursor.next + slots, cursor.first + cursor.buckets.size());
+  Version version = cursor.next == first_number_ ? before_oldest_ : version_at(cursor.next - first_number_ - 1);
+  Stored stored{.before = version, .highest = version};
+  for (; cursor.next < end; ++cursor.next) {
+    Slot slot = slots_[cursor.next - first_number_];
+    slot.link = cursor.buckets[cursor.next - cursor.first];
+    version += slot.advance();
+    stored.highest = std::max(stored.highest, version);
+    put_fixed(stored.slots, slot);
   }
+  return stored;
 }
 
 std::string IdWindow::without_checksums(Bytes stored) {

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "store/commit.h"
+#include "store/id_reach.h"
 
 namespace tidemark {
 
@@ -46,6 +47,16 @@ class IdWindow {
   // Gives all slots as they were stored, oldest first, `slots` at a time, each time with what load() needs.
   void store_again(size_t slots,
                    const std::function<void(Version before, Bytes stored, Version newest)>& take) const;
+  // The same in steps, for the slots that it had at begin() and has not dropped since. First find_buckets()
+  // until it returns true, and then store_next() until the slots that it gives are none.
+  void begin(IdCursor& cursor) const;
+  bool find_buckets(IdCursor& cursor, size_t slots) const;
+  struct Stored {
+    Version before = 0;
+    std::string slots;
+    Version highest = 0;
+  };
+  Stored store_next(IdCursor& cursor, size_t slots) const;
   // Makes stored commits answer for any operations.
   static std::string without_checksums(Bytes stored);
   void clear();

@@ -220,8 +220,9 @@ class Store {
   // Remembers those that it lacks, which must be of the tip's history. Returns how many.
   size_t recall_ids(const IdOutcomes& outcomes);
   [[nodiscard]] IdReach id_reach() const;
-  // All that are in memory, for merge_ids() on a store of the same history. That saves them if it has room.
-  [[nodiscard]] HeldIds held_ids(size_t record_bytes) const;
+  // The next record of those in memory, which is empty after the last. Nothing if it needs another call first.
+  std::optional<std::string> read_ids(IdCursor& cursor, size_t record_bytes) const;
+  // Takes such records of a store of the same history, and saves the result if it has room.
   void merge_ids(const HeldIds& others);
   // Whether conflicts at the tip's version may be lost, so that no SINCE will do until there is a later one.
   [[nodiscard]] bool refuses_every_since() const;

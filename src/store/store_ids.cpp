@@ -15,9 +15,9 @@ IdReach Store::id_reach() const {
   return impl_->ids.reach(impl_->tip.snapshot()->version());
 }
 
-HeldIds Store::held_ids(size_t record_bytes) const {
+std::optional<std::string> Store::read_ids(IdCursor& cursor, size_t record_bytes) const {
   const auto lock = impl_->tip.lock();
-  return impl_->ids.held(impl_->tip.snapshot()->version(), record_bytes);
+  return impl_->ids.read_on(cursor, impl_->tip.snapshot()->version(), record_bytes);
 }
 
 void Store::merge_ids(const HeldIds& others) {
