@@ -90,7 +90,8 @@ void IdWindow::begin(IdCursor& cursor) const {
 bool IdWindow::find_buckets(IdCursor& cursor, size_t slots) const {
   for (size_t walked = 0; cursor.next_bucket < heads_.size() && walked < slots; ++cursor.next_bucket) {
     size_t index = slots_.size();
-    for (size_t back = age_of_head(cursor.next_bucket); back != 0 && back <= index; back = slots_[index].link) {
+    for (size_t back = age_of_head(cursor.next_bucket); back != 0 && back <= index;
+         back = slots_[index].link) {
       index -= back;
       ++walked;
       if (const uint64_t place = first_number_ + index - cursor.first; place < cursor.buckets.size())
@@ -103,7 +104,8 @@ bool IdWindow::find_buckets(IdCursor& cursor, size_t slots) const {
 IdWindow::Stored IdWindow::store_next(IdCursor& cursor, size_t slots) const {
   cursor.next = std::max(cursor.next, first_number_);
   const uint64_t end = std::min<uint64_t>(cursor.next + slots, cursor.first + cursor.buckets.size());
-  Version version = cursor.next == first_number_ ? before_oldest_ : version_at(cursor.next - first_number_ - 1);
+  Version version =
+      cursor.next == first_number_ ? before_oldest_ : version_at(cursor.next - first_number_ - 1);
   Stored stored{.before = version, .highest = version};
   for (; cursor.next < end; ++cursor.next) {
     Slot slot = slots_[cursor.next - first_number_];

@@ -220,7 +220,8 @@ class Store {
   // Remembers those that it lacks, which must be of the tip's history. Returns how many.
   size_t recall_ids(const IdOutcomes& outcomes);
   [[nodiscard]] IdReach id_reach() const;
-  // The next record of those in memory, which is empty after the last. Nothing if it needs another call first.
+  // The next record of those in memory, which is empty after the last. Nothing if it needs another call
+  // first.
   std::optional<std::string> read_ids(IdCursor& cursor, size_t record_bytes) const;
   // Takes such records of a store of the same history, and saves the result if it has room.
   void merge_ids(const HeldIds& others);
