@@ -202,6 +202,15 @@ void MemberEngine::seal_current(Done<SealedPtr> done) {
   });
 }
 
+std::vector<std::string> MemberEngine::ids_for_backup(const Position& position) {
+  const IdOutcomes recent = ids_to_share_.recent(position.version());
+  if (recent.empty()) return Primary::ids_for_backup(position);
+  // With the batch that reaches into the recent ones.
+  std::vector<std::string> batches = shared_ids().newest({}, recent.front().second.version, SIZE_MAX);
+  std::ranges::move(IdBatch::sign_all(recent, {}, *position.lineage, key_), std::back_inserter(batches));
+  return batches;
+}
+
 // A standby seals too, so that it has no pages left to hash when it takes over.
 void MemberEngine::seal() {
   SnapshotPtr snapshot = store().current();

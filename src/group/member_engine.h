@@ -86,6 +86,8 @@ class MemberEngine final : public Primary {
   void seal_current(Done<SealedPtr> done) override;
   void repair(Damage damage, std::vector<std::string> chunks, Done<void> done) override;
 
+  std::vector<std::string> ids_for_backup(const Position& position) override;
+
  private:
   // In member_engine_start.cpp.
   void open_store(bool replaceable);

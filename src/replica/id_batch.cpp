@@ -43,6 +43,26 @@ std::string IdBatch::sign(std::span<const IdOutcomes::value_type> outcomes, cons
   return out;
 }
 
+std::vector<std::string> IdBatch::sign_all(std::span<const IdOutcomes::value_type> outcomes, IdMark last,
+                                           const Lineage& lineage, const PrimaryKey& key) {
+  const auto epoch_of = [&](const auto& each) { return lineage.point_at(each.second.version).epoch; };
+  std::vector<std::string> batches;
+  while (!outcomes.empty()) {
+    const uint64_t epoch = epoch_of(outcomes.front());
+    size_t count = 1;
+    while (count < std::min(outcomes.size(), kMostOutcomes) && epoch_of(outcomes[count]) == epoch) ++count;
+    const Version version = outcomes[count - 1].second.version;
+    const IdBatch head{.mark = {version, version == last.version ? last.serial + 1 : 1},
+                       .previous = last,
+                       .epoch = epoch,
+                       .first = outcomes.front().second.version};
+    batches.push_back(head.sign(outcomes.first(count), key));
+    outcomes = outcomes.subspan(count);
+    last = head.mark;
+  }
+  return batches;
+}
+
 bool IdBatch::signed_by(Bytes batch, const PublicKey& key) {
   const Bytes message = signed_part(batch);
   return key.verify(kPurpose, message, load_fixed<Signature>(batch.data() + message.size()));

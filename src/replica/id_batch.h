@@ -4,6 +4,7 @@
 #include <span>
 
 #include "history/credentials.h"
+#include "history/lineage.h"
 #include "store/id_window.h"
 
 namespace tidemark {
@@ -28,6 +29,9 @@ struct IdBatch {
 
   [[nodiscard]] std::string sign(std::span<const IdOutcomes::value_type> outcomes,
                                  const PrimaryKey& key) const;
+  // The batches that follow the mark `last`, with outcomes of that history, oldest first.
+  static std::vector<std::string> sign_all(std::span<const IdOutcomes::value_type> outcomes, IdMark last,
+                                           const Lineage& lineage, const PrimaryKey& key);
   static bool signed_by(Bytes batch, const PublicKey& key);
   static IdBatch head_of(Bytes batch);
   // With as much of each id as an IdWindow keeps.

@@ -51,6 +51,10 @@ class Replica {
   [[nodiscard]] const PublicKey& database_key() const { return database_key_; }
   [[nodiscard]] const ReplicaOptions& options() const { return options_; }
   SharedIds& shared_ids() { return shared_ids_; }
+  // The batches that go into a backup of that version.
+  virtual std::vector<std::string> ids_for_backup(const Position& position) {
+    return shared_ids_.newest({}, position.version(), SIZE_MAX);
+  }
   // What the store and the role know. The state is kServing if all is well here; the node adds the rest.
   NodeStatus status();
 

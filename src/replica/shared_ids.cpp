@@ -71,29 +71,18 @@ bool SharedIds::keep(Bytes batch) {
 }
 
 void SharedIds::share(const IdOutcomes& outcomes, const Lineage& lineage, const PrimaryKey& key) {
-  IdMark last = beyond().after;
+  const IdMark last = beyond().after;
   // A replay of the log gives some of them again.
-  std::span rest(std::ranges::find_if(outcomes,
-                                      [&](const auto& each) {
-                                        const bool conflict = each.second.kind == IdOutcome::Kind::kConflict;
-                                        return each.second.version + (conflict ? 1 : 0) > last.version;
-                                      }),
-                 outcomes.end());
-  const auto epoch_of = [&](const auto& each) { return lineage.point_at(each.second.version).epoch; };
-  while (!rest.empty()) {
-    const uint64_t epoch = epoch_of(rest.front());
-    size_t count = 1;
-    while (count < std::min(rest.size(), IdBatch::kMostOutcomes) && epoch_of(rest[count]) == epoch) ++count;
-    const Version version = rest[count - 1].second.version;
-    const IdBatch head{.mark = {version, version == last.version ? last.serial + 1 : 1},
-                       .previous = last,
-                       .epoch = epoch,
-                       .first = rest.front().second.version};
-    const std::string batch = head.sign(rest.first(count), key);
-    rest = rest.subspan(count);
-    last = head.mark;
+  const std::span rest(std::ranges::find_if(outcomes,
+                                            [&](const auto& each) {
+                                              const bool conflict =
+                                                  each.second.kind == IdOutcome::Kind::kConflict;
+                                              return each.second.version + (conflict ? 1 : 0) > last.version;
+                                            }),
+                       outcomes.end());
+  for (const std::string& batch : IdBatch::sign_all(rest, last, lineage, key)) {
     const std::lock_guard lock(mutex_);
-    if (keep(batch)) unsaved_.push_back(head.mark);
+    if (keep(batch)) unsaved_.push_back(IdBatch::head_of(batch).mark);
   }
 }
 

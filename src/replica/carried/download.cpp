@@ -29,8 +29,7 @@ class Export : public std::enable_shared_from_this<Export> {
         writer_([this](Bytes bytes) { unsent_.append(bytes); }, kind,
                 BodyHeader{replica.database_key(), {target.position, base}}.encode().append(revocations)) {
     if (kind != BodyFileKind::kBackup) return;
-    for (const std::string& batch : replica.shared_ids().newest({}, target.position.version(), SIZE_MAX))
-      put_sized(trailer_, batch);
+    for (const std::string& batch : replica.ids_for_backup(target.position)) put_sized(trailer_, batch);
   }
 
   void start(Version version) {

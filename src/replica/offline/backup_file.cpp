@@ -92,6 +92,7 @@ BackupFile::BackupFile(Disk& disk, const Path& path, SpareThreads threads, Resto
 }
 
 void BackupFile::add_ids_to(SharedIds& ids) const {
+  ids.drop_after(position().version());
   for (const std::string& batch : id_batches_) ids.take(batch);
   ids.save();
 }
