@@ -33,6 +33,16 @@ would stop a container that crashes and runs `chown`. Two names take turns, so t
 
 The first start after an upgrade makes the seal. A witness of an older format beside a seal was therefore put back.
 
+## The last half second
+
+A copy made under the last seal is told only if every write leaves something that an overwrite does not take back, which means a name.
+
+| Sign | Verdict |
+|---|---|
+| Rename the seal at each write | No. A file would vanish under nearly every `cp -a` or `tar` of a running machine, which then fails. |
+| An extended attribute of the witness, named after the write | Chosen. It is exact after a kill. A tool that removes other attributes, as `rsync -X` does, defeats it. |
+| The same, with a second sync | It should close the power loss too, and is not built. With a rename in its place, a write of the witness took 0.60 ms for 0.25, and 4.0 for 1.6 at the 99th percentile, on a busy ext4. Each commit would wait for the file system's journal. |
+
 ## What cannot be told
 
 A snapshot of the volume from time t, and a power loss at t, leave the same bytes and the same times. A node that is cut off

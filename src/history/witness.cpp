@@ -160,6 +160,7 @@ Witness::Witness(Disk& disk, const Path& state_directory, const Path& directory,
       original_ = *former;
     } else {
       move_from(former_file);
+      moved_from_ = *former;
       log_->info("{} was moved from {}, and keeps its witness", disk.canonical(directory).string(),
                  former->string());
     }
@@ -217,8 +218,12 @@ void Witness::load(const Path& file) {
     next_slot_ = (newest_index + 1) % kSlots;
   }
   const uint64_t copies_run = read_copy_count(disk_, file, directory_);
-  copies_ = std::max(copies_run, newest ? newest->copies : 0);
-  const bool copied = newest && (is_a_copy(disk_, file, *newest) || newest->copies < copies_run);
+  copies_ = std::max({copies_, copies_run, newest ? newest->copies : 0});
+  // An old witness that was written over this very file, under the last seal before a crash.
+  const bool overwritten = file_->tally() > sequence_;
+  sequence_ = std::max(sequence_, file_->tally());
+  const bool copied =
+      newest && (overwritten || is_a_copy(disk_, file, *newest) || newest->copies < copies_run);
 
   if (const uint64_t size = file_->size(); size < blocks.size()) {
     // Takes its room now, so that a full disk cannot stop a write later.
@@ -307,8 +312,11 @@ void Witness::renew_seal() {
 // A copy from before this run must be told as soon as the run has changed anything.
 void Witness::change_to(const WitnessRecord& witnessed) {
   // Not before it goes on, so that the originals can still be put back after a copy was only refused.
-  if (witnessed_ && witnessed_->copied && !witnessed.copied)
+  if (witnessed_ && witnessed_->copied && !witnessed.copied) {
     write_copy_count(disk_, path_, directory_, ++copies_, *log_);
+    if (!moved_from_.empty())
+      write_copy_count(disk_, path_.parent_path() / witness_name(moved_from_), moved_from_, copies_, *log_);
+  }
   if (renewed_) {
     write(witnessed, seal_);
     changed_under_seal_ = true;
@@ -333,6 +341,8 @@ void Witness::write(const WitnessRecord& witnessed, uint64_t seal) {
       next_copy_ ^= 1;
     }
     file_->sync();
+    // Only now, or a power loss could leave the tally ahead.
+    file_->raise_tally(sequence_);
   } catch (const Error& error) {
     // The same slot is written again, so the one before it stays as it is.
     const std::lock_guard lock(mutex_);

@@ -110,6 +110,7 @@ class Witness {
   Path directory_;
   Path path_;
   Path original_;
+  Path moved_from_;  // in this run
   std::unique_ptr<File> file_;
 
   std::mutex writing_;

@@ -4,11 +4,14 @@
 #include <sys/file.h>
 #include <sys/stat.h>
 #include <sys/uio.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <boost/align/aligned_allocator.hpp>
 #include <cerrno>
+#include <charconv>
+#include <ranges>
 #include <system_error>
 
 #include "io/descriptor_reserve.h"
@@ -42,6 +45,9 @@ auto checked(std::string_view action, const Path& path, const Call& call) {
 Path or_current(const Path& directory) { return directory.empty() ? "." : directory; }
 
 off_t to_offset(uint64_t value) { return static_cast<off_t>(value); }
+
+// The number is in the name, since a copy would bring an old value along, but leaves other names alone.
+constexpr std::string_view kTallyPrefix = "user.tidemark.";
 
 class PosixFile final : public File {
  public:
@@ -156,6 +162,19 @@ class PosixFile final : public File {
     if (size != 0) prefetcher_.add(offset, size);
   }
 
+  void raise_tally(uint64_t tally) override {
+    const std::vector<uint64_t> earlier = tallies();
+    if (::fsetxattr(fd_, tally_name(tally).c_str(), "", 0, 0) != 0) return;
+    for (const uint64_t each : earlier) {
+      if (each < tally) ::fremovexattr(fd_, tally_name(each).c_str());
+    }
+  }
+
+  uint64_t tally() override {
+    const std::vector<uint64_t> all = tallies();
+    return all.empty() ? 0 : std::ranges::max(all);
+  }
+
   bool try_lock() override {
     // NFS gives an exclusive lock only to a writer.
     const int kind = (::fcntl(fd_, F_GETFL) & O_ACCMODE) == O_RDONLY ? LOCK_SH : LOCK_EX;
@@ -185,6 +204,20 @@ class PosixFile final : public File {
       guarded_ = guard_->open(path_, true, open_it);
     }
     return opened;
+  }
+
+  static std::string tally_name(uint64_t tally) { return fmt::format("{}{}", kTallyPrefix, tally); }
+
+  [[nodiscard]] std::vector<uint64_t> tallies() const {
+    std::array<char, 4096> names{};
+    const ssize_t size = std::max<ssize_t>(::flistxattr(fd_, names.data(), names.size()), 0);
+    std::vector<uint64_t> found;
+    for (const auto each : std::views::split(Bytes(names.data(), size), '\0')) {
+      const Bytes name(each);
+      if (name.starts_with(kTallyPrefix))
+        std::from_chars(name.data() + kTallyPrefix.size(), name.data() + name.size(), found.emplace_back());
+    }
+    return found;
   }
 
   void before_write() const {

@@ -52,9 +52,9 @@ def lay_out(node, release, name=None):
         path.with_suffix("").write_bytes(gzip.decompress(path.read_bytes()))
         path.unlink()
     node.state_dir.mkdir(exist_ok=True)
-    # Beside the seal of this build's `init`, an old release's witness would be one that was put back.
-    for seal in node.state_dir.glob(f"{witness_of(node).name}*.seal"):
-        seal.unlink()
+    # Over the witness of this build's `init`, or beside its seal, an old one would pass for a copy.
+    for own in node.state_dir.glob(f"{witness_of(node).name}*"):
+        own.unlink()
     for path in release.glob(f"{name}.witness*"):
         shutil.copy(path, node.state_dir / (witness_of(node).stem + path.name.removeprefix(name)))
     for path in release.glob(f"{name}.revocations"):

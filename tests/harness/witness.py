@@ -15,7 +15,7 @@ def crc32c(content):
 
 
 def roll_back(witness, old_bytes):
-    """A snapshot would bring the old seal back too. This witness names none instead."""
+    """A snapshot would bring the old seal and tally back too. This witness has neither instead."""
     blocks = bytearray(old_bytes)
     for start in range(0, len(blocks), _BLOCK):
         record = memoryview(blocks)[start : start + _CHECKED + 4]
@@ -25,6 +25,9 @@ def roll_back(witness, old_bytes):
         record[seal : seal + 8] = bytes(8)
         record[_CHECKED:] = crc32c(record[:_CHECKED]).to_bytes(4, "little")
     with open(witness, "wb") as file:
+        for name in os.listxattr(witness):
+            if name.startswith("user.tidemark."):
+                os.removexattr(witness, name)
         file.write(blocks)
         file.flush()
         os.fsync(file.fileno())
