@@ -93,6 +93,22 @@ TEST_F(Spooling, VersionsThatAreHeldForShipsLeaveTheMemoryAndThenAFullDisk) {
   expect_all_exact(20min);
 }
 
+TEST_F(Spooling, PagesThatLeaveTheMemoryCountAsAnOldVersions) {
+  first.options.store.cache_bytes = 1 << 20;
+  for (const uint64_t allowed : {100, 0}) {
+    first.options.replica.hold_budget_bytes = allowed;
+    begin_with(50'000);
+    load(1500);
+    Host& ship = start_ship(kCrawl);
+    run_for(300ms);
+    load(1500);
+    run_for(5s);
+    const uint64_t spilled = first.status().store.held_disk_bytes - first.node->replica().status().store.held_disk_bytes;
+    EXPECT_TRUE(allowed == 0 ? spilled > 100 : spilled <= allowed) << spilled << " of " << allowed;
+    stop(ship);
+  }
+}
+
 TEST_F(Spooling, ASpoolGivesWayWhenTheDiskFillsLater) {
   begin_with(0);
   start_ship(kCrawl);

@@ -231,6 +231,7 @@ unsigned Spools::encoding() const { return std::ranges::count_if(entries_, &Entr
 
 void Spools::tick() {
   copier_.review();
+  spilled_bytes_ = 0;
   if (entries_.empty()) return;
   const uint64_t spare = set_budget();
   const FleetTuning& tuning = context_.tuning;
@@ -264,7 +265,11 @@ void Spools::spill_targets(uint64_t spare) {
     targets.push_back(target);
     spilled += target->spilled_bytes();
   }
-  // They then take more of the disk than they leave.
+  spilled_bytes_ = spilled;
+  const StoreStats store = context_.replica.status().store;
+  const uint64_t chosen = context_.replica.options().tuning.hold_budget_bytes;
+  const uint64_t allowed = chosen != 0 ? chosen - std::min(chosen, store.held_disk_bytes) : UINT64_MAX;
+  // At twice the spare room they take more of the disk than they leave.
   if (spilled > 2 * spare) {
     const BodyTarget* largest = std::ranges::max(targets, {}, &BodyTarget::spilled_bytes);
     for (const Entry& entry : entries_) {
@@ -275,8 +280,8 @@ void Spools::spill_targets(uint64_t spare) {
   const auto next = std::ranges::find_if(targets, &BodyTarget::may_spill);
   if (next == targets.end() || std::ranges::any_of(targets, &BodyTarget::spilling)) return;
   const uint64_t cache = context_.replica.options().store.cache_bytes;
-  if (context_.replica.status().store.held_memory_bytes < std::min(cache / 8, kMostHeldMemory)) return;
-  const uint64_t most = std::min(spare, std::max(kLeastBudget, tree_bytes_));
+  if (store.held_memory_bytes < std::min(cache / 8, kMostHeldMemory)) return;
+  const uint64_t most = std::min({spare, allowed, std::max(kLeastBudget, tree_bytes_)});
   (*next)->begin_spill(space_.directory, most - std::min(most, spilled));
 }
 

@@ -38,6 +38,8 @@ class Spools {
   void set_yielding(bool yielding);
 
   [[nodiscard]] uint64_t bytes() const { return space_.bytes + *space_.unreturned; }
+  // Of the files that keep targets' old pages. They count with old versions, and not as spools.
+  [[nodiscard]] uint64_t spilled_bytes() const { return spilled_bytes_; }
   [[nodiscard]] uint64_t bodies_begun() const { return bodies_begun_; }
   [[nodiscard]] uint64_t bodies_copied() const { return bodies_copied_; }
   [[nodiscard]] Copier& copier() { return copier_; }
@@ -90,6 +92,7 @@ class Spools {
   uint64_t bodies_copied_ = 0;
   uint64_t churn_bytes_ = 0;
   uint64_t tree_bytes_ = 0;
+  uint64_t spilled_bytes_ = 0;
   uint64_t turns_ = 0;
   bool yielding_ = false;
   bool sparing_the_disk_ = false;
