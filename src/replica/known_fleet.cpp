@@ -123,6 +123,8 @@ KnownFleet read_known_fleet(Disk& disk, const Path& directory) {
     known.cut_off.clear();  // which format 1 kept
     if (!reader.done()) known.listen = reader.sized();
     if (!reader.done()) known.name = reader.sized();
+    if (!reader.done())
+      known.addresses_lead = static_cast<AddressesLead>(std::min<uint64_t>(reader.varint(), 2));
     return known;
   } catch (const Error& error) {
     spdlog::warn("the list of the fleet's members is lost, since {} cannot be read: {}", file.string(),
@@ -136,6 +138,7 @@ void write_known_fleet(Disk& disk, const Path& directory, const KnownFleet& know
   known.encode(content);
   put_sized(content, known.listen);
   put_sized(content, known.name);
+  put_varint(content, static_cast<uint64_t>(known.addresses_lead));
   replace_file(disk, directory / kFile, kEnvelope.wrap(content));
 }
 

@@ -88,6 +88,9 @@ using CutOffCallers = std::map<uint64_t, CutOffCaller>;  // by follower id
 // What a survey calls itself unless it is a listed follower's. A relay of 0.1.0 reports it as a follower.
 constexpr uint64_t kSurveyorId = UINT64_MAX;
 
+// Where a follower's own addresses have led. Once one has led to a primary, that stays.
+enum class AddressesLead : uint8_t { kUnknown, kOnlyToRelays, kToAPrimary };
+
 struct KnownFleet {
   FollowerList list;
   // It was running when it last lost the primary, so its list is not old merely because it was stopped.
@@ -99,9 +102,10 @@ struct KnownFleet {
   uint64_t former_id = 0;
   // As a follower, when it last had word from the primary. A promoted node clears it at its first follower.
   uint64_t primary_heard_unix_ms = 0;
-  std::string listen;    // only in the file: its own fleet address when it last ran
-  std::string name;      // likewise
-  bool damaged = false;  // its file could not be read
+  std::string listen;  // only in the file: its own fleet address when it last ran
+  std::string name;    // likewise
+  AddressesLead addresses_lead = AddressesLead::kUnknown;  // likewise, for `primaries`
+  bool damaged = false;                                    // its file could not be read
 
   void encode(std::string& out) const;
   // Throws Error(kCorrupt).

@@ -103,7 +103,8 @@ TEST_F(Spooling, PagesThatLeaveTheMemoryCountAsAnOldVersions) {
     run_for(300ms);
     load(1500);
     run_for(5s);
-    const uint64_t spilled = first.status().store.held_disk_bytes - first.node->replica().status().store.held_disk_bytes;
+    const uint64_t spilled =
+        first.status().store.held_disk_bytes - first.node->replica().status().store.held_disk_bytes;
     EXPECT_TRUE(allowed == 0 ? spilled > 100 : spilled <= allowed) << spilled << " of " << allowed;
     stop(ship);
   }

@@ -403,6 +403,13 @@ void FleetList::note_listening(std::string address) {
 void FleetList::follow(std::vector<std::string> primaries) {
   if (known_.primaries == primaries) return;
   known_.primaries = std::move(primaries);
+  known_.addresses_lead = AddressesLead::kUnknown;
+  ++revision_;
+}
+
+void FleetList::note(AddressesLead lead) {
+  if (lead <= known_.addresses_lead) return;
+  known_.addresses_lead = lead;
   ++revision_;
 }
 

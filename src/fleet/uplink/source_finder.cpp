@@ -16,7 +16,7 @@ constexpr size_t kMostRedirectsInARow = 32;
 }  // namespace
 
 SourceFinder::SourceFinder(const FleetContext& context, Client& client, std::vector<std::string> addresses,
-                           bool tied, const FollowerList& fleet)
+                           bool tied, const KnownFleet& fleet)
     : context_(context),
       client_(client),
       addresses_(std::move(addresses)),
@@ -73,7 +73,7 @@ void SourceFinder::add_listed(size_t most, const std::string& except) {
   next_listed_ = now + context_.jittered(context_.tuning.report_interval);
   std::vector<const std::string*> relays;
   std::set<std::string> configured = met_relays_;
-  for (const auto& [id, follower] : fleet_.followers) {
+  for (const auto& [id, follower] : fleet_.list.followers) {
     if (std::ranges::find(addresses_, follower.address) != addresses_.end()) {
       configured.insert(follower.address);
     } else if (id != context_.id && !follower.address.empty() && !follower.replaced) {
@@ -81,7 +81,9 @@ void SourceFinder::add_listed(size_t most, const std::string& except) {
     }
   }
   // One that was given only relays, as on a ship, is meant to stay below them.
-  if (relays.empty() || (configured.size() >= addresses_.size() && !met_primary_)) return;
+  const bool only_relays =
+      configured.size() >= addresses_.size() || fleet_.addresses_lead == AddressesLead::kOnlyToRelays;
+  if (relays.empty() || (only_relays && !met_primary_)) return;
   const auto due = static_cast<size_t>(1 + saved_up / context_.tuning.report_interval);
   for (size_t left = std::min({due, most, relays.size()}); left > 0; --left) {
     const std::string& address = *relays[listed_turn_++ % relays.size()];
@@ -89,6 +91,12 @@ void SourceFinder::add_listed(size_t most, const std::string& except) {
     listed_.insert(address);
     leads_.push_back({address, Approach::kConfigured});
   }
+}
+
+AddressesLead SourceFinder::addresses_lead() const {
+  if (met_primary_) return AddressesLead::kToAPrimary;
+  return !tied_ && met_relays_.size() == addresses_.size() ? AddressesLead::kOnlyToRelays
+                                                           : AddressesLead::kUnknown;
 }
 
 void SourceFinder::follow(const Redirect& advice) {

@@ -28,7 +28,7 @@ class SourceFinder final : private Call::Owner {
   // A `tied` finder has one address and is sent nowhere else. Any other turns to the relays of `fleet` when
   // its own addresses have long been of no use.
   SourceFinder(const FleetContext& context, Client& client, std::vector<std::string> addresses, bool tied,
-               const FollowerList& fleet);
+               const KnownFleet& fleet);
 
   // Goes on until it has a source, or stop(). `last` is the address of the one that was lost, which is
   // tried first unless it has gone `silent`.
@@ -47,6 +47,8 @@ class SourceFinder final : private Call::Owner {
   [[nodiscard]] bool searching() const { return mode_ == Mode::kSearch; }
   // Whether the addresses that it was given lead only to relays, as far as it has seen.
   [[nodiscard]] bool anchored() const { return tied_ || !met_primary_; }
+  // As far as this run has seen.
+  [[nodiscard]] AddressesLead addresses_lead() const;
 
  private:
   enum class Mode : uint8_t { kIdle, kOnce, kSearch };
@@ -81,7 +83,7 @@ class SourceFinder final : private Call::Owner {
   Client& client_;
   const std::vector<std::string> addresses_;
   const bool tied_;
-  const FollowerList& fleet_;
+  const KnownFleet& fleet_;
 
   Mode mode_ = Mode::kIdle;
   bool patient_ = false;

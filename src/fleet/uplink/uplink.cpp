@@ -35,7 +35,7 @@ Uplink::Uplink(const FleetContext& context, Follower& follower, UplinkOptions op
                  .body_began = [this](const BodyStart* start) { source_.forward(start); },
                  .piece_arrived = [this](const Piece& piece) { source_.copier().receive(piece); },
                  .failed = [this](const Outcome& outcome) { transfer_failed(outcome); }}),
-      finder_(context, *this, options_.addresses, options_.tied, source_.fleet_list().known().list),
+      finder_(context, *this, options_.addresses, options_.tied, source_.fleet_list().known()),
       rival_probe_(context, options_.addresses,
                    {.unanswered = std::max(context.tuning.drop_limit, options_.pace),
                     .answered = std::max(3 * context.tuning.drop_limit, options_.pace)},

@@ -27,6 +27,7 @@ void Uplink::review_source() {
   const uint64_t received = call_->link->wire_bytes().received;
   if (std::exchange(wire_received_, received) != received) view_.last_contact = now;
   if (receiver_.last_progress() < now) idle_ = now;
+  source_.fleet_list().note(finder_.addresses_lead());
   const NodeState state = publish().state;
   if (state == NodeState::kNoSpace || state == NodeState::kFailed) excused_ = now;
   if (state == NodeState::kInStep) futile_moves_ = 0;
