@@ -17,6 +17,7 @@ std::set<int>& kept_from_children() {
     const int useless = ::open("/", O_PATH | O_CLOEXEC);
     for (const int descriptor : descriptors) ::dup3(useless, descriptor, O_CLOEXEC);
     ::close(useless);
+    descriptors.clear();  // the child may give those numbers to files of its own
   });
   TIDEMARK_CHECK(failed == 0);
   return descriptors;

@@ -58,7 +58,9 @@ const resp::Reply& LastingClient::answer() {
       served_ = true;
       return reply;
     } catch (const Error& error) {
-      if (error.code() != Code::kLoading || !served_ || std::chrono::steady_clock::now() > deadline) throw;
+      // READONLY with no connection comes from a standby that does not know its new primary yet.
+      const bool passing = error.code() == Code::kLoading || (error.code() == Code::kReadOnly && !client_);
+      if (!passing || !served_ || std::chrono::steady_clock::now() > deadline) throw;
     }
     client_.reset();
     std::this_thread::sleep_for(kLoadingPause);

@@ -35,8 +35,13 @@ class RoomWait {
   [[nodiscard]] static bool could_fit(const Store& store, const Commit& commit) {
     const StoreStats stats = store.stats();
     const uint64_t reclaimable = stats.file_bytes - std::min(stats.file_bytes, stats.used_bytes);
-    // A put needs room in the log and again in the pages.
-    const uint64_t needed = commit.count(Operation::Kind::kPut) == 0 ? 0 : 2 * commit.encoded().size();
+    // The least that it can need: its record in the log, and the pages of its large values.
+    uint64_t needed = commit.encoded().size();
+    for (ByteReader reader(commit.encoded()); !reader.done();) {
+      const Operation operation = read_operation(reader);
+      if (operation.kind == Operation::Kind::kPut && operation.value.size() > Geometry::kLargestPage)
+        needed += operation.value.size();
+    }
     return needed - std::min(needed, reclaimable) <= store.room_bytes();
   }
   // The commits have been written.
