@@ -30,12 +30,15 @@ if not os.environ.get("CONTROL"):
             os.path.getsize(f"{old.dir}/{name}") for name in os.listdir(old.dir) if name.startswith("log.")
         )
 
+    # On a busy machine the restore could otherwise finish before this script's next turn.
+    os.nice(-19)
     restore = subprocess.Popen(
-        [BIN, "restore", old.dir, "--state-dir", old.state, "--force"],
+        ["nice", "-n", "38", BIN, "restore", old.dir, "--state-dir", old.state, "--force"],
         preexec_fn=lambda: signal.signal(signal.SIGINT, signal.SIG_DFL),
     )
     until(lambda: logged() > 24 << 20, 20, 0.0005)
     restore.send_signal(signal.SIGINT)
+    os.nice(19)
     print(
         "restore ended with",
         restore.wait(),
