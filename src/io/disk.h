@@ -44,7 +44,7 @@ class File {
   // A hint, which does not wait, that the range will be read soon.
   virtual void prefetch(uint64_t offset, uint64_t size) = 0;
   // A number that only grows, and that stays when the file is overwritten, even by a tool that copies its
-  // attributes. A power loss can take it back. It stays 0 on a file system that has no extended attributes.
+  // attributes. It is durable. It stays 0 on a file system that has no extended attributes.
   virtual void raise_tally(uint64_t /*tally*/) {}
   virtual uint64_t tally() { return 0; }
   // Takes the file's exclusive lock until it is closed. False if another holder has it. Readers share it.

@@ -168,6 +168,7 @@ class PosixFile final : public File {
     for (const uint64_t each : earlier) {
       if (each < tally) ::fremovexattr(fd_, tally_name(each).c_str());
     }
+    sync_entries();
   }
 
   uint64_t tally() override {
