@@ -8,7 +8,7 @@ from pathlib import Path
 
 from faults import CONTROL, copy_out, put, read
 from harness.witness import roll_back
-from rig import Node, finish, free_port, until
+from rig import TMP, Node, finish, free_port, until
 
 p = Node("p").init().primary()
 put(p, "k", "common"), p.stop()
@@ -23,6 +23,8 @@ old.follower(f"127.0.0.1:{free_port()}").stop()  # its witness follows the move
 os.mkdir(p.dir), put_back()
 for path, content in witnesses.items():
     roll_back(path, content)  # a copied witness would be noticed
+for count in Path(TMP).glob(".tidemark-*.copies"):
+    count.unlink()  # the other machine left it, and no snapshot of this one has it
 read(p.start(), "k")
 for i in range(5):
     put(p, "k", "second")
