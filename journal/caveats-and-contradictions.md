@@ -11,7 +11,7 @@ reading the manual against the code and the README's known issues. A name in bac
 | Z2 | Whether a restore id comes again, and why it changes | It never comes again: `restore_id_comes_again`. A copied witness or a lying relay looks like a rollback, and the guarantees now say so. |
 | Z3 | Whether damage costs a snapshot | A page costs none. The history page meant a store with no sound header, and now says so. |
 | Z4 | What a node on an old disk does | A slip. "Caught up" is now defined, since waiting for a silent primary would break P5. A primary that mends its log has lost nothing. |
-| Z5 | Whether a rollback is reported after a promotion | **On the weaker statement.** The notes are lost with the old primary. Sending them to followers was not tried, and would still miss the last ones. The README now says so. |
+| Z5 | Whether a rollback is reported after a promotion | The product changed: a promoted primary [vouches from the list](bugs/promotion_hides_a_rollback.md). It still misses a follower that is rolled back between the promotion and its first report. |
 | Z6 | Whether `--sync-followers` loses nothing | A slip: nothing with the primary's own disk. |
 | Z7 | Whether a source is trusted | Not for data. Its reports are, which needs a key for each follower to change: `lying_relay_confirms_commits`, open. |
 | Z8 | Which paths need no password | A slip. Both pages name `/primaryz`. |

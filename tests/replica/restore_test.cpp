@@ -180,6 +180,16 @@ TEST_F(Restore, AJumpIsRefusedIfTheClockIsBehindAKnownVersion) {
   EXPECT_EQ(head.data(), ship_a.data());
 }
 
+TEST_F(Restore, AJumpIsRefusedIfTheClockIsBehindAVersionThatARestoreGaveUp) {
+  restore_primary();
+  ship(head, ship_a);
+  ship_a.stop();
+  restore(ship_a, file);
+  start_follower(ship_a);
+  world.clock.jump(-1h);
+  EXPECT_EQ(code_thrown_by([&] { promote(ship_a); }), Code::kInvalid);
+}
+
 TEST_F(Restore, APromotionFencesTheOldPrimaryWhichCanThenFollow) {
   write();
   const Restored promoted = promote(ship_b);

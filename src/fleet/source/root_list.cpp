@@ -50,6 +50,7 @@ void Root::recall_followers() {
     row.last_contact_ms = age_ms;
   }
   for (auto& [id, row] : rows) {
+    if (row.second_hand) primary_.inherit_note(id, row.version, row.restore_id);
     source_.drop_row(id);  // from a member's earlier term as the primary
     source_.absentees().add(std::move(row));
   }

@@ -118,7 +118,8 @@ class StoppedNode {
     witnessed_ = witness_.read(database_id_of(key));
     if (!witnessed_) return;
     last_restore_id_ = std::max(last_restore_id_, witnessed_->restore_id);
-    highest_ = std::max({highest_, witnessed_->shown.version, witnessed_->fenced_by});
+    highest_ = std::max({highest_, witnessed_->shown.version, witnessed_->fenced_by,
+                         witnessed_->given_up.version, witnessed_->heard_jump});
   }
 
   // Throws unless the clock is ahead of every version known, so that no number will name two states.

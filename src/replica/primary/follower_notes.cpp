@@ -41,9 +41,16 @@ void FollowerNotes::note(std::string_view name, const FollowerProgress& progress
   changed_ = true;
 }
 
+void FollowerNotes::inherit(FollowerNote note) {
+  if (note.shown.none() || note.restore_id >= kHighestRestoreId) return;
+  const std::lock_guard lock(mutex_);
+  inherited_.emplace(note.follower_id, std::move(note));
+}
+
 std::optional<FollowerNote> FollowerNotes::find(const Challenge& challenge) {
   const std::lock_guard lock(mutex_);
   if (const auto own = notes_.find(challenge.follower_id); own != notes_.end()) return own->second;
+  if (const auto own = inherited_.find(challenge.follower_id); own != inherited_.end()) return own->second;
   std::optional<FollowerNote> furthest;
   for (const auto& [id, note] : notes_) {
     if (note.name == challenge.name && (!furthest || note.shown.version > furthest->shown.version)) {

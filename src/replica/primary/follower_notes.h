@@ -20,7 +20,9 @@ class FollowerNotes {
   FollowerNotes(Environment environment, const Path& directory, unsigned quorum);
 
   void note(std::string_view name, const FollowerProgress& progress);
-  // Its own note, or else the furthest with its name.
+  // What an earlier primary's list says of a follower. It names a version, but no epoch. Only find() uses it.
+  void inherit(FollowerNote note);
+  // Its own note, or else its inherited one, or else the furthest with its name.
   std::optional<FollowerNote> find(const Challenge& challenge);
   std::vector<FollowerNote> all();
   // The newest version that any has shown, or 0.
@@ -51,6 +53,7 @@ class FollowerNotes {
   unsigned quorum_;
   std::mutex mutex_;
   std::map<uint64_t, FollowerNote> notes_;
+  std::map<uint64_t, FollowerNote> inherited_;
   Evictions<uint64_t> evictions_;
   bool changed_ = false;
   std::vector<Confirmed> leaders_;  // the furthest `quorum_` of them, in descending order

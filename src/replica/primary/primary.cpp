@@ -106,7 +106,11 @@ class PrimaryEngine final : public Primary {
     if (!showing()) return std::nullopt;
     Voucher voucher{.nonce = challenge.nonce, .current = lineage_.point_at(store().current()->version())};
     notes_.discount(challenge, voucher.current.version);
-    if (const auto note = notes_.find(challenge); note && explains(note->shown)) {
+    auto note = notes_.find(challenge);
+    // An inherited note. If its version was abandoned, no epoch is needed to tell that.
+    if (note && note->shown.epoch == Epoch::kSkipped)
+      note->shown.epoch = lineage_.point_at(note->shown.version).epoch;
+    if (note && explains(note->shown)) {
       voucher.noted_id = note->follower_id;
       voucher.noted = note->shown;
       voucher.noted_restore_id = note->restore_id;
@@ -174,6 +178,10 @@ class PrimaryEngine final : public Primary {
   void recount() override { notes_.recount(); }
 
   std::vector<FollowerNote> notes() override { return notes_.all(); }
+
+  void inherit_note(uint64_t follower_id, Version shown, uint64_t restore_id) override {
+    notes_.inherit({.follower_id = follower_id, .shown = {Epoch::kSkipped, shown}, .restore_id = restore_id});
+  }
 
  private:
   void open_store() {

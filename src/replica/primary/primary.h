@@ -61,6 +61,8 @@ class Primary : public Replica {
   // Only moves the note, where acknowledgements wait for followers. Returns whether the report is credible.
   virtual bool note(std::string_view /*name*/, const FollowerProgress& /*progress*/) { return false; }
   virtual std::vector<FollowerNote> notes() = 0;
+  // For a follower of which it has no note: how far the list of an earlier primary says that it got.
+  virtual void inherit_note(uint64_t /*follower_id*/, Version /*shown*/, uint64_t /*restore_id*/) {}
 
  protected:
   using Replica::Replica;
