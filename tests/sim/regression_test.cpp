@@ -1,4 +1,5 @@
 // Failures that seeded runs found, set up directly, since what a seed does changes with the code.
+#include "sim/model/data_file.h"
 #include "sim/scenario.h"
 #include "support/page_offset.h"
 
@@ -101,6 +102,95 @@ TEST_F(Regression, AFollowerPausesBetweenBodiesThatItsSourceCannotEncode) {
   ASSERT_LT(cluster.version(follower), cluster.version(primary));
   EXPECT_THAT(primary.status().bodies_encoded,
               testing::AllOf(testing::Gt(10), testing::Le(kWatched / settings.fleet.redial)));
+}
+
+// The log between the two checkpoints has gone, and a follower has its versions without their ids.
+TEST_F(Regression, NoResendAppliesTwiceAfterAStartFromAnOlderSpareHeader) {
+  settings.store.log_segment_bytes = 1000;
+  Cluster& cluster = begin();
+  Machine& primary = cluster.primary();
+  const auto send = [&](const Commit& commit) {
+    std::optional<CommitResult> result;
+    primary.node()->commit({commit}, [&](auto results) { result = results.front(); });
+    cluster.run_until([&] { return result.has_value(); });
+    return result.value();
+  };
+  restart_cleanly(primary);
+  cluster.run_for(5s);
+  const Path spare = spare_header_in(primary.disk, kStateDirectory);
+  const std::string older = read_file(primary.disk, spare);
+
+  Commit plain;
+  plain.set_id("plain");
+  Commit dated;
+  dated.set_id("dated");
+  dated.set_since(cluster.version(primary));
+  const Version plain_version = send(plain).version;
+  ASSERT_FALSE(send(dated).error);
+  for (int each = 0; each < 3; ++each) {
+    cluster.writer.load(0.8);
+    converge();
+    restart_cleanly(primary);
+    converge();
+  }
+  cluster.stop(primary, Stop::kClean);
+  replace_file(primary.disk, spare, older);
+  for (const char* header : {"header.0", "header.1"}) primary.disk.ruin(kDataDirectory / header, 20);
+  primary.damaged = true;
+  cluster.start(primary);
+  converge();
+
+  const Version version = cluster.version(primary);
+  EXPECT_EQ(send(plain).version, plain_version);
+  EXPECT_EQ(send(dated).error.value().code(), Code::kUnknown);
+  EXPECT_EQ(cluster.version(primary), version);
+}
+
+// The primary sees the same whether the machine was rebuilt, or still has its data and is out of reach.
+class MovedNamesake : public Scenario {
+ protected:
+  Cluster& begin_with_namesake() {
+    settings.sync_followers = 1;
+    Cluster& cluster = begin();
+    Machine& follower = cluster.follower();
+    cluster.network.block(cluster.primary().name, follower.name);
+    cluster.run_for(30s);
+    cluster.stop(follower, Stop::kClean);
+    cluster.network.heal();
+    original.copy_tree(follower.disk, "/", "/");
+    wipe_machine(cluster, follower);
+    follower.options.fleet_listen = follower.address();
+    cluster.start(follower);
+    converge();
+    cluster.run_for(1min);
+    before = cluster.writer.acknowledged();
+    commit_for(1s);
+    return cluster;
+  }
+
+  SimDisk original;
+  StateId before = 0;
+};
+
+TEST_F(MovedNamesake, CountsOnceTheOriginalIsForgotten) {
+  Cluster& cluster = begin_with_namesake();
+  EXPECT_EQ(cluster.writer.acknowledged(), before);
+  EXPECT_THAT(cluster.primary().status().state_reason, testing::HasSubstr("tidemark forget"));
+  ASSERT_TRUE(forget_moved_followers(cluster));
+  EXPECT_TRUE(cluster.run_until([&] { return cluster.writer.acknowledged() > before; }, 5s));
+}
+
+TEST_F(MovedNamesake, ConfirmsNothingThatAPromotionOfTheOriginalWouldLose) {
+  Cluster& cluster = begin_with_namesake();
+  Machine& follower = cluster.follower();
+  cluster.stop(cluster.primary(), Stop::kPowerLoss);
+  cluster.stop(follower, Stop::kClean);
+  follower.disk.copy_tree(original, "/", "/");
+  cluster.auditor.forget(follower.name, 0);
+  ASSERT_TRUE(promote(cluster, follower, std::vector<std::string>()));
+  cluster.start(follower);
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.version(follower) != 0; }));
+  EXPECT_TRUE(cluster.auditor.keeps(cluster.writer.acknowledged()));
 }
 
 class LongStalls : public Scenario {

@@ -171,6 +171,8 @@ void Nemesis::damage_any_file(Machine& machine) {
   // Before its first header, a data file with a rotten mark is rightly taken for a stranger's.
   if (!Store::exists(machine.disk, kDataDirectory)) return bring_back(machine);
   const std::vector<Path> files = machine.disk.files(kDataDirectory);
+  const auto start = [&] { return replay_start(machine.disk, kDataDirectory, kStateDirectory); };
+  const auto start_before = start();
   for (size_t left = random_.between(1, 3); left > 0 && !files.empty(); --left) {
     const Path file = random_.pick(files);
     cluster_.note("rotten files", machine.name + " " + file.native());
@@ -183,6 +185,11 @@ void Nemesis::damage_any_file(Machine& machine) {
     if (corrects && machine.is_primary) cluster_.auditor.log_harmed();
     const uint64_t offset = random_.below(size + 1);
     corrects&& offset % 4 != 0 ? machine.disk.ruin(file, offset) : machine.disk.rot(file, offset);
+  }
+  // The spare header is from an earlier checkpoint, whose log the last one has let go of.
+  if (const auto now = start(); machine.is_primary && now && now < start_before) {
+    cluster_.note("starts from an older spare header", machine.name);
+    cluster_.auditor.log_harmed();
   }
   bring_back(machine);
 }

@@ -17,6 +17,10 @@ bool restore(Cluster& cluster, Machine& machine, const std::optional<std::string
 // Without `peers`, not even an empty list, nobody is asked and nothing is refused for what others hold.
 bool promote(Cluster& cluster, Machine& successor, const std::optional<std::vector<std::string>>& peers);
 
+// Has the primary forget the former id of each machine that was rebuilt and now listens at another address.
+// One that kept its address must be replaced with no operator. Returns whether there was any.
+bool forget_moved_followers(Cluster& cluster);
+
 // The data directory alone: its witness stays.
 void replace_data(Cluster& cluster, Machine& machine, const SimDisk& copy);
 void wipe_data(Cluster& cluster, Machine& machine);

@@ -35,6 +35,22 @@ Version saved_version(const SimDisk& disk, const Path& directory) {
   return recover_manifest(copy, health, "/copy").label.version;
 }
 
+std::optional<LogOffset> replay_start(const SimDisk& disk, const Path& directory,
+                                      const Path& state_directory) try {
+  SimDisk copy;
+  copy.copy_tree(disk, "/", "/");
+  mend_manifest(copy, directory, spare_header_in(copy, state_directory));
+  return read_manifest(copy, directory).log_start;
+} catch (const Error&) {
+  return std::nullopt;
+}
+
+Path spare_header_in(const SimDisk& disk, const Path& state_directory) {
+  const std::vector<Path> files = disk.files(state_directory);
+  const auto spare = std::ranges::find(files, ".header", &Path::extension);
+  return spare == files.end() ? Path() : *spare;
+}
+
 void tally_stored_forms(const SimDisk& disk, const Path& directory, Tally& tally) try {
   SimDisk copy;
   copy.copy_tree(disk, directory, "/copy");
