@@ -253,8 +253,14 @@ bool Cluster::each_gained_since(Furthest& furthest) {
     if (machine.held || machine.is_primary) continue;
     const NodeStatus status = machine.node() != nullptr ? machine.status() : NodeStatus();
     const std::pair reached(status.label.version, status.transfer.bytes_done);
-    if (reached > furthest[&machine]) {
-      furthest[&machine] = reached;
+    Ground& ground = furthest[&machine];
+    // Rot in its staged pages rightly costs it the transfer so far, once.
+    const bool refused =
+        std::exchange(ground.transfers_refused, status.transfers_refused) < status.transfers_refused;
+    if (machine.damaged && refused && reached < ground.reached && !std::exchange(ground.started_over, true))
+      ground.reached.second = 0;
+    if (reached > ground.reached) {
+      ground.reached = reached;
       gaining.insert(machine.address());
     } else if (version(machine) != version(primary())) {
       waiting_for[machine.address()] = status.source;

@@ -70,8 +70,12 @@ class Cluster {
     bool operator==(const Seen&) const = default;
   };
 
-  // The version, and the bytes of a transfer beyond it.
-  using Furthest = std::map<const Machine*, std::pair<Version, uint64_t>>;
+  struct Ground {
+    std::pair<Version, uint64_t> reached;  // the version, and the bytes of a transfer beyond it
+    uint64_t transfers_refused = 0;
+    bool started_over = false;
+  };
+  using Furthest = std::map<const Machine*, Ground>;
 
   bool wait_under_stalls(const std::function<bool(Duration)>& wait, Duration limit);
   bool each_gained_since(Furthest& furthest);

@@ -89,11 +89,12 @@ void Writer::send(std::vector<StateId> ids, bool again) {
   ((*primary.node()).*commit)(
       std::move(commits), [=, this, &primary, life = primary.life()](std::vector<CommitResult> results) {
         if (primary.life() != life || primary.disk.halted()) return;
-        // Checked outside the node's own call stack.
+        // Checked outside the node's own call stack. By then a crash may have ended its disk's faults.
+        const bool failing = primary.failing;
         cluster_.scheduler.after({}, [=, this, results = std::move(results)] {
           --calls_in_flight_;
           expect(results.size() == ids.size(), "{} commits got {} results", ids.size(), results.size());
-          for (size_t i = 0; i < ids.size(); ++i) take(ids[i], results[i], again);
+          for (size_t i = 0; i < ids.size(); ++i) take(ids[i], results[i], again, failing);
         });
       });
 }
@@ -118,7 +119,12 @@ bool Writer::overtaken(StateId id) {
   });
 }
 
-void Writer::take_resent(StateId id, const Error& error) {
+void Writer::excuse(const Error& error, bool disk_was_failing) {
+  if (error.code() == Code::kIo && disk_was_failing) return cluster_.note("errors: ERR", error.what());
+  cluster_.excusing(cluster_.primary(), [&] { throw Error(error); });
+}
+
+void Writer::take_resent(StateId id, const Error& error, bool disk_was_failing) {
   if (error.code() == Code::kUnknown) {
     expect(cluster_.auditor.may_lack_ids(), "the id of commit {} was forgotten: {}", id, error.what());
     ++cluster_.tally["resends of unknown outcome"];
@@ -126,11 +132,11 @@ void Writer::take_resent(StateId id, const Error& error) {
     expect(conflicted_.contains(id), "a resent commit was run again");
     ++cluster_.tally["conflicts resent"];
   } else if (error.code() != Code::kFenced) {
-    cluster_.excusing(cluster_.primary(), [&] { throw Error(error); });
+    excuse(error, disk_was_failing);
   }
 }
 
-void Writer::take(StateId id, const CommitResult& result, bool again) {
+void Writer::take(StateId id, const CommitResult& result, bool again, bool disk_was_failing) {
   const History::Entry& entry = cluster_.history[id];
   if (!result.error) {
     expect(!conflicted_.contains(id), "commit {} met a conflict, and a copy of it succeeded", id);
@@ -143,7 +149,7 @@ void Writer::take(StateId id, const CommitResult& result, bool again) {
     if (entry.commit.id()) resendable_.push_back(id);
     return;
   }
-  if (again) return take_resent(id, *result.error);
+  if (again) return take_resent(id, *result.error, disk_was_failing);
   const Code code = result.error->code();
   if (code == Code::kConflict) {
     if (since_.contains(id) && conflicted_.insert(id).second) resendable_.push_back(id);
@@ -153,7 +159,7 @@ void Writer::take(StateId id, const CommitResult& result, bool again) {
     expect(cluster_.auditor.may_lack_ids(), "commit {} is new, and got: {}", id, result.error->what());
     seen_ = cluster_.version(cluster_.primary());
   } else if (code != Code::kFenced) {
-    cluster_.excusing(cluster_.primary(), [&] { throw Error(*result.error); });
+    excuse(*result.error, disk_was_failing);
   }
   if (code == Code::kIo) in_doubt_.push_back(id);
   if (code == Code::kConflict || code == Code::kNoSpace || code == Code::kCorrupt)

@@ -35,8 +35,9 @@ class Writer {
   void check_confirmed(Version version);
   void send(std::vector<StateId> ids, bool again);
   bool overtaken(StateId id);
-  void take_resent(StateId id, const Error& error);
-  void take(StateId id, const CommitResult& result, bool again);
+  void excuse(const Error& error, bool disk_was_failing);
+  void take_resent(StateId id, const Error& error, bool disk_was_failing);
+  void take(StateId id, const CommitResult& result, bool again, bool disk_was_failing);
 
   Cluster& cluster_;
   bool active_ = false;
