@@ -13,7 +13,8 @@ uint64_t draw_stored_byte(const SimDisk& disk, const Path& directory, SeededRand
 // Of the header that a start would use.
 Version saved_version(const SimDisk& disk, const Path& directory);
 // Where the replay of a start would begin, by the spare header if it needs that. Nothing if it cannot start.
-std::optional<LogOffset> replay_start(const SimDisk& disk, const Path& directory, const Path& state_directory);
+std::optional<LogOffset> replay_start(const SimDisk& disk, const Path& directory,
+                                      const Path& state_directory);
 // Empty if there is none.
 Path spare_header_in(const SimDisk& disk, const Path& state_directory);
 // Counts the patches and dictionaries of the saved tree, as far as it can be read.
