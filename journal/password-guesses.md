@@ -20,7 +20,8 @@ Four things keep the line short:
   outdated password are one guess. It is still checked, since the node may have been given it meanwhile.
 - A connection that repeats the password that it last proved skips the line, as HTTP needs. One wrong guess on it ends that,
   or a reverse proxy's kept connection would be an oracle.
-- A guess whose client has closed leaves the line within 3 s.
+- A login whose client has ended its sending moves to a second line, which gets every second turn. Closing it after 2 s, as at first,
+  cut off `nc -N`. Serving that line only when the first is empty would let a steady guesser starve it.
 
 An IPv6 /64 counts as one address. So does all of 127/8 but 127.0.0.1, since a local program can use any of them.
 A guesser with many addresses gets the rate for each, so a password should still be random.

@@ -1,7 +1,7 @@
-# A revocation takes a relay's only worker (open)
+# A revocation took a relay's only worker
 
-- **Found by:** the tester of these fixes.
+- **Found by:** the tester of the fix that moved this save off the fleet's loop.
 - **How it showed:** with two cores and a hung state disk, a returning ship did not catch up.
-- **Cause:** the save hangs on the pool that also encodes bodies.
-- **Fix:** none yet, and none was tried. It needs a thread of its own.
-- **Test:** `tests/faults/hung-disks/revocation_takes_a_relays_only_worker.py`, expected to fail.
+- **Cause:** the save hung on the pool that also encodes bodies.
+- **Fix:** the revocations are saved on a thread of their own. So is the list of followers, whose save also writes to the witness.
+- **Test:** `tests/faults/hung-disks/revocation_takes_a_relays_only_worker.py`.

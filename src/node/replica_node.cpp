@@ -36,8 +36,9 @@ ReplicaNode::ReplicaNode(Environment environment, Scheduler& scheduler, Network&
       loop_(scheduler.make_executor("fleet", 1)),
       steps_(scheduler.make_executor("fleet-steps", 1)),
       workers_(scheduler.make_executor("fleet-work", tuning_.workers)),
-      context_{environment, tuning_,   network,           *replica_, *loop_,
-               *steps_,     *workers_, options.directory, id,        options.name} {}
+      saves_(scheduler.make_executor("fleet-save", 2)),
+      context_{environment, tuning_, network,           *replica_, *loop_,      *steps_,
+               *workers_,   *saves_, options.directory, id,        options.name} {}
 
 void ReplicaNode::backup(Done<std::unique_ptr<Download>> done) {
   loop_->post([this, done = std::move(done)]() mutable {
@@ -49,6 +50,7 @@ void ReplicaNode::stop() {
   loop_->stop();
   steps_->stop();
   workers_->stop();
+  saves_->stop();
   try {
     replica_->stop();
   } catch (const Error& error) {

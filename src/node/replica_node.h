@@ -48,6 +48,7 @@ class ReplicaNode : public Node {
   const std::unique_ptr<Executor> loop_;
   const std::unique_ptr<Executor> steps_;
   const std::unique_ptr<Executor> workers_;
+  const std::unique_ptr<Executor> saves_;
   const FleetContext context_;
 };
 

@@ -162,7 +162,11 @@ void Connection::send() {
 
 // Decides what the connection waits for next.
 void Connection::settle() {
-  if (peer_ended_ && (input_.empty() || starved_)) close_after_replies();
+  if (awaits_password_check()) {
+    place_in_line_->quiet = peer_ending_;
+  } else if (peer_ended_ && (input_.empty() || starved_)) {
+    close_after_replies();
+  }
   if (phase_ != Phase::kOpen) {
     input_.release();
     short_of_memory_since_.reset();
@@ -371,9 +375,9 @@ void Connection::check() {
       counters().add(Count::kTimedOut);
       close();
     } else if (awaits_password_check()) {
-      // Guesses that were sent and left must not lengthen the line.
+      // Guesses that were sent and left must not use up the connections.
       if (!peer_ending_) note_progress();
-      if (peer_ending_ && still > kLinger) close();
+      if (still > (may_drop_peer() ? kLinger : kHolderPatience * limits.stall_timeout)) close();
     } else if (short_of_memory_since_) {
       // Memory that commits hold comes back by itself, so for that the client is only slowed down.
       const size_t budget = context().budget.limit();

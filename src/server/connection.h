@@ -169,7 +169,7 @@ class Connection : public Watcher, public std::enable_shared_from_this<Connectio
   const uint64_t demotions_ = loop_.context().node.demotions();
   Login login_;
   std::optional<Digest> proven_password_;
-  std::shared_ptr<void> place_in_line_;
+  std::shared_ptr<GuessLimit::Waiter> place_in_line_;
   std::optional<Login> checked_in_turn_;
   Instant opened_;
   Instant progressed_;

@@ -20,17 +20,32 @@ bool GuessLimit::Suspect::repeats(const Digest& password) const {
 
 bool GuessLimit::Suspect::may_guess() const { return forgiven < now() + kGuessesAtOnce * kTimePerGuess; }
 
+void GuessLimit::Suspect::sort_lines() {
+  std::erase_if(quiet_line, [](const auto& waiter) { return waiter.expired(); });
+  for (const auto& each : std::exchange(line, {})) {
+    if (const auto waiter = each.lock()) (waiter->quiet ? quiet_line : line).push_back(each);
+  }
+}
+
+std::shared_ptr<GuessLimit::Waiter> GuessLimit::Suspect::take_next() {
+  quiet_turn = line.empty() || (!quiet_turn && !quiet_line.empty());
+  Line& served = quiet_turn ? quiet_line : line;
+  auto waiter = served.front().lock();
+  served.pop_front();
+  return waiter;
+}
+
 std::optional<Login> GuessLimit::check_now(const std::string& origin, const Digest& password) {
   const std::lock_guard lock(mutex_);
   if (const auto found = suspects_.find(origin); found != suspects_.end()) {
     const Suspect& known = found->second;
-    if (!known.repeats(password) && !(known.line.empty() && known.may_guess())) return std::nullopt;
+    if (!known.repeats(password) && (known.waits() || !known.may_guess())) return std::nullopt;
   }
   return check(origin, password);
 }
 
-std::shared_ptr<void> GuessLimit::check_in_turn(const std::string& origin, const Digest& password,
-                                                Done<Login> done) {
+std::shared_ptr<GuessLimit::Waiter> GuessLimit::check_in_turn(const std::string& origin,
+                                                              const Digest& password, Done<Login> done) {
   auto waiter = std::make_shared<Waiter>(password, std::move(done));
   const std::lock_guard lock(mutex_);
   suspect(origin).line.push_back(waiter);
@@ -56,13 +71,13 @@ Login GuessLimit::check(const std::string& origin, const Digest& password) {
 void GuessLimit::serve_lines() {
   const std::lock_guard lock(mutex_);
   for (auto& [origin, each] : suspects_) {
-    std::erase_if(each.line, [](const auto& waiter) { return waiter.expired(); });
-    for (; !each.line.empty() && each.may_guess(); each.line.pop_front()) {
-      if (const auto waiter = each.line.front().lock()) waiter->done(check(origin, waiter->password));
+    each.sort_lines();
+    while (each.waits() && each.may_guess()) {
+      if (const auto waiter = each.take_next()) waiter->done(check(origin, waiter->password));
     }
   }
   std::erase_if(suspects_,
-                [](const auto& each) { return each.second.line.empty() && each.second.forgiven <= now(); });
+                [](const auto& each) { return !each.second.waits() && each.second.forgiven <= now(); });
   if (!suspects_.empty()) timer_->post_after(kTimePerGuess, [this] { serve_lines(); });
 }
 

@@ -3,6 +3,7 @@
 // Nobody is refused. Thread-safe.
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <map>
 
@@ -13,24 +14,34 @@ namespace tidemark::server {
 
 class GuessLimit {
  public:
+  struct Waiter {
+    Digest password;
+    Done<Login> done;
+    // Its client has ended its sending, and so may have left. Such waiters take at most every second turn.
+    std::atomic<bool> quiet = false;
+  };
+
   explicit GuessLimit(const Passwords& passwords) : passwords_(passwords) {}
 
   // Nothing, if the check must wait.
   std::optional<Login> check_now(const std::string& origin, const Digest& password);
   // `done` is called on another thread. Dropping the result leaves the line.
-  std::shared_ptr<void> check_in_turn(const std::string& origin, const Digest& password, Done<Login> done);
+  std::shared_ptr<Waiter> check_in_turn(const std::string& origin, const Digest& password, Done<Login> done);
 
  private:
-  struct Waiter {
-    Digest password;
-    Done<Login> done;
-  };
+  using Line = std::deque<std::weak_ptr<Waiter>>;
 
   struct Suspect {
     Instant forgiven;          // each wrong guess moves it on
     std::deque<Digest> wrong;  // the latest
-    std::deque<std::weak_ptr<Waiter>> line;
+    Line line;
+    Line quiet_line;
+    bool quiet_turn = false;
 
+    [[nodiscard]] bool waits() const { return !line.empty() || !quiet_line.empty(); }
+    void sort_lines();
+    // Null if it has left.
+    std::shared_ptr<Waiter> take_next();
     [[nodiscard]] bool repeats(const Digest& password) const;
     [[nodiscard]] bool may_guess() const;
   };

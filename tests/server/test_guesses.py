@@ -113,6 +113,20 @@ def test_guesses_that_were_sent_and_left_are_not_all_checked(node):
     assert int(next(line for line in metrics if 'reason="password"' in line).split()[-1]) < 600
 
 
+def test_a_half_closed_login_is_not_starved_by_a_longer_line(node):
+    line = fill_the_line(node, 300)
+    body = b'{"operations": [{"op": "put", "key": "b", "value": "2"}]}'
+    head = f"POST /v1/commit HTTP/1.1\r\nHost: {node.http_address}\r\nAuthorization: Bearer right\r\n"
+    head += f"Content-Type: application/json\r\nContent-Length: {len(body)}\r\n\r\n"
+    resp = send_from("127.0.0.1", node.address, encode("AUTH", "right") + encode("SET", "a", "1"))
+    web = send_from("127.0.0.1", node.http_address, head.encode() + body)
+    for client in resp, web:
+        client.shutdown(socket.SHUT_WR)
+    assert resp.makefile("rb").read() == b"+OK\r\n+OK\r\n"
+    assert web.makefile("rb").read().startswith(b"HTTP/1.1 200 OK")
+    assert unanswered(line) > 0
+
+
 def test_an_outdated_password_waits_for_no_turn(node):
     line = fill_the_line(node, 0)
     assert guess(node, "auth", "outdated")

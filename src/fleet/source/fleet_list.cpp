@@ -489,7 +489,7 @@ void FleetList::save_if_due() {
     if (leads_ && follower.away) away.insert(away.end(), id);
   }
   context_.offload(
-      context_.workers,
+      context_.saves,
       [&context = context_, known = known_, members = std::move(members), &testify = testify_,
        revision = revision_] {
         if (members) write_membership(context.environment.disk, context.directory, *members);

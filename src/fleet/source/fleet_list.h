@@ -64,7 +64,7 @@ class FleetList {
   // On a follower.
   void follow(std::vector<std::string> primaries);
   void note(AddressesLead lead);
-  // A list that is older than the `witnessed` one counts as none. `testify` is called on a worker, with each
+  // A list that is older than the `witnessed` one counts as none. `testify` is called off the loop, with each
   // synchronous list that has been saved.
   void heed_witness(const ListMark& witnessed, std::function<void(const ListMark&)> testify);
   // It is called when a change of a synchronous list has reached the disk.

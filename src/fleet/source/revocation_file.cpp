@@ -63,7 +63,7 @@ void RevocationFile::save() {
   const size_t names = list_.names().size();
   if (saved_names_ == names || std::exchange(saving_, true)) return;
   context_.offload(
-      context_.workers,
+      context_.saves,
       [this, list = list_] {
         saved_.write(list);
         return true;

@@ -34,7 +34,7 @@ class RevocationFile {
 
  private:
   void publish();
-  // On a worker, since a disk may hang. It is tried again until it works.
+  // Off the loop, since a disk may hang. It is tried again until it works.
   void save();
   void finish_save(size_t names, const std::expected<void, Error>& result);
   bool write_now();
