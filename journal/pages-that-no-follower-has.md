@@ -26,11 +26,31 @@ So the mender does not wait for it.
 
 The page's bytes then exist nowhere, and every later version has that page, so followers wait for `give-up` (K23).
 
-| Option | What stands against it |
-|---|---|
-| Give the keys up unasked | A primary sees the same whether no node has the page or a ship at sea has it. In the second case it would destroy acknowledged records that could have been mended. |
-| Send followers the page's hash alone, as a hole | A follower would drop its older copy of those keys, which is the last, and answer `CORRUPT` where it could serve an exact older version. Followers of older releases would take such a body for a bad one, and ask for a snapshot. Not tried in code. |
+A follower that moves on must then either lack the keys or hold a hole for them. Both were built as prototypes on 068d9f4, and both pass
+`lost_page_holds_back_followers`. They were run on the real programs, with a 50 kB value that overwrote an older one. After the follower had
+called, the primary's bad bytes were put right again, as when a cable or a controller was at fault.
 
+| Build | The follower | Its answer for the key | `export` from it | Once the disk reads again |
+|---|---|---|---|---|
+| As it is | Waits at version 3 | The older value, exact for that version | Works | Every node has the acknowledged value |
+| The primary gives the keys up once a rebuild finds the log gone | Moves on | No such key, and the primary says so too | Works, without the key | The acknowledged value is lost for good, and so is the older one |
+| The encoder sends a hole: a large value's size, birth and hash | Moves on, after two refused bodies and a snapshot | `CORRUPT`; the last copy of the older value has gone | Exits 3 | Every node has the acknowledged value |
+
+**Giving up unasked** answers wrongly and loses data, and no rule can avoid that. Up to the moment of the decision, the primary sees the same
+whether the bytes are gone, or will read again, or are in a backup or a delta file.
+
+**The hole** is not impossible, but this attempt failed:
+
+- With `--sync-followers 1`, a resend was acknowledged while the only follower answered `CORRUPT` for its value. It confirms a version, and not the bytes.
+  To be right it must confirm nothing from the hole on, so those commits would wait as they do now.
+- In that run the hole also got ahead of the rebuild from the log, which the present build completes.
+- The first two builds served the stand-in as the value, and an export of it exited 0. A page in memory is not checked against its pointer's hash. A check of
+  the value's size stopped that, and would not do for a leaf.
+- A follower of 0.2.0 stayed at version 3, and refused 5 bodies in 10 s. Relays and spools share bodies between releases.
+- Holes for leaves and interior pages were not built. Later deltas copy and restamp cells that the follower is assumed to hold.
+- By argument, not shown: the root hash fits a hole for any page, so a relay could withhold sound data unless the primary signs its holes. That is a new signed format.
+
+Neither was kept.
 Followers may lag without limit, so they wait, and every node's status names the page.
 
 `live_damage` had spared a primary's pages that no follower had yet. It rots any page again, and passed three runs of 100 s.
