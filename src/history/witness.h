@@ -51,7 +51,9 @@ struct WitnessRecord {
   // have the same version and an older list.
   uint64_t list_edition = 0;
   uint64_t list_serial = 0;
-  Point given_up;          // the newest that a follower had before it was restored, until it is as far again
+  // The newest that it had before it was restored or promoted, until it is as far again. This and
+  // `doubt_accepted` bind only a follower, which a primary may yet become before its first commit.
+  Point given_up;
   Version heard_jump = 0;  // the latest that a follower has heard of, and its data may lack
   // A follower was restored while it could not tell how far it had been, and has not been current since.
   bool doubt_accepted = false;

@@ -116,6 +116,8 @@ bool FleetList::enrol(const FollowerRow& row, Duration quiet) {
     left_in_order_.emplace(followers.at(row.id).name, followers.at(row.id).address, version, row.id);
     return false;
   }
+  if (keeps_old_name(row)) return false;
+  warned_of_name_.erase(row.id);
   presumed_.erase(row.id);
   left_.erase(row.id);
   away_since_.erase(row.id);
@@ -139,7 +141,8 @@ bool FleetList::enrol(const FollowerRow& row, Duration quiet) {
   heard_[row.id] = context_.now() + quiet;
   const bool is_new = !followers.contains(row.id);
   KnownFollower& follower = followers[row.id];
-  if (follower.is_other_than(row.name) && !first) note_new_name(row);
+  // A promotion with an older list would take the answer of a clone with the old name.
+  if (follower.is_other_than(row.name) && !first) newcomers_.insert(row.id);
   if (follower.newcomer) await_introduction(row.id);
   const uint64_t heard_ms = unix_ms() - std::min(unix_ms(), row.last_contact_ms);
   follower.last = {heard_ms, row.lag_ms, row.version, row.restore_id, row.token};
@@ -167,23 +170,32 @@ bool FleetList::enrol(const FollowerRow& row, Duration quiet) {
   return is_new;
 }
 
-// A promotion with an older list would take the answer of a clone with the old name.
-void FleetList::note_new_name(const FollowerRow& row) {
-  KnownFollower& follower = known_.list.followers.at(row.id);
-  if (const auto former = former_names_.find(row.id);
-      former != former_names_.end() && former->second == row.name) {
-    former_names_.erase(former);
-    newcomers_.erase(row.id);
-    follower.newcomer = false;
-    return;
+// Once a list has the new name, a promotion may take a clone's answer for it, so the old name can never count
+// again without an introduction. It therefore stays in the list while nobody is here to give one.
+bool FleetList::keeps_old_name(const FollowerRow& row) {
+  const FollowerList& list = known_.list;
+  if (!list.synchronous || known_.primary_heard_unix_ms != 0 || !established(row.id) ||
+      !list.has_under_other_name(row.id, row.name))
+    return false;
+  const auto can_introduce = [&](uint64_t id) { return id != row.id && is_here(id) && established(id); };
+  const auto is_awaited = [&](const auto& each) {
+    const auto& [id, follower] = each;
+    return id != row.id && !follower.replaced && (follower.away || !follower.newcomer);
+  };
+  if (std::ranges::any_of(heard_ | std::views::keys, can_introduce) ||
+      std::ranges::none_of(list.followers, is_awaited))
+    return false;
+  if (warned_of_name_.insert(row.id).second) {
+    spdlog::warn(
+        "follower {} is now named {}, so it counts toward --sync-followers only once another follower has "
+        "heard of that, or under its old --name",
+        printable(list.name_of(row.id)), printable(row.name));
   }
-  newcomers_.insert(row.id);
-  if (follower.newcomer || !known_.list.synchronous) return;
-  former_names_[row.id] = follower.name;
-  spdlog::warn(
-      "follower {} is now named {}, so it counts toward --sync-followers only once another follower has "
-      "heard of that, or under its old --name",
-      printable(follower.name), printable(row.name));
+  return true;
+}
+
+bool FleetList::is_here(uint64_t id) const {
+  return heard_.contains(id) && !presumed_.contains(id) && !left_.contains(id);
 }
 
 void FleetList::note_new_id() {
@@ -230,12 +242,12 @@ void FleetList::make_newcomer(uint64_t id) {
 }
 
 void FleetList::introduce_to(const FollowerReport& follower) {
+  if (known_.list.has_under_other_name(follower.row.id, follower.row.name)) return;
   const bool has_list = follower.list_held.edition == known_.list.mark.edition;
   if (known_.list.followers.contains(follower.row.id) &&
       (follower.run == 0 || (has_list && follower.list_held >= new_id_mark_)))
     outlived_new_id_.insert(follower.row.id);
   if (newcomers_.empty() || !established(follower.row.id)) return;
-  former_names_.clear();
   // One that is of 0.1.0, or below such a relay, gets no list, and a promotion does not take its word.
   if (follower.run == 0) return establish_newcomers(UINT64_MAX);
   if (has_list) establish_newcomers(follower.list_held.serial);
@@ -258,7 +270,6 @@ void FleetList::establish_newcomers(uint64_t up_to_serial) {
     KnownFollower& follower = known_.list.followers.at(id);
     if (follower.serial != serial) continue;
     newcomers_.erase(id);
-    former_names_.erase(id);
     follower.newcomer = false;
     ++revision_;
     // A change of the list makes it report again, and this time its version counts.
@@ -279,11 +290,9 @@ void FleetList::forget(uint64_t id) {
 
 void FleetList::close(bool heard, Task done) {
   if (!leads_) return done();
-  const auto is_here = [&](uint64_t id) {
-    return heard_.contains(id) && !presumed_.contains(id) && !left_.contains(id);
-  };
   // One must be left to hear of their return.
-  const bool one_stays = std::ranges::any_of(heard_ | std::views::keys, is_here);
+  const bool one_stays =
+      std::ranges::any_of(heard_ | std::views::keys, [&](uint64_t id) { return is_here(id); });
   if (heard && one_stays && !known_.list.synchronous) {
     for (auto& [id, follower] : known_.list.followers) {
       if (is_here(id)) continue;

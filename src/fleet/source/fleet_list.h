@@ -86,7 +86,8 @@ class FleetList {
   void recall_membership();
   void take_reports(const FollowerList& list);
   void note_new_id();
-  void note_new_name(const FollowerRow& row);
+  bool keeps_old_name(const FollowerRow& row);
+  [[nodiscard]] bool is_here(uint64_t id) const;
   void replace(uint64_t id);
   void make_newcomer(uint64_t id);
   void replace_those_left(const FollowerRow& row);
@@ -133,8 +134,8 @@ class FleetList {
   ListMark new_id_mark_;
   Version new_id_version_ = 0;
   std::set<uint64_t> outlived_new_id_;
-  std::map<uint64_t, std::string> former_names_;  // under which they counted, until another may know the new
-  std::set<uint64_t> saved_away_;                 // in the list that was last saved
+  std::set<uint64_t> warned_of_name_;
+  std::set<uint64_t> saved_away_;  // in the list that was last saved
   Instant next_review_;
   bool reports_unsaved_ = false;
   Instant next_reports_save_;

@@ -180,11 +180,12 @@ class StoppedNode {
     if (primary &&
         SharedIds(environment_.disk, options_.directory, key_).recall_into(*store_, *history.lineage))
       relabel(label);
-    // The primary may have counted on what a follower had, so a promotion must still hear of it.
-    // Nobody has served what the last restore or promotion made.
+    // The primary may have counted on what a follower had, so a promotion must still hear of it. Nobody has
+    // served what the last restore or promotion made, so that one hands on what came before it.
     const WitnessRecord before = witnessed_.value_or(WitnessRecord());
-    const Point had =
-        std::ranges::max(before.just_restored ? Point() : before.shown, before.given_up, {}, &Point::version);
+    const bool hands_on = !before.primary || before.just_restored;
+    const Point had = std::ranges::max(before.just_restored ? Point() : before.shown,
+                                       hands_on ? before.given_up : Point(), {}, &Point::version);
     // They would keep it from founding a group, even if its directory was emptied.
     for (const Path& mark : marks_beside(witness_.path())) environment_.disk.remove(mark);
     environment_.disk.sync_directory(witness_.path().parent_path());
@@ -195,10 +196,10 @@ class StoppedNode {
                    .header = history.header,
                    .primary = primary,
                    .just_restored = true,
-                   .given_up = !primary && had.version > label.version ? had : Point(),
+                   .given_up = had,
                    .heard_jump = primary ? 0 : before.heard_jump,
                    .doubt_accepted =
-                       !primary && (before.doubt_accepted || before.copied || needs_voucher(before.doubt))});
+                       (hands_on && before.doubt_accepted) || before.copied || before.doubt != Doubt::kNone});
     return {primary, from, label.version, label.restore_id};
   }
 
@@ -236,9 +237,9 @@ class StoppedNode {
                   .in_doubt = doubt_of(witnessed_, Position{{.point = held_}, lineage_}) != Doubt::kNone,
                   .known = read_known_fleet(disk, options_.directory),
                   .revoked = SavedRevocations(disk, options_, key_).read()};
-    plan.in_doubt |= witnessed.doubt_accepted;
+    plan.in_doubt |= witnessed.doubt_accepted && !witnessed.primary;
     plan.in_doubt |= plan.known.list.mark < ListMark{witnessed.list_edition, witnessed.list_serial};
-    if (!witnessed.given_up.none()) plan.had.push_back(witnessed.given_up);
+    if (!witnessed.given_up.none() && !witnessed.primary) plan.had.push_back(witnessed.given_up);
     for (const Point& point : plan.had) plan.kept.note_reached(point);
     if (heard_of_ && kept.lineage->latest_jump() < heard_of_->lineage->latest_jump())
       plan.heard_of = heard_of_->point();
