@@ -140,6 +140,9 @@ class GroupNemesis {
     for (Machine& each : region_.members) region_.restart(each, any_stop(), span());
   }
 
+  // etcd would remind a member of a term that it had not synced.
+  void split_twice_without_etcd() { split_and_restart(true); }
+
   void calm() {
     region_.network.heal();
     region_.coordinator.down = false;
@@ -297,23 +300,22 @@ class GroupNemesis {
     region_.restart(machine, Stop::kKill, span());
   }
 
+  void split_twice() { split_and_restart(false); }
+
   // The old primary is left with one member, which the new one has used and which has restarted since.
-  void split_twice() {
+  void split_and_restart(bool without_etcd) {
     Machine* old = region_.primary();
     if (old == nullptr) return;
-    region_.note("double splits", old->name);
+    region_.note(without_etcd ? "double splits without etcd" : "double splits", old->name);
     region_.network.isolate(old->name);
     region_.run_for(random_.between(1s, 2500ms));
     if (Machine* next = region_.primary()) region_.network.isolate(next->name);
-    // Every other time without etcd, which would remind them of a term that they had not synced.
-    const bool without_etcd = !region_.coordinator.down && region_.tally["double splits"] % 2 == 1;
     if (without_etcd) region_.coordinator.down = true;
     for (Machine* machine : region_.standbys()) {
       if (machine != old) region_.restart(*machine, Stop::kPowerLoss, 10ms);
     }
     region_.network.rejoin(old->name);
     region_.run_for(random_.between(1s, 2500ms));
-    if (without_etcd) region_.coordinator.down = false;
     region_.network.heal();
   }
 
@@ -400,6 +402,11 @@ Tally run_group_seed(uint64_t seed) {
   }
   if (random.chance(0.3)) {
     random.chance(0.5) ? nemesis.mistype_state_directories() : nemesis.put_a_machine_back();
+    become_whole(region);
+  }
+  if (random.chance(0.3)) {
+    nemesis.split_twice_without_etcd();
+    nemesis.calm();
     become_whole(region);
   }
   region.converge();
