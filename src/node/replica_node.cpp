@@ -75,7 +75,6 @@ NodeStatus ReplicaNode::common_status(const Source* source) const {
     status.bodies_encoded = source->counts().bodies_encoded;
     status.bodies_copied = source->counts().bodies_copied;
     status.spool_bytes = source->counts().spool_bytes;
-    status.store.held_disk_bytes += source->counts().spilled_bytes;
   }
   return status;
 }

@@ -54,7 +54,8 @@ class SpilledPages final : public PageSource {
 
 class SpillWriter {
  public:
-  SpillWriter(File& file, uint64_t most_bytes) : file_(file), most_bytes_(most_bytes) {}
+  // With no file, it only counts.
+  SpillWriter(File* file, uint64_t most_bytes) : file_(file), most_bytes_(most_bytes) {}
 
   // Children go first, since a parent names their places.
   Ref add(const Ref& ref) {
@@ -72,14 +73,14 @@ class SpillWriter {
 
   // Returns the size of the file.
   uint64_t flush() {
-    file_.write(written_, waiting_);
+    if (file_ != nullptr) file_->write(written_, waiting_);
     written_ += waiting_.size();
     waiting_.clear();
     return written_;
   }
 
  private:
-  File& file_;
+  File* const file_;
   const uint64_t most_bytes_;
   uint64_t written_ = 0;
   std::string waiting_;
@@ -88,8 +89,14 @@ class SpillWriter {
 
 }  // namespace
 
+uint64_t spill_bytes(const Snapshot& snapshot) {
+  SpillWriter writer(nullptr, UINT64_MAX);
+  writer.add(snapshot.root());
+  return writer.flush();
+}
+
 SpilledTree spill(const Snapshot& snapshot, std::unique_ptr<File> file, uint64_t most_bytes) {
-  SpillWriter writer(*file, most_bytes);
+  SpillWriter writer(file.get(), most_bytes);
   const Ref root = writer.add(snapshot.root());
   const uint64_t bytes = writer.flush();
   return {{std::make_shared<SpilledPages>(snapshot, std::move(file)), root, snapshot.version()}, bytes};

@@ -12,6 +12,9 @@ struct SpilledTree {
   uint64_t file_bytes = 0;
 };
 
+// The size of the file that spill() would write.
+uint64_t spill_bytes(const Snapshot& snapshot);
+
 // Throws Error, with kNoSpace if the pages take over `most_bytes`. Like a snapshot, the tree must be released
 // before its store.
 SpilledTree spill(const Snapshot& snapshot, std::unique_ptr<File> file, uint64_t most_bytes);

@@ -93,21 +93,28 @@ TEST_F(Spooling, VersionsThatAreHeldForShipsLeaveTheMemoryAndThenAFullDisk) {
   expect_all_exact(20min);
 }
 
-TEST_F(Spooling, PagesThatLeaveTheMemoryCountAsAnOldVersions) {
+TEST_F(Spooling, PagesThatLeaveTheMemoryShareTheBudgetWithChunks) {
+  constexpr uint64_t kBudget = 800'000;
   first.options.store.cache_bytes = 1 << 20;
-  for (const uint64_t allowed : {100, 0}) {
-    first.options.replica.hold_budget_bytes = allowed;
-    begin_with(50'000);
+  begin_with(kBudget);
+  uint64_t most = 0;
+  const auto watch = [&](Duration time) {
+    for (const Instant end = world.clock.now() + time; world.clock.now() < end; run_for(50ms))
+      most = std::max(most, first.status().spool_bytes);
+  };
+  for (int i = 0; i < 6; ++i) {
     load(1500);
-    Host& ship = start_ship(kCrawl);
-    run_for(300ms);
+    start_ship(kCrawl);
+    watch(300ms);
     load(1500);
-    run_for(5s);
-    const uint64_t spilled =
-        first.status().store.held_disk_bytes - first.node->replica().status().store.held_disk_bytes;
-    EXPECT_TRUE(allowed == 0 ? spilled > 100 : spilled <= allowed) << spilled << " of " << allowed;
-    stop(ship);
+    watch(5s);
+    if (i == 0) {
+      EXPECT_LT(first.status().store.held_memory_bytes, first.options.store.cache_bytes / 8);
+    }
   }
+  EXPECT_GT(most, kBudget / 2);
+  EXPECT_LE(most, kBudget + 6 * 4 * first.options.fleet.chunk_bytes) << "with the chunks that wait in memory";
+  expect_all_exact(30min);
 }
 
 TEST_F(Spooling, ASpoolGivesWayWhenTheDiskFillsLater) {

@@ -32,6 +32,7 @@ void Body::add(const ChunkInfo& info, size_t most_bytes, std::move_only_function
   const bool to_file =
       !early && (!spent || space_.disk_bytes() + space_.expected_bytes + most_bytes <= space_.most_on_disk);
   space_.expected_bytes += most_bytes;
+  if (to_file) space_.expected_file_bytes += most_bytes;
   packing_bytes_ += most_bytes;
   if (!info.last) space_.last_chunk_bytes = most_bytes;
   context_.offload(
@@ -49,6 +50,7 @@ void Body::add(const ChunkInfo& info, size_t most_bytes, std::move_only_function
       [weak = weak_from_this(), &space = space_, most_bytes, chunk = added_++, early, spent,
        to_file](std::expected<Part, Error> part) {
         space.expected_bytes -= most_bytes;
+        if (to_file) space.expected_file_bytes -= most_bytes;
         const auto body = weak.lock();
         if (body) body->packing_bytes_ -= most_bytes;
         if (!body || !body->file_) return;

@@ -27,6 +27,7 @@ struct SpoolSpace {
   uint64_t bytes = 0;
   uint64_t memory_bytes = 0;      // the part of `bytes` that is in no file
   uint64_t expected_bytes = 0;    // at most, of the chunks that are being packed
+  uint64_t expected_file_bytes = 0;  // the part of those that goes to files
   uint64_t last_chunk_bytes = 0;  // before packing; the next may hold as large a value
   uint64_t reserved = 0;          // of the budget, for chunks that links are waiting for
   Version outworn = 0;            // the latest target that kept too many old pages

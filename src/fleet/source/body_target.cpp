@@ -11,32 +11,47 @@ BodyTarget::BodyTarget(const FleetContext& context, const Sealed& sealed)
       position_(sealed.position),
       snapshot_(sealed.snapshot),
       tree_(TargetTree::of(snapshot_)),
-      next_spill_(context.now() + context.tuning.in_step_lag) {}
+      next_spill_(context.now() + context.tuning.in_step_lag),
+      unsaved_bytes_(context.replica.status().store.unsaved_bytes) {}
 
-void BodyTarget::begin_spill(const Path& directory, uint64_t most_bytes) {
-  spilling_ = true;
+void BodyTarget::begin_measuring() {
+  busy_ = true;
+  context_.offload(
+      context_.workers, [snapshot = snapshot_] { return spill_bytes(*snapshot); },
+      [weak = weak_from_this()](const std::expected<uint64_t, Error>& size) {
+        const auto self = weak.lock();
+        if (!self) return;
+        self->busy_ = false;
+        self->size_ = size.value_or(UINT64_MAX);
+      });
+}
+
+std::weak_ptr<const uint64_t> BodyTarget::begin_spill(const Path& directory) {
+  busy_ = true;
+  file_ = std::make_shared<const uint64_t>(likely_size());
   context_.offload(
       context_.workers,
-      [&disk = context_.environment.disk, snapshot = snapshot_, most_bytes,
+      [&disk = context_.environment.disk, snapshot = snapshot_, size = file_,
        path = directory / fmt::format("{:016x}", context_.environment.random.next())] {
         disk.make_directory(path.parent_path());
         auto file = disk.open(path, Open::kCreate);
         disk.remove(path);
-        return spill(*snapshot, std::move(file), most_bytes);
+        return spill(*snapshot, std::move(file), *size);
       },
       [weak = weak_from_this()](std::expected<SpilledTree, Error> spilled) {
         const auto self = weak.lock();
         if (!self) return;
-        self->spilling_ = false;
+        self->busy_ = false;
         if (!spilled) {
+          self->file_.reset();
           self->next_spill_ = self->context_.now() + self->context_.tuning.drop_limit;
           return spdlog::info("a transfer of version {} keeps its old pages in memory: {}",
                               self->position_.version(), spilled.error().what());
         }
         self->snapshot_.reset();
         self->tree_ = std::move(spilled->tree);
-        self->spilled_bytes_ = spilled->file_bytes;
       });
+  return file_;
 }
 
 }  // namespace tidemark

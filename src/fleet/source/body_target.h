@@ -15,10 +15,17 @@ class BodyTarget : public std::enable_shared_from_this<BodyTarget> {
   [[nodiscard]] const TargetTree& tree() const { return tree_; }
   // Whether it has been held for long enough that a spill is worth its writes.
   [[nodiscard]] bool may_spill() const { return snapshot_ && context_.now() >= next_spill_; }
-  [[nodiscard]] bool spilling() const { return spilling_; }
-  [[nodiscard]] uint64_t spilled_bytes() const { return spilled_bytes_; }
-  // Moves the pages that it keeps in memory to a file without a name in that directory, if they fit.
-  void begin_spill(const Path& directory, uint64_t most_bytes);
+  // Whether it is being measured or spilled.
+  [[nodiscard]] bool busy() const { return busy_; }
+  // The size of its file, once it has been measured.
+  [[nodiscard]] std::optional<uint64_t> size() const { return size_; }
+  // A guess at that, for until then.
+  [[nodiscard]] uint64_t likely_size() const { return size_.value_or(unsaved_bytes_); }
+  [[nodiscard]] uint64_t spilled_bytes() const { return file_ ? *file_ : 0; }
+  void begin_measuring();
+  // Moves the pages that it keeps in memory to a file without a name in that directory. Needs size().
+  // Returns that size, for as long as the file takes the disk.
+  std::weak_ptr<const uint64_t> begin_spill(const Path& directory);
 
  private:
   const FleetContext& context_;
@@ -26,8 +33,10 @@ class BodyTarget : public std::enable_shared_from_this<BodyTarget> {
   SnapshotPtr snapshot_;  // until it is spilled
   TargetTree tree_;
   Instant next_spill_;
-  bool spilling_ = false;
-  uint64_t spilled_bytes_ = 0;
+  const uint64_t unsaved_bytes_;  // of the store, when it began
+  bool busy_ = false;
+  std::optional<uint64_t> size_;
+  std::shared_ptr<const uint64_t> file_;
 };
 
 }  // namespace tidemark

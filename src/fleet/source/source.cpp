@@ -264,7 +264,6 @@ void Source::pump_all() {
   counts_.bodies_copied = spools_.bodies_copied();
   counts_.bodies_encoded = spools_.bodies_begun();
   counts_.spool_bytes = spools_.bytes();
-  counts_.spilled_bytes = spools_.spilled_bytes();
 }
 
 void Source::sealed() {

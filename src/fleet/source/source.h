@@ -54,7 +54,6 @@ class Source {
     std::atomic<uint64_t> bodies_encoded;
     std::atomic<uint64_t> bodies_copied;
     std::atomic<uint64_t> spool_bytes;
-    std::atomic<uint64_t> spilled_bytes;
   };
 
   Source(const FleetContext& context, RevocationFile& revocations, Upstream& upstream);

@@ -106,6 +106,7 @@ std::shared_ptr<Body> Spools::begin(const Need& need) {
       std::make_shared<BodyEncoder>(context_, entry.body, std::move(target), [this] { encode(); });
   entry.shareable = need.shareable;
   entry.recent = need.recent;
+  room_for_spills_ = room_for_spills();
   ++bodies_begun_;
   return entry.body;
 }
@@ -164,6 +165,7 @@ void Spools::encode(bool tick) {
   // In a crowd, none runs ahead into the room that the others' next chunks need.
   const unsigned few = 2 * context_.tuning.max_encoders;
   space_.reserved = encoders > few ? encoders * kChunksPerBody * context_.tuning.chunk_bytes : 0;
+  space_.reserved += room_for_spills_;
   if (encoders == 0 || (yielding_ && !tick)) return;
   ChunkMemory memory = chunk_memory();
   const auto walk = [&](Entry& entry) {
@@ -231,8 +233,10 @@ unsigned Spools::encoding() const { return std::ranges::count_if(entries_, &Entr
 
 void Spools::tick() {
   copier_.review();
-  spilled_bytes_ = 0;
-  if (entries_.empty()) return;
+  if (entries_.empty()) {
+    next_spill_bytes_ = room_for_spills_ = 0;
+    return;
+  }
   const uint64_t spare = set_budget();
   const FleetTuning& tuning = context_.tuning;
   for (Entry& entry : entries_) {
@@ -249,40 +253,81 @@ void Spools::tick() {
   drop_unused();
   fit_into(spare);
   spill_targets(spare);
+  room_for_spills_ = room_for_spills();
   relieve_hunger();
   encode(true);
 }
 
+std::vector<BodyTarget*> Spools::targets() const {
+  std::vector<BodyTarget*> targets;
+  for (const Entry& entry : entries_) {
+    BodyTarget* target = entry.encoder ? entry.encoder->target().get() : nullptr;
+    if (target != nullptr && std::ranges::find(targets, target) == targets.end()) targets.push_back(target);
+  }
+  return targets;
+}
+
+uint64_t Spools::spilled_bytes() const {
+  uint64_t bytes = 0;
+  for (const auto& spill : spills_) {
+    if (const auto size = spill.lock()) bytes += *size;
+  }
+  return bytes;
+}
+
+// A slow link can take hours to free what was spooled for it, so the room is kept beforehand: for the targets
+// that are in memory, and for one more.
+uint64_t Spools::room_for_spills() const {
+  const uint64_t chosen = context_.tuning.spool_budget_bytes;
+  if (chosen == 0) return 0;
+  uint64_t unspilled = 0;
+  uint64_t largest = 0;
+  for (const BodyTarget* target : targets()) {
+    if (target->likely_size() > chosen) continue;
+    if (target->spilled_bytes() == 0) unspilled += target->likely_size();
+    largest = std::max(largest, target->likely_size());
+  }
+  return std::min(unspilled + largest, space_.budget / 2);
+}
+
 // What a target keeps in memory is taken from the commits: journal/the-convoy.md.
 void Spools::spill_targets(uint64_t spare) {
-  std::vector<BodyTarget*> targets;
-  uint64_t spilled = 0;
   for (const Entry& entry : entries_) {
-    if (!entry.encoder) continue;
-    entry.encoder->follow_target();
-    BodyTarget* target = entry.encoder->target().get();
-    if (std::ranges::find(targets, target) != targets.end()) continue;
-    targets.push_back(target);
-    spilled += target->spilled_bytes();
+    if (entry.encoder) entry.encoder->follow_target();
   }
-  spilled_bytes_ = spilled;
-  const StoreStats store = context_.replica.status().store;
-  const uint64_t chosen = context_.replica.options().tuning.hold_budget_bytes;
-  const uint64_t allowed = chosen != 0 ? chosen - std::min(chosen, store.held_disk_bytes) : UINT64_MAX;
+  std::erase_if(spills_, [](const auto& spill) { return spill.expired(); });
+  const std::vector<BodyTarget*> all = targets();
+  const uint64_t spilled = spilled_bytes();
+  next_spill_bytes_ = 0;
+  if (all.empty()) return;
   // At twice the spare room they take more of the disk than they leave.
   if (spilled > 2 * spare) {
-    const BodyTarget* largest = std::ranges::max(targets, {}, &BodyTarget::spilled_bytes);
+    const BodyTarget* largest = std::ranges::max(all, {}, &BodyTarget::spilled_bytes);
     for (const Entry& entry : entries_) {
-      if (entry.encoder && entry.encoder->target().get() == largest) entry.body->let_go();
+      if (largest->spilled_bytes() > 0 && entry.encoder && entry.encoder->target().get() == largest)
+        entry.body->let_go();
     }
     return;
   }
-  const auto next = std::ranges::find_if(targets, &BodyTarget::may_spill);
-  if (next == targets.end() || std::ranges::any_of(targets, &BodyTarget::spilling)) return;
+  if (std::ranges::any_of(all, &BodyTarget::busy)) return;
   const uint64_t cache = context_.replica.options().store.cache_bytes;
-  if (store.held_memory_bytes < std::min(cache / 8, kMostHeldMemory)) return;
-  const uint64_t most = std::min({spare, allowed, std::max(kLeastBudget, tree_bytes_)});
-  (*next)->begin_spill(space_.directory, most - std::min(most, spilled));
+  if (context_.replica.status().store.held_memory_bytes < std::min(cache / 8, kMostHeldMemory)) return;
+  const uint64_t chosen = context_.tuning.spool_budget_bytes;
+  const uint64_t most = std::min(spare, chosen != 0 ? chosen : std::max(kLeastBudget, tree_bytes_));
+  const uint64_t room = most - std::min(most, spilled);
+  for (BodyTarget* target : all) {
+    if (!target->may_spill()) continue;
+    const std::optional<uint64_t> size = target->size();
+    if (!size) return target->begin_measuring();
+    if (*size > room) continue;
+    if (chosen == 0 || space_.disk_bytes() + space_.expected_file_bytes + spilled + *size <= chosen) {
+      spills_.push_back(target->begin_spill(space_.directory));
+    } else {
+      next_spill_bytes_ = *size;
+    }
+    set_budget();
+    return;
+  }
 }
 
 void Spools::set_yielding(bool yielding) {
@@ -302,7 +347,9 @@ uint64_t Spools::set_budget() {
   const uint64_t spare =
       (pool - std::min(pool, status.store.unsaved_bytes + status.store.reserved_bytes)) / 2;
   const uint64_t chosen = context_.tuning.spool_budget_bytes;
-  space_.budget = std::min(spare, chosen != 0 ? chosen : std::max(kLeastBudget, tree_bytes_));
+  // Spills go before chunks, since commits may wait for them.
+  const uint64_t left = chosen - std::min(chosen, spilled_bytes() + next_spill_bytes_);
+  space_.budget = std::min(spare, chosen != 0 ? left : std::max(kLeastBudget, tree_bytes_));
   space_.most_on_disk = chosen != 0 ? space_.budget : spare;
   return spare;
 }

@@ -37,9 +37,7 @@ class Spools {
   // A relay needs its processor for live steps: each body gets one chunk a tick.
   void set_yielding(bool yielding);
 
-  [[nodiscard]] uint64_t bytes() const { return space_.bytes + *space_.unreturned; }
-  // Of the files that keep targets' old pages. They count with old versions, and not as spools.
-  [[nodiscard]] uint64_t spilled_bytes() const { return spilled_bytes_; }
+  [[nodiscard]] uint64_t bytes() const { return space_.bytes + *space_.unreturned + spilled_bytes(); }
   [[nodiscard]] uint64_t bodies_begun() const { return bodies_begun_; }
   [[nodiscard]] uint64_t bodies_copied() const { return bodies_copied_; }
   [[nodiscard]] Copier& copier() { return copier_; }
@@ -75,6 +73,12 @@ class Spools {
   void encode(bool tick = false);
   [[nodiscard]] std::shared_ptr<BodyTarget> target_for(const Need& need, bool long_delta) const;
   [[nodiscard]] ChunkMemory chunk_memory() const;
+  // Each once, oldest first.
+  [[nodiscard]] std::vector<BodyTarget*> targets() const;
+  // Of the files that keep targets' old pages.
+  [[nodiscard]] uint64_t spilled_bytes() const;
+  // How much of --spool-mb bodies leave free when they run ahead, for spills to come.
+  [[nodiscard]] uint64_t room_for_spills() const;
   void spill_targets(uint64_t spare);
   void relieve_hunger();
   // Returns the most that the disk can spare.
@@ -92,7 +96,9 @@ class Spools {
   uint64_t bodies_copied_ = 0;
   uint64_t churn_bytes_ = 0;
   uint64_t tree_bytes_ = 0;
-  uint64_t spilled_bytes_ = 0;
+  std::vector<std::weak_ptr<const uint64_t>> spills_;  // their sizes
+  uint64_t next_spill_bytes_ = 0;                      // of one that waits for chunks to leave the disk
+  uint64_t room_for_spills_ = 0;
   uint64_t turns_ = 0;
   bool yielding_ = false;
   bool sparing_the_disk_ = false;
