@@ -201,5 +201,31 @@ TEST_F(Spooling, ACrowdThatResumesKeepsWithinOneLimitAndLetsADepotPass) {
   expect_all_exact(20min);
 }
 
+// Their caps do not give these links away.
+TEST_F(Spooling, ADepotThatResumesPassesSlowLinksThatResume) {
+  constexpr uint64_t kBudget = 20'000;
+  constexpr uint64_t kMemory = 128 << 10;
+  first.options.fleet.spool_memory_bytes = kMemory;
+  begin_with(kBudget);
+  const Duration alone = time_to_load();
+  for (int i = 0; i < 24; ++i) start_ship({.bytes_per_second = 1500});
+  Host& depot = start_ship({.bytes_per_second = 1500});
+  run_for(40s);
+  stop(depot);
+  stop(first);
+  start_primary(first);
+  uint64_t most = 0;
+  for (int look = 0; look < 1500; ++look, run_for(20ms)) most = std::max(most, first.status().spool_bytes);
+  EXPECT_LE(most, kBudget + 2 * kMemory);
+  network.set_conditions(depot.name, {.bytes_per_second = 1'000'000});
+  const Instant began = world.clock.now();
+  start(depot);
+  EXPECT_TRUE(in_step(depot, 10min));
+  EXPECT_LT(world.clock.now() - began, 4 * alone + 24 * first.options.fleet.in_step_lag) << "at most one trial for each slow link";
+  for (size_t i = 4; i < hosts.size(); ++i) stop(hosts[i]);
+  expect_all_exact(1h);
+  for (size_t i = 1; i < 4; ++i) EXPECT_EQ(hosts[i].status().snapshots_applied, 1);
+}
+
 }  // namespace
 }  // namespace tidemark::fleet_test

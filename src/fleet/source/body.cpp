@@ -195,6 +195,19 @@ void Body::drop_sent() {
   while (!parts_.empty() && parts_.begin()->first < next) drop(parts_.begin());
 }
 
+const Body::Bookmark* Body::lone_reader() const {
+  return bookmarks_.size() == 1 && !bookmarks_.front()->left ? bookmarks_.front().get() : nullptr;
+}
+
+void Body::evict() {
+  cut("its link is slow, and others wait for the memory");
+  for (const BookmarkPtr& bookmark : bookmarks_) bookmark->evicted = true;
+  for (auto next = parts_.begin(); next != parts_.end();) {
+    if (const auto part = next++; part->second.memory) drop(part);
+  }
+  context_.loop.post([&space = space_] { space.changed(); });
+}
+
 void Body::shrink(uint64_t bytes) {
   const uint64_t goal = stored_bytes_ - std::min(stored_bytes_, bytes);
   for (auto after = parts_.end(); after != parts_.begin() && stored_bytes_ > goal;) {

@@ -70,6 +70,8 @@ class Body : public std::enable_shared_from_this<Body> {
     uint64_t next = 0;   // to be sent
     uint64_t ahead = 2;  // how many chunks from there should be ready or under way
     bool narrow = false;
+    uint64_t best_speed = 0;  // in bytes a second, that its link might reach. 0 keeps it out of the fast lane.
+    bool evicted = false;
     std::optional<Instant> left;
   };
   using BookmarkPtr = std::shared_ptr<Bookmark>;
@@ -132,6 +134,10 @@ class Body : public std::enable_shared_from_this<Body> {
   void review(Duration keep);
   // Drops what every reader has been sent, and was kept in case its link is cut.
   void drop_sent();
+  // Null unless it has one bookmark, whose follower is connected.
+  [[nodiscard]] const Bookmark* lone_reader() const;
+  // Cuts it, and drops the chunks that are in memory, even one that is partly sent.
+  void evict();
   // Drops up to that many bytes from the end, but nothing that a connected reader is about to send.
   void shrink(uint64_t bytes);
   [[nodiscard]] uint64_t stored_bytes() const { return stored_bytes_; }

@@ -10,13 +10,15 @@ namespace tidemark {
 class BodyReader {
  public:
   BodyReader(const FleetContext& context, std::shared_ptr<Body> body, uint64_t follower, uint64_t first_chunk,
-             bool narrow);
+             bool narrow, uint64_t best_speed = 0);
   BodyReader(const BodyReader&) = delete;
   ~BodyReader() { bookmark_->left = context_.now(); }
 
   // Nothing if the chunk is not ready yet, or is lost(). `idle` says that the link has nothing else to carry.
   std::optional<Piece> next(size_t most_bytes, bool idle);
   [[nodiscard]] bool lost() const { return !body_->has_or_awaits(bookmark_->next); }
+  // Whether that is because its link held up the fast lane.
+  [[nodiscard]] bool evicted() const { return bookmark_->evicted; }
   // The follower no longer needs the chunks up to and including this one.
   void pass(uint64_t chunk) { body_->pass(bookmark_, chunk); }
   // The follower will not come back to this body.

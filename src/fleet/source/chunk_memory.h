@@ -15,6 +15,7 @@ class ChunkMemory {
     kOwn,     // for one follower alone, as resumed ones are, which come in crowds
     kShared,
     kRecent,  // for followers that are nearly in step, which commits may be waiting for
+    kFast,    // for a lone reader whose own lane is full, while it takes each chunk promptly
   };
 
   // The limits are multiples of `unit`. A walk is taken to yield `chunk_bytes`.
@@ -26,6 +27,7 @@ class ChunkMemory {
   }
   void count_walk(Lane lane) { count(lane, 0, chunk_bytes_); }
 
+  [[nodiscard]] uint64_t chunk_bytes() const { return chunk_bytes_; }
   [[nodiscard]] bool is_held_by_links(Lane lane) const {
     return lanes_.at(index(lane)).unsent >= limit(lane);
   }
@@ -44,13 +46,13 @@ class ChunkMemory {
 
   static size_t index(Lane lane) { return static_cast<size_t>(lane); }
   [[nodiscard]] uint64_t limit(Lane lane) const {
-    constexpr std::array<uint64_t, 4> kQuarters{2, 3, 6, 4};
+    constexpr std::array<uint64_t, 5> kQuarters{2, 3, 6, 4, 1};
     return unit_ / 4 * kQuarters.at(index(lane));
   }
 
   uint64_t unit_;
   uint64_t chunk_bytes_;
-  std::array<Use, 4> lanes_{};
+  std::array<Use, 5> lanes_{};
 };
 
 }  // namespace tidemark

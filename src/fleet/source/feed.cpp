@@ -251,8 +251,8 @@ void Feed::start_body(std::shared_ptr<Body> body, BodyStart start) {
   position_ = body->target();
   ids_.send_up_to(position_->version());
   copy_asked_ = asked_again_ = false;
-  sending_ =
-      std::make_shared<BodyReader>(context_, std::move(body), follower_, start.first_chunk, flow_.narrow());
+  const uint64_t best_speed = flow_.narrow() || context_.now() < slow_until_ ? 0 : flow_.most_bytes_per_second();
+  sending_ = std::make_shared<BodyReader>(context_, std::move(body), follower_, start.first_chunk, flow_.narrow(), best_speed);
   spools_.forget_absent(follower_);
   link_.send(encode_frame(std::move(start)));
   want_.reset();
@@ -315,6 +315,7 @@ void Feed::leave_bodies() {
 }
 
 void Feed::lose_body() {
+  if (sending_->evicted()) slow_until_ = context_.now() + context_.tuning.spool_keep;
   sending_->give_up();
   leave_bodies();
   active_ = false;

@@ -107,6 +107,7 @@ class Feed {
   std::optional<Instant> queued_at_;
   Instant next_yielded_chunk_;
   Instant next_excuse_;
+  Instant slow_until_;  // its link has held up the fast lane
   Instant wake_asked_;
   std::shared_ptr<BodyReader> sending_;
   std::deque<SentChunk> unapplied_;

@@ -73,6 +73,8 @@ std::shared_ptr<Body> Spools::find(const Need& need) const {
   double least_cost = kMostExtraCost;
   for (const Entry& entry : entries_) {
     const Body& body = *entry.body;
+    // Its own reader would have to wait for a slower one.
+    if (entry.overtaking) continue;
     if (!entry.shareable || entry.retired || body.target().version() <= need.held || !body.whole()) continue;
     const std::optional<uint64_t> size = body.estimated_bytes();
     const double churn =
@@ -216,6 +218,38 @@ void Spools::relieve_hunger() {
   give_back(std::min(space_.bytes, wanted));
 }
 
+// Only sending shows how fast a link is, so each is tried unless it is known to be slow.
+void Spools::choose_overtakers() {
+  const ChunkMemory memory = chunk_memory();
+  const double least_speed = static_cast<double>(memory.chunk_bytes()) / to_seconds(context_.tuning.in_step_lag);
+  for (Entry& entry : entries_) {
+    const Body::Bookmark* reader = entry.body->lone_reader();
+    const uint64_t front = reader != nullptr ? reader->next : entry.front;
+    const bool empty = entry.body->memory_bytes() == 0;
+    if (std::exchange(entry.front, front) != front || empty) entry.front_since = context_.now();
+    if (!empty || entry.making()) continue;
+    entry.overtaking = entry.encoder && reader != nullptr &&
+                       static_cast<double>(reader->best_speed) >= least_speed &&
+                       memory.is_held_by_links(entry.own_lane());
+  }
+}
+
+// Chunks in the other lanes are never taken back, so every link gets on in its turn.
+void Spools::clear_fast_lane() {
+  const auto waits = [](const Entry& entry) {
+    return entry.overtaking && entry.hungry() && entry.body->memory_bytes() == 0 && !entry.making();
+  };
+  if (std::ranges::none_of(entries_, waits)) return;
+  for (Entry& entry : entries_) {
+    if (!entry.overtaking || entry.making() || context_.now() - entry.front_since < context_.tuning.in_step_lag)
+      continue;
+    const ChunkMemory memory = chunk_memory();
+    if (memory.has_room(ChunkMemory::Lane::kFast)) return;
+    if (!memory.has_room(entry.own_lane())) entry.body->evict();
+    entry.overtaking = false;
+  }
+}
+
 std::shared_ptr<Body> Spools::resumable(const Partial& partial) const {
   const auto found = std::ranges::find_if(entries_, [&](const Entry& entry) {
     return !entry.retired && entry.body->id() == partial.offer.body_id &&
@@ -255,6 +289,8 @@ void Spools::tick() {
   spill_targets(spare);
   room_for_spills_ = room_for_spills();
   relieve_hunger();
+  choose_overtakers();
+  clear_fast_lane();
   encode(true);
 }
 

@@ -55,14 +55,19 @@ class Spools {
     bool retired = false;
     uint64_t turn = 0;  // when it was last walked
     Duration work{};    // how long it took to make, without waits for a link
+    bool overtaking = false;  // it is in the fast lane
+    uint64_t front = 0;       // the chunk that its reader was at...
+    Instant front_since;      // ...and since when the link has had it to carry
 
     [[nodiscard]] bool hungry() const { return encoder && body->hungry(); }
     [[nodiscard]] bool running() const { return hungry() || (encoder && body->has_room()); }
-    [[nodiscard]] ChunkMemory::Lane lane() const {
+    [[nodiscard]] bool making() const { return body->packing() > 0 || (encoder && encoder->walking()); }
+    [[nodiscard]] ChunkMemory::Lane lane() const { return overtaking ? ChunkMemory::Lane::kFast : own_lane(); }
+    [[nodiscard]] ChunkMemory::Lane own_lane() const {
       using enum ChunkMemory::Lane;
       return body->narrow() ? kNarrow : !shareable ? kOwn : recent ? kRecent : kShared;
     }
-    [[nodiscard]] bool urgent() const { return lane() == ChunkMemory::Lane::kRecent; }
+    [[nodiscard]] bool urgent() const { return own_lane() == ChunkMemory::Lane::kRecent; }
     // What was dear to make is worth keeping for longer.
     [[nodiscard]] Duration extended(Duration time) const { return time + 4 * work; }
   };
@@ -81,6 +86,8 @@ class Spools {
   [[nodiscard]] uint64_t room_for_spills() const;
   void spill_targets(uint64_t spare);
   void relieve_hunger();
+  void choose_overtakers();
+  void clear_fast_lane();
   // Returns the most that the disk can spare.
   uint64_t set_budget();
   void drop_unused();
