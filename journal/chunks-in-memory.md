@@ -12,10 +12,22 @@ memory stays within 256 MB beyond the cache, and no follower waits for another's
 | Go to the disk beyond `--spool-mb` too | Not built. It breaks the limit that the operator set. |
 | Be dropped, and made again for each megabyte that the link takes | Not built. An encoder cannot go back, and a value of 16 MiB would be packed sixteen times. |
 
-So with `--spool-mb`, a fast follower still waits behind a slow crowd of its own lane. Bodies for followers that are nearly in step have a lane to themselves.
+Bodies for followers that are nearly in step have a lane to themselves.
 
 The peak was still 394 to 412 MB after that. I suspected the held versions, but it came in the first second of the first ship: the best effort takes about ten times a chunk's
 size, and several large chunks were packed at once. A lane now makes 16 MiB at a time, or 8 for narrow links, and the peak is 244 to 268 MB.
 
 Two mistakes showed in the simulator. An encoder that rested after each large chunk lost its read-ahead too, and a convoy was not through in 20 minutes. It now frees only its buffers.
 And a body's first two chunks, which never touch the disk, were left out of the lanes, so a crowd passed its limit.
+
+## The fast lane
+
+With `--spool-mb`, a fast follower still waited behind a slow crowd of its own lane. A source cannot tell the two apart before it has sent something, unless the follower has a cap.
+
+| Option | Verdict |
+|---|---|
+| Take the memory from the slowest link of the lane | Not built. That link loses up to 16 MiB that it has carried, and under a stream of newcomers would never finish a chunk. |
+| **A fifth lane of 16 MiB, which a link loses for ten minutes if it holds a chunk for 2 s while another waits** | Kept. The other lanes never take a chunk back, so slow links get on as before. |
+
+Beside twelve capped followers, the fast one got 128 MB in 1.0 s, against nothing in 25 s. Beside 24 simulated links without caps it took 12 s, against over ten minutes, and 1 s alone.
+Those 12 s are the others' trials, and do not depend on how slow they are.
