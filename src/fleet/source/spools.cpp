@@ -90,7 +90,7 @@ std::shared_ptr<Body> Spools::begin(const Need& need) {
   // away. Short bodies have turns of their own, so that a follower just out of step never waits for a crowd.
   const ChunkMemory memory = chunk_memory();
   const auto rivals = std::ranges::count_if(entries_, [&](const Entry& entry) {
-    return entry.recent == need.recent && entry.hungry() && !memory.is_held_by_links(entry.lane());
+    return entry.recent == need.recent && entry.hungry() && !memory.is_held_by_links(entry.own_lane());
   });
   if (rivals >= context_.tuning.max_encoders) return nullptr;
 
