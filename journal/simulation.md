@@ -138,6 +138,9 @@ microseconds, and a real chunk is hundreds of times larger.
 | Raise the limit, or end stalls with the other faults | Lets through a fleet that hangs or starts over under stalls. |
 | **End stalls after one minute, only if each follower that is behind has gained ground in every ten seconds of its second half** | Kept, with the same two minutes. The first version (9ecb4cb) asked it of any one follower, which could have hidden another that hung. |
 
+That rule failed a sound fleet when a change gave seed 483077 other faults. Three followers resumed from a source with one turn, and the third waited 45 s for it, as it should.
+A follower is now also excused while it has no body, and as many others gain on bodies from its source as that has turns. The two minutes stand.
+
 The second version (0f6a898) asked for gains from the start, and failed 5 of 200 runs with that seed's settings. Their spool budget is
 4 KB, and a body that is short of space waits 20 s for a follower that shared it and left. That wait is meant, so the first 30 s are
 not judged; then none of 1,000 failed.

@@ -244,11 +244,13 @@ bool Cluster::wait_under_stalls(const std::function<bool(Duration)>& wait, Durat
   return false;
 }
 
-// A follower that is in step need not gain, nor one that is waiting for a relay that gains. But one must
-// gain, or the wait is not for a transfer.
+// A follower that is in step need not gain, nor one that is waiting for a relay that gains, or for a turn
+// while followers that gain have all of its source's. But one must gain, or the wait is not for a transfer.
 bool Cluster::each_gained_since(Furthest& furthest) {
   std::set<std::string> gaining;
   std::map<std::string, std::string> waiting_for;
+  std::set<std::string> without_body;
+  std::map<std::string, unsigned> turns_taken;  // at each source
   for (Machine& machine : machines) {
     if (machine.held || machine.is_primary) continue;
     const NodeStatus status = machine.node() != nullptr ? machine.status() : NodeStatus();
@@ -262,12 +264,15 @@ bool Cluster::each_gained_since(Furthest& furthest) {
     if (reached > ground.reached) {
       ground.reached = reached;
       gaining.insert(machine.address());
+      if (status.transfer.kind != TransferKind::kNone) ++turns_taken[status.source];
     } else if (version(machine) != version(primary())) {
       waiting_for[machine.address()] = status.source;
+      if (status.transfer.kind == TransferKind::kNone) without_body.insert(machine.address());
     }
   }
   const auto served = [&](const auto& waiter) {
-    return gaining.contains(waiter.second) && gaining.insert(waiter.first).second;
+    const bool queued = without_body.contains(waiter.first) && turns_taken[waiter.second] >= settings.fleet.max_encoders;
+    return (queued || gaining.contains(waiter.second)) && gaining.insert(waiter.first).second;
   };
   while (std::erase_if(waiting_for, served) > 0) {
   }
