@@ -221,7 +221,8 @@ TEST_F(Spooling, ADepotThatResumesPassesSlowLinksThatResume) {
   const Instant began = world.clock.now();
   start(depot);
   EXPECT_TRUE(in_step(depot, 10min));
-  EXPECT_LT(world.clock.now() - began, 4 * alone + 24 * first.options.fleet.in_step_lag) << "at most one trial for each slow link";
+  EXPECT_LT(world.clock.now() - began, 4 * alone + 24 * first.options.fleet.in_step_lag)
+      << "at most one trial for each slow link";
   for (size_t i = 4; i < hosts.size(); ++i) stop(hosts[i]);
   expect_all_exact(1h);
   for (size_t i = 1; i < 4; ++i) EXPECT_EQ(hosts[i].status().snapshots_applied, 1);

@@ -25,12 +25,12 @@ struct SpoolSpace {
   uint64_t budget = 0;
   uint64_t most_on_disk = 0;  // if over the budget, the rest is only for chunks that links are waiting for
   uint64_t bytes = 0;
-  uint64_t memory_bytes = 0;      // the part of `bytes` that is in no file
-  uint64_t expected_bytes = 0;    // at most, of the chunks that are being packed
+  uint64_t memory_bytes = 0;         // the part of `bytes` that is in no file
+  uint64_t expected_bytes = 0;       // at most, of the chunks that are being packed
   uint64_t expected_file_bytes = 0;  // the part of those that goes to files
-  uint64_t last_chunk_bytes = 0;  // before packing; the next may hold as large a value
-  uint64_t reserved = 0;          // of the budget, for chunks that links are waiting for
-  Version outworn = 0;            // the latest target that kept too many old pages
+  uint64_t last_chunk_bytes = 0;     // before packing; the next may hold as large a value
+  uint64_t reserved = 0;             // of the budget, for chunks that links are waiting for
+  Version outworn = 0;               // the latest target that kept too many old pages
   SpoolFile::Unreturned unreturned = std::make_shared<std::atomic<uint64_t>>(0);  // beside `bytes`
   // Called when a body has another chunk, or will have no more.
   std::function<void()> changed;
@@ -70,7 +70,8 @@ class Body : public std::enable_shared_from_this<Body> {
     uint64_t next = 0;   // to be sent
     uint64_t ahead = 2;  // how many chunks from there should be ready or under way
     bool narrow = false;
-    uint64_t best_speed = 0;  // in bytes a second, that its link might reach. 0 keeps it out of the fast lane.
+    uint64_t best_speed =
+        0;  // in bytes a second, that its link might reach. 0 keeps it out of the fast lane.
     bool evicted = false;
     std::optional<Instant> left;
   };

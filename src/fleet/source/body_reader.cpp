@@ -6,8 +6,11 @@ BodyReader::BodyReader(const FleetContext& context, std::shared_ptr<Body> body, 
                        uint64_t first_chunk, bool narrow, uint64_t best_speed)
     : context_(context),
       body_(std::move(body)),
-      bookmark_(body_->add_bookmark(
-          {.follower = follower, .needed = first_chunk, .next = first_chunk, .narrow = narrow, .best_speed = best_speed})) {}
+      bookmark_(body_->add_bookmark({.follower = follower,
+                                     .needed = first_chunk,
+                                     .next = first_chunk,
+                                     .narrow = narrow,
+                                     .best_speed = best_speed})) {}
 
 std::optional<Piece> BodyReader::next(size_t most_bytes, bool idle) {
   const Body::Part* part = body_->part(bookmark_->next);

@@ -251,8 +251,10 @@ void Feed::start_body(std::shared_ptr<Body> body, BodyStart start) {
   position_ = body->target();
   ids_.send_up_to(position_->version());
   copy_asked_ = asked_again_ = false;
-  const uint64_t best_speed = flow_.narrow() || context_.now() < slow_until_ ? 0 : flow_.most_bytes_per_second();
-  sending_ = std::make_shared<BodyReader>(context_, std::move(body), follower_, start.first_chunk, flow_.narrow(), best_speed);
+  const uint64_t best_speed =
+      flow_.narrow() || context_.now() < slow_until_ ? 0 : flow_.most_bytes_per_second();
+  sending_ = std::make_shared<BodyReader>(context_, std::move(body), follower_, start.first_chunk,
+                                          flow_.narrow(), best_speed);
   spools_.forget_absent(follower_);
   link_.send(encode_frame(std::move(start)));
   want_.reset();

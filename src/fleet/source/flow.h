@@ -42,7 +42,9 @@ class Flow {
   [[nodiscard]] bool narrow() const;
   // Under the follower's cap on bytes.
   [[nodiscard]] bool capped() const { return max_bytes_per_second_ != 0; }
-  [[nodiscard]] uint64_t most_bytes_per_second() const { return capped() ? max_bytes_per_second_ : UINT64_MAX; }
+  [[nodiscard]] uint64_t most_bytes_per_second() const {
+    return capped() ? max_bytes_per_second_ : UINT64_MAX;
+  }
   [[nodiscard]] Instant next_send() const { return next_send_; }
   [[nodiscard]] size_t piece_bytes() const;
   [[nodiscard]] bool cap_allows(size_t bytes, Duration time) const;

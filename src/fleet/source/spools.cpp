@@ -221,7 +221,8 @@ void Spools::relieve_hunger() {
 // Only sending shows how fast a link is, so each is tried unless it is known to be slow.
 void Spools::choose_overtakers() {
   const ChunkMemory memory = chunk_memory();
-  const double least_speed = static_cast<double>(memory.chunk_bytes()) / to_seconds(context_.tuning.in_step_lag);
+  const double least_speed =
+      static_cast<double>(memory.chunk_bytes()) / to_seconds(context_.tuning.in_step_lag);
   for (Entry& entry : entries_) {
     const Body::Bookmark* reader = entry.body->lone_reader();
     const uint64_t front = reader != nullptr ? reader->next : entry.front;
@@ -241,7 +242,8 @@ void Spools::clear_fast_lane() {
   };
   if (std::ranges::none_of(entries_, waits)) return;
   for (Entry& entry : entries_) {
-    if (!entry.overtaking || entry.making() || context_.now() - entry.front_since < context_.tuning.in_step_lag)
+    if (!entry.overtaking || entry.making() ||
+        context_.now() - entry.front_since < context_.tuning.in_step_lag)
       continue;
     const ChunkMemory memory = chunk_memory();
     if (memory.has_room(ChunkMemory::Lane::kFast)) return;

@@ -53,8 +53,8 @@ class Spools {
     uint64_t churn_bytes = 0;  // when it began
     Origin origin = Origin::kEncoded;
     bool retired = false;
-    uint64_t turn = 0;  // when it was last walked
-    Duration work{};    // how long it took to make, without waits for a link
+    uint64_t turn = 0;        // when it was last walked
+    Duration work{};          // how long it took to make, without waits for a link
     bool overtaking = false;  // it is in the fast lane
     uint64_t front = 0;       // the chunk that its reader was at...
     Instant front_since;      // ...and since when the link has had it to carry
@@ -62,7 +62,9 @@ class Spools {
     [[nodiscard]] bool hungry() const { return encoder && body->hungry(); }
     [[nodiscard]] bool running() const { return hungry() || (encoder && body->has_room()); }
     [[nodiscard]] bool making() const { return body->packing() > 0 || (encoder && encoder->walking()); }
-    [[nodiscard]] ChunkMemory::Lane lane() const { return overtaking ? ChunkMemory::Lane::kFast : own_lane(); }
+    [[nodiscard]] ChunkMemory::Lane lane() const {
+      return overtaking ? ChunkMemory::Lane::kFast : own_lane();
+    }
     [[nodiscard]] ChunkMemory::Lane own_lane() const {
       using enum ChunkMemory::Lane;
       return body->narrow() ? kNarrow : !shareable ? kOwn : recent ? kRecent : kShared;

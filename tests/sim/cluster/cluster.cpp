@@ -271,7 +271,8 @@ bool Cluster::each_gained_since(Furthest& furthest) {
     }
   }
   const auto served = [&](const auto& waiter) {
-    const bool queued = without_body.contains(waiter.first) && turns_taken[waiter.second] >= settings.fleet.max_encoders;
+    const bool queued =
+        without_body.contains(waiter.first) && turns_taken[waiter.second] >= settings.fleet.max_encoders;
     return (queued || gaining.contains(waiter.second)) && gaining.insert(waiter.first).second;
   };
   while (std::erase_if(waiting_for, served) > 0) {
