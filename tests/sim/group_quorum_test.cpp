@@ -206,6 +206,29 @@ TEST_F(Quorum, AMemberThatAwaitsACopyWithMuchToApplyStillMakesANewPrimarysMajori
   EXPECT_LT(time_to_resume(old), 5s) << region.describe();
 }
 
+TEST_F(Quorum, ADeleteWaitsForRoomThoughAPutHasJustBeenRefused) {
+  settings.members = 1;
+  Region& region = begin();
+  region.converge();
+  Machine& primary = *region.primary();
+  region.run_for(1min);
+  primary.disk.set_capacity(primary.disk.bytes_in_use() + (64 << 10));
+  region.run_for(1s);
+  Commit put;
+  put.put("bulk", region.random.bytes(1 << 20));
+  ASSERT_EQ(send(primary, put).error.value().code(), Code::kNoSpace);
+
+  Commit erase;
+  for (int key = 0; key < 5000; ++key) erase.erase(fmt::format("{:0100}", key));
+  std::optional<CommitResult> result;
+  primary.node()->commit({erase}, [&](auto results) { result = results.front(); });
+  region.run_for(200ms);
+  EXPECT_FALSE(result) << "it must not fit yet";
+  primary.disk.set_capacity(uint64_t{1} << 40);
+  ASSERT_TRUE(region.run_until([&] { return result.has_value(); }));
+  EXPECT_FALSE(result->error);
+}
+
 TEST_F(Quorum, CommitsStopShortOfAMajoritysRoomAndADeleteIsTakenThen) {
   for (const bool primary_too : {true, false}) {
     Region& region = begin();

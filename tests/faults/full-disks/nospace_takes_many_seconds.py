@@ -1,8 +1,9 @@
 """On a full ext4 disk a commit waits many seconds for its NOSPACE, where the manual says half a second.
 
-It loads 13 MB onto an ext4 image of its own. Something else takes all but two blocks of the disk, and the
-primary is killed and started again. Three commits are timed. CONTROL=1 leaves no block at all, so that writes
-fail at once. Needs root, for the mount.
+It loads 13 MB onto an ext4 image of its own, which is roomy enough to need no checkpoint meanwhile. Something
+else takes all but two blocks of the disk, and the primary is killed and started again. Commits are timed
+until three have been refused. CONTROL=1 leaves no block at all, so that writes fail at once. Needs root, for
+the mount.
 """
 import os
 import sys
@@ -19,7 +20,7 @@ from rig import NODES, TMP, Client, Node, finish
 disk = f"{TMP}/disk"
 os.mkdir(disk)
 subprocess.run(
-    f"truncate -s 200M {disk}.img && mkfs.ext4 -q -b 4096 -m 0 {disk}.img && mount -o loop {disk}.img {disk}",
+    f"truncate -s 400M {disk}.img && mkfs.ext4 -q -b 4096 -m 0 {disk}.img && mount -o loop {disk}.img {disk}",
     shell=True,
     check=True,
 )
@@ -35,9 +36,12 @@ subprocess.run(["fallocate", "-l", str(blocks * 4096), f"{disk}/other"], stderr=
 p.kill()
 p.start()
 time.sleep(1)
-waits = []
-for _ in range(3):
+waits, refusals = [], 0
+while refusals < 3:
     began = time.time()
     reply = p.call("COMMIT", "PUT", "a", os.urandom(100_000), timeout=35)
     waits.append(time.time() - began)
+    if not isinstance(reply, int):
+        assert reply.startswith("NOSPACE"), reply
+        refusals += 1
 finish(max(waits) < 2.5, f"the longest wait was {max(waits):.1f} s; the last reply: {reply}")
