@@ -27,5 +27,13 @@ take the disk, or end the pin. It ends the pin. A `--pin-mb` above the data's si
 A pinned version's damaged page was read from the newest version, until a commit changed it there. Now each pin also keeps the version that
 a repair makes, and reads the page from that. It counts in the budget as one more pin would.
 
-Keeping the mended pages alone was not built: an interior page or a leaf with large values points to places that only its own version keeps.
+It is the version that the graft made, since the current one can have later commits by the time that it is synced.
+
+| For a pin that cannot afford another version | Verdict |
+|---|---|
+| Keep nothing | The first design. A second mended page was lost to the pin at its next change. |
+| Keep it anyway | Not built. Each version keeps the pages that were unsaved then, and a bad disk brings thousands of repairs. |
+| Copy the mended page alone | Not built. An interior page or a leaf with large values points to places that only its own version keeps. |
+| **Copy it and all below it into memory, up to 64 MiB for the node** | Chosen. That is 16,384 pages of 4 KiB. Pointers past the limit are marked as lost. |
+
 If a commit replaces the page before any repair, no node has it any more, and that part of the pinned version answers `CORRUPT`.

@@ -1,7 +1,7 @@
-# A retried commit takes a mended page from the pins (open)
+# A retried commit took a mended page from the pins
 
 - **Found by:** the tester of these fixes.
 - **How it showed:** in 9 of 30 rounds `AT` gave `CORRUPT` for good.
-- **Cause:** the version that is lent is the one after the repair's sync, which can have later commits.
-- **Fix:** none yet, and none was tried. The graft should return its own version.
-- **Test:** `tests/faults/damage/retried_commit_beats_the_pins_copy.py`, expected to fail.
+- **Cause:** the version that was lent was the one after the repair's sync, which can have later commits.
+- **Fix:** the graft returns the version that it made, and that is lent.
+- **Test:** `tests/faults/damage/retried_commit_beats_the_pins_copy.py`, and `Drafts.AnOlderVersionReadsWhatAGraftLendsWhateverFollows`.

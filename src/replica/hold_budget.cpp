@@ -11,6 +11,7 @@ namespace {
 
 constexpr uint64_t kLeastDiskBudget = uint64_t{256} << 20;
 constexpr uint64_t kLeastMemoryBudget = uint64_t{64} << 20;
+constexpr size_t kMostCopiedBytes = size_t{64} << 20;  // of mended pages
 constexpr size_t kMostPins = 16384;
 constexpr size_t kMostHoldersOfAPin = 64;
 // Pins and backups keep only pages that existed when the last of them began. So refusing newcomers bounds
@@ -68,16 +69,49 @@ std::shared_ptr<void> HoldBudget::hold(Version version, Task let_go, bool transf
   return token;
 }
 
-void HoldBudget::lend_to_pins(const SnapshotPtr& mended) {
+void HoldBudget::lend_to_pins(const Store& store, const SnapshotPtr& mended,
+                              const std::vector<Damage>& parts) {
+  const std::vector<Version> lacking = lend_version(mended);
+  if (lacking.empty()) return;
+  size_t room = kMostCopiedBytes / store.geometry().page_size;
+  room -= std::min(room, copied_pages());
+  for (const Damage& part : parts) {
+    // Without the lock, since it may wait for the disk.
+    const SnapshotPtr copy = store.copy_mended(*mended, part, room);
+    if (!copy) continue;
+    room -= copy->most_pages();
+    Snapshot::lend_pages(copy);
+    const std::lock_guard lock(mutex_);
+    mended_copies_.push_back(copy);
+    for (const Version version : lacking) {
+      if (const auto pin = pins_.find(version); pin != pins_.end()) pin->second.mended_copies.push_back(copy);
+    }
+  }
+}
+
+std::vector<Version> HoldBudget::lend_version(const SnapshotPtr& mended) {
   const std::lock_guard lock(mutex_);
-  bool lent = false;
+  std::vector<Version> lacking;
   for (auto& [version, pin] : pins_) {
     // Each costs as much as another pin.
-    if (refusing_ && !pin.lenders.empty()) continue;
-    pin.lenders.push_back(mended);
-    lent = true;
+    if (refusing_ && !pin.lenders.empty()) {
+      lacking.push_back(version);
+    } else {
+      pin.lenders.push_back(mended);
+    }
   }
-  if (lent) Snapshot::lend_pages(mended);
+  if (lacking.size() < pins_.size()) Snapshot::lend_pages(mended);
+  return lacking;
+}
+
+size_t HoldBudget::copied_pages() {
+  const std::lock_guard lock(mutex_);
+  std::erase_if(mended_copies_, [](const auto& copy) { return copy.expired(); });
+  size_t pages = 0;
+  for (const auto& copy : mended_copies_) {
+    if (const SnapshotPtr held = copy.lock()) pages += held->most_pages();
+  }
+  return pages;
 }
 
 void HoldBudget::review(const StoreStats& stats, const BytesByVersion& held_disk, uint64_t free_disk_bytes) {

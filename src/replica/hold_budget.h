@@ -18,8 +18,9 @@ class HoldBudget {
   SnapshotPtr pinned(Version version, Duration renewal, std::optional<uint64_t> holder);
   std::shared_ptr<void> hold(Version version, Task let_go, bool transfer);
 
-  // The present pins keep this version too, for the page that has just been mended in it.
-  void lend_to_pins(const SnapshotPtr& mended);
+  // The present pins keep this version too, for the parts that have just been mended in it. If the budget is
+  // spent, they keep copies of those alone.
+  void lend_to_pins(const Store& store, const SnapshotPtr& mended, const std::vector<Damage>& parts);
 
   // Drops the pins that have run out, and ends transfers while the budget is overrun. Pins and backups were
   // promised their time, so they end only if the disk is short, or past a budget that the operator chose.
@@ -31,6 +32,7 @@ class HoldBudget {
     Instant expiry;  // for all who gave no number
     std::map<uint64_t, Instant> holders;
     std::vector<SnapshotPtr> lenders;
+    std::vector<SnapshotPtr> mended_copies;
 
     [[nodiscard]] bool has_ended(Instant now) const;
   };
@@ -43,6 +45,9 @@ class HoldBudget {
 
   using Ended = std::vector<std::shared_ptr<Task>>;
 
+  // Returns the versions of the pins that cannot afford it.
+  std::vector<Version> lend_version(const SnapshotPtr& mended);
+  size_t copied_pages();
   void require_room() const;
   [[nodiscard]] size_t versions_held() const;
   [[nodiscard]] bool oldest_is_pin() const;
@@ -64,6 +69,7 @@ class HoldBudget {
   std::mutex mutex_;
   std::map<Version, Pin> pins_;
   std::multimap<Version, Hold> hold_budget_;
+  std::vector<std::weak_ptr<const Snapshot>> mended_copies_;
   bool refusing_ = false;
 };
 

@@ -55,7 +55,7 @@ std::optional<std::string> encode_outline(const Snapshot& snapshot, const Damage
 
 bool stands_alone(Bytes chunk) { return chunk.starts_with(kValueMark) || chunk.starts_with(kOutlineMark); }
 
-void graft_repair(Store& store, const Damage& damage, const std::vector<std::string>& chunks) {
+SnapshotPtr graft_repair(Store& store, const Damage& damage, const std::vector<std::string>& chunks) {
   const Bytes first = chunks.empty() ? Bytes() : chunks.front();
   if (damage.is_value != first.starts_with(kValueMark) || (!damage.values.empty() && stands_alone(first)))
     fail(Code::kCorrupt, "what was offered is not the damaged part");
@@ -64,11 +64,12 @@ void graft_repair(Store& store, const Damage& damage, const std::vector<std::str
     return store.graft(damage, [&](Draft& draft) { return rebuild_whole(draft, body); });
   }
   const Bytes content = first.substr(kValueMark.size());
-  store.graft_unlogged(damage, [&](Draft& draft) {
+  SnapshotPtr mended = store.graft_unlogged(damage, [&](Draft& draft) {
     return damage.is_value ? draft.add_value(content, damage.birth) : build_outline(draft, damage, content);
   });
   // No replay reads a value, but a later commit may need the page.
   if (!damage.is_value) store.checkpoint();
+  return mended;
 }
 
 }  // namespace tidemark

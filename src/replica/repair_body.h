@@ -16,8 +16,9 @@ std::optional<std::string> encode_outline(const Snapshot& snapshot, const Damage
 // Whether the chunk is one of those two.
 bool stands_alone(Bytes chunk);
 
-// Takes unpacked chunks. Throws kCorrupt unless they make the part that is damaged.
-void graft_repair(Store& store, const Damage& damage, const std::vector<std::string>& chunks);
+// Takes unpacked chunks. Throws kCorrupt unless they make the part that is damaged. Returns the tip
+// that has it mended.
+SnapshotPtr graft_repair(Store& store, const Damage& damage, const std::vector<std::string>& chunks);
 // The chunk for a value that was found some other way.
 std::string value_chunk(Bytes value);
 

@@ -231,10 +231,10 @@ void Replica::set_newest(SealedPtr sealed) {
 
 std::expected<void, Error> Replica::graft(const Damage& damage, const std::vector<std::string>& chunks) {
   try {
-    graft_repair(*store_, damage, chunks);
+    const SnapshotPtr mended = graft_repair(*store_, damage, chunks);
     store_->sync();
     refresh_newest();
-    count_repairs(1);
+    note_repairs(mended, {damage});
     spdlog::info("repaired a damaged page from a sound copy");
     const bool outline = !damage.is_value && stands_alone(chunks.front());
     if (outline) store_->look_for_damage(damage.range.low, kNeighbourPages);
@@ -248,9 +248,9 @@ std::expected<void, Error> Replica::graft(const Damage& damage, const std::vecto
   }
 }
 
-void Replica::count_repairs(uint64_t ranges) {
-  if (ranges > 0) hold_budget_.lend_to_pins(store_->current());
-  repairs_ += ranges;
+void Replica::note_repairs(const SnapshotPtr& mended, const std::vector<Damage>& pages) {
+  if (!pages.empty()) hold_budget_.lend_to_pins(*store_, mended, unreadable_parts(pages));
+  repairs_ += pages.size();
 }
 
 size_t Replica::strike_off(const Damage& mended) {

@@ -132,8 +132,8 @@ class Replica {
   void review_damage();
   // For status(), which must not wait for the disk.
   void look_for_abandoned_file();
-  // Once the current version has them mended.
-  void count_repairs(uint64_t ranges);
+  // Once the current version has them mended. `mended` has those pages, and no later change to them.
+  void note_repairs(const SnapshotPtr& mended, const std::vector<Damage>& pages);
 
  private:
   // Returns how many pages are left.

@@ -119,6 +119,7 @@ std::vector<CommitResult> Committer::commit(std::span<const Commit> commits, uin
   std::vector<CommitResult> results(commits.size());
   std::vector<bool> refused(commits.size());
   const auto lock = tip_.lock();
+  room_wanted_ = 0;
   const size_t edits = edits_to_share(commits, most_pages_).value_or(0);
   const bool shared = threads.count > 0 && edits >= 2 * edits_per_thread && surely_fit(commits) &&
                       has_parts(file_, tip_.snapshot()->root());
@@ -150,18 +151,24 @@ bool Committer::surely_fit(std::span<const Commit> commits) const {
 bool Committer::fits(Room::Use use, const Commit& commit, size_t record_bytes, const TreeChange& change,
                      const Rehearsal* rehearsal) {
   uint64_t bytes = record_bytes + commit.encoded().size();
+  uint64_t withheld = 0;
   if (rehearsal != nullptr) {
     if (!rehearsal->withheld) return true;
-    bytes = 2 * bytes + *rehearsal->withheld + (use == Room::Use::kAdds ? kLeftForLogsBytes : 0);
+    withheld = *rehearsal->withheld;
+    bytes = 2 * bytes + (use == Room::Use::kAdds ? kLeftForLogsBytes : 0);
   }
-  const auto admitted = [&] { return room_.admits(use, bytes, tip_.unsaved_pages() + change.made().size()); };
+  const size_t pages = change.made().size();
+  const auto admitted = [&] { return room_.admits(use, bytes + withheld, tip_.unsaved_pages() + pages); };
   if (admitted()) return true;
   room_.measure();
-  return admitted();
+  if (admitted()) return true;
+  room_wanted_ = room_.least_for(use, bytes, pages);
+  return false;
 }
 
 std::vector<CommitResult> Committer::refuse(std::span<const Commit> commits, const Error& why) {
   const auto lock = tip_.lock();
+  room_wanted_ = 0;
   std::vector<CommitResult> results;
   for (const Commit& commit : commits) {
     auto answer = commit.id() ? ids_.answer(commit, tip_.snapshot()->version(), {}) : std::nullopt;
@@ -174,6 +181,7 @@ DryRun Committer::rehearse(std::span<const Commit> commits, std::span<const Byte
                            uint64_t time_ms) {
   std::vector<bool> refused(commits.size());
   const auto lock = tip_.lock();
+  room_wanted_ = 0;
   const auto [bytes, pages] = worst_case(commits);
   DryRun dry_run{.most_bytes = 2 * bytes + pages * file_.geometry().page_size};
   const uint64_t needed = limit.taken + dry_run.most_bytes + kLeftForLogsBytes;
@@ -439,7 +447,7 @@ void Committer::apply_step(Bytes payload, OpenStep& step, const Target& target) 
   ids_.clear(tip_.snapshot()->version());
 }
 
-void Committer::graft(const Damage& damage, const std::function<Ref(Draft&)>& build, bool logged) {
+SnapshotPtr Committer::graft(const Damage& damage, const std::function<Ref(Draft&)>& build, bool logged) {
   const auto lock = tip_.lock();
   std::string record(bytes_of(Record::kGraft));
   put_sized(record, damage.range.low);
@@ -452,6 +460,7 @@ void Committer::graft(const Damage& damage, const std::function<Ref(Draft&)>& bu
     return Target{root, draft.base().label()};
   };
   advance_by_draft(build_and_record, record);
+  return tip_.snapshot();
 }
 
 void Committer::advance_label(const Label& label, Leap leap) {

@@ -34,7 +34,9 @@ class Committer {
   void apply_step(Bytes payload, OpenStep& step, const Target& target);
   void relabel(const Label& label, Leap leap);
   // One that is not `logged` lasts only with a checkpoint.
-  void graft(const Damage& damage, const std::function<Ref(Draft&)>& build, bool logged);
+  SnapshotPtr graft(const Damage& damage, const std::function<Ref(Draft&)>& build, bool logged);
+  // As in Store.
+  [[nodiscard]] uint64_t room_wanted() const { return room_wanted_; }
   // As Log::Visit. Of records that the tip has already, it takes only the ids.
   size_t replay(std::span<const Bytes> records, const StoreOptions& options);
 
@@ -91,6 +93,7 @@ class Committer {
   // Of the batch at hand. They are kept, since fresh memory costs more than filling it.
   std::string record_;
   std::vector<KeyEdit> shared_edits_;
+  std::atomic<uint64_t> room_wanted_ = 0;
   bool replay_singly_ = false;
 };
 

@@ -103,6 +103,16 @@ std::unique_ptr<File> lock_store(Disk& disk, const Path& directory) {
   return lock_data(disk, directory, Open::kExisting);
 }
 
+void unmark_discarded(File& data) {
+  try {
+    if (start_of(data, kDiscardedMagic.size()) != kDiscardedMagic) return;
+  } catch (const Error&) {
+    return;  // the store needs nothing of that sector
+  }
+  data.write(kDataMagic.size(), std::string(kDiscardedMagic.size() - kDataMagic.size(), '\0'));
+  data.sync();
+}
+
 uint64_t occupied_by_store(Disk& disk, const Path& directory) {
   uint64_t bytes = 0;
   for (const std::string& name : disk.list(directory)) {

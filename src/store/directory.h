@@ -18,6 +18,10 @@ bool is_numbered(std::string_view name, std::string_view stem);
 // Opens the data file and takes the directory's lock. Throws kInvalid if there is no store, or it is in use.
 std::unique_ptr<File> lock_store(Disk& disk, const Path& directory);
 
+// Takes back the mark of a Store::destroy that stopped before the headers went, or their loss would be taken
+// for its work.
+void unmark_discarded(File& data);
+
 // What Store::destroy would give back to the file system.
 uint64_t occupied_by_store(Disk& disk, const Path& directory);
 

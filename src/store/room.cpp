@@ -116,6 +116,10 @@ bool Room::admits(Use use, uint64_t record_bytes, uint64_t pages) const {
   return leaves(left_by(use), record_bytes, pages);
 }
 
+uint64_t Room::least_for(Use use, uint64_t record_bytes, uint64_t pages) const {
+  return left_by(use) + record_bytes + pages * file_.geometry().page_size;
+}
+
 bool Room::admits_any(uint64_t record_bytes, uint64_t pages) const {
   return leaves(reserve(), record_bytes, pages);
 }

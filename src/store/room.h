@@ -34,7 +34,9 @@ class Room {
   [[nodiscard]] Use use_of(const Commit& commit, uint64_t dropped_pages) const;
   // Whether a record can be logged, and so many pages then saved, with room left over that suits the use.
   [[nodiscard]] bool admits(Use use, uint64_t record_bytes, uint64_t pages) const;
-  // Whether that holds for any commit.
+  // With less room than this it never does.
+  [[nodiscard]] uint64_t least_for(Use use, uint64_t record_bytes, uint64_t pages) const;
+  // Whether it admits any commit of that size.
   [[nodiscard]] bool admits_any(uint64_t record_bytes, uint64_t pages) const;
   // Whether the checkpoint and the cleaner would have all the room that they need after that.
   [[nodiscard]] bool has_working_room(uint64_t record_bytes, uint64_t pages) const;

@@ -7,6 +7,7 @@ namespace tidemark {
 Store::Store(Environment environment, const Path& directory, StoreOptions options)
     : impl_(std::make_unique<Impl>(environment, directory, std::move(options),
                                    lock_store(environment.disk, directory))) {
+  unmark_discarded(*impl_->data);
   impl_->recover();
   for (const std::string& key : impl_->scrub_note.damaged) suspect(key);
 }
@@ -48,6 +49,8 @@ uint64_t Store::room_bytes() const {
       impl_->environment.disk.free_bytes_plus(impl_->directory, impl_->file.space().spare_bytes());
   return room - std::min(room, bytes_to_store(impl_->tip.unsaved_pages()));
 }
+
+uint64_t Store::room_wanted() const { return impl_->committer.room_wanted(); }
 
 uint64_t Store::memory_for_a_change() const { return impl_->checkpointer.memory_for_a_change(); }
 
@@ -176,16 +179,18 @@ uint64_t Store::log_end() const { return impl_->log.synced_end(); }
 
 void Store::end_replay() { impl_->end_replay(); }
 
-void Store::graft(const Damage& damage, const std::function<Ref(Draft&)>& build) {
+SnapshotPtr Store::graft(const Damage& damage, const std::function<Ref(Draft&)>& build) {
   discard_staging();
-  impl_->committer.graft(damage, build, !impl_->recovery);
+  SnapshotPtr mended = impl_->committer.graft(damage, build, !impl_->recovery);
   impl_->checkpointer.hurry();
+  return mended;
 }
 
-void Store::graft_unlogged(const Damage& damage, const std::function<Ref(Draft&)>& build) {
+SnapshotPtr Store::graft_unlogged(const Damage& damage, const std::function<Ref(Draft&)>& build) {
   discard_staging();
-  impl_->committer.graft(damage, build, false);
+  SnapshotPtr mended = impl_->committer.graft(damage, build, false);
   impl_->checkpointer.hurry();
+  return mended;
 }
 
 SnapshotPtr Store::sync() { return impl_->publish(); }

@@ -183,6 +183,8 @@ class Store {
   [[nodiscard]] StoreStats stats() const;
   // What more the disk could take, once the unsaved pages have been written.
   [[nodiscard]] uint64_t room_bytes() const;
+  // The room that the commit needs at which the last commit() or rehearse() stopped. Otherwise 0.
+  [[nodiscard]] uint64_t room_wanted() const;
   // The memory that the next change can take for its pages, with little or nothing beyond the cache.
   [[nodiscard]] uint64_t memory_for_a_change() const;
   // What this many pages are likely to take on the disk.
@@ -295,10 +297,14 @@ class Store {
   static constexpr size_t kMostDamage = 4096;
   std::vector<Damage> damage();
   // Puts the subtree that `build` makes in the damaged page's place, if it has that page's hash, else throws
-  // kCorrupt. The version stays the same. It is durable and current after sync().
-  void graft(const Damage& damage, const std::function<Ref(Draft&)>& build);
+  // kCorrupt. The version stays the same. It is durable and current after sync(). Returns the tip that it
+  // made, which has the page whatever commits follow.
+  SnapshotPtr graft(const Damage& damage, const std::function<Ref(Draft&)>& build);
   // The same, also for a value or for a page with lost children. It is durable only after a checkpoint.
-  void graft_unlogged(const Damage& damage, const std::function<Ref(Draft&)>& build);
+  SnapshotPtr graft_unlogged(const Damage& damage, const std::function<Ref(Draft&)>& build);
+  // As in store/mended_copy.h.
+  [[nodiscard]] SnapshotPtr copy_mended(const Snapshot& mended, const Damage& damage,
+                                        size_t most_pages) const;
 
   // Checkpoints keep the log's files from the last one at or before `version`, until that is more than
   // `most_bytes`. Call it again and again, since each call goes by the checkpoints so far.

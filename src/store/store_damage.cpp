@@ -1,4 +1,5 @@
 // How a Store finds damage, and keeps the old log that may mend it.
+#include "store/mended_copy.h"
 #include "store/space_audit.h"
 #include "store/store_impl.h"
 
@@ -63,6 +64,10 @@ std::vector<Damage> Store::damage() {
   impl_->update_scrub_note(std::move(note));
   impl_->known_damage = found;
   return found;
+}
+
+SnapshotPtr Store::copy_mended(const Snapshot& mended, const Damage& damage, size_t most_pages) const {
+  return tidemark::copy_mended(impl_->file, mended, damage, most_pages);
 }
 
 void Store::keep_old_log(Version version, uint64_t most_bytes) {

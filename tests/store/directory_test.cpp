@@ -15,6 +15,28 @@ TEST(Directory, OneWhoseMarkIsDamagedCanBeRemovedAgainAfterACrash) {
   }
 }
 
+TEST(Directory, OneThatOutlivedItsRemovalIsNotErasedWhenItLosesItsHeaders) {
+  size_t survivors = 0;
+  for (uint64_t changes = 0;; ++changes) {
+    SimEnvironment world(changes);
+    Store::create(world, "/db", {}, {});
+    world.disk.fault_after(changes, DiskFault::kHalt);
+    if (!code_thrown_by([&] { Store::destroy(world.disk, "/db"); })) break;
+    world.disk.crash();
+    if (!Store::exists(world.disk, "/db")) continue;
+    ++survivors;
+    {
+      Store store(world, "/db", {});
+      store.commit(std::vector{put("key", "acknowledged")});
+      store.sync();
+    }
+    world.disk.crash();
+    for (const char* header : {"/db/header.0", "/db/header.1"}) world.disk.remove(header);
+    EXPECT_EQ(code_thrown_by([&] { Store::create(world, "/db", {}, {}); }), Code::kCorrupt) << changes;
+  }
+  EXPECT_GT(survivors, 1);
+}
+
 TEST(Directory, RefusesOneThatIsLockedForeignOrOfAnUnknownFormat) {
   TestStore store;
   SimEnvironment& world = store.world;

@@ -202,6 +202,50 @@ TEST_F(Drafts, AnOlderVersionReadsARepairForAsLongAsTheNewestHasThatPage) {
   }
 }
 
+TEST_F(Drafts, AnOlderVersionReadsWhatAGraftLendsWhateverFollows) {
+  for (const auto& [level, copied] : {std::pair{0, false}, {1, false}, {0, true}, {1, true}}) {
+    for (TestStore* store : {&source, &copy}) store->commit(put(TestStore::key(1), std::string(5000, 'y')));
+    const int depth = damage_copy_at_level(level);
+    const SnapshotPtr older = copy->current();
+    const auto expected = contents(*source->current());
+    copy->suspect(TestStore::key(0));
+    const Damage damage = copy->damage().at(0);
+    SnapshotPtr lender = copy->graft(damage, [&](Draft& draft) {
+      return copy_tree(source->current()->pages(), ref_at_depth(*source->current(), depth), draft);
+    });
+    if (copied) {
+      EXPECT_EQ(copy->copy_mended(*lender, damage, 0), nullptr);
+      EXPECT_EQ(copy->copy_mended(*lender, damage, 1)->most_pages(), 1);
+      lender = copy->copy_mended(*lender, damage, 1000);
+    }
+    Snapshot::lend_pages(lender);
+    for (const char* value : {"again", "and again", "value"}) {
+      for (TestStore* store : {&source, &copy}) store->fill(3000, value);
+      copy->checkpoint();
+    }
+    EXPECT_EQ(contents(*older), expected);
+  }
+}
+
+TEST_F(Drafts, AnOlderVersionReadsTheCopyOfAMendedValue) {
+  copy->finish_staging(copy_source(copy->stage()));
+  const auto first_value = [](const Snapshot& snapshot) {
+    return snapshot.pages().load(ref_at_depth(snapshot, height(snapshot)), Access::kOnce)->ref(0);
+  };
+  copy.world.disk.rot("/db/data", byte_of(first_value(*copy->current())));
+  copy.crash();
+  const SnapshotPtr older = copy->current();
+  ASSERT_EQ(code_thrown_by([&] { return older->get(TestStore::key(7)); }), Code::kCorrupt);
+  const Damage damage = unreadable_parts(copy->damage()).at(0);
+  ASSERT_TRUE(damage.is_value);
+  const auto rebuild = [&](Draft& draft) { return draft.add_value(std::string(5000, 'x'), damage.birth); };
+  const SnapshotPtr lender = copy->copy_mended(*copy->graft_unlogged(damage, rebuild), damage, 1000);
+  Snapshot::lend_pages(lender);
+  copy.fill(3000, "again");
+  copy->checkpoint();
+  EXPECT_EQ(contents(*older), contents(*source->current()));
+}
+
 TEST_F(Drafts, ACommitToAGraftedPageSurvivesACrashBeforeTheNextCheckpoint) {
   Commit mixed = put(TestStore::key(1), std::string(5000, 'x'));
   mixed.erase(TestStore::key(2));

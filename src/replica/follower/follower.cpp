@@ -351,7 +351,7 @@ class FollowerEngine final : public Follower, private Applier::Work {
       gate_->advance(*tip, restore_id);
     }
     const bool changed = unsynced_;
-    const size_t damaged = damage().size();
+    std::vector<Damage> damaged = damage();
     SnapshotPtr current = changed ? store().sync() : store().current();
     unsynced_ = false;
     deltas_applied_ += std::exchange(unsynced_deltas_, 0);
@@ -377,9 +377,13 @@ class FollowerEngine final : public Follower, private Applier::Work {
     if (tip && assembler_->tip_signed()) set_newest(std::make_shared<const Sealed>(std::move(current), *tip));
     if (!changed) return;
     note_publish();
-    if (damaged == 0) return;
+    if (damaged.empty()) return;
     review_damage();
-    count_repairs(damaged - std::min(damaged, damage().size()));
+    const std::vector<Damage> left = damage();
+    const auto low = [](const Damage& page) -> Bytes { return page.range.low; };
+    std::erase_if(damaged,
+                  [&](const Damage& page) { return std::ranges::binary_search(left, low(page), {}, low); });
+    note_repairs(store().current(), damaged);
   }
 
   [[nodiscard]] bool applying() const override { return applier_.busy(); }

@@ -30,18 +30,19 @@ class RoomWait {
   }
   // Whether the store's own work brings no more room.
   [[nodiscard]] bool stalled() const { return began_ && clock_.now() - progressed_ >= kWithoutProgress / 2; }
-  // Whether the commit might fit once all old versions and all waste were gone. If not, no pin should end for
-  // it.
+  // Whether the commit that waits might fit once all old versions and all waste were gone. If not, no pin
+  // should end for it.
   [[nodiscard]] static bool could_fit(const Store& store, const Commit& commit) {
     const StoreStats stats = store.stats();
     const uint64_t reclaimable = stats.file_bytes - std::min(stats.file_bytes, stats.used_bytes);
-    // The least that it can need: its record in the log, and the pages of its large values.
+    // For one that the store has not tried: its record in the log, and the pages of its large values.
     uint64_t needed = commit.encoded().size();
     for (ByteReader reader(commit.encoded()); !reader.done();) {
       const Operation operation = read_operation(reader);
       if (operation.kind == Operation::Kind::kPut && operation.value.size() > Geometry::kLargestPage)
         needed += operation.value.size();
     }
+    needed = std::max(needed, store.room_wanted());
     return needed - std::min(needed, reclaimable) <= store.room_bytes();
   }
   // The commits have been written.

@@ -29,7 +29,6 @@ bool needs_siblings(const Page& leaf, const Operation& operation, Geometry geome
 
 }  // namespace
 
-// `key` is one that the other tree's page or value is for.
 std::optional<Ref> TreeReader::find_same(const Ref& other, Bytes key) const {
   Ref ref = root_;
   while (ref.birth != other.birth || hash_of(ref) != hash_of(other)) {
@@ -38,6 +37,7 @@ std::optional<Ref> TreeReader::find_same(const Ref& other, Bytes key) const {
       ref = page->ref(page->child_for(key));
       continue;
     }
+    if (!page->is_leaf()) return {};  // a lender that is one value
     const size_t index = page->lower_bound(key);
     if (!page->holds(index, key) || !page->cell(index).large()) return {};
     ref = page->cell(index).ref;

@@ -37,11 +37,12 @@ class TreeReader {
   [[nodiscard]] std::optional<std::string> first_key(const KeyRange& range) const;
   void scan(const KeyRange& range, Direction direction, const Visitor& visit,
             const BeforeLarge& before_large) const;
+  // This tree's pointer to a page or value of another tree, if it has the same. `key` is one that it is for.
+  [[nodiscard]] std::optional<Ref> find_same(const Ref& other, Bytes key) const;
 
  private:
   using Siblings = boost::container::static_vector<Ref, 2>;
   using CellVisitor = std::function<bool(const Cell&)>;
-  [[nodiscard]] std::optional<Ref> find_same(const Ref& other, Bytes key) const;
   // Calls `read` with copies of the damaged page or value until it does not throw. Returns whether one did.
   bool borrow(const Ref& damaged, Bytes key, const std::function<void(const Ref&)>& read) const;
   [[nodiscard]] PageHandle load_top(size_t slot, const Ref& ref, Bytes key) const;

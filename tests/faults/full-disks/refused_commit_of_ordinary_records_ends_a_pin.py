@@ -1,0 +1,47 @@
+"""A pin keeps a few MB of a disk with 40 MB free. A client sends one commit of 30,000 adjacent records of
+1 kB, which cannot fit with or without the pin. It gets NOSPACE, so the pin must last as long as was asked.
+
+CONTROL=1 leaves that commit out.
+"""
+from faults import CONTROL, Disk, own_mounts, sh
+
+own_mounts()
+import os
+import time
+
+from rig import TMP, Client, Node, finish
+
+disk = Disk("p", 200)
+p = Node("p", disk.root)
+p.state = f"{TMP}/p.state"
+
+
+def write(first, last):
+    for start in range(first, last, 500):
+        puts = [word for n in range(start, start + 500) for word in ("PUT", b"k%08d" % n, os.urandom(1000))]
+        assert isinstance(client("COMMIT", *puts), int)
+
+
+def free():
+    return os.statvfs(disk.root).f_bavail * os.statvfs(disk.root).f_frsize
+
+
+client = Client(p.init().primary().port)
+write(0, 20_000)
+p.stop()
+sh("fallocate", "-l", free() - 40_000_000, f"{disk.root}/other")
+client = Client(p.start().port)
+pinned = client("PIN", 600_000)[0]
+write(0, 4000)
+time.sleep(22)
+print(f"old versions keep {p.status()['store']['held_disk_bytes'] >> 20} MiB; {free() >> 20} MiB are free")
+assert isinstance(client("AT", pinned, "READ", "a"), list)
+if not CONTROL:
+    puts = [word for n in range(30_000) for word in ("PUT", b"n%08d" % n, os.urandom(1000))]
+    reply = client("COMMIT", *puts)
+    print("the large commit:", reply)
+    assert str(reply).startswith("NOSPACE")
+time.sleep(1)
+reply = client("AT", pinned, "READ", "a")
+print(p.tail(2))
+finish(isinstance(reply, list), f"a read at the pin of 10 minutes gives {reply}")
