@@ -47,6 +47,18 @@ TEST(Recovery, AFaultAtEveryWriteAndSyncLosesNoAcknowledgedCommit) {
   }
 }
 
+TEST(Recovery, ReplaysRecordsThatWereTooLargeToBeCopied) {
+  TestStore store(1, Geometry{});
+  Model model;
+  for (const size_t size : {size_t{9} << 20, size_t{1}, (size_t{9} << 20) + 3, size_t{2}}) {
+    const std::string key = std::to_string(size);
+    store.commit(put(key, model[key] = store.world.random.bytes(size)));
+  }
+  store.crash();
+  EXPECT_TRUE(contents(*store->current()) == model);
+  store.expect_sound();
+}
+
 TEST(Recovery, TellsDamageInTheLogFromATornTail) {
   TestStore store;
   for (int i = 0; i < 10; ++i) store.commit(put(TestStore::key(i), "value"));

@@ -266,9 +266,27 @@ void Log::begin_segment() {
 }
 
 void Log::append(Bytes payload) {
+  begin_record(payload);
+  record_.clear();
+  record_.reserve(payload.size() + kFramingBytes);  // or the last few bytes would copy it all again
+  coder_.write(record_, payload, end_, synced_);
+  finish_record();
+}
+
+void Log::append_taking(std::string& payload) {
+  if (payload.size() <= kLargestKeptBufferBytes) return append(payload);
+  begin_record(payload);
+  record_ = std::exchange(payload, {});
+  coder_.write_in_place(record_, end_, synced_);
+  finish_record();
+}
+
+void Log::begin_record(Bytes payload) {
   if (payload.size() > kMaxPayloadBytes) fail(Code::kInvalid, "more than 1 GiB was given to the log at once");
   if (!file_ || end_ - file_start_ >= segment_bytes_) begin_segment();
-  coder_.write(record_, payload, end_, synced_);
+}
+
+void Log::finish_record() {
   const size_t size = record_.size();
   const uint64_t growth = std::min(kGrowthBytes, segment_bytes_ / 4);
   const uint64_t offset = end_ - file_start_;

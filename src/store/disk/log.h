@@ -43,6 +43,10 @@ class Log {
 
   // If it throws kNoSpace, the record is not in the log.
   void append(Bytes payload);
+  // As append(), but it may take the string's memory, so that a large payload is not copied. For that the
+  // string needs kFramingBytes of spare capacity.
+  void append_taking(std::string& payload);
+  static constexpr size_t kFramingBytes = 8192;
   // Makes durable all that was appended or replayed before the call.
   void sync();
   // Nothing before `start` is needed any more. Such files are written over as the log grows, and those that
@@ -72,6 +76,8 @@ class Log {
   void resume_last_segment();
   void begin_segment();
   std::optional<Path> take_file_before(const LogOffset& limit, size_t kept = 0);
+  void begin_record(Bytes payload);
+  void finish_record();
   void write_record();
   void require_no_hole_before(uint64_t offset);
 

@@ -45,13 +45,25 @@ size_t RecordCoder::size_for(Bytes payload) {
   return RecordHeader{0, kTreeFormat, kRecordFormat, 0, static_cast<uint32_t>(payload.size()), 0}.size();
 }
 
-void RecordCoder::write(std::string& out, Bytes payload, LogOffset offset, LogOffset synced) const {
+RecordHeader RecordCoder::header_for(Bytes payload, LogOffset offset, LogOffset synced) const {
   RecordHeader header{
       0, kTreeFormat, kRecordFormat, crc32c(payload), static_cast<uint32_t>(payload.size()), synced};
   header.checksum = checksum(header, offset);
+  return header;
+}
+
+void RecordCoder::write(std::string& out, Bytes payload, LogOffset offset, LogOffset synced) const {
+  const RecordHeader header = header_for(payload, offset, synced);
   out.assign(bytes_of(header)).append(payload);
   put_fixed(out, check_word(payload, offset));
   out.resize(header.size());
+}
+
+void RecordCoder::write_in_place(std::string& record, LogOffset offset, LogOffset synced) const {
+  const RecordHeader header = header_for(record, offset, synced);
+  put_fixed(record, check_word(record, offset));
+  record.insert(0, bytes_of(header));
+  record.resize(header.size());
 }
 
 std::optional<RecordHeader> RecordCoder::header_at(Bytes rest, LogOffset offset) const {
