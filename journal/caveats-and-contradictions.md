@@ -33,7 +33,7 @@ reading the manual against the code and the README's known issues. A name in bac
 | W4 | A restore or forced promotion abandons commits | Stays: the operator asks for it. |
 | W5 | A replaced primary's doomed commits | Removed with `--sync-followers`, and the 15 minutes are gone: `replaced_primary_acknowledges`. Stays for one that is cut off, and for followers of 0.2.0; both are known issues. |
 | W6 | Followers that a promotion overlooks | Every listed one must answer: `who-must-answer.md`. Stays for a newcomer that nobody heard of, a known issue. One with no address makes it refuse. |
-| W7 | A lying relay | Stays, as two known issues. |
+| W7 | A lying relay | Stays, as a known issue. For invented followers see `a-full-list.md`. |
 | W8 | Commits wait for followers | Stays: it is what the option means, and a newcomer that counted at once could be overlooked. |
 | W9 | A machine that was rolled back | Removed for copied files: `follower_machine_put_back`, `primary_machine_put_back`. Stays for a volume's snapshot: `volume_rolled_back`. |
 | W10 | The limits of the primary's notes | Stays, but matters only for W9's rest. See Z5. |

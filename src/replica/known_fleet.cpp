@@ -23,13 +23,15 @@ uint64_t read_count(ByteReader& reader) {
 
 }  // namespace
 
-void FollowerList::carry_over(FollowerList older) {
+bool FollowerList::carry_over(FollowerList older) {
   for (auto& [id, follower] : older.followers) {
-    if (follower.replaced || forgotten.contains(id) || followers.size() >= kMostKnownFollowers) continue;
+    if (follower.replaced || forgotten.contains(id) || followers.contains(id)) continue;
+    if (followers.size() >= kMostKnownFollowers) return false;
     if (!follower.carried_over()) follower.last.version = older.as_of;
     follower.serial = 0;
     followers.try_emplace(id, std::move(follower));
   }
+  return true;
 }
 
 void FollowerList::forget(uint64_t id) {

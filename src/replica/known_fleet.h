@@ -17,6 +17,10 @@ namespace tidemark {
 constexpr size_t kMostKnownFollowers = 16384;
 constexpr size_t kMaxLabelBytes = 512;  // of a name or an address
 
+// The row that stands for the followers whom a full list has dropped. It never answers, so a promotion misses
+// it as it would them, until an operator forgets it.
+constexpr uint64_t kDroppedId = UINT64_MAX - 1;
+
 // Names one state of the list. Within an edition followers are only added or changed.
 struct ListMark {
   uint64_t edition = 0;  // 0 until the node has had a list
@@ -48,6 +52,8 @@ struct KnownFollower {
 
   // From an older list, whose version `last` then has.
   [[nodiscard]] bool carried_over() const { return serial == 0; }
+  // Another has all that it had, and it confirms nothing more until a later list says that it is back.
+  [[nodiscard]] bool is_superseded() const { return replaced && newcomer; }
   // Clones of one machine share an id, and neither has what the other confirmed. A follower that was only
   // recalled has no report, and its name is not known.
   [[nodiscard]] bool is_other_than(std::string_view caller) const {
@@ -67,8 +73,9 @@ struct FollowerList {
   [[nodiscard]] bool newer_than(const FollowerList& other) const {
     return std::tie(as_of, mark) > std::tie(other.as_of, other.mark);
   }
-  // Keeps those whom this list lacks for no reason, as when the primary has lost its file.
-  void carry_over(FollowerList older);
+  // Keeps those whom this list lacks for no reason, as when the primary has lost its file. False if some
+  // did not fit.
+  bool carry_over(FollowerList older);
   void forget(uint64_t id);
   // Its id, if it is not listed.
   [[nodiscard]] std::string name_of(uint64_t id) const;

@@ -123,17 +123,7 @@ bool FleetList::enrol(const FollowerRow& row, Duration quiet) {
   away_since_.erase(row.id);
   replace_those_left(row);
   if (known_.list.forgotten.erase(row.id) > 0) begin_edition();
-  if (followers.size() >= kMostKnownFollowers && !followers.contains(row.id)) {
-    const uint64_t oldest = evictions_.next(
-        followers, [](const KnownFollower& each) { return std::pair(!each.away, each.serial); });
-    heard_.erase(oldest);
-    paced_.erase(oldest);
-    newcomers_.erase(oldest);
-    left_.erase(oldest);
-    away_since_.erase(oldest);
-    followers.erase(oldest);
-    begin_edition();
-  }
+  if (!followers.contains(row.id)) make_room();
   // A promoted node's first follower needs no introduction: every other list still leads to that node.
   const bool first = std::exchange(known_.primary_heard_unix_ms, 0) != 0;
   if (!followers.contains(row.id) && !first && !followers.empty()) newcomers_.insert(row.id);
@@ -168,6 +158,28 @@ bool FleetList::enrol(const FollowerRow& row, Duration quiet) {
   save_if_due();
   if (followers.size() <= kSmallFleet) changed_();
   return is_new;
+}
+
+void FleetList::make_room() {
+  FollowerList& list = known_.list;
+  while (list.followers.size() >= kMostKnownFollowers) {
+    const auto dropped = list.followers.extract(room_.next(list));
+    stop_tracking(dropped.key());
+    begin_edition();
+    if (dropped.mapped().is_superseded()) continue;
+    if (!list.followers.contains(kDroppedId)) {
+      spdlog::warn(
+          "the list of followers is full, so it drops some, first {}. A failover needs --force until "
+          "'tidemark forget follower {:016x}'",
+          printable(dropped.mapped().name), kDroppedId);
+    }
+    list.forgotten.erase(kDroppedId);
+    recall(kDroppedId, "(dropped from the full list)");
+  }
+}
+
+void FleetList::note_reporter(uint64_t id, std::string_view token, uint64_t link) {
+  if (leads_ && known_.list.followers.contains(id)) room_.note_reporter(id, token, link);
 }
 
 // Once a list has the new name, a promotion may take a clone's answer for it, so the old name can never count
@@ -277,12 +289,18 @@ void FleetList::establish_newcomers(uint64_t up_to_serial) {
   }
 }
 
-void FleetList::forget(uint64_t id) {
+void FleetList::stop_tracking(uint64_t id) {
   heard_.erase(id);
   paced_.erase(id);
   newcomers_.erase(id);
   left_.erase(id);
   away_since_.erase(id);
+  warned_of_name_.erase(id);
+  room_.erase(id);
+}
+
+void FleetList::forget(uint64_t id) {
+  stop_tracking(id);
   known_.list.forget(id);
   begin_edition();
   changed_();
@@ -325,6 +343,7 @@ void FleetList::when_saved(Done<void> done) {
 void FleetList::review_list() {
   const Instant now = context_.now();
   next_review_ = now + context_.tuning.report_interval;
+  room_.reconsider();
   std::erase_if(heard_, [&](const auto& each) { return now - each.second > context_.tuning.absent_after; });
   std::erase_if(left_, [&](const auto& each) { return !heard_.contains(each.first); });
   std::erase_if(left_in_order_, [&](const Departure& each) { return !still_holds(each); });

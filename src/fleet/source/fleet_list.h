@@ -2,9 +2,9 @@
 // the changes on, and each node keeps its file a moment behind.
 #pragma once
 
-#include "base/evictions.h"
 #include "fleet/context.h"
 #include "fleet/frames.h"
+#include "fleet/source/list_room.h"
 
 namespace tidemark {
 
@@ -33,6 +33,8 @@ class FleetList {
   void recall(uint64_t id, std::string name);
   // Returns whether its id is new.
   bool enrol(const FollowerRow& row, Duration quiet);
+  // After enrol(): the token and the follower of the link on which the report came.
+  void note_reporter(uint64_t id, std::string_view token, uint64_t link);
   // Takes in how much of the list that follower has, and so which newcomers it has heard of.
   void introduce_to(const FollowerReport& follower);
   // Whether every promotion that is not forced must get word of this follower.
@@ -59,6 +61,7 @@ class FleetList {
     left_.clear();
     away_since_.clear();
     unsaved_.clear();
+    room_ = {};
   }
 
   // On a follower.
@@ -84,6 +87,8 @@ class FleetList {
   void await_introduction(uint64_t id);
   void stamp(KnownFollower& follower);
   void recall_membership();
+  void make_room();
+  void stop_tracking(uint64_t id);
   void take_reports(const FollowerList& list);
   void note_new_id();
   bool keeps_old_name(const FollowerRow& row);
@@ -127,7 +132,7 @@ class FleetList {
   // So that no report costs a pass over the fleet. Until the next review they may have outdated entries too.
   std::set<Departure> left_in_order_;
   std::set<std::pair<uint64_t, uint64_t>> newcomers_in_order_;  // serial and id
-  Evictions<std::pair<bool, uint64_t>> evictions_;
+  ListRoom room_;
   // In a synchronous list, the followers that a crash would still erase, with the revision that added them.
   std::map<uint64_t, uint64_t> unsaved_;
   // When the last new id was listed, and who has since reported that list or a later one.

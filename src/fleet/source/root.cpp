@@ -153,7 +153,8 @@ void Root::take(const Question& question) {
 }
 
 void Root::take(const FollowerReport& follower) {
-  if (follower.row.id == kSurveyorId) return source_.drop_row(kSurveyorId);
+  if (follower.row.id == kSurveyorId || follower.row.id == kDroppedId)
+    return source_.drop_row(follower.row.id);
   if (follower.row.state == NodeState::kAbsent &&
       source_.fleet_list().known().list.forgotten.contains(follower.row.id))
     return source_.drop_row(follower.row.id);

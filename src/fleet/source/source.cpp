@@ -182,6 +182,7 @@ void Source::handle(Child& child, Report& report) {
     follower.row.last_contact_ms = to_millis(from_millis(follower.row.last_contact_ms) + age);
     clones_.see(follower);
     if (roster_.update(follower)) upstream_.take(follower);
+    fleet_list_.note_reporter(follower.row.id, child.link->peer().name, child.follower.row.id);
   }
 }
 
@@ -199,6 +200,7 @@ void Source::note(Child& child, FollowerReport follower, Duration age) {
   child.follower = std::move(follower);
   if (child.feed) child.feed->take(child.follower);
   if (roster_.update(child.follower)) upstream_.take(child.follower);
+  fleet_list_.note_reporter(child.follower.row.id, child.link->peer().name, child.follower.row.id);
 }
 
 Duration Source::time_unread() {

@@ -37,9 +37,9 @@ std::vector<const SurveyedNode*> nodes_of(const Findings& findings) {
 bool need_not_answer(const KnownFollower& follower, const FollowerList& list, const Kept& kept) {
   // Only an earlier list has it, so it has not called a primary since the jump.
   if (follower.carried_over()) return follower.last.version < kept.followed_jump();
-  // Another has all that it had, and it confirms nothing more until a later list says that it is back.
+  if (follower.is_superseded()) return true;
   const bool stopped_with_all_kept = list.closed && follower.away && kept.version >= list.as_of;
-  return follower.newcomer && (follower.replaced || (stopped_with_all_kept && !list.synchronous));
+  return follower.newcomer && stopped_with_all_kept && !list.synchronous;
 }
 
 void add_own_losses(Words& words, const JumpPlan& plan) {
@@ -91,6 +91,11 @@ void add_silence(Words& words, const JumpPlan& plan, const Findings& findings) {
   Words unknown;
   const auto nodes = nodes_of(findings);
   for (const auto& [id, follower] : findings.unheard(plan)) {
+    if (id == kDroppedId) {
+      words.push_back(
+          fmt::format("the primary's list was full, and dropped followers (its row {:016x})", id));
+      continue;
+    }
     const auto why = findings.silent.find(follower.address);
     std::string where = "it has no --fleet-listen, and has not called";
     const auto twin = std::ranges::find(nodes, id, &SurveyedNode::id);
@@ -126,6 +131,7 @@ void add_doubts_of_list(Words& words, const JumpPlan& plan, const Findings& find
         "no node that could be asked was running when the primary went, so a follower that joined later may "
         "alone have commits");
   }
+  if (findings.lists_overflow) words.emplace_back("an older list has followers that the full one lacks");
   Words in_doubt;
   Words without_list;
   Words with_later_list;

@@ -26,8 +26,9 @@ struct Findings {
     Point held;
   };
 
-  FollowerList list;          // the newest that any node had, and whom the others have besides
-  bool list_is_last = false;  // a node that kept up with it was running when it lost the primary
+  FollowerList list;            // the newest that any node had, and whom the others have besides
+  bool list_is_last = false;    // a node that kept up with it was running when it lost the primary
+  bool lists_overflow = false;  // together they name more followers than `list` holds
   std::vector<std::string> named;
   std::map<std::string, SurveyedNode> answered;  // by address
   std::map<std::string, std::string> silent;     // why, by address

@@ -125,7 +125,7 @@ void Survey::take(Peer& peer, KnownFleet& known) {
   peer.outlived_primary = known.outlived_primary;
   peer.callers = std::move(known.cut_off);
   if (known.list.newer_than(found_.list)) std::swap(known.list, found_.list);
-  found_.list.carry_over(std::move(known.list));
+  found_.lists_overflow |= !found_.list.carry_over(std::move(known.list));
   dial_followers();
 }
 
