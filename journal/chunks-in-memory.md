@@ -10,7 +10,7 @@ memory stays within 256 MB beyond the cache, and no follower waits for another's
 | Four times that for bodies that can be shared | 17 ships that came in turn filled it, and commits stopped. 636 MB with 24 ships. |
 | **Go to the disk beyond the default budget. Only with `--spool-mb` or on a full disk do they wait in memory, in four lanes.** | Kept. Commits take 0.6 s. A fast follower that resumes gets 128 MB in 1.2 s, against 8 MB in 25 s. |
 | Go to the disk beyond `--spool-mb` too | Not built. It breaks the limit that the operator set. |
-| Be dropped, and made again for each megabyte that the link takes | Not built. An encoder cannot go back, and a value of 16 MiB would be packed sixteen times. |
+| Be dropped, and made again for each megabyte that the link takes | Built later, and not kept: see [below](#making-a-chunk-again). |
 
 Bodies for followers that are nearly in step have a lane to themselves.
 
@@ -31,3 +31,17 @@ With `--spool-mb`, a fast follower still waited behind a slow crowd of its own l
 
 Beside twelve capped followers, the fast one got 128 MB in 1.0 s, against nothing in 25 s. Beside 24 simulated links without caps it took 12 s, against over ten minutes, and 1 s alone.
 Those 12 s are the others' trials, and do not depend on how slow they are.
+
+## Making a chunk again
+
+Slow links still take turns with each other. So an encoder was made to copy its place in the tree before each chunk. While a lane was full, each chunk was cut down to a slice at its
+reader's place, 16 MiB over all bodies, and was walked and packed again for the next slice, two at a time. These are single runs with `--spool-mb 16`, on a busy machine.
+
+| Followers, with values of 8 MB | Got under 1 MB: turns, slices | The primary's processor time: turns, slices |
+|---|---|---|
+| 12 at 500 kB/s, random bytes, for 8 s | 7, 0 | 1.5 s, 5.1 s |
+| 12 at 200 kB/s, hex digits, for 20 s | 7, 7 | 35 s, 36 s |
+| 36 at 500 kB/s, hex digits, for 16 s | 3, 19 | 11 s, 55 s |
+
+It passed the script, and was not kept. The slices shrink as the crowd grows, so the work grows with its square, and links then wait for the processor for longer than they had waited for each other.
+Each copy of a place also kept its version's pages, even after the body had been told to let them go.
