@@ -44,7 +44,8 @@ def book(primary: redis.Redis, slot: str, booking: str) -> int:
     while True:
         version, _, [holder] = call(primary, "READ", f"slot/{slot}")
         if holder == booking.encode():
-            return int(version)
+            # With --sync-followers a read can show a commit that no follower has. A commit waits for them.
+            return int(call(primary, "COMMIT", "IF", f"slot/{slot}", booking))
         if holder is not None:
             sys.exit(f"slot {slot} is taken")
         if in_doubt:

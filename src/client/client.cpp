@@ -50,10 +50,11 @@ Reply Client::call(std::span<const Bytes> words) {
   return reply;
 }
 
-std::map<std::string, std::string> Client::info() {
-  const Reply reply = call({"INFO"});
+std::map<std::string, std::string> Client::info() { return parse_info(call({"INFO"}).text); }
+
+std::map<std::string, std::string> Client::parse_info(Bytes text) {
   std::map<std::string, std::string> fields;
-  for (const auto piece : std::views::split(Bytes(reply.text), Bytes("\r\n"))) {
+  for (const auto piece : std::views::split(text, Bytes("\r\n"))) {
     const Bytes line(piece.begin(), piece.end());
     const size_t colon = line.find(':');
     if (colon != Bytes::npos) fields.emplace(line.substr(0, colon), line.substr(colon + 1));

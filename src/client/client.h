@@ -39,6 +39,7 @@ class Client {
   Reply call(std::initializer_list<Bytes> words) { return call(std::span(words)); }
   // The name:value lines of INFO.
   std::map<std::string, std::string> info();
+  static std::map<std::string, std::string> parse_info(Bytes text);
 
   // Queue a request. It goes out with flush(), receive() or wait_for_reply().
   void send(std::span<const Bytes> words) { resp::put_request(output_, words); }

@@ -2,14 +2,19 @@
 
 #include <set>
 
+#include "base/hash.h"
+
 namespace tidemark {
 namespace {
 
 constexpr Envelope kEnvelope{"TIDECOPY"};
 
 std::set<Path> places(Disk& disk, const Path& witness, const Path& directory) {
-  const std::string name = fmt::format(".tidemark-{}.copies", witness.stem().string());
-  return {witness.parent_path().parent_path() / name, disk.canonical(directory).parent_path() / name};
+  const auto name = [](std::string_view hash) { return fmt::format(".tidemark-{}.copies", hash); };
+  // Containers can have one path for their data, and state directories side by side.
+  const std::string own = to_hex(bytes_of(sha256({witness.string()})).substr(0, 16));
+  return {witness.parent_path().parent_path() / name(own),
+          disk.canonical(directory).parent_path() / name(witness.stem().string())};
 }
 
 }  // namespace

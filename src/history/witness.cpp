@@ -22,6 +22,7 @@ struct Slot {
   uint64_t seal = 0;
   WitnessRecord witnessed;
   uint64_t copies = 0;
+  bool tallied = false;  // the file had a tally before this was written
   uint32_t format = kEnvelope.format;
 };
 
@@ -54,6 +55,7 @@ std::string encode_slot(const Slot& slot) {
   put_fixed(out, slot.copies);
   put_fixed(out, witnessed.heard_jump);
   put_fixed(out, witnessed.doubt_accepted);
+  put_fixed(out, slot.tallied);
   TIDEMARK_CHECK(out.size() <= kRecordBytes - kEnvelope.overhead());
   out.resize(kRecordBytes - kEnvelope.overhead());
   return kEnvelope.wrap(out);
@@ -89,7 +91,8 @@ std::optional<Slot> decode_slot(Bytes slot, const Path& path) {
   const auto copies = reader.fixed<uint64_t>();
   witnessed.heard_jump = reader.fixed<Version>();
   witnessed.doubt_accepted = reader.fixed<uint8_t>() != 0;
-  return Slot{sequence, seal, witnessed, copies, record->format};
+  const bool tallied = reader.fixed<uint8_t>() != 0;
+  return Slot{sequence, seal, witnessed, copies, tallied, record->format};
 }
 
 // Returns the block that cannot be read, if any. Two could hide both copies of the newest slot, so they
@@ -219,9 +222,11 @@ void Witness::load(const Path& file) {
   }
   const uint64_t copies_run = read_copy_count(disk_, file, directory_);
   copies_ = std::max({copies_, copies_run, newest ? newest->copies : 0});
-  // An old witness that was written over this very file, under the last seal before a crash.
-  const bool overwritten = file_->tally() > sequence_;
-  sequence_ = std::max(sequence_, file_->tally());
+  // An old witness that was written or renamed over this very file, under the last seal before a crash.
+  const uint64_t tally = file_->tally();
+  const bool overwritten =
+      tally > sequence_ || (tally == 0 && newest && newest->tallied && newest->seal != 0);
+  sequence_ = std::max(sequence_, tally);
   const bool copied =
       newest && (overwritten || is_a_copy(disk_, file, *newest) || newest->copies < copies_run);
 
@@ -334,7 +339,7 @@ void Witness::change_to(const WitnessRecord& witnessed) {
 }
 
 void Witness::write(const WitnessRecord& witnessed, uint64_t seal) {
-  const std::string record = encode_slot({++sequence_, seal, witnessed, copies_});
+  const std::string record = encode_slot({++sequence_, seal, witnessed, copies_, file_->tally() != 0});
   try {
     for (int left = 2; left > 0; --left) {
       file_->write((next_slot_ + next_copy_ * kSlots) * kBlockBytes, record);

@@ -49,6 +49,18 @@ off_t to_offset(uint64_t value) { return static_cast<off_t>(value); }
 // The number is in the name, since a copy would bring an old value along, but leaves other names alone.
 constexpr std::string_view kTallyPrefix = "user.tidemark.";
 
+std::vector<uint64_t> tallies(int descriptor) {
+  std::array<char, 4096> names{};
+  const ssize_t size = std::max<ssize_t>(::flistxattr(descriptor, names.data(), names.size()), 0);
+  std::vector<uint64_t> found;
+  for (const auto each : std::views::split(Bytes(names.data(), size), '\0')) {
+    const Bytes name(each);
+    if (name.starts_with(kTallyPrefix))
+      std::from_chars(name.data() + kTallyPrefix.size(), name.data() + name.size(), found.emplace_back());
+  }
+  return found;
+}
+
 class PosixFile final : public File {
  public:
   PosixFile(Path path, int flags, FileGuard* guard = nullptr)
@@ -163,7 +175,7 @@ class PosixFile final : public File {
   }
 
   void raise_tally(uint64_t tally) override {
-    const std::vector<uint64_t> earlier = tallies();
+    const std::vector<uint64_t> earlier = tallies(fd_);
     if (::fsetxattr(fd_, tally_name(tally).c_str(), "", 0, 0) != 0) return;
     for (const uint64_t each : earlier) {
       if (each < tally) ::fremovexattr(fd_, tally_name(each).c_str());
@@ -171,10 +183,7 @@ class PosixFile final : public File {
     sync_entries();
   }
 
-  uint64_t tally() override {
-    const std::vector<uint64_t> all = tallies();
-    return all.empty() ? 0 : std::ranges::max(all);
-  }
+  uint64_t tally() override { return tally_of(fd_); }
 
   bool try_lock() override {
     // NFS gives an exclusive lock only to a writer.
@@ -208,18 +217,6 @@ class PosixFile final : public File {
   }
 
   static std::string tally_name(uint64_t tally) { return fmt::format("{}{}", kTallyPrefix, tally); }
-
-  [[nodiscard]] std::vector<uint64_t> tallies() const {
-    std::array<char, 4096> names{};
-    const ssize_t size = std::max<ssize_t>(::flistxattr(fd_, names.data(), names.size()), 0);
-    std::vector<uint64_t> found;
-    for (const auto each : std::views::split(Bytes(names.data(), size), '\0')) {
-      const Bytes name(each);
-      if (name.starts_with(kTallyPrefix))
-        std::from_chars(name.data() + kTallyPrefix.size(), name.data() + name.size(), found.emplace_back());
-    }
-    return found;
-  }
 
   void before_write() const {
     if (guarded_) guard_->before_write(*guarded_);
@@ -331,6 +328,11 @@ class PosixDisk final : public Disk {
 };
 
 }  // namespace
+
+uint64_t tally_of(int descriptor) {
+  const std::vector<uint64_t> all = tallies(descriptor);
+  return all.empty() ? 0 : std::ranges::max(all);
+}
 
 Disk& posix_disk() {
   static auto& disk = *new PosixDisk;

@@ -60,15 +60,25 @@ std::vector<CommitResult> CommitGroups::write_some(std::span<const Commit> commi
   }
 }
 
-std::vector<CommitResult> CommitGroups::make_durable(std::span<const Commit> commits) try {
+std::vector<CommitResult> CommitGroups::make_durable(std::span<const Commit> commits) {
   std::vector<CommitResult> results;
-  while (results.size() < commits.size())
-    std::ranges::move(write_some(commits.subspan(results.size())), std::back_inserter(results));
-  store_.sync();
-  return results;
-} catch (const Error& error) {
-  // Each caller gets a copy. ThreadSanitizer takes one exception that many threads rethrow for a race.
-  return std::vector(commits.size(), CommitResult{.error = error});
+  try {
+    // While the witness has no room, no more may reach the log.
+    if (unwitnessed_) store_.sync();
+    unwitnessed_ = false;
+    while (results.size() < commits.size())
+      std::ranges::move(write_some(commits.subspan(results.size())), std::back_inserter(results));
+    store_.sync();
+    return results;
+  } catch (const Error& error) {
+    const bool written = error.code() == Code::kNoSpace && !results.empty();
+    if (written) unwitnessed_ = true;
+    const Error outcome =
+        written ? Error(Code::kIo, fmt::format("{}; this commit may or may not survive", error.what()))
+                : error;
+    // Each caller gets a copy. ThreadSanitizer takes one exception that many threads rethrow for a race.
+    return std::vector(commits.size(), CommitResult{.error = outcome});
+  }
 }
 
 }  // namespace tidemark

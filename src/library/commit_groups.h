@@ -2,6 +2,7 @@
 // writes and syncs for all who have joined by its turn, and the others sleep until that is done.
 #pragma once
 
+#include <atomic>
 #include <mutex>
 
 #include "store/store.h"
@@ -30,6 +31,7 @@ class CommitGroups {
   std::mutex turn_mutex_;  // held to write and sync, while the next group fills
   std::mutex open_mutex_;  // guards open_, and the commits of the group that it names
   std::shared_ptr<Group> open_;
+  std::atomic<bool> unwitnessed_ = false;  // the log has commits that could not be shown for lack of room
 };
 
 }  // namespace tidemark

@@ -99,7 +99,7 @@ void await_earlier_commits(LastingClient& client, const std::string& address) {
   const auto began = std::chrono::steady_clock::now();
   for (auto waited = 0ms; waited < 3s; std::this_thread::sleep_for(100ms)) {
     waited = std::chrono::floor<std::chrono::milliseconds>(std::chrono::steady_clock::now() - began);
-    auto info = client.connection().info();
+    auto info = Client::parse_info(client.call({"INFO"}).text);
     if (info["role"] != "follower") return;
     if (info["state"] == "in_step" && std::stoll(info["lag_ms"]) <= waited.count()) return;
   }
@@ -114,7 +114,8 @@ void run_diff(const DiffCommand& command) {
   if (!range.high.empty() && range.high <= range.low) fail(Code::kInvalid, "--end must come after --start");
   LastingClient client(command.remote.address, client_options(command.remote),
                        LastingClient::Connect(connect_to_primary));
-  const std::string database = client.info("database_id");
+  // By a call, so that the client knows from here on that a switchover is worth waiting for.
+  const std::string database = Client::parse_info(client.call({"INFO"}).text)["database_id"];
   const Environment environment = system_environment();
   Progress progress("Comparing");
   BackupFile backup(
