@@ -169,7 +169,10 @@ void Root::take(const FollowerReport& follower) {
   if (follower.row.state == NodeState::kAbsent) return;
   if (roll_call_) roll_call_->hear(follower.row.id);
   review_roll_call();
-  source_.fleet_list().introduce_to(follower);
+  // One that knows of a later version confirms nothing, so it must not let a newcomer do that either.
+  const Version known = std::max(follower.heard_jump.value_or(0), follower.had.value_or(Point()).version);
+  const SealedPtr newest = primary_.newest();
+  if (known <= (newest ? newest->position.version() : 0)) source_.fleet_list().introduce_to(follower);
   hear(follower.row.name, follower.progress);
 }
 

@@ -1,6 +1,6 @@
-"""diff first reads the whole backup, which for 200 GB takes many minutes. A pause of the process stands in for
-that here. Meanwhile an operator moves the group's primary, or with HOW=idle the node's --idle-timeout passes.
-The diff must finish. CONTROL=1 has the same pause, with neither.
+"""diff first reads the whole backup, which for 200 GB takes many minutes. A pause of the process stands in
+for that here. Meanwhile an operator moves the group's primary, or with HOW=idle the node's --idle-timeout
+passes. The diff must finish. CONTROL=1 has the same pause, with neither.
 """
 import glob
 import os

@@ -1,6 +1,7 @@
-"""With --sync-followers 1 and the follower cut off, book_shipment.py gets no reply and is ended. It is run again, as
-its text says, "to find out". Then the primary's disk is lost and the follower is promoted. A booking that the
-example has confirmed must still hold. CONTROL=1 brings the follower back before the second run.
+"""With --sync-followers 1 and the follower cut off, book_shipment.py gets no reply and is ended. It is run
+again, as its text says, "to find out". Then the primary's disk is lost and the follower is promoted. A
+booking that the example has confirmed must still hold. CONTROL=1 brings the follower back before the second
+run.
 """
 import subprocess
 import sys
