@@ -50,6 +50,11 @@ uint64_t Store::room_bytes() const {
   return room - std::min(room, bytes_to_store(impl_->tip.unsaved_pages()));
 }
 
+uint64_t Store::reclaimable_bytes() const {
+  const uint64_t bytes = impl_->file.space().returnable_bytes();
+  return bytes - std::min(bytes, impl_->file.saved_bytes());
+}
+
 uint64_t Store::room_wanted() const { return impl_->committer.room_wanted(); }
 
 uint64_t Store::memory_for_a_change() const { return impl_->checkpointer.memory_for_a_change(); }

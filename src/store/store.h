@@ -183,6 +183,8 @@ class Store {
   [[nodiscard]] StoreStats stats() const;
   // What more the disk could take, once the unsaved pages have been written.
   [[nodiscard]] uint64_t room_bytes() const;
+  // The most that old versions and waste could add to that.
+  [[nodiscard]] uint64_t reclaimable_bytes() const;
   // The room that the commit needs at which the last commit() or rehearse() stopped. Otherwise 0.
   [[nodiscard]] uint64_t room_wanted() const;
   // The memory that the next change can take for its pages, with little or nothing beyond the cache.

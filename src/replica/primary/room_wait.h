@@ -33,8 +33,6 @@ class RoomWait {
   // Whether the commit that waits might fit once all old versions and all waste were gone. If not, no pin
   // should end for it.
   [[nodiscard]] static bool could_fit(const Store& store, const Commit& commit) {
-    const StoreStats stats = store.stats();
-    const uint64_t reclaimable = stats.file_bytes - std::min(stats.file_bytes, stats.used_bytes);
     // For one that the store has not tried: its record in the log, and the pages of its large values.
     uint64_t needed = commit.encoded().size();
     for (ByteReader reader(commit.encoded()); !reader.done();) {
@@ -43,7 +41,7 @@ class RoomWait {
         needed += operation.value.size();
     }
     needed = std::max(needed, store.room_wanted());
-    return needed - std::min(needed, reclaimable) <= store.room_bytes();
+    return needed - std::min(needed, store.reclaimable_bytes()) <= store.room_bytes();
   }
   // The commits have been written.
   void end() { began_.reset(); }

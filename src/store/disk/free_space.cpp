@@ -191,6 +191,12 @@ SegmentSet FreeSpace::retired() const {
   return retired_;
 }
 
+uint64_t FreeSpace::returnable_bytes() const {
+  const std::lock_guard lock(mutex_);
+  const uint64_t bytes = (busy_.size() + spare_.size()) * layout_.segment_bytes();
+  return bytes - std::min(bytes, spare_bytes_);
+}
+
 uint64_t FreeSpace::spare_bytes() const {
   const std::lock_guard lock(mutex_);
   return spare_bytes_;

@@ -46,6 +46,8 @@ class FreeSpace {
   [[nodiscard]] SegmentSet retired() const;
   // What free segments are known to occupy of the disk. One may be partly written, or a hole.
   [[nodiscard]] uint64_t spare_bytes() const;
+  // No more than this of the file can become room: it leaves out the holes, and spare_bytes().
+  [[nodiscard]] uint64_t returnable_bytes() const;
   [[nodiscard]] uint64_t file_bytes() const { return file_bytes_; }
 
  private:
