@@ -35,6 +35,7 @@ void Nemesis::pin(Machine& machine) {
     return expect(error.code() == Code::kNoSpace && (budget != 0 || machine.full), "PIN failed: {}",
                   error.what());
   }
+  const Instant expiry = machine.clock.now() + span;
   const auto peak = std::make_shared<uint64_t>(machine.status().store.held_disk_bytes);
   machine.held_peaks.push_back(peak);
   cluster_.scheduler.after(random_.between({}, span - Duration(1)), [=, this, &machine,
@@ -47,6 +48,8 @@ void Nemesis::pin(Machine& machine) {
       cluster_.audit(machine, *pinned, true);
     } catch (const Error& error) {
       if (error.code() == Code::kFenced && !cluster_.view(machine)) return;
+      // The node's clock may run fast.
+      if (error.code() == Code::kExpired && machine.clock.now() >= expiry) return;
       const bool costly = (budget != 0 && *peak > budget) || (machine.full && *peak > 0);
       expect(error.code() == Code::kExpired && costly,
              "a pin of {} ended early, with at most {} bytes held: {}", machine.name, *peak, error.what());
