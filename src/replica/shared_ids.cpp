@@ -181,6 +181,18 @@ std::vector<std::string> SharedIds::newest(const IdRange& range, Version up_to, 
   return found;
 }
 
+std::vector<std::string> SharedIds::oldest(const IdMark& after, Version up_to, size_t most_bytes) const {
+  const std::lock_guard lock(mutex_);
+  std::vector<std::string> found;
+  size_t bytes = 0;
+  for (const auto& [mark, batch] : std::ranges::subrange(batches_.upper_bound(after), batches_.end())) {
+    bytes += record_bytes(batch.size());
+    if (IdBatch::head_of(batch).first > up_to || (bytes > most_bytes && !found.empty())) break;
+    found.push_back(batch);
+  }
+  return found;
+}
+
 IdRange SharedIds::beyond() const {
   const std::lock_guard lock(mutex_);
   return {batches_.empty() ? IdMark() : batches_.rbegin()->first};

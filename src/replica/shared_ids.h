@@ -41,10 +41,13 @@ class SharedIds {
 
   // The newest in the range that begin at or before `up_to` and fit `most_bytes`, or one alone. Oldest first.
   [[nodiscard]] std::vector<std::string> newest(const IdRange& range, Version up_to, size_t most_bytes) const;
+  // Likewise, the oldest after that mark.
+  [[nodiscard]] std::vector<std::string> oldest(const IdMark& after, Version up_to, size_t most_bytes) const;
   // Whatever may come after the newest.
   [[nodiscard]] IdRange beyond() const;
   // The newest range that is missing, ends before that mark, and is worth fetching.
   [[nodiscard]] std::optional<IdRange> gap_before(const IdMark& mark) const;
+  [[nodiscard]] bool has_gap() const { return gap_before(IdRange().before).has_value(); }
 
  private:
   void load();

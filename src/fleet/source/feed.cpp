@@ -19,7 +19,8 @@ constexpr uint64_t kMostChunksWaitedFor = 2400;
 }  // namespace
 
 Feed::Feed(const FleetContext& context, Link& link, Spools& spools, std::shared_ptr<StepChain> chain,
-           const StepChain& live, Duration spacing, const Hello& hello, std::function<void(Instant)> wake)
+           const StepChain& live, Duration spacing, const Hello& hello, std::function<bool()> confirming,
+ std::function<void(Instant)> wake)
     : context_(context),
       link_(link),
       spools_(spools),
@@ -31,7 +32,7 @@ Feed::Feed(const FleetContext& context, Link& link, Spools& spools, std::shared_
       name_(printable(hello.follower.row.name)),
       wake_(std::move(wake)),
       flow_(context.tuning, hello.max_bytes_per_second, from_millis(hello.follower.round_trip_ms)),
-      ids_(context, link, flow_, hello) {
+      ids_(context, link, flow_, hello, std::move(confirming)) {
   take(hello.follower);
 }
 
@@ -120,7 +121,7 @@ bool Feed::send_next() {
   const bool busy = unapplied_.empty() ? !flow_.keeps_up(context_.now())
                                        : unapplied_.size() > 1 && unapplied_.at(1).end <= flow_.received();
   if (busy && reads_its_disk()) return false;
-  if (!want_ && send_step()) return true;
+  if (const LiveStep* step = want_ ? nullptr : next_step()) return send_step(*step);
   if (!flow_.keeps_up(context_.now())) return false;
   return want_ ? send_first() : send_body(std::nullopt);
 }
@@ -132,7 +133,7 @@ void Feed::pass_steps() {
   if (chain_->pace() != Duration::zero() || spacing_ != Duration::zero() || flow_.capped()) return;
   for (const LiveStep* step = nullptr;
        (step = chain_->step_after(steps_sent_)) != nullptr && link_takes_more();) {
-    ids_.send_up_to(step->target.version());
+    if (!ids_.send_up_to(step->target.version())) return;
     link_.send(encode_frame(StepToPass{*step->target.lineage, std::get<Step>(decode_frame(*step->frame))}));
     steps_sent_ = step->target.version();
   }
@@ -170,18 +171,22 @@ bool Feed::send_first() {
   return true;
 }
 
-bool Feed::send_step() {
-  if (!position_ || spacing_ != Duration::zero()) return false;
+const LiveStep* Feed::next_step() {
+  if (!position_ || spacing_ != Duration::zero()) return nullptr;
   const LiveStep* step = chain_->step_from(position_->point());
-  if (step == nullptr || !(chain_->in_reach(*step) || prefers_steps_from(*step))) return false;
+  if (step == nullptr || !(chain_->in_reach(*step) || prefers_steps_from(*step))) return nullptr;
   // A step goes out whole, and a body in pieces.
-  if (!flow_.cap_allows(step->frame->size(), std::max<Duration>(chain_->pace(), kLongestBurst))) return false;
-  const Digest& lineage = step->target.header.lineage_hash;
+  if (!flow_.cap_allows(step->frame->size(), std::max<Duration>(chain_->pace(), kLongestBurst))) return nullptr;
+  return step;
+}
+
+bool Feed::send_step(const LiveStep& step) {
+  if (!ids_.send_up_to(step.target.version())) return false;
+  const Digest& lineage = step.target.header.lineage_hash;
   if (std::exchange(lineage_sent_, lineage) != lineage)
-    link_.send(encode_frame(NewLineage{*step->target.lineage}));
-  ids_.send_up_to(step->target.version());
-  send_data(step->frame);
-  position_ = step->target;
+    link_.send(encode_frame(NewLineage{*step.target.lineage}));
+  send_data(step.frame);
+  position_ = step.target;
   steps_sent_ = std::max(steps_sent_, position_->version());
   return true;
 }
@@ -261,6 +266,7 @@ void Feed::start_body(std::shared_ptr<Body> body, BodyStart start) {
 }
 
 bool Feed::send_piece() {
+  if (!ids_.send_up_to(sending_->body().target().version())) return false;
   // A chunk that has begun is sent whole, since only whole chunks are applied.
   if (sending_->between_chunks() &&
       (!flow_.window_open(context_.tuning.window_bytes) || yields_to_own_steps()))

@@ -16,9 +16,10 @@ namespace tidemark {
 class Feed {
  public:
   // `spacing` is the least time between bodies, for a pace that has no chain of its own.
-  // `live` is the chain without a pace. `wake` has pump() called at the given time.
+  // `live` is the chain without a pace. `wake` has pump() called at the given time. `confirming` is as in IdFeed.
   Feed(const FleetContext& context, Link& link, Spools& spools, std::shared_ptr<StepChain> chain,
-       const StepChain& live, Duration spacing, const Hello& hello, std::function<void(Instant)> wake);
+       const StepChain& live, Duration spacing, const Hello& hello, std::function<bool()> confirming,
+ std::function<void(Instant)> wake);
   Feed(const Feed&) = delete;
 
   void take(Ask ask);
@@ -46,10 +47,12 @@ class Feed {
     uint64_t end = 0;  // in the flow's count
   };
 
+  // Null if a body must go instead.
+  const LiveStep* next_step();
   // Each returns whether it sent anything.
   bool send_next();
   bool send_first();
-  bool send_step();
+  bool send_step(const LiveStep& step);
   // `floors` are those of a body that must be made for this follower alone.
   bool send_body(const std::optional<Floors>& floors);
   bool send_piece();

@@ -12,15 +12,19 @@ constexpr size_t kShareOfCap = 8;
 // Of TLS and TCP, so that even an empty frame says something of the link.
 constexpr size_t kFrameOverhead = 64;
 constexpr Duration kLongestDelay = std::chrono::seconds(1);  // that ids should add to the data behind them
+// For this long after a wait has run out, the data goes without one.
+constexpr Duration kSlowSpell = std::chrono::seconds(30);
 
 }  // namespace
 
-IdFeed::IdFeed(const FleetContext& context, Link& link, Flow& flow, const Hello& hello)
+IdFeed::IdFeed(const FleetContext& context, Link& link, Flow& flow, const Hello& hello,
+               std::function<bool()> confirming)
     : context_(context),
       link_(link),
       flow_(flow),
       paced_(hello.pace_ms != 0),
       cap_(hello.max_bytes_per_second),
+      confirming_(std::move(confirming)),
       sent_{hello.follower.row.version, UINT64_MAX} {}
 
 size_t IdFeed::rate() const {
@@ -32,10 +36,38 @@ bool IdFeed::may_send() const {
   return link_.protocol() >= 3 && context_.now() >= next_send_ && (in_flight_.empty() || bytes_ < window_);
 }
 
-void IdFeed::send_up_to(Version version) {
+bool IdFeed::send_up_to(Version version) {
+  if (send_in_order(version)) return false;
+  send_newest(version);
+  return true;
+}
+
+bool IdFeed::send_in_order(Version version) {
+  const Instant now = context_.now();
+  if (link_.protocol() < 3 || rate() != SIZE_MAX || now < slow_until_ || !confirming_()) {
+    wait_.reset();
+    return false;
+  }
+  for (;;) {
+    auto batches = context_.replica.shared_ids().oldest(sent_, version, std::min(kAheadBytes, room()));
+    if (batches.empty()) {
+      if (wait_ && version >= wait_->version) wait_.reset();
+      return false;
+    }
+    if (!may_send()) break;
+    sent_ = IdBatch::head_of(batches.back()).mark;
+    send({.batches = std::move(batches)});
+  }
+  if (!wait_) wait_ = Wait{now, version};
+  if (now - wait_->since < kLongestDelay + 4 * flow_.round_trip()) return true;
+  wait_.reset();
+  slow_until_ = now + kSlowSpell;
+  return false;
+}
+
+void IdFeed::send_newest(Version version) {
   const auto newest = [&](const IdRange& range, size_t most) {
-    const size_t room = window_ - std::min(window_, bytes_);
-    return context_.replica.shared_ids().newest(range, version, std::min({most, room, rate()}));
+    return context_.replica.shared_ids().newest(range, version, std::min({most, room(), rate()}));
   };
   if (!may_send()) return;
   if (auto batches = newest({.after = sent_}, kAheadBytes); !batches.empty()) {

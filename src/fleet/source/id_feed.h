@@ -1,5 +1,6 @@
 // The shared commit ids that a source sends to one follower. The newest go ahead of each step or body, since
 // those are the ones that clients resend if the primary dies. The follower asks for any that were left out.
+// Where commits wait for followers, the data waits for all of its ids, unless the link is too slow for them.
 #pragma once
 
 #include "fleet/source/flow.h"
@@ -8,10 +9,13 @@ namespace tidemark {
 
 class IdFeed {
  public:
-  IdFeed(const FleetContext& context, Link& link, Flow& flow, const Hello& hello);
+  // `confirming` says whether the primary waits for followers to hold its versions.
+  IdFeed(const FleetContext& context, Link& link, Flow& flow, const Hello& hello,
+         std::function<bool()> confirming);
 
-  // Before a transfer to that version, and while the follower stays there.
-  void send_up_to(Version version);
+  // Before a transfer to that version, and while the follower stays there. If it returns false, the transfer
+  // must wait for the next IdAck.
+  bool send_up_to(Version version);
   void take(const IdRequest& request);
   void take(const IdAck& ack);
 
@@ -22,6 +26,15 @@ class IdFeed {
     size_t bytes_with_earlier = 0;
   };
 
+  struct Wait {
+    Instant since;
+    Version version = 0;
+  };
+
+  // Sends them oldest first, and returns whether the transfer should wait for more.
+  bool send_in_order(Version version);
+  void send_newest(Version version);
+  [[nodiscard]] size_t room() const { return window_ - std::min(window_, bytes_); }
   // What ids may take of the link each second, or SIZE_MAX.
   [[nodiscard]] size_t rate() const;
   [[nodiscard]] bool may_send() const;
@@ -33,6 +46,9 @@ class IdFeed {
   Flow& flow_;
   const bool paced_;
   const uint64_t cap_;
+  const std::function<bool()> confirming_;
+  std::optional<Wait> wait_;
+  Instant slow_until_;
   IdMark sent_;
   std::optional<IdRequest> request_;
   Instant next_send_;

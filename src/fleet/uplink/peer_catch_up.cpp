@@ -10,6 +10,8 @@ namespace tidemark {
 namespace {
 
 constexpr unsigned kMaxFailures = 3;
+// No node may have them.
+constexpr unsigned kMostAskedForIds = 3;
 
 bool is_ahead(const Position& peer, const std::optional<Position>& own) {
   const Relation relation = own ? relate(*own, peer) : Relation::kAncestor;
@@ -105,7 +107,7 @@ void PeerCatchUp::tick() {
     ids_until_ = ids_until_.value_or(context_.now() + patience_ / 2);
     if (context_.now() < ids_until_) return call_->send(Ping{});
   }
-  while (!peers_.empty() && !is_ahead(peers_.back().position, own)) next_peer();
+  while (!peers_.empty() && !is_ahead(peers_.back().position, own) && !asks_for_ids(own)) next_peer();
   if (peers_.empty()) return std::exchange(done_, nullptr)();
   const Instant now = context_.now();
   if (!call_) {
@@ -119,6 +121,14 @@ void PeerCatchUp::tick() {
     call_->send(Ping{});
     receiver_.acknowledge();
   }
+}
+
+bool PeerCatchUp::asks_for_ids(const std::optional<Position>& own) {
+  if (welcomed_ || !own || peers_.back().position.point() != own->point() ||
+      !context_.replica.shared_ids().has_gap())
+    return false;
+  if (call_) return context_.now() < deadline_ - patience_ / 2;
+  return ++asked_for_ids_ <= kMostAskedForIds;
 }
 
 void PeerCatchUp::ask() {
