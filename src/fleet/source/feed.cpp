@@ -181,7 +181,7 @@ const LiveStep* Feed::next_step() {
 }
 
 bool Feed::send_step(const LiveStep& step) {
-  if (!ids_.send_up_to(step.target.version())) return false;
+  if (!ids_.send_up_to(step.target.version())) return wait_for_body();
   const Digest& lineage = step.target.header.lineage_hash;
   if (std::exchange(lineage_sent_, lineage) != lineage)
     link_.send(encode_frame(NewLineage{*step.target.lineage}));
@@ -266,7 +266,7 @@ void Feed::start_body(std::shared_ptr<Body> body, BodyStart start) {
 }
 
 bool Feed::send_piece() {
-  if (!ids_.send_up_to(sending_->body().target().version())) return false;
+  if (!ids_.send_up_to(sending_->body().target().version())) return wait_for_body();
   // A chunk that has begun is sent whole, since only whole chunks are applied.
   if (sending_->between_chunks() &&
       (!flow_.window_open(context_.tuning.window_bytes) || yields_to_own_steps()))

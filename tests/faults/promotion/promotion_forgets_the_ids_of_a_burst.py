@@ -1,6 +1,7 @@
-"""Under --sync-followers 1, on loopback, a client pipelines 20,000 commits with an ID and no SINCE, and all are
-acknowledged. Then the primary is lost, and its follower is promoted without --force. Every resend must get its
-first answer. CONTROL=1 loses the primary 3 s later. With DELAY=0.02 and COUNT=2000, the link has that round trip.
+"""Under --sync-followers 1, on loopback, a client pipelines 20,000 commits with an ID and no SINCE, and all
+are acknowledged. Then the primary is lost, and its follower is promoted without --force. Every resend must
+get its first answer. CONTROL=1 loses the primary 3 s later. With DELAY=0.02 and COUNT=2000, the link has
+that round trip.
 """
 import os
 import threading
