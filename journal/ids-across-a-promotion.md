@@ -28,7 +28,7 @@ the full rate, and an hour or more at a few a second, where each batch has one I
 A primary takes from its file, at each start, those whose epoch and version are in its history. That one rule covers a promotion, a restore,
 a mended log and a damaged `ids.*`. An ID that arrived without its version is left out, so its commit runs again, as it must.
 
-The log does not record which IDs had a `SINCE`. After a crash the primary shares the last 4,096 of its replay, which covers those that no seal had reached.
+The log does not record which IDs had a `SINCE`. After a crash the primary shares the last 131,072 of its replay, which covers those that no seal had reached.
 
 ## What has no fix
 

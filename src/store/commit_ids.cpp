@@ -13,8 +13,8 @@ constexpr size_t kRecordHeadBytes = sizeof kFormat + sizeof(Version);
 constexpr size_t kMostUnsavedBytes = size_t{5} << 20;
 
 // The log does not say which ids had a SINCE. Of those that a replay finds, only the last can have missed the
-// seal that shares them.
-constexpr size_t kMostListedUntaken = 4096;
+// seal that shares them, but a pipeline can fit tens of thousands between two seals.
+constexpr size_t kMostListedUntaken = size_t{1} << 17;
 
 struct FirstEntry {
   CommitId id;

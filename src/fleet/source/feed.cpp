@@ -20,7 +20,7 @@ constexpr uint64_t kMostChunksWaitedFor = 2400;
 
 Feed::Feed(const FleetContext& context, Link& link, Spools& spools, std::shared_ptr<StepChain> chain,
            const StepChain& live, Duration spacing, const Hello& hello, std::function<bool()> confirming,
- std::function<void(Instant)> wake)
+           std::function<void(Instant)> wake)
     : context_(context),
       link_(link),
       spools_(spools),
@@ -176,7 +176,8 @@ const LiveStep* Feed::next_step() {
   const LiveStep* step = chain_->step_from(position_->point());
   if (step == nullptr || !(chain_->in_reach(*step) || prefers_steps_from(*step))) return nullptr;
   // A step goes out whole, and a body in pieces.
-  if (!flow_.cap_allows(step->frame->size(), std::max<Duration>(chain_->pace(), kLongestBurst))) return nullptr;
+  if (!flow_.cap_allows(step->frame->size(), std::max<Duration>(chain_->pace(), kLongestBurst)))
+    return nullptr;
   return step;
 }
 

@@ -16,10 +16,11 @@ namespace tidemark {
 class Feed {
  public:
   // `spacing` is the least time between bodies, for a pace that has no chain of its own.
-  // `live` is the chain without a pace. `wake` has pump() called at the given time. `confirming` is as in IdFeed.
+  // `live` is the chain without a pace. `wake` has pump() called at the given time. `confirming` is as in
+  // IdFeed.
   Feed(const FleetContext& context, Link& link, Spools& spools, std::shared_ptr<StepChain> chain,
        const StepChain& live, Duration spacing, const Hello& hello, std::function<bool()> confirming,
- std::function<void(Instant)> wake);
+       std::function<void(Instant)> wake);
   Feed(const Feed&) = delete;
 
   void take(Ask ask);

@@ -25,6 +25,7 @@ IdFeed::IdFeed(const FleetContext& context, Link& link, Flow& flow, const Hello&
       paced_(hello.pace_ms != 0),
       cap_(hello.max_bytes_per_second),
       confirming_(std::move(confirming)),
+      longest_wait_(kLongestDelay + 4 * flow.round_trip()),
       sent_{hello.follower.row.version, UINT64_MAX} {}
 
 size_t IdFeed::rate() const {
@@ -59,7 +60,7 @@ bool IdFeed::send_in_order(Version version) {
     send({.batches = std::move(batches)});
   }
   if (!wait_) wait_ = Wait{now, version};
-  if (now - wait_->since < kLongestDelay + 4 * flow_.round_trip()) return true;
+  if (now - wait_->since < longest_wait_) return true;
   wait_.reset();
   slow_until_ = now + kSlowSpell;
   return false;

@@ -47,6 +47,7 @@ class IdFeed {
   const bool paced_;
   const uint64_t cap_;
   const std::function<bool()> confirming_;
+  const Duration longest_wait_;  // by the first round trip, since the ids themselves lengthen later ones
   std::optional<Wait> wait_;
   Instant slow_until_;
   IdMark sent_;
