@@ -222,7 +222,7 @@ bool Committer::try_commit(std::span<const Commit> commits, uint64_t time_ms,
   record.clear();
   size_t bytes = 0;
   for (const Commit& commit : commits) bytes += commit.encoded().size() + sizeof(CommitId) + 8;
-  record.reserve(bytes + 32);
+  record.reserve(bytes + 32 + Log::kFramingBytes);
   put_fixed(record, Record::kCommits);
   put_fixed(record, label.version + 1);
   put_fixed(record, time_ms);
@@ -282,7 +282,7 @@ bool Committer::try_commit(std::span<const Commit> commits, uint64_t time_ms,
   if (shared && !edit_in_parallel(file_, change, editor, shared_edits, threads, [this] { tip_.collect(); }))
     return false;
   require_forward(tip_.snapshot()->label(), label);
-  log_.append(record);
+  log_.append_taking(record);
   if (committed) label.commit_time_ms = time_ms;
   ids_.remember(new_ids);
   tip_.advance_only(change, editor.root(), label);

@@ -107,5 +107,16 @@ TEST(FullDisk, TriesAgainIfItWasOfferedLessThanTheNewest) {
   EXPECT_FALSE(disk.time_to_try(true, 29, start + 1h));
 }
 
+TEST(FullDisk, RepeatsATryThatEarlierPartsHaveStopped) {
+  FullDisk disk;
+  const Instant start = Instant() + 1h;
+  EXPECT_FALSE(disk.time_to_try(true, 29, start));
+  EXPECT_TRUE(disk.time_to_try(true, 29, start + 1h));
+  EXPECT_FALSE(disk.time_to_try(true, 29, start + 1h + 1s, Obstacle::kEarlierParts));
+  EXPECT_TRUE(disk.time_to_try(true, 29, start + 1h + 1s, Obstacle::kYieldingParts));
+  EXPECT_TRUE(disk.time_to_try(true, 29, start + 2h, Obstacle::kEarlierParts));
+  EXPECT_FALSE(disk.time_to_try(true, 29, start + 3h, Obstacle::kOwnSize));
+}
+
 }  // namespace
 }  // namespace tidemark

@@ -1,5 +1,6 @@
 // When a follower whose disk is full tries a newer version, which may be smaller. A try costs its link a
-// window of bytes, so it waits about as long as it has been full already.
+// window of bytes, so it waits about as long as it has been full already. A try that was stopped by the
+// pages of earlier ones says nothing of its version, and is repeated.
 #pragma once
 
 #include <algorithm>
@@ -7,17 +8,19 @@
 
 #include "io/environment.h"
 #include "page/ref.h"
+#include "replica/follower/follower.h"
 
 namespace tidemark {
 
 class FullDisk {
  public:
   // Call it at every tick. `newest` is the latest version that it has heard of, or 0.
-  bool time_to_try(bool full, Version newest, Instant now) {
+  bool time_to_try(bool full, Version newest, Instant now, Obstacle obstacle = Obstacle::kOwnSize) {
     if (!full) *this = {};
     if (full && !full_since_) full_since_ = tried_at_ = now;
-    if (!full || newest <= tried_) return false;
-    if (now - tried_at_ < std::clamp(tried_at_ - *full_since_, kLeastWait, kLongestWait)) return false;
+    if (!full || (newest <= tried_ && (obstacle == Obstacle::kOwnSize || newest == 0))) return false;
+    const Duration longest = obstacle == Obstacle::kYieldingParts ? kLeastWait : kLongestWait;
+    if (now - tried_at_ < std::clamp(tried_at_ - *full_since_, kLeastWait, longest)) return false;
     tried_at_ = now;
     tried_ = newest;
     return true;

@@ -408,7 +408,7 @@ void Uplink::watch_own_health(const NodeStatus& status) {
   const Instant now = context_.now();
   const FleetTuning& tuning = context_.tuning;
   const bool full = status.state == NodeState::kNoSpace;
-  if (full_disk_.time_to_try(full, newest_above_, now)) {
+  if (full_disk_.time_to_try(full, newest_above_, now, follower_.obstacle())) {
     follower_.make_way();
     // Or it would get the very step that did not fit.
     receiver_.want_fresh();

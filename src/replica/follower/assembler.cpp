@@ -83,6 +83,7 @@ Outcome Assembler::take(const OfferPtr& offer, uint64_t index, ArrivedChunk chun
 }
 
 Outcome Assembler::retry() {
+  if (body_ && body_->pausing) return pause();
   return guarded([&] { return body_ ? advance(*body_) : Outcome{Verdict::kSkipped}; });
 }
 
@@ -119,15 +120,17 @@ size_t Assembler::compose(std::span<const PackedStep> steps) {
 Outcome Assembler::pause() {
   return guarded([&] {
     if (!body_ || body_->complete || build_in_memory(*body_, 0)) return Outcome();
+    body_->pausing = true;
     stage(*body_);
     if (staging()) body_->staged->save();
+    body_->pausing = false;
     return Outcome();
   });
 }
 
 void Assembler::make_way() {
   if (!staging()) return drop_body();
-  way_pages_ = std::max(body_->staged->leading() ? 0 : 2 * way_pages_, 2 * body_->pages + kReservedPages);
+  way_pages_ = std::max(body_->staged->holds_earlier_parts() ? 2 * way_pages_ : 0, 2 * body_->pages + kReservedPages);
   // What came after the last save may be waiting for the room that is not there.
   resume_staging();
   guarded([&] {
@@ -140,6 +143,12 @@ void Assembler::make_way() {
     hold(std::move(body_->staged));
     return Outcome();
   });
+}
+
+Obstacle Assembler::obstacle() const {
+  if (!staging() || !body_->staged->holds_earlier_parts()) return Obstacle::kOwnSize;
+  const uint64_t staged_by_it = body_->all_pages - body_->pages;
+  return staged_by_it > way_pages_ / 4 ? Obstacle::kYieldingParts : Obstacle::kEarlierParts;
 }
 
 std::optional<Outcome> Assembler::refusal_of(const Offer& offer) const {

@@ -34,6 +34,7 @@ class Assembler {
   // After kNoSpace: gives up the body and some room, so that a newer target can be tried. Most of what is
   // staged stays, but twice as much goes each time that it was not enough to get past the rest.
   void make_way();
+  [[nodiscard]] Obstacle obstacle() const;
   // Why the offer cannot be taken, or nothing.
   [[nodiscard]] std::optional<Outcome> refusal_of(const Offer& offer) const;
   [[nodiscard]] Want want() const;
@@ -66,6 +67,7 @@ class Assembler {
     uint64_t all_pages = 0;
     uint32_t permille = 0;
     bool complete = false;
+    bool pausing = false;  // pause() has failed, so retry() repeats that
     bool must_stage = false;  // and the waiting chunks may be packed only
     bool has_file = false;    // of received chunks
     std::unique_ptr<BodyInMemory> in_memory;

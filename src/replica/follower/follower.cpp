@@ -46,11 +46,14 @@ class FollowerEngine final : public Follower, private Applier::Work {
 
   void make_way() override {
     applier_.run_settled([this] {
+      obstacle_ = Obstacle::kOwnSize;
       if (!std::exchange(body_stalled_, false)) return;
       assembler_->make_way();
       retry();
     });
   }
+
+  [[nodiscard]] Obstacle obstacle() const override { return obstacle_; }
 
   void receive(OfferPtr offer, uint64_t index, ArrivedChunk chunk,
                std::move_only_function<void(Outcome)> done, Channel channel) override {
@@ -278,6 +281,7 @@ class FollowerEngine final : public Follower, private Applier::Work {
         break;
       case Verdict::kNoSpace:
         body_stalled_ = true;
+        obstacle_ = assembler_->obstacle();
         stall_.set_full_at(assembler_->staged_pages());
         return stall(Error(Code::kNoSpace, outcome.reason));
       case Verdict::kLocalDamage:
@@ -418,6 +422,7 @@ class FollowerEngine final : public Follower, private Applier::Work {
   std::atomic<uint64_t> deltas_applied_ = 0;
   std::atomic<uint64_t> snapshots_applied_ = 0;
   std::atomic<uint64_t> transfers_refused_ = 0;
+  std::atomic<Obstacle> obstacle_ = Obstacle::kOwnSize;
 
   // For the applier alone.
   std::unique_ptr<Assembler> assembler_;  // null if an empty store could not be made again

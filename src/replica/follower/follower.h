@@ -28,6 +28,13 @@ enum class Channel : uint8_t { kNetwork, kFile };
 // Only a directory that is being promoted may hold the primary's key.
 enum class Purpose : uint8_t { kFollowing, kPromotion };
 
+// What lay in the way of the body that a full disk has stopped.
+enum class Obstacle : uint8_t {
+  kOwnSize,
+  kEarlierParts,   // staged pages of earlier bodies, which it may supersede
+  kYieldingParts,  // the same, but it has used the room that they last gave back
+};
+
 class Follower : public Replica {
  public:
   // Creates the directory if it is missing. Throws if it cannot be used, or holds another database.
@@ -49,6 +56,8 @@ class Follower : public Replica {
   // On a full disk: gives up the body that does not fit, keeping most of its pages, and takes data again so
   // that a newer target can be tried.
   virtual void make_way() = 0;
+  // kOwnSize after make_way(), until a body is stopped again.
+  [[nodiscard]] virtual Obstacle obstacle() const = 0;
   // While the result is held, chunks from the network are kSkipped. Null if another file has the turn.
   virtual std::shared_ptr<void> reserve_for_file() = 0;
 

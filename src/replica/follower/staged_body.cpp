@@ -29,6 +29,8 @@ uint64_t StagedBody::pages() const { return staging_.staged_bytes() / staging_.p
 
 bool StagedBody::overgrown() const { return pages() > 2 * most_pages_; }
 
+bool StagedBody::has_much_to_free() const { return superseded_ > pages() / kSupersededShare; }
+
 void StagedBody::apply(Bytes chunk, SpareThreads threads) {
   const uint64_t before = pages();
   const size_t ahead = rebuilder_.bodies_ahead();
@@ -46,7 +48,7 @@ void StagedBody::apply(Bytes chunk, SpareThreads threads) {
 }
 
 void StagedBody::save(uint64_t unsaved_bytes) try {
-  if (superseded_ > pages() / kSupersededShare) {
+  if (has_much_to_free()) {
     free_superseded();
     if (const auto moved = staging_.compact(rebuilder_.roots())) {
       rebuilder_.move_roots(*moved);

@@ -38,6 +38,8 @@ class StagedBody {
   [[nodiscard]] uint64_t pages() const;
   // Whether it has got further than all earlier bodies.
   [[nodiscard]] bool leading() const { return rebuilder_.bodies_ahead() == 0; }
+  // Whether earlier bodies' pages take room: it has not reached them, or has passed but not freed them.
+  [[nodiscard]] bool holds_earlier_parts() const { return !leading() || has_much_to_free(); }
   // More pages than the parts of any honest targets could come to.
   [[nodiscard]] bool overgrown() const;
   // As Rebuilder::floors, were this body abandoned now.
@@ -45,6 +47,7 @@ class StagedBody {
 
  private:
   StagedBody(Store& store, ByteReader note);
+  [[nodiscard]] bool has_much_to_free() const;
   void free_superseded();
   [[nodiscard]] std::string note() const;
 
