@@ -1,11 +1,13 @@
-# Large commits take memory beyond the budget (K26, open)
+# Large commits took memory beyond the budget (K26)
 
 - **Found by:** the developer of the server, in [measuring](../client-memory.md).
-- **How it showed:** one commit of 63 MB raises the peak by 317 MB, whatever `--max-buffer-mb` is.
-- **Cause:** the budget counts a request once. The parsed commit, the store's record, the log's record and the new pages are further copies.
-- **Test:** `tests/faults/limits/large_commits_take_memory_beyond_the_budget.py`, expected to fail.
+- **How it showed:** one commit of 63 MB raised the peak by 317 MB, whatever `--max-buffer-mb` was.
+- **Cause:** the budget counts a request once. Beside the parsed commit lay the store's record, the new pages and the log's record, twice, since its last eight bytes outgrew its buffer.
+- **Fix:** the log reserves the whole record (254 MB), and frames one of over 8 MiB in the store's own buffer (190 MB). Its bytes, writes and syncs are the same.
+  The record and the pages are still outside the budget, and [a group's primary](a_groups_large_commits_take_memory_beyond_the_budget.md) makes more copies.
+- **Test:** `tests/faults/limits/large_commits_take_memory_beyond_the_budget.py`, and `Recovery.ReplaysRecordsThatWereTooLargeToBeCopied`.
 
-## What was tried
+## What was tried first
 
 A large request was admitted only if some times its size stayed free, or nothing else was held. With a budget of 512 MB and a cache of 64, these are the MB by
 which the peak passed those two, and how many requests got `NOSPACE`:
@@ -17,4 +19,4 @@ which the peak passed those two, and how many requests got `NOSPACE`:
 | 8 times | 5, none | under, all | under, all | 157, 9 |
 
 It failed. A request of many arguments grows its buffer step by step, so several are let in small and then starve each other, and honest commits are refused
-before the peak falls. A lone commit gains nothing. A real fix would write the log from the request's own bytes, and apply a large commit in parts.
+before the peak falls. A lone commit gains nothing.

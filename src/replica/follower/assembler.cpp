@@ -130,7 +130,8 @@ Outcome Assembler::pause() {
 
 void Assembler::make_way() {
   if (!staging()) return drop_body();
-  way_pages_ = std::max(body_->staged->holds_earlier_parts() ? 2 * way_pages_ : 0, 2 * body_->pages + kReservedPages);
+  way_pages_ =
+      std::max(body_->staged->holds_earlier_parts() ? 2 * way_pages_ : 0, 2 * body_->pages + kReservedPages);
   // What came after the last save may be waiting for the room that is not there.
   resume_staging();
   guarded([&] {

@@ -67,7 +67,7 @@ class Assembler {
     uint64_t all_pages = 0;
     uint32_t permille = 0;
     bool complete = false;
-    bool pausing = false;  // pause() has failed, so retry() repeats that
+    bool pausing = false;     // pause() has failed, so retry() repeats that
     bool must_stage = false;  // and the waiting chunks may be packed only
     bool has_file = false;    // of received chunks
     std::unique_ptr<BodyInMemory> in_memory;
