@@ -29,3 +29,35 @@ Other scripts that put back a copy of a state directory may pass for that same r
 
 The testers' 213 scripts and rigs were compared with their copies in `tests/faults` by syntax tree, and the C files by text. Beyond the scripts above, code was only moved or
 added to: no limit, timing, workload or seed differs.
+
+## A later review
+
+Another reader, who had written none of them either, checked the changes after cc45801 against the manual of 0.2.0. None hides lost data or a wrong answer.
+The cluster's seeds were traced at 6a098f0, since they draw other faults now.
+
+### The product had changed, and the test was right
+
+| Test | Verdict | Now |
+|---|---|---|
+| The model's `forget`, for seed 4101076 | That follower kept its name and address, and 0.2.0 lets such a one count. On real processes it does, and this release waits. | [An open bug](bugs/rebuilt_follower_waits_after_a_damaged_list.md), with a script. |
+| `nospace_takes_many_seconds` (52b60aa) | It had stopped timing a refusal, so a second disk was needed. But 400 MB passed on 0.2.0 in 1 run of 4, and 200 MB in none of 5. And on 200 MB, with a new key for each commit, a refusal took 5.0 s in 2 runs of 3. That is the wait while room is being freed, where 0.2.0 promised half a second and took 6 to 14. | It runs both disks, with the same limit. The changelog lists the 5 s. No script times that wait. |
+
+### The model was wrong, but its excuse too wide
+
+| Change | Why it is right | What else it excused | Now |
+|---|---|---|---|
+| `forget`, for seed 3001986 (18ad40c) | The address differed, and the manual asks for `forget` then. | It went by the primary's rows, so also an address that was lost for no reason. | The machine must have begun without an address, or files must have been damaged or put back. |
+| `UNKNOWN` after an older spare header, seed 3107165 (18ad40c) | 0.2.0 does not start there, and IDs in a log that came from a follower are lost. | One rotten header beside an older one, and a spare that has stopped following checkpoints. | The start must use the spare. `TheSpareHeaderFollowsEachCheckpoint` fails if it is written only once. |
+| The wait for a turn, seed 483077 (1c0816e; 4d85def only formats it) | The manual has turns, and a test of the fleet checks their order. | A follower that hung without a body. | It must have heard from its source in that slice. `AreNoExcuseForAFollowerThatHangsWhileItWaitsForATurn` fails without that. Followers that share a body still count as a turn each. |
+
+### As strict
+
+| Change | Why |
+|---|---|
+| An `ERR` judged as of its reply, seed 4001626 (6a098f0) | The witness's write had been made to fail. Only that code is excused, on that machine. |
+| One new start of a transfer, seed 4003745 (6a098f0) | The follower met injected rot and refused the body. Resuming is promised after a cut or crash. It takes damage and a refusal, works once, and the limit stands. |
+| A pin's end by its node's clock (bb267d5) | The model's deadline is no earlier than the node's (read only). |
+| `slow_resumers_take_turns` (ea7c656) | A shorter watch of a new script. It still fails, and its control passes. |
+| `PagesThatLeaveTheMemoryShareTheBudgetWithChunks` (1fcafcb) | Spills moved to another limit, and it checks that one (read only). |
+
+The other changes add cases or reformat.

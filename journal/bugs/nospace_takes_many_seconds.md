@@ -5,4 +5,4 @@
 - **Cause.** The wait was 500 polls, and each repeated a write that ext4 is slow to refuse.
 - **Fix.** The wait goes by the clock. See [one room](../one-room.md).
 - **Test.** `tests/faults/full-disks/nospace_takes_many_seconds.py`. Its first disk of 200 MB came to get checkpoints during the load, whose free
-  segments then took the timed commits. It now has 400 MB and goes on until three refusals: 0.5 s, and 21.5 s on 0.2.0.
+  segments then took the timed commits. So a second one has 400 MB, and goes on until three refusals: 0.5 s, and 11 to 21 s on 0.2.0.

@@ -146,6 +146,29 @@ TEST_F(Regression, NoResendAppliesTwiceAfterAStartFromAnOlderSpareHeader) {
   EXPECT_EQ(cluster.version(primary), version);
 }
 
+// The seeded runs excuse a spare of any age, and so cannot tell that it has stopped following.
+TEST_F(Regression, TheSpareHeaderFollowsEachCheckpoint) {
+  Cluster& cluster = begin();
+  Machine& primary = cluster.primary();
+  LogOffset earlier = 0;
+  for (int each = 0; each < 3; ++each) {
+    cluster.writer.load(0.8);
+    converge();
+    const uint64_t checkpoints = primary.status().store.checkpoints;
+    ASSERT_TRUE(cluster.run_until([&] { return primary.status().store.checkpoints > checkpoints; }, 1min));
+    cluster.run_for(settings.replica.note_interval + 500ms);
+
+    SimDisk copy;
+    copy.copy_tree(primary.disk, "/", "/");
+    const LogOffset start = replay_start(copy, kDataDirectory, kStateDirectory).value().offset;
+    EXPECT_GT(start, std::exchange(earlier, start));
+    for (const char* header : {"header.0", "header.1"}) copy.ruin(kDataDirectory / header, 20);
+    const ReplayStart spare = replay_start(copy, kDataDirectory, kStateDirectory).value();
+    EXPECT_TRUE(spare.by_spare);
+    EXPECT_EQ(spare.offset, start);
+  }
+}
+
 // The primary sees the same whether the machine was rebuilt, or still has its data and is out of reach.
 class MovedNamesake : public Scenario {
  protected:
@@ -220,6 +243,21 @@ TEST_F(LongStalls, AreNoExcuseForAFollowerThatStandsStillWhileAnotherGains) {
   Cluster& cluster = fall_behind();
   cluster.scheduler.after(15s, [&] { cluster.follower().pause_for(30s); });
   EXPECT_FALSE(cluster.converge_under_stalls(2min));
+  EXPECT_EQ(cluster.tally[kEnded], 0);
+}
+
+TEST_F(LongStalls, AreNoExcuseForAFollowerThatHangsWhileItWaitsForATurn) {
+  settings.followers = 2;
+  settings.fleet.max_encoders = 1;
+  Cluster& cluster = fall_behind();
+  Machine& hung = cluster.follower();
+  const auto is_queued = [&] {
+    const NodeStatus status = hung.status();
+    return !status.source.empty() && status.transfer.kind == TransferKind::kNone;
+  };
+  ASSERT_TRUE(cluster.run_until(is_queued));
+  hung.pause_for(70s);
+  cluster.converge_under_stalls(2min);
   EXPECT_EQ(cluster.tally[kEnded], 0);
 }
 

@@ -12,6 +12,8 @@ using namespace std::chrono_literals;
 
 namespace {
 
+constexpr Duration kSlice = 10s;  // of a wait under stalls
+
 void raise_held_peaks(Machine& machine) {
   std::erase_if(machine.held_peaks, [](const auto& peak) { return peak.expired(); });
   if (machine.held_peaks.empty()) return;
@@ -228,7 +230,6 @@ bool Cluster::run_under_stalls_until(const std::function<bool()>& done, Duration
 // suits every size. They end only if each follower has gained ground in every ten seconds up to half the
 // limit. One that hangs under them, or keeps starting over, meets them to the end.
 bool Cluster::wait_under_stalls(const std::function<bool(Duration)>& wait, Duration limit) {
-  constexpr Duration kSlice = 10s;
   Furthest furthest;
   bool steady = true;
   for (Duration spent{}; spent < limit; spent += kSlice) {
@@ -267,7 +268,9 @@ bool Cluster::each_gained_since(Furthest& furthest) {
       if (status.transfer.kind != TransferKind::kNone) ++turns_taken[status.source];
     } else if (version(machine) != version(primary())) {
       waiting_for[machine.address()] = status.source;
-      if (status.transfer.kind == TransferKind::kNone) without_body.insert(machine.address());
+      // One that hangs, or has lost its link, is in no queue.
+      const bool linked = !status.source.empty() && 1ms * status.last_contact_ms < kSlice;
+      if (linked && status.transfer.kind == TransferKind::kNone) without_body.insert(machine.address());
     }
   }
   const auto served = [&](const auto& waiter) {

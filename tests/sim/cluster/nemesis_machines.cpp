@@ -187,7 +187,8 @@ void Nemesis::damage_any_file(Machine& machine) {
     corrects&& offset % 4 != 0 ? machine.disk.ruin(file, offset) : machine.disk.rot(file, offset);
   }
   // The spare header is from an earlier checkpoint, whose log the last one has let go of.
-  if (const auto now = start(); machine.is_primary && now && now < start_before) {
+  if (const auto now = start();
+      machine.is_primary && now && start_before && now->by_spare && now->offset < start_before->offset) {
     cluster_.note("starts from an older spare header", machine.name);
     cluster_.auditor.log_harmed();
   }

@@ -1,5 +1,7 @@
 #include "sim/cluster/operator.h"
 
+#include <ranges>
+
 #include "replica/offline/offline.h"
 
 namespace tidemark::sim {
@@ -47,6 +49,14 @@ std::optional<std::string> download(Cluster& cluster, Machine& from,
   }
   from.download.reset();
   return file;
+}
+
+// By what was done to the fleet, since the primary's own rows would also excuse an address lost for no reason.
+bool may_lack_address(const Cluster& cluster, const std::string& name) {
+  const auto began_without = cluster.machines | std::views::drop(cluster.settings.relays + 1);
+  const auto happened = [&](const char* fault) { return cluster.tally.contains(fault); };
+  return std::ranges::count(began_without, name, &Machine::name) > 0 ||
+         std::ranges::any_of(std::array{"rotten files", "spells of failed reads", "old disks"}, happened);
 }
 
 }  // namespace
@@ -151,7 +161,7 @@ bool forget_moved_followers(Cluster& cluster) {
     const bool moved = std::ranges::any_of(rows, [&](const FollowerRow& row) {
       return row.state != NodeState::kAbsent && row.name == old.name && row.relay != old.relay;
     });
-    if (old.state != NodeState::kAbsent || !moved) continue;
+    if (old.state != NodeState::kAbsent || !moved || !may_lack_address(cluster, old.name)) continue;
     cluster.note("moved followers forgotten", old.name);
     const auto forget = [&](auto done) {
       primary.node()->forget_follower(fmt::format("{:016x}", old.id), std::move(done));

@@ -35,12 +35,12 @@ Version saved_version(const SimDisk& disk, const Path& directory) {
   return recover_manifest(copy, health, "/copy").label.version;
 }
 
-std::optional<LogOffset> replay_start(const SimDisk& disk, const Path& directory,
+std::optional<ReplayStart> replay_start(const SimDisk& disk, const Path& directory,
                                       const Path& state_directory) try {
   SimDisk copy;
   copy.copy_tree(disk, "/", "/");
-  mend_manifest(copy, directory, spare_header_in(copy, state_directory));
-  return read_manifest(copy, directory).log_start;
+  const bool by_spare = mend_manifest(copy, directory, spare_header_in(copy, state_directory));
+  return ReplayStart{read_manifest(copy, directory).log_start, by_spare};
 } catch (const Error&) {
   return std::nullopt;
 }

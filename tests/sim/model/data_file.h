@@ -12,8 +12,12 @@ namespace tidemark::sim {
 uint64_t draw_stored_byte(const SimDisk& disk, const Path& directory, SeededRandom& random);
 // Of the header that a start would use.
 Version saved_version(const SimDisk& disk, const Path& directory);
-// Where the replay of a start would begin, by the spare header if it needs that. Nothing if it cannot start.
-std::optional<LogOffset> replay_start(const SimDisk& disk, const Path& directory,
+struct ReplayStart {
+  LogOffset offset = 0;
+  bool by_spare = false;  // since neither header is whole
+};
+// Where the replay of a start would begin. Nothing if it cannot start.
+std::optional<ReplayStart> replay_start(const SimDisk& disk, const Path& directory,
                                       const Path& state_directory);
 // Empty if there is none.
 Path spare_header_in(const SimDisk& disk, const Path& state_directory);
