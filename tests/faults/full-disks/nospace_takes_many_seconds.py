@@ -2,8 +2,8 @@
 
 It loads 13 MB onto an ext4 image of its own. Something else takes all but two blocks of the disk, and the
 primary is killed and started again. On 200 MB three commits are timed, which the room that checkpoints have
-freed may take. 400 MB need no checkpoint meanwhile, and there it goes on until three refusals. CONTROL=1 leaves
-no block at all, so that writes fail at once. Needs root, for the mount.
+freed may take. 400 MB need no checkpoint meanwhile, and there it goes on until three refusals. CONTROL=1
+leaves no block at all, so that writes fail at once. Needs root, for the mount.
 """
 import os
 import sys

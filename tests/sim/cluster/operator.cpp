@@ -51,7 +51,8 @@ std::optional<std::string> download(Cluster& cluster, Machine& from,
   return file;
 }
 
-// By what was done to the fleet, since the primary's own rows would also excuse an address lost for no reason.
+// By what was done to the fleet, since the primary's own rows would also excuse an address lost for no
+// reason.
 bool may_lack_address(const Cluster& cluster, const std::string& name) {
   const auto began_without = cluster.machines | std::views::drop(cluster.settings.relays + 1);
   const auto happened = [&](const char* fault) { return cluster.tally.contains(fault); };

@@ -36,7 +36,7 @@ Version saved_version(const SimDisk& disk, const Path& directory) {
 }
 
 std::optional<ReplayStart> replay_start(const SimDisk& disk, const Path& directory,
-                                      const Path& state_directory) try {
+                                        const Path& state_directory) try {
   SimDisk copy;
   copy.copy_tree(disk, "/", "/");
   const bool by_spare = mend_manifest(copy, directory, spare_header_in(copy, state_directory));

@@ -18,7 +18,7 @@ struct ReplayStart {
 };
 // Where the replay of a start would begin. Nothing if it cannot start.
 std::optional<ReplayStart> replay_start(const SimDisk& disk, const Path& directory,
-                                      const Path& state_directory);
+                                        const Path& state_directory);
 // Empty if there is none.
 Path spare_header_in(const SimDisk& disk, const Path& state_directory);
 // Counts the patches and dictionaries of the saved tree, as far as it can be read.
