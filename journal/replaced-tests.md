@@ -40,7 +40,7 @@ The cluster's seeds were traced at 6a098f0, since they draw other faults now.
 | Test | Verdict | Now |
 |---|---|---|
 | The model's `forget`, for seed 4101076 | That follower kept its name and address, and 0.2.0 lets such a one count. On real processes it does, and this release waits. | [An open bug](bugs/rebuilt_follower_waits_after_a_damaged_list.md), with a script. |
-| `nospace_takes_many_seconds` (52b60aa) | It had stopped timing a refusal, so a second disk was needed. But 400 MB passed on 0.2.0 in 1 run of 4, and 200 MB in none of 4. And on 200 MB, with a new key for each commit, a refusal took 5.0 s in 2 runs of 3. That is the wait while room is being freed, where 0.2.0 promised half a second and took 6 to 14. | It runs both disks, with the same limit. The changelog lists the 5 s. No script times that wait. |
+| `nospace_takes_many_seconds` (52b60aa) | It had stopped timing a refusal, so a second disk was needed. But 400 MB passed on 0.2.0 in 1 run of 4, and 200 MB in none of 4. And on 200 MB, with a new key for each commit, a refusal took 5.0 s in 2 runs of 3. That is the wait while room is being freed, where 0.2.0 promised half a second and took 6 to 14. | The first script is back unchanged, and 400 MB is a second one. The changelog lists the 5 s. No script times that wait. |
 
 ### The model was wrong, but its excuse too wide
 

@@ -1,9 +1,8 @@
 """On a full ext4 disk a commit waits many seconds for its NOSPACE, where the manual says half a second.
 
 It loads 13 MB onto an ext4 image of its own. Something else takes all but two blocks of the disk, and the
-primary is killed and started again. On 200 MB three commits are timed, which the room that checkpoints have
-freed may take. 400 MB need no checkpoint meanwhile, and there it goes on until three refusals. CONTROL=1
-leaves no block at all, so that writes fail at once. Needs root, for the mount.
+primary is killed and started again. Three commits are timed. CONTROL=1 leaves no block at all, so that writes
+fail at once. Needs root, for the mount.
 """
 import os
 import sys
@@ -11,49 +10,34 @@ import sys
 if not os.environ.get("OWN_MOUNTS"):
     os.execvpe("unshare", ["unshare", "-m", sys.executable, *sys.argv], {**os.environ, "OWN_MOUNTS": "1"})
 import atexit
-import itertools
 import random
 import subprocess
 import time
 
 from rig import NODES, TMP, Client, Node, finish
 
+disk = f"{TMP}/disk"
+os.mkdir(disk)
+subprocess.run(
+    f"truncate -s 200M {disk}.img && mkfs.ext4 -q -b 4096 -m 0 {disk}.img && mount -o loop {disk}.img {disk}",
+    shell=True,
+    check=True,
+)
+atexit.register(lambda: ([n.kill() for n in NODES], subprocess.run(["umount", "-l", disk])))
 
-def time_commits(mb):
-    """Yields the wait and the reply of one commit after another."""
-    disk = f"{TMP}/disk{mb}"
-    os.mkdir(disk)
-    subprocess.run(
-        f"truncate -s {mb}M {disk}.img && mkfs.ext4 -q -b 4096 -m 0 {disk}.img"
-        f" && mount -o loop {disk}.img {disk}",
-        shell=True,
-        check=True,
-    )
-    atexit.register(lambda: ([n.kill() for n in NODES], subprocess.run(["umount", "-l", disk])))
-
-    p = Node(f"p{mb}", disk)
-    p.state = f"{TMP}/p{mb}.state"
-    c = Client(p.init().primary("--cache-mb", 64).port)
-    for _ in range(130):
-        c("MSET", *[w for _ in range(100) for w in (b"k%08d" % random.randrange(10**6), os.urandom(1000))])
-    blocks = os.statvfs(disk).f_bavail - (0 if os.environ.get("CONTROL") else 2)
-    subprocess.run(["fallocate", "-l", str(blocks * 4096), f"{disk}/other"], stderr=subprocess.DEVNULL)
-    p.kill()
-    p.start()
-    time.sleep(1)
-    while True:
-        began = time.time()
-        reply = p.call("COMMIT", "PUT", "a", os.urandom(100_000), timeout=35)
-        assert isinstance(reply, int) or reply.startswith("NOSPACE"), reply
-        yield time.time() - began, reply
-
-
-waits = [wait for wait, _ in itertools.islice(time_commits(200), 3)]
-NODES[0].kill()
-refusals = 0
-for wait, reply in time_commits(400):
-    waits.append(wait)
-    refusals += not isinstance(reply, int)
-    if refusals == 3:
-        break
+p = Node("p", disk)
+p.state = f"{TMP}/p.state"
+c = Client(p.init().primary("--cache-mb", 64).port)
+for _ in range(130):
+    c("MSET", *[w for _ in range(100) for w in (b"k%08d" % random.randrange(10**6), os.urandom(1000))])
+blocks = os.statvfs(disk).f_bavail - (0 if os.environ.get("CONTROL") else 2)
+subprocess.run(["fallocate", "-l", str(blocks * 4096), f"{disk}/other"], stderr=subprocess.DEVNULL)
+p.kill()
+p.start()
+time.sleep(1)
+waits = []
+for _ in range(3):
+    began = time.time()
+    reply = p.call("COMMIT", "PUT", "a", os.urandom(100_000), timeout=35)
+    waits.append(time.time() - began)
 finish(max(waits) < 2.5, f"the longest wait was {max(waits):.1f} s; the last reply: {reply}")
