@@ -4,6 +4,15 @@
 #include "group/group_member.h"
 
 namespace tidemark::group {
+namespace {
+
+LastSynced last_synced(const GroupLog& log, const MemberFiles& files) {
+  // One that distrusts its files keeps them until a copy comes, and a restore would apply them.
+  if (log.last() == 0 && !log.state().copying) return files.last_found();
+  return {log.term_at(log.synced()), log.synced(), log.version_at(log.synced())};
+}
+
+}  // namespace
 
 void GroupMember::share_fleet() {
   if (!leader_ || !serving_ || context_.now() < next_share_) return;
@@ -55,7 +64,8 @@ void GroupMember::publish_view() {
   MemberView view{.group = {.name = context_.name,
                             .term = core_.log.term(),
                             .takeovers = takeovers_,
-                            .coordinator_trouble = core_.registry.trouble()},
+                            .coordinator_trouble = core_.registry.trouble(),
+ .synced = last_synced(core_.log, core_.engine.files())},
                   .primary = serving_};
   core_.engine.page_holders().set_members(core_.log.config(), core_.self.id);
   const std::string short_of_room = leader_ ? leader_->short_of_room() : "";

@@ -54,6 +54,10 @@ MemberFiles::MemberFiles(Environment environment, const Path& directory, const P
     if (error.code() != Code::kCorrupt) throw;
     doubt_ = error.what();
   }
+  const Base& base = saved_.state.base;
+  last_found_ = found_.empty()
+                    ? LastSynced{base.term, base.index, base.version}
+                    : LastSynced{found_.back()->term, base.index + found_.size(), found_.back()->version};
   // A first start that was cut short has no mark yet, and has promised nothing.
   was_member_ = environment.disk.exists(mark_paths_[0]) || saved_.state.term != 0 || !damage_.empty() ||
                 saved_.state.base.index != 0;

@@ -10,6 +10,7 @@
 
 #include "group/entry.h"
 #include "io/environment.h"
+#include "status/group_status.h"
 #include "store/disk/log.h"
 
 namespace tidemark::group {
@@ -51,6 +52,8 @@ class MemberFiles {
   [[nodiscard]] const std::string& damage() const { return damage_; }
   // The last unbroken run of entries beyond damage, or nothing if the very last cannot be read.
   [[nodiscard]] std::vector<EntryPtr> entries_past_damage();
+  // As they were found, whether or not they are trusted. Any thread may ask.
+  [[nodiscard]] const LastSynced& last_found() const { return last_found_; }
   // By the last entry that has one.
   [[nodiscard]] const Config& config() const;
   // For a reason that the files do not show.
@@ -126,6 +129,7 @@ class MemberFiles {
   std::optional<Log> log_;
   std::deque<LogOffset> offsets_;  // of the entries after the base
   std::vector<EntryPtr> found_;
+  LastSynced last_found_;
   std::deque<std::string> carried_;  // records that only the live marks have so far
   LogOffset marked_end_ = 0;         // the furthest that a mark of this member names
   bool was_member_ = false;

@@ -31,6 +31,9 @@ void add_group_status(boost::json::object& json, const NodeStatus& node) {
                    {"primary", primary != nullptr ? primary->client_address : ""},
                    {"has_majority", group.has_majority},
                    {"takeovers", group.takeovers},
+                   {"synced_term", group.synced.term},
+                   {"synced_entry", group.synced.entry},
+                   {"synced_version", group.synced.version},
                    {"etcd_trouble", group.coordinator_trouble}};
   boost::json::array& members = json["members"].emplace_array();
   for (const GroupRow& row : group.members) members.push_back(describe(row, node));

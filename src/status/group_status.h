@@ -22,6 +22,14 @@ struct GroupRow {
   std::string trouble;  // why it is not `reachable`
 };
 
+// The last entry that a member has on its disk. Of several members, the one with the highest term, and then
+// entry, has every committed entry that any of them has.
+struct LastSynced {
+  uint64_t term = 0;
+  uint64_t entry = 0;
+  uint64_t version = 0;
+};
+
 struct GroupStatus {
   std::string name;
   uint64_t term = 0;
@@ -30,6 +38,7 @@ struct GroupStatus {
   uint64_t takeovers = 0;           // times that this member became the primary
   std::string coordinator_trouble;  // empty if etcd answered when it was last asked
   std::vector<GroupRow> members;    // in order of name
+  LastSynced synced;
 
   [[nodiscard]] size_t counting() const {
     size_t count = 0;

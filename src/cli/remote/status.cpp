@@ -101,6 +101,11 @@ void print_group(const Json& node) {
   const Json& group = node.at("group");
   fmt::print("\nGroup {}, term {}: {}\n", text_of(group.at("name")), text_of(node.at("term")),
              group.at("has_majority") == true ? "takes commits" : "NO WORKING PRIMARY is heard from here");
+  // A member of 0.2.0 does not say.
+  if (group.as_object().contains("synced_entry")) {
+    fmt::print("Last synced here: term {}, entry {}, version {}\n", text_of(group.at("synced_term")),
+               text_of(group.at("synced_entry")), text_of(group.at("synced_version")));
+  }
   if (group.at("etcd_trouble") != "")
     fmt::print("No takeover is possible, since etcd does not answer: {}\n",
                text_of(group.at("etcd_trouble")));
