@@ -424,6 +424,7 @@ void FleetList::begin_edition() {
 }
 
 void FleetList::note_listening(std::string address) {
+  if (left_as_found_) return;
   if (std::exchange(known_.listen, std::move(address)) != known_.listen) ++revision_;
   if (std::exchange(known_.name, context_.name) != known_.name) ++revision_;
 }

@@ -29,6 +29,8 @@ class FleetList {
 
   // On a primary.
   void lead(bool synchronous);
+  // In place of lead(), for one that will admit no follower in this run.
+  void leave_as_found() { left_as_found_ = true; }
   // Before lead(), for one that it knows of though its file was damaged.
   void recall(uint64_t id, std::string name);
   // Returns whether its id is new.
@@ -121,6 +123,7 @@ class FleetList {
   Instant contact_changed_;
   std::optional<ListNews> news_;  // the latest made or taken
 
+  bool left_as_found_ = false;
   bool leads_ = false;
   std::map<uint64_t, Instant> heard_;  // plus its quiet time, for each follower that is not away
   std::set<uint64_t> presumed_;   // those of them that were here before this run, and have not reported in it

@@ -44,7 +44,15 @@ void Root::feed(const std::string& address) {
   if (list.known().list.mark.edition == 0) {
     for (const FollowerNote& note : primary_.notes()) list.recall(note.follower_id, note.name);
   }
-  list.lead(sync_followers_ > 0);
+  // A fenced primary feeds nobody, and the promotion or restore that ends its fence must find the list that
+  // says who may hold commits. One that mends its log may yet serve.
+  const bool fenced =
+      !primary_.stands_by() && primary_.mending() == nullptr && primary_.status().state == NodeState::kFenced;
+  if (fenced && list.known().list.mark.edition != 0) {
+    list.leave_as_found();
+  } else {
+    list.lead(sync_followers_ > 0);
+  }
   spdlog::info("feeding followers on {}", source_.listen(address));
   primary_.on_sealed([this](const SealedPtr&) { context_.loop.post([this] { source_.sealed(); }); });
   context_.repeat(context_.tuning.heartbeat, [this] { beat(); });
