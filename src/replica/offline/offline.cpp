@@ -7,6 +7,7 @@
 #include "replica/logged_step.h"
 #include "replica/stored_history.h"
 #include "store/directory.h"
+#include "store/disk/manifest.h"
 
 namespace tidemark {
 namespace {
@@ -69,6 +70,7 @@ DirectoryReport verify_directory(Environment environment, const ReplicaOptions& 
     spdlog::warn("{}, which a power loss would explain; the node asks the fleet when it starts", gap->cause);
   }
   DirectoryReport report = verify_store(store, progress);
+  report.damaged_header = damaged_manifest_copy(environment.disk, options.directory);
   const Label label = store.current()->label();
   if (const Path file = options.directory / kKeyFile; !label.history->empty() && disk->exists(file)) {
     if (const auto history = StoredHistory::of(label))

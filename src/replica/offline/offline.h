@@ -18,6 +18,7 @@ using RestoreProgress = std::function<void(uint64_t bytes_done, uint64_t bytes_t
 struct DirectoryReport : VerifyReport {
   Version version = 0;
   Digest root_hash{};
+  std::string damaged_header;  // the name of that copy; the next start rewrites it from the other
   std::string key_problem;  // what is wrong with its copy of the primary's key, if it has one
 };
 

@@ -49,8 +49,14 @@ Manifest decode(const Envelope::Opened& header) {
   return manifest;
 }
 
-// Also returns how many copies have it, in the current format.
-std::pair<Manifest, size_t> read_copies(Disk& disk, const Path& directory) {
+struct Copies {
+  Manifest newest;
+  size_t agreeing = 0;  // that have it, in the current format
+  std::string damaged;  // the name of one
+};
+
+Copies read_copies(Disk& disk, const Path& directory) {
+  std::string damaged;
   std::optional<Manifest> newest;
   size_t agreeing = 0;
   std::optional<Error> unreadable;
@@ -64,7 +70,10 @@ std::pair<Manifest, size_t> read_copies(Disk& disk, const Path& directory) {
       unreadable = error;
     }
     const auto header = kEnvelope.open(file, (directory / name).native());
-    if (!header) continue;
+    if (!header) {
+ damaged = name;
+ continue;
+}
     Manifest copy = decode(*header);
     // An older release must refuse the header, or it would take the log's newer records for damage.
     const size_t current = header->format == kEnvelope.format ? 1 : 0;
@@ -79,7 +88,7 @@ std::pair<Manifest, size_t> read_copies(Disk& disk, const Path& directory) {
          "both headers in {} are damaged; restore it from a backup, or empty it if it is a follower's",
          directory.string());
   }
-  return {std::move(*newest), agreeing};
+  return {std::move(*newest), agreeing, std::move(damaged)};
 }
 
 }  // namespace
@@ -104,19 +113,21 @@ bool has_manifest(Disk& disk, const Path& directory) {
   return std::ranges::any_of(kCopies, [&](const char* name) { return disk.exists(directory / name); });
 }
 
-Manifest read_manifest(Disk& disk, const Path& directory) { return read_copies(disk, directory).first; }
+Manifest read_manifest(Disk& disk, const Path& directory) { return read_copies(disk, directory).newest; }
+
+std::string damaged_manifest_copy(Disk& disk, const Path& directory) { return read_copies(disk, directory).damaged; }
 
 Manifest recover_manifest(Disk& disk, Health& health, const Path& directory) {
-  auto [newest, agreeing] = read_copies(disk, directory);
+  Copies found = read_copies(disk, directory);
   // The last process may have died between a rename and this sync.
   disk.sync_directory(directory);
   try {
-    if (agreeing != kCopies.size()) write_manifest(disk, health, directory, newest);
+    if (found.agreeing != kCopies.size()) write_manifest(disk, health, directory, found.newest);
   } catch (const Error& error) {
     if (error.code() != Code::kNoSpace) throw;
     health.forget_full(Health::Writer::kPages);
   }
-  return std::move(newest);
+  return std::move(found.newest);
 }
 
 void copy_manifest(Disk& disk, const Path& directory, const Path& copy) {
