@@ -65,7 +65,7 @@ void GroupMember::publish_view() {
                             .term = core_.log.term(),
                             .takeovers = takeovers_,
                             .coordinator_trouble = core_.registry.trouble(),
- .synced = last_synced(core_.log, core_.engine.files())},
+                            .synced = last_synced(core_.log, core_.engine.files())},
                   .primary = serving_};
   core_.engine.page_holders().set_members(core_.log.config(), core_.self.id);
   const std::string short_of_room = leader_ ? leader_->short_of_room() : "";

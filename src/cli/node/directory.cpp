@@ -141,8 +141,9 @@ void run_verify(const Local& local) {
   for (const std::string& problem : report.problems) fmt::print("{}\n", without_controls(problem));
   if (!report.key_problem.empty()) fmt::print("{}\n", without_controls(report.key_problem));
   if (!report.damaged_header.empty()) {
- fmt::print("{} is damaged or missing. The next start rewrites it from the other header\n", report.damaged_header);
-}
+    fmt::print("{} is damaged or missing. The next start rewrites it from the other header\n",
+               report.damaged_header);
+  }
   if (!report.problems.empty()) {
     fail(Code::kCorrupt,
          "{} is damaged. Start the node to have it repaired from the fleet, or restore a backup",
@@ -151,8 +152,9 @@ void run_verify(const Local& local) {
   if (!report.key_problem.empty())
     fail(Code::kCorrupt, "the data in {} is sound, but {} is not", local.directory.string(), kKeyFile);
   fmt::print("{} is {}sound: version {}, {} keys, {} of keys and values, {} pages, root hash {}\n",
-             local.directory.string(), report.damaged_header.empty() ? "" : "otherwise ", report.version, report.keys, size_text(report.key_value_bytes),
-             report.pages, to_hex(bytes_of(report.root_hash)));
+             local.directory.string(), report.damaged_header.empty() ? "" : "otherwise ", report.version,
+             report.keys, size_text(report.key_value_bytes), report.pages,
+             to_hex(bytes_of(report.root_hash)));
 }
 
 void run_restore(const RestoreCommand& command) {

@@ -71,9 +71,9 @@ Copies read_copies(Disk& disk, const Path& directory) {
     }
     const auto header = kEnvelope.open(file, (directory / name).native());
     if (!header) {
- damaged = name;
- continue;
-}
+      damaged = name;
+      continue;
+    }
     Manifest copy = decode(*header);
     // An older release must refuse the header, or it would take the log's newer records for damage.
     const size_t current = header->format == kEnvelope.format ? 1 : 0;
@@ -115,7 +115,9 @@ bool has_manifest(Disk& disk, const Path& directory) {
 
 Manifest read_manifest(Disk& disk, const Path& directory) { return read_copies(disk, directory).newest; }
 
-std::string damaged_manifest_copy(Disk& disk, const Path& directory) { return read_copies(disk, directory).damaged; }
+std::string damaged_manifest_copy(Disk& disk, const Path& directory) {
+  return read_copies(disk, directory).damaged;
+}
 
 Manifest recover_manifest(Disk& disk, Health& health, const Path& directory) {
   Copies found = read_copies(disk, directory);

@@ -31,7 +31,8 @@ struct Manifest {
 
 bool has_manifest(Disk& disk, const Path& directory);
 Manifest read_manifest(Disk& disk, const Path& directory);
-// The name of a copy that is missing or unreadable, or nothing. One that is merely older is what a crash leaves.
+// The name of a copy that is missing or unreadable, or nothing. One that is merely older is what a crash
+// leaves.
 std::string damaged_manifest_copy(Disk& disk, const Path& directory);
 // Also makes what it returns durable in both copies and in the current format, if there is room.
 Manifest recover_manifest(Disk& disk, Health& health, const Path& directory);
