@@ -219,7 +219,9 @@ bool Connection::wants_input() const {
 
 bool Connection::may_drop_peer() const {
   const Context& shared = loop_.context();
-  return peer_ending_ && (shared.open_connections > shared.limits.max_connections / 2 ||
+  // Guesses that were sent and left go first, so they count against nobody else.
+  const size_t go_first = awaits_password_check() ? 0 : shared.guess_limit.quiet_waiters();
+  return peer_ending_ && (shared.open_connections > shared.limits.max_connections / 2 + go_first ||
                           shared.budget.used() > shared.budget.limit() / 2);
 }
 

@@ -70,12 +70,15 @@ Login GuessLimit::check(const std::string& origin, const Digest& password) {
 
 void GuessLimit::serve_lines() {
   const std::lock_guard lock(mutex_);
+  size_t quiet = 0;
   for (auto& [origin, each] : suspects_) {
     each.sort_lines();
     while (each.waits() && each.may_guess()) {
       if (const auto waiter = each.take_next()) waiter->done(check(origin, waiter->password));
     }
+    quiet += each.quiet_line.size();
   }
+  quiet_waiters_ = quiet;
   std::erase_if(suspects_,
                 [](const auto& each) { return !each.second.waits() && each.second.forgiven <= now(); });
   if (!suspects_.empty()) timer_->post_after(kTimePerGuess, [this] { serve_lines(); });

@@ -27,6 +27,8 @@ class GuessLimit {
   std::optional<Login> check_now(const std::string& origin, const Digest& password);
   // `done` is called on another thread. Dropping the result leaves the line.
   std::shared_ptr<Waiter> check_in_turn(const std::string& origin, const Digest& password, Done<Login> done);
+  // How many quiet waiters there were at the last turn, from all origins.
+  [[nodiscard]] size_t quiet_waiters() const { return quiet_waiters_; }
 
  private:
   using Line = std::deque<std::weak_ptr<Waiter>>;
@@ -53,6 +55,7 @@ class GuessLimit {
   const Passwords& passwords_;
   std::mutex mutex_;
   std::map<std::string, Suspect> suspects_;  // serve_lines() is due while there are any
+  std::atomic<size_t> quiet_waiters_ = 0;
   std::unique_ptr<Executor> timer_ = system_scheduler().make_executor("guesses", 1);
 };
 
