@@ -200,8 +200,10 @@ void MemberEngine::finish_copy(const Ref& root, const Position& target, uint64_t
     return true;
   });
   in_group_ = true;
+  std::vector<Damage> damaged = store().damage();
   store().finish_staging({root, label_for(database_key(), target, restore_id)});
   has_data_ = true;
+  note_repairs_among(std::move(damaged));
 }
 
 }  // namespace tidemark::group

@@ -253,6 +253,16 @@ void Replica::note_repairs(const SnapshotPtr& mended, const std::vector<Damage>&
   repairs_ += pages.size();
 }
 
+void Replica::note_repairs_among(std::vector<Damage> damaged) {
+  if (damaged.empty()) return;
+  review_damage();
+  const std::vector<Damage> left = damage();
+  const auto low = [](const Damage& page) -> Bytes { return page.range.low; };
+  std::erase_if(damaged,
+                [&](const Damage& page) { return std::ranges::binary_search(left, low(page), {}, low); });
+  note_repairs(store_->current(), damaged);
+}
+
 size_t Replica::strike_off(const Damage& mended) {
   const std::lock_guard lock(mutex_);
   for (auto page = damage_.begin(); page != damage_.end(); ++page) {

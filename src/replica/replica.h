@@ -132,10 +132,12 @@ class Replica {
   void review_damage();
   // For status(), which must not wait for the disk.
   void look_for_abandoned_file();
-  // Once the current version has them mended. `mended` has those pages, and no later change to them.
-  void note_repairs(const SnapshotPtr& mended, const std::vector<Damage>& pages);
+  // Once another node's tree has become current. `damaged` is what the version before it had.
+  void note_repairs_among(std::vector<Damage> damaged);
 
  private:
+  // Once the current version has them mended. `mended` has those pages, and no later change to them.
+  void note_repairs(const SnapshotPtr& mended, const std::vector<Damage>& pages);
   // Returns how many pages are left.
   size_t strike_off(const Damage& mended);
   void keep_up();

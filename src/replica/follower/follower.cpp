@@ -381,13 +381,7 @@ class FollowerEngine final : public Follower, private Applier::Work {
     if (tip && assembler_->tip_signed()) set_newest(std::make_shared<const Sealed>(std::move(current), *tip));
     if (!changed) return;
     note_publish();
-    if (damaged.empty()) return;
-    review_damage();
-    const std::vector<Damage> left = damage();
-    const auto low = [](const Damage& page) -> Bytes { return page.range.low; };
-    std::erase_if(damaged,
-                  [&](const Damage& page) { return std::ranges::binary_search(left, low(page), {}, low); });
-    note_repairs(store().current(), damaged);
+    note_repairs_among(std::move(damaged));
   }
 
   [[nodiscard]] bool applying() const override { return applier_.busy(); }
