@@ -147,7 +147,10 @@ void write_known_fleet(Disk& disk, const Path& directory, const KnownFleet& know
 Membership membership_of(const FollowerList& list) {
   Membership members;
   for (const auto& [id, follower] : list.followers) {
-    if (!follower.replaced && !follower.carried_over()) members[id] = follower.newcomer;
+    if (follower.replaced || follower.carried_over()) continue;
+    members[id] = follower.last.unix_ms == 0
+                      ? ListedMember{follower.newcomer}
+                      : ListedMember{follower.newcomer, follower.name, follower.address};
   }
   return members;
 }
@@ -159,7 +162,12 @@ std::optional<Membership> read_membership(Disk& disk, const Path& directory) try
   ByteReader reader(*content);
   for (uint64_t left = read_count(reader); left > 0; --left) {
     const auto id = reader.fixed<uint64_t>();
-    members[id] = reader.varint() != 0;
+    members[id].newcomer = reader.varint() != 0;
+  }
+  for (auto& [id, member] : members) {
+    if (reader.done()) break;
+    member.name = reader.sized().substr(0, kMaxLabelBytes);
+    member.address = reader.sized().substr(0, kMaxLabelBytes);
   }
   return members;
 } catch (const Error& error) {
@@ -170,9 +178,13 @@ std::optional<Membership> read_membership(Disk& disk, const Path& directory) try
 void write_membership(Disk& disk, const Path& directory, const Membership& members) {
   std::string content;
   put_varint(content, members.size());
-  for (const auto& [id, newcomer] : members) {
+  for (const auto& [id, member] : members) {
     put_fixed(content, id);
-    put_varint(content, static_cast<uint64_t>(newcomer));
+    put_varint(content, static_cast<uint64_t>(member.newcomer));
+  }
+  for (const auto& [id, member] : members) {
+    put_sized(content, member.name);
+    put_sized(content, member.address);
   }
   replace_file(disk, directory / kMembershipFile, kMembershipEnvelope.wrap(content));
 }

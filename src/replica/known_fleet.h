@@ -125,7 +125,14 @@ KnownFleet read_known_fleet(Disk& disk, const Path& directory);
 void write_known_fleet(Disk& disk, const Path& directory, const KnownFleet& known);
 
 // What a primary cannot do without, and so keeps in a second file: who is listed, and whether as a newcomer.
-using Membership = std::map<uint64_t, bool>;  // by follower id
+struct ListedMember {
+  bool newcomer = false;
+  std::string name;  // empty if it and the address are not known
+  std::string address;
+
+  bool operator==(const ListedMember&) const = default;
+};
+using Membership = std::map<uint64_t, ListedMember>;  // by follower id
 
 Membership membership_of(const FollowerList& list);
 // Nothing if the file is missing or damaged.

@@ -100,9 +100,14 @@ void FleetList::recall_membership() {
   const auto members = read_membership(context_.environment.disk, context_.directory);
   if (!members || members->empty()) return;
   auto named = std::exchange(known_.list.followers, {});
-  for (const auto& [id, newcomer] : *members) {
+  for (const auto& [id, member] : *members) {
     recall(id, named.contains(id) ? named[id].name : known_.list.name_of(id));
-    known_.list.followers[id].newcomer = newcomer;
+    KnownFollower& follower = known_.list.followers[id];
+    follower.newcomer = member.newcomer;
+    if (member.name.empty()) continue;
+    follower.name = member.name;
+    follower.address = member.address;
+    follower.last.unix_ms = 1;  // it has reported those, at a time that is lost
   }
 }
 
@@ -117,7 +122,7 @@ bool FleetList::enrol(const FollowerRow& row, Duration quiet) {
     return false;
   }
   if (keeps_old_name(row)) return false;
-  warned_of_name_.erase(row.id);
+  renamed_.erase(row.id);
   presumed_.erase(row.id);
   left_.erase(row.id);
   away_since_.erase(row.id);
@@ -190,14 +195,17 @@ bool FleetList::keeps_old_name(const FollowerRow& row) {
       !list.has_under_other_name(row.id, row.name))
     return false;
   const auto can_introduce = [&](uint64_t id) { return id != row.id && is_here(id) && established(id); };
+  const Instant now = context_.now();
   const auto is_awaited = [&](const auto& each) {
     const auto& [id, follower] = each;
-    return id != row.id && !follower.replaced && (follower.away || !follower.newcomer);
+    const auto renamed = renamed_.find(id);
+    const bool waits_too = renamed != renamed_.end() && now - renamed->second <= context_.tuning.absent_after;
+    return id != row.id && !waits_too && !follower.replaced && (follower.away || !follower.newcomer);
   };
   if (std::ranges::any_of(heard_ | std::views::keys, can_introduce) ||
       std::ranges::none_of(list.followers, is_awaited))
     return false;
-  if (warned_of_name_.insert(row.id).second) {
+  if (renamed_.insert_or_assign(row.id, now).second) {
     spdlog::warn(
         "follower {} is now named {}, so it counts toward --sync-followers only once another follower has "
         "heard of that, or under its old --name",
@@ -295,7 +303,7 @@ void FleetList::stop_tracking(uint64_t id) {
   newcomers_.erase(id);
   left_.erase(id);
   away_since_.erase(id);
-  warned_of_name_.erase(id);
+  renamed_.erase(id);
   room_.erase(id);
 }
 
@@ -365,7 +373,7 @@ void FleetList::review_list() {
   // A machine that was replaced comes back with its name and address, and another id.
   for (const auto& [id, version] : away_since_) {
     const KnownFollower& follower = known_.list.followers.at(id);
-    // One that was recalled has no report, and its address is not known.
+    // One that was recalled may have no report, and then its address is not known.
     if (follower.replaced || follower.last.unix_ms == 0) continue;
     const auto namesake = present.find({follower.name, follower.address});
     if (namesake != present.end() && namesake->second >= version) replace(id);
@@ -467,6 +475,12 @@ void FleetList::take(ListChanges changes) {
       fail(Code::kIo, "it sent changes to a list of members that this node does not have");
     const auto added = std::ranges::count_if(
         list.followers, [&](const auto& each) { return !held.followers.contains(each.first); });
+    // As in carry_over(), the present list goes before what is left of older ones.
+    for (auto each = held.followers.begin();
+         each != held.followers.end() && held.followers.size() + added > kMostKnownFollowers;) {
+      const bool spare = each->second.carried_over() && !list.followers.contains(each->first);
+      each = spare ? held.followers.erase(each) : std::next(each);
+    }
     if (held.followers.size() + added > kMostKnownFollowers)
       fail(Code::kIo, "its list of members is too long");
     list.followers.merge(held.followers);

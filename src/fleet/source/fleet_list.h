@@ -142,8 +142,8 @@ class FleetList {
   ListMark new_id_mark_;
   Version new_id_version_ = 0;
   std::set<uint64_t> outlived_new_id_;
-  std::set<uint64_t> warned_of_name_;
-  std::set<uint64_t> saved_away_;  // in the list that was last saved
+  std::map<uint64_t, Instant> renamed_;  // those that keep their old names, and when each last reported
+  std::set<uint64_t> saved_away_;        // in the list that was last saved
   Instant next_review_;
   bool reports_unsaved_ = false;
   Instant next_reports_save_;

@@ -29,8 +29,6 @@ ShowGate::ShowGate(Environment environment, Witness& witness, const DatabaseId& 
   }
   if (std::exchange(witnessed->copied, false)) {
     witnessed->restore_id = next_restore_id(std::max(witnessed->restore_id, data_restore_id), environment);
-    // It may have forgotten a promotion, so a primary that waits for followers must not count it as before.
-    if (witnessed->list_edition != 0) witnessed->node_id = environment.random.next();
     witness.save(*witnessed);
     spdlog::warn("this machine may have been put back to an earlier state; reporting that as restore {}",
                  witnessed->restore_id);

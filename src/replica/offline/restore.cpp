@@ -11,6 +11,7 @@
 #include "replica/logged_step.h"
 #include "replica/offline/backup_file.h"
 #include "replica/offline/offline.h"
+#include "replica/primary/follower_notes.h"
 #include "replica/saved_revocations.h"
 #include "replica/start_up.h"
 #include "replica/stored_history.h"
@@ -95,6 +96,8 @@ class StoppedNode {
   // A primary is not one of its own followers.
   void leave_members() {
     if (!witnessed_) return;
+    // Notes from an earlier time as the primary would hide how far the list says that followers got.
+    if (!witnessed_->primary) environment_.disk.remove(options_.directory / FollowerNotes::kFile);
     KnownFleet known = read_known_fleet(environment_.disk, options_.directory);
     known.former_id = witnessed_->node_id;
     if (known.former_id != 0) known.list.forget(known.former_id);
