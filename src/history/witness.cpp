@@ -91,6 +91,9 @@ std::optional<Slot> decode_slot(Bytes slot, const Path& path) {
   const auto copies = reader.fixed<uint64_t>();
   witnessed.heard_jump = reader.fixed<Version>();
   witnessed.doubt_accepted = reader.fixed<uint8_t>() != 0;
+  // An older release kept no `given_up`, but its follower's restore id was 0 until it gave something up.
+  if (record->format < kFirstSealedFormat && !witnessed.primary && witnessed.restore_id != 0)
+    witnessed.doubt_accepted = true;
   const bool tallied = reader.fixed<uint8_t>() != 0;
   return Slot{sequence, seal, witnessed, copies, tallied, record->format};
 }

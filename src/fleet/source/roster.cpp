@@ -183,8 +183,11 @@ CutOffCallers Roster::cut_off(Instant since, const FollowerList& list, Version j
     if (list.has_under_other_name(id, entry.follower.row.name) || entry.follower.is_unaware_of(jump))
       continue;
     const NodeState state = entry.follower.row.state;
-    if (!is_fed(state) && !entry.follower.doubtful() && state != NodeState::kAbsent && entry.heard >= since)
-      callers[id] = {entry.follower.furthest(), entry.follower.list_held};
+    if (is_fed(state) || entry.follower.doubtful() || state == NodeState::kAbsent || entry.heard < since)
+      continue;
+    // One of an older release cannot answer for commits that waited for it. Named with no list, it does not.
+    const bool answers = entry.follower.heard_jump || !list.synchronous;
+    callers[id] = {entry.follower.furthest(), answers ? entry.follower.list_held : ListMark()};
   }
   return callers;
 }

@@ -102,6 +102,8 @@ void add_silence(Words& words, const JumpPlan& plan, const Findings& findings) {
     if (id == plan.own_id || twin != nodes.end()) {
       where = fmt::format("{} has its id: if that is no clone, run it under the old --name",
                           printable(id == plan.own_id ? plan.known.name : (*twin)->name));
+    } else if (findings.below_older_relay.contains(id)) {
+      where = "only a relay of an older release has heard from it: upgrade that relay";
     } else if (why != findings.silent.end()) {
       where = fmt::format("{}: {}", printable(follower.address), why->second);
     } else if (!follower.address.empty()) {
@@ -132,13 +134,16 @@ void add_doubts_of_list(Words& words, const JumpPlan& plan, const Findings& find
         "alone have commits");
   }
   if (findings.lists_overflow) words.emplace_back("an older list has followers that the full one lacks");
+  Words older;
   Words in_doubt;
   Words without_list;
   Words with_later_list;
   const auto look_at = [&](std::string name, const SurveyedNode& node) {
     if (node.list > list.mark) with_later_list.push_back(name);
     if (list.mark.edition != 0 && !list.followers.contains(node.id)) return;
-    if (node.in_doubt) {
+    if (node.older_release && list.synchronous) {
+      older.push_back(std::move(name));
+    } else if (node.in_doubt) {
       in_doubt.push_back(std::move(name));
     } else if (node.list.edition == 0 && list.synchronous) {
       without_list.push_back(std::move(name));
@@ -153,11 +158,17 @@ void add_doubts_of_list(Words& words, const JumpPlan& plan, const Findings& find
     judged.in_doubt |= !node->position && node->held.none();
     look_at("follower " + printable(node->name), judged);
   }
+  if (!older.empty()) {
+    words.push_back(some_of(older) +
+                    " runs an older release, which may hide commits that it confirmed, and go on confirming "
+                    "for the old primary: upgrade it first");
+  }
   if (!in_doubt.empty())
     words.push_back(some_of(in_doubt) + " may be on an old or empty disk, and no primary has vouched since");
   if (!without_list.empty()) {
     words.push_back(some_of(without_list) +
-                    " has no list of the followers, and may alone have heard of one that confirmed commits");
+                    " has no list of the followers, and may alone have heard of one that confirmed commits (if it "
+                    "runs an older release, upgrade it first)");
   }
   if (!with_later_list.empty())
     words.push_back(some_of(with_later_list) +

@@ -18,6 +18,9 @@ struct SurveyedNode {
   bool in_doubt = false;  // its directory may be an old copy
   bool is_primary = false;
   bool hears_primary = false;
+  // Of 0.2.0 or before. It forgets what it had before a restore, keeps no word of a promotion, and names its
+  // callers by their last reports.
+  bool older_release = false;
 };
 
 struct Findings {
@@ -34,6 +37,7 @@ struct Findings {
   std::map<std::string, std::string> silent;     // why, by address
   std::map<uint64_t, SurveyedNode> callers;      // of this node or of a relay, by id
   std::set<uint64_t> called_here;
+  std::set<uint64_t> below_older_relay;  // whose word of them is only hearsay
   std::vector<Holder> hearsay;  // which accounts for nobody, but can show a loss
   std::string other_primary;    // in words: one that runs, but told no version
   Revocations revoked;

@@ -81,6 +81,7 @@ void Survey::received(Call& call, Frame& frame, const Message& /*message*/) {
   if (const auto* welcome = std::get_if<Welcome>(&frame)) {
     peer.node.name = welcome->name;
     peer.node.is_primary = identity.is_primary;
+    peer.node.older_release = call.link->protocol() < 3;
   } else if (std::holds_alternative<Redirect>(frame) && identity.is_primary) {
     // Nobody else turns this approach away.
     found_.other_primary = fmt::format(
@@ -150,7 +151,8 @@ Refusal Survey::greet(const Identity& caller, const Hello& hello) {
                               .id = row.id,
                               .held = hello.follower.furthest(),
                               .list = hello.follower.list_held,
-                              .in_doubt = hello.follower.doubtful()};
+                              .in_doubt = hello.follower.doubtful(),
+                              .older_release = !hello.follower.heard_jump};
   }
   return {Code::kLoading, "that node is being promoted or restored", plan_.jump};
 }
@@ -221,7 +223,14 @@ Findings Survey::findings() const {
     const bool fed_until_then = peer.node.position && peer.node.position->version() >= found.list.as_of;
     found.list_is_last |= peer.outlived_primary && (peer.node.list == found.list.mark || fed_until_then);
     found.hearsay.push_back(peer.furthest);
+    // A stopped primary's last version is known, so a late report hides nothing, unless its sender must be told.
+    const bool any_report_serves = found.list.closed && !found.list.synchronous;
     for (const auto& [id, caller] : peer.callers) {
+      if (peer.node.older_release && !any_report_serves) {
+        found.hearsay.push_back({found.list.name_of(id), caller.held});
+        found.below_older_relay.insert(id);
+        continue;
+      }
       SurveyedNode& known = found.callers[id];
       if (known.id == 0) known = {.name = found.list.name_of(id), .id = id};
       known.in_doubt = false;  // a relay leaves out those in doubt

@@ -1,0 +1,41 @@
+"""With --sync-followers 1 a depot of release 0.2.0 alone confirms 200 commits, while the standby is cut off.
+The depot is restored from an earlier backup, and the primary is killed before it has caught up. This
+release's `promote` without --force must then exit 6.
+
+CONTROL=1 gives the depot this release.
+"""
+import os
+import time
+
+import rig
+from faults import CONTROL, Link, promote, put, read
+from group_rig import command
+from rig import TMP, Node, finish
+
+NEW = rig.BIN
+OLD = NEW if CONTROL else os.environ["TIDEMARK_PREVIOUS"]
+primary = Node("primary").init().primary("--sync-followers", 1)
+links = [Link(primary), Link(primary)]
+standby = Node("standby").follower(links[0].addr, "--source", links[0].addr)
+rig.BIN = OLD
+depot = Node("depot").follower(links[1].addr, "--source", links[1].addr)
+first = put(primary, "cargo/first", "aboard")
+assert standby.reaches(first, 10) and depot.reaches(first, 10)
+time.sleep(3)
+assert command("backup", f"127.0.0.1:{depot.port}", f"{TMP}/backup")[0] == 0
+links[0].cut = True
+for number in range(200):
+    last = put(primary, f"cargo/{number}", "aboard")
+links[1].cut = True
+depot.stop()
+assert depot.tool("restore", "--from", f"{TMP}/backup")[0] == 0
+depot.start()
+rig.BIN = NEW
+time.sleep(2)
+primary.kill()
+time.sleep(2)
+
+code, said = promote(standby)
+print(f"promote exits {code}: {said}")
+kept = code == 0 and read(standby.primary(), "cargo/199")[2] == [b"aboard"]
+finish(code == 6 or kept, f"promote exits {code}, and acknowledged version {last} is kept: {kept}")
