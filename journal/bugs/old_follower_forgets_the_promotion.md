@@ -1,7 +1,7 @@
-# A follower of 0.2.0 confirms for a replaced primary (K9, open)
+# A follower of 0.2.0 confirms for a replaced primary (K9)
 
 - Found by: the developer of promotions.
 - Showed: after both restart, the old primary acknowledges a commit under `--sync-followers 1`.
-- Cause: 0.2.0 keeps a jump only in memory.
-- Fix: none that this release can make. The old primary and that follower have the same bytes as if nobody had been promoted. Not counting such followers would stop commits when the primary is upgraded first, and refusing the promotion would leave a fleet in mid-upgrade with no failover. It ends with the follower's upgrade.
-- Test: `tests/faults/promotion/old_follower_forgets_the_promotion.py`.
+- Cause: 0.2.0 keeps no word of a jump.
+- Fix: with a synchronous list, `promote` refuses while a listed follower runs an older release. That was first rejected, as leaving a fleet in mid-upgrade with no failover. But the follower can be upgraded during the outage, and `promote` then passes without `--force`. See [older releases in a promotion](../older-releases-in-a-promotion.md).
+- Test: `tests/faults/promotion/old_follower_forgets_the_promotion.py`. It required `promote` to pass beside the old follower. It now upgrades that follower on a refusal, requires `promote` to pass then, and makes the same final check.
