@@ -1,5 +1,5 @@
-"""As promote_trusts_an_old_relays_last_report, but commits wait for no follower. The ship has 200 commits that
-its relay of release 0.2.0 has not heard of, and `promote` must not take that relay's word for it.
+"""As promote_trusts_an_old_relays_last_report, but commits wait for no follower. The ship has 200 commits
+that its relay of release 0.2.0 has not heard of, and `promote` must not take that relay's word for it.
 
 CONTROL=1 gives the relay this release.
 """

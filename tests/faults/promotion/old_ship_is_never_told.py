@@ -1,4 +1,4 @@
-"""With --sync-followers 1 the primary is stopped cleanly. A ship of release 0.2.0 with no --fleet-listen moves
+"""With --sync-followers 1 the primary is stopped cleanly. A ship of release 0.2.0 with no fleet port moves
 to a relay of this release, which answers for it during `promote`. The old primary is started again before the
 new one. Either `promote` exits 6, or the old primary acknowledges nothing that the ship confirms.
 

@@ -1,4 +1,4 @@
-"""As promote_trusts_a_restored_follower_of_an_old_release, but the depot is upgraded between the primary's crash
+"""As promote_trusts_a_restored_follower_of_an_old_release, but the depot is upgraded between the crash
 and `promote`, which must still exit 6 without --force.
 
 CONTROL=1 gives the depot this release throughout.
