@@ -166,9 +166,10 @@ void add_doubts_of_list(Words& words, const JumpPlan& plan, const Findings& find
   if (!in_doubt.empty())
     words.push_back(some_of(in_doubt) + " may be on an old or empty disk, and no primary has vouched since");
   if (!without_list.empty()) {
-    words.push_back(some_of(without_list) +
-                    " has no list of the followers, and may alone have heard of one that confirmed commits (if it "
-                    "runs an older release, upgrade it first)");
+    words.push_back(
+        some_of(without_list) +
+        " has no list of the followers, and may alone have heard of one that confirmed commits (if it "
+        "runs an older release, upgrade it first)");
   }
   if (!with_later_list.empty())
     words.push_back(some_of(with_later_list) +

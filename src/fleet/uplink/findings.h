@@ -38,8 +38,8 @@ struct Findings {
   std::map<uint64_t, SurveyedNode> callers;      // of this node or of a relay, by id
   std::set<uint64_t> called_here;
   std::set<uint64_t> below_older_relay;  // whose word of them is only hearsay
-  std::vector<Holder> hearsay;  // which accounts for nobody, but can show a loss
-  std::string other_primary;    // in words: one that runs, but told no version
+  std::vector<Holder> hearsay;           // which accounts for nobody, but can show a loss
+  std::string other_primary;             // in words: one that runs, but told no version
   Revocations revoked;
 
   // The followers that may hold later versions, and of which there is no word.

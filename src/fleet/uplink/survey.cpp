@@ -223,7 +223,8 @@ Findings Survey::findings() const {
     const bool fed_until_then = peer.node.position && peer.node.position->version() >= found.list.as_of;
     found.list_is_last |= peer.outlived_primary && (peer.node.list == found.list.mark || fed_until_then);
     found.hearsay.push_back(peer.furthest);
-    // A stopped primary's last version is known, so a late report hides nothing, unless its sender must be told.
+    // A stopped primary's last version is known, so a late report hides nothing, unless its sender must be
+    // told.
     const bool any_report_serves = found.list.closed && !found.list.synchronous;
     for (const auto& [id, caller] : peer.callers) {
       if (peer.node.older_release && !any_report_serves) {
