@@ -106,6 +106,12 @@ bool run_records(std::span<const Bytes> records, TreeEditor& editor, Label& labe
   return complete;
 }
 
+// What this disk has and the others lack. It changes with each measurement.
+uint64_t room_beyond(const Room& room, uint64_t elsewhere) {
+  const uint64_t own = room.bytes();
+  return own - std::min(own, elsewhere);
+}
+
 }  // namespace
 
 void require_forward(const Label& from, const Label& to) {
@@ -151,14 +157,16 @@ bool Committer::surely_fit(std::span<const Commit> commits) const {
 bool Committer::fits(Room::Use use, const Commit& commit, size_t record_bytes, const TreeChange& change,
                      const Rehearsal* rehearsal) {
   uint64_t bytes = record_bytes + commit.encoded().size();
-  uint64_t withheld = 0;
+  uint64_t elsewhere = UINT64_MAX;
   if (rehearsal != nullptr) {
-    if (!rehearsal->withheld) return true;
-    withheld = *rehearsal->withheld;
+    if (!rehearsal->elsewhere) return true;
+    elsewhere = *rehearsal->elsewhere;
     bytes = 2 * bytes + (use == Room::Use::kAdds ? kLeftForLogsBytes : 0);
   }
   const size_t pages = change.made().size();
-  const auto admitted = [&] { return room_.admits(use, bytes + withheld, tip_.unsaved_pages() + pages); };
+  const auto admitted = [&] {
+    return room_.admits(use, bytes + room_beyond(room_, elsewhere), tip_.unsaved_pages() + pages);
+  };
   if (admitted()) return true;
   room_.measure();
   if (admitted()) return true;
@@ -187,15 +195,14 @@ DryRun Committer::rehearse(std::span<const Commit> commits, std::span<const Byte
   const uint64_t needed = limit.taken + dry_run.most_bytes + kLeftForLogsBytes;
   // The caller's own files have grown since it was last measured.
   if (!room_.admits_any(needed + kStaleRoomBytes, tip_.unsaved_pages())) room_.measure();
-  const uint64_t withheld = room_.bytes() - std::min(room_.bytes(), limit.elsewhere);
-  const bool surely = room_.admits_any(withheld + needed, tip_.unsaved_pages());
+  const bool surely = room_.admits_any(room_beyond(room_, limit.elsewhere) + needed, tip_.unsaved_pages());
   if (!surely && !ahead.empty()) return {};
 
   const ReadSet reads(commits);
   const auto needs_all = [this](const Commit& commit) { return needs_every_edit(commit, most_pages_); };
   const bool all = !surely || std::ranges::any_of(commits, needs_all);
   Rehearsal rehearsal{dry_run, ahead, all ? nullptr : &reads,
-                      surely ? std::nullopt : std::optional(withheld)};
+                      surely ? std::nullopt : std::optional(limit.elsewhere)};
   dry_run.results.resize(commits.size());
   while (
       !try_commit(commits.first(dry_run.results.size()), time_ms, dry_run.results, refused, {}, &rehearsal))

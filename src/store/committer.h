@@ -58,7 +58,7 @@ class Committer {
     DryRun& dry_run;
     std::span<const Bytes> ahead;
     const ReadSet* only = nullptr;
-    std::optional<uint64_t> withheld;  // of the room; not set if all surely fit
+    std::optional<uint64_t> elsewhere;  // as in RoomLimit; not set if all surely fit
   };
 
   bool try_commit(std::span<const Commit> commits, uint64_t time_ms, std::vector<CommitResult>& results,

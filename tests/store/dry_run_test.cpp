@@ -52,5 +52,16 @@ TEST(DryRun, AnswersAsACommitWouldWhateverIsAhead) {
   EXPECT_GT(conflicts, 100);
 }
 
+TEST(DryRun, RoomThatTurnsUpHereIsNoRoomElsewhere) {
+  TestStore member;
+  Commit commit;
+  commit.put("photo", std::string(size_t{4} << 20, 'x'));
+  for (const uint64_t gibibytes : {1, 2, 3}) {
+    member.world.disk.set_capacity(gibibytes << 30);
+    EXPECT_TRUE(member->rehearse({&commit, 1}, {}, {.elsewhere = uint64_t{4} << 20}).results.empty());
+  }
+  EXPECT_EQ(member->rehearse({&commit, 1}, {}, {.elsewhere = uint64_t{1} << 30}).results.size(), 1);
+}
+
 }  // namespace
 }  // namespace tidemark
