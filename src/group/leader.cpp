@@ -96,7 +96,7 @@ Append Leader::append_after(const Progress& to, Index previous) {
           .ids = ids_.own(),
           .ids_since = log_.state().ids_since,
           .withholds = withholds_from(to),
-          .needs_room = holds_up_a_commit(to)};
+          .room_wanted = holds_up_a_commit(to) ? core_.engine.applier().room().wanted() : 0};
 }
 
 // Or a commit that takes long to send would pass for silence.

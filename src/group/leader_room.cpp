@@ -42,7 +42,7 @@ bool Leader::withholds_from(const Progress& other) const {
 
 bool Leader::holds_up_a_commit(const Progress& other) const {
   const MemberRoom& room = core_.engine.applier().room();
-  return room.stalled() && room.majoritys() < room.own() && other.counted_room == room.majoritys();
+  return room.wanted() != 0 && room.majoritys() < room.own() && other.counted_room == room.majoritys();
 }
 
 // Commits must fit on a majority. If they would, but for its own disk, it makes way.

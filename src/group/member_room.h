@@ -20,11 +20,14 @@ class MemberRoom {
   void measure(const Store& store) {
     try {
       own_ = store.room_bytes();
+      reclaimable_ = store.reclaimable_bytes();
     } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the next write will tell what is wrong
     }
   }
   // As last measured.
   [[nodiscard]] uint64_t own() const { return own_; }
+  // Whether it might have that much once all old versions and all waste were gone.
+  [[nodiscard]] bool could_have(uint64_t bytes) const { return bytes - std::min(bytes, reclaimable_.load()) <= own_; }
   // Whether it could run out between two reviews.
   [[nodiscard]] bool needs_watching() const { return own_ < kAmpleBytes; }
 
@@ -32,9 +35,9 @@ class MemberRoom {
   [[nodiscard]] uint64_t majoritys() const { return majoritys_; }
 
   void note_lack(bool lacks) { lacked_at_ = lacks ? clock_.now() : Instant::min(); }
-  // A commit waits for room, and the stores' own work brings no more.
-  void note_stall(bool stalled) { stalled_ = stalled; }
-  [[nodiscard]] bool stalled() const { return stalled_ && lacks(); }
+  // A commit waits for at least that much room, and the stores' own work brings no more. 0 if none does.
+  void note_stall(uint64_t wanted) { wanted_ = wanted; }
+  [[nodiscard]] uint64_t wanted() const { return lacks() ? wanted_.load() : 0; }
   // Whether the last commit that was tried did not fit, and no room has turned up since.
   [[nodiscard]] bool lacks() const {
     const Instant at = lacked_at_;
@@ -49,7 +52,8 @@ class MemberRoom {
   Clock& clock_;
   std::atomic<uint64_t> own_ = UINT64_MAX;
   std::atomic<uint64_t> majoritys_ = UINT64_MAX;
-  std::atomic<bool> stalled_ = false;
+  std::atomic<uint64_t> reclaimable_ = 0;
+  std::atomic<uint64_t> wanted_ = 0;
   std::atomic<Instant> lacked_at_ = Instant::min();
 };
 

@@ -56,13 +56,13 @@ struct Append {
   std::optional<IdReach> ids;
   std::optional<Version> ids_since;  // as in MemberState
   bool withholds = false;            // the next entry, for want of room on the standby
-  bool needs_room = false;           // a commit waits for room on it
+  uint64_t room_wanted = 0;          // at least, by a commit that waits for room on it
 
   static auto fields(auto& v) {
     return std::tie(v.to, v.previous, v.previous_term, v.entries, v.oldest, v.shown, v.stamp, v.serving);
   }
   static auto added_fields(auto& v) {
-    return std::tie(v.echo, v.committed, v.seeks_heir, v.ids, v.ids_since, v.withholds, v.needs_room);
+    return std::tie(v.echo, v.committed, v.seeks_heir, v.ids, v.ids_since, v.withholds, v.room_wanted);
   }
 };
 
