@@ -27,7 +27,9 @@ class MemberRoom {
   // As last measured.
   [[nodiscard]] uint64_t own() const { return own_; }
   // Whether it might have that much once all old versions and all waste were gone.
-  [[nodiscard]] bool could_have(uint64_t bytes) const { return bytes - std::min(bytes, reclaimable_.load()) <= own_; }
+  [[nodiscard]] bool could_have(uint64_t bytes) const {
+    return bytes - std::min(bytes, reclaimable_.load()) <= own_;
+  }
   // Whether it could run out between two reviews.
   [[nodiscard]] bool needs_watching() const { return own_ < kAmpleBytes; }
 
