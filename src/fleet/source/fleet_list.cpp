@@ -111,7 +111,7 @@ void FleetList::recall_membership() {
   }
 }
 
-bool FleetList::enrol(const FollowerRow& row, Duration quiet) {
+bool FleetList::enrol(const FollowerRow& row, Duration quiet, bool vouched) {
   if (row.id == 0 || row.id == known_.former_id) return false;
   auto& followers = known_.list.followers;
   // One that came and went between two reports of its relay is first heard of as absent.
@@ -140,7 +140,9 @@ bool FleetList::enrol(const FollowerRow& row, Duration quiet) {
   if (follower.is_other_than(row.name) && !first) newcomers_.insert(row.id);
   if (follower.newcomer) await_introduction(row.id);
   const uint64_t heard_ms = unix_ms() - std::min(unix_ms(), row.last_contact_ms);
-  follower.last = {heard_ms, row.lag_ms, row.version, row.restore_id, row.token};
+  // A promoted primary vouches from these. Before its voucher, a follower takes any progress for a rollback.
+  follower.last = {heard_ms, row.lag_ms, vouched ? row.version : follower.last.version,
+                   vouched ? row.restore_id : follower.last.restore_id, row.token};
   reports_unsaved_ = true;
   // A paced follower stays so between its steps, or each would change the list twice.
   const bool late = from_millis(row.lag_ms) > context_.tuning.absent_after;

@@ -34,7 +34,7 @@ class FleetList {
   // Before lead(), for one that it knows of though its file was damaged.
   void recall(uint64_t id, std::string name);
   // Returns whether its id is new.
-  bool enrol(const FollowerRow& row, Duration quiet);
+  bool enrol(const FollowerRow& row, Duration quiet, bool vouched);
   // After enrol(): the token and the follower of the link on which the report came.
   void note_reporter(uint64_t id, std::string_view token, uint64_t link);
   // Takes in how much of the list that follower has, and so which newcomers it has heard of.

@@ -173,7 +173,8 @@ void Root::take(const FollowerReport& follower) {
         "fetch from it",
         printable(follower.row.name));
   }
-  if (source_.fleet_list().enrol(follower.row, from_millis(follower.quiet_ms))) primary_.recount();
+  if (source_.fleet_list().enrol(follower.row, from_millis(follower.quiet_ms), follower.progress.vouched))
+    primary_.recount();
   if (follower.row.state == NodeState::kAbsent) return;
   if (roll_call_) roll_call_->hear(follower.row.id);
   review_roll_call();
