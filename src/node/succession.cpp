@@ -164,7 +164,7 @@ Prepared prepare_promotion(const FleetAccess& fleet, const FollowerNodeOptions& 
     if (full && !options.force && !findings.ahead_of(plan.kept).empty()) throw Error(*full);
     findings = survey_fleet(fleet, plan, options.peers);
   } else if (has_level_peer(findings, plan.kept) &&
-             SharedIds(fleet.environment.disk, replica.directory, key).has_gap()) {
+             SharedIds(fleet.environment.disk, replica.directory, key).may_lack_some(plan.kept.version)) {
     decide(plan);
     catch_up(fleet, node, findings, options.progress);
     plan.kept = plan_promotion(fleet.environment, replica, key).kept;

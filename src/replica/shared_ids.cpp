@@ -198,6 +198,11 @@ IdRange SharedIds::beyond() const {
   return {batches_.empty() ? IdMark() : batches_.rbegin()->first};
 }
 
+bool SharedIds::may_lack_some(Version held) const {
+  const IdMark last = beyond().after;
+  return (last != IdMark() && last.version < held) || gap_before(IdRange().before).has_value();
+}
+
 std::optional<IdRange> SharedIds::gap_before(const IdMark& mark) const {
   const std::lock_guard lock(mutex_);
   const auto later = after_gaps_.lower_bound(mark);

@@ -47,7 +47,9 @@ class SharedIds {
   [[nodiscard]] IdRange beyond() const;
   // The newest range that is missing, ends before that mark, and is worth fetching.
   [[nodiscard]] std::optional<IdRange> gap_before(const IdMark& mark) const;
-  [[nodiscard]] bool has_gap() const { return gap_before(IdRange().before).has_value(); }
+  // Whether there is a gap, or the newest batch ends before that version. With no batch, nothing suggests
+  // ids.
+  [[nodiscard]] bool may_lack_some(Version held) const;
 
  private:
   void load();

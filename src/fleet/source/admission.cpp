@@ -122,6 +122,8 @@ void Source::admit(Child& child, Hello& hello) {
           if (Child* woken = find(serial)) woken->feed->pump();
         });
       });
+  if (const auto earlier = id_setbacks_.extract(hello.follower.row.id); earlier && !child.promoting)
+    child.feed->take(earlier.mapped());
   child.copies = std::make_unique<CopyFeed>(context_, *child.link, spools_, *live_, hello.follower.row.id);
   ++counts_.followers;
   sealed();

@@ -106,6 +106,12 @@ void Feed::pump() {
   if (active_ && position_) ids_.send_up_to(position_->version());
 }
 
+bool Feed::send_ids(Version version) {
+  if (ids_.send_up_to(version)) return true;
+  if (ids_.next_send() > context_.now()) wake_at(ids_.next_send());
+  return false;
+}
+
 bool Feed::link_takes_more() {
   const size_t low_water = 2 * context_.tuning.piece_bytes;
   if (link_.unsent_bytes() <= 2 * low_water) return true;
@@ -133,7 +139,7 @@ void Feed::pass_steps() {
   if (chain_->pace() != Duration::zero() || spacing_ != Duration::zero() || flow_.capped()) return;
   for (const LiveStep* step = nullptr;
        (step = chain_->step_after(steps_sent_)) != nullptr && link_takes_more();) {
-    if (!ids_.send_up_to(step->target.version())) return;
+    if (!send_ids(step->target.version())) return;
     link_.send(encode_frame(StepToPass{*step->target.lineage, std::get<Step>(decode_frame(*step->frame))}));
     steps_sent_ = step->target.version();
   }
@@ -182,7 +188,7 @@ const LiveStep* Feed::next_step() {
 }
 
 bool Feed::send_step(const LiveStep& step) {
-  if (!ids_.send_up_to(step.target.version())) return wait_for_body();
+  if (!send_ids(step.target.version())) return wait_for_body();
   const Digest& lineage = step.target.header.lineage_hash;
   if (std::exchange(lineage_sent_, lineage) != lineage)
     link_.send(encode_frame(NewLineage{*step.target.lineage}));
@@ -267,7 +273,7 @@ void Feed::start_body(std::shared_ptr<Body> body, BodyStart start) {
 }
 
 bool Feed::send_piece() {
-  if (!ids_.send_up_to(sending_->body().target().version())) return wait_for_body();
+  if (!send_ids(sending_->body().target().version())) return wait_for_body();
   // A chunk that has begun is sent whole, since only whole chunks are applied.
   if (sending_->between_chunks() &&
       (!flow_.window_open(context_.tuning.window_bytes) || yields_to_own_steps()))

@@ -27,6 +27,7 @@ class Feed {
   void take(const Ack& ack);
   void take(const IdRequest& request);
   void take(const IdAck& ack);
+  void take(const IdFeed::Setback& earlier) { ids_.take(earlier); }
   // Tells it that this source has had no way to newer versions since then.
   void source_cut_off(Instant since);
   void take(const FollowerReport& follower);
@@ -40,6 +41,7 @@ class Feed {
 
   // Since when it has been refused a body for want of an encoder.
   [[nodiscard]] std::optional<Instant> queued_at() const { return queued_at_; }
+  [[nodiscard]] std::optional<IdFeed::Setback> id_setback() const { return ids_.setback(); }
 
  private:
   struct SentChunk {
@@ -66,6 +68,8 @@ class Feed {
   bool prefers_steps_from(const LiveStep& step);
   [[nodiscard]] bool reads_its_disk() const;
   void pass_steps();
+  // Whether a transfer to that version may go.
+  bool send_ids(Version version);
   // If not, pump() is called once it does.
   bool link_takes_more();
   // Null if it must wait.

@@ -11,6 +11,7 @@ constexpr double kPulseBytesPerSecond = 800;
 constexpr size_t kLeastPiece = 512;
 // One core packs at the best effort a few times faster than this.
 constexpr uint64_t kNarrowBytesPerSecond = 256 << 10;
+constexpr Duration kQueueMemory = std::chrono::seconds(20);
 
 }  // namespace
 
@@ -55,6 +56,7 @@ void Flow::take(const Ack& ack, Instant now) {
     const auto unreceived = std::ranges::upper_bound(unapplied_, received_, {}, &Mark::end);
     const bool queued =
         unreceived != unapplied_.end() && now - unreceived->sent > round_trip_ + tuning_.in_step_lag;
+    if (queued) last_queued_ = now;
     congested_ = (congested_ || queued) && bytes_per_second_ <= kNarrowBytesPerSecond;
   }
   sample_start_ = now;
@@ -79,8 +81,12 @@ bool Flow::keeps_up(Instant now) const {
 
 bool Flow::underfed() const { return in_flight_within(round_trip_); }
 
-bool Flow::narrow() const {
-  return congested_ || (max_bytes_per_second_ != 0 && max_bytes_per_second_ <= kNarrowBytesPerSecond);
+bool Flow::narrow_cap() const { return capped() && max_bytes_per_second_ <= kNarrowBytesPerSecond; }
+
+bool Flow::narrow() const { return congested_ || narrow_cap(); }
+
+bool Flow::lately_narrow(Instant now) const {
+  return (congested_ && now - last_queued_ < kQueueMemory) || narrow_cap();
 }
 
 bool Flow::cap_allows(size_t bytes, Duration time) const {

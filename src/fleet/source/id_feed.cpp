@@ -26,11 +26,12 @@ IdFeed::IdFeed(const FleetContext& context, Link& link, Flow& flow, const Hello&
       cap_(hello.max_bytes_per_second),
       confirming_(std::move(confirming)),
       longest_wait_(kLongestDelay + 4 * flow.round_trip()),
+      joined_at_(hello.follower.row.version),
       sent_{hello.follower.row.version, UINT64_MAX} {}
 
 size_t IdFeed::rate() const {
   const size_t share = cap_ != 0 ? std::max<size_t>(cap_ / kShareOfCap, 1) : SIZE_MAX;
-  return paced_ || flow_.narrow() ? std::min(share, kTrickleBytesPerSecond) : share;
+  return paced_ || flow_.lately_narrow(context_.now()) ? std::min(share, kTrickleBytesPerSecond) : share;
 }
 
 bool IdFeed::may_send() const {
@@ -45,12 +46,13 @@ bool IdFeed::send_up_to(Version version) {
 
 bool IdFeed::send_in_order(Version version) {
   const Instant now = context_.now();
-  if (link_.protocol() < 3 || rate() != SIZE_MAX || now < slow_until_ || !confirming_()) {
+  if (link_.protocol() < 3 || rate() <= kTrickleBytesPerSecond || now < slow_until_ || !confirming_()) {
     wait_.reset();
     return false;
   }
   for (;;) {
-    auto batches = context_.replica.shared_ids().oldest(sent_, version, std::min(kAheadBytes, room()));
+    auto batches =
+        context_.replica.shared_ids().oldest(sent_, version, std::min({kAheadBytes, room(), rate()}));
     if (batches.empty()) {
       if (wait_ && version >= wait_->version) wait_.reset();
       return false;
@@ -59,6 +61,7 @@ bool IdFeed::send_in_order(Version version) {
     sent_ = IdBatch::head_of(batches.back()).mark;
     send({.batches = std::move(batches)});
   }
+  setback_.joined_at = joined_at_;
   if (!wait_) wait_ = Wait{now, version};
   if (now - wait_->since < longest_wait_) return true;
   wait_.reset();
@@ -98,6 +101,16 @@ void IdFeed::take(const IdAck& /*ack*/) {
   const double fits = static_cast<double>(frame.bytes_with_earlier) * to_seconds(allowed) / to_seconds(took);
   const auto window = static_cast<size_t>(std::min<double>(fits, kLargestWindow));
   window_ = took > allowed ? window : std::max(window_, window);
+}
+
+void IdFeed::take(const Setback& earlier) {
+  const bool gained_nothing = earlier.joined_at == joined_at_;
+  slow_until_ = setback_.slow_until = gained_nothing ? context_.now() + kSlowSpell : earlier.slow_until;
+}
+
+std::optional<IdFeed::Setback> IdFeed::setback() const {
+  if (!setback_.joined_at && context_.now() >= setback_.slow_until) return std::nullopt;
+  return Setback{setback_.joined_at, setback_.slow_until, context_.now()};
 }
 
 void IdFeed::send(IdBatches batches) {

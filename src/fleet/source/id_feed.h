@@ -9,15 +9,27 @@ namespace tidemark {
 
 class IdFeed {
  public:
+  // What a link that ends leaves to the follower's next, since it may have ended before any wait ran out.
+  struct Setback {
+    std::optional<Version> joined_at;  // the follower's version then, if data has waited for ids since
+    Instant slow_until;
+    Instant left;
+  };
+
   // `confirming` says whether the primary waits for followers to hold its versions.
   IdFeed(const FleetContext& context, Link& link, Flow& flow, const Hello& hello,
          std::function<bool()> confirming);
 
   // Before a transfer to that version, and while the follower stays there. If it returns false, the transfer
-  // must wait for the next IdAck.
+  // must wait for the next IdAck or for next_send().
   bool send_up_to(Version version);
   void take(const IdRequest& request);
   void take(const IdAck& ack);
+  // Before the first transfer.
+  void take(const Setback& earlier);
+
+  [[nodiscard]] Instant next_send() const { return next_send_; }
+  [[nodiscard]] std::optional<Setback> setback() const;
 
  private:
   struct InFlight {
@@ -48,6 +60,8 @@ class IdFeed {
   const uint64_t cap_;
   const std::function<bool()> confirming_;
   const Duration longest_wait_;  // by the first round trip, since the ids themselves lengthen later ones
+  const Version joined_at_;
+  Setback setback_;
   std::optional<Wait> wait_;
   Instant slow_until_;
   IdMark sent_;

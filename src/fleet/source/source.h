@@ -188,6 +188,8 @@ class Source {
   Instant last_fed_;                    // when this node was last not cut off
   std::map<uint64_t, Child> children_;  // by serial
   std::map<uint64_t, Route> routes_;    // by nonce
+  // By follower, until it is back.
+  std::map<uint64_t, IdFeed::Setback> id_setbacks_;
   uint64_t next_serial_ = 0;
   Counts counts_{};
   bool listening_ = false;

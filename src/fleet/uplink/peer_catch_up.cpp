@@ -125,7 +125,7 @@ void PeerCatchUp::tick() {
 
 bool PeerCatchUp::asks_for_ids(const std::optional<Position>& own) {
   if (welcomed_ || !own || peers_.back().position.point() != own->point() ||
-      !context_.replica.shared_ids().has_gap())
+      !context_.replica.shared_ids().may_lack_some(own->version()))
     return false;
   if (call_) return context_.now() < deadline_ - patience_ / 2;
   return ++asked_for_ids_ <= kMostAskedForIds;
