@@ -117,7 +117,9 @@ bool Room::admits(Use use, uint64_t record_bytes, uint64_t pages) const {
 }
 
 uint64_t Room::least_for(Use use, uint64_t record_bytes, uint64_t pages) const {
-  return left_by(use) + record_bytes + pages * file_.geometry().page_size;
+  // All of the slack: waste may stand in for it, but then cannot also become room.
+  const uint64_t slack = use == Use::kAdds ? file_.saved_bytes() / kTreeBytesPerSlack : 0;
+  return left_by(use) + slack + record_bytes + pages * file_.geometry().page_size;
 }
 
 bool Room::admits_any(uint64_t record_bytes, uint64_t pages) const {

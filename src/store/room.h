@@ -34,7 +34,7 @@ class Room {
   [[nodiscard]] Use use_of(const Commit& commit, uint64_t dropped_pages) const;
   // Whether a record can be logged, and so many pages then saved, with room left over that suits the use.
   [[nodiscard]] bool admits(Use use, uint64_t record_bytes, uint64_t pages) const;
-  // With less room than this it never does.
+  // With less than this in room and waste together, it never does.
   [[nodiscard]] uint64_t least_for(Use use, uint64_t record_bytes, uint64_t pages) const;
   // Whether it admits any commit of that size.
   [[nodiscard]] bool admits_any(uint64_t record_bytes, uint64_t pages) const;
