@@ -325,7 +325,20 @@ void Replica::keep_up() {
   review_damage();
 }
 
+uint64_t Replica::room_awaited(uint64_t offered) {
+  if (environment_.clock.now() >= room_awaited_until_.load()) return 0;
+  const std::shared_lock lock(store_mutex_);
+  if (!store_) return 0;
+  const uint64_t wanted = room_awaited_;
+  return wanted - std::min(wanted, offered + store_->reclaimable_bytes()) <= store_->room_bytes() ? wanted : 0;
+}
+
 void Replica::give_room(bool end_holds) {
+  // The store forgets it during each try, and the spools look only now and then.
+  if (const uint64_t wanted = store_->room_wanted(); wanted != 0) {
+    room_awaited_ = wanted;
+    room_awaited_until_ = environment_.clock.now() + std::chrono::seconds(1);
+  }
   refresh_newest();
   if (end_holds && !holds_must_yield_.exchange(true)) hasten_upkeep();
 }

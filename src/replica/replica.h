@@ -57,6 +57,8 @@ class Replica {
   }
   // What the store and the role know. The state is kServing if all is well here; the node adds the rest.
   NodeStatus status();
+  // The room that a waiting commit needs. 0 if none waits, or if it could not fit even with `offered` more.
+  [[nodiscard]] uint64_t room_awaited(uint64_t offered);
 
   // Null on an empty follower and on a fenced primary. A follower that is still loading has one.
   SealedPtr newest();
@@ -184,6 +186,8 @@ class Replica {
   Instant next_review_;
   Instant patient_until_;
   std::atomic<bool> holds_must_yield_ = false;
+  std::atomic<uint64_t> room_awaited_ = 0;
+  std::atomic<Instant> room_awaited_until_ = Instant();
   Instant scrubbed_until_;
   std::string reported_trouble_;
 };

@@ -375,15 +375,17 @@ void Spools::set_yielding(bool yielding) {
 uint64_t Spools::set_budget() {
   const NodeStatus status = context_.replica.status();
   uint64_t free = 0;
+  uint64_t kept = status.store.reserved_bytes;
   try {
+    kept = std::max(kept, context_.replica.room_awaited(space_.disk_bytes() + spilled_bytes()));
     free = context_.environment.disk.free_bytes(context_.directory);
   } catch (const Error& error) {
     spdlog::debug("spools take no disk for now: {}", error.what());
   }
-  // Spools leave commits what the next checkpoint needs, and half of the rest.
+  // Spools leave commits what the next checkpoint and a waiting commit need, and half of the rest.
   const uint64_t pool = space_.disk_bytes() + free;
   const uint64_t spare =
-      (pool - std::min(pool, status.store.unsaved_bytes + status.store.reserved_bytes)) / 2;
+      (pool - std::min(pool, status.store.unsaved_bytes + kept)) / 2;
   const uint64_t chosen = context_.tuning.spool_budget_bytes;
   // Spills go before chunks, since commits may wait for them.
   const uint64_t left = chosen - std::min(chosen, spilled_bytes() + next_spill_bytes_);
