@@ -330,7 +330,8 @@ uint64_t Replica::room_awaited(uint64_t offered) {
   const std::shared_lock lock(store_mutex_);
   if (!store_) return 0;
   const uint64_t wanted = room_awaited_;
-  return wanted - std::min(wanted, offered + store_->reclaimable_bytes()) <= store_->room_bytes() ? wanted : 0;
+  return wanted - std::min(wanted, offered + store_->reclaimable_bytes()) <= store_->room_bytes() ? wanted
+                                                                                                  : 0;
 }
 
 void Replica::give_room(bool end_holds) {

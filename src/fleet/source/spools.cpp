@@ -384,8 +384,7 @@ uint64_t Spools::set_budget() {
   }
   // Spools leave commits what the next checkpoint and a waiting commit need, and half of the rest.
   const uint64_t pool = space_.disk_bytes() + free;
-  const uint64_t spare =
-      (pool - std::min(pool, status.store.unsaved_bytes + kept)) / 2;
+  const uint64_t spare = (pool - std::min(pool, status.store.unsaved_bytes + kept)) / 2;
   const uint64_t chosen = context_.tuning.spool_budget_bytes;
   // Spills go before chunks, since commits may wait for them.
   const uint64_t left = chosen - std::min(chosen, spilled_bytes() + next_spill_bytes_);
