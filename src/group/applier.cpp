@@ -390,7 +390,8 @@ bool Applier::rehearse(Lock& lock) {
       room_wait_.goes_on(store.stats(), !commits.empty() && RoomWait::only_deletes(commits.front()));
   const bool stalled = waits && room_wait_.stalled() && RoomWait::could_fit(store, commits.front());
   room_.note_stall(stalled ? std::max<uint64_t>(store.room_wanted(), 1) : 0);
-  if (waits) hooks_.needs_room(stalled && store.room_bytes() <= room_.majoritys());
+  if (stalled) room_.measure(store);
+  if (waits) hooks_.needs_room(stalled && room_.own() <= room_.majoritys());
 
   lock.lock();
   rehearsing_ = false;

@@ -32,7 +32,7 @@ class RoomWait {
   [[nodiscard]] bool stalled() const { return began_ && clock_.now() - progressed_ >= kWithoutProgress / 2; }
   // Whether the commit that waits might fit once all old versions and all waste were gone. If not, no pin
   // should end for it.
-  [[nodiscard]] static bool could_fit(const Store& store, const Commit& commit) {
+  [[nodiscard]] static bool could_fit(const Store& store, const Commit& commit) try {
     // For one that the store has not tried: its record in the log, and the pages of its large values.
     uint64_t needed = commit.encoded().size();
     for (ByteReader reader(commit.encoded()); !reader.done();) {
@@ -42,6 +42,8 @@ class RoomWait {
     }
     needed = std::max(needed, store.room_wanted());
     return needed - std::min(needed, store.reclaimable_bytes()) <= store.room_bytes();
+  } catch (const Error&) {
+    return false;  // The disk cannot be measured, and the next write will tell what is wrong.
   }
   // The commits have been written.
   void end() { began_.reset(); }
