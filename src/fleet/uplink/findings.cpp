@@ -141,7 +141,8 @@ void add_doubts_of_list(Words& words, const JumpPlan& plan, const Findings& find
   const auto look_at = [&](std::string name, const SurveyedNode& node) {
     if (node.list > list.mark) with_later_list.push_back(name);
     if (list.mark.edition != 0 && !list.followers.contains(node.id)) return;
-    if (node.older_release && list.synchronous) {
+    // A primary of 0.1.0 sends no list, so its commits may have waited for followers.
+    if (node.older_release && (list.synchronous || list.mark.edition == 0)) {
       older.push_back(std::move(name));
     } else if (node.in_doubt) {
       in_doubt.push_back(std::move(name));
