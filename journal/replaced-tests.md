@@ -61,3 +61,13 @@ The cluster's seeds were traced at 6a098f0, since they draw other faults now.
 | `PagesThatLeaveTheMemoryShareTheBudgetWithChunks` (1fcafcb) | Spills moved to another limit, and it checks that one (read only). |
 
 The other changes add cases or reformat.
+
+The tester of the last changes to a group's room read five more.
+
+| Test | Verdict |
+|---|---|
+| `old_follower_forgets_the_promotion` | The same outcome is checked, and the refusal must name the follower. It no longer tries a follower of 0.2.0 after a promotion, which is now refused. |
+| `survivors_show_one_version_and_hold_different_commits` | As strict, under the manual's new rule (read only). |
+| `verify_calls_a_damaged_header_sound` | Stricter (read only). |
+| `rsync_after_a_kill` | As strict. The finder's form passes with the real rsync. |
+| `library_nospace_commit_is_made` | Looser by one commit than the finder's form, which counted any error as a refusal. That commit must now get `kIo`, whose outcome is open. |

@@ -29,7 +29,8 @@ int main(int, char** argv) try {
     if (verb == "count") database.view().scan(key, key + "~", [&](auto, auto) { return ++answer; });
     std::cout << answer << std::endl;
   } catch (const DatabaseError& error) {
-    std::cout << "error: " << error.what() << std::endl;
+    const bool open = error.kind() == DatabaseError::Kind::kIo;
+    std::cout << "error: " << error.what() << (open ? " (kIo)" : "") << std::endl;
   }
 } catch (const DatabaseError& error) {
   std::cout << (error.kind() == DatabaseError::Kind::kInvalid ? "refused: " : "error: ")

@@ -117,9 +117,18 @@ def earlier_jump(stage: Stage) -> None:
     (heir.data / "primary.key").unlink()
     fleet.start(heir)
     if overlaps:
-        stage.expect("P4", f"{heir.name} has diverged", lambda: heir.info()["state"] == "diverged")
-        _expect_quiet_link(stage, heir)
-        heir.kill()
+        # Its witness may have a signed header of its own history, which fences the primary.
+        def is_fenced() -> bool:
+            return fleet.primary.info()["state"] == "fenced"
+
+        with stage.outage():
+            stage.expect(
+                "P4", f"{heir.name} has diverged", lambda: is_fenced() or heir.info()["state"] == "diverged"
+            )
+            _expect_quiet_link(stage, heir)
+            heir.kill()
+            if is_fenced():
+                _restore_in_place(stage)
         stage.restore(heir, stage.backup(fleet.primary, "follower.backup"))
         fleet.start(heir)
 

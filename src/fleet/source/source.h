@@ -172,8 +172,8 @@ class Source {
   Upstream& upstream_;
   Roster roster_;
   Absentees absentees_{context_};
-  Clones clones_{context_};
   FleetList fleet_list_;
+  Clones clones_{context_, fleet_list_.known().list};
   Spools spools_;
   std::shared_ptr<StepChain> live_;
   std::map<Duration, std::shared_ptr<StepChain>> paced_;

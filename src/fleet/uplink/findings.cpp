@@ -138,6 +138,12 @@ void add_doubts_of_list(Words& words, const JumpPlan& plan, const Findings& find
   Words in_doubt;
   Words without_list;
   Words with_later_list;
+  // A relay tells an older caller only by leaving out its list, and here nobody has one.
+  const auto release_unknown = [&](const SurveyedNode& node) {
+    const auto is_it = [&](const auto& each) { return each.second.id == node.id; };
+    return list.mark.edition == 0 && !findings.called_here.contains(node.id) &&
+           std::ranges::none_of(findings.answered, is_it);
+  };
   const auto look_at = [&](std::string name, const SurveyedNode& node) {
     if (node.list > list.mark) with_later_list.push_back(name);
     if (list.mark.edition != 0 && !list.followers.contains(node.id)) return;
@@ -146,7 +152,7 @@ void add_doubts_of_list(Words& words, const JumpPlan& plan, const Findings& find
       older.push_back(std::move(name));
     } else if (node.in_doubt) {
       in_doubt.push_back(std::move(name));
-    } else if (node.list.edition == 0 && list.synchronous) {
+    } else if (node.list.edition == 0 && (list.synchronous || release_unknown(node))) {
       without_list.push_back(std::move(name));
     }
   };
@@ -162,7 +168,7 @@ void add_doubts_of_list(Words& words, const JumpPlan& plan, const Findings& find
   if (!older.empty()) {
     words.push_back(some_of(older) +
                     " runs an older release, which may hide commits that it confirmed, and go on confirming "
-                    "for the old primary: upgrade it first");
+                    "for the old primary: upgrade one of 0.2.0 first");
   }
   if (!in_doubt.empty())
     words.push_back(some_of(in_doubt) + " may be on an old or empty disk, and no primary has vouched since");
@@ -170,7 +176,7 @@ void add_doubts_of_list(Words& words, const JumpPlan& plan, const Findings& find
     words.push_back(
         some_of(without_list) +
         " has no list of the followers, and may alone have heard of one that confirmed commits (if it "
-        "runs an older release, upgrade it first)");
+        "runs the older release 0.2.0, upgrade that first; 0.1.0 kept no list)");
   }
   if (!with_later_list.empty())
     words.push_back(some_of(with_later_list) +

@@ -42,7 +42,7 @@ assert len(refused) == (0 if CONTROL else 20), answers
 if not CONTROL:
     os.remove(full)
 assert isinstance(answer := app("put", "last"), int), answer
-left_open = [key for key in refused if "may or may not" in answers[key]]
+left_open = [key for key in refused if answers[key].endswith("(kIo)")]
 made = [key for key in refused if key not in left_open and app("count", key)]
 finish(
     not made and len(left_open) <= 1, f"{len(made)} refused commits were made, and {len(left_open)} left open"
