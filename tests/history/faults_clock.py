@@ -121,10 +121,13 @@ def earlier_jump(stage: Stage) -> None:
         def is_fenced() -> bool:
             return fleet.primary.info()["state"] == "fenced"
 
-        with stage.outage():
-            stage.expect(
-                "P4", f"{heir.name} has diverged", lambda: is_fenced() or heir.info()["state"] == "diverged"
-            )
+        def has_diverged() -> bool:
+            state = heir.info()["state"]
+            # A primary that is fenced in its roll call shows no version to compare with.
+            return state == "diverged" or (state == "loading" and is_fenced())
+
+        stage.expect("P4", f"{heir.name} has diverged", has_diverged)
+        with stage.outage(is_fenced()):
             _expect_quiet_link(stage, heir)
             heir.kill()
             if is_fenced():

@@ -42,8 +42,9 @@ void Clones::take_as_alive(Runs::value_type& run) {
   for (Run* later : later_than(run, *std::exchange(run.second.asked, std::nullopt) + Duration(1))) {
     // The one that the list names keeps the id, since only it counts toward --sync-followers.
     const uint64_t id = run.first.first;
-    const bool later_is_listed =
-        list_.has_under_other_name(id, run.second.name) && !list_.has_under_other_name(id, later->name);
+    const bool later_is_listed = list_.has_under_other_name(id, run.second.name) &&
+                                 !list_.has_under_other_name(id, later->name) &&
+                                 !list_.followers.at(id).newcomer;
     if (std::exchange((list_.synchronous && later_is_listed ? run.second : *later).clone, true)) continue;
     spdlog::warn("another follower has the id of {}, so it is a clone; it is told to take a new one",
                  printable(run.second.name));
