@@ -71,3 +71,5 @@ The tester of the last changes to a group's room read five more.
 | `verify_calls_a_damaged_header_sound` | Stricter (read only). |
 | `rsync_after_a_kill` | As strict. The finder's form passes with the real rsync. |
 | `library_nospace_commit_is_made` | Looser by one commit than the finder's form, which counted any error as a refusal. That commit must now get `kIo`, whose outcome is open. |
+
+The sabotage "absent followers are forgotten" stopped working once `fleet.ids` had names, since the primary then remembered them. It now removes that file too. Nobody else read this change.
