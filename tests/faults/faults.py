@@ -119,7 +119,15 @@ def copy_out(*dirs):
     import rig
 
     keep = tempfile.mkdtemp(dir=rig.TMP)
-    sh("cp", "-a", *dirs, keep)
+    # A running node may remove a file that cp has listed. A backup then starts again.
+    for tries_left in reversed(range(5)):
+        try:
+            sh("cp", "-a", *dirs, keep)
+            break
+        except subprocess.CalledProcessError:
+            if tries_left == 0:
+                raise
+            keep = tempfile.mkdtemp(dir=rig.TMP)
 
     def put_back():
         for d in dirs:
