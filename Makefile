@@ -18,7 +18,8 @@ UNPACKED = build/prometheus build/etcd-server build/etcd-client
 # Some scripts run earlier releases, which are built from their commits if the clone has them.
 COMMIT_0.1.0 = dc0b825
 COMMIT_0.2.0 = 49ace3a
-RELEASES = $(foreach release,0.1.0 0.2.0, \
+COMMIT_0.3.0 = bd0e122
+RELEASES = $(foreach release,0.1.0 0.2.0 0.3.0, \
   $(if $(shell git rev-parse -q --verify '$(COMMIT_$(release))^{commit}'),build/release-$(release)/build/tidemark))
 LINT_PACKAGES = clang-format-19 clang-tidy-19 black flake8 mypy shellcheck
 

@@ -18,9 +18,10 @@ HERE = Path(__file__).resolve().parent
 SCRIPTS = sorted(f"{path.parent.name}/{path.stem}" for path in HERE.glob("*/*.py"))
 KNOWN_ISSUES = (ROOT / "README.md").read_text().partition("\n## Known issues\n")[2]
 OPEN = set(re.findall(r"\| `([\w-]+/\w+)` \|$", KNOWN_ISSUES, re.MULTILINE))
+RELEASE_VARIABLES = {"TIDEMARK_OLD": "0.1.0", "TIDEMARK_PREVIOUS": "0.2.0", "TIDEMARK_0_3": "0.3.0"}
 RELEASES = {
     variable: os.environ.get(variable, f"{ROOT}/build/release-{release}/build/tidemark")
-    for variable, release in {"TIDEMARK_OLD": "0.1.0", "TIDEMARK_PREVIOUS": "0.2.0"}.items()
+    for variable, release in RELEASE_VARIABLES.items()
 }
 
 # With ports, mounts and processes of its own, a script meets no other and can leave nothing behind.
