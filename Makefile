@@ -1,10 +1,12 @@
-# `make` builds build/tidemark, `make demo` runs the main job, `make test` runs every check.
-# docs/install.md lists the other targets.
+# `make` builds build/tidemark, `make demo` runs the main job, `make test` runs every check, and
+# `make check` the quick ones. docs/install.md lists the other targets.
 
 PREFIX ?= /usr/local
 JOBS ?= $(shell tools/job-count)
 # An end-to-end test runs several servers, and some need them to answer in time.
 TEST_JOBS ?= $(shell echo $$((($(JOBS) + 3) / 4)))
+# How many parts of `make test` run at once. On few cores they would starve each other's servers.
+LANES ?= $(shell echo $$(($(JOBS) < 16 ? 1 : 3)))
 # Only Debian's Python sees Debian's Python packages.
 PYTHON ?= /usr/bin/python3
 
@@ -33,15 +35,17 @@ NODE_MODULES = $(patsubst %package-lock.json,%node_modules/.package-lock.json,$(
 
 # $(call configure,DIRECTORY,OPTIONS)
 configure = cmake -S . -B $(1) -G Ninja --log-level=WARNING $(2)
-build = cmake --build $(1) --parallel $(JOBS)
+# Compilers and linters take only the time that the servers of other parts leave.
+YIELD = chrt --idle 0
+build = $(YIELD) cmake --build $(1) --parallel $(JOBS)
 # Sanitizers in g++ 12 cannot start under the address randomisation of recent kernels.
 FIXED_ADDRESSES = $(shell setarch -R true 2>/dev/null && echo setarch -R)
-CTEST = ctest --parallel $(JOBS) --output-on-failure --no-tests=error --timeout 900
+CTEST = nice ctest --parallel $(JOBS) --output-on-failure --no-tests=error --timeout 900
 PYTEST = env PATH="$(shell printf '$(CURDIR)/%s/usr/bin:' $(UNPACKED))$$PATH" $(PYTHON) -m pytest \
-  --numprocesses $(TEST_JOBS)
+  --numprocesses $(TEST_JOBS) --dist loadgroup
 
 .NOTPARALLEL:
-.PHONY: all demo install package clean test lint format check-format tidy lint-scripts test-build test-unit \
+.PHONY: all demo install package clean test check lint format check-format tidy lint-scripts test-build test-unit \
   test-e2e test-faults test-asan test-tsan build-tools test-tools
 
 all: build-tools
@@ -61,7 +65,12 @@ package: all
 clean:
 	rm -rf build build-asan build-tsan
 
-test: check-format lint-scripts test-unit test-e2e test-faults tidy test-asan test-tsan
+test: check-format lint-scripts test-unit $(UNPACKED) $(RELEASES)
+	printf '%s\n' test-e2e test-faults 'test-asan test-tsan tidy' | xargs -P $(LANES) -L 1 \
+	  $(MAKE) --no-print-directory --keep-going --old-file test-tools --old-file test-build JOBS=$(JOBS)
+
+check: check-format lint-scripts test-unit $(UNPACKED)
+	$(PYTEST) -m sanitized
 
 lint: check-format lint-scripts tidy
 
@@ -84,7 +93,7 @@ lint-scripts: test-tools
 	@node_modules/.bin/eslint --max-warnings 0 $(JS_FILES)
 
 tidy: test-build
-	@printf '%s\n' $(filter %.cpp,$(CXX_FILES)) | xargs -P $(JOBS) -n 1 \
+	@printf '%s\n' $(filter %.cpp,$(CXX_FILES)) | $(YIELD) xargs -P $(JOBS) -n 1 \
 	  clang-tidy-19 -p build --quiet --extra-arg=-fno-caret-diagnostics
 
 test-build: test-tools
@@ -94,7 +103,7 @@ test-build: test-tools
 test-unit: test-build
 	$(CTEST) --test-dir build
 
-test-e2e: test-build $(UNPACKED)
+test-e2e: test-build $(UNPACKED) $(RELEASES)
 	$(PYTEST) --ignore tests/faults
 
 test-faults: test-build $(UNPACKED) $(RELEASES)
