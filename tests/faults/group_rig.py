@@ -1,9 +1,10 @@
-"""Starts etcd and the members of a group, for the scripts beside it."""
+"""Starts the members of a group, with etcd or without, for the scripts beside it."""
 import atexit
 import json
 import os
 import subprocess
 
+from harness.wiring import Wiring
 from rig import BIN, OWNER, TMP, Err, Node, free_port, until
 
 ETCDS = []
@@ -137,3 +138,34 @@ class Group:
                 if s
                 else f"  {member.name}: down, exit {member.proc.poll()}"
             )
+
+
+class Pair(Group):
+    """A group without etcd: two members, or `size`. It returns once all count.
+
+    `nodes` are stopped nodes to use instead of new ones, of which the first holds the database.
+    With a `round_trip` in seconds, even 0, `wiring` can cut or delay the links between the members.
+    """
+
+    def __init__(self, size=2, init=(), options=("--cache-mb", 64), name="north", nodes=(), round_trip=None):
+        self.name, self.options = name, options
+        self.wiring = None if round_trip is None else Wiring(round_trip)
+        self.members = list(nodes) or [Node("m1").init(*init), *(Node(f"m{n}") for n in range(2, size + 1))]
+        for node in self.members:
+            self.enlist(node)
+        assert self.whole(), "the group did not form"
+
+    def enlist(self, node, *more, instead_of=None):
+        """Starts a member. A new one is added to its own --members, or takes the place of another there."""
+        if instead_of:
+            self.members[self.members.index(instead_of)] = node
+        elif node not in self.members:
+            self.members.append(node)
+        joining = ["--group", self.name, "--members", self.addrs, "--key-file", f"{TMP}/primary.key"]
+        proxy = self.wiring.options_for(node, node.addr) if self.wiring else []
+        return node.primary(*joining, *proxy, *self.options, *more)
+
+
+def takeover(node, *more):
+    """The exit code and the words of `tidemark takeover` on that member."""
+    return command("takeover", f"127.0.0.1:{node.port}", *more)

@@ -28,7 +28,7 @@ class Group:
         self.key_file = lab.directory / "group.key"
         self.token_file = lab.directory / "group.token"
         self._lab = lab
-        self._options = ["--etcd", etcd.urls, "--group", self.NAME, *map(str, options)]
+        self._options = ["--group", self.NAME, *map(str, options)]
         self._client_options = client_options or {}
 
     @property
@@ -47,15 +47,18 @@ class Group:
         return self.enlist(primary)
 
     def join(self, name):
-        return self.enlist(self._lab.add("primary", name, (), False, None), "--key-file", self.key_file)
+        return self.enlist(self._lab.member(name), "--key-file", self.key_file)
 
     def enlist(self, node, *options):
         node.role, node.client_options = "primary", self._client_options
         node.fleet_address = node.fleet_address or free_address()
         node.http_address = node.http_address or free_address()
-        node.options = [*self._options, "--name", node.name, *map(str, options)]
+        node.options = [*self._way_to_others(node), *self._options, "--name", node.name, *map(str, options)]
         self.members.append(node)
         return node.start()
+
+    def _way_to_others(self, node):
+        return ["--etcd", self.etcd.urls]
 
     def _awake(self):
         return [member for member in self.members if member.running and not member.is_frozen()]
@@ -87,3 +90,32 @@ class Group:
             )
 
         wait_until(whole, "every member to count")
+
+
+class Pair(Group):
+    """A group without etcd. `listed` is the --members of those that are enlisted from now on."""
+
+    def __init__(self, lab, options=(), wiring=None, client_options=None):
+        super().__init__(lab, None, options, client_options)
+        self.wiring = wiring
+        self.listed = []
+
+    def form(self, founder, *others):
+        """Starts a stopped primary and other stopped nodes as its members, and waits until all count."""
+        for node in others:
+            node.fleet_address = node.fleet_address or free_address()
+        self.listed = [node.fleet_address for node in (founder, *others)]
+        self.found(founder)
+        for node in others:
+            self.enlist(node)
+        self.wait_whole()
+        return self
+
+    def _way_to_others(self, node):
+        if node.fleet_address not in self.listed:
+            self.listed.append(node.fleet_address)
+        proxy = self.wiring.options_for(node, node.fleet_address) if self.wiring else []
+        return ["--members", ",".join(self.listed), "--key-file", str(self.key_file), *proxy]
+
+    def join(self, name):
+        return self.enlist(self._lab.member(name))

@@ -6,9 +6,10 @@ from pathlib import Path
 
 from history.etcd import Etcd
 
-from .group import Group
+from .group import Group, Pair
 from .node import Node, free_address, release_addresses
 from .programs import run_program
+from .wiring import Wiring
 
 ROOT = Path(__file__).resolve().parents[2]
 BINARY = Path(os.environ.get("TIDEMARK_BINARY", ROOT / "build" / "tidemark")).resolve()
@@ -19,6 +20,7 @@ class Lab:
         self.directory = directory
         self.nodes = []
         self._etcds = []
+        self._wirings = []
 
     def run(self, *words, expect=0, text=True, timeout=300, file_size_limit=None, **run_options):
         """Runs a tidemark command to its end. `expect` is its exit code, or None for any."""
@@ -62,6 +64,24 @@ class Lab:
             group.join(f"m{number}")
         group.wait_whole()
         return group
+
+    def pair(self, *options, size=2, round_trip=None, **more):
+        """Founds a group without etcd, and returns once every member counts, if any.
+
+        With a `round_trip` in seconds, even 0, its `wiring` can cut or delay the links between members.
+        """
+        pair = Pair(self, options, **more)
+        if round_trip is not None:
+            pair.wiring = Wiring(round_trip)
+            self._wirings.append(pair.wiring)
+        if size == 0:
+            return pair
+        founder = self.primary(name="m1", start=False)
+        return pair.form(founder, *(self.member(f"m{number}") for number in range(2, size + 1)))
+
+    def member(self, name):
+        """An empty machine, for a group to enlist."""
+        return self.add("primary", name, (), False, None)
 
     def primary(self, *options, name="primary", http=False, start=True, client_options=None):
         """Creates a database and serves it. `client_options` are redis-py's, such as a password."""
@@ -110,4 +130,6 @@ class Lab:
                     print(f"--- {node.log_path}\n{node.log()[-4000:]}")
             for etcd in self._etcds:
                 etcd.kill()
+            for wiring in self._wirings:
+                wiring.close()
             release_addresses()
