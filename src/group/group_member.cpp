@@ -6,12 +6,12 @@
 
 namespace tidemark::group {
 
-GroupMember::GroupMember(GroupContext context, MemberEngine& engine, Coordinator& coordinator,
+GroupMember::GroupMember(GroupContext context, MemberEngine& engine, Coordinator* coordinator,
                          FleetPort& port, Root& root, Contact self)
     : context_(std::move(context)),
       port_(port),
       root_(root),
-      core_(context_, engine, coordinator, std::move(self),
+      core_(context_, engine, *coordinator, std::move(self),
             {.received = [this](GroupMessage& message) { receive(message); },
              .synced =
                  [this] {
@@ -261,6 +261,11 @@ std::optional<Error> GroupMember::not_primary() const {
 void GroupMember::switchover(const std::string& to, Done<std::string> done) {
   if (const auto why = not_primary()) return done(std::unexpected(*why));
   if (leader_) leader_->switchover(to, std::move(done));
+}
+
+void GroupMember::takeover(bool /*force*/, Done<void> done) {
+  if (const auto why = not_primary()) return done(std::unexpected(*why));
+  done({});
 }
 
 void GroupMember::remove(const std::string& name, Done<void> done) {

@@ -23,12 +23,13 @@ struct MemberView {
 
 class GroupMember {
  public:
-  // On any thread. `self` needs no id.
-  GroupMember(GroupContext context, MemberEngine& engine, Coordinator& coordinator, FleetPort& port,
+  // On any thread. `self` needs no id, and `coordinator` may be null.
+  GroupMember(GroupContext context, MemberEngine& engine, Coordinator* coordinator, FleetPort& port,
               Root& root, Contact self);
 
   // As in Node.
   void switchover(const std::string& to, Done<std::string> done);
+  void takeover(bool force, Done<void> done);
   void remove(const std::string& name, Done<void> done);
   void revoke(const std::string& name, Done<void> done);
   void confirm_lead(Done<void> done);

@@ -37,7 +37,7 @@ class MemberNode final : public ReplicaNode {
         engine_(*engine),
         port_(std::move(port)),
         root_(context(), engine_, options.fleet_listen, 0),
-        member_({context(), options.group_tuning, options.group}, engine_, coordinator, *port_, root_,
+        member_({context(), options.group_tuning, options.group}, engine_, &coordinator, *port_, root_,
                 contact_of(options, port_->address())) {
     const Duration interval = options.group_tuning.fleet_interval;
     context().repeat(interval, [this] { forget_followers_that_joined(); }, interval);

@@ -1,11 +1,19 @@
 // What a member reports of its group.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <string>
 #include <vector>
 
 namespace tidemark {
+
+// A member that joins, or has restarted, is pending until its primary confirms it.
+enum class Seat : uint8_t { kAway, kPending, kConfirmed };
+
+constexpr std::string_view seat_name(Seat seat) {
+  return std::array{"away", "pending", "confirmed"}[static_cast<size_t>(seat)];
+}
 
 struct GroupRow {
   std::string name;
@@ -14,12 +22,13 @@ struct GroupRow {
   std::string http_address;  // empty if it has none
   bool self = false;
   bool primary = false;
-  bool counts = false;  // toward a majority; false while it joins
+  bool counts = false;  // its seat is confirmed for the process that runs now
   // Only a primary knows these of the others.
   bool reachable = false;  // it answers, can sync, and has caught up
   uint64_t version = 0;    // that it has synced
   uint64_t last_contact_ms = 0;
   std::string trouble;  // why it is not `reachable`
+  Seat seat = Seat::kPending;
 };
 
 // The last entry that a member has on its disk. Of several members, the one with the highest term, and then
@@ -39,6 +48,8 @@ struct GroupStatus {
   std::string coordinator_trouble;  // empty if etcd answered when it was last asked
   std::vector<GroupRow> members;    // in order of name
   LastSynced synced;
+  std::vector<std::string> waits_for;  // names, or before the founding addresses, while it has no quorum
+  bool alone = false;                  // after a takeover, this primary commits without the others
 
   [[nodiscard]] size_t counting() const {
     size_t count = 0;
