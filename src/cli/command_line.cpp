@@ -140,8 +140,12 @@ void add_node_commands(App& root) {
                                       "tidemark primary --config /etc/tidemark/primary.toml");
     command.node.fleet_listen = kFleetAddress;
     add_serving(app, command.serving, command.node);
-    add_count(app, "--sync-followers", command.node.sync_followers, 0,
-              "Acknowledge a commit once N followers have it");
+    // 0 asks for nothing, and the configuration of such a primary stays valid.
+    app.add_option("--sync-followers")->group("")->check([](const std::string& count) {
+      return count == "0" ? ""
+                          : "followers no longer confirm commits. To have each on a second machine before it "
+                            "is acknowledged, run a pair: --group NAME --members A,B";
+    });
     add_text(app, "--proxy", "ADDR", command.proxy, "An HTTP proxy for every outgoing fleet link");
     add_time(app, "--seal-interval", command.node.replica.seal_interval,
              "How often followers get a new version; unless given, up to 120ms under a heavy load")

@@ -60,7 +60,7 @@ struct Grouping {
 
 struct PrimaryCommand {
   Serving serving{.server = {.listen = kPrimaryAddress}};
-  PrimaryNodeOptions node;
+  NodeOptions node;
   Grouping grouping;
   std::string proxy;
 };

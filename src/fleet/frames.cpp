@@ -84,10 +84,6 @@ auto fields(Is<CopyCredit> auto& v) { return std::tie(v.serial, v.until); }
 auto fields(Is<CopyPiece> auto& v) { return std::tie(v.serial, v.piece); }
 auto fields(Is<StepToPass> auto& v) { return std::tie(v.lineage, v.step); }
 auto fields(Is<CopyEnd> auto& v) { return std::tie(v.serial); }
-auto fields(Is<IdMark> auto& v) { return std::tie(v.version, v.serial); }
-auto fields(Is<IdRequest> auto& v) { return std::tie(v.range.after, v.range.before); }
-auto fields(Is<IdAck> auto& /*v*/) { return std::tie(); }
-auto fields(Is<IdBatches> auto& v) { return std::tie(v.batches, v.requested); }
 
 // The fields that protocol 2 added to a record of protocol 1, sent after its others. They keep their defaults
 // when they come from an older node. Step and Piece can have none, since both ends count their bytes.

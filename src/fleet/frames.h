@@ -11,7 +11,6 @@
 #include "history/voucher.h"
 #include "replica/known_fleet.h"
 #include "replica/offer.h"
-#include "replica/shared_ids.h"
 #include "status/follower_row.h"
 #include "store/store.h"
 
@@ -306,18 +305,18 @@ struct StepToPass {
   Step step;
 };
 
-// A follower's request for the newest of the shared commit ids in a range.
-struct IdRequest {
-  IdRange range;
+// With these, nodes of 0.3.0 pass commit IDs down the tree. What they hold is ignored.
+template <int>
+struct Retired {
+  static void encode(std::string& /*out*/) {}
+  static Retired decode(ByteReader& reader) {
+    reader = ByteReader({});
+    return {};
+  }
 };
-
-struct IdBatches {
-  std::vector<std::string> batches;
-  bool requested = false;  // if so, and there are none, the source has none
-};
-
-// For each IdBatches, as it arrives.
-struct IdAck {};
+using IdRequest = Retired<0>;
+using IdBatches = Retired<1>;
+using IdAck = Retired<2>;  // without one for each IdBatches, such a source holds its data back
 
 // A frame's first byte is its place in this list, so new kinds go at the end.
 using Frame =

@@ -23,7 +23,7 @@ MemberEngine::MemberEngine(Environment environment, Scheduler& scheduler, Replic
                            const PrimaryKey& key, const Contact& self)
     : Primary(environment, scheduler, with_directory(environment.disk, std::move(options)), key.public_key()),
       key_(key),
-      notes_(environment, this->options().directory, 0),
+      notes_(environment, this->options().directory),
       sealer_(scheduler.make_executor("seal", 1)),
       files_writer_(scheduler.make_prompt_executor("entries", 1)),
       seal_alarm_(environment.clock, *sealer_, [this] { seal(); }) {
@@ -151,7 +151,6 @@ void MemberEngine::commit(std::vector<Commit> commits, CommitDone done) {
       if (since && sealed->position.lineage->point_at(*since).none()) commit.set_since(0);
     }
   }
-  for (const Commit& commit : commits) ids_to_share_.note(commit);
   applier_->submit(std::move(commits), std::move(done));
 }
 
@@ -202,21 +201,10 @@ void MemberEngine::seal_current(Done<SealedPtr> done) {
   });
 }
 
-std::vector<std::string> MemberEngine::ids_for_backup(const Position& position) {
-  const IdOutcomes recent = ids_to_share_.recent(position.version());
-  if (recent.empty()) return Primary::ids_for_backup(position);
-  // With the batch that reaches into the recent ones.
-  std::vector<std::string> batches = shared_ids().newest({}, recent.front().second.version, SIZE_MAX);
-  std::ranges::move(IdBatch::sign_all(recent, {}, *position.lineage, key_), std::back_inserter(batches));
-  return batches;
-}
-
 // A standby seals too, so that it has no pages left to hash when it takes over.
 void MemberEngine::seal() {
   SnapshotPtr snapshot = store().current();
   if (snapshot->version() == 0) return;
-  shared_ids().share(ids_to_share_.pick(store().take_ids_without_since(snapshot->version())),
-                     *lineage_of(snapshot->label()), key_);
   if (const SealedPtr last = newest(); last && last->snapshot == snapshot) return;
   seal_pace_.begin(*snapshot, environment().clock.now());
   Position position = position_of(*snapshot, database_key(), *lineage_of(snapshot->label()));

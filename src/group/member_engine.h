@@ -3,7 +3,6 @@
 #pragma once
 
 #include "group/applier.h"
-#include "group/ids_to_share.h"
 #include "group/member_files.h"
 #include "group/page_holders.h"
 #include "replica/primary/follower_notes.h"
@@ -86,8 +85,6 @@ class MemberEngine final : public Primary {
   void seal_current(Done<SealedPtr> done) override;
   void repair(Damage damage, std::vector<std::string> chunks, Done<void> done) override;
 
-  std::vector<std::string> ids_for_backup(const Position& position) override;
-
  private:
   // In member_engine_start.cpp.
   void open_store(bool replaceable);
@@ -118,7 +115,6 @@ class MemberEngine final : public Primary {
   const PrimaryKey key_;
   FollowerNotes notes_;
   PageHolders page_holders_;
-  IdsToShare ids_to_share_;
   std::unique_ptr<Executor> sealer_;
   std::unique_ptr<Executor> files_writer_;
   Alarm seal_alarm_;

@@ -36,7 +36,7 @@ class MemberNode final : public ReplicaNode {
       : ReplicaNode(environment, scheduler, *port, options, engine, 0),
         engine_(*engine),
         port_(std::move(port)),
-        root_(context(), engine_, options.fleet_listen, 0),
+        root_(context(), engine_, options.fleet_listen),
         member_({context(), options.group_tuning, options.group}, engine_, &coordinator, *port_, root_,
                 contact_of(options, port_->address())) {
     const Duration interval = options.group_tuning.fleet_interval;

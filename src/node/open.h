@@ -30,10 +30,6 @@ struct NodeOptions {
   FleetTuning fleet;
 };
 
-struct PrimaryNodeOptions : NodeOptions {
-  unsigned sync_followers = 0;
-};
-
 struct FollowerNodeOptions : NodeOptions {
   std::vector<std::string> primaries;  // fleet addresses, tried in turn
   std::string token;                   // the content of the token file
@@ -54,7 +50,7 @@ struct MemberNodeOptions : NodeOptions {
 };
 
 std::unique_ptr<Node> open_primary(Environment environment, Scheduler& scheduler, Network& network,
-                                   PrimaryNodeOptions options);
+                                   NodeOptions options);
 std::unique_ptr<Node> open_follower(Environment environment, Scheduler& scheduler, Network& network,
                                     FollowerNodeOptions options);
 // The coordinator must outlive it. A primary's directory founds the group, if the coordinator knows of none.

@@ -7,11 +7,11 @@ namespace {
 
 class PrimaryNode final : public ReplicaNode {
  public:
-  PrimaryNode(Environment environment, Scheduler& scheduler, Network& network,
-              const PrimaryNodeOptions& options, const std::shared_ptr<Primary>& primary)
+  PrimaryNode(Environment environment, Scheduler& scheduler, Network& network, const NodeOptions& options,
+              const std::shared_ptr<Primary>& primary)
       : ReplicaNode(environment, scheduler, network, options, primary, 0),
         primary_(*primary),
-        root_(context(), primary_, options.fleet_listen, options.sync_followers) {}
+        root_(context(), primary_, options.fleet_listen) {}
   ~PrimaryNode() override { stop(); }
 
   void commit(std::vector<Commit> commits, CommitDone done) override {
@@ -88,15 +88,12 @@ class PrimaryNode final : public ReplicaNode {
 }  // namespace
 
 std::unique_ptr<Node> open_primary(Environment environment, Scheduler& scheduler, Network& network,
-                                   PrimaryNodeOptions options) {
-  if (options.sync_followers > 0 && options.fleet_listen.empty()) {
-    fail(Code::kInvalid, "commits cannot wait for followers on a primary that feeds none");
-  }
+                                   NodeOptions options) {
   require_no_member(environment.disk, options.directory);
   if (options.name.empty()) options.name = "primary";
   return std::make_unique<PrimaryNode>(environment, scheduler, network, options,
                                        Primary::open(environment, scheduler, replica_options(options),
-                                                     options.sync_followers, /*asking=*/true));
+                                                     /*asking=*/true));
 }
 
 }  // namespace tidemark

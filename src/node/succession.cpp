@@ -10,7 +10,6 @@
 #include "group/member_files.h"
 #include "node/replica_node.h"
 #include "replica/saved_revocations.h"
-#include "replica/shared_ids.h"
 
 namespace tidemark {
 namespace {
@@ -47,12 +46,6 @@ std::optional<Error> catch_up(const FleetAccess& fleet, const FollowerNodeOption
       fmt::format(
           "{} has no room to catch up with the fleet, so no commit was abandoned. Free some, and try again",
           options.directory.string()));
-}
-
-bool has_level_peer(const Findings& findings, const Kept& kept) {
-  return std::ranges::any_of(findings.answered, [&](const auto& each) {
-    return each.second.position && each.second.position->point() == kept.lineage->point_at(kept.version);
-  });
 }
 
 // The new primary must know what happened in the fleet after this node last heard.
@@ -162,12 +155,6 @@ Prepared prepare_promotion(const FleetAccess& fleet, const FollowerNodeOptions& 
     // That can take long, and a peer may have failed.
     plan.kept = plan_promotion(fleet.environment, replica, key).kept;
     if (full && !options.force && !findings.ahead_of(plan.kept).empty()) throw Error(*full);
-    findings = survey_fleet(fleet, plan, options.peers);
-  } else if (has_level_peer(findings, plan.kept) &&
-             SharedIds(fleet.environment.disk, replica.directory, key).may_lack_some(plan.kept.version)) {
-    decide(plan);
-    catch_up(fleet, node, findings, options.progress);
-    plan.kept = plan_promotion(fleet.environment, replica, key).kept;
     findings = survey_fleet(fleet, plan, options.peers);
   }
   auto overruled = decide(plan);

@@ -31,9 +31,8 @@ struct ReplicaTuning {
   uint64_t unshipped_log_bytes = uint64_t{256} << 20;
   double unshipped_log_share = 0.03;  // of the data, at most
   Duration seal_interval = Millis(40);
-  Duration seal_stretch = Millis(80);         // the most that a heavy load adds to it
-  Duration urgent_seal_interval = Millis(2);  // while acknowledgements wait for followers
-  size_t batch_bytes = size_t{4} << 20;       // a batch of commits ends once it has this much
+  Duration seal_stretch = Millis(80);    // the most that a heavy load adds to it
+  size_t batch_bytes = size_t{4} << 20;  // a batch of commits ends once it has this much
   // Help the writer with a large batch.
   unsigned edit_threads = std::min(4U, usable_cores() / 4);
   size_t edits_per_thread = 10;  // under such a load they stay awake

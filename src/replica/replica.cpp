@@ -46,7 +46,6 @@ Replica::Replica(Environment environment, Scheduler& scheduler, ReplicaOptions o
       options_(std::move(options)),
       database_key_(key),
       witness_(environment.disk, options_.state_directory, options_.directory),
-      shared_ids_(environment.disk, options_.directory, key),
       upkeep_(scheduler.make_executor("upkeep", 1)),
       savers_(scheduler.make_executor("save", 2)),
       spare_threads_(scheduler.make_executor("spare", options_.tuning.rebuild_threads + kWritingThreads)),
@@ -81,7 +80,6 @@ void Replica::stop() {
   }
   try_to_save([this] { witness_.look_after(); });
   try_to_save([this] { save_notes(); });
-  shared_ids_.save();
 }
 
 SnapshotPtr Replica::view() {
@@ -188,15 +186,13 @@ void Replica::replace_store(const std::function<std::unique_ptr<Store>()>& open)
 
 void Replica::start_upkeep() {
   if (witness_.read(database_id_of(database_key_))) note_path(environment_.disk, options_.directory);
+  try_to_save([&] { environment_.disk.remove(options_.directory / "shared-ids"); });  // left by 0.3.0
   measure_free_disk();
   look_for_abandoned_file();
   upkeep_alarm_.ring_within(tuning().upkeep_interval);
   const Instant first = environment_.clock.now() + tuning().upkeep_interval;
   keep_saving(first, tuning().witness_interval, [this] { witness_.look_after(); });
-  keep_saving(first, tuning().note_interval, [this] {
-    shared_ids_.save();
-    save_notes();
-  });
+  keep_saving(first, tuning().note_interval, [this] { save_notes(); });
 }
 
 void Replica::show() {

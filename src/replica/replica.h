@@ -15,7 +15,6 @@
 #include "history/position.h"
 #include "history/witness.h"
 #include "replica/hold_budget.h"
-#include "replica/shared_ids.h"
 #include "replica/version_waiters.h"
 #include "status/node_status.h"
 
@@ -50,11 +49,6 @@ class Replica {
 
   [[nodiscard]] const PublicKey& database_key() const { return database_key_; }
   [[nodiscard]] const ReplicaOptions& options() const { return options_; }
-  SharedIds& shared_ids() { return shared_ids_; }
-  // The batches that go into a backup of that version.
-  virtual std::vector<std::string> ids_for_backup(const Position& position) {
-    return shared_ids_.newest({}, position.version(), SIZE_MAX);
-  }
   // What the store and the role know. The state is kServing if all is well here; the node adds the rest.
   NodeStatus status();
   // The room that a waiting commit needs. 0 if none waits, or if it could not fit even with `offered` more.
@@ -152,7 +146,6 @@ class Replica {
   ReplicaOptions options_;
   PublicKey database_key_;
   Witness witness_;
-  SharedIds shared_ids_;
   // Taken by the calls that can run while a follower is empty, when its store may be replaced.
   std::shared_mutex store_mutex_;
   std::unique_ptr<Store> store_;

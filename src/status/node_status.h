@@ -48,8 +48,7 @@ struct NodeStatus {
   uint64_t fleet_bytes_sent = 0;
   uint64_t fleet_buffered_bytes = 0;
 
-  bool takes_data = true;           // false while a follower waits to repeat a write
-  bool awaiting_followers = false;  // commits are stalled, since fewer than --sync-followers have them
+  bool takes_data = true;  // false while a follower waits to repeat a write
 
   uint64_t direct_followers = 0;  // fed by this node
   uint64_t bodies_encoded = 0;    // catch-up deltas and snapshots that this node made

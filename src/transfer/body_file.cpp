@@ -42,10 +42,7 @@ void BodyFileWriter::append(Bytes packed_chunk) {
   write_record(packed_chunk);
 }
 
-void BodyFileWriter::finish(Bytes trailer) {
-  write_record({});
-  if (!trailer.empty()) write_record(trailer);
-}
+void BodyFileWriter::finish() { write_record({}); }
 
 // Each checksum continues the last, so a record that is missing or out of place fails too.
 void BodyFileWriter::write_record(Bytes payload) {

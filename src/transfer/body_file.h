@@ -28,9 +28,8 @@ class BodyFileWriter {
   // `header` is the caller's, and opaque here.
   BodyFileWriter(ByteSink sink, BodyFileKind kind, Bytes header);
   void append(Bytes packed_chunk);
-  // Writes the end mark, and after it any `trailer`, which older releases do not read. Syncing is left to the
-  // caller.
-  void finish(Bytes trailer = {});
+  // Writes the end mark. Syncing is left to the caller.
+  void finish();
 
  private:
   void write_record(Bytes payload);

@@ -52,15 +52,6 @@ TEST_F(Cloned, EachGetsItsOwnRowAndKeepsIt) {
   for (const Host* host : clones) EXPECT_EQ(host->status().label.restore_id, host->first_restore_id);
 }
 
-TEST_F(Cloned, TwoCountAsTwoForSynchronousCommits) {
-  stop(first);
-  start_primary(first, 2);
-  start(clone("a"));
-  start(clone("b"));
-  run_for(5s);
-  write();
-}
-
 TEST_F(Cloned, AFollowerThatRestartsAgainAndAgainIsNoClone) {
   join(image);
   run_for(1s);

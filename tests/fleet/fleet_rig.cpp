@@ -45,9 +45,9 @@ Fleet::~Fleet() {
   stop(first);
 }
 
-void Fleet::start_primary(Host& host, unsigned sync_followers) {
+void Fleet::start_primary(Host& host) {
   primary = &host;
-  PrimaryNodeOptions options{host.options, sync_followers};
+  NodeOptions options{host.options};
   options.fleet_listen = host.address();
   host.process = std::make_unique<SimProcess>(world.scheduler);
   host.network = network.attach(host.name, key->own_token());

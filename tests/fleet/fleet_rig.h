@@ -40,7 +40,7 @@ class Fleet : public testing::Test {
   Fleet();
   ~Fleet() override;
 
-  void start_primary(Host& host, unsigned sync_followers = 0);
+  void start_primary(Host& host);
   void start(Host& host);
   // Not started yet, so that its options can be changed.
   Host& add(const std::string& name);

@@ -49,7 +49,7 @@ class LostPage : public Fleet {
       for (const int number : keys)
         spoil_page(first.disk, "/db", *store.current(), TestStore::key(number), level);
     }
-    start_primary(first, sync_followers);
+    start_primary(first);
     start(relay);
     start(ship);
   }
@@ -82,13 +82,11 @@ class LostPage : public Fleet {
 
   Host& relay = add_relay("relay");
   Host& ship = add("ship");
-  unsigned sync_followers = 0;
   Model expected;
 };
 
 TEST_F(LostPage, LeavesAreRebuiltFromAnOlderCopyAndTheLog) {
   change_much();
-  sync_followers = 1;
   spoil({990, 1001, 1500});
   expect_whole();
 }

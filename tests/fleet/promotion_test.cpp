@@ -14,7 +14,7 @@ class Succession : public Fleet {
 
   void wait_for_followers() {
     stop(first);
-    start_primary(first, 1);
+    start_primary(first);
     ASSERT_TRUE(all_in_step());
     run_for(2s);
   }
@@ -196,7 +196,7 @@ TEST_F(Succession, AfterWhichItConfirmsNothingUntilTheHeirKnowsThatItIsBack) {
   stop_gracefully(first);
   run_for(1s);
   stop(heir);
-  start_primary(first, 1);
+  start_primary(first);
   join(ship);
   commit();
   EXPECT_FALSE(acknowledged);
@@ -252,7 +252,7 @@ TEST_F(Newcomer, ConfirmsNothingThatAPromotionWouldNotFind) {
   EXPECT_FALSE(acknowledged);
   EXPECT_THAT(first.status().state_reason, HasSubstr("tidemark forget"));
   stop(first);
-  start_primary(first, 1);
+  start_primary(first);
   commit();
   EXPECT_FALSE(acknowledged) << "after a restart";
 }
@@ -376,10 +376,10 @@ TEST_F(Succession, APromotedNodesFirstFollowerCountsThoughTheOldMembersAreGone) 
   lose_power(depot);
   stop(heir);
   promote_directory(heir.environment, {"/db", "/state"}, *key);
-  start_primary(heir, 1);
+  start_primary(heir);
   run_for(5s);
   stop(heir);
-  start_primary(heir, 1);
+  start_primary(heir);
   ship.options.primaries = {heir.address()};
   join(ship);
   commit();
@@ -434,7 +434,7 @@ TEST_F(Succession, APrimaryThatLosesItsListMakesNobodyForgetAMember) {
   stop(ship);
   stop(first);
   for (const char* file : {"/db/fleet", "/db/fleet.ids", "/db/followers"}) first.disk.remove(file);
-  start_primary(first, 1);
+  start_primary(first);
   run_for(5s);
   lose_power(first);
   run_for(3s);
@@ -446,7 +446,7 @@ TEST_F(Succession, NorDoesOneWhoseListIsDamagedCountAStranger) {
   network.isolate("heir");
   stop(first);
   replace_file(first.disk, "/db/fleet", "a bad sector");
-  start_primary(first, 1);
+  start_primary(first);
   join(depot);
   commit();
   EXPECT_FALSE(acknowledged);

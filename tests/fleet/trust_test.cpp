@@ -44,28 +44,6 @@ class Chain : public Fleet {
   Host& ship = add("ship");
 };
 
-TEST_F(Chain, AcknowledgementsWaitForFollowersBehindARelay) {
-  stop(first);
-  start_primary(first, 2);
-  write();
-  const Instant start = world.clock.now();
-  for (int i = 0; i < 10; ++i) {
-    const Version version = write();
-    EXPECT_GE(ship.version(), version);
-  }
-  EXPECT_LT(world.clock.now() - start, 200ms);
-
-  network.isolate("ship");
-  bool acknowledged = false;
-  primary->node->commit({scatter(1, 1)}, [&](const auto& results) { acknowledged = !results[0].error; });
-  run_for(2s);
-  EXPECT_FALSE(acknowledged);
-  EXPECT_TRUE(within(1s, [&] { return primary->status().awaiting_followers; }));
-  network.rejoin("ship");
-  EXPECT_TRUE(within(2s, [&] { return acknowledged; }));
-  EXPECT_FALSE(primary->status().awaiting_followers);
-}
-
 TEST_F(Chain, AFollowerAsksForARepairAsSoonAsItKnowsOfDamage) {
   ship.options.replica.scrub_bytes_per_second = 0;
   for (int round = 0; round < 4; ++round) {

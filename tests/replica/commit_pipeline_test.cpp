@@ -19,7 +19,7 @@ TEST(CommitPipeline, DoesNotHoldThePagesOfAllTheWideCommitsOfOneCall) {
   options.store = store.options;
   uint64_t peak = 0;
   const auto sample = [&] { peak = std::max(peak, store->stats().unsaved_bytes); };
-  CommitPipeline pipeline(*store.operator->(), store.world.clock, store.world.scheduler, options, false,
+  CommitPipeline pipeline(*store.operator->(), store.world.clock, store.world.scheduler, options,
                           {[&] { return sample(), false; }, sample, sample, [] {}});
   std::vector<Commit> commits(kCommits);
   for (int i = 0; i < kKeys; i += 10)
@@ -49,7 +49,7 @@ TEST(CommitPipeline, LeavesNoReadOfAPipelineToItsCallerOrTheWriter) {
     options.store = store.options;
     uint64_t read_before_last_write = 0;
     const auto sample = [&] { read_before_last_write = store->stats().pages_read; };
-    CommitPipeline pipeline(*store.operator->(), store.world.clock, store.world.scheduler, options, false,
+    CommitPipeline pipeline(*store.operator->(), store.world.clock, store.world.scheduler, options,
                             {[] { return false; }, sample, [] {}, [] {}});
     const uint64_t read_at_first = store->stats().pages_read;
     const Version first = store->current()->version() + 1;
@@ -95,7 +95,7 @@ TEST(CommitPipeline, StaysWithinTheCacheUnderOverloadWhileTheFullestVersionIsHel
     peak = std::max(peak, stats.cached_bytes + stats.unsaved_bytes + stats.held_memory_bytes);
     return false;
   };
-  CommitPipeline pipeline(*store.operator->(), store.world.clock, store.world.scheduler, options, false,
+  CommitPipeline pipeline(*store.operator->(), store.world.clock, store.world.scheduler, options,
                           {sample, [] {}, [] {}, [] {}});
   int acknowledged = 0;
   for (int i = 0; i < kCommits; ++i) {

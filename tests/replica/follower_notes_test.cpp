@@ -10,7 +10,7 @@ using Notes = Rig;
 TEST_F(Notes, CoverTheFollowersLastHeardFromAcrossARestart) {
   constexpr uint64_t kCovered = 16'384;
   head.disk.make_directory("/notes");
-  FollowerNotes notes(head.environment, "/notes", 0);
+  FollowerNotes notes(head.environment, "/notes");
   const auto hear = [&](uint64_t id) {
     notes.note("ship", {.follower_id = id, .held = {.version = id}});
     world.scheduler.run_for(1ms);
@@ -20,7 +20,7 @@ TEST_F(Notes, CoverTheFollowersLastHeardFromAcrossARestart) {
   hear(kCovered + 1);
   notes.save();
 
-  FollowerNotes reopened(head.environment, "/notes", 0);
+  FollowerNotes reopened(head.environment, "/notes");
   EXPECT_EQ(reopened.all().size(), kCovered);
   EXPECT_TRUE(reopened.find({.follower_id = 1}));
   EXPECT_FALSE(reopened.find({.follower_id = 2}));

@@ -21,7 +21,7 @@ class ShortDisk {
     }
     store->checkpoint();
     options_.store = store.options;
-    pipeline_.emplace(*store.operator->(), store.world.clock, store.world.scheduler, options_, false,
+    pipeline_.emplace(*store.operator->(), store.world.clock, store.world.scheduler, options_,
                       CommitPipeline::Hooks{[] { return false; }, [] {}, [] {}, [] {}});
   }
   ~ShortDisk() { pipeline_->stop(); }

@@ -39,8 +39,8 @@ Rig::Rig() {
   start_primary(head);
 }
 
-void Rig::start_primary(Machine& machine, unsigned sync_followers) {
-  machine.primary = Primary::open(machine.environment, world.scheduler, machine.options, sync_followers);
+void Rig::start_primary(Machine& machine) {
+  machine.primary = Primary::open(machine.environment, world.scheduler, machine.options);
 }
 
 void Rig::start_follower(Machine& machine) {

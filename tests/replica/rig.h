@@ -47,7 +47,7 @@ class Rig : public testing::Test {
  protected:
   Rig();
 
-  void start_primary(Machine& machine, unsigned sync_followers = 0);
+  void start_primary(Machine& machine);
   void start_follower(Machine& machine);
   // Starts it, and brings it in step with `head`.
   void join(Machine& machine);

@@ -289,7 +289,7 @@ TEST_F(StartUp, AnOldCopyAtAnotherPathIsStillBehindItsWitness) {
 TEST_F(StartUp, APrimaryThatIsAskingHoldsCommitsUntilItKnowsItsFate) {
   for (const bool replaced : {false, true}) {
     head.stop();
-    head.primary = Primary::open(head.environment, world.scheduler, head.options, 0, true);
+    head.primary = Primary::open(head.environment, world.scheduler, head.options, true);
     std::vector<CommitResult> results;
     head.primary->commit({put("a", "b")}, [&](auto ended) { results = std::move(ended); });
     world.scheduler.run_for(1s);

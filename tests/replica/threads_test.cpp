@@ -31,7 +31,7 @@ TEST(Threads, EveryAcknowledgedCommitIsOnTheFollowerWhileOthersReadPinAndCheckpo
                     .edit_threads = 2,
                     .step_bytes = 8 << 10};
   init_database(environment, options, {512});
-  const auto primary = Primary::open(environment, system_scheduler(), options, 1);
+  const auto primary = Primary::open(environment, system_scheduler(), options);
   options.directory = "/follower";
   const auto follower =
       Follower::open(environment, system_scheduler(), options, primary->database_key(), "a");
@@ -61,6 +61,8 @@ TEST(Threads, EveryAcknowledgedCommitIsOnTheFollowerWhileOthersReadPinAndCheckpo
         const auto results =
             block_on<std::vector<CommitResult>>([&](auto done) { primary->commit({commit}, done); });
         ASSERT_FALSE(results[0].error);
+        ASSERT_TRUE((block_on<std::expected<Label, Error>>(
+            [&](auto done) { follower->wait_version(results[0].version, 1h, done); })));
         EXPECT_EQ(follower->view()->get(std::to_string(writer)), std::to_string(i));
         EXPECT_GE(primary->pin(1ms)->version(), results[0].version);
         EXPECT_TRUE(follower->status().ready && primary->status().ready && primary->heartbeat());

@@ -169,53 +169,6 @@ TEST_F(Regression, TheSpareHeaderFollowsEachCheckpoint) {
   }
 }
 
-// The primary sees the same whether the machine was rebuilt, or still has its data and is out of reach.
-class MovedNamesake : public Scenario {
- protected:
-  Cluster& begin_with_namesake() {
-    settings.sync_followers = 1;
-    Cluster& cluster = begin();
-    Machine& follower = cluster.follower();
-    cluster.network.block(cluster.primary().name, follower.name);
-    cluster.run_for(30s);
-    cluster.stop(follower, Stop::kClean);
-    cluster.network.heal();
-    original.copy_tree(follower.disk, "/", "/");
-    wipe_machine(cluster, follower);
-    follower.options.fleet_listen = follower.address();
-    cluster.start(follower);
-    converge();
-    cluster.run_for(1min);
-    before = cluster.writer.acknowledged();
-    commit_for(1s);
-    return cluster;
-  }
-
-  SimDisk original;
-  StateId before = 0;
-};
-
-TEST_F(MovedNamesake, CountsOnceTheOriginalIsForgotten) {
-  Cluster& cluster = begin_with_namesake();
-  EXPECT_EQ(cluster.writer.acknowledged(), before);
-  EXPECT_THAT(cluster.primary().status().state_reason, testing::HasSubstr("tidemark forget"));
-  ASSERT_TRUE(forget_moved_followers(cluster));
-  EXPECT_TRUE(cluster.run_until([&] { return cluster.writer.acknowledged() > before; }, 5s));
-}
-
-TEST_F(MovedNamesake, ConfirmsNothingThatAPromotionOfTheOriginalWouldLose) {
-  Cluster& cluster = begin_with_namesake();
-  Machine& follower = cluster.follower();
-  cluster.stop(cluster.primary(), Stop::kPowerLoss);
-  cluster.stop(follower, Stop::kClean);
-  follower.disk.copy_tree(original, "/", "/");
-  cluster.auditor.forget(follower.name, 0);
-  ASSERT_TRUE(promote(cluster, follower, std::vector<std::string>()));
-  cluster.start(follower);
-  ASSERT_TRUE(cluster.run_until([&] { return cluster.version(follower) != 0; }));
-  EXPECT_TRUE(cluster.auditor.keeps(cluster.writer.acknowledged()));
-}
-
 class LongStalls : public Scenario {
  protected:
   // Starts followers that lack a megabyte, which must come in 512-byte chunks.

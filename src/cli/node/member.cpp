@@ -36,8 +36,6 @@ std::unique_ptr<Coordinator> coordinator_of(const Grouping& grouping) {
 }
 
 MemberNodeOptions member_options(const PrimaryCommand& command) {
-  if (command.node.sync_followers > 0)
-    fail(Code::kInvalid, "a group acknowledges a commit once a majority has it; drop --sync-followers");
   const Grouping& grouping = command.grouping;
   const ServerOptions& server = command.serving.server;
   MemberNodeOptions options{NodeOptions(command.node)};

@@ -120,7 +120,7 @@ void run_primary(const PrimaryCommand& command) {
   if (!command.grouping.etcd.empty()) return run_member(command);
   ServerProcess process(command.serving.local.directory);
   const Environment environment = process.environment();
-  PrimaryNodeOptions options = command.node;
+  NodeOptions options = command.node;
   place_node(options, command.serving.local);
   if (!Store::exists(environment.disk, options.directory)) {
     fail(Code::kInvalid, "{} holds no database: create one with 'tidemark init'", options.directory.string());

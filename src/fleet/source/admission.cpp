@@ -114,16 +114,13 @@ void Source::admit(Child& child, Hello& hello) {
 
   const Duration pace = from_millis(hello.pace_ms);
   const auto chain = chain_for(pace);
-  child.feed = std::make_unique<Feed>(
-      context_, *child.link, spools_, chain, *live_, chain == live_ ? pace : Duration::zero(), hello,
-      [this] { return pulse_.sync_followers > 0 || fleet_list_.known().list.synchronous; },
-      [this, serial = child.serial](Instant when) {
-        context_.loop.post_after(when - context_.now(), [this, serial] {
-          if (Child* woken = find(serial)) woken->feed->pump();
-        });
-      });
-  if (const auto earlier = id_setbacks_.extract(hello.follower.row.id); earlier && !child.promoting)
-    child.feed->take(earlier.mapped());
+  child.feed = std::make_unique<Feed>(context_, *child.link, spools_, chain, *live_,
+                                      chain == live_ ? pace : Duration::zero(), hello,
+                                      [this, serial = child.serial](Instant when) {
+                                        context_.loop.post_after(when - context_.now(), [this, serial] {
+                                          if (Child* woken = find(serial)) woken->feed->pump();
+                                        });
+                                      });
   child.copies = std::make_unique<CopyFeed>(context_, *child.link, spools_, *live_, hello.follower.row.id);
   ++counts_.followers;
   sealed();

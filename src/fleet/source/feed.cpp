@@ -19,8 +19,7 @@ constexpr uint64_t kMostChunksWaitedFor = 2400;
 }  // namespace
 
 Feed::Feed(const FleetContext& context, Link& link, Spools& spools, std::shared_ptr<StepChain> chain,
-           const StepChain& live, Duration spacing, const Hello& hello, std::function<bool()> confirming,
-           std::function<void(Instant)> wake)
+           const StepChain& live, Duration spacing, const Hello& hello, std::function<void(Instant)> wake)
     : context_(context),
       link_(link),
       spools_(spools),
@@ -31,8 +30,7 @@ Feed::Feed(const FleetContext& context, Link& link, Spools& spools, std::shared_
       cache_bytes_(hello.cache_bytes),
       name_(printable(hello.follower.row.name)),
       wake_(std::move(wake)),
-      flow_(context.tuning, hello.max_bytes_per_second, from_millis(hello.follower.round_trip_ms)),
-      ids_(context, link, flow_, hello, std::move(confirming)) {
+      flow_(context.tuning, hello.max_bytes_per_second, from_millis(hello.follower.round_trip_ms)) {
   take(hello.follower);
 }
 
@@ -72,16 +70,6 @@ void Feed::take(const Ack& ack) {
   pump();
 }
 
-void Feed::take(const IdAck& ack) {
-  ids_.take(ack);
-  pump();
-}
-
-void Feed::take(const IdRequest& request) {
-  ids_.take(request);
-  pump();
-}
-
 // The version that the follower has part of may never come here, and an earlier one is better than none. But
 // that costs it the part, so the more it has, the longer it waits.
 void Feed::source_cut_off(Instant since) {
@@ -103,13 +91,6 @@ void Feed::pump() {
     if (!(sending_ ? send_piece() : send_next())) break;
   }
   pass_steps();
-  if (active_ && position_) ids_.send_up_to(position_->version());
-}
-
-bool Feed::send_ids(Version version) {
-  if (ids_.send_up_to(version)) return true;
-  if (ids_.next_send() > context_.now()) wake_at(ids_.next_send());
-  return false;
 }
 
 bool Feed::link_takes_more() {
@@ -139,7 +120,6 @@ void Feed::pass_steps() {
   if (chain_->pace() != Duration::zero() || spacing_ != Duration::zero() || flow_.capped()) return;
   for (const LiveStep* step = nullptr;
        (step = chain_->step_after(steps_sent_)) != nullptr && link_takes_more();) {
-    if (!send_ids(step->target.version())) return;
     link_.send(encode_frame(StepToPass{*step->target.lineage, std::get<Step>(decode_frame(*step->frame))}));
     steps_sent_ = step->target.version();
   }
@@ -188,7 +168,6 @@ const LiveStep* Feed::next_step() {
 }
 
 bool Feed::send_step(const LiveStep& step) {
-  if (!send_ids(step.target.version())) return wait_for_body();
   const Digest& lineage = step.target.header.lineage_hash;
   if (std::exchange(lineage_sent_, lineage) != lineage)
     link_.send(encode_frame(NewLineage{*step.target.lineage}));
@@ -261,7 +240,6 @@ std::shared_ptr<Body> Feed::queue_for(Need need) {
 void Feed::start_body(std::shared_ptr<Body> body, BodyStart start) {
   if (const Body::Part* part = body->part(start.first_chunk)) start.bytes_before = part->bytes_before;
   position_ = body->target();
-  ids_.send_up_to(position_->version());
   copy_asked_ = asked_again_ = false;
   const uint64_t best_speed =
       flow_.narrow() || context_.now() < slow_until_ ? 0 : flow_.most_bytes_per_second();
@@ -273,7 +251,6 @@ void Feed::start_body(std::shared_ptr<Body> body, BodyStart start) {
 }
 
 bool Feed::send_piece() {
-  if (!send_ids(sending_->body().target().version())) return wait_for_body();
   // A chunk that has begun is sent whole, since only whole chunks are applied.
   if (sending_->between_chunks() &&
       (!flow_.window_open(context_.tuning.window_bytes) || yields_to_own_steps()))

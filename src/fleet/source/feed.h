@@ -7,7 +7,6 @@
 
 #include "fleet/source/body_reader.h"
 #include "fleet/source/flow.h"
-#include "fleet/source/id_feed.h"
 #include "fleet/source/spools.h"
 #include "fleet/source/step_chain.h"
 
@@ -16,18 +15,13 @@ namespace tidemark {
 class Feed {
  public:
   // `spacing` is the least time between bodies, for a pace that has no chain of its own.
-  // `live` is the chain without a pace. `wake` has pump() called at the given time. `confirming` is as in
-  // IdFeed.
+  // `live` is the chain without a pace. `wake` has pump() called at the given time.
   Feed(const FleetContext& context, Link& link, Spools& spools, std::shared_ptr<StepChain> chain,
-       const StepChain& live, Duration spacing, const Hello& hello, std::function<bool()> confirming,
-       std::function<void(Instant)> wake);
+       const StepChain& live, Duration spacing, const Hello& hello, std::function<void(Instant)> wake);
   Feed(const Feed&) = delete;
 
   void take(Ask ask);
   void take(const Ack& ack);
-  void take(const IdRequest& request);
-  void take(const IdAck& ack);
-  void take(const IdFeed::Setback& earlier) { ids_.take(earlier); }
   // Tells it that this source has had no way to newer versions since then.
   void source_cut_off(Instant since);
   void take(const FollowerReport& follower);
@@ -41,7 +35,6 @@ class Feed {
 
   // Since when it has been refused a body for want of an encoder.
   [[nodiscard]] std::optional<Instant> queued_at() const { return queued_at_; }
-  [[nodiscard]] std::optional<IdFeed::Setback> id_setback() const { return ids_.setback(); }
 
  private:
   struct SentChunk {
@@ -68,8 +61,6 @@ class Feed {
   bool prefers_steps_from(const LiveStep& step);
   [[nodiscard]] bool reads_its_disk() const;
   void pass_steps();
-  // Whether a transfer to that version may go.
-  bool send_ids(Version version);
   // If not, pump() is called once it does.
   bool link_takes_more();
   // Null if it must wait.
@@ -94,7 +85,6 @@ class Feed {
   const std::string name_;
   const std::function<void(Instant)> wake_;
   Flow flow_;
-  IdFeed ids_;
   bool has_followers_ = false;
   bool loading_ = false;
   std::optional<Version> full_at_;  // the follower's version, if its disk has been full since it reached that

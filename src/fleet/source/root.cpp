@@ -7,10 +7,9 @@
 
 namespace tidemark {
 
-Root::Root(const FleetContext& context, Primary& primary, const std::string& address, unsigned sync_followers)
+Root::Root(const FleetContext& context, Primary& primary, const std::string& address)
     : context_(context),
       primary_(primary),
-      sync_followers_(sync_followers),
       revocations_(context),
       source_(context, revocations_, *this),
       mender_(context, primary, source_),
@@ -51,7 +50,7 @@ void Root::feed(const std::string& address) {
   if (fenced && list.known().list.mark.edition != 0) {
     list.leave_as_found();
   } else {
-    list.lead(sync_followers_ > 0);
+    list.lead(false);
   }
   spdlog::info("feeding followers on {}", source_.listen(address));
   primary_.on_sealed([this](const SealedPtr&) { context_.loop.post([this] { source_.sealed(); }); });
@@ -118,7 +117,7 @@ void Root::vouch(const Challenge& challenge) {
 void Root::beat() {
   if (const SealedPtr newest = primary_.newest()) last_position_ = newest->position;
   // Asked for that many confirmations, every follower reports each version at once.
-  const uint32_t confirmations = hand_over_ ? kMaxListItems : sync_followers_;
+  const uint32_t confirmations = hand_over_ ? kMaxListItems : 0;
   source_.broadcast({.heartbeat = primary_.heartbeat(),
                      .follow_state = FollowState::kInStep,
                      .sync_followers = confirmations,
@@ -134,18 +133,8 @@ void Root::hand_over(std::move_only_function<void(HandOver::Lacking)> done) {
   });
 }
 
-// A commit that only a newcomer holds would be lost by promoting a follower that has not heard of it.
-void Root::hear(std::string_view name, const FollowerProgress& progress) {
-  const FleetList& list = source_.fleet_list();
-  const bool listed = list.established(progress.follower_id) &&
-                      !list.known().list.has_under_other_name(progress.follower_id, name);
-  if (sync_followers_ == 0 || (listed && (sync_followers_ == 1 || list.distinct(progress))))
-    return primary_.hear(name, progress);
-  primary_.note(name, progress);
-}
-
 void Root::take(const Confirmation& confirmation) {
-  hear(confirmation.name, confirmation.progress);
+  primary_.hear(confirmation.name, confirmation.progress);
   if (hand_over_) hand_over_->hear(confirmation.progress);
 }
 
@@ -166,15 +155,7 @@ void Root::take(const FollowerReport& follower) {
   if (follower.row.state == NodeState::kAbsent &&
       source_.fleet_list().known().list.forgotten.contains(follower.row.id))
     return source_.drop_row(follower.row.id);
-  if (sync_followers_ > 0 && follower.row.relay.empty() &&
-      !std::exchange(warned_of_unreachable_confirmation_, true)) {
-    spdlog::warn(
-        "follower {} counts toward --sync-followers but has no --fleet-listen, so a promotion cannot "
-        "fetch from it",
-        printable(follower.row.name));
-  }
-  if (source_.fleet_list().enrol(follower.row, from_millis(follower.quiet_ms), follower.progress.vouched))
-    primary_.recount();
+  source_.fleet_list().enrol(follower.row, from_millis(follower.quiet_ms), follower.progress.vouched);
   if (follower.row.state == NodeState::kAbsent) return;
   if (roll_call_) roll_call_->hear(follower.row.id);
   review_roll_call();
@@ -182,7 +163,7 @@ void Root::take(const FollowerReport& follower) {
   const Version known = std::max(follower.heard_jump.value_or(0), follower.had.value_or(Point()).version);
   const SealedPtr newest = primary_.newest();
   if (known <= (newest ? newest->position.version() : 0)) source_.fleet_list().introduce_to(follower);
-  hear(follower.row.name, follower.progress);
+  primary_.hear(follower.row.name, follower.progress);
 }
 
 std::optional<Refusal> Root::refusal() {

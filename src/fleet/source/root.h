@@ -11,7 +11,7 @@ namespace tidemark {
 
 class Root final : private Upstream {
  public:
-  Root(const FleetContext& context, Primary& primary, const std::string& address, unsigned sync_followers);
+  Root(const FleetContext& context, Primary& primary, const std::string& address);
 
   // The content of a token file. Throws kInvalid for a name that is bad or revoked.
   std::string issue(std::string_view name);
@@ -48,13 +48,11 @@ class Root final : private Upstream {
   void review_roll_call();
   void confront(const Position& position);
   void vouch(const Challenge& challenge);
-  void hear(std::string_view name, const FollowerProgress& progress);
   // In root_list.cpp.
   void look_for_old_primary();
 
   const FleetContext& context_;
   Primary& primary_;
-  const unsigned sync_followers_;
   RevocationFile revocations_;
   Source source_;
   Mender mender_;
@@ -64,7 +62,6 @@ class Root final : private Upstream {
   std::optional<StartMender> start_mender_;
   std::optional<HandOver> hand_over_;
   std::optional<Position> last_position_;
-  bool warned_of_unreachable_confirmation_ = false;
 };
 
 }  // namespace tidemark

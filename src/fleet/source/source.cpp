@@ -8,9 +8,6 @@
 namespace tidemark {
 namespace {
 
-// Longer than a follower waits before it calls again.
-constexpr Duration kSetbackMemory = std::chrono::minutes(10);
-
 constexpr size_t kMaxRoutes = 16384;
 constexpr size_t kMaxEvidence = 4;
 
@@ -236,8 +233,6 @@ void Source::close(Child& child, const std::optional<Frame>& farewell) {
       return other.first > child.serial && other.second.feed && other.second.follower.row.id == id;
     });
     if (const auto absent = back ? std::nullopt : roster_.mark_absent(id)) upstream_.take(*absent);
-    if (const auto setback = child.feed->id_setback(); setback && !child.promoting)
-      id_setbacks_[id] = *setback;
     child.feed.reset();
     child.copies.reset();
     --counts_.followers;
@@ -390,7 +385,6 @@ void Source::tick() {
   }
   std::erase_if(routes_,
                 [&](const auto& route) { return now - route.second.asked > context_.tuning.drop_limit; });
-  std::erase_if(id_setbacks_, [&](const auto& each) { return now - each.second.left > kSetbackMemory; });
   std::erase_if(paced_, [](const auto& chain) { return chain.second.use_count() == 1; });
   spools_.tick();
   sealed();

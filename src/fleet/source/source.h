@@ -140,8 +140,7 @@ class Source {
   void handle(Child& child, Report& report);
   void handle(Child& child, Ping& ping);
   void handle(Child& child, Question& question);
-  static void handle(Child& child, IdAck& ack) { child.feed->take(ack); }
-  static void handle(Child& child, IdRequest& request) { child.feed->take(request); }
+  static void handle(Child& /*child*/, IdRequest& /*request*/) {}
   [[nodiscard]] Answer answer(const Ask& ask) const;
   void take_evidence(const Ask& ask, Question& question);
   void note(Child& child, FollowerReport follower, Duration age);
@@ -188,8 +187,6 @@ class Source {
   Instant last_fed_;                    // when this node was last not cut off
   std::map<uint64_t, Child> children_;  // by serial
   std::map<uint64_t, Route> routes_;    // by nonce
-  // By follower, until it is back.
-  std::map<uint64_t, IdFeed::Setback> id_setbacks_;
   uint64_t next_serial_ = 0;
   Counts counts_{};
   bool listening_ = false;

@@ -10,8 +10,6 @@ namespace tidemark {
 namespace {
 
 constexpr unsigned kMaxFailures = 3;
-// No node may have them.
-constexpr unsigned kMostAskedForIds = 3;
 
 bool is_ahead(const Position& peer, const std::optional<Position>& own) {
   const Relation relation = own ? relate(*own, peer) : Relation::kAncestor;
@@ -67,14 +65,11 @@ void PeerCatchUp::received(Call& /*call*/, Frame& frame, const Message& message)
           fail(record.code, "{}", plain_text(record.reason));
         } else if constexpr (std::same_as<T, Welcome>) {
           if (std::exchange(welcomed_, true)) return;
-          id_fetcher_.attach(call_->link.get());
           ask();
         } else if constexpr (requires { this->receiver_.take(record, message); }) {
           receiver_.take(record, message);
         } else if constexpr (requires { this->receiver_.take(record); }) {
           receiver_.take(record);
-        } else if constexpr (std::same_as<T, IdBatches>) {
-          id_fetcher_.take(record);
         } else if constexpr (std::same_as<T, BodyLost>) {
           fail(Code::kIo, "it could not finish the transfer");
         }
@@ -91,8 +86,6 @@ void PeerCatchUp::give_up(std::string_view why) {
 
 void PeerCatchUp::next_peer() {
   receiver_.stop_taking();
-  id_fetcher_.attach(nullptr);
-  ids_until_.reset();
   call_.reset();
   welcomed_ = false;
   peers_.pop_back();
@@ -101,13 +94,7 @@ void PeerCatchUp::next_peer() {
 void PeerCatchUp::tick() {
   if (!done_) return;
   const auto own = held_position(follower_);
-  id_fetcher_.tick();
-  // The commit ids come after the data, and only for a while, since a promotion can do without them.
-  if (id_fetcher_.busy() && !is_ahead(peers_.back().position, own)) {
-    ids_until_ = ids_until_.value_or(context_.now() + patience_ / 2);
-    if (context_.now() < ids_until_) return call_->send(Ping{});
-  }
-  while (!peers_.empty() && !is_ahead(peers_.back().position, own) && !asks_for_ids(own)) next_peer();
+  while (!peers_.empty() && !is_ahead(peers_.back().position, own)) next_peer();
   if (peers_.empty()) return std::exchange(done_, nullptr)();
   const Instant now = context_.now();
   if (!call_) {
@@ -121,14 +108,6 @@ void PeerCatchUp::tick() {
     call_->send(Ping{});
     receiver_.acknowledge();
   }
-}
-
-bool PeerCatchUp::asks_for_ids(const std::optional<Position>& own) {
-  if (welcomed_ || !own || peers_.back().position.point() != own->point() ||
-      !context_.replica.shared_ids().may_lack_some(own->version()))
-    return false;
-  if (call_) return context_.now() < deadline_ - patience_ / 2;
-  return ++asked_for_ids_ <= kMostAskedForIds;
 }
 
 void PeerCatchUp::ask() {

@@ -5,7 +5,6 @@
 #include "fleet/uplink/call.h"
 #include "fleet/uplink/feed_receiver.h"
 #include "fleet/uplink/findings.h"
-#include "fleet/uplink/id_fetcher.h"
 
 namespace tidemark {
 
@@ -28,8 +27,6 @@ class PeerCatchUp final : private Call::Owner {
   void give_up(std::string_view why);
   void next_peer();
   void tick();
-  // Whether to call the next peer, which is only level, for the commit ids that are missing here.
-  bool asks_for_ids(const std::optional<Position>& own);
   void ask();
 
   const FleetContext& context_;
@@ -41,9 +38,6 @@ class PeerCatchUp final : private Call::Owner {
   CallPtr call_;             // to the last
   bool welcomed_ = false;
   Instant deadline_;
-  unsigned asked_for_ids_ = 0;
-  IdFetcher id_fetcher_{context_};
-  std::optional<Instant> ids_until_;  // once it has the peer's version
 };
 
 }  // namespace tidemark

@@ -136,7 +136,6 @@ void Uplink::joined(CallPtr call, const Hello& hello, const Welcome& welcome) {
   const bool sparing = options_.pace != Duration::zero() || options_.max_bytes_per_second != 0;
   source_.copier().attach(sparing ? nullptr : call_->link.get());
   revocations_.send_to(*call_->link);
-  id_fetcher_.attach(call_->link.get());
   echoed_.reset();
   view_.figures = {};
   ping();
@@ -334,7 +333,6 @@ void Uplink::drop_source(const std::string& why, bool at_fault) {
   ++ask_token_;
   receiver_.stop_taking();
   source_.copier().attach(nullptr);
-  id_fetcher_.attach(nullptr);
   if (at_fault) finder_.shun(lost->address);
   // A link that fails as soon as it opens must not be redialled in a tight loop.
   const FleetTuning& tuning = context_.tuning;
@@ -380,7 +378,6 @@ void Uplink::tick() {
   const NodeStatus status = publish();
   if (call_) {
     receiver_.acknowledge();
-    id_fetcher_.tick();
     report(status);
     watch_own_health(status);
   }

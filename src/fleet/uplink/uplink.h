@@ -10,7 +10,6 @@
 #include "fleet/uplink/feed_receiver.h"
 #include "fleet/uplink/freshness.h"
 #include "fleet/uplink/full_disk.h"
-#include "fleet/uplink/id_fetcher.h"
 #include "fleet/uplink/link_view.h"
 #include "fleet/uplink/mend_answer.h"
 #include "fleet/uplink/rival_probe.h"
@@ -63,7 +62,7 @@ class Uplink final : private SourceFinder::Client, private Call::Owner, private 
   void handle(BodyStart& start);
   void handle(const Waiting& /*waiting*/) { excused_ = excused_by_source_ = context_.now(); }
   void handle(MendRequest& request);
-  void handle(const IdBatches& arrived) { id_fetcher_.take(arrived); }
+  void handle(const IdBatches& /*batches*/) { call_->send(IdAck{}); }
   void drop_source(const std::string& why, bool at_fault);
   void transfer_failed(const Outcome& outcome);
   void ask_again(Duration least_delay = {});
@@ -134,7 +133,6 @@ class Uplink final : private SourceFinder::Client, private Call::Owner, private 
   FullDisk full_disk_;
 
   MendAnswer mend_answer_{context_};
-  IdFetcher id_fetcher_{context_};
 
   CallPtr call_;
   std::optional<Inquiry> warning_;  // to a source that has not heard of a jump

@@ -27,10 +27,7 @@ class Export : public std::enable_shared_from_this<Export> {
         effort_(kind == BodyFileKind::kBackup ? Effort::kFast : Effort::kBest),
         encoder_(std::make_unique<Encoder>(target.snapshot, std::move(floors))),
         writer_([this](Bytes bytes) { unsent_.append(bytes); }, kind,
-                BodyHeader{replica.database_key(), {target.position, base}}.encode().append(revocations)) {
-    if (kind != BodyFileKind::kBackup) return;
-    for (const std::string& batch : replica.ids_for_backup(target.position)) put_sized(trailer_, batch);
-  }
+                BodyHeader{replica.database_key(), {target.position, base}}.encode().append(revocations)) {}
 
   void start(Version version) {
     const auto let_go = [weak = weak_from_this()] {
@@ -91,7 +88,7 @@ class Export : public std::enable_shared_from_this<Export> {
     bytes_ahead_ -= slot.bytes;
     writer_.append(slot.packed.value_or(""));
     if (slot.last) {
-      writer_.finish(trailer_);
+      writer_.finish();
       failure_.emplace(Code::kInvalid, "the file has already been sent to its end");
     }
     return {std::exchange(unsent_, {}), slot.permille, slot.last};
@@ -125,7 +122,6 @@ class Export : public std::enable_shared_from_this<Export> {
   Replica& replica_;
   Executor& workers_;
   const Effort effort_;
-  std::string trailer_;
   std::mutex mutex_;
   std::shared_ptr<void> hold_;
   std::unique_ptr<Encoder> encoder_;  // null while a worker has it, and at the end

@@ -195,7 +195,6 @@ class FollowerEngine final : public Follower, private Applier::Work {
     settings.before_publish = [this](const Snapshot& snapshot) {
       const auto history = StoredHistory::of(snapshot.label());
       if (!gate_ || !history || !history->header) return;
-      shared_ids().save();
       ShowGate::bear_witness(witness(), *history->header, *history->lineage, snapshot.label().restore_id);
     };
     return with_step_replay(settings);

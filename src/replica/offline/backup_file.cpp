@@ -84,17 +84,7 @@ BackupFile::BackupFile(Disk& disk, const Path& path, SpareThreads threads, Resto
   }
   if (!fields.done()) revocations_.merge(fields.rest(), key());
   while (reader.next()) report(reader.bytes_read() / kCheckShare);
-  const std::string trailer = reader.bytes_read() < size_ ? reader.trailer() : "";
-  for (ByteReader batches(trailer); !batches.done();) {
-    if (!IdBatch::signed_by(id_batches_.emplace_back(batches.sized()), key()))
-      fail(Code::kCorrupt, "the commit IDs in the backup {} are not signed by its database", path.string());
-  }
-}
-
-void BackupFile::add_ids_to(SharedIds& ids) const {
-  ids.drop_after(position().version());
-  for (const std::string& batch : id_batches_) ids.take(batch);
-  ids.save();
+  if (reader.bytes_read() < size_) reader.trailer();  // commit IDs, from 0.3.0
 }
 
 DirectoryReport BackupFile::verify(Environment environment, const Path& scratch, const Visitor& on_record) {
@@ -112,10 +102,7 @@ uint64_t BackupFile::verify_and_measure(Environment environment, const Path& scr
   StoredSize size(geometry);
   HashingDraft draft(*base, {}, &size);
   rebuild(draft, {});
-  uint64_t bytes = size.bytes();
-  // A primary keeps them in its store too.
-  for (const std::string& batch : id_batches_) bytes += 2 * batch.size();
-  return bytes;
+  return size.bytes();
 }
 
 Ref BackupFile::stage_into(Store& store) { return rebuild(store.stage(), threads_); }

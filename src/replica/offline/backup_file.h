@@ -3,7 +3,6 @@
 
 #include "replica/body_header.h"
 #include "replica/offline/offline.h"
-#include "replica/shared_ids.h"
 
 namespace tidemark {
 
@@ -15,8 +14,6 @@ class BackupFile {
   [[nodiscard]] const PublicKey& key() const { return header_.key; }
   [[nodiscard]] const Position& position() const { return header_.offer.target; }
   [[nodiscard]] const Revocations& revocations() const { return revocations_; }
-  // Adds the backup's, durably.
-  void add_ids_to(SharedIds& ids) const;
   // Rebuilds every page and keeps none. Throws kCorrupt unless they have the signed root hash, by when
   // `on_record` has seen every record, in key order. It needs a few KB in `scratch` meanwhile.
   DirectoryReport verify(Environment environment, const Path& scratch, const Visitor& on_record = {});
@@ -35,7 +32,6 @@ class BackupFile {
   RestoreProgress progress_;
   BodyHeader header_;
   Revocations revocations_;
-  std::vector<std::string> id_batches_;
 };
 
 }  // namespace tidemark

@@ -171,18 +171,12 @@ class StoppedNode {
                               {backup.position().header.page_size});
     // Before the data, so that no interruption leaves a node that serves revoked tokens.
     SavedRevocations(environment_.disk, options_, key_).add(backup.revocations());
-    SharedIds ids(environment_.disk, options_.directory, key_);
-    backup.add_ids_to(ids);
     store_->finish_staging({backup.stage_into(*store_), label});
   }
 
   Restored testify(bool primary, Version from) {
     const Label label = store_->current()->label();
     const StoredHistory history = StoredHistory::of(label).value_or(StoredHistory());
-    // A single primary recalls them at each start, but this one may found a group.
-    if (primary &&
-        SharedIds(environment_.disk, options_.directory, key_).recall_into(*store_, *history.lineage))
-      relabel(label);
     // The primary may have counted on what a follower had, so a promotion must still hear of it. Nobody has
     // served what the last restore or promotion made, so that one hands on what came before it.
     const WitnessRecord before = witnessed_.value_or(WitnessRecord());

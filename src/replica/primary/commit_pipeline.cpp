@@ -13,7 +13,6 @@ namespace {
 constexpr size_t kEditsProbedByLoader = 48;
 // To list more would keep the caller from its other clients for over a millisecond.
 constexpr size_t kOperationsListedByCaller = 100'000;
-constexpr size_t kMostWaitingForFollowers = size_t{1} << 20;
 constexpr size_t kLeastBatchEdits = 256;
 // A larger batch leaves the processor's cache, and costs more when a split makes the writer do it again
 // alone.
@@ -52,14 +51,13 @@ struct Gathering {
 }  // namespace
 
 CommitPipeline::CommitPipeline(Store& store, Clock& clock, Scheduler& scheduler,
-                               const ReplicaOptions& options, bool wait_for_followers, Hooks hooks)
+                               const ReplicaOptions& options, Hooks hooks)
     : store_(store),
       clock_(clock),
       tuning_(options.tuning),
       batch_edits_(
           std::max<size_t>(kLeastBatchEdits, options.store.cache_bytes / store.geometry().page_size / 64)),
       most_loads_(options.store.most_commit_pages(store.geometry())),
-      wait_for_followers_(wait_for_followers),
       hooks_(std::move(hooks)),
       writers_(scheduler.make_prompt_executor("commit", 3)),
       editors_(scheduler.make_prompt_executor("edit", std::max(tuning_.edit_threads, 1U))),
@@ -114,9 +112,8 @@ void CommitPipeline::enqueue(std::vector<Commit> commits, CommitDone done, Calle
   const size_t loads = entry->loads_left = entry->probed ? loads_for(*entry) : 1;
 
   Lock lock(mutex_);
-  if (closed_ || synced_commits_ >= kMostWaitingForFollowers) {
-    const Error why = closed_.value_or(
-        Error(Code::kTimeout, "too many commits are waiting for --sync-followers; bring followers back"));
+  if (closed_) {
+    const Error why = *closed_;
     lock.unlock();
     end({entry}, why);
     return;
@@ -133,28 +130,12 @@ void CommitPipeline::enqueue(std::vector<Commit> commits, CommitDone done, Calle
   load(loadable);
 }
 
-void CommitPipeline::release(Version held) {
-  Lock lock(mutex_);
-  held_ = held;
-  acknowledge_held(lock);
-}
-
-size_t CommitPipeline::unacknowledged() {
-  const Lock lock(mutex_);
-  return synced_commits_;
-}
-
-Duration CommitPipeline::longest_wait() {
-  const Lock lock(mutex_);
-  return synced_.empty() ? Duration() : clock_.now() - synced_.front()->synced;
-}
-
 void CommitPipeline::close(const Error& why) {
   Lock lock(mutex_);
   closed_ = why;
   const Entries unwritten = take_all(arrived_);
   unloaded_.clear();
-  acknowledge_held(lock);
+  lock.unlock();
   end(unwritten, why);
 }
 
@@ -359,10 +340,9 @@ void CommitPipeline::sync_written(Lock& lock) {
   size_t commits = 0;
   for (const auto& entry : group) commits += entry->count;
   if (commits >= kCrowdedSync) writers_->stay_awake();
-  Version durable = 0;
   std::optional<Error> failure;
   try {
-    durable = store_.sync()->version();
+    store_.sync();
   } catch (const Error& error) {
     failure = error;
   }
@@ -376,36 +356,9 @@ void CommitPipeline::sync_written(Lock& lock) {
     return hooks_.out_of_space();
   }
   syncing_ = false;
-  if (wait_for_followers_ && !failure) {
-    const Instant now = clock_.now();
-    for (auto& entry : std::exchange(group, {})) {
-      entry->durable_at = durable;
-      entry->synced = now;
-      entry->commits = std::vector<Commit>();
-      if (!entry->cold.empty())
-        entry->cold = std::vector<Operation>();  // a probe may still look at an empty one
-      synced_commits_ += entry->count;
-      synced_.push_back(std::move(entry));
-    }
-    acknowledge_held(lock);
-    lock.lock();
-  }
   summon(lock);
   end(group, failure);
   if (!failure) hooks_.after_sync();
-}
-
-void CommitPipeline::acknowledge_held(Lock& lock) {
-  Entries held;
-  for (; !synced_.empty() && synced_.front()->durable_at <= held_; synced_.pop_front()) {
-    synced_commits_ -= synced_.front()->count;
-    held.push_back(std::move(synced_.front()));
-  }
-  const std::optional<Error> closed = closed_;
-  const Entries stranded = closed ? take_all(synced_) : Entries();
-  lock.unlock();
-  end(held);
-  if (closed) end(stranded, closed);
 }
 
 void CommitPipeline::resume_after(Duration delay, bool& flag) {

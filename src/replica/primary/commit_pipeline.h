@@ -1,5 +1,5 @@
 // Takes commits from any thread to their acknowledgement, in order:
-//   loading (leaves not in the cache, in parallel) -> written to the log -> synced -> held by followers
+//   loading (leaves not in the cache, in parallel) -> written to the log -> synced
 // One batch is written while the one before is being synced, and the one before that acknowledged. A writer
 // with nothing more to write does the sync itself, and a free caller that finds the pipeline empty does both.
 // Callbacks of different batches may run in any order. Thread-safe.
@@ -30,17 +30,11 @@ class CommitPipeline {
   enum class Caller : uint8_t { kBusy, kFree /* to wait for the disk */ };
 
   CommitPipeline(Store& store, Clock& clock, Scheduler& scheduler, const ReplicaOptions& options,
-                 bool wait_for_followers, Hooks hooks);
+                 Hooks hooks);
   void stop();
 
   void submit(std::vector<Commit> commits, CommitDone done, Caller caller = Caller::kBusy);
-  // Enough followers hold this version.
-  void release(Version held);
-  // Commits that are durable here and wait for followers.
-  [[nodiscard]] size_t unacknowledged();
-  // How long the first of those has waited.
-  [[nodiscard]] Duration longest_wait();
-  // Ends every commit that is not yet written, or waits for followers, and all later ones, with this error.
+  // Ends every commit that is not yet written, and all later ones, with this error.
   void close(const Error& why);
 
  private:
@@ -57,8 +51,6 @@ class CommitPipeline {
     size_t most_cold = 0;         // under the lock, unlike `cold`
     size_t loads_left = 0;
     std::vector<CommitResult> results;  // of its first commits, if the rest wait for room
-    Version durable_at = 0;
-    Instant synced;
 
     [[nodiscard]] bool answered() const { return results.size() == count; }
     std::span<Commit> unanswered() { return std::span(commits).subspan(results.size()); }
@@ -98,8 +90,6 @@ class CommitPipeline {
   void wait_for_room(Lock& lock, Entries batch);
   // Unlocks.
   void sync_written(Lock& lock);
-  // Unlocks, and acknowledges what no longer waits for followers.
-  void acknowledge_held(Lock& lock);
   // Clears `flag`, and goes on, after a while.
   void resume_after(Duration delay, bool& flag);
   static Entries take_all(Queue& queue);
@@ -110,7 +100,6 @@ class CommitPipeline {
   const ReplicaTuning& tuning_;
   const size_t batch_edits_;  // each may copy a leaf, and several batches' copies are alive at once
   const size_t most_loads_;   // for one entry
-  const bool wait_for_followers_;
   Hooks hooks_;
   std::unique_ptr<Executor> writers_;
   std::unique_ptr<Executor> editors_;
@@ -125,9 +114,6 @@ class CommitPipeline {
   Queue unloaded_;           // those of them that the loaders have yet to be given
   size_t loaded_ahead_ = 0;  // the cold operations of the others
   Entries written_;
-  Queue synced_;  // waiting for followers
-  size_t synced_commits_ = 0;
-  Version held_ = 0;
   bool summoned_ = false;
   bool writing_ = false;
   RoomWait room_wait_;   // only the writer's

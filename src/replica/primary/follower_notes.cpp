@@ -13,8 +13,8 @@ constexpr size_t kLongestName = 256;
 
 }  // namespace
 
-FollowerNotes::FollowerNotes(Environment environment, const Path& directory, unsigned quorum)
-    : environment_(environment), path_(directory / kFile), quorum_(quorum) {
+FollowerNotes::FollowerNotes(Environment environment, const Path& directory)
+    : environment_(environment), path_(directory / kFile) {
   try {
     if (environment.disk.exists(path_)) load();
   } catch (const Error& error) {
@@ -117,40 +117,6 @@ void FollowerNotes::merge(Bytes encoded) {
     held = std::move(note);
     changed_ = true;
   }
-}
-
-std::optional<Version> FollowerNotes::count(std::string_view name, uint64_t follower_id, Version held) {
-  if (quorum_ == 0) return std::nullopt;
-  const std::lock_guard lock(mutex_);
-  if (held <= quorum_held_) return std::nullopt;
-  const auto same = [&](const Confirmed& confirmed) {
-    return confirmed.follower_id == follower_id ||
-           (confirmed.name == name && std::min(confirmed.held, held) <= last_newcomer_at_);
-  };
-  if (std::ranges::any_of(
-          leaders_, [&](const Confirmed& confirmed) { return same(confirmed) && confirmed.held >= held; })) {
-    return std::nullopt;
-  }
-  std::erase_if(leaders_, same);
-  leaders_.insert(std::ranges::upper_bound(leaders_, held, std::greater(), &Confirmed::held),
-                  {follower_id, std::string(name), held});
-  if (leaders_.size() < quorum_) return std::nullopt;
-  leaders_.resize(quorum_);
-  if (leaders_.back().held <= quorum_held_) return std::nullopt;
-  return quorum_held_ = leaders_.back().held;
-}
-
-void FollowerNotes::recount() {
-  const std::lock_guard lock(mutex_);
-  leaders_.clear();
-}
-
-void FollowerNotes::discount(const Challenge& challenge, Version current) {
-  const std::lock_guard lock(mutex_);
-  if (!notes_.contains(challenge.follower_id)) last_newcomer_at_ = current;
-  std::erase_if(leaders_, [&](const Confirmed& confirmed) {
-    return confirmed.follower_id == challenge.follower_id || confirmed.name == challenge.name;
-  });
 }
 
 }  // namespace tidemark

@@ -1,5 +1,4 @@
-// What a primary knows of its followers: how far each has shown, which is kept in a file, and what each
-// holds now, which is not. Thread-safe.
+// How far each follower of a primary has shown, which is kept in a file. Thread-safe.
 #pragma once
 
 #include <map>
@@ -16,8 +15,8 @@ class FollowerNotes {
   // Leaves room below 2^53 for the ids that follow one that a follower reports.
   static constexpr uint64_t kHighestRestoreId = kVersionLimit - kVersionLimit / 4;
 
-  // Starts empty if the file is missing or damaged. `quorum` is the N of --sync-followers.
-  FollowerNotes(Environment environment, const Path& directory, unsigned quorum);
+  // Starts empty if the file is missing or damaged.
+  FollowerNotes(Environment environment, const Path& directory);
 
   void note(std::string_view name, const FollowerProgress& progress);
   // What an earlier primary's list says of a follower. It names a version, but no epoch. Only find() uses it.
@@ -33,33 +32,16 @@ class FollowerNotes {
   // If anything has changed. One call at a time.
   void save();
 
-  // Returns the newest version that a quorum has held, if this report raises it.
-  std::optional<Version> count(std::string_view name, uint64_t follower_id, Version held);
-  // For a follower that has restarted, perhaps empty and with a new id: what it held no longer counts.
-  void discount(const Challenge& challenge, Version current);
-  void recount();
-
  private:
-  struct Confirmed {
-    uint64_t follower_id = 0;
-    std::string name;
-    Version held = 0;
-  };
-
   void load();
 
   Environment environment_;
   Path path_;
-  unsigned quorum_;
   std::mutex mutex_;
   std::map<uint64_t, FollowerNote> notes_;
   std::map<uint64_t, FollowerNote> inherited_;
   Evictions<uint64_t> evictions_;
   bool changed_ = false;
-  std::vector<Confirmed> leaders_;  // the furthest `quorum_` of them, in descending order
-  Version quorum_held_ = 0;
-  // Up to this version, two ids with one name may be one follower, before and after it lost its witness.
-  Version last_newcomer_at_ = 0;
 };
 
 }  // namespace tidemark

@@ -20,23 +20,19 @@ namespace {
 constexpr std::string_view kRemedy =
     "promote a follower with `tidemark promote`, or accept this data with `tidemark restore`";
 
-// A longer wait for followers shows in the status.
-constexpr Duration kUsualFollowerWait = std::chrono::seconds(2);
-
 class PrimaryEngine final : public Primary {
  public:
   PrimaryEngine(Environment environment, Scheduler& scheduler, ReplicaOptions options, const PrimaryKey& key,
-                unsigned sync_followers, bool asking)
+                bool asking)
       : Primary(environment, scheduler, std::move(options), key.public_key()),
         key_(key),
-        sync_followers_(sync_followers),
         started_(environment.clock.now()),
-        notes_(environment, this->options().directory, sync_followers),
+        notes_(environment, this->options().directory),
         sealer_(scheduler.make_executor("seal", 1)),
         seal_alarm_(environment.clock, *sealer_, [this] { seal(); }) {
     open_store();
     pipeline_ = std::make_unique<CommitPipeline>(
-        store(), environment.clock, scheduler, this->options(), sync_followers > 0,
+        store(), environment.clock, scheduler, this->options(),
         CommitPipeline::Hooks{
             .must_wait = [this] { return asking_ || seal_is_behind(); },
             .before_write =
@@ -105,7 +101,6 @@ class PrimaryEngine final : public Primary {
   std::optional<Voucher> vouch(const Challenge& challenge) override {
     if (!showing()) return std::nullopt;
     Voucher voucher{.nonce = challenge.nonce, .current = lineage_.point_at(store().current()->version())};
-    notes_.discount(challenge, voucher.current.version);
     auto note = notes_.find(challenge);
     // An inherited note. If its version was abandoned, no epoch is needed to tell that.
     if (note && note->shown.epoch == Epoch::kSkipped)
@@ -161,21 +156,10 @@ class PrimaryEngine final : public Primary {
     return rebuild_lost_page(store(), database_key(), lineage_, page, proof);
   }
 
-  bool note(std::string_view name, const FollowerProgress& progress) override {
-    if (!showing() || !progress.vouched || progress.held.none() || !explains(progress.held)) return false;
-    if (progress.restore_id < FollowerNotes::kHighestRestoreId) notes_.note(name, progress);
-    return true;
-  }
   void hear(std::string_view name, const FollowerProgress& progress) override {
-    if (!note(name, progress) || !lineage_.contains(progress.held)) return;
-    if (const auto held = notes_.count(name, progress.follower_id, progress.held.version)) {
-      followers_hold_ = *held;
-      pipeline_->release(*held);
-      if (store().current()->version() > sealed_version_) plan_seal();
-    }
+    if (!showing() || !progress.vouched || progress.held.none() || !explains(progress.held)) return;
+    if (progress.restore_id < FollowerNotes::kHighestRestoreId) notes_.note(name, progress);
   }
-
-  void recount() override { notes_.recount(); }
 
   std::vector<FollowerNote> notes() override { return notes_.all(); }
 
@@ -274,7 +258,6 @@ class PrimaryEngine final : public Primary {
       if (!witnessed.spent_answers) leap_ = Leap::kSkip;
     }
     if (fit) bear_witness(*data);
-    if (fit) shared_ids().recall_into(store(), lineage_);
     testifies_ = fit;
     begun_ = true;
     follow_decision();
@@ -288,8 +271,6 @@ class PrimaryEngine final : public Primary {
     // The store takes every version since its oldest id for one of this history.
     for (Commit& commit : commits) {
       if (const auto since = commit.since(); since && lineage_.point_at(*since).none()) commit.set_since(0);
-      // Followers confirm only versions, and get an id ahead of the next one.
-      if (sync_followers_ > 0 && commit.id() && !commit.since()) commit.give_conflict_a_version();
     }
     pipeline_->submit(std::move(commits), std::move(done), caller);
   }
@@ -329,32 +310,18 @@ class PrimaryEngine final : public Primary {
 
   void synced() {
     note_publish();
-    plan_seal();
-  }
-
-  // While acknowledgements wait for followers, a seal follows as soon as they have taken the one before.
-  void plan_seal() {
-    const bool awaited = sync_followers_ > 0 && followers_hold_ >= sealed_version_;
-    seal_alarm_.ring_by(awaited ? seal_pace_.last() + tuning().urgent_seal_interval : seal_pace_.next());
+    seal_alarm_.ring_by(seal_pace_.next());
   }
 
   void seal() {
     if (!showing()) return;
     SnapshotPtr snapshot = store().current();
-    share_ids(snapshot->version());
     if (const SealedPtr last = newest(); last && last->snapshot == snapshot) return;
     seal_pace_.begin(*snapshot, environment().clock.now());
-    sealed_version_ = snapshot->version();
     sealing_ = true;
     Position position = sign(*snapshot);
     sealing_ = false;
     set_newest(std::make_shared<const Sealed>(std::move(snapshot), std::move(position)));
-  }
-
-  // Before that version is shipped, so that whoever has it can have its ids.
-  void share_ids(Version up_to) {
-    shared_ids().share(store().take_ids_without_since(up_to), lineage_, key_);
-    shared_ids().save();
   }
 
   [[nodiscard]] Position sign(const Snapshot& snapshot) const {
@@ -412,7 +379,6 @@ class PrimaryEngine final : public Primary {
     if (!showing()) return;
     const SnapshotPtr last = store().sync();
     testifies_ = false;  // to what follows, which no client is told of
-    share_ids(last->version());
     keep_unshipped_log(store(), notes_.furthest(), tuning(), true);
     store().relabel(label_for(database_key(), sign(*last), last->label().restore_id));
     store().sync();
@@ -423,32 +389,12 @@ class PrimaryEngine final : public Primary {
     notes_.save();
   }
 
-  // Why acknowledgements have waited unusually long, or nothing.
-  std::string hold_up() {
-    const size_t waiting = pipeline_->unacknowledged();
-    if (waiting == 0 || pipeline_->longest_wait() <= kUsualFollowerWait) return {};
-    return fmt::format(
-        "{} commits are unacknowledged, since too few followers have them; bring a follower back, or "
-        "add one and 'tidemark forget' those that are gone, or restart with --sync-followers below {}",
-        waiting, sync_followers_);
-  }
-
   void review_role(const StoreStats& /*stats*/) override {
     keep_unshipped_log(store(), notes_.furthest(), tuning(), false);
-    const std::string why = hold_up();
-    if (std::exchange(held_up_, !why.empty()) == !why.empty()) return;
-    if (held_up_) {
-      spdlog::warn("{}", why);
-    } else {
-      spdlog::info("commits are being acknowledged again");
-    }
   }
 
   void add_role_status(NodeStatus& status) override {
-    const std::string why = hold_up();
-    status.awaiting_followers = !why.empty();
     if (status.ready && status.damaged_ranges > 0) status.state_reason = describe_lost_pages(*this);
-    if (status.state_reason.empty()) status.state_reason = why;
     // The store learns of room only by writing, and an idle primary writes nothing.
     const uint64_t needed = status.store.unsaved_bytes + options().store.log_segment_bytes;
     const bool lately = environment().clock.now() < refused_for_space_.load() + tuning().note_interval;
@@ -457,7 +403,6 @@ class PrimaryEngine final : public Primary {
   }
 
   const PrimaryKey key_;
-  const unsigned sync_followers_;
   const Instant started_;
   Lineage lineage_;                    // ends with this run's epoch, and never changes after begin()
   StartFacts start_{.primary = true};  // after the constructor, for the fleet's loop alone
@@ -474,21 +419,18 @@ class PrimaryEngine final : public Primary {
   std::unique_ptr<CommitPipeline> pipeline_;
   std::atomic<bool> asking_ = false;  // commits wait
   std::atomic<Instant> refused_for_space_;
-  bool held_up_ = false;       // for upkeep alone
   bool epoch_logged_ = false;  // for the pipeline's writer alone
 
   std::unique_ptr<Executor> sealer_;
   Alarm seal_alarm_;
   std::atomic<bool> sealing_ = false;
   SealPace seal_pace_{tuning()};
-  std::atomic<Version> sealed_version_ = 0;
-  std::atomic<Version> followers_hold_ = 0;
 };
 
 }  // namespace
 
 std::unique_ptr<Primary> Primary::open(Environment environment, Scheduler& scheduler, ReplicaOptions options,
-                                       unsigned sync_followers, bool asking) {
+                                       bool asking) {
   require_database(environment.disk, options.directory);
   const Path key_file = options.directory / kKeyFile;
   if (!environment.disk.exists(key_file)) {
@@ -497,8 +439,7 @@ std::unique_ptr<Primary> Primary::open(Environment environment, Scheduler& sched
          key_file.string());
   }
   const PrimaryKey key = read_primary_key(environment.disk, key_file);
-  return std::make_unique<PrimaryEngine>(environment, scheduler, std::move(options), key, sync_followers,
-                                         asking);
+  return std::make_unique<PrimaryEngine>(environment, scheduler, std::move(options), key, asking);
 }
 
 }  // namespace tidemark

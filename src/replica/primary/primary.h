@@ -28,7 +28,7 @@ class Primary : public Replica {
   // none, or was fenced before, the result is fenced. One that is `asking` its fleet shows and ships nothing,
   // and holds commits back, until stop_asking().
   static std::unique_ptr<Primary> open(Environment environment, Scheduler& scheduler, ReplicaOptions options,
-                                       unsigned sync_followers = 0, bool asking = false);
+                                       bool asking = false);
 
   // As in Node.
   virtual void commit(std::vector<Commit> commits, CommitDone done) = 0;
@@ -54,12 +54,8 @@ class Primary : public Replica {
   virtual void note_mending(const MendingStatus& status) = 0;
   // As rebuild_lost_page(). It reads the log, so call it on a thread that may wait.
   virtual Commit rebuild(const Damage& page, Bytes proof) = 0;
-  // Releases the acknowledgements that wait for followers, and moves the note. Cheap.
+  // Moves the follower's note. Cheap.
   virtual void hear(std::string_view name, const FollowerProgress& progress) = 0;
-  // Forgets which followers hold the versions that are not acknowledged yet.
-  virtual void recount() {}
-  // Only moves the note, where acknowledgements wait for followers. Returns whether the report is credible.
-  virtual bool note(std::string_view /*name*/, const FollowerProgress& /*progress*/) { return false; }
   virtual std::vector<FollowerNote> notes() = 0;
   // For a follower of which it has no note: how far the list of an earlier primary says that it got.
   virtual void inherit_note(uint64_t /*follower_id*/, Version /*shown*/, uint64_t /*restore_id*/) {}

@@ -18,8 +18,7 @@ class SealPace {
   // One thread at a time, as each seal begins.
   void begin(const Snapshot& snapshot, Instant now);
 
-  [[nodiscard]] Instant last() const { return last_; }
-  [[nodiscard]] Instant next() const { return last() + interval_.load(); }
+  [[nodiscard]] Instant next() const { return last_.load() + interval_.load(); }
 
  private:
   const ReplicaTuning& tuning_;

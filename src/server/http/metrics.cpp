@@ -70,8 +70,6 @@ void add_node(Exposition& out, const NodeStatus& node) {
   out.gauge("lag_seconds", seconds(node.lag_ms), "How long ago this version was known to be the newest.");
   out.gauge("last_contact_seconds", seconds(node.last_contact_ms), "Since a follower heard from a source.");
   out.gauge("relay_depth", node.depth, "Hops from the primary.");
-  out.gauge("awaiting_followers", node.awaiting_followers ? 1 : 0,
-            "1 while commits are stalled, since too few followers have them.");
 }
 
 void add_transfers(Exposition& out, const NodeStatus& node) {

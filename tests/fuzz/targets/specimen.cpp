@@ -12,7 +12,7 @@ using namespace std::chrono_literals;
 
 void collect(Specimen& specimen) {
   spdlog::set_level(spdlog::level::off);
-  sim::Settings settings{.keys = 150, .followers = 2, .relays = 1, .sync_followers = 1};
+  sim::Settings settings{.keys = 150, .followers = 2, .relays = 1};
   settings.store.log_segment_bytes = 16 << 10;
   settings.fleet.max_children = 1;
   settings.fleet.chunk_bytes = settings.replica.save_bytes = settings.fleet.piece_bytes = 500;

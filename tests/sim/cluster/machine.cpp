@@ -64,9 +64,8 @@ void Machine::start() {
                          name + ":7400", "", group_tuning});
     return;
   }
-  node_ = is_primary
-              ? open_primary(environment(), *process_, *attachment_, {options, settings_.sync_followers})
-              : open_follower(environment(), *process_, *attachment_, options);
+  node_ = is_primary ? open_primary(environment(), *process_, *attachment_, options)
+                     : open_follower(environment(), *process_, *attachment_, options);
   began_with_copy_ |= !is_primary && status().label.version != 0;
   if (is_primary || first_restore_id != 0) return;
   const PublicKey key = Founding::of(settings_.geometry).key.public_key();

@@ -136,10 +136,7 @@ void Nemesis::settle() {
     cluster_.note("primaries damaged past repair", cluster_.describe());
     rescue_primary();
   }
-  // A newcomer waits for an earlier follower, and only an operator knows that this one is the same machine.
-  const bool acknowledges = commits(2min) || (cluster_.settings.sync_followers > 0 &&
-                                              forget_moved_followers(cluster_) && commits(20s));
-  const bool settled = acknowledges && cluster_.converge_under_stalls(2min);
+  const bool settled = commits(2min) && cluster_.converge_under_stalls(2min);
   expect(settled, "the fleet did not settle:{}", settled ? "" : cluster_.describe());
   lag_check_.expect_all_in_step();
 }

@@ -87,8 +87,6 @@ class Nemesis {
   std::vector<std::string> backups_;
   bool calm_ = false;
   bool snapshots_excused_ = false;
-  // Whether every follower still holds all that it ever confirmed.
-  bool confirmations_hold_ = true;
 };
 
 }  // namespace tidemark::sim

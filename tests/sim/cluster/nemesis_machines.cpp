@@ -133,7 +133,6 @@ void Nemesis::damage_pages(Machine& machine) {
   const Path data = kDataDirectory / "data";
   if (!Store::exists(machine.disk, kDataDirectory)) return;
   machine.damaged = true;
-  confirmations_hold_ = false;
   snapshots_excused_ = true;
   if (random_.chance(0.5)) {
     cluster_.note("rotten pages", machine.name);
@@ -157,7 +156,6 @@ void Nemesis::fail_reads(Machine& machine) {
   cluster_.note("spells of failed reads", machine.name);
   if (machine.is_primary) cluster_.auditor.log_harmed();
   machine.failing = machine.damaged = snapshots_excused_ = true;
-  confirmations_hold_ = false;
   machine.disk.set_fault_hook([this, end = cluster_.clock.now() + draw_span(),
                                chance = random_.pick(std::array{0.01, 0.2})](const DiskOperation& operation) {
     const bool fails =
@@ -177,7 +175,6 @@ void Nemesis::damage_any_file(Machine& machine) {
     const Path file = random_.pick(files);
     cluster_.note("rotten files", machine.name + " " + file.native());
     machine.damaged = snapshots_excused_ = true;
-    confirmations_hold_ = false;
     const uint64_t size = machine.disk.open(file, Open::kRead)->size();
     if (file.extension() == ".key") continue;
     // A log corrects a single bad byte by itself.

@@ -65,7 +65,7 @@ void Nemesis::damage_what_no_follower_holds(Machine& /*machine*/) {
            cluster_.version(machine) != 0;
   };
   const auto all_fit = [&] { return std::ranges::all_of(cluster_.machines, fit); };
-  if (cluster_.settings.sync_followers > 0 || !all_fit()) return;
+  if (!all_fit()) return;
   // So that the followers' version is of this run, and the primary has heard of it.
   const Version before = cluster_.version(primary);
   cluster_.run_for(2s);

@@ -114,7 +114,6 @@ void Nemesis::use_an_old_disk(Machine& machine) {
   take_down(machine);
   machine.damaged |= record.copy_is_damaged;
   machine.may_hold_lost_commits |= machine.is_primary && !record.copy_is_durable;
-  confirmations_hold_ = false;
   if (machine.is_primary && record.copy_is_durable && random_.chance(0.3)) {
     return fool_the_primary(*record.copy);
   }
@@ -157,7 +156,6 @@ void Nemesis::wipe(Machine& machine) {
   if (machine.is_primary) return;
   take_down(machine);
 
-  confirmations_hold_ = false;
   const uint64_t part = random_.below(3);
   if (part == 0) wipe_data(cluster_, machine);
   if (part == 1) wipe_machine(cluster_, machine);
@@ -177,7 +175,6 @@ void Nemesis::restore_a_backup(Machine& machine) {
   const bool in_place = cluster_.version(machine) != 0 && !machine.damaged && random_.chance(0.2);
   const std::optional<std::string> backup = in_place ? std::nullopt : std::optional(random_.pick(backups_));
   take_down(machine);
-  confirmations_hold_ = false;
   if (backup && random_.chance(0.3)) {
     machine.failing = true;
     machine.disk.fault_after(random_.between(5, 60), DiskFault::kHalt);
@@ -193,13 +190,10 @@ void Nemesis::replace_primary(Machine& machine) {
   Machine& old = cluster_.primary();
   if (machine.is_primary || cluster_.version(machine) == 0) return;
   take_down(old);
-  const StateId acknowledged = cluster_.writer.acknowledged();
-  const bool kept_so_far = cluster_.auditor.keeps(acknowledged);
   // Time for the followers to notice, as an operator usually leaves them.
   if (random_.chance(0.7)) cluster_.run_for(3 * cluster_.settings.fleet.silence_limit);
   take_down(machine);
 
-  // Unless it is forced, a promotion loses nothing that waited for a follower, whoever is in reach.
   const bool ask_peers = random_.chance(0.75);
   const bool gather = ask_peers && random_.chance(0.6);
   std::vector<std::string> peers;
@@ -220,13 +214,6 @@ void Nemesis::replace_primary(Machine& machine) {
 
   machine.options.fleet_listen = machine.address();
   cluster_.start(machine);
-  if (ask_peers && cluster_.settings.sync_followers > 0 && confirmations_hold_ && kept_so_far) {
-    cluster_.note("promotions that must lose nothing");
-    cluster_.run_until([&] { return cluster_.version(machine) != 0; });
-    expect(cluster_.auditor.keeps(acknowledged),
-           "P1: the promotion lost commit {}, which a follower had confirmed", acknowledged);
-  }
-  confirmations_hold_ = false;
   retire(old, machine);
 }
 

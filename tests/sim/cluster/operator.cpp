@@ -153,26 +153,6 @@ bool promote(Cluster& cluster, Machine& successor, const std::optional<std::vect
   return true;
 }
 
-bool forget_moved_followers(Cluster& cluster) {
-  Machine& primary = cluster.primary();
-  if (primary.node() == nullptr) return false;
-  const std::vector<FollowerRow> rows = primary.node()->status(true).fleet;
-  bool any = false;
-  for (const FollowerRow& old : rows) {
-    const bool moved = std::ranges::any_of(rows, [&](const FollowerRow& row) {
-      return row.state != NodeState::kAbsent && row.name == old.name && row.relay != old.relay;
-    });
-    if (old.state != NodeState::kAbsent || !moved || !may_lack_address(cluster, old.name)) continue;
-    cluster.note("moved followers forgotten", old.name);
-    const auto forget = [&](auto done) {
-      primary.node()->forget_follower(fmt::format("{:016x}", old.id), std::move(done));
-    };
-    expect(await<void>(cluster, primary, forget).has_value(), "{} cannot be forgotten", old.name);
-    any = true;
-  }
-  return any;
-}
-
 void replace_data(Cluster& cluster, Machine& machine, const SimDisk& copy) {
   cluster.note("old disks", machine.name);
   if (machine.is_primary) cluster.auditor.log_harmed();

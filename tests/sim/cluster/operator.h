@@ -17,10 +17,6 @@ bool restore(Cluster& cluster, Machine& machine, const std::optional<std::string
 // Without `peers`, not even an empty list, nobody is asked and nothing is refused for what others hold.
 bool promote(Cluster& cluster, Machine& successor, const std::optional<std::vector<std::string>>& peers);
 
-// Has the primary forget a machine's former id if it does not list the same address for both, as after a move
-// or the loss of its list. Any other must be replaced with no operator. Returns whether there was any.
-bool forget_moved_followers(Cluster& cluster);
-
 // The data directory alone: its witness stays.
 void replace_data(Cluster& cluster, Machine& machine, const SimDisk& copy);
 void wipe_data(Cluster& cluster, Machine& machine);

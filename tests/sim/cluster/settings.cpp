@@ -13,8 +13,6 @@ Settings Settings::draw(SeededRandom& random) {
   settings.keys = random.between(10, random.chance(0.1) ? random.pick(std::array{1500, 1500, 8000}) : 300);
   settings.followers = random.between(1, 4);
   settings.relays = random.between(0, settings.followers);
-  settings.sync_followers =
-      random.chance(0.2) ? random.between(1, std::min<size_t>(2, settings.followers)) : 0;
   settings.commit_gap = millis(40, 400);
   settings.timing = {std::chrono::microseconds(random.skewed(10, 3000)),
                      random.pick(std::array{0.0, 0.002, 0.02}), millis(10, 400)};

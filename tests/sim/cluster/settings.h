@@ -13,8 +13,7 @@ struct Settings {
   Geometry geometry{512};
   size_t keys = 400;
   size_t followers = 1;
-  size_t relays = 0;  // the first followers
-  unsigned sync_followers = 0;
+  size_t relays = 0;                                    // the first followers
   Duration commit_gap = std::chrono::milliseconds(40);  // the longest between two calls
   // Needed if a commit can fail while the next one succeeds: see History::draw_commit.
   bool guarded_commits = true;

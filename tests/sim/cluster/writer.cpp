@@ -19,8 +19,7 @@ void Writer::load(double share) {
   active_ = was_active;
   const StateId newest = cluster_.history.size() - 1;
   const auto acknowledged = [&] { return acknowledged_ >= newest; };
-  const bool done = cluster_.settings.sync_followers > 0 ? cluster_.run_under_stalls_until(acknowledged)
-                                                         : cluster_.run_until(acknowledged);
+  const bool done = cluster_.run_until(acknowledged);
   expect(done, "a load was not acknowledged:{}", cluster_.describe());
 }
 
@@ -99,15 +98,6 @@ void Writer::send(std::vector<StateId> ids, bool again) {
       });
 }
 
-void Writer::check_confirmed(Version version) {
-  if (cluster_.settings.sync_followers == 0) return;
-  const auto holders = std::ranges::count_if(cluster_.machines, [&](const Machine& each) {
-    return !each.is_primary && each.newest_held() >= version;
-  });
-  expect(holders >= cluster_.settings.sync_followers,
-         "P1: version {} was acknowledged when {} followers had it", version, holders);
-}
-
 // Whether a commit in doubt, which this one did not build on, has taken effect after all.
 bool Writer::overtaken(StateId id) {
   History& history = cluster_.history;
@@ -141,7 +131,6 @@ void Writer::take(StateId id, const CommitResult& result, bool again, bool disk_
   if (!result.error) {
     expect(!conflicted_.contains(id), "commit {} met a conflict, and a copy of it succeeded", id);
     cluster_.auditor.acknowledged(result.version, id);
-    check_confirmed(result.version);
     ++cluster_.tally[again ? "commits resent" : "commits"];
     if (again) return;
     expect(result.erased == entry.erased, "commit {} erased {}, not {}", id, result.erased, entry.erased);

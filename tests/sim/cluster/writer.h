@@ -32,7 +32,6 @@ class Writer {
   void tick();
   bool find_tip();
   [[nodiscard]] bool may_resend(StateId id) const;
-  void check_confirmed(Version version);
   void send(std::vector<StateId> ids, bool again);
   bool overtaken(StateId id);
   void excuse(const Error& error, bool disk_was_failing);

@@ -8,7 +8,6 @@ using namespace std::chrono_literals;
 
 RegionSettings RegionSettings::draw(SeededRandom& random) {
   RegionSettings settings{Settings::draw(random)};
-  settings.sync_followers = 0;
   settings.followers = random.below(3);
   settings.members = random.pick(std::array{3, 3, 3, 5});
   settings.clients = random.between(1, 5);
