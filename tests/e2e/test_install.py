@@ -57,6 +57,33 @@ def test_the_package_names_its_dependencies_and_configuration(package):
         assert (package / path.lstrip("/")).is_file()
 
 
+OPTIONS = "etc/tidemark/primary.toml"
+OVERRIDE = "etc/systemd/system/tidemark-primary.service.d/override.conf"
+
+
+@pytest.mark.parametrize(
+    "files, culprit",
+    [
+        ({}, None),
+        ({OPTIONS: "sync-followers = 0"}, None),
+        ({OPTIONS: "# sync-followers = 1", OVERRIDE: "; ExecStart=tidemark --sync-followers 1"}, None),
+        ({OPTIONS: 'dir = "/srv"\n  sync_followers = 1 # the standby'}, OPTIONS),
+        ({OVERRIDE: "ExecStart=tidemark primary /srv \\\n  --sync-followers=1"}, OVERRIDE),
+        ({OVERRIDE: "ExecStart=tidemark primary --config /opt/a", "opt/a": "sync-followers = 2"}, "opt/a"),
+        ({OVERRIDE: "EnvironmentFile=-/opt/a", "opt/a": "MORE=--sync-followers 1"}, "opt/a"),
+    ],
+)
+def test_the_package_does_not_replace_a_primary_that_waits_for_followers(package, tmp_path, files, culprit):
+    for name, text in files.items():
+        (tmp_path / name).parent.mkdir(parents=True)
+        (tmp_path / name).write_text(text + "\n")
+    settings = os.environ | {"DPKG_ROOT": tmp_path}
+    said = run_program(
+        package / "DEBIAN/preinst", "upgrade", "0.3.0", env=settings, expect=int(bool(culprit))
+    )
+    assert (f"{tmp_path / culprit}:" in said and "members = " in said) if culprit else said == ""
+
+
 def test_the_package_holds_what_its_manual_links_to(package):
     manual = package / "usr/share/doc/tidemark"
     links = {
