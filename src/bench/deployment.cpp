@@ -16,17 +16,18 @@ void append(std::vector<std::string>& words, const std::vector<std::string>& mor
   words.insert(words.end(), more.begin(), more.end());
 }
 
-// Packets arrive at their link's own address.
-std::string free_fleet_address(const Options& options) {
-  const std::string address = free_address();
-  return options.link_kind == "packets" ? "0.0.0.0" + address.substr(address.rfind(':')) : address;
-}
-
-std::unique_ptr<Link> make_link(const Options& options, const std::string& target) {
-  return options.link_kind == "packets" ? make_packet_link(target) : make_stream_link(free_address(), target);
-}
-
 }  // namespace
+
+// Packets arrive at their link's own address.
+std::string Deployment::free_fleet_address() const {
+  const std::string address = free_address();
+  return options_.link_kind == "packets" ? "0.0.0.0" + address.substr(address.rfind(':')) : address;
+}
+
+std::unique_ptr<Link> Deployment::make_link(const std::string& target) const {
+  return options_.link_kind == "packets" ? make_packet_link(target)
+                                         : make_stream_link(free_address(), target);
+}
 
 Deployment::Deployment(const Options& options)
     : options_(options),
@@ -105,11 +106,12 @@ NodeUnderTest& Deployment::add_own(const std::string& name, const std::string& r
 
 void Deployment::start_primary() {
   NodeUnderTest& node = add_own("primary", "primary");
-  fleet_address_ = free_fleet_address(options_);
   token_file_ = node.directory / "join.token";
-  append(node.command, {"--fleet-listen", fleet_address_});
   run_tool({"init", node.directory, state_option()});
-  options_.members > 1 ? start_group() : node.start();
+  if (options_.members > 1) return start_group();
+  fleet_address_ = free_fleet_address();
+  append(node.command, {"--fleet-listen", fleet_address_});
+  node.start();
 }
 
 NodeUnderTest& Deployment::add_follower(const std::string& group, Route route) {
@@ -120,13 +122,13 @@ NodeUnderTest& Deployment::add_follower(const std::string& group, Route route) {
   node.group = group;
   std::string primary = fleet_address_;
   if (route == Route::kLinkToPrimary) {
-    node.link = make_link(options_, fleet_address_);
+    node.link = make_link(fleet_address_.substr(0, fleet_address_.find(',')));
     primary = node.link->address();
   } else if (route == Route::kLinkToAnywhere) {
-    node.link = make_link(options_, "");
+    node.link = make_link("");
     append(node.command, {"--proxy", node.link->address()});
   } else if (route == Route::kRelay) {
-    append(node.command, {"--fleet-listen", free_fleet_address(options_)});
+    append(node.command, {"--fleet-listen", free_fleet_address()});
   }
   append(node.command, {"--primary", primary, "--token-file", token_file_, "--name", node.name()});
   return node;

@@ -29,9 +29,11 @@ class Deployment {
   std::vector<NodeUnderTest*> followers(std::string_view group = {});
   // The primary as it was at the start, and its standbys. followers() has those too, as the group "member".
   std::vector<NodeUnderTest*> members();
-  // Null unless the benchmark has started a group.
+  // Null unless the benchmark has started a group that uses one.
   EtcdCluster* etcd() { return etcd_ ? &*etcd_ : nullptr; }
   void await_whole_group();
+  // Waits for a whole group, if it is one, and makes primary() its primary.
+  void lead_from_first_member();
   // Does not start it.
   NodeUnderTest& add_follower(const std::string& group, Route route);
 
@@ -43,6 +45,8 @@ class Deployment {
  private:
   void start_primary();
   void start_group();
+  [[nodiscard]] std::string free_fleet_address() const;
+  [[nodiscard]] std::unique_ptr<Link> make_link(const std::string& target) const;
   void add_given(const std::string& name, const std::string& group, const std::string& address);
   // And a cache that fits it, unless the options name one.
   void give_computer(NodeUnderTest& node, std::vector<std::string>& node_options) const;
@@ -51,7 +55,7 @@ class Deployment {
   const Options& options_;
   ClientOptions client_options_;
   std::filesystem::path scratch_;
-  std::string fleet_address_;
+  std::string fleet_address_;  // of every member, the primary's first
   std::filesystem::path token_file_;
   Cores followers_cores_ = options_.own_computers ? set_cores_aside(options_.cores) : Cores();
   std::optional<EtcdCluster> etcd_;

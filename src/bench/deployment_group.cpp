@@ -3,7 +3,7 @@
 
 #include "bench/clock.h"
 #include "bench/deployment.h"
-#include "io/free_address.h"
+#include "io/address.h"
 
 namespace tidemark::bench {
 namespace {
@@ -25,18 +25,36 @@ size_t ready_members(const Endpoint& member) try {
 }  // namespace
 
 void Deployment::start_group() {
-  etcd_.emplace(scratch_);
-  const std::vector<std::string> joining{"--etcd", etcd_->urls(), "--group=bench", "--key-file",
-                                         primary().directory / "primary.key"};
-  for (unsigned number = 2; number <= options_.members; ++number) {
-    NodeUnderTest& node = add_own(fmt::format("member-{}", number), "primary");
-    node.group = "member";
-    node.command.insert(node.command.end(), {"--fleet-listen", free_address()});
-    fleet_address_ += "," + node.command.back();
-  }
+  for (unsigned number = 2; number <= options_.members; ++number)
+    add_own(fmt::format("member-{}", number), "primary").group = "member";
+  std::vector<std::string> addresses;
   for (NodeUnderTest* node : members()) {
-    node->command.insert(node->command.end(), joining.begin(), joining.end());
+    const std::string listen = free_fleet_address();
+    addresses.push_back(Address{"127.0.0.1", Address::parse(listen).port}.text());
+    node->command.insert(node->command.end(), {"--fleet-listen", listen, "--advertise", addresses.back()});
+    if (options_.member_link.empty()) continue;
+    node->link = make_link("");
+    node->link->set_shape(parse_link_shape(options_.member_link));
+    node->command.insert(node->command.end(), {"--proxy", node->link->address()});
+  }
+  fleet_address_ = fmt::to_string(fmt::join(addresses, ","));
+  if (options_.members > 2 && !options_.no_etcd) etcd_.emplace(scratch_);
+  for (NodeUnderTest* node : members()) {
+    node->command.insert(node->command.end(),
+                         {etcd_ ? "--etcd=" + etcd_->urls() : "--members=" + fleet_address_, "--group=bench",
+                          "--key-file", primary().directory / "primary.key"});
     node->start();
+  }
+  lead_from_first_member();
+}
+
+void Deployment::lead_from_first_member() {
+  if (members().size() == 1) return;
+  await_whole_group();
+  for (const NodeUnderTest* member : followers("member")) {
+    if (member->info()["role"] != "primary") continue;
+    member->endpoint.connect().call({"GROUP", "SWITCHOVER", primary().info()["name"]});
+    return await_whole_group();
   }
 }
 

@@ -72,9 +72,11 @@ class Scenario {
     return with_seconds();
   }
   Scenario& with_group() {
-    app_->add_option("--members", options_.members, "3 or 5 for a group, with three etcd servers from PATH")
-        ->check(CLI::IsMember({1, 3, 5}).description(""));
-    return *this;
+    app_->add_option("--members", options_.members,
+                     "2 for a pair; 3 or 5 for a group, with three etcd servers from PATH")
+        ->check(CLI::IsMember({1, 2, 3, 5}).description(""));
+    return with("--no-etcd", &Options::no_etcd, "Run 3 or 5 members without etcd, as a pair runs")
+        .with("--member-link", &Options::member_link, "A link between the members, as Mbit/ms: 1000/100");
   }
   Scenario& with_faults() {
     app_->add_option("--fault", options_.fault,
@@ -187,6 +189,7 @@ void add_scenarios(CLI::App& app, std::deque<Scenario>& all) {
   add("catch-up", "A follower returns over a link after a shift away", catch_up, {.link = "ship"})
       .with_absence()
       .with_depots()
+      .with_group()
       .with_given_nodes();
   add("field", "The same with little memory and a slow disk, and what following costs. Needs root", field,
       {.trace = {.size_mb = 12'000},
@@ -209,6 +212,7 @@ void add_scenarios(CLI::App& app, std::deque<Scenario>& all) {
       .with("--followers", &Options::followers, "Followers to start")
       .with_link()
       .with_seconds()
+      .with_group()
       .with_given_nodes();
   add("peak", "Lag under more load than followers can apply, and after it", peak,
       {.followers = 1, .seconds = 30, .hold_seconds = 10})
@@ -259,6 +263,7 @@ void add_scenarios(CLI::App& app, std::deque<Scenario>& all) {
       .with("--kill-primary", &Options::kill_primary, "Then kill and restart the primary")
       .with("--phase", &Options::phases,
             "Start no followers and only watch: a phase's name and Unix start time")
+      .with_group()
       .with_hold()
       .with_seconds()
       .with_given_nodes();

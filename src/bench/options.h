@@ -23,6 +23,8 @@ struct Options {
   std::vector<std::string> follower_options;
   std::vector<std::string> wrapper;
   unsigned members = 1;
+  bool no_etcd = false;
+  std::string member_link;  // empty for none
   unsigned followers = 0;
   std::string link = "fast";
   std::string link_kind;  // "packets" or "stream"; empty for packets where they can be had

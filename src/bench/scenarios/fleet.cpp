@@ -98,6 +98,7 @@ class FleetRun {
       rig_.primary().kill();
       rig_.pass_time(2);
       rig_.primary().start();
+      rig_.deployment.lead_from_first_member();
       rig_.primary().await_serving(options_.give_up_seconds);
       phase("primary_back", [&] { rig_.pass_time(options_.seconds); });
     }
@@ -140,7 +141,7 @@ class FleetRun {
     double bodies = 0;
     std::vector<double> seconds;
     for (const NodeUnderTest* node : rig_.deployment.followers()) {
-      if (node->group == kShips) continue;
+      if (node->group == kShips || node->group == "member") continue;
       const Meter used = node->meter() - before[node];
       bodies += used.bodies_encoded;
       seconds.push_back(used.cpu_seconds);

@@ -37,6 +37,8 @@ class Trials {
     const double from = now();
     if (etcd != nullptr) etcd->signal(etcd_leader, options_.fault == "freeze" ? SIGSTOP : SIGKILL);
     inflict(victim);
+    if ((options_.fault == "kill" || options_.fault == "freeze") && rig_.deployment.etcd() == nullptr)
+      order_takeover(old.member);
     if (!await(options_.give_up_seconds, [&] { return finder_.latest().term > old.term; }))
       fail(Code::kTimeout, "no member took over in {} s", options_.give_up_seconds);
     const uint64_t steps = rig_.committer.steps();
@@ -64,8 +66,7 @@ class Trials {
   // So that a script can make the same machine fail in every trial.
   void return_to_first_member() {
     if (finder_.latest().member == 0) return;
-    const Endpoint& primary = rig_.deployment.members()[finder_.latest().member]->endpoint;
-    primary.connect().call({"GROUP", "SWITCHOVER", rig_.primary().info()["name"]});
+    rig_.deployment.lead_from_first_member();
     await(options_.give_up_seconds, [&] { return finder_.latest().member == 0; });
     const uint64_t steps = rig_.committer.steps();
     await(options_.give_up_seconds, [&] { return rig_.committer.steps() > steps; });
@@ -77,6 +78,22 @@ class Trials {
       rig_.report.step("NOW: make {} fail, and bring it back later", victim.endpoint.address);
     if (options_.fault == "kill") victim.kill();
     if (options_.fault == "freeze") victim.process->signal(SIGSTOP);
+  }
+
+  // As an operator who needs no time to notice or to decide.
+  void order_takeover(size_t lost) const {
+    const std::vector<NodeUnderTest*> members = rig_.deployment.members();
+    std::string refusal;
+    const auto takes_over = [&](const NodeUnderTest* member) {
+      try {
+        if (member != members[lost]) member->endpoint.connect().call({"GROUP", "TAKEOVER"});
+        return member != members[lost];
+      } catch (const Error& error) {
+        refusal = error.what();
+        return false;
+      }
+    };
+    if (std::ranges::none_of(members, takes_over)) fail(Code::kReadOnly, "no member took over: {}", refusal);
   }
 
   void measure(unsigned number, Timeline::Gap gap) {
