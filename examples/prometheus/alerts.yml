@@ -88,6 +88,23 @@ groups:
         annotations:
           summary: "No member of {{ $labels.group }} that answers takes commits. Run tidemark status against one."
 
+      - alert: TidemarkGroupWaits
+        # A member that is cut off waits too, while the others go on.
+        expr: >-
+          max by (group, member) (tidemark_group_waits_for) == 1
+          unless on (group) tidemark_group_primary == 1
+        for: 15s
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.group }} takes no commits without {{ $labels.member }}. Start it, or run tidemark takeover on one other member."
+
+      - alert: TidemarkPrimaryAlone
+        expr: tidemark_group_alone == 1
+        for: 10m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.group }} keeps new commits on one disk. Start the other member again, or replace it."
+
       - alert: TidemarkMemberMissing
         expr: max by (group, member) (tidemark_group_member_ready) == 0
         for: 10m
@@ -96,7 +113,8 @@ groups:
           summary: "{{ $labels.member }} is no help to {{ $labels.group }}. Bring it back, or replace it."
 
       - alert: TidemarkGroupTooSmall
-        expr: max by (group) (tidemark_group_members) < 3
+        # Only a group with etcd is meant to outlive a member by itself.
+        expr: max by (group) (tidemark_group_members) < 3 and on (group) tidemark_group_etcd_up
         for: 1h
         labels: { severity: warning }
         annotations:

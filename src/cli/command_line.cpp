@@ -137,6 +137,8 @@ void add_node_commands(App& root) {
                                       "tidemark primary /srv/freight\n"
                                       "tidemark primary /srv/freight --listen 0.0.0.0:7379 --password-file "
                                       "password --fleet-listen 0.0.0.0:7380\n"
+                                      "tidemark primary /srv/freight --group north --members "
+                                      "hq1:7380,hq2:7380 --fleet-listen hq1:7380 --key-file primary.key\n"
                                       "tidemark primary --config /etc/tidemark/primary.toml");
     command.node.fleet_listen = kFleetAddress;
     add_serving(app, command.serving, command.node);
@@ -180,9 +182,10 @@ void add_node_commands(App& root) {
                     "tidemark cluster /tmp/trial --followers 3");
     add_local(app, command.local);
     add_count(app, "--followers", command.followers, 0, "How many followers");
-    app.add_option("--members", command.members, "3 or 5 for a group, which needs etcd on PATH (default 1)")
+    app.add_option("--members", command.members,
+                   "2 for a pair; 3 or 5 for a group, which needs etcd on PATH (default 1)")
         ->transform(as_decimal)
-        ->check(CLI::IsMember({1, 3, 5}).description(""))
+        ->check(CLI::IsMember({1, 2, 3, 5}).description(""))
         ->type_name("N");
     add_text(app, "--listen", "ADDR", command.listen, "The primary's client address (default a free port)");
     add_text(app, "--http", "ADDR", command.http, "The primary's HTTP address (default none)");
@@ -298,6 +301,12 @@ void add_group_commands(App& root) {
                   "tidemark switchover hq1:7379\ntidemark switchover hq1:7379 --to hq2");
   add_remote(switchover, switched.remote);
   add_text(switchover, "--to", "NAME", switched.member, "Which one (default the most advanced)");
+  auto [takeover, taken] = add_command(root, "takeover", run_takeover,
+                                       "Have one member go on as the primary, without one that is lost",
+                                       "tidemark takeover hq2:7379");
+  add_remote(takeover, taken.remote);
+  takeover.add_flag("--force", taken.force,
+                    "Trust the disks of restarted members; commits are lost if one is old");
   App& group = *root.add_subcommand("group", "Change a group's members")->require_subcommand(1);
   auto [remove, removed] = add_command(group, "remove", run_remove_member, "Take a member out of its group",
                                        "tidemark group remove hq3 --address hq1:7379");
@@ -305,6 +314,10 @@ void add_group_commands(App& root) {
   add_text(remove, "address,--address,--primary", "ADDR", removed.remote.address,
            "Any member's client address");
   add_access(remove, removed.remote);
+  auto [dissolve, last] = add_command(group, "dissolve", run_dissolve_group,
+                                      "Make a group's last member, once stopped, a single primary",
+                                      "tidemark group dissolve /srv/freight");
+  add_local(dissolve, last);
 }
 
 void add_delta_commands(App& root) {

@@ -43,10 +43,12 @@ struct Joining {
   std::string proxy;
 };
 
-// How a primary is one member of a group. Without `etcd`, it is alone.
+// How a primary is one member of a group. Without a `name`, it is alone.
 struct Grouping {
-  std::vector<std::string> etcd;
   std::string name;
+  std::vector<std::string> members;
+  std::vector<std::string> etcd;
+  bool trust_disk = false;
   Path key_file;
   std::string advertise;
   std::string advertise_client;
@@ -133,6 +135,11 @@ struct GroupCommand {
   std::string member;
 };
 
+struct TakeoverCommand {
+  Remote remote;
+  bool force = false;
+};
+
 struct GiveUpCommand {
   Remote remote;
   std::vector<std::string> pages;
@@ -181,7 +188,9 @@ void run_forget_old_primary(const ForgetCommand& command);
 void run_issue_token(const TokenCommand& command);
 void run_revoke_token(const TokenCommand& command);
 void run_switchover(const GroupCommand& command);
+void run_takeover(const TakeoverCommand& command);
 void run_remove_member(const GroupCommand& command);
+void run_dissolve_group(const Local& local);
 void run_give_up(const GiveUpCommand& command);
 void run_import(const ImportCommand& command);
 void run_export(const ExportCommand& command);

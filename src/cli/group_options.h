@@ -6,30 +6,48 @@
 
 namespace tidemark::cli {
 
+inline std::string group_name_problem(const std::string& name) {
+  constexpr size_t kLongest = 64;
+  const auto is_plain = [](unsigned char letter) {
+    return std::isalnum(letter) || Bytes(".-_").contains(letter);
+  };
+  if (!name.empty() && name.size() <= kLongest && std::ranges::all_of(name, is_plain)) return "";
+  return fmt::format("a group's name is 1 to {} letters, digits, dots, dashes or underscores", kLongest);
+}
+
 inline void add_grouping(App& app, Grouping& grouping) {
   app.option_defaults()->group("Group");
-  Option* etcd =
-      add_addresses(app, "--etcd", grouping.etcd, "Run as a member of a group, with these etcd servers")
-          ->type_name("URL[,URL]");
-  Option* name = add_text(app, "--group", "NAME", grouping.name, "The group's name, in etcd and for clients");
+  Option* name = add_text(app, "--group", "NAME", grouping.name, "Run as a member of this pair or group")
+                     ->check(group_name_problem);
+  Option* members = add_addresses(app, "--members", grouping.members,
+                                  "Every member's fleet address; an operator then decides a takeover");
+  Option* etcd = add_addresses(app, "--etcd", grouping.etcd, "Or etcd's servers, for an automatic takeover")
+                     ->type_name("URL[,URL]")
+                     ->excludes(members);
   Option* cert = add_path(app, "--etcd-cert", "FILE", grouping.etcd_cert, "A PEM certificate to show etcd");
   Option* key = add_path(app, "--etcd-key", "FILE", grouping.etcd_key, "Its key");
   Option* user = add_text(app, "--etcd-user", "NAME", grouping.etcd_user, "A user of etcd");
   Option* password =
       add_path(app, "--etcd-password-file", "FILE", grouping.etcd_password_file, "Holds its password");
-  for (const auto& [one, other] : {std::pair{etcd, name}, {cert, key}, {user, password}}) {
+  for (const auto& [one, other] : {std::pair{cert, key}, {user, password}}) {
     one->needs(other);
     other->needs(one);
   }
   for (Option* option :
        {cert, user,
-        add_path(app, "--etcd-ca", "FILE", grouping.etcd_ca, "The authority of etcd's certificates"),
+        add_path(app, "--etcd-ca", "FILE", grouping.etcd_ca, "The authority of etcd's certificates")}) {
+    option->needs(etcd);
+  }
+  for (Option* option :
+       {members, etcd,
+        app.add_flag("--trust-disk", grouping.trust_disk,
+                     "Count at once after a restart; only for machines that are never cloned or rolled back"),
         add_path(app, "--key-file", "FILE", grouping.key_file, "Your copy of primary.key, if DIR has none"),
         add_text(app, "--advertise", "ADDR", grouping.advertise, "Where others reach --fleet-listen"),
         add_text(app, "--advertise-client", "ADDR", grouping.advertise_client,
                  "Where clients reach --listen"),
         add_text(app, "--advertise-http", "ADDR", grouping.advertise_http, "Where clients reach --http")}) {
-    option->needs(etcd);
+    option->needs(name);
   }
 }
 

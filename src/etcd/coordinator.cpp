@@ -21,7 +21,6 @@ using Json = boost::json::object;
 constexpr Duration kNextTry = 100ms;
 constexpr Duration kPatience = 1s;
 constexpr unsigned kMostTriesAtOnce = 32;
-constexpr size_t kLongestName = 64;
 
 std::string base64(Bytes bytes) {
   std::string text;
@@ -161,12 +160,6 @@ class EtcdCoordinator final : public Coordinator {
 
 std::unique_ptr<Coordinator> make_coordinator(const std::vector<std::string>& urls, const std::string& group,
                                               const Access& access) {
-  const auto is_plain = [](unsigned char letter) {
-    return std::isalnum(letter) || Bytes(".-_").contains(letter);
-  };
-  if (group.empty() || group.size() > kLongestName || !std::ranges::all_of(group, is_plain))
-    fail(Code::kInvalid, "a group's name is 1 to {} letters, digits, dots, dashes or underscores",
-         kLongestName);
   if (urls.empty()) fail(Code::kInvalid, "a group needs the URL of an etcd server");
   return std::make_unique<EtcdCoordinator>(urls, "/tidemark/" + group, access);
 }

@@ -18,6 +18,8 @@ namespace {
 // It names a checkpoint. The store's log after that one may hold entries that were never committed.
 constexpr std::string_view kLeavingFile = "leaving";
 constexpr Envelope kLeavingEnvelope{"TIDELEAV"};
+// DIR/member, from when its group is dissolved until the member's other files are gone.
+constexpr std::string_view kDissolvedFile = "dissolved";
 
 std::string last_checkpoint(Disk& disk, const Path& directory) {
   return std::string(bytes_of(read_manifest(disk, directory).log_start));
@@ -51,6 +53,16 @@ bool follow_on(std::span<const EntryPtr> entries, Version version) {
                                 : !entries.empty() && entries.back()->version <= version;
 }
 
+// Why the group may have commits that this member lacks, now or later, or nothing.
+std::string tie_to_group(const MemberFiles& files) {
+  if (!files.doubt().empty()) return files.doubt();
+  if (files.state().copying) return "it is in the middle of a copy";
+  const Config& config = files.config();
+  if (!config.has(files.state().id)) return "it has no seat";
+  if (config.members.size() == 1) return {};
+  return "its group has other members; start it, and take those out with `tidemark group remove`";
+}
+
 // What a stopped member has synced.
 class SyncedLog {
  public:
@@ -67,6 +79,7 @@ class SyncedLog {
     for (const EntryPtr& entry : past_damage_) {
       if (const auto& config = entry->config) revoked_ = config->revoked;
     }
+    tie_to_group_ = tie_to_group(files);
     entries_ = files.take_entries();
   }
 
@@ -125,16 +138,36 @@ class SyncedLog {
   void unlock() { witness_.reset(); }
 
   void leave(const PrimaryKey& key) {
+    keep_what_was_applied(key);
+    MemberFiles::destroy(environment_.disk, options_.directory, witness_path_);
+  }
+
+  void dissolve(const PrimaryKey& key) {
     Disk& disk = environment_.disk;
     const Path& directory = options_.directory;
-    Revocations revoked;
-    for (const std::string& name : revoked_) revoked.revoke(name, key);
-    SavedRevocations(disk, options_, key.public_key()).add(revoked);
-    remove_leaving(disk, directory);
+    if (disk.exists(directory / kMemberFile)) {
+      if (!tie_to_group_.empty())
+        fail(Code::kReadOnly, "{} stays in its group, since {}", directory.string(), tie_to_group_);
+      apply(false);
+      keep_what_was_applied(key);
+      // It may date from before the founding, and be about a store that a copy has replaced.
+      witness_->update([](WitnessRecord& witnessed) { return std::exchange(witnessed.log_end, 0) != 0; });
+      disk.rename(directory / kMemberFile, directory / kDissolvedFile);
+      disk.sync_directory(directory);
+    }
     MemberFiles::destroy(disk, directory, witness_path_);
+    disk.remove(directory / kDissolvedFile);
+    disk.sync_directory(directory);
   }
 
  private:
+  void keep_what_was_applied(const PrimaryKey& key) const {
+    Revocations revoked;
+    for (const std::string& name : revoked_) revoked.revoke(name, key);
+    SavedRevocations(environment_.disk, options_, key.public_key()).add(revoked);
+    remove_leaving(environment_.disk, options_.directory);
+  }
+
   [[nodiscard]] StoreOptions store_options() const {
     StoreOptions settings = with_step_replay(options_.store);
     settings.keep_log_open = true;
@@ -175,12 +208,21 @@ class SyncedLog {
   Path witness_path_;
   Base base_;
   std::vector<EntryPtr> entries_;
+  std::string tie_to_group_;
   std::string damage_;
   std::vector<EntryPtr> past_damage_;
   std::vector<std::string> revoked_;
 };
 
 }  // namespace
+
+void dissolve_group(Environment environment, const ReplicaOptions& options) {
+  const Path& directory = options.directory;
+  if (!environment.disk.exists(directory / kMemberFile) &&
+      !environment.disk.exists(directory / kDissolvedFile))
+    fail(Code::kInvalid, "{} is not the directory of a group's member", directory.string());
+  SyncedLog(environment, options).dissolve(read_primary_key(environment.disk, directory / kKeyFile));
+}
 
 Restored restore_member(Environment environment, const ReplicaOptions& options,
                         const std::optional<Path>& backup, const RestoreProgress& progress,

@@ -1,4 +1,4 @@
-// The way out for a group that has lost its majority for good.
+// The ways out of a group: for its last member, and for one whose group has lost its majority for good.
 #pragma once
 
 #include <map>
@@ -6,6 +6,10 @@
 #include "replica/offline/offline.h"
 
 namespace tidemark::group {
+
+// Makes the stopped member that has its group's only seat a single primary. Its
+// history goes on without a jump. Throws kReadOnly for any other member. It can be repeated if interrupted.
+void dissolve_group(Environment environment, const ReplicaOptions& options);
 
 // As restore_directory(), for a stopped member. Without a backup its store first takes every entry of its
 // log, since any of them may have been acknowledged. The directory stops being a member's last of all, so

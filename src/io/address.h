@@ -11,6 +11,7 @@ struct Address {
   // Throws kInvalid.
   static Address parse(std::string_view text);
   [[nodiscard]] std::string text() const;
+  [[nodiscard]] bool is_wildcard() const { return host == "0.0.0.0" || host == "::"; }
 
   std::string host;  // without brackets
   uint16_t port = 0;

@@ -28,17 +28,42 @@ group::Contact contact_of(const MemberNodeOptions& options, const std::string& l
           .http_address = options.http_address};
 }
 
+// Each spelled as a member advertises it.
+std::vector<std::string> checked_members(const MemberNodeOptions& options) {
+  std::vector<std::string> members;
+  for (const std::string& given : options.members) {
+    const Address address = Address::parse(given);
+    if (address.is_wildcard() || address.port == 0)
+      fail(Code::kInvalid, "--members has {}, which nobody can dial", given);
+    if (std::ranges::count(members, address.text()) != 0)
+      fail(Code::kInvalid, "--members has {} twice", given);
+    members.push_back(address.text());
+  }
+  if (members.size() < 2 || members.size() > group::kMostMembers)
+    fail(Code::kInvalid, "--members needs 2 to {} fleet addresses, this member's among them",
+         group::kMostMembers);
+  const std::string own = contact_of(options, options.fleet_listen).fleet_address;
+  if (std::ranges::count(members, own) == 0) {
+    fail(Code::kInvalid,
+         "--members lacks this member's fleet address, {}; add it, or give --advertise as the list has it",
+         own);
+  }
+  std::ranges::sort(members);
+  return members;
+}
+
 class MemberNode final : public ReplicaNode {
  public:
   MemberNode(Environment environment, Scheduler& scheduler, std::unique_ptr<FleetPort> port,
-             Coordinator& coordinator, const MemberNodeOptions& options,
+             Coordinator* coordinator, const MemberNodeOptions& options,
              const std::shared_ptr<MemberEngine>& engine)
       : ReplicaNode(environment, scheduler, *port, options, engine, 0),
         engine_(*engine),
+        has_coordinator_(coordinator != nullptr),
         port_(std::move(port)),
         root_(context(), engine_, options.fleet_listen),
-        member_({context(), options.group_tuning, options.group}, engine_, &coordinator, *port_, root_,
-                contact_of(options, port_->address())) {
+        member_({context(), options.group_tuning, options.group, options.members, options.trust_disk},
+                engine_, coordinator, *port_, root_, contact_of(options, port_->address())) {
     const Duration interval = options.group_tuning.fleet_interval;
     context().repeat(interval, [this] { forget_followers_that_joined(); }, interval);
   }
@@ -81,6 +106,15 @@ class MemberNode final : public ReplicaNode {
     context().loop.post(
         [this, to, done = std::move(done)]() mutable { member_.switchover(to, std::move(done)); });
   }
+  void takeover(bool force, Done<void> done) override {
+    spdlog::warn("an operator asks this member to take over{}", force ? ", by force" : "");
+    context().loop.post([this, force, done = std::move(done)]() mutable {
+      member_.takeover(force, [done = std::move(done)](std::expected<void, Error> taken) mutable {
+        if (!taken) spdlog::warn("this member did not take over: {}", taken.error().what());
+        done(std::move(taken));
+      });
+    });
+  }
   void remove_member(const std::string& name, Done<void> done) override {
     context().loop.post(
         [this, name, done = std::move(done)]() mutable { member_.remove(name, std::move(done)); });
@@ -113,6 +147,7 @@ class MemberNode final : public ReplicaNode {
     for (const GroupRow& row : view.group.members) {
       if (row.self) status.name = row.name;
     }
+    view.group.has_coordinator = has_coordinator_;
     status.group = std::move(view.group);
     if (with_fleet && view.primary) status.fleet = by_name(root_.rows());
     return status;
@@ -133,6 +168,7 @@ class MemberNode final : public ReplicaNode {
   }
 
   MemberEngine& engine_;
+  const bool has_coordinator_;
   const std::unique_ptr<FleetPort> port_;
   Root root_;
   group::GroupMember member_;
@@ -141,11 +177,12 @@ class MemberNode final : public ReplicaNode {
 }  // namespace
 
 std::unique_ptr<Node> open_member(Environment environment, Scheduler& scheduler, Network& network,
-                                  Coordinator& coordinator, MemberNodeOptions options) {
+                                  Coordinator* coordinator, MemberNodeOptions options) {
   if (options.fleet_listen.empty()) fail(Code::kInvalid, "a member of a group needs a fleet address");
   if (options.advertise.size() > kMaxLabelBytes) fail(Code::kInvalid, "the advertised address is too long");
   if (!options.advertise.empty()) options.advertise = Address::parse(options.advertise).text();
   if (options.name.empty()) options.name = options.advertise;
+  if (coordinator == nullptr) options.members = checked_members(options);
   const auto engine = std::make_shared<MemberEngine>(environment, scheduler, replica_options(options),
                                                      PrimaryKey::parse(options.key),
                                                      contact_of(options, options.fleet_listen));

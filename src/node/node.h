@@ -67,6 +67,9 @@ class Node {
   virtual void remove_member(const std::string& /*name*/, Done<void> done) {
     done(std::unexpected(no_group()));
   }
+  // Makes this member the primary without those that it cannot reach, and ends once it takes commits. It ends
+  // with kReadOnly if that could lose a commit, unless `force` has it trust the disks that answer.
+  virtual void takeover(bool /*force*/, Done<void> done) { done(std::unexpected(no_group())); }
   // Grows each time that this node stops being a group's primary. A client that connected before then may
   // take it for the primary still, so close its connection. Cheap.
   virtual uint64_t demotions() { return 0; }

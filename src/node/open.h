@@ -47,16 +47,18 @@ struct MemberNodeOptions : NodeOptions {
   std::string client_address;  // where clients reach this member
   std::string http_address;    // likewise, or empty
   GroupTuning group_tuning;
+  std::vector<std::string> members;  // without a coordinator, the fleet addresses of all, this one's too
+  bool trust_disk = false;
 };
 
 std::unique_ptr<Node> open_primary(Environment environment, Scheduler& scheduler, Network& network,
                                    NodeOptions options);
 std::unique_ptr<Node> open_follower(Environment environment, Scheduler& scheduler, Network& network,
                                     FollowerNodeOptions options);
-// The coordinator must outlive it. A primary's directory founds the group, if the coordinator knows of none.
-// Any other joins it, and is created if it is missing.
+// The coordinator must outlive it, and is null for a group with `members`. A primary's directory founds the
+// group, if there is none. Any other joins it, and is created if it is missing.
 std::unique_ptr<Node> open_member(Environment environment, Scheduler& scheduler, Network& network,
-                                  Coordinator& coordinator, MemberNodeOptions options);
+                                  Coordinator* coordinator, MemberNodeOptions options);
 
 // For prepare_promotion(): fetches from the most advanced of the nodes found. Keep the node until `done`
 // runs.

@@ -7,6 +7,7 @@ boost::json::object describe(const GroupRow& row, const NodeStatus& node) {
   boost::json::object json{{"name", row.name},
                            {"role", row.primary ? "primary" : "standby"},
                            {"self", row.self},
+                           {"seat", seat_name(row.seat)},
                            {"counts", row.counts},
                            {"address", row.client_address},
                            {"fleet_address", row.fleet_address},
@@ -30,10 +31,13 @@ void add_group_status(boost::json::object& json, const NodeStatus& node) {
                    {"members", group.counting()},
                    {"primary", primary != nullptr ? primary->client_address : ""},
                    {"has_majority", group.has_majority},
+                   {"waits_for", boost::json::array(group.waits_for.begin(), group.waits_for.end())},
+                   {"alone", group.alone},
                    {"takeovers", group.takeovers},
                    {"synced_term", group.synced.term},
                    {"synced_entry", group.synced.entry},
                    {"synced_version", group.synced.version},
+                   {"etcd", group.has_coordinator},
                    {"etcd_trouble", group.coordinator_trouble}};
   boost::json::array& members = json["members"].emplace_array();
   for (const GroupRow& row : group.members) members.push_back(describe(row, node));

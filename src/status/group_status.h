@@ -44,7 +44,8 @@ struct GroupStatus {
   uint64_t term = 0;
   // On a primary, whether a majority can sync. On a standby, whether it hears such a primary.
   bool has_majority = false;
-  uint64_t takeovers = 0;           // times that this member became the primary
+  uint64_t takeovers = 0;  // times that this member became the primary
+  bool has_coordinator = false;
   std::string coordinator_trouble;  // empty if etcd answered when it was last asked
   std::vector<GroupRow> members;    // in order of name
   LastSynced synced;

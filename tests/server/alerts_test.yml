@@ -49,6 +49,11 @@ tests:
       - { series: 'tidemark_group_member_ready{group="good", member="c"}', values: 1+0x60 0+0x9 }
       - { series: 'tidemark_group_members{group="bad"}', values: 2+0x70 }
       - { series: 'tidemark_group_members{group="good"}', values: 3+0x70 }
+      - { series: 'tidemark_group_members{group="pair"}', values: 2+0x70 }
+      - { series: 'tidemark_group_waits_for{group="bad", member="c"}', values: 1+0x70 }
+      - { series: 'tidemark_group_waits_for{group="good", member="a"}', values: 1+0x70 }
+      - { series: 'tidemark_group_alone{group="bad"}', values: 1+0x70 }
+      - { series: 'tidemark_group_alone{group="pair"}', values: 0+0x60 1+0x9 }
       - { series: 'tidemark_group_etcd_up{group="bad"}', values: 0+0x70 }
       - { series: 'tidemark_group_etcd_up{group="good"}', values: 1+0x70 }
       - { series: 'tidemark_group_takeovers_total{group="bad"}', values: 0+1x70 }
@@ -58,6 +63,8 @@ tests:
         eval_time: 65m
         exp_samples:
           - { labels: '{alertname="TidemarkGroupHasNoPrimary", group="bad"}', value: 1 }
+          - { labels: '{alertname="TidemarkGroupWaits", group="bad"}', value: 1 }
+          - { labels: '{alertname="TidemarkPrimaryAlone", group="bad"}', value: 1 }
           - { labels: '{alertname="TidemarkMemberMissing", group="bad"}', value: 1 }
           - { labels: '{alertname="TidemarkGroupTooSmall", group="bad"}', value: 1 }
           - { labels: '{alertname="TidemarkEtcdDown", group="bad"}', value: 1 }

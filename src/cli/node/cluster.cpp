@@ -65,10 +65,12 @@ class Cluster {
 
  private:
   [[nodiscard]] bool is_group() const { return command_.members > 1; }
+  [[nodiscard]] bool is_pair() const { return command_.members == 2; }
   [[nodiscard]] Path path_of(const std::string& name) const { return command_.local.directory / name; }
   [[nodiscard]] std::string primary_name(unsigned number) const {
     return is_group() ? fmt::format("member-{}", number) : "primary";
   }
+  [[nodiscard]] std::string fleet_list() const { return fmt::to_string(fmt::join(fleet_addresses_, ",")); }
   // A group knows its members by their addresses, so they stay the same from run to run.
   std::string address_for(const std::string& use) {
     return is_group() ? book_.address_for(use) : free_address();
@@ -79,28 +81,37 @@ class Cluster {
       fail(Code::kInvalid, "{} holds a cluster {} --members; run it so again, or choose another directory",
            command_.local.directory.string(), is_group() ? "without" : "with");
     }
+    const bool has_run = std::filesystem::exists(path_of("member-2"));
+    if (has_run && is_pair() == std::filesystem::exists(path_of("etcd"))) {
+      fail(Code::kInvalid,
+           "{} holds a cluster with --members {}; run it so again, or choose another directory",
+           command_.local.directory.string(), is_pair() ? "3 or 5" : "2");
+    }
     const Local first{path_of(primary_name(1)), command_.local.state_directory};
     const Environment environment = system_environment();
-    if (!Store::exists(environment.disk, first.directory) && !std::filesystem::exists(path_of("etcd")))
+    if (!Store::exists(environment.disk, first.directory) && !has_run)
       init_database(environment, replica_options(first));
   }
 
   bool start_etcd() {
-    if (!is_group()) return true;
+    if (!is_group() || is_pair()) return true;
     const etcd::LocalServer server{path_of("etcd"), address_for("etcd"), address_for("etcd-peer")};
     etcd_.emplace("etcd", server.client_address, path_of("etcd.log"), server.command({server}));
     return wait_until_listening(*etcd_);
   }
 
   bool start_primaries() {
+    for (unsigned number = 1; number <= command_.members; ++number)
+      fleet_addresses_.push_back(address_for(primary_name(number) + "-fleet"));
     for (unsigned number = 1; number <= command_.members; ++number) {
       const std::string name = primary_name(number);
-      Words options{"--fleet-listen", fleet_addresses_.emplace_back(address_for(name + "-fleet"))};
+      Words options{"--fleet-listen", fleet_addresses_[number - 1]};
       if (!command_.http.empty())
         options.insert(options.end(), {"--http", number == 1 ? command_.http : address_for(name + "-http")});
       if (is_group()) {
-        options.insert(options.end(), {"--etcd", "http://" + etcd_->address, "--group", kGroupName,
-                                       "--key-file", path_of(primary_name(1)) / kKeyFile});
+        options.insert(options.end(),
+                       {etcd_ ? "--etcd=http://" + etcd_->address : "--members=" + fleet_list(), "--group",
+                        kGroupName, "--key-file", path_of(primary_name(1)) / kKeyFile});
       }
       start("primary", name, number == 1 && !command_.listen.empty() ? command_.listen : address_for(name),
             options);
@@ -111,8 +122,8 @@ class Cluster {
   bool start_followers() {
     for (unsigned number = 1; number <= command_.followers; ++number) {
       start("follower", fmt::format("follower-{}", number), free_address(),
-            {"--primary", fmt::to_string(fmt::join(fleet_addresses_, ",")), "--token-file",
-             path_of(primary_name(1)) / kFirstTokenFile, "--fleet-listen", free_address()});
+            {"--primary", fleet_list(), "--token-file", path_of(primary_name(1)) / kFirstTokenFile,
+             "--fleet-listen", free_address()});
     }
     return wait_until_all_listen();
   }
@@ -177,7 +188,7 @@ class Cluster {
 
   void print_addresses() const {
     for (const Child& node : nodes_) fmt::print("{:<13} {}\n", node.name, node.address);
-    fmt::print("{:<13} {}\n", "fleet-listen", fmt::join(fleet_addresses_, ","));
+    fmt::print("{:<13} {}\n", "fleet-listen", fleet_list());
     if (!command_.http.empty()) fmt::print("{:<13} {}\n", "http", command_.http);
     if (etcd_) fmt::print("{:<13} http://{}\n{:<13} {}\n", "etcd", etcd_->address, "group", kGroupName);
     std::fflush(stdout);

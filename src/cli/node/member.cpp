@@ -1,8 +1,10 @@
 #include "cli/node/member.h"
 
 #include "cli/node/local.h"
+#include "cli/node/owner.h"
 #include "cli/shell/files.h"
 #include "etcd/coordinator.h"
+#include "group/leave.h"
 #include "io/address.h"
 #include "replica/node_files.h"
 
@@ -12,10 +14,9 @@ namespace {
 // Where others reach `listen`: as given, or else at its own port, on `host` if it names none of its own.
 std::string reachable(const std::string& given, const std::string& listen, const std::string& host,
                       std::string_view option) {
-  const auto is_wildcard = [](Bytes name) { return name.empty() || name == "0.0.0.0" || name == "::"; };
   Address address = Address::parse(given.empty() ? listen : given);
-  if (given.empty() && is_wildcard(address.host)) address.host = host;
-  if (is_wildcard(address.host) || address.port == 0)
+  if (given.empty() && address.is_wildcard()) address.host = host;
+  if (address.is_wildcard() || address.port == 0)
     fail(Code::kInvalid, "others cannot dial {}; give {} HOST:PORT", given.empty() ? listen : given, option);
   return address.text();
 }
@@ -23,6 +24,7 @@ std::string reachable(const std::string& given, const std::string& listen, const
 }  // namespace
 
 std::unique_ptr<Coordinator> coordinator_of(const Grouping& grouping) {
+  if (grouping.etcd.empty()) return nullptr;
   // Or a mistyped path would show only as etcd not answering.
   for (const Path& file : {grouping.etcd_ca, grouping.etcd_cert, grouping.etcd_key}) {
     if (!file.empty()) read_small_file(file);
@@ -37,10 +39,14 @@ std::unique_ptr<Coordinator> coordinator_of(const Grouping& grouping) {
 
 MemberNodeOptions member_options(const PrimaryCommand& command) {
   const Grouping& grouping = command.grouping;
+  if (grouping.etcd.empty() && grouping.members.empty())
+    fail(Code::kInvalid, "--group needs --members with every member's fleet address, or --etcd");
   const ServerOptions& server = command.serving.server;
   MemberNodeOptions options{NodeOptions(command.node)};
   place_node(options, command.serving.local);
   options.group = grouping.name;
+  options.members = grouping.members;
+  options.trust_disk = grouping.trust_disk;
   Disk& disk = system_environment().disk;
   const Path key_file = grouping.key_file.empty() ? options.directory / kKeyFile : grouping.key_file;
   if (grouping.key_file.empty() && !disk.exists(key_file)) {
@@ -49,7 +55,7 @@ MemberNodeOptions member_options(const PrimaryCommand& command) {
          options.directory.string());
   }
   options.key = read_primary_key(disk, key_file).text();
-  options.advertise = reachable(grouping.advertise, options.fleet_listen, "", "--advertise");
+  options.advertise = reachable(grouping.advertise, options.fleet_listen, "0.0.0.0", "--advertise");
   const std::string host = Address::parse(options.advertise).host;
   options.client_address = reachable(grouping.advertise_client, server.listen, host, "--advertise-client");
   if (!server.http.empty()) {
@@ -57,6 +63,13 @@ MemberNodeOptions member_options(const PrimaryCommand& command) {
                                      Address::parse(options.client_address).host, "--advertise-http");
   }
   return options;
+}
+
+void run_dissolve_group(const Local& local) {
+  create_files_as_owner(local);
+  group::dissolve_group(system_environment(), replica_options(local));
+  fmt::print("{} is now a single primary's, with every commit of its group. Start it without --group.\n",
+             local.directory.string());
 }
 
 }  // namespace tidemark::cli

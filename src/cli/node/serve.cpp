@@ -109,7 +109,7 @@ void run_member(const PrimaryCommand& command) {
   const PrimaryKey key = PrimaryKey::parse(options.key);
   const auto coordinator = coordinator_of(command.grouping);
   serve(process, command.serving, key.own_token(), links_of(command), [&](Network& network) {
-    return open_member(environment, system_scheduler(), network, *coordinator, options);
+    return open_member(environment, system_scheduler(), network, coordinator.get(), options);
   });
 }
 
@@ -117,7 +117,7 @@ void run_member(const PrimaryCommand& command) {
 
 void run_primary(const PrimaryCommand& command) {
   create_files_as_owner(command.serving.local);
-  if (!command.grouping.etcd.empty()) return run_member(command);
+  if (!command.grouping.name.empty()) return run_member(command);
   ServerProcess process(command.serving.local.directory);
   const Environment environment = process.environment();
   NodeOptions options = command.node;

@@ -11,6 +11,18 @@ void run_switchover(const GroupCommand& command) {
   fmt::print(stderr, "{} is now the primary.\n", without_controls(heir));
 }
 
+void run_takeover(const TakeoverCommand& command) {
+  std::vector<Bytes> words{"GROUP", "TAKEOVER"};
+  if (command.force) words.emplace_back("FORCE");
+  Client member = connect(command.remote);
+  call_to_change(member, words);
+  fmt::print(
+      stderr,
+      "{} is the primary, and takes commits. Run no takeover on another member: just start it again, or "
+      "replace it.\n",
+      command.remote.address);
+}
+
 void run_remove_member(const GroupCommand& command) {
   Client primary = connect_to_primary(command.remote);
   call_to_change(primary, {"GROUP", "REMOVE", command.member});

@@ -1,3 +1,5 @@
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <boost/json/parse.hpp>
 #include <boost/json/serialize.hpp>
@@ -97,10 +99,30 @@ void print_node(const Json& node) {
   print_table(table);
 }
 
+// A member of an earlier release has no seats, and does not say for whom it waits.
+std::string condition_of(const boost::json::object& group) {
+  if (group.at("has_majority") == true) {
+    const Json* alone = group.if_contains("alone");
+    return alone != nullptr && *alone == true
+               ? "takes commits ALONE, so each is on one disk until another member is back"
+               : "takes commits";
+  }
+  const Json* awaited = group.if_contains("waits_for");
+  if (awaited == nullptr || awaited->as_array().empty()) return "NO WORKING PRIMARY is heard from here";
+  std::vector<std::string> names;
+  for (const Json& name : awaited->as_array()) names.push_back(text_of(name));
+  return fmt::format("WAITS FOR {}; the reason above says what you can do", fmt::join(names, ", "));
+}
+
+std::string seat_of(const boost::json::object& member) {
+  if (const Json* seat = member.if_contains("seat")) return text_of(*seat);
+  return member.at("counts") == true ? "confirmed" : "pending";
+}
+
 void print_group(const Json& node) {
   const Json& group = node.at("group");
   fmt::print("\nGroup {}, term {}: {}\n", text_of(group.at("name")), text_of(node.at("term")),
-             group.at("has_majority") == true ? "takes commits" : "NO WORKING PRIMARY is heard from here");
+             condition_of(group.as_object()));
   // A member of 0.2.0 does not say.
   if (group.as_object().contains("synced_entry")) {
     fmt::print("Last synced here: term {}, entry {}, version {}\n", text_of(group.at("synced_term")),
@@ -109,10 +131,10 @@ void print_group(const Json& node) {
   if (group.at("etcd_trouble") != "")
     fmt::print("No takeover is possible, since etcd does not answer: {}\n",
                text_of(group.at("etcd_trouble")));
-  Table table{{"MEMBER", "ROLE", "ADDRESS", "COUNTS", "SYNCED", "LAST CONTACT"}};
+  Table table{{"MEMBER", "ROLE", "ADDRESS", "SEAT", "SYNCED", "LAST CONTACT"}};
   for (const Json& row : node.at("members").as_array()) {
     table.push_back({text_of(row.at("name")), text_of(row.at("role")), text_of(row.at("address")),
-                     row.at("counts") == true ? "yes" : "not yet"});
+                     seat_of(row.as_object())});
     if (!row.as_object().contains("reachable")) continue;
     table.back().push_back(row.at("version") == 0 ? "unknown" : text_of(row.at("version")));
     std::string contact = time_of(row.at("last_contact_ms")) + " ago";

@@ -1,6 +1,7 @@
 #include "server/http/metrics.h"
 
 #include <algorithm>
+#include <set>
 
 #include "server/json_text.h"
 #include "server/status_report.h"
@@ -154,22 +155,31 @@ void add_group(Exposition& out, const NodeStatus& node, const GroupStatus& group
     out.family(name, type, help);
     out.sample(of_group, value);
   };
+  const auto of_member = [&](const GroupRow& row) {
+    return fmt::format("{},{},{}", of_group, label("member", row.name), label("address", row.fleet_address));
+  };
   figure("group_term", "gauge", group.term, "Grows at each change of primary.");
   figure("group_members", "gauge", group.counting(), "Members that count toward a majority.");
   figure("group_primary", "gauge", node.role == Role::kPrimary && group.has_majority ? 1 : 0,
          "1 on the member that takes commits.");
   figure("group_has_majority", "gauge", group.has_majority ? 1 : 0,
          "1 if this member is or hears a working primary.");
-  figure("group_etcd_up", "gauge", group.coordinator_trouble.empty() ? 1 : 0,
-         "1 if etcd answered when last asked.");
+  figure("group_alone", "gauge", group.alone ? 1 : 0, "1 on a primary that commits alone after a takeover.");
+  if (group.has_coordinator) {
+    figure("group_etcd_up", "gauge", group.coordinator_trouble.empty() ? 1 : 0,
+           "1 if etcd answered when last asked.");
+  }
   figure("group_takeovers_total", "counter", group.takeovers, "Times that this member became the primary.");
+  out.family("group_seat", "gauge", "1 for each member, by the state of its seat.");
+  for (const GroupRow& row : group.members) {
+    out.sample(fmt::format("{},{}", of_member(row), label("seat", seat_name(row.seat))), 1);
+  }
+  out.family("group_waits_for", "gauge", "1 for each member without which no commit is taken.");
+  for (const std::string& name : std::set(group.waits_for.begin(), group.waits_for.end()))
+    out.sample(fmt::format("{},{}", of_group, label("member", name)), 1);
   if (node.role != Role::kPrimary) return;
   out.family("group_member_ready", "gauge", "1 for a member that counts, can sync and has caught up.");
-  for (const GroupRow& row : group.members) {
-    out.sample(
-        fmt::format("{},{},{}", of_group, label("member", row.name), label("address", row.fleet_address)),
-        row.counts && row.reachable ? 1 : 0);
-  }
+  for (const GroupRow& row : group.members) out.sample(of_member(row), row.counts && row.reachable ? 1 : 0);
 }
 
 void add_fleet(Exposition& out, const std::vector<FollowerRow>& fleet) {

@@ -11,14 +11,21 @@ const SILENCE_MS = 750;
  * @property {string} name
  * @property {string} role
  * @property {string} address
- * @property {boolean} counts
+ * @property {string} seat
  * @property {boolean} self
  * @property {boolean} [reachable]
  * @property {string} [trouble]
  * @property {number} [version]
  * @property {number} [last_contact_ms]
  */
-/** @typedef {{name: string, has_majority: boolean, etcd_trouble: string}} Group */
+/**
+ * @typedef {object} Group
+ * @property {string} name
+ * @property {boolean} has_majority
+ * @property {string[]} waits_for
+ * @property {boolean} alone
+ * @property {string} etcd_trouble
+ */
 
 /**
  * Words, and the state whose colour they take.
@@ -28,7 +35,9 @@ function condition(member, group) {
   const silence = member.last_contact_ms ?? 0;
   if (member.reachable === false && silence >= SILENCE_MS)
     return [`silent for ${duration(silence)}`, "failed"];
-  if (!member.counts) return ["joining", "loading"];
+  if (group.waits_for.includes(member.name)) return ["waited for", "failed"];
+  if (member.seat === "away") return ["away", "failed"];
+  if (member.seat === "pending" && member.role !== "primary") return ["joining", "loading"];
   if (member.reachable === undefined && !member.self && member.role !== "primary")
     return [`${member.role}, condition unknown`, "unknown"];
   if (member.trouble) return [member.trouble, "failed"];
@@ -51,6 +60,7 @@ export function groupView({ group, term, members = [] }, overdue) {
       element("b", {}, element("bdi", { title: member.name }, member.name)),
       element("span", { class: "state", "data-state": state }, words),
       element("small", {}, member.address),
+      !overdue && element("small", {}, `seat ${member.seat}`),
       member.version !== undefined &&
         element("small", {}, `synced ${member.version === 0 ? "unknown" : count(member.version)}`),
     );
@@ -64,6 +74,9 @@ export function groupView({ group, term, members = [] }, overdue) {
 /** @type {(status?: {group?: Group, role: string}) => string[]} */
 export function groupNotices(status) {
   const notices = [];
+  if (status?.group?.waits_for.length) notices.push(`Commits wait for ${status.group.waits_for.join(", ")}.`);
+  if (status?.group?.alone)
+    notices.push("The primary commits alone, to one disk. Start the other member again, or replace it.");
   if (status?.group?.etcd_trouble)
     notices.push(`No takeover is possible, since etcd does not answer: ${status.group.etcd_trouble}`);
   if (status?.role === "standby") notices.push("This is a standby. The primary's page shows the followers.");

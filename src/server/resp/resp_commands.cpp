@@ -58,7 +58,7 @@ const RespConnection::Command& RespConnection::find_command(Arguments request) c
       {"PSUBSCRIBE", "pattern [pattern ...]", 1, kAny, kReader, kOther, &Self::subscribe},
       {"UNSUBSCRIBE", "[channel ...]", 0, 32, kReader, kOther, &Self::unsubscribe},
       {"PUNSUBSCRIBE", "[pattern ...]", 0, 32, kReader, kOther, &Self::unsubscribe},
-      {"GROUP", "SWITCHOVER [name] | REMOVE name", 1, 2, kOwner, kOther, &Self::group},
+      {"GROUP", "SWITCHOVER [name] | TAKEOVER [FORCE] | REMOVE name", 1, 2, kOwner, kOther, &Self::group},
 
       {"INFO", "", 0, kAny, kReader, kOther, &Self::info},
       {"STATUS", "[FLEET|MEMORY]", 0, 1, kReader, kOther, &Self::status},

@@ -29,19 +29,20 @@ Fields describe_primary(const GroupStatus& group) {
   const GroupRow* primary = group.working_primary();
   Fields fields = primary != nullptr ? describe(group.name, primary->client_address, "master")
                                      : describe(group.name, "", "master,s_down");
-  const std::string others = std::to_string(std::max<size_t>(group.counting(), 1) - 1);
+  const std::string others = std::to_string(std::max<size_t>(group.members.size(), 1) - 1);
   fields.insert(fields.end(), {{"config-epoch", std::to_string(group.term)},
                                {"num-slaves", others},
                                {"num-other-sentinels", others},
-                               {"quorum", std::to_string(group.counting() / 2 + 1)}});
+                               {"quorum", std::to_string(group.members.size() / 2 + 1)}});
   return fields;
 }
 
 std::vector<Fields> describe_others(const NodeStatus& node, bool as_sentinels) {
   std::vector<Fields> others;
   for (const GroupRow& row : node.group->members) {
-    if (!row.counts || (as_sentinels ? row.self : row.primary)) continue;
-    const bool down = node.role == Role::kPrimary && !row.reachable;
+    if (row.client_address.empty() || (as_sentinels ? row.self : row.primary || !row.counts)) continue;
+    // node-redis forgets a sentinel that is left out or said to be down, and that may be the next primary.
+    const bool down = !as_sentinels && node.role == Role::kPrimary && !row.reachable;
     others.push_back(
         describe(row.client_address, row.client_address,
                  fmt::format("{}{}", as_sentinels ? "sentinel" : "slave", down ? ",s_down" : "")));
@@ -125,14 +126,19 @@ void RespConnection::sentinel(Arguments request) {
 
 void RespConnection::group(Arguments request) {
   std::string name(request.size() > 2 ? request[2] : "");
+  const auto say_ok = [this] {
+    return resume_with<void>(or_error<void>([this] { resp::put_status(out(), "OK"); }));
+  };
   if (is_word(request[1], "SWITCHOVER")) {
     auto reply = or_error<std::string>([this](const std::string& heir) { resp::put_bulk(out(), heir); });
     context().node.switchover(name, resume_with<std::string>(std::move(reply)));
+  } else if (is_word(request[1], "TAKEOVER") && (request.size() == 2 || is_word(name, "FORCE"))) {
+    context().node.takeover(request.size() > 2, say_ok());
   } else if (is_word(request[1], "REMOVE") && !name.empty()) {
-    auto reply = or_error<void>([this] { resp::put_status(out(), "OK"); });
-    context().node.remove_member(name, resume_with<void>(std::move(reply)));
+    context().node.remove_member(name, say_ok());
   } else {
-    fail(Code::kInvalid, "syntax error; write GROUP SWITCHOVER [name] or GROUP REMOVE name");
+    fail(Code::kInvalid,
+         "syntax error; write GROUP SWITCHOVER [name], GROUP TAKEOVER [FORCE] or GROUP REMOVE name");
   }
 }
 

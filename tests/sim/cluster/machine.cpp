@@ -59,7 +59,7 @@ void Machine::boot() {
 void Machine::start() {
   boot();
   if (coordinator != nullptr) {
-    node_ = open_member(environment(), *process_, *attachment_, *coordinator,
+    node_ = open_member(environment(), *process_, *attachment_, coordinator,
                         {options, "region", Founding::of(settings_.geometry).key.text(), options.advertise,
                          name + ":7400", "", group_tuning});
     return;
