@@ -1,5 +1,6 @@
 #include "client/client_socket.h"
 
+#include <fmt/chrono.h>
 #include <openssl/bio.h>
 #include <openssl/err.h>
 #include <openssl/ssl.h>
@@ -9,44 +10,97 @@
 #include <cerrno>
 #include <csignal>
 #include <optional>
-#include <system_error>
 
-#include "io/address.h"
+#include "history/openssl.h"
 #include "net/connect_race.h"
+#include "net/lookup.h"
 
 namespace tidemark {
 namespace {
 
-// The first queued error is the cause; later ones only say which calls passed it on.
+constexpr Duration kGlance = std::chrono::milliseconds(25);
+constexpr Duration kKnockAgain = std::chrono::seconds(1);
+
 std::string failure_reason() {
-  const unsigned long code = ERR_get_error();
-  ERR_clear_error();
-  if (ERR_SYSTEM_ERROR(code)) return std::generic_category().message(ERR_GET_REASON(code));
-  const char* reason = ERR_reason_error_string(code);
-  return reason != nullptr ? reason : "the node closed the connection";
+  const unsigned long code = take_openssl_error();
+  return code != 0 ? describe_openssl_error(code) : "the node closed the connection";
 }
 
-// Returns a descriptor that does not block.
-int connect_to(const std::string& address, std::chrono::milliseconds timeout) {
-  const Address parsed = Address::parse(address);
+std::string handshake_failure(BIO* chain) {
+  SSL* session = nullptr;
+  BIO_get_ssl(chain, &session);
+  const long verdict = SSL_get_verify_result(session);
+  const Bytes words = X509_verify_cert_error_string(verdict);
+  switch (verdict) {
+    case X509_V_OK:
+      return failure_reason();
+    case X509_V_ERR_CERT_NOT_YET_VALID:
+    case X509_V_ERR_CERT_HAS_EXPIRED:
+      return fmt::format("{}: {}, by this machine's clock, which says {:%FT%TZ}", failure_reason(), words,
+                         fmt::gmtime(std::time(nullptr)));
+    case X509_V_ERR_CA_KEY_TOO_SMALL:
+    case X509_V_ERR_CA_MD_TOO_WEAK:
+    case X509_V_ERR_EE_KEY_TOO_SMALL:
+    case X509_V_ERR_OUT_OF_MEM:
+      return fmt::format("{}: {}", failure_reason(), own_failure(words));
+    default:
+      return fmt::format("{}: {}", failure_reason(), words);
+  }
+}
+
+// Calls `glance` until it returns true.
+void await(const std::string& address, const ClientOptions& options, const std::function<bool()>& glance) {
+  for (const Instant began = Instant::clock::now(); !glance();) {
+    if (options.while_connecting) options.while_connecting();
+    if (Instant::clock::now() - began >= options.timeout)
+      fail(Code::kTimeout, "cannot connect to {}: no answer in {} ms", address, options.timeout.count());
+  }
+}
+
+std::vector<Tcp::endpoint> look_up(const std::string& address, const ClientOptions& options) {
+  const Lookup lookup(Address::parse(address));
+  while (true) {
+    try {
+      if (auto endpoints = lookup.wait(kGlance); !endpoints.empty()) return endpoints;
+    } catch (const Error& error) {
+      fail(error.code(), "cannot connect to {}: {}", address, error.what());
+    }
+    if (options.while_connecting) options.while_connecting();
+  }
+}
+
+// The socket does not block.
+BIO* connect_to(const std::string& address, const ClientOptions& options) {
+  const std::vector<Tcp::endpoint> endpoints = look_up(address, options);
   asio::io_context io;
   boost::system::error_code error;
-  const auto endpoints = Tcp::resolver(io).resolve(parsed.host, std::to_string(parsed.port),
-                                                   Tcp::resolver::numeric_service, error);
-  if (error) fail(Code::kIo, "cannot connect to {}: unknown host or port", address);
   std::optional<Tcp::socket> socket;
-  const auto race = ConnectRace::start(io.get_executor(), {endpoints.begin(), endpoints.end()},
-                                       [&](const auto& result, Tcp::socket winner) {
-                                         error = result;
-                                         socket = std::move(winner);
-                                       });
-  io.run_for(timeout);
-  if (!socket) fail(Code::kTimeout, "cannot connect to {}: no answer in {} ms", address, timeout.count());
+  const auto knock = [&] {
+    return ConnectRace::start(io.get_executor(), endpoints, [&](const auto& result, Tcp::socket winner) {
+      error = result;
+      socket = std::move(winner);
+      io.stop();
+    });
+  };
+  // The kernel tries the first ever more rarely, so it would find out late that a link has come back.
+  const auto first = knock();
+  std::shared_ptr<ConnectRace> latest;
+  await(address, options, [&, next = Instant::clock::now() + 2 * kKnockAgain]() mutable {
+    if (Instant::clock::now() >= next) {
+      latest = knock();
+      next = Instant::clock::now() + kKnockAgain;
+    }
+    io.run_for(kGlance);
+    return socket.has_value();
+  });
   if (error) fail(Code::kIo, "cannot connect to {}: {}", address, error.message());
   socket->non_blocking(true);
   socket->set_option(Tcp::no_delay(true));
   socket->set_option(Tcp::socket::keep_alive(true));
-  return socket->release();
+  BIO* bio = BIO_new_socket(socket->native_handle(), BIO_CLOSE);
+  require_openssl(bio != nullptr, "connect");
+  socket->release();
+  return bio;
 }
 
 }  // namespace
@@ -54,9 +108,7 @@ int connect_to(const std::string& address, std::chrono::milliseconds timeout) {
 void ClientSocket::FreeChain::operator()(BIO* chain) const { BIO_free_all(chain); }
 
 ClientSocket::ClientSocket(std::string address, const ClientOptions& options)
-    : address_(std::move(address)),
-      chain_(BIO_new_socket(connect_to(address_, options.timeout), BIO_CLOSE)),
-      hint_(options.hint) {
+    : address_(std::move(address)), chain_(connect_to(address_, options)), hint_(options.hint) {
   // OpenSSL writes to sockets without MSG_NOSIGNAL.
   std::ignore = std::signal(SIGPIPE, SIG_IGN);
   ERR_clear_error();
@@ -64,9 +116,8 @@ ClientSocket::ClientSocket(std::string address, const ClientOptions& options)
 }
 
 void ClientSocket::start_tls(const ClientOptions& options) {
-  const std::unique_ptr<SSL_CTX, decltype(&SSL_CTX_free)> context(SSL_CTX_new(TLS_client_method()),
-                                                                  SSL_CTX_free);
-  SSL_CTX_set_min_proto_version(context.get(), TLS1_2_VERSION);
+  const Owned<SSL_CTX, SSL_CTX_free> context(SSL_CTX_new(TLS_client_method()));
+  require_openssl(context && SSL_CTX_set_min_proto_version(context.get(), TLS1_2_VERSION) == 1, "use TLS");
   SSL_CTX_set_verify(context.get(), SSL_VERIFY_PEER, nullptr);
   SSL_CTX_set_mode(context.get(), SSL_MODE_ENABLE_PARTIAL_WRITE);
   if (options.tls_ca_file.empty()) {
@@ -83,26 +134,28 @@ void ClientSocket::start_tls(const ClientOptions& options) {
 
   const std::string host = Address::parse(address_).host;
   BIO* filter = BIO_new_ssl(context.get(), /*client=*/1);
+  require_openssl(filter != nullptr, "use TLS");
+  chain_.reset(BIO_push(filter, chain_.release()));
   SSL* session = nullptr;
   BIO_get_ssl(filter, &session);
   // An IP address must not be sent as a server name.
   if (X509_VERIFY_PARAM_set1_ip_asc(SSL_get0_param(session), host.c_str()) != 1) {
-    TIDEMARK_CHECK(SSL_set1_host(session, host.c_str()) == 1 &&
-                   SSL_set_tlsext_host_name(session, host.c_str()) == 1);
+    require_openssl(
+        SSL_set1_host(session, host.c_str()) == 1 && SSL_set_tlsext_host_name(session, host.c_str()) == 1,
+        "use TLS");
   }
   ERR_clear_error();
-  chain_.reset(BIO_push(filter, chain_.release()));
-  finish_connecting(options.timeout);
+  finish_connecting(options);
 }
 
-void ClientSocket::finish_connecting(std::chrono::milliseconds timeout) {
-  while (BIO_do_handshake(chain_.get()) <= 0) {
+void ClientSocket::finish_connecting(const ClientOptions& options) {
+  await(address_, options, [this] {
+    if (BIO_do_handshake(chain_.get()) > 0) return true;
     if (!BIO_should_retry(chain_.get()))
-      fail(Code::kIo, "cannot connect to {}: {}", address_, failure_reason());
-    if (!wait(!BIO_should_read(chain_.get()), timeout)) {
-      fail(Code::kTimeout, "cannot connect to {}: no answer in {} ms", address_, timeout.count());
-    }
-  }
+      fail(Code::kIo, "cannot connect to {}: {}", address_, handshake_failure(chain_.get()));
+    wait(!BIO_should_read(chain_.get()), kGlance);
+    return false;
+  });
   ERR_clear_error();
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <chrono>
+#include <functional>
 #include <memory>
 #include <span>
 #include <string>
@@ -18,8 +19,10 @@ struct ClientOptions {
   std::string tls_ca_file;    // implies `tls`; without it the system's authorities are trusted
   std::string tls_cert_file;  // with tls_key_file, for a server that asks who calls
   std::string tls_key_file;
-  // The longest wait for a connection, or for any sign of progress on it.
+  // The longest wait for a connection, or for any sign of progress on it. A look-up takes what it needs.
   std::chrono::milliseconds timeout = std::chrono::seconds(60);
+  // If set, it is called often while connecting, and may throw to end that.
+  std::function<void()> while_connecting;
   // Added to the error if the server closes the connection without a word.
   Bytes hint = "Is that its --listen address, and does it need TLS?";
 };
@@ -44,7 +47,7 @@ class ClientSocket {
   };
 
   void start_tls(const ClientOptions& options);
-  void finish_connecting(std::chrono::milliseconds timeout);
+  void finish_connecting(const ClientOptions& options);
   size_t moved_or_zero(int result, size_t moved);
 
   std::string address_;

@@ -1,6 +1,6 @@
-// A request goes to the server that answered last, and then to the next one every tenth of a second, while
-// the earlier tries go on. A takeover must not wait for a server that died with the primary, and etcd lets a
-// request that it forwarded to a dead leader hang for seven seconds, long after it has elected another.
+// A request goes to the server that answered last. Once it has taken twice as long as usual it goes to the
+// next as well, since a takeover must not wait for a server that died with the primary. No server is asked
+// again while it may still answer. The request fails once every server has failed it.
 #include "etcd/coordinator.h"
 
 #include <fmt/ranges.h>
@@ -8,6 +8,8 @@
 #include <atomic>
 #include <deque>
 #include <map>
+#include <ranges>
+#include <set>
 
 #include "io/executor.h"
 #include "text/encodings.h"
@@ -19,7 +21,6 @@ using namespace std::chrono_literals;
 using Json = boost::json::object;
 
 constexpr Duration kNextTry = 100ms;
-constexpr Duration kPatience = 1s;
 constexpr unsigned kMostTriesAtOnce = 32;
 
 std::string base64(Bytes bytes) {
@@ -45,7 +46,7 @@ class EtcdCoordinator final : public Coordinator {
     for (const std::string& url : urls) servers_.emplace_back(url, access);
   }
   ~EtcdCoordinator() override {
-    stopping_ = true;
+    for (Gateway& server : servers_) server.stop();
     loop_->stop();
     tries_->stop();
   }
@@ -79,10 +80,10 @@ class EtcdCoordinator final : public Coordinator {
     // The rest belongs to the loop, but tries read `ended`.
     Done<T> done;
     std::atomic<bool> ended = false;
-    size_t first_server = 0;
-    size_t tries = 0;
-    size_t failed_tries = 0;
-    std::map<size_t, std::string> failures;  // by server
+    std::vector<Instant> due;  // by server
+    std::set<size_t> tried;
+    std::map<size_t, std::string> failures;
+    Instant began = Instant::clock::now();
   };
   template <class T>
   using RequestPtr = std::shared_ptr<Request<T>>;
@@ -90,33 +91,40 @@ class EtcdCoordinator final : public Coordinator {
   template <class T>
   void ask(Bytes path, Json body, std::function<T(const Json&)> decode, Done<T> done) {
     auto request = std::make_shared<Request<T>>(path, std::move(body), std::move(decode), std::move(done));
-    loop_->post_after(kPatience, [this, request] { give_up(request); });
     loop_->post([this, request] {
-      request->first_server = last_to_answer_;
-      keep_trying(request);
+      const Duration head_start = std::max(kNextTry, 2 * usual_[request->path]);
+      request->due.resize(servers_.size());
+      for (size_t turn = 0; turn < servers_.size(); ++turn)
+        try_after(head_start * static_cast<int>(turn), request, (last_to_answer_ + turn) % servers_.size());
+    });
+  }
+
+  // Replaces any earlier plan for that server.
+  template <class T>
+  void try_after(Duration delay, const RequestPtr<T>& request, size_t server) {
+    const Instant due = request->due[server] = Instant::clock::now() + delay;
+    loop_->post_after(delay, [this, request, server, due] {
+      if (!request->ended && request->due[server] == due) try_now(request, server);
     });
   }
 
   template <class T>
-  void keep_trying(const RequestPtr<T>& request) {
-    if (request->ended) return;
-    try_next(request);
-    loop_->post_after(kNextTry, [this, request] { keep_trying(request); });
-  }
-
-  template <class T>
-  void try_next(const RequestPtr<T>& request) {
-    const size_t server = (request->first_server + request->tries++) % servers_.size();
+  void try_now(const RequestPtr<T>& request, size_t server) {
+    request->tried.insert(server);
+    // By then the try is probably lost on the way, although it may be given longer.
+    try_after(std::max(kLeastPatience + kNextTry, 2 * usual_[request->path]), request, server);
     tries_->post([this, request, server] {
-      const auto is_wanted = [&] { return !request->ended && !stopping_; };
-      if (!is_wanted()) return;
+      const Instant began = Instant::clock::now();
       try {
-        T answer = request->decode(servers_[server].call(request->path, request->body, is_wanted));
-        loop_->post([this, request, server, answer = std::move(answer)] {
-          if (request->ended.exchange(true)) return;
-          last_to_answer_ = server;
-          request->done(answer);
-        });
+        T answer = request->decode(
+            servers_[server].call(request->path, request->body, [&] { return !request->ended; }));
+        loop_->post(
+            [this, request, server, answer = std::move(answer), took = Instant::clock::now() - began] {
+              if (request->ended.exchange(true)) return;
+              last_to_answer_ = server;
+              usual_[request->path] = took;
+              std::exchange(request->done, nullptr)(answer);
+            });
       } catch (const std::exception& error) {
         loop_->post(
             [this, request, server, why = std::string(error.what())] { note_failure(request, server, why); });
@@ -127,31 +135,22 @@ class EtcdCoordinator final : public Coordinator {
   template <class T>
   void note_failure(const RequestPtr<T>& request, size_t server, const std::string& why) {
     if (request->ended) return;
-    request->failures[server] = why;
-    ++request->failed_tries;
-    if (request->tries < servers_.size()) {
-      try_next(request);
-    } else if (request->failed_tries == request->tries) {
-      give_up(request);
+    request->failures[server] = fmt::format("{}: {}", servers_[server].url(), why);
+    if (request->failures.size() == servers_.size()) {
+      request->ended = true;
+      const std::string reasons = fmt::to_string(fmt::join(request->failures | std::views::values, "; "));
+      return std::exchange(request->done, nullptr)(std::unexpected(Error(Code::kIo, reasons)));
     }
-  }
-
-  template <class T>
-  void give_up(const RequestPtr<T>& request) {
-    if (request->ended.exchange(true)) return;
-    std::vector<std::string> reasons;
-    for (size_t server = 0; server < servers_.size(); ++server) {
-      const std::string& why = request->failures[server];
-      reasons.push_back(
-          fmt::format("{}: {}", servers_[server].url(), why.empty() ? "no answer in time" : why));
-    }
-    request->done(std::unexpected(Error(Code::kIo, fmt::to_string(fmt::join(reasons, "; ")))));
+    // It may only have lacked a leader, and the one that has not failed yet may be dead.
+    try_after(std::max(kNextTry, (Instant::clock::now() - request->began) / 8), request, server);
+    if (const size_t next = (server + 1) % servers_.size(); !request->tried.contains(next))
+      try_now(request, next);
   }
 
   const std::string key_;
   std::deque<Gateway> servers_;
   size_t last_to_answer_ = 0;
-  std::atomic<bool> stopping_ = false;
+  std::map<Bytes, Duration> usual_;  // what the last answer took, by path
   const std::unique_ptr<Executor> loop_ = system_scheduler().make_executor("etcd", 1);
   const std::unique_ptr<Executor> tries_ = system_scheduler().make_executor("etcd calls", kMostTriesAtOnce);
 };

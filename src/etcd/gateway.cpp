@@ -14,16 +14,31 @@ namespace {
 namespace http = boost::beast::http;
 using namespace std::chrono_literals;
 
-constexpr auto kConnectTime = 1s;
 constexpr auto kLookAgain = 25ms;
 constexpr size_t kLongestReply = size_t{4} << 20;
 
-void wait(ClientSocket& socket, bool to_write, const std::function<bool()>& is_wanted) {
-  if (!is_wanted()) fail(Code::kTimeout, "no answer in time");
-  socket.wait(to_write, kLookAgain);
+// kReadOnly stands for a refusal that no login mends, as over a quota or a permission.
+Code code_of(http::status status) {
+  if (status == http::status::unauthorized || status == http::status::bad_request) return Code::kNoAuth;
+  return http::to_status_class(status) == http::status_class::client_error ? Code::kReadOnly : Code::kIo;
 }
 
-http::response<http::string_body> receive(ClientSocket& socket, const std::function<bool()>& is_wanted) {
+void require_wanted(bool wanted) {
+  if (!wanted) fail(Code::kAbandoned, "the answer is no longer wanted");
+}
+
+// `check` throws to end the wait.
+http::response<http::string_body> exchange(ClientSocket& socket, Bytes message,
+                                           const std::function<void()>& check) {
+  const auto wait = [&](bool to_write) {
+    check();
+    socket.wait(to_write, kLookAgain);
+  };
+  while (!message.empty()) {
+    const size_t size = socket.write_some(message);
+    if (size == 0) wait(true);
+    message.remove_prefix(size);
+  }
   http::response_parser<http::string_body> parser;
   parser.body_limit(kLongestReply);
   parser.eager(true);
@@ -32,7 +47,7 @@ http::response<http::string_body> receive(ClientSocket& socket, const std::funct
     std::array<char, 4096> block{};
     const size_t size = socket.read_some(block);
     if (size == 0) {
-      wait(socket, false, is_wanted);
+      wait(false);
       continue;
     }
     input.append(block.data(), size);
@@ -62,46 +77,75 @@ Gateway::Gateway(std::string url, const Access& access)
                  .tls_ca_file = access.ca_file,
                  .tls_cert_file = access.cert_file,
                  .tls_key_file = access.key_file,
-                 .timeout = kConnectTime,
                  .hint = "Is that etcd's client URL, and does it need https or a certificate?"};
 }
 
-boost::json::object Gateway::call(Bytes path, const boost::json::object& request,
-                                  const std::function<bool()>& is_wanted) {
+boost::json::object Gateway::call(Bytes path, const boost::json::object& request, const IsWanted& is_wanted) {
   if (user_.empty()) return post(path, request, "", is_wanted);
-  std::string token = (std::scoped_lock(mutex_), token_);
   try {
-    if (!token.empty()) return post(path, request, token, is_wanted);
+    if (const Login login = (std::scoped_lock(mutex_), login_))
+      return post_as(login, path, request, is_wanted);
   } catch (const Error& error) {
     // A token lapses with time, a restart of etcd, or a change to any of its users.
-    // Not only after a refusal: an etcd that was restored from a backup never answers a later token.
-    if (const std::scoped_lock lock(mutex_); token_ == token) token_.clear();
     if (error.code() != Code::kNoAuth) throw;
   }
-  const auto granted =
-      post("/v3/auth/authenticate", {{"name", user_}, {"password", password_}}, "", is_wanted);
-  token = granted.at("token").as_string();
-  {
-    const std::scoped_lock lock(mutex_);
-    token_ = token;
+  return post_as(log_in(), path, request, is_wanted);
+}
+
+Gateway::Login Gateway::log_in() {
+  std::unique_lock lock(mutex_);
+  if (login_) return login_;
+  std::promise<std::expected<std::string, Error>> token;
+  Login login = login_ = std::make_shared<Login::element_type>(token.get_future());
+  lock.unlock();
+  try {
+    const auto granted =
+        post("/v3/auth/authenticate", {{"name", user_}, {"password", password_}}, "", [] { return true; });
+    token.set_value(std::string(granted.at("token").as_string()));
+  } catch (const std::exception& error) {
+    token.set_value(std::unexpected(Error(Code::kIo, error.what())));
   }
-  return post(path, request, token, is_wanted);
+  return login;
+}
+
+boost::json::object Gateway::post_as(const Login& login, Bytes path, const boost::json::object& request,
+                                     const IsWanted& is_wanted) try {
+  while (login->wait_for(kLookAgain) == std::future_status::timeout) require_wanted(is_wanted());
+  const auto& token = login->get();
+  if (!token) throw Error(token.error());
+  return post(path, request, *token, is_wanted);
+} catch (const Error& error) {
+  // After silence too: an etcd that was restored from a backup never answers a later token.
+  const bool token_stands = error.code() == Code::kAbandoned || error.code() == Code::kReadOnly;
+  if (const std::scoped_lock lock(mutex_); login_ == login && !token_stands) login_.reset();
+  throw;
 }
 
 boost::json::object Gateway::post(Bytes path, const boost::json::object& request, const std::string& token,
-                                  const std::function<bool()>& is_wanted) const {
+                                  const IsWanted& is_wanted) {
   const std::string body = serialize(request);
   const std::string message = fmt::format(
       "POST {} HTTP/1.1\r\nHost: {}\r\nContent-Type: application/json\r\nContent-Length: {}\r\n{}\r\n{}",
       path, address_, body.size(), token.empty() ? "" : fmt::format("Authorization: {}\r\n", token), body);
-  ClientSocket socket(address_, connection_);
-  for (Bytes rest = message; !rest.empty();) {
-    const size_t size = socket.write_some(rest);
-    if (size == 0) wait(socket, true, is_wanted);
-    rest.remove_prefix(size);
+  const auto check_wanted = [&] { require_wanted(!stopping_ && is_wanted()); };
+  check_wanted();
+  ClientOptions options = connection_;
+  options.timeout = std::chrono::ceil<std::chrono::milliseconds>(patience_.limit());
+  options.while_connecting = check_wanted;
+  http::response<http::string_body> response;
+  try {
+    ClientSocket socket(address_, options);
+    const Instant sent = Instant::clock::now();
+    response = exchange(socket, message, [&] {
+      check_wanted();
+      if (Instant::clock::now() - sent > options.timeout) fail(Code::kTimeout, "no answer in time");
+    });
+    patience_.note(Instant::clock::now() - sent);
+  } catch (const Error& error) {
+    if (error.code() == Code::kTimeout) patience_.note(options.timeout);
+    throw;
   }
 
-  const auto response = receive(socket, is_wanted);
   boost::system::error_code malformed;
   const boost::json::value reply = boost::json::parse(response.body(), malformed);
   const boost::json::object* fields = reply.if_object();
@@ -110,7 +154,7 @@ boost::json::object Gateway::post(Bytes path, const boost::json::object& request
   const boost::json::value* reason = fields != nullptr ? fields->if_contains("message") : nullptr;
   const Bytes words =
       reason != nullptr && reason->is_string() ? Bytes(reason->get_string()) : response.body();
-  fail(response.result_int() / 100 == 4 ? Code::kNoAuth : Code::kIo, "HTTP {}: {}", response.result_int(),
+  fail(code_of(response.result()), "HTTP {}: {}", response.result_int(),
        printable(words.substr(0, std::min<size_t>(words.find('\n'), 200))));
 }
 

@@ -1,6 +1,5 @@
 #include "history/certificate.h"
 
-#include <openssl/err.h>
 #include <openssl/pem.h>
 #include <openssl/x509v3.h>
 
@@ -12,18 +11,20 @@ using OwnedBio = Owned<BIO, BIO_free>;
 // It has a space, so no token can have this name.
 constexpr std::string_view kAuthorityName = "Tidemark primary";
 
+// It borrows the text.
 OwnedBio reader_of(Bytes text) {
   constexpr size_t kLongestText = 1 << 16;
-  const std::string kept(text.substr(0, kLongestText));
-  OwnedBio bio(BIO_new(BIO_s_mem()));
-  BIO_write(bio.get(), kept.data(), static_cast<int>(kept.size()));
-  return bio;
+  return OwnedBio(BIO_new_mem_buf(text.data(), static_cast<int>(std::min(text.size(), kLongestText))));
 }
 
 template <class Write>
 std::string written_by(const Write& write) {
-  const OwnedBio bio(BIO_new(BIO_s_mem()));
-  TIDEMARK_CHECK(write(bio.get()) == 1);
+  static OpensslWork work("write a key or a token");
+  OwnedBio bio;
+  work.insist([&] {
+    bio.reset(BIO_new(BIO_s_mem()));
+    return bio && write(bio.get()) == 1;
+  });
   char* data = nullptr;
   const auto size = static_cast<size_t>(BIO_get_mem_data(bio.get(), &data));
   return {data, size};
@@ -34,44 +35,79 @@ int no_password(char* /*buffer*/, int /*size*/, int /*writing*/, void* /*user*/)
 
 template <class Get>
 ed25519::Key raw_part(const EVP_PKEY* key, const Get& get) {
-  ed25519::Key bytes;
-  size_t size = bytes.size();
-  if (key == nullptr || EVP_PKEY_get_id(key) != EVP_PKEY_ED25519 || get(key, bytes.data(), &size) != 1) {
+  if (key == nullptr || EVP_PKEY_get_id(key) != EVP_PKEY_ED25519)
     fail(Code::kInvalid, "the key is not an Ed25519 key, so Tidemark did not make it");
-  }
+  static OpensslWork work("read an Ed25519 key");
+  ed25519::Key bytes;
+  work.insist([&] {
+    size_t size = bytes.size();
+    return get(key, bytes.data(), &size) == 1;
+  });
   return bytes;
 }
 
-void set_name(X509_NAME* field, std::string_view name) {
-  TIDEMARK_CHECK(X509_NAME_add_entry_by_NID(field, NID_commonName, MBSTRING_UTF8, unsigned_data(name),
-                                            static_cast<int>(name.size()), -1, 0) == 1);
+bool set_name(X509_NAME* field, std::string_view name) {
+  return X509_NAME_add_entry_by_NID(field, NID_commonName, MBSTRING_UTF8, unsigned_data(name),
+                                    static_cast<int>(name.size()), -1, 0) == 1;
 }
 
 OwnedCertificate certify(std::string_view name, uint64_t id, EVP_PKEY* holder, EVP_PKEY* authority,
                          const char* constraints) {
-  OwnedCertificate owned(X509_new());
-  X509* certificate = owned.get();
-  set_name(X509_get_subject_name(certificate), name);
-  set_name(X509_get_issuer_name(certificate), kAuthorityName);
-  const Owned<X509_EXTENSION, X509_EXTENSION_free> extension(
-      X509V3_EXT_nconf_nid(nullptr, nullptr, NID_basic_constraints, constraints));
-  // The last date is RFC 5280's for "never expires".
-  TIDEMARK_CHECK(X509_set_version(certificate, X509_VERSION_3) == 1 &&
-                 ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate), id) == 1 &&
-                 ASN1_TIME_set_string_X509(X509_getm_notBefore(certificate), "19700101000000Z") == 1 &&
-                 ASN1_TIME_set_string_X509(X509_getm_notAfter(certificate), "99991231235959Z") == 1 &&
-                 X509_set_pubkey(certificate, holder) == 1 &&
-                 X509_add_ext(certificate, extension.get(), -1) == 1 &&
-                 X509_sign(certificate, authority, nullptr) > 0);
+  static OpensslWork work("sign a token");
+  OwnedCertificate owned;
+  work.insist([&] {
+    owned.reset(X509_new());
+    X509* certificate = owned.get();
+    const Owned<X509_EXTENSION, X509_EXTENSION_free> extension(
+        X509V3_EXT_nconf_nid(nullptr, nullptr, NID_basic_constraints, constraints));
+    // The last date is RFC 5280's for "never expires".
+    return owned && extension && set_name(X509_get_subject_name(certificate), name) &&
+           set_name(X509_get_issuer_name(certificate), kAuthorityName) &&
+           X509_set_version(certificate, X509_VERSION_3) == 1 &&
+           ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate), id) == 1 &&
+           ASN1_TIME_set_string_X509(X509_getm_notBefore(certificate), "19700101000000Z") == 1 &&
+           ASN1_TIME_set_string_X509(X509_getm_notAfter(certificate), "99991231235959Z") == 1 &&
+           X509_set_pubkey(certificate, holder) == 1 && X509_add_ext(certificate, extension.get(), -1) == 1 &&
+           X509_sign(certificate, authority, nullptr) > 0;
+  });
   return owned;
+}
+
+OwnedKey read_key(Bytes text) {
+  const OwnedBio bio = reader_of(text);
+  return OwnedKey(bio ? PEM_read_bio_PrivateKey(bio.get(), nullptr, no_password, nullptr) : nullptr);
+}
+
+TokenParts read_parts(Bytes text) {
+  const OwnedBio bio = reader_of(text);
+  const auto next_certificate = [&] {
+    return OwnedCertificate(bio ? PEM_read_bio_X509(bio.get(), nullptr, no_password, nullptr) : nullptr);
+  };
+  return {next_certificate(), next_certificate(), read_key(text)};
+}
+
+bool are_all_there(const TokenParts& parts) { return parts.certificate && parts.authority && parts.key; }
+
+bool belong_together(const TokenParts& parts) {
+  return are_all_there(parts) &&
+         X509_verify(parts.certificate.get(), X509_get0_pubkey(parts.authority.get())) == 1 &&
+         X509_verify(parts.authority.get(), X509_get0_pubkey(parts.authority.get())) == 1 &&
+         X509_check_private_key(parts.certificate.get(), parts.key.get()) == 1;
+}
+
+std::string a_good_token() {
+  const OwnedKey key = key_from_secret({});
+  const std::string certificate = to_pem(authority_certificate(key.get()).get());
+  return certificate + certificate + to_pem(key.get());
 }
 
 }  // namespace
 
 OwnedKey key_from_secret(const ed25519::Key& secret) {
-  OwnedKey key(EVP_PKEY_new_raw_private_key(EVP_PKEY_ED25519, nullptr, secret.data(), secret.size()));
-  TIDEMARK_CHECK(key != nullptr);
-  return key;
+  static OpensslWork work("use an Ed25519 key");
+  return work.make([&] {
+    return OwnedKey(EVP_PKEY_new_raw_private_key(EVP_PKEY_ED25519, nullptr, secret.data(), secret.size()));
+  });
 }
 
 ed25519::Key secret_of(const EVP_PKEY* key) { return raw_part(key, EVP_PKEY_get_raw_private_key); }
@@ -88,8 +124,10 @@ std::string to_pem(const X509* certificate) {
 }
 
 OwnedKey key_from_pem(Bytes text) {
-  OwnedKey key(PEM_read_bio_PrivateKey(reader_of(text).get(), nullptr, no_password, nullptr));
-  ERR_clear_error();
+  static OpensslWork work("read an Ed25519 key");
+  OwnedKey key;
+  work.ask([&] { return (key = read_key(text)) != nullptr; },
+           [] { return read_key(a_good_token()) != nullptr; });
   return key;
 }
 
@@ -112,21 +150,13 @@ Identity identity_of(const X509* certificate, const PublicKey& database_key) {
 }
 
 TokenParts TokenParts::parse(Bytes text) {
-  const OwnedBio bio = reader_of(text);
-  const auto next_certificate = [&] {
-    return OwnedCertificate(PEM_read_bio_X509(bio.get(), nullptr, no_password, nullptr));
-  };
-  TokenParts parts{next_certificate(), next_certificate(), key_from_pem(text)};
-  if (!parts.certificate || !parts.authority || !parts.key) {
+  static OpensslWork work("read a token");
+  TokenParts parts;
+  const bool sound = work.ask([&] { return belong_together(parts = read_parts(text)); },
+                              [] { return belong_together(read_parts(a_good_token())); });
+  if (!are_all_there(parts))
     fail(Code::kInvalid, "the token is cut short or damaged: copy the whole file again");
-  }
-  const bool belong_together =
-      X509_verify(parts.certificate.get(), X509_get0_pubkey(parts.authority.get())) == 1 &&
-      X509_verify(parts.authority.get(), X509_get0_pubkey(parts.authority.get())) == 1 &&
-      X509_check_private_key(parts.certificate.get(), parts.key.get()) == 1;
-  ERR_clear_error();
-  if (!belong_together)
-    fail(Code::kInvalid, "the token's parts do not belong together: copy the whole file again");
+  if (!sound) fail(Code::kInvalid, "the token's parts do not belong together: copy the whole file again");
   return parts;
 }
 

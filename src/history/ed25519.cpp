@@ -1,9 +1,8 @@
 #include "history/ed25519.h"
 
 #include <openssl/core_names.h>
-#include <openssl/err.h>
 
-#include "history/openssl.h"
+#include "history/certificate.h"
 
 namespace tidemark::ed25519 {
 namespace {
@@ -19,33 +18,46 @@ OwnedKey load_pair(Key secret, Key public_key) {
   const Owned<EVP_PKEY_CTX, EVP_PKEY_CTX_free> context(
       EVP_PKEY_CTX_new_from_name(nullptr, "ED25519", nullptr));
   EVP_PKEY* key = nullptr;
-  TIDEMARK_CHECK(EVP_PKEY_fromdata_init(context.get()) == 1 &&
-                 EVP_PKEY_fromdata(context.get(), &key, EVP_PKEY_KEYPAIR, parts.data()) == 1);
-  return OwnedKey(key);
+  const bool loaded = context && EVP_PKEY_fromdata_init(context.get()) == 1 &&
+                      EVP_PKEY_fromdata(context.get(), &key, EVP_PKEY_KEYPAIR, parts.data()) == 1;
+  return OwnedKey(loaded ? key : nullptr);
+}
+
+bool passes(const Key& public_key, Bytes message, const Signature& signature) {
+  const OwnedKey key(
+      EVP_PKEY_new_raw_public_key(EVP_PKEY_ED25519, nullptr, public_key.data(), public_key.size()));
+  const Context context(EVP_MD_CTX_new());
+  return key && context && EVP_DigestVerifyInit(context.get(), nullptr, nullptr, nullptr, key.get()) == 1 &&
+         EVP_DigestVerify(context.get(), signature.data(), signature.size(), unsigned_data(message),
+                          message.size()) == 1;
+}
+
+bool a_good_signature_passes() {
+  constexpr Bytes kMessage = "control";
+  static const Key public_key = public_key_of(key_from_secret({}).get()).bytes;
+  static const Signature signature = sign({}, public_key, kMessage);
+  return passes(public_key, kMessage, signature);
 }
 
 }  // namespace
 
 Signature sign(const Key& secret, const Key& public_key, Bytes message) {
-  const OwnedKey key = load_pair(secret, public_key);
-  const Context context(EVP_MD_CTX_new());
+  static OpensslWork work("make an Ed25519 signature");
   Signature signature;
-  size_t size = signature.size();
-  TIDEMARK_CHECK(
-      EVP_DigestSignInit(context.get(), nullptr, nullptr, nullptr, key.get()) == 1 &&
-      EVP_DigestSign(context.get(), signature.data(), &size, unsigned_data(message), message.size()) == 1);
+  work.insist([&] {
+    const OwnedKey key = load_pair(secret, public_key);
+    const Context context(EVP_MD_CTX_new());
+    size_t size = signature.size();
+    return key && context && EVP_DigestSignInit(context.get(), nullptr, nullptr, nullptr, key.get()) == 1 &&
+           EVP_DigestSign(context.get(), signature.data(), &size, unsigned_data(message), message.size()) ==
+               1;
+  });
   return signature;
 }
 
 bool verify(const Key& public_key, Bytes message, const Signature& signature) {
-  const OwnedKey key(
-      EVP_PKEY_new_raw_public_key(EVP_PKEY_ED25519, nullptr, public_key.data(), public_key.size()));
-  const Context context(EVP_MD_CTX_new());
-  const bool valid = key && EVP_DigestVerifyInit(context.get(), nullptr, nullptr, nullptr, key.get()) == 1 &&
-                     EVP_DigestVerify(context.get(), signature.data(), signature.size(),
-                                      unsigned_data(message), message.size()) == 1;
-  ERR_clear_error();
-  return valid;
+  static OpensslWork work("check an Ed25519 signature");
+  return work.ask([&] { return passes(public_key, message, signature); }, a_good_signature_passes);
 }
 
 }  // namespace tidemark::ed25519

@@ -10,6 +10,9 @@ namespace tidemark {
 
 Address Address::parse(std::string_view text) {
   constexpr size_t kLongestHost = 255;
+  if (text.contains('@'))
+    fail(Code::kInvalid,
+         "an address may hold no user or password: write host:port, and put the password in a file");
   const size_t colon = std::min(text.rfind(':'), text.size());
   std::string_view host = text.substr(0, colon);
   const std::string_view port = text.substr(std::min(colon + 1, text.size()));

@@ -1,1 +1,1 @@
-tidemark_layer(net tidemark_fleet Boost::headers OpenSSL::SSL spdlog::spdlog)
+tidemark_layer(net tidemark_fleet tidemark_text Boost::headers OpenSSL::SSL spdlog::spdlog)

@@ -3,7 +3,6 @@
 #include <boost/asio/read_until.hpp>
 #include <boost/asio/write.hpp>
 
-#include "base/printable.h"
 #include "history/certificate.h"
 #include "io/address.h"
 #include "net/tls_context.h"
@@ -11,6 +10,10 @@
 namespace tidemark {
 namespace {
 
+using namespace std::chrono_literals;
+
+// Longer than a resolver takes to give up. Even then, the next dial takes up the same look-up.
+constexpr Duration kLongestLookup = 2min;
 constexpr Duration kLingerTime = std::chrono::seconds(3);
 constexpr Duration kReadingInterval = std::chrono::milliseconds(250);
 constexpr int kUnsentBytes = 64 << 10;
@@ -34,16 +37,6 @@ std::string address_of(const Tcp::endpoint& endpoint) {
   return Address{endpoint.address().to_string(), endpoint.port()}.text();
 }
 
-std::optional<Error> tunnel_refusal(Bytes reply, size_t head_bytes) {
-  const Bytes status = reply.substr(0, reply.find('\r'));
-  const Bytes code = status.substr(std::min(status.size(), status.find(' '))).substr(0, 4);
-  if (status.starts_with("HTTP/1.") && code.size() == 4 && code.starts_with(" 2") &&
-      head_bytes == reply.size())
-    return std::nullopt;
-  return Error(Code::kIo,
-               fmt::format("the proxy did not open a tunnel: {}", printable(status.substr(0, 80))));
-}
-
 template <class Next>
 auto TlsConnection::then(const char* action, Next next) {
   return
@@ -55,29 +48,29 @@ auto TlsConnection::then(const char* action, Next next) {
       };
 }
 
-TlsConnection::TlsConnection(Tcp::socket socket, ConnectionContext& context)
+TlsConnection::TlsConnection(Tcp::socket socket, ConnectionContext& context,
+                             std::shared_ptr<Patience> patience)
     : context_(context),
-      stream_(std::move(socket), context.tls),
+      stream_(std::move(socket), make_tls_session(context.tls.native_handle()).release()),
       deadline_(stream_.get_executor()),
+      patience_(std::move(patience)),
       place_(stream_.next_layer().is_open() ? context.places : nullptr) {}
 
 std::shared_ptr<TlsConnection> TlsConnection::dial_beside(std::shared_ptr<Owner> owner) {
-  auto side = std::make_shared<TlsConnection>(Tcp::socket(stream_.get_executor()), context_);
+  auto side = std::make_shared<TlsConnection>(Tcp::socket(stream_.get_executor()), context_, patience_);
   side->set_owner(std::move(owner));
   offer_as_side(side->stream_.native_handle());
-  side->dial(peer_address_);
+  side->dial(peer_address_, {});
   return side;
 }
 
-void TlsConnection::dial(std::string address) {
-  post([address = std::move(address)](TlsConnection& self) {
-    const TlsOptions& options = self.context_.options;
-    self.close_after(options.handshake_timeout, Error(Code::kTimeout, "no answer in time"));
+void TlsConnection::dial(std::string address, HandshakeDone done) {
+  post([address = std::move(address), done = std::move(done)](TlsConnection& self) {
+    self.handshake_done_ = done;
+    const std::string& proxy = self.context_.options.proxy.address;
     try {
-      if (options.proxy.empty()) return self.resolve(address, [&self] { self.shake_hands(); });
-      // Parsed and written again, so that an address from a peer cannot add lines to the request.
-      self.peer_address_ = Address::parse(address).text();
-      self.resolve(options.proxy, [&self] { self.open_tunnel(self.peer_address_); });
+      if (!proxy.empty()) self.peer_address_ = Address::parse(address).text();
+      self.connect(Lookup(Address::parse(proxy.empty() ? address : proxy)));
     } catch (const Error& error) {
       self.close(Error(Code::kIo, error.what()));
     }
@@ -87,8 +80,7 @@ void TlsConnection::dial(std::string address) {
 void TlsConnection::accept(HandshakeDone done) {
   post([done = std::move(done)](TlsConnection& self) {
     self.handshake_done_ = done;
-    self.close_after(self.context_.options.handshake_timeout, Error(Code::kTimeout, "no handshake in time"));
-    self.shake_hands();
+    self.connected();
   });
 }
 
@@ -115,7 +107,7 @@ void TlsConnection::post_after(Duration delay, std::function<void()> work) {
 }
 
 void TlsConnection::expect_word() {
-  close_after(context_.options.handshake_timeout, Error(Code::kTimeout, "the peer said nothing"));
+  close_after(patience_->limit(), Error(Code::kTimeout, "the peer said nothing"));
 }
 
 void TlsConnection::keep_no_queue() {
@@ -138,36 +130,53 @@ void TlsConnection::close_after(Duration limit, Error reason) {
   deadline_.expires_after(limit);
   deadline_.async_wait(
       [self = shared_from_this(), state = state_, reason = std::move(reason)](ErrorCode error) {
-        if (!error && self->state_ == state) self->close(reason);
+        // It may have been moved just as it came due.
+        if (!error && self->state_ == state && self->deadline_.expiry() <= Instant::clock::now())
+          self->close(reason);
       });
 }
 
-void TlsConnection::resolve(const std::string& address, std::function<void()> connected) {
-  const Address parsed = Address::parse(address);
-  const auto connect = [this, connected = std::move(connected)](const auto& endpoints) {
-    // It holds no share of this connection, which owns it. The deadline does.
-    race_ = ConnectRace::start(stream_.get_executor(), {endpoints.begin(), endpoints.end()},
-                               [this, connected](const ErrorCode& error, Tcp::socket socket) {
-                                 if (error) return close(explain("connect", error));
-                                 stream_.next_layer() = std::move(socket);
-                                 connected();
-                               });
-  };
-  ErrorCode not_numeric;
-  const auto host = asio::ip::make_address(parsed.host, not_numeric);
-  // The resolver would start a thread.
-  if (!not_numeric) return connect(std::array{Tcp::endpoint(host, parsed.port)});
-  resolver_.emplace(stream_.get_executor())
-      .async_resolve(parsed.host, std::to_string(parsed.port), Tcp::resolver::numeric_service,
-                     then("find the host", connect));
+std::optional<Duration> TlsConnection::handshake_time() const {
+  return connected_at_.transform([](Instant since) { return Instant::clock::now() - since; });
 }
 
-void TlsConnection::open_tunnel(const std::string& address) {
+void TlsConnection::connect(const Lookup& lookup) {
+  std::vector<Tcp::endpoint> endpoints;
+  const Duration waited = Instant::clock::now() - began_;
+  try {
+    endpoints = lookup.wait({});
+    if (endpoints.empty() && waited > kLongestLookup) fail(Code::kTimeout, "no name server answers");
+  } catch (const Error& error) {
+    return close(Error(error.code(), fmt::format("cannot find the host: {}", error.what())));
+  }
+  if (endpoints.empty()) {
+    // The look-up may outlive this thread, so it cannot call back.
+    deadline_.expires_after(std::clamp<Duration>(waited / 8, 1ms, 50ms));
+    return deadline_.async_wait(then("find the host", [this, lookup] { connect(lookup); }));
+  }
+  close_after(context_.options.handshake_timeout, Error(Code::kTimeout, "no answer in time"));
+  // It holds no share of this connection, which owns it. The deadline does.
+  race_ = ConnectRace::start(executor(), std::move(endpoints),
+                             [this](const ErrorCode& error, Tcp::socket socket) {
+                               if (error) return close(explain("connect", error));
+                               stream_.next_layer() = std::move(socket);
+                               connected();
+                             });
+}
+
+void TlsConnection::connected() {
+  connected_at_ = Instant::clock::now();
+  close_after(patience_->limit(),
+              Error(Code::kTimeout, dialled() ? "no answer in time" : "no handshake in time"));
+  dialled() && !context_.options.proxy.address.empty() ? open_tunnel() : shake_hands();
+}
+
+void TlsConnection::open_tunnel() {
   const auto check_reply = [this](size_t size) {
     if (const auto refusal = tunnel_refusal(incoming_, size)) return close(*refusal);
     shake_hands();
   };
-  outgoing_ = fmt::format("CONNECT {0} HTTP/1.1\r\nHost: {0}\r\n\r\n", address);
+  outgoing_ = context_.options.proxy.tunnel_request(Address::parse(peer_address_));
   asio::async_write(
       stream_.next_layer(), asio::buffer(outgoing_), then("write to the proxy", [=, this](size_t) {
         asio::async_read_until(stream_.next_layer(), asio::dynamic_buffer(incoming_, kRecordBytes),
@@ -188,6 +197,7 @@ void TlsConnection::shake_hands() {
 
 void TlsConnection::open() {
   state_ = State::kOpen;
+  patience_->note(*handshake_time());
   deadline_.cancel();
   if (owner_) owner_->opened(*this);
   if (const auto done = std::exchange(handshake_done_, {})) done({});
@@ -280,10 +290,9 @@ void TlsConnection::linger() {
 }
 
 void TlsConnection::close(const Error& reason) {
+  if (state_ == State::kOpening && connected_at_) patience_->note(*handshake_time());
   if (std::exchange(state_, State::kClosed) == State::kClosed) return;
   deadline_.cancel();
-  // Look-ups run one at a time, so with no name server in reach those of abandoned dials would pile up.
-  resolver_.reset();
   race_.reset();
   place_.reset();
   reader_ = {};
@@ -311,8 +320,14 @@ Error TlsConnection::explain(const char* action, const ErrorCode& error) {
   if (error.category() != asio::error::get_ssl_category()) {
     return {Code::kIo, fmt::format("cannot {}: {}", action, error.message())};
   }
-  if (SSL_get_verify_result(stream_.native_handle()) != X509_V_OK ||
-      is_about_tokens(ERR_GET_REASON(static_cast<unsigned>(error.value())))) {
+  const auto code = static_cast<unsigned>(error.value());
+  const long verdict = SSL_get_verify_result(stream_.native_handle());
+  if (verdict == X509_V_OK ? is_own_failure(code)
+                           : verdict == X509_V_ERR_OUT_OF_MEM || verdict == X509_V_ERR_UNSPECIFIED)
+    return {Code::kIo, own_failure(openssl_reason(code))};
+  if (ERR_GET_REASON(code) == SSL_R_TLSV1_ALERT_INTERNAL_ERROR)
+    return {Code::kIo, "OpenSSL fails on the peer's machine"};
+  if (verdict != X509_V_OK || is_about_tokens(ERR_GET_REASON(code))) {
     return {Code::kNoAuth,
             "the two ends do not hold tokens of the same database: check the address and the token file"};
   }

@@ -10,7 +10,9 @@
 #include "net/connect_race.h"
 #include "net/framing.h"
 #include "net/link_meter.h"
+#include "net/lookup.h"
 #include "net/note.h"
+#include "net/patience.h"
 #include "net/tls_network.h"
 
 namespace tidemark {
@@ -34,8 +36,6 @@ struct ConnectionContext {
 };
 
 std::string address_of(const Tcp::endpoint& endpoint);
-// Nothing if a proxy's reply to CONNECT opens a tunnel. No byte may follow its head.
-std::optional<Error> tunnel_refusal(Bytes reply, size_t head_bytes);
 
 class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
  public:
@@ -58,7 +58,8 @@ class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
   // The largest that TLS allows.
   static constexpr size_t kRecordBytes = 16384;
 
-  TlsConnection(Tcp::socket socket, ConnectionContext& context);
+  // `patience` limits the tunnel and the handshake, and learns from them.
+  TlsConnection(Tcp::socket socket, ConnectionContext& context, std::shared_ptr<Patience> patience);
 
   // From any thread.
 
@@ -67,7 +68,8 @@ class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
     asio::post(deadline_.get_executor(),
                [self = shared_from_this(), work = std::move(work)]() mutable { work(*self); });
   }
-  void dial(std::string address);
+  [[nodiscard]] asio::any_io_executor executor() { return deadline_.get_executor(); }
+  void dial(std::string address, HandshakeDone done);
   void accept(HandshakeDone done);
   void abort(Error reason);
   void wake();
@@ -95,6 +97,10 @@ class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
   [[nodiscard]] bool closed() const { return state_ == State::kClosed; }
   [[nodiscard]] bool dialled() const { return !place_; }
   [[nodiscard]] Instant began() const { return began_; }
+  // Or has yet to.
+  [[nodiscard]] bool looking_up() const { return !race_; }
+  // Nothing until TCP has connected.
+  [[nodiscard]] std::optional<Duration> handshake_time() const;
   // These once it is open.
   [[nodiscard]] Identity peer();
   [[nodiscard]] const std::string& peer_address() const { return peer_address_; }
@@ -114,8 +120,9 @@ class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
   auto then(const char* action, Next next);
 
   void close_after(Duration limit, Error reason);
-  void resolve(const std::string& address, std::function<void()> connected);
-  void open_tunnel(const std::string& address);
+  void connect(const Lookup& lookup);
+  void connected();
+  void open_tunnel();
   void shake_hands();
   void open();
   void read();
@@ -128,7 +135,8 @@ class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
   ConnectionContext& context_;
   asio::ssl::stream<Tcp::socket> stream_;
   asio::steady_timer deadline_;
-  std::optional<Tcp::resolver> resolver_;
+  const std::shared_ptr<Patience> patience_;
+  std::optional<Instant> connected_at_;
   std::shared_ptr<ConnectRace> race_;
   std::shared_ptr<void> place_;
   std::shared_ptr<Owner> owner_;

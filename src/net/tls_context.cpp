@@ -31,34 +31,68 @@ int choose_protocol(SSL* /*tls*/, const unsigned char** chosen, unsigned char* c
   return SSL_TLSEXT_ERR_OK;
 }
 
-}  // namespace
+// The fleet's protocol has no choices, so the defaults of the host's configuration do not apply.
+bool fix_algorithms(SSL_CTX* context) {
+  constexpr int kLevelOf128Bits = 3;
+  SSL_CTX_set_security_level(context, kLevelOf128Bits);
+  SSL_CTX_clear_options(context, SSL_OP_ENABLE_MIDDLEBOX_COMPAT | SSL_OP_NO_TLSv1_3);
+  return SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1 &&
+         SSL_CTX_set_max_proto_version(context, TLS1_3_VERSION) == 1 &&
+         SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256:TLS_CHACHA20_POLY1305_SHA256") == 1 &&
+         SSL_CTX_set1_groups_list(context, "X25519") == 1 &&
+         SSL_CTX_set1_sigalgs_list(context, "ed25519") == 1 &&
+         SSL_CTX_set1_client_sigalgs_list(context, "ed25519") == 1;
+}
 
-Owned<SSL_CTX, SSL_CTX_free> make_tls_context(const Token& token) {
-  const TokenParts parts = TokenParts::parse(token.text());
+// If this fails, no peer is to blame.
+bool shakes_hands_with_itself(SSL_CTX* context) {
+  const Owned<SSL, SSL_free> near(SSL_new(context));
+  const Owned<SSL, SSL_free> far(SSL_new(context));
+  BIO* near_end = nullptr;
+  BIO* far_end = nullptr;
+  if (!near || !far || BIO_new_bio_pair(&near_end, 0, &far_end, 0) != 1) return false;
+  SSL_set_bio(near.get(), near_end, near_end);
+  SSL_set_bio(far.get(), far_end, far_end);
+  SSL_connect(near.get());
+  SSL_accept(far.get());
+  return SSL_connect(near.get()) == 1 && SSL_accept(far.get()) == 1;
+}
+
+Owned<SSL_CTX, SSL_CTX_free> try_tls_context(const TokenParts& parts) {
   Owned<SSL_CTX, SSL_CTX_free> owned(SSL_CTX_new(TLS_method()));
   SSL_CTX* context = owned.get();
   // The database's key is the only authority, and a ship's clock may be years off.
-  TIDEMARK_CHECK(X509_STORE_add_cert(SSL_CTX_get_cert_store(context), parts.authority.get()) == 1 &&
-                 X509_VERIFY_PARAM_set_flags(SSL_CTX_get0_param(context), X509_V_FLAG_NO_CHECK_TIME) == 1);
+  if (!owned || SSL_CTX_set0_verify_cert_store(context, nullptr) != 1 ||
+      X509_STORE_add_cert(SSL_CTX_get_cert_store(context), parts.authority.get()) != 1 ||
+      X509_VERIFY_PARAM_set_flags(SSL_CTX_get0_param(context), X509_V_FLAG_NO_CHECK_TIME) != 1)
+    return nullptr;
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
   SSL_CTX_set_verify_depth(context, 0);
   // The peer has the authority's certificate already. With no resumption, every link proves a token afresh.
   SSL_CTX_set_mode(context, SSL_MODE_NO_AUTO_CHAIN);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
-  SSL_CTX_clear_options(context, SSL_OP_ENABLE_MIDDLEBOX_COMPAT);
   constexpr long kLongestCertificates = 4096;
   SSL_CTX_set_max_cert_list(context, kLongestCertificates);
-  TIDEMARK_CHECK(SSL_CTX_set_num_tickets(context, 0) == 1 &&
-                 SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1 &&
-                 SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256:TLS_CHACHA20_POLY1305_SHA256") ==
-                     1 &&
-                 SSL_CTX_set1_groups_list(context, "X25519") == 1 &&
-                 SSL_CTX_set1_sigalgs_list(context, "ed25519") == 1 &&
-                 SSL_CTX_use_certificate(context, parts.certificate.get()) == 1 &&
-                 SSL_CTX_use_PrivateKey(context, parts.key.get()) == 1);
-  TIDEMARK_CHECK(SSL_CTX_set_alpn_protos(context, list_of(kLinkNames), kLinkNames.size()) == 0);
   SSL_CTX_set_alpn_select_cb(context, choose_protocol, nullptr);
-  return owned;
+  const bool works = fix_algorithms(context) && SSL_CTX_set_num_tickets(context, 0) == 1 &&
+                     SSL_CTX_use_certificate(context, parts.certificate.get()) == 1 &&
+                     SSL_CTX_use_PrivateKey(context, parts.key.get()) == 1 &&
+                     SSL_CTX_set_alpn_protos(context, list_of(kLinkNames), kLinkNames.size()) == 0 &&
+                     shakes_hands_with_itself(context);
+  return works ? std::move(owned) : nullptr;
+}
+
+}  // namespace
+
+Owned<SSL_CTX, SSL_CTX_free> make_tls_context(const Token& token) {
+  static OpensslWork work("use TLS 1.3 with X25519 and Ed25519, as fleet links do");
+  const TokenParts parts = TokenParts::parse(token.text());
+  return work.make([&] { return try_tls_context(parts); });
+}
+
+Owned<SSL, SSL_free> make_tls_session(SSL_CTX* context) {
+  static OpensslWork work("begin a TLS connection");
+  return Owned<SSL, SSL_free>(work.make([&] { return SSL_new(context); }));
 }
 
 unsigned agreed_protocol(const SSL* tls) {
@@ -67,7 +101,8 @@ unsigned agreed_protocol(const SSL* tls) {
 }
 
 void offer_as_side(SSL* tls) {
-  TIDEMARK_CHECK(SSL_set_alpn_protos(tls, list_of(kSideName), kSideName.size()) == 0);
+  static OpensslWork work("begin a side connection");
+  work.insist([&] { return SSL_set_alpn_protos(tls, list_of(kSideName), kSideName.size()) == 0; });
 }
 
 bool agreed_on_side(const SSL* tls) { return agreed_name(tls) == kSideName.substr(1); }

@@ -9,6 +9,7 @@ namespace tidemark {
 
 // For either end of a link: TLS 1.3 only, showing this token, and demanding one of the same database.
 Owned<SSL_CTX, SSL_CTX_free> make_tls_context(const Token& token);
+Owned<SSL, SSL_free> make_tls_session(SSL_CTX* context);
 
 // The fleet protocol that a finished handshake agreed on.
 unsigned agreed_protocol(const SSL* tls);

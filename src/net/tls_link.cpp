@@ -90,39 +90,82 @@ class MainEnd final : public TlsConnection::Owner {
   std::shared_ptr<Gatherer> gatherer_;
 };
 
-class UserEnd final : public MailboxLink {
+// What a link's user has asked for, on the connection's thread. A dialled link has no connection at first.
+class Line final : public Dialer::Caller {
  public:
-  UserEnd(std::shared_ptr<TlsConnection> connection, const std::shared_ptr<Mailbox>& mailbox)
-      : MailboxLink(mailbox), connection_(std::move(connection)) {
-    const auto meter = std::make_shared<LinkMeter>(mailbox);
-    end_ = std::make_shared<MainEnd>(mailbox, meter);
-    connection_->set_meter(meter);
-    connection_->set_owner(end_);
-    // Called only while this exists.
-    mailbox->set_on_room(
-        [this] { connection_->post([end = end_](TlsConnection& main) { end->resume(main); }); });
+  explicit Line(std::shared_ptr<Mailbox> mailbox) : mailbox_(std::move(mailbox)) {}
+
+  void connected(std::shared_ptr<TlsConnection> connection) override {
+    main_ = std::move(connection);
+    main_->set_meter(meter_);
+    main_->set_owner(end_);
+    for (Message& message : std::exchange(early_, {})) send(std::move(message));
   }
-  ~UserEnd() override {
-    connection_->post([end = end_](TlsConnection& main) { end->finish(main); });
+  void failed(const Error& reason) override { mailbox_->close(reason); }
+
+  void send(Message message) {
+    if (!main_) return early_.push_back(std::move(message));
+    if (!main_->closed()) end_->send(*main_, std::move(message));
+  }
+  void resume() { end_->resume(*main_); }
+  void finish() {
+    if (main_) end_->finish(*main_);
   }
 
  private:
-  void transmit(Message message) override {
-    connection_->post([end = end_, message = std::move(message)](TlsConnection& main) mutable {
-      if (!main.closed()) end->send(main, std::move(message));
+  const std::shared_ptr<Mailbox> mailbox_;
+  const std::shared_ptr<LinkMeter> meter_ = std::make_shared<LinkMeter>(mailbox_);
+  const std::shared_ptr<MainEnd> end_ = std::make_shared<MainEnd>(mailbox_, meter_);
+  std::shared_ptr<TlsConnection> main_;
+  std::vector<Message> early_;
+};
+
+class UserEnd final : public MailboxLink {
+ public:
+  UserEnd(const std::shared_ptr<Mailbox>& mailbox, std::shared_ptr<TlsConnection> accepted)
+      : UserEnd(mailbox, accepted->executor()) {
+    line_->connected(std::move(accepted));
+  }
+  UserEnd(const std::shared_ptr<Mailbox>& mailbox, const std::shared_ptr<Dialer>& dialer)
+      : UserEnd(mailbox, dialer->executor()) {
+    dialer_ = dialer;
+    asio::post(thread_, [dialer, line = line_] { dialer->call(line); });
+  }
+  ~UserEnd() override {
+    asio::post(thread_, [dialer = dialer_, line = line_] {
+      if (dialer) dialer->hang_up(line);
+      line->finish();
     });
   }
 
-  const std::shared_ptr<TlsConnection> connection_;
-  std::shared_ptr<MainEnd> end_;
+ private:
+  UserEnd(const std::shared_ptr<Mailbox>& mailbox, asio::any_io_executor thread)
+      : MailboxLink(mailbox), thread_(std::move(thread)), line_(std::make_shared<Line>(mailbox)) {
+    // Called only while this exists.
+    mailbox->set_on_room([this] { asio::post(thread_, [line = line_] { line->resume(); }); });
+  }
+
+  void transmit(Message message) override {
+    asio::post(thread_,
+               [line = line_, message = std::move(message)]() mutable { line->send(std::move(message)); });
+  }
+
+  const asio::any_io_executor thread_;
+  const std::shared_ptr<Line> line_;
+  std::shared_ptr<Dialer> dialer_;
 };
 
 }  // namespace
 
 std::unique_ptr<Link> make_tls_link(std::shared_ptr<TlsConnection> connection, Executor& executor,
                                     std::string address) {
-  return std::make_unique<UserEnd>(std::move(connection),
-                                   std::make_shared<Mailbox>(executor, std::move(address)));
+  return std::make_unique<UserEnd>(std::make_shared<Mailbox>(executor, std::move(address)),
+                                   std::move(connection));
+}
+
+std::unique_ptr<Link> dial_tls_link(const std::shared_ptr<Dialer>& dialer, Executor& executor,
+                                    std::string address) {
+  return std::make_unique<UserEnd>(std::make_shared<Mailbox>(executor, std::move(address)), dialer);
 }
 
 }  // namespace tidemark

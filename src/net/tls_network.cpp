@@ -116,7 +116,7 @@ class Acceptor : public std::enable_shared_from_this<Acceptor> {
       return warn(address, "too few file descriptors are left; raise the open-file limit");
     if (handshakes_.size() >= context_.options.max_handshakes)
       drop_oldest_handshake("too many handshakes at once");
-    const auto connection = std::make_shared<TlsConnection>(std::move(socket), context_);
+    const auto connection = std::make_shared<TlsConnection>(std::move(socket), context_, patience_);
     const uint64_t turn = turns_++;
     handshakes_.emplace(turn, connection);
     connection->accept([weak = weak_from_this(), turn, address](const std::optional<Error>& failure) {
@@ -169,6 +169,7 @@ class Acceptor : public std::enable_shared_from_this<Acceptor> {
   Tcp::acceptor socket_;
   asio::steady_timer retry_;
   const Accepted accepted_;
+  const std::shared_ptr<Patience> patience_ = std::make_shared<Patience>(context_.options.handshake_timeout);
   std::mutex mutex_;  // guards all below
   std::map<uint64_t, std::shared_ptr<TlsConnection>> handshakes_;
   std::deque<std::unique_ptr<Link>> proven_;
@@ -209,10 +210,7 @@ class TlsNetwork final : public Network {
   }
 
   std::unique_ptr<Link> dial(const std::string& address, Executor& executor) override {
-    const auto connection = std::make_shared<TlsConnection>(Tcp::socket(threads_.next()), context_);
-    auto link = make_tls_link(connection, executor, address);
-    connection->dial(address);
-    return link;
+    return dial_tls_link(dialer_for(address), executor, address);
   }
 
   [[nodiscard]] WireBytes wire_bytes() const override {
@@ -223,8 +221,19 @@ class TlsNetwork final : public Network {
   }
 
  private:
+  std::shared_ptr<Dialer> dialer_for(const std::string& address) {
+    constexpr size_t kMostRemembered = 1024;
+    const std::scoped_lock lock(mutex_);
+    if (const auto found = dialers_.find(address); found != dialers_.end()) return found->second;
+    if (dialers_.size() % kMostRemembered == 0)
+      std::erase_if(dialers_, [](const auto& each) { return each.second.use_count() == 1; });
+    return dialers_[address] = std::make_shared<Dialer>(threads_.next().get_executor(), context_, address);
+  }
+
   ConnectionContext context_;
   IoThreads threads_;
+  std::mutex mutex_;
+  std::map<std::string, std::shared_ptr<Dialer>> dialers_;
 };
 
 // A store that cannot open its next log file stops writing, so anyone who can connect must not get them all.
@@ -240,7 +249,7 @@ TlsOptions fit_to_open_file_limit(TlsOptions options) {
 
 std::unique_ptr<Network> make_tls_network(const Token& token, const TlsOptions& options) {
   TIDEMARK_CHECK(options.threads > 0 && options.max_handshakes > 0);
-  if (!options.proxy.empty()) Address::parse(options.proxy);
+  options.proxy.check();
   return std::make_unique<TlsNetwork>(token, fit_to_open_file_limit(options));
 }
 

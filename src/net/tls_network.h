@@ -4,12 +4,13 @@
 #include <memory>
 
 #include "fleet/network.h"
+#include "net/proxy.h"
 
 namespace tidemark {
 
 struct TlsOptions {
   unsigned threads = 1;  // for sockets and encryption; a link stays on one of them
-  // For resolving, connecting and the handshake together.
+  // For connecting. Also the least for a tunnel and a handshake, which get more where they need it.
   Duration handshake_timeout = std::chrono::seconds(10);
   // These two are held to a quarter and an eighth of the open-file limit.
   size_t max_accepted_links = 2048;
@@ -22,8 +23,7 @@ struct TlsOptions {
   // Where the host does not allow it, its default is used. With any but BBR, a lossy link gets a Spreader.
   std::string congestion_control = "bbr";
   Duration quiet_period = std::chrono::seconds(30);  // after which it has one connection again
-  // If set, every dialled link is a tunnel through this HTTP proxy (host:port).
-  std::string proxy;
+  Proxy proxy;                                       // for every dialled link
 };
 
 std::unique_ptr<Network> make_tls_network(const Token& token, const TlsOptions& options = {});

@@ -184,7 +184,7 @@ TEST(Tls, DialsThroughAProxy) {
   asio::io_context io;
   Tcp::acceptor proxy(io, {asio::ip::address_v4::loopback(), 0});
   const auto network = rig.attach("", rig.key.issue("behind", rig.world.random),
-                                  {.proxy = address_of(proxy.local_endpoint())});
+                                  {.proxy = {address_of(proxy.local_endpoint())}});
   const auto answer = [&](Bytes reply) {
     Tcp::socket socket = proxy.accept();
     std::string request;

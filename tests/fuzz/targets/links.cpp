@@ -25,7 +25,8 @@ void reassemble(Bytes input) {
 
   ConnectionContext context{asio::ssl::context(asio::ssl::context::tls)};
   asio::io_context never_run;  // so that no side connection is dialled
-  const auto main = std::make_shared<TlsConnection>(Tcp::socket(never_run), context);
+  const auto main = std::make_shared<TlsConnection>(Tcp::socket(never_run), context,
+                                                    std::make_shared<Patience>(Duration()));
   const auto gatherer = std::make_shared<Gatherer>(*main, mailbox, std::make_shared<LinkMeter>(mailbox));
   std::map<uint64_t, std::string> segments;
   FrameReader notes;
