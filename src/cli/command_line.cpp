@@ -207,10 +207,12 @@ void add_node_commands(App& root) {
   }
 }
 
-void add_loss_options(App& app, auto& command) {
+void add_loss_options(App& app, SuccessionCommand& command) {
   add_addresses(app, "--peers", command.peers, "Fleet addresses to ask, besides those that DIR knows of");
   app.add_flag("--force", command.force, "Go on although acknowledged commits may be lost");
   add_time(app, "--patience", command.patience, "How long to wait for other nodes to answer");
+  add_text(app, "--fleet-listen", "ADDR", command.fleet_listen,
+           "Where followers call (default: where DIR's node last listened)");
 }
 
 void add_recovery_commands(App& root) {
@@ -230,7 +232,7 @@ void add_recovery_commands(App& root) {
   }
   {
     auto [app, command] = add_command(
-        root, "restore", run_restore, "Put a stopped node back to an older version",
+        root, "restore", run_restore, "Put a stopped node back to a backup, or accept its copied data",
         "tidemark restore /srv/copy --from /media/usb/freight.backup\ntidemark restore /srv/copy");
     add_local(app, command.local);
     add_path(app, "--from", "FILE", command.from, "A backup; without one, what DIR holds is accepted");
@@ -238,12 +240,14 @@ void add_recovery_commands(App& root) {
     app.add_flag("--accept-damage", command.accept_damage, "Accept DIR although some pages cannot be read");
   }
   {
-    auto [app, command] =
-        add_command(root, "promote", run_promote, "Turn a stopped follower into the primary",
-                    "tidemark promote /srv/copy --key-file primary.key --peers depot1:7380,depot2:7380");
+    auto [app, command] = add_command(root, "promote", run_promote,
+                                      "Turn a stopped follower into the primary, after a disaster",
+                                      "tidemark promote /srv/copy --key-file primary.key --force");
     add_local(app, command.local);
     add_path(app, "--key-file", "FILE", command.key_file, "Your copy of primary.key")->required();
     add_loss_options(app, command);
+    app.add_flag("--abandon", command.abandon,
+                 "Go on although a primary answers, or a node has commits that cannot be fetched");
   }
 }
 

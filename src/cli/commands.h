@@ -87,21 +87,22 @@ struct InitCommand {
   uint32_t page_size = Geometry{}.page_size;
 };
 
-struct RestoreCommand {
+struct SuccessionCommand {
   Local local;
-  Path from;  // empty to accept what the directory holds
-  bool force = false;
-  bool accept_damage = false;
   std::vector<std::string> peers;
+  std::string fleet_listen;
   Duration patience = std::chrono::seconds(10);
+  bool force = false;
 };
 
-struct PromoteCommand {
-  Local local;
+struct RestoreCommand : SuccessionCommand {
+  Path from;  // empty to accept what the directory holds
+  bool accept_damage = false;
+};
+
+struct PromoteCommand : SuccessionCommand {
   Path key_file;
-  std::vector<std::string> peers;
-  bool force = false;
-  Duration patience = std::chrono::seconds(10);
+  bool abandon = false;
 };
 
 struct StatusCommand {

@@ -118,17 +118,17 @@ class SyncedLog {
     store.sync();
   }
 
-  [[nodiscard]] std::optional<Survivor> inspect() const {
+  [[nodiscard]] std::optional<JumpPlan> inspect() const {
     Disk& disk = environment_.disk;
     if (!try_to_take_back(disk, options_.directory)) return std::nullopt;
     const Label label = Store(environment_, options_.directory, store_options()).current()->label();
     const auto history = StoredHistory::of(label);
     if (!history || has_jumped(*history)) return std::nullopt;
-    Survivor survivor{.plan = {.key = history->key,
-                               .kept = {history->lineage, label.version, label.version},
-                               .expects_strangers = true,
-                               .known = read_known_fleet(disk, options_.directory),
-                               .revoked = SavedRevocations(disk, options_, history->key).read()}};
+    JumpPlan survivor{.key = history->key,
+                      .kept = {history->lineage, label.version, label.version},
+                      .fetching = Fetching::kOwnHistory,
+                      .known = read_known_fleet(disk, options_.directory),
+                      .revoked = SavedRevocations(disk, options_, history->key).read()};
     if (base_.version > label.version && !follow_on(past_damage_, label.version)) return survivor;
     for (const EntryPtr& entry : follow_on(past_damage_, label.version) ? past_damage_ : entries_)
       survivor.logged[entry->epoch] = entry->version;
@@ -226,23 +226,19 @@ void dissolve_group(Environment environment, const ReplicaOptions& options) {
 
 Restored restore_member(Environment environment, const ReplicaOptions& options,
                         const std::optional<Path>& backup, const RestoreProgress& progress,
-                        RestoreChecks checks) {
+                        const RestoreChecks& checks) {
   const PrimaryKey key = read_primary_key(environment.disk, options.directory / kKeyFile);
   SyncedLog log(environment, options);
   if (!backup) log.apply(checks.accept_damaged_pages);
   log.unlock();
-  checks.accept_member = true;
-  const Restored restored = restore_directory(environment, options, backup, progress, checks);
+  RestoreChecks of_member = checks;
+  of_member.accept_member = true;
+  const Restored restored = restore_directory(environment, options, backup, progress, of_member);
   log.leave(key);
   return restored;
 }
 
-bool Survivor::lacks(const Point& point) const {
-  const auto epoch = logged.find(point.epoch);
-  return plan.kept.loses(point) && (epoch == logged.end() || epoch->second < point.version);
-}
-
-std::optional<Survivor> inspect_survivor(Environment environment, const ReplicaOptions& options) {
+std::optional<JumpPlan> inspect_survivor(Environment environment, const ReplicaOptions& options) {
   require_database(environment.disk, options.directory);
   return SyncedLog(environment, options).inspect();
 }

@@ -1,8 +1,6 @@
 // The ways out of a group: for its last member, and for one whose group has lost its majority for good.
 #pragma once
 
-#include <map>
-
 #include "replica/offline/offline.h"
 
 namespace tidemark::group {
@@ -17,18 +15,11 @@ void dissolve_group(Environment environment, const ReplicaOptions& options);
 // repeated.
 Restored restore_member(Environment environment, const ReplicaOptions& options,
                         const std::optional<Path>& backup = {}, const RestoreProgress& progress = {},
-                        RestoreChecks checks = {});
+                        const RestoreChecks& checks = {});
 
 // What a stopped member has, to compare with its followers.
-struct Survivor {
-  JumpPlan plan;                       // which keeps its store
-  std::map<uint64_t, Version> logged;  // the last version of each epoch in its entries
-
-  [[nodiscard]] bool lacks(const Point& point) const;
-};
-
 // Nothing if it has no version, or an earlier restore has gone too far to be taken back.
-std::optional<Survivor> inspect_survivor(Environment environment, const ReplicaOptions& options);
+std::optional<JumpPlan> inspect_survivor(Environment environment, const ReplicaOptions& options);
 
 // Before a member opens its store: drops from it the entries that an unfinished restore has applied, since
 // the group may never commit them. Throws kInvalid if it is too late for that.

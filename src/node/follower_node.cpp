@@ -20,9 +20,9 @@ class FollowerNode final : public ReplicaNode {
 
   // Call one of these two, once.
   void follow(UplinkOptions options) { uplink_.emplace(context(), follower_, std::move(options)); }
-  void catch_up(Findings findings, Duration patience, Task done) {
-    context().loop.post([this, findings = std::move(findings), patience, done = std::move(done)]() mutable {
-      catch_up_.emplace(context(), follower_, findings, patience, std::move(done));
+  void catch_up(CatchUpOrder order, Task done) {
+    context().loop.post([this, order = std::move(order), done = std::move(done)]() mutable {
+      catch_up_.emplace(context(), follower_, std::move(order), std::move(done));
     });
   }
 
@@ -94,11 +94,10 @@ std::unique_ptr<Node> open_follower(Environment environment, Scheduler& schedule
 }
 
 std::unique_ptr<Node> catch_up_from_peers(Environment environment, Scheduler& scheduler, Network& network,
-                                          FollowerNodeOptions options, Findings findings, Duration patience,
-                                          Task done) {
+                                          FollowerNodeOptions options, CatchUpOrder order, Task done) {
   if (options.name.empty()) options.name = "being promoted";
   auto node = open_node(environment, scheduler, network, options, Purpose::kPromotion);
-  node->catch_up(std::move(findings), patience, std::move(done));
+  node->catch_up(std::move(order), std::move(done));
   return node;
 }
 

@@ -17,7 +17,7 @@
 namespace tidemark {
 
 class Network;
-struct Findings;
+struct CatchUpOrder;
 
 struct NodeOptions {
   Path directory;
@@ -60,10 +60,8 @@ std::unique_ptr<Node> open_follower(Environment environment, Scheduler& schedule
 std::unique_ptr<Node> open_member(Environment environment, Scheduler& scheduler, Network& network,
                                   Coordinator* coordinator, MemberNodeOptions options);
 
-// For prepare_promotion(): fetches from the most advanced of the nodes found. Keep the node until `done`
-// runs.
+// For a promotion or a restore. Keep the node until `done` runs.
 std::unique_ptr<Node> catch_up_from_peers(Environment environment, Scheduler& scheduler, Network& network,
-                                          FollowerNodeOptions options, Findings findings, Duration patience,
-                                          Task done);
+                                          FollowerNodeOptions options, CatchUpOrder order, Task done);
 
 }  // namespace tidemark

@@ -4,207 +4,194 @@
 
 #include <atomic>
 
-#include "fleet/uplink/announcement.h"
+#include "fleet/uplink/peer_catch_up.h"
 #include "fleet/uplink/survey.h"
 #include "group/leave.h"
 #include "group/member_files.h"
 #include "node/replica_node.h"
-#include "replica/saved_revocations.h"
+#include "replica/token_hold.h"
 
 namespace tidemark {
 namespace {
 
-// Runs a `Work`, made with the loop and then `arguments`, until `finished`.
-template <class Work, class... Arguments>
-void run_on_a_loop(const FleetAccess& fleet, const std::atomic<bool>& finished, Arguments&&... arguments) {
-  struct Running {
-    explicit Running(Scheduler& scheduler) : loop(scheduler.make_executor("fleet", 1)) {}
-    Running(const Running&) = delete;
-    ~Running() { loop->stop(); }
+// A fetch can take long, so the fleet is asked again after it. Beside a running primary that would never end.
+constexpr int kMostFetches = 3;
 
-    std::unique_ptr<Executor> loop;
-    std::optional<Work> work;
-  } running(fleet.scheduler);
-  running.work.emplace(fleet.environment, fleet.network, *running.loop,
-                       std::forward<Arguments>(arguments)...);
-  fleet.wait_until([&] { return finished.load(); });
-}
+class Succession {
+ public:
+  Succession(const FleetAccess& fleet, const NodeOptions& node, const PrimaryKey& key,
+             const SuccessionOptions& options)
+      : fleet_(fleet), node_(node), key_(key), options_(options) {}
 
-// Returns the error to refuse with, if it ended on a full disk.
-std::optional<Error> catch_up(const FleetAccess& fleet, const FollowerNodeOptions& options, Findings findings,
-                              const std::function<void(const TransferProgress&)>& progress) {
-  std::atomic<bool> finished = false;
-  const auto node = catch_up_from_peers(fleet.environment, fleet.scheduler, fleet.network, options,
-                                        std::move(findings), fleet.patience, [&] { finished = true; });
-  fleet.wait_until([&] {
-    if (progress) progress(node->status(false).transfer);
-    return finished.load();
-  });
-  if (node->status(false).state != NodeState::kNoSpace) return std::nullopt;
-  return Error(
-      Code::kNoSpace,
-      fmt::format(
-          "{} has no room to catch up with the fleet, so no commit was abandoned. Free some, and try again",
-          options.directory.string()));
-}
-
-// The new primary must know what happened in the fleet after this node last heard.
-void remember(Disk& disk, const ReplicaOptions& options, const JumpPlan& plan, const Findings& findings) {
-  SavedRevocations(disk, options, plan.key).add(findings.revoked);
-  KnownFleet known = plan.known;
-  known.list = findings.list;
-  known.outlived_primary = findings.list_is_last;
-  if (known != plan.known) write_known_fleet(disk, options.directory, known);
-}
-
-// A relay names only the followers that say they have heard. Those of older releases cannot, and get the
-// limit on silence to hear it.
-void ask_relays_who_was_told(const FleetAccess& fleet, const JumpPlan& plan, Announcement::Outcome& outcome) {
-  Clock& clock = fleet.environment.clock;
-  const Instant settled = clock.now() + FleetTuning().silence_limit;
-  fleet.wait_until([&] { return clock.now() >= settled; });
-  // One that knows the relays only from the list tries them seldom.
-  while (!outcome.missed.empty() && clock.now() < settled + 2 * FleetTuning().drop_limit) {
-    const Instant next = clock.now() + FleetTuning().redial;
-    Findings after = survey_fleet(fleet, plan);
-    std::ranges::move(after.hearsay, std::back_inserter(outcome.told));
-    for (const auto& [id, caller] : after.callers) {
-      outcome.missed.erase(id);
-      outcome.told.push_back({caller.name, caller.held});
-    }
-    for (const auto& [address, node] : after.answered) {
-      if (node.held.version >= plan.kept.version) outcome.missed.erase(node.id);
-      if (node.position) outcome.told.push_back({node.name, node.position->point()});
-    }
-    fleet.wait_until([&] { return clock.now() >= next; });
+  Succeeded promote() {
+    const auto inspect = [&] { return plan_promotion(fleet_.environment, replica_, key_.public_key()); };
+    const Approval approval = approve(inspect(), inspect);
+    keep_list();
+    const Promoted promoted = promote_directory(fleet_.environment, replica_, key_, approval);
+    if (const std::string untold = ask_again(promoted.jump).names_of_unheard(); !untold.empty())
+      spdlog::warn("{} could not be told of the promotion, so start this node soon", untold);
+    return result(promoted);
   }
-}
+
+  Succeeded restore() {
+    const bool member = options_.abandon && is_member();
+    RestoreChecks checks{.abandon = options_.abandon, .accept_damaged_pages = options_.accept_damage};
+    Approval approval;
+    checks.approve = [&](const JumpPlan& plan) { return options_.backup ? approve(plan) : approval; };
+    if (!options_.backup && member) {
+      const auto inspect = [&] { return group::inspect_survivor(fleet_.environment, replica_); };
+      if (const auto plan = inspect()) approval = approve(*plan, [&] { return inspect().value_or(*plan); });
+    } else if (!options_.backup) {
+      const bool verify = !std::exchange(checks.accept_damaged_pages, true);
+      approval =
+          approve(plan_restore(fleet_.environment, replica_, options_.abandon, verify, options_.verified),
+                  [&] { return plan_restore(fleet_.environment, replica_, options_.abandon); });
+    }
+    const auto restore = member ? group::restore_member : restore_directory;
+    return result(restore(fleet_.environment, replica_, options_.backup, options_.verified, checks));
+  }
+
+ private:
+  // `inspect` reads the directory again after a fetch.
+  Approval approve(JumpPlan plan, const std::function<JumpPlan()>& inspect = {}) {
+    plan_ = std::move(plan);
+    if (!options_.listen.empty()) plan_.known.listen = options_.listen;
+    began_at_ = plan_.kept.version;
+    std::set<Sought> named;
+    for (const std::string& address : options_.peers) named.insert({.address = address});
+    findings_ = ask({.plan = plan_, .sought = named, .seeks_listed = true, .patience = fleet_.patience});
+
+    for (int fetches = 0; fetches < kMostFetches; ++fetches) {
+      const std::vector<SurveyedNode> sources = findings_.sources(plan_);
+      if (sources.empty()) break;
+      JumpPlan hoped = plan_;
+      hoped.kept = Kept::all_of(sources.back().position.value_or(Position()));
+      refuse_if_forbidden(hoped);
+      fetch(sources);
+      const Kept before = std::exchange(plan_.kept, inspect().kept);
+      if (plan_.kept.version == before.version) break;
+      findings_.add(ask_again());
+    }
+    refuse_if_forbidden(plan_);
+    return {findings_.highest_signed(), findings_.revoked, may_have_forgotten_revocations()};
+  }
+
+  void refuse_if_forbidden(const JumpPlan& plan) const {
+    if (const std::string words = objection(plan, findings_); !words.empty() && !options_.abandon)
+      fail(Code::kConflict, "commits after version {} may be lost: {}", plan.kept.version, words);
+  }
+
+  // An operator who abandons nothing vouches for the directory. A caller may be the very thief.
+  [[nodiscard]] bool may_have_forgotten_revocations() const {
+    const auto knows_as_much = [&](const SurveyedNode& node) {
+      return !node.address.empty() && node.highest_signed >= began_at_;
+    };
+    return last_hold_stands(plan_.revoked) ||
+           (plan_.may_be_old && std::ranges::none_of(findings_.nodes, knows_as_much));
+  }
+
+  [[nodiscard]] Findings ask(Survey::Errand errand) const {
+    Findings findings;
+    std::atomic<bool> finished = false;
+    // It must stop first, and outlive the survey's links.
+    struct Running {
+      ~Running() { loop->stop(); }
+      std::unique_ptr<Executor> loop;
+      std::optional<Survey> survey;
+    } running{fleet_.scheduler.make_executor("fleet", 1)};
+    running.survey.emplace(fleet_.environment, fleet_.network, *running.loop, std::move(errand),
+                           [&](Findings found) {
+                             findings = std::move(found);
+                             finished = true;
+                           });
+    fleet_.wait_until([&] { return finished.load(); });
+    return findings;
+  }
+
+  // Briefly, and only those that have answered.
+  [[nodiscard]] Findings ask_again(std::optional<Position> jump = {}) const {
+    Survey::Errand errand{.plan = plan_,
+                          .jump = std::move(jump),
+                          .patience = std::min(fleet_.patience, 2 * Survey::kTimeToCall)};
+    errand.plan.known.list = findings_.list;
+    errand.plan.revoked = findings_.revoked;
+    for (const SurveyedNode& node : findings_.nodes) {
+      if (node.id != 0 || !node.address.empty()) errand.sought.insert(node);
+    }
+    return ask(std::move(errand));
+  }
+
+  void fetch(const std::vector<SurveyedNode>& sources) const {
+    FollowerNodeOptions follower{node_};
+    follower.token = key_.own_token().text();
+    if (is_member()) group::MemberFiles::note_copying(disk_, node_.directory);
+    // It fetches as a follower, and a primary that is refused after all must keep its own witness.
+    const bool was_primary = plan_.fetching == Fetching::kOwnHistory;
+    if (was_primary)
+      follower.state_directory /= fmt::format("restoring-{:x}", fleet_.environment.random.next());
+    if (const auto& best = sources.back().position;
+        !plan_.last_kept().none() && best && best->includes(plan_.last_kept()))
+      sign_directory(fleet_.environment, replica_, key_);
+
+    std::atomic<bool> finished = false;
+    auto node =
+        catch_up_from_peers(fleet_.environment, fleet_.scheduler, fleet_.network, follower,
+                            {sources, plan_.known.listen, std::max(fleet_.patience, Survey::kTimeToCall)},
+                            [&] { finished = true; });
+    fleet_.wait_until([&] {
+      if (options_.fetched) options_.fetched(fleet_.network.wire_bytes().received);
+      return finished.load();
+    });
+    const bool full = node->status(false).state == NodeState::kNoSpace;
+    node.reset();
+    if (was_primary) {
+      for (const std::string& name : disk_.list(follower.state_directory))
+        disk_.remove(follower.state_directory / name);
+      disk_.remove(follower.state_directory);
+    }
+    // Only a promotion has a word for abandoning what it could fetch.
+    if (full && (was_primary || !options_.abandon)) {
+      fail(Code::kNoSpace,
+           "{} has no room to catch up with the fleet, so no commit was abandoned. Free some, and try again",
+           node_.directory.string());
+    }
+  }
+
+  // The new primary must know of the followers that joined after this node last heard.
+  void keep_list() const {
+    KnownFleet known = read_known_fleet(disk_, node_.directory);
+    if (std::exchange(known.list, findings_.list) != findings_.list)
+      write_known_fleet(disk_, node_.directory, known);
+  }
+
+  [[nodiscard]] Succeeded result(const Restored& restored) const {
+    return {restored, plan_.kept.version != began_at_, objection(plan_, findings_),
+            findings_.names_of_unheard()};
+  }
+
+  [[nodiscard]] bool is_member() const { return disk_.exists(node_.directory / kMemberFile); }
+
+  const FleetAccess& fleet_;
+  const NodeOptions& node_;
+  const PrimaryKey& key_;
+  const SuccessionOptions& options_;
+  Disk& disk_ = fleet_.environment.disk;
+  const ReplicaOptions replica_ = replica_options(node_);
+  JumpPlan plan_;
+  Version began_at_ = 0;
+  Findings findings_;
+};
 
 }  // namespace
 
-Findings survey_fleet(const FleetAccess& fleet, const JumpPlan& plan, std::vector<std::string> peers) {
-  Findings findings;
-  std::atomic<bool> finished = false;
-  run_on_a_loop<Survey>(fleet, finished, FleetTuning(), plan, std::move(peers), fleet.patience,
-                        [&](Findings found) {
-                          findings = std::move(found);
-                          finished = true;
-                        });
-  return findings;
+Succeeded promote(const FleetAccess& fleet, const NodeOptions& node, const PrimaryKey& key,
+                  const SuccessionOptions& options) {
+  return Succession(fleet, node, key, options).promote();
 }
 
-Revocations check_restore(const FleetAccess& fleet, const JumpPlan& plan, std::vector<std::string> peers,
-                          bool force) {
-  const Findings findings = survey_fleet(fleet, plan, std::move(peers));
-  if (const auto error = objection(plan, findings); error && !force) throw Error(*error);
-  return findings.revoked;
-}
-
-std::string gather_for_survivor(const FleetAccess& fleet, FollowerNodeOptions node,
-                                const std::function<void(const TransferProgress&)>& progress,
-                                std::vector<std::string> peers) {
-  Disk& disk = fleet.environment.disk;
-  const ReplicaOptions member = replica_options(node);
-  auto survivor = group::inspect_survivor(fleet.environment, member);
-  if (!survivor) return {};
-  Findings findings = survey_fleet(fleet, survivor->plan, std::move(peers));
-  SavedRevocations(disk, member, survivor->plan.key).add(findings.revoked);
-  std::vector<Findings::Holder> holders = findings.hearsay;
-  for (const auto& [id, caller] : findings.callers) holders.push_back({caller.name, caller.held});
-  for (const auto& [address, peer] : findings.answered) holders.push_back({peer.name, peer.held});
-
-  const Kept kept = survivor->plan.kept;
-  std::erase_if(findings.answered, [&](const auto& each) {
-    const auto& position = each.second.position;
-    return !position || !survivor->lacks(position->point()) ||
-           position->lineage->latest_jump() != kept.lineage->latest_jump() ||
-           !position->includes(kept.lineage->point_at(kept.version));
-  });
-  if (!findings.answered.empty()) {
-    group::MemberFiles::note_copying(disk, node.directory);
-    // It catches up as a follower, which must not touch the member's witness.
-    node.state_directory /= fmt::format("restoring-{:x}", fleet.environment.random.next());
-    const auto full = catch_up(fleet, node, std::move(findings), progress);
-    for (const std::string& name : disk.list(node.state_directory)) disk.remove(node.state_directory / name);
-    disk.remove(node.state_directory);
-    if (full) throw Error(*full);
-    survivor = group::inspect_survivor(fleet.environment, member);
-    if (!survivor) return {};
-  }
-  std::erase_if(
-      holders, [&](const Findings::Holder& each) { return each.held.none() || !survivor->lacks(each.held); });
-  return holders_beyond(survivor->plan.kept, holders);
-}
-
-Prepared prepare_promotion(const FleetAccess& fleet, const FollowerNodeOptions& node,
-                           const PromotionOptions& options) {
-  const ReplicaOptions replica = replica_options(node);
-  const PublicKey key = Token::parse(node.token).database_key();
-  JumpPlan plan = plan_promotion(fleet.environment, replica, key);
-  Findings findings = survey_fleet(fleet, plan, options.peers);
-  const auto decide = [&](const JumpPlan& decided) {
-    auto error = objection(decided, findings);
-    if (error && !options.force) throw Error(*error);
-    return error;
-  };
-  if (const auto ahead = findings.ahead_of(plan.kept); !ahead.empty()) {
-    JumpPlan hoped = plan;
-    hoped.kept = Kept::all_of(ahead.back().second);
-    decide(hoped);
-    const auto full = catch_up(fleet, node, findings, options.progress);
-    // That can take long, and a peer may have failed.
-    plan.kept = plan_promotion(fleet.environment, replica, key).kept;
-    if (full && !options.force && !findings.ahead_of(plan.kept).empty()) throw Error(*full);
-    findings = survey_fleet(fleet, plan, options.peers);
-  }
-  auto overruled = decide(plan);
-  remember(fleet.environment.disk, replica, plan, findings);
-  return {plan.kept.version, std::move(overruled), std::move(findings)};
-}
-
-Restored complete_promotion(const FleetAccess& fleet, const ReplicaOptions& options, const PrimaryKey& key,
-                            const Prepared& prepared) {
-  Promoted promoted = promote_directory(fleet.environment, options, key);
-  Announcement::Outcome outcome;
-  std::atomic<bool> finished = false;
-  const KnownFleet known = read_known_fleet(fleet.environment.disk, options.directory);
-  run_on_a_loop<Announcement>(fleet, finished, promoted.jump, known, prepared.findings, fleet.patience,
-                              [&](Announcement::Outcome reached) {
-                                outcome = std::move(reached);
-                                finished = true;
-                              });
-  // All but its own jump.
-  Kept kept = Kept::all_of(promoted.jump);
-  kept.followed = promoted.from;
-  const bool must_tell_all = prepared.findings.list.synchronous && !prepared.overruled;
-  if (must_tell_all && !outcome.missed.empty()) {
-    ask_relays_who_was_told(fleet,
-                            {.key = key.public_key(),
-                             .kept = kept,
-                             .known = known,
-                             .revoked = prepared.findings.revoked,
-                             .jump = promoted.jump},
-                            outcome);
-  }
-  if (const std::string fed = holders_beyond(kept, outcome.told); !fed.empty() && !prepared.overruled) {
-    fail(Code::kConflict,
-         "{} was promoted at version {}, but the old primary has run again meanwhile, and {}. Stop it, and "
-         "promote "
-         "that follower with --force to keep those commits; or start this node to abandon them",
-         options.directory.string(), promoted.from, fed);
-  }
-  const size_t untold = outcome.untold + (must_tell_all ? outcome.missed.size() : 0);
-  if (untold == 0) return promoted;
-  if (must_tell_all) {
-    fail(Code::kConflict,
-         "{} was promoted at version {}, but {} followers that had answered could not be told, and may still "
-         "confirm commits for the old primary. Start them and promote again; or make sure that the old "
-         "primary is stopped for good, and start this node",
-         options.directory.string(), promoted.from, untold);
-  }
-  spdlog::warn("{} nodes that had answered could not be told of the promotion, so start this one soon",
-               untold);
-  return promoted;
+Succeeded restore_primary(const FleetAccess& fleet, const NodeOptions& node, const PrimaryKey& key,
+                          const SuccessionOptions& options) {
+  return Succession(fleet, node, key, options).restore();
 }
 
 }  // namespace tidemark

@@ -1,11 +1,9 @@
-// The fleet's part in a promotion and in a primary's restore. Each inspects the directory and asks the fleet,
-// then decides, and only then changes anything.
+// `promote` and `restore`. For a primary they share one procedure: ask whoever can be reached or calls, fetch
+// from the best, and let what was shown forbid. Only the operator permits.
 #pragma once
 
-#include "fleet/uplink/findings.h"
 #include "node/open.h"
 #include "replica/offline/offline.h"
-#include "status/node_status.h"
 
 namespace tidemark {
 
@@ -13,46 +11,38 @@ namespace tidemark {
 struct FleetAccess {
   Environment environment;
   Scheduler& scheduler;
-  Network& network;
+  Network& network;  // with the primary's own token, or a caller would send it nothing
   Duration patience{};
   // Returns once the condition holds, which the scheduler's tasks bring about.
   std::function<void(const std::function<bool()>& condition)> wait_until;
 };
 
-// Asks the nodes that the plan knows of, and the `peers` that an operator names by fleet address.
-Findings survey_fleet(const FleetAccess& fleet, const JumpPlan& plan, std::vector<std::string> peers = {});
-
-// Returns the revocations that the fleet knows of. Unless `force`, it throws Error(kConflict), in words, if
-// the restore may abandon commits.
-Revocations check_restore(const FleetAccess& fleet, const JumpPlan& plan, std::vector<std::string> peers = {},
-                          bool force = false);
-
-// Before a member's restore: brings its store up to the most advanced follower that has commits which it
-// lacks. It stays a member. Returns, in words, the followers whose commits could not be fetched.
-std::string gather_for_survivor(const FleetAccess& fleet, FollowerNodeOptions node,
-                                const std::function<void(const TransferProgress&)>& progress = {},
-                                std::vector<std::string> peers = {});
-
-struct PromotionOptions {
-  std::vector<std::string> peers;
-  bool force = false;
-  std::function<void(const TransferProgress&)> progress;
+struct SuccessionOptions {
+  std::vector<std::string> peers;  // fleet addresses, besides those that the directory knows of
+  std::string listen;              // where followers call, if not where the node last listened
+  bool abandon = false;            // go on whatever is shown
+  std::function<void(uint64_t bytes)> fetched;
+  // For a restore.
+  std::optional<Path> backup;
+  bool accept_damage = false;
+  RestoreProgress verified;
 };
 
-struct Prepared {
-  Version reached = 0;
-  std::optional<Error> overruled;  // by `force`
-  Findings findings;
+struct Succeeded : Restored {
+  bool fetched = false;
+  std::string overruled;  // in words, what it abandoned
+  std::string unheard;    // the names of the followers that did not answer
 };
 
-// Brings a stopped node's directory up to the most advanced node, for complete_promotion().
-// Throws Error(kConflict), in words, if later commits may be held elsewhere.
-Prepared prepare_promotion(const FleetAccess& fleet, const FollowerNodeOptions& node,
-                           const PromotionOptions& options);
+// Unless told to abandon, both throw Error(kConflict), in words, while a primary answers or a version is
+// shown that cannot be fetched. The directory then keeps its role, and any versions that were fetched.
 
-// Makes the directory the primary's, and leaves the jump with the nodes that were found. Throws
-// Error(kConflict) after all that, unless overruled, if an old primary has fed one of them meanwhile.
-Restored complete_promotion(const FleetAccess& fleet, const ReplicaOptions& options, const PrimaryKey& key,
-                            const Prepared& prepared);
+// Also leaves the jump with the nodes that answered, so that each fences the old primary on meeting it.
+Succeeded promote(const FleetAccess& fleet, const NodeOptions& node, const PrimaryKey& key,
+                  const SuccessionOptions& options);
+
+// For a directory with the key. It jumps only if told to abandon, which also takes a member out of its group.
+Succeeded restore_primary(const FleetAccess& fleet, const NodeOptions& node, const PrimaryKey& key,
+                          const SuccessionOptions& options);
 
 }  // namespace tidemark

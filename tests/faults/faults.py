@@ -155,7 +155,7 @@ def promote(node, *args):
     import rig
 
     node.stop()
-    return node.tool("promote", "--key-file", f"{rig.TMP}/primary.key", "--patience", "3s", *args)
+    return node.tool("promote", "--key-file", f"{rig.TMP}/primary.key", "--force", "--patience", "3s", *args)
 
 
 def start_group(nodes, *args, links=()):

@@ -102,20 +102,21 @@ void Fleet::stop_gracefully(Host& host) {
 FleetAccess Fleet::access_from(Host& host, Duration patience) {
   stop(host);
   host.process = std::make_unique<SimProcess>(world.scheduler);
-  host.network = network.attach(host.name, key->issue("command", world.random));
+  host.network = network.attach(host.name, key->own_token());
   return {host.environment, *host.process, *host.network, patience,
           [this](const auto& condition) { ASSERT_TRUE(within(1h, condition)); }};
 }
 
-std::expected<Version, Error> Fleet::prepare(Host& heir, std::vector<std::string> peers, Duration patience) {
-  std::expected<Version, Error> reached;
+Fleet::Tried Fleet::attempt(decltype(promote)& command, Host& host, const SuccessionOptions& options,
+                            Duration patience) {
+  Tried tried;
   try {
-    reached = prepare_promotion(access_from(heir, patience), heir.options, {std::move(peers)}).reached;
+    tried = {command(access_from(host, patience), host.options, *key, options)};
   } catch (const Error& error) {
-    reached = std::unexpected(error);
+    tried.refusal = error.what();
   }
-  stop(heir);
-  return reached;
+  stop(host);
+  return tried;
 }
 
 Commit Fleet::scatter(unsigned keys, unsigned among) {

@@ -51,9 +51,12 @@ class Fleet : public testing::Test {
 
   // For a command on a stopped host.
   FleetAccess access_from(Host& host, Duration patience = 10s);
-  // Stops it, and does what `promote` does before it changes the role. Returns the version reached.
-  std::expected<Version, Error> prepare(Host& heir, std::vector<std::string> peers = {},
-                                        Duration patience = 10s);
+  struct Tried : Succeeded {
+    std::string refusal;
+  };
+  // Stops it, and runs promote() or restore_primary().
+  Tried attempt(decltype(promote)& command, Host& host, const SuccessionOptions& options = {},
+                Duration patience = 10s);
   // As on SIGTERM.
   void stop_gracefully(Host& host);
 

@@ -22,10 +22,7 @@ class SplitBrain : public Fleet {
   }
   // As the command does, whatever the fleet says. It is not started.
   void promote_by_force(Host& heir) {
-    const FleetAccess fleet = access_from(heir);
-    complete_promotion(fleet, {"/db", "/state"}, *key,
-                       prepare_promotion(fleet, heir.options, {.force = true}));
-    stop(heir);
+    ASSERT_EQ(attempt(tidemark::promote, heir, {.abandon = true}).refusal, "");
   }
   // Starts it with a client that commits at once. Returns that commit's error.
   std::optional<Code> restart_old_primary() {

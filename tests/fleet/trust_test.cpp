@@ -227,17 +227,16 @@ TEST_F(Chain, APromotionFirstCatchesUpFromTheMostAdvancedPeer) {
   ASSERT_TRUE(in_step(relay));
   lose_power(first);
 
-  const auto catch_up = [&] { return prepare(heir, {behind.address(), "primary:7", relay.address()}, 2s); };
+  const auto catch_up = [&] {
+    return attempt(promote, heir, {{behind.address(), "primary:7", relay.address()}}, 2s);
+  };
   tamper<Piece>([](const std::string& from, const auto&, Piece& piece) {
     if (from == "relay") piece.bytes = "junk";
   });
-  EXPECT_FALSE(catch_up()) << "it must not settle for the peer that is behind";
+  EXPECT_NE(catch_up().refusal, "") << "it must not settle for the peer that is behind";
   network.set_tamper(nullptr);
   const auto reached = catch_up();
-  ASSERT_TRUE(reached) << reached.error().what();
-  EXPECT_EQ(*reached, last);
-  stop(heir);
-  promote_directory(heir.environment, offline(heir), *key);
+  ASSERT_EQ(reached.from, last) << reached.refusal;
   start_primary(heir);
   for (Host* host : {&relay, &behind}) {
     stop(*host);
@@ -265,9 +264,8 @@ class LeafAhead : public Chain {
     stop(ship);
   }
   void expect_promotion_refused() {
-    const auto reached = prepare(heir, {relay.address()}, 2s);
-    ASSERT_FALSE(reached);
-    EXPECT_THAT(reached.error().what(), testing::HasSubstr("follower \"ship\" has version"));
+    const auto reached = attempt(promote, heir, {{relay.address()}}, 2s);
+    EXPECT_THAT(reached.refusal, testing::HasSubstr("follower \"ship\" has version"));
   }
 
   Host& heir = add("heir");
@@ -315,8 +313,8 @@ TEST_F(HalfFed, AFollowerTakesWhatARelayHas) {
 }
 
 TEST_F(HalfFed, APromotionTakesWhatAPeerHas) {
-  const auto reached = prepare(heir, {relay.address()}, 2s);
-  EXPECT_EQ(reached.value_or(0), relay.version());
+  const auto reached = attempt(promote, heir, {{relay.address()}}, 2s);
+  EXPECT_EQ(reached.from, relay.version());
 }
 
 TEST_F(Chain, ARevocationCutsALinkAtARelayAndHoldsThereWithoutThePrimary) {

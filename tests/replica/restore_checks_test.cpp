@@ -34,7 +34,7 @@ TEST_F(Restore, OneThatIsRefusedLeavesATailThatLooksTorn) {
     if (const size_t at = content.find("the mark"); at != std::string::npos) head.disk.ruin(path, at);
   }
   const auto before = files();
-  const RestoreChecks refuse{.approve = [&](const JumpPlan& plan) {
+  const RestoreChecks refuse{.approve = [&](const JumpPlan& plan) -> Approval {
     EXPECT_EQ(plan.kept.version, lost);
     fail(Code::kConflict, "a follower has more");
   }};

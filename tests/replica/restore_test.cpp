@@ -171,23 +171,32 @@ TEST_F(Restore, AnInterruptedOneNeverServesOldDataAndCanBeRepeated) {
   }
 }
 
-TEST_F(Restore, AJumpIsRefusedIfTheClockIsBehindAKnownVersion) {
-  restore_primary();
-  head.stop();
-  world.clock.jump(-1h);
-  EXPECT_EQ(code_thrown_by([&] { restore(head, file); }), Code::kInvalid);
-  start_primary(head);
-  EXPECT_EQ(head.data(), ship_a.data());
+TEST_F(Restore, AJumpPassesEveryKnownVersionWhateverTheClock) {
+  Version known = lost;
+  // Ahead, right, a little behind, in 1970, beyond every version, and right.
+  for (const auto error : {24h * 365, 0h, -1h, -500'000h, 24h * 365 * 230, 0h}) {
+    head.stop();
+    world.clock.jump(error);
+    const Restored restored = restore(head, file);
+    EXPECT_GT(restored.version, known + 1'000'000'000);
+    EXPECT_LT(std::max(restored.version, restored.restore_id), kVersionLimit / 8 * 5);
+    start_primary(head);
+    EXPECT_NEAR(head.shown().commit_time_ms, world.clock.unix_micros() / 1000, 60'000);
+    world.clock.jump(-error);
+    known = commit(head, put("after", "the jump")).version;
+    EXPECT_EQ(ship(head, ship_a), Verdict::kApplied);
+  }
 }
 
-TEST_F(Restore, AJumpIsRefusedIfTheClockIsBehindAVersionThatARestoreGaveUp) {
+TEST_F(Restore, AJumpPassesAVersionThatARestoreGaveUp) {
   restore_primary();
   ship(head, ship_a);
+  const Version given_up = ship_a.shown().version;
   ship_a.stop();
   restore(ship_a, file);
   start_follower(ship_a);
   world.clock.jump(-1h);
-  EXPECT_EQ(code_thrown_by([&] { promote(ship_a); }), Code::kInvalid);
+  EXPECT_GT(promote(ship_a).version, given_up);
 }
 
 TEST_F(Restore, APromotionFencesTheOldPrimaryWhichCanThenFollow) {
@@ -273,7 +282,7 @@ TEST_F(Restore, AWipedFollowerPlansToKeepNothing) {
   replace_file(ship_a.disk, ship_a.options.directory / kKeyFile, key->text());
   const JumpPlan plan = plan_promotion(ship_a.environment, ship_a.options, key->public_key());
   EXPECT_EQ(plan.kept.version, 0);
-  EXPECT_TRUE(plan.in_doubt);
+  EXPECT_TRUE(plan.loses(plan.had.back())) << "what its witness knows of";
 }
 
 TEST_F(Restore, ACopyOfAStoppedPrimaryFollowsByDelta) {

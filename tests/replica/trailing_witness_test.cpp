@@ -36,13 +36,6 @@ class TrailingWitness : public Restore {
       if (added != is.end()) machine.disk.ruin(path, added - is.begin() + 40);
     }
   }
-
-  void expect_refusal_with_a_slow_clock(const std::function<void()>& command) {
-    const std::chrono::microseconds now(world.clock.unix_micros());
-    world.clock.jump(-now);
-    EXPECT_EQ(code_thrown_by(command), Code::kInvalid);
-    world.clock.jump(now);
-  }
 };
 
 TEST_F(TrailingWitness, APromotionThatCutsTheLogIsARestore) {
@@ -52,9 +45,13 @@ TEST_F(TrailingWitness, APromotionThatCutsTheLogIsARestore) {
   EXPECT_NE(promoted.restore_id, ship_b.first_restore_id);
 }
 
-TEST_F(TrailingWitness, ARefusedPromotionThatCutsTheLogLeavesAFollowerLoading) {
+TEST_F(TrailingWitness, AFailedPromotionThatCutsTheLogLeavesAFollowerLoading) {
   damage_the_log_of(ship_b);
-  expect_refusal_with_a_slow_clock([&] { promote_directory(ship_b.environment, ship_b.options, *key); });
+  ship_b.disk.set_fault_hook([](const DiskOperation& operation) {
+    return operation.path.contains(kKeyFile) ? DiskFault::kFull : DiskFault::kNone;
+  });
+  EXPECT_EQ(code_thrown_by([&] { promote_directory(ship_b.environment, ship_b.options, *key); }),
+            Code::kNoSpace);
   start_follower(ship_b);
   world.scheduler.run_for(5s);
   EXPECT_EQ(ship_b.refusal(), Code::kLoading);
@@ -62,7 +59,7 @@ TEST_F(TrailingWitness, ARefusedPromotionThatCutsTheLogLeavesAFollowerLoading) {
 
 TEST_F(TrailingWitness, ARefusedRestoreThatCutsTheLogLeavesAPrimaryFenced) {
   damage_the_log_of(head);
-  expect_refusal_with_a_slow_clock([&] { restore(head); });
+  plan_restore(head.environment, head.options, /*abandon=*/false);
   start_primary(head);
   EXPECT_EQ(head.refusal(), Code::kFenced);
 

@@ -6,13 +6,12 @@
 #include "cli/shell/files.h"
 #include "cli/shell/progress.h"
 #include "cli/shell/text.h"
-#include "group/leave.h"
+#include "io/address.h"
 #include "library/local_store.h"
 #include "net/tls_network.h"
 #include "node/succession.h"
 #include "replica/offline/backup_file.h"
-#include "replica/saved_revocations.h"
-#include "status/node_status.h"
+#include "replica/token_hold.h"
 
 namespace tidemark::cli {
 namespace {
@@ -23,55 +22,35 @@ auto reporting_to(Progress& progress) {
   };
 }
 
-auto reporting_transfer_to(Progress& progress) {
-  return [&progress](const TransferProgress& transfer) {
-    progress.update(transfer.bytes_done, transfer.permille / 1000.0);
-  };
-}
-
-Token passing_token(const PrimaryKey& key, std::string_view purpose) {
-  Random& random = system_environment().random;
-  return key.issue(fmt::format("{}-{:x}", purpose, random.next()), random);
-}
-
-FleetAccess access_by(Network& network, Duration patience) {
-  return {system_environment(), system_scheduler(), network, patience, [](const auto& condition) {
-            while (!condition()) std::this_thread::sleep_for(std::chrono::milliseconds(10));
-          }};
-}
-
-Prepared prepare(const PromoteCommand& command, const FleetAccess& fleet, const Token& token) try {
-  FollowerNodeOptions node;
+// Runs promote() or restore_primary(), and says what it found. `advice` follows a refusal.
+Succeeded succeed(decltype(promote)& procedure, const SuccessionCommand& command, const PrimaryKey& key,
+                  SuccessionOptions options, std::string_view advice) {
+  if (!command.fleet_listen.empty()) options.listen = Address::parse(command.fleet_listen).text();
+  options.peers = command.peers;
+  NodeOptions node;
   place_node(node, command.local);
-  node.token = token.text();
-  Progress progress("Catching up");
-  return prepare_promotion(fleet, node, {command.peers, command.force, reporting_transfer_to(progress)});
-} catch (const Error& error) {
-  if (error.code() != Code::kConflict) throw;
-  fail(Code::kConflict,
-       "{}. Nothing was promoted. With the primary stopped, start those followers with --fleet-listen and "
-       "try again, naming in --peers any that have moved; or give --force to abandon those commits",
-       error.what());
-}
-
-void approve_restore(const RestoreCommand& command, const JumpPlan& plan) {
-  const PrimaryKey key = read_primary_key(system_environment().disk, command.local.directory / kKeyFile);
-  const auto network = make_tls_network(passing_token(key, "restore"));
-  SavedRevocations(system_environment().disk, replica_options(command.local), plan.key)
-      .add(check_restore(access_by(*network, command.patience), plan, command.peers, command.force));
-}
-
-void gather_from_followers(const RestoreCommand& command) {
-  const PrimaryKey key = read_primary_key(system_environment().disk, command.local.directory / kKeyFile);
-  const Token token = passing_token(key, "restore");
-  const auto network = make_tls_network(token);
-  FollowerNodeOptions node;
-  place_node(node, command.local);
-  node.token = token.text();
-  Progress progress("Catching up");
-  const std::string left = gather_for_survivor(access_by(*network, command.patience), node,
-                                               reporting_transfer_to(progress), command.peers);
-  if (!left.empty()) fmt::print("Going on, although {}.\n", without_controls(left));
+  const auto network = make_tls_network(key.own_token());
+  const FleetAccess fleet{system_environment(), system_scheduler(), *network, command.patience,
+                          [](const auto& condition) {
+                            while (!condition()) std::this_thread::sleep_for(std::chrono::milliseconds(10));
+                          }};
+  Succeeded done;
+  try {
+    Progress verifying("Restoring");
+    Progress fetching("Catching up");
+    options.verified = reporting_to(verifying);
+    options.fetched = [&](uint64_t bytes) { fetching.update(bytes, std::nullopt); };
+    done = procedure(fleet, node, key, options);
+  } catch (const Error& error) {
+    if (error.code() != Code::kConflict) throw;
+    fail(error.code(), "{}. {}", error.what(), advice);
+  }
+  if (done.fetched) fmt::print("Caught up with the fleet, to version {}.\n", done.from);
+  if (!done.overruled.empty()) fmt::print("Going on, although {}.\n", without_controls(done.overruled));
+  if (!done.unheard.empty())
+    fmt::print("There is no word of {}, which may have later commits.\n", without_controls(done.unheard));
+  if (done.holds_tokens) fmt::print("For now {}.\n", kTokenHoldReason);
+  return done;
 }
 
 DirectoryReport verify(const Local& local) {
@@ -83,29 +62,31 @@ DirectoryReport verify(const Local& local) {
       .verify(environment, temp_directory_or_default({}));
 }
 
-Restored restore(const RestoreCommand& command) try {
-  const Environment environment = system_environment();
-  Progress progress("Restoring");
-  RestoreChecks checks{.accept_damaged_pages = command.accept_damage};
-  checks.approve = [&](const JumpPlan& plan) { approve_restore(command, plan); };
-  const auto backup = command.from.empty() ? std::nullopt : std::optional(command.from);
-  const ReplicaOptions options = replica_options(command.local);
-  if (!command.force || !environment.disk.exists(options.directory / kMemberFile))
-    return restore_directory(environment, options, backup, reporting_to(progress), checks);
-  if (!backup) {
-    gather_from_followers(command);
-    checks.approve = nullptr;  // the fleet has just been asked
+void say_restored(const Path& directory, const Restored& restored) {
+  fmt::print("Restored {} to version {}, with restore id {}.\n", directory.string(), restored.from,
+             restored.restore_id);
+}
+
+void restore_as_primary(const RestoreCommand& command, const std::optional<Path>& backup) {
+  Disk& disk = system_environment().disk;
+  const Path& directory = command.local.directory;
+  const bool was_member = disk.exists(directory / kMemberFile);
+  const Succeeded done =
+      succeed(restore_primary, command, read_primary_key(disk, directory / kKeyFile),
+              {.abandon = command.force, .backup = backup, .accept_damage = command.accept_damage},
+              "Nothing was restored. To keep those commits, start the primary that has them or promote a "
+              "follower; to abandon them, give --force");
+  say_restored(directory, done);
+  if (was_member)
+    fmt::print("It has left its group. Never start the other members on their old directories.\n");
+  if (command.force) {
+    return fmt::print(
+        "It is the primary, and goes on from version {}. Commits after version {} are abandoned.\n",
+        done.version, done.from);
   }
-  const Restored restored =
-      group::restore_member(environment, options, backup, reporting_to(progress), checks);
-  fmt::print("It has left its group. Never start the other members on their old directories.\n");
-  return restored;
-} catch (const Error& error) {
-  if (error.code() != Code::kConflict) throw;
-  fail(error.code(),
-       "{}. Nothing was restored. Start any follower of which there is no word, and try again. To keep later "
-       "commits, start the primary or promote a follower; to abandon them, give --force",
-       error.what());
+  fmt::print(
+      "It is the primary. You vouch that this copy is the newest, and that no other will run. Nothing is "
+      "abandoned: a follower that turns up with later commits keeps them, and fences this primary.\n");
 }
 
 void restore_for_library(const RestoreCommand& command) {
@@ -161,18 +142,26 @@ void run_restore(const RestoreCommand& command) {
   create_files_as_owner(command.local);
   if (command.from.empty() && is_library_directory(system_environment().disk, command.local.directory))
     return restore_for_library(command);
-  const Restored restored = restore(command);
-  fmt::print("Restored {} to version {}, with restore id {}.\n", command.local.directory.string(),
-             restored.from, restored.restore_id);
-  if (restored.primary) {
-    fmt::print("It is the primary, and goes on from version {}. Commits after version {} are abandoned.\n",
-               restored.version, restored.from);
-  } else {
-    fmt::print("Start it with 'tidemark follower'. It serves at once, and catches up when it has a link.\n");
-  }
+  const Environment environment = system_environment();
+  const auto backup = command.from.empty() ? std::nullopt : std::optional(command.from);
+  const auto has = [&](std::string_view file) {
+    return environment.disk.exists(command.local.directory / file);
+  };
+  if (has(kKeyFile) || (command.force && has(kMemberFile))) return restore_as_primary(command, backup);
+  const Restored restored = [&] {
+    Progress progress("Restoring");
+    return restore_directory(environment, replica_options(command.local), backup, reporting_to(progress));
+  }();
+  say_restored(command.local.directory, restored);
+  fmt::print("Start it with 'tidemark follower'. It serves at once, and catches up when it has a link.\n");
 }
 
 void run_promote(const PromoteCommand& command) {
+  if (!command.force) {
+    fail(Code::kConflict,
+         "a promotion may lose acknowledged commits, so it needs --force. Nothing was promoted. To replace a "
+         "primary and lose nothing, run a pair, and use 'tidemark takeover' or 'tidemark switchover'");
+  }
   create_files_as_owner(command.local);
   const Environment environment = system_environment();
   const PrimaryKey key = read_primary_key(environment.disk, command.key_file);
@@ -180,19 +169,14 @@ void run_promote(const PromoteCommand& command) {
     fail(Code::kInvalid, "{} holds no database: name a follower's directory",
          command.local.directory.string());
   }
-  const Token token = passing_token(key, "promotion");
-  const auto network = make_tls_network(token);
-  const FleetAccess fleet = access_by(*network, command.patience);
-  const Prepared prepared = prepare(command, fleet, token);
-  if (prepared.overruled) {
-    fmt::print("Going on, although {}.\n", without_controls(prepared.overruled->what()));
-  } else {
-    fmt::print("Caught up with the peers at version {}.\n", prepared.reached);
-  }
-  const Restored promoted = complete_promotion(fleet, replica_options(command.local), key, prepared);
+  const Succeeded promoted = succeed(
+      promote, command, key, {.abandon = command.abandon},
+      "Nothing was promoted. Stop any primary, and promote the node that has those commits or name it "
+      "in --peers; or give --abandon to go on without them");
   fmt::print(
-      "Promoted {} at version {}. It goes on from version {}; later commits of the old primary are "
-      "abandoned.\n"
+      "Promoted {} at version {}. It goes on from version {}. Acknowledged commits may be lost: any later "
+      "ones "
+      "of the old primary are abandoned.\n"
       "Start it with 'tidemark primary', on a fleet address that the followers have in --primary.\n",
       command.local.directory.string(), promoted.from, promoted.version);
 }

@@ -1,6 +1,27 @@
 #include "fleet/uplink/call.h"
 
 namespace tidemark {
+namespace {
+
+LinkEvents events_of(const std::weak_ptr<Call>& weak) {
+  return {.received =
+              [weak](const Message& message) {
+                const CallPtr self = weak.lock();
+                try {
+                  Frame frame = decode_frame(*message);
+                  self->owner->received(*self, frame, message);
+                } catch (const Error& error) {
+                  self->owner->closed(*self, error);
+                }
+              },
+          .closed =
+              [weak](const Error& error) {
+                const CallPtr self = weak.lock();
+                self->owner->closed(*self, error);
+              }};
+}
+
+}  // namespace
 
 CallPtr Call::dial(Network& network, Executor& loop, Clock& clock, std::string address, Approach approach,
                    Owner& owner) {
@@ -10,30 +31,21 @@ CallPtr Call::dial(Network& network, Executor& loop, Clock& clock, std::string a
   call->address = std::move(address);
   call->approach = approach;
   call->dialled = clock.now();
-  const std::weak_ptr<Call> weak = call;
-  call->link->start({
-      .opened =
-          [&clock, weak] {
-            const CallPtr self = weak.lock();
-            self->round_trip = (clock.now() - self->dialled) / 2;  // one for TCP and one for TLS
-            self->owner->opened(*self);
-          },
-      .received =
-          [weak](const Message& message) {
-            const CallPtr self = weak.lock();
-            try {
-              Frame frame = decode_frame(*message);
-              self->owner->received(*self, frame, message);
-            } catch (const Error& error) {
-              self->owner->closed(*self, error);
-            }
-          },
-      .closed =
-          [weak](const Error& error) {
-            const CallPtr self = weak.lock();
-            self->owner->closed(*self, error);
-          },
-  });
+  LinkEvents events = events_of(call);
+  events.opened = [&clock, weak = std::weak_ptr(call)] {
+    const CallPtr self = weak.lock();
+    self->round_trip = (clock.now() - self->dialled) / 2;  // one for TCP and one for TLS
+    self->owner->opened(*self);
+  };
+  call->link->start(std::move(events));
+  return call;
+}
+
+CallPtr Call::answer(std::unique_ptr<Link> link, Owner& owner) {
+  auto call = std::make_shared<Call>();
+  call->owner = &owner;
+  call->link = std::move(link);
+  call->link->start(events_of(call));
   return call;
 }
 

@@ -24,6 +24,8 @@ struct Call {
     return dial(context.network, context.loop, context.environment.clock, std::move(address), approach,
                 owner);
   }
+  // Of a link that was accepted. It has no address.
+  static std::shared_ptr<Call> answer(std::unique_ptr<Link> link, Owner& owner);
   void send(const Frame& frame) const { send_unless_stalled(*link, encode_frame(frame)); }
 
   Owner* owner = nullptr;

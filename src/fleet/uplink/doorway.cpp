@@ -2,39 +2,32 @@
 
 #include <spdlog/spdlog.h>
 
-#include "io/address.h"
-
 namespace tidemark {
 
 Doorway::Doorway(Network& network, Executor& loop, const std::string& address, Greeted greeted)
     : greeted_(std::move(greeted)) {
   if (address.empty()) return;
   try {
-    listener_ =
-        network.listen(address, loop, [this](std::unique_ptr<Link> link) { accept(std::move(link)); });
+    listener_ = network.listen(address, loop, [this](std::unique_ptr<Link> link) {
+      silent_.push_back(Call::answer(std::move(link), *this));
+    });
   } catch (const Error& error) {
-    spdlog::warn("followers cannot call at {}: {}", address, error.what());
+    spdlog::warn("followers cannot call at {}, so give --fleet-listen: {}", address, error.what());
   }
 }
 
-void Doorway::accept(std::unique_ptr<Link> link) {
-  const uint64_t serial = next_serial_++;
-  (links_[serial] = std::move(link))
-      ->start({.received = [this, serial](const Message& message) { receive(serial, message); },
-               .closed = [this, serial](const Error&) { links_.erase(serial); }});
+void Doorway::turn_away(const Call& call, std::optional<Position> jump) {
+  call.send(Refusal{Code::kLoading, "that node is being promoted or restored", std::move(jump)});
 }
 
-void Doorway::receive(uint64_t serial, const Message& message) {
-  const std::unique_ptr<Link> link = std::move(links_.extract(serial).mapped());
-  try {
-    Frame frame = decode_frame(*message);
-    auto* hello = std::get_if<Hello>(&frame);
-    if (hello == nullptr) return;
-    hello->follower.row.relay = dialable(hello->follower.row.relay, link->peer_address());
-    link->send(encode_frame(greeted_(link->peer(), *hello)));
-  } catch (const Error& error) {
-    spdlog::warn("closed the fleet link from {}: {}", link->peer_address(), error.what());
-  }
+void Doorway::received(Call& call, Frame& frame, const Message& /*message*/) {
+  const CallPtr kept = *std::ranges::find(silent_, &call, &CallPtr::get);
+  std::erase(silent_, kept);
+  if (const auto* hello = std::get_if<Hello>(&frame)) greeted_(kept, *hello);
+}
+
+void Doorway::closed(Call& call, const Error& /*error*/) {
+  std::erase_if(silent_, [&](const CallPtr& each) { return each.get() == &call; });
 }
 
 }  // namespace tidemark

@@ -2,29 +2,28 @@
 // lost their source keep calling there, and those without an address can be reached in no other way.
 #pragma once
 
-#include <map>
-
-#include "fleet/frames.h"
+#include "fleet/uplink/call.h"
 
 namespace tidemark {
 
-class Doorway {
+class Doorway final : private Call::Owner {
  public:
-  // Its result ends the call. An Error that it throws does too.
-  using Greeted = std::function<Refusal(const Identity& caller, const Hello& hello)>;
+  // The call ends unless this keeps it, and becomes its owner. It may throw Error.
+  using Greeted = std::function<void(const CallPtr& call, const Hello& hello)>;
 
   // On `loop`. An empty address, or one that cannot be listened on, brings no calls.
   Doorway(Network& network, Executor& loop, const std::string& address, Greeted greeted);
 
   [[nodiscard]] bool open() const { return listener_ != nullptr; }
+  // It calls again in about a second.
+  static void turn_away(const Call& call, std::optional<Position> jump = {});
 
  private:
-  void accept(std::unique_ptr<Link> link);
-  void receive(uint64_t serial, const Message& message);
+  void received(Call& call, Frame& frame, const Message& message) override;
+  void closed(Call& call, const Error& error) override;
 
   const Greeted greeted_;
-  std::map<uint64_t, std::unique_ptr<Link>> links_;  // by serial
-  uint64_t next_serial_ = 0;
+  std::vector<CallPtr> silent_;  // until their hello
   std::unique_ptr<Listener> listener_;
 };
 

@@ -4,12 +4,16 @@
 
 #include <algorithm>
 
+#include "base/printable.h"
 #include "replica/stored_history.h"
 
 namespace tidemark {
 namespace {
 
 constexpr unsigned kMaxFailures = 3;
+constexpr unsigned kChunksInFlight = 4;
+// More than a caller's pings and reports come to.
+constexpr uint64_t kLeastBytesPerSecond = 512;
 
 bool is_ahead(const Position& peer, const std::optional<Position>& own) {
   const Relation relation = own ? relate(*own, peer) : Relation::kAncestor;
@@ -29,11 +33,10 @@ std::optional<Position> held_position(Follower& follower) {
 
 }  // namespace
 
-PeerCatchUp::PeerCatchUp(const FleetContext& context, Follower& follower, const Findings& findings,
-                         Duration patience, Task done)
+PeerCatchUp::PeerCatchUp(const FleetContext& context, Follower& follower, CatchUpOrder order, Task done)
     : context_(context),
       follower_(follower),
-      patience_(patience),
+      order_(std::move(order)),
       done_(std::move(done)),
       receiver_(context, follower,
                 {.acknowledge = [this](const Ack& ack) { call_->send(ack); },
@@ -43,11 +46,11 @@ PeerCatchUp::PeerCatchUp(const FleetContext& context, Follower& follower, const 
                        if (!welcomed_) return;
                        if (receiver_.failures_in_a_row() < kMaxFailures) return ask();
                        give_up(outcome.reason);
-                     }}) {
-  for (const auto& [address, node] : findings.answered) {
-    if (node.position) peers_.push_back({address, *node.position});
-  }
-  std::ranges::stable_sort(peers_, {}, [](const Peer& peer) { return peer.position.version(); });
+                     }}),
+      unpacker_(context, follower, [this](const Outcome& outcome, uint64_t /*mark*/) { applied(outcome); }) {
+  if (std::ranges::any_of(order_.sources, [](const SurveyedNode& each) { return each.address.empty(); }))
+    doorway_.emplace(context.network, context.loop, order_.listen,
+                     std::bind_front(&PeerCatchUp::greet, this));
   context.repeat(context.tuning.tick, [this] { tick(); });
 }
 
@@ -64,12 +67,13 @@ void PeerCatchUp::received(Call& /*call*/, Frame& frame, const Message& message)
         if constexpr (std::same_as<T, Refusal>) {
           fail(record.code, "{}", plain_text(record.reason));
         } else if constexpr (std::same_as<T, Welcome>) {
-          if (std::exchange(welcomed_, true)) return;
-          ask();
+          if (!std::exchange(welcomed_, true)) ask();
         } else if constexpr (requires { this->receiver_.take(record, message); }) {
           receiver_.take(record, message);
         } else if constexpr (requires { this->receiver_.take(record); }) {
           receiver_.take(record);
+        } else if constexpr (std::same_as<T, MendReply>) {
+          take(record);
         } else if constexpr (std::same_as<T, BodyLost>) {
           fail(Code::kIo, "it could not finish the transfer");
         }
@@ -77,50 +81,97 @@ void PeerCatchUp::received(Call& /*call*/, Frame& frame, const Message& message)
       frame);
 }
 
-void PeerCatchUp::closed(Call& /*call*/, const Error& error) { give_up(error.what()); }
-
-void PeerCatchUp::give_up(std::string_view why) {
-  spdlog::warn("cannot catch up from {}: {}", plain_text(peers_.back().address), why);
-  next_peer();
+void PeerCatchUp::ask() {
+  progressed_ = context_.now();
+  receiver_.prepare_ask([this, call = std::weak_ptr(call_)](Ask ask) {
+    if (call.expired()) return;
+    // The rest of a body that only the lost primary had will never come.
+    if (ask.want && ask.want->partial &&
+        !source().position->includes(ask.want->partial->offer.target.point()))
+      ask.want->partial.reset();
+    call_->send(ask);
+    receiver_.expect(ask);
+  });
 }
 
-void PeerCatchUp::next_peer() {
+void PeerCatchUp::greet(const CallPtr& call, const Hello& hello) {
+  if (call_ || order_.sources.empty() || !source().address.empty() ||
+      call->link->peer().name != source().identity.name || hello.follower.row.id != source().id ||
+      hello.follower.progress.held.version < source().position->version())
+    return Doorway::turn_away(*call);
+  call_ = call;
+  call->owner = this;
+  call->send(Welcome{.name = context_.name});
+  progressed_ = context_.now();
+  receiver_.prepare_ask([this, call = std::weak_ptr(call_)](Ask ask) {
+    if (call.expired()) return;
+    if (!ask.want) return give_up("this node cannot take data");
+    base_ = ask.want->base ? ask.want->base->point() : Point();
+    call_->send(MendRequest{.floors = std::move(ask.want->floors)});
+    for (unsigned more = 1; more < kChunksInFlight; ++more) call_->send(MendRequest{});
+  });
+}
+
+void PeerCatchUp::take(MendReply& reply) {
+  if (reply.target && !offer_) offer_ = std::make_shared<const Offer>(std::move(*reply.target), base_);
+  if (!offer_ || reply.chunk.empty()) fail(Code::kCorrupt, "it cannot read its own copy");
+  unpacker_.add({offer_, chunks_++, std::move(reply.chunk)});
+}
+
+void PeerCatchUp::applied(const Outcome& outcome) {
+  progressed_ = context_.now();
+  if (outcome.verdict == Verdict::kTaken) return call_->send(MendRequest{});
+  if (outcome.verdict != Verdict::kApplied) closed(*call_, Error(Code::kIo, outcome.reason));
+}
+
+// A ship's link may break, and it may alone have those commits.
+void PeerCatchUp::closed(Call& /*call*/, const Error& error) {
+  ++broken_calls_ < kMaxFailures ? hang_up() : give_up(error.what());
+}
+
+void PeerCatchUp::give_up(std::string_view why) {
+  spdlog::warn("cannot catch up from {}: {}", printable(source().name), why);
+  hang_up();
+  broken_calls_ = 0;
+  order_.sources.pop_back();
+}
+
+void PeerCatchUp::hang_up() {
   receiver_.stop_taking();
+  unpacker_.clear();
   call_.reset();
+  offer_.reset();
   welcomed_ = false;
-  peers_.pop_back();
+  chunks_ = bytes_received_ = 0;
+  progressed_ = context_.now();
 }
 
 void PeerCatchUp::tick() {
   if (!done_) return;
   const auto own = held_position(follower_);
-  while (!peers_.empty() && !is_ahead(peers_.back().position, own)) next_peer();
-  if (peers_.empty()) return std::exchange(done_, nullptr)();
+  for (; !order_.sources.empty() && !is_ahead(*source().position, own); order_.sources.pop_back()) hang_up();
+  if (order_.sources.empty()) {
+    doorway_.reset();
+    return std::exchange(done_, nullptr)();
+  }
   const Instant now = context_.now();
-  if (!call_) {
-    spdlog::info("catching up from {}, which has version {}", plain_text(peers_.back().address),
-                 peers_.back().position.version());
-    deadline_ = now + patience_;
-    call_ = Call::dial(context_, peers_.back().address, Approach::kPromoting, *this);
-  } else if (now > std::max(deadline_, receiver_.last_progress() + patience_)) {
-    give_up("it has stopped sending");
+  // On a thin link, one chunk can take longer than the patience.
+  const uint64_t bytes = call_ ? call_->link->wire_bytes().received : 0;
+  if (!unpacker_.idle() ||
+      bytes - bytes_received_ > kLeastBytesPerSecond * to_millis(order_.patience) / 1000) {
+    progressed_ = now;
+    bytes_received_ = bytes;
+  }
+  if (now - std::max(progressed_, receiver_.last_progress()) > order_.patience) {
+    give_up(call_ ? "it has stopped sending" : "it has not called again");
+  } else if (!call_ && !source().address.empty()) {
+    call_ = Call::dial(context_, source().address, Approach::kPromoting, *this);
   } else if (welcomed_) {
     call_->send(Ping{});
     receiver_.acknowledge();
+  } else if (call_ && call_->address.empty()) {
+    call_->send(Pulse{});
   }
-}
-
-void PeerCatchUp::ask() {
-  deadline_ = context_.now() + patience_;
-  receiver_.prepare_ask([this, call = std::weak_ptr(call_)](Ask ask) {
-    if (call.expired()) return;
-    // The rest of a body that only the lost primary had will never come.
-    const Position& peer = peers_.back().position;
-    if (ask.want && ask.want->partial && !peer.includes(ask.want->partial->offer.target.point()))
-      ask.want->partial.reset();
-    call_->send(ask);
-    receiver_.expect(ask);
-  });
 }
 
 }  // namespace tidemark

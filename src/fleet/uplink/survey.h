@@ -1,11 +1,9 @@
-// Before a promotion or a restore: asks every node that is named or listed where it stands, and those that
-// their lists add, and takes the calls of those that have no address. It waits a little for them to notice
-// that the primary is gone. It changes nothing, here or there.
+// Asks where the fleet stands, on behalf of a stopped node: dials every address that is named or listed,
+// again and again, and takes calls. It ends once all that it seeks have answered, or its patience is over.
 #pragma once
 
 #include <set>
 
-#include "fleet/uplink/call.h"
 #include "fleet/uplink/doorway.h"
 #include "fleet/uplink/findings.h"
 
@@ -13,50 +11,58 @@ namespace tidemark {
 
 class Survey final : private Call::Owner {
  public:
-  // Runs on `loop`, which must stop before the survey is destroyed. An operator has `named` those addresses.
-  Survey(Environment environment, Network& network, Executor& loop, const FleetTuning& tuning, JumpPlan plan,
-         std::vector<std::string> named, Duration patience, std::move_only_function<void(Findings)> done);
+  // What a follower needs to notice that the primary has gone, and to call.
+  static constexpr Duration kTimeToCall = 2 * FleetTuning().silence_limit;
 
- private:
-  struct Peer {
-    CallPtr call;
-    SurveyedNode node;
-    Findings::Holder furthest;  // of those that it feeds, which is all that a node of 0.1.0 tells of them
-    bool cut_off = false;       // so says its last pulse
-    bool settled = false;       // it has answered since, so its version is its last
-    std::optional<Instant> heartbeat;
-    bool outlived_primary = false;
-    CutOffCallers callers;
+  struct Errand {
+    JumpPlan plan;
+    std::set<Sought> sought;
+    bool seeks_listed = false;     // too: those of this node's list and of any newer one, and strangers
+    std::optional<Position> jump;  // to leave with each node
+    Duration patience{};
   };
 
-  void begin();
+  // Runs on `loop`, which must stop before the survey is destroyed.
+  Survey(Environment environment, Network& network, Executor& loop, Errand errand,
+         std::move_only_function<void(Findings)> done);
+
+ private:
+  using Caller = std::pair<uint64_t, std::string>;  // its run and its name
+  struct Peer {
+    CallPtr call;
+    std::optional<Instant> redial;  // set once a call has ended
+    SurveyedNode node;
+    bool answered = false;
+    bool cut_off = false;  // so says its last pulse
+    bool settled = false;  // it has no more to tell
+    std::optional<Instant> heartbeat;
+  };
+
+  void seek(const FollowerList& list);
   void opened(Call& call) override;
   void received(Call& call, Frame& frame, const Message& message) override;
   void closed(Call& call, const Error& error) override;
-  void trust(const Identity& identity);
-  void take(Peer& peer, KnownFleet& known);
-  void take(Peer& peer, const Report& report);
-  Refusal greet(const Identity& caller, const Hello& hello);
-  void dial(const std::string& address);
-  void dial_followers();
+  void take(Peer& peer, Frame& frame);
+  void take(SurveyedNode& node, const Position& position) const;
+  void greet(const CallPtr& call, const Hello& hello);
   void tick();
-  [[nodiscard]] bool awaits(const std::string& address, const Peer& peer, Instant now) const;
-  [[nodiscard]] Findings findings() const;
+  [[nodiscard]] bool may_learn_more(Instant now) const;
+  [[nodiscard]] Findings findings(Instant now) const;
 
   const Environment environment_;
   const FleetTuning tuning_;
   Network& network_;
   Executor& loop_;
-  const JumpPlan plan_;
-  const std::vector<std::string> named_;
-  const Duration patience_;
+  Errand errand_;
   std::move_only_function<void(Findings)> done_;
-  Instant began_;
-  Instant deadline_;
-  Findings found_;
-  std::map<std::string, Peer> peers_;
-  std::set<std::string> wanted_;              // the addresses that are worth the whole patience
-  std::map<std::string, Identity> believed_;  // by token name
+  const uint64_t run_ = environment_.random.next();
+  const Instant began_ = environment_.clock.now();
+  FollowerList list_ = errand_.plan.known.list;
+  Revocations revoked_ = errand_.plan.revoked;
+  std::map<std::string, Peer> peers_;  // by address
+  std::map<Caller, SurveyedNode> callers_;
+  std::set<Caller> settled_callers_;  // those that no source feeds
+  std::vector<CallPtr> welcomed_;
   std::optional<Doorway> doorway_;
 };
 

@@ -5,21 +5,39 @@
 
 namespace tidemark {
 
+// Which versions of other nodes a command takes before it goes on.
+enum class Fetching : uint8_t {
+  kNone,
+  kOwnHistory,  // later commits, up to the next jump
+  kAnyLater,
+};
+
 // What a promotion or a primary's restore is about to keep, and what the stopped node knows by itself.
 struct JumpPlan {
   PublicKey key;
   Kept kept;
+  std::map<uint64_t, Version> logged;  // a member also keeps its entries: the last version of each epoch
+  Fetching fetching = Fetching::kNone;
+  bool may_be_old = false;  // its witness is a copy or is missing, so it may have forgotten anything
   uint64_t own_id = 0;
   std::vector<Point> had;  // by its data and by its witness
   Point heard_of;          // after a jump that its data lacks
   Version fenced_by = 0;
-  std::string log_damage;          // which may hide later commits
-  bool in_doubt = false;           // its directory may be an old copy
-  bool made_list = false;          // as the primary, so a later list would be a successor's
-  bool expects_strangers = false;  // followers that its list lacks may call, and are waited for and asked
+  std::string doubt;  // in words, what else may hide later commits
   KnownFleet known;
   Revocations revoked;
-  std::optional<Position> jump;  // once it is made: whoever calls is told of it
+
+  [[nodiscard]] Point last_kept() const { return kept.lineage->point_at(kept.version); }
+  [[nodiscard]] bool loses(const Point& point) const {
+    const auto epoch = logged.find(point.epoch);
+    return kept.loses(point) && (epoch == logged.end() || epoch->second < point.version);
+  }
+  [[nodiscard]] bool fetches(const Position& other) const {
+    const bool continues = other.includes(last_kept()) && loses(other.point());
+    if (fetching == Fetching::kAnyLater) return continues || other.lineage->abandons(last_kept());
+    return fetching == Fetching::kOwnHistory && continues &&
+           other.lineage->latest_jump() == kept.lineage->latest_jump();
+  }
 };
 
 }  // namespace tidemark

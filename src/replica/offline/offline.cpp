@@ -51,6 +51,21 @@ DatabaseId init_database(Environment environment, const ReplicaOptions& options,
   return database;
 }
 
+void sign_directory(Environment environment, const ReplicaOptions& options, const PrimaryKey& key) {
+  StoreOptions settings = with_step_replay(options.store);
+  settings.keep_log_open = true;
+  settings.on_lost_ids = [](const Error& /*damage*/) {};  // the fetch ends them anyway
+  Store store(environment, options.directory, settings);
+  const SnapshotPtr current = store.current();
+  const auto history = StoredHistory::of(current->label());
+  if (const auto gap = store.log_gap(); !history || history->header || (gap && !gap->torn)) return;
+  store.end_replay();
+  Position position = position_of(*current, history->key, *history->lineage);
+  position.header.sign(key);
+  store.relabel(label_for(history->key, position, current->label().restore_id));
+  store.sync();
+}
+
 DirectoryReport verify_directory(Environment environment, const ReplicaOptions& options,
                                  const RestoreProgress& progress) {
   require_database(environment.disk, options.directory);

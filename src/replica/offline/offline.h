@@ -30,14 +30,23 @@ DirectoryReport verify_directory(Environment environment, const ReplicaOptions& 
 struct Restored {
   bool primary = false;
   Version from = 0;     // the version whose content it now has
-  Version version = 0;  // on a primary, the one jumped to
+  Version version = 0;  // the one jumped to, or else `from`
   uint64_t restore_id = 0;
+  bool holds_tokens = false;
+};
+
+// What the fleet has added to a plan.
+struct Approval {
+  Version highest = 0;  // that any node has shown
+  Revocations revoked;
+  bool hold_tokens = false;  // if it jumps: see replica/token_hold.h
 };
 
 struct RestoreChecks {
-  // Called on a primary before anything changes, and throws to refuse. With it, a primary's damaged commit
-  // IDs are refused too, as Error(kConflict).
-  std::function<void(const JumpPlan&)> approve;
+  // Called on a primary before anything changes, and throws to refuse.
+  std::function<Approval(const JumpPlan&)> approve = [](const JumpPlan&) { return Approval(); };
+  // If so, a primary jumps. Otherwise it skips ahead, and a node that has later commits will fence it.
+  bool abandon = true;
   bool accept_damaged_pages = false;
   bool accept_member = false;  // the caller takes it out of its group afterwards
 };
@@ -48,6 +57,14 @@ Restored restore_directory(Environment environment, const ReplicaOptions& option
                            const std::optional<Path>& backup, const RestoreProgress& progress = {},
                            const RestoreChecks& checks = {});
 
+// What restoring a primary's own data would keep now. Changes nothing. If it is to `verify`, damage throws.
+JumpPlan plan_restore(Environment environment, const ReplicaOptions& options, bool abandon,
+                      bool verify = false, const RestoreProgress& progress = {});
+
+// Signs the last version, which a crash leaves unsigned, so that later ones can be fetched by delta. Only for
+// a version that another node's history has.
+void sign_directory(Environment environment, const ReplicaOptions& options, const PrimaryKey& key);
+
 // What promote_directory() would keep now. Changes nothing. Throws kInvalid for a primary's directory that
 // still has its key and has taken a commit.
 JumpPlan plan_promotion(Environment environment, const ReplicaOptions& options, const PublicKey& key);
@@ -57,6 +74,7 @@ struct Promoted : Restored {
 };
 
 // Makes a follower's directory the primary's, with a copy of the key. Its restore id stays.
-Promoted promote_directory(Environment environment, const ReplicaOptions& options, const PrimaryKey& key);
+Promoted promote_directory(Environment environment, const ReplicaOptions& options, const PrimaryKey& key,
+                           const Approval& approval = {});
 
 }  // namespace tidemark

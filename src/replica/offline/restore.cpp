@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "history/fresh_version.h"
 #include "history/witness.h"
 #include "replica/follower/follower_store.h"
 #include "replica/follower/proofs.h"
@@ -15,6 +16,7 @@
 #include "replica/saved_revocations.h"
 #include "replica/start_up.h"
 #include "replica/stored_history.h"
+#include "replica/token_hold.h"
 #include "store/directory.h"
 
 namespace tidemark {
@@ -83,13 +85,25 @@ class StoppedNode {
   // For going on from that version of a backup.
   [[nodiscard]] JumpPlan plan(const Position& backup) const {
     JumpPlan plan = plan_keeping({backup.lineage, backup.version()});
-    // The witness knows what the log held, unless there was a successor.
-    if (led_to(plan.kept)) plan.log_damage.clear();
+    // The witness knows all that the log held, unless there was a successor.
+    plan.doubt = led_to(plan.kept) ? "" : "no witness of this primary shows that the backup has every commit";
+    plan.may_be_old = may_be_old();
     return plan;
   }
 
   // For going on from the data.
   [[nodiscard]] JumpPlan plan() const { return plan_keeping({lineage_, held_.version}); }
+
+  // One that is to abandon commits, or whose data alone was put back, is meant to go back. But nobody can
+  // tell how old a copy of the whole machine is.
+  [[nodiscard]] JumpPlan plan_restore(bool abandon) const {
+    JumpPlan planned = plan();
+    const bool goes_back = abandon || (witnessed_ && planned.loses(witnessed_->shown));
+    if (!goes_back || (witnessed_ && witnessed_->copied)) planned.fetching = Fetching::kOwnHistory;
+    if (witnessed_ && !witnessed_->primary) planned.doubt = "this directory was last a follower's";
+    planned.may_be_old = may_be_old();
+    return planned;
+  }
 
   [[nodiscard]] const std::optional<WitnessRecord>& witnessed() const { return witnessed_; }
 
@@ -99,18 +113,8 @@ class StoppedNode {
     // Notes from an earlier time as the primary would hide how far the list says that followers got.
     if (!witnessed_->primary) environment_.disk.remove(options_.directory / FollowerNotes::kFile);
     KnownFleet known = read_known_fleet(environment_.disk, options_.directory);
-    known.former_id = witnessed_->node_id;
-    if (known.former_id != 0) known.list.forget(known.former_id);
-    write_membership(environment_.disk, options_.directory, membership_of(known.list));
+    if (witnessed_->node_id != 0) known.list.forget(witnessed_->node_id);
     write_known_fleet(environment_.disk, options_.directory, known);
-  }
-
-  // The restore ends the doubt about a follower's data, but an old copy's list stays old.
-  void disown_old_list() {
-    JumpPlan known_now = plan();
-    if (!known_now.in_doubt || known_now.known.list.mark == ListMark()) return;
-    known_now.known.list.mark = {};
-    write_known_fleet(environment_.disk, options_.directory, known_now.known);
   }
 
   // Takes in the witness, once it is clear which database this is.
@@ -122,27 +126,30 @@ class StoppedNode {
     if (!witnessed_) return;
     last_restore_id_ = std::max(last_restore_id_, witnessed_->restore_id);
     highest_ = std::max({highest_, witnessed_->shown.version, witnessed_->fenced_by,
-                         witnessed_->given_up.version, witnessed_->heard_jump});
+                         witnessed_->given_up.version, witnessed_->heard_jump, witnessed_->spent});
   }
 
-  // Throws unless the clock is ahead of every version known, so that no number will name two states.
-  [[nodiscard]] Epoch plan_jump(Version from) const {
-    const Version known = std::max(highest_, from);
-    const Version now = environment_.clock.unix_micros();
-    if (now <= known + 1 || now >= kVersionLimit) {
-      fail(Code::kInvalid,
-           "the new version would be the time in microseconds, {}, which must be above version {} and below "
-           "2^53; set this machine's clock, then try again",
-           now, known);
+  // What a primary that goes on from that label is to have. If it does not jump, its next run skips ahead.
+  [[nodiscard]] Label go_on_from(Label label, const Approval& approval, bool jump) {
+    const Version fresh =
+        fresh_version(std::max({highest_, label.version, approval.highest}), environment_.clock);
+    if (!jump) {
+      skip_to_ = fresh;
+      return label;
     }
-    return {environment_.random.next(), from, now};
+    const Lineage lineage = StoredHistory::of(label)
+                                .value_or(StoredHistory())
+                                .lineage->with({environment_.random.next(), label.version, fresh});
+    return {.version = fresh,
+            .commit_time_ms = environment_.clock.unix_micros() / 1000,
+            .restore_id = label.restore_id,
+            .history = StoredHistory{key_, std::make_shared<const Lineage>(lineage)}.encode()};
   }
 
-  [[nodiscard]] Label jumped(const Lineage& lineage, const Epoch& jump, uint64_t restore_id) const {
-    return {.version = jump.first,
-            .commit_time_ms = jump.first / 1000,
-            .restore_id = restore_id,
-            .history = StoredHistory{key_, std::make_shared<const Lineage>(lineage.with(jump))}.encode()};
+  // Before the data gets that label, so that no interruption leaves a node that serves revoked tokens.
+  void save_revocations(Approval approval, const Label& label, const PrimaryKey& key) {
+    if (approval.hold_tokens && skip_to_ == 0) approval.revoked.revoke(start_of_hold(label.version), key);
+    SavedRevocations(environment_.disk, options_, key_).add(approval.revoked);
   }
 
   [[nodiscard]] uint64_t new_restore_id() const { return next_restore_id(last_restore_id_, environment_); }
@@ -193,11 +200,15 @@ class StoppedNode {
                    .header = history.header,
                    .primary = primary,
                    .just_restored = true,
+                   .spent = skip_to_,
                    .given_up = had,
                    .heard_jump = primary ? 0 : before.heard_jump,
                    .doubt_accepted =
-                       (hands_on && before.doubt_accepted) || before.copied || before.doubt != Doubt::kNone});
-    return {primary, from, label.version, label.restore_id};
+                       (hands_on && before.doubt_accepted) || before.copied || before.doubt != Doubt::kNone,
+                   .spent_answers = skip_to_ != 0});
+    return {primary, from, label.version, label.restore_id,
+            holds_tokens(SavedRevocations(environment_.disk, options_, key_).read(),
+                         history.lineage->latest_jump())};
   }
 
   [[nodiscard]] Position sign(const PrimaryKey& key) const {
@@ -216,6 +227,8 @@ class StoppedNode {
   [[nodiscard]] Version version() const { return label().version; }
 
  private:
+  [[nodiscard]] bool may_be_old() const { return !witnessed_ || witnessed_->copied; }
+
   // Whether its witness is a primary's and sound, and knows of every jump that is kept.
   [[nodiscard]] bool led_to(const Kept& kept) const {
     return witnessed_ && witnessed_->primary && witnessed_->doubt == Doubt::kNone &&
@@ -231,11 +244,8 @@ class StoppedNode {
                   .kept = kept,
                   .own_id = witnessed.node_id,
                   .had = {lineage_->before_jumps(held_), lineage_->before_jumps(witnessed.shown)},
-                  .in_doubt = doubt_of(witnessed_, Position{{.point = held_}, lineage_}) != Doubt::kNone,
                   .known = read_known_fleet(disk, options_.directory),
                   .revoked = SavedRevocations(disk, options_, key_).read()};
-    plan.in_doubt |= witnessed.doubt_accepted && !witnessed.primary;
-    plan.in_doubt |= plan.known.list.mark < ListMark{witnessed.list_edition, witnessed.list_serial};
     if (!witnessed.given_up.none() && !witnessed.primary) plan.had.push_back(witnessed.given_up);
     for (const Point& point : plan.had) plan.kept.note_reached(point);
     if (heard_of_ && kept.lineage->latest_jump() < heard_of_->lineage->latest_jump())
@@ -246,10 +256,8 @@ class StoppedNode {
     // A follower's log has nothing that its witness does not know of.
     if (const auto gap = store_ ? store_->log_gap() : std::nullopt;
         gap && !gap->torn && (!witnessed_ || witnessed.primary)) {
-      plan.log_damage = gap->cause;
+      plan.doubt = gap->cause;
     }
-    const bool never_fed = has_store() && !plan.known.damaged;
-    plan.made_list = led_to(kept) && (plan.known.list.mark.edition != 0 || never_fed);
     return plan;
   }
 
@@ -267,20 +275,22 @@ class StoppedNode {
   std::optional<Position> heard_of_;  // a jump that its data lacks
   uint64_t last_restore_id_ = 0;
   Version highest_ = 0;
+  Version skip_to_ = 0;
   // Of the data that was opened.
   LineagePtr lineage_ = std::make_shared<const Lineage>();
   Point held_;
   bool signed_ = false;
 };
 
-// Whether the directory is a primary's.
-bool holds_key_of(const PublicKey& key, Disk& disk, const Path& directory) {
+// Only a primary's directory has it.
+std::optional<PrimaryKey> key_in(const Path& directory, Disk& disk, const PublicKey& database) {
   const Path file = directory / kKeyFile;
-  if (!disk.exists(file)) return false;
-  require_same_database(read_primary_key(disk, file).public_key(), file.string(), key, "the data");
+  if (!disk.exists(file)) return std::nullopt;
+  const PrimaryKey key = read_primary_key(disk, file);
+  require_same_database(key.public_key(), file.string(), database, "the data");
   // The operator may have copied it in a moment ago.
   disk.open(file, Open::kRead)->sync();
-  return true;
+  return key;
 }
 
 StoredHistory open_with_data(StoppedNode& stopped, const Path& directory) {
@@ -295,23 +305,25 @@ Restored restore_in_place(Environment environment, const ReplicaOptions& options
   require_database(environment.disk, options.directory);
   StoppedNode stopped(environment, options, checks.accept_member);
   const StoredHistory history = open_with_data(stopped, options.directory);
-  const bool primary = holds_key_of(history.key, environment.disk, options.directory);
+  const auto key = key_in(options.directory, environment.disk, history.key);
   Label label = stopped.label();
   const Version from = label.version;
   label.restore_id = stopped.new_restore_id();
-  if (primary) label = stopped.jumped(*history.lineage, stopped.plan_jump(from), label.restore_id);
-  if (!primary && !history.header && history.lineage->latest_jump() == from) {
+  if (!key && !history.header && history.lineage->latest_jump() == from) {
     fail(Code::kInvalid,
          "{} was promoted or restored as a primary, and no primary has served that version. Put {} back, or "
          "restore a backup with --from; nothing was changed",
          options.directory.string(), kKeyFile);
   }
   if (!checks.accept_damaged_pages) stopped.require_sound(progress);
-  if (primary && checks.approve) checks.approve(stopped.plan());
-  if (!primary) stopped.disown_old_list();
+  if (key) {
+    const Approval approval = checks.approve(stopped.plan());
+    label = stopped.go_on_from(label, approval, checks.abandon);
+    stopped.save_revocations(approval, label, *key);
+  }
   stopped.end_replay();
   stopped.relabel(label);
-  return stopped.testify(primary, from);
+  return stopped.testify(key.has_value(), from);
 }
 
 // The old data is removed first, so its room counts.
@@ -328,22 +340,20 @@ void require_room(Disk& disk, const Path& directory, uint64_t needed) {
 Restored restore_from(Environment environment, const ReplicaOptions& options, BackupFile& backup,
                       const RestoreChecks& checks) {
   const Position& position = backup.position();
-  const bool primary = holds_key_of(backup.key(), environment.disk, options.directory);
+  const auto key = key_in(options.directory, environment.disk, backup.key());
   StoppedNode stopped(environment, options, checks.accept_member);
   stopped.open_if_possible(backup.key(), "the backup");
   stopped.identify(backup.key());
-  const uint64_t restore_id = stopped.new_restore_id();
-  const Label label =
-      primary ? stopped.jumped(*position.lineage, stopped.plan_jump(position.version()), restore_id)
-              : label_for(backup.key(), position, restore_id);
-  if (primary && checks.approve) checks.approve(stopped.plan(position));
+  Label label = label_for(backup.key(), position, stopped.new_restore_id());
+  const Approval approval = key ? checks.approve(stopped.plan(position)) : Approval();
+  if (key) label = stopped.go_on_from(label, approval, checks.abandon);
   // Pages without their headers may yet be put right.
   if (stopped.has_store() || environment.disk.exists(options.directory / kDataFile))
     require_room(environment.disk, options.directory,
                  backup.verify_and_measure(environment, options.state_directory));
-  if (!primary) stopped.disown_old_list();
+  if (key) stopped.save_revocations(approval, label, *key);
   stopped.fill(backup, label);
-  return stopped.testify(primary, position.version());
+  return stopped.testify(key.has_value(), position.version());
 }
 
 }  // namespace
@@ -356,8 +366,17 @@ Restored restore_directory(Environment environment, const ReplicaOptions& option
   return restore_from(environment, options, file, checks);
 }
 
+JumpPlan plan_restore(Environment environment, const ReplicaOptions& options, bool abandon, bool verify,
+                      const RestoreProgress& progress) {
+  require_database(environment.disk, options.directory);
+  StoppedNode stopped(environment, options);
+  key_in(options.directory, environment.disk, open_with_data(stopped, options.directory).key);
+  if (verify) stopped.require_sound(progress);
+  return stopped.plan_restore(abandon);
+}
+
 JumpPlan plan_promotion(Environment environment, const ReplicaOptions& options, const PublicKey& key) {
-  const bool has_key = holds_key_of(key, environment.disk, options.directory);
+  const bool has_key = key_in(options.directory, environment.disk, key).has_value();
   StoppedNode stopped(environment, options);
   stopped.open_if_possible(key, "the key");
   stopped.identify(key);
@@ -369,12 +388,12 @@ JumpPlan plan_promotion(Environment environment, const ReplicaOptions& options, 
          options.directory.string(), kKeyFile);
   }
   JumpPlan plan = stopped.plan();
-  // After an earlier try the list is still the one that it got as a follower.
-  if (witnessed && witnessed->just_restored) plan.made_list = false;
+  plan.fetching = Fetching::kAnyLater;
   return plan;
 }
 
-Promoted promote_directory(Environment environment, const ReplicaOptions& options, const PrimaryKey& key) {
+Promoted promote_directory(Environment environment, const ReplicaOptions& options, const PrimaryKey& key,
+                           const Approval& approval) {
   require_database(environment.disk, options.directory);
   StoppedNode stopped(environment, options);
   const StoredHistory history = open_with_data(stopped, options.directory);
@@ -382,8 +401,10 @@ Promoted promote_directory(Environment environment, const ReplicaOptions& option
   stopped.end_replay();
   stopped.identify(history.key);  // again, since a log that was cut leaves a doubt in the witness
   const Version from = stopped.version();
-  const Label label =
-      stopped.jumped(*history.lineage, stopped.plan_jump(from), stopped.restore_id_to_keep(history.lineage));
+  Label label = stopped.label();
+  label.restore_id = stopped.restore_id_to_keep(history.lineage);
+  label = stopped.go_on_from(label, approval, /*jump=*/true);
+  stopped.save_revocations(approval, label, key);
   // The key comes first, so that no follower can start on a version that no primary has signed.
   replace_file(environment.disk, options.directory / kKeyFile, key.text());
   stopped.relabel(label);

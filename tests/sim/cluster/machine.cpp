@@ -74,6 +74,8 @@ void Machine::start() {
 
 FleetAccess Machine::start_command(std::function<void(const std::function<bool()>&)> wait_until) {
   boot();
+  attachment_.reset();
+  attachment_ = network_.attach(name, Founding::of(settings_.geometry).primary_token);
   return {environment(), *process_, *attachment_, std::chrono::seconds(20), std::move(wait_until)};
 }
 

@@ -120,34 +120,28 @@ bool restore(Cluster& cluster, Machine& machine, const std::optional<std::string
 }
 
 bool promote(Cluster& cluster, Machine& successor, const std::optional<std::vector<std::string>>& peers) {
-  if (peers) {
-    const FleetAccess fleet = successor.start_command([&](const std::function<bool()>& condition) {
-      expect(cluster.run_until(condition, 10min), "preparing a promotion never ended:{}", cluster.describe());
-    });
-    bool prepared = false;
-    cluster.excusing(successor, [&] {
-      try {
-        prepare_promotion(fleet, successor.options, {*peers});
-        prepared = true;
-      } catch (const Error& error) {
-        if (error.code() != Code::kConflict) throw;
-        cluster.note("promotions that might have lost commits", error.what());
-      }
-    });
-    cluster.stop(successor, Stop::kClean);
-    if (!prepared) return false;
-  }
+  const PrimaryKey& key = Founding::of(cluster.settings.geometry).key;
   successor.clock.wall_error = {};
-  Restored promoted;
+  const auto wait_until = [&](const std::function<bool()>& condition) {
+    expect(cluster.run_until(condition, 10min), "a promotion never ended:{}", cluster.describe());
+  };
+  std::optional<Restored> promoted;
   try {
-    promoted = promote_directory(successor.environment(), successor.replica_options(),
-                                 Founding::of(cluster.settings.geometry).key);
+    if (peers) {
+      promoted = tidemark::promote(successor.start_command(wait_until), successor.options, key, {*peers});
+    } else {
+      promoted = promote_directory(successor.environment(), successor.replica_options(), key);
+    }
   } catch (const Error& error) {
-    cluster.note("promotions refused", error.what());
-    return false;
+    cluster.note(
+        error.code() == Code::kConflict ? "promotions that might have lost commits" : "promotions refused",
+        error.what());
+    if (peers && error.code() != Code::kConflict) cluster.excusing(successor, [&] { throw error; });
   }
+  if (peers) cluster.stop(successor, Stop::kClean);
+  if (!promoted) return false;
   cluster.note("promotions", successor.name);
-  cluster.auditor.history_jumped(promoted.from, promoted.version);
+  cluster.auditor.history_jumped(promoted->from, promoted->version);
   successor.is_primary = true;
   cluster.set_primary(successor);
   return true;

@@ -1,0 +1,28 @@
+#include "history/fresh_version.h"
+
+#include <algorithm>
+
+#include "base/error.h"
+
+namespace tidemark {
+namespace {
+
+// A clock outside these is certainly wrong. The second, in 2112, leaves half of all versions.
+constexpr Version kEarliest = 1'704'067'200'000'000;  // the start of 2024
+constexpr Version kLatest = kVersionLimit / 2;
+// Two years of 15,000 commits a second.
+constexpr Version kStride = Version{1} << 40;
+
+}  // namespace
+
+Version fresh_version(Version known, Clock& clock) {
+  const Version now = clock.unix_micros();
+  if (now > std::max(known + 1, kEarliest) && now < kLatest) return now;
+  // Within its stride the result still grows with the time, and faster than commits make versions.
+  const Version fresh = (std::max(known, kEarliest) / kStride + 2) * kStride + now / 16 % kStride;
+  if (fresh >= kVersionLimit - kStride)
+    fail(Code::kInvalid, "no versions are left after {}; export the data into a new database", known);
+  return fresh;
+}
+
+}  // namespace tidemark

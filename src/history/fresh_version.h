@@ -1,0 +1,13 @@
+#pragma once
+
+#include "io/environment.h"
+#include "page/ref.h"
+
+namespace tidemark {
+
+// Where a history goes on after a loss: past `known`, and past whatever a lost run can have made since.
+// That is the time in microseconds, which also puts rival promotions in order. A wrong clock costs only
+// numbers. Throws kInvalid if there are none left.
+Version fresh_version(Version known, Clock& clock);
+
+}  // namespace tidemark

@@ -1,0 +1,23 @@
+// A primary that may have forgotten revocations feeds nobody until an operator confirms its tokens. The hold
+// and its end are names in the list of revocations, since that list is signed, only grows, and reaches every
+// member and backup. Each names its jump, so that a trial copy's hold stops no other history.
+#pragma once
+
+#include "history/credentials.h"
+#include "page/ref.h"
+
+namespace tidemark {
+
+constexpr std::string_view kTokenHoldReason =
+    "the primary feeds nobody, since its restore may have forgotten revocations. Repeat any later "
+    "'tidemark token revoke', then run 'tidemark token confirm'";
+
+// The names to revoke.
+std::string start_of_hold(Version jump);
+std::string end_of_hold(Version jump);
+
+bool holds_tokens(const Revocations& list, Version jump);
+// Of whichever jump. A further restore must keep such a hold.
+bool last_hold_stands(const Revocations& list);
+
+}  // namespace tidemark
