@@ -1,4 +1,5 @@
-/* The group's terms, log and changes of members, as in docs/group-protocol.md. test_model.py runs it.
+/* What a member syncs, and when: the terms, log and marks of docs/group-protocol.md. test_log.py runs it.
+ * A vote belongs to a disk here, as with --trust-disk, and a change of members is one step. quorum.pml has runs.
  *
  * Each step is one member taking one message, or acting alone. Any step may never happen, and nothing has a
  * clock, so this covers every loss, pause and partition. A candidate takes any later term that it likes, which
@@ -7,7 +8,7 @@
  * A member whose last change of members removed it may stand too.
  *
  * IDS, TERMS and LENGTH bound the search. FIRST is the first config, as a set of ids. CHANGES lets members be
- * added and removed, and WIPE lets one get an empty or old disk. SNAPSHOT, DOUBT, TWIN and FENCE each add
+ * added and removed, and WIPE lets one get an empty or old disk. SNAPSHOT, DOUBT and FENCE each add
  * what the part of that name says. Each BUG_ plants one. */
 
 #define NOBODY IDS
@@ -20,8 +21,6 @@
 #define bit_of(id) (1 << (id))
 #define size(set) (((set) & 1) + ((set) >> 1 & 1) + ((set) >> 2 & 1) + ((set) >> 3 & 1))
 #define takes_part(id) (m[id].role < GONE)
-/* Machine 3 is a clone of machine 2. */
-#define id_of(machine) (TWIN && machine == 3 -> 2 : machine)
 #define config_of(id) m[id].config[m[id].last]
 #define majority(set, id) (2 * size((set) & config_of(id)) > size(config_of(id)))
 #define last_term(id) m[id].log[m[id].last]
@@ -189,7 +188,7 @@ inline lead(id) {
               enter(b, m[a].term); \
               if \
               :: may_vote(b) && complete(a, b) && credible(a, b) -> \
-                 m[b].voted_for = a; m[a].votes = m[a].votes | bit_of(id_of(b)) \
+                 m[b].voted_for = a; m[a].votes = m[a].votes | bit_of(b) \
               :: else \
               fi } \
   :: d_step { m[a].role == PRIMARY && takes_part(b) && m[a].term >= m[b].term -> \
@@ -203,7 +202,7 @@ inline lead(id) {
               :: at < m[a].last -> cut(b, at); at++; append(b, m[a].log[at], m[a].config[at]); sync(b) \
               :: else \
               fi; \
-              m[a].synced[id_of(b)] = at; commit(a) } \
+              m[a].synced[b] = at; commit(a) } \
   :: d_step { CHANGES && m[a].role == PRIMARY && m[a].last < LENGTH && may_change(a) -> \
               append(a, m[a].term, config_of(a) ^ bit_of(b)); commit(a) }
 
@@ -276,16 +275,6 @@ inline give_up(id) {
   skip
 }
 
-/* TWIN: a clone that a primary has refused. One that no primary has met beside its original is not covered. */
-inline clone() {
-  copied = 2; copy_files(m[3], m[2]);
-#ifdef BUG_TWIN_RETURNS
-  m[3].role = STANDBY
-#else
-  m[3].role = ASIDE
-#endif
-}
-
 /* FENCE: a member that has had the proof proposes no commit, in whichever term and after any restart. */
 inline propose(id) {
   assert(!(told & bit_of(id)));
@@ -305,13 +294,12 @@ inline propose(id) {
   :: d_step { DOUBT && takes_part(a) -> restart(a); m[a].role = ASIDE } \
   :: d_step { DOUBT && m[a].role == ASIDE -> stand_by(a) } \
   :: d_step { DOUBT && m[a].role == ASIDE && may_give_up -> give_up(a) } \
-  :: d_step { TWIN && a == 2 && copied == NOBODY -> clone() } \
   :: d_step { FENCE && takes_part(a) -> m[a].fenced = true; told = told | bit_of(a) } \
   :: d_step { WIPE && !wiped -> wipe(a) } \
   :: d_step { WIPE && !wiped -> roll_back(a) }
 
 init {
-  d_step { for (k : 0 .. IDS - 1) { m[k].config[0] = FIRST }; m[IDS - 1].role = (TWIN -> GONE : STANDBY) }
+  d_step { for (k : 0 .. IDS - 1) { m[k].config[0] = FIRST }; skip }
 end:
   do
   alone(0) toward(0, 1) toward(0, 2)
