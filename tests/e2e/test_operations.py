@@ -3,49 +3,19 @@
 import os
 import re
 import shutil
-import subprocess
 
 import pytest
 import redis
 
-from harness import BINARY, ROOT, free_address, records, wait_until
+from harness import ROOT, free_address, records, wait_until
+from harness.procedures import follow, procedures_in
 
 MANUAL = (ROOT / "docs" / "operations.md").read_text()
-PROCEDURES = {
-    section.partition("\n")[0]: re.findall(r"```sh\n# On the (\w+)\n(.*?)```", section, re.DOTALL)
-    for section in MANUAL.split("\n## ")[1:]
-}
+PROCEDURES = procedures_in("docs/operations.md")
 
 
 def procedure(title):
     return pytest.mark.parametrize("steps", [PROCEDURES[title]], ids=[""])
-
-
-def follow(lab, steps, machines, **variables):
-    """Returns what the commands printed."""
-    printed = ""
-    for machine, block in steps:
-        node = machines[machine]
-        environment = os.environ | variables | {"PATH": f"{BINARY.parent}:{os.environ['PATH']}"}
-        environment |= {
-            "DIR": node.directory,
-            "STATE": node.state_dir,
-            "NODE": node.address,
-            "USB": lab.directory,
-        }
-        for line in block.splitlines():
-            if re.match(r"systemctl (stop|disable --now) ", line):
-                node.stop()
-            elif started := re.fullmatch(r"systemctl (?:start|enable --now) tidemark-(\w+)", line):
-                node.start_as(started[1])
-            elif line.startswith("apt install "):
-                node.stop()
-                node.start()
-            else:
-                done = subprocess.run(["bash", "-uc", line], env=environment, capture_output=True, text=True)
-                assert done.returncode == 0, f"{line}\n{done.stderr}"
-                printed += done.stdout + done.stderr
-    return printed
 
 
 def cut_off(follower):

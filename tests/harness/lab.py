@@ -22,9 +22,11 @@ class Lab:
         self._etcds = []
         self._wirings = []
 
-    def run(self, *words, expect=0, text=True, timeout=300, file_size_limit=None, **run_options):
+    def run(
+        self, *words, expect=0, text=True, timeout=300, file_size_limit=None, binary=BINARY, **run_options
+    ):
         """Runs a tidemark command to its end. `expect` is its exit code, or None for any."""
-        command = [str(word) for word in (BINARY, *words)]
+        command = [str(word) for word in (binary, *words)]
         if file_size_limit:
             command = ["prlimit", f"--fsize={file_size_limit}", *command]
         done = subprocess.run(
@@ -70,14 +72,15 @@ class Lab:
 
         With a `round_trip` in seconds, even 0, its `wiring` can cut or delay the links between members.
         """
-        pair = Pair(self, options, **more)
-        if round_trip is not None:
-            pair.wiring = Wiring(round_trip)
-            self._wirings.append(pair.wiring)
+        pair = Pair(self, options, None if round_trip is None else self.wiring(round_trip), **more)
         if size == 0:
             return pair
         founder = self.primary(name="m1", start=False)
         return pair.form(founder, *(self.member(f"m{number}") for number in range(2, size + 1)))
+
+    def wiring(self, round_trip):
+        self._wirings.append(Wiring(round_trip))
+        return self._wirings[-1]
 
     def member(self, name):
         """An empty machine, for a group to enlist."""
