@@ -1,4 +1,4 @@
-"""Searches the model of the quorum rules. Each planted bug must be found within bounds that are sound without it."""
+"""Searches the model of the quorum rules. Each bug is planted within bounds that are sound without it."""
 
 import pytest
 from model.spin import expect_broken, expect_sound

@@ -265,7 +265,9 @@ class SimNetwork::Port final : public Listener {
 };
 
 void SimNetwork::Socket::dial(const std::string& address) {
-  const std::string to = address.substr(0, address.rfind(':'));
+  std::string to = address.substr(0, address.rfind(':'));
+  if (const auto route = network_.routes_.find({host(), to}); route != network_.routes_.end())
+    to = route->second;
   const Duration two_round_trips = 4 * (host_.conditions.delay + network_.hosts_[to].conditions.delay);
   after(two_round_trips, [address, to](Socket& self) { self.connect(address, to); });
 }
@@ -276,7 +278,7 @@ void SimNetwork::Socket::connect(const std::string& address, const std::string& 
     return after(kHandshakeTimeout,
                  [](Socket& self) { self.drop(Error(Code::kTimeout, "no answer in time")); });
   }
-  const auto found = network_.ports_.find(address);
+  const auto found = network_.ports_.find(to + address.substr(std::min(address.rfind(':'), address.size())));
   if (found == network_.ports_.end()) return drop(Error(Code::kIo, "cannot connect: Connection refused"));
   Port& port = *found->second;
   if (port.station->database_key != station_->database_key) {

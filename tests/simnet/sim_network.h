@@ -46,6 +46,10 @@ class SimNetwork {
   void isolate(const std::string& host);
   void rejoin(const std::string& host);
   void heal();
+  // When `from` dials `to` it gets `reached`, as where two machines have one address.
+  void route(const std::string& from, const std::string& to, const std::string& reached) {
+    routes_[{from, to}] = reached;
+  }
   // Its links fall silent, with no goodbye even when they are destroyed, and are reset once it is back.
   void power_off(const std::string& host);
 
@@ -73,6 +77,7 @@ class SimNetwork {
   std::map<std::string, Host> hosts_;
   std::map<std::string, Port*> ports_;
   std::set<std::pair<std::string, std::string>> blocked_;
+  std::map<std::pair<std::string, std::string>, std::string> routes_;
   std::vector<std::weak_ptr<Socket>> sockets_;
 };
 

@@ -58,10 +58,10 @@ void Machine::boot() {
 
 void Machine::start() {
   boot();
-  if (coordinator != nullptr) {
+  if (coordinator != nullptr || !members.empty()) {
     node_ = open_member(environment(), *process_, *attachment_, coordinator,
                         {options, "region", Founding::of(settings_.geometry).key.text(), options.advertise,
-                         name + ":7400", "", group_tuning});
+                         name + ":7400", "", group_tuning, members, trust_disk});
     return;
   }
   node_ = is_primary ? open_primary(environment(), *process_, *attachment_, options)

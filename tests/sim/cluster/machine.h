@@ -63,7 +63,10 @@ class Machine {
   SimDisk disk;
   FaultyClock clock;
   bool is_primary = false;
-  Coordinator* coordinator = nullptr;  // if set, it is a member of a group, and has the primary's key
+  // With either, it is a member of a group, and has the primary's key.
+  Coordinator* coordinator = nullptr;
+  std::vector<std::string> members;
+  bool trust_disk = false;
   GroupTuning group_tuning;
   FollowerNodeOptions options;  // the directories, sizes and intervals come from the settings
 
