@@ -40,10 +40,10 @@ struct FleetTuning {
   size_t window_bytes = size_t{8} << 20;  // the most that is sent and not yet applied
   Duration encode_lead = Millis(200);     // the next body begins this long before the link would fall idle
   uint64_t spool_budget_bytes = 0;        // 0: the size of the tree, and at least 64 MiB
-  uint64_t spool_memory_bytes = uint64_t{64} << 20;  // for chunks that are being made, or find no room
-  Duration spool_linger = Millis(15'000);            // for followers that may yet share it
-  Duration spool_keep = Millis(600'000);             // for a follower that was cut off part way
-  uint64_t relay_delta_pages = 32'768;               // a relay asks for a copy of any larger delta
+  uint64_t spool_memory_bytes = uint64_t{128} << 20;  // for chunks that are being made, or find no room
+  Duration spool_linger = Millis(15'000);             // for followers that may yet share it
+  Duration spool_keep = Millis(600'000);              // for a follower that was cut off part way
+  uint64_t relay_delta_pages = 32'768;                // a relay asks for a copy of any larger delta
   unsigned max_encoders = 4;  // long bodies that links are waiting for, and as many short ones
 
   // Tree

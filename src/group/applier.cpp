@@ -71,7 +71,13 @@ Applier::Applier(Clock& clock, Scheduler& scheduler, const ReplicaOptions& optio
       writer_(scheduler.make_prompt_executor("apply", 1)),
       saver_(scheduler.make_executor("sync", 1)),
       room_(clock),
-      room_wait_(clock),
+      room_wait_(clock,
+                 [this](RoomWish wish) {
+                   room_.note_stall(wish.last_resort ? wish.bytes : 0);
+                   if (wish.bytes != 0)
+                     hooks_.needs_room(wish.last_resort && room_.own() <= room_.majoritys());
+                   return true;
+                 }),
       applied_(applied),
       saved_(applied) {}
 
@@ -386,12 +392,7 @@ bool Applier::rehearse(Lock& lock) {
   if (singly_ || !dry_run.record.empty()) room_.note_lack(singly_);
   if (tried != 0) room_wait_.end();
   const bool waits =
-      singly_ &&
-      room_wait_.goes_on(store.stats(), !commits.empty() && RoomWait::only_deletes(commits.front()));
-  const bool stalled = waits && room_wait_.stalled() && RoomWait::could_fit(store, commits.front());
-  room_.note_stall(stalled ? std::max<uint64_t>(store.room_wanted(), 1) : 0);
-  if (stalled) room_.measure(store);
-  if (waits) hooks_.needs_room(stalled && room_.own() <= room_.majoritys());
+      singly_ && room_wait_.goes_on(store, !commits.empty() && RoomWait::only_deletes(commits.front()));
 
   lock.lock();
   rehearsing_ = false;

@@ -11,7 +11,7 @@
 #include "group/entry.h"
 #include "group/member_room.h"
 #include "replica/primary/primary.h"
-#include "replica/primary/room_wait.h"
+#include "replica/room_wait.h"
 
 namespace tidemark::group {
 
@@ -25,7 +25,7 @@ class Applier {
     std::function<Store&()> store;
     std::function<void(EntryPtr)> propose;
     std::function<void(Index)> published;
-    std::function<void(bool stalled)> needs_room;  // as CommitPipeline's
+    std::function<void(bool last_resort)> needs_room;  // as CommitPipeline's
   };
 
   Applier(Clock& clock, Scheduler& scheduler, const ReplicaOptions& options, Index applied, Hooks hooks);

@@ -17,19 +17,9 @@ class MemberRoom {
   explicit MemberRoom(Clock& clock) : clock_(clock) {}
 
   // It may wait for the disk.
-  void measure(const Store& store) {
-    try {
-      own_ = store.room_bytes();
-      reclaimable_ = store.reclaimable_bytes();
-    } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the next write will tell what is wrong
-    }
-  }
+  void measure(const Store& store) { own_ = store.room_bytes(); }
   // As last measured.
   [[nodiscard]] uint64_t own() const { return own_; }
-  // Whether it might have that much once all old versions and all waste were gone.
-  [[nodiscard]] bool could_have(uint64_t bytes) const {
-    return bytes - std::min(bytes, reclaimable_.load()) <= own_;
-  }
   // Whether it could run out between two reviews.
   [[nodiscard]] bool needs_watching() const { return own_ < kAmpleBytes; }
 
@@ -54,7 +44,6 @@ class MemberRoom {
   Clock& clock_;
   std::atomic<uint64_t> own_ = UINT64_MAX;
   std::atomic<uint64_t> majoritys_ = UINT64_MAX;
-  std::atomic<uint64_t> reclaimable_ = 0;
   std::atomic<uint64_t> wanted_ = 0;
   std::atomic<Instant> lacked_at_ = Instant::min();
 };

@@ -29,7 +29,7 @@ void Standby::take(const Contact& from, const Append& append) {
       append.withholds && !applying ? withheld_since_.value_or(heard_) : std::optional<Instant>();
   review_room();
   if (append.room_wanted != 0 || core_.starved())
-    core_.engine.give_room(core_.starved() || core_.engine.applier().room().could_have(append.room_wanted));
+    core_.engine.give_room(true, std::max(append.room_wanted, kLeftOnStandbyByPut));
   if (append.ids_since > core_.log.state().ids_since)
     core_.log.note([&](MemberState& state) { state.ids_since = append.ids_since; });
   refused_.clear();

@@ -2,6 +2,15 @@
 
 namespace tidemark {
 
+void erase_range(File& file, uint64_t offset, uint64_t size) {
+  if (file.discard(offset, size)) return;
+  std::string bytes(size, '\0');
+  bytes.resize(file.read(offset, bytes));
+  // What was never written may take no room so far.
+  if (bytes.find_first_not_of('\0') != std::string::npos)
+    file.write(offset, bytes.assign(bytes.size(), '\0'));
+}
+
 std::string read_file(Disk& disk, const Path& path) {
   const auto file = disk.open(path, Open::kRead);
   std::string content(file->size(), '\0');

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -37,9 +38,11 @@ class File {
   virtual uint64_t size() = 0;
   // What removing it would give back to the file system, which holes and other links to it lessen.
   virtual uint64_t occupied_bytes() { return size(); }
+  // Where the first hole at or after the offset begins, or the file ends.
+  virtual uint64_t next_hole(uint64_t offset) { return std::max(offset, size()); }
   virtual void truncate(uint64_t size) = 0;
-  // Gives a range back to the file system, and returns whether that could take it. The range's content is
-  // then undefined.
+  // Gives a range back to the file system, and returns whether that could take it. The range then
+  // reads as zeros.
   virtual bool discard(uint64_t offset, uint64_t size) = 0;
   // A hint, which does not wait, that the range will be read soon.
   virtual void prefetch(uint64_t offset, uint64_t size) = 0;
@@ -59,6 +62,11 @@ struct FileTimes {
   uint64_t changed = 0;  // written, made, renamed, or given another owner, mode or time; no tool can set it
 };
 
+// A disk that cannot say is not full: only a write can tell. The result is one that can be added to.
+constexpr uint64_t room_in(std::optional<uint64_t> free_bytes) {
+  return std::min(free_bytes.value_or(UINT64_MAX), UINT64_MAX / 2);
+}
+
 // Creating, renaming or removing a file is durable only after sync_directory.
 class Disk {
  public:
@@ -76,15 +84,18 @@ class Disk {
   virtual void remove(const Path& path) = 0;
   // Absolute and free of links, whether or not it exists.
   virtual Path canonical(const Path& path) = 0;
-  virtual uint64_t free_bytes(const Path& directory) = 0;
-  // With room that the caller has besides. A disk without a limit reports the largest number, to which
-  // nothing could be added.
+  // Nothing if the file system cannot say, for whatever reason. It never throws.
+  virtual std::optional<uint64_t> free_bytes(const Path& directory) = 0;
+  // With room that the caller has besides.
   uint64_t free_bytes_plus(const Path& directory, uint64_t spare) {
-    return std::min(free_bytes(directory), UINT64_MAX / 2) + spare;
+    return room_in(free_bytes(directory)) + spare;
   }
   // Why it refuses all changes to the node's files, and what to do about it. Empty while it does not.
   [[nodiscard]] virtual std::string failure() const { return {}; }
 };
+
+// Leaves zeros in the range: as a hole, if the file system has those.
+void erase_range(File& file, uint64_t offset, uint64_t size);
 
 std::string read_file(Disk& disk, const Path& path);
 // Atomic and durable: after a crash the file has its old content or the new.

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 #include <sys/uio.h>
 #include <sys/xattr.h>
 #include <unistd.h>
@@ -151,6 +152,12 @@ class PosixFile final : public File {
     struct stat status{};
     if (::fstat(fd_, &status) != 0) fail_to("get the size of", path_);
     return status.st_nlink > 1 ? 0 : static_cast<uint64_t>(status.st_blocks) * S_BLKSIZE;
+  }
+
+  uint64_t next_hole(uint64_t offset) override {
+    const off_t hole = ::lseek(fd_, to_offset(offset), SEEK_HOLE);
+    if (hole < 0 && errno != ENXIO) fail_to("look for holes in", path_);
+    return hole < 0 ? offset : static_cast<uint64_t>(hole);
   }
 
   void truncate(uint64_t size) override {
@@ -308,9 +315,10 @@ class PosixDisk final : public Disk {
     return full.has_filename() ? full : full.parent_path();
   }
 
-  uint64_t free_bytes(const Path& directory) override {
-    return checked("get the free space of", directory,
-                   [&](auto& error) { return fs::space(or_current(directory), error).available; });
+  std::optional<uint64_t> free_bytes(const Path& directory) override {
+    struct statvfs figures{};
+    if (TEMP_FAILURE_RETRY(::statvfs(or_current(directory).c_str(), &figures)) != 0) return std::nullopt;
+    return free_bytes_by(figures);
   }
 
   [[nodiscard]] std::string failure() const override { return guard_ != nullptr ? guard_->failure() : ""; }
@@ -332,6 +340,16 @@ class PosixDisk final : public Disk {
 uint64_t tally_of(int descriptor) {
   const std::vector<uint64_t> all = tallies(descriptor);
   return all.empty() ? 0 : std::ranges::max(all);
+}
+
+// ramfs, tmpfs without a size and some network mounts give zeros, and others -1 or a token size.
+std::optional<uint64_t> free_bytes_by(const struct statvfs& figures) {
+  constexpr uint64_t kSmallestDisk = uint64_t{64} << 10;
+  uint64_t total = 0;
+  if (__builtin_mul_overflow(figures.f_blocks, figures.f_frsize, &total) || total < kSmallestDisk ||
+      total > UINT64_MAX / 2 || figures.f_bavail > figures.f_blocks || figures.f_bfree > figures.f_blocks)
+    return std::nullopt;
+  return figures.f_bavail * figures.f_frsize;
 }
 
 Disk& posix_disk() {

@@ -2,12 +2,17 @@
 
 #include "io/disk.h"
 
+struct statvfs;
+
 namespace tidemark {
 
 class FileGuard;
 
 // The machine's own file system.
 Disk& posix_disk();
+
+// As Disk::free_bytes(). Nothing for figures that no disk with a database on it can have.
+std::optional<uint64_t> free_bytes_by(const struct statvfs& figures);
 
 // As File::tally().
 uint64_t tally_of(int descriptor);

@@ -44,7 +44,7 @@ class ReadOnlyDisk final : public Disk {
   FileTimes times(const Path& path) override { return disk_.times(path); }
   std::vector<std::string> list(const Path& directory) override { return disk_.list(directory); }
   Path canonical(const Path& path) override { return disk_.canonical(path); }
-  uint64_t free_bytes(const Path& directory) override { return disk_.free_bytes(directory); }
+  std::optional<uint64_t> free_bytes(const Path& directory) override { return disk_.free_bytes(directory); }
 
   void make_directory(const Path& /*directory*/) override {}
   void sync_directory(const Path& /*directory*/) override {}

@@ -11,7 +11,6 @@ namespace {
 
 constexpr uint64_t kLeastDiskBudget = uint64_t{256} << 20;
 constexpr uint64_t kLeastMemoryBudget = uint64_t{64} << 20;
-constexpr size_t kMostCopiedBytes = size_t{64} << 20;  // of mended pages
 constexpr size_t kMostPins = 16384;
 constexpr size_t kMostHoldersOfAPin = 64;
 // Pins and backups keep only pages that existed when the last of them began. So refusing newcomers bounds
@@ -21,6 +20,10 @@ constexpr double kRefuseAbove = 0.75;
 constexpr double kMostBesidePromised = 2;
 // For this long a transfer is no company, so that it does not end a lone holder.
 constexpr Duration kBrief = std::chrono::seconds(5);
+
+double part_of(uint64_t part, uint64_t whole) {
+  return static_cast<double>(part) / static_cast<double>(whole);
+}
 
 uint64_t data_bytes(const StoreStats& stats) {
   return stats.file_bytes - std::min(stats.file_bytes, stats.held_disk_bytes);
@@ -69,20 +72,18 @@ std::shared_ptr<void> HoldBudget::hold(Version version, Task let_go, bool transf
   return token;
 }
 
-void HoldBudget::lend_to_pins(const Store& store, const SnapshotPtr& mended,
-                              const std::vector<Damage>& parts) {
+void HoldBudget::lend_to_pins(Store& store, const SnapshotPtr& mended, const std::vector<Damage>& parts) {
   const std::vector<Version> lacking = lend_version(mended);
   if (lacking.empty()) return;
-  size_t room = kMostCopiedBytes / store.geometry().page_size;
-  room -= std::min(room, copied_pages());
+  const uint64_t page_bytes = store.geometry().page_size;
   for (const Damage& part : parts) {
     // Without the lock, since it may wait for the disk.
-    const SnapshotPtr copy = store.copy_mended(*mended, part, room);
+    const SnapshotPtr copy = store.copy_mended(*mended, part, room_for_copies() / page_bytes);
     if (!copy) continue;
-    room -= copy->most_pages();
     Snapshot::lend_pages(copy);
     const std::lock_guard lock(mutex_);
-    mended_copies_.push_back(copy);
+    const uint64_t bytes = mended_copies_.emplace_back(copy, copy->most_pages() * page_bytes).second;
+    disk_left_ -= std::min(disk_left_, bytes);
     for (const Version version : lacking) {
       if (const auto pin = pins_.find(version); pin != pins_.end()) pin->second.mended_copies.push_back(copy);
     }
@@ -104,27 +105,25 @@ std::vector<Version> HoldBudget::lend_version(const SnapshotPtr& mended) {
   return lacking;
 }
 
-size_t HoldBudget::copied_pages() {
+uint64_t HoldBudget::room_for_copies() {
   const std::lock_guard lock(mutex_);
-  std::erase_if(mended_copies_, [](const auto& copy) { return copy.expired(); });
-  size_t pages = 0;
-  for (const auto& copy : mended_copies_) {
-    if (const SnapshotPtr held = copy.lock()) pages += held->most_pages();
-  }
-  return pages;
+  return disk_left_;
 }
 
-void HoldBudget::review(const StoreStats& stats, const BytesByVersion& held_disk, uint64_t free_disk_bytes) {
+void HoldBudget::review(const StoreStats& stats, const BytesByVersion& held_disk, uint64_t disk_share) {
   Ended ended;
   {
     const std::lock_guard lock(mutex_);
     std::erase_if(pins_, [now = clock_.now()](const auto& pin) { return pin.second.has_ended(now); });
     std::erase_if(hold_budget_, [](const auto& hold) { return hold.second.let_go.expired(); });
+    std::erase_if(mended_copies_, [](const auto& copy) { return copy.first.expired(); });
     const size_t holders = versions_held();
     const uint64_t disk_bytes = holders_part(held_disk);
     const double of_budget = holders == 0 ? 0 : spent(stats, disk_bytes);
-    const double of_spare_disk = crowding(stats, disk_bytes, free_disk_bytes);
+    const double of_spare_disk = part_of(disk_bytes, std::max<uint64_t>(disk_share, 1));
     const uint64_t chosen = options_.tuning.hold_budget_bytes;
+    const uint64_t most = chosen != 0 ? std::min(chosen, disk_share) : disk_share;
+    disk_left_ = most - std::min(most, disk_bytes);
     // A newcomer can come to cost a copy of the data. If the chosen budget has room for one, that is set
     // aside.
     const bool reserved = chosen > data_bytes(stats) && disk_bytes + data_bytes(stats) > chosen;
@@ -142,11 +141,54 @@ void HoldBudget::review(const StoreStats& stats, const BytesByVersion& held_disk
     }
     if (count == 0) return;
     spdlog::warn(
-        "old versions keep {} MiB of disk and {} MiB of memory, with {} MiB of disk free, which is "
+        "old versions keep {} MiB of disk and {} MiB of memory, where the disk can spare {} MiB, which is "
         "too much; ended the {} oldest pins, backups or transfers early",
-        disk_bytes >> 20, stats.held_memory_bytes >> 20, free_disk_bytes >> 20, count);
+        disk_bytes >> 20, stats.held_memory_bytes >> 20, disk_share >> 20, count);
   }
   for (const auto& let_go : ended) (*let_go)();
+}
+
+uint64_t HoldBudget::disk_bytes(const BytesByVersion& held_disk) {
+  const std::lock_guard lock(mutex_);
+  return holders_part(held_disk);
+}
+
+std::vector<HeldSpan> HoldBudget::own(std::vector<HeldSpan> spans) {
+  const std::lock_guard lock(mutex_);
+  const std::map<Version, Version> lent = lent_versions();
+  const auto is_held = [&](Version version) {
+    return pins_.contains(version) || hold_budget_.contains(version) || lent.contains(version);
+  };
+  std::erase_if(spans, [&](const HeldSpan& span) { return !is_held(span.oldest) || !is_held(span.newest); });
+  for (HeldSpan& span : spans) {
+    for (auto each = lent.lower_bound(span.oldest); each != lent.upper_bound(span.newest); ++each)
+      span.oldest = std::min(span.oldest, each->second);
+  }
+  return spans;
+}
+
+bool HoldBudget::give_back(uint64_t bytes, const std::vector<HeldSpan>& spans) {
+  Ended ended;
+  {
+    const std::lock_guard lock(mutex_);
+    std::vector<Version> promised;
+    for (const auto& [version, pin] : pins_) promised.push_back(version);
+    for (const auto& [version, hold] : hold_budget_) {
+      if (!hold.transfer) promised.push_back(version);
+    }
+    std::ranges::sort(promised);
+    const std::optional<HeldSpan> run = holds_to_end(spans, promised, bytes);
+    if (!run) return false;
+    pins_.erase(pins_.lower_bound(run->oldest), pins_.upper_bound(run->newest));
+    const auto end = hold_budget_.upper_bound(run->newest);
+    for (auto hold = hold_budget_.lower_bound(run->oldest); hold != end;) end_hold(hold++, ended);
+    spdlog::warn(
+        "a change needs the {} MiB of disk that versions {} to {} keep; ended their pins, backups or "
+        "transfers early",
+        run->bytes >> 20, run->oldest, run->newest);
+  }
+  for (const auto& let_go : ended) (*let_go)();
+  return true;
 }
 
 void HoldBudget::end_hold(std::multimap<Version, Hold>::iterator hold, Ended& ended) {
@@ -211,12 +253,19 @@ void HoldBudget::require_room() const {
   }
 }
 
-uint64_t HoldBudget::holders_part(const BytesByVersion& held_disk) const {
-  std::set<Version> lent;
-  for (const auto& [version, each] : pins_) {
-    for (const SnapshotPtr& lender : each.lenders) lent.insert(lender->version());
+std::map<Version, Version> HoldBudget::lent_versions() const {
+  std::map<Version, Version> lent;
+  for (const auto& [version, pin] : pins_) {
+    for (const SnapshotPtr& lender : pin.lenders) lent.emplace(lender->version(), version);
   }
+  return lent;
+}
+
+uint64_t HoldBudget::holders_part(const BytesByVersion& held_disk) const {
+  const std::map<Version, Version> lent = lent_versions();
   uint64_t total = 0;
+  // A read can keep one a moment longer than its pins.
+  for (const auto& [copy, bytes] : mended_copies_) total += pins_.empty() || copy.expired() ? 0 : bytes;
   auto pin = pins_.begin();
   for (const auto& [version, bytes] : held_disk) {
     while (pin != pins_.end() && pin->first < version) ++pin;
@@ -227,25 +276,11 @@ uint64_t HoldBudget::holders_part(const BytesByVersion& held_disk) const {
   return total;
 }
 
-// Commits keep what the next checkpoint needs, and half of the rest or two more checkpoints' worth.
-double HoldBudget::crowding(const StoreStats& stats, uint64_t disk_bytes, uint64_t free_disk_bytes) const {
-  const StoreOptions& store = options_.store;
-  const uint64_t ample = 2 * (store.cache_bytes + store.checkpoint_log_bytes);
-  // A disk without a limit can report the largest number as free.
-  const uint64_t room = disk_bytes + std::min(free_disk_bytes, UINT64_MAX - disk_bytes);
-  const uint64_t pool = room - std::min(room, stats.unsaved_bytes);
-  const uint64_t spare = pool - std::min(pool / 2, ample);
-  return static_cast<double>(disk_bytes) / static_cast<double>(std::max<uint64_t>(spare, 1));
-}
-
 double HoldBudget::spent(const StoreStats& stats, uint64_t disk_bytes) const {
-  const auto share = [](uint64_t part, uint64_t whole) {
-    return static_cast<double>(part) / static_cast<double>(whole);
-  };
   const uint64_t chosen = options_.tuning.hold_budget_bytes;
   const uint64_t disk = chosen != 0 ? chosen : std::max(kLeastDiskBudget, data_bytes(stats));
   const uint64_t memory = std::max<uint64_t>(kLeastMemoryBudget, options_.store.cache_bytes);
-  return std::max(share(disk_bytes, disk), share(stats.held_memory_bytes, memory));
+  return std::max(part_of(disk_bytes, disk), part_of(stats.held_memory_bytes, memory));
 }
 
 }  // namespace tidemark

@@ -19,12 +19,19 @@ class HoldBudget {
   std::shared_ptr<void> hold(Version version, Task let_go, bool transfer);
 
   // The present pins keep this version too, for the parts that have just been mended in it. If the budget is
-  // spent, they keep copies of those alone.
-  void lend_to_pins(const Store& store, const SnapshotPtr& mended, const std::vector<Damage>& parts);
+  // spent, they keep copies of those alone, within their share of the disk.
+  void lend_to_pins(Store& store, const SnapshotPtr& mended, const std::vector<Damage>& parts);
 
   // Drops the pins that have run out, and ends transfers while the budget is overrun. Pins and backups were
-  // promised their time, so they end only if the disk is short, or past a budget that the operator chose.
-  void review(const StoreStats& stats, const BytesByVersion& held_disk, uint64_t free_disk_bytes);
+  // promised their time, so they end only past their share of the disk, or a budget that the operator chose.
+  void review(const StoreStats& stats, const BytesByVersion& held_disk, uint64_t disk_share);
+
+  // What counts against that share. It leaves out what newer snapshots keep, such as the node's own.
+  [[nodiscard]] uint64_t disk_bytes(const BytesByVersion& held_disk);
+  // Those of Store::held_spans() that ending holders would free, each with the holders that this takes.
+  [[nodiscard]] std::vector<HeldSpan> own(std::vector<HeldSpan> spans);
+  // Ends the holders that holds_to_end() chooses among those. Returns whether there were any.
+  bool give_back(uint64_t bytes, const std::vector<HeldSpan>& spans);
 
  private:
   struct Pin {
@@ -47,7 +54,10 @@ class HoldBudget {
 
   // Returns the versions of the pins that cannot afford it.
   std::vector<Version> lend_version(const SnapshotPtr& mended);
-  size_t copied_pages();
+  // What more the copies of mended pages may take of the disk.
+  uint64_t room_for_copies();
+  // Each version that is lent, with the oldest pin that keeps it.
+  [[nodiscard]] std::map<Version, Version> lent_versions() const;
   void require_room() const;
   [[nodiscard]] size_t versions_held() const;
   [[nodiscard]] bool oldest_is_pin() const;
@@ -57,19 +67,17 @@ class HoldBudget {
   void end_hold(std::multimap<Version, Hold>::iterator hold, Ended& ended);
   size_t end_oldest(size_t count, bool promised_too, Ended& ended);
   size_t end_transfers(Ended& ended);
-  // Leaves out what other snapshots keep, such as the node's own: ending a holder would not free it.
   [[nodiscard]] uint64_t holders_part(const BytesByVersion& held_disk) const;
   // The part of the budget in use, of disk or of memory, whichever is more.
   [[nodiscard]] double spent(const StoreStats& stats, uint64_t disk_bytes) const;
-  // The part in use of what the disk can spare.
-  [[nodiscard]] double crowding(const StoreStats& stats, uint64_t disk_bytes, uint64_t free_disk_bytes) const;
 
   Clock& clock_;
   const ReplicaOptions& options_;
   std::mutex mutex_;
   std::map<Version, Pin> pins_;
   std::multimap<Version, Hold> hold_budget_;
-  std::vector<std::weak_ptr<const Snapshot>> mended_copies_;
+  std::vector<std::pair<std::weak_ptr<const Snapshot>, uint64_t>> mended_copies_;  // with their bytes
+  uint64_t disk_left_ = 0;  // of their share, since the last review
   bool refusing_ = false;
 };
 

@@ -116,7 +116,7 @@ NodeStatus Replica::status() {
     status.abandoned_file = abandoned_file_;
   }
   status.repairs_applied = repairs_;
-  status.free_disk_bytes = free_disk_bytes_;
+  status.free_disk_bytes = room_.file_system_bytes();
   if (status.damaged_ranges > 0) {
     status.state_reason = fmt::format(
         "{} key ranges are damaged on disk, and answer CORRUPT until another node has "
@@ -187,7 +187,7 @@ void Replica::replace_store(const std::function<std::unique_ptr<Store>()>& open)
 void Replica::start_upkeep() {
   if (witness_.read(database_id_of(database_key_))) note_path(environment_.disk, options_.directory);
   try_to_save([&] { environment_.disk.remove(options_.directory / "shared-ids"); });  // left by 0.3.0
-  measure_free_disk();
+  measure_room();
   look_for_abandoned_file();
   upkeep_alarm_.ring_within(tuning().upkeep_interval);
   const Instant first = environment_.clock.now() + tuning().upkeep_interval;
@@ -299,9 +299,7 @@ void Replica::keep_up() {
   patient_until_ = more ? now + tuning().upkeep_patience : Instant();
   if (more && now < next_review_) return;
   const StoreStats stats = store_->stats();
-  if (stats.held_disk_bytes > 0) measure_free_disk();
-  const uint64_t free = holds_must_yield_.exchange(false) ? 0 : free_disk_bytes_.load();
-  hold_budget_.review(stats, store_->held_disk_by_version(), free - std::min(free, stats.reserved_bytes));
+  room_.review(*store_, stats);
   if (now < next_review_) return;
   next_review_ = now + tuning().idle_upkeep_interval;
 
@@ -313,7 +311,6 @@ void Replica::keep_up() {
     }
     reported_trouble_ = std::move(trouble);
   }
-  measure_free_disk();
   look_for_abandoned_file();
   refresh_newest();
   review_role(stats);
@@ -321,23 +318,17 @@ void Replica::keep_up() {
   review_damage();
 }
 
-uint64_t Replica::room_awaited(uint64_t offered) {
-  if (environment_.clock.now() >= room_awaited_until_.load()) return 0;
+RoomShares Replica::measure_room() {
   const std::shared_lock lock(store_mutex_);
-  if (!store_) return 0;
-  const uint64_t wanted = room_awaited_;
-  return wanted - std::min(wanted, offered + store_->reclaimable_bytes()) <= store_->room_bytes() ? wanted
-                                                                                                  : 0;
+  return store_ ? room_.measure(*store_) : room_.shares();
 }
 
-void Replica::give_room(bool end_holds) {
-  // The store forgets it during each try, and the spools look only now and then.
-  if (const uint64_t wanted = store_->room_wanted(); wanted != 0) {
-    room_awaited_ = wanted;
-    room_awaited_until_ = environment_.clock.now() + std::chrono::seconds(1);
-  }
+bool Replica::ask_for_room(RoomWish wish) {
+  room_.note_wish(wish);
+  if (wish.bytes == 0) return false;
   refresh_newest();
-  if (end_holds && !holds_must_yield_.exchange(true)) hasten_upkeep();
+  upkeep_alarm_.ring_within(tuning().upkeep_interval);
+  return room_.shares().offer.could_have(wish.bytes);
 }
 
 // After a checkpoint or a repair the same version has other pages, and the old ones should be let go.
@@ -353,14 +344,6 @@ void Replica::look_for_abandoned_file() {
   Path file = newest_abandoned_file(environment_.disk, options_.directory);
   const std::lock_guard lock(mutex_);
   abandoned_file_ = std::move(file);
-}
-
-void Replica::measure_free_disk() {
-  try {
-    free_disk_bytes_ = environment_.disk.free_bytes(options_.directory);
-  } catch (const Error&) {
-    free_disk_bytes_ = 0;
-  }
 }
 
 void Replica::scrub(Instant now) {

@@ -14,7 +14,7 @@
 
 #include "history/position.h"
 #include "history/witness.h"
-#include "replica/hold_budget.h"
+#include "replica/room_keeper.h"
 #include "replica/version_waiters.h"
 #include "status/node_status.h"
 
@@ -51,8 +51,9 @@ class Replica {
   [[nodiscard]] const ReplicaOptions& options() const { return options_; }
   // What the store and the role know. The state is kServing if all is well here; the node adds the rest.
   NodeStatus status();
-  // The room that a waiting commit needs. 0 if none waits, or if it could not fit even with `offered` more.
-  [[nodiscard]] uint64_t room_awaited(uint64_t offered);
+  [[nodiscard]] RoomKeeper& room() { return room_; }
+  // As RoomKeeper::measure.
+  RoomShares measure_room();
 
   // Null on an empty follower and on a fenced primary. A follower that is still loading has one.
   SealedPtr newest();
@@ -116,9 +117,12 @@ class Replica {
   Error refusal();
   // After each change of the store's current version.
   void note_publish();
-  // Lets go of old pages, for a commit that waits for room: with `end_holds`, also those of pins and
-  // transfers.
-  void give_room(bool end_holds);
+  // As RoomWait::Ask.
+  bool ask_for_room(RoomWish wish);
+  // The same for a group's commit, which this store has rehearsed unless `wanted` is given.
+  void give_room(bool last_resort, uint64_t wanted = 0) {
+    ask_for_room({std::max(wanted, store_->room_wanted()), last_resort});
+  }
   void hasten_upkeep() { upkeep_alarm_.ring_within(Duration::zero()); }
   // One call at a time. The listener hears of it if the version is new.
   void set_newest(SealedPtr sealed);
@@ -137,7 +141,6 @@ class Replica {
   // Returns how many pages are left.
   size_t strike_off(const Damage& mended);
   void keep_up();
-  void measure_free_disk();
   void refresh_newest();
   void scrub(Instant now);
   void keep_saving(Instant due, Duration interval, const std::function<void()>& save);
@@ -155,6 +158,7 @@ class Replica {
   std::unique_ptr<Executor> spare_threads_;
   std::unique_ptr<Executor> timers_;
   HoldBudget hold_budget_;
+  RoomKeeper room_{environment_.clock, options_.store, hold_budget_};
   VersionWaiters waiters_;
   Alarm upkeep_alarm_;
 
@@ -163,7 +167,6 @@ class Replica {
   std::atomic<bool> published_ = false;  // since the last upkeep
   std::atomic<bool> halted_ = false;
   std::atomic<uint64_t> repairs_ = 0;
-  std::atomic<uint64_t> free_disk_bytes_ = 0;
 
   std::mutex mutex_;
   Error refusal_{Code::kLoading, "this node is starting"};
@@ -178,9 +181,6 @@ class Replica {
   // For the upkeep executor alone.
   Instant next_review_;
   Instant patient_until_;
-  std::atomic<bool> holds_must_yield_ = false;
-  std::atomic<uint64_t> room_awaited_ = 0;
-  std::atomic<Instant> room_awaited_until_ = Instant();
   Instant scrubbed_until_;
   std::string reported_trouble_;
 };

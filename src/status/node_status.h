@@ -56,8 +56,8 @@ struct NodeStatus {
   uint64_t spool_bytes = 0;
   uint64_t damaged_ranges = 0;
   std::string abandoned_file;  // the latest that holds records of versions that this node had to give up
-  uint64_t free_disk_bytes = 0;
-  uint64_t needed_disk_bytes = 0;  // in state no_space, an estimate of what is missing
+  std::optional<uint64_t> free_disk_bytes;  // if the file system can say
+  uint64_t needed_disk_bytes = 0;           // in state no_space, an estimate of what is missing
   StoreStats store;
   std::optional<GroupStatus> group;  // on a member
 

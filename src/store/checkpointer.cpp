@@ -44,12 +44,12 @@ uint64_t Checkpointer::log_bytes() const {
 }
 
 uint64_t Checkpointer::log_limit() const {
-  return std::min(parts_.options.checkpoint_log_bytes, parts_.room.log_allowance(log_bytes()));
+  return std::min(parts_.options.checkpoint_log_bytes, parts_.room.now().log_allowance(log_bytes()));
 }
 
 // A log gives its room back a file at a time.
 uint64_t Checkpointer::log_file_bytes() const {
-  return std::min(parts_.options.log_segment_bytes, parts_.room.log_allowance(log_bytes()));
+  return std::min(parts_.options.log_segment_bytes, parts_.room.now().log_allowance(log_bytes()));
 }
 
 bool Checkpointer::disk_is_short() const {
@@ -87,7 +87,8 @@ uint64_t Checkpointer::memory_for_a_change() const {
 }
 
 bool Checkpointer::nearly_full() const {
-  return !parts_.room.has_working_room(parts_.file.layout().segment_bytes(), parts_.tip.unsaved_pages());
+  return !parts_.room.now().has_working_room(parts_.file.layout().segment_bytes(),
+                                             parts_.tip.unsaved_pages());
 }
 
 bool Checkpointer::overdue() const {
@@ -254,8 +255,8 @@ void Checkpointer::finish() {
   next.label = tree.snapshot->label();
   next.root = saved_ref(tree.snapshot->root());
   next.log_start = run_->log_end;
-  next.commit_ids =
-      parts_.ids.save(run_->ids, parts_.room.id_allowance(parts_.ids.saved_bytes(), manifest_.used));
+  next.commit_ids = parts_.ids.save(
+      run_->ids, parts_.room.now().id_allowance(parts_.ids.saved_bytes(), manifest_.used.segments().size()));
   const uint64_t written = parts_.file.records().bytes_written();
   last_segments_written_ =
       (written - std::exchange(written_before_, written)) / parts_.file.layout().segment_bytes();

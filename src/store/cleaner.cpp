@@ -68,7 +68,7 @@ void Cleaner::review(const SegmentUse& used, bool pass_saved, uint64_t room_byte
   });
   uint64_t allowed = allowed_waste(used, needed);
   pressed_ = waste > share_of(allowed, kFarTooMuch);
-  const bool starved = room_bytes < kReservedSegments * segment_bytes + room_.for_parents();
+  const bool starved = room_bytes < kReservedSegments * segment_bytes + room_.now().for_parents();
   urgent_ = starved || room_wanted || room_bytes < waste;
   cramped_ = room_bytes + waste < share_of(needed, kLeastSlack) + 2 * kReservedSegments * segment_bytes;
   waste_ = waste;
@@ -133,7 +133,7 @@ void Cleaner::begin_pass(const SegmentUse& used, const SegmentSet& candidates, u
 }
 
 // A page that it looks at may be written twice, or stand for several patched leaves.
-uint64_t Cleaner::most_step_pages() const { return room_.pages_for_cleaner(tip_.unsaved_pages()) / 4; }
+uint64_t Cleaner::most_step_pages() const { return room_.now().pages_for_cleaner(tip_.unsaved_pages()) / 4; }
 
 void Cleaner::give_up() {
   walking_ = false;

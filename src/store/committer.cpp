@@ -11,9 +11,8 @@ namespace tidemark {
 namespace {
 
 using Kind = Operation::Kind;
+using Use = StoreRoom::Use;
 
-// A rehearsed put leaves this much more, since its record cannot be refused when a log's file fails to grow.
-constexpr uint64_t kLeftForLogsBytes = uint64_t{1} << 20;
 // With less to spare than this, a rehearsal does not rely on an earlier measure of the room.
 constexpr uint64_t kStaleRoomBytes = uint64_t{256} << 20;
 // Bounds the memory that reading ahead takes for one huge commit.
@@ -106,10 +105,10 @@ bool run_records(std::span<const Bytes> records, TreeEditor& editor, Label& labe
   return complete;
 }
 
-// What this disk has and the others lack. It changes with each measurement.
-uint64_t room_beyond(const Room& room, uint64_t elsewhere) {
-  const uint64_t own = room.bytes();
-  return own - std::min(own, elsewhere);
+// As if this disk had no more than another.
+StoreRoom within(StoreRoom room, uint64_t elsewhere) {
+  room.bytes = std::min(room.bytes, elsewhere);
+  return room;
 }
 
 }  // namespace
@@ -151,26 +150,26 @@ std::pair<uint64_t, uint64_t> Committer::worst_case(std::span<const Commit> comm
 
 bool Committer::surely_fit(std::span<const Commit> commits) const {
   const auto [bytes, pages] = worst_case(commits);
-  return room_.admits_any(bytes, tip_.unsaved_pages() + pages);
+  return room_.now().admits(Use::kAdds, bytes, tip_.unsaved_pages() + pages);
 }
 
-bool Committer::fits(Room::Use use, const Commit& commit, size_t record_bytes, const TreeChange& change,
+bool Committer::fits(Use use, const Commit& commit, size_t record_bytes, const TreeChange& change,
                      const Rehearsal* rehearsal) {
   uint64_t bytes = record_bytes + commit.encoded().size();
   uint64_t elsewhere = UINT64_MAX;
   if (rehearsal != nullptr) {
     if (!rehearsal->elsewhere) return true;
     elsewhere = *rehearsal->elsewhere;
-    bytes = 2 * bytes + (use == Room::Use::kAdds ? kLeftForLogsBytes : 0);
+    bytes = StoreRoom::as_entry(use, bytes);
   }
   const size_t pages = change.made().size();
   const auto admitted = [&] {
-    return room_.admits(use, bytes + room_beyond(room_, elsewhere), tip_.unsaved_pages() + pages);
+    return within(room_.now(), elsewhere).admits(use, bytes, tip_.unsaved_pages() + pages);
   };
   if (admitted()) return true;
   room_.measure();
   if (admitted()) return true;
-  room_wanted_ = room_.least_for(use, bytes, pages);
+  room_wanted_ = room_.now().needed_by(use, bytes, pages);
   return false;
 }
 
@@ -192,10 +191,10 @@ DryRun Committer::rehearse(std::span<const Commit> commits, std::span<const Byte
   room_wanted_ = 0;
   const auto [bytes, pages] = worst_case(commits);
   DryRun dry_run{.most_bytes = 2 * bytes + pages * file_.geometry().page_size};
-  const uint64_t needed = limit.taken + dry_run.most_bytes + kLeftForLogsBytes;
+  const uint64_t needed = limit.taken + dry_run.most_bytes + StoreRoom::as_entry(Use::kAdds, 0);
   // The caller's own files have grown since it was last measured.
-  if (!room_.admits_any(needed + kStaleRoomBytes, tip_.unsaved_pages())) room_.measure();
-  const bool surely = room_.admits_any(room_beyond(room_, limit.elsewhere) + needed, tip_.unsaved_pages());
+  if (!room_.now().admits(Use::kAdds, needed + kStaleRoomBytes, tip_.unsaved_pages())) room_.measure();
+  const bool surely = within(room_.now(), limit.elsewhere).admits(Use::kAdds, needed, tip_.unsaved_pages());
   if (!surely && !ahead.empty()) return {};
 
   const ReadSet reads(commits);
@@ -229,7 +228,7 @@ bool Committer::try_commit(std::span<const Commit> commits, uint64_t time_ms,
   record.clear();
   size_t bytes = 0;
   for (const Commit& commit : commits) bytes += commit.encoded().size() + sizeof(CommitId) + 8;
-  record.reserve(bytes + 32 + Log::kFramingBytes);
+  record.reserve(bytes + 32);
   put_fixed(record, Record::kCommits);
   put_fixed(record, label.version + 1);
   put_fixed(record, time_ms);
@@ -252,7 +251,7 @@ bool Committer::try_commit(std::span<const Commit> commits, uint64_t time_ms,
       if (result.error) {
         // Its id takes room for long, as a put does.
         if (commit.id() && threads.count == 0 &&
-            !fits(Room::Use::kAdds, commit, record.size(), change, rehearsal)) {
+            !fits(Use::kAdds, commit, record.size(), change, rehearsal)) {
           results.resize(i);
           return false;
         }
@@ -267,8 +266,11 @@ bool Committer::try_commit(std::span<const Commit> commits, uint64_t time_ms,
       refused[i] = true;
       return false;
     }
-    if (threads.count == 0 && !fits(room_.use_of(commit, change.dropped_count() - dropped), commit,
-                                    record.size(), change, rehearsal)) {
+    const auto use = [&] {
+      return room_.now().use_of(commit.count(Kind::kPut) != 0, commit.count(Kind::kEraseRange) != 0,
+                                change.dropped_count() - dropped);
+    };
+    if (threads.count == 0 && !fits(use(), commit, record.size(), change, rehearsal)) {
       results.resize(i);
       return false;
     }
@@ -289,7 +291,10 @@ bool Committer::try_commit(std::span<const Commit> commits, uint64_t time_ms,
   if (shared && !edit_in_parallel(file_, change, editor, shared_edits, threads, [this] { tip_.collect(); }))
     return false;
   require_forward(tip_.snapshot()->label(), label);
-  log_.append_taking(record);
+  // In case the disk has less than it says.
+  room_wanted_ = record.size() + change.made().size() * file_.geometry().page_size;
+  log_.append(record);
+  room_wanted_ = 0;
   if (committed) label.commit_time_ms = time_ms;
   ids_.remember(new_ids);
   tip_.advance_only(change, editor.root(), label);

@@ -68,7 +68,7 @@ class Committer {
   [[nodiscard]] std::pair<uint64_t, uint64_t> worst_case(std::span<const Commit> commits) const;
   // Whether the disk has room for them all, however their edits fall.
   [[nodiscard]] bool surely_fit(std::span<const Commit> commits) const;
-  bool fits(Room::Use use, const Commit& commit, size_t record_bytes, const TreeChange& change,
+  bool fits(StoreRoom::Use use, const Commit& commit, size_t record_bytes, const TreeChange& change,
             const Rehearsal* rehearsal);
 
   static bool holds_commits(Bytes record);

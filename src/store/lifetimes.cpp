@@ -69,6 +69,15 @@ std::vector<std::pair<Version, uint64_t>> Lifetimes::held_segments_by_version() 
   return {segments_by_version_.begin(), segments_by_version_.end()};
 }
 
+void Lifetimes::visit_held_segments(const std::function<void(Segment, Version, Version)>& visit) const {
+  std::map<Generation, Version> so_far;
+  for (const Lease& lease : leases_) {
+    so_far.emplace_hint(so_far.end(), lease.generation_, lease.version_);
+    for (const RetiredSegment& held : lease.segments_)
+      visit(held.segment, so_far.lower_bound(held.made)->second, lease.version_);
+  }
+}
+
 void Lifetimes::collect() {
   std::vector<Position> released;
   {

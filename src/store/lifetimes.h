@@ -50,6 +50,8 @@ class Lifetimes {
   [[nodiscard]] uint64_t held_segments() const { return held_segments_; }
   // How many of those wait with the snapshots of each version, in order. Versions with none are left out.
   [[nodiscard]] std::vector<std::pair<Version, uint64_t>> held_segments_by_version() const;
+  // Shows each of them, with the versions of the oldest and the newest snapshot that keep it. Needs the lock.
+  void visit_held_segments(const std::function<void(Segment, Version, Version)>& visit) const;
 
  private:
   using Position = std::list<Lease>::iterator;

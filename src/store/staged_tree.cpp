@@ -192,7 +192,7 @@ SegmentSet StagedTree::sparsest() const {
   uint64_t budget = inherited_.bytes() / 8;
   SegmentSet chosen;
   if (waste < inherited_.bytes() / 16 + 4 * segment_bytes ||
-      home_.disk.free_bytes(home_.path.parent_path()) < 4 * budget)
+      room_in(home_.disk.free_bytes(home_.path.parent_path())) < 4 * budget)
     return chosen;
   std::ranges::sort(sparse);
   for (const auto& [bytes, segment] : sparse) {

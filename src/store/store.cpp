@@ -28,7 +28,6 @@ StoreStats Store::stats() const {
           .room_for_unsaved_bytes = impl_->checkpointer.memory_for_a_change(),
           .held_memory_bytes = impl_->tip.lifetimes().held_pages() * page,
           .held_disk_bytes = impl_->tip.lifetimes().held_segments() * impl_->file.layout().segment_bytes(),
-          .reserved_bytes = impl_->room.reserve(),
           .pages_read = impl_->file.pages_read(),
           .pages_written = impl_->file.pages_written(),
           .bytes_written = impl_->file.records().bytes_written(),
@@ -44,18 +43,19 @@ StoreStats Store::stats() const {
           .failure = impl_->health.failure()};
 }
 
-uint64_t Store::room_bytes() const {
-  const uint64_t room =
-      impl_->environment.disk.free_bytes_plus(impl_->directory, impl_->file.space().spare_bytes());
-  return room - std::min(room, bytes_to_store(impl_->tip.unsaved_pages()));
+DiskFacts Store::disk_facts() const {
+  return {.file_system = impl_->room.file_system_bytes(),
+          .write_failed = impl_->health.out_of_space(),
+          .free_segments = impl_->file.space().spare_bytes(),
+          .unsaved = impl_->checkpointer.unsaved_bytes(),
+          .unsaved_stored = bytes_to_store(impl_->tip.unsaved_pages()),
+          .reserve = impl_->room.now().reserve(StoreRoom::Use::kAdds)};
 }
 
-uint64_t Store::reclaimable_bytes() const {
-  const uint64_t bytes = impl_->file.space().returnable_bytes();
-  return bytes - std::min(bytes, impl_->file.saved_bytes());
+uint64_t Store::room_wanted() const {
+  const bool stuck = impl_->health.is_full(Health::Writer::kPages);
+  return std::max(impl_->committer.room_wanted(), stuck ? bytes_to_store(impl_->tip.unsaved_pages()) : 0);
 }
-
-uint64_t Store::room_wanted() const { return impl_->committer.room_wanted(); }
 
 uint64_t Store::memory_for_a_change() const { return impl_->checkpointer.memory_for_a_change(); }
 
@@ -65,6 +65,21 @@ BytesByVersion Store::held_disk_by_version() const {
   BytesByVersion held = impl_->tip.lifetimes().held_segments_by_version();
   for (auto& [version, amount] : held) amount *= impl_->file.layout().segment_bytes();
   return held;
+}
+
+std::vector<HeldSpan> Store::held_spans() try {
+  std::map<Segment, uint64_t> sizes = impl_->file.space().measure_retired();
+  std::map<std::pair<Version, Version>, uint64_t> bytes;
+  const auto lock = impl_->tip.lock();
+  impl_->tip.collect();
+  impl_->tip.lifetimes().visit_held_segments(
+      [&](Segment segment, Version oldest, Version newest) { bytes[{oldest, newest}] += sizes[segment]; });
+  std::vector<HeldSpan> spans;
+  spans.reserve(bytes.size());
+  for (const auto& [versions, size] : bytes) spans.push_back({versions.first, versions.second, size});
+  return spans;
+} catch (const Error&) {
+  return {};  // No hold should end on a guess.
 }
 
 std::vector<CommitResult> Store::commit(std::span<const Commit> commits, SpareThreads threads,
@@ -228,7 +243,7 @@ SnapshotPtr Store::finish_staging(const Target& target, bool keeps_reserve) {
     };
     require_room();
     const auto [kept, dropped] = impl_->staging->complete(target.root);
-    impl_->unfinished = {target.root.hash, impl_->room.left_by_tree(kept.pages(), dropped.use.pages())};
+    impl_->unfinished = {target.root.hash, impl_->room.now().left_by_tree(kept.pages(), dropped.use.pages())};
     require_room();
     std::optional<Version> lost_ids;
     if (impl_->recovery) lost_ids = impl_->recovery->newest_unlogged(target.label.version);
@@ -296,6 +311,8 @@ bool Store::free_disk() {
   }
   return impl_->room.measure() > before;
 }
+
+void Store::hurry_for_room() { impl_->checkpointer.hurry_for_room(); }
 
 void Store::note_behind() { impl_->checkpointer.note_behind(); }
 bool Store::behind() const { return has_staging() || impl_->has_open_step || impl_->checkpointer.behind(); }

@@ -15,6 +15,7 @@
 #include "store/id_reach.h"
 #include "store/id_window.h"
 #include "store/log_gap.h"
+#include "store/room_policy.h"
 
 namespace tidemark {
 
@@ -89,7 +90,6 @@ struct StoreStats {
   uint64_t room_for_unsaved_bytes = 0;  // as Store::memory_for_a_change
   uint64_t held_memory_bytes = 0;       // kept only for old snapshots, a running checkpoint's included
   uint64_t held_disk_bytes = 0;         // likewise
-  uint64_t reserved_bytes = 0;          // of the disk's room, which a put must leave
   uint64_t pages_read = 0;
   uint64_t pages_written = 0;
   uint64_t bytes_written = 0;  // to the data file
@@ -172,6 +172,11 @@ class Store {
   static Saved peek(Disk& disk, const Path& directory);
   // Removes a closed store's files, and no others.
   static void destroy(Disk& disk, const Path& directory);
+  // Closes the store, and writes every page again with new dictionaries, leaving nothing else in its files.
+  // The label, the root's hash, the commit ids and log_end() stay. It needs room for a second copy, and
+  // whatever it throws, nothing is lost.
+  using CompactionProgress = std::function<void(uint64_t bytes_done, uint64_t bytes_total)>;
+  static void compact(std::unique_ptr<Store> store, const CompactionProgress& progress = {});
 
   // Locks the directory and recovers. Throws kInvalid if it is locked, foreign or of an unknown format.
   Store(Environment environment, const Path& directory, StoreOptions options);
@@ -181,11 +186,11 @@ class Store {
   [[nodiscard]] SnapshotPtr current() const;
   [[nodiscard]] Geometry geometry() const;
   [[nodiscard]] StoreStats stats() const;
-  // What more the disk could take, once the unsaved pages have been written.
-  [[nodiscard]] uint64_t room_bytes() const;
-  // The most that old versions and waste could add to that.
-  [[nodiscard]] uint64_t reclaimable_bytes() const;
-  // The room that the commit needs at which the last commit() or rehearse() stopped. Otherwise 0.
+  // Both ask the file system.
+  [[nodiscard]] DiskFacts disk_facts() const;
+  [[nodiscard]] uint64_t room_bytes() const { return disk_facts().room(); }
+  // The room that the commit needs at which the last commit() or rehearse() stopped, or a checkpoint that
+  // found the disk full. Otherwise 0.
   [[nodiscard]] uint64_t room_wanted() const;
   // The memory that the next change can take for its pages, with little or nothing beyond the cache.
   [[nodiscard]] uint64_t memory_for_a_change() const;
@@ -193,6 +198,8 @@ class Store {
   [[nodiscard]] uint64_t bytes_to_store(uint64_t pages) const;
   // Divides StoreStats::held_disk_bytes. A page counts for the newest snapshot that keeps it.
   [[nodiscard]] BytesByVersion held_disk_by_version() const;
+  // The same by all who keep them, and at their true size. It waits for a change that is under way.
+  [[nodiscard]] std::vector<HeldSpan> held_spans();
 
   // Applies the commits in order, each with its own version, and writes them to the log as one record.
   // No result, not even a conflict, may be reported before a later sync() returns. If this throws, none
@@ -281,6 +288,8 @@ class Store {
   bool make_room();
   // Frees what it can of the disk for a commit that did not fit. Returns whether there is more room.
   bool free_disk();
+  // Has maintain() do so.
+  void hurry_for_room();
   // Says that changes are queueing up. For a moment, work that can wait leaves the disk to them.
   void note_behind();
   // Then, or while there is a staged tree or an open step.
@@ -305,8 +314,7 @@ class Store {
   // The same, also for a value or for a page with lost children. It is durable only after a checkpoint.
   SnapshotPtr graft_unlogged(const Damage& damage, const std::function<Ref(Draft&)>& build);
   // As in store/mended_copy.h.
-  [[nodiscard]] SnapshotPtr copy_mended(const Snapshot& mended, const Damage& damage,
-                                        size_t most_pages) const;
+  [[nodiscard]] SnapshotPtr copy_mended(const Snapshot& mended, const Damage& damage, size_t most_pages);
 
   // Checkpoints keep the log's files from the last one at or before `version`, until that is more than
   // `most_bytes`. Call it again and again, since each call goes by the checkpoints so far.

@@ -1,5 +1,4 @@
 // How a Store finds damage, and keeps the old log that may mend it.
-#include "store/mended_copy.h"
 #include "store/space_audit.h"
 #include "store/store_impl.h"
 
@@ -66,8 +65,9 @@ std::vector<Damage> Store::damage() {
   return found;
 }
 
-SnapshotPtr Store::copy_mended(const Snapshot& mended, const Damage& damage, size_t most_pages) const {
-  return tidemark::copy_mended(impl_->file, mended, damage, most_pages);
+SnapshotPtr Store::copy_mended(const Snapshot& mended, const Damage& damage, size_t most_pages) {
+  const std::lock_guard lock(impl_->checkpoint_mutex);
+  return impl_->mended_copies.add(mended, damage, most_pages);
 }
 
 void Store::keep_old_log(Version version, uint64_t most_bytes) {

@@ -4,6 +4,7 @@
 #include "store/checkpointer.h"
 #include "store/committer.h"
 #include "store/directory.h"
+#include "store/mended_copy.h"
 #include "store/open_step.h"
 #include "store/recovery.h"
 #include "store/scrub_note.h"
@@ -28,7 +29,7 @@ class Store::Impl {
         log(outside.disk, health, path / kLogStem, opened.log_salt, options.log_segment_bytes),
         id_log(outside.disk, health, path / kCommitIdsStem, ~opened.log_salt, options.log_segment_bytes),
         ids(id_log, opened, options.commit_id_window, [this](const Error& error) { lose_ids(error); }),
-        room(outside.disk, path, file, log),
+        room(outside, path, file, log),
         committer(file, tip, log, ids, room, options.most_commit_pages(opened.geometry)),
         recovery(std::in_place, log, committer, tip, options),
         checkpointer({outside, path, options, health, file, tip, log, ids, room}, std::move(opened)) {
@@ -153,6 +154,7 @@ class Store::Impl {
   std::unique_ptr<OpenStep> open_step;
   std::atomic<bool> has_open_step = false;
   LogOffset old_log_start = log.start();
+  MendedCopies mended_copies{file, health};
 
   std::optional<WarmUp> warm_up;
 

@@ -1,7 +1,9 @@
 // The same expectations hold for the real disk and the simulated one.
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <sys/statvfs.h>
 
+#include "io/posix_disk.h"
 #include "support/sim_disk.h"
 #include "support/temp_directory.h"
 
@@ -127,6 +129,24 @@ TEST(ReplaceFile, LeavesTheOldContentOrTheNewAtEveryCrash) {
     disk.crash();
     EXPECT_THAT(read_file(disk, "/f"), testing::AnyOf("old", "new"));
   }
+}
+
+TEST(PosixDisk, TakesNoErrorAndNoNonsenseForAFullDisk) {
+  const auto free_bytes = [](uint64_t block_bytes, uint64_t blocks, uint64_t free) {
+    struct statvfs figures{};
+    figures.f_frsize = block_bytes;
+    figures.f_blocks = blocks;
+    figures.f_bavail = free;
+    return free_bytes_by(figures);
+  };
+  EXPECT_EQ(free_bytes(4096, 1000, 2), 8192);
+  EXPECT_EQ(free_bytes(4096, 1000, 0), 0);
+  EXPECT_EQ(free_bytes(4096, 0, 0), std::nullopt);
+  EXPECT_EQ(free_bytes(4096, 1, 0), std::nullopt);
+  EXPECT_EQ(free_bytes(0, 1000, 2), std::nullopt);
+  EXPECT_EQ(free_bytes(4096, 1000, uint64_t{1} << 52), std::nullopt);
+  EXPECT_EQ(free_bytes(4096, UINT64_MAX, 0), std::nullopt);
+  EXPECT_EQ(posix_disk().free_bytes("/no/such/directory"), std::nullopt);
 }
 
 }  // namespace

@@ -1,4 +1,3 @@
-#include "replica/primary/room_wait.h"
 #include "replica/rig.h"
 
 namespace tidemark {
@@ -17,15 +16,6 @@ TEST_F(PrimaryTest, KeepsTheOrderOfCommitsThatWaitForColdLeaves) {
   }
   world.scheduler.run_for(1s);
   for (int i = 0; i < 200; ++i) EXPECT_EQ(versions[i], 3 + i);
-}
-
-TEST(RoomWait, EndsNoPinAndNoProcessOverADiskThatCannotBeMeasured) {
-  TestStore store;
-  Commit commit;
-  commit.put("k", "v");
-  EXPECT_TRUE(RoomWait::could_fit(*store.operator->(), commit));
-  store.world.disk.halt();
-  EXPECT_FALSE(RoomWait::could_fit(*store.operator->(), commit));
 }
 
 TEST_F(PrimaryTest, RefusesTooWideACommitWithoutReadingAllItsLeaves) {

@@ -195,7 +195,7 @@ TEST_F(Overwrites, LeaveTheCleanerNoWayToTakeTheLastBlock) {
       store->maintain();
       store.world.disk.set_capacity(
           std::min(store.world.disk.bytes_in_use() + room,
-                   store.world.disk.bytes_in_use() + store.world.disk.free_bytes("/db")));
+                   store.world.disk.bytes_in_use() + *store.world.disk.free_bytes("/db")));
       ASSERT_FALSE(store->stats().write_lacked_room) << room;
     }
   }

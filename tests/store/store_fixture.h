@@ -41,6 +41,7 @@ class TestStore {
   }
   static std::string key(int number) { return fmt::format("key{:06}", number); }
   void expect_sound() { EXPECT_THAT(store_->verify().problems, testing::IsEmpty()); }
+  std::unique_ptr<Store> release() { return std::move(store_); }
   Store* operator->() { return store_.get(); }
 
   SimEnvironment world;

@@ -243,9 +243,9 @@ void SimDisk::remove(const Path& path) {
 
 Path SimDisk::canonical(const Path& path) { return full(path); }
 
-uint64_t SimDisk::free_bytes(const Path& directory) {
+std::optional<uint64_t> SimDisk::free_bytes(const Path& directory) {
   const std::scoped_lock lock(mutex_);
-  require_directory(full(directory));
+  if (!tells_room_ || halted_ || !directories_.contains(full(directory))) return std::nullopt;
   return room();
 }
 

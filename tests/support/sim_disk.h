@@ -59,7 +59,7 @@ class SimDisk final : public Disk {
   void rename(const Path& from, const Path& to) override;
   void remove(const Path& path) override;
   Path canonical(const Path& path) override;
-  uint64_t free_bytes(const Path& directory) override;
+  std::optional<uint64_t> free_bytes(const Path& directory) override;
 
   // Power loss. Each unsynced sector and directory entry lasts with the chance given (by default, one drawn
   // from none, all and some), and sectors tear. Files that were open throw from now on, and hold no lock.
@@ -93,6 +93,8 @@ class SimDisk final : public Disk {
   }
   // Writes that need more than this in all throw kNoSpace, having done the part that fits.
   void set_capacity(uint64_t bytes);
+  // Otherwise free_bytes() cannot say.
+  void set_tells_room(bool tells) { tells_room_ = tells; }
   // Otherwise discard() gives nothing back, as on NFS 3. Set it first.
   void set_makes_holes(bool makes_holes) { makes_holes_ = makes_holes; }
   // As set_capacity(), for a file's size. Holes take memory here, so there is always a limit.
@@ -138,6 +140,7 @@ class SimDisk final : public Disk {
   std::function<void(DiskOperation::Kind)> wait_;
   std::function<void(uint64_t, uint64_t)> on_prefetch_;
   bool makes_holes_ = true;
+  bool tells_room_ = true;
   mutable std::recursive_mutex mutex_;  // guards all below, and every inode
   SeededRandom random_;
   Entries entries_;

@@ -17,7 +17,9 @@ using Table = std::vector<std::vector<std::string>>;
 std::string text_of(const Json& value) {
   return value.is_string() ? without_controls(value.get_string()) : serialize(value);
 }
-std::string size_of(const Json& bytes) { return size_text(bytes.to_number<double>()); }
+std::string size_of(const Json& bytes) {
+  return bytes.is_null() ? "unknown" : size_text(bytes.to_number<double>());
+}
 std::string time_of(const Json& millis) {
   // A follower can report any number.
   constexpr uint64_t kLongest = Duration::max() / std::chrono::milliseconds(1);

@@ -117,6 +117,11 @@ uint64_t Body::wanted() const {
   return wanted;
 }
 
+bool Body::starved() const {
+  return std::ranges::any_of(
+      bookmarks_, [&](const BookmarkPtr& bookmark) { return !bookmark->left && bookmark->next >= added_; });
+}
+
 bool Body::narrow() const {
   return !bookmarks_.empty() && std::ranges::all_of(bookmarks_, &Bookmark::narrow);
 }

@@ -104,6 +104,8 @@ class Body : public std::enable_shared_from_this<Body> {
   [[nodiscard]] uint64_t packing_bytes() const { return packing_bytes_; }
   [[nodiscard]] uint64_t memory_bytes() const { return memory_bytes_; }
   [[nodiscard]] bool hungry() const { return open_ && added_ < wanted(); }
+  // Whether a connected reader's very next chunk has yet to be begun.
+  [[nodiscard]] bool starved() const;
   [[nodiscard]] bool has_room() const { return !space_.spent(space_.reserved) && !disk_full_; }
   // Whether the slowest packing saves every reader time.
   [[nodiscard]] bool narrow() const;

@@ -90,7 +90,8 @@ std::shared_ptr<Body> Spools::begin(const Need& need) {
   // away. Short bodies have turns of their own, so that a follower just out of step never waits for a crowd.
   const ChunkMemory memory = chunk_memory();
   const auto rivals = std::ranges::count_if(entries_, [&](const Entry& entry) {
-    return entry.recent == need.recent && entry.hungry() && !memory.is_held_by_links(entry.own_lane());
+    return entry.recent == need.recent && entry.hungry() &&
+           !memory.is_held_by_links(entry.own_lane(), !entry.body->starved());
   });
   if (rivals >= context_.tuning.max_encoders) return nullptr;
 
@@ -173,26 +174,39 @@ void Spools::encode(bool tick) {
   const auto walk = [&](Entry& entry) {
     if (entry.encoder->walking() || entry.body->packing() > workers) return;
     if (!entry.urgent() && walking >= (sparing_the_disk_ ? 1 : few)) return;
-    if (!memory.has_room(entry.lane())) return;
+    if (!memory.has_room(entry.lane()) || memory.is_held_by_links(entry.lane(), !entry.body->starved()))
+      return;
     memory.count_walk(entry.lane());
     entry.turn = ++turns_;
+    if (!entry.admitted && !entry.overtaking) entry.admitted = context_.now();
     walking += entry.urgent() ? 0 : 1;
     // The other half are left to pack.
     entry.encoder->walk(yielding_ || sparing_the_disk_ ? 0 : std::min(workers - 1, (workers + 1) / 2));
     ++busy;
   };
-  std::vector<Entry*> hungry;
-  for (Entry& entry : entries_) {
-    if (entry.hungry()) hungry.push_back(&entry);
-  }
-  std::ranges::stable_sort(hungry, {}, &Entry::turn);
-  for (Entry* entry : hungry) walk(*entry);
+  for (Entry* entry : hungry_in_turn(memory)) walk(*entry);
   // Another body may be needed at any moment, and must then find a worker free.
   const uint64_t most_busy = encoders == 1 ? workers + 1 : std::max(1U, workers / 2);
   for (Entry& entry : entries_) {
     if (busy < most_busy && entry.running()) walk(entry);
     if (encoders > few && entry.encoder && entry.body->packing() == 0) entry.encoder->rest();
   }
+}
+
+// A lane admits the bodies whose next chunks fit, and the rest queue. One that is in keeps its place, so that
+// it ends and lets its version go, but not for so long that a slow link holds up the queue for hours.
+std::vector<Spools::Entry*> Spools::hungry_in_turn(const ChunkMemory& memory) {
+  std::vector<Entry*> hungry;
+  for (Entry& entry : entries_) {
+    if (entry.admitted && context_.now() - *entry.admitted > context_.tuning.spool_keep)
+      entry.admitted.reset();
+    if (entry.hungry()) hungry.push_back(&entry);
+  }
+  std::ranges::stable_sort(hungry, {}, &Entry::turn);
+  std::ranges::stable_partition(hungry, [&](const Entry* entry) {
+    return entry->admitted && memory.is_held_by_links(entry->lane(), true);
+  });
+  return hungry;
 }
 
 ChunkMemory Spools::chunk_memory() const {
@@ -271,6 +285,7 @@ void Spools::tick() {
   copier_.review();
   if (entries_.empty()) {
     next_spill_bytes_ = room_for_spills_ = 0;
+    context_.replica.room().note_spools(0);
     return;
   }
   const uint64_t spare = set_budget();
@@ -373,18 +388,8 @@ void Spools::set_yielding(bool yielding) {
 }
 
 uint64_t Spools::set_budget() {
-  const NodeStatus status = context_.replica.status();
-  uint64_t free = 0;
-  uint64_t kept = status.store.reserved_bytes;
-  try {
-    kept = std::max(kept, context_.replica.room_awaited(space_.disk_bytes() + spilled_bytes()));
-    free = context_.environment.disk.free_bytes(context_.directory);
-  } catch (const Error& error) {
-    spdlog::debug("spools take no disk for now: {}", error.what());
-  }
-  // Spools leave commits what the next checkpoint and a waiting commit need, and half of the rest.
-  const uint64_t pool = space_.disk_bytes() + free;
-  const uint64_t spare = (pool - std::min(pool, status.store.unsaved_bytes + kept)) / 2;
+  context_.replica.room().note_spools(space_.disk_bytes());
+  const uint64_t spare = context_.replica.measure_room().spools;
   const uint64_t chosen = context_.tuning.spool_budget_bytes;
   // Spills go before chunks, since commits may wait for them.
   const uint64_t left = chosen - std::min(chosen, spilled_bytes() + next_spill_bytes_);

@@ -53,11 +53,12 @@ class Spools {
     uint64_t churn_bytes = 0;  // when it began
     Origin origin = Origin::kEncoded;
     bool retired = false;
-    uint64_t turn = 0;        // when it was last walked
-    Duration work{};          // how long it took to make, without waits for a link
-    bool overtaking = false;  // it is in the fast lane
-    uint64_t front = 0;       // the chunk that its reader was at...
-    Instant front_since;      // ...and since when the link has had it to carry
+    uint64_t turn = 0;                // when it was last walked
+    Duration work{};                  // how long it took to make, without waits for a link
+    bool overtaking = false;          // it is in the fast lane
+    uint64_t front = 0;               // the chunk that its reader was at...
+    Instant front_since;              // ...and since when the link has had it to carry
+    std::optional<Instant> admitted;  // to the memory of its lane
 
     [[nodiscard]] bool hungry() const { return encoder && body->hungry(); }
     [[nodiscard]] bool running() const { return hungry() || (encoder && body->has_room()); }
@@ -78,6 +79,8 @@ class Spools {
   Entry& add(Body::Plan plan);
   std::shared_ptr<Body> keep_copy(Body::Plan plan, Origin origin);
   void encode(bool tick = false);
+  // The bodies that links are waiting for, in the order in which they get memory and workers.
+  std::vector<Entry*> hungry_in_turn(const ChunkMemory& memory);
   [[nodiscard]] std::shared_ptr<BodyTarget> target_for(const Need& need, bool long_delta) const;
   [[nodiscard]] ChunkMemory chunk_memory() const;
   // Each once, oldest first.

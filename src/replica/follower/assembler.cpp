@@ -263,7 +263,7 @@ bool Assembler::fits_the_log(uint64_t bytes, uint64_t pages, uint64_t room, bool
   const uint64_t memory = std::max(least, std::min(share, store_.memory_for_a_change()));
   const uint64_t page_size = store_.geometry().page_size;
   return bytes <= tuning.step_bytes && pages <= std::min<uint64_t>(tuning.step_pages, memory / page_size) &&
-         2 * (pages + kReservedPages) * page_size + bytes <= room;
+         room_for_logged_transfer(bytes, (pages + kReservedPages) * page_size) <= room;
 }
 
 Outcome Assembler::advance(Body& body) {

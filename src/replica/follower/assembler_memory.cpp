@@ -36,7 +36,8 @@ bool Assembler::fits_in_memory(const Body& body) const {
   const uint64_t room = store_.memory_for_a_change();
   return body.pages * page_size <= std::min(room, (room + store_.stats().unsaved_bytes) / 3 * 2) &&
          packed_bytes <= options_.store.cache_bytes / kCacheBytesPerPackedByte &&
-         2 * ((body.pages + kReservedPages) * page_size + packed_bytes) <= store_.room_bytes();
+         room_for_logged_transfer(2 * packed_bytes, (body.pages + kReservedPages) * page_size) <=
+             store_.room_bytes();
 }
 
 bool Assembler::build_in_memory(Body& body, uint64_t unsaved_bytes) try {

@@ -9,6 +9,7 @@
 #include "replica/follower/stall.h"
 #include "replica/logged_step.h"
 #include "replica/node_files.h"
+#include "replica/room_wait.h"
 #include "replica/stored_history.h"
 
 namespace tidemark {
@@ -264,6 +265,7 @@ class FollowerEngine final : public Follower, private Applier::Work {
   void note_applied(size_t bodies) {
     unsynced_ = true;
     stall_.set_full_at({});
+    room_wait_.end();
     gate_->advance(*assembler_->tip(), assembler_->restore_id());
     (assembler_->tip_came_whole() ? unsynced_snapshots_ : unsynced_deltas_) += bodies;
   }
@@ -303,8 +305,9 @@ class FollowerEngine final : public Follower, private Applier::Work {
   // Takes nothing more until retry() gets through.
   Outcome stall(const Error& error) {
     retry_alarm_.ring_within(tuning().retry_interval);
-    return stall_.begin(error,
-                        options().store.log_segment_bytes + (assembler_ ? assembler_->needed_bytes() : 0));
+    const uint64_t needed = options().store.log_segment_bytes + (assembler_ ? assembler_->needed_bytes() : 0);
+    if (assembler_ && error.code() == Code::kNoSpace) room_wait_.ask(store().stats(), needed);
+    return stall_.begin(error, needed);
   }
 
   void retry() {
@@ -424,6 +427,7 @@ class FollowerEngine final : public Follower, private Applier::Work {
   uint64_t unsynced_deltas_ = 0;
   uint64_t unsynced_snapshots_ = 0;
   bool body_stalled_ = false;
+  RoomWait room_wait_{environment().clock, [this](RoomWish wish) { return ask_for_room(wish); }};
 
   std::mutex mutex_;
   FollowerProgress progress_;

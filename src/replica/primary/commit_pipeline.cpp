@@ -62,7 +62,7 @@ CommitPipeline::CommitPipeline(Store& store, Clock& clock, Scheduler& scheduler,
       writers_(scheduler.make_prompt_executor("commit", 3)),
       editors_(scheduler.make_prompt_executor("edit", std::max(tuning_.edit_threads, 1U))),
       loaders_(scheduler.make_prompt_executor("load", tuning_.loader_threads)),
-      room_wait_(clock) {}
+      room_wait_(clock, hooks_.needs_room) {}
 
 void CommitPipeline::stop() {
   loaders_->stop();
@@ -174,7 +174,7 @@ void CommitPipeline::write_batch(Lock& lock) {
   std::optional<Error> failure;
   if (store_.needs_checkpoint_first()) {
     const StoreStats stats = store_.stats();
-    if (stats.write_lacked_room && !room_wait_.goes_on(stats)) {
+    if (stats.write_lacked_room && !room_wait_.goes_on(store_)) {
       failure.emplace(Code::kNoSpace, "the disk is full; free some room, then send the commit again");
     } else if (stats.write_lacked_room || stats.failure.empty()) {
       const bool helped = store_.maintain();
@@ -201,8 +201,7 @@ void CommitPipeline::write_batch(Lock& lock) {
     end(std::exchange(batch, {}), failure);
   } else if (!failure) {
     room_wait_.end();
-  } else if (const StoreStats stats = store_.stats();
-             room_wait_.goes_on(stats, !stats.write_lacked_room && begins_with_delete(batch))) {
+  } else if (room_wait_.goes_on(store_, !store_.stats().write_lacked_room && begins_with_delete(batch))) {
     return wait_for_room(lock, std::move(batch));
   } else {
     hooks_.out_of_space();
@@ -313,9 +312,6 @@ void CommitPipeline::refuse(Entries& batch, const Error& why) {
 }
 
 void CommitPipeline::wait_for_room(Lock& lock, Entries batch) {
-  const auto first = std::ranges::find_if_not(batch, &Entry::answered);
-  hooks_.needs_room(room_wait_.stalled() &&
-                    (first == batch.end() || RoomWait::could_fit(store_, (*first)->unanswered().front())));
   const bool helped = store_.maintain();
   helped_ |= helped;
   lock.lock();

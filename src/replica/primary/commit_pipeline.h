@@ -10,7 +10,7 @@
 
 #include "base/brief_mutex.h"
 #include "replica/primary/primary.h"
-#include "replica/primary/room_wait.h"
+#include "replica/room_wait.h"
 
 namespace tidemark {
 
@@ -24,7 +24,7 @@ class CommitPipeline {
     // The writer has done some of a checkpoint, and so turned away the thread that should do the rest.
     std::function<void()> after_helping = [] {};
     // Again and again, while commits wait for room on the disk.
-    std::function<void(bool stalled)> needs_room = [](bool) {};
+    RoomWait::Ask needs_room = [](RoomWish) { return false; };
   };
 
   enum class Caller : uint8_t { kBusy, kFree /* to wait for the disk */ };

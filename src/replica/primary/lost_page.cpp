@@ -51,18 +51,12 @@ std::string describe_lost_pages(Replica& primary) {
 }
 
 void keep_unshipped_log(Store& store, Version shipped, const ReplicaTuning& tuning, bool stopping) {
-  // Commits come first for the disk.
-  constexpr uint64_t kShareOfRoom = 16;
   const bool needless = shipped == 0 || (stopping && shipped >= store.current()->version());
   const StoreStats stats = store.stats();
   const auto share =
       static_cast<uint64_t>(tuning.unshipped_log_share * static_cast<double>(stats.used_bytes));
-  uint64_t room = 0;
-  try {
-    if (!needless && !stats.out_of_space) room = store.room_bytes();
-  } catch (const Error&) {  // NOLINT(bugprone-empty-catch): a disk that cannot say has none to spare
-  }
-  store.keep_old_log(shipped, std::min({tuning.unshipped_log_bytes, share, room / kShareOfRoom}));
+  const uint64_t room = needless || stats.out_of_space ? 0 : store.room_bytes();
+  store.keep_old_log(shipped, std::min({tuning.unshipped_log_bytes, share, old_log_allowance(room)}));
 }
 
 std::string prove_older_records(const Snapshot& snapshot, const Position& position, const Damage& page,

@@ -43,7 +43,7 @@ class PrimaryEngine final : public Primary {
             .after_sync = [this] { synced(); },
             .out_of_space = [this] { refused_for_space_ = this->environment().clock.now(); },
             .after_helping = [this] { hasten_upkeep(); },
-            .needs_room = [this](bool stalled) { give_room(stalled); }});
+            .needs_room = [this](RoomWish wish) { return ask_for_room(wish); }});
 
     start_.witness = witness().read(database_id_of(database_key()));
     start_.witness_file = witness().path();
@@ -398,7 +398,7 @@ class PrimaryEngine final : public Primary {
     // The store learns of room only by writing, and an idle primary writes nothing.
     const uint64_t needed = status.store.unsaved_bytes + options().store.log_segment_bytes;
     const bool lately = environment().clock.now() < refused_for_space_.load() + tuning().note_interval;
-    if (status.store.out_of_space && (lately || status.free_disk_bytes < needed))
+    if (status.store.out_of_space && (lately || room_in(status.free_disk_bytes) < needed))
       report_no_space(status, needed);
   }
 

@@ -91,7 +91,8 @@ void add_transfers(Exposition& out, const NodeStatus& node) {
 
 void add_store(Exposition& out, const NodeStatus& node) {
   const StoreStats& store = node.store;
-  out.gauge("disk_free_bytes", node.free_disk_bytes, "Free space on the data directory's disk.");
+  out.family("disk_free_bytes", "gauge", "Free space on the data directory's disk.");
+  if (node.free_disk_bytes) out.sample("", *node.free_disk_bytes);
   out.gauge("disk_needed_bytes", node.needed_disk_bytes,
             "In state no_space, an estimate of what is missing.");
   out.gauge("data_file_bytes", store.file_bytes, "The size of the data file.");

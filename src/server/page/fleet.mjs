@@ -55,7 +55,7 @@ function drawNode(node) {
       fact("Source", node.source),
       fact("Transfer", transferProgress(node.transfer)),
       fact("Restore id", String(node.restore_id)),
-      fact("Free disk", bytes(node.free_disk_bytes)),
+      fact("Free disk", node.free_disk_bytes === null ? "unknown" : bytes(node.free_disk_bytes)),
       fact("Database", node.database_id.slice(0, 12)),
     ),
   );

@@ -32,7 +32,7 @@
  * @property {number} version
  * @property {number} restore_id
  * @property {number} lag_ms
- * @property {number} free_disk_bytes
+ * @property {number | null} free_disk_bytes
  * @property {number} damaged_ranges
  * @property {Transfer} transfer
  * @property {Follower[]} fleet

@@ -191,10 +191,20 @@ SegmentSet FreeSpace::retired() const {
   return retired_;
 }
 
-uint64_t FreeSpace::returnable_bytes() const {
-  const std::lock_guard lock(mutex_);
-  const uint64_t bytes = (busy_.size() + spare_.size()) * layout_.segment_bytes();
-  return bytes - std::min(bytes, spare_bytes_);
+std::map<Segment, uint64_t> FreeSpace::measure_retired() {
+  std::map<Segment, uint64_t> sizes;
+  {
+    const std::lock_guard lock(mutex_);
+    retired_.for_each([&](Segment segment) { sizes[segment] = occupied(segment); });
+  }
+  uint64_t hole = 0;
+  for (auto& [segment, bytes] : sizes) {
+    if (bytes != 0) continue;
+    const Extent extent = layout_.segment(segment);
+    if (hole <= extent.offset) hole = file_.next_hole(extent.offset);
+    bytes = std::min(hole, extent.end()) - extent.offset;
+  }
+  return sizes;
 }
 
 uint64_t FreeSpace::spare_bytes() const {

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 
 #include "io/disk.h"
 #include "store/disk/health.h"
@@ -46,8 +47,8 @@ class FreeSpace {
   [[nodiscard]] SegmentSet retired() const;
   // What free segments are known to occupy of the disk. One may be partly written, or a hole.
   [[nodiscard]] uint64_t spare_bytes() const;
-  // No more than this of the file can become room: it leaves out the holes, and spare_bytes().
-  [[nodiscard]] uint64_t returnable_bytes() const;
+  // What each retired segment occupies of the disk. It asks the file about those that an earlier run wrote.
+  [[nodiscard]] std::map<Segment, uint64_t> measure_retired();
   [[nodiscard]] uint64_t file_bytes() const { return file_bytes_; }
 
  private:

@@ -24,6 +24,8 @@ uint64_t end_of_zeros(uint64_t record_end) {
   return (record_end + sizeof(RecordHeader) + kBlockBytes - 1) / kBlockBytes * kBlockBytes;
 }
 
+bool is_copied(Bytes part) { return part.size() <= kLargestKeptBufferBytes; }
+
 struct Salvaged {
   std::string content;            // with zeros for the blocks that cannot be read
   uint64_t unreadable_until = 0;  // where the last of those ends
@@ -265,35 +267,25 @@ void Log::begin_segment() {
   segments_.push_back(file_start_);
 }
 
-void Log::append(Bytes payload) {
-  begin_record(payload);
-  record_.clear();
-  record_.reserve(payload.size() + kFramingBytes);  // or the last few bytes would copy it all again
-  coder_.write(record_, payload, end_, synced_);
-  finish_record();
-}
-
-void Log::append_taking(std::string& payload) {
-  if (payload.size() <= kLargestKeptBufferBytes) return append(payload);
-  begin_record(payload);
-  record_ = std::exchange(payload, {});
-  coder_.write_in_place(record_, end_, synced_);
-  finish_record();
-}
-
-void Log::begin_record(Bytes payload) {
-  if (payload.size() > kMaxPayloadBytes) fail(Code::kInvalid, "more than 1 GiB was given to the log at once");
+void Log::append_parts(std::span<const Bytes> payload) {
+  size_t bytes = 0;
+  size_t copied = 0;
+  for (const Bytes part : payload) {
+    bytes += part.size();
+    copied += is_copied(part) ? part.size() : 0;
+  }
+  if (bytes > kMaxPayloadBytes) fail(Code::kInvalid, "more than 1 GiB was given to the log at once");
   if (!file_ || end_ - file_start_ >= segment_bytes_) begin_segment();
-}
+  record_.clear();
+  record_.reserve(copied + 2 * kBlockBytes);  // or the last few bytes would copy it all again
 
-void Log::finish_record() {
-  const size_t size = record_.size();
+  const RecordCoder::Frame frame = coder_.frame(payload, end_, synced_);
+  const size_t size = frame.header.size();
   const uint64_t growth = std::min(kGrowthBytes, segment_bytes_ / 4);
   const uint64_t offset = end_ - file_start_;
   const bool grows = offset + size > file_bytes_ && size < growth / 4;
-  record_.resize(end_of_zeros(offset + size + (grows ? growth : 0)) - offset);
   const bool follows_own_record = offset > 0 && file_bytes_ > offset;
-  write_record();
+  write_record(payload, frame, end_of_zeros(offset + size + (grows ? growth : 0)));
   if (follows_own_record) require_no_hole_before(offset);
   end_ += size;
   // A run of large records shares the buffer, but one alone must not leave it large for good.
@@ -312,10 +304,27 @@ void Log::require_no_hole_before(uint64_t offset) {
   });
 }
 
-void Log::write_record() {
+void Log::write_record(std::span<const Bytes> payload, const RecordCoder::Frame& frame, uint64_t until) {
   const uint64_t offset = end_ - file_start_;
+  uint64_t written = offset;
+  const auto write = [&](Bytes bytes) {
+    health_.attempt(Health::Writer::kLog, [&] { file_->write(written, bytes); });
+    written += bytes.size();
+  };
   try {
-    health_.attempt(Health::Writer::kLog, [&] { file_->write(offset, record_); });
+    record_.assign(bytes_of(frame.header));
+    for (const Bytes part : payload) {
+      if (is_copied(part)) {
+        record_.append(part);
+        continue;
+      }
+      write(record_);
+      record_.clear();
+      write(part);
+    }
+    put_fixed(record_, frame.check_word);
+    record_.resize(until - written);
+    write(record_);
   } catch (const Error&) {
     // The record may be whole even so, and must not come back after it was reported as refused.
     const std::lock_guard lock(sync_mutex_);
@@ -326,7 +335,7 @@ void Log::write_record() {
     file_bytes_ = offset;
     throw;
   }
-  file_bytes_ = std::max<uint64_t>(file_bytes_, offset + record_.size());
+  file_bytes_ = std::max(file_bytes_, until);
 }
 
 void Log::sync() {
@@ -375,6 +384,21 @@ void Log::trim(LogOffset start) {
   release(start);
   while (remove_a_surplus_file(0)) {
   }
+}
+
+void Log::erase_before(LogOffset start) {
+  if (start == end_ && end_ != file_start_) begin_segment();
+  release(start);
+  trim(start);
+  disk_.sync_directory(stem_.parent_path());
+  for (auto first = segments_.begin(); first != segments_.end(); ++first) {
+    const auto file = disk_.open(segment_path(stem_, *first), Open::kExisting);
+    // A file that was used again has older records beyond its own.
+    file->truncate((first + 1 == segments_.end() ? end() : first[1]) - *first);
+    if (*first < start) erase_range(*file, 0, start - *first);
+    file->sync();
+  }
+  file_bytes_ = end_ - file_start_;
 }
 
 }  // namespace tidemark

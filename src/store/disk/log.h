@@ -42,11 +42,9 @@ class Log {
   void set_segment_bytes(uint64_t bytes) { segment_bytes_ = bytes; }
 
   // If it throws kNoSpace, the record is not in the log.
-  void append(Bytes payload);
-  // As append(), but it may take the string's memory, so that a large payload is not copied. For that the
-  // string needs kFramingBytes of spare capacity.
-  void append_taking(std::string& payload);
-  static constexpr size_t kFramingBytes = 8192;
+  void append(Bytes payload) { append_parts({&payload, 1}); }
+  // One record of them all. A large part is written from where it lies.
+  void append_parts(std::span<const Bytes> payload);
   // Makes durable all that was appended or replayed before the call.
   void sync();
   // Nothing before `start` is needed any more. Such files are written over as the log grows, and those that
@@ -56,10 +54,14 @@ class Log {
   void keep_from(LogOffset start);
   // Where its first file begins.
   [[nodiscard]] LogOffset start();
+  // About what its files take. For the thread that appends.
+  [[nodiscard]] uint64_t bytes() { return file_ ? file_start_ + file_bytes_ - start() : 0; }
   // Beyond that many. Returns whether there was one. Removing many at once holds up the log's syncs.
   bool remove_a_surplus_file(size_t kept);
   // As release(), and removes all that are surplus.
   void trim(LogOffset start);
+  // Leaves nothing in its files but the records from `start` on. For the thread that appends, after resume().
+  void erase_before(LogOffset start);
 
   [[nodiscard]] LogOffset end() const { return end_; }
   [[nodiscard]] LogOffset synced_end() const { return synced_; }
@@ -76,9 +78,7 @@ class Log {
   void resume_last_segment();
   void begin_segment();
   std::optional<Path> take_file_before(const LogOffset& limit, size_t kept = 0);
-  void begin_record(Bytes payload);
-  void finish_record();
-  void write_record();
+  void write_record(std::span<const Bytes> payload, const RecordCoder::Frame& frame, uint64_t until);
   void require_no_hole_before(uint64_t offset);
 
   Disk& disk_;

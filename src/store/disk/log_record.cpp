@@ -45,25 +45,17 @@ size_t RecordCoder::size_for(Bytes payload) {
   return RecordHeader{0, kTreeFormat, kRecordFormat, 0, static_cast<uint32_t>(payload.size()), 0}.size();
 }
 
-RecordHeader RecordCoder::header_for(Bytes payload, LogOffset offset, LogOffset synced) const {
-  RecordHeader header{
-      0, kTreeFormat, kRecordFormat, crc32c(payload), static_cast<uint32_t>(payload.size()), synced};
+RecordCoder::Frame RecordCoder::frame(std::span<const Bytes> payload, LogOffset offset,
+                                      LogOffset synced) const {
+  RecordHeader header{0, kTreeFormat, kRecordFormat, 0, 0, synced};
+  uint64_t word = check_word("", offset);
+  for (const Bytes part : payload) {
+    header.payload_checksum = crc32c(part, header.payload_checksum);
+    header.payload_bytes += static_cast<uint32_t>(part.size());
+    word = crc64(part, word);
+  }
   header.checksum = checksum(header, offset);
-  return header;
-}
-
-void RecordCoder::write(std::string& out, Bytes payload, LogOffset offset, LogOffset synced) const {
-  const RecordHeader header = header_for(payload, offset, synced);
-  out.assign(bytes_of(header)).append(payload);
-  put_fixed(out, check_word(payload, offset));
-  out.resize(header.size());
-}
-
-void RecordCoder::write_in_place(std::string& record, LogOffset offset, LogOffset synced) const {
-  const RecordHeader header = header_for(record, offset, synced);
-  put_fixed(record, check_word(record, offset));
-  record.insert(0, bytes_of(header));
-  record.resize(header.size());
+  return {header, word};
 }
 
 std::optional<RecordHeader> RecordCoder::header_at(Bytes rest, LogOffset offset) const {

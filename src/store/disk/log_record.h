@@ -37,17 +37,18 @@ class RecordCoder {
   explicit RecordCoder(uint32_t salt) : salt_(salt) {}
 
   [[nodiscard]] static size_t size_for(Bytes payload);
-  // Replaces `out` with the record.
-  void write(std::string& out, Bytes payload, LogOffset offset, LogOffset synced) const;
-  // The same, from the payload that `record` holds.
-  void write_in_place(std::string& record, LogOffset offset, LogOffset synced) const;
+  // What goes before and after a payload, which may lie in parts.
+  struct Frame {
+    RecordHeader header;
+    uint64_t check_word;
+  };
+  [[nodiscard]] Frame frame(std::span<const Bytes> payload, LogOffset offset, LogOffset synced) const;
   // Both look at the front of `rest`, which lies at `offset` in the log.
   [[nodiscard]] std::optional<RecordHeader> header_at(Bytes rest, LogOffset offset) const;
   // Corrects one bad byte in the header, or up to four in a row after it, in `rest` itself.
   [[nodiscard]] std::optional<LogRecord> read(std::span<char> rest, LogOffset offset) const;
 
  private:
-  [[nodiscard]] RecordHeader header_for(Bytes payload, LogOffset offset, LogOffset synced) const;
   [[nodiscard]] uint32_t checksum(const RecordHeader& header, LogOffset offset) const;
   [[nodiscard]] uint64_t check_word(Bytes payload, LogOffset offset) const;
   // How the stored check word differs from the payload's. Nothing if the record has none, or is cut short.

@@ -33,6 +33,12 @@ uint64_t PageSink::add_whole(const Page& page, Version birth) {
   return add({page, birth, whole_record(file_.records().codec(), page, flat)});
 }
 
+uint64_t PageSink::add_whole(const Page& page, std::span<const Ref> children, Version birth) {
+  std::string flat;
+  PageImage::flatten(page, children, flat);
+  return add({page, birth, whole_record(file_.records().codec(), page, flat)});
+}
+
 uint64_t PageSink::add_patch(const Page& page, Version birth, std::string record) {
   return add({page, birth, std::move(record)}, true);
 }

@@ -27,6 +27,8 @@ class PageSink {
   // These return the page's Ref::where. If they throw, it has no place and earlier ones are still pending.
   uint64_t add(Entry entry);
   uint64_t add_whole(const Page& page, Version birth);
+  // With these in place of its own pointers.
+  uint64_t add_whole(const Page& page, std::span<const Ref> children, Version birth);
   // The records that it builds on are left out of added().
   uint64_t add_patch(const Page& page, Version birth, std::string record);
   // A copy of a childless page's record, which is left out of added().

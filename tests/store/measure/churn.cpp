@@ -94,7 +94,7 @@ class CountedDisk final : public Disk {
   void rename(const Path& from, const Path& to) override { disk_.rename(from, to); }
   void remove(const Path& path) override { disk_.remove(path); }
   Path canonical(const Path& path) override { return disk_.canonical(path); }
-  uint64_t free_bytes(const Path& directory) override { return disk_.free_bytes(directory); }
+  std::optional<uint64_t> free_bytes(const Path& directory) override { return disk_.free_bytes(directory); }
 
  private:
   Disk& disk_ = system_environment().disk;

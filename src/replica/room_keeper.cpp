@@ -1,0 +1,74 @@
+#include "replica/room_keeper.h"
+
+namespace tidemark {
+namespace {
+
+constexpr Duration kWishLasts = std::chrono::seconds(1);
+// A hold that has been ended takes a moment to let its version go.
+constexpr Duration kBetweenEndings = std::chrono::seconds(2);
+
+}  // namespace
+
+void RoomKeeper::note_entries(uint64_t bytes, bool standby) {
+  const std::lock_guard lock(mutex_);
+  facts_.entries = bytes;
+  facts_.standby = standby;
+}
+
+void RoomKeeper::note_spools(uint64_t bytes) {
+  const std::lock_guard lock(mutex_);
+  facts_.spools = bytes;
+}
+
+void RoomKeeper::note_wish(RoomWish wish) {
+  const std::lock_guard lock(mutex_);
+  facts_.wish = wish;
+  wish_lapses_ = clock_.now() + kWishLasts;
+}
+
+RoomWish RoomKeeper::wish() const {
+  const std::lock_guard lock(mutex_);
+  return facts_.wish;
+}
+
+RoomShares RoomKeeper::measure(const Store& store) {
+  const DiskFacts disk = store.disk_facts();
+  const std::lock_guard lock(mutex_);
+  facts_.disk = disk;
+  if (clock_.now() >= wish_lapses_) facts_.wish = {};
+  return shares_ = share_room(facts_);
+}
+
+void RoomKeeper::review(Store& store, const StoreStats& stats) {
+  const bool waits = wish().bytes != 0;
+  if (!std::exchange(hurried_, waits) && waits) store.hurry_for_room();
+  const BytesByVersion held = store.held_disk_by_version();
+  // The exact count holds up changes for a moment, so it is made only for one that waits anyway.
+  const std::vector<HeldSpan> spans =
+      waits && !held.empty() ? holds_.own(store.held_spans()) : std::vector<HeldSpan>();
+  uint64_t freed = 0;
+  for (const HeldSpan& span : spans) freed += span.bytes;
+  const uint64_t charged = holds_.disk_bytes(held);
+  {
+    const std::lock_guard lock(mutex_);
+    facts_.holds = waits ? freed : charged;
+    facts_.charged_to_holds = charged;
+  }
+
+  const RoomShares shares = measure(store);
+  holds_.review(stats, held, shares.holds);
+  if (shares.asked_of_holds == 0 || clock_.now() < next_ending_) return;
+  if (holds_.give_back(shares.asked_of_holds, spans)) next_ending_ = clock_.now() + kBetweenEndings;
+}
+
+RoomShares RoomKeeper::shares() const {
+  const std::lock_guard lock(mutex_);
+  return shares_;
+}
+
+std::optional<uint64_t> RoomKeeper::file_system_bytes() const {
+  const std::lock_guard lock(mutex_);
+  return facts_.disk.file_system;
+}
+
+}  // namespace tidemark

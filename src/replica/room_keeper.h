@@ -1,0 +1,44 @@
+// Where a node's parts meet store/room_policy.h: they tell it what they take and want, and read their shares.
+// Thread-safe.
+#pragma once
+
+#include "replica/hold_budget.h"
+
+namespace tidemark {
+
+class RoomKeeper {
+ public:
+  RoomKeeper(Clock& clock, const StoreOptions& options, HoldBudget& holds)
+      : clock_(clock),
+        holds_(holds),
+        facts_{.largest_checkpoint = options.cache_bytes + options.checkpoint_log_bytes} {}
+
+  void note_entries(uint64_t bytes, bool standby);
+  void note_spools(uint64_t bytes);
+  // It lapses unless it is made again and again.
+  void note_wish(RoomWish wish);
+
+  // Decides anew. Both may wait for the disk.
+  RoomShares measure(const Store& store);
+  // Also counts what the holds keep, and makes them obey. For one thread.
+  void review(Store& store, const StoreStats& stats);
+
+  // As last measured.
+  [[nodiscard]] RoomShares shares() const;
+  [[nodiscard]] std::optional<uint64_t> file_system_bytes() const;
+
+ private:
+  [[nodiscard]] RoomWish wish() const;
+
+  Clock& clock_;
+  HoldBudget& holds_;
+  Instant next_ending_;   // of holds, for a wish
+  bool hurried_ = false;  // the store, for this wish
+
+  mutable std::mutex mutex_;
+  RoomFacts facts_;
+  Instant wish_lapses_;
+  RoomShares shares_;
+};
+
+}  // namespace tidemark

@@ -1,0 +1,69 @@
+// A change's wait for room on the disk. It asks for the room, and says how long to wait for it: checkpoints,
+// the cleaner and all that gives way take a moment. For one thread.
+#pragma once
+
+#include "io/environment.h"
+#include "store/store.h"
+
+namespace tidemark {
+
+class RoomWait {
+ public:
+  // Returns whether enough could give way. An empty wish withdraws the last.
+  using Ask = std::function<bool(RoomWish)>;
+
+  RoomWait(Clock& clock, Ask ask) : clock_(clock), ask_(std::move(ask)) {}
+
+  static bool only_deletes(const Commit& commit) { return commit.count(Operation::Kind::kPut) == 0; }
+
+  // Begins a wait or goes on with one, for a change that cannot be refused. Returns as Ask does.
+  bool ask(const StoreStats& stats, uint64_t bytes) {
+    const Instant now = clock_.now();
+    if (!std::exchange(waiting_, true)) began_ = progressed_ = now;
+    const std::pair progress(stats.bytes_written, stats.held_disk_bytes);
+    if (std::exchange(progress_, progress) != progress) progressed_ = now;
+    return ask_({bytes, now - progressed_ >= kBeforeLastResort || now - began_ >= kLongest - kForLastResort});
+  }
+  // The same for the commit at which the store has just stopped. Returns whether it should wait on.
+  bool goes_on(const Store& store, bool for_delete = false) {
+    if (!would_wait(for_delete)) return false;
+    const Instant now = clock_.now();
+    if (ask(store.stats(), store.room_wanted())) hoped_ = now;
+    // The room that a hold kept is nobody's for a moment after its end, so hope is not given up at once.
+    if (now - std::max(progressed_, hoped_) < kWithoutHope &&
+        now - progressed_ < kBeforeLastResort + kForLastResort && now - began_ < kLongest)
+      return true;
+    refused_ = now;
+    if (for_delete) delete_refused_ = now;
+    end();
+    return false;
+  }
+  // A client that keeps asking for too much must not hold up the others each time. But a refused put says
+  // nothing about a delete, which needs less.
+  [[nodiscard]] bool would_wait(bool for_delete) const {
+    const std::optional<Instant>& refused = for_delete ? delete_refused_ : refused_;
+    return !refused || clock_.now() - *refused >= kAfterRefusal;
+  }
+  void end() {
+    if (std::exchange(waiting_, false)) ask_({});
+  }
+
+ private:
+  static constexpr Duration kWithoutHope = std::chrono::milliseconds(500);
+  static constexpr Duration kBeforeLastResort = std::chrono::seconds(1);
+  static constexpr Duration kForLastResort = std::chrono::seconds(2);
+  static constexpr Duration kLongest = std::chrono::seconds(5);
+  static constexpr Duration kAfterRefusal = std::chrono::milliseconds(500);
+
+  Clock& clock_;
+  const Ask ask_;
+  bool waiting_ = false;
+  Instant began_;
+  Instant progressed_;
+  Instant hoped_;
+  std::optional<Instant> refused_;
+  std::optional<Instant> delete_refused_;
+  std::pair<uint64_t, uint64_t> progress_;
+};
+
+}  // namespace tidemark
