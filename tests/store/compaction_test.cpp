@@ -14,7 +14,7 @@ class UsedStore : public TestStore {
     std::string scan(kSecret);
     for (int i = 0; i < 100; ++i) scan += noise(i);
     Commit all;
-    all.put(key(0) + "/scan", scan);
+    all.put(key(keys - 1) + "/scan", scan);
     for (int i = 0; i < keys; ++i) {
       all.put(key(i), fmt::format("{} to {} at {}", noise(i % 41), kSecret, noise(i % 37)));
       if (i % 4 == 0) all.put("stays" + key(i), fmt::format("a container of barrel staves, number {}", i));
