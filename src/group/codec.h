@@ -1,5 +1,5 @@
 // Encodes a group's records, for links and files. A record lists its members in a static fields().
-// One that ends a message may list more in added_fields(), which release 0.2.0 neither sends nor reads.
+// One that ends a file may list more in added_fields(), which earlier releases did not save.
 #pragma once
 
 #include <memory>
@@ -14,8 +14,8 @@ namespace tidemark::group {
 
 template <class T>
 void put(std::string& out, const T& value) {
-  if constexpr (std::is_integral_v<T>) {
-    put_varint(out, value);
+  if constexpr (std::is_integral_v<T> || std::is_enum_v<T>) {
+    put_varint(out, static_cast<uint64_t>(value));
   } else if constexpr (std::same_as<T, std::string>) {
     put_sized(out, value);
   } else if constexpr (requires { value.encode(out); }) {
@@ -41,7 +41,7 @@ void put(std::string& out, const T& value) {
 // Throws Error(kCorrupt).
 template <class T>
 T get(ByteReader& in) {
-  if constexpr (std::is_integral_v<T>) {
+  if constexpr (std::is_integral_v<T> || std::is_enum_v<T>) {
     return static_cast<T>(in.varint());
   } else if constexpr (std::same_as<T, std::string>) {
     return T(in.sized());

@@ -18,7 +18,7 @@ struct CopyIn::Work {
   };
 
   MemberEngine& engine;
-  bool first = false;  // under this id
+  bool first = false;  // since it had no log
   CopyStart start;
   std::optional<StagedBody> body;
   std::optional<Ref> root;
@@ -38,7 +38,7 @@ struct CopyIn::Work {
       if (relation == Relation::kSame || relation == Relation::kAncestor) {
         floors = Floors(held->version());
         for (const Damage& page : store.damage()) floors.set(page.range, 0);
-      } else if (relation == Relation::kAhead) {
+      } else if (relation == Relation::kAhead && (!first || start.logs(held->point()))) {
         return {.ahead = true};
       } else if (relation != Relation::kAbandoned) {
         fail(Code::kConflict,
@@ -167,11 +167,11 @@ void CopyIn::take(CopyPiece piece) {
       });
 }
 
-// A new primary applies nothing until a majority takes its entries, which may need this member. So the log
+// A new primary applies nothing until a quorum takes its entries, which may need this member. So the log
 // moves up to what both stores hold, and a later copy brings the commit ids.
 void CopyIn::wait_for_primary() {
   state_->failure = "it holds a later version than the primary; if that stays so, empty its directory";
-  if (core_.log.last() == 0 || core_.log.holds(state_->base)) return;
+  if (core_.log.holds(state_->base)) return;
   core_.log.promise([](MemberState& member) { member.copying = true; });
   core_.move_to(state_->base);
 }

@@ -3,12 +3,22 @@
 #include <spdlog/spdlog.h>
 
 #include "fleet/source/encoding.h"
-#include "store/commit_ids.h"
 
 namespace tidemark::group {
 namespace {
 
 constexpr unsigned kMostInARow = 3;
+
+std::vector<CopyStart::Logged> logged_after(const GroupLog& log, Index index) {
+  std::vector<CopyStart::Logged> logged;
+  while (index < log.last()) {
+    const Entry& entry = *log.at(++index);
+    if (entry.record.empty()) continue;
+    if (logged.empty() || logged.back().epoch != entry.epoch) logged.push_back({entry.epoch});
+    logged.back().version = entry.version;
+  }
+  return logged;
+}
 
 }  // namespace
 
@@ -20,7 +30,7 @@ struct CopyOut::Work {
   std::optional<Encoder> encoder;
   std::optional<uint64_t> next_ids;
 
-  decltype(CopyPiece::content) next(MemberEngine& engine, CopyRequest request, size_t bytes, bool older) {
+  decltype(CopyPiece::content) next(MemberEngine& engine, CopyRequest request, size_t bytes) {
     if (request.floors && snapshot)
       encoder.emplace(std::exchange(snapshot, nullptr), std::move(*request.floors),
                       ChunkLimits{.bytes = bytes});
@@ -44,7 +54,6 @@ struct CopyOut::Work {
       next_ids = saved.next;
       ids.complete_since = saved.complete_since;
       ids.last = saved.last;
-      if (older) saved.record = CommitIds::without_checksums(saved.record);
       taken += ids.records.emplace_back(std::move(saved.record)).size();
     }
     return ids;
@@ -63,16 +72,16 @@ void CopyOut::begin_if_sealed(Copy& copy) {
     if (!index || core_.log.state().copying) fail(Code::kLoading, "the primary has no version to send yet");
     copy.work->hold = core_.engine.hold(version, [flag = copy.work->let_go] { *flag = true; }, true);
     copy.work->snapshot = sealed->snapshot;
-    copy.last = {
-        copy.id, 0,
-        CopyStart{sealed->position, sealed->snapshot->label().restore_id, core_.log.base_at(*index)}};
+    copy.last = {copy.id, 0,
+                 CopyStart{sealed->position, sealed->snapshot->label().restore_id, core_.log.base_at(*index),
+                           logged_after(core_.log, *index)}};
   } catch (const Error& error) {
     copy.last = {copy.id, 0, CopyFailure{error.what()}};
   }
   core_.send(copy.address, *copy.last, Route::kSide);
 }
 
-void CopyOut::take(const Contact& from, CopyRequest request, bool older) {
+void CopyOut::take(const Contact& from, CopyRequest request) {
   const auto send = [&core = core_, address = from.fleet_address](CopyPiece piece) {
     core.send(address, std::move(piece), Route::kSide);
   };
@@ -97,9 +106,9 @@ void CopyOut::take(const Contact& from, CopyRequest request, bool older) {
   const FleetContext& fleet = core_.context.fleet;
   fleet.offload(
       fleet.workers,
-      [work = copy->work, &engine = core_.engine, request, older,
+      [work = copy->work, &engine = core_.engine, request,
        bytes = core_.context.tuning.piece_bytes]() mutable {
-        return work->next(engine, std::move(request), bytes, older);
+        return work->next(engine, std::move(request), bytes);
       },
       [wanted = std::weak_ptr(copy), piece = request.piece, send](auto content) {
         const auto same = wanted.lock();

@@ -13,8 +13,7 @@ class CopyOut {
  public:
   explicit CopyOut(Core& core) : core_(core) {}
 
-  // `older` is whether that member runs release 0.2.0.
-  void take(const Contact& from, CopyRequest request, bool older);
+  void take(const Contact& from, CopyRequest request);
   void tick();
   // Of entries, so that a member finds those that follow its copy.
   [[nodiscard]] size_t kept_bytes() const;

@@ -5,44 +5,120 @@
 namespace tidemark::group {
 
 // NOLINTNEXTLINE(misc-confusable-identifiers)
-Core::Core(const GroupContext& shared, MemberEngine& own, Coordinator& coordinator, Contact contact,
+Core::Core(const GroupContext& shared, MemberEngine& own, Coordinator* coordinator, Contact contact,
            Events events)
     : context(shared),
       engine(own),
       log(shared, own.files(), own.files_writer(), std::move(events.synced)),
       peers(shared, std::move(events.received)),
-      registry(shared, coordinator),
-      self(std::move(contact)),
+      self{std::move(contact), shared.fleet.environment.random.next() | 1U},
       committed_(log.base().index),
       handed_(committed_),
       applied_(committed_) {
-  self.id = log.state().id;
+  if (coordinator != nullptr) registry.emplace(shared, *coordinator);
+  self.id = log.state().seat;
+  review_memory();
+  if (log.last() != 0 && !log.state().copying) decided_ = log.index_of(stored_version()).value_or(0);
 }
 
 void Core::send(const std::string& address, Content content, Route route) {
   if (log.promised()) peers.send(address, {log.state().group, self, log.term(), std::move(content)}, route);
 }
 
-const Contact& Core::latest(const Contact& member) const {
-  if (member.id == self.id) return self;
-  const auto found = contacts_.find(member.id);
-  return found == contacts_.end() ? member : found->second;
+void Core::send_to_seats(const Content& content) {
+  for (const std::string& address : addresses_of_seats()) send(address, content);
 }
 
-void Core::note(const Contact& member) {
-  if (log.config().has(member.id)) contacts_[member.id] = member;
+std::set<std::string> Core::addresses_of_seats() const {
+  std::set<std::string> addresses;
+  for (const Member& member : log.config().members) {
+    if (member.id == self.id) continue;
+    addresses.insert(member.fleet_address);
+    if (heard_.contains(member.id)) addresses.insert(heard_.at(member.id).first.fleet_address);
+  }
+  return addresses;
+}
+
+void Core::note(const Process& member) {
+  if (log.config().has(member.id))
+    heard_[member.id] = std::pair<const Process&, Instant>(member, context.now());
+}
+
+Voters Core::heard_lately() const {
+  Voters lately{{self.id, self}};
+  for (const auto& [id, heard] : heard_) {
+    if (context.now() - heard.second < context.tuning.silence) lately.emplace(id, heard.first);
+  }
+  return lately;
+}
+
+void Core::take_seat(uint64_t group, MemberId seat) {
+  if (group == log.state().group && seat == self.id) return;
+  self.id = seat;
+  log.promise([&](MemberState& state) {
+    state.group = group;
+    state.seat = seat;
+  });
+}
+
+void Core::note_passed_over() {
+  if (log.state().partial || log_end().term == log.term()) return;
+  log.note([](MemberState& state) { state.partial = true; });
+  review_memory();
+}
+
+void Core::review_memory() {
+  if (const Member* own = log.config().find(self.id); log.state().partial && own != nullptr &&
+                                                      own->seat == Seat::kConfirmed && own->run == self.run &&
+                                                      log_end().term == log.term())
+    log.note([](MemberState& state) { state.partial = false; });
+  self.memory = context.trust_disk ? Memory::kTrusted : Memory::kWhole;
+  if (log.state().partial) self.memory = Memory::kPartial;
+  if (log.last() == 0) self.memory = Memory::kNone;
+}
+
+bool Core::is_confirmed(const Process& process) const {
+  return std::ranges::all_of(std::array{&log.config(), &decided_config()}, [&](const Config* config) {
+    return config->has(process.id) && counts(*config->find(process.id), process);
+  });
+}
+
+GroupRow Core::row_of(const Process& process) const {
+  const bool own = process.id == self.id;
+  const bool confirmed = is_confirmed(process);
+  const bool away = log.config().has(process.id) && !log.config().is_present(process.id) &&
+                    !decided_config().is_present(process.id);
+  const Seat otherwise = away ? Seat::kAway : Seat::kPending;
+  return {.name = process.name,
+          .fleet_address = process.fleet_address,
+          .client_address = process.client_address,
+          .http_address = process.http_address,
+          .self = own,
+          .counts = confirmed,
+          .version = own ? log.version_at(log.synced()) : 0,
+          .seat = confirmed ? Seat::kConfirmed : otherwise};
+}
+
+void Core::claim_term(const Contact& primary, Done<Term> done) {
+  if (!registry) return done(log.term() + 1);
+  registry->claim(record_for(primary), log_end(), std::move(done));
 }
 
 GroupRecord Core::record_for(const Contact& primary) const {
   GroupRecord record{log.state().group,    log.term(),       primary.name, {},
                      engine.latest_jump(), committed_place()};
-  for (const Contact& member : log.config().members) record.addresses.push_back(latest(member).fleet_address);
+  for (const Contact& member : log.config().members) record.addresses.push_back(member.fleet_address);
   return record;
 }
 
 Place Core::committed_place() const {
   const Index index = std::clamp(decided(), log.base().index, log.last());
   return {log.term_at(index), index};
+}
+
+Version Core::stored_version() const {
+  const SealedPtr sealed = engine.newest();
+  return sealed ? sealed->position.version() : 0;
 }
 
 void Core::commit(Index index) {
@@ -62,13 +138,16 @@ void Core::note_applied(Index index) {
 }
 
 void Core::move_to(const Base& base) {
+  if (log.last() == 0) log.note([](MemberState& state) { state.partial = true; });
   log.move_to(base);
+  review_memory();
   handed_ = std::max(handed_, base.index);
   committed_ = std::max(committed_, base.index);
   progressed_ = context.now();
 }
 
 void Core::tick() {
+  review_memory();
   const bool stands =
       std::exchange(synced_before_, log.synced()) == log.synced() && log.synced() < log.last();
   unsynced_for_ = stands ? unsynced_for_ + context.tuning.tick : Duration();

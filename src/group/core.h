@@ -7,6 +7,7 @@
 #include "group/group_log.h"
 #include "group/member_engine.h"
 #include "group/peers.h"
+#include "group/quorum.h"
 #include "group/registry.h"
 
 namespace tidemark::group {
@@ -18,22 +19,38 @@ class Core {
     std::function<void()> synced;
   };
 
-  Core(const GroupContext& context, MemberEngine& engine, Coordinator& coordinator, Contact self,
+  Core(const GroupContext& context, MemberEngine& engine, Coordinator* coordinator, Contact self,
        Events events);
 
   const GroupContext& context;
   MemberEngine& engine;
   GroupLog log;
   Peers peers;
-  Registry registry;
-  Contact self;
-  std::set<MemberId> upgraded;  // those that it has heard, and that run a later release than 0.2.0
+  std::optional<Registry> registry;  // if there is a coordinator
+  Process self;
 
   // Says nothing while a promise has yet to reach the disk.
   void send(const std::string& address, Content content, Route route = Route::kMain);
-  // As it last described itself, which may be newer than a config.
-  [[nodiscard]] const Contact& latest(const Contact& member) const;
-  void note(const Contact& member);
+  void send_to_seats(const Content& content);
+  // Where the config has the others, and where each was last heard.
+  [[nodiscard]] std::set<std::string> addresses_of_seats() const;
+  void note(const Process& member);
+  // With this member.
+  [[nodiscard]] Voters heard_lately() const;
+
+  // For a member that has no log.
+  void take_seat(uint64_t group, MemberId seat);
+  // Its primary commits without it, which its log may not say for a long time.
+  void note_passed_over();
+  // After its log has changed.
+  void review_memory();
+  // Whether that is committed too.
+  [[nodiscard]] bool is_confirmed(const Process& process) const;
+  [[nodiscard]] GroupRow row_of(const Process& process) const;
+
+  // The next, for that member, whose log must end as this one's does. `done` may be called at once.
+  void claim_term(const Contact& primary, Done<Term> done);
+  [[nodiscard]] std::string coordinator_trouble() const { return registry ? registry->trouble() : ""; }
   // What the coordinator should hold if this were the primary.
   [[nodiscard]] GroupRecord record_for(const Contact& primary) const;
 
@@ -42,9 +59,14 @@ class Core {
   [[nodiscard]] Index decided() const { return std::max(decided_, committed_); }
   void note_decided(Index index) { decided_ = std::max(decided_, index); }
   [[nodiscard]] Place committed_place() const;
+  [[nodiscard]] const Config& decided_config() const { return log.config_at(committed_place().index); }
+  // It may lag a little.
+  [[nodiscard]] Version stored_version() const;
   [[nodiscard]] Place log_end() const { return {log.term_at(log.last()), log.last()}; }
   // What the coordinator last said that this group had committed.
-  [[nodiscard]] Place recorded() const { return registry.record().committed_by(log.state().group); }
+  [[nodiscard]] Place recorded() const {
+    return registry ? registry->record().committed_by(log.state().group) : Place();
+  }
   // And readable.
   [[nodiscard]] Index applied() const { return applied_; }
   // Entries are applied once this member has synced them, so that its store is never ahead of its log.
@@ -64,7 +86,7 @@ class Core {
   [[nodiscard]] std::optional<Error> unfit() const;
 
  private:
-  std::map<MemberId, Contact> contacts_;
+  std::map<MemberId, std::pair<Process, Instant>> heard_;
   Index committed_;
   Index decided_ = 0;
   Index handed_;  // to the applier

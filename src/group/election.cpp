@@ -9,16 +9,21 @@ constexpr unsigned kLongestBackOff = 8;
 
 }  // namespace
 
-Election::Election(Core& core, std::function<void()> won)
-    : core_(core), context_(core.context), won_(std::move(won)), bound_in_(core.log.term()) {
-  // It may have made a promise just before it stopped.
-  if (core.log.last() != 0 && !core.log.config().only(core.self.id)) hear_primary();
+Election::Election(Core& core, Events events)
+    : core_(core), context_(core.context), events_(std::move(events)) {
+  // An earlier run may have made a promise just before it stopped, whatever the disk says.
+  hear_primary();
+  // After a restart of all, the primary should stay where its clients are.
+  const GroupTuning& tuning = context_.tuning;
+  if (!core.log.state().stood) defer(tuning.silence + 3 * tuning.retry);
+  if (core.log.last() == 0 || core.log.config().only(core.self.id)) next_poll_ = caretaker_from_ = {};
 }
 
-void Election::wait(Duration least) {
-  // Members that lose the primary together should not stand together.
-  next_poll_ = context_.now() + least +
-               context_.tuning.retry * static_cast<int>(context_.fleet.environment.random.next() % 64) / 128;
+// Members that lose the primary together should not stand together.
+void Election::wait(Duration least, Duration spread) {
+  spread = std::max(spread, context_.tuning.retry / 2);
+  next_poll_ =
+      context_.now() + least + spread * static_cast<int>(context_.fleet.environment.random.next() % 64) / 64;
 }
 
 void Election::defer(Duration least) {
@@ -27,6 +32,7 @@ void Election::defer(Duration least) {
 }
 
 void Election::hear_primary() {
+  if (was_handed_over()) return;
   bound_until_ = context_.now() + context_.tuning.silence;
   bound_in_ = core_.log.term();
   poll_ = standing_in_ = defeats_ = 0;
@@ -38,115 +44,171 @@ void Election::release(Duration wait_for) {
   defer(wait_for);
 }
 
-bool Election::has_majority(const std::set<MemberId>& votes) const {
-  return core_.log.config().majority_has([&](MemberId id) { return votes.contains(id) ? 1 : 0; }) == 1;
+bool Election::is_free(Term released) const {
+  return context_.now() >= bound_until_ || (released != 0 && released >= bound_in_) ||
+         core_.log.config().only(core_.self.id);
+}
+
+void Election::call(Bid bid) {
+  withdraw_call();
+  call_ = bid;
+  poll_ = standing_in_ = 0;
+  next_poll_ = {};
+}
+
+void Election::withdraw_call() {
+  if (std::exchange(call_, std::nullopt)) poll_ = 0;
+  ahead_.reset();
+}
+
+std::optional<Victory> Election::judge(const Voters& voters, const Voters& polled) const {
+  const bool by_quorum = core_.registry || (order_ && order_->released >= core_.log_end().term);
+  Bid bid = call_.value_or(Bid{by_quorum ? Mandate::kQuorum : Mandate::kFullHouse});
+  // It may have what a rollback took from this member.
+  if (ahead_) bid.mandate = std::min(bid.mandate, Mandate::kQuorum);
+  return judge_votes(core_.log.config(), core_.self, bid, voters, polled);
 }
 
 bool Election::may_stand() const {
   const GroupLog& log = core_.log;
-  const bool counts = log.config().has(core_.self.id);
-  if (counts && !core_.unfit()) return true;
-  // The others may lack its removal, and so still need its vote.
-  const bool leaving =
-      log.config_index() > core_.committed() && std::ranges::count(log.config().removed, core_.self.id) != 0;
-  return (counts || leaving) && context_.now() >= caretaker_from_ && !core_.cannot_sync() &&
-         core_.engine.fence().empty();
+  const Config& config = log.config();
+  if (log.last() == 0 || core_.stored_version() > log.version_at(log.last())) return false;
+  if (config.is_present(core_.self.id) && !core_.unfit()) return true;
+  // The others may lack the entry that marks it away or removes it, and so still need its vote.
+  const bool leaving = log.config_index() > core_.committed() && config.has_removed(core_.self.id);
+  return (config.has(core_.self.id) || leaving) && context_.now() >= caretaker_from_ &&
+         !core_.cannot_sync() && core_.engine.fence().empty();
 }
 
-void Election::tick() {
-  if (context_.now() < next_poll_ || bound() || claiming_ || !core_.log.promised()) return;
-  if (!may_stand()) return;
+void Election::tick(bool leads) {
+  // A primary steps down before it stands.
+  const Term released = leads ? core_.log.term() : released_;
+  if (context_.now() < next_poll_ || !is_free(released) || claiming_ || !core_.log.promised()) return;
+  if ((leads && !call_) || !may_stand()) return;
   wait(context_.tuning.retry);
   // The same number, so that answers count however slow the link.
   if (poll_ == 0) {
     poll_ = context_.fleet.environment.random.next() | 1U;
-    willing_ = {core_.self.id};
+    willing_ = {{core_.self.id, core_.self}};
+    polled_since_ = context_.now();
   }
-  ask(poll_);
+  ask(poll_, released);
   claim_if_polled();
 }
 
-void Election::ask(uint64_t poll) {
-  const GroupLog& log = core_.log;
-  for (const Contact& member : log.config().members) {
-    if (member.id == core_.self.id) continue;
-    core_.send(core_.latest(member).fleet_address,
-               VoteRequest{poll, log.term_at(log.last()), log.last(), released_});
-  }
+void Election::ask(uint64_t poll, Term released) {
+  core_.send_to_seats(VoteRequest{poll, core_.log_end(), core_.log.version_at(core_.log.last()), released});
 }
 
 void Election::claim_if_polled() {
-  if (claiming_ || !has_majority(willing_)) return;
+  if (claiming_ || !judge(willing_, willing_)) return;
+  // Force first hears all who are there.
+  if (call_ && call_->mandate == Mandate::kForce && context_.now() - polled_since_ < context_.tuning.silence)
+    return;
+  if (was_handed_over() && order_->term != 0) return stand(std::exchange(order_->term, 0));
+  if (!core_.registry) return stand(own_term_from(core_.log.term() + 1));
   claiming_ = true;
-  core_.registry.claim(core_.record_for(core_.self), core_.log_end(),
-                       [this, poll = poll_](const std::expected<Term, Error>& term) {
-                         claiming_ = false;
-                         const bool wanted = std::exchange(poll_, 0) == poll;
-                         if (wanted && term) return stand(*term);
-                         if (wanted) wait(context_.tuning.retry);
-                       });
+  core_.claim_term(core_.self, [this, poll = poll_](const std::expected<Term, Error>& term) {
+    claiming_ = false;
+    const bool wanted = std::exchange(poll_, 0) == poll;
+    if (wanted && term) return stand(*term);
+    if (wanted) wait(context_.tuning.retry);
+  });
 }
 
-void Election::take(const TakeOver& order) {
+// The seats take turns. So two that stand at once do not split the votes, and two that are both told to go on
+// alone make entries that can be told apart.
+Term Election::own_term_from(Term term) const {
+  const std::vector<Member>& members = core_.log.config().members;
+  const size_t turn = std::ranges::find(members, core_.self.id, &Member::id) - members.begin();
+  return term + (members.size() + turn - (term - 1) % members.size()) % members.size();
+}
+
+void Election::take(const HandOver& order) {
   if (order.released != core_.log.term() || core_.unfit()) return;
+  order_ = order;
   released_ = order.released;
-  bound_until_ = {};
-  if (order.term != 0) return stand(order.term);
   next_poll_ = {};
-  tick();
+  tick(false);
 }
 
 void Election::stand(Term term) {
   if (term <= core_.log.term()) return;
+  events_.standing();
   spdlog::info("standing for primary in term {}", term);
   core_.log.promise([&](MemberState& state) {
     state.term = term;
-    state.voted_for = state.id;
+    state.voted_for = core_.self.run;
+    state.stood = true;
   });
   poll_ = 0;
   standing_in_ = term;
+  polled_ = willing_;
   votes_.clear();
   // Votes wait for disks, which may be slow.
-  wait(context_.tuning.retry * 2 * std::min(++defeats_, kLongestBackOff));
+  const Duration patience = context_.tuning.retry * 2 * std::min(++defeats_, kLongestBackOff);
+  wait(patience, patience / 2);
 }
 
 void Election::synced() {
   if (!core_.log.promised()) return;
   if (const auto vote = std::exchange(vote_to_send_, std::nullopt); vote && vote->second == core_.log.term())
-    core_.send(vote->first, Vote{.granted = true});
-  if (standing_in_ != core_.log.term() || standing_in_ == 0 || !votes_.insert(core_.self.id).second) return;
-  ask(0);
+    core_.send(vote->first.fleet_address, Vote{.candidate = vote->first.run, .granted = true});
+  if (standing_in_ != core_.log.term() || standing_in_ == 0) return;
+  if (!votes_.emplace(core_.self.id, core_.self).second) return;
+  ask(0, released_);
   count();
 }
 
 void Election::count() {
-  if (!has_majority(votes_)) return;
+  auto victory = judge(votes_, polled_);
+  if (!victory) return;
+  withdraw_call();
+  order_.reset();
   poll_ = standing_in_ = defeats_ = 0;
-  won_();
+  events_.won(std::move(*victory), polled_);
 }
 
-void Election::take(const Contact& from, const VoteRequest& request) {
+void Election::take(const Process& from, const VoteRequest& request) {
   GroupLog& log = core_.log;
+  // A store holds only what was committed, even that of a member which has no log.
+  const Version stored = core_.stored_version();
   const bool complete =
-      Place{request.last_term, request.last_index} >= std::max(core_.log_end(), core_.recorded());
-  if (request.poll != 0) return core_.send(from.fleet_address, Vote{request.poll, complete});
-  if (!complete || (log.state().voted_for != 0 && log.state().voted_for != from.id)) return;
-  log.promise([&](MemberState& state) { state.voted_for = from.id; });
-  vote_to_send_ = {from.fleet_address, log.term()};
+      request.end >= std::max(core_.log_end(), core_.recorded()) && request.version >= stored;
+  if (request.poll != 0)
+    return core_.send(from.fleet_address, Vote{from.run, request.poll, complete, stored});
+  if (!complete || (log.state().voted_for != 0 && log.state().voted_for != from.run)) return;
+  log.promise([&](MemberState& state) { state.voted_for = from.run; });
+  vote_to_send_ = {from, log.term()};
   poll_ = 0;
   defer(context_.tuning.silence);
 }
 
-void Election::take(const Contact& from, Term term, const Vote& vote) {
-  if (!vote.granted) return;
-  if (vote.poll != 0) {
-    if (vote.poll != poll_) return;
-    willing_.insert(from.id);
-    claim_if_polled();
-  } else if (term == standing_in_ && term == core_.log.term()) {
-    votes_.insert(from.id);
-    count();
+void Election::take_answer_to_poll(const Process& from, const Vote& vote) {
+  const GroupLog& log = core_.log;
+  const Member* member = log.config().find(from.id);
+  if (member == nullptr) return;
+  if (!vote.granted) {
+    if (call_ && (member->seat != Seat::kAway || vote.stored > log.version_at(log.last()))) ahead_ = from;
+    return;
   }
+  // A clone does not displace the run that counts.
+  if (Process& voter = willing_[from.id]; !counts(*member, voter) || counts(*member, from)) voter = from;
+  claim_if_polled();
+}
+
+void Election::take(const Process& from, Term term, const Vote& vote) {
+  if (vote.candidate != core_.self.run) return;
+  if (vote.poll != 0) {
+    if (vote.poll == poll_) take_answer_to_poll(from, vote);
+    return;
+  }
+  const auto polled = polled_.find(from.id);
+  if (!vote.granted || term != standing_in_ || term != core_.log.term() || polled == polled_.end() ||
+      polled->second.run != from.run)
+    return;
+  votes_.insert(*polled);
+  count();
 }
 
 }  // namespace tidemark::group

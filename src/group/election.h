@@ -1,11 +1,9 @@
 // How a member comes to be the primary of a term, and how it answers others that want to:
-//   poll (would a majority vote for it?) -> claim a term in the coordinator -> sync it -> votes of a majority
+//   poll (would enough vote for it?) -> claim a term -> sync it -> votes of the runs that answered the poll
 // A member votes once in a term, only for a log that ends no earlier than its own, and not while it hears a
-// primary that has a majority. One that cannot be the primary may have entries that the others need, so it
+// primary that has a quorum. One that cannot be the primary may have entries that the others need, so it
 // stands if nobody else has won for a while. As a caretaker it hands its log on, and then the term.
 #pragma once
-
-#include <set>
 
 #include "group/core.h"
 
@@ -13,55 +11,73 @@ namespace tidemark::group {
 
 class Election {
  public:
-  Election(Core& core, std::function<void()> won);
+  struct Events {
+    std::function<void()> standing;  // if it is the primary, it must step down
+    std::function<void(Victory, const Voters& polled)> won;
+  };
 
-  // Not while it is the primary.
-  void tick();
+  Election(Core& core, Events events);
+
+  // A primary stands again only for a takeover.
+  void tick(bool leads);
   void synced();
   // Its term has a primary, whose entries may change the config that its votes are counted in.
   void concede() { standing_in_ = 0; }
   // It has answered a primary's stamp, which is a promise.
   void hear_primary();
-  [[nodiscard]] bool bound() const { return context_.now() < bound_until_; }
   // It was the primary of its term, and has stopped answering reads.
   void release(Duration wait);
 
+  // For a takeover: it stands as soon as its promise allows, until it wins or the call is withdrawn.
+  void call(Bid bid);
+  void withdraw_call();
+  // One that has answered a poll since the call, and holds more than this member.
+  [[nodiscard]] const std::optional<Process>& ahead() const { return ahead_; }
+
   // Whether it has no promise that the request would break.
-  [[nodiscard]] bool heeds(const VoteRequest& request) const {
-    return !bound() || request.released >= bound_in_;
-  }
+  [[nodiscard]] bool heeds(const VoteRequest& request) const { return is_free(request.released); }
   // A request that is no poll must have the member's own term.
-  void take(const Contact& from, const VoteRequest& request);
-  void take(const Contact& from, Term term, const Vote& vote);
-  void take(const TakeOver& order);
+  void take(const Process& from, const VoteRequest& request);
+  void take(const Process& from, Term term, const Vote& vote);
+  void take(const HandOver& order);
 
  private:
-  [[nodiscard]] bool has_majority(const std::set<MemberId>& votes) const;
+  [[nodiscard]] bool is_free(Term released) const;
+  [[nodiscard]] bool was_handed_over() const { return order_ && order_->released == core_.log.term(); }
+  [[nodiscard]] std::optional<Victory> judge(const Voters& voters, const Voters& polled) const;
   [[nodiscard]] bool may_stand() const;
-  void wait(Duration least);
+  void wait(Duration least, Duration spread = {});
   // As wait(), when another member is the primary or is about to be.
   void defer(Duration least);
-  void ask(uint64_t poll);
+  void ask(uint64_t poll, Term released);
+  void take_answer_to_poll(const Process& from, const Vote& vote);
   void claim_if_polled();
+  [[nodiscard]] Term own_term_from(Term term) const;
   void stand(Term term);
   void count();
 
   Core& core_;
   const GroupContext& context_;
-  const std::function<void()> won_;
+  const Events events_;
 
   Instant bound_until_;
-  Term bound_in_;
+  Term bound_in_ = 0;
   Term released_ = 0;
+  std::optional<HandOver> order_;
+  std::optional<Bid> call_;
+  Instant polled_since_;
+  std::optional<Process> ahead_;
   Instant next_poll_;
   Instant caretaker_from_;
   uint64_t poll_ = 0;  // 0 if none is open
-  std::set<MemberId> willing_;
+  Voters willing_;
+  // Those that were willing when it stood. So the runs that vote were all there at that moment.
+  Voters polled_;
   bool claiming_ = false;
   Term standing_in_ = 0;
-  std::set<MemberId> votes_;
+  Voters votes_;
   unsigned defeats_ = 0;
-  std::optional<std::pair<std::string, Term>> vote_to_send_;
+  std::optional<std::pair<Process, Term>> vote_to_send_;
 };
 
 }  // namespace tidemark::group

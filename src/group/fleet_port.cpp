@@ -72,7 +72,7 @@ void FleetPort::accept(std::unique_ptr<Link> link, Executor& executor) {
 void FleetPort::sort(uint64_t serial, const Message& first) {
   std::unique_ptr<Link> link = std::move(unheard_.extract(serial).mapped());
   // Only a node that holds the primary's key can be a member.
-  if (link->peer().is_primary && Peers::is_greeting(first)) return hooks_.take_member(std::move(link));
+  if (link->peer().is_primary && Peers::is_greeting(first)) return hooks_.take_member(std::move(link), first);
   if (Message farewell = hooks_.turn_away()) {
     hooks_.overhear(first);
     return link->send(std::move(farewell));

@@ -11,7 +11,7 @@ namespace tidemark::group {
 class FleetPort final : public Network {
  public:
   struct Hooks {
-    std::function<void(std::unique_ptr<Link>)> take_member;
+    std::function<void(std::unique_ptr<Link>, const Message& greeting)> take_member;
     // The frame that turns a follower away, or null to let it in.
     std::function<Message()> turn_away;
     // The first message of one that is turned away.

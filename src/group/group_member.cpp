@@ -11,15 +11,19 @@ GroupMember::GroupMember(GroupContext context, MemberEngine& engine, Coordinator
     : context_(std::move(context)),
       port_(port),
       root_(root),
-      core_(context_, engine, *coordinator, std::move(self),
+      core_(context_, engine, coordinator, std::move(self),
             {.received = [this](GroupMessage& message) { receive(message); },
              .synced =
                  [this] {
                    election_.synced();
                    advance();
                  }}),
-      election_(core_, [this] { lead(); }),
+      election_(core_,
+                {.standing = [this] { step_down(context_.tuning.retry); },
+                 .won = [this](Victory victory, const Voters& polled) { lead(std::move(victory), polled); }}),
       standby_(std::in_place, core_, ids_, context_.now()) {
+  if (core_.registry)
+    recorder_.emplace(core_, *core_.registry, [this](const GroupRecord& record) { heed(record); });
   Executor& loop = context_.fleet.loop;
   engine.set_listener({.propose =
                            [this, &loop](EntryPtr entry) {
@@ -42,10 +46,17 @@ GroupMember::GroupMember(GroupContext context, MemberEngine& engine, Coordinator
 
 void GroupMember::start() {
   root_.source().fleet_list().stand_by();
-  root_.mender().ask_first(members_to_mend_from());
-  port_.open({.take_member = [this](std::unique_ptr<Link> link) { core_.peers.accept(std::move(link)); },
-              .turn_away = [this] { return turn_away(); },
-              .overhear = [this](const Message& first) { overhear(first); }});
+  const auto answering = [this] { return leader_ ? leader_->roster().answering() : std::vector<Contact>(); };
+  root_.mender().ask_first({.count = [=] { return answering().size(); },
+                            .ask =
+                                [=, this](const RepairRequest& request, size_t which) {
+                                  if (leader_) pages_.ask(answering().at(which), request);
+                                }});
+  port_.open(
+      {.take_member = [this](std::unique_ptr<Link> link,
+                             const Message& greeting) { core_.peers.accept(std::move(link), greeting); },
+       .turn_away = [this] { return turn_away(); },
+       .overhear = [this](const Message& first) { fence_.overhear(first); }});
   if (core_.engine.store().current()->version() < core_.log.base().version)
     core_.log.promise([](MemberState& state) { state.copying = true; });
   if (core_.log.state().copying) core_.engine.applier().suspend();
@@ -55,19 +66,21 @@ void GroupMember::start() {
 void GroupMember::tick() {
   core_.tick();
   core_.peers.tick();
-  consult_coordinator();
-  share_fence();
-  review_ids();
-  if (leader_) leader_->share_revocations(root_.revocations().names());
+  fence_.tick();
+  ids_.tick();
+  if (leader_) leader_->seats().share_revocations(root_.revocations().names());
   if (leader_) leader_->tick();
   if (leader_ && leader_->should_give_way()) give_way();
-  if (standby_ && !core_.log.state().twin) {
+  if (leader_) takeover_.tick_as_primary(*leader_);
+  if (standby_) {
     standby_->tick();
-    seek_primary();
-    election_.tick();
+    if (heard_primary() == nullptr) joining_.seek_primary();
+    takeover_.tick_as_standby(heard_primary());
+    election_.tick(false);
   }
   advance();
-  if (leader_) share_fleet();
+  if (recorder_) recorder_->tick(leader_ ? &*leader_ : nullptr, heard_primary() != nullptr);
+  if (leader_ && serving_) fleet_.tell(leader_->roster());
   const GroupTuning& tuning = context_.tuning;
   // Applied entries only spare others a copy, so they get a quarter of the room that is left.
   const uint64_t room = core_.engine.applier().room().own();
@@ -81,25 +94,18 @@ void GroupMember::tick() {
   publish_view();
 }
 
-void GroupMember::review_ids() {
-  ids_.tick();
-  // After a founding or an upgrade, it takes its own for the group's.
-  if (const auto own = ids_.own(); own && !core_.log.state().ids_since)
-    core_.log.note([&](MemberState& state) { state.ids_since = own->since; });
-}
-
 void GroupMember::advance() {
-  revoke_tokens();
+  fleet_.revoke_tokens();
   if (leader_) {
     leader_->advance();
-    if (auto successor = leader_->take_successor()) {
+    if (auto successor = leader_->switchover().take_successor()) {
       spdlog::info("handing over to {}", printable(successor->member.name));
       if (successor_)
         successor_->done(std::unexpected(Error(Code::kTimeout, "that standby did not take over")));
       successor_ = std::move(successor);
       successor_due_ = context_.now() + context_.tuning.patience;
       step_down(context_.tuning.silence);
-      core_.send(successor_->member.fleet_address, TakeOver{successor_->term, core_.log.term()});
+      core_.send(successor_->member.fleet_address, HandOver{successor_->term, core_.log.term()});
     } else if (!serving_ && !core_.engine.stands_by()) {
       spdlog::info("this member is the primary, in term {}", core_.log.term());
       serving_ = true;
@@ -110,6 +116,10 @@ void GroupMember::advance() {
     }
   }
   if (standby_) standby_->advance();
+  await_successor();
+}
+
+void GroupMember::await_successor() {
   if (!successor_) return;
   if (standby_ && standby_->primary_serves() && standby_->primary()->id == successor_->member.id) {
     publish_view();
@@ -123,19 +133,18 @@ void GroupMember::advance() {
   successor_.reset();
 }
 
-void GroupMember::lead() {
+void GroupMember::lead(Victory victory, const Voters& polled) {
   if (!standby_) return;
   standby_->stop_copy();
   core_.note_starved(false);
-  leader_.emplace(core_, ids_, standby_->current_at());
+  leader_.emplace(core_, ids_, std::move(victory), polled, standby_->current_at());
   standby_.reset();
-  next_consultation_ = next_share_ = context_.now() + context_.tuning.silence;
 }
 
 void GroupMember::step_down(Duration wait) {
   if (!leader_) return;
   spdlog::info("this member is no longer the primary");
-  standby_.emplace(core_, ids_, leader_->current_at());
+  standby_.emplace(core_, ids_, leader_->lease().current_at());
   leader_->resign(standby_refusal());
   leader_.reset();
   election_.release(wait);
@@ -146,10 +155,10 @@ void GroupMember::step_down(Duration wait) {
 
 // Unlike a switchover, this needs nothing of its own disk or of the coordinator.
 void GroupMember::give_way() {
-  const Contact* heir = leader_ ? leader_->heir() : nullptr;
+  const Contact* heir = leader_ ? leader_->switchover().heir() : nullptr;
   const std::string address = heir != nullptr ? heir->fleet_address : "";
   step_down(context_.tuning.patience);
-  if (!address.empty()) core_.send(address, TakeOver{.released = core_.log.term()});
+  if (!address.empty()) core_.send(address, HandOver{.released = core_.log.term()});
 }
 
 void GroupMember::enter_term(Term term) {
@@ -158,50 +167,43 @@ void GroupMember::enter_term(Term term) {
   core_.log.promise([&](MemberState& state) {
     state.term = term;
     state.voted_for = 0;
+    state.stood = false;
   });
 }
 
-// Whether the primary must not take the sender for the member that it claims to be.
-bool GroupMember::refuse_twin(const Contact& from) {
-  if (!leader_ || !core_.log.config().has(from.id)) return false;
-  const Duration silence = context_.tuning.silence;
-  if (from.id == core_.self.id) twins_.judge(core_.self, context_.now(), silence);
-  const Twins::Verdict verdict = twins_.judge(from, context_.now(), silence);
-  if (verdict == Twins::Verdict::kTwin) {
-    core_.send(
-        from.fleet_address,
-        JoinRefusal{"it is a clone of a member that is running, so it casts no vote; restart it to have it "
-                    "join as a new member, with a name of its own unless it replaces that one",
-                    true});
-  }
-  return verdict != Twins::Verdict::kMember;
+void GroupMember::heed(const GroupRecord& record) {
+  if (core_.log.last() == 0) founder_.heed(record);
+  enter_term(leader_ && leader_->roster().awaits_record() ? record.term : core_.recorded().term);
 }
 
 void GroupMember::receive(GroupMessage& message) {
-  const Contact& from = message.from;
-  const Term term = message.term;
-  GroupLog& log = core_.log;
-  // So that a wiped member finds its way back while the coordinator is down.
-  if (log.state().group == 0 && !log.state().may_found && std::holds_alternative<Append>(message.content))
-    log.promise([&](MemberState& state) { state.group = message.group; });
-  if (message.group != log.state().group || message.group == 0 || log.state().twin) return;
-  if (const auto* refusal = std::get_if<JoinRefusal>(&message.content); refusal != nullptr && refusal->twin) {
-    if (!standby_ || log.last() == 0) return;
-    // For good, since the original may fall silent only to one side of a partition.
-    log.promise([](MemberState& state) { state.twin = true; });
-    election_.concede();
-    return standby_->take(*refusal);
+  const Process& from = message.from;
+  if (from.run == core_.self.run || from.run == 0) return;
+  const bool same_group = message.group == core_.log.state().group && message.group != 0;
+  const auto* append = std::get_if<Append>(&message.content);
+  if (same_group) core_.note(from);
+  if (const auto* join = std::get_if<Join>(&message.content)) {
+    take(from, message.group, *join);
+  } else if (const auto* seating = std::get_if<Seating>(&message.content)) {
+    if (heard_primary() == nullptr) joining_.take(message.group, *seating);
+  } else if (const auto* refusal = std::get_if<JoinRefusal>(&message.content)) {
+    if (standby_) standby_->take(*refusal);
+  } else if (append != nullptr && (!same_group || append->to != core_.self.id)) {
+    joining_.note_lead(from, message.group);
+  } else if (same_group && from.id != core_.self.id) {
+    dispatch(from, message.term, message.content);
   }
-  if (refuse_twin(from) || from.id == core_.self.id) return;
-  core_.note(from);
-  if (const auto* append = std::get_if<Append>(&message.content); append != nullptr && append->echo)
-    core_.upgraded.insert(from.id);
-  if (const auto* answer = std::get_if<Appended>(&message.content); answer != nullptr && answer->could_claim)
-    core_.upgraded.insert(from.id);
+}
+
+void GroupMember::dispatch(const Process& from, Term term, Content& message) {
+  const GroupLog& log = core_.log;
   std::visit(
       [&]<class T>(T& content) {
-        if constexpr (std::same_as<T, Append> || std::same_as<T, VoteRequest> || std::same_as<T, Fence>) {
+        if constexpr (std::same_as<T, Append> || std::same_as<T, VoteRequest>) {
           take(from, term, content);
+        } else if constexpr (std::same_as<T, Fence>) {
+          fence_.take(term, content,
+                      !standby_ || (standby_->primary_serves() && standby_->primary()->id != from.id));
         } else if constexpr (std::same_as<T, Vote>) {
           enter_term(term);
           if (standby_) election_.take(from, term, content);
@@ -209,36 +211,45 @@ void GroupMember::receive(GroupMessage& message) {
           enter_term(term);
           if (leader_ && term == log.term()) leader_->take(from, content);
           advance();
-        } else if constexpr (std::same_as<T, Join> || std::same_as<T, CopyRequest>) {
+        } else if constexpr (std::same_as<T, CopyRequest>) {
           if (leader_) leader_->take(from, std::move(content));
-        } else if constexpr (std::same_as<T, JoinRefusal> || std::same_as<T, CopyPiece>) {
+        } else if constexpr (std::same_as<T, CopyPiece>) {
           if (standby_) standby_->take(std::move(content));
-        } else if constexpr (std::same_as<T, PageRequest> || std::same_as<T, PageReply>) {
-          take(from, std::move(content));
+        } else if constexpr (std::same_as<T, PageRequest>) {
+          pages_.take(from, content, standby_ && standby_->needs_copy());
+        } else if constexpr (std::same_as<T, PageReply>) {
+          pages_.take(from, std::move(content));
         } else if constexpr (std::same_as<T, IdRequest>) {
           ids_.take(from, content);
         } else if constexpr (std::same_as<T, IdPiece>) {
           ids_.take(std::move(content));
-        } else if constexpr (std::same_as<T, TakeOver>) {
+        } else if constexpr (std::same_as<T, HandOver>) {
           if (standby_) election_.take(content);
-        } else {
-          if (standby_ && term == log.term()) take(std::move(content));
+        } else if constexpr (std::same_as<T, StandFor>) {
+          if (heard_primary() == nullptr && term == log.term()) takeover_.take(from, content);
+        } else if constexpr (std::same_as<T, FleetNotes>) {
+          if (standby_ && term == log.term()) fleet_.take(std::move(content));
         }
       },
-      message.content);
+      message);
 }
 
-void GroupMember::take(const Contact& from, Term term, const Append& append) {
-  if (append.to != core_.self.id) {
-    lead_ = from.fleet_address;
-    return;
-  }
+void GroupMember::take(const Process& from, uint64_t group, const Join& join) {
+  if (core_.log.last() == 0) return founder_.take(from, join);
+  if (heard_primary() != nullptr) return;
+  const bool seated = from.memory == Memory::kNone ? joining_.seat(from, group, join, leader_.has_value())
+                                                   : group == core_.log.state().group;
+  if (seated && leader_) leader_->admit(from);
+}
+
+void GroupMember::take(const Process& from, Term term, const Append& append) {
   // It may have been rolled back to before a later term, which only the coordinator can tell it.
-  if (!consulted_) return;
+  if (!consulted()) return;
   // The answer's term tells it that it was deposed.
   if (term < core_.log.term()) return core_.send(from.fleet_address, Appended());
   enter_term(term);
-  TIDEMARK_CHECK(standby_.has_value());
+  // Only more clones or rollbacks than the group can bear give one term two primaries.
+  if (!standby_) return enter_term(term + 1);
   election_.concede();
   if (append.stamp != 0) election_.hear_primary();
   const bool served = standby_->primary_serves();
@@ -248,8 +259,11 @@ void GroupMember::take(const Contact& from, Term term, const Append& append) {
   advance();
 }
 
-void GroupMember::take(const Contact& from, Term term, const VoteRequest& request) {
-  if (!consulted_ || (leader_ ? leader_->in_touch() : !election_.heeds(request))) return;
+void GroupMember::take(const Process& from, Term term, const VoteRequest& request) {
+  if (!consulted() || (leader_ ? leader_->roster().in_touch() : !election_.heeds(request))) return;
+  // If the answer got through, this primary would have its quorum again.
+  const Config& config = core_.log.config();
+  if (leader_ && request.poll != 0 && config.present() == 2 && config.is_present(core_.self.id)) return;
   if (request.poll == 0) enter_term(term);
   if (request.poll != 0 || term == core_.log.term()) election_.take(from, request);
 }
@@ -260,18 +274,15 @@ std::optional<Error> GroupMember::not_primary() const {
 
 void GroupMember::switchover(const std::string& to, Done<std::string> done) {
   if (const auto why = not_primary()) return done(std::unexpected(*why));
-  if (leader_) leader_->switchover(to, std::move(done));
+  if (leader_) leader_->switchover().begin(to, std::move(done));
 }
 
-void GroupMember::takeover(bool /*force*/, Done<void> done) {
-  if (const auto why = not_primary()) return done(std::unexpected(*why));
-  done({});
-}
+void GroupMember::takeover(bool force, Done<void> done) { takeover_.begin(force, std::move(done)); }
 
 void GroupMember::remove(const std::string& name, Done<void> done) {
   if (const auto why = not_primary()) return done(std::unexpected(*why));
   if (!leader_) return;
-  leader_->remove(name, [this, done = std::move(done)](std::expected<void, Error> removed) mutable {
+  leader_->seats().remove(name, [this, done = std::move(done)](std::expected<void, Error> removed) mutable {
     publish_view();
     done(std::move(removed));
   });
@@ -284,7 +295,59 @@ void GroupMember::confirm_lead(Done<void> done) {
 
 void GroupMember::revoke(const std::string& name, Done<void> done) {
   if (const auto why = not_primary()) return done(std::unexpected(*why));
-  if (leader_) leader_->revoke(name, std::move(done));
+  if (leader_) leader_->seats().revoke(name, std::move(done));
+}
+
+Error GroupMember::standby_refusal() const {
+  if (const std::string fence = core_.engine.fence(); !fence.empty())
+    return {Code::kFenced, "this member serves nothing: " + fence};
+  const Contact* primary = heard_primary();
+  if (primary == nullptr && successor_) primary = &successor_->member;
+  if (primary != nullptr)
+    return {Code::kReadOnly,
+            fmt::format("this is a standby; send that to the primary at {}", primary->client_address)};
+  const std::string founding = founder_.trouble();
+  return {Code::kReadOnly,
+          "this is a standby, and " + (standby_ && founding.empty() ? standby_->trouble() : founding)};
+}
+
+Message GroupMember::turn_away() const {
+  if (!core_.engine.stands_by()) return nullptr;
+  if (const Contact* primary = heard_primary()) return encode_frame(Redirect{{primary->fleet_address}});
+  // Not a refusal, after which a follower would wait a second to call again.
+  return encode_frame(Redirect{});
+}
+
+void GroupMember::publish_view() {
+  MemberEngine& engine = core_.engine;
+  engine.page_holders().set_members(core_.log.config(), core_.self.id);
+  engine.note_full(
+      (!core_.log.trouble().empty() && !core_.log.failed()) || core_.starved() ||
+      (engine.applier().room().lacks() && (!leader_ || leader_->room().short_of_room().empty())));
+  MemberView view;
+  if (leader_) view = view_of(core_, *leader_, serving_);
+  if (standby_) {
+    view = view_of(core_, *standby_, founder_);
+    engine.applier().close(standby_refusal());
+    if (!engine.showing())
+      engine.serve_nothing(view.trouble.empty() ? "this member is catching up with the primary"
+                                                : view.trouble);
+  }
+  view.group.takeovers = takeovers_;
+  const std::lock_guard lock(view_mutex_);
+  view_ = std::move(view);
+  viewed_at_ = context_.now();
+}
+
+MemberView GroupMember::view() const {
+  const std::lock_guard lock(view_mutex_);
+  MemberView view = view_;
+  if (view.primary) return view;
+  // The loop may have stood still since, as in a suspend.
+  const Duration age = context_.now() - viewed_at_;
+  view.lag += age;
+  view.silence += age;
+  return view;
 }
 
 }  // namespace tidemark::group

@@ -1,25 +1,17 @@
-// One member of a group: it founds or joins the group, takes each message to the part that it is for, and
-// changes role. Calls are for the fleet's loop, unless they say otherwise.
+// One member of a group: it takes each message to the part that it is for, and changes role.
+// Calls are for the fleet's loop, unless they say otherwise.
 #pragma once
 
-#include "fleet/source/root.h"
-#include "group/election.h"
+#include "group/fence_relay.h"
 #include "group/fleet_port.h"
-#include "group/leader.h"
-#include "group/record_pace.h"
-#include "group/standby.h"
-#include "group/twins.h"
+#include "group/fleet_share.h"
+#include "group/joining.h"
+#include "group/member_view.h"
+#include "group/page_exchange.h"
+#include "group/recorder.h"
+#include "group/takeover.h"
 
 namespace tidemark::group {
-
-struct MemberView {
-  GroupStatus group;
-  bool primary = false;
-  std::string trouble;
-  bool fenced = false;
-  Duration lag{};
-  Duration silence{};
-};
 
 class GroupMember {
  public:
@@ -45,38 +37,19 @@ class GroupMember {
   void tick();
   void advance();
   void receive(GroupMessage& message);
-  [[nodiscard]] bool refuse_twin(const Contact& from);
-  void take(const Contact& from, Term term, const Append& append);
-  void take(const Contact& from, Term term, const VoteRequest& request);
-  void take(FleetNotes notes);
+  void take(const Process& from, uint64_t group, const Join& join);
+  void take(const Process& from, Term term, const Append& append);
+  void take(const Process& from, Term term, const VoteRequest& request);
+  void dispatch(const Process& from, Term term, Content& message);
+  void heed(const GroupRecord& record);
   // If it is later than the member's.
   void enter_term(Term term);
-  void lead();
+  void lead(Victory victory, const Voters& polled);
   void step_down(Duration wait);
   void give_way();
-  void review_ids();
-
-  // In group_member_joining.cpp.
-  void consult_coordinator();
-  [[nodiscard]] bool should_record_commits() const;
-  void announce_move(GroupRecord& record) const;
-  void heed(const GroupRecord& record);
-  void found();
-  void seek_primary();
-
-  // In group_member_fence.cpp.
-  void overhear(const Message& first);
-  void share_fence();
-  void take(const Contact& from, Term term, const Fence& fence);
-
-  // In group_member_mending.cpp.
-  Mender::Members members_to_mend_from();
-  void take(const Contact& from, const PageRequest& request);
-  void take(const Contact& from, PageReply reply);
-
-  // In group_member_reports.cpp.
-  void share_fleet();
-  void revoke_tokens();
+  void await_successor();
+  [[nodiscard]] const Process* heard_primary() const { return standby_ ? standby_->primary() : nullptr; }
+  [[nodiscard]] bool consulted() const { return !recorder_ || recorder_->consulted(); }
   [[nodiscard]] Error standby_refusal() const;
   [[nodiscard]] Message turn_away() const;
   void publish_view();
@@ -87,26 +60,19 @@ class GroupMember {
   Core core_;
   IdExchange ids_{core_};
   Election election_;
+  Takeover takeover_{core_, election_};
+  Founder founder_{core_};
+  Joining joining_{core_};
+  std::optional<Recorder> recorder_;
+  FenceRelay fence_{core_};
+  PageExchange pages_{core_, root_};
+  FleetShare fleet_{core_, root_};
   // Exactly one of the two.
   std::optional<Leader> leader_;
   std::optional<Standby> standby_;
 
-  std::optional<Leader::Successor> successor_;  // that has yet to take over
+  std::optional<Successor> successor_;  // that has yet to take over
   Instant successor_due_;
-  bool consulting_ = false;
-  bool consulted_ = false;  // since its start, whether or not the coordinator answered
-  RecordPace record_pace_;
-  Instant next_record_;
-  bool founding_ = false;
-  std::string founding_failure_;
-  Instant next_consultation_;
-  Instant next_join_;
-  std::string lead_;  // the address of a primary that took this member for another
-  Instant next_share_;
-  Instant next_fence_;
-  RepairRequest asked_page_;
-  size_t revoked_ = 0;  // how many of the config's names
-  Twins twins_;
   bool serving_ = false;
   uint64_t takeovers_ = 0;
   std::atomic<uint64_t> demotions_ = 0;

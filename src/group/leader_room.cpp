@@ -1,5 +1,5 @@
-// How a primary keeps within the room of its members' disks.
-#include "group/leader.h"
+#include "group/leader_room.h"
+
 #include "store/logged_commits.h"
 
 namespace tidemark::group {
@@ -21,7 +21,7 @@ bool adds_data(const Entry& entry) {
 }  // namespace
 
 // A disk that entries have filled can neither apply them nor take a copy.
-bool Leader::has_room_for(const Progress& to, Index index) const {
+bool LeaderRoom::has_room_for(const Progress& to, Index index) const {
   const Entry& entry = *log_.at(index);
   if (entry.record.empty()) return true;
   // Its room was counted when that was rehearsed, and nothing can be committed without it.
@@ -35,45 +35,45 @@ bool Leader::has_room_for(const Progress& to, Index index) const {
          (to.room >= bytes + MemberRoom::kLeftByDelete && !adds_data(entry));
 }
 
-bool Leader::withholds_from(const Progress& other) const {
+bool LeaderRoom::withholds_from(const Progress& other) const {
   return !other.probing && other.next > log_.base().index && other.next <= log_.last() &&
          !has_room_for(other, other.next);
 }
 
-bool Leader::holds_up_a_commit(const Progress& other) const {
+bool LeaderRoom::holds_up_a_commit(const Progress& other) const {
   const MemberRoom& room = core_.engine.applier().room();
   return room.wanted() != 0 && room.majoritys() < room.own() && other.counted_room == room.majoritys();
 }
 
 // Commits must fit on a majority. If they would, but for its own disk, it makes way.
-void Leader::review_room() {
+void LeaderRoom::review(bool takes_commits) {
   MemberRoom& room = core_.engine.applier().room();
   const auto majority_room = [&](uint64_t own) {
-    return log_.config().majority_has([&](MemberId id) -> std::optional<uint64_t> {
+    return roster_.by_quorum([&](MemberId id) -> std::optional<uint64_t> {
       if (id == core_.self.id) return own;
-      return hindrance(id) ? std::nullopt : std::optional(others_.at(id).room);
+      return roster_.hindrance(id) ? std::nullopt : std::optional(roster_.others().at(id).room);
     });
   };
-  for (auto& [id, other] : others_) other.counted_room = other.room;
+  for (auto& [id, other] : roster_.others()) other.counted_room = other.room;
   room.set_majoritys(majority_room(UINT64_MAX).value_or(UINT64_MAX));
 
   const Instant now = core_.context.now();
-  if (!room.lacks() || successor_ || refusal_ || now < next_move_for_room_) return;
+  if (!room.lacks() || switchover_.under_way() || !takes_commits || now < next_move_) return;
   // By a margin, or members with equal disks would take turns.
   const auto roomier = [&](uint64_t bytes) { return bytes / 2 > room.own() + MemberRoom::kLittleBytes / 2; };
   if (!roomier(majority_room(0).value_or(0))) return;
-  for (const auto& [id, other] : others_) {
-    if (!could_succeed(other) || !roomier(other.room)) continue;
-    next_move_for_room_ = now + tuning_.silence;
-    return switchover(other.member.name, [](const std::expected<std::string, Error>& /*successor*/) {});
+  for (const auto& [id, other] : roster_.others()) {
+    if (!roster_.could_succeed(other) || !roomier(other.room)) continue;
+    next_move_ = now + core_.context.tuning.silence;
+    return switchover_.begin(other.member.name);
   }
 }
 
-std::string Leader::short_of_room() const {
+std::string LeaderRoom::short_of_room() const {
   const MemberRoom& room = core_.engine.applier().room();
   std::string names;
   if (!room.lacks() || room.own() <= room.majoritys()) return names;
-  for (const auto& [id, other] : others_) {
+  for (const auto& [id, other] : roster_.others()) {
     if (log_.config().has(id) && other.room <= room.majoritys())
       names += (names.empty() ? "" : ", ") + other.member.name;
   }

@@ -11,7 +11,7 @@
 namespace tidemark::group {
 namespace {
 
-constexpr Envelope kStateEnvelope{"TIDEMEMB"};
+constexpr Envelope kStateEnvelope{"TIDEMEMB", 2, 1};
 constexpr Envelope kMarkEnvelope{"TIDEMARK"};
 constexpr std::string_view kEntriesStem = "entries";
 
@@ -79,6 +79,7 @@ void MemberFiles::begin(bool may_found) {
     carried_.clear();
     saved_ = {.state = {.id = environment_.random.next() | 1U, .may_found = may_found},
               .salt = environment_.random.next<uint32_t>()};
+    saved_.state.seat = saved_.state.id;
     if (!may_found) return;
     replace_old_files();
   }
@@ -139,6 +140,7 @@ void MemberFiles::load() {
     throw Error(Code::kCorrupt, why);
   }
   saved_ = decoded<Saved>(*content);
+  if (saved_.state.seat == 0) saved_.state.seat = saved_.state.id;
   const auto mark = read_wrapped(disk, mark_paths_[0], kMarkEnvelope).transform([](Bytes bytes) {
     return ByteReader(bytes).fixed<Mark>();
   });

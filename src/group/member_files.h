@@ -16,17 +16,18 @@
 namespace tidemark::group {
 
 struct MemberState {
-  MemberId id = 0;
+  uint64_t id = 0;  // of these files, and of their marks
   uint64_t group = 0;
   bool may_found = false;  // its data was a single primary's
   Term term = 0;
-  MemberId voted_for = 0;
+  RunId voted_for = 0;
   bool copying = false;  // the store may lack commit ids, until a copy ends
   Base base;
-  // These are saved at the file's end, where release 0.2.0 has nothing.
-  bool twin = false;  // a primary has found another machine under its id
-  // The group has no commit ids from before this version. A member that begins later has lost some.
-  std::optional<Version> ids_since;
+  // These are saved at the file's end, where earlier releases have less.
+  static constexpr bool twin = false;
+  MemberId seat = 0;
+  bool partial = false;  // as in Memory
+  bool stood = false;    // for primary, in this term
 
   static auto fields(auto& v) {
     return std::tie(v.id, v.group, v.may_found, v.term, v.voted_for, v.copying, v.base);
@@ -59,11 +60,11 @@ class MemberFiles {
   // For a reason that the files do not show.
   void distrust(std::string why);
 
-  // With a doubt, it takes a new id and has no entries, but only in memory: the files stay as they are until
+  // With a doubt, it has no seat and no entries, but only in memory: the files stay as they are until
   // a write says that a copy of the group's data has come. One that `may_found` a group replaces them at
   // once.
   void begin(bool may_found);
-  // Whether state() is the files'. Until then the member is in no config, so its promises bind nobody.
+  // Whether state() is the files'. Until then the member counts toward no majority.
   [[nodiscard]] bool settled() const { return log_.has_value(); }
 
   // As found. The entries follow the base.
@@ -86,12 +87,16 @@ class MemberFiles {
     uint64_t sequence = 0;
     uint32_t salt = 0;
     LogOffset log_start = 0;
+    std::optional<Version> unused;  // release 0.3.0 saved one here
 
     static auto fields(auto& v) { return std::tie(v.state, v.sequence, v.salt, v.log_start); }
-    static auto added_fields(auto& v) { return std::tie(v.state.twin, v.state.ids_since); }
+    // In place of the first, release 0.3.0 saved that it was a clone.
+    static auto added_fields(auto& v) {
+      return std::tie(v.state.partial, v.unused, v.state.seat, v.state.stood);
+    }
   };
   struct Mark {
-    MemberId id = 0;
+    uint64_t id = 0;
     uint64_t sequence = 0;
     LogOffset log_end = 0;
   };

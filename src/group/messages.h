@@ -1,6 +1,7 @@
 // What members say to each other. Any message may be lost. docs/group-protocol.md has the rules.
 #pragma once
 
+#include <algorithm>
 #include <variant>
 
 #include "group/entry.h"
@@ -13,31 +14,55 @@ namespace tidemark::group {
 
 // From a member that hears no primary.
 struct Join {
-  static auto fields(auto& /*v*/) { return std::tie(); }
+  // These matter only while it, or the receiver, has no log.
+  std::string group_name;
+  std::vector<std::string> members;  // as in GroupContext
+  bool may_found = false;
+  Version stored = 0;
+
+  static auto fields(auto& v) { return std::tie(v.group_name, v.members, v.may_found, v.stored); }
+};
+
+// Tells a member without a log which seat it has, in the sender's group.
+struct Seating {
+  RunId to = 0;
+  MemberId seat = 0;
+  Place end;  // of the sender's log
+
+  static auto fields(auto& v) { return std::tie(v.to, v.seat, v.end); }
 };
 
 struct JoinRefusal {
+  RunId to = 0;
   std::string reason;
-  bool twin = false;  // another machine answers under the receiver's id
 
-  static auto fields(auto& v) { return std::tie(v.reason); }
-  static auto added_fields(auto& v) { return std::tie(v.twin); }
+  static auto fields(auto& v) { return std::tie(v.to, v.reason); }
 };
 
 struct VoteRequest {
-  uint64_t poll = 0;  // if set, it only asks whether a vote would be granted, and binds nobody
-  Term last_term = 0;
-  Index last_index = 0;
-  Term released = 0;  // the primary of this term has stopped answering reads
+  uint64_t poll = 0;    // if set, it only asks whether a vote would be granted, and binds nobody
+  Place end;            // of the candidate's log
+  Version version = 0;  // there
+  Term released = 0;    // the primary of this term has stopped answering reads
 
-  static auto fields(auto& v) { return std::tie(v.poll, v.last_term, v.last_index, v.released); }
+  static auto fields(auto& v) { return std::tie(v.poll, v.end, v.version, v.released); }
 };
 
 struct Vote {
+  RunId candidate = 0;
   uint64_t poll = 0;
   bool granted = false;
+  Version stored = 0;  // by the voter
 
-  static auto fields(auto& v) { return std::tie(v.poll, v.granted); }
+  static auto fields(auto& v) { return std::tie(v.candidate, v.poll, v.granted, v.stored); }
+};
+
+// The sender was told to take over, but the receiver holds more.
+struct StandFor {
+  RunId to = 0;
+  bool force = false;
+
+  static auto fields(auto& v) { return std::tie(v.to, v.force); }
 };
 
 struct Append {
@@ -47,22 +72,20 @@ struct Append {
   std::vector<EntryPtr> entries;
   bool oldest = false;  // the primary has no earlier entries
   Index shown = 0;      // committed, and readable on the primary
-  // The primary's clock. Sending it back is a promise to grant no term for a while. 0 if it has no majority.
+  // The primary's clock. Sending it back is a promise to grant no term for a while. 0 if it has no quorum.
   uint64_t stamp = 0;
   bool serving = false;
-  std::optional<uint64_t> echo;  // the last Appended::clock that had come from this member, or 0
+  bool alone = false;  // it commits without the others
+  uint64_t echo = 0;   // the last Appended::clock that had come from this member, or 0
   Index committed = 0;
   bool seeks_heir = false;  // it cannot go on, so the standby should see whether it could claim a term
   std::optional<IdReach> ids;
-  std::optional<Version> ids_since;  // as in MemberState
-  bool withholds = false;            // the next entry, for want of room on the standby
-  uint64_t room_wanted = 0;          // at least, by a commit that waits for room on it
+  bool withholds = false;    // the next entry, for want of room on the standby
+  uint64_t room_wanted = 0;  // at least, by a commit that waits for room on it
 
   static auto fields(auto& v) {
-    return std::tie(v.to, v.previous, v.previous_term, v.entries, v.oldest, v.shown, v.stamp, v.serving);
-  }
-  static auto added_fields(auto& v) {
-    return std::tie(v.echo, v.committed, v.seeks_heir, v.ids, v.ids_since, v.withholds, v.room_wanted);
+    return std::tie(v.to, v.previous, v.previous_term, v.entries, v.oldest, v.shown, v.stamp, v.serving,
+                    v.alone, v.echo, v.committed, v.seeks_heir, v.ids, v.withholds, v.room_wanted);
   }
 };
 
@@ -73,22 +96,21 @@ struct Appended {
   bool fit = false;               // it could take over
   Version version = 0;            // at `synced`
   Index applied = 0;
-  uint64_t clock = 0;               // the standby's, which means nothing to others
-  std::optional<bool> could_claim;  // the coordinator has just answered it
-  std::string trouble;              // why it can sync no entries, or nothing
-  bool no_space = false;            // that is a full disk
-  uint64_t room = UINT64_MAX;       // for entries after `synced`
+  uint64_t clock = 0;          // the standby's, which means nothing to others
+  bool could_claim = false;    // a term, as it has just made sure
+  std::string trouble;         // why it can sync no entries, or nothing
+  bool no_space = false;       // that is a full disk
+  uint64_t room = UINT64_MAX;  // for entries after `synced`
   std::optional<IdReach> ids;
-  Index decided = UINT64_MAX;  // as far as it knows entries to be committed
 
-  static auto fields(auto& v) { return std::tie(v.stamp, v.synced, v.retry_at, v.fit, v.version, v.applied); }
-  static auto added_fields(auto& v) {
-    return std::tie(v.clock, v.could_claim, v.trouble, v.no_space, v.room, v.ids, v.decided);
+  static auto fields(auto& v) {
+    return std::tie(v.stamp, v.synced, v.retry_at, v.fit, v.version, v.applied, v.clock, v.could_claim,
+                    v.trouble, v.no_space, v.room, v.ids);
   }
 };
 
 // A primary has stepped down.
-struct TakeOver {
+struct HandOver {
   Term term = 0;  // that it has claimed for the receiver, or 0 if that is to poll
   Term released = 0;
 
@@ -104,24 +126,35 @@ struct CopyRequest {
   std::optional<Floors> floors;  // with piece 1
   unsigned chunks = 1;           // of pages, that the piece may have
 
-  static auto fields(auto& v) { return std::tie(v.copy, v.piece, v.floors); }
-  static auto added_fields(auto& v) { return std::tie(v.chunks); }
+  static auto fields(auto& v) { return std::tie(v.copy, v.piece, v.floors, v.chunks); }
 };
 
 struct CopyStart {
   Position position;
   uint64_t restore_id = 0;
   Base base;
+  // The last version of each epoch in the entries that the primary has yet to apply.
+  struct Logged {
+    uint64_t epoch = 0;
+    Version version = 0;
 
-  static auto fields(auto& v) { return std::tie(v.position, v.restore_id, v.base); }
+    static auto fields(auto& v) { return std::tie(v.epoch, v.version); }
+  };
+  std::vector<Logged> logged;
+
+  static auto fields(auto& v) { return std::tie(v.position, v.restore_id, v.base, v.logged); }
+  [[nodiscard]] bool logs(const Point& point) const {
+    return std::ranges::any_of(logged, [&](const Logged& each) {
+      return each.epoch == point.epoch && each.version >= point.version;
+    });
+  }
 };
 
 struct CopyPages {
   std::string chunk;  // packed
   std::vector<std::string> more;
 
-  static auto fields(auto& v) { return std::tie(v.chunk); }
-  static auto added_fields(auto& v) { return std::tie(v.more); }
+  static auto fields(auto& v) { return std::tie(v.chunk, v.more); }
 };
 
 struct CopyIds {
@@ -198,12 +231,13 @@ struct IdPiece {
 };
 
 // New kinds go at the end.
-using Content = std::variant<Join, JoinRefusal, VoteRequest, Vote, Append, Appended, TakeOver, CopyRequest,
-                             CopyPiece, FleetNotes, PageRequest, PageReply, Fence, IdRequest, IdPiece>;
+using Content =
+    std::variant<Join, JoinRefusal, VoteRequest, Vote, Append, Appended, HandOver, CopyRequest, CopyPiece,
+                 FleetNotes, PageRequest, PageReply, Fence, IdRequest, IdPiece, Seating, StandFor>;
 
 struct GroupMessage {
   uint64_t group = 0;  // the id of its founder; 0 if the sender has yet to learn it
-  Contact from;
+  Process from;
   Term term = 0;
   Content content;
 

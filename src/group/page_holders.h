@@ -32,7 +32,7 @@ class PageHolders {
 
  private:
   std::mutex mutex_;
-  std::vector<Contact> others_;
+  std::vector<Member> others_;
   std::set<std::pair<std::string, MemberId>> lacks_;
 };
 

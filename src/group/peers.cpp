@@ -8,7 +8,7 @@ namespace tidemark::group {
 namespace {
 
 // No frame of the fleet begins with this byte. The number is the protocol's.
-constexpr std::string_view kGreeting = "\x7fgroup 1";
+constexpr std::string_view kGreeting = "\x7fgroup 2";
 // The last byte of each piece.
 constexpr char kMore = 0;
 constexpr char kLast = 1;
@@ -46,7 +46,9 @@ size_t entry_bytes(const GroupMessage& message) {
 
 }  // namespace
 
-bool Peers::is_greeting(const Message& message) { return *message == kGreeting; }
+bool Peers::is_greeting(const Message& message) {
+  return message->starts_with(kGreeting.substr(0, kGreeting.size() - 1));
+}
 
 void Peers::dial(const std::string& address, Outgoing& out) {
   out = {.link = context_.fleet.network.dial(address, context_.fleet.loop), .dialled = context_.now()};
@@ -86,9 +88,19 @@ void Peers::send(const std::string& address, GroupMessage message, Route route) 
       });
 }
 
-void Peers::accept(std::unique_ptr<Link> link) {
+void Peers::accept(std::unique_ptr<Link> link, const Message& greeting) {
+  const bool understood = *greeting == kGreeting;
+  if (!understood) {
+    if (!hears_another_release()) {
+      spdlog::warn("a member at {} runs another release, and is ignored; upgrade every member",
+                   link->peer_address());
+    }
+    other_release_until_ = context_.now() + context_.tuning.patience;
+  }
+  // Even that one's link stays open, or it would dial again at once.
   const uint64_t serial = next_serial_++;
-  Incoming& in = incoming_[serial] = {.link = std::move(link), .heard = context_.now()};
+  Incoming& in =
+      incoming_[serial] = {.link = std::move(link), .heard = context_.now(), .understood = understood};
   in.link->start({.received = [this, serial](const Message& piece) { take(serial, piece); },
                   .closed = [this, serial](const Error& /*why*/) { incoming_.erase(serial); }});
 }
@@ -96,7 +108,7 @@ void Peers::accept(std::unique_ptr<Link> link) {
 void Peers::take(uint64_t serial, const Message& piece) {
   Incoming& in = incoming_.at(serial);
   in.heard = context_.now();
-  if (piece->empty() || is_greeting(piece)) return;
+  if (!in.understood || piece->empty() || *piece == kGreeting) return;
   in.pieces.push_back(piece);
   in.bytes += piece->size();
   if (piece->back() == kMore) return;
@@ -128,6 +140,11 @@ void Peers::deliver(GroupMessage& message) {
     if (out != outgoing_.end()) out->second.unanswered_since.reset();
   }
   received_(message);
+}
+
+bool Peers::lost_since(const std::string& address, Instant time) const {
+  const auto out = outgoing_.find({address, Route::kMain});
+  return out == outgoing_.end() || !out->second.link || out->second.dialled > time;
 }
 
 void Peers::tick() {

@@ -22,8 +22,12 @@ class Peers {
   // Drops it if that member cannot be reached, or does not read.
   void send(const std::string& address, GroupMessage message, Route route);
   // Takes a link that has sent a greeting, and has not been started.
-  void accept(std::unique_ptr<Link> link);
+  void accept(std::unique_ptr<Link> link, const Message& greeting);
   void tick();
+  // Whether the link to that address has failed at or after that time.
+  [[nodiscard]] bool lost_since(const std::string& address, Instant time) const;
+  // Whether a member that speaks another protocol has called lately.
+  [[nodiscard]] bool hears_another_release() const { return context_.now() < other_release_until_; }
 
  private:
   struct Outgoing {
@@ -38,6 +42,7 @@ class Peers {
     Instant heard;
     std::vector<Message> pieces;
     size_t bytes = 0;
+    bool understood = false;
   };
 
   void dial(const std::string& address, Outgoing& out);
@@ -49,6 +54,7 @@ class Peers {
   std::map<std::pair<std::string, Route>, Outgoing> outgoing_;
   std::map<uint64_t, Incoming> incoming_;
   uint64_t next_serial_ = 0;
+  Instant other_release_until_;
 };
 
 }  // namespace tidemark::group

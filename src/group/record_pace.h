@@ -1,4 +1,4 @@
-// How often a primary may tell etcd how far it has committed. Unless it is compacted, etcd keeps every value
+// How often a primary may tell etcd of a new config. Unless it is compacted, etcd keeps every value
 // that a key has had, and stops at 2 GB. So the pause grows with each write, to a minute in the long run.
 #pragma once
 

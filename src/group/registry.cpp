@@ -64,34 +64,49 @@ std::string Registry::text_of(const GroupRecord& record) const {
                                       {"members", json::value_from(record.addresses)}});
 }
 
-std::unexpected<Error> Registry::note(const Error& error) {
-  if (trouble_.empty()) spdlog::warn("the group cannot change its primary for now: {}", error.what());
-  trouble_ = error.what();
+std::unexpected<Error> Registry::note(std::string& kind, const Error& error) const {
+  if (trouble().empty()) spdlog::warn("the group cannot change its primary for now: {}", error.what());
+  kind = error.what();
   return std::unexpected(error);
+}
+
+void Registry::swap(uint64_t revision, const GroupRecord& record, Done<bool> done) {
+  coordinator_.swap(
+      revision, text_of(record),
+      on_loop<bool>([this, done = std::move(done)](const std::expected<bool, Error>& swapped) mutable {
+        if (!swapped) return done(note(write_trouble_, swapped.error()));
+        write_trouble_.clear();
+        done(*swapped);
+      }));
+}
+
+void Registry::probe(Done<void> done) {
+  constexpr uint64_t kNoSuchRevision = INT64_MAX;
+  swap(kNoSuchRevision, record_, [done = std::move(done)](const std::expected<bool, Error>& swapped) mutable {
+    done(swapped ? std::expected<void, Error>() : std::unexpected(swapped.error()));
+  });
 }
 
 void Registry::update(std::function<void(GroupRecord&)> change, Done<GroupRecord> done) {
   coordinator_.read(
       on_loop<Coordinator::Value>([this, change = std::move(change), done = std::move(done)](
                                       const std::expected<Coordinator::Value, Error>& value) mutable {
-        if (!value) return done(note(value.error()));
+        if (!value) return done(note(read_trouble_, value.error()));
         GroupRecord next;
         try {
           next = record_ = parse(*value);
           change(next);
         } catch (const Error& error) {
-          return done(note(error));
+          return done(note(read_trouble_, error));
         }
-        trouble_.clear();
+        read_trouble_.clear();
         if (next == record_) return done(next);
-        coordinator_.swap(
-            value->revision, text_of(next),
-            on_loop<bool>(
-                [this, next, done = std::move(done)](const std::expected<bool, Error>& swapped) mutable {
-                  if (!swapped) return done(note(swapped.error()));
-                  if (*swapped) return done(record_ = next);
-                  done(std::unexpected(Error(Code::kConflict, "etcd's record changed meanwhile; try again")));
-                }));
+        swap(value->revision, next,
+             [this, next, done = std::move(done)](const std::expected<bool, Error>& swapped) mutable {
+               if (!swapped) return done(std::unexpected(swapped.error()));
+               if (*swapped) return done(record_ = next);
+               done(std::unexpected(Error(Code::kConflict, "etcd's record changed meanwhile; try again")));
+             });
       }));
 }
 

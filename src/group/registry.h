@@ -17,7 +17,7 @@ struct GroupRecord {
   std::vector<std::string> addresses;
   // The last restore or promotion before the group was founded. Of two groups, the later has the name.
   Version jump = 0;
-  // A member that was rolled back to a snapshot cannot tell so, and would help to elect a log without it.
+  // The last term's or config's. A snapshot from a smaller group, or from before a takeover, lacks it.
   Place committed;
 
   [[nodiscard]] Place committed_by(uint64_t asker) const { return asker == group ? committed : Place(); }
@@ -40,10 +40,15 @@ class Registry {
   // Takes a term above both the record's and `wanted.term`, for `wanted.primary`, whose log ends at `end`.
   // Ends with kConflict if that is before the record's committed entry.
   void claim(GroupRecord wanted, Place end, Done<Term> done);
+  // Finds out whether the coordinator takes writes, with one that changes nothing.
+  void probe(Done<void> done = [](const std::expected<void, Error>& /*answered*/) {});
 
   // As last read.
   [[nodiscard]] const GroupRecord& record() const { return record_; }
-  [[nodiscard]] const std::string& trouble() const { return trouble_; }
+  // Why no term could be claimed, or nothing.
+  [[nodiscard]] const std::string& trouble() const {
+    return read_trouble_.empty() ? write_trouble_ : read_trouble_;
+  }
 
  private:
   struct Inbox {
@@ -57,14 +62,16 @@ class Registry {
   void try_claim(GroupRecord wanted, Place end, std::optional<Term> found, Done<Term> done);
   [[nodiscard]] GroupRecord parse(const Coordinator::Value& value) const;
   [[nodiscard]] std::string text_of(const GroupRecord& record) const;
-  std::unexpected<Error> note(const Error& error);
+  std::unexpected<Error> note(std::string& kind, const Error& error) const;
+  void swap(uint64_t revision, const GroupRecord& record, Done<bool> done);
 
   const GroupContext& context_;
   Coordinator& coordinator_;
   const std::string database_;
   const std::shared_ptr<Inbox> inbox_ = std::make_shared<Inbox>();
   GroupRecord record_;
-  std::string trouble_;
+  std::string read_trouble_;
+  std::string write_trouble_;
 };
 
 }  // namespace tidemark::group

@@ -1,20 +1,31 @@
 #include "group/standby.h"
 
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
 #include "fleet/frames.h"
+#include "group/waiting.h"
 
 namespace tidemark::group {
+namespace {
 
-const Contact* Standby::primary() const {
+constexpr std::string_view kForked =
+    "it has commits that the primary lacks, as after two takeovers; keep a copy of its directory, and then "
+    "empty "
+    "it";
+
+}  // namespace
+
+const Process* Standby::primary() const {
   return stamp_ != 0 && term_ == core_.log.term() && silence() < core_.context.tuning.silence ? &primary_
                                                                                               : nullptr;
 }
 
-void Standby::take(const Contact& from, const Append& append) {
+void Standby::take(const Process& from, const Append& append) {
   if (term_ != core_.log.term()) {
     matched_ = answered_ = 0;
     goal_.reset();
+    forked_ = false;
   }
   term_ = core_.log.term();
   primary_ = from;
@@ -30,11 +41,15 @@ void Standby::take(const Contact& from, const Append& append) {
   review_room();
   if (append.room_wanted != 0 || core_.starved())
     core_.engine.give_room(true, std::max(append.room_wanted, kLeftOnStandbyByPut));
-  if (append.ids_since > core_.log.state().ids_since)
-    core_.log.note([&](MemberState& state) { state.ids_since = append.ids_since; });
+  if (append.alone) core_.note_passed_over();
   refused_.clear();
   out_of_reach_ = false;
   retry_at_ = put_entries(append);
+  if (forked_) {
+    core_.engine.serve_nothing(trouble());
+    return answer();
+  }
+  core_.review_memory();
   if (const auto date = date_of(append); date && append.serving && append.stamp != 0 && !goal_)
     goal_ = {std::max(append.shown, append.committed), *date};
   if (append.seeks_heir) try_coordinator();
@@ -49,22 +64,26 @@ void Standby::take(const Contact& from, const Append& append) {
 // An append may have waited in a queue for seconds, so only the answer that it follows dates it.
 std::optional<Instant> Standby::date_of(const Append& append) const {
   const Instant now = core_.context.now();
-  if (!append.echo) return now;  // a primary of release 0.2.0 gives no better
-  const Instant answered{Duration(*append.echo - clock_offset_)};
+  const Instant answered{Duration(append.echo - clock_offset_)};
   return answered >= began_ && answered <= now ? std::optional(answered) : std::nullopt;
 }
 
 void Standby::try_coordinator() {
-  if (std::exchange(*trying_coordinator_, true)) return;
-  core_.registry.update(
-      [](GroupRecord& /*record*/) {},
-      [this, trying = std::weak_ptr(trying_coordinator_)](const std::expected<GroupRecord, Error>& record) {
-        if (trying.expired()) return;
-        *trying_coordinator_ = false;
-        if (!record || record->bars(core_.record_for(core_.self))) return;
-        could_claim_until_ = core_.context.now() + core_.context.tuning.retry;
-        answer();
-      });
+  if (!core_.registry || std::exchange(*trying_coordinator_, true)) return;
+  core_.registry->probe([this, &registry = *core_.registry, trying = std::weak_ptr(trying_coordinator_)](
+                            const std::expected<void, Error>& answered) {
+    if (trying.expired()) return;
+    *trying_coordinator_ = false;
+    if (!answered || registry.record().bars(core_.record_for(core_.self))) return;
+    could_claim_until_ = core_.context.now() + core_.context.tuning.retry;
+    answer();
+  });
+}
+
+void Standby::take(const JoinRefusal& refusal) {
+  if (refusal.to != core_.self.run) return;
+  refused_ = refusal.reason;
+  refused_until_ = core_.context.now() + core_.context.tuning.patience;
 }
 
 bool Standby::overfull() const {
@@ -74,8 +93,18 @@ bool Standby::overfull() const {
                                 4 * core_.context.tuning.kept_bytes;
 }
 
+bool Standby::contradicts(Index index, Term term) const {
+  const GroupLog& log = core_.log;
+  if (index > std::min(core_.decided(), log.last())) return false;
+  return index < log.base().index ? term > log.base().term : term != log.term_at(index);
+}
+
 std::optional<Index> Standby::put_entries(const Append& append) {
   GroupLog& log = core_.log;
+  forked_ |= contradicts(append.previous, append.previous_term);
+  for (Index index = append.previous; const EntryPtr& entry : append.entries)
+    forked_ |= contradicts(++index, entry->term);
+  if (forked_) return append.previous;
   // What is committed is the same in every log.
   if (append.previous > log.last() ||
       (append.previous > core_.committed() && log.term_at(append.previous) != append.previous_term)) {
@@ -101,6 +130,7 @@ void Standby::answer() {
   answered_at_ = core_.context.now();
   owes_answer_ = false;
   std::optional<Error> trouble = core_.cannot_sync();
+  if (forked_) trouble = Error(Code::kConflict, std::string(kForked));
   if (!trouble && overfull())
     trouble = core_.unfit().value_or(Error(Code::kLoading, "it has too many entries left to apply"));
   const uint64_t room = core_.engine.applier().room().own();
@@ -114,12 +144,11 @@ void Standby::answer() {
                       .version = log.version_at(log.synced()),
                       .applied = core_.applied(),
                       .clock = static_cast<uint64_t>(answered_at_.time_since_epoch().count()) + clock_offset_,
-                      .could_claim = answered_at_ < could_claim_until_,
+                      .could_claim = !core_.registry || answered_at_ < could_claim_until_,
                       .trouble = trouble ? trouble->what() : "",
                       .no_space = trouble && trouble->code() == Code::kNoSpace,
                       .room = room - std::min(room, unapplied),
-                      .ids = ids_.own(),
-                      .decided = core_.decided()});
+                      .ids = ids_.own()});
 }
 
 void Standby::advance() {
@@ -147,8 +176,8 @@ void Standby::review_reads() {
   current_at_ = std::min(current_at_, fleet.now() - age - core_.context.tuning.tick);
 }
 
-// A first copy replaces whatever the member was before, which a group without a majority may yet need.
-bool Standby::may_copy() const { return core_.log.last() != 0 || primary_serves(); }
+// A first copy replaces whatever the member was before, which a group without a quorum may yet need.
+bool Standby::may_copy() const { return core_.log.last() != 0 || primary() != nullptr; }
 
 void Standby::take(CopyPiece piece) {
   if (copy_ && may_copy()) copy_->take(std::move(piece));
@@ -220,30 +249,42 @@ void Standby::tick() {
 }
 
 std::string Standby::trouble() const {
-  if (core_.log.last() == 0 && !core_.engine.doubt().empty() && !primary_serves()) {
+  if (core_.log.last() == 0 && !core_.engine.doubt().empty() && primary() == nullptr) {
     return fmt::format(
-        "this member casts no vote, and keeps its files until it hears a primary with a majority: {}. If "
+        "this member casts no vote toward a majority, and keeps its files until it hears a primary: {}. If "
         "none "
         "comes, put that right, or see 'A majority is gone' in the manual",
         core_.engine.doubt());
   }
-  if (!refused_.empty()) return "the primary refuses this member: " + plain_text(refused_);
+  if (forked_) return fmt::format("this member serves nothing, since {}", kForked);
+  if (!refused_.empty() && core_.context.now() < refused_until_)
+    return "the primary refuses this member: " + plain_text(refused_);
   if (!copy_failure_.empty())
     return "this member cannot copy the primary's data: " + plain_text(copy_failure_);
   if (copy_) return "this member is copying the primary's data";
-  if (primary() != nullptr) return {};
-  if (!core_.registry.trouble().empty())
-    return "this member hears no primary, and none can be chosen while etcd fails: " +
-           core_.registry.trouble();
-  if (core_.log.last() == 0) return "this member has yet to reach the group's primary";
+  return primary() != nullptr ? "" : why_no_primary();
+}
+
+std::string Standby::why_no_primary() const {
+  if (const std::string trouble = core_.coordinator_trouble(); !trouble.empty())
+    return "this member hears no primary, and none can be chosen while etcd fails: " + trouble;
+  if (core_.peers.hears_another_release())
+    return "this member is called by one of another release, with which it cannot work; upgrade every member";
+  if (core_.log.last() == 0) {
+    return core_.registry
+               ? "this member has yet to reach the group's primary"
+               : "this member has yet to reach the group's primary, or the one that holds the database "
+                 "has yet to found the group; see `tidemark status` there";
+  }
   if (core_.log_end() < core_.recorded()) {
     return "this member hears no primary, and lacks commits that the group has made; bring back a member "
            "that "
            "has them, or see 'A majority is gone' in the manual";
   }
-  return "this member hears no primary that has a majority; if that lasts, bring a member back, or see 'A "
-         "majority is "
-         "gone' in the manual";
+  const std::vector<std::string> names = awaited(core_);
+  if (names.empty()) return "this member hears no primary that has a majority, and one is being chosen";
+  return fmt::format("this member hears no primary that has a majority, and waits for {}; if that lasts, {}",
+                     fmt::join(names, ", "), way_out(core_, core_.heard_lately()));
 }
 
 }  // namespace tidemark::group

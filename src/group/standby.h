@@ -19,12 +19,12 @@ class Standby {
   // After the log was synced or applied further.
   void advance();
   // From the primary of the member's term.
-  void take(const Contact& from, const Append& append);
+  void take(const Process& from, const Append& append);
   void take(CopyPiece piece);
-  void take(const JoinRefusal& refusal) { refused_ = refusal.reason; }
+  void take(const JoinRefusal& refusal);
 
-  // Null unless it has lately heard one that has a majority.
-  [[nodiscard]] const Contact* primary() const;
+  // Null unless it has lately heard one that has a quorum.
+  [[nodiscard]] const Process* primary() const;
   [[nodiscard]] bool primary_serves() const { return primary() != nullptr && primary_serves_; }
   [[nodiscard]] Duration silence() const { return core_.context.now() - heard_; }
   // It has all that had been committed by then.
@@ -37,12 +37,15 @@ class Standby {
  private:
   // Returns where the primary should go on, if not after these.
   std::optional<Index> put_entries(const Append& append);
+  // Whether the primary's entry is another than one that this member knows to be committed.
+  [[nodiscard]] bool contradicts(Index index, Term term) const;
   // Whether so much waits for its store that it takes no more.
   [[nodiscard]] bool overfull() const;
   // A time by which the primary had not yet made it, or nothing if it does not tell.
   [[nodiscard]] std::optional<Instant> date_of(const Append& append) const;
   void try_coordinator();
   void answer();
+  [[nodiscard]] std::string why_no_primary() const;
   [[nodiscard]] bool may_copy() const;
   void review_room();
   void review_copy();
@@ -50,7 +53,7 @@ class Standby {
 
   Core& core_;
   IdExchange& ids_;
-  Contact primary_;
+  Process primary_;
   std::optional<IdReach> primarys_ids_;
   Term term_ = 0;  // of all that follows
   Instant heard_ = core_.context.now();
@@ -63,6 +66,7 @@ class Standby {
   std::optional<Index> retry_at_;
   std::optional<Instant> withheld_since_;
   Instant next_freeing_;
+  bool forked_ = false;
   bool out_of_reach_ = false;  // of the primary's log
 
   const Instant began_ = core_.context.now();
@@ -79,6 +83,7 @@ class Standby {
   uint64_t room_before_copy_ = 0;
   std::string copy_failure_;
   std::string refused_;
+  Instant refused_until_;
 };
 
 }  // namespace tidemark::group

@@ -18,7 +18,7 @@ struct GroupTuning {
   Duration retry = Millis(150);  // of an election, a dial or a write
   Duration coordinator_interval = Millis(2000);
   Duration fleet_interval = Millis(2000);  // between copies of the list of followers
-  Duration patience = Millis(5000);        // for a switchover, a removal or a piece of a copy
+  Duration patience = Millis(5000);        // for a silent seat, a command or a piece of a copy
 
   // Of applied entries, in memory and on disk. A standby that is further behind is sent pages.
   size_t kept_bytes = size_t{64} << 20;

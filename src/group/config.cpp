@@ -1,0 +1,59 @@
+#include "group/config.h"
+
+#include <algorithm>
+
+#include "group/codec.h"
+
+namespace tidemark::group {
+namespace {
+
+// It stands where a config without seats, as releases 0.2.0 and 0.3.0 saved them, has its number of members.
+constexpr uint64_t kWithSeats = 127;
+
+template <class Value, class Field>
+const Member* find_by(const std::vector<Member>& members, const Value& value, Field field) {
+  const auto found = std::ranges::find(members, value, field);
+  return found == members.end() ? nullptr : &*found;
+}
+
+}  // namespace
+
+void Config::encode(std::string& out) const {
+  put(out, kWithSeats);
+  put(out, members);
+  put(out, removed);
+  put(out, revoked);
+}
+
+Config Config::decode(ByteReader& in) {
+  Config config;
+  if (uint64_t left = in.varint(); left == kWithSeats) {
+    config.members = get<std::vector<Member>>(in);
+  } else {
+    // Confirmed for no run, as after a restart of all.
+    for (; left > 0; --left) config.members.push_back({get<Contact>(in)});
+  }
+  if (std::ranges::any_of(config.members, [](const Member& each) { return each.seat > Seat::kConfirmed; }))
+    fail(Code::kCorrupt, "a member's seat is of an unknown kind");
+  config.removed = get<std::vector<MemberId>>(in);
+  config.revoked = get<std::vector<std::string>>(in);
+  return config;
+}
+
+const Member* Config::find(MemberId id) const { return find_by(members, id, &Member::id); }
+
+const Member* Config::namesake(const Contact& other) const {
+  const Member* named = find_by(members, other.name, &Member::name);
+  return named != nullptr ? named : find_by(members, other.fleet_address, &Member::fleet_address);
+}
+
+bool Config::has_removed(MemberId id) const { return std::ranges::count(removed, id) != 0; }
+
+bool Config::is_present(MemberId id) const {
+  const Member* member = find(id);
+  return member != nullptr && member->seat != Seat::kAway;
+}
+
+size_t Config::count(Seat seat) const { return std::ranges::count(members, seat, &Member::seat); }
+
+}  // namespace tidemark::group

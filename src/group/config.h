@@ -1,0 +1,84 @@
+// Who a group's members are, and which processes speak for them.
+#pragma once
+
+#include <string>
+#include <tuple>
+#include <vector>
+
+#include "base/bytes.h"
+#include "status/group_status.h"
+
+namespace tidemark::group {
+
+// Of a seat. Random.
+using MemberId = uint64_t;
+// Drawn at each start and never saved, so that no clone or snapshot of a disk has it. Never 0.
+using RunId = uint64_t;
+
+constexpr size_t kMostMembers = 7;
+
+struct Contact {
+  MemberId id = 0;
+  std::string name;
+  std::string fleet_address;
+  std::string client_address;
+  std::string http_address;
+
+  static auto fields(auto& v) {
+    return std::tie(v.id, v.name, v.fleet_address, v.client_address, v.http_address);
+  }
+  bool operator==(const Contact&) const = default;
+};
+
+// How much a process has of what its seat has promised.
+enum class Memory : uint8_t {
+  kNone,     // it has no log
+  kPartial,  // it began with a copy or was passed over, and has not been confirmed since
+  kWhole,    // as far as it can tell
+  kTrusted,  // and its operator vouches for that
+};
+
+// One run of a member, as it describes itself.
+struct Process : Contact {
+  RunId run = 0;
+  Memory memory = Memory::kNone;
+
+  static auto fields(auto& v) { return std::tuple_cat(Contact::fields(v), std::tie(v.run, v.memory)); }
+};
+
+struct Member : Contact {
+  Seat seat = Seat::kConfirmed;
+  RunId run = 0;  // for which it is confirmed, or is about to be
+  // Since it was last confirmed, commits may have been made that neither it nor a majority has.
+  bool passed_over = false;
+
+  static auto fields(auto& v) {
+    return std::tuple_cat(Contact::fields(v), std::tie(v.seat, v.run, v.passed_over));
+  }
+};
+
+// It counts from the moment that it is in a log, committed or not.
+struct Config {
+  std::vector<Member> members;
+  std::vector<MemberId> removed;     // which may not join again
+  std::vector<std::string> revoked;  // names of tokens
+
+  void encode(std::string& out) const;
+  // Throws Error(kCorrupt).
+  static Config decode(ByteReader& in);
+
+  // Null if it has no such seat.
+  [[nodiscard]] const Member* find(MemberId id) const;
+  // The seat with that one's name, or else its address, or null.
+  [[nodiscard]] const Member* namesake(const Contact& other) const;
+  [[nodiscard]] bool has(MemberId id) const { return find(id) != nullptr; }
+  [[nodiscard]] bool only(MemberId id) const { return members.size() == 1 && has(id); }
+  [[nodiscard]] bool has_removed(MemberId id) const;
+  // Whether it has that seat, and that is not away.
+  [[nodiscard]] bool is_present(MemberId id) const;
+  [[nodiscard]] size_t count(Seat seat) const;
+  [[nodiscard]] size_t present() const { return members.size() - count(Seat::kAway); }
+  [[nodiscard]] bool is_majority(size_t seats) const { return 2 * seats > members.size(); }
+};
+
+}  // namespace tidemark::group

@@ -1,0 +1,33 @@
+#include "group/fleet_share.h"
+
+#include <spdlog/spdlog.h>
+
+namespace tidemark::group {
+
+void FleetShare::tell(const Roster& roster) {
+  if (core_.context.now() < std::max(next_, roster.began() + core_.context.tuning.silence)) return;
+  next_ = core_.context.now() + core_.context.tuning.fleet_interval;
+  const FleetNotes notes{{.list = root_.source().fleet_list().known().list},
+                         core_.engine.follower_notes().encode()};
+  for (const Contact& member : roster.answering()) core_.send(member.fleet_address, notes);
+}
+
+void FleetShare::take(FleetNotes notes) try {
+  root_.source().fleet_list().take({.fleet = std::move(notes.fleet)});
+  core_.engine.follower_notes().merge(notes.notes);
+} catch (const Error& error) {
+  spdlog::warn("ignored the primary's list of followers: {}", error.what());
+}
+
+void FleetShare::revoke_tokens() {
+  const std::vector<std::string>& names = core_.decided_config().revoked;
+  for (; revoked_ < names.size(); ++revoked_) {
+    try {
+      if (!root_.revoked({.name = names[revoked_]})) root_.revoke(names[revoked_]);
+    } catch (const Error& error) {
+      spdlog::warn("the group's log revokes a name that no token can have: {}", error.what());
+    }
+  }
+}
+
+}  // namespace tidemark::group

@@ -1,0 +1,106 @@
+#include "group/founder.h"
+
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+
+namespace tidemark::group {
+
+void Founder::heed(const GroupRecord& record) {
+  if (record.group == 0 || founding_) return;
+  if (record.group != core_.log.state().group)
+    core_.log.promise([&](MemberState& state) { state.group = record.group; });
+  if (record.group == core_.log.state().id && record.committed == Place()) found({});
+}
+
+bool Founder::gathers() const {
+  const MemberState& state = core_.log.state();
+  return !core_.registry && state.may_found && core_.log.last() == 0 && !state.copying;
+}
+
+std::string Founder::objection_to(const Process& from, const Join& join) const {
+  if (join.group_name != core_.context.name) return "has another --group";
+  if (from.memory != Memory::kNone) return "is a member of a group already";
+  if (!std::ranges::is_permutation(join.members, core_.context.members)) return "has another --members list";
+  if (join.may_found) return "has a primary's directory too; empty the one that is not the newest";
+  if (join.stored > core_.stored_version())
+    return fmt::format("holds version {}, which this directory lacks", join.stored);
+  const bool named_twice = std::ranges::any_of(callers_, [&](const auto& each) {
+    return each.first != from.fleet_address && each.second.process.name == from.name;
+  });
+  return named_twice || from.name == core_.self.name ? "has the --name of another member" : "";
+}
+
+const Founder::Caller* Founder::caller_at(const std::string& address) const {
+  const auto found = callers_.find(address);
+  const bool recent =
+      found != callers_.end() && core_.context.now() - found->second.heard < 2 * core_.context.tuning.silence;
+  return recent ? &found->second : nullptr;
+}
+
+void Founder::take(const Process& from, const Join& join) {
+  if (!gathers() || from.fleet_address == core_.self.fleet_address ||
+      std::ranges::count(core_.context.members, from.fleet_address) == 0)
+    return;
+  callers_[from.fleet_address] = {from, objection_to(from, join), core_.context.now()};
+  if (founding_ || !awaited().empty()) return;
+  std::vector<Member> others;
+  for (const auto& [address, caller] : callers_) {
+    Member& member = others.emplace_back(Member{caller.process, Seat::kPending, caller.process.run, true});
+    // What it calls itself may be a seat of an earlier group.
+    member.id = core_.context.fleet.environment.random.next() | 1U;
+  }
+  found(std::move(others));
+}
+
+std::vector<std::string> Founder::awaited() const {
+  std::vector<std::string> addresses;
+  if (!gathers()) return addresses;
+  for (const std::string& address : core_.context.members) {
+    const Caller* caller = caller_at(address);
+    if (address != core_.self.fleet_address && (caller == nullptr || !caller->objection.empty()))
+      addresses.push_back(address);
+  }
+  return addresses;
+}
+
+std::string Founder::trouble() const {
+  std::vector<std::string> reasons = awaited();
+  if (!failure_.empty() || reasons.empty()) return failure_;
+  for (std::string& address : reasons) {
+    const Caller* caller = caller_at(address);
+    address += " " + (caller != nullptr ? caller->objection
+                                        : "has yet to start, with this --members list and on an empty or a "
+                                          "stopped follower's directory");
+  }
+  return fmt::format("this member founds the group once all are there, but {}", fmt::join(reasons, ", and "));
+}
+
+void Founder::found(std::vector<Member> others) {
+  founding_ = true;
+  const FleetContext& fleet = core_.context.fleet;
+  fleet.offload(
+      core_.engine.applier().writer(), [this] { return core_.engine.found_group(); },
+      [this, &fleet, members = std::move(others)](const std::expected<Version, Error>& version) mutable {
+        founding_ = false;
+        if (!version) {
+          if (failure_.empty()) spdlog::error("{}", version.error().what());
+          failure_ = version.error().what();
+          return;
+        }
+        failure_.clear();
+        if (core_.log.last() != 0) return;
+        spdlog::info("founded the group {} at version {}", core_.context.name, *version);
+        const MemberId id = core_.log.state().id;
+        core_.take_seat(id, id);
+        members.insert(members.begin(), {core_.self, Seat::kConfirmed, core_.self.run});
+        const auto& revoked = fleet.revoked.names();
+        // Index 1, so that no empty log can pass for its start.
+        core_.move_to(
+            {.index = 1,
+             .version = *version,
+             .config = {.members = std::move(members), .revoked = {revoked.begin(), revoked.end()}}});
+        core_.engine.applier().resume(1);
+      });
+}
+
+}  // namespace tidemark::group

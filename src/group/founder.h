@@ -1,0 +1,40 @@
+// How a single primary's directory begins a group's log. With a coordinator, whose record says that there is
+// no such group yet, it founds one alone. Without, every listed member must say so, and gets a seat.
+#pragma once
+
+#include "group/core.h"
+
+namespace tidemark::group {
+
+class Founder {
+ public:
+  explicit Founder(Core& core) : core_(core) {}
+
+  // These are for a member that has no log.
+  void heed(const GroupRecord& record);
+  void take(const Process& from, const Join& join);
+  // The addresses that have yet to agree.
+  [[nodiscard]] std::vector<std::string> awaited() const;
+  // Why it has not founded the group, if it is the one to do so.
+  [[nodiscard]] std::string trouble() const;
+
+ private:
+  struct Caller {
+    Process process;
+    std::string objection;
+    Instant heard;
+  };
+
+  [[nodiscard]] bool gathers() const;
+  [[nodiscard]] std::string objection_to(const Process& from, const Join& join) const;
+  // Null unless it has called lately.
+  [[nodiscard]] const Caller* caller_at(const std::string& address) const;
+  void found(std::vector<Member> others);
+
+  Core& core_;
+  std::map<std::string, Caller> callers_;  // by address
+  bool founding_ = false;
+  std::string failure_;
+};
+
+}  // namespace tidemark::group

@@ -1,0 +1,58 @@
+#include "group/joining.h"
+
+#include <set>
+
+namespace tidemark::group {
+
+void Joining::seek_primary() {
+  const GroupContext& context = core_.context;
+  const GroupLog& log = core_.log;
+  if (context.now() < next_join_ || !log.promised() || (core_.registry && log.state().group == 0)) return;
+  next_join_ = context.now() + context.tuning.retry;
+  std::set<std::string> addresses = core_.addresses_of_seats();
+  const auto& listed = core_.registry ? core_.registry->record().addresses : context.members;
+  addresses.insert(listed.begin(), listed.end());
+  if (!lead_.empty()) addresses.insert(lead_);
+  addresses.erase(core_.self.fleet_address);
+  const Join join{context.name, context.members, log.state().may_found, core_.stored_version()};
+  for (const std::string& address : addresses) core_.send(address, join);
+}
+
+void Joining::note_lead(const Process& from, uint64_t group) {
+  const MemberState& state = core_.log.state();
+  // So that a wiped member finds its way back while the coordinator is down.
+  if (core_.registry && state.group == 0 && !state.may_found) core_.take_seat(group, core_.self.id);
+  if (state.group == group || core_.log.last() == 0) lead_ = from.fleet_address;
+}
+
+void Joining::take(uint64_t group, const Seating& seating) {
+  if (core_.log.last() != 0 || seating.to != core_.self.run) return;
+  // Where there is a coordinator, it says which group has the name.
+  if (group == core_.log.state().group ? seating.end < seated_by_ : core_.registry.has_value()) return;
+  seated_by_ = seating.end;
+  core_.take_seat(group, seating.seat);
+}
+
+bool Joining::seat(const Process& from, uint64_t group, const Join& join, bool leads) {
+  const auto refuse = [&](std::string reason) {
+    core_.send(from.fleet_address, JoinRefusal{from.run, std::move(reason)});
+    return false;
+  };
+  if (join.group_name != core_.context.name)
+    return refuse(fmt::format("its --group is not {}", core_.context.name));
+  const Config& config = core_.log.config();
+  MemberId id = from.id;
+  if (const Member* namesake = config.has(id) ? nullptr : config.namesake(from)) {
+    id = namesake->id;
+    const Voters heard = core_.heard_lately();
+    if (heard.contains(id) && heard.at(id).fleet_address != from.fleet_address)
+      return refuse("another member has its name or its address");
+  } else if (config.has_removed(id)) {
+    id = core_.context.fleet.environment.random.next() | 1U;
+  }
+  if (id == from.id && group == core_.log.state().group) return true;
+  if (leads || config.has(id)) core_.send(from.fleet_address, Seating{from.run, id, core_.log_end()});
+  return false;
+}
+
+}  // namespace tidemark::group

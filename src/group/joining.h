@@ -1,0 +1,28 @@
+// How a member that hears no primary finds its group, and how one without a log comes by a seat: it takes
+// that of its name or address, as a run that holds nothing.
+#pragma once
+
+#include "group/core.h"
+
+namespace tidemark::group {
+
+class Joining {
+ public:
+  explicit Joining(Core& core) : core_(core) {}
+
+  // At each tick, while it hears no primary.
+  void seek_primary();
+  // A primary has taken this member for another.
+  void note_lead(const Process& from, uint64_t group);
+  void take(uint64_t group, const Seating& seating);
+  // For a caller without a log. Returns whether it has the right group and seat already, and else tells it.
+  [[nodiscard]] bool seat(const Process& from, uint64_t group, const Join& join, bool leads);
+
+ private:
+  Core& core_;
+  Instant next_join_;
+  std::string lead_;  // that primary's address
+  Place seated_by_;
+};
+
+}  // namespace tidemark::group

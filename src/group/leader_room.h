@@ -1,0 +1,28 @@
+// How a primary keeps within the room of its members' disks.
+#pragma once
+
+#include "group/switchover.h"
+
+namespace tidemark::group {
+
+class LeaderRoom {
+ public:
+  LeaderRoom(Core& core, Roster& roster, Switchover& switchover)
+      : core_(core), log_(core.log), roster_(roster), switchover_(switchover) {}
+
+  void review(bool takes_commits);
+  [[nodiscard]] bool has_room_for(const Progress& to, Index index) const;
+  [[nodiscard]] bool withholds_from(const Progress& other) const;
+  [[nodiscard]] bool holds_up_a_commit(const Progress& other) const;
+  // The standbys for want of whose room it refuses commits, or nothing.
+  [[nodiscard]] std::string short_of_room() const;
+
+ private:
+  Core& core_;
+  const GroupLog& log_;
+  Roster& roster_;
+  Switchover& switchover_;
+  Instant next_move_;
+};
+
+}  // namespace tidemark::group

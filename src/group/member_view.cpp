@@ -1,0 +1,76 @@
+#include "group/member_view.h"
+
+#include "group/waiting.h"
+
+namespace tidemark::group {
+namespace {
+
+LastSynced last_synced(const GroupLog& log, const MemberFiles& files) {
+  // One that distrusts its files keeps them until a copy comes, and a restore would apply them.
+  if (log.last() == 0 && !log.state().copying) return files.last_found();
+  return {log.term_at(log.synced()), log.synced(), log.version_at(log.synced())};
+}
+
+GroupStatus status_of(const Core& core, std::vector<GroupRow> rows, bool has_majority) {
+  std::ranges::stable_sort(rows, {}, &GroupRow::name);
+  return {.name = core.context.name,
+          .term = core.log.term(),
+          .has_majority = has_majority,
+          .coordinator_trouble = core.coordinator_trouble(),
+          .members = std::move(rows),
+          .synced = last_synced(core.log, core.engine.files())};
+}
+
+std::vector<GroupRow> rows_of(const Core& core, const Standby& standby) {
+  std::vector rows{core.row_of(core.self)};
+  const Process* primary = standby.primary();
+  if (primary != nullptr) rows.emplace_back(core.row_of(*primary)).primary = standby.primary_serves();
+  for (GroupRow& row : rows) row.reachable = true;
+  const Voters heard = primary == nullptr ? core.heard_lately() : Voters();
+  for (const Member& member : core.log.config().members) {
+    if (member.id == core.self.id || (primary != nullptr && member.id == primary->id)) continue;
+    rows.push_back(
+        core.row_of(heard.contains(member.id) ? heard.at(member.id) : Process{member, member.run}));
+  }
+  return rows;
+}
+
+}  // namespace
+
+MemberView view_of(const Core& core, const Leader& leader, bool serving) {
+  const Roster& roster = leader.roster();
+  MemberView view{.group = status_of(core, roster.rows(), roster.can_commit()), .primary = serving};
+  view.group.alone = roster.alone();
+  for (GroupRow& row : view.group.members) {
+    row.primary = row.self && (serving || roster.established());
+    if (!view.group.has_majority && !row.reachable && row.seat != Seat::kAway)
+      view.group.waits_for.push_back(row.name);
+  }
+  if (!serving) view.lag = core.context.now() - leader.lease().current_at();
+  if (const auto& refusal = leader.refusal()) {
+    view.trouble = refusal->what();
+  } else if (const std::string names = leader.room().short_of_room(); !names.empty()) {
+    view.trouble = "commits that add data are refused, for want of room on the disks of " + names;
+  } else if (roster.alone()) {
+    view.trouble =
+        "this primary commits alone, so its disk has the only copy; start or replace the other member";
+  }
+  return view;
+}
+
+MemberView view_of(const Core& core, const Standby& standby, const Founder& founder) {
+  const bool hears_primary = standby.primary() != nullptr;
+  MemberView view{.group = status_of(core, rows_of(core, standby), hears_primary),
+                  .trouble = hears_primary ? "" : founder.trouble(),
+                  .lag = core.context.now() - standby.current_at(),
+                  .silence = standby.silence()};
+  if (!hears_primary) view.group.waits_for = core.log.last() == 0 ? founder.awaited() : awaited(core);
+  if (view.trouble.empty()) view.trouble = standby.trouble();
+  if (const auto unfit = core.unfit(); unfit && unfit->code() != Code::kLoading) {
+    view.trouble = fmt::format("this member cannot take over, since {}", unfit->what());
+    view.fenced = unfit->code() == Code::kFenced;
+  }
+  return view;
+}
+
+}  // namespace tidemark::group

@@ -1,0 +1,107 @@
+#include "group/quorum.h"
+
+namespace tidemark::group {
+namespace {
+
+Member& seat_of(Config& config, MemberId id) { return *std::ranges::find(config.members, id, &Member::id); }
+
+auto word_of(const Voters& voters) {
+  return [&voters](MemberId id) {
+    const auto found = voters.find(id);
+    return Word<int>{found == voters.end() ? nullptr : &found->second};
+  };
+}
+
+// Whether it has all that its seat was ever counted for, unless its disk went back unnoticed.
+bool is_credible(const Config& config, const Process& process) {
+  const Member* member = config.find(process.id);
+  return member != nullptr && !member->passed_over && process.memory >= Memory::kWhole;
+}
+
+// Whether no commit can have been made without the candidate.
+bool may_go_alone(const Config& config, const Process& candidate, Mandate mandate) {
+  if (!is_credible(config, candidate) || !config.is_present(candidate.id)) return false;
+  if (mandate != Mandate::kForce)
+    return config.present() == 2 && counts(*config.find(candidate.id), candidate);
+  const bool last_keeper = std::ranges::count(config.members, false, &Member::passed_over) == 1;
+  return config.present() == 2 || (last_keeper && !config.only(candidate.id));
+}
+
+Config opening_alone(Config config, const Process& candidate) {
+  for (Member& member : config.members) member = {member, std::min(member.seat, Seat::kPending), 0, true};
+  seat_of(config, candidate.id) = {candidate, Seat::kConfirmed, candidate.run};
+  return config;
+}
+
+bool has_credible_majority(const Config& config, const Voters& voters) {
+  // Of two that are present, either may have gone on alone, whatever one that is away says.
+  return config.present() > 2 && config.is_majority(std::ranges::count_if(voters, [&](const auto& each) {
+    return is_credible(config, each.second);
+  }));
+}
+
+Config opening_by_force(Config config, const Voters& polled) {
+  for (const auto& [id, process] : polled) {
+    if (is_credible(config, process)) seat_of(config, id) = {process, Seat::kConfirmed, process.run};
+  }
+  return config;
+}
+
+}  // namespace
+
+bool counts(const Member& member, const Process& process) {
+  return member.seat == Seat::kConfirmed && process.run != 0 &&
+         (member.run == process.run || process.memory == Memory::kTrusted);
+}
+
+std::optional<Victory> judge_votes(const Config& config, const Process& candidate, Bid bid,
+                                   const Voters& voters, const Voters& polled) {
+  if (bid.alone && may_go_alone(config, candidate, bid.mandate))
+    return Victory{opening_alone(config, candidate), true};
+  if (bid.mandate >= Mandate::kQuorum && majority_has(config, word_of(voters))) return Victory{config};
+  if (bid.mandate == Mandate::kForce && has_credible_majority(config, voters))
+    return Victory{opening_by_force(config, polled)};
+  if (house_has(config, word_of(voters))) return Victory{config};
+  return std::nullopt;
+}
+
+std::optional<Config> step_to_confirm(const Config& config, const Process& process) {
+  const Member* member = config.find(process.id);
+  const bool counted = member != nullptr && counts(*member, process);
+  // A trusted process needs no confirmation, but may have moved.
+  if (counted && static_cast<const Contact&>(*member) == process) return std::nullopt;
+  if (config.has_removed(process.id)) return std::nullopt;
+  Config next = config;
+  if (member == nullptr) {
+    if (config.members.size() >= kMostMembers || config.namesake(process) != nullptr) return std::nullopt;
+    next.members.push_back({process, Seat::kPending, process.run});
+  } else if (counted || (member->seat == Seat::kPending && member->run == process.run)) {
+    seat_of(next, process.id) = {process, Seat::kConfirmed, process.run};
+  } else {
+    seat_of(next, process.id) = {process, Seat::kPending, process.run, member->passed_over};
+  }
+  return next;
+}
+
+std::optional<Config> step_to_mark_away(const Config& config, MemberId id) {
+  if (!config.is_present(id) || !config.is_majority(config.present() - 1)) return std::nullopt;
+  Config next = config;
+  Seat& seat = seat_of(next, id).seat;
+  seat = seat == Seat::kPending ? Seat::kAway : Seat::kPending;
+  return next;
+}
+
+std::optional<Config> step_to_remove(const Config& config, MemberId id) {
+  if (!config.has(id)) return std::nullopt;
+  Config next = config;
+  std::erase_if(next.members, [&](const Member& each) { return each.id == id; });
+  next.removed.push_back(id);
+  if (!next.is_majority(next.present())) return std::nullopt;
+  const Member& member = *config.find(id);
+  if (member.seat == Seat::kAway || (member.seat == Seat::kPending && member.passed_over)) return next;
+  next = config;
+  seat_of(next, id) = {member, Seat::kPending, member.run, true};
+  return next;
+}
+
+}  // namespace tidemark::group

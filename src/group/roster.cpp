@@ -1,0 +1,187 @@
+#include "group/roster.h"
+
+#include <spdlog/spdlog.h>
+
+namespace tidemark::group {
+namespace {
+
+std::optional<int> only_if(bool holds) { return holds ? std::optional(1) : std::nullopt; }
+
+}  // namespace
+
+Roster::Roster(Core& core, const Voters& polled, bool alone)
+    : core_(core),
+      log_(core.log),
+      tuning_(core.context.tuning),
+      opening_(log_.last() + 1),
+      began_(core.context.now()),
+      house_from_(opening_),
+      alone_(alone ? Alone::kOnceRecorded : Alone::kNo) {
+  for (const Member& member : log_.config().members) {
+    if (member.id == core.self.id) continue;
+    const auto voter = polled.find(member.id);
+    others_[member.id] = {.member = voter != polled.end() ? voter->second : Process{member},
+                          .next = opening_,
+                          .probing = false,
+                          .heard = began_,
+                          .able = began_};
+  }
+}
+
+Progress* Roster::heeded(const Process& process) {
+  const auto found = others_.find(process.id);
+  return found != others_.end() && found->second.member.run == process.run ? &found->second : nullptr;
+}
+
+// It keeps to a run that still answers, or clones would take turns for ever.
+bool Roster::prefers(const Process& process, bool answers) const {
+  const auto found = others_.find(process.id);
+  if (found == others_.end()) return !answers && process.id != core_.self.id;
+  const Progress& old = found->second;
+  const Member* seat = log_.config().find(process.id);
+  return old.member.run == 0 || !is_recent(old, old.heard) ||
+         (answers && old.member.fleet_address == process.fleet_address) ||
+         (seat != nullptr && seat->seat == Seat::kConfirmed && seat->run == process.run);
+}
+
+Progress& Roster::turn_to(const Process& process) {
+  house_from_ = log_.last() + 1;
+  Progress& other = others_.try_emplace(process.id, Progress{.next = house_from_}).first->second;
+  return other = {.member = process,
+                  .next = other.next,
+                  .heard = core_.context.now(),
+                  .able = other.able,
+                  .round_trip = other.round_trip};
+}
+
+void Roster::forget_those_gone() {
+  std::erase_if(others_, [&](const auto& each) {
+    // One that is being removed is told so.
+    return !log_.config().has(each.first) && (core_.context.now() - each.second.heard > tuning_.patience ||
+                                              core_.decided_config().has_removed(each.first));
+  });
+}
+
+void Roster::review_alone() {
+  const Config& config = log_.config();
+  if (alone_ != Alone::kNo && config.is_majority(config.count(Seat::kConfirmed))) {
+    spdlog::info("commits wait for a majority again");
+    alone_ = Alone::kNo;
+  } else if (awaits_record() && (!core_.registry || core_.recorded().term == log_.term())) {
+    spdlog::warn("this primary commits alone, until another member has caught up");
+    alone_ = Alone::kYes;
+  }
+}
+
+template <class T>
+T Roster::proven(const Config& config, T own, T Progress::* field, Index house_from) const {
+  if (is_alone_in(config)) return own;
+  const auto having = [&](Index entry) {
+    return [&, entry](MemberId id) -> std::optional<T> {
+      if (id == core_.self.id) return own;
+      const auto other = others_.find(id);
+      if (other == others_.end() || other->second.synced < entry) return std::nullopt;
+      return other->second.*field;
+    };
+  };
+  return std::max(majority_has(config, word_of(having(0))), house_has(config, word_of(having(house_from))))
+      .value_or(T());
+}
+
+Index Roster::held(const Config& config) const {
+  return proven(config, log_.synced(), &Progress::synced, house_from_);
+}
+
+Index Roster::held_by_confirmed(const Config& config) const {
+  return proven(config, log_.synced(), &Progress::synced, UINT64_MAX);
+}
+
+Instant Roster::promised() const {
+  return proven(log_.config(), Instant::max(), &Progress::promised, house_from_);
+}
+
+// On a long way, each packet that is lost costs some round trips.
+bool Roster::is_recent(const Progress& other, Instant time) const {
+  const Duration extra = std::min(8 * other.round_trip.value_or(Duration()), 2 * tuning_.silence);
+  return core_.context.now() - time < tuning_.silence + extra;
+}
+
+bool Roster::lately(Instant Progress::* field) const {
+  const auto recent = [&](MemberId id) {
+    return only_if(id == core_.self.id || is_recent(others_.at(id), others_.at(id).*field));
+  };
+  return by_quorum(recent).has_value();
+}
+
+bool Roster::could_commit(const Config& config) const {
+  return by_quorum([&](MemberId id) { return only_if(!hindrance(id)); }, config).has_value();
+}
+
+bool Roster::could_elect() const {
+  const auto could_vote = [&](MemberId id) {
+    return only_if(id == core_.self.id ? !core_.cannot_sync() : reachable(id) && !others_.at(id).trouble);
+  };
+  return quorum_has(log_.config(), word_of(could_vote)).has_value();
+}
+
+const Process& Roster::process(MemberId id) const {
+  return id == core_.self.id ? core_.self : others_.at(id).member;
+}
+
+bool Roster::reachable(MemberId id) const {
+  const auto other = others_.find(id);
+  return id == core_.self.id ||
+         (other != others_.end() && other->second.answered && is_recent(other->second, other->second.heard));
+}
+
+std::optional<Error> Roster::hindrance(MemberId id) const {
+  if (id == core_.self.id) return core_.cannot_sync();
+  if (!reachable(id)) return Error(Code::kReadOnly, "it cannot be reached");
+  const Progress& other = others_.at(id);
+  if (other.trouble || !other.probing) return other.trouble;
+  return Error(Code::kReadOnly, "it lacks earlier entries, and is catching up");
+}
+
+bool Roster::has_backlog(Index applied, Index up_to) const {
+  return applied < up_to && log_.bytes_between(applied + 1, up_to) > tuning_.backlog_bytes;
+}
+
+bool Roster::close_behind(const Progress& other) const {
+  return !hindrance(other.member.id) && other.synced >= std::max(opening_, log_.base().index) &&
+         log_.bytes_between(other.synced, core_.committed()) <= tuning_.window_bytes;
+}
+
+bool Roster::could_succeed(const Progress& other) const {
+  return log_.config().is_present(other.member.id) && other.fit && close_behind(other) &&
+         !has_backlog(other.applied, core_.applied());
+}
+
+std::vector<Contact> Roster::answering() const {
+  std::vector<Contact> members;
+  for (const auto& [id, other] : others_) {
+    if (reachable(id)) members.push_back(other.member);
+  }
+  return members;
+}
+
+std::vector<GroupRow> Roster::rows() const {
+  const auto row_of = [&](MemberId id, bool caught_up) {
+    GroupRow row = core_.row_of(process(id));
+    const auto why = hindrance(id);
+    if (why || !caught_up) row.trouble = why ? why->what() : "it is catching up";
+    row.reachable = row.trouble.empty();
+    return row;
+  };
+  std::vector rows{row_of(core_.self.id, true)};
+  for (const auto& [id, other] : others_) {
+    if (!log_.config().has(id) && !reachable(id)) continue;
+    GroupRow& row = rows.emplace_back(row_of(id, other.caught_up));
+    row.version = other.version;
+    row.last_contact_ms = to_millis(core_.context.now() - other.heard);
+    // Another process may be there already, and a rolling restart must not take this one's word for it.
+    if (other.answered && core_.peers.lost_since(other.member.fleet_address, other.heard)) row.counts = false;
+  }
+  return rows;
+}
+
+}  // namespace tidemark::group

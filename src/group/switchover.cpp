@@ -1,0 +1,86 @@
+#include "group/switchover.h"
+
+#include "base/printable.h"
+
+namespace tidemark::group {
+
+void Switchover::begin(const std::string& name, Done<std::string> done) {
+  if (name == core_.self.name) return done(name);
+  if (successor_) return done(std::unexpected(Error(Code::kInvalid, "a switchover is under way")));
+  successor_ = std::make_shared<Successor>(Contact{.name = name}, 0, std::move(done));
+  due_ = core_.context.now() + core_.context.tuning.patience;
+  choose_successor();
+}
+
+void Switchover::end(const Error& why) {
+  if (const auto successor = std::exchange(successor_, nullptr)) successor->done(std::unexpected(why));
+}
+
+const Process* Switchover::heir(const std::string& name) const {
+  const auto merit = [&](const Progress& other) {
+    return std::tuple(roster_.confirmed(other.member.id), other.synced, other.heard);
+  };
+  const Progress* best = nullptr;
+  for (const auto& [id, other] : roster_.others()) {
+    if (!roster_.could_succeed(other) || (!name.empty() && other.member.name != name)) continue;
+    if (best == nullptr || merit(other) > merit(*best)) best = &other;
+  }
+  return best == nullptr ? nullptr : &best->member;
+}
+
+// It waits for one that answers to catch up, and to be confirmed.
+void Switchover::choose_successor() {
+  const Instant now = core_.context.now();
+  const std::string name = successor_->member.name;
+  const Process* best = heir(name);
+  if (best == nullptr || !roster_.confirmed(best->id)) {
+    const bool hopeful = std::ranges::any_of(roster_.others(), [&](const auto& each) {
+      return core_.log.config().has(each.first) && (name.empty() || each.second.member.name == name) &&
+             now - each.second.heard < core_.context.tuning.silence;
+    });
+    if (hopeful && now < due_) return;
+    const std::string which = name.empty() ? "" : " named " + printable(name);
+    return end(Error(Code::kInvalid, fmt::format("no standby{} is in step", which)));
+  }
+  // This member may be about to stop, after which the others can confirm nobody without a majority.
+  if (seats_.busy() && now < due_) return;
+
+  // Before any commit waits, so that a coordinator that is slow or down costs them nothing.
+  successor_->member = *best;
+  core_.claim_term(*best, [this, wanted = std::weak_ptr(successor_)](const std::expected<Term, Error>& term) {
+    if (wanted.expired()) return;
+    if (!term) return end(term.error());
+    successor_->term = *term;
+    due_ = core_.context.now() + core_.context.tuning.silence;
+    core_.engine.applier().pause();
+  });
+}
+
+// The longest log wins a term, although its member may need many seconds to apply it.
+void Switchover::pass_on_if_behind() {
+  if (roster_.established() || core_.context.now() - roster_.began() < core_.context.tuning.retry) return;
+  for (const auto& [id, other] : roster_.others()) {
+    if (roster_.could_succeed(other) && roster_.has_backlog(core_.applied(), other.applied))
+      return begin(other.member.name);
+  }
+}
+
+void Switchover::tick() {
+  if (!successor_) return pass_on_if_behind();
+  if (successor_->member.id == 0) return choose_successor();
+  if (!holds_commits() || core_.context.now() < due_) return;
+  resume_();
+  end(Error(Code::kTimeout, "the standby did not catch up in time, so the primary stays"));
+}
+
+std::optional<Successor> Switchover::take_successor() {
+  if (!holds_commits() || seats_.busy() || !core_.log.promised() || !core_.engine.applier().settled())
+    return std::nullopt;
+  const MemberId id = successor_->member.id;
+  const auto other = roster_.others().find(id);
+  if (other == roster_.others().end() || other->second.synced != core_.log.last() || !roster_.confirmed(id))
+    return std::nullopt;
+  return std::move(*std::exchange(successor_, nullptr));
+}
+
+}  // namespace tidemark::group

@@ -1,0 +1,86 @@
+#include "group/takeover.h"
+
+#include <fmt/ranges.h>
+
+#include "group/waiting.h"
+
+namespace tidemark::group {
+namespace {
+
+Mandate mandate_of(bool force) { return force ? Mandate::kForce : Mandate::kQuorum; }
+
+}  // namespace
+
+void Takeover::begin(bool force, Done<void> done) {
+  if (order_) return done(std::unexpected(Error(Code::kReadOnly, "a takeover is under way")));
+  order_ = {.force = force, .done = std::move(done), .given = core_.context.now()};
+  election_.call({mandate_of(force), true});
+}
+
+void Takeover::take(const Process& from, const StandFor& request) {
+  if (order_ || request.to != core_.self.run) return;
+  order_ = {.force = request.force, .on_behalf_of = from.name, .given = core_.context.now()};
+  election_.call({mandate_of(request.force)});
+}
+
+void Takeover::end(std::expected<void, Error> result) {
+  election_.withdraw_call();
+  if (auto order = std::exchange(order_, std::nullopt); order && order->done) order->done(std::move(result));
+}
+
+void Takeover::tick_as_primary(Leader& leader) {
+  if (!order_) return;
+  const Duration patience = core_.context.tuning.patience;
+  const Duration waited = core_.context.now() - order_->given;
+  const Roster& roster = leader.roster();
+  const std::optional<Error>& refusal = leader.refusal();
+  if (!refusal && order_->proof.term != core_.log.term()) {
+    leader.append({});
+    order_->proof = core_.log_end();
+  }
+  if (!refusal && core_.applied() >= order_->proof.index && !core_.engine.stands_by()) {
+    if (!order_->on_behalf_of.empty()) leader.switchover().begin(order_->on_behalf_of);
+    return end({});
+  }
+  const bool has_won = roster.began() > order_->given;
+  if (refusal && !has_won && waited > patience) return refuse(why_not(*order_));
+  if (waited > 4 * patience) {
+    return end(std::unexpected(Error(
+        Code::kTimeout, "this member is the primary, but takes no commits yet; see `tidemark status`")));
+  }
+  // Last, since it may step down.
+  if (!roster.can_commit() && !roster.awaits_record()) election_.tick(true);
+}
+
+void Takeover::tick_as_standby(const Contact* primary) {
+  if (!order_) return;
+  const GroupTuning& tuning = core_.context.tuning;
+  const Duration waited = core_.context.now() - order_->given;
+  // One that has just lost its quorum asks for promises a little longer.
+  if (primary != nullptr && waited > (order_->passed_on ? 2 * tuning.patience : 4 * tuning.silence)) {
+    return refuse(fmt::format("{} is the primary, and answers; use `tidemark switchover`, or stop it first",
+                              primary->name));
+  }
+  if (waited > (order_->passed_on ? 2 : 1) * tuning.patience) return refuse(why_not(*order_));
+  const auto& ahead = election_.ahead();
+  if (!ahead || primary != nullptr || !order_->done || waited < tuning.silence) return;
+  order_->passed_on = true;
+  core_.send(ahead->fleet_address, StandFor{ahead->run, order_->force});
+}
+
+std::string Takeover::why_not(const Order& order) const {
+  if (const auto unfit = core_.unfit())
+    return fmt::format("this member cannot take over, since {}", unfit->what());
+  if (const std::string trouble = core_.coordinator_trouble(); !trouble.empty())
+    return "no member can take over while etcd fails: " + trouble;
+  if (core_.log_end() < core_.recorded()) return "this member lacks commits that the group has made";
+  if (const auto& ahead = election_.ahead())
+    return fmt::format("{} holds more than this member; see `tidemark status` there", ahead->name);
+  const std::vector<std::string> names = awaited(core_);
+  if (names.empty()) return "too few members can sync; see `tidemark status` on each";
+  return fmt::format("{}this member cannot tell that it has every commit without {}; {}",
+                     order.force ? "even if no disk went back, " : "", fmt::join(names, ", "),
+                     way_out(core_, core_.heard_lately()));
+}
+
+}  // namespace tidemark::group

@@ -1,0 +1,40 @@
+// An operator's order that this member be the primary. If another holds more, that one is asked to stand, and
+// then to switch over.
+#pragma once
+
+#include "group/election.h"
+#include "group/leader.h"
+
+namespace tidemark::group {
+
+class Takeover {
+ public:
+  Takeover(Core& core, Election& election) : core_(core), election_(election) {}
+
+  // As Node::takeover().
+  void begin(bool force, Done<void> done);
+  void take(const Process& from, const StandFor& request);
+  // One of the two at each tick. `primary` is the one that a standby hears, or null.
+  void tick_as_primary(Leader& leader);
+  void tick_as_standby(const Contact* primary);
+
+ private:
+  struct Order {
+    bool force = false;
+    Done<void> done;  // none if it stands for another
+    std::string on_behalf_of;
+    Instant given;
+    bool passed_on = false;  // to one that holds more
+    Place proof;             // an entry whose commit shows that it leads
+  };
+
+  [[nodiscard]] std::string why_not(const Order& order) const;
+  void end(std::expected<void, Error> result);
+  void refuse(std::string why) { end(std::unexpected(Error(Code::kReadOnly, std::move(why)))); }
+
+  Core& core_;
+  Election& election_;
+  std::optional<Order> order_;
+};
+
+}  // namespace tidemark::group

@@ -1,0 +1,13 @@
+// For whom a group without a quorum waits, and what an operator can do.
+#pragma once
+
+#include "group/core.h"
+
+namespace tidemark::group {
+
+// The names of the members that are not away, and are silent or have no log.
+[[nodiscard]] std::vector<std::string> awaited(const Core& core);
+// In words, given those that could take part.
+[[nodiscard]] std::string way_out(const Core& core, const Voters& able);
+
+}  // namespace tidemark::group
