@@ -30,13 +30,10 @@ void prefetch(const Snapshot& snapshot, std::span<const Commit> commits) {
   }
 }
 
-Error ask_later(const std::string& members) {
+Error ask_later() {
   return {Code::kLoading,
-          fmt::format(
-              "this may be a resend, and this primary has yet to get the commit IDs that it lost from the "
-              "other members ({}); nothing changed, so send it again, and if that lasts give SINCE, or bring "
-              "back or remove those members",
-              members)};
+          "this may be a resend, and this primary has yet to get the commit IDs that it lost from the other "
+          "members; nothing changed, so send it again"};
 }
 
 }  // namespace
@@ -95,11 +92,6 @@ void Applier::measure_ids() {
 IdReach Applier::ids() {
   const Lock lock(mutex_);
   return ids_;
-}
-
-void Applier::doubt_ids(IdDoubt doubt) {
-  const Lock lock(mutex_);
-  id_doubt_ = std::move(doubt);
 }
 
 void Applier::submit(std::vector<Commit> commits, CommitDone done) {
@@ -341,18 +333,11 @@ bool Applier::rehearse(Lock& lock) {
   Batch batch;
   std::vector<Commit> commits;
   bool reads = false;
-  const bool doubts = ids_.lacks_before(id_doubt_.since);
-  const IdDoubt doubt = id_doubt_;
+  const bool expects_ids = expects_ids_ && !ids_.full && ids_.since != 0;
   for (size_t bytes = 0, edits = 0; !arrived_.empty() && bytes < tuning_.batch_bytes && edits < batch_edits_;
        arrived_.pop_front()) {
     if (singly_ && !batch.empty()) break;
     Commit& commit = commits.emplace_back(std::move(arrived_.front().commit));
-    if (older_member_) commit.use_old_checksum();
-    // So that the store answers a resend that it knows, and runs no other.
-    if (doubts && commit.id() && !commit.since()) {
-      commit.set_since(0);
-      arrived_.front().lacks_since = true;
-    }
     bytes += commit.encoded().size();
     edits += 1 + commit.count(Operation::Kind::kPut) + commit.count(Operation::Kind::kErase);
     reads |= reads_tree(commit);
@@ -384,9 +369,7 @@ bool Applier::rehearse(Lock& lock) {
   const size_t tried = dry_run.results.size();
   for (size_t i = 0; i < tried; ++i) {
     CommitResult& result = batch[i].call->results[batch[i].place] = std::move(dry_run.results[i]);
-    if (result.error && result.error->code() == Code::kUnknown &&
-        (batch[i].lacks_since || (doubts && doubt.passing)))
-      result.error = ask_later(doubt.members);
+    if (result.error && result.error->code() == Code::kUnknown && expects_ids) result.error = ask_later();
   }
   singly_ = !failure && tried == 0 && ahead.empty();
   if (singly_ || !dry_run.record.empty()) room_.note_lack(singly_);
@@ -423,7 +406,7 @@ bool Applier::rehearse(Lock& lock) {
 }
 
 void Applier::end(const Batch& batch, const std::optional<Error>& error) {
-  for (const auto& [commit, call, place, lacks_since] : batch) {
+  for (const auto& [commit, call, place] : batch) {
     if (error) call->results[place] = {.error = error};
     if (--call->missing == 0) call->done(std::move(call->results));
   }

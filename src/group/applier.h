@@ -33,21 +33,13 @@ class Applier {
   // The one thread that changes the store.
   [[nodiscard]] Executor& writer() const { return *writer_; }
 
-  // Whether a member of release 0.2.0 will apply its entries.
-  void note_older_member(bool any) { older_member_ = any; }
   [[nodiscard]] MemberRoom& room() { return room_; }
 
   // For writer(), after it has changed the store's commit ids by other means than entries.
   void measure_ids();
   [[nodiscard]] IdReach ids();
-  // Other members may have ids from that version on. If this one lacks some of them, it runs no commit that
-  // they could answer.
-  struct IdDoubt {
-    Version since = UINT64_MAX;
-    std::string members;
-    bool passing = false;  // it will soon know more, so UNKNOWN would be hasty
-  };
-  void doubt_ids(IdDoubt doubt);
+  // Whether another member may soon bring commit ids that this one lacks, so that UNKNOWN would be hasty.
+  void expect_ids(bool expected) { expects_ids_ = expected; }
 
   void submit(std::vector<Commit> commits, CommitDone done);
   // Takes commits, and proposes them once the entry that opened the term has been applied.
@@ -94,7 +86,6 @@ class Applier {
     Commit commit;
     std::shared_ptr<Call> call;
     size_t place = 0;
-    bool lacks_since = false;  // as the client sent it
   };
   using Batch = std::vector<Waiting>;
   struct Proposal {
@@ -124,7 +115,7 @@ class Applier {
   const std::unique_ptr<Executor> saver_;
 
   MemberRoom room_;
-  std::atomic<bool> older_member_ = false;
+  std::atomic<bool> expects_ids_ = false;
 
   // For the writer alone.
   uint64_t store_epoch_ = 0;
@@ -137,7 +128,6 @@ class Applier {
   bool held_ = false;
   bool admitted_ = true;
   IdReach ids_;
-  IdDoubt id_doubt_;
   Term term_ = 0;
   uint64_t epoch_ = 0;
   Index opening_ = 0;

@@ -17,7 +17,7 @@ Leader::Leader(Core& core, IdExchange& ids, Victory victory, const Voters& polle
       lease_(core, roster_, current_at),
       seats_(core, roster_, [this](Entry entry) { append(std::move(entry)); }),
       switchover_(core, roster_, seats_, [this] { take_commits(); }) {
-  core_.engine.applier().doubt_ids({0, "", true});
+  core_.engine.applier().expect_ids(true);
   core_.engine.take_repairs(true);
   take_commits();
   // As a config, so that no change of seats begins before it is committed.

@@ -49,7 +49,7 @@ void LostIds::review(bool takes_commits) {
     if (has_more) ids_.fetch(other.member, other.ids);
     expected |= has_more || (!other.answered && now - roster_.began() < tuning.silence);
   }
-  core_.engine.applier().doubt_ids({expected ? 0 : UINT64_MAX, "", expected});
+  core_.engine.applier().expect_ids(expected);
 
   // Until there is a later version, no client has a SINCE that it can vouch for.
   const auto own = ids_.own();

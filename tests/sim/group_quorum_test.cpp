@@ -2,7 +2,6 @@
 #include "group/codec.h"
 #include "group/messages.h"
 #include "sim/group_scenario.h"
-#include "store/id_window.h"
 #include "store/spoil.h"
 
 namespace tidemark::sim {
@@ -297,44 +296,6 @@ TEST_F(Quorum, APrimaryWritesItsRottedIdsAgainForACopy) {
   EXPECT_EQ(send(joiner, once).version, version);
 }
 
-TEST_F(Quorum, AMemberOfTheLastReleaseIsSentIdsThatItCanMatch) {
-  Region& region = begin();
-  Machine& joiner = *region.standbys().front();
-  region.stop(joiner, Stop::kClean);
-  joiner.disk.remove_tree(kDataDirectory);
-  std::map<IdOutcome::Kind, int> sent;
-  Commit conflicting = with_id(region.acknowledged());
-  conflicting.require("absent", "");
-  const uint32_t crc = crc32c(conflicting.encoded());
-  bool crc_sent = false;
-  region.network.set_tamper([&](const std::string& from, const auto& /*to*/, Message piece) {
-    try {
-      auto message = group::decoded<group::GroupMessage>(*piece);
-      if (auto* answer = std::get_if<group::Appended>(&message.content);
-          answer != nullptr && from == joiner.name) {
-        answer->could_claim.reset();
-        piece = std::make_shared<const std::string>(group::encoded(message) + '\1');
-      }
-      crc_sent |= piece->contains(bytes_of(crc));
-      const auto* part = std::get_if<group::CopyPiece>(&message.content);
-      const auto* ids = part != nullptr ? std::get_if<group::CopyIds>(&part->content) : nullptr;
-      for (const std::string& record : ids != nullptr ? ids->records : std::vector<std::string>()) {
-        IdWindow::read(0, Bytes(record).substr(1 + sizeof(Version)),
-                       [&](const CommitId& /*id*/, const IdOutcome& outcome) { ++sent[outcome.kind]; });
-      }
-    } catch (const Error&) {  // NOLINT(bugprone-empty-catch): not a member's message
-    }
-    return std::vector{std::move(piece)};
-  });
-  region.start(joiner);
-  become_whole();
-  EXPECT_TRUE(send(*region.primary(), conflicting).error);
-  EXPECT_TRUE(crc_sent);
-  region.network.set_tamper({});
-  EXPECT_GT(sent[IdOutcome::Kind::kAnyOperations], 10);
-  EXPECT_EQ(sent[IdOutcome::Kind::kCommitted], 0);
-}
-
 TEST_F(Quorum, APageCanBeGivenUpOnlyOnceEveryMemberHasSaidThatItLacksIt) {
   settings.store.cache_bytes = 16 << 10;
   for (const bool last_has_it : {true, false}) {
@@ -405,18 +366,6 @@ TEST_F(Quorum, AStandbyNeverUnderstatesItsLagOnALongWayFromANewPrimary) {
     ASSERT_LE(region.clock.now() - next->second, std::chrono::milliseconds(status.lag_ms + 1));
   }
   EXPECT_GT(worst, 350ms);
-}
-
-// Release 0.2.0 ends a message before its added fields, and ignores what follows its own.
-TEST(GroupMessage, WithoutItsAddedFieldsHasTheirDefaults) {
-  group::Appended answer{.synced = 7, .clock = 5, .could_claim = true, .trouble = "full"};
-  std::string old;
-  std::apply([&](const auto&... field) { (group::put(old, field), ...); }, group::Appended::fields(answer));
-  EXPECT_THAT(group::encoded(answer), testing::StartsWith(old));
-  const auto read = group::decoded<group::Appended>(old);
-  EXPECT_EQ(read.synced, 7);
-  EXPECT_EQ(read.could_claim, std::nullopt);
-  EXPECT_EQ(read.trouble, "");
 }
 
 }  // namespace
