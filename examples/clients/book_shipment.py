@@ -39,21 +39,11 @@ def call(primary: redis.Redis, *request: str | int) -> Any:
             time.sleep(0.2)
 
 
-def wait_for_followers(primary: redis.Redis, slot: str) -> None:
-    """With --sync-followers a read can show a commit that no follower has. A conflict waits for them."""
-    try:
-        call(primary, "COMMIT", "IFABSENT", f"slot/{slot}")
-    except redis.ResponseError as error:
-        if not str(error).startswith("CONFLICT"):
-            raise
-
-
 def book(primary: redis.Redis, slot: str, booking: str) -> int:
     in_doubt = False
     while True:
         version, _, [holder] = call(primary, "READ", f"slot/{slot}")
         if holder == booking.encode():
-            wait_for_followers(primary, slot)
             return int(version)
         if holder is not None:
             sys.exit(f"slot {slot} is taken")

@@ -58,13 +58,6 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} lost commits or was replaced, and serves nothing. Promote a follower or restore."
 
-      - alert: TidemarkCommitsStalled
-        expr: tidemark_awaiting_followers == 1
-        for: 1m
-        labels: { severity: critical }
-        annotations:
-          summary: "{{ $labels.instance }} has too few followers to acknowledge commits. Bring one back, or lower --sync-followers."
-
       - alert: TidemarkWritesFailed
         expr: tidemark_state{state="failed"} == 1
         labels: { severity: critical }

@@ -53,10 +53,10 @@ class Batch {
   // A batch with an id that is still kept changes nothing. It gets that commit's version, or throws kIdReused
   // if its operations differ. One that has met a conflict meets it again. The last 13,600,000 are kept, less
   // what docs/protocol.md says under Resending.
-  Batch& set_id(std::string_view id);
   // `since` is any version seen before the batch was first tried. The commit throws kUnknown if the id may
   // have been forgotten.
   Batch& set_id(std::string_view id, std::uint64_t since);
+  Batch& set_id(std::string_view id) = delete;  // use set_id(id, database.view().version())
 
  private:
   friend class Database;

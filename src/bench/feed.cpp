@@ -6,6 +6,8 @@ namespace {
 constexpr size_t kBlockCommits = 128;
 constexpr size_t kBlockBytes = 256'000;
 constexpr size_t kBlocksAhead = 32;
+// More commits than are ever made and not yet acknowledged, and fewer than a primary has IDs.
+constexpr uint64_t kMostAhead = 2'000'000;
 
 }  // namespace
 
@@ -46,7 +48,10 @@ Feed::Block Feed::make_block() {
     }
     Commit& commit = block.emplace_back(Commit{{}, ledger_.note(batch_), batch_.payload().size()});
     commit.request.reserve(commit.payload_bytes + 32 * batch_.size() + 64);
-    batch_.append_request(commit.request, id_prefix_.empty() ? "" : id_prefix_ + std::to_string(made_++));
+    // The database is new, so it has at least a version for each commit.
+    const uint64_t since = 1 + made_ - std::min(made_, kMostAhead);
+    batch_.append_request(commit.request, id_prefix_.empty() ? "" : id_prefix_ + std::to_string(made_++),
+                          since);
   }
   return block;
 }

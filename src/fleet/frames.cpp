@@ -9,12 +9,9 @@
 namespace tidemark {
 namespace {
 
+constexpr uint64_t kGreetingLayout = 1;
 constexpr size_t kStalledBytes = size_t{1} << 20;
-constexpr uint8_t kKindsOfProtocol1 = 22;
-constexpr uint8_t kKindsOfProtocol2 = 33;
-// In a frame's first byte, above its kind.
-constexpr uint8_t kHasAddedFields = 0x80;
-constexpr uint8_t kHasFieldsOf3 = 0x40;
+// Of a frame's first byte. Unless its other bits are set, a node of 0.3.0 expects fewer fields.
 constexpr uint8_t kKindMask = 0x3f;
 static_assert(std::variant_size_v<Frame> <= kKindMask + 1);
 
@@ -35,12 +32,15 @@ auto fields(Is<FollowerRow> auto& v) {
                   v.bytes_received, v.bytes_sent, v.transfer);
 }
 auto fields(Is<FollowerReport> auto& v) {
-  return std::tie(v.row, v.progress, v.parent, v.capacity, v.children, v.bodies, v.round_trip_ms);
+  // A node of 0.3.0 sends and expects these.
+  using Unused = std::tuple<ListMark, bool, std::optional<Point>, std::optional<Version>>;
+  return std::tuple_cat(std::tie(v.row, v.progress, v.parent, v.capacity, v.children, v.bodies,
+                                 v.round_trip_ms, v.quiet_ms, v.run, v.row.link, v.anchored),
+                        Unused());
 }
-auto fields(Is<Confirmation> auto& v) { return std::tie(v.name, v.progress); }
 auto fields(Is<Hello> auto& v) {
   return std::tie(v.protocol, v.run, v.follower, v.approach, v.patient, v.avoid, v.pace_ms,
-                  v.max_bytes_per_second, v.ask, v.question);
+                  v.max_bytes_per_second, v.ask, v.question, v.list_held, v.cache_bytes);
 }
 auto fields(Is<Refusal> auto& v) { return std::tie(v.code, v.reason, v.position); }
 auto fields(Is<Welcome> auto& v) { return std::tie(v.protocol, v.name); }
@@ -51,13 +51,13 @@ auto fields(Is<Answer> auto& v) { return std::tie(v.serial, v.position); }
 auto fields(Is<Ack> auto& v) { return std::tie(v.serial, v.received, v.applied, v.round_trip_ms); }
 auto fields(Is<ReportDate> auto& v) { return std::tie(v.made_ms, v.pulse_stamp, v.pulse_read_ms); }
 auto fields(Is<ListNews> auto& v) { return std::tie(v.list, v.heard_unix_ms, v.lag_ms); }
-auto fields(Is<Report> auto& v) { return std::tie(v.followers); }
+auto fields(Is<Report> auto& v) { return std::tie(v.followers, v.date); }
 auto fields(Is<Ping> auto& v) { return std::tie(v.stamp); }
 auto fields(Is<Proof> auto& v) { return std::tie(v.stamp, v.heartbeat, v.waited_ms, v.link); }
-auto fields(Is<Confirmations> auto& v) { return std::tie(v.confirmations); }
 auto fields(Is<Question> auto& v) { return std::tie(v.evidence, v.challenge); }
 auto fields(Is<Pulse> auto& v) {
-  return std::tie(v.heartbeat, v.path, v.follow_state, v.sync_followers, v.round_trip_ms);
+  return std::tie(v.heartbeat, v.path, v.follow_state, v.hurry, v.round_trip_ms, v.clones, v.trouble, v.stamp,
+                  v.list_news);
 }
 auto fields(Is<NewLineage> auto& v) { return std::tie(v.lineage); }
 auto fields(Is<Step> auto& v) { return std::tie(v.base, v.target, v.chunks); }
@@ -67,8 +67,8 @@ auto fields(Is<Piece> auto& v) {
 }
 auto fields(Is<BodyLost> auto& /*v*/) { return std::tie(); }
 auto fields(Is<Waiting> auto& /*v*/) { return std::tie(); }
-auto fields(Is<RepairRequest> auto& v) { return std::tie(v.serial, v.damage); }
-auto fields(Is<RepairReply> auto& v) { return std::tie(v.serial, v.chunk); }
+auto fields(Is<RepairRequest> auto& v) { return std::tie(v.serial, v.damage, v.older_will_do); }
+auto fields(Is<RepairReply> auto& v) { return std::tie(v.serial, v.chunk, v.older); }
 auto fields(Is<MendRequest> auto& v) { return std::tie(v.serial, v.floors); }
 auto fields(Is<MendReply> auto& v) { return std::tie(v.serial, v.target, v.chunk); }
 auto fields(Is<Revoked> auto& v) { return std::tie(v.list); }
@@ -84,41 +84,6 @@ auto fields(Is<CopyCredit> auto& v) { return std::tie(v.serial, v.until); }
 auto fields(Is<CopyPiece> auto& v) { return std::tie(v.serial, v.piece); }
 auto fields(Is<StepToPass> auto& v) { return std::tie(v.lineage, v.step); }
 auto fields(Is<CopyEnd> auto& v) { return std::tie(v.serial); }
-
-// The fields that protocol 2 added to a record of protocol 1, sent after its others. They keep their defaults
-// when they come from an older node. Step and Piece can have none, since both ends count their bytes.
-void added_fields(Is<Step> auto& v) = delete;
-void added_fields(Is<Piece> auto& v) = delete;
-auto added_fields(Is<FollowerReport> auto& v) {
-  return std::tie(v.quiet_ms, v.run, v.row.link, v.anchored, v.list_held);
-}
-auto added_fields(Is<Pulse> auto& v) { return std::tie(v.clones, v.trouble); }
-auto added_fields(Is<RepairRequest> auto& v) { return std::tie(v.older_will_do); }
-auto added_fields(Is<RepairReply> auto& v) { return std::tie(v.older); }
-auto added_fields(Is<Hello> auto& v) { return std::tie(v.list_held, v.cache_bytes); }
-
-// Likewise those that protocol 3 added, sent last.
-void fields_of_3(Is<Step> auto& v) = delete;
-void fields_of_3(Is<Piece> auto& v) = delete;
-auto fields_of_3(Is<FollowerReport> auto& v) { return std::tie(v.in_doubt, v.had, v.heard_jump); }
-auto fields_of_3(Is<Report> auto& v) { return std::tie(v.date); }
-auto fields_of_3(Is<Pulse> auto& v) { return std::tie(v.stamp, v.list_news); }
-
-template <class T>
-concept Extended = requires(T& record) { added_fields(record); };
-template <class T>
-concept ExtendedIn3 = requires(T& record) { fields_of_3(record); };
-
-struct Output {
-  unsigned protocol = kFleetProtocol;
-  uint8_t flags = 0;
-  std::string bytes;
-};
-
-struct Input {
-  ByteReader bytes;
-  uint8_t flags = 0;
-};
 
 template <class T>
 constexpr T kLargest = std::numeric_limits<T>::max();
@@ -143,13 +108,13 @@ template <class T>
 concept SelfCoding = requires(ByteReader& reader) { T::decode(reader); };
 
 template <class T>
-void put(Output& out, const T& value) {
+void put(std::string& out, const T& value) {
   if constexpr (Number<T>) {
-    put_varint(out.bytes, static_cast<uint64_t>(value));
+    put_varint(out, static_cast<uint64_t>(value));
   } else if constexpr (Is<T, std::string>) {
-    put_sized(out.bytes, value);
+    put_sized(out, value);
   } else if constexpr (Is<T, Digest>) {
-    put_fixed(out.bytes, value);
+    put_fixed(out, value);
   } else if constexpr (Optional<T>) {
     put(out, value.has_value());
     if (value) put(out, *value);
@@ -157,20 +122,9 @@ void put(Output& out, const T& value) {
     put(out, value.size());
     for (const auto& item : value) put(out, item);
   } else if constexpr (SelfCoding<T>) {
-    value.encode(out.bytes);
+    value.encode(out);
   } else {
-    const auto put_all = [&](const auto&... field) { (put(out, field), ...); };
-    std::apply(put_all, fields(value));
-    if constexpr (Extended<T>) {
-      if (out.protocol < 2) return;
-      out.flags |= kHasAddedFields;
-      std::apply(put_all, added_fields(value));
-    }
-    if constexpr (ExtendedIn3<T>) {
-      if (out.protocol < 3) return;
-      out.flags |= kHasFieldsOf3;
-      std::apply(put_all, fields_of_3(value));
-    }
+    std::apply([&](const auto&... field) { (put(out, field), ...); }, fields(value));
   }
 }
 
@@ -210,8 +164,7 @@ void check_name(const std::string& name) {
 }
 
 template <class T>
-void get(Input& in, T& value) {
-  ByteReader& reader = in.bytes;
+void get(ByteReader& reader, T& value) {
   if constexpr (Number<T>) {
     value = static_cast<T>(get_up_to(reader, static_cast<uint64_t>(kLargest<T>)));
   } else if constexpr (Is<T, std::string>) {
@@ -219,76 +172,57 @@ void get(Input& in, T& value) {
   } else if constexpr (Is<T, Digest>) {
     value = reader.fixed<Digest>();
   } else if constexpr (Optional<T>) {
-    if (get_up_to(reader, 1) != 0) get(in, value.emplace());
+    if (get_up_to(reader, 1) != 0) get(reader, value.emplace());
   } else if constexpr (List<T>) {
-    for (uint64_t left = get_up_to(reader, kMaxListItems); left > 0; --left) get(in, value.emplace_back());
+    for (uint64_t left = get_up_to(reader, kMaxListItems); left > 0; --left)
+      get(reader, value.emplace_back());
   } else if constexpr (SelfCoding<T>) {
     value = T::decode(reader);
     if constexpr (Is<T, Challenge>) check_name(value.name);
   } else {
-    const auto get_all = [&](auto&... field) { (get(in, field), ...); };
-    std::apply(get_all, fields(value));
-    if constexpr (Extended<T>) {
-      if ((in.flags & kHasAddedFields) != 0) std::apply(get_all, added_fields(value));
-    }
-    if constexpr (ExtendedIn3<T>) {
-      if ((in.flags & kHasFieldsOf3) != 0) std::apply(get_all, fields_of_3(value));
-    }
+    std::apply([&](auto&&... field) { (get(reader, field), ...); }, fields(value));
     if constexpr (Is<T, FollowerReport>) complete(value);
     if constexpr (Is<T, LinkFigures>)
       value.congestion_control = plain_text(value.congestion_control.substr(0, 16));
     if constexpr (Is<T, Redirect>) check(value);
-    if constexpr (Is<T, Confirmation>) check_name(value.name);
   }
 }
 
 template <size_t Kind = 0>
-Frame get_frame(Input& in, size_t kind) {
+Frame get_frame(ByteReader& reader, size_t kind) {
   if constexpr (Kind == std::variant_size_v<Frame>) {
     fail(Code::kCorrupt, "a fleet frame is of the unknown kind {}", kind);
   } else {
-    if (kind != Kind) return get_frame<Kind + 1>(in, kind);
+    if (kind != Kind) return get_frame<Kind + 1>(reader, kind);
     std::variant_alternative_t<Kind, Frame> frame;
-    get(in, frame);
+    get(reader, frame);
     return frame;
   }
 }
 
-Message encode(const Frame& frame, unsigned protocol) {
-  Output out{.protocol = protocol, .bytes = std::string(1, '\0')};
-  std::visit([&](const auto& record) { put(out, record); }, frame);
-  out.bytes[0] = static_cast<char>(frame.index() | out.flags);
-  return std::make_shared<const std::string>(std::move(out.bytes));
-}
-
 }  // namespace
 
-void Protocol::encode(std::string& out) { put_varint(out, kOldestFleetProtocol); }
+void Protocol::encode(std::string& out) { put_varint(out, kGreetingLayout); }
 
 Protocol Protocol::decode(ByteReader& reader) {
-  if (const uint64_t theirs = reader.varint(); theirs != kOldestFleetProtocol) {
+  if (const uint64_t theirs = reader.varint(); theirs != kGreetingLayout) {
     fail(Code::kInvalid, "the nodes speak fleet protocols {} and {}; upgrade the older one", theirs,
-         kOldestFleetProtocol);
+         kGreetingLayout);
   }
   return {};
 }
 
-Message encode_frame(const Frame& frame) { return encode(frame, kFleetProtocol); }
-
-Frame decode_frame(Bytes bytes) {
-  Input in{ByteReader(bytes)};
-  const auto first = in.bytes.fixed<uint8_t>();
-  in.flags = first & ~kKindMask;
-  Frame frame = get_frame(in, first & kKindMask);
-  if (!in.bytes.done()) fail(Code::kCorrupt, "a fleet frame has bytes after its end");
-  return frame;
+Message encode_frame(const Frame& frame) {
+  std::string out(1, static_cast<char>(frame.index() | ~size_t{kKindMask}));
+  std::visit([&](const auto& record) { put(out, record); }, frame);
+  return std::make_shared<const std::string>(std::move(out));
 }
 
-Message in_protocol(unsigned protocol, const Message& message) {
-  const auto first = ByteReader(*message).fixed<uint8_t>();
-  if ((first & kKindMask) >= (protocol == 1 ? kKindsOfProtocol1 : kKindsOfProtocol2)) return nullptr;
-  const uint8_t unknown = protocol == 1 ? kHasAddedFields | kHasFieldsOf3 : kHasFieldsOf3;
-  return (first & unknown) == 0 ? message : encode(decode_frame(*message), protocol);
+Frame decode_frame(Bytes bytes) {
+  ByteReader reader(bytes);
+  Frame frame = get_frame(reader, reader.fixed<uint8_t>() & kKindMask);
+  if (!reader.done()) fail(Code::kCorrupt, "a fleet frame has bytes after its end");
+  return frame;
 }
 
 std::string plain_text(std::string_view words) {

@@ -20,7 +20,7 @@ constexpr size_t kMaxListItems = 4096;
 constexpr Duration kLongestQuiet =
     std::chrono::seconds(30);  // routers forget a connection that is idle for long
 
-// The oldest that a node speaks, first in its first frame. Decoding another number throws Error(kInvalid).
+// The layout of a node's first frame, first in it. Decoding another number throws Error(kInvalid).
 struct Protocol {
   static void encode(std::string& out);
   static Protocol decode(ByteReader& reader);
@@ -35,21 +35,9 @@ struct FollowerReport {
   uint32_t children = 0;
   uint32_t bodies = 0;         // that it is encoding
   uint64_t round_trip_ms = 0;  // summed over the links from the primary
-  uint64_t quiet_ms = 0;     // if set, it may report and ping only this often, and gets a pulse for each ping
-  uint64_t run = 0;          // as in Hello
-  bool anchored = false;     // its addresses lead to a relay, below which it must stay
-  ListMark list_held;        // on its disk
-  bool in_doubt = false;     // its directory may be an old copy
-  std::optional<Point> had;  // if it has had more than it holds
-
-  std::optional<Version> heard_jump;  // by its witness, or 0. An older release does not say.
-
-  [[nodiscard]] bool is_unaware_of(Version jump) const {
-    return heard_jump && std::max(*heard_jump, progress.held.version) < jump;
-  }
-  // What a promotion may take from one that cannot be dialled.
-  [[nodiscard]] Point furthest() const { return had.value_or(progress.held); }
-  [[nodiscard]] bool doubtful() const { return in_doubt || row.state == NodeState::kLoading; }
+  uint64_t quiet_ms = 0;  // if set, it may report and ping only this often, and gets a pulse for each ping
+  uint64_t run = 0;       // as in Hello
+  bool anchored = false;  // its addresses lead to a relay, below which it must stay
 };
 
 // From a follower.
@@ -116,16 +104,6 @@ struct Ping {
   uint64_t stamp = 0;  // comes back unchanged in a Ping from the source
 };
 
-struct Confirmation {
-  std::string name;
-  FollowerProgress progress;
-};
-
-// The most advanced followers at or below the sender, for acknowledgements that wait for followers.
-struct Confirmations {
-  std::vector<Confirmation> confirmations;
-};
-
 struct RepairReply {
   uint64_t serial = 0;
   std::string chunk;   // packed; empty in the last reply
@@ -179,7 +157,7 @@ struct Pulse {
   std::optional<Heartbeat> heartbeat;
   std::vector<uint64_t> path;  // the relays from the primary down to the sender
   FollowState follow_state = FollowState::kCutOff;
-  uint32_t sync_followers = 0;
+  uint32_t hurry = 0;          // unless 0, the primary is waiting, so followers report each version at once
   uint64_t round_trip_ms = 0;  // as in FollowerReport
   std::vector<uint64_t>
       clones;           // the runs that share their id with another follower, and must take a new one
@@ -234,8 +212,8 @@ struct RepairRequest {
   bool older_will_do = false;
 };
 
-// The followers that changed after serial `since` of the same edition, or with 0 all of them. Only a node
-// that is being promoted is sent more of `fleet` than its list.
+// The followers that changed after serial `since` of the same edition, or with 0 all of them. Of `fleet`,
+// only the list counts.
 struct ListChanges {
   uint64_t since = 0;
   KnownFleet fleet;
@@ -305,7 +283,7 @@ struct StepToPass {
   Step step;
 };
 
-// With these, nodes of 0.3.0 pass commit IDs down the tree. What they hold is ignored.
+// Frames that only nodes of 0.3.0 have a use for. What they hold is ignored.
 template <int>
 struct Retired {
   static void encode(std::string& /*out*/) {}
@@ -314,9 +292,10 @@ struct Retired {
     return {};
   }
 };
-using IdRequest = Retired<0>;
-using IdBatches = Retired<1>;
-using IdAck = Retired<2>;  // without one for each IdBatches, such a source holds its data back
+using Confirmations = Retired<0>;
+using IdRequest = Retired<1>;
+using IdBatches = Retired<2>;
+using IdAck = Retired<3>;  // without one for each IdBatches, such a source holds its data back
 
 // A frame's first byte is its place in this list, so new kinds go at the end.
 using Frame =
@@ -328,8 +307,6 @@ using Frame =
 Message encode_frame(const Frame& frame);
 // Throws Error(kCorrupt), or Error(kInvalid) for an unknown version.
 Frame decode_frame(Bytes bytes);
-// The same frame without the fields that later protocols added. Null for a kind that they added.
-Message in_protocol(unsigned protocol, const Message& message);
 
 // A peer's words, made fit for one line of a log or of INFO.
 std::string plain_text(std::string_view words);

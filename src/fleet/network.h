@@ -22,10 +22,6 @@ using Message = std::shared_ptr<const std::string>;
 
 constexpr size_t kMaxMessageBytes = size_t{20} << 20;
 
-// A link speaks the newest protocol that both ends know.
-constexpr unsigned kFleetProtocol = 3;
-constexpr unsigned kOldestFleetProtocol = 1;
-
 struct LinkEvents {
   // Only for a dialled link; an accepted one is open already.
   std::function<void()> opened;
@@ -55,10 +51,7 @@ class Link {
   virtual void start(LinkEvents events) = 0;
   // Queues without limit, also before the link opens. Ignored once it has closed. A message past
   // kMaxMessageBytes closes it.
-  // An open link of an older protocol leaves out the frames and fields that its peer does not know.
   virtual void send(Message message) = 0;
-  // Its messages are no fleet frames, so it sends them as they are under any protocol.
-  virtual void carry_other_messages() {}
   // Queued and not yet taken by the kernel, which holds little more than what is in flight.
   [[nodiscard]] virtual size_t unsent_bytes() const = 0;
   // Asks for one `drained` event, as soon as unsent_bytes() is at most `bytes`.
@@ -69,7 +62,8 @@ class Link {
 
   // Valid once open.
   [[nodiscard]] virtual const Identity& peer() const = 0;
-  [[nodiscard]] virtual unsigned protocol() const = 0;
+  // The peer's release is older than 0.3.0, so the link is good only for telling it that.
+  [[nodiscard]] virtual bool outdated() const = 0;
   // The time since its handshake began, which no message on it is older than.
   [[nodiscard]] virtual Duration age() const = 0;
   // host:port. The numeric address once open.

@@ -30,7 +30,7 @@ class FleetPort::PeekedLink final : public Link {
   void pause_reading() override { link_->pause_reading(); }
   void resume_reading() override { link_->resume_reading(); }
   [[nodiscard]] const Identity& peer() const override { return link_->peer(); }
-  [[nodiscard]] unsigned protocol() const override { return link_->protocol(); }
+  [[nodiscard]] bool outdated() const override { return link_->outdated(); }
   [[nodiscard]] Duration age() const override { return link_->age(); }
   [[nodiscard]] std::string peer_address() const override { return link_->peer_address(); }
   [[nodiscard]] WireBytes wire_bytes() const override { return link_->wire_bytes(); }
@@ -61,7 +61,8 @@ std::unique_ptr<Listener> FleetPort::listen(const std::string& address, Executor
 
 void FleetPort::accept(std::unique_ptr<Link> link, Executor& executor) {
   if (!hooks_.take_member) return;
-  if (!link->peer().is_primary && !hooks_.turn_away()) return take_follower_(std::move(link));
+  if (!link->peer().is_primary && (link->outdated() || !hooks_.turn_away()))
+    return take_follower_(std::move(link));
   const uint64_t serial = next_serial_++;
   Link& peeked = *(unheard_[serial] = std::make_unique<PeekedLink>(std::move(link)));
   peeked.start({.received = [this, serial](const Message& first) { sort(serial, first); },

@@ -110,7 +110,7 @@ void GroupMember::advance() {
       spdlog::info("this member is the primary, in term {}", core_.log.term());
       serving_ = true;
       ++takeovers_;
-      root_.source().fleet_list().lead(false);
+      root_.source().fleet_list().lead();
       root_.recall_followers();
       publish_view();
     }

@@ -52,7 +52,6 @@ bool Peers::is_greeting(const Message& message) {
 
 void Peers::dial(const std::string& address, Outgoing& out) {
   out = {.link = context_.fleet.network.dial(address, context_.fleet.loop), .dialled = context_.now()};
-  out.link->carry_other_messages();
   out.link->start({.opened =
                        [&out] {
                          if (!out.link->peer().is_primary) out.link.reset();

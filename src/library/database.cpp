@@ -124,14 +124,10 @@ Batch& Batch::require_absent(Bytes key) {
   return *this;
 }
 
-Batch& Batch::set_id(Bytes id) {
-  with_public_errors([&] { impl_->set_id(id); });
-  return *this;
-}
-
 Batch& Batch::set_id(Bytes id, uint64_t since) {
   impl_->set_since(since);
-  return set_id(id);
+  with_public_errors([&] { impl_->set_id(id); });
+  return *this;
 }
 
 struct View::Impl {

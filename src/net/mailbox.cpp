@@ -1,7 +1,5 @@
 #include "net/mailbox.h"
 
-#include "fleet/frames.h"
-
 namespace tidemark {
 namespace {
 
@@ -10,10 +8,10 @@ size_t weight(const Message& message) { return message->size() + 64; }
 
 }  // namespace
 
-void Mailbox::open(Identity peer, std::string address, bool dialled, unsigned protocol) {
+void Mailbox::open(Identity peer, std::string address, bool dialled, bool outdated) {
   const std::scoped_lock lock(mutex_);
   peer_ = std::move(peer);
-  protocol_ = protocol;
+  outdated_ = outdated;
   address_ = std::move(address);
   open_is_due_ = dialled;
   schedule_delivery();
@@ -134,9 +132,6 @@ void MailboxLink::send(Message message) {
         Error(Code::kCorrupt, fmt::format("a message for it has {} bytes, past the limit of {}",
                                           message->size(), kMaxMessageBytes)));
   }
-  if (const unsigned spoken = protocol(); carries_frames_ && spoken < kFleetProtocol)
-    message = in_protocol(spoken, message);
-  if (!message) return;
   {
     const std::scoped_lock lock(mailbox_->mutex_);
     if (mailbox_->closed_) return;
@@ -166,9 +161,9 @@ void MailboxLink::resume_reading() {
   if (std::exchange(mailbox_->paused_, false)) mailbox_->schedule_delivery();
 }
 
-unsigned MailboxLink::protocol() const {
+bool MailboxLink::outdated() const {
   const std::scoped_lock lock(mailbox_->mutex_);
-  return mailbox_->protocol_;
+  return mailbox_->outdated_;
 }
 
 Duration MailboxLink::age() const {

@@ -19,7 +19,7 @@ class Mailbox : public std::enable_shared_from_this<Mailbox> {
   // For the transport, on any thread.
 
   // `dialled` says whether the link's user awaits an `opened` event.
-  void open(Identity peer, std::string address, bool dialled, unsigned protocol);
+  void open(Identity peer, std::string address, bool dialled, bool outdated);
   // Without it, as in a simulation, the link has no age.
   void set_began(Instant began);
   // Returns whether there is room for more. If not, `on_room` is called on the executor once there is.
@@ -43,7 +43,7 @@ class Mailbox : public std::enable_shared_from_this<Mailbox> {
   Executor* executor_;             // null once no event may come
   std::shared_ptr<const LinkEvents> events_;
   Identity peer_;
-  unsigned protocol_ = kFleetProtocol;
+  bool outdated_ = false;
   std::optional<Instant> began_;
   std::string address_;
   WireBytes wire_bytes_;
@@ -67,13 +67,12 @@ class MailboxLink : public Link {
 
   void start(LinkEvents events) final;
   void send(Message message) final;
-  void carry_other_messages() final { carries_frames_ = false; }
   [[nodiscard]] size_t unsent_bytes() const final;
   void notify_when_drained(size_t bytes) final;
   void pause_reading() final;
   void resume_reading() final;
   [[nodiscard]] const Identity& peer() const final { return mailbox_->peer_; }
-  [[nodiscard]] unsigned protocol() const final;
+  [[nodiscard]] bool outdated() const final;
   [[nodiscard]] Duration age() const final;
   [[nodiscard]] std::string peer_address() const final;
   [[nodiscard]] WireBytes wire_bytes() const final;
@@ -84,7 +83,6 @@ class MailboxLink : public Link {
   virtual void transmit(Message message) = 0;
 
   std::shared_ptr<Mailbox> mailbox_;
-  bool carries_frames_ = true;
 };
 
 }  // namespace tidemark

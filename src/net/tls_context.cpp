@@ -6,8 +6,8 @@
 namespace tidemark {
 namespace {
 
-// ALPN lists: each name follows its length. A node of protocol 1 offers none and ignores the offer.
-constexpr Bytes kLinkNames = "\x0atidemark/3\x0atidemark/2";
+// ALPN lists: each name follows its length. With a node before 0.3.0, none is agreed.
+constexpr Bytes kLinkName = "\x0atidemark/3";
 constexpr Bytes kSideName = "\x0ftidemark/2/side";
 
 const unsigned char* list_of(Bytes names) { return reinterpret_cast<const unsigned char*>(names.data()); }
@@ -21,7 +21,7 @@ Bytes agreed_name(const SSL* tls) {
 
 int choose_protocol(SSL* /*tls*/, const unsigned char** chosen, unsigned char* chosen_size,
                     const unsigned char* offered, unsigned offered_size, void* /*argument*/) {
-  static const std::string known = std::string(kLinkNames).append(kSideName);
+  static const std::string known = std::string(kLinkName).append(kSideName);
   unsigned char* match = nullptr;
   if (SSL_select_next_proto(&match, chosen_size, list_of(known), known.size(), offered, offered_size) !=
       OPENSSL_NPN_NEGOTIATED) {
@@ -77,7 +77,7 @@ Owned<SSL_CTX, SSL_CTX_free> try_tls_context(const TokenParts& parts) {
   const bool works = fix_algorithms(context) && SSL_CTX_set_num_tickets(context, 0) == 1 &&
                      SSL_CTX_use_certificate(context, parts.certificate.get()) == 1 &&
                      SSL_CTX_use_PrivateKey(context, parts.key.get()) == 1 &&
-                     SSL_CTX_set_alpn_protos(context, list_of(kLinkNames), kLinkNames.size()) == 0 &&
+                     SSL_CTX_set_alpn_protos(context, list_of(kLinkName), kLinkName.size()) == 0 &&
                      shakes_hands_with_itself(context);
   return works ? std::move(owned) : nullptr;
 }
@@ -95,10 +95,7 @@ Owned<SSL, SSL_free> make_tls_session(SSL_CTX* context) {
   return Owned<SSL, SSL_free>(work.make([&] { return SSL_new(context); }));
 }
 
-unsigned agreed_protocol(const SSL* tls) {
-  const Bytes name = agreed_name(tls);
-  return name.empty() ? 1 : name == "tidemark/3" ? 3 : 2;
-}
+bool agreed_on_nothing(const SSL* tls) { return agreed_name(tls).empty(); }
 
 void offer_as_side(SSL* tls) {
   static OpensslWork work("begin a side connection");

@@ -11,8 +11,8 @@ namespace tidemark {
 Owned<SSL_CTX, SSL_CTX_free> make_tls_context(const Token& token);
 Owned<SSL, SSL_free> make_tls_session(SSL_CTX* context);
 
-// The fleet protocol that a finished handshake agreed on.
-unsigned agreed_protocol(const SSL* tls);
+// As Link::outdated(), after a handshake.
+bool agreed_on_nothing(const SSL* tls);
 
 // A side connection joins a link that is open already. See Spreader.
 void offer_as_side(SSL* tls);

@@ -28,10 +28,10 @@ class MainEnd final : public TlsConnection::Owner {
   }
 
   void opened(TlsConnection& main) override {
-    may_spread_ = !main.dialled() && main.protocol() > 1;
+    may_spread_ = !main.dialled() && !main.outdated();
     spread_if_needed(main);
     mailbox_->set_began(main.began());
-    mailbox_->open(main.peer(), main.peer_address(), main.dialled(), main.protocol());
+    mailbox_->open(main.peer(), main.peer_address(), main.dialled(), main.outdated());
   }
   bool received(Message message) override { return mailbox_->receive(std::move(message)); }
   bool noted(TlsConnection& main, const Note& note) override {

@@ -186,7 +186,8 @@ void Replica::replace_store(const std::function<std::unique_ptr<Store>()>& open)
 
 void Replica::start_upkeep() {
   if (witness_.read(database_id_of(database_key_))) note_path(environment_.disk, options_.directory);
-  try_to_save([&] { environment_.disk.remove(options_.directory / "shared-ids"); });  // left by 0.3.0
+  for (const char* left_by_0_3 : {"shared-ids", "fleet.ids"})
+    try_to_save([&] { environment_.disk.remove(options_.directory / left_by_0_3); });
   measure_room();
   look_for_abandoned_file();
   upkeep_alarm_.ring_within(tuning().upkeep_interval);

@@ -28,8 +28,8 @@ class Batch {
   [[nodiscard]] Change operator[](size_t index) const;
   // Every key and value, joined: the least that a logical log must carry.
   [[nodiscard]] Bytes payload() const { return payload_; }
-  // Appends the batch as a COMMIT request, with an ID unless `id` is empty.
-  void append_request(std::string& out, Bytes id = {}) const;
+  // Appends the batch as a COMMIT request, with an ID and a SINCE unless `id` is empty.
+  void append_request(std::string& out, Bytes id = {}, uint64_t since = 0) const;
 
  private:
   struct Slot {

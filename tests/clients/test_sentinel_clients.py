@@ -26,7 +26,9 @@ def redis_py(group):
 
     def commit(key):
         try:
-            return primary.execute_command("COMMIT", "ID", key, "IFABSENT", key, "PUT", key, "redis-py")
+            return primary.execute_command(
+                "COMMIT", "ID", key, "SINCE", 1, "IFABSENT", key, "PUT", key, "redis-py"
+            )
         except (redis.ConnectionError, redis.TimeoutError):
             return None
 

@@ -532,7 +532,7 @@ def test_pipes_resume_whether_or_not_they_reached_the_primary(lab, primary):
 
 
 def test_an_import_works_on_a_primary_that_has_lost_its_commit_ids(lab, primary):
-    version = primary.call("COMMIT", "ID", "lost", "PUT", "a", "0")
+    version = primary.call("COMMIT", "ID", "lost", "SINCE", 1, "PUT", "a", "0")
     primary.stop()
     for file in primary.directory.glob("ids.*"):
         file.write_bytes(b"X" * file.stat().st_size)

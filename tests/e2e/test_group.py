@@ -27,7 +27,7 @@ def counting(group):
                 client = redis.Redis("127.0.0.1", member.port, socket_timeout=2)
                 try:
                     version = client.execute_command(
-                        "COMMIT", "ID", number, *condition, "PUT", "count", number
+                        "COMMIT", "ID", number, "SINCE", 1, *condition, "PUT", "count", number
                     )
                     last_to_answer[:] = [member]
                     return version
@@ -105,12 +105,12 @@ def test_ids_revocations_and_absent_ships_outlive_the_primary(lab, group):
     wait_until(lambda: ("ship", seen) in [(row["name"], row["version"]) for row in old.status()["fleet"]])
     ship.kill()
     lab.run("token", "revoke", "thief", old.address)
-    version = old.call("COMMIT", "ID", "once", "PUT", "a", "1")
+    version = old.call("COMMIT", "ID", "once", "SINCE", 1, "PUT", "a", "1")
     time.sleep(5)  # Standbys are told of the followers every 2 s.
     old.kill()
 
     new = group.primary()
-    assert new.call("COMMIT", "ID", "once", "PUT", "a", "1") == version
+    assert new.call("COMMIT", "ID", "once", "SINCE", 1, "PUT", "a", "1") == version
     assert "revoked" in lab.run("token", "issue", "thief", new.address, expect=2).stderr
     wait_until(lambda: ("ship", "absent") in [(row["name"], row["state"]) for row in new.status()["fleet"]])
 

@@ -1,4 +1,4 @@
-"""The parts of the fleet's protocol 1 that a script needs to act as a relay."""
+"""The parts of the fleet's protocol that a script needs to act as a relay."""
 import re
 import socket
 import ssl
@@ -27,7 +27,13 @@ def progress(follower, held=bytes(16)):
 
 def report(follower, name, token=b"", address=b""):
     texts = b"".join(number(len(text)) + text for text in (name, token, b"", address))
-    return texts + bytes([3]) + bytes(10) + progress(follower) + number(1) + bytes(4)
+    return texts + bytes([3]) + bytes(10) + progress(follower) + number(1) + bytes(17)
+
+
+def reports(each):
+    """A Report frame, with no date."""
+    each = list(each)
+    return b"\7" + number(len(each)) + b"".join(each) + b"\0"
 
 
 def send(link, frame):
@@ -43,6 +49,7 @@ def call_as_relay(primary, name):
     tls = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     tls.check_hostname, tls.verify_mode = False, ssl.CERT_NONE
     tls.load_cert_chain(f"{TMP}/{name}.pem")
+    tls.set_alpn_protocols(["tidemark/3"])
     link = tls.wrap_socket(socket.create_connection(("127.0.0.1", primary.fleet), 30))
-    send(link, b"\0\1\1" + report(1, name.encode()) + bytes(11))
+    send(link, b"\0\1\1" + report(1, name.encode()) + bytes(14))
     return link

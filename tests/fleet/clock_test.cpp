@@ -120,14 +120,5 @@ TEST_F(Clocks, SmallStepsOfThePrimarysWallClockHideNoLag) {
   }
 }
 
-TEST_F(Clocks, ARelayOfTheFirstProtocolHidesNoLag) {
-  slack_ms = 0;
-  network.set_protocol("relay", 1);
-  network.set_conditions("primary", {.delay = 500ms});
-  network.cut("relay");
-  watch(15s);
-  EXPECT_EQ(ship.state(), NodeState::kInStep);
-}
-
 }  // namespace
 }  // namespace tidemark::fleet_test

@@ -207,17 +207,6 @@ TEST_F(Copies, ARelayOnAShipEncodesForThoseOnBoard) {
   EXPECT_EQ(encoded(), Encoded(0, 1));
 }
 
-TEST_F(Copies, ARelayBelowAnOlderSourceEncodesForItself) {
-  network.set_protocol("upper", 1);
-  grow();
-  add_ship(*left);
-  send_ships_away();
-  start_ships();
-  ASSERT_TRUE(all_in_step(8s));
-  EXPECT_EQ(encoded(), Encoded(0, 1));
-  expect_all_exact();
-}
-
 TEST_F(Copies, ARequestThatIsNeverAnsweredCostsOnlyTime) {
   grow();
   add_ship(*left);

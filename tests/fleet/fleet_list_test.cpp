@@ -20,8 +20,7 @@ class ListOfMembers : public Fleet {
   static std::vector<std::string> listed(Host& host) {
     std::vector<std::string> lines;
     for (const auto& [id, follower] : stored(host).list.followers)
-      if (!follower.replaced)
-        lines.push_back(follower.name + " " + follower.address + (follower.away ? " away" : ""));
+      lines.push_back(follower.name + " " + follower.address + (follower.away ? " away" : ""));
     return lines;
   }
 
@@ -54,7 +53,7 @@ TEST_F(ListOfMembers, AFollowerThatComesBackIsSentOnlyWhatChanged) {
   EXPECT_THAT(listed(ship), UnorderedElementsAre("relay relay:7", "ship ", "depot "));
 }
 
-TEST_F(ListOfMembers, KeepsOneThatIsAwayAcrossARestartUntilItIsReplaced) {
+TEST_F(ListOfMembers, KeepsOneThatIsAwayAcrossARestartAndBesideANamesake) {
   stop(ship);
   run_for(200ms);
   stop(first);
@@ -64,7 +63,7 @@ TEST_F(ListOfMembers, KeepsOneThatIsAwayAcrossARestartUntilItIsReplaced) {
   ship.disk.remove_tree("/");
   join(ship);
   run_for(3s);
-  EXPECT_THAT(listed(relay), UnorderedElementsAre("relay relay:7", "ship "));
+  EXPECT_THAT(listed(relay), UnorderedElementsAre("relay relay:7", "ship  away", "ship "));
 }
 
 TEST_F(ListOfMembers, ARestartDoesNotShrinkALag) {
@@ -109,18 +108,6 @@ TEST_F(ListOfMembers, AnAbsentOneIsShownUntilItIsForgotten) {
   join(ship);
   run_for(3s);
   EXPECT_THAT(listed(relay), UnorderedElementsAre("relay relay:7", "ship "));
-}
-
-TEST_F(ListOfMembers, ANodeNotesWhetherItOutlivedThePrimary) {
-  stop(ship);
-  lose_power(first);
-  run_for(3s);
-  stop(relay);
-  EXPECT_FALSE(stored(ship).outlived_primary);
-  EXPECT_TRUE(stored(relay).outlived_primary);
-  start_primary(first);
-  stop(join(relay));
-  EXPECT_FALSE(stored(relay).outlived_primary);
 }
 
 }  // namespace

@@ -46,18 +46,6 @@ TEST_F(FlowTest, AnIdleLinkIsNotTakenForANarrowOne) {
   EXPECT_FALSE(flow.narrow());
 }
 
-TEST_F(FlowTest, AQueueThatIsLongGoneIsForgotten) {
-  flow.count_sent(1000, now);
-  drain(0, 3s);
-  drain(100'000, 10s);
-  EXPECT_TRUE(flow.lately_narrow(now));
-  drain(100'000, 11s);
-  EXPECT_FALSE(flow.lately_narrow(now));
-  flow.count_sent(1'000'000, now);
-  drain(100'000, 3s);
-  EXPECT_TRUE(flow.lately_narrow(now));
-}
-
 TEST_F(FlowTest, AnAcknowledgementOfBytesNeverSentIsRefused) {
   flow.count_sent(10, now);
   EXPECT_THROW(flow.take({.received = 11}, now), Error);

@@ -44,7 +44,6 @@ std::vector<Frame> upward(const std::string& kind) {
     }
     return frames;
   }
-  if (kind == "Confirmations") return {Confirmations{{{filler, {.follower_id = 1, .held = {1, 1000}}}}}};
   if (kind == "Question") return {Question{.challenge = Challenge{.nonce = 1, .name = filler}}};
   if (kind == "RepairReply") return {RepairReply{1, filler}};
   return {Revoked{filler}};
@@ -115,8 +114,7 @@ TEST_P(LargestFramesDown, CostAtMostTheirLink) { survive(first, relay, downward(
 
 constexpr auto kByName = [](const auto& info) { return info.param; };
 INSTANTIATE_TEST_SUITE_P(Kinds, LargestFramesUp,
-                         testing::Values("Report", "Confirmations", "Question", "RepairReply", "Revoked"),
-                         kByName);
+                         testing::Values("Report", "Question", "RepairReply", "Revoked"), kByName);
 INSTANTIATE_TEST_SUITE_P(Kinds, LargestFramesDown,
                          testing::Values("Pulse", "ListChanges", "NewLineage", "Step", "Piece",
                                          "RepairRequest", "Refusal"),

@@ -80,33 +80,12 @@ TEST_F(LateReports, AStallTowardTheFollowerMakesNoReportLate) {
   EXPECT_FALSE(within(8s, [&] { return row_of(ship).silent; }));
 }
 
-TEST_F(LateReports, NodesOfProtocolTwoAreSentNoDatesAndStayInStep) {
-  network.set_protocol("relay", 2);
-  network.cut("relay");
-  run_for(3s);
-  network.set_tamper([](const auto&, const auto&, const Message& message) {
-    EXPECT_EQ(message->front() & 0x40, 0);
-    return std::vector{message};
-  });
-  expect_in_step_throughout(5s);
-}
-
 TEST_F(LateReports, AnHeirKnowsHowRecentTheLastReportWas) {
   run_for(5min);
   churn(0);
   const FollowerRow row = second_hand_row();
   EXPECT_TRUE(row.second_hand);
   EXPECT_LT(row.lag_ms, 6000);
-}
-
-TEST_F(LateReports, AnHeirBelowAnOlderSourceClaimsNothingThatItWasNotTold) {
-  churn(0);
-  network.set_protocol("relay", 1);
-  network.cut("relay");
-  run_for(3s);
-  stop(ship);
-  run_for(60s);
-  EXPECT_GE(second_hand_row().last_contact_ms, 60'000);
 }
 
 }  // namespace

@@ -24,13 +24,11 @@ class FullList : public testing::Test {
   ListRoom room;
 };
 
-TEST_F(FullList, DropsTheReplacedAndThenThoseLongestAway) {
+TEST_F(FullList, DropsThoseLongestAway) {
   const uint64_t here = add("join", 1);
   const uint64_t long_away = add("join", 1, {.away = true});
   const uint64_t away = add("join", 1, {.away = true});
-  const uint64_t replaced = add("other", 2, {.away = true, .replaced = true, .newcomer = true});
-  list.followers[kDroppedId].away = true;
-  for (const uint64_t id : {replaced, long_away, away, here}) EXPECT_EQ(drop(), id);
+  for (const uint64_t id : {long_away, away, here}) EXPECT_EQ(drop(), id);
 }
 
 TEST_F(FullList, AFloodDisplacesOnlyItsOwnRows) {
@@ -42,14 +40,6 @@ TEST_F(FullList, AFloodDisplacesOnlyItsOwnRows) {
     // One link with the ships' token, and many links with another.
     ghost % 2 == 0 ? add("join", 11) : add("other", 100 + ghost);
   }
-}
-
-TEST_F(FullList, SaysWhenAnOlderListDoesNotFit) {
-  while (list.followers.size() < kMostKnownFollowers) add("join", 1);
-  FollowerList older = list;
-  EXPECT_TRUE(list.carry_over(older));
-  older.followers[kMostKnownFollowers + 1].serial = 1;
-  EXPECT_FALSE(list.carry_over(older));
 }
 
 }  // namespace

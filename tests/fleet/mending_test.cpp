@@ -146,9 +146,8 @@ TEST_F(Mend, APageThatReplayNeedsComesFromAFollowerThatIsPastIt) {
   expect_whole();
 }
 
-TEST_F(Mend, PagesThatReplayNeedsComeFromAFollowerThatIsBehindEvenAnOldRelease) {
+TEST_F(Mend, PagesThatReplayNeedsComeFromAFollowerThatIsBehind) {
   ship_stops_here();
-  network.set_protocol("ship", 1);
   spoil(1000);
   spoil(1500, 1);
   commit(1000, 1001);

@@ -74,31 +74,19 @@ TEST_F(Tree, MendsWhenRelaysLosePower) {
   expect_all_exact();
 }
 
-// Whether every other follower runs 0.1.0, whose relays pass no advice on.
-class DeepTree : public Tree, public testing::WithParamInterface<bool> {};
-
-TEST_P(DeepTree, IsLiftedAsFarAsAdviceReachesWithoutLosingStep) {
-  for (int i = 0; GetParam() && i < 24; i += 2) network.set_protocol(fmt::format("relay{}", i), 1);
+TEST_F(Tree, ADeepOneIsLiftedWithoutLosingStep) {
   grow(24);
   for (int i = 0; i < 3; ++i) {
     lose_power(at_depth(1, 1));
     run_for(4s);
   }
-  const auto deepest = [&] {
-    uint32_t depth = 0;
-    for (const Host& host : hosts) depth = std::max(depth, host.node ? host.status().depth : 0);
-    return depth;
-  };
-  const uint32_t after_faults = deepest();
   EXPECT_FALSE(within(30s, [&] {
     return std::ranges::any_of(
         hosts, [](const Host& host) { return host.node && host.state() != NodeState::kInStep; });
   }));
-  expect_bounded(GetParam() ? after_faults : 3);
+  expect_bounded(3);
   expect_all_exact();
 }
-
-INSTANTIATE_TEST_SUITE_P(Releases, DeepTree, testing::Bool());
 
 TEST_F(Tree, FollowersThatWereGivenOnlyARelayStayBelowIt) {
   Host& hub = join(add_relay("hub"));

@@ -461,29 +461,21 @@ TEST_F(Chain, ARelayOnEveryInterfaceIsListedAtTheAddressThatItCalledFrom) {
   EXPECT_THROW(start(mistyped), Error);
 }
 
-TEST_F(Fleet, ARelayOfProtocolOneHearsNothingNewerAndFeedsItsFollowers) {
-  network.set_protocol("old", 1);
-  network.set_tamper([](const std::string& from, const std::string& to, const Message& message) {
-    if (from == "old" || to == "old") {
-      EXPECT_LE(static_cast<uint8_t>(message->front()), Frame(Waiting{}).index());
-    }
-    return std::vector{message};
-  });
-  load(1000);
-  churn(2);
-  join(add_relay("old"));
-  Host& below = add("below");
-  below.options.source = "old:7";
-  join(below);
-  run_for(5s);
-  expect_all_exact();
+TEST_F(Fleet, AFollowerSeldomDialsASourceOfAnOutdatedRelease) {
+  network.set_outdated("primary", true);
+  Host& ship = add("ship");
+  start(ship);
+  run_for(1s);
+  EXPECT_THAT(ship.status().state_reason, testing::HasSubstr("older than 0.3.0, so upgrade it"));
+  network.set_outdated("primary", false);
+  EXPECT_FALSE(within(8s, [&] { return ship.version() != 0; }));
+  EXPECT_TRUE(all_in_step(3s));
 }
 
 TEST_F(Chain, AnotherProtocolVersionIsRefusedInWords) {
   network.set_tamper([](const std::string& from, const std::string&, const Message& message) {
     std::string bytes = *message;
-    if (from == "future" && std::holds_alternative<Hello>(decode_frame(bytes)))
-      bytes[1] = kOldestFleetProtocol + 1;
+    if (from == "future" && std::holds_alternative<Hello>(decode_frame(bytes))) bytes[1] = 2;
     return std::vector{std::make_shared<const std::string>(bytes)};
   });
   start(add("future"));

@@ -3,6 +3,7 @@
 import json
 
 import pytest
+import redis
 
 from golden.commits import contents_after, stage
 from golden.nodes import FILES, lay_out
@@ -15,7 +16,7 @@ pytestmark = pytest.mark.parametrize(
 
 def resend(primary, number, index):
     words = [word for operation in list(stage(number))[index] for word in operation]
-    return primary.call("COMMIT", "ID", f"{number}/{index}", *words)
+    return primary.call("COMMIT", "ID", f"{number}/{index}", "SINCE", 1, *words)
 
 
 @pytest.fixture
@@ -28,30 +29,36 @@ def test_a_follower_still_knows_of_a_promotion_and_fences_the_old_primary(lab, p
     primary.wait_state("fenced")
 
 
-def test_a_promoted_follower_has_the_ids_that_it_was_sent(lab, primary, release):
+def test_a_follower_with_shared_ids_is_promoted_and_drops_them(lab, primary, release):
     heir = lay_out(lab.follower(primary, name="follower", start=False), release)
+    assert (heir.directory / "shared-ids").exists()
     lab.run_on(heir, "promote", "--key-file", primary.key_file, "--force")
     promoted = lab.add("primary", "follower", (), False, None)
     promoted.fleet_address = free_address()
     promoted.start()
     promoted.wait_state("serving")
-    assert resend(promoted, 0, 0) == 2
+    assert not (heir.directory / "shared-ids").exists()
+    with pytest.raises(redis.ResponseError, match="UNKNOWN"):
+        resend(promoted, 0, 0)
 
 
-def test_a_backup_has_its_ids(lab, primary, release):
+def test_a_backup_with_shared_ids_is_restored(lab, primary, release):
     for path in primary.directory.iterdir():
         if path != primary.key_file:
             path.unlink()
     lab.run_on(primary, "restore", "--from", release / "backup", "--force")
     primary.start().wait_state("serving")
-    assert resend(primary, 0, 0) == 2
+    assert primary.contents() == contents_after(1)
+    with pytest.raises(redis.ResponseError, match="UNKNOWN"):
+        resend(primary, 0, 0)
 
 
-def test_the_second_file_alone_lists_the_followers(primary):
-    for name in "followers", "fleet":
-        (primary.directory / name).unlink()
+@pytest.mark.parametrize("lost", ["followers", "fleet"])
+def test_either_file_lists_the_followers_and_the_third_goes(primary, lost):
+    (primary.directory / lost).unlink()
     primary.start().wait_state("serving")
     assert [row["state"] for row in primary.status()["fleet"]] == ["absent"] * 2
+    assert not (primary.directory / "fleet.ids").exists()
 
 
 def test_the_spare_header_stands_in_for_both(primary, release):

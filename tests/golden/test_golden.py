@@ -42,9 +42,9 @@ def test_a_primary_replays_its_log_to_the_same_root_and_remembers_its_ids(lab, o
     for _ in range(2):
         for number, index, version in (0, 0, 2), (2, 5, last):
             words = [word for operation in list(stage(number))[index] for word in operation]
-            assert old_primary.call("COMMIT", "ID", f"{number}/{index}", *words) == version
+            assert old_primary.call("COMMIT", "ID", f"{number}/{index}", "SINCE", 1, *words) == version
         with pytest.raises(redis.ResponseError, match=f"IDREUSED {last} "):
-            old_primary.call("COMMIT", "ID", "2/5", "PUT", "again", "1")
+            old_primary.call("COMMIT", "ID", "2/5", "SINCE", 1, "PUT", "again", "1")
         assert old_primary.version() == last and old_primary.read("again") is None
         old_primary.stop()
         old_primary.start()

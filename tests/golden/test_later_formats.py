@@ -52,5 +52,5 @@ def test_a_member_keeps_its_term_and_applies_its_entries(lab, release):
     assert int(member.info()["term"]) > reached["term"]
     assert member.info()["restore_id"] == "0" and "joins again" not in member.log()
     words = [word for operation in list(stage(2))[5] for word in operation]
-    assert member.call("COMMIT", "ID", "2/5", *words) == reached["version"]
+    assert member.call("COMMIT", "ID", "2/5", "SINCE", 1, *words) == reached["version"]
     assert member.put({"new": "1"}) > reached["version"]

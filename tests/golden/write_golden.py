@@ -23,7 +23,9 @@ from harness.witness import roll_back
 
 def commit_stage(primary, number):
     for index, commit in enumerate(stage(number)):
-        version = primary.call("COMMIT", "ID", f"{number}/{index}", *(word for op in commit for word in op))
+        version = primary.call(
+            "COMMIT", "ID", f"{number}/{index}", "SINCE", 1, *(word for op in commit for word in op)
+        )
     return version
 
 

@@ -71,11 +71,11 @@ TEST_F(DatabaseTest, AFailedConditionChangesNothing) {
 }
 
 TEST_F(DatabaseTest, ARepeatedIdCommitsOnce) {
-  const uint64_t first = Database(directory_).commit(Batch().set_id("x").put("a", "1"));
+  const uint64_t first = Database(directory_).commit(Batch().set_id("x", 1).put("a", "1"));
   Database database(directory_);
   const uint64_t last = database.commit(Batch().set_id("y", first).put("a", "2"));
-  EXPECT_EQ(database.commit(Batch().set_id("x").put("a", "1")), first);
-  EXPECT_THAT([&] { database.commit(Batch().set_id("x").put("a", "3")); }, fails_with(Kind::kIdReused));
+  EXPECT_EQ(database.commit(Batch().set_id("x", 1).put("a", "1")), first);
+  EXPECT_THAT([&] { database.commit(Batch().set_id("x", 1).put("a", "3")); }, fails_with(Kind::kIdReused));
   EXPECT_THAT([&] { database.commit(Batch().set_id("z", last + 1).put("a", "4")); },
               fails_with(Kind::kUnknown));
   EXPECT_EQ(database.view().get("a"), "2");

@@ -23,7 +23,6 @@ tests:
       - { series: 'tidemark_state{instance="good", state="offline"}', values: 1+0x70 }
       - { series: 'tidemark_disk_free_bytes{instance="bad"}', values: 10+0x70 }
       - { series: 'tidemark_data_file_bytes{instance="bad"}', values: 100+0x70 }
-      - { series: 'tidemark_awaiting_followers{instance="bad"}', values: 1+0x70 }
       - { series: 'up{instance="bad", job="tidemark"}', values: 0+0x70 }
     promql_expr_test:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
@@ -37,7 +36,6 @@ tests:
           - { labels: '{alertname="TidemarkNoSpace", instance="bad"}', value: 1 }
           - { labels: '{alertname="TidemarkDiskLow", instance="bad"}', value: 1 }
           - { labels: '{alertname="TidemarkPrimaryFenced", instance="bad"}', value: 1 }
-          - { labels: '{alertname="TidemarkCommitsStalled", instance="bad"}', value: 1 }
           - { labels: '{alertname="TidemarkWritesFailed", instance="bad"}', value: 1 }
           - { labels: '{alertname="TidemarkDown", instance="bad"}', value: 1 }
   - interval: 1m

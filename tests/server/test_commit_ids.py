@@ -13,12 +13,16 @@ def commit(node, *words):
 
 def test_an_id_is_for_one_commit_in_either_protocol(lab):
     node = lab.primary(http=True)
-    first = commit(node, "ID", "x", "PUT", "a", "1")
+    first = commit(node, "ID", "x", "SINCE", 1, "PUT", "a", "1")
     node.kill()
     node.start()
-    assert commit(node, "ID", "x", "PUT", "b", "2").startswith(f"IDREUSED {first} ")
+    assert commit(node, "ID", "x", "SINCE", 1, "PUT", "b", "2").startswith(f"IDREUSED {first} ")
     same, other = (
-        fetch(node, "/v1/commit", body={"id": "x", "operations": [{"op": "put", "key": "a", "value": value}]})
+        fetch(
+            node,
+            "/v1/commit",
+            body={"id": "x", "since": 1, "operations": [{"op": "put", "key": "a", "value": value}]},
+        )
         for value in "12"
     )
     assert same.json == {"version": first}
@@ -37,7 +41,21 @@ def test_since_over_http(lab):
     for bad in ({"since": 1}, *({"id": "x", "since": value} for value in ("1", -1, 1.5, 2**64, [1], True))):
         assert post(**bad).status == 400, bad
     assert post(id="x", since=1).json == post(id="x", since=1).json == {"version": 2}
-    assert post(id="y", since=None).json == {"version": 3}
+    for lacking in {"id": "x"}, {"id": "y", "since": None}, {"id_base64": "eQ=="}:
+        refused = post(**lacking)
+        assert refused.status == 400 and "an 'id' needs 'since'" in refused.json["message"]
+    assert post(id=None, since=None).json == {"version": 3}
+
+
+def test_an_id_needs_since(primary):
+    for words in ["ID", "x", "PUT", "a", "1"], ["ID", "x", "DEL", "SINCE"], ["ID", "x"]:
+        assert commit(primary, *words).startswith("ERR ID needs SINCE"), words
+    wire = Wire(primary.address)
+    wire.call("MULTI")
+    wire.call("SET", "b", "1")
+    assert wire.call("COMMIT", "ID", "x", "PUT", "a", "1").startswith("ERR ID needs SINCE")
+    assert wire.call("EXEC").startswith("EXECABORT")
+    assert primary.version() == 1
 
 
 def test_since_needs_an_id_and_a_number(primary):

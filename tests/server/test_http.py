@@ -55,8 +55,8 @@ def test_commits(node):
     large = bytes(range(256)) * 4000
     binary = {"op": "put", "key_base64": "/wA=", "value_base64": base64.b64encode(large).decode()}
     operations = {"op": "ifabsent", "key": "a"}, put("a", "1"), put("b", ""), put("c", "3"), binary
-    first = commit(node, *operations, id="x")
-    assert commit(node, *operations, id="x").json == first.json == {"version": node.version()}
+    first = commit(node, *operations, id="x", since=1)
+    assert commit(node, *operations, id="x", since=1).json == first.json == {"version": node.version()}
     refused = commit(node, put("d", "4"), {"op": "if", "key": "a", "value": "2"})
     assert (refused.status, refused.json["error"]) == (409, "CONFLICT")
     commit(node, {"op": "del", "key": "a"}, {"op": "delrange", "start": "c", "end": "d"})

@@ -97,7 +97,7 @@ def test_exactly_the_stated_number_of_ids_is_kept_across_a_kill(primary):
     wire, others = Wire(primary.address), range(13_600_000 - 1)
     for start in others[::10_000]:
         batch = others[start : start + 10_000]
-        wire.send(b"".join(b"COMMIT ID %d PUT a later\r\n" % number for number in batch))
+        wire.send(b"".join(b"COMMIT ID %d SINCE %d PUT a later\r\n" % (number, oldest) for number in batch))
         assert all(wire.input.readline().startswith(b":") for _ in batch)
     for _ in range(2):
         assert commit("oldest") == oldest > dropped
@@ -184,11 +184,14 @@ def test_a_pipeline_past_the_budget_gets_its_replies_and_the_reason(lab):
 
 @pytest.mark.sanitized
 def test_a_client_that_has_shut_its_sending_side_gets_its_commits_replies(lab):
-    node = lab.primary("--sync-followers", 1, "--stall-timeout", "1s")
+    node = lab.primary("--stall-timeout", "200ms")
+    follower = lab.follower(node)
+    follower.wait_version(1)
+    follower.stop()
+    node.stop()
+    node.start()  # It holds commits for a second, while it waits for that follower.
     wire = Wire(node.address).send(encode("SET", "a", "1") * 100)
     wire.socket.shutdown(socket.SHUT_WR)
-    time.sleep(3)
-    lab.follower(node)
     assert wire.rest() == b"+OK\r\n" * 100
 
 
@@ -223,7 +226,7 @@ def test_large_commits_wait_their_turn_for_memory(lab):
 
 @pytest.mark.sanitized
 def test_clients_that_gave_up_waiting_free_their_connections(lab):
-    node = lab.primary("--sync-followers", 1, "--stall-timeout", "500ms")
+    node = lab.primary("--stall-timeout", "500ms")
     for request in [encode("WAITVERSION", 1 << 40, 600_000), encode("SET", "a", "1")]:
         wire = Wire(node.address)
         wire.call("PING")

@@ -28,9 +28,9 @@ def test_a_commit_is_all_or_nothing(wire):
 
 
 def test_a_repeated_id_changes_nothing(wire):
-    first = wire.call("COMMIT", "ID", "once", "PUT", "a", "1")
+    first = wire.call("COMMIT", "ID", "once", "SINCE", 1, "PUT", "a", "1")
     wire.call("SET", "a", "2")
-    assert wire.call("COMMIT", "ID", "once", "PUT", "a", "1") == first
+    assert wire.call("COMMIT", "ID", "once", "SINCE", 1, "PUT", "a", "1") == first
     assert wire.call("READ", "a")[2] == [b"2"]
 
 
@@ -133,11 +133,12 @@ def test_a_transaction_of_writes_is_one_commit(wire):
 
 
 @pytest.mark.parametrize(
-    "spoiler", [["NOSUCH"], ["READ", "a"], ["SET", "", "1"], ["COMMIT", "ID", "2", "DEL", "x"], ["INFO"]]
+    "spoiler",
+    [["NOSUCH"], ["READ", "a"], ["SET", "", "1"], ["COMMIT", "ID", "2", "SINCE", 1, "DEL", "x"], ["INFO"]],
 )
 def test_a_transaction_with_a_bad_request_does_nothing(wire, spoiler):
     wire.call("MULTI")
-    wire.call("COMMIT", "ID", "1", "PUT", "a", "1")
+    wire.call("COMMIT", "ID", "1", "SINCE", 1, "PUT", "a", "1")
     assert wire.call(*spoiler).startswith("ERR")
     wire.call("SET", "b", "1")
     assert wire.call("EXEC").startswith("EXECABORT")

@@ -1,4 +1,5 @@
 // Failures that seeded runs found, set up directly, since what a seed does changes with the code.
+#include "fleet/frames.h"
 #include "sim/model/data_file.h"
 #include "sim/scenario.h"
 #include "support/page_offset.h"
@@ -95,7 +96,11 @@ TEST_F(Regression, AFollowerPausesBetweenBodiesThatItsSourceCannotEncode) {
     primary.disk.rot(kData, offset + 20);
   cluster.network.set_conditions(follower.name, {});
   // Or the primary would rebuild the pages from this follower's older copy.
-  cluster.network.set_protocol(follower.name, 1);
+  cluster.network.set_tamper([](const auto& /*from*/, const auto& /*to*/, const Message& message) {
+    Frame frame = decode_frame(*message);
+    if (auto* request = std::get_if<RepairRequest>(&frame)) request->older_will_do = false;
+    return std::vector{encode_frame(frame)};
+  });
   cluster.start(primary);
   constexpr Duration kWatched = 30s;
   cluster.run_for(kWatched);
@@ -120,12 +125,9 @@ TEST_F(Regression, NoResendAppliesTwiceAfterAStartFromAnOlderSpareHeader) {
   const Path spare = spare_header_in(primary.disk, kStateDirectory);
   const std::string older = read_file(primary.disk, spare);
 
-  Commit plain;
-  plain.set_id("plain");
   Commit dated;
   dated.set_id("dated");
   dated.set_since(cluster.version(primary));
-  const Version plain_version = send(plain).version;
   ASSERT_FALSE(send(dated).error);
   for (int each = 0; each < 3; ++each) {
     cluster.writer.load(0.8);
@@ -141,7 +143,6 @@ TEST_F(Regression, NoResendAppliesTwiceAfterAStartFromAnOlderSpareHeader) {
   converge();
 
   const Version version = cluster.version(primary);
-  EXPECT_EQ(send(plain).version, plain_version);
   EXPECT_EQ(send(dated).error.value().code(), Code::kUnknown);
   EXPECT_EQ(cluster.version(primary), version);
 }

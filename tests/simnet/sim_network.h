@@ -35,8 +35,8 @@ class SimNetwork {
   void set_conditions(const std::string& host, const LinkConditions& conditions) {
     hosts_[host].conditions = conditions;
   }
-  // The newest that the host's later links speak, as if it ran an older release.
-  void set_protocol(const std::string& host, unsigned protocol) { hosts_[host].protocol = protocol; }
+  // As in Link, for the host's later links.
+  void set_outdated(const std::string& host, bool outdated) { hosts_[host].outdated = outdated; }
   void set_tamper(Tamper tamper) { tamper_ = std::move(tamper); }
   // Resets the host's links: both ends get `closed`, and what is in flight is lost.
   void cut(const std::string& host);
@@ -63,7 +63,7 @@ class SimNetwork {
   struct Host {
     LinkConditions conditions;
     WireBytes wire_bytes;
-    unsigned protocol = kFleetProtocol;
+    bool outdated = false;
     bool powered = true;
   };
 

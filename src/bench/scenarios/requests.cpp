@@ -34,8 +34,10 @@ void time_commits(Rig& rig, Client& client) {
     client.call(
         {"COMMIT", "IF", "~counter", std::to_string(count), "PUT", "~counter", std::to_string(count + 1)});
   });
+  auto seen = client.call({"VERSION"}).elements.at(0).integer;
   time_request(rig.report, "COMMIT with ID", [&](uint64_t count) {
-    client.call({"COMMIT", "ID", fmt::format("bench-{}", count), "PUT", "~counter", "0"});
+    const std::string id = fmt::format("bench-{}", count);
+    seen = client.call({"COMMIT", "ID", id, "SINCE", std::to_string(seen), "PUT", "~counter", "0"}).integer;
   });
   workload::SplitMix random{1};
   for (const size_t mebibytes : {1, 16}) {

@@ -13,21 +13,14 @@ constexpr uint64_t kIdsReserved = 128;
 
 std::string commit_id(uint64_t run, uint64_t number) { return fmt::format("import-{:x}-{}", run, number); }
 
-// A primary that has lost IDs takes no SINCE up to its present version, so it must first be given another.
-Version usable_since(Client& primary, uint64_t run, Version seen) {
-  primary.send({"COMMIT", "ID", fmt::format("import-{:x}", run), "SINCE", fmt::to_string(seen), "IFABSENT",
-                "a", "IF", "a", ""});
-  if (!primary.receive().text.starts_with(code_name(Code::kUnknown))) return seen;
-  return primary.call({"COMMIT", "DELRANGE", "a", "a"}).integer;
-}
-
 }  // namespace
 
 void shut_out(LastingClient& primary, const OpenCommits& commits) {
   Client& client = primary.connection();
-  // The range is empty. A failed condition would take no version, but earlier releases forget its ID.
+  // An ID that the primary has forgotten is taken again, to no effect, since the range is empty.
+  const std::string since = fmt::to_string(client.call({"VERSION"}).elements.at(0).integer);
   for (uint64_t number = commits.first; number < commits.end; ++number)
-    client.send({"COMMIT", "ID", commit_id(commits.run, number), "DELRANGE", "a", "a"});
+    client.send({"COMMIT", "ID", commit_id(commits.run, number), "SINCE", since, "DELRANGE", "a", "a"});
   for (uint64_t number = commits.first; number < commits.end; ++number) {
     if (const Reply reply = client.receive(); !reply.text.starts_with(code_name(Code::kIdReused)))
       reply.throw_if_error();
@@ -61,11 +54,8 @@ void BulkWriter::send(const ImportNote& reached) {
   if (sent_.empty())
     seen_ = primary_.call({"WAITVERSION", fmt::to_string(done_.version), "0"}).elements.at(0).integer;
 
-  // It refuses a commit so late that its ID is forgotten. Release 0.1.0 lacks it.
-  const bool has_since = primary_.info("software_version") != "0.1.0";
-  if (has_since && next_id_ == 0) seen_ = usable_since(primary_.connection(), run_, seen_);
-  std::vector<std::string> words{"COMMIT", "ID", commit_id(run_, next_id_++)};
-  if (has_since) words.insert(words.end(), {"SINCE", fmt::to_string(seen_)});
+  const std::vector<std::string> words{"COMMIT", "ID", commit_id(run_, next_id_++), "SINCE",
+                                       fmt::to_string(seen_)};
   std::string head;
   resp::put_array(head, words.size() + std::exchange(word_count_, 0));
   for (const std::string& word : words) resp::put_bulk(head, word);

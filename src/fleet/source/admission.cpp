@@ -94,7 +94,6 @@ void Source::admit(Child& child, Hello& hello) {
   child.list_held = hello.list_held;
   if (child.promoting) {
     child.follower = hello.follower;
-    child.admitted = context_.now();
   } else {
     note(child, hello.follower, child.link->age());
   }
@@ -130,21 +129,8 @@ void Source::admit(Child& child, Hello& hello) {
 void Source::send_list(Child& child) {
   // Changes add up while the link is stalled, and go as one frame afterwards.
   if (child.link->unsent_bytes() > context_.tuning.window_bytes) return;
-  if (child.promoting) {
-    const bool cut_off = pulse_.follow_state == FollowState::kCutOff;
-    const Version jump = upstream_.account().value_or(FollowerReport()).heard_jump.value_or(0);
-    CutOffCallers callers =
-        cut_off ? roster_.cut_off(child.admitted, fleet_list_.known().list, jump) : CutOffCallers();
-    if (child.revision_sent == fleet_list_.revision() && child.callers_sent == callers) return;
-    child.revision_sent = fleet_list_.revision();
-    ListChanges all{.fleet = fleet_list_.known()};
-    all.fleet.cut_off = child.callers_sent = std::move(callers);
-    FollowerList& list = all.fleet.list;
-    if (std::exchange(child.list_held, list.mark) == list.mark)
-      std::erase_if(list.followers, [](const auto& each) { return !each.second.carried_over(); });
-    child.link->send(encode_frame(std::move(all)));
-  } else if (auto changes =
-                 fleet_list_.changes_since(child.list_held, pulse_.follow_state == FollowState::kCutOff)) {
+  const bool cut_off = pulse_.follow_state == FollowState::kCutOff && !child.promoting;
+  if (auto changes = fleet_list_.changes_since(child.list_held, cut_off)) {
     child.list_held = changes->fleet.list.mark;
     child.link->send(encode_frame(std::move(*changes)));
   }

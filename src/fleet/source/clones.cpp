@@ -8,7 +8,7 @@ namespace tidemark {
 
 void Clones::see(const FollowerReport& follower) {
   const FollowerRow& row = follower.row;
-  // A node of 0.1.0 names no run.
+  // Below a relay of 0.3.0 there may be followers so old that they name no run.
   if (follower.run == 0 || row.state == NodeState::kAbsent || runs_.size() >= 2 * kMostKnownFollowers) return;
   const Instant heard = context_.now() - from_millis(row.last_contact_ms);
   auto& entry = *runs_.try_emplace({row.id, follower.run}, heard, heard).first;
@@ -16,10 +16,7 @@ void Clones::see(const FollowerReport& follower) {
   run.quiet = from_millis(follower.quiet_ms);
   run.name = row.name;
   run.last = heard;
-  if (later_than(entry, heard).empty()) return;
-  run.asked = run.asked.value_or(context_.now());
-  // A node of 0.2.0 gives no sign. But a link that holds reports back for this long is given up.
-  if (heard - *run.asked > context_.tuning.drop_limit) take_as_alive(entry);
+  if (!run.asked && !later_than(entry, heard).empty()) run.asked = context_.now();
 }
 
 void Clones::see(const Challenge& challenge) {
@@ -40,12 +37,7 @@ std::vector<Clones::Run*> Clones::later_than(const Runs::value_type& run, Instan
 
 void Clones::take_as_alive(Runs::value_type& run) {
   for (Run* later : later_than(run, *std::exchange(run.second.asked, std::nullopt) + Duration(1))) {
-    // The one that the list names keeps the id, since only it counts toward --sync-followers.
-    const uint64_t id = run.first.first;
-    const bool later_is_listed = list_.has_under_other_name(id, run.second.name) &&
-                                 !list_.has_under_other_name(id, later->name) &&
-                                 !list_.followers.at(id).newcomer;
-    if (std::exchange((list_.synchronous && later_is_listed ? run.second : *later).clone, true)) continue;
+    later->clone = true;
     spdlog::warn("another follower has the id of {}, so it is a clone; it is told to take a new one",
                  printable(run.second.name));
   }

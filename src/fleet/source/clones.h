@@ -15,7 +15,7 @@ constexpr uint64_t sign_of_life(uint64_t run) { return ~run; }
 
 class Clones {
  public:
-  Clones(const FleetContext& context, const FollowerList& list) : context_(context), list_(list) {}
+  explicit Clones(const FleetContext& context) : context_(context) {}
 
   void see(const FollowerReport& follower);
   void see(const Challenge& challenge);
@@ -41,7 +41,6 @@ class Clones {
   void take_as_alive(Runs::value_type& run);
 
   const FleetContext& context_;
-  const FollowerList& list_;
   Runs runs_;
 };
 

@@ -13,7 +13,7 @@ Copier::Copier(const FleetContext& context, Keep keep, std::function<void()> ans
     : context_(context), keep_(std::move(keep)), answered_(std::move(answered)) {}
 
 void Copier::attach(Link* link) {
-  link_ = link != nullptr && link->protocol() >= 2 ? link : nullptr;
+  link_ = link;
   for (const auto& [serial, copy] : std::exchange(copies_, {})) cut(copy, "this relay lost its source");
   settle();
 }

@@ -116,7 +116,7 @@ bool Feed::send_next() {
 // A relay that cannot take steps for itself, because it is late, full or in a body, still gets them for its
 // followers. They take only what its own data leaves of the link.
 void Feed::pass_steps() {
-  if (!has_followers_ || link_.protocol() < 2 || flow_.narrow() || !flow_.link_has_room()) return;
+  if (!has_followers_ || flow_.narrow() || !flow_.link_has_room()) return;
   if (chain_->pace() != Duration::zero() || spacing_ != Duration::zero() || flow_.capped()) return;
   for (const LiveStep* step = nullptr;
        (step = chain_->step_after(steps_sent_)) != nullptr && link_takes_more();) {

@@ -11,7 +11,6 @@ constexpr double kPulseBytesPerSecond = 800;
 constexpr size_t kLeastPiece = 512;
 // One core packs at the best effort a few times faster than this.
 constexpr uint64_t kNarrowBytesPerSecond = 256 << 10;
-constexpr Duration kQueueMemory = std::chrono::seconds(20);
 
 }  // namespace
 
@@ -27,10 +26,6 @@ void Flow::restart() {
 void Flow::count_sent(size_t bytes, Instant now) {
   sent_ += bytes;
   unapplied_.push_back({sent_, now});
-  count_against_cap(bytes, now);
-}
-
-void Flow::count_against_cap(size_t bytes, Instant now) {
   if (max_bytes_per_second_ == 0) return;
   const auto cap = static_cast<double>(max_bytes_per_second_);
   const std::chrono::duration<double> time(static_cast<double>(bytes) * kWireOverhead /
@@ -56,7 +51,6 @@ void Flow::take(const Ack& ack, Instant now) {
     const auto unreceived = std::ranges::upper_bound(unapplied_, received_, {}, &Mark::end);
     const bool queued =
         unreceived != unapplied_.end() && now - unreceived->sent > round_trip_ + tuning_.in_step_lag;
-    if (queued) last_queued_ = now;
     congested_ = (congested_ || queued) && bytes_per_second_ <= kNarrowBytesPerSecond;
   }
   sample_start_ = now;
@@ -81,12 +75,8 @@ bool Flow::keeps_up(Instant now) const {
 
 bool Flow::underfed() const { return in_flight_within(round_trip_); }
 
-bool Flow::narrow_cap() const { return capped() && max_bytes_per_second_ <= kNarrowBytesPerSecond; }
-
-bool Flow::narrow() const { return congested_ || narrow_cap(); }
-
-bool Flow::lately_narrow(Instant now) const {
-  return (congested_ && now - last_queued_ < kQueueMemory) || narrow_cap();
+bool Flow::narrow() const {
+  return congested_ || (capped() && max_bytes_per_second_ <= kNarrowBytesPerSecond);
 }
 
 bool Flow::cap_allows(size_t bytes, Duration time) const {

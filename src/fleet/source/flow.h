@@ -17,8 +17,6 @@ class Flow {
   // Begins the counts again, for a new Ask.
   void restart();
   void count_sent(size_t bytes, Instant now);
-  // For bytes that the follower does not acknowledge.
-  void count_against_cap(size_t bytes, Instant now);
   // Throws Error(kCorrupt) if it counts more than was sent.
   void take(const Ack& ack, Instant now);
 
@@ -40,9 +38,6 @@ class Flow {
   [[nodiscard]] uint64_t bytes_in(Duration time) const;
   // Whether the link, or the follower's cap, is so slow that the slowest packing saves time.
   [[nodiscard]] bool narrow() const;
-  // Likewise, but without a queue that is long gone. A pause makes one too, and a light load never refutes
-  // it.
-  [[nodiscard]] bool lately_narrow(Instant now) const;
   // Under the follower's cap on bytes.
   [[nodiscard]] bool capped() const { return max_bytes_per_second_ != 0; }
   [[nodiscard]] uint64_t most_bytes_per_second() const {
@@ -59,7 +54,6 @@ class Flow {
   };
 
   [[nodiscard]] bool in_flight_within(Duration time) const;
-  [[nodiscard]] bool narrow_cap() const;
 
   const FleetTuning& tuning_;
   const uint64_t max_bytes_per_second_;
@@ -71,7 +65,6 @@ class Flow {
   Instant next_send_;
   double bytes_per_second_ = 0;
   bool congested_ = false;  // data has queued on a narrow link, and none has gone faster since
-  Instant last_queued_;
   std::optional<Instant> sample_start_;
   uint64_t sample_received_ = 0;
 };

@@ -57,7 +57,7 @@ void HandOver::check() {
   bool any_near = false;
   bool any_taking = false;
   for (const FollowerRow& row : source_.roster().rows()) {
-    if (row.version == version || held_[row.id] == version) {
+    if (row.version == version) {
       ++holders;
     } else if (row.state != NodeState::kAbsent) {
       lacking.push_back(row.name);

@@ -1,7 +1,5 @@
-// A stopping primary's wait for its followers to hold its last version, so that a promotion loses nothing.
+// A stopping primary's wait for its followers to hold its last version.
 #pragma once
-
-#include <map>
 
 #include "fleet/source/source.h"
 
@@ -14,8 +12,6 @@ class HandOver {
   using Lacking = std::vector<std::string>;
   HandOver(const FleetContext& context, Source& source, std::move_only_function<void(Lacking)> done);
 
-  void hear(const FollowerProgress& progress) { held_[progress.follower_id] = progress.held.version; }
-
  private:
   void check();
 
@@ -24,7 +20,6 @@ class HandOver {
   const Instant deadline_;
   Version sealed_ = 0;
   std::move_only_function<void(Lacking)> done_;
-  std::map<uint64_t, Version> held_;  // by follower; sooner than the roster has it
 };
 
 }  // namespace tidemark

@@ -15,11 +15,11 @@ struct Candidate {
   size_t place = 0;  // among those that share its room; the highest goes first
 };
 
-// The first to go last: those that were replaced, then by place, those that are away, and the oldest.
+// The first to go last: by place, those that are away, and the oldest.
 void sort_by_claim(std::vector<Candidate>& candidates) {
   std::ranges::sort(candidates, {}, [](const Candidate& each) {
     const KnownFollower& follower = *each.follower;
-    return std::tuple(follower.is_superseded(), each.place, follower.away, ~follower.serial, each.id);
+    return std::tuple(each.place, follower.away, ~follower.serial, each.id);
   });
 }
 
@@ -45,7 +45,6 @@ void ListRoom::choose(const FollowerList& list) {
   std::vector<Candidate> all;
   all.reserve(list.followers.size());
   for (const auto& [id, follower] : list.followers) {
-    if (id == kDroppedId) continue;
     // Of one that has not reported in this run, only the token in its last report is known.
     const auto found = reporters_.find(id);
     all.push_back(found == reporters_.end()

@@ -1,5 +1,5 @@
-// Chooses whom a full list of followers gives up: one that was replaced, or else one of those that came
-// through the token, and then the link, that brought the most. So a flood of reports displaces its own rows.
+// Chooses whom a full list of followers gives up: one of those that came through the token, and then the
+// link, that brought the most. So a flood of reports displaces its own rows.
 #pragma once
 
 #include <map>

@@ -13,7 +13,6 @@ constexpr size_t kMaxWaitingPings = 32;
 void Source::handle(Child& child, Ping& ping) {
   send_unless_stalled(*child.link, encode_frame(ping));
   child.pinged = true;
-  if (child.link->protocol() == 1) return;
   if (child.pings.size() == kMaxWaitingPings) child.pings.pop_front();
   child.pings.push_back({ping.stamp, context_.now()});
   upstream_.seek_proof();

@@ -37,14 +37,6 @@ Found find_repair(Replica& replica, const RepairRequest& request) {
   return found;
 }
 
-// A follower of release 0.2.0 sends a value only with its whole leaf, so that is asked for after the values.
-std::vector<Damage> parts_to_ask_for(const std::vector<Damage>& damage) {
-  std::vector<Damage> parts = unreadable_parts(damage);
-  std::ranges::copy_if(damage, std::back_inserter(parts),
-                       [](const Damage& page) { return !page.values.empty(); });
-  return parts;
-}
-
 // What a commit that rebuilds a value puts.
 Bytes value_in(const Commit& commit) {
   Bytes value;
@@ -90,7 +82,7 @@ void Mender::ask() {
   chunks_.clear();
   bytes_ = 0;
   due_ = context_.now() + context_.tuning.report_interval;
-  const std::vector<Damage> damage = parts_to_ask_for(context_.replica.damage());
+  const std::vector<Damage> damage = unreadable_parts(context_.replica.damage());
   if (damage.empty()) {
     last_round_ = {};
     return;

@@ -47,7 +47,7 @@ void RevocationFile::merge(Bytes list) {
 }
 
 void RevocationFile::send_to_caller(Link& link) const {
-  if (link.protocol() >= 3 && !covers(link.peer())) send_to(link);
+  if (!covers(link.peer())) send_to(link);
 }
 
 void RevocationFile::send_to(Link& link) const {

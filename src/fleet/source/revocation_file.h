@@ -29,7 +29,7 @@ class RevocationFile {
   [[nodiscard]] bool covers(const Identity& identity) const { return list_.covers(identity); }
   // Does nothing while the list is empty.
   void send_to(Link& link) const;
-  // The same for a caller that will not be welcomed. One of an older protocol would take that for an error.
+  // The same for a caller that will not be welcomed.
   void send_to_caller(Link& link) const;
 
  private:

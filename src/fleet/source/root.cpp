@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "base/printable.h"
 #include "replica/primary/lost_page.h"
 
 namespace tidemark {
@@ -43,15 +42,7 @@ void Root::feed(const std::string& address) {
   if (list.known().list.mark.edition == 0) {
     for (const FollowerNote& note : primary_.notes()) list.recall(note.follower_id, note.name);
   }
-  // A fenced primary feeds nobody, and the promotion or restore that ends its fence must find the list that
-  // says who may hold commits. One that mends its log may yet serve.
-  const bool fenced =
-      !primary_.stands_by() && primary_.mending() == nullptr && primary_.status().state == NodeState::kFenced;
-  if (fenced && list.known().list.mark.edition != 0) {
-    list.leave_as_found();
-  } else {
-    list.lead(false);
-  }
+  list.lead();
   spdlog::info("feeding followers on {}", source_.listen(address));
   primary_.on_sealed([this](const SealedPtr&) { context_.loop.post([this] { source_.sealed(); }); });
   context_.repeat(context_.tuning.heartbeat, [this] { beat(); });
@@ -82,10 +73,7 @@ RollCall::Roll Root::roll() {
   for (const FollowerNote& note : primary_.notes()) roll[note.follower_id];
   const FollowerList& list = source_.fleet_list().known().list;
   for (const uint64_t id : list.forgotten) roll.erase(id);
-  for (const auto& [id, follower] : list.followers) {
-    roll[id] = follower.address;
-    if (follower.replaced) roll.erase(id);
-  }
+  for (const auto& [id, follower] : list.followers) roll[id] = follower.address;
   return roll;
 }
 
@@ -116,26 +104,17 @@ void Root::vouch(const Challenge& challenge) {
 
 void Root::beat() {
   if (const SealedPtr newest = primary_.newest()) last_position_ = newest->position;
-  // Asked for that many confirmations, every follower reports each version at once.
-  const uint32_t confirmations = hand_over_ ? kMaxListItems : 0;
   source_.broadcast({.heartbeat = primary_.heartbeat(),
                      .follow_state = FollowState::kInStep,
-                     .sync_followers = confirmations,
+                     .hurry = hand_over_ ? 1U : 0U,
                      .trouble = describe_lost_pages(primary_)});
 }
 
 void Root::hand_over(std::move_only_function<void(HandOver::Lacking)> done) {
   // One that has only just started may have acknowledged commits before its first seal.
   if (hand_over_ || !(primary_.newest() || primary_.status().ready) || rows().empty()) return done({});
-  source_.fleet_list().close(source_.counts().followers > 0, [this, done = std::move(done)]() mutable {
-    hand_over_.emplace(context_, source_, std::move(done));
-    beat();
-  });
-}
-
-void Root::take(const Confirmation& confirmation) {
-  primary_.hear(confirmation.name, confirmation.progress);
-  if (hand_over_) hand_over_->hear(confirmation.progress);
+  hand_over_.emplace(context_, source_, std::move(done));
+  beat();
 }
 
 void Root::seek_proof() {
@@ -150,19 +129,13 @@ void Root::take(const Question& question) {
 }
 
 void Root::take(const FollowerReport& follower) {
-  if (follower.row.id == kSurveyorId || follower.row.id == kDroppedId)
-    return source_.drop_row(follower.row.id);
   if (follower.row.state == NodeState::kAbsent &&
       source_.fleet_list().known().list.forgotten.contains(follower.row.id))
     return source_.drop_row(follower.row.id);
-  source_.fleet_list().enrol(follower.row, from_millis(follower.quiet_ms), follower.progress.vouched);
+  source_.fleet_list().enrol(follower);
   if (follower.row.state == NodeState::kAbsent) return;
   if (roll_call_) roll_call_->hear(follower.row.id);
   review_roll_call();
-  // One that knows of a later version confirms nothing, so it must not let a newcomer do that either.
-  const Version known = std::max(follower.heard_jump.value_or(0), follower.had.value_or(Point()).version);
-  const SealedPtr newest = primary_.newest();
-  if (known <= (newest ? newest->position.version() : 0)) source_.fleet_list().introduce_to(follower);
   primary_.hear(follower.row.name, follower.progress);
 }
 

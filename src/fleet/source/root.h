@@ -34,7 +34,6 @@ class Root final : private Upstream {
 
  private:
   void take(const Question& question) override;
-  void take(const Confirmation& confirmation) override;
   void take(const FollowerReport& follower) override;
   void take(RepairReply reply) override { mender_.take(std::move(reply)); }
   std::optional<Refusal> refusal() override;

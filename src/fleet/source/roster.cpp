@@ -118,11 +118,7 @@ FleetTree Roster::subtree(TreeNode source, unsigned depth, uint64_t except,
       continue;
     }
     TreeNode& node = nodes.emplace_back(node_of(entry, now));
-    // A relay of 0.1.0 passes no advice down, and no run id up.
-    const auto above = entries_.find(follower.parent);
-    const bool reached =
-        follower.parent == source.id || (above != entries_.end() && above->second.follower.run != 0);
-    node.movable = node.movable && reached && takes_advice(follower);
+    node.movable = node.movable && takes_advice(follower);
     // It would lead others down a branch that ends in a snapshot.
     const Point& held = follower.progress.held;
     if (newest && !held.none() && newest->position.lineage->abandons(held))
@@ -175,21 +171,6 @@ std::optional<FollowerReport> Roster::furthest(uint64_t except) const {
     if (follower.row.state != NodeState::kAbsent) found = std::move(follower);
   }
   return found;
-}
-
-CutOffCallers Roster::cut_off(Instant since, const FollowerList& list, Version jump) const {
-  CutOffCallers callers;
-  for (const auto& [id, entry] : entries_) {
-    if (list.has_under_other_name(id, entry.follower.row.name) || entry.follower.is_unaware_of(jump))
-      continue;
-    const NodeState state = entry.follower.row.state;
-    if (is_fed(state) || entry.follower.doubtful() || state == NodeState::kAbsent || entry.heard < since)
-      continue;
-    // One of an older release cannot answer for commits that waited for it. Named with no list, it does not.
-    const bool answers = entry.follower.heard_jump || !list.synchronous;
-    callers[id] = {entry.follower.furthest(), answers ? entry.follower.list_held : ListMark()};
-  }
-  return callers;
 }
 
 FollowerRow Roster::row_of(const Entry& entry, Instant now) const {

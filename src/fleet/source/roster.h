@@ -38,10 +38,6 @@ class Roster {
 
   // The follower with the highest version that is not absent, other than that one.
   [[nodiscard]] std::optional<FollowerReport> furthest(uint64_t except) const;
-  // The followers that have said since then that they serve, and have no word from the primary. Their
-  // names are not passed on, so one that `list` has under another is left out. So is one that has not heard
-  // of `jump` yet.
-  [[nodiscard]] CutOffCallers cut_off(Instant since, const FollowerList& list, Version jump) const;
   [[nodiscard]] std::vector<FollowerRow> rows() const;
 
  private:

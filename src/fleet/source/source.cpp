@@ -37,6 +37,10 @@ std::string Source::listen(const std::string& address) {
 }
 
 void Source::accept(std::unique_ptr<Link> link) {
+  if (link->outdated()) {
+    const bool may_stay = !revocations_.covers(link->peer());
+    return outdated_.accept(std::move(link), may_stay);
+  }
   if (taker_) return taker_(std::move(link));
   const uint64_t serial = next_serial_++;
   Child& child = children_[serial] = {.serial = serial, .link = std::move(link), .heard = context_.now()};
@@ -84,8 +88,6 @@ void Source::receive(Child& child, const Message& message) try {
           child.feed->take(record);
         } else if constexpr (requires { child.copies->take(record); }) {
           child.copies->take(record);
-        } else if constexpr (std::same_as<T, Confirmations>) {
-          for (const Confirmation& confirmation : record.confirmations) upstream_.take(confirmation);
         } else if constexpr (std::same_as<T, RepairReply>) {
           upstream_.take(std::move(record));
         } else if constexpr (std::same_as<T, Revoked>) {
@@ -178,7 +180,7 @@ void Source::handle(Child& child, Report& report) {
       note(child, std::move(follower), age);
       continue;
     }
-    if (follower.row.id == 0) continue;  // a relay of 0.1.0 reports an Inquiry
+    if (follower.row.id == 0) continue;
     follower.row.last_contact_ms = to_millis(from_millis(follower.row.last_contact_ms) + age);
     clones_.see(follower);
     if (roster_.update(follower)) upstream_.take(follower);
@@ -373,6 +375,7 @@ void Source::tick() {
   time_unread();
   fleet_list_.tick();
   if (!listening_) return;
+  outdated_.tick();
   spread_list();
   const Instant now = context_.now();
   const auto refusal = children_.empty() ? std::nullopt : upstream_.refusal();

@@ -11,6 +11,7 @@
 #include "fleet/source/copy_feed.h"
 #include "fleet/source/feed.h"
 #include "fleet/source/fleet_list.h"
+#include "fleet/source/outdated_callers.h"
 #include "fleet/source/report_clock.h"
 #include "fleet/source/revocation_file.h"
 #include "fleet/source/roster.h"
@@ -27,7 +28,6 @@ class Upstream {
   virtual ~Upstream() = default;
   // Any voucher comes back through Source::deliver.
   virtual void take(const Question& question) = 0;
-  virtual void take(const Confirmation& confirmation) = 0;
   // A follower has sent a ping. The answer comes through Source::prove.
   virtual void seek_proof() = 0;
   // After the roster has taken it.
@@ -119,10 +119,6 @@ class Source {
     bool tied = false;
     bool promoting = false;
     ListMark list_held;
-    // If it is promoting.
-    Instant admitted;
-    uint64_t revision_sent = 0;  // of the fleet list
-    CutOffCallers callers_sent;
     ReportClock clock;
     std::deque<WaitingPing> pings;
     bool pinged = false;  // since its last pulse
@@ -140,7 +136,8 @@ class Source {
   void handle(Child& child, Report& report);
   void handle(Child& child, Ping& ping);
   void handle(Child& child, Question& question);
-  static void handle(Child& /*child*/, IdRequest& /*request*/) {}
+  template <int Kind>
+  static void handle(Child& /*child*/, Retired<Kind>& /*frame*/) {}
   [[nodiscard]] Answer answer(const Ask& ask) const;
   void take_evidence(const Ask& ask, Question& question);
   void note(Child& child, FollowerReport follower, Duration age);
@@ -172,7 +169,8 @@ class Source {
   Roster roster_;
   Absentees absentees_{context_};
   FleetList fleet_list_;
-  Clones clones_{context_, fleet_list_.known().list};
+  Clones clones_{context_};
+  OutdatedCallers outdated_{context_};
   Spools spools_;
   std::shared_ptr<StepChain> live_;
   std::map<Duration, std::shared_ptr<StepChain>> paced_;

@@ -115,8 +115,6 @@ void StartMender::ask(const Mending::Need& need) {
   const auto page = std::ranges::find_if(
       need.pages, [&](const Damage& each) { return !helper_->asked_for.contains(each.hash); });
   if (!need.floors && page == need.pages.end()) return dismiss(helper_->serial);
-  if (need.floors && callers_.at(helper_->serial).link->protocol() < 2)
-    return give_up("it runs release 0.1.0, which cannot send versions to a primary; upgrade it");
   if (!std::exchange(helper_->welcomed, true)) send(Welcome{.name = context_.name});
   if (!need.floors) {
     helper_->asked_for.insert(page->hash);

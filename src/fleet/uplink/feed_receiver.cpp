@@ -10,7 +10,7 @@ namespace {
 
 // The second was encoded afresh, and by another source if there is one, so the fault is likely the base's.
 constexpr unsigned kBadBodiesBeforeSnapshot = 2;
-// A source of 0.2.0 sends so many to a follower with a large cache.
+// A source keeps to one window, but ends the chunk that it has begun. One that sends this many is faulty.
 constexpr uint64_t kMostWindows = 3;
 
 void ask_for_snapshot(Ask& ask) {

@@ -20,10 +20,6 @@ uint64_t Freshness::stamp(Moment now) {
   return stamp_of(now);
 }
 
-bool Freshness::awaits(uint64_t stamp) const {
-  return std::ranges::find(pings_, stamp, stamp_of) != pings_.end();
-}
-
 std::optional<Instant> Freshness::take(const Proof& proof, Moment now) {
   check_clocks(proof.heartbeat, now);
   const auto ping = std::ranges::find(pings_, proof.stamp, stamp_of);

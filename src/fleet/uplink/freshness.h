@@ -15,7 +15,6 @@ class Freshness {
  public:
   // The stamp of a ping that is about to be sent.
   uint64_t stamp(Moment now);
-  [[nodiscard]] bool awaits(uint64_t stamp) const;
   // For an authentic answer. Returns when its ping was sent, unless that is forgotten.
   std::optional<Instant> take(const Proof& proof, Moment now);
   // For an authentic heartbeat. Returns false if it is no later than one already taken.

@@ -3,14 +3,11 @@
 namespace tidemark {
 
 Hello inquiry_hello(std::string name, const std::optional<Position>& evidence, const Link& link) {
-  // A node of 0.1.0 takes the caller for a follower. With this approach it answers, and does not redirect.
   Hello hello{.follower = {.row = {.name = std::move(name)}}, .approach = Approach::kPromoting};
   if (!evidence) return hello;
   hello.question.evidence.push_back(evidence->header);
-  // A follower needs the lineage to learn of a jump. To 0.1.0, or a primary that mends itself, a base says
-  // more.
-  if (link.protocol() > 1 && !link.peer().is_primary)
-    hello.ask.want = Want{.base = evidence, .floors = Floors(evidence->version())};
+  // A follower needs the lineage to learn of a jump. To a primary that mends itself, a base says more.
+  if (!link.peer().is_primary) hello.ask.want = Want{.base = evidence, .floors = Floors(evidence->version())};
   return hello;
 }
 

@@ -76,7 +76,7 @@ void SourceFinder::add_listed(size_t most, const std::string& except) {
   for (const auto& [id, follower] : fleet_.list.followers) {
     if (std::ranges::find(addresses_, follower.address) != addresses_.end()) {
       configured.insert(follower.address);
-    } else if (id != context_.id && !follower.address.empty() && !follower.replaced) {
+    } else if (id != context_.id && !follower.address.empty()) {
       relays.push_back(&follower.address);
     }
   }
@@ -162,6 +162,8 @@ void SourceFinder::dial() {
     if (dials_.empty()) reset();
     return;
   }
+  std::erase_if(resting_, [&](const auto& each) { return each.second <= now; });
+  if (resting_.contains(lead->address)) return dial_after(context_.tuning.redial);
   // The oldest dial is kept, in case the link is just very slow.
   if (dials_.size() == kMaxDials) dials_.erase(dials_.begin() + 1);
   dials_.push_back(Call::dial(context_, std::move(lead->address), lead->approach, *this));
@@ -277,6 +279,7 @@ void SourceFinder::end_greeting(Duration delay) {
 void SourceFinder::closed(Call& call, const Error& error) {
   const bool greeting = greeting_.get() == &call;
   if (!greeting && std::erase_if(dials_, [&](const auto& each) { return each.get() == &call; }) == 0) return;
+  if (error.code() == Code::kInvalid) resting_[call.address] = context_.now() + context_.tuning.absent_after;
   if (std::ranges::find(addresses_, call.address) != addresses_.end()) {
     client_.unreachable(call.address, error, ++failures_ >= addresses_.size());
   } else if (greeting || call.approach == Approach::kRedirected) {

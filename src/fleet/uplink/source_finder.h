@@ -3,6 +3,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <set>
 
 #include "fleet/uplink/call.h"
@@ -91,6 +92,7 @@ class SourceFinder final : private Call::Owner {
   Instant began_;
   std::string last_;
   std::deque<Lead> leads_;
+  std::map<std::string, Instant> resting_;  // until then, addresses of a release that it cannot speak with
   size_t turn_ = 0;
   size_t failures_ = 0;
   unsigned redirects_ = 0;                  // by configured addresses, in this search

@@ -88,7 +88,13 @@ void Survey::take(Peer& peer, Frame& frame) {
       peer.heartbeat = environment_.clock.now();
     peer.cut_off = pulse->follow_state == FollowState::kCutOff && !pulse->heartbeat;
   } else if (auto* changes = std::get_if<ListChanges>(&frame)) {
-    if (changes->fleet.list.mark > list_.mark) seek(list_ = std::move(changes->fleet.list));
+    FollowerList& list = changes->fleet.list;
+    if (list.mark <= list_.mark) return;
+    if (changes->since != 0) {
+      list.followers.merge(list_.followers);
+      list.forgotten.merge(list_.forgotten);
+    }
+    seek(list_ = std::move(list));
   } else if (const auto* report = std::get_if<Report>(&frame)) {
     // Of itself, and of the furthest that it feeds.
     if (report->followers.size() != 1 || node.other_shown.size() == 2) return;
@@ -141,6 +147,12 @@ void Survey::closed(Call& call, const Error& error) {
   if (std::erase_if(welcomed_, [&](const CallPtr& each) { return each.get() == &call; }) > 0) return;
   spdlog::debug("cannot ask {}: {}", call.address, error.what());
   Peer& peer = peers_.at(call.address);
+  if (error.code() == Code::kInvalid && call.link->peer().is_primary && !peer.answered) {
+    // It is too old to talk to, but has proved what it is.
+    peer.node.identity = call.link->peer();
+    peer.node.primary = fmt::format("the primary at {} is still running", printable(call.address));
+    peer.answered = true;
+  }
   peer.call.reset();
   peer.redial = environment_.clock.now() + tuning_.report_interval / 2;
   peer.settled = peer.answered;

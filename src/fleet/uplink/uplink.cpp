@@ -50,12 +50,6 @@ Uplink::Uplink(const FleetContext& context, Follower& follower, UplinkOptions op
     if (!trusts(call_->link->peer())) return drop_source("its token has been revoked", true);
     revocations_.send_to(*call_->link);
   });
-  // This follower may stop before its next tick, and a newcomer would then confirm nothing.
-  source_.fleet_list().on_saved([this] {
-    if (call_) report(publish());
-  });
-  source_.fleet_list().heed_witness(follower.witnessed_list(),
-                                    std::bind_front(&Follower::witness_list, &follower));
   std::vector<std::string> primaries = options_.primaries;
   if (options_.tied && std::ranges::count(primaries, options_.addresses.front()) == 0)
     primaries.push_back(options_.addresses.front());
@@ -77,16 +71,10 @@ Uplink::Uplink(const FleetContext& context, Follower& follower, UplinkOptions op
 
 // On a slow disk that is a whole window, which may be most of what a short contact brought.
 void Uplink::finish(Task done) {
+  if (receiver_.transfer().kind == TransferKind::kNone) return done();
   const auto once = [task = std::make_shared<Task>(std::move(done))] {
     if (*task) std::exchange(*task, nullptr)();
   };
-  if (receiver_.transfer().kind == TransferKind::kNone) {
-    if (view_.source.empty()) return once();
-    on_echo_ = once;
-    ping();
-    // By then a silent source has been given up.
-    return context_.loop.post_after(context_.tuning.silence_limit + 4 * context_.tuning.heartbeat, once);
-  }
   finishing_ = true;
   receiver_.when_applied(once);
   context_.loop.post_after(context_.tuning.finish_limit, once);
@@ -130,13 +118,11 @@ void Uplink::joined(CallPtr call, const Hello& hello, const Welcome& welcome) {
   view_.trouble.clear();
   trouble_logged_.clear();
   next_trouble_log_ = {};
-  confirmations_.clear();
   ++ask_token_;
   receiver_.expect(hello.ask);
   const bool sparing = options_.pace != Duration::zero() || options_.max_bytes_per_second != 0;
   source_.copier().attach(sparing ? nullptr : call_->link.get());
   revocations_.send_to(*call_->link);
-  echoed_.reset();
   view_.figures = {};
   ping();
 }
@@ -203,7 +189,7 @@ void Uplink::received(Call& call, Frame& frame, const Message& message) {
           // It counts as no failure here, and the next body may be lost as quickly.
           if (receiver_.taking()) ask_again(context_.tuning.redial);
         } else if constexpr (std::same_as<T, Voucher>) {
-          if (!take_as_echo(record)) vouched(record);
+          vouched(record);
         } else if constexpr (std::same_as<T, Redirect>) {
           finder_.follow(record);
         } else if constexpr (std::same_as<T, Move>) {
@@ -277,7 +263,6 @@ void Uplink::handle(Pulse& pulse) {
   if (pulse.heartbeat) check_signature(*pulse.heartbeat);
   const Instant now = context_.now();
   if (pulse.heartbeat && freshness_.take(*pulse.heartbeat, moment())) {
-    prove_by_echo(*pulse.heartbeat);
     newest_above_ = pulse.heartbeat->newest.version;
     view_.hears_primary_until = now + quiet() + context_.tuning.silence_limit + 4 * call_->round_trip;
   } else {
@@ -293,7 +278,6 @@ void Uplink::handle(Pulse& pulse) {
     view_.divergence.clear();
   const bool behind = pulse.heartbeat && pulse.heartbeat->newest.version > held.version;
   if (pulse.follow_state != FollowState::kInStep || (pulse.heartbeat && !behind)) excused_ = now;
-  const bool confirmations_wanted_anew = pulse.sync_followers != above_.sync_followers;
   if (std::ranges::find(pulse.clones, run_) != pulse.clones.end()) take_new_id();
   if (const uint64_t sign = sign_of_life(run_); std::ranges::find(pulse.clones, sign) != pulse.clones.end())
     call_->send(Question{.challenge = Challenge{sign, context_.id}});
@@ -304,8 +288,7 @@ void Uplink::handle(Pulse& pulse) {
   above_ = std::move(pulse);
   last_pulse_above_ = now;
   view_.depth = above_.path.size() + 1;
-  if (confirmations_wanted_anew) confirmations_.clear();
-  if (above_.sync_followers > 0) take(Confirmation{context_.name, follower_.progress()});
+  if (above_.hurry != 0) report(publish());
   pulse_down(above_.heartbeat);
 }
 
@@ -340,7 +323,6 @@ void Uplink::drop_source(const std::string& why, bool at_fault) {
   const Duration pause = tuning.redial * std::clamp(receiver_.failures_in_a_row(), 1U, 10U);
   finder_.search(lost->address, false, brief ? context_.jittered(pause) : Duration());
   pulse_down(std::nullopt);
-  if (on_echo_) on_echo_();
 }
 
 void Uplink::transfer_failed(const Outcome& outcome) {

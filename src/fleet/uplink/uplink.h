@@ -5,7 +5,6 @@
 #include <mutex>
 
 #include "fleet/source/source.h"
-#include "fleet/top_confirmations.h"
 #include "fleet/tree/source_choice.h"
 #include "fleet/uplink/feed_receiver.h"
 #include "fleet/uplink/freshness.h"
@@ -31,8 +30,7 @@ class Uplink final : private SourceFinder::Client, private Call::Owner, private 
  public:
   Uplink(const FleetContext& context, Follower& follower, UplinkOptions options);
 
-  // Before a stop: takes no more, and waits a bounded time for what has arrived of a body to be applied. With
-  // no body it finds out whether its source is still there, since a promotion asks who outlived the primary.
+  // Before a stop: takes no more, and waits a bounded time for what has arrived of a body to be applied.
   void finish(Task done);
 
   // Both from any thread.
@@ -40,12 +38,6 @@ class Uplink final : private SourceFinder::Client, private Call::Owner, private 
   [[nodiscard]] Source& source() { return source_; }
 
  private:
-  // The primary's answer to a ping, by way of a source of protocol 1.
-  struct Echo {
-    uint64_t stamp = 0;
-    Version version = 0;  // that the primary had by then, if it says
-  };
-
   // The link, in uplink.cpp.
   void prepare_hello(std::move_only_function<void(Hello)> done) override;
   void carry_on() override;
@@ -85,10 +77,6 @@ class Uplink final : private SourceFinder::Client, private Call::Owner, private 
   void seek_proof() override { proof_wanted_ = true; }
   void handle(const Ping& echo);
   void handle(const Proof& proof);
-  void prove(const Proof& proof);
-  // A source of protocol 1 sends no proofs. False if the voucher answers no ping of this node's.
-  bool take_as_echo(const Voucher& voucher);
-  void prove_by_echo(const Heartbeat& heartbeat);
   void check_signature(const Heartbeat& heartbeat) const;
   [[nodiscard]] Moment moment() const { return Moment::now(context_.environment.clock); }
 
@@ -107,7 +95,6 @@ class Uplink final : private SourceFinder::Client, private Call::Owner, private 
 
   // What it tells others, in uplink_reports.cpp.
   void take(const Question& question) override;
-  void take(const Confirmation& confirmation) override;
   std::optional<FollowerReport> account() override;
   [[nodiscard]] uint64_t run() const override { return run_; }
   void sealed();
@@ -143,7 +130,6 @@ class Uplink final : private SourceFinder::Client, private Call::Owner, private 
   Version newest_above_ = 0;        // that any source has told of
   bool paused_ = false;
   bool finishing_ = false;
-  std::function<void()> on_echo_;  // or on the loss of the source
   uint64_t wire_received_ = 0;
   uint64_t ask_token_ = 0;  // only the newest delayed Ask is sent
   Instant excused_;         // when the source last had a reason to send nothing
@@ -157,15 +143,12 @@ class Uplink final : private SourceFinder::Client, private Call::Owner, private 
   unsigned futile_moves_ = 0;
   bool answering_repair_ = false;
   bool proof_wanted_ = false;
-  std::optional<Echo> echoed_;  // since the last heartbeat
 
   bool new_id_taken_ = false;
   Instant last_report_;
   Instant last_pulse_down_;
-  // Its state, children and bodies, and its version if it is quiet.
-  std::tuple<NodeState, unsigned, unsigned, Version, ListMark> reported_{};
-  TopConfirmations confirmations_;
-  bool confirmations_due_ = false;
+  // Its state, children and bodies, and its version if it is quiet or hurried.
+  std::tuple<NodeState, unsigned, unsigned, Version> reported_{};
 
   LinkView view_;
   std::string trouble_logged_;

@@ -30,7 +30,7 @@ void Uplink::sealed() {
     freshness_.reach(newest->position, moment());
     view_.held = newest->position.version();
   }
-  if (above_.sync_followers > 0) take(Confirmation{context_.name, follower_.progress()});
+  if (call_ && above_.hurry != 0) report(publish());
   source_.sealed();
   share_view();
 }
@@ -39,25 +39,13 @@ void Uplink::take(const Question& question) {
   if (call_) call_->send(question);
 }
 
-void Uplink::take(const Confirmation& confirmation) {
-  const size_t wanted = std::min<size_t>(above_.sync_followers, kMaxListItems);
-  if (confirmation.name.size() > kMaxLabelBytes || !confirmations_.offer(confirmation, wanted)) return;
-  if (std::exchange(confirmations_due_, true)) return;
-  context_.loop.post([this] {
-    confirmations_due_ = false;
-    if (call_) call_->send(Confirmations{confirmations_.list()});
-  });
-}
-
 // Being its own source tells this report from those of its followers.
 std::optional<FollowerReport> Uplink::account() {
   Follower::Standing standing = follower_.standing();
   if (const auto jump = jump_ahead()) standing.furthest = jump->point();
-  return FollowerReport{
-      .row = {.name = context_.name, .state = standing.in_doubt ? NodeState::kLoading : NodeState::kOffline},
-      .progress = {.follower_id = context_.id, .held = standing.furthest},
-      .parent = context_.id,
-      .heard_jump = standing.heard_jump};
+  return FollowerReport{.row = {.name = context_.name, .state = NodeState::kOffline},
+                        .progress = {.follower_id = context_.id, .held = standing.furthest},
+                        .parent = context_.id};
 }
 
 Question Uplink::own_question(bool with_own_header) const {
@@ -77,7 +65,6 @@ FollowerReport Uplink::describe(const NodeStatus& status) const {
   const bool offers =
       !options_.listen.empty() && options_.pace == Duration::zero() && options_.max_bytes_per_second == 0;
   const FollowerProgress progress = follower_.progress();
-  const Follower::Standing standing = follower_.standing();
   return {.row = {.name = context_.name,
                   .source = view_.source,
                   .relay = options_.listen.empty() ? "" : options_.advertise,
@@ -93,12 +80,7 @@ FollowerReport Uplink::describe(const NodeStatus& status) const {
           .round_trip_ms = call_ ? to_millis(call_->round_trip) : 0,
           .quiet_ms = to_millis(quiet()),
           .run = run_,
-          .anchored = finder_.anchored(),
-          .list_held = source_.fleet_list().saved_mark(),
-          .in_doubt = standing.in_doubt,
-          .had = standing.furthest.version > progress.held.version ? std::optional(standing.furthest)
-                                                                   : std::nullopt,
-          .heard_jump = standing.heard_jump};
+          .anchored = finder_.anchored()};
 }
 
 void Uplink::take_new_id() {
@@ -118,11 +100,8 @@ void Uplink::report(const NodeStatus& status) {
   const Instant now = context_.now();
   if (date_) date_->made_ms = to_millis(now.time_since_epoch());
   Report report{source_.roster().take_changes(), date_};
-  // Acknowledgements may be waiting for word that a newcomer is known here.
-  const FollowerList& list = source_.fleet_list().known().list;
   const std::tuple summary(status.state, source_.load(), source_.bodies(),
-                           quiet() > Duration() ? view_.held : 0,
-                           list.synchronous ? source_.fleet_list().saved_mark() : ListMark());
+                           quiet() > Duration() || above_.hurry != 0 ? view_.held : 0);
   const bool settled = status.state == NodeState::kInStep && view_.transfer.kind == TransferKind::kNone &&
                        !follower_.challenge();
   const Duration interval = std::max(context_.tuning.report_interval, settled ? quiet() : Duration());

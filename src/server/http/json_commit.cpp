@@ -8,7 +8,7 @@
 namespace tidemark::server {
 namespace {
 
-constexpr Bytes kUsage = R"(write {"id":"optional","operations":[{"op":"put","key":"k","value":"v"}]})";
+constexpr Bytes kUsage = R"(write {"operations":[{"op":"put","key":"k","value":"v"}]})";
 
 // A handler for Boost.JSON's parser, which holds no more of the body than one string.
 class CommitBuilder {
@@ -25,6 +25,11 @@ class CommitBuilder {
   Commit take() {
     if (operations_ == 0) reject("the commit has no operation");
     if (commit_.since() && !commit_.id()) reject("'since' needs an 'id'");
+    if (commit_.id() && !commit_.since()) {
+      fail(Code::kInvalid,
+           "an 'id' needs 'since', or a late resend could apply twice; give the version of any earlier "
+           "reply, and keep both in each resend");
+    }
     return std::move(commit_);
   }
   [[noreturn]] void reject(Bytes what) const {

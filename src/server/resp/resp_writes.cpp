@@ -8,7 +8,7 @@ namespace tidemark::server {
 namespace {
 
 constexpr Bytes kUsage =
-    "write COMMIT [ID token [SINCE version]] and then any of PUT key value, DEL key, DELRANGE start end, IF "
+    "write COMMIT [ID token SINCE version] and then any of PUT key value, DEL key, DELRANGE start end, IF "
     "key value and "
     "IFABSENT key";
 
@@ -19,12 +19,15 @@ WriteReply add_operations(Commit& commit, Arguments words) {
            "a transaction is one commit, so it takes one ID; pipeline commits without MULTI to give each its "
            "own");
     }
-    commit.set_id(words[1]);
-    words = words.subspan(2);
-    if (words.size() >= 2 && is_word(words[0], "SINCE")) {
-      commit.set_since(require_number(words[1], "SINCE"));
-      words = words.subspan(2);
+    if (words.size() < 4 || !is_word(words[2], "SINCE")) {
+      fail(
+          Code::kInvalid,
+          "ID needs SINCE, or a late resend could apply twice; write COMMIT ID token SINCE version, with the "
+          "version of any earlier reply, such as VERSION's, and keep both in each resend");
     }
+    commit.set_id(words[1]);
+    commit.set_since(require_number(words[3], "SINCE"));
+    words = words.subspan(4);
   }
   if (words.empty()) fail(Code::kInvalid, "the commit has no operation; {}", kUsage);
   WriteReply reply{WriteReply::Kind::kVersion};

@@ -18,6 +18,7 @@ how = "body" if os.environ.get("CONTROL") else os.environ.get("HOW", "query")
 
 def post():
     body = {"body": {"id": "7f3a"}, "base64": {"id_base64": "//79/A=="}, "query": {}}[how]
+    body |= {"since": 1} if body else {}
     body["operations"] = [{"op": "put", "key": "slot", "value": "TW-1"}]
     request = urllib.request.Request(
         f"http://127.0.0.1:{port}/v1/commit{'?id=7f3a' * (how == 'query')}",

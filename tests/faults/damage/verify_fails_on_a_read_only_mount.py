@@ -26,10 +26,10 @@ def verify_after_damage(name, offset):
 disk = faults.Disk("disk")
 node = Node("primary", disk.root).init().primary()
 value = os.urandom(1 << 16)
-assert isinstance(node.call("COMMIT", "ID", "a", "PUT", "saved", value), int)
+assert isinstance(node.call("COMMIT", "ID", "a", "SINCE", 1, "PUT", "saved", value), int)
 node.stop()
 faults.read(node.start(), "saved")
-last = node.call("COMMIT", "ID", "b", "PUT", "logged", "1")
+last = node.call("COMMIT", "ID", "b", "SINCE", 1, "PUT", "logged", "1")
 node.kill()
 
 sound = verify_after_damage("header.0", 20)

@@ -2,11 +2,11 @@
 from rig import Err, Node, finish
 
 p = Node("p").init().primary()
-first = p.call("COMMIT", "ID", "request-1", "PUT", "a", "1")
+first = p.call("COMMIT", "ID", "request-1", "SINCE", 1, "PUT", "a", "1")
 p.kill()
 p.start()
-same, other = p.call("COMMIT", "ID", "request-1", "PUT", "a", "1"), p.call(
-    "COMMIT", "ID", "request-1", "PUT", "b", "2"
+same, other = p.call("COMMIT", "ID", "request-1", "SINCE", 1, "PUT", "a", "1"), p.call(
+    "COMMIT", "ID", "request-1", "SINCE", 1, "PUT", "b", "2"
 )
 finish(
     same == first and isinstance(other, Err),

@@ -55,7 +55,10 @@ def some_commits(kind):
         first = chance.randrange(KEYS - 100)
         return [["DELRANGE", key(first), key(first + 100)], *(put(first + n) for n in range(100))]
     numbers = [chance.randrange(50 if kind == "hot" else KEYS) for _ in range(100)]
-    return [(["ID", chance.randbytes(16)] if kind == "ids" else []) + put(number) for number in numbers]
+    return [
+        (["ID", chance.randbytes(16), "SINCE", 1] if kind == "ids" else []) + put(number)
+        for number in numbers
+    ]
 
 
 refused = []

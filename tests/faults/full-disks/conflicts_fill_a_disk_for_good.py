@@ -52,7 +52,7 @@ while refused < 3:
 
 conflicts = 0
 for _ in range(150):
-    ids = [[] if CONTROL else ["ID", chance.randbytes(16)] for _ in range(2000)]
+    ids = [[] if CONTROL else ["ID", chance.randbytes(16), "SINCE", 1] for _ in range(2000)]
     replies = refusals([[*each, "IFABSENT", key(1), "PUT", key(1), "booked"] for each in ids])
     conflicts += sum(reply.startswith("CONFLICT") for reply in replies)
 

@@ -22,7 +22,9 @@ def commit(batches):
     global acknowledged
     for _ in range(batches):
         keys = [f"k{acknowledged + i:06}" for i in range(200)]
-        client.sock.sendall(b"".join(encode(["COMMIT", "ID", key, "PUT", key, "v" * 50]) for key in keys))
+        client.sock.sendall(
+            b"".join(encode(["COMMIT", "ID", key, "SINCE", 1, "PUT", key, "v" * 50]) for key in keys)
+        )
         for _ in keys:
             assert isinstance(version := client.reply(), int), version
             acknowledged += 1

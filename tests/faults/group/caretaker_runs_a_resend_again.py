@@ -1,5 +1,5 @@
-"""The primary is down, and both standbys have a damaged sector in `ids.*`. One of them goes on. A resend with
-no SINCE must not run again, since the member that is down has its ID. CONTROL=1 leaves one standby sound.
+"""The primary is down, and both standbys have a damaged sector in `ids.*`. One of them goes on. A resend
+must not run again, since the member that is down has its ID. CONTROL=1 leaves one standby sound.
 """
 import glob
 import os
@@ -10,7 +10,7 @@ from rig import finish, until
 
 
 def request(i):
-    return ("COMMIT", "ID", f"id{i}", "PUT", "k", i)
+    return ("COMMIT", "ID", f"id{i}", "SINCE", 1, "PUT", "k", i)
 
 
 group = Group()

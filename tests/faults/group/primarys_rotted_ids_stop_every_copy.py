@@ -10,7 +10,7 @@ from rig import Client, encode, finish
 group = Group()
 primary, wiped = group.primary(), group.standbys()[0]
 client = Client(primary.port)
-client.sock.sendall(b"".join(encode(["COMMIT", "ID", n, "PUT", "k", n]) for n in range(2000)))
+client.sock.sendall(b"".join(encode(["COMMIT", "ID", n, "SINCE", 1, "PUT", "k", n]) for n in range(2000)))
 assert all(isinstance(client.reply(), int) for _ in range(2000))
 for trial in range(2):  # The first copy makes the primary save its IDs.
     if trial and not os.environ.get("CONTROL"):

@@ -22,7 +22,9 @@ def signal_all(nodes, number):
 
 def book(node, cargo, seconds):
     def attempt():
-        reply = node.call("COMMIT", "ID", cargo, "IFABSENT", "berth", "PUT", "berth", cargo, timeout=2)
+        reply = node.call(
+            "COMMIT", "ID", cargo, "SINCE", 1, "IFABSENT", "berth", "PUT", "berth", cargo, timeout=2
+        )
         return isinstance(reply, int) and reply
 
     return until(attempt, seconds, 0.2)

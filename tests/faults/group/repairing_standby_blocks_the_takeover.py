@@ -14,7 +14,9 @@ primary, (mending, sound) = group.primary(), group.standbys()
 client = Client(primary.port)
 for at in range(0, 1000000, 10000):  # IDs, as after a minute at the brief's rate.
     client.sock.sendall(
-        b"".join(encode(["COMMIT", "ID", n, "PUT", f"k{n % 5000}", n]) for n in range(at, at + 10000))
+        b"".join(
+            encode(["COMMIT", "ID", n, "SINCE", 1, "PUT", f"k{n % 5000}", n]) for n in range(at, at + 10000)
+        )
     )
     version = [client.reply() for _ in range(10000)][-1]
 assert mending.reaches(version, 30)

@@ -17,7 +17,7 @@ b = next(m for m in members if m is not a)
 
 
 def request(i):
-    return ("COMMIT", "ID", f"id{i}", "PUT", "k", i)
+    return ("COMMIT", "ID", f"id{i}", "SINCE", 1, "PUT", "k", i)
 
 
 first = [a.call(*request(i)) for i in range(500)]

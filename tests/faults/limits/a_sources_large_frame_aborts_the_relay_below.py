@@ -21,7 +21,7 @@ server, client = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER), ssl.SSLContext(ssl.PRO
 for tls in server, client:
     tls.check_hostname, tls.verify_mode = False, ssl.CERT_NONE
     tls.load_cert_chain(f"{TMP}/token.pem")
-    tls.set_alpn_protocols(["tidemark/2"])
+    tls.set_alpn_protocols(["tidemark/3"])
 
 
 def number(n):
@@ -39,7 +39,7 @@ async def pump(reader, writer):
     try:
         while True:
             frames = [await reader.readexactly(int.from_bytes(await reader.readexactly(4), "little"))]
-            if (step := frames[0])[0] == 14 and armed and armed.pop():
+            if (step := frames[0])[0] & 63 == 14 and armed and armed.pop():
                 frames = [lineage, step[:1] + bytes([step[1] ^ 1]) + step[2:]]
             for frame in frames:
                 writer.write(len(frame).to_bytes(4, "little") + frame)

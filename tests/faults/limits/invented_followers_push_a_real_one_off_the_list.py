@@ -5,7 +5,7 @@ import time
 
 from faults import CONTROL, put
 from rig import Node, finish
-from wire import call_as_relay, number, report, send
+from wire import call_as_relay, report, reports, send
 
 primary, ship = Node("primary").init().primary(), Node("aurora")
 assert ship.follower(primary.addr).reaches(put(primary, "k", 1), 20)
@@ -14,7 +14,7 @@ ship.stop()
 link = call_as_relay(primary, "relay")
 for first in range(2, 4000 if CONTROL else 40_000, 4000):
     rows = [report(each, b"ghost-%d" % each, b"join") for each in range(first, first + 4000)]
-    send(link, b"\7" + number(len(rows)) + b"".join(rows))
+    send(link, reports(rows))
 time.sleep(5)
 primary.stop()
 listed = b"aurora" in open(f"{primary.dir}/fleet", "rb").read()

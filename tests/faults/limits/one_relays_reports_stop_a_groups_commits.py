@@ -12,7 +12,7 @@ import threading
 import time
 
 from rig import TMP, Node, finish, until
-from wire import number, report
+from wire import report, reports
 
 COUNT, SECONDS = 1000 if os.environ.get("CONTROL") else 40000, 40
 etcd, members = Node("etcd"), [Node(f"member{i}") for i in range(3)]
@@ -45,11 +45,10 @@ open(f"{TMP}/ship.pem", "w").write(certificate + key)
 tls = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
 tls.check_hostname, tls.verify_mode = False, ssl.CERT_NONE
 tls.load_cert_chain(f"{TMP}/ship.pem")
-frames = [b"\0\1\1" + report(1, b"ship") + bytes(11)]  # Hello, and then Reports
+tls.set_alpn_protocols(["tidemark/3"])
+frames = [b"\0\1\1" + report(1, b"ship") + bytes(14)]  # Hello, and then Reports
 frames += [
-    b"\7"
-    + number(min(4000, COUNT))
-    + b"".join(report(first + i, b"ship-%d" % (first + i), b"join") for i in range(min(4000, COUNT)))
+    reports(report(first + i, b"ship-%d" % (first + i), b"join") for i in range(min(4000, COUNT)))
     for first in range(2, COUNT + 2, 4000)
 ]
 stream, links, acknowledged = b"".join(len(f).to_bytes(4, "little") + f for f in frames), [], [time.time()]

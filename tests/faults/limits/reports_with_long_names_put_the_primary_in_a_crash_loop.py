@@ -8,7 +8,7 @@ import os
 import time
 
 from rig import Node, finish, until
-from wire import call_as_relay, number, report, send
+from wire import call_as_relay, report, reports, send
 
 COUNT, LENGTH = 14000, 20 if os.environ.get("CONTROL") else 512
 primary = Node("primary").init().primary()
@@ -16,9 +16,7 @@ version = primary.call("COMMIT", "PUT", "a", "1")
 frames = []
 for first in range(2, COUNT + 2, 2000):  # Reports
     frames.append(
-        b"\7"
-        + number(2000)
-        + b"".join(
+        reports(
             report(i, b"%d" % i + b"n" * (LENGTH - 5), b"t" * LENGTH, b"a" * (LENGTH - 5) + b":7380")
             for i in range(first, first + 2000)
         )

@@ -7,13 +7,13 @@ import time
 
 from faults import CONTROL, put
 from rig import Node, finish, until
-from wire import call_as_relay, number, report, send
+from wire import call_as_relay, report, reports, send
 
 
 def list_followers(first, last):
     for start in range(first, last, 1000):
         rows = [report(each, b"gone-%d" % each, b"join") for each in range(start, start + 1000)]
-        send(link, b"\7" + number(len(rows)) + b"".join(rows))
+        send(link, reports(rows))
     time.sleep(3)
 
 

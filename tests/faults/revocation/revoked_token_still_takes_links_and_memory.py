@@ -22,7 +22,8 @@ tls = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
 tls.check_hostname, tls.verify_mode = False, ssl.CERT_NONE
 tls.load_cert_chain(f"{TMP}/stolen.pem")
 before, links = primary.rss_mb(), []
-for _ in range(LINKS):
+for turn in range(LINKS):
+    tls.set_alpn_protocols([f"tidemark/{2 + turn % 2}"])
     try:
         link = tls.wrap_socket(socket.create_connection(("127.0.0.1", primary.fleet), 10))
         link.sendall(SIZE.to_bytes(4, "little") + bytes(SIZE - 1))

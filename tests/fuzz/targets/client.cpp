@@ -77,7 +77,7 @@ Targets client_targets() {
                              parse_replies)},
       {"json",
        with_samples(
-           {R"({"id":"a","operations":[{"op":"put","key":"k","value_base64":"dg=="},{"op":"del","key":"\u00e9"}]})"},
+           {R"({"id":"a","since":1,"operations":[{"op":"put","key":"k","value_base64":"dg=="},{"op":"del","key":"\u00e9"}]})"},
            server::parse_json_commit)},
       {"query", with_samples({"/v1/range?start=a%20b+c&end=%ff&limit=10&rev"}, parse_query)},
   };
