@@ -326,7 +326,6 @@ RoomShares Replica::measure_room() {
 
 bool Replica::ask_for_room(RoomWish wish) {
   room_.note_wish(wish);
-  if (wish.bytes == 0) return false;
   refresh_newest();
   upkeep_alarm_.ring_within(tuning().upkeep_interval);
   return room_.shares().offer.could_have(wish.bytes);

@@ -6,6 +6,9 @@ namespace {
 constexpr Duration kWishLasts = std::chrono::seconds(1);
 // A hold that has been ended takes a moment to let its version go.
 constexpr Duration kBetweenEndings = std::chrono::seconds(2);
+// An exact count of what holds keep takes the lock of changes, so it is made only while one waits anyway. A
+// group withdraws its wish if the count falls short, and must not then hear the rough one again.
+constexpr Duration kExactAfterWish = std::chrono::seconds(5);
 
 }  // namespace
 
@@ -40,25 +43,28 @@ RoomShares RoomKeeper::measure(const Store& store) {
 }
 
 void RoomKeeper::review(Store& store, const StoreStats& stats) {
-  const bool waits = wish().bytes != 0;
-  if (!std::exchange(hurried_, waits) && waits) store.hurry_for_room();
+  const uint64_t wanted = wish().bytes;
+  if (wanted != 0) exact_until_ = clock_.now() + kExactAfterWish;
+  const bool exact = clock_.now() < exact_until_;
   const BytesByVersion held = store.held_disk_by_version();
-  // The exact count holds up changes for a moment, so it is made only for one that waits anyway.
-  const std::vector<HeldSpan> spans =
-      waits && !held.empty() ? holds_.own(store.held_spans()) : std::vector<HeldSpan>();
+  std::vector<HeldSpan> spans;
+  if (exact && !held.empty()) spans = holds_.own(store.held_spans());
   uint64_t freed = 0;
   for (const HeldSpan& span : spans) freed += span.bytes;
   const uint64_t charged = holds_.disk_bytes(held);
   {
     const std::lock_guard lock(mutex_);
-    facts_.holds = waits ? freed : charged;
+    facts_.holds = exact ? freed : charged;
     facts_.charged_to_holds = charged;
   }
 
   const RoomShares shares = measure(store);
   holds_.review(stats, held, shares.holds);
-  if (shares.asked_of_holds == 0 || clock_.now() < next_ending_) return;
-  if (holds_.give_back(shares.asked_of_holds, spans)) next_ending_ = clock_.now() + kBetweenEndings;
+  const bool lacks = shares.offer.free < wanted;
+  const bool ended = shares.asked_of_holds != 0 && clock_.now() >= next_ending_ &&
+                     holds_.give_back(shares.asked_of_holds, spans);
+  if (ended) next_ending_ = clock_.now() + kBetweenEndings;
+  if ((!std::exchange(lacked_, lacks) && lacks) || ended) store.hurry_for_room();
 }
 
 RoomShares RoomKeeper::shares() const {

@@ -32,8 +32,11 @@ class RoomKeeper {
 
   Clock& clock_;
   HoldBudget& holds_;
-  Instant next_ending_;   // of holds, for a wish
-  bool hurried_ = false;  // the store, for this wish
+
+  // For review() alone.
+  Instant exact_until_;
+  Instant next_ending_;
+  bool lacked_ = false;
 
   mutable std::mutex mutex_;
   RoomFacts facts_;

@@ -1,6 +1,7 @@
 #include "store/room_policy.h"
 
 #include <algorithm>
+#include <numeric>
 #include <set>
 
 #include "io/disk.h"
@@ -186,15 +187,17 @@ std::optional<HeldSpan> holds_to_end(std::vector<HeldSpan> spans, std::span<cons
 
 std::vector<RoomWish> wishes_for_group(std::span<const RoomOffer> members, RoomWish wish,
                                        const IsQuorum& is_quorum) {
-  using enum RoomOffer::Cost;
-  std::vector<bool> chosen(members.size());
-  chosen.front() = true;
-  for (const auto cost : {kNothing, kSpare, kHolds}) {
-    for (size_t i = 1; i < members.size() && !is_quorum(chosen); ++i) {
-      if (members[i].cost_of(wish.bytes) == cost) chosen[i] = true;
-    }
+  const auto cost = [&](size_t i) { return members[i].cost_of(wish.bytes); };
+  std::vector<bool> chosen;
+  for (const RoomOffer& member : members) chosen.push_back(member.could_have(wish.bytes));
+  if (!chosen.front() || !is_quorum(chosen)) return {};
+  std::vector<size_t> standbys(members.size() - 1);
+  std::iota(standbys.rbegin(), standbys.rend(), 1);
+  std::ranges::stable_sort(standbys, std::greater(), cost);
+  for (const size_t dearest : standbys) {
+    chosen[dearest] = false;
+    if (!is_quorum(chosen)) chosen[dearest] = true;
   }
-  if (!members.front().could_have(wish.bytes) || !is_quorum(chosen)) return {};
 
   // One member's holds end only once those of each other are all that it still lacks.
   for (size_t i = 0; i < members.size(); ++i) {

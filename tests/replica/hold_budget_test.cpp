@@ -198,5 +198,75 @@ TEST_F(HoldsTest, KeepsPinsAndBackupsWithinTheBudget) {
   EXPECT_EQ(code_thrown_by([&] { drain(std::move(stalled)); }), std::nullopt);
 }
 
+// Two pins, of which only the later keeps much: 1 MB, on a disk with 2 MB free.
+class PinsOnAShortDisk : public HoldsTest {
+ protected:
+  PinsOnAShortDisk() {
+    early_ = head.node().pin(24h)->version();
+    fill("data", 1000);
+    costly_ = head.node().pin(24h)->version();
+    fill("data", 1000);
+    head.disk.set_capacity(head.disk.bytes_in_use() + 2'000'000);
+    fill("hopeless", 5000);  // for which the store gives its spare files back
+    head.disk.set_capacity(head.disk.bytes_in_use() + 2'000'000);
+    world.scheduler.run_for(1s);
+  }
+
+  // Needs a little over twice that many kB. Returns whether it was taken.
+  bool fill(std::string_view prefix, int kilobytes) {
+    Commit commit;
+    for (int i = 0; i < kilobytes / 50; ++i) {
+      std::string noise(50'000, 0);
+      world.random.fill(noise);
+      commit.put(fmt::format("{}{}", prefix, i), noise);
+    }
+    const auto results = world.await<std::vector<CommitResult>>(
+        [&](auto done) { head.primary->commit({std::move(commit)}, done); });
+    early_lived_ = lives(early_);
+    world.scheduler.run_for(60s);
+    return !results.at(0).error;
+  }
+  bool lives(Version pin) {
+    return !code_thrown_by([&] { head.node().pinned(pin); });
+  }
+
+  Version early_ = 0;
+  Version costly_ = 0;
+  bool early_lived_ = false;  // when the last commit was answered
+};
+
+TEST_F(PinsOnAShortDisk, OnlyTheOneThatKeepsTheRoomEnds) {
+  EXPECT_TRUE(fill("large", 1150));
+  EXPECT_FALSE(lives(costly_));
+  EXPECT_TRUE(early_lived_);
+}
+
+TEST_F(PinsOnAShortDisk, NoneEndsForACommitThatIsRefusedHoweverNarrowly) {
+  int kilobytes = 1700;
+  for (; !fill("large", kilobytes); kilobytes -= 50)
+    ASSERT_TRUE(lives(early_) && lives(costly_)) << kilobytes;
+  EXPECT_LT(kilobytes, 1700);
+  EXPECT_GT(kilobytes, 1150);
+}
+
+TEST_F(PinsOnAShortDisk, APassingErrorOfTheFileSystemChangesNoDecision) {
+  head.disk.set_tells_room(false);
+  EXPECT_FALSE(fill("large", 1700));
+  EXPECT_TRUE(lives(early_) && lives(costly_));
+  EXPECT_TRUE(fill("small", 50));
+}
+
+TEST_F(PinsOnAShortDisk, WhereTheFileSystemCannotSayOnlyAFailedWriteEndsOne) {
+  head.disk.set_tells_room(false);
+  world.scheduler.run_for(60s);
+  EXPECT_EQ(head.node().status().free_disk_bytes, std::nullopt);
+  EXPECT_TRUE(fill("small", 50));
+  head.disk.set_capacity(head.disk.bytes_in_use());
+  world.scheduler.run_for(60s);
+  EXPECT_TRUE(lives(costly_));
+  EXPECT_TRUE(fill("more", 200));
+  EXPECT_FALSE(lives(costly_));
+}
+
 }  // namespace
 }  // namespace tidemark
