@@ -166,7 +166,8 @@ std::vector<Contact> Roster::answering() const {
 
 std::vector<GroupRow> Roster::rows() const {
   const auto row_of = [&](MemberId id, bool caught_up) {
-    GroupRow row = core_.row_of(process(id));
+    const Member* unheard = process(id).run == 0 ? log_.config().find(id) : nullptr;
+    GroupRow row = core_.row_of(unheard != nullptr ? Process{*unheard, unheard->run} : process(id));
     const auto why = hindrance(id);
     if (why || !caught_up) row.trouble = why ? why->what() : "it is catching up";
     row.reachable = row.trouble.empty();
