@@ -12,29 +12,35 @@
 
 namespace tidemark::group {
 
+// Long strings that an encoding leaves where they lie, each with the offset at which it belongs.
+using LongStrings = std::vector<std::pair<size_t, Bytes>>;
+
 template <class T>
-void put(std::string& out, const T& value) {
+void put(std::string& out, const T& value, LongStrings* left_out = nullptr) {
+  [[maybe_unused]] const auto put_each = [&](const auto&... each) { (put(out, each, left_out), ...); };
   if constexpr (std::is_integral_v<T> || std::is_enum_v<T>) {
     put_varint(out, static_cast<uint64_t>(value));
   } else if constexpr (std::same_as<T, std::string>) {
-    put_sized(out, value);
+    constexpr size_t kLongString = 1024;
+    if (left_out == nullptr || value.size() < kLongString) return put_sized(out, value);
+    put_varint(out, value.size());
+    left_out->emplace_back(out.size(), value);
   } else if constexpr (requires { value.encode(out); }) {
     value.encode(out);
   } else if constexpr (requires { value.has_value(); }) {
-    put(out, value.has_value());
-    if (value) put(out, *value);
+    put_each(value.has_value());
+    if (value) put_each(*value);
   } else if constexpr (requires { value.use_count(); }) {
-    put(out, *value);
+    put_each(*value);
   } else if constexpr (requires { value.index(); }) {
-    put(out, value.index());
-    std::visit([&](const auto& chosen) { put(out, chosen); }, value);
+    put_each(value.index());
+    std::visit(put_each, value);
   } else if constexpr (requires { value.size(); }) {
-    put(out, value.size());
-    for (const auto& item : value) put(out, item);
+    put_each(value.size());
+    for (const auto& item : value) put_each(item);
   } else {
-    std::apply([&](const auto&... field) { (put(out, field), ...); }, T::fields(value));
-    if constexpr (requires { T::added_fields(value); })
-      std::apply([&](const auto&... field) { (put(out, field), ...); }, T::added_fields(value));
+    std::apply(put_each, T::fields(value));
+    if constexpr (requires { T::added_fields(value); }) std::apply(put_each, T::added_fields(value));
   }
 }
 
@@ -80,6 +86,43 @@ std::string encoded(const T& value) {
   put(out, value);
   return out;
 }
+
+// The same bytes for some values in a row, with no copy of a large commit. The values must outlive it.
+class EncodedParts {
+ public:
+  template <class... T>
+  explicit EncodedParts(const T&... values) {
+    LongStrings left_out;
+    (put(rest_, values, &left_out), ...);
+    size_t from = 0;
+    for (const auto& [offset, bytes] : left_out) {
+      parts_.push_back(Bytes(rest_).substr(from, offset - from));
+      parts_.push_back(bytes);
+      from = offset;
+    }
+    parts_.push_back(Bytes(rest_).substr(from));
+    for (const Bytes part : parts_) size_ += part.size();
+  }
+  EncodedParts(const EncodedParts&) = delete;
+
+  [[nodiscard]] const std::vector<Bytes>& parts() const { return parts_; }
+  [[nodiscard]] size_t size() const { return size_; }
+  // Appends up to `count` of them, from `offset` on.
+  void copy(size_t offset, size_t count, std::string& out) const {
+    for (const Bytes part : parts_) {
+      const size_t skipped = std::min(offset, part.size());
+      const Bytes taken = part.substr(skipped, count);
+      out += taken;
+      offset -= skipped;
+      count -= taken.size();
+    }
+  }
+
+ private:
+  std::string rest_;
+  std::vector<Bytes> parts_;
+  size_t size_ = 0;
+};
 
 template <class T>
 T decoded(Bytes bytes) {

@@ -109,6 +109,7 @@ void MemberFiles::finish_start() {
     health_.insist([&] { live_marks_[turn]->sync(); });
   }
   health_.insist([&] { disk.sync_directory(mark_paths_[0].parent_path()); });
+  entry_bytes_ = log_->bytes();
   started_ = true;
 }
 
@@ -256,6 +257,13 @@ void MemberFiles::write(const Change& change) {
     offsets_.erase(offsets_.begin(), offsets_.begin() + static_cast<ptrdiff_t>(passed));
     saved_.state = *change.state;
     save_state();
+    if (change.file_bytes < segment_bytes_) {
+      // First, or the new file would be an old one, as large.
+      log_->trim(saved_.log_start);
+      log_->leave_large_file();
+      log_->trim(saved_.log_start);
+    }
+    entry_bytes_ = log_->bytes();
   }
   if (change.entries.empty()) return;
   // What a failed attempt has left is in no mark.
@@ -265,18 +273,29 @@ void MemberFiles::write(const Change& change) {
   std::vector<Record> records;
   Index index = change.first;
   for (const EntryPtr& entry : change.entries) {
-    Record record{log_->end(), encoded(index++)};
-    put(record.bytes, entry);
-    log_->append(record.bytes);
-    offsets_.push_back(record.offset);
-    if (log_->end() - start <= most_carried_bytes()) records.push_back(std::move(record));
+    const EncodedParts record(index++, entry);
+    const LogOffset offset = log_->end();
+    log_->append_parts(record.parts());
+    offsets_.push_back(offset);
+    if (log_->end() - start <= most_carried_bytes())
+      record.copy(0, record.size(), records.emplace_back(offset).bytes);
   }
+  entry_bytes_ = log_->bytes();
   // For so many, a sync of their own costs less than writing them twice.
   if (records.size() < change.entries.size()) {
     records.clear();
     log_->sync();
   }
   sync_with_mark(std::move(records));
+}
+
+void MemberFiles::erase_old_entries() {
+  log_->erase_before(saved_.log_start);
+  // The start has cleared this much of each, but the largest mark is a little longer.
+  for (const auto& file : live_marks_) {
+    file->truncate(most_carried_bytes());
+    file->sync();
+  }
 }
 
 void MemberFiles::sync_with_mark(std::vector<Record> records) {

@@ -80,6 +80,10 @@ class MemberFiles {
   };
   // Durably. It can be repeated after kNoSpace.
   void write(const Change& change);
+  // After a write. Leaves nothing of the entries up to the base in any of its files.
+  void erase_old_entries();
+  // What the entries' files take of the disk. Any thread may ask.
+  [[nodiscard]] uint64_t entry_bytes() const { return entry_bytes_; }
 
  private:
   struct Saved {
@@ -137,6 +141,7 @@ class MemberFiles {
   LastSynced last_found_;
   std::deque<std::string> carried_;  // records that only the live marks have so far
   LogOffset marked_end_ = 0;         // the furthest that a mark of this member names
+  std::atomic<uint64_t> entry_bytes_ = 0;
   bool was_member_ = false;
   bool started_ = false;
   std::string doubt_;
