@@ -60,6 +60,7 @@ class Core {
   void note_decided(Index index) { decided_ = std::max(decided_, index); }
   [[nodiscard]] Place committed_place() const;
   [[nodiscard]] const Config& decided_config() const { return log.config_at(committed_place().index); }
+  [[nodiscard]] Version logged_version() const { return log.version_at(log.last()); }
   // It may lag a little.
   [[nodiscard]] Version stored_version() const;
   [[nodiscard]] Place log_end() const { return {log.term_at(log.last()), log.last()}; }

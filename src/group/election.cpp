@@ -72,7 +72,7 @@ std::optional<Victory> Election::judge(const Voters& voters, const Voters& polle
 bool Election::may_stand() const {
   const GroupLog& log = core_.log;
   const Config& config = log.config();
-  if (log.last() == 0 || core_.stored_version() > log.version_at(log.last())) return false;
+  if (log.last() == 0 || core_.stored_version() > core_.logged_version()) return false;
   if (config.is_present(core_.self.id) && !core_.unfit()) return true;
   // The others may lack the entry that marks it away or removes it, and so still need its vote.
   const bool leaving = log.config_index() > core_.committed() && config.has_removed(core_.self.id);
@@ -97,7 +97,7 @@ void Election::tick(bool leads) {
 }
 
 void Election::ask(uint64_t poll, Term released) {
-  core_.send_to_seats(VoteRequest{poll, core_.log_end(), core_.log.version_at(core_.log.last()), released});
+  core_.send_to_seats(VoteRequest{poll, core_.log_end(), core_.logged_version(), released});
 }
 
 void Election::claim_if_polled() {
@@ -185,11 +185,10 @@ void Election::take(const Process& from, const VoteRequest& request) {
 }
 
 void Election::take_answer_to_poll(const Process& from, const Vote& vote) {
-  const GroupLog& log = core_.log;
-  const Member* member = log.config().find(from.id);
+  const Member* member = core_.log.config().find(from.id);
   if (member == nullptr) return;
   if (!vote.granted) {
-    if (call_ && (member->seat != Seat::kAway || vote.stored > log.version_at(log.last()))) ahead_ = from;
+    if (call_ && (member->seat != Seat::kAway || vote.stored > core_.logged_version())) ahead_ = from;
     return;
   }
   // A clone does not displace the run that counts.

@@ -30,7 +30,7 @@ void FenceRelay::tick() {
 void FenceRelay::take(Term term, const Fence& fence, bool has_other_primary) {
   const GroupLog& log = core_.log;
   if (log.last() == 0) return;
-  if (has_other_primary || term < log.term() || log.version_at(log.last()) >= fence.header.point.version) {
+  if (has_other_primary || term < log.term() || core_.logged_version() >= fence.header.point.version) {
     core_.engine.confront(fence.header);
   } else {
     core_.engine.fence_by(fence.header);

@@ -29,6 +29,8 @@ void Joining::take(uint64_t group, const Seating& seating) {
   if (core_.log.last() != 0 || seating.to != core_.self.run) return;
   // Where there is a coordinator, it says which group has the name.
   if (group == core_.log.state().group ? seating.end < seated_by_ : core_.registry.has_value()) return;
+  // After a restore it is to found a group, and the sender is what is left of the old one.
+  if (core_.log.state().may_found && core_.stored_version() > seating.version) return;
   seated_by_ = seating.end;
   core_.take_seat(group, seating.seat);
 }
@@ -51,7 +53,8 @@ bool Joining::seat(const Process& from, uint64_t group, const Join& join, bool l
     id = core_.context.fleet.environment.random.next() | 1U;
   }
   if (id == from.id && group == core_.log.state().group) return true;
-  if (leads || config.has(id)) core_.send(from.fleet_address, Seating{from.run, id, core_.log_end()});
+  if (leads || config.has(id))
+    core_.send(from.fleet_address, Seating{from.run, id, core_.log_end(), core_.logged_version()});
   return false;
 }
 

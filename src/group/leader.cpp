@@ -39,7 +39,7 @@ void Leader::take_commits() {
 
 void Leader::append(Entry entry) {
   entry.term = log_.term();
-  entry.version = log_.version_at(log_.last());
+  entry.version = core_.logged_version();
   propose(std::make_shared<const Entry>(std::move(entry)));
 }
 

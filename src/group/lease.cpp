@@ -12,10 +12,9 @@ void Lease::confirm(Done<void> done) { confirmations_.push_back({last_stamp_, st
 
 // A pair commits nothing while its standby takes a long copy, which need not stop reads.
 bool Lease::shows_every_commit() const {
-  const GroupLog& log = core_.log;
   return roster_.established() ||
          (is_of_a_pair() && core_.context.now() - roster_.began() > core_.context.tuning.patience &&
-          !log.state().copying && core_.stored_version() == log.version_at(log.last()));
+          !core_.log.state().copying && core_.stored_version() == core_.logged_version());
 }
 
 void Lease::renew(Instant promised) {

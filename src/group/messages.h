@@ -27,9 +27,10 @@ struct Join {
 struct Seating {
   RunId to = 0;
   MemberId seat = 0;
-  Place end;  // of the sender's log
+  Place end;            // of the sender's log
+  Version version = 0;  // there
 
-  static auto fields(auto& v) { return std::tie(v.to, v.seat, v.end); }
+  static auto fields(auto& v) { return std::tie(v.to, v.seat, v.end, v.version); }
 };
 
 struct JoinRefusal {

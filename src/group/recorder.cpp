@@ -26,23 +26,24 @@ void Recorder::tick(const Leader* leader, bool hears_primary) {
   }
   if (!errand.place && core_.context.now() < next_consultation_) return;
   consulting_ = true;
-  registry_.update([this, errand](GroupRecord& record) { revise(record, errand); },
-                   [this, place = errand.place](const std::expected<GroupRecord, Error>& record) {
-                     const Instant now = core_.context.now();
-                     const GroupTuning& tuning = core_.context.tuning;
-                     consulting_ = false;
-                     consulted_at_ = {};
-                     if (place && core_.recorded() >= *place) {
-                       pace_.note_write(now);
-                     } else if (place) {
-                       next_record_ = now + tuning.silence;
-                     }
-                     next_consultation_ =
-                         now + (core_.log.last() == 0 ? tuning.retry : tuning.coordinator_interval);
-                     if (!record) return;
-                     if (core_.log.last() != 0) registry_.probe();
-                     heed_(*record);
-                   });
+  registry_.update(
+      [this, errand](GroupRecord& record) { revise(record, errand); },
+      [this, place = errand.place](const std::expected<GroupRecord, Error>& record) {
+        const Instant now = core_.context.now();
+        const GroupTuning& tuning = core_.context.tuning;
+        consulting_ = false;
+        consulted_at_ = {};
+        if (place && core_.recorded() >= *place) {
+          pace_.note_write(now);
+        } else if (place) {
+          next_record_ = now + tuning.silence;
+        }
+        next_consultation_ = now + (core_.log.last() == 0 ? tuning.retry : tuning.coordinator_interval);
+        if (!record) return;
+        if (core_.log.last() != 0 && !std::exchange(probing_, true))
+          registry_.probe([this](const std::expected<void, Error>& /*answered*/) { probing_ = false; });
+        heed_(*record);
+      });
 }
 
 void Recorder::revise(GroupRecord& record, const Errand& errand) const {

@@ -33,6 +33,7 @@ class Recorder {
   Registry& registry_;
   const std::function<void(const GroupRecord&)> heed_;
   bool consulting_ = false;
+  bool probing_ = false;
   Instant consulted_at_ = core_.context.now() + 2 * core_.context.tuning.silence;
   Instant next_consultation_;
   RecordPace pace_;

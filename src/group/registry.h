@@ -41,7 +41,7 @@ class Registry {
   // Ends with kConflict if that is before the record's committed entry.
   void claim(GroupRecord wanted, Place end, Done<Term> done);
   // Finds out whether the coordinator takes writes, with one that changes nothing.
-  void probe(Done<void> done = [](const std::expected<void, Error>& /*answered*/) {});
+  void probe(Done<void> done);
 
   // As last read.
   [[nodiscard]] const GroupRecord& record() const { return record_; }

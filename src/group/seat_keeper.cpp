@@ -65,10 +65,8 @@ std::optional<Config> SeatKeeper::away_step() const {
   for (const Member& member : log_.config().members) {
     // With trusted disks a majority never needs a full house, and may need this one when it returns.
     if (member.id == core_.self.id || (core_.context.trust_disk && member.seat == Seat::kConfirmed)) continue;
-    const Progress& other = roster_.others().at(member.id);
-    // One that neither counts nor syncs can only hold up a full house.
-    const Instant useful = counts(member, other.member) ? other.heard : other.able;
-    if (core_.context.now() - useful < core_.context.tuning.patience) continue;
+    // One that answers and cannot sync holds up a full house just as one that is silent.
+    if (core_.context.now() - roster_.others().at(member.id).able < core_.context.tuning.patience) continue;
     if (auto next = step_to_mark_away(log_.config(), member.id); next && roster_.could_commit(*next))
       return next;
   }

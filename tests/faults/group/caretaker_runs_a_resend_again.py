@@ -13,7 +13,7 @@ def request(i):
     return ("COMMIT", "ID", f"id{i}", "SINCE", 1, "PUT", "k", i)
 
 
-group = Group()
+group = Group(options=("--cache-mb", 64, "--trust-disk"))
 old, standbys = group.primary(), group.standbys()
 first = [old.call(*request(i)) for i in range(500)]
 for standby in standbys:

@@ -3,10 +3,10 @@ alone loses commits.
 
 m3's machine is cloned, directory and state directory, and the clone is started with a new name and address,
 as 'Add a member' says. m2 is restarted, and meanwhile the primary acknowledges commits. Then the primary is
-killed. m2, m3 and the clone all run, and no disk but the primary's is lost, so every acknowledged commit must
-be there. Which twin wins is a race, so the one that is ahead is paused for 3 s; NO_PAUSE=1 leaves it to
-chance. There are up to six rounds, with the primary brought back between them. Needs `unshare -m`, by which
-the clone sees its copies under the original's paths.
+killed. m2, m3 and the clone all run, and no disk but the primary's is lost. Whoever leads next must have every
+acknowledged commit, whether before or after the primary is brought back. Which twin wins is a race, so the
+one that is ahead is paused for 3 s; NO_PAUSE=1 leaves it to chance. There are six rounds. Needs `unshare -m`,
+by which the clone sees its copies under the original's paths.
 CONTROL=1 gives the clone an empty state directory.
 """
 import os
@@ -82,7 +82,9 @@ for turn in range(6):
     other.start()
     time.sleep(3)
     ahead.proc.send_signal(signal.SIGCONT)
-    successor = group.primary(20)
+    successor = group.primary(1.5)
+    primary.start()
+    successor = successor or group.primary(20)
     assert successor, group.describe()
     held = {key for key in acknowledged if successor.call("READ", key)[2][0]}
     lost = sorted(set(acknowledged) - held)
@@ -99,5 +101,4 @@ for turn in range(6):
         time.sleep(3)
         group.describe()
         finish(False, f"{len(lost)} acknowledged commits are gone after the loss of the primary alone")
-    primary.start()
 finish(True, "no acknowledged commit was lost in six takeovers")

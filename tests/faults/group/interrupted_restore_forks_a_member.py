@@ -1,14 +1,14 @@
 """Both standbys go down, and the primary is left with a commit that no majority has. The operator stops it,
-begins 'A majority is gone', and ends `restore --force` with Ctrl-C because the standbys are back. They choose
-a primary and take a commit. The old primary is started again, and later becomes the primary. An interrupted
-restore must show nothing wrong. CONTROL=1 leaves the restore out.
+begins 'A majority is gone', and ends `restore --force` with Ctrl-C because the standbys are back. One is told
+to take over, and takes a commit. The old primary is started again, and later becomes the primary. An
+interrupted restore must show nothing wrong. CONTROL=1 leaves the restore out.
 """
 import os
 import signal
 import subprocess
 import time
 
-from group_rig import Group, command
+from group_rig import Group, command, takeover
 from rig import BIN, Client, encode, finish, until
 
 group = Group()
@@ -49,6 +49,7 @@ if not os.environ.get("CONTROL"):
 for member in standbys:
     member.kill()
     member.start()
+assert takeover(standbys[0], "--force")[0] == 0
 new = group.primary(among=standbys)
 version = new.call("COMMIT", "IF", "slot", "free", "PUT", "slot", "acknowledged")
 old.start()

@@ -9,7 +9,7 @@ import time
 from group_rig import Group
 from rig import Client, encode, finish, until
 
-group = Group(options=("--cache-mb", 16, "--scrub-rate", 0))
+group = Group(options=("--cache-mb", 16, "--scrub-rate", 0, "--trust-disk"))
 primary, (mending, sound) = group.primary(), group.standbys()
 client = Client(primary.port)
 for at in range(0, 1000000, 10000):  # IDs, as after a minute at the brief's rate.

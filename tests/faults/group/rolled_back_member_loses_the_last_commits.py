@@ -10,7 +10,7 @@ own_mounts()
 import time
 
 from group_rig import Group
-from rig import Client, Node, encode, finish
+from rig import Client, Node, encode, finish, until
 
 group = Group(1)
 (m1,) = group.members
@@ -32,7 +32,7 @@ client = Client(m1.port)
 m3.stop()
 for number in range(2):
     assert isinstance(client("COMMIT", "PUT", f"early/{number}", "aboard"), int)
-time.sleep(1)
+assert until(lambda: m1.status()["members"][2]["seat"] == "away", 20)  # or m2's restart would wait for it
 keys = [f"cargo/{number}" for number in range(20)]
 swap_images(volume.image, f"{volume.image}.snapshot")
 time.sleep(3)

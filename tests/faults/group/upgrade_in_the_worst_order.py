@@ -1,0 +1,58 @@
+"""A group of an earlier release is upgraded by kills, the member that is behind first. The two that remain
+commit without it. Then the primary is upgraded, and last the other standby. No commit, ID or conflict may be
+lost, and a member that is ignored must say why. CONTROL=1 stops them all first.
+
+TIDEMARK_PREVIOUS and TIDEMARK_0_3 name builds of releases 0.2.0 and 0.3.0.
+"""
+import os
+import shutil
+
+import rig
+from faults import CONTROL
+from group_rig import Group, command
+from rig import finish, until
+
+NEW = rig.BIN
+CONFLICTING = ("COMMIT", "ID", "berth", "SINCE", 1, "IF", "tea/20", "aboard", "PUT", "berth", "tea")
+
+
+def book(node, number, cargo):
+    return node.call("COMMIT", "ID", f"booking-{number}", "SINCE", 1, "PUT", f"{cargo}/{number}", "aboard")
+
+
+def upgrade(*nodes):
+    rig.BIN = NEW
+    for node in nodes:
+        node.kill()
+    for node in nodes:
+        node.start()
+
+
+for release in "TIDEMARK_PREVIOUS", "TIDEMARK_0_3":
+    rig.BIN = os.environ[release]
+    group = Group()
+    primary, (first, last) = group.primary(), group.standbys()
+    versions = [book(primary, number, "tea") for number in range(20)]
+    if not CONTROL:
+        upgrade(first)
+        assert until(lambda: "upgrade every member" in first.status().get("state_reason", ""), 20)
+    assert primary.call(*CONFLICTING).startswith("CONFLICT")
+    versions += [book(primary, number, "tea") for number in range(20, 40)]
+    assert all(isinstance(version, int) for version in versions)
+    if CONTROL:
+        upgrade(*group.members)
+    else:
+        upgrade(primary)
+        assert not group.primary(2)
+        upgrade(last)
+    assert group.whole(), group.describe()
+    assert command("switchover", f"127.0.0.1:{first.port}", "--to", first.name)[0] == 0
+    resent = [book(first, number, "tea") for number in range(40)]
+    reused = {str(book(first, number, "rum")).split()[0] for number in range(40)}
+    conflict = str(first.call(*CONFLICTING))
+    if resent != versions or reused != {"IDREUSED"} or not conflict.startswith("CONFLICT"):
+        finish(False, f"from {release}: resends got {resent}, reused IDs {reused}, the conflict {conflict}")
+    for node in group.members:
+        node.kill()
+        shutil.rmtree(node.dir), shutil.rmtree(node.state)
+finish(True, "every commit, ID and conflict outlived both upgrades")
