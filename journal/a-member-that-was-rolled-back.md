@@ -1,5 +1,7 @@
 # A member that was rolled back
 
+[A vote belongs to a process](a-vote-belongs-to-a-process.md) has replaced this design, with the first option below.
+
 A snapshot of a member's volumes from time t, and a power loss at t, leave the same bytes. A clone that starts while the original
 is down is the same case. So only somebody else can tell, and with the third member down that is etcd.
 

@@ -3,5 +3,5 @@
 - **Found by:** the tester of the group.
 - **Showed:** A clone of a member's machine answered under its id, and a takeover lost acknowledged commits.
 - **Cause:** Nothing told the clone from the member.
-- **Fix:** A member is in doubt if its witness is a copy, or if both its name and its address are new. It then joins under a new id. A clone of the volumes that keeps its name is refused by the primary while the original answers, and casts no vote.
+- **Fix:** At first clones were detected, and took new ids. Now a clone is a run that is not confirmed. [A vote belongs to a process](../a-vote-belongs-to-a-process.md).
 - **Test:** `tests/faults/group/cloned_member_loses_commits.py`, and `Member.ACloneOfARunningMemberIsRefusedAndCastsNoVote`.

@@ -3,5 +3,5 @@
 - **Found by** the developer of the group, by reading.
 - **How it showed.** It had been down at the conflict, and later led. The resend got `IDREUSED`.
 - **Cause.** The primary logged the checksum that 0.2.0 can match only if such a member had answered in its term.
-- **Fix.** It does so too while a member is down that it has never heard as an upgraded one.
-- **Test.** `tests/faults/group/old_member_refuses_a_resent_conflict.py`.
+- **Fix.** At first it also did so while such a member was down. Now members do not talk to those of an earlier release.
+- **Test.** `tests/faults/group/upgrade_in_the_worst_order.py`.

@@ -3,5 +3,5 @@
 - **Found by** the developer of the group, as what the fix of K7 leaves.
 - **How it showed.** As [with etcd up](rolled_back_member_loses_commits.md).
 - **Cause.** No process that runs has any trace of the commits.
-- **Fix.** None is possible: [two histories look alike](../a-member-that-was-rolled-back.md#what-cannot-be-told).
-- **Test.** `tests/faults/group/rolled_back_member_while_etcd_is_down.py`, which is expected to fail.
+- **Fix.** It was thought impossible, since [two histories look alike](../a-member-that-was-rolled-back.md#what-cannot-be-told). The group now waits in both. [A vote belongs to a process](../a-vote-belongs-to-a-process.md).
+- **Test.** `tests/faults/group/rolled_back_member_while_etcd_is_down.py`.

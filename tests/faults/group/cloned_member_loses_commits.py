@@ -3,7 +3,7 @@ alone loses commits.
 
 m3's machine is cloned, directory and state directory, and the clone is started with a new name and address,
 as 'Add a member' says. m2 is restarted, and meanwhile the primary acknowledges commits. Then the primary is
-killed. m2, m3 and the clone all run, and no disk but the primary's is lost. Whoever leads next must have every
+killed. m2, m3 and the clone all run, and no disk but the primary's is lost. Whoever leads next needs every
 acknowledged commit, whether before or after the primary is brought back. Which twin wins is a race, so the
 one that is ahead is paused for 3 s; NO_PAUSE=1 leaves it to chance. There are six rounds. Needs `unshare -m`,
 by which the clone sees its copies under the original's paths.
