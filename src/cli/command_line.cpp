@@ -145,7 +145,8 @@ void add_node_commands(App& root) {
     // 0 asks for nothing, and the configuration of such a primary stays valid.
     app.add_option("--sync-followers")->group("")->check([](const std::string& count) {
       return count == "0" ? ""
-                          : "followers no longer confirm commits. To have each on a second machine before it "
+                          : "--sync-followers is gone, since followers no longer confirm commits. To have "
+                            "each on a second machine before it "
                             "is acknowledged, run a pair: --group NAME --members A,B";
     });
     add_text(app, "--proxy", "ADDR", command.proxy, "An HTTP proxy for every outgoing fleet link");
@@ -280,12 +281,16 @@ void add_forget_commands(App& root) {
 }
 
 void add_token_commands(App& root) {
-  App& token = *root.add_subcommand("token", "Issue or revoke a follower's token")->require_subcommand(1);
-  const auto add_shared = [](App& app, TokenCommand& command) {
-    add_text(app, "name", "NAME", command.name, "Of one follower or a group")->required();
+  App& token =
+      *root.add_subcommand("token", "Issue, revoke or confirm followers' tokens")->require_subcommand(1);
+  const auto add_primary = [](App& app, TokenCommand& command) {
     add_text(app, "address,--address,--primary", "ADDR", command.remote.address,
              "The primary's client address");
     add_access(app, command.remote);
+  };
+  const auto add_shared = [&](App& app, TokenCommand& command) {
+    add_text(app, "name", "NAME", command.name, "Of one follower or a group")->required();
+    add_primary(app, command);
   };
   auto [issue, issued] =
       add_command(token, "issue", run_issue_token, "Make a token",
@@ -297,6 +302,10 @@ void add_token_commands(App& root) {
       add_command(token, "revoke", run_revoke_token, "Shut out every token of a name, for good",
                   "tidemark token revoke aurora");
   add_shared(revoke, revoked);
+  auto [confirm, confirmed] = add_command(
+      token, "confirm", run_confirm_tokens,
+      "Let a restored primary that may have forgotten revocations feed followers", "tidemark token confirm");
+  add_primary(confirm, confirmed);
 }
 
 void add_group_commands(App& root) {

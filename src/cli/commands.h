@@ -188,6 +188,7 @@ void run_forget_follower(const ForgetCommand& command);
 void run_forget_old_primary(const ForgetCommand& command);
 void run_issue_token(const TokenCommand& command);
 void run_revoke_token(const TokenCommand& command);
+void run_confirm_tokens(const TokenCommand& command);
 void run_switchover(const GroupCommand& command);
 void run_takeover(const TakeoverCommand& command);
 void run_remove_member(const GroupCommand& command);

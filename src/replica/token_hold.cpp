@@ -2,29 +2,44 @@
 
 #include <fmt/format.h>
 
-#include <ranges>
+#include <charconv>
+
+#include "replica/stored_history.h"
 
 namespace tidemark {
 namespace {
 
 constexpr std::string_view kStart = ".unconfirmed.";
-constexpr std::string_view kEnd = ".confirmed.";
+
+std::set<Version> all_holds(const Revocations& list) {
+  std::set<Version> jumps;
+  for (const std::string_view name : list.names()) {
+    Version jump = 0;
+    if (name.starts_with(kStart)) std::from_chars(name.begin() + kStart.size(), name.end(), jump);
+    if (jump != 0) jumps.insert(jump);
+  }
+  return jumps;
+}
 
 }  // namespace
 
-std::string start_of_hold(Version jump) { return fmt::format("{}{:016}", kStart, jump); }
-std::string end_of_hold(Version jump) { return fmt::format("{}{:016}", kEnd, jump); }
+Version jump_of(const Label& label) {
+  const auto history = StoredHistory::of(label);
+  return history ? history->lineage->latest_jump() : 0;
+}
 
-bool holds_tokens(const Revocations& list, Version jump) {
-  return list.names().contains(start_of_hold(jump)) && !list.names().contains(end_of_hold(jump));
+std::string start_of_hold(Version jump) { return fmt::format("{}{}", kStart, jump); }
+std::string end_of_hold(Version jump) { return fmt::format(".confirmed.{}", jump); }
+
+std::set<Version> standing_holds(const Revocations& list) {
+  std::set<Version> jumps = all_holds(list);
+  std::erase_if(jumps, [&](Version jump) { return list.names().contains(end_of_hold(jump)); });
+  return jumps;
 }
 
 bool last_hold_stands(const Revocations& list) {
-  for (const std::string& name : list.names() | std::views::reverse) {
-    if (name.starts_with(kStart))
-      return !list.names().contains(std::string(kEnd) + name.substr(kStart.size()));
-  }
-  return false;
+  const std::set<Version> jumps = all_holds(list);
+  return !jumps.empty() && !list.names().contains(end_of_hold(*jumps.rbegin()));
 }
 
 }  // namespace tidemark

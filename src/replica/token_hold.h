@@ -4,7 +4,7 @@
 #pragma once
 
 #include "history/credentials.h"
-#include "page/ref.h"
+#include "store/snapshot.h"
 
 namespace tidemark {
 
@@ -12,12 +12,19 @@ constexpr std::string_view kTokenHoldReason =
     "the primary feeds nobody, since its restore may have forgotten revocations. Repeat any later "
     "'tidemark token revoke', then run 'tidemark token confirm'";
 
+// The latest in its history, or 0.
+Version jump_of(const Label& label);
+
 // The names to revoke.
 std::string start_of_hold(Version jump);
 std::string end_of_hold(Version jump);
 
-bool holds_tokens(const Revocations& list, Version jump);
-// Of whichever jump. A further restore must keep such a hold.
+// The jumps whose holds have not ended.
+std::set<Version> standing_holds(const Revocations& list);
+inline bool holds_tokens(const Revocations& list, Version jump) {
+  return standing_holds(list).contains(jump);
+}
+// A further restore must keep such a hold.
 bool last_hold_stands(const Revocations& list);
 
 }  // namespace tidemark

@@ -118,4 +118,12 @@ void append_json_deletion(std::string& out, Bytes key) {
   out += R"(,"deleted":true})";
 }
 
+void append_json_gap(std::string& out, Bytes key, Bytes end) {
+  out.append("{\"").append(kGapField).append("\":true,");
+  append_json_member(out, "key", key);
+  out += ',';
+  append_json_member(out, "end", end);
+  out += '}';
+}
+
 }  // namespace tidemark

@@ -25,5 +25,9 @@ void append_json_member(std::string& out, Bytes name, Bytes bytes);
 void append_json_record(std::string& out, Bytes key, Bytes value);
 // Appends {"key":...,"deleted":true}.
 void append_json_deletion(std::string& out, Bytes key);
+// Appends {"maybe_deleted":true,"key":...,"end":...}, which is no record. An empty end is the end of all
+// keys.
+constexpr Bytes kGapField = "maybe_deleted";
+void append_json_gap(std::string& out, Bytes key, Bytes end);
 
 }  // namespace tidemark

@@ -40,7 +40,7 @@ def test_a_running_node_keeps_its_directory_locked(lab, primary, follower):
         (primary, "restore"),
         (primary, "restore", "--from", "backup"),
         (follower, "restore", "--from", "backup"),
-        (follower, "promote", "--key-file", primary.key_file),
+        (follower, "promote", "--force", "--key-file", primary.key_file),
     ]
     for attempt in attempts:
         message = lab.run_on(*attempt, expect=2, timeout=60).stderr

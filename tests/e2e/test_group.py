@@ -269,7 +269,9 @@ def test_a_group_that_has_lost_its_majority_is_founded_again(lab, group):
         lambda: "majority" in (why := last.info()["state_reason"]) and why
     )
     depot.stop()
-    refused = lab.run_on(depot, "promote", "--key-file", group.key_file, "--patience", "2s", expect=6)
+    refused = lab.run_on(
+        depot, "promote", "--force", "--key-file", group.key_file, "--patience", "2s", expect=6
+    )
     assert f'the standby at "{last.fleet_address}" is still running' in refused.stderr
     depot.start()
     last.stop()

@@ -111,7 +111,7 @@ def test_promotion(lab, primary, steps):
     primary.kill()
     standby.start()
 
-    follow(lab, steps, {"standby": standby}, PEERS=f"{primary.fleet_address},{depot.fleet_address}")
+    follow(lab, steps, {"standby": standby})
     assert standby.read("only") == b"on the depot"
     depot.wait_version(standby.put({"new": "primary"}))
     assert depot.contents() == standby.contents()
@@ -125,11 +125,11 @@ def test_a_promotion_with_peers_can_be_run_again_until_the_first_commit(lab, pri
     standby.stop()
     depot.wait_version(primary.put({"kept": "1"}))
     primary.kill()
-    words = ("promote", "--key-file", primary.key_file, "--peers", depot.fleet_address)
+    words = ("promote", "--force", "--key-file", primary.key_file, "--peers", depot.fleet_address)
 
     shutil.copy(primary.key_file, standby.directory)  # as when it is killed after its first write
-    assert "Caught up with the peers" in lab.run_on(standby, *words).stdout
-    assert "Caught up with the peers" in lab.run_on(standby, *words).stdout
+    assert "Caught up" in lab.run_on(standby, *words).stdout
+    assert "Promoted" in lab.run_on(standby, *words).stdout
     standby.start_as("primary").put({"new": "1"})
     assert standby.read("kept") == b"1"
     standby.stop()
@@ -170,10 +170,13 @@ def test_bringing_back_abandoned_commits(lab, primary, steps):
     depot.wait_version(primary.put(records(3000)))
     acknowledged = primary.contents()
     primary.kill()
-    promote = ("promote", "--key-file", primary.key_file)
-    assert '"follower2"' in lab.run_on(standby, *promote, expect=6).stderr
+    depot.stop()
+    promote = ("promote", "--key-file", primary.key_file, "--patience", "1s")
+    assert "takeover" in lab.run_on(standby, *promote, expect=6).stderr
     assert not standby.key_file.exists()
-    lab.run_on(standby, *promote, "--force")
+    said = lab.run_on(standby, *promote, "--force").stdout
+    assert '"follower2"' in said and "may be lost" in said
+    depot.start()
     depot.wait_version(standby.start_as("primary").put({"later": "2"}))
     assert depot.read("rebooked") == b"1"
 
@@ -223,6 +226,25 @@ def test_restoring_the_primary(lab, primary, follower, steps):
     assert follower.restore_id() != restore_id
     with pytest.raises(redis.ResponseError, match="ABANDONED"):
         follower.call("WAITVERSION", bad, 0)
+
+
+@procedure("A primary that was moved or put back")
+def test_a_primary_put_back(lab, primary, follower, steps):
+    follower.wait_version(primary.put(records(3000)))
+    primary.kill()
+    for folder in primary.directory, primary.state_dir:
+        shutil.copytree(folder, f"{folder}.old")
+    follower.wait_version(primary.start().put({"only": "on the follower"}))
+    contents, restore_id = primary.contents(), follower.restore_id()
+    primary.kill()
+    for folder in primary.directory, primary.state_dir:
+        shutil.rmtree(folder)
+        os.rename(f"{folder}.old", folder)
+
+    assert "vouch" in follow(lab, steps, {"primary": primary})
+    assert primary.contents() == contents
+    follower.wait_version(primary.put({"after": "the restore"}))
+    assert follower.restore_id() == restore_id
 
 
 @procedure("A stolen computer")
@@ -351,6 +373,6 @@ def test_a_bad_backup_or_key_changes_nothing(lab, primary, follower):
     for bad in ("cut.backup", "foreign.backup", "missing.backup", primary.token_file):
         assert lab.run_on(follower, "restore", "--from", bad, expect=None).returncode in (2, 3), bad
     for bad in (other.key_file, primary.token_file):
-        lab.run_on(follower, "promote", "--key-file", bad, expect=2)
+        lab.run_on(follower, "promote", "--force", "--key-file", bad, expect=2)
     follower.start().wait_state("offline")
     assert follower.contents() == records(2000) and follower.restore_id() == restore_id

@@ -2,7 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include <boost/json/parse.hpp>
 #include <set>
+#include <sstream>
 
 #include "replica/restore_rig.h"
 #include "text/encodings.h"
@@ -64,7 +66,26 @@ TEST_P(AbandonedRecords, AreWhatTheLostCommitsChangedAndNothingOfTheNewHistory) 
   }
   std::string expected;
   for (const auto& [name, line] : lines) expected += line + '\n';
-  EXPECT_EQ(saved_by(ship_a), expected);
+  std::string records;
+  std::vector<KeyRange> gaps;
+  std::istringstream saved(saved_by(ship_a));
+  for (std::string line; std::getline(saved, line);) {
+    const auto object = boost::json::parse(line).as_object();
+    if (!object.contains(kGapField)) {
+      records += line + '\n';
+      continue;
+    }
+    gaps.push_back({std::string(object.at("key").as_string()), std::string(object.at("end").as_string())});
+    EXPECT_TRUE(new_puts.contains(gaps.back().low)) << line;
+  }
+  EXPECT_EQ(records, expected);
+  for (const auto& [name, value] : shared) {
+    const auto covering =
+        std::ranges::count_if(gaps, [&, key = name](const KeyRange& gap) { return gap.contains(key); });
+    if (lost.contains(name) || (now.contains(name) && new_puts.contains(name))) {
+      EXPECT_EQ(covering, lost.contains(name) ? 0 : 1) << name;
+    }
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, AbandonedRecords, testing::Range<uint64_t>(0, 20));

@@ -68,21 +68,28 @@ class LineParser {
     Fields fields;
     size_t position = 0;
     bool deleted = false;
+    bool gap = false;
     for (const auto [name, value] : object) {
+      const bool is_true = value.is_bool() && value.get_bool().value_unsafe();
       if (const auto field = field_named(name)) {
         if (fields[*field]) throw BadRecord(fmt::format("{} is given twice", kFieldNames[*field]));
         if (value.is_string())
           fields[*field] = value.get_string().value_unsafe();
         else if (!value.is_null())
           fields[*field] = as_written(line, position);
-      } else if (same_name(name, kDeleted) && value.is_bool() && value.get_bool().value_unsafe()) {
+      } else if (same_name(name, kDeleted) && is_true) {
         deleted = true;
+      } else if (name == kGapField && is_true) {
+        ignored_.add(name);
+        gap = true;
       } else {
         ignored_.add(name);
       }
       ++position;
     }
-    if (deleted && !fields[kValue] && !fields[kValueBase64]) return decoder_.deliver_deletion(fields);
+    const bool has_value = fields[kValue] || fields[kValueBase64];
+    if (gap && !has_value) return;
+    if (deleted && !has_value) return decoder_.deliver_deletion(fields);
     if (deleted) ignored_.add(kDeleted);
     decoder_.deliver(fields);
   }

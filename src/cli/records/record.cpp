@@ -94,6 +94,7 @@ bool IgnoredFields::add(Bytes name) {
 
 void IgnoredFields::report(Bytes name) {
   if (!add(name)) return;
+  if (name == kGapField) return say("Nothing is deleted for 'maybe_deleted': look at those keys yourself.\n");
   say(fmt::format("Ignoring the field '{}': only the key and the value are stored.\n",
                   without_controls(name.substr(0, 80))));
 }

@@ -34,4 +34,9 @@ void run_revoke_token(const TokenCommand& command) {
   }
 }
 
+void run_confirm_tokens(const TokenCommand& command) {
+  connect_to_primary(command.remote).call({"TOKEN", "CONFIRM"});
+  fmt::print(stderr, "The primary feeds every follower whose token it does not know to be revoked.\n");
+}
+
 }  // namespace tidemark::cli

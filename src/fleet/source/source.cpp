@@ -105,7 +105,7 @@ void Source::receive(Child& child, const Message& message) try {
 void Source::handle(Child& child, Hello& hello) {
   take_evidence(hello.ask, hello.question);
   handle(child, hello.question);
-  auto refusal = upstream_.refusal();
+  auto refusal = refusal_of_all();
   // A fenced primary may be the only node that knows of one.
   if (refusal || hello.follower.row.id == 0) revocations_.send_to_caller(*child.link);
   if (refusal) return close(child, std::move(*refusal));
@@ -127,10 +127,14 @@ void Source::handle(Child& child, Ask& ask) {
   Question question;
   take_evidence(ask, question);
   handle(child, question);
-  if (auto refusal = upstream_.refusal()) return close(child, std::move(*refusal));
+  if (auto refusal = refusal_of_all()) return close(child, std::move(*refusal));
   if (child.link->unsent_bytes() > kMaxMessageBytes) fail(Code::kIo, "the follower asks but does not read");
   child.link->send(encode_frame(answer(ask)));
   child.feed->take(std::move(ask));
+}
+
+std::optional<Refusal> Source::refusal_of_all() {
+  return upstream_.refusal().or_else([this] { return token_gate_.refusal(); });
 }
 
 Answer Source::answer(const Ask& ask) const {
@@ -378,7 +382,7 @@ void Source::tick() {
   outdated_.tick();
   spread_list();
   const Instant now = context_.now();
-  const auto refusal = children_.empty() ? std::nullopt : upstream_.refusal();
+  const auto refusal = children_.empty() ? std::nullopt : refusal_of_all();
   for (auto& [serial, child] : children_) {
     if (refusal && child.feed) close(child, *refusal);
     if (child.feed && pulse_.follow_state == FollowState::kCutOff) child.feed->source_cut_off(last_fed_);

@@ -13,8 +13,8 @@
 #include "fleet/source/fleet_list.h"
 #include "fleet/source/outdated_callers.h"
 #include "fleet/source/report_clock.h"
-#include "fleet/source/revocation_file.h"
 #include "fleet/source/roster.h"
+#include "fleet/source/token_gate.h"
 
 namespace tidemark {
 
@@ -98,6 +98,7 @@ class Source {
   void review_absentees();
   // These may be read from any thread.
   [[nodiscard]] std::vector<FollowerRow> rows() const { return absentees_.with(roster_.rows()); }
+  [[nodiscard]] const TokenGate& token_gate() const { return token_gate_; }
   [[nodiscard]] Roster& roster() { return roster_; }
   [[nodiscard]] const Counts& counts() const { return counts_; }
 
@@ -146,6 +147,7 @@ class Source {
   void note_if_ahead(const Child& caller, FollowerReport follower);
   void close(Child& child, const std::optional<Frame>& farewell = std::nullopt);
   [[nodiscard]] Pulse full_pulse() const;
+  std::optional<Refusal> refusal_of_all();
   void refuse_revoked();
   void pump_all();
 
@@ -166,6 +168,7 @@ class Source {
   const FleetContext& context_;
   RevocationFile& revocations_;
   Upstream& upstream_;
+  TokenGate token_gate_{context_, revocations_};
   Roster roster_;
   Absentees absentees_{context_};
   FleetList fleet_list_;

@@ -176,8 +176,9 @@ void Survey::tick() {
 
 bool Survey::may_learn_more(Instant now) const {
   const bool early = now - began_ < kTimeToCall;
-  // No list need have a follower that calls.
-  if (early && errand_.seeks_listed && doorway_->open()) return true;
+  // The best node to fetch from may be in no list.
+  if (early && errand_.seeks_listed && errand_.plan.fetching != Fetching::kNone && doorway_->open())
+    return true;
   const auto busy = [&](const auto& each) {
     const Peer& peer = each.second;
     return peer.answered ? early && !peer.settled : !peer.redial;

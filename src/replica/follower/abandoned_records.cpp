@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "store/changes.h"
 #include "store/tree/cell_diff.h"
 #include "text/encodings.h"
 
@@ -26,9 +27,12 @@ class RecordFile {
 
   void add(Bytes key, std::optional<Bytes> value) {
     value ? append_json_record(pending_, key, *value) : append_json_deletion(pending_, key);
-    pending_ += '\n';
-    ++records_;
-    if (pending_.size() >= kWriteBytes) flush();
+    end_line();
+  }
+
+  void add_gap(const KeyRange& gap) {
+    append_json_gap(pending_, gap.low, gap.high);
+    end_line();
   }
 
   // Returns the number of records.
@@ -47,6 +51,12 @@ class RecordFile {
   }
 
  private:
+  void end_line() {
+    pending_ += '\n';
+    ++records_;
+    if (pending_.size() >= kWriteBytes) flush();
+  }
+
   void flush() {
     if (!file_) {
       disk_.make_directory(path_.parent_path());
@@ -67,6 +77,31 @@ class RecordFile {
   uint64_t records_ = 0;
 };
 
+// The gaps between a tree's keys from which a key may have been deleted after `since`, asked for in key
+// order.
+class ChangedGaps {
+ public:
+  ChangedGaps(const Snapshot& snapshot, Version since) : snapshot_(snapshot), since_(since) {}
+
+  // The rest of the gap that an absent key lies in, once for each gap.
+  std::optional<KeyRange> from(const std::string& key) try {
+    if (!next_ || key < *next_) return std::nullopt;
+    next_ = list_changes(snapshot_, {since_, {key, {}}, 0}, Access::kOnce).next;
+    if (next_ != key) return std::nullopt;
+    const std::string end = list_changes(snapshot_, {since_, {key, {}}, 1}, Access::kOnce).list.at(0).value;
+    next_ = end.empty() ? std::nullopt : std::optional(end);
+    return KeyRange{key, end};
+  } catch (const Error& error) {
+    if (error.code() != Code::kCorrupt) throw;
+    return std::nullopt;  // the caller meets that page too, and reports it
+  }
+
+ private:
+  const Snapshot& snapshot_;
+  const Version since_;
+  std::optional<std::string> next_ = "";  // no new gap begins before this
+};
+
 }  // namespace
 
 void save_abandoned_records(Disk& disk, const Path& directory, const Draft& draft, const Position& held,
@@ -81,12 +116,15 @@ void save_abandoned_records(Disk& disk, const Path& directory, const Draft& draf
   const Version parted = last_common_version(held, target);
   const PageSource& pages = draft.pages();
   RecordFile file(disk, path);
+  ChangedGaps gaps(draft.base(), parted);
   std::string own_buffer;
   std::string new_buffer;
   uint64_t unreadable = 0;
   const auto visit = [&](const Cell* own, const Cell* other) {
     if (own == nullptr) {
-      if (put_at(*other) <= parted) file.add(other->key.str(), std::nullopt);
+      if (put_at(*other) <= parted) return file.add(other->key.str(), std::nullopt);
+      // Neither tree can tell whether the new history's key existed when they parted.
+      if (const auto gap = gaps.from(other->key.str())) file.add_gap(*gap);
       return;
     }
     if (put_at(*own) <= parted) return;
@@ -113,7 +151,7 @@ void save_abandoned_records(Disk& disk, const Path& directory, const Draft& draf
   }
   if (records > 0) {
     spdlog::warn(
-        "giving up versions {} to {}; the {} records that they changed are in {}, for 'tidemark import'",
+        "giving up versions {} to {}; what they changed is in the {} lines of {}, for 'tidemark import'",
         parted + 1, held.version(), records, path.string());
   }
   if (unreadable > 0)

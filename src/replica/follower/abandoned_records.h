@@ -9,7 +9,8 @@
 namespace tidemark {
 
 // `draft` has the tree of `held` as its base, and that of `target` under `root`. Saves each key that was put
-// or deleted after the two histories parted, unless the target agrees. Durable on return.
+// or deleted after the two histories parted, unless the target agrees. A deleted key that the target has put
+// since is known only by its gap. Durable on return.
 void save_abandoned_records(Disk& disk, const Path& directory, const Draft& draft, const Position& held,
                             const Ref& root, const Position& target);
 

@@ -23,7 +23,7 @@ const RespConnection::Command& RespConnection::find_command(Arguments request) c
   // The most frequent come first.
   static constexpr auto kCommands = std::to_array<Command>({
       {"READ", "key [key ...]", 1, kAny, kReader, kRead, &Self::read},
-      {"COMMIT", "[ID token [SINCE version]] operation ...", 1, kAny, kOwner, kWrite, &Self::write},
+      {"COMMIT", "[ID token SINCE version] operation ...", 1, kAny, kOwner, kWrite, &Self::write},
       {"RANGE", "start end [LIMIT n] [REV]", 2, 5, kReader, kRead, &Self::read},
       {"SET", "key value", 2, kAny, kOwner, kWrite, &Self::write},
       {"MSET", "key value [key value ...]", 2, kAny, kOwner, kWrite, &Self::write},
@@ -69,7 +69,7 @@ const RespConnection::Command& RespConnection::find_command(Arguments request) c
       {"DAMAGE", "", 0, 0, kOwner, kOther, &Self::damage},
       {"GIVEUP", "page ...", 1, kAny, kOwner, kOther, &Self::give_up},
       {"FORGET", "FOLLOWER name|OLD-PRIMARY", 1, 2, kOwner, kOther, &Self::forget},
-      {"TOKEN", "ISSUE|REVOKE name", 2, 2, kOwner, kOther, &Self::token},
+      {"TOKEN", "ISSUE name|REVOKE name|CONFIRM", 1, 2, kOwner, kOther, &Self::token},
   });
 
   const auto* command =

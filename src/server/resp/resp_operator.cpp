@@ -1,6 +1,7 @@
 // The RESP commands behind the operator's tools: status, backups, delta files, tokens and damage.
 #include "base/printable.h"
 #include "replica/primary/lost_page.h"
+#include "replica/token_hold.h"
 #include "server/resp/resp_connection.h"
 #include "server/status_report.h"
 #include "status/node_status.h"
@@ -133,15 +134,21 @@ void RespConnection::forget(Arguments request) {
 }
 
 void RespConnection::token(Arguments request) {
-  std::string name(request[2]);
-  if (is_word(request[1], "ISSUE")) {
-    auto reply = or_error<std::string>([this](const std::string& token) { resp::put_bulk(out(), token); });
-    context().node.issue_token(std::move(name), resume_with<std::string>(std::move(reply)));
-  } else if (is_word(request[1], "REVOKE")) {
+  Node& node = context().node;
+  const bool named = request.size() == 3;
+  const auto revoke = [&](std::string name) {
     auto reply = or_error<void>([this] { resp::put_status(out(), "OK"); });
-    context().node.revoke_token(std::move(name), resume_with<void>(std::move(reply)));
+    node.revoke_token(std::move(name), resume_with<void>(std::move(reply)));
+  };
+  if (named && is_word(request[1], "ISSUE")) {
+    auto reply = or_error<std::string>([this](const std::string& token) { resp::put_bulk(out(), token); });
+    node.issue_token(std::string(request[2]), resume_with<std::string>(std::move(reply)));
+  } else if (named && is_word(request[1], "REVOKE")) {
+    revoke(std::string(request[2]));
+  } else if (!named && is_word(request[1], "CONFIRM")) {
+    revoke(end_of_hold(jump_of(node.replica().status().label)));
   } else {
-    fail(Code::kInvalid, "syntax error; write TOKEN ISSUE name or TOKEN REVOKE name");
+    fail(Code::kInvalid, "syntax error; write TOKEN ISSUE name, TOKEN REVOKE name or TOKEN CONFIRM");
   }
 }
 

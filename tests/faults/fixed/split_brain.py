@@ -11,7 +11,7 @@ a.follower(p.addr), b.follower(f"{p.addr},{a.addr}")
 v = p.call("COMMIT", "PUT", "seed", "0")
 assert a.reaches(v, 10) and b.reaches(v, 10)
 p.kill(), a.stop()
-assert a.tool("promote", "--key-file", f"{TMP}/primary.key", "--peers", b.addr)[0] == 0
+assert a.tool("promote", "--force", "--key-file", f"{TMP}/primary.key", "--peers", b.addr)[0] == 0
 a.primary()
 assert b.reaches(a.call("COMMIT", "PUT", "x", "y"), 10)
 time.sleep(2)

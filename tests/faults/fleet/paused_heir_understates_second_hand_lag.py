@@ -24,7 +24,7 @@ time.sleep(35)
 primary.kill()
 heir.proc.send_signal(signal.SIGCONT)
 time.sleep(1)
-code, said = promote(heir, "--force")
+code, said = promote(heir, "--abandon")
 assert code == 0, said
 read(heir.primary(), "k", 20)
 true_ms = int(1000 * (time.time() - late_since))

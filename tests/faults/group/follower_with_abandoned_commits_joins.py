@@ -17,7 +17,7 @@ assert away.reaches(last, 10)
 before = away.call("READ", "booking/2")
 away.stop()
 old.kill()
-code, said = heir.tool("promote", "--key-file", f"{TMP}/primary.key", "--force")
+code, said = heir.tool("promote", "--key-file", f"{TMP}/primary.key", "--force", "--abandon")
 assert code == 0, said
 
 group = Group(1, founder=heir)

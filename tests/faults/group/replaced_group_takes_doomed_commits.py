@@ -21,7 +21,7 @@ for member in old:
     member.kill()
 time.sleep(1)
 heir.stop()
-code, said = heir.tool("promote", "--key-file", f"{TMP}/primary.key")
+code, said = heir.tool("promote", "--force", "--key-file", f"{TMP}/primary.key")
 print(f"promote: exit {code}: {said.splitlines()[-2:]}")
 assert code == 0
 heir.primary()

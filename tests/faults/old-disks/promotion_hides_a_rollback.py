@@ -32,7 +32,7 @@ assert until(lambda: row()["state"] == "absent", 30)
 if not CONTROL:
     p.stop()
     heir.stop()
-    code, said = heir.tool("promote", "--key-file", f"{TMP}/primary.key")
+    code, said = heir.tool("promote", "--force", "--key-file", f"{TMP}/primary.key")
     assert code == 0, said
     heir.primary()
 

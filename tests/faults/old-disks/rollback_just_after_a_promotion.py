@@ -33,7 +33,7 @@ if CONTROL:
 else:
     p.stop()
     heir.stop()
-    code, said = heir.tool("promote", "--key-file", f"{TMP}/primary.key")
+    code, said = heir.tool("promote", "--force", "--key-file", f"{TMP}/primary.key")
     assert code == 0, said
     ship.stop()
     heir.primary()

@@ -1,5 +1,6 @@
 """A key is deleted, and the primary is restored to a backup from before that and puts the key again. A depot
-that had the delete must list it in its file of abandoned records. CONTROL=1 leaves the new put out.
+that had the delete must list it in its file of abandoned records, and importing that must keep the new value.
+CONTROL=1 leaves the new put out.
 """
 import glob
 import json
@@ -21,5 +22,11 @@ version = put(primary, "other" if CONTROL else "cargo", "aboard")
 time.sleep(1)
 assert depot.start().reaches(version, 20)
 files = glob.glob(f"{depot.dir}/abandoned/*.jsonl")
-saved = [json.loads(line)["key"] for name in files for line in open(name)]
-finish(sorted(saved) == ["cargo", "note"], f"the file of abandoned records has {saved}")
+lines = [json.loads(line) for line in open(files[0])]
+saved = [line["key"] for line in lines if line["key"] != "other"]
+assert command("import", f"127.0.0.1:{primary.port}", files[0])[0] == 0
+values = primary.call("READ", "other" if CONTROL else "cargo", "note")[2]
+finish(
+    saved == ["cargo", "note"] and values == [b"aboard", b"cancelled"],
+    f"the file of abandoned records has {lines}, and its import leaves {values}",
+)

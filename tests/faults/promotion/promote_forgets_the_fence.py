@@ -40,7 +40,7 @@ if SHOWN:
     shutil.copytree(f"{TMP}/copy", old.dir)
 else:
     standby.stop()
-    assert standby.tool("promote", *key)[0] == 0
+    assert standby.tool("promote", "--force", *key)[0] == 0
     assert depot.reaches(standby.primary().call("VERSION")[0], 30)
     time.sleep(2)
     depot.stop()
@@ -55,7 +55,7 @@ if CONTROL:
     code, said = old.tool("restore")
 else:
     os.rename(f"{old.dir}/primary.key", f"{TMP}/moved.key")
-    code, said = old.tool("promote", *key)
+    code, said = old.tool("promote", "--force", *key)
 print(said)
 lost = 0
 if code == 0:

@@ -32,7 +32,7 @@ status = old.status()
 print("the old primary runs:", status["state"], "at version", status["version"], status.get("state_reason"))
 
 code, said = standby.tool(
-    "promote", "--key-file", f"{TMP}/primary.key", *([] if FENCED else ["--peers", old.addr])
+    "promote", "--force", "--key-file", f"{TMP}/primary.key", *([] if FENCED else ["--peers", old.addr])
 )
 print(said)
 lost = standby.primary().call("READ", *[f"cargo/{n}" for n in range(200)])[2].count(None) if code == 0 else 0

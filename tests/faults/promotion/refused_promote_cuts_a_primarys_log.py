@@ -32,7 +32,7 @@ def on_disk():
 assert on_disk()
 if not os.environ.get("CONTROL"):
     os.rename(f"{primary.dir}/primary.key", f"{TMP}/moved.key")
-    code, said = primary.tool("promote", "--key-file", f"{TMP}/moved.key", "--patience", "3s")
+    code, said = primary.tool("promote", "--force", "--key-file", f"{TMP}/moved.key", "--patience", "3s")
     print(
         f"promote: exit {code}: {said}\nthe last commit is {'still' if on_disk() else 'no longer'} in the log"
     )

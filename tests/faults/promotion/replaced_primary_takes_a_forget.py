@@ -12,7 +12,7 @@ version = put(old, "k", 1)
 assert all(node.follower(old.addr).reaches(version, 20) for node in (standby, sunk))
 time.sleep(3)
 sunk.kill(), old.kill()
-code, out = promote(standby, "--force")
+code, out = promote(standby, "--abandon")
 assert code == 0, out
 standby.primary(), old.start()
 assert until(lambda: old.status()["state"] == "fenced", 30)

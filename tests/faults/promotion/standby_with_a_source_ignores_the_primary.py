@@ -65,10 +65,10 @@ standby.stop()
 client, keys = Client(primary.port), [f"cargo/{n}" for n in range(200)]
 assert all(isinstance(client("COMMIT", "PUT", key, "aboard"), int) for key in keys)
 time.sleep(5)
-code, said = standby.tool("promote", "--key-file", f"{TMP}/primary.key")
+code, said = standby.tool("promote", "--force", "--key-file", f"{TMP}/primary.key")
 print(f"promote exits {code}: {said}")
 if code != 0:
-    assert standby.tool("promote", "--key-file", f"{TMP}/primary.key", "--force")[0] == 0
+    assert standby.tool("promote", "--key-file", f"{TMP}/primary.key", "--force", "--abandon")[0] == 0
 print(
     "the new primary lacks",
     standby.primary().call("READ", *keys)[2].count(None),

@@ -37,7 +37,7 @@ if not os.environ.get("CONTROL"):
         log.seek((len(log.read().rstrip(b"\0")) + 7) // 8 * 8)
         log.write(os.urandom(300))  # after the last whole record
 time.sleep(2), heir.stop()
-code, said = heir.tool("promote", "--key-file", f"{TMP}/primary.key", "--patience", "3s")
+code, said = heir.tool("promote", "--force", "--key-file", f"{TMP}/primary.key", "--patience", "3s")
 assert code == 0, said
 heir.primary()
 assert isinstance(heir.call("COMMIT", "IF", "slot", "free", "PUT", "slot", "booked on the new primary"), int)

@@ -19,7 +19,7 @@ assert standby.reaches(primary.call("COMMIT", "PUT", "first", "1"), 20)
 time.sleep(1)
 primary.kill(), standby.stop()
 if not os.environ.get("CONTROL"):
-    assert standby.tool("promote", "--key-file", f"{TMP}/primary.key")[0] == 0
+    assert standby.tool("promote", "--force", "--key-file", f"{TMP}/primary.key")[0] == 0
     os.remove(f"{standby.dir}/primary.key")
 version = primary.start().call("COMMIT", "PUT", "second", "2")
 

@@ -32,7 +32,7 @@ first = old.call("COMMIT", "PUT", "first", "1")
 assert standby.reaches(first, 20) and stolen.start().reaches(first, 20)
 time.sleep(2)
 old.kill(), standby.stop()
-assert standby.tool("promote", "--key-file", f"{TMP}/primary.key")[0] == 0
+assert standby.tool("promote", "--force", "--key-file", f"{TMP}/primary.key")[0] == 0
 stolen.stop(), standby.primary(), old.start()
 assert until(lambda: old.status()["state"] == "fenced", 30)
 

@@ -24,7 +24,7 @@ heir.stop()
 version = primary.call("COMMIT", "PUT", "secret", "written after the revocation")
 assert peer.reaches(version, 20) and os.path.exists(f"{peer.dir}/revocations")
 primary.kill()
-code, words = heir.tool("promote", "--key-file", f"{TMP}/primary.key")
+code, words = heir.tool("promote", "--force", "--key-file", f"{TMP}/primary.key")
 print("promote:", code, words)
 assert code == 0
 heir.primary()

@@ -16,7 +16,7 @@ if not CONTROL:
 sh(BIN, "token", "revoke", "ship", "--address", address)
 time.sleep(1)
 old.kill()
-code, out = promote(standby, "--force")
+code, out = promote(standby, "--abandon")
 assert code == 0, out
 standby.primary(), old.start()
 assert until(lambda: old.status()["state"] == "fenced", 30)

@@ -39,7 +39,7 @@ assert relay.reaches(version, 20)
 print("relay:", relay.status()["state"], "| has DIR/revocations:", os.path.exists(f"{relay.dir}/revocations"))
 primary.stop()
 relay.stop()
-assert relay.tool("promote", "--key-file", f"{TMP}/primary.key")[0] == 0
+assert relay.tool("promote", "--force", "--key-file", f"{TMP}/primary.key")[0] == 0
 relay.primary()
 thief = Node("thief")
 thief.args = ["follower", "--primary", relay.addr, "--token-file", f"{TMP}/stolen.token"]
