@@ -446,7 +446,9 @@ inline vote(b, a) {
 #define other(a) \
   (seat_of(a) != 0 && state_of(a, 0) >= PENDING -> 0 : (seat_of(a) != 1 && state_of(a, 1) >= PENDING -> 1 : 2))
 
-#if FORCE || defined(BUG_RESTARTED_GOES_ALONE)
+#if FORCE
+#define sure_of_itself(a) (state_of(a, seat_of(a)) >= (taken_over -> CONFIRMED : PENDING))
+#elif defined(BUG_RESTARTED_GOES_ALONE)
 #define sure_of_itself(a) (state_of(a, seat_of(a)) == CONFIRMED)
 #elif defined(BUG_PENDING_GOES_ALONE)
 #define sure_of_itself(a) (state_of(a, seat_of(a)) >= PENDING && run_in(config_of(a), seat_of(a)) == run_of(a))

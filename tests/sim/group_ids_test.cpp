@@ -1,4 +1,4 @@
-// Members that have lost commit ids, and resends without a SINCE.
+// Members that have lost commit ids.
 #include "group/codec.h"
 #include "group/messages.h"
 #include "sim/group_scenario.h"
@@ -10,18 +10,12 @@ class GroupIds : public Group {
  protected:
   GroupIds() { settings.followers = 0; }
 
-  static Commit named(std::string_view id) {
+  static Commit named(std::string_view id, Version since = 1) {
     Commit commit;
     commit.set_id(id);
+    commit.set_since(since);
     commit.put("once", "");
     return commit;
-  }
-  CommitResult send(Machine& machine, const Commit& commit) {
-    return await<CommitResult>([&](Done<CommitResult> done) {
-             machine.node()->commit(
-                 {commit}, [done = std::move(done)](auto results) mutable { done(results.front()); });
-           })
-        .value();
   }
   // As a client does.
   Version send_until_answered(Region& region, const Commit& commit) {
@@ -90,6 +84,7 @@ TEST_F(GroupIds, MembersThatRestartOnShortDisksInTurnKeepThemAll) {
 }
 
 TEST_F(GroupIds, OneThatWinsAfterAStartOnAShortDiskFirstTakesThoseOfTheOthers) {
+  settings.trust_disk = true;  // since members restart while another is down
   Region& region = begin();
   const Version version = begin_with_ids(region);
   Machine& old = *region.primary();
@@ -110,11 +105,12 @@ TEST_F(GroupIds, OneThatWinsAfterAStartOnAShortDiskFirstTakesThoseOfTheOthers) {
   region.start(hurt);
   ASSERT_TRUE(region.run_until([&] { return region.primary() == &hurt; }));
   EXPECT_EQ(send_until_answered(region, named("once")), version);
-  EXPECT_GT(send_until_answered(region, named("another")), version);
+  EXPECT_GT(send_until_answered(region, named("another", send_until_answered(region, Commit()))), version);
   region.network.set_tamper({});
 }
 
-TEST_F(GroupIds, AResendWaitsForTheMemberThatIsDownAndHasItsId) {
+TEST_F(GroupIds, AResendIsUnknownUntilTheMemberThatHasItsIdIsBack) {
+  settings.trust_disk = true;  // since members restart while another is down
   for (const bool needs_copy : {false, true}) {
     if (needs_copy)
       settings.group.kept_bytes = settings.group.window_bytes = settings.group.piece_bytes = 2000;
@@ -122,7 +118,7 @@ TEST_F(GroupIds, AResendWaitsForTheMemberThatIsDownAndHasItsId) {
     Machine& old = *region.primary();
     const Version version = leave_it_to_one(region, old);
     Machine& heir = *region.primary();
-    EXPECT_EQ(send(heir, named("once")).error.value_or(Error(Code::kIo, "")).code(), Code::kLoading);
+    EXPECT_EQ(send(heir, named("once")).error.value_or(Error(Code::kIo, "")).code(), Code::kUnknown);
     for (int each = 0; each < 100; ++each) {
       Commit commit = named(fmt::format("new/{}", each));
       commit.set_since(heir.status().label.version);
@@ -140,11 +136,12 @@ TEST_F(GroupIds, AResendWaitsForTheMemberThatIsDownAndHasItsId) {
     region.run_for(2s);
     region.stop(*region.primary(), Stop::kKill);
     EXPECT_EQ(send_until_answered(region, named("once")), version);
-    EXPECT_GT(send_until_answered(region, named("another")), version);
+    EXPECT_GT(send_until_answered(region, named("another", send_until_answered(region, Commit()))), version);
   }
 }
 
 TEST_F(GroupIds, OnceNoMemberHasThemNothingWaits) {
+  settings.trust_disk = true;  // since members restart while another is down
   for (const bool removed : {false, true}) {
     Region& region = begin();
     Machine& old = *region.primary();
@@ -159,7 +156,7 @@ TEST_F(GroupIds, OnceNoMemberHasThemNothingWaits) {
       region.run_for(2s);
       region.stop(*region.primary(), Stop::kKill);
     }
-    EXPECT_GT(send_until_answered(region, named("another")), version);
+    EXPECT_GT(send_until_answered(region, named("another", send_until_answered(region, Commit()))), version);
   }
 }
 

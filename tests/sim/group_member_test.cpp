@@ -20,12 +20,6 @@ class Member : public Group {
     region.run_for(3s);
     EXPECT_THAT(clone.status().state_reason, HasSubstr("it is a clone"));
   }
-  void goes_on(Region& region) {
-    become_whole();
-    const Version before = region.acknowledged();
-    EXPECT_TRUE(region.run_until([&] { return region.acknowledged() > before; })) << region.describe();
-    region.converge();
-  }
 };
 
 // Each is a file or a directory that is away for one start.
@@ -57,7 +51,7 @@ TEST_F(Member, ASlipOnAnyNumberOfMembersCostsNothingOnceItIsPutRight) {
         is_file ? replace_file(disk, away, read_file(kept[i], away)) : disk.copy_tree(kept[i], away, away);
         region.start(*machines[i]);
       }
-      goes_on(region);
+      goes_on();
     }
   }
 }
@@ -84,7 +78,7 @@ TEST_F(Member, OneWhoseFilesWereAllCopiedBackMakesNoMajority) {
   EXPECT_EQ(region.primary(), nullptr);
   EXPECT_THAT(copied.status().state_reason, HasSubstr("casts no vote"));
   region.start(old);
-  goes_on(region);
+  goes_on();
 }
 
 // Unlike copied files, these cannot be told from the originals.
@@ -120,10 +114,10 @@ TEST_F(RolledBack, AMemberMakesNoMajorityWithOneThatWasBehind) {
       region.start(behind);
       region.run_for(10s);
       EXPECT_EQ(region.primary(), nullptr);
-      EXPECT_THAT(rolled->status().state_reason, HasSubstr("lacks commits"));
+      EXPECT_THAT(rolled->status().state_reason, HasSubstr("waits for " + other->name));
       EXPECT_EQ(group_of(*rolled).coordinator_trouble, "");
       region.start(*other);
-      goes_on(region);
+      goes_on();
     }
   }
 }
@@ -151,7 +145,7 @@ TEST_F(RolledBack, TheLastMemberThatRunsRecordsEveryCommit) {
     region.run_for(10s);
     EXPECT_EQ(region.primary(), nullptr);
     region.start(*other);
-    goes_on(region);
+    goes_on();
   }
 }
 
@@ -190,7 +184,7 @@ TEST_F(RolledBack, AMemberThatForgotALaterTermDoesNotServeTheDeposedPrimary) {
   EXPECT_EQ(region.primary(), nullptr);
   region.coordinator.longest_delay = 3ms;
   region.start(*others.back());
-  goes_on(region);
+  goes_on();
 }
 
 TEST_F(Member, EtcdIsWrittenOnlyWhileOneIsBehindAndThenEverLessOften) {
@@ -233,7 +227,7 @@ TEST_F(Member, ACloneOfARunningMemberIsRefusedAndCastsNoVote) {
     clone.stop(Stop::kKill);
     region.start(old);
     region.start(other);
-    goes_on(region);
+    goes_on();
   }
 }
 
@@ -252,7 +246,7 @@ TEST_F(Member, ARefusedCloneDoesNotAnswerForItsSilentOriginal) {
     EXPECT_EQ(region.acknowledged(), before);
     clone.stop(Stop::kKill);
     region.network.heal();
-    goes_on(region);
+    goes_on();
   }
 }
 
@@ -272,11 +266,12 @@ TEST_F(Member, AfterAMoveByCopyingOnAllTheyGoOnAsTheStatusSays) {
     }
     region.start(machine);
   }
-  goes_on(region);
+  goes_on();
 }
 
 // The old primary has entries that no majority has, and the others come back and commit different ones.
 TEST_F(Member, ARestoreThatIsCutShortLeavesAMemberOrCanBeRepeated) {
+  settings.trust_disk = true;  // since members restart while another is down
   std::set<std::string> outcomes;
   for (uint64_t changes = 0; !outcomes.contains("finished"); ++changes) {
     SCOPED_TRACE(changes);
@@ -313,7 +308,7 @@ TEST_F(Member, ARestoreThatIsCutShortLeavesAMemberOrCanBeRepeated) {
     for (Machine* standby : standbys) region.start(*standby);
     region.run_until([&] { return region.acknowledged() > acknowledged + 5; });
     region.start(old);
-    goes_on(region);
+    goes_on();
     outcomes.insert("a member");
   }
   EXPECT_EQ(outcomes.size(), 3);

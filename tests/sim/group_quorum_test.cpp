@@ -13,13 +13,6 @@ class Quorum : public Group {
  protected:
   Quorum() { settings.followers = 0; }
 
-  static void fill_disk(Machine& machine) {
-    machine.disk.set_fault_hook([](const DiskOperation& operation) {
-      return operation.kind == DiskOperation::Kind::kWrite && operation.path.contains("entries")
-                 ? DiskFault::kFull
-                 : DiskFault::kNone;
-    });
-  }
   static void rot_ids(Machine& machine) {
     for (const Path& file : machine.disk.files(kDataDirectory)) {
       if (file.stem() != "ids") continue;
@@ -39,13 +32,6 @@ class Quorum : public Group {
           }
           return std::vector{std::move(piece)};
         });
-  }
-  CommitResult send(Machine& machine, const Commit& commit) {
-    return await<CommitResult>([&](Done<CommitResult> done) {
-             machine.node()->commit(
-                 {commit}, [done = std::move(done)](auto results) mutable { done(results.front()); });
-           })
-        .value();
   }
   static Commit with_id(Version since) {
     Commit commit;
@@ -101,6 +87,7 @@ TEST_F(Quorum, CommitsAreRefusedWhileNoMajorityCanSyncAndReadsGoOn) {
 }
 
 TEST_F(Quorum, AFullPrimaryStaysUnlessAnotherCouldTakeOver) {
+  settings.trust_disk = true;  // since members restart while another is down
   for (const bool etcd : {true, false}) {
     Region& region = begin();
     Machine& primary = *region.primary();
@@ -161,6 +148,7 @@ TEST_F(Quorum, AMemberThatAloneHasItsRemovalHandsItOn) {
 }
 
 TEST_F(Quorum, AMemberThatLacksIdsHandsItsLongerLogToOneThatHasThem) {
+  settings.trust_disk = true;  // since members restart while another is down
   Region& region = begin();
   region.converge();
   Machine& old = *region.primary();
@@ -185,6 +173,7 @@ TEST_F(Quorum, AMemberThatLacksIdsHandsItsLongerLogToOneThatHasThem) {
 }
 
 TEST_F(Quorum, AMemberThatAwaitsACopyWithMuchToApplyStillMakesANewPrimarysMajority) {
+  settings.trust_disk = true;  // since members restart while another is down
   settings.group.kept_bytes = 1000;
   Region& region = begin();
   region.converge();
@@ -297,6 +286,7 @@ TEST_F(Quorum, APrimaryWritesItsRottedIdsAgainForACopy) {
 }
 
 TEST_F(Quorum, APageCanBeGivenUpOnlyOnceEveryMemberHasSaidThatItLacksIt) {
+  settings.trust_disk = true;  // since members restart while another is down
   settings.store.cache_bytes = 16 << 10;
   for (const bool last_has_it : {true, false}) {
     Region& region = begin();

@@ -8,9 +8,10 @@ namespace tidemark::sim {
 
 class Group : public Scenario {
  protected:
+  Region& start(uint64_t seed = 1) { return region_.emplace(seed, settings); }
   // Whole, and under load.
-  Region& begin() {
-    region_.emplace(1, settings);
+  Region& begin(uint64_t seed = 1) {
+    start(seed);
     region_->resume_clients();
     EXPECT_TRUE(region_->run_until([&] { return region_->acknowledged() > 0; }));
     become_whole();
@@ -28,12 +29,30 @@ class Group : public Scenario {
     region_->run_until([&] { return result.has_value(); });
     return result.value_or(std::unexpected(Error(Code::kTimeout, "no answer")));
   }
-  CommitResult commit_on(Machine& machine) {
+  // It becomes whole, takes commits, and has lost none.
+  void goes_on() {
+    region_->resume_clients();
+    become_whole();
+    EXPECT_TRUE(region_->commits_within(1min)) << region_->describe();
+    region_->converge();
+  }
+  CommitResult send(Machine& machine, const Commit& commit) {
     return await<CommitResult>([&](Done<CommitResult> done) {
              machine.node()->commit(
-                 {Commit()}, [done = std::move(done)](auto results) mutable { done(results.front()); });
+                 {commit}, [done = std::move(done)](auto results) mutable { done(results.front()); });
            })
         .value();
+  }
+  CommitResult commit_on(Machine& machine) { return send(machine, Commit()); }
+  std::expected<void, Error> take_over(Machine& machine, bool force = false) {
+    return await<void>([&](auto done) { machine.node()->takeover(force, std::move(done)); });
+  }
+  static void fill_disk(Machine& machine) {
+    machine.disk.set_fault_hook([](const DiskOperation& operation) {
+      return operation.kind == DiskOperation::Kind::kWrite && operation.path.contains("entries")
+                 ? DiskFault::kFull
+                 : DiskFault::kNone;
+    });
   }
   // Until a member other than `old` serves as the primary.
   Duration time_to_resume(const Machine& old) {
@@ -43,7 +62,6 @@ class Group : public Scenario {
       region_->run_for(5ms);
     return region_->clock.now() - began;
   }
-  static GroupStatus group_of(Machine& machine) { return machine.status().group.value_or(GroupStatus()); }
 
   RegionSettings settings;
 

@@ -347,6 +347,7 @@ TEST_F(Group, AMemberThatWinsWithMuchLeftToApplyPassesTheTermOn) {
 
 // The new primary can apply nothing without that standby, whose copy from the old one was cut short.
 TEST_F(Group, AStandbyWithNewerPagesThanThePrimaryStillMakesItsMajority) {
+  settings.trust_disk = true;  // since members restart while another is down
   settings.clients = 24;
   settings.group.kept_bytes = 30'000;
   settings.group.piece_bytes = 500;

@@ -1,7 +1,7 @@
-// Random faults for a region. Any number of members may crash, but only one at a time loses its disk.
+// Random faults for a region. Any number of members may crash, but only as many are suspect as it tolerates.
 #include "group/codec.h"
 #include "group/messages.h"
-#include "sim/group/region.h"
+#include "sim/group/drills.h"
 #include "sim/seeds.h"
 #include "support/page_offset.h"
 
@@ -12,7 +12,8 @@ using namespace std::chrono_literals;
 
 class GroupNemesis {
  public:
-  explicit GroupNemesis(Region& region) : region_(region), random_(region.random) {
+  GroupNemesis(Region& region, Suspects& suspects, Drills& drills)
+      : region_(region), suspects_(suspects), drills_(drills), random_(region.random) {
     region.network.set_tamper([this](const std::string& from, const std::string& /*to*/, Message message) {
       return ambushes(from, *message) ? std::vector<Message>() : std::vector{std::move(message)};
     });
@@ -21,7 +22,7 @@ class GroupNemesis {
   ~GroupNemesis() { region_.network.set_tamper({}); }
 
   void strike() {
-    using Fault = void (GroupNemesis::*)();
+    if (random_.chance(identity_chance_)) return strike_identity();
     static constexpr std::array<Fault, 17> kFaults{
         &GroupNemesis::crash,         &GroupNemesis::crash,         &GroupNemesis::crash_in_a_write,
         &GroupNemesis::crash_all,     &GroupNemesis::pause,         &GroupNemesis::isolate,
@@ -36,10 +37,11 @@ class GroupNemesis {
   void roll_back_moments() {
     if (region_.primary() == nullptr) return;
     std::vector<Machine*> holders = region_.standbys();
-    for (size_t behind = region_.members.size() / 2; behind > 0; --behind, holders.pop_back())
+    for (size_t behind = (region_.members.size() - 1) / 2; behind > 0; --behind, holders.pop_back())
       region_.network.isolate(holders.back()->name);
     holders.insert(random_.chance(0.5) ? holders.begin() : holders.end(), region_.primary());
     Machine& machine = *holders.front();
+    if (!suspects_.admit(machine)) return region_.network.heal();
     region_.note("fresh copies", machine.name);
     SimDisk copy;
     copy.copy_tree(machine.disk, kDataDirectory, kDataDirectory);
@@ -61,7 +63,7 @@ class GroupNemesis {
       return operation.path.contains(files) && (all || operation.kind == DiskOperation::Kind::kSync);
     });
     region_.run_for(span());
-    if (random_.chance(0.5)) region_.restart(machine, any_stop(), span());
+    if (random_.chance(0.5)) region_.restart(machine, region_.any_stop(), span());
     if (random_.chance(0.5)) strike();
   }
 
@@ -70,22 +72,38 @@ class GroupNemesis {
     Machine& hurt = victim();
     const uint64_t fault = random_.below(4);
     if (fault == 0) rot_a_page(hurt);
-    if (fault == 1) rot_ids(hurt);
+    // Of a pair, the other may be the one that is lost.
+    if (fault == 1 && region_.members.size() > 2) rot_ids(hurt);
     if (fault == 2) move_all(":7402");
     region_.run_for(20ms + span() / 4);
     std::vector<Machine*> lost;
     for (size_t left = region_.members.size() / 2; left > 0; --left) {
       lost.push_back(&victim());
-      region_.stop(*lost.back(), any_stop());
+      region_.stop(*lost.back(), region_.any_stop());
     }
     region_.note("minorities lost");
     region_.run_for(1s);
-    const Version before = region_.acknowledged();
-    const bool goes_on = region_.run_until([&] { return region_.acknowledged() > before; });
-    expect(goes_on, "a majority takes no commits:{}", goes_on ? "" : region_.describe());
+    drills_.expect_to_go_on(drills_.help_to_elect(fault == 2 || (fault < 2 && hurt.node() != nullptr)));
     for (Machine* machine : lost) region_.start(*machine);
     if (fault == 0) await_mending(hurt);
     if (fault == 2) move_all(":7401");
+  }
+
+  // A minority dies at any point of a change of seats. No disk goes back, so --force must lose nothing.
+  void lose_a_minority_in_a_storm() {
+    region_.note("minorities lost in a storm");
+    for (uint64_t faults = random_.between(1, 4); faults > 0; --faults) {
+      const Fault fault = random_.pick(std::array{&GroupNemesis::crash, &GroupNemesis::pause,
+                                                  &GroupNemesis::isolate, &GroupNemesis::switch_over});
+      (this->*fault)();
+      region_.run_for(span());
+    }
+    calm();
+    for (Machine& machine : region_.members) region_.start(machine);
+    region_.run_for(span() / 4);
+    for (size_t left = region_.members.size() / 2; left > 0; --left)
+      region_.stop(victim(), region_.any_stop());
+    drills_.expect_to_go_on(Help::kForce);
   }
 
   // All that it is sent gets an answer, though no majority has room.
@@ -113,14 +131,14 @@ class GroupNemesis {
     for (size_t next = 0; next <= region_.members.size() / 2; ++next)
       slipped.push_back(&region_.members[(first + next) % region_.members.size()]);
     std::deque<SimDisk> own(slipped.size());
-    for (Machine* machine : slipped) region_.stop(*machine, any_stop());
+    for (Machine* machine : slipped) region_.stop(*machine, region_.any_stop());
     for (size_t i = 0; i < slipped.size(); ++i) {
       own[i].copy_tree(slipped[i]->disk, kStateDirectory, kStateDirectory);
       slipped[i]->disk.remove_tree(kStateDirectory);
       region_.start(*slipped[i]);
     }
     region_.run_for(span());
-    for (Machine* machine : slipped) region_.stop(*machine, any_stop());
+    for (Machine* machine : slipped) region_.stop(*machine, region_.any_stop());
     for (size_t i = 0; i < slipped.size(); ++i) {
       slipped[i]->disk.copy_tree(own[i], kStateDirectory, kStateDirectory);
       region_.start(*slipped[i]);
@@ -134,10 +152,10 @@ class GroupNemesis {
     SimDisk backup;
     backup.copy_tree(machine.disk, "/", "/");
     region_.run_for(span());
-    region_.stop(machine, any_stop());
+    region_.stop(machine, region_.any_stop());
     machine.disk.copy_tree(backup, "/", "/");
     machine.disk.touch_tree("/");
-    for (Machine& each : region_.members) region_.restart(each, any_stop(), span());
+    for (Machine& each : region_.members) region_.restart(each, region_.any_stop(), span());
   }
 
   // etcd would remind a member of a term that it had not synced.
@@ -150,21 +168,25 @@ class GroupNemesis {
     for (Machine& machine : region_.members) {
       machine.disk.set_capacity(UINT64_MAX);
       machine.full = false;
+      machine.disk.fault_after(0, DiskFault::kNone);
     }
   }
 
  private:
+  using Fault = void (GroupNemesis::*)();
+
   Machine& victim() {
     Machine* primary = region_.primary();
     return primary != nullptr && random_.chance(0.6) ? *primary : random_.pick(region_.members);
   }
-  Duration span() { return std::chrono::milliseconds(random_.skewed(10, 5000)); }
-  Stop any_stop() {
-    return random_.pick(std::array{Stop::kClean, Stop::kKill, Stop::kPowerLoss, Stop::kPowerLoss});
+  // Some are long enough for a seat to be marked away.
+  Duration span() {
+    return random_.chance(0.1) ? random_.between(5s, 8s)
+                               : std::chrono::milliseconds(random_.skewed(10, 5000));
   }
   void later(Task task) { region_.scheduler.after(span(), std::move(task)); }
 
-  void crash() { region_.restart(victim(), any_stop(), span()); }
+  void crash() { region_.restart(victim(), region_.any_stop(), span()); }
   void crash_in_a_write() { victim().disk.fault_after(random_.skewed(0, 200), DiskFault::kHalt); }
   void crash_all() {
     for (Machine& machine : region_.members) region_.restart(machine, Stop::kPowerLoss, span());
@@ -257,8 +279,61 @@ class GroupNemesis {
     region_.note("new addresses");
     for (Machine& machine : region_.members) {
       machine.options.fleet_listen = machine.options.advertise = machine.name + port;
-      region_.restart(machine, any_stop(), 10ms);
+      for (std::string& address : machine.members) address.replace(address.find(':'), port.size(), port);
+      region_.restart(machine, region_.any_stop(), 10ms);
     }
+  }
+
+  void strike_identity() {
+    static constexpr std::array kFaults{&GroupNemesis::take_snapshot, &GroupNemesis::roll_back,
+                                        &GroupNemesis::roll_back,     &GroupNemesis::clone,
+                                        &GroupNemesis::clone,         &GroupNemesis::end_clone,
+                                        &GroupNemesis::split,         &GroupNemesis::take_over};
+    region_.settings.trust_disk ? take_over() : (this->*random_.pick(kFaults))();
+  }
+  void take_snapshot() {
+    for (const Machine& machine : region_.members) suspects_.take_snapshot(machine);
+  }
+  void roll_back() {
+    Machine& machine = victim();
+    if (random_.chance(0.5) && suspects_.take_snapshot(machine)) {
+      if (random_.chance(0.5)) split();
+      region_.run_for(span());
+    }
+    if (!suspects_.roll_back(machine)) return;
+    region_.restart(machine, Stop::kKill, span() / 4);
+    if (random_.chance(0.5)) split();
+  }
+  void clone() {
+    Machine& original = victim();
+    std::vector<std::string> fooled;
+    for (const std::deque<Machine>* machines : {&region_.members, &region_.followers}) {
+      for (const Machine& machine : *machines) {
+        if (&machine != &original && random_.chance(0.5)) fooled.push_back(machine.name);
+      }
+    }
+    if (random_.chance(0.3)) fooled.clear();
+    if (random_.chance(0.7)) suspects_.take_snapshot(original);
+    if (suspects_.clone(original, fooled) != nullptr && random_.chance(0.5)) split();
+  }
+  void end_clone() { suspects_.end_clones(); }
+  // It replaces any other partition.
+  void split() {
+    std::array<std::vector<Machine*>, 2> sides;
+    for (std::deque<Machine>* machines : {&region_.members, &region_.clones}) {
+      for (Machine& machine : *machines) random_.pick(sides).push_back(&machine);
+    }
+    region_.network.heal();
+    region_.split(sides[0], sides[1]);
+    region_.run_for(span());
+    later([&network = region_.network] { network.heal(); });
+  }
+  // Needed or not, it must be refused or lose nothing.
+  void take_over() {
+    Machine& machine = random_.pick(region_.members);
+    if (!suspects_.may_take_over(machine)) return;
+    if (random_.chance(0.5)) isolate();
+    suspects_.take_over(machine, false, [](const auto& /*taken*/) {});
   }
 
   void copy_directory() {
@@ -270,7 +345,8 @@ class GroupNemesis {
   void lose_disk() {
     if (!region_.whole()) return;
     Machine& machine = victim();
-    region_.stop(machine, any_stop());
+    if (!suspects_.admit(machine)) return;
+    region_.stop(machine, region_.any_stop());
     const auto old = old_copies_.find(&machine);
     if (old != old_copies_.end() && random_.chance(0.7)) {
       region_.note("old disks", machine.name);
@@ -290,12 +366,14 @@ class GroupNemesis {
   }
   void replace() {
     Machine* primary = region_.primary();
-    if (primary == nullptr || !region_.whole()) return;
+    if (primary == nullptr || region_.members.size() == 2 || !region_.whole() || !suspects_.none()) return;
     Machine& machine = *random_.pick(region_.standbys());
     region_.note("removals", machine.name);
     primary->node()->remove_member(machine.name, [](const auto&) {});
     region_.run_for(span() / 10);
-    region_.stop(machine, any_stop());
+    std::ignore = suspects_.admit(machine);
+    suspects_.note_removal(machine);
+    region_.stop(machine, region_.any_stop());
     wipe(machine);
     region_.restart(machine, Stop::kKill, span());
   }
@@ -352,26 +430,42 @@ class GroupNemesis {
   }
 
   Region& region_;
+  Suspects& suspects_;
+  Drills& drills_;
   SeededRandom& random_;
+  const double identity_chance_ = random_.pick(std::array{0.0, 0.3, 0.7});
   std::map<const Machine*, SimDisk> old_copies_;
   uint64_t ambushes_left_ = 0;
   bool first_ambush_ = false;
   std::map<std::string, bool> doomed_;  // with whether its older entries still get through
 };
 
-void become_whole(Region& region) {
-  for (int seconds = 0; !region.whole(); ++seconds) {
-    expect(seconds < 120, "the group is not whole again:{}", seconds < 120 ? "" : region.describe());
-    region.run_for(1s);
+// By the seed's last digit, so that any ten seeds in a row have every shape.
+RegionSettings settings_for(uint64_t seed, SeededRandom& random) {
+  RegionSettings settings = RegionSettings::draw(random);
+  const uint64_t digit = seed % 10;
+  if (digit == 2 || digit == 3 || digit == 7) settings.members = 2;
+  settings.etcd = digit != 2 && digit != 5 && digit != 7 && digit != 8;
+  if (digit == 7) {
+    settings.round_trip = 100ms;
+    // With less on the way at a time, the link would be slower than the load.
+    for (size_t* bytes :
+         {&settings.group.window_bytes, &settings.group.piece_bytes, &settings.group.kept_bytes})
+      *bytes += 64 << 10;
   }
+  settings.trust_disk = random.chance(0.15);
+  return settings;
 }
 
 }  // namespace
 
 Tally run_group_seed(uint64_t seed) {
   SeededRandom random(seed);
-  Region region(random.bits(), RegionSettings::draw(random));
-  GroupNemesis nemesis(region);
+  const RegionSettings settings = settings_for(seed, random);
+  Region region(random.bits(), settings);
+  Suspects suspects(region);
+  Drills drills(region, suspects);
+  GroupNemesis nemesis(region, suspects, drills);
   region.resume_clients();
   if (random.chance(0.8)) region.run_for(3s);
   for (uint64_t faults = random.between(3, 14); faults > 0; --faults) {
@@ -380,35 +474,40 @@ Tally run_group_seed(uint64_t seed) {
   }
   region.run_for(6s);
   nemesis.calm();
-  become_whole(region);
+  drills.recover();
   if (random.chance(0.3)) {
     nemesis.roll_back_moments();
-    become_whole(region);
+    drills.recover();
   }
   if (random.chance(0.3)) {
     nemesis.hang_disk();
     region.run_for(10s);
     nemesis.calm();
-    become_whole(region);
+    drills.recover();
   }
   if (random.chance(0.3)) {
     nemesis.fill_the_standbys();
     nemesis.calm();
-    become_whole(region);
+    drills.recover();
   }
   if (random.chance(0.5)) {
     nemesis.lose_a_minority();
-    become_whole(region);
+    drills.recover();
   }
   if (random.chance(0.3)) {
     random.chance(0.5) ? nemesis.mistype_state_directories() : nemesis.put_a_machine_back();
-    become_whole(region);
+    drills.recover();
   }
   if (random.chance(0.3)) {
     nemesis.split_twice_without_etcd();
     nemesis.calm();
-    become_whole(region);
+    drills.recover();
   }
+  if (random.chance(0.3)) {
+    nemesis.lose_a_minority_in_a_storm();
+    drills.recover();
+  }
+  drills.run_any();
   region.converge();
   for (Machine& machine : region.followers)
     expect(machine.extra_snapshots() == 0, "{} took a snapshot", machine.name);

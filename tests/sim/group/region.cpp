@@ -21,6 +21,16 @@ RegionSettings RegionSettings::draw(SeededRandom& random) {
   return settings;
 }
 
+GroupStatus group_of(const Machine& machine) {
+  return machine.node() != nullptr ? machine.status().group.value_or(GroupStatus()) : GroupStatus();
+}
+
+GroupRow row_of(const Machine& member, const Machine& seen_by) {
+  const GroupStatus group = group_of(seen_by);
+  const auto found = std::ranges::find(group.members, member.options.name, &GroupRow::name);
+  return found != group.members.end() ? *found : GroupRow();
+}
+
 Region::Region(uint64_t seed, RegionSettings chosen)
     : settings(std::move(chosen)),
       random(seed),
@@ -29,17 +39,11 @@ Region::Region(uint64_t seed, RegionSettings chosen)
       coordinator(scheduler, random.bits()),
       clients_(settings.clients) {
   scheduler.set_timing(settings.timing);
-  const auto add = [&](std::deque<Machine>& machines, char letter) -> Machine& {
-    return machines.emplace_back(fmt::format("{}{}", letter, machines.size()), settings, scheduler, network,
-                                 random.bits(), [this](Machine& ran) { ran_.push_back(&ran); });
-  };
   std::vector<std::string> addresses;
-  while (members.size() < settings.members) {
-    Machine& member = add(members, 'm');
-    member.is_primary = true;
-    member.coordinator = &coordinator;
-    member.group_tuning = settings.group;
-    addresses.push_back(member.options.fleet_listen = member.options.advertise = member.address());
+  while (members.size() < settings.members) addresses.push_back(add(members, 'm').address());
+  for (Machine& member : members) {
+    make_member(member);
+    if (!settings.etcd) member.members = addresses;
   }
   while (followers.size() < settings.followers) add(followers, 'f').options.primaries = addresses;
   members.front().disk.copy_tree(*Founding::of(settings.geometry).disk, "/", "/");
@@ -47,7 +51,32 @@ Region::Region(uint64_t seed, RegionSettings chosen)
   for (Machine& machine : followers) start(machine);
 }
 
+Machine& Region::add(std::deque<Machine>& machines, char letter) {
+  return machines.emplace_back(fmt::format("{}{}", letter, machines.size()), settings, scheduler, network,
+                               random.bits(), [this](Machine& ran) { ran_.push_back(&ran); });
+}
+
+void Region::make_member(Machine& machine) {
+  machine.is_primary = true;
+  machine.coordinator = settings.etcd ? &coordinator : nullptr;
+  machine.trust_disk = settings.trust_disk;
+  machine.group_tuning = settings.group;
+  machine.options.fleet_listen = machine.options.advertise = machine.address();
+  if (settings.round_trip != Duration())
+    network.set_conditions(machine.name, {.delay = settings.round_trip / 4});
+}
+
+std::vector<Machine*> Region::all_members() {
+  std::vector<Machine*> all;
+  for (Machine& machine : members) all.push_back(&machine);
+  for (Machine& clone : clones) {
+    if (clone.node() != nullptr) all.push_back(&clone);
+  }
+  return all;
+}
+
 Region::~Region() {
+  for (Machine& machine : clones) machine.stop(Stop::kKill);
   for (Machine& machine : members) machine.stop(Stop::kKill);
   for (Machine& machine : followers) machine.stop(Stop::kKill);
 }
@@ -72,6 +101,12 @@ bool Region::run_until(const std::function<bool()>& done, Duration limit) {
         return done();
       },
       limit);
+}
+
+void Region::await(std::string_view complaint, const std::function<bool()>& done) {
+  for (const Instant end = clock.now() + 2min; !done(); run_for(200ms)) {
+    if (clock.now() >= end) throw Violation(fmt::format("{}:{}", complaint, describe()));
+  }
 }
 
 SnapshotPtr Region::view(Machine& machine) {
@@ -100,16 +135,33 @@ void Region::observe(Machine& machine) {
 void Region::check_primary_reads() {
   next_read_ = clock.now() + 20ms;
   const Version least = std::max(acknowledged(), roots_.empty() ? 0 : roots_.rbegin()->first);
-  for (Machine& machine : members) {
+  for (Machine* member : all_members()) {
+    Machine& machine = *member;
     const SnapshotPtr snapshot = view(machine);
     if (!snapshot || snapshot->version() >= least) continue;
     const uint64_t demotions = machine.node()->demotions();
     if (machine.status().role != Role::kPrimary) continue;
+    check_read_after_role(machine, least);
+    // A pair's primary serves other reads with no lease.
+    if (group_of(machine).members.size() == 2) continue;
     const SnapshotPtr again = view(machine);
     expect(!again || again->version() >= least || machine.node()->demotions() != demotions,
            "a stale read: the primary {} shows version {}, after {} was seen", machine.name,
            snapshot->version(), least);
   }
+}
+
+void Region::check_read_after_role(Machine& machine, Version least) {
+  ++tally["reads after ROLE on a primary that is behind"];
+  const auto read = [&machine, least, life = machine.life(), demotions = machine.node()->demotions()] {
+    if (machine.life() != life || machine.node()->demotions() != demotions) return;
+    const SnapshotPtr snapshot = view(machine);
+    expect(!snapshot || snapshot->version() >= least, "a stale read after ROLE: {} lacks version {}",
+           machine.name, least);
+  };
+  machine.node()->confirm_lead([this, read](const std::expected<void, Error>& confirmed) {
+    if (confirmed) scheduler.after({}, read);
+  });
 }
 
 void Region::start(Machine& machine) {
@@ -141,6 +193,48 @@ void Region::restart(Machine& machine, Stop how, Duration downtime) {
   scheduler.after(downtime, [this, &machine, life = machine.life()] {
     if (machine.life() == life) start(machine);
   });
+}
+
+void Region::put_back(Machine& machine, const SimDisk& snapshot) {
+  stop(machine, Stop::kPowerLoss);
+  machine.disk.copy_tree(snapshot, "/", "/");
+  forget_shown(machine);
+}
+
+Machine& Region::start_clone(const Machine& original, const SimDisk& snapshot,
+                             const std::vector<std::string>& fooled) {
+  Machine& clone = add(clones, 'c');
+  note(fooled.empty() ? "clones at another address" : "clones at the same address", original.name);
+  make_member(clone);
+  clone.disk.copy_tree(snapshot, "/", "/");
+  clone.options.name = original.name;
+  if (!fooled.empty()) clone.options.advertise = original.address();
+  clone.members = original.members;
+  std::ranges::replace(clone.members, original.address(), clone.options.advertise);
+  for (const std::string& host : fooled) {
+    network.route(host, original.name, clone.name);
+    network.cut(host);
+  }
+  start(clone);
+  return clone;
+}
+
+void Region::stop_clone(Machine& clone) {
+  stop(clone, Stop::kKill);
+  const std::string& original = clone.options.name;
+  for (const std::deque<Machine>* machines : {&members, &followers}) {
+    for (const Machine& machine : *machines) network.route(machine.name, original, original);
+  }
+}
+
+void Region::split(const std::vector<Machine*>& one_side, const std::vector<Machine*>& other_side) {
+  for (const Machine* one : one_side) {
+    for (const Machine* other : other_side) {
+      note("links cut by a split", one->name + " and " + other->name);
+      network.block(one->name, other->name);
+      network.block(other->name, one->name);
+    }
+  }
 }
 
 void Region::hang_disk(Machine& machine, Duration duration,
@@ -202,16 +296,18 @@ void Region::converge(Duration limit) {
 }
 
 std::string Region::describe() {
+  std::vector<Machine*> machines = all_members();
+  for (Machine& follower : followers) machines.push_back(&follower);
   std::string text;
-  for (std::deque<Machine>* machines : {&members, &followers}) {
-    for (Machine& machine : *machines) {
-      const NodeStatus status =
-          machine.node() != nullptr ? machine.status() : NodeStatus{.state_reason = "down"};
-      const GroupStatus group = status.group.value_or(GroupStatus());
-      text += fmt::format(" [{} {} {} at {} term {} of {} {}]", machine.name, role_name(status.role),
-                          state_name(status.state), status.label.version, group.term, group.counting(),
-                          status.state_reason);
-    }
+  for (const Machine* machine : machines) {
+    const NodeStatus status =
+        machine->node() != nullptr ? machine->status() : NodeStatus{.state_reason = "down"};
+    const GroupStatus group = group_of(*machine);
+    std::string seats;
+    for (const GroupRow& row : group.members) seats += seat_name(row.seat).front();
+    text += fmt::format(" [{} {} {} at {} term {} entry {}/{} seats {} {}]", machine->name,
+                        role_name(status.role), state_name(status.state), status.label.version, group.term,
+                        group.synced.term, group.synced.entry, seats, status.state_reason);
   }
   return text;
 }

@@ -15,9 +15,16 @@ struct RegionSettings : Settings {
   static RegionSettings draw(SeededRandom& random);
 
   size_t members = 3;
+  bool etcd = true;
+  bool trust_disk = false;
+  Duration round_trip{};  // between members, if they are far apart
   size_t clients = 4;
   GroupTuning group;
 };
+
+// Both are empty if the machine is stopped, or knows nothing of that.
+GroupStatus group_of(const Machine& machine);
+GroupRow row_of(const Machine& member, const Machine& seen_by);
 
 class Region {
  public:
@@ -27,9 +34,24 @@ class Region {
 
   void run_for(Duration duration);
   bool run_until(const std::function<bool()>& done, Duration limit = std::chrono::minutes(1));
+  // For a condition that is costly to test. Throws the complaint after two minutes.
+  void await(std::string_view complaint, const std::function<bool()>& done);
+  // Whether a commit is acknowledged that no member has yet been sent.
+  bool commits_within(Duration limit);
   void start(Machine& machine);
   void stop(Machine& machine, Stop how);
   void restart(Machine& machine, Stop how, Duration downtime);
+  Stop any_stop() {
+    return random.pick(std::array{Stop::kClean, Stop::kKill, Stop::kPowerLoss, Stop::kPowerLoss});
+  }
+  // Stops it, and replaces all of its disk so that it cannot tell.
+  void put_back(Machine& machine, const SimDisk& snapshot);
+  // It has the original's name. If any hosts are `fooled`, it has its address too, and they reach it there.
+  Machine& start_clone(const Machine& original, const SimDisk& snapshot,
+                       const std::vector<std::string>& fooled);
+  void stop_clone(Machine& clone);
+  // Until the network is healed.
+  void split(const std::vector<Machine*>& one_side, const std::vector<Machine*>& other_side);
   // The operations that are chosen wait until that time has passed, or the machine stops.
   void hang_disk(Machine& machine, Duration duration, std::function<bool(const DiskOperation&)> chosen);
   // Its disk is about to be replaced by an empty or an old one.
@@ -59,6 +81,7 @@ class Region {
   SimCoordinator coordinator;
   std::deque<Machine> members;
   std::deque<Machine> followers;
+  std::deque<Machine> clones;  // also those that have been stopped
   Tally tally;
 
  private:
@@ -67,12 +90,17 @@ class Region {
     std::string token;  // empty between commits
     Commit commit;
     uint64_t attempt = 0;
-    size_t member = 0;
+    Machine* member = nullptr;
     bool running = false;
   };
 
+  Machine& add(std::deque<Machine>& machines, char letter);
+  void make_member(Machine& machine);
+  // With the clones that run.
+  std::vector<Machine*> all_members();
   void observe(Machine& machine);
   void check_primary_reads();
+  void check_read_after_role(Machine& machine, Version least);
   void check_content(const Snapshot& snapshot);
   void begin_commit(Client& client);
   void send(Client& client);
@@ -83,7 +111,8 @@ class Region {
   std::deque<Client> clients_;
   bool clients_paused_ = true;
   uint64_t tokens_ = 0;
-  uint64_t counter_ = 0;  // as last read
+  uint64_t newest_made_ = 0;  // of the tokens
+  uint64_t counter_ = 0;      // as last read
   std::map<Version, std::string> acknowledged_;
   std::set<std::string> conflicted_;
   std::map<Version, Digest> roots_;

@@ -24,6 +24,10 @@ void Region::stop_clients() {
   for (Client& client : clients_) client = {.attempt = client.attempt + 1};
 }
 
+bool Region::commits_within(Duration limit) {
+  return run_until([this, begun = tokens_] { return newest_made_ > begun; }, limit);
+}
+
 void Region::begin_commit(Client& client) {
   if (clients_paused_) {
     client.running = false;
@@ -48,13 +52,13 @@ void Region::send(Client& client) {
   const uint64_t attempt = ++client.attempt;
   const auto try_another = [this, &client, attempt] {
     if (client.attempt != attempt) return;
-    client.member = random.below(members.size());
+    client.member = random.pick(all_members());
     send(client);
   };
-  Node* node = members[client.member].node();
+  const Machine* machine = client.member != nullptr ? client.member : &members.front();
+  Node* node = machine->node();
   scheduler.after(node != nullptr ? random.between(300ms, 3s) : Duration(10ms), try_another);
   if (node == nullptr) return;
-  const Machine* machine = &members[client.member];
   node->commit({client.commit}, [=, this, &client, token = client.token](std::vector<CommitResult> results) {
     // A page that cannot be read counts as damaged.
     const bool unreadable = machine->disk.halted();
@@ -65,6 +69,8 @@ void Region::send(Client& client) {
         expect(acknowledged_.try_emplace(result.version, token).first->second == token &&
                    !conflicted_.contains(token),
                "two answers conflict, for version {} and {}", result.version, token);
+        newest_made_ =
+            std::max<uint64_t>(newest_made_, std::stoull(token.substr(token.find_first_of("123456789"))));
       } else if (result.error->code() == Code::kConflict) {
         conflicted_.insert(token);
       } else {

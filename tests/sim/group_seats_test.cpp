@@ -1,0 +1,310 @@
+// Runs and seats: the cases in which a simpler rule would lose commits, or wait for ever.
+#include "sim/group_scenario.h"
+
+namespace tidemark::sim {
+namespace {
+
+// With no etcd and no follower, nothing but the quorum stands between a mistake and a fork.
+class Seats : public Group {
+ protected:
+  Seats() {
+    settings.etcd = false;
+    settings.followers = 0;
+  }
+
+  Region& begin_pair() {
+    settings.members = 2;
+    return begin();
+  }
+  static void send_away(Region& region, Machine& member) {
+    const Machine& primary = *region.primary();
+    region.stop(member, Stop::kPowerLoss);
+    region.await("it is not away", [&] { return row_of(member, primary).seat == Seat::kAway; });
+    region.run_for(1s);
+  }
+  static void empty(Region& region, Machine& member) {
+    region.put_back(member, SimDisk());
+    region.start(member);
+  }
+};
+
+TEST_F(Seats, ASilentOneIsAwayAfterFiveSeconds) {
+  Region& region = begin();
+  const Machine& primary = *region.primary();
+  Machine& silent = *region.standbys().front();
+  region.stop(silent, Stop::kPowerLoss);
+  region.run_for(4500ms);
+  EXPECT_EQ(row_of(silent, primary).seat, Seat::kConfirmed);
+  region.run_for(1500ms);
+  EXPECT_EQ(row_of(silent, primary).seat, Seat::kAway);
+}
+
+TEST_F(Seats, ARolledBackMemberMakesNoMajorityEvenForAnOperator) {
+  Region& region = begin();
+  Machine& primary = *region.primary();
+  Machine& rolled = *region.standbys().front();
+  Machine& behind = *region.standbys().back();
+  SimDisk snapshot;
+  snapshot.copy_tree(rolled.disk, "/", "/");
+  region.network.isolate(behind.name);
+  region.run_for(2s);
+  region.stop(primary, Stop::kKill);
+  region.put_back(rolled, snapshot);
+  region.start(rolled);
+  region.network.heal();
+  region.run_for(2s);
+  EXPECT_FALSE(take_over(behind));
+  EXPECT_FALSE(take_over(rolled));
+  region.start(primary);
+  goes_on();
+}
+
+TEST_F(Seats, ASurvivorDoesNotReadmitTheThirdWhileTheSecondMayBeWithItsClone) {
+  Region& region = begin();
+  Machine& a = *region.primary();
+  Machine& b = *region.standbys().front();
+  Machine& c = *region.standbys().back();
+  send_away(region, c);
+  Machine& clone = region.start_clone(a, a.disk, {b.name});
+  region.split({&a, &c}, {&b, &clone});
+  region.start(c);
+  region.run_for(1s);
+  const Version stuck_at = a.status().label.version;
+  region.run_for(20s);
+  EXPECT_EQ(a.status().label.version, stuck_at);
+  EXPECT_GT(b.status().label.version, stuck_at + 100);
+  region.stop_clone(clone);
+  region.network.heal();
+  goes_on();
+}
+
+TEST_F(Seats, APrimaryKeepsToTheRunThatStillAnswers) {
+  for (const size_t members : {2, 3}) {
+    for (const bool of_primary : {false, true}) {
+      settings.members = members;
+      Region& region = begin();
+      region.converge();
+      Machine& primary = *region.primary();
+      const Machine& original = of_primary ? primary : *region.standbys().front();
+      const LastSynced before = group_of(primary).synced;
+      Machine& clone = region.start_clone(original, original.disk, {});
+      region.run_for(30s);
+      EXPECT_EQ(group_of(primary).synced.entry, before.entry);
+      EXPECT_TRUE(row_of(original, original).counts);
+      EXPECT_FALSE(row_of(clone, clone).counts);
+      region.stop_clone(clone);
+      goes_on();
+    }
+  }
+}
+
+TEST_F(Seats, ARunNeitherVotesNorStandsWhileAnEarlierOnesPromiseMayLast) {
+  Region& region = begin_pair();
+  const uint64_t term = group_of(region.members[0]).term;
+  for (Machine& member : region.members) region.stop(member, Stop::kKill);
+  region.start(region.members[0]);
+  region.run_for(3s);
+  // Not even a disk that shows no sign of an earlier run.
+  empty(region, region.members[1]);
+  region.run_for(740ms);
+  EXPECT_EQ(group_of(region.members[0]).synced.term, term);
+  goes_on();
+}
+
+TEST_F(Seats, ASwitchoverEndsWithAConfirmedHeir) {
+  Region& region = begin();
+  for (Duration wait = 20ms; wait < 2s; wait *= 2) {
+    Machine& old = *region.primary();
+    Machine& heir = *region.standbys().front();
+    region.restart(heir, Stop::kKill, 10ms);
+    region.run_for(wait);
+    ASSERT_TRUE(await<std::string>([&](auto done) { old.node()->switchover(heir.name, std::move(done)); }));
+    region.stop(old, Stop::kPowerLoss);
+    EXPECT_TRUE(region.commits_within(10s)) << region.describe();
+    region.start(old);
+    become_whole();
+  }
+  region.converge();
+}
+
+TEST_F(Seats, ARollingRestartThatWaitsForEachConfirmationNeedsNobodyElse) {
+  Region& region = begin();
+  for (Machine& member : region.members) {
+    await<void>([&](auto done) {
+      member.node()->hand_over([done = std::move(done)](const auto& /*behind*/) mutable { done({}); });
+    }).value();
+    region.stop(member, Stop::kClean);
+    EXPECT_TRUE(region.commits_within(4s)) << region.describe();
+    region.start(member);
+    ASSERT_TRUE(region.run_until([&] { return row_of(member, member).counts; }));
+  }
+  region.converge();
+}
+
+TEST_F(Seats, ASnapshotOfOneThatWentOnAloneDoesNotGoOnAlone) {
+  Region& region = begin_pair();
+  Machine& other = *region.primary();
+  Machine& survivor = *region.standbys().front();
+  region.stop(other, Stop::kPowerLoss);
+  ASSERT_TRUE(take_over(survivor));
+  ASSERT_TRUE(region.commits_within(10s));
+  Machine& clone = region.start_clone(survivor, survivor.disk, {});
+  region.network.isolate(clone.name);
+  region.run_for(10s);
+  EXPECT_FALSE(take_over(clone));
+  EXPECT_TRUE(commit_on(clone).error);
+  region.stop_clone(clone);
+  region.start(other);
+  goes_on();
+}
+
+TEST_F(Seats, TheRightToGoOnAloneEndsOnceTheOtherIsConfirmed) {
+  Region& region = begin_pair();
+  Machine& survivor = *region.primary();
+  Machine& other = *region.standbys().front();
+  region.stop(other, Stop::kPowerLoss);
+  region.run_for(2s);
+  ASSERT_TRUE(take_over(survivor));
+  ASSERT_TRUE(region.commits_within(10s));
+  EXPECT_TRUE(group_of(survivor).alone);
+  region.start(other);
+  become_whole();
+  region.stop(other, Stop::kPowerLoss);
+  EXPECT_FALSE(region.commits_within(20s));
+}
+
+TEST_F(Seats, APairIsFoundedOnlyWithBoth) {
+  settings.members = 2;
+  Region& region = start();
+  region.stop(region.members[1], Stop::kKill);
+  region.resume_clients();
+  EXPECT_FALSE(region.commits_within(20s));
+  EXPECT_FALSE(take_over(region.members[0]));
+  region.start(region.members[1]);
+  goes_on();
+}
+
+TEST_F(Seats, AFounderThatIsPutBackToBeforeTheFoundingJoinsAsAnyOther) {
+  for (const size_t members : {2, 3}) {
+    settings.members = members;
+    Region& region = begin();
+    region.put_back(region.members[0], *Founding::of(settings.geometry).disk);
+    region.start(region.members[0]);
+    goes_on();
+  }
+}
+
+TEST_F(Seats, AFullHouseHearsAnEmptiedMemberAndGivesItACopy) {
+  for (const size_t members : {2, 3}) {
+    for (const bool etcd : {false, true}) {
+      for (const bool of_primary : {false, true}) {
+        SCOPED_TRACE(fmt::format("{} members, etcd {}, the primary {}", members, etcd, of_primary));
+        settings.members = members;
+        settings.etcd = etcd;
+        Region& region = begin();
+        if (members == 3) send_away(region, *region.standbys().back());
+        const auto runs = [](const Machine* machine) { return machine->node() != nullptr; };
+        const std::vector<Machine*> standbys = region.standbys();
+        empty(region, of_primary ? *region.primary() : **std::ranges::find_if(standbys, runs));
+        EXPECT_TRUE(region.commits_within(20s)) << region.describe();
+        region.converge();
+      }
+    }
+  }
+}
+
+TEST_F(Seats, TwoSlipsDoNotElectAThirdThatIsBehind) {
+  Region& region = begin();
+  const std::array slipped{region.primary(), region.standbys().front()};
+  Machine& behind = *region.standbys().back();
+  region.stop(behind, Stop::kKill);
+  region.run_for(2s);
+  std::array<SimDisk, 2> own;
+  for (Machine* machine : slipped) region.stop(*machine, Stop::kKill);
+  for (size_t i = 0; i < slipped.size(); ++i) {
+    own[i].copy_tree(slipped[i]->disk, kStateDirectory, kStateDirectory);
+    slipped[i]->disk.remove_tree(kStateDirectory);
+  }
+  for (Machine& member : region.members) region.start(member);
+  EXPECT_FALSE(region.commits_within(20s));
+  for (size_t i = 0; i < slipped.size(); ++i) {
+    region.restart(*slipped[i], Stop::kKill, 10ms);
+    slipped[i]->disk.copy_tree(own[i], kStateDirectory, kStateDirectory);
+  }
+  goes_on();
+}
+
+// Or the one that returns would find itself pending, with no quorum left to confirm it.
+TEST_F(Seats, ASilentOneKeepsItsVoteWhileTheRestCannotSync) {
+  Region& region = begin();
+  region.converge();
+  Machine& full = *region.standbys().front();
+  const Machine& silent = *region.standbys().back();
+  fill_disk(full);
+  region.network.isolate(silent.name);
+  region.run_for(20s);
+  region.network.heal();
+  region.resume_clients();
+  EXPECT_TRUE(region.commits_within(20s)) << region.describe();
+}
+
+TEST_F(Seats, OneThatReturnsHoldsUpNobodyWhileItCatchesUp) {
+  settings.clients = 24;               // so that the load has no lulls
+  settings.group.window_bytes = 2000;  // within which it has caught up
+  for (const bool others_restart : {false, true}) {
+    Region& region = begin();
+    Machine& late = *region.standbys().back();
+    send_away(region, late);
+    region.run_for(20s);
+    const Version missed = region.acknowledged();
+    region.network.set_conditions(late.name, {.bytes_per_second = 6000});
+    region.start(late);
+    for (Machine& member : region.members) {
+      if (others_restart && &member != &late) region.restart(member, Stop::kKill, 10ms);
+    }
+    region.run_for(5s);
+    for (int second = 0; second < 10; ++second, region.run_for(1s))
+      ASSERT_TRUE(region.commits_within(500ms)) << region.describe();
+    ASSERT_LT(late.status().label.version, missed);
+    EXPECT_FALSE(row_of(late, *region.primary()).counts);
+    region.network.set_conditions(late.name, {});
+    goes_on();
+  }
+}
+
+TEST_F(Seats, TheyAreConfirmedOnDisksThatHaveNoRoomForACommit) {
+  Region& region = begin_pair();
+  region.converge();
+  for (Machine& member : region.members) member.disk.set_capacity(member.disk.bytes_in_use() + (4 << 20));
+  region.run_for(1s);
+  CommitResult result;
+  for (int key = 0; !result.error; ++key) {
+    Commit commit;
+    commit.put(fmt::format("bulk/{}", key), region.random.bytes(20'000));
+    result = send(*region.primary(), commit);
+  }
+  ASSERT_EQ(result.error->code(), Code::kNoSpace);
+  for (Machine& member : region.members) {
+    region.restart(member, Stop::kKill, 10ms);
+    region.await("it is not confirmed", [&] { return row_of(member, member).counts; });
+  }
+}
+
+TEST_F(Seats, APairsPrimaryServesAndFeedsWithoutItsStandbyButPromisesNothing) {
+  settings.followers = 1;
+  Region& region = begin_pair();
+  Machine& primary = *region.primary();
+  Machine& follower = region.followers.front();
+  region.stop(follower, Stop::kClean);
+  region.run_for(1s);
+  region.stop(*region.standbys().front(), Stop::kPowerLoss);
+  for (int turn = 0; turn < 200; ++turn, region.run_for(50ms)) ASSERT_EQ(region.primary(), &primary);
+  region.start(follower);
+  region.run_for(10s);
+  EXPECT_GE(follower.status().label.version, region.acknowledged());
+  EXPECT_EQ(commit_on(primary).error.value().code(), Code::kReadOnly);
+  EXPECT_FALSE(await<void>([&](auto done) { primary.node()->confirm_lead(std::move(done)); }));
+}
+
+}  // namespace
+}  // namespace tidemark::sim
