@@ -320,7 +320,13 @@ void add_group_commands(App& root) {
   add_remote(takeover, taken.remote);
   takeover.add_flag("--force", taken.force,
                     "Trust the disks of restarted members; commits are lost if one is old");
-  App& group = *root.add_subcommand("group", "Change a group's members")->require_subcommand(1);
+  App& group =
+      *root.add_subcommand("group", "Wait for a group's members, or change them")->require_subcommand(1);
+  auto [wait, waited] =
+      add_command(group, "wait", run_wait_for_group, "Wait until every member counts, as after a restart",
+                  "tidemark group wait hq2:7379");
+  add_remote(wait, waited.remote);
+  add_time(wait, "--patience", waited.patience, "How long to wait");
   auto [remove, removed] = add_command(group, "remove", run_remove_member, "Take a member out of its group",
                                        "tidemark group remove hq3 --address hq1:7379");
   add_text(remove, "name", "NAME", removed.member, "As status shows it")->required();

@@ -136,6 +136,11 @@ struct GroupCommand {
   std::string member;
 };
 
+struct GroupWaitCommand {
+  Remote remote;
+  Duration patience = std::chrono::hours(1);
+};
+
 struct TakeoverCommand {
   Remote remote;
   bool force = false;
@@ -192,6 +197,7 @@ void run_confirm_tokens(const TokenCommand& command);
 void run_switchover(const GroupCommand& command);
 void run_takeover(const TakeoverCommand& command);
 void run_remove_member(const GroupCommand& command);
+void run_wait_for_group(const GroupWaitCommand& command);
 void run_dissolve_group(const Local& local);
 void run_give_up(const GiveUpCommand& command);
 void run_import(const ImportCommand& command);

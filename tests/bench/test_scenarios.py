@@ -45,7 +45,15 @@ def test_a_scenario_ends_with_its_figure(lab, words, figure):
 
 
 @pytest.mark.parametrize(
-    "fault", [["kill", "--with-etcd-leader"], ["freeze"], ["switchover"]], ids=lambda f: f[0]
+    "fault",
+    [
+        ["kill", "--with-etcd-leader"],
+        ["freeze"],
+        ["switchover"],
+        ["kill", "--members=2", "--member-link=1000/100"],
+        ["freeze", "--no-etcd"],
+    ],
+    ids=" ".join,
 )
 def test_the_pause_at_a_takeover_is_measured(lab, fault):
     figures, _ = bench(
@@ -53,6 +61,15 @@ def test_the_pause_at_a_takeover_is_measured(lab, fault):
     )
     assert (figures["trials"], figures["wrong"], figures["result"]) == ("2", "0", "ok")
     assert float(figures["pause_p50_ms"]) > (0 if fault == ["switchover"] else 500)
+
+
+@pytest.mark.parametrize(
+    "words",
+    ["catch-up --members=3", "fleet --members=2 --followers=2 --returning=1 --seconds=1 --kill-primary"],
+)
+def test_followers_return_to_a_pair_or_a_group(lab, words):
+    figures, _ = bench(lab, *words.split(), *SMALL, "--hold=0")
+    assert (figures.get("snapshots") or figures["ship.snapshots"], figures["wrong"]) == ("0", "0")
 
 
 def test_a_running_group_is_measured_through_a_fault_from_outside(lab, group):
