@@ -28,8 +28,9 @@ def _parse() -> argparse.Namespace:
     load.add_argument("--reads", type=int, default=100, help="reads a second on each node")
     load.add_argument("--writers", type=int, default=4)
     load.add_argument("--keys", type=int, default=250_000)
-    load.add_argument("--sync-followers", type=int, default=0)
-    load.add_argument("--members", type=int, choices=[1, 3, 5], default=1, help="the first nodes are a group")
+    load.add_argument(
+        "--members", type=int, choices=[1, 2, 3, 5], default=1, help="the first nodes are a group"
+    )
     load.add_argument("--patience", type=float, default=60, help="seconds after which a wait is a hang")
 
     parser = argparse.ArgumentParser(prog="python3 -m history", description=__doc__)
@@ -45,6 +46,7 @@ def _parse() -> argparse.Namespace:
         help="default: all, but faults of power, file systems and clocks only with --disk-mb",
     )
     run.add_argument("--only-primary", action="store_true", help="name no relay in followers' --primary")
+    run.add_argument("--no-etcd", action="store_true", help="give the group a list of members, as a pair has")
     run.add_argument("--page-size", type=int, default=4096)
     run.add_argument("--hold", type=float, default=2, help="seconds that a typical fault lasts")
     run.add_argument("--gap", type=float, default=0.5, help="seconds between faults")
@@ -80,17 +82,20 @@ def _run(options: argparse.Namespace) -> Record:
     known = driver.GROUP_SCENARIOS if options.members > 1 else driver.SCENARIOS
     if options.members > 1:
         possible = list(known) if options.disk_mb else driver.GROUP_UNPRIVILEGED
+    if options.members == 2 or options.no_etcd:
+        known = {name: known[name] for name in known if name not in driver.NEED_ETCD}
+        possible = [name for name in possible if name in known]
     if unfit := set(options.faults or ()) - set(known):
         sys.exit(f"not faults for --members {options.members}: {' '.join(unfit)}")
     plan = driver.Plan(
         members=options.members,
+        etcd=not options.no_etcd,
         faults=possible if options.faults is None else options.faults,
         seconds=options.seconds,
         seed=options.seed,
         relays=options.relays,
         followers=options.followers,
         names_relays=not options.only_primary,
-        sync_followers=options.sync_followers,
         keyspace=_keyspace(options),
         commits_per_s=options.rate,
         reads_per_s=options.reads,
@@ -109,7 +114,7 @@ def _record(options: argparse.Namespace) -> Record:
     record = Record(options.directory)
     nodes = dict(node.split("=") for node in options.nodes)
     load = _keyspace(options), options.seed, options.rate, options.reads
-    setup = Setup(nodes, *load, options.sync_followers, options.patience, options.password_file)
+    setup = Setup(nodes, *load, options.patience, options.password_file)
     record.begin(setup._replace(members=options.members))
     recorder = Recorder(record)
     with suppress(KeyboardInterrupt):  # SIGTERM ends the load early.

@@ -49,20 +49,14 @@ def check_unique(writers: list[Acknowledgements], report: Report) -> None:
         previous = version
 
 
-def check_jumps(record: Record, frontier: Frontier, report: Report) -> None:
-    """A jump needs a restore or a promotion, and a synchronous promotion abandons nothing."""
-    lineage = Lineage(record.eras())
+def check_jumps(record: Record, report: Report) -> None:
+    """A jump needs a restore or a promotion."""
     previous = Era(0, "", 0, 0)
     for era in record.eras():
         report.checked["version jumps"] += 1
         causes = {f.kind for f in record.faults() if previous.time < f.time < era.time and f.node == era.node}
-        acknowledged = frontier.at(previous.start, era.time)
-        skipped = causes & TEARS_A_LOG and lineage.leads_to(acknowledged, era.start)
-        if not causes & {"promote", "restore"} and not skipped:
+        if not causes & {"promote", "restore"}:
             report.fail(era.time, "P1", f"a jump that nobody asked for: {era}")
-        elif "restore" not in causes and record.setup().sync_followers:
-            if not lineage.leads_to(acknowledged, era.start):
-                report.fail(era.time, "sync", f"{era} dropped acknowledged version {acknowledged}")
         previous = era
 
 

@@ -21,7 +21,7 @@ def check(record: Record) -> Report:
     lineage = Lineage(record.eras())
     frontier = Frontier(writers, lineage)
     check_unique(writers, report)
-    check_jumps(record, frontier, report)
+    check_jumps(record, report)
     check_no_stall(record, writers, report)
 
     facts: dict[tuple[str, int], object] = {}

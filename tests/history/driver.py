@@ -102,14 +102,15 @@ _PRIVILEGED: list[Scenario] = [
     faults_clock.slow_clock,
     faults_clock.earlier_jump,
 ]
-# These test little without --sync-followers.
-_SYNCHRONOUS: list[Scenario] = [faults_recovery.lost_ids]
-SCENARIOS = {scenario.__name__: scenario for scenario in _UNPRIVILEGED + _PRIVILEGED + _SYNCHRONOUS}
+SCENARIOS = {
+    scenario.__name__: scenario for scenario in [*_UNPRIVILEGED, *_PRIVILEGED, faults_recovery.lost_ids]
+}
 UNPRIVILEGED = [scenario.__name__ for scenario in _UNPRIVILEGED]
 GROUP_SCENARIOS = {
     scenario.__name__: scenario for scenario in faults_group.UNPRIVILEGED + faults_group.PRIVILEGED
 }
 GROUP_UNPRIVILEGED = [scenario.__name__ for scenario in faults_group.UNPRIVILEGED]
+NEED_ETCD = [scenario.__name__ for scenario in faults_group.NEED_ETCD]
 
 
 @dataclass
@@ -118,10 +119,10 @@ class Plan:
     seconds: float = 0  # Rounds repeat until this much time has passed.
     seed: int = 1
     members: int = 1  # With more, the faults must be a group's.
+    etcd: bool = True  # A pair has none.
     relays: int = 2
     followers: int = 2
     names_relays: bool = True  # Whether --primary has every relay too.
-    sync_followers: int = 0
     keyspace: Keyspace = Keyspace(2, 200, 32)
     commits_per_s: int = 500
     reads_per_s: int = 100
@@ -137,9 +138,11 @@ class Plan:
 
 def run(binary: Path, root: Path, plan: Plan) -> Record:
     if plan.members > 1:
-        fleet: Fleet = GroupFleet(binary, root, plan.members, plan.relays, plan.followers)
+        fleet: Fleet = GroupFleet(
+            binary, root, plan.members, plan.relays, plan.followers, plan.etcd and plan.members > 2
+        )
     else:
-        fleet = Fleet(binary, root, plan.relays, plan.followers, plan.sync_followers)
+        fleet = Fleet(binary, root, plan.relays, plan.followers)
     fleet.names_relays = plan.names_relays
     fleet.environment = plan.environment | (EXACT_HEAP if plan.quiet_every else {})
     for node in fleet.nodes if plan.disk_mb else ():
@@ -152,7 +155,6 @@ def run(binary: Path, root: Path, plan: Plan) -> Record:
         plan.keyspace,
         plan.seed,
         *rates,
-        plan.sync_followers,
         plan.patience_s,
         members=plan.members,
     )

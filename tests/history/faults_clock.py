@@ -102,7 +102,7 @@ def earlier_jump(stage: Stage) -> None:
     impostor = fleet.hidden(heir)
     with stage.outage():
         stage.cut_off(heir)
-        fleet.start(impostor, as_primary=True, sync_followers=0)
+        fleet.start(impostor, as_primary=True)
         try:
             stage.expect_serving(impostor, "restore", "while it cannot know of the other jump")
             if (served_version(impostor.address) or 0) >= jump:

@@ -187,8 +187,6 @@ def harm_one_file(stage: Stage, node: Node, spared: Sequence[str] = ()) -> None:
     harm = stage.random.choice(["rot", "shorten", "remove"])
     print(f"  {harm} {path}", flush=True)
     stage.note(node, "damage-files")
-    if path.stem in ("ids", "log"):
-        stage.note(node, "lost-ids")
     if harm == "rot":
         _rot(stage, path, 3)
     elif harm == "shorten":

@@ -1,16 +1,21 @@
 """Faults of a group. Each begins and ends with every member counting, and none excuses a lost commit."""
 
+import itertools
 import shutil
 import signal
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
+from pathlib import Path
 
 from .faults_clock import leaping_clock
 from .faults_machine import lose_power
 from .fleet import Node, Unexpected
-from .group_fleet import GroupFleet
-from .stage import Stage, copy_directory
+from .group_fleet import CLONE, GroupFleet
+from .keyspace import PROBE_KEY
+from .recorder import served_version, wait_until
+from .resp import Connection
+from .stage import Stage, copy_directory, roll_back_state
 
 # Well past the silence after which members choose another primary.
 _LONG_S = 3.0
@@ -25,9 +30,22 @@ def expect_whole(stage: Stage) -> None:
     stage.expect("P8", "every member counts and answers one primary", _group(stage).is_whole)
 
 
+def _take_over(stage: Stage, heir: Node, *options: str) -> None:
+    stage.note(heir, "takeover")
+    stage.fleet.run("takeover", heir.address, *options)
+
+
+def _expect_no_primary(stage: Stage, among: list[Node], why: str) -> None:
+    group = _group(stage)
+    if wait_until(lambda: group.find_primary(among), _LONG_S):
+        raise Unexpected("P8", f"{group.primary.name} took over {why}")
+
+
 def _expect_primary_without(stage: Stage, *lost: Node) -> None:
     group = _group(stage)
     rest = [node for node in group.members if node not in lost]
+    if not group.has_etcd and (len(rest) == 1 or group.primary in lost):
+        _take_over(stage, stage.random.choice(rest))
     stage.expect("P8", f"a primary without {[node.name for node in lost]}", lambda: group.find_primary(rest))
     stage.expect_commits("with a majority")
 
@@ -74,7 +92,7 @@ def kill_members(stage: Stage) -> None:
 
 
 def kill_group(stage: Stage) -> None:
-    """Every member dies. Any majority that comes back must have every commit."""
+    """Every member dies. A majority that returns waits for the rest, and loses nothing if forced."""
     group, late = _group(stage), _minority(stage)
     with stage.outage():
         for node in group.members:
@@ -83,7 +101,11 @@ def kill_group(stage: Stage) -> None:
         for node in group.members:
             if node not in late:
                 group.start(node)
-        _expect_primary_without(stage, *late)
+        early = [node for node in group.members if node not in late]
+        _expect_no_primary(stage, early, "though any of them may be on an old disk")
+        _take_over(stage, early[0], "--force")
+        stage.expect("P8", "a primary after a forced takeover", lambda: group.find_primary(early))
+        stage.expect_commits("after a forced takeover")
     for node in late:
         group.start(node)
 
@@ -146,8 +168,9 @@ def wipe_member(stage: Stage) -> None:
     stage.erase(node, witness_too=stage.random.random() < 0.5)
     if stage.random.random() < 0.5:
         _expect_primary_without(stage, node)
-        stage.note(node, "remove")
-        group.run("group", "remove", node.name, "--address", group.primary.address)
+        if group.has_etcd:
+            stage.note(node, "remove")
+            group.run("group", "remove", node.name, "--address", group.primary.address)
     group.start(node)
 
 
@@ -181,11 +204,109 @@ def forgetful_majority(stage: Stage) -> None:
             stage.note(forgetful, "old-copy")
         for node in forgetful, *behind:
             group.start(node)
-        time.sleep(_LONG_S)
-        if group.find_primary([forgetful, *behind]):
-            raise Unexpected("P8", f"{group.primary.name} took over without the last commits")
+        _expect_no_primary(stage, [forgetful, *behind], "without the last commits")
         for node in holders:
             group.start(node)
+        expect_whole(stage)
+
+
+def _snapshot(stage: Stage, node: Node) -> Path:
+    """Copies of a member's two directories that show no sign of being copies."""
+    copies = node.home / "snapshot"
+    copies.mkdir(exist_ok=True)
+    stage.note(node, "kill")
+    node.kill()
+    copy_directory(node.data, copies / "data")
+    copy_directory(node.state, copies / "state")
+    roll_back_state(node.state, copies / "state")
+    stage.fleet.start(node)
+    expect_whole(stage)
+    return copies
+
+
+def rolled_back_member(stage: Stage) -> None:
+    """As `forgetful_majority`, but nothing shows that the member went back, and etcd was down."""
+    group = _group(stage)
+    forgetful = stage.random.choice(group.members)
+    copies = _snapshot(stage, forgetful)
+    behind = [node for node in group.standbys if node is not forgetful][: (len(group.members) - 1) // 2]
+    holders = [node for node in group.members if node is not forgetful and node not in behind]
+    group.etcd.kill()
+    for node in behind:
+        stage.note(node, "kill")
+        node.kill()
+    for _ in range(2):  # The second lot was surely sent after they died.
+        stage.expect_commits("with a bare majority")
+    with stage.outage():
+        for node in forgetful, *holders:
+            stage.note(node, "kill")
+            node.kill()
+        stage.note(forgetful, "volume-rollback")
+        copy_directory(copies / "data", forgetful.data)
+        copy_directory(copies / "state", forgetful.state)
+        if group.has_etcd:
+            group.etcd.start()
+        for node in forgetful, *behind:
+            group.start(node)
+        _expect_no_primary(stage, [forgetful, *behind], "without the last commits")
+        stage.expect_refusal("P8", "takeover", stage.random.choice([forgetful, *behind]).address)
+        for node in holders:
+            group.start(node)
+        expect_whole(stage)
+
+
+def cloned_member(stage: Stage) -> None:
+    """A running member's clone joins those that are cut off, to make them a majority. Then all meet."""
+    group = _group(stage)
+    original = stage.random.choice(group.members)
+    copies = _snapshot(stage, original)
+    behind = [node for node in group.standbys if node is not original][: (len(group.members) - 1) // 2]
+    rest = [node for node in group.members if node not in behind]
+    stage.note(original, "clone")
+    for near, far in itertools.product(
+        [node.name for node in rest], [CLONE, *(node.name for node in behind)]
+    ):
+        group.network.severed |= {(near, far), (far, near)}
+    clone = group.start_clone(original, copies)
+
+    def lead_to_clone(callers: list[Node]) -> None:
+        for node in callers:
+            group.network.detours[node.name, original.fleet_address] = CLONE, clone.fleet_port
+            group.network.reset(node.name)
+
+    lead_to_clone(behind)
+    _expect_no_primary(stage, [clone, *behind], "with a clone's vote")
+    stage.expect_refusal("P8", "takeover", clone.address)
+    stage.expect_commits("beside a clone")
+    with stage.outage():
+        group.network.severed.clear()
+        lead_to_clone([node for node in rest if node is not original and stage.random.random() < 0.5])
+        time.sleep(_LONG_S)
+        clone.kill()
+        group.network.detours.clear()
+        expect_whole(stage)
+
+
+def standbys_down(stage: Stage) -> None:
+    """With every standby frozen, no repeated ID or conflict tells of a commit that may yet be lost."""
+    group = _group(stage)
+    primary, frozen = group.primary, group.standbys
+    name, since = f"unheld/{time.monotonic()}", str(served_version(primary.address))
+    commit = ["COMMIT", "ID", name, "SINCE", since, "PUT", PROBE_KEY, name]
+    with stage.outage():
+        for node in frozen:
+            stage.note(node, "pause")
+            node.send_signal(signal.SIGSTOP)
+        stage.hold()
+        for words in commit, commit, ["COMMIT", "IFABSENT", PROBE_KEY, "PUT", PROBE_KEY, name]:
+            with suppress(OSError), Connection(primary.address, 1.0) as link:
+                reply = link.call(*words)
+                if isinstance(reply, int) or reply.code == "CONFLICT":
+                    raise Unexpected("P8", f"{words} was answered by one member alone: {reply}")
+        if len(group.members) == 2:
+            stage.expect_serving(primary, "P8", "reads while its standby is down")
+        for node in frozen:
+            node.send_signal(signal.SIGCONT)
         expect_whole(stage)
 
 
@@ -282,5 +403,9 @@ UNPRIVILEGED = [
     etcd_down,
     etcd_leader_too,
     old_etcd,
+    rolled_back_member,
+    cloned_member,
+    standbys_down,
 ]
+NEED_ETCD = [etcd_down, etcd_leader_too, old_etcd]
 PRIVILEGED = [members_lose_power, member_clock_jump]

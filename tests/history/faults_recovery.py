@@ -60,17 +60,18 @@ def damage_primary_files(stage: Stage) -> None:
 
 
 def lost_ids(stage: Stage) -> None:
-    """The primary loses the IDs of commits that it has applied, and that wait for --sync-followers."""
+    """The primary loses the IDs of commits that it has applied, and whose answers never arrived."""
     fleet, node = stage.fleet, stage.fleet.primary
     with stage.outage():
         for follower in fleet.followers:
             follower.kill()
+        stage.survey.set_deaf(True)
         time.sleep(1.0)
         node.stop()
         stage.note(node, "damage-files")
-        stage.note(node, "lost-ids")
         newest = max(node.data.glob("ids.*"))
         os.truncate(newest, stage.random.randint(0, len(newest.read_bytes().rstrip(b"\0")) - 1))
+        stage.survey.set_deaf(False)
         for each in fleet.nodes:
             fleet.start(each)
         stage.expect_commits("after a loss of IDs")
@@ -88,7 +89,6 @@ def hole_in_log(stage: Stage) -> None:
     with stage.outage():
         node.kill()
         stage.note(node, "damage-files")
-        stage.note(node, "lost-ids")
         for path in node.data.glob("log.*"):
             if (place := path.read_bytes().find(mark)) >= 0:
                 with path.open("r+b") as file:
@@ -152,10 +152,11 @@ def old_ids(stage: Stage) -> None:
     """A commit, and a conflict whose cause is gone, are repeated after a checkpoint and a kill."""
     fleet, node = stage.fleet, stage.fleet.primary
     name = f"old/{stage.random.getrandbits(64)}"
+    since = served_version(node.address) or 0
 
     def commit() -> int:
         with Connection(node.address, 60.0) as link:
-            reply = link.call("COMMIT", "ID", name, "PUT", PROBE_KEY, name)
+            reply = link.call("COMMIT", "ID", name, "SINCE", since, "PUT", PROBE_KEY, name)
         if not isinstance(reply, int):
             raise Unexpected("protocol", f"a sound commit was refused: {reply}")
         return reply

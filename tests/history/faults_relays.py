@@ -50,7 +50,7 @@ def relays_alone(stage: Stage) -> None:
 def crowd(stage: Stage) -> None:
     """Followers leave one by one and return together, so that one body may serve several bases."""
     fleet = stage.fleet
-    ships = stage.random.sample(fleet.followers, len(fleet.followers) - max(1, fleet.sync_followers))
+    ships = stage.random.sample(fleet.followers, len(fleet.followers) - 1)
     for node in ships:
         stage.note(node, "crowd")
         node.kill()

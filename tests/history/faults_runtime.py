@@ -2,12 +2,9 @@
 
 import signal
 import time
-from contextlib import suppress
 
-from .fleet import Node, Unexpected
-from .keyspace import PROBE_KEY
+from .fleet import Unexpected
 from .recorder import served_version
-from .resp import Connection
 from .stage import Stage
 
 
@@ -57,44 +54,26 @@ def pause(stage: Stage) -> None:
 
 
 def pause_followers(stage: Stage) -> None:
-    """Freezes every follower, or with --sync-followers all but one fewer than that."""
-    fleet = stage.fleet
-    frozen = stage.random.sample(fleet.followers, len(fleet.followers) - max(0, fleet.sync_followers - 1))
-    with stage.outage(fleet.sync_followers > 0):
-        for node in frozen:
-            stage.note(node, "pause")
-            node.send_signal(signal.SIGSTOP)
-        stage.hold()
-        if fleet.sync_followers:
-            _expect_replies_held(fleet.primary)
-        else:
-            stage.expect_commits("with every follower frozen")
-        for node in frozen:
-            node.send_signal(signal.SIGCONT)
-
-
-def _expect_replies_held(primary: Node) -> None:
-    """A repeated ID or a conflict would tell of the first commit too, which may yet be lost."""
-    name = f"unheld/{time.monotonic()}"
-    commit = ["COMMIT", "ID", name, "PUT", PROBE_KEY, name]
-    for words in commit, commit, ["COMMIT", "IFABSENT", PROBE_KEY, "PUT", PROBE_KEY, name]:
-        with suppress(TimeoutError), Connection(primary.address, 1.0) as link:
-            reply = link.call(*words)
-            if isinstance(reply, int) or reply.code == "CONFLICT":
-                raise Unexpected("sync", f"{words} was answered with too few followers: {reply}")
+    frozen = stage.random.sample(stage.fleet.followers, len(stage.fleet.followers))
+    for node in frozen:
+        stage.note(node, "pause")
+        node.send_signal(signal.SIGSTOP)
+    stage.hold()
+    stage.expect_commits("with every follower frozen")
+    for node in frozen:
+        node.send_signal(signal.SIGCONT)
 
 
 def cut(stage: Stage) -> None:
     """Cuts a node's fleet links, in one direction or both."""
     node, network = stage.any_node(), stage.fleet.network
     sides = stage.random.choice([[network.deaf], [network.mute], [network.deaf, network.mute]])
-    with stage.outage(node is stage.fleet.primary and stage.fleet.sync_followers > 0):
-        stage.note(node, "cut" if len(sides) == 2 else "one-way-cut")
-        for side in sides:
-            side.add(node.name)
-        stage.hold()
-        stage.hold()
-        network.heal(node.name)
+    stage.note(node, "cut" if len(sides) == 2 else "one-way-cut")
+    for side in sides:
+        side.add(node.name)
+    stage.hold()
+    stage.hold()
+    network.heal(node.name)
 
 
 def bad_link(stage: Stage) -> None:

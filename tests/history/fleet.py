@@ -113,8 +113,8 @@ class Node:
 
 
 class Fleet:
-    def __init__(self, binary: Path, root: Path, relays: int, followers: int, sync_followers: int) -> None:
-        self.binary, self.root, self.sync_followers = binary, root, sync_followers
+    def __init__(self, binary: Path, root: Path, relays: int, followers: int) -> None:
+        self.binary, self.root = binary, root
         self.key = root / "primary.key"
         self.network = Network(lambda name: next((n.name for n in self._all() if n.owns(name)), None))
         self.environment: dict[str, str] = {}  # For every node.
@@ -147,7 +147,9 @@ class Fleet:
 
     def hidden(self, node: Node) -> Node:
         """The same node at a client address that the recorder does not know."""
-        self._hidden.append(replace(node, address=f"127.0.0.1:{self._reserve_port()}", http_address=""))
+        self._hidden.append(
+            replace(node, address=f"127.0.0.1:{self._reserve_port()}", http_address="", process=None)
+        )
         return self._hidden[-1]
 
     def token(self, name: str) -> Path:
@@ -175,7 +177,6 @@ class Fleet:
         self,
         node: Node,
         as_primary: bool = False,
-        sync_followers: int | None = None,
         pace: str = "",
         cache_mb: int = CACHE_MB,
         options: Sequence[str] = (),
@@ -186,8 +187,7 @@ class Fleet:
         if node.relays:
             words += ["--fleet-listen", f"127.0.0.1:{node.fleet_port}", "--max-children", str(MAX_CHILDREN)]
         if as_primary or node is self.primary:
-            quorum = self.sync_followers if sync_followers is None else sync_followers
-            words = ["primary", *words, "--sync-followers", str(quorum)]
+            words = ["primary", *words]
         else:
             named = self.nodes if self.names_relays else [self.primary]
             sources = ",".join(other.fleet_address for other in named if other.relays and other is not node)
@@ -232,7 +232,7 @@ class Fleet:
             subprocess.run([self.binary, *words], capture_output=True, timeout=after_s)
 
     def destroy(self) -> None:
-        for node in self.nodes:
+        for node in self._all():
             with suppress(Unexpected):
                 node.kill()
             self.network.heal(node.name)

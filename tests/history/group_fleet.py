@@ -1,4 +1,4 @@
-"""A fleet whose first nodes are the members of a group, with three real etcd servers."""
+"""A fleet whose first nodes are the members of a group, with three real etcd servers or with none."""
 
 import os
 import shutil
@@ -10,14 +10,17 @@ from pathlib import Path
 from .etcd import Etcd
 from .fleet import Fleet, Node
 
-ETCD = "etcd"  # Its name in the network.
+ETCD, CLONE = "etcd", "clone"  # Their names in the network.
 
 
 class GroupFleet(Fleet):
-    def __init__(self, binary: Path, root: Path, members: int, relays: int, followers: int) -> None:
-        super().__init__(binary, root, members - 1 + relays, followers, 0)
+    def __init__(
+        self, binary: Path, root: Path, members: int, relays: int, followers: int, etcd: bool
+    ) -> None:
+        super().__init__(binary, root, members - 1 + relays, followers)
         self.members = self.nodes[:members]
-        self.etcd = Etcd(root, lambda: f"127.0.0.1:{self._reserve_port()}", 3)
+        self.etcd = Etcd(root, lambda: f"127.0.0.1:{self._reserve_port()}", 3 if etcd else 0)
+        self.has_etcd = etcd
         self._etcd_urls: dict[str, str] = {}
 
     @property
@@ -25,7 +28,8 @@ class GroupFleet(Fleet):
         return [node for node in self.members if node is not self.primary]
 
     def create(self, page_size: int) -> None:
-        self.etcd.start()
+        if self.has_etcd:
+            self.etcd.start()
         ports = [int(server.url.rpartition(":")[2]) for server in self.etcd.servers]
         for node in self.members:
             routes = [self.network.route(node.name, ETCD, port) for port in ports]
@@ -43,16 +47,33 @@ class GroupFleet(Fleet):
     def start(self, node: Node, environment: dict[str, str] = {}) -> None:
         if node not in self.members:
             return super().start(node, environment=environment)
+        self._start_member(node, [], environment)
+
+    def start_clone(self, original: Node, copies: Path) -> Node:
+        """Runs copies of a member's directories under the same paths. Nobody calls it yet."""
+        clone = self.hidden(original)
+        clone.fleet_port, clone.http_address = self._reserve_port(), f"127.0.0.1:{self._reserve_port()}"
+        clone.proxy = self.network.http_proxy(CLONE)
+        script = 'mount --bind "$0/data" "$1" && mount --bind "$0/state" "$2" && shift 2 && exec "$@"'
+        self._start_member(clone, ["unshare", "-rm", "sh", "-c", script, copies, clone.data, clone.state], {})
+        return clone
+
+    def _start_member(self, node: Node, wrapper: Sequence[str | Path], environment: dict[str, str]) -> None:
+        addresses = ",".join(member.fleet_address for member in self.members)
         words: Sequence[str | Path] = [
             *("primary", *node.directories, "--name", node.name, "--cache-mb", "32"),
             *("--listen", node.address, "--http", node.http_address),
             *("--fleet-listen", f"127.0.0.1:{node.fleet_port}", "--advertise", node.fleet_address),
-            *("--etcd", self._etcd_urls[node.name], "--group", "history", "--key-file", self.key),
+            *(("--etcd", self._etcd_urls[node.name]) if self.has_etcd else ("--members", addresses)),
+            *("--group", "history", "--key-file", self.key),
             *("--proxy", node.proxy),
         ]
         with (node.home / "log").open("ab") as log:
             node.process = subprocess.Popen(
-                [self.binary, *words], stdout=log, stderr=log, env=os.environ | self.environment | environment
+                [*wrapper, self.binary, *words],
+                stdout=log,
+                stderr=log,
+                env=os.environ | self.environment | environment,
             )
 
     def find_primary(self, among: Sequence[Node]) -> bool:

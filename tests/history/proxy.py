@@ -45,6 +45,8 @@ class Network:
         self.deaf: set[str] = set()
         self.mute: set[str] = set()
         self.severed: set[tuple[str | None, str | None]] = set()  # Senders, and those who do not hear them.
+        # For a caller and an address, the node and port that it reaches there in place of the usual one.
+        self.detours: dict[tuple[str, str], tuple[str, int]] = {}
         self.garbled: set[str] = set()
         self.bytes_per_s: dict[str, int] = {}
         self.received: Counter[str | None] = Counter()
@@ -120,7 +122,8 @@ class Network:
             while near.recv(1 << 16):  # It is for the caller to give up.
                 pass
         elif method == "CONNECT" and address in self._fronts:
-            self._carry(near, caller, *self._fronts[address], greeting=_TUNNEL_OPEN)
+            callee = self.detours.get((caller, address), self._fronts[address])
+            self._carry(near, caller, *callee, greeting=_TUNNEL_OPEN)
 
     def _carry(
         self, near: socket.socket, caller: str | None, callee: str, port: int, greeting: bytes = b""

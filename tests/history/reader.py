@@ -25,6 +25,13 @@ def _range_words(span: Span) -> list[Word]:
     return ["RANGE", start, key_bytes(span.end), "LIMIT", span.limit, *["REV"] * span.reverse]
 
 
+def _ask_for_fresh_reads(links: list[Connection]) -> None:
+    """A pair's primary promises them only where ROLE has said so."""
+    for link in links:
+        if link.call("ROLE")[0] != b"master":
+            raise ConnectionError("it is the primary no longer")
+
+
 class Reader:
     def __init__(self, record: Record, survey: Survey, node: str) -> None:
         self._record, self._survey, self._node = record, survey, node
@@ -35,6 +42,7 @@ class Reader:
         self._pinned_until: dict[int, float] = {}
         self._known_versions: deque[int] = deque([0], maxlen=300)
         self._has_served = False
+        self._role = ""  # A member's, when the connections were made.
 
     def run(self, stop: Flag) -> None:
         while not stop.is_set():
@@ -90,9 +98,10 @@ class Reader:
             self._read_over_http,
         ]
         if self._setup.in_group(self._node):
-            self.note_status(
-                link
-            )  # Its role holds for these connections, as it closes them on stepping down.
+            # Its role holds for these connections, as it closes them on stepping down.
+            self._role = self.note_status(link)["role"]
+            if self._setup.members == 2 and self._role == "primary":
+                _ask_for_fresh_reads(links)
         self._read_keys(link)
         next_pin = time.monotonic() + (_PIN_MS / 1000 + 0.5 if self._pins else 0)
         while not stop.is_set():
@@ -112,8 +121,13 @@ class Reader:
         return link.info()["bodies_encoded"] != "0"
 
     def _look_at_role(self, link: Connection) -> None:
-        if self.note_status(link)["role"] == "primary":
-            self._survey.note_primary(self._node, link)
+        info = self.note_status(link)
+        if info["role"] == "primary":
+            # A pair's primary goes on serving reads when it has been replaced unawares.
+            if info.get("group_has_majority", "1") == "1":
+                self._survey.note_primary(self._node, link)
+            if self._setup.members == 2 and self._role != "primary":
+                raise ConnectionError("it has taken over, so fresh reads must be asked for")
         elif self._setup.in_group(self._node):
             pass  # It may take over before a probe arrives.
         elif not isinstance(link.call("COMMIT", "PUT", PROBE_KEY, "follower"), Refusal):

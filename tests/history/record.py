@@ -11,7 +11,7 @@ from typing import NamedTuple
 from .keyspace import Keyspace
 from .resp import Connection
 
-FORMAT = 1
+FORMAT = 2
 
 # A name and two numbers: PUT key digest, DEL key 0, DELRANGE start end, IF key digest, IFABSENT key 0.
 Operation = tuple[str, int, int]
@@ -23,7 +23,6 @@ class Setup(NamedTuple):
     seed: int
     commits_per_s: int
     reads_per_s: int
-    sync_followers: int
     stall_limit_s: float
     password_file: str = ""
     http: dict[str, str] = {}  # Name to HTTP address, for nodes that have one and need no password.
@@ -46,7 +45,7 @@ class Commit(NamedTuple):
     head: int
     operations: list[Operation]
     # "ok", "conflict", "no space", "unknown", "inherited" if found done after a jump, or "found" if a read
-    # showed it after its ID was lost. A resend without SINCE then runs again, and follows as another Commit.
+    # showed it after its ID was lost.
     outcome: str
     version: int  # If it was found, that of the read.
     eras: list[int]  # The start of each era on which it was sent, in order.
@@ -58,7 +57,7 @@ class Resend(NamedTuple):
     time: float
     first_version: int
     reply: int | str
-    after_jump: bool = False  # It has a SINCE, and went to the primary of a later era.
+    after_jump: bool = False  # It went to the primary of a later era.
     altered: bool = False  # It has the ID, but other operations.
 
 

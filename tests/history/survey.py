@@ -4,6 +4,7 @@ An era runs from one version jump to the next. Nobody writes to a new era until 
 """
 
 import bisect
+import json
 import multiprocessing
 import time
 from multiprocessing.synchronize import Event as Flag
@@ -11,9 +12,20 @@ from multiprocessing.synchronize import Event as Flag
 from .record import Era, Record
 from .resp import Connection, Refusal
 
-# A jump goes to the time in microseconds, which gains on any commit rate by this much in a second.
-_LEAST_JUMP = 500_000
 _MOST_ERAS = 1024
+
+
+def jumps_of(link: Connection) -> dict[int, int]:
+    """The fork of each jump, by the node's own account. Every later read tests that."""
+    return {jump["to"]: jump["from"] for jump in json.loads(link.call("STATUS"))["jumps"]}
+
+
+def find_fork(jumps: dict[int, int], known_eras: list[int]) -> int:
+    """Where the last jump leaves the known eras. A command that is run twice can jump twice."""
+    fork = jumps[max(jumps)]
+    while fork in jumps and fork not in known_eras:
+        fork = jumps[fork]
+    return fork
 
 
 class Survey:
@@ -26,15 +38,13 @@ class Survey:
         self._primaries = multiprocessing.RawArray("q", [-1] * _MOST_ERAS)
         self._acknowledged = multiprocessing.RawArray("q", writers)
         self._resting = multiprocessing.RawValue("b", 0)
+        self._deaf = multiprocessing.RawValue("b", 0)
         self._counts = multiprocessing.RawArray("q", writers)
 
     def era_starts(self) -> list[int]:
         return list(self._starts[: self._era_count.value])
 
-    def era_of(self, version: int) -> int | None:
-        """The start of the version's era, or None if that era is new."""
-        if version > self.newest_version() + _LEAST_JUMP:
-            return None
+    def era_of(self, version: int) -> int:
         starts = self.era_starts()
         return starts[bisect.bisect_right(starts, version) - 1]
 
@@ -56,36 +66,29 @@ class Survey:
         while self._resting.value and not stop.is_set():
             time.sleep(0.05)
 
+    def set_deaf(self, deaf: bool) -> None:
+        self._deaf.value = deaf
+
+    def wait_while_deaf(self, stop: Flag) -> bool:
+        """Returns whether a writer has waited, and must drop the replies that it is owed."""
+        deaf = bool(self._deaf.value)
+        while deaf and self._deaf.value and not stop.is_set():
+            time.sleep(0.05)
+        return deaf
+
     def note_acknowledged(self, writer: int, version: int) -> None:
         self._acknowledged[writer] = max(version, self._acknowledged[writer])
         self._counts[writer] += 1
 
     def note_primary(self, node: str, link: Connection) -> None:
-        reply = link.call("VERSION")
-        if isinstance(reply, Refusal):
+        if isinstance(link.call("VERSION"), Refusal):
             return
+        jumps = jumps_of(link)
+        era = max(jumps, default=0)
         with self._lock:
-            era = self.era_of(reply[0])
-            if era is None:
-                era = reply[0]
-                fork = self._find_fork(link, era)
+            if era not in self.era_starts():
+                fork = find_fork(jumps, self.era_starts())
                 self._record.append("run", Era(time.monotonic(), node, era, fork))
                 self._starts[self._era_count.value] = era
                 self._era_count.value += 1
             self._primaries[self.era_starts().index(era)] = self._nodes.index(node)
-
-    def _find_fork(self, link: Connection, jump: int) -> int:
-        """The last version that the jump did not abandon. Every later read tests this claim."""
-
-        def abandoned(version: int) -> bool:
-            reply = link.call("WAITVERSION", version, 1000)
-            if isinstance(reply, Refusal) and reply.code != "ABANDONED":
-                raise ConnectionError(f"survey refused: {reply}")
-            return isinstance(reply, Refusal)
-
-        starts = self.era_starts()
-        for start, end in reversed(list(zip(starts, [*starts[1:], jump]))):
-            if start == 0 or not abandoned(start):
-                later = range(start + 1, end)
-                return start + bisect.bisect_left(later, True, key=abandoned)
-        return 0

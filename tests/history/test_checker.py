@@ -6,6 +6,7 @@ from history.contention import Conflict, Observed, check_serial
 from history.fleet import Unexpected
 from history.keyspace import Keyspace
 from history.record import Commit, Era, Fault, Race, Read, Record, Refused, Resend, Setup, Span, Status
+from history.survey import find_fork
 
 JUMP = 10**15
 
@@ -64,11 +65,9 @@ def sound_history():
     }
 
 
-def broken_promises(directory, history, sync_followers=0, stall_limit_s=30):
+def broken_promises(directory, history, stall_limit_s=30):
     record = Record(directory / "record")
-    record.begin(
-        Setup({"p": "", "f": ""}, Keyspace(1, 2, 4), 1, 0, 0, sync_followers, stall_limit_s, logs_read=True)
-    )
+    record.begin(Setup({"p": "", "f": ""}, Keyspace(1, 2, 4), 1, 0, 0, stall_limit_s, logs_read=True))
     for stream, events in history.items():
         record.append(stream, *events.values())
     return set(check(record).broken)
@@ -207,11 +206,16 @@ def test_a_new_machine_must_be_current(tmp_path):
     assert "P6" in broken_promises(tmp_path, history)
 
 
-@pytest.mark.parametrize("sync_followers, broken", [(0, set()), (1, {"sync"})])
-def test_only_an_asynchronous_promotion_may_drop_commits(tmp_path, sync_followers, broken):
+@pytest.mark.parametrize("cause, broken", [("promote", set()), ("takeover", {"P1"})])
+def test_a_promotion_may_drop_commits_and_a_takeover_may_not(tmp_path, cause, broken):
     history = sound_history()
-    history["run"]["cause"] = Fault(9, "p", "promote")
-    assert broken_promises(tmp_path, history, sync_followers) == broken
+    history["run"]["cause"] = Fault(9, "p", cause)
+    assert broken_promises(tmp_path, history) == broken
+
+
+def test_a_fork_is_found_past_jumps_that_nobody_saw():
+    jumps = {JUMP: 7, 2 * JUMP: JUMP, 3 * JUMP: 2 * JUMP}
+    assert [find_fork(jumps, known) for known in ([0], [0, JUMP])] == [7, JUMP]
 
 
 def test_a_pin_may_end_early_only_on_a_full_disk(tmp_path):

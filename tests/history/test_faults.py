@@ -7,6 +7,8 @@ from harness import BINARY
 from history import driver
 from history.checker import check
 
+pytestmark = pytest.mark.long
+
 WITH_ONLY_THE_PRIMARY_NAMED = """
     kill kill_all stop pause cut restart_offline storm lost_relay relays_alone crowd tree wipe old_copy
     restore_primary promote
@@ -17,10 +19,10 @@ WITH_ONLY_THE_PRIMARY_NAMED = """
     "plan",
     [
         driver.Plan(driver.UNPRIVILEGED, seed=1),
-        driver.Plan(["kill", "promote", "cut", "promote"], seed=2, sync_followers=1),
+        driver.Plan(["kill", "promote", "cut", "promote"], seed=2),
         driver.Plan(WITH_ONLY_THE_PRIMARY_NAMED, seed=3, names_relays=False),
     ],
-    ids=["asynchronous", "synchronous", "only the primary is named"],
+    ids=["all faults", "two promotions", "only the primary is named"],
 )
 def test_the_promises_hold_under_faults(tmp_path, plan):
     report = check(driver.run(BINARY, tmp_path, plan))
@@ -30,15 +32,16 @@ def test_the_promises_hold_under_faults(tmp_path, plan):
 
 
 def test_commits_in_flight_outlive_their_ids(tmp_path):
-    report = check(driver.run(BINARY, tmp_path, driver.Plan(["lost_ids"], seed=41020, sync_followers=1)))
+    report = check(driver.run(BINARY, tmp_path, driver.Plan(["lost_ids"], seed=41020)))
     assert not report.broken, f"{report}\nThe record and the nodes' logs are in {tmp_path}"
     assert report.checked["commits: found"] > 0
     shutil.rmtree(tmp_path)
 
 
-@pytest.mark.parametrize("members", [3, 5])
-def test_a_group_keeps_its_promises_under_faults(tmp_path, members):
-    plan = driver.Plan(driver.GROUP_UNPRIVILEGED, seed=members, members=members, relays=1, followers=1)
+@pytest.mark.parametrize("members, etcd", [(2, False), (3, False), (3, True), (5, True)])
+def test_a_group_keeps_its_promises_under_faults(tmp_path, members, etcd):
+    faults = [name for name in driver.GROUP_UNPRIVILEGED if etcd or name not in driver.NEED_ETCD]
+    plan = driver.Plan(faults, seed=members, members=members, etcd=etcd, relays=1, followers=1)
     report = check(driver.run(BINARY, tmp_path, plan))
     assert not report.broken, f"{report}\nThe record and the nodes' logs are in {tmp_path}"
     assert (

@@ -18,23 +18,19 @@ class Draft:
     operations: list[Operation]
     request: bytes
     replies: int  # The last one holds the outcome.
-    since: bytes | None  # As the request has it.
+    since: bytes = _NO_VERSION  # As the request has it.
     sends: int = 0
     sent: float = 0.0
     eras: list[int] = field(default_factory=list)
     forgotten: bool = False  # It got UNKNOWN.
-    exposed: bool = False  # The primary's files have been damaged since it was sent.
-    found_at: int = 0  # The version of a read on this era that showed it, though it had no answer yet.
 
     def set_since(self, version: int) -> None:
-        if self.since:
-            old, self.since = self.since, b"%016d" % version
-            self.request = self.request.replace(b"$16\r\n" + old, b"$16\r\n" + self.since, 1)
+        old, self.since = self.since, b"%016d" % version
+        self.request = self.request.replace(b"$16\r\n" + old, b"$16\r\n" + self.since, 1)
 
     def altered(self) -> bytes:
         """Another commit with this one's ID."""
-        since: list[Word] = ["SINCE", self.since] if self.since else []
-        return encode(["COMMIT", "ID", self.head_value, *since, "PUT", PROBE_KEY, "lost"])
+        return encode(["COMMIT", "ID", self.head_value, "SINCE", self.since, "PUT", PROBE_KEY, "lost"])
 
 
 class Workload:
@@ -63,8 +59,7 @@ class Workload:
     def _draft(self, head: int) -> Draft:
         self._count += 1
         name = f"{self._name}/{self._count}".encode()
-        since = _NO_VERSION if self._count % 2 else None
-        words: list[Word] = [b"COMMIT", b"ID", name, *((b"SINCE", since) if since else ())]
+        words: list[Word] = [b"COMMIT", b"ID", name, b"SINCE", _NO_VERSION]
         operations: list[Operation] = []
 
         def with_value(verb: str, key: int, value: bytes) -> None:
@@ -98,8 +93,8 @@ class Workload:
             key_only("IFABSENT", head + 1 + int(chance() * width))
         if chance() < 0.03:
             parts: list[list[Word]] = [["MULTI"], words[:middle], ["COMMIT", *words[middle:]], ["EXEC"]]
-            return Draft(head, name, operations, b"".join(map(encode, parts)), len(parts), since)
-        return Draft(head, name, operations, encode(words), 1, since)
+            return Draft(head, name, operations, b"".join(map(encode, parts)), len(parts))
+        return Draft(head, name, operations, encode(words), 1)
 
     def _value(self, key: int, stamp: bytes) -> bytes:
         """Mostly the key's usual bytes with a small edit, which is what value encoding feeds on."""

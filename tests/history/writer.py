@@ -8,12 +8,11 @@ from multiprocessing.synchronize import Event as Flag
 from .keyspace import digest, key_bytes
 from .record import Commit, Event, Finding, Race, Read, Record, Refused, Resend, writer_stream
 from .resp import Connection, Refusal, encode
-from .survey import Survey
+from .survey import Survey, jumps_of
 from .workload import Draft, Workload
 
 _REPLY_TIMEOUT_S = 3.0
 _LARGEST_BATCH = 400
-_REPEAT_WITHIN_S = 10.0
 _LINGER_S = 8.0
 
 
@@ -65,16 +64,11 @@ class Writer:
             raise ConnectionError("no primary yet")
         with self._setup.connect(node, _REPLY_TIMEOUT_S) as link:
             reply = link.call("VERSION")
-            if isinstance(reply, Refusal) or self._survey.era_of(reply[0]) != era:
+            if isinstance(reply, Refusal) or max(jumps_of(link), default=0) != era:
                 raise ConnectionError("not the primary of this era")
             harms = sum(f.kind == "damage-files" and f.node == node for f in self._record.faults())
             if era != self._era or harms != self._harms:
-                # The IDs in a damaged part of the log are lost too, and only SINCE makes a resend safe.
                 self._era, self._harms = era, harms
-                for draft in self._pending:
-                    draft.exposed = draft.sends > 0
-                for repeatable in [each for each in self._repeatable if not each[0].since]:
-                    self._repeatable.remove(repeatable)
                 for _ in range(20):
                     self._repeat_acknowledged(link)
             self._seen = reply[0]
@@ -95,25 +89,21 @@ class Writer:
         """IDs are forgotten at a jump or through damage. A read tells whether such a commit is there."""
         for draft in list(self._pending):
             jumped = bool(draft.eras) and self._era not in draft.eras
-            if not (jumped or draft.forgotten or draft.exposed):
+            if not (jumped or draft.forgotten):
                 continue
             reply = link.call("READ", key_bytes(draft.head))
             if isinstance(reply, Refusal):
                 raise ConnectionError("outcome unknown")
-            forgotten, draft.forgotten, draft.exposed = draft.forgotten, False, False
+            draft.forgotten = False
             if reply[2] != [draft.head_value]:
-                draft.found_at = 0
-                if jumped or forgotten:
-                    draft.set_since(self._seen)
+                draft.set_since(self._seen)
             elif jumped:
                 draft.eras.append(self._era)
                 self._conclude(draft, node, "inherited", 0)
                 self._pending.remove(draft)
-            elif forgotten:
+            else:
                 self._conclude(draft, node, "found", reply[0])
                 self._pending.remove(draft)
-            else:
-                draft.found_at = draft.found_at or reply[0]
 
     def _wait_for_batch(self) -> int:
         time.sleep(max(0.0, self._due + 0.004 - time.monotonic()))
@@ -140,13 +130,10 @@ class Writer:
         newest = self._survey.newest_version()
         floor = newest if self._survey.era_of(newest) == self._era else 0
         link.send(b"".join([draft.request for draft in batch] + extras))
-        if self._random.random() < 0.001:
+        if self._survey.wait_while_deaf(self._stop) or self._random.random() < 0.001:
             raise ConnectionError("the replies are dropped on purpose")
         for draft in batch:
             reply = _outcome(link, draft)
-            ran_again = reply > draft.found_at if isinstance(reply, int) else reply.code == "CONFLICT"
-            if draft.found_at and ran_again:
-                self._note_second_run(draft, node)
             if isinstance(reply, int):
                 if draft.sends == 1 and reply <= floor:
                     text = f"a commit that came after version {floor} got version {reply}"
@@ -174,23 +161,12 @@ class Writer:
             now, digests = time.monotonic(), list(map(digest, read[2]))
             self._events.append(Read(now, now, "READ after commits", read[0], read[1], floor, heads, digests))
 
-    def _note_second_run(self, draft: Draft, node: str) -> None:
-        lost = any(
-            f.kind == "lost-ids" and f.node == node and f.time > draft.sent for f in self._record.faults()
-        )
-        if draft.since or not lost:
-            text = f"commit {draft.head_value!r} was there at version {draft.found_at}, and ran again"
-            self._events.append(Finding(time.monotonic(), "once", text))
-        self._conclude(draft, node, "found", draft.found_at)
-        draft.eras = [self._era]
-
     def _repeat_acknowledged(self, link: Connection) -> None:
         if self._repeatable:
             draft, version = self._random.choice(self._repeatable)
-            if draft.since or time.monotonic() < draft.sent + _REPEAT_WITHIN_S:
-                altered = self._random.random() < 0.2
-                link.send(draft.altered() if altered else draft.request)
-                self._note_resend(version, link.receive() if altered else _outcome(link, draft), altered)
+            altered = self._random.random() < 0.2
+            link.send(draft.altered() if altered else draft.request)
+            self._note_resend(version, link.receive() if altered else _outcome(link, draft), altered)
 
     def _note_resend(self, version: int, reply: int | Refusal, altered: bool = False) -> None:
         answer: int | str = reply.code if isinstance(reply, Refusal) else reply
