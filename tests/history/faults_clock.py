@@ -4,6 +4,7 @@ import os
 import sysconfig
 import time
 from collections.abc import Callable
+from pathlib import Path
 
 from .faults_primary import expect_fenced, expect_jump, forced_promotion, promote_alone, write_past
 from .fleet import Node, Unexpected
@@ -57,30 +58,29 @@ def clock_jump(stage: Stage) -> None:
 
 
 def slow_clock(stage: Stage) -> None:
-    """A promotion and a restore are tried with a clock that is behind the last jump.
+    """A restore and a promotion with a clock that is behind the last jump must still jump past it.
 
-    Both must be refused and change nothing, although the backup itself is from before that jump.
+    The backup itself is from before that jump.
     """
-    fleet, primary, heir = stage.fleet, stage.fleet.primary, stage.follower()
+    fleet, primary, heir = stage.fleet, stage.fleet.primary, stage.relay()
     backup = stage.backup(primary, "primary.backup")
     slow = _stopped_at(_restore_in_place(stage) - 100_000)
-    stage.expect_commits("after a restore")
-    stage.expect_caught_up(*fleet.nodes)
-    stage.note(heir, "slow-clock")
-    heir.kill()
-    stage.expect_refusal("clock", *forced_promotion(stage, heir), environment=slow)
-    stage.cut_off(heir)
-    fleet.start(heir)
-    stage.expect_serving(heir, "clock", "as before, after a refused promotion")
-    fleet.network.heal(heir.name)
-    with stage.outage():
-        primary.kill()
-        stage.expect_refusal("clock", "restore", *primary.directories, "--force", environment=slow)
-        stage.expect_refusal(
-            "clock", "restore", *primary.directories, "--from", backup, "--force", environment=slow
-        )
-        fleet.start(primary)
-        stage.expect_serving(primary, "clock", "as before, after a refused restore")
+    restore: list[str | Path] = ["restore", *primary.directories, "--from", backup, "--force"]
+    for node, words in (primary, restore), (heir, forced_promotion(stage, heir)):
+        stage.expect_commits("after a jump")
+        stage.expect_caught_up(*fleet.nodes)
+        with stage.outage():
+            primary.kill()
+            node.kill()
+            newest = stage.survey.newest_version()
+            stage.note(node, str(words[0]))
+            fleet.run(*words, environment=slow)
+            fleet.primary = node
+            expect_jump(stage, 0)
+        if stage.record.eras()[-1].start <= newest:
+            raise Unexpected("clock", f"{node.name} did not jump past version {newest}")
+    (primary.data / "primary.key").unlink()
+    fleet.start(primary)
 
 
 def earlier_jump(stage: Stage) -> None:

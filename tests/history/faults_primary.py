@@ -113,23 +113,18 @@ def wrong_branch(stage: Stage) -> None:
         raise Unexpected("restore", f"{node.name} gave up its versions without saving their records")
 
 
-def _is_known(follower: Node, relays: list[Node]) -> bool:
-    version = served_version(follower.address)
-    return any(relay.versions_below().get(follower.name) == version for relay in relays)
-
-
 def forced_promotion(stage: Stage, heir: Node) -> list[str | Path]:
     return ["promote", *heir.directories, "--key-file", stage.fleet.key, "--force"]
 
 
 def promote_alone(stage: Stage, heir: Node, environment: dict[str, str] = {}) -> None:
     """As an operator who cannot reach the fleet, so that the heir does not catch up."""
-    stage.fleet.run(*forced_promotion(stage, heir), "--patience", "0", environment=environment)
+    stage.fleet.run(*forced_promotion(stage, heir), "--abandon", "--patience", "0", environment=environment)
 
 
 def _promote(stage: Stage, heir: Node, peers: list[Node]) -> None:
     addresses = ",".join(peer.fleet_address for peer in peers)
-    stage.run_maybe_twice("promote", *heir.directories, "--key-file", stage.fleet.key, "--peers", addresses)
+    stage.run_maybe_twice(*forced_promotion(stage, heir), "--peers", addresses)
 
 
 def _restart_leaves(stage: Stage, leaves: list[Node], relaying: bool) -> None:
@@ -158,8 +153,6 @@ def promote(stage: Stage) -> None:
         old.kill()
         shown = max(served_version(peer.address) or 0 for peer in peers)
         leaves = [node for node in fleet.followers if not node.relays]
-        for leaf in leaves if fleet.sync_followers else ():
-            stage.expect("converge", f"a relay hears of {leaf.name}", lambda: _is_known(leaf, peers))
         stage.note(heir, "promote")
         try:
             _promote(stage, heir, peers)
@@ -189,13 +182,13 @@ def promote(stage: Stage) -> None:
 def lone_holder(stage: Stage) -> None:
     """Only followers that cannot relay hold the last commits, and the primary is long gone.
 
-    They keep calling the relays, so a promotion that would drop those commits must be refused.
+    They keep calling the relays, so a promotion must fetch those commits or be refused.
     """
     fleet, heir = stage.fleet, stage.relay()
     relays = [node for node in fleet.followers if node.relays]
     leaves = [node for node in fleet.followers if not node.relays]
     peers = [node for node in relays if node is not heir]
-    if len(leaves) < max(1, fleet.sync_followers):
+    if not leaves:
         return
     stage.note(heir, "lone-holder")
     for node in relays:
@@ -208,14 +201,22 @@ def lone_holder(stage: Stage) -> None:
         for node in peers:
             fleet.start(node)
         time.sleep(_FORGOTTEN_AFTER_S + stage.random.uniform(2, 6))
-        addresses = ",".join(peer.fleet_address for peer in peers)
-        words: list[str | Path] = ["promote", *heir.directories, "--key-file", fleet.key]
-        refusal = stage.expect_refusal("sync", *words, "--peers", addresses)
-        if not any(re.search(rf"\b{leaf.name}\b", refusal) for leaf in leaves):
-            raise Unexpected("sync", f"the refusal names no follower that is ahead: {refusal}")
-        fleet.start(heir)
-        stage.expect_serving(heir, "commands", "as before, after a refused promotion")
-        fleet.start(fleet.primary)
+        held = max(served_version(leaf.address) or 0 for leaf in leaves)
+        stage.note(heir, "promote")
+        try:
+            _promote(stage, heir, peers)
+        except Unexpected as failure:
+            refusal = str(failure).partition(" gave status ")[2]
+            if not any(re.search(rf"\b{leaf.name}\b", refusal) for leaf in leaves):
+                raise Unexpected("restore", f"the refusal names no follower that is ahead: {refusal}")
+            fleet.start(heir)
+            stage.expect_serving(heir, "commands", "as before, after a refused promotion")
+            fleet.start(fleet.primary)
+        else:
+            old, fleet.primary = fleet.primary, heir
+            expect_jump(stage, held)
+            (old.data / "primary.key").unlink()
+            fleet.start(old)
 
 
 def revoked_backup(stage: Stage) -> None:
@@ -253,8 +254,6 @@ def revoked_backup(stage: Stage) -> None:
 def split_brain(stage: Stage) -> None:
     """Promotes a relay while the primary still runs, and lets followers wander between the two."""
     fleet = stage.fleet
-    if fleet.sync_followers:
-        return  # The old primary's last acknowledged commits are abandoned on purpose.
     old, heir = fleet.primary, stage.relay()
     with stage.outage():
         heir.kill()
@@ -288,7 +287,7 @@ def handover(stage: Stage) -> None:
         before, last = marks(), served_version(heir.address) or 0
         heir.stop()
         stage.note(heir, "promote")
-        fleet.run("promote", *heir.directories, "--key-file", fleet.key)
+        fleet.run(*forced_promotion(stage, heir))
         fleet.primary = heir
         expect_jump(stage, last, last)
     (old.data / "primary.key").unlink()
@@ -300,7 +299,7 @@ def handover(stage: Stage) -> None:
 
 
 def false_history(stage: Stage) -> None:
-    """A primary's whole machine is rolled back and, cut off, reuses version numbers for other commits.
+    """A primary's whole machine is rolled back and, cut off, takes other commits.
 
     Only this scenario talks to it. No follower may take its data, and it must fence itself.
     """
@@ -311,10 +310,12 @@ def false_history(stage: Stage) -> None:
         with _swapped_in(node, *old_copies):
             stage.note(node, "false-history")
             stage.cut_off(node)
-            fleet.start(impostor, as_primary=True, sync_followers=0)
+            fleet.start(impostor, as_primary=True)
             try:
                 stage.expect_serving(impostor, "restore", "while it cannot know of its rollback")
-                write_past(impostor, stage.survey.newest_version() + stage.random.randint(-300, 2000))
+                newest = stage.survey.newest_version()
+                if write_past(impostor, newest + stage.random.randint(-300, 2000)) <= newest:
+                    raise Unexpected("P1", "a primary that reached no follower gave a version out again")
                 fleet.network.heal(node.name)
                 expect_fenced(stage, impostor)
             finally:
@@ -334,19 +335,19 @@ def _swapped_in(node: Node, data: Path, state: Path) -> Iterator[None]:
     roll_back_state(true_state, node.state)
 
 
-def write_past(node: Node, goal: int) -> None:
+def write_past(node: Node, goal: int) -> int:
+    """Returns the first version that it got."""
     with Connection(node.address, 60.0) as link:
-        version = 0
-        while version < goal:
+        versions: list[int] = []
+        while not versions or versions[-1] < goal:
             link.send(b"".join(encode(["COMMIT", "PUT", key_bytes(key), "false"]) for key in range(200)))
-            version = [link.receive() for _ in range(200)][-1]
+            versions += [link.receive() for _ in range(200)]
+    return versions[0]
 
 
 def stale_snapshot(stage: Stage) -> None:
     """Followers of an old primary move to a new one whose shared snapshot is by then 6 s old."""
     fleet = stage.fleet
-    if fleet.sync_followers:
-        return  # As in `split_brain`.
     old, heir = fleet.primary, stage.relay()
     first = stage.random.choice([node for node in fleet.followers if not node.relays])
     with stage.outage():

@@ -8,11 +8,11 @@ from .stage import Stage, copy_directory
 
 
 def refused_commands(stage: Stage) -> None:
-    """Restores of a running node or from a spoiled backup; promotions with a foreign key or dead peers."""
+    """Restores of a running node or from a spoiled backup; promotions with a foreign key or a primary."""
     fleet, node = stage.fleet, stage.any_node()
     stage.note(node, "refused-commands")
     backup = stage.backup(stage.any_node(), "follower.backup")
-    restore, promote = ["restore", *node.directories], ["promote", *node.directories, "--key-file"]
+    restore, promote = ["restore", *node.directories], ["promote", *node.directories, "--force", "--key-file"]
     for words in restore, [*restore, "--from", backup], [*promote, fleet.key]:
         stage.expect_refusal("commands", *words)
     with stage.outage(node is fleet.primary):
@@ -20,8 +20,7 @@ def refused_commands(stage: Stage) -> None:
         stage.expect_refusal("commands", *restore, "--from", stage.spoiled(backup))
         if node is not fleet.primary:
             stage.expect_refusal("commands", *promote, fleet.foreign_key())
-            dead_peer = fleet.hidden(node).address
-            stage.expect_refusal("sync", *promote, fleet.key, "--peers", dead_peer, "--patience", "300ms")
+            stage.expect_refusal("restore", *promote, fleet.key)
         stage.cut_off(node)
         fleet.start(node)
         stage.expect_serving(node, "commands", "as before, after refused commands")
@@ -29,10 +28,10 @@ def refused_commands(stage: Stage) -> None:
 
 
 def absent_holder(stage: Stage) -> None:
-    """The followers that hold the last commits are down. A promotion that names no peer must ask for them."""
+    """The followers that hold the last commits are down. No promotion may pass for one that loses nothing."""
     fleet, heir = stage.fleet, stage.relay()
     others = [node for node in fleet.followers if node is not heir]
-    if len(others) < max(1, fleet.sync_followers):
+    if not others:
         return
     stage.note(heir, "absent-holder")
     stage.expect_caught_up(*fleet.nodes)
@@ -42,7 +41,7 @@ def absent_holder(stage: Stage) -> None:
     with stage.outage():
         for node in fleet.primary, *others:
             node.kill()
-        refusal = stage.expect_refusal("sync", "promote", *heir.directories, "--key-file", fleet.key)
+        refusal = stage.expect_refusal("restore", "promote", *heir.directories, "--key-file", fleet.key)
         if "--force" not in refusal:
             raise Unexpected("sync", f"the promotion failed for another reason: {refusal}")
         for node in fleet.nodes:
