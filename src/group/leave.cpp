@@ -151,7 +151,7 @@ class SyncedLog {
       apply(false);
       keep_what_was_applied(key);
       // It may date from before the founding, and be about a store that a copy has replaced.
-      witness_->update([](WitnessRecord& witnessed) { return std::exchange(witnessed.log_end, 0) != 0; });
+      Witness(*witness_, database_id_of(key.public_key())).apply(event::Published{.log_end = 0});
       disk.rename(directory / kMemberFile, directory / kDissolvedFile);
       disk.sync_directory(directory);
     }
@@ -204,7 +204,7 @@ class SyncedLog {
 
   Environment environment_;
   const ReplicaOptions& options_;
-  std::optional<Witness> witness_;
+  std::optional<WitnessFile> witness_;
   Path witness_path_;
   Base base_;
   std::vector<EntryPtr> entries_;

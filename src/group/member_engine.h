@@ -5,10 +5,7 @@
 #include "group/applier.h"
 #include "group/member_files.h"
 #include "group/page_holders.h"
-#include "replica/primary/follower_notes.h"
 #include "replica/primary/primary.h"
-#include "replica/primary/seal_pace.h"
-#include "replica/start_up.h"
 
 namespace tidemark::group {
 
@@ -29,7 +26,6 @@ class MemberEngine final : public Primary {
   [[nodiscard]] Applier& applier() { return *applier_; }
   [[nodiscard]] MemberFiles& files() { return *files_; }
   [[nodiscard]] Executor& files_writer() { return *files_writer_; }
-  [[nodiscard]] FollowerNotes& follower_notes() { return notes_; }
   [[nodiscard]] PageHolders& page_holders() { return page_holders_; }
   // Not as a standby, since a repair would discard its copy.
   void take_repairs(bool takes) { takes_repairs_ = takes; }
@@ -70,19 +66,11 @@ class MemberEngine final : public Primary {
   void commit_on_this_thread(std::vector<Commit> commits, CommitDone done) override {
     commit(std::move(commits), std::move(done));
   }
-  [[nodiscard]] const PrimaryKey& key() const override { return key_; }
-  std::optional<Heartbeat> heartbeat() override;
-  std::optional<Voucher> vouch(const Challenge& challenge) override;
   bool confront(const SignedHeader& header) override;
   bool stands_by() override { return !leads_ || !showing(); }
   void stop_asking() override { asking_ = false; }
-  Mending* mending() override { return nullptr; }
-  void note_mending(const MendingStatus& /*status*/) override {}
   Commit rebuild(const Damage& page, Bytes proof) override;
-  void hear(std::string_view name, const FollowerProgress& progress) override;
-  std::vector<FollowerNote> notes() override { return notes_.all(); }
   std::string other_holders(const Damage& page) override { return page_holders_.of(page); }
-  void seal_current(Done<SealedPtr> done) override;
   void repair(Damage damage, std::vector<std::string> chunks, Done<void> done) override;
 
  private:
@@ -94,31 +82,23 @@ class MemberEngine final : public Primary {
   [[nodiscard]] StartDecision decide_as_primary();
   void become_member();
 
-  void save_fence();
+  [[nodiscard]] StartDecision decide_as_member();
   // Judges what followers have shown it. For a member that leads, and has applied all that was committed.
   [[nodiscard]] bool may_serve(Instant lease);
   bool admit_if_clear();
 
   [[nodiscard]] StoreOptions store_options();
-  // Empty for a store with no version.
-  LineagePtr lineage_of(const Label& label);
-  [[nodiscard]] Point current_point();
-  [[nodiscard]] bool explains(const Point& point);
-  void seal();
 
+  // A standby seals too, so that it has no pages left to hash when it takes over.
+  bool may_seal() override { return true; }
   void halt_role() override;
   void prepare_to_stop() override {}
-  void save_notes() override { notes_.save(); }
+  void save_notes() override { follower_notes().save(); }
   void review_role(const StoreStats& /*stats*/) override { applier_->room().measure(store()); }
   void add_role_status(NodeStatus& status) override;
 
-  const PrimaryKey key_;
-  FollowerNotes notes_;
   PageHolders page_holders_;
-  std::unique_ptr<Executor> sealer_;
   std::unique_ptr<Executor> files_writer_;
-  Alarm seal_alarm_;
-  SealPace seal_pace_{tuning()};
   std::optional<MemberFiles> files_;
   bool store_lost_ = false;  // an empty one could not be made again; for the applier's writer alone
   bool opened_without_ids_ = false;
@@ -129,19 +109,11 @@ class MemberEngine final : public Primary {
   std::atomic<uint64_t> snapshots_applied_ = 0;
   std::atomic<uint64_t> deltas_applied_ = 0;
   std::atomic<bool> leads_ = false;
-  std::atomic<bool> has_data_ = false;  // until then the store may be replaced
   std::atomic<bool> in_group_ = false;  // until then the witness's header is of its earlier role
   std::atomic<bool> asking_ = true;     // the roll call is under way
   std::vector<SignedHeader> unjudged_;
-  std::optional<SignedHeader> unsaved_fence_;
   std::atomic<bool> takes_repairs_ = false;
   std::atomic<bool> full_ = false;
-  uint64_t run_ = 0;  // random for each time that it leads
-  Instant led_since_;
-
-  std::mutex lineage_mutex_;
-  std::shared_ptr<const std::string> history_;
-  LineagePtr lineage_;  // in history_
 };
 
 }  // namespace tidemark::group

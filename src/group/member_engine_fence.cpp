@@ -12,20 +12,20 @@ constexpr size_t kMostUnjudged = 16;
 
 }  // namespace
 
+StartDecision MemberEngine::decide_as_member() {
+  if (!in_group_) return {Start::kLoad, "it has not joined its group"};
+  // The witness first, since it moves ahead of the data.
+  const Standing standing = witness().standing();
+  return standing.as_member(current_place());
+}
+
 std::optional<SignedHeader> MemberEngine::fencing_header() {
-  std::optional<SignedHeader> proof = unsaved_fence_;
-  if (!proof && in_group_)
-    proof = witness().read(database_id_of(database_key())).value_or(WitnessRecord()).header;
-  // If this member's clock stood still, the version may turn out to be its successor's.
-  return proof && !explains(proof->point) ? proof : std::nullopt;
+  return fence().empty() ? std::nullopt : witness().standing().record().header;
 }
 
 std::string MemberEngine::fence() {
-  const auto proof = fencing_header();
-  if (!proof) return {};
-  return fmt::format(
-      "a follower holds version {}, which this group lacks, so it has lost commits or was replaced",
-      proof->point.version);
+  StartDecision decision = decide_as_member();
+  return decision.action == Start::kFence ? std::move(decision.reason) : "";
 }
 
 bool MemberEngine::confront(const SignedHeader& header) {
@@ -45,26 +45,14 @@ bool MemberEngine::confront(const SignedHeader& header) {
 }
 
 bool MemberEngine::fence_by(const SignedHeader& header) {
-  if (explains(header.point) || !header.signed_by(database_key())) return false;
+  if (!contradicted_by(header)) return false;
   if (fencing_header()) return true;
   applier_->admit(false);
-  unsaved_fence_ = header;
+  serve_nothing("a follower holds a version that this group lacks");
+  fence_witness(event::GroupContradicted{header});
   serve_nothing(fence());
   spdlog::error("this member serves nothing: {}", fence());
-  save_fence();
-  if (unsaved_fence_) spdlog::error("the fence cannot be saved yet, so do not restart this member");
   return true;
-}
-
-void MemberEngine::save_fence() try {
-  if (!unsaved_fence_) return;
-  witness().update([&](WitnessRecord& witnessed) {
-    witnessed.header = unsaved_fence_;
-    return true;
-  });
-  unsaved_fence_.reset();
-} catch (const Error& error) {
-  spdlog::debug("cannot save the fence: {}", error.what());
 }
 
 bool MemberEngine::may_serve(Instant lease) {
@@ -82,7 +70,6 @@ bool MemberEngine::admit_if_clear() {
 }
 
 void MemberEngine::review_fence() {
-  save_fence();
   std::erase_if(unjudged_, [&](const SignedHeader& each) { return explains(each.point); });
   admit_if_clear();
 }

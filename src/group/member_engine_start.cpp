@@ -63,8 +63,7 @@ void MemberEngine::open_store(bool replaceable) {
 
 void MemberEngine::start_store_over(const Error& damage) {
   const Path& directory = options().directory;
-  const auto witnessed = witness().read(database_id_of(database_key()));
-  const bool others_have_it = files_->config().members.size() > 1 || (witnessed && !witnessed->primary);
+  const bool others_have_it = files_->config().members.size() > 1 || witness().standing().was_follower();
   if (!others_have_it) {
     fail(Code::kCorrupt, "{} is damaged: {}; if other members are sound, empty it and start this one again",
          directory.string(), damage.what());
@@ -83,12 +82,12 @@ void MemberEngine::judge_files(const Contact& self) {
   const auto data = held();
   if (data && found.base.index != 0 && data->lineage->latest_jump() > found.base.version)
     refuse_unfinished_restore(options().directory);
-  if (witness().read(database_id_of(database_key())).value_or(WitnessRecord()).copied) {
+  if (witness().standing().state() == Standing::State::kCopied) {
     files_->distrust(
-        fmt::format("its state directory was copied, put back or changed, so it may be an old one; if you "
+        fmt::format("its state directory was copied or put back, so it may be an old one; if you "
                     "are sure that it "
                     "is the newest, stop this member, remove {} and no other file, and start it",
-                    witness().path().string()));
+                    witness().file().path().string()));
   }
   if (found.twin) files_->distrust("it is a clone of a member that was running");
   for (const Contact& was : files_->config().members) {
@@ -105,15 +104,13 @@ void MemberEngine::judge_files(const Contact& self) {
 }
 
 StartDecision MemberEngine::decide_as_primary() {
-  const auto witnessed = witness().read(database_id_of(database_key()));
+  const Standing standing = witness().standing();
   // A log that ends early with every version in it has lost conflicts.
-  const bool whole = !store().log_gap() && store().log_end() >= witnessed.value_or(WitnessRecord()).log_end;
-  return decide_start({.primary = true,
-                       .witness = witnessed,
-                       .witness_file = witness().path(),
-                       .original = witness().original(),
-                       .damage = whole ? StoreDamage::kNone : StoreDamage::kLog,
-                       .data = held()});
+  const bool whole = !store().log_gap() && store().log_end() >= standing.record().log_end;
+  return standing.as_primary({.damage = whole ? StoreDamage::kNone : StoreDamage::kLog,
+                              .data = held(),
+                              .witness_file = witness().file().path(),
+                              .original = witness().file().original()});
 }
 
 // Whether a single primary's directory may found a group. One that may not can still join one.
@@ -121,9 +118,10 @@ bool MemberEngine::judge_founder() {
   if (!store().log_gap()) store().end_replay();
   if (store().current()->version() == 0 && !store().log_gap()) return false;
   const StartDecision decision = decide_as_primary();
-  if (decision.action == Start::kMend || store().log_gap()) {
+  const bool copied = witness().standing().state() == Standing::State::kCopied;
+  if (copied || decision.action == Start::kMend || store().log_gap()) {
     fail(Code::kInvalid, "{} cannot found a group, since {}; {}", options().directory.string(),
-         decision.reason, kMendAlone);
+         decision.reason, copied ? "accept it with `tidemark restore` first" : kMendAlone);
   }
   if (decision.action == Start::kServe) return true;
   doubt_ = "it cannot found a group, since " + decision.reason;
@@ -134,18 +132,12 @@ bool MemberEngine::judge_founder() {
 Version MemberEngine::found_group() {
   if (const StartDecision decision = decide_as_primary(); decision.action != Start::kServe)
     fail(Code::kFenced, "it cannot found a group, since {}", decision.reason);
-  // From now on it stands for a fence.
-  witness().update(
-      [](WitnessRecord& witnessed) { return std::exchange(witnessed.header, std::nullopt).has_value(); });
+  witness().apply(event::FoundedGroup());
   in_group_ = true;
-  Label label = store().sync()->label();
-  const WitnessRecord witnessed = witness().read(database_id_of(database_key())).value_or(WitnessRecord());
-  if (witnessed.spent <= label.version) return label.version;
-  const Lineage lineage =
-      lineage_of(label)->with_run(environment().random.next(), label.version, witnessed.spent);
-  label.version = witnessed.spent + 1;
-  label.history = StoredHistory{database_key(), std::make_shared<const Lineage>(lineage)}.encode();
-  store().relabel(label, witnessed.spent_answers ? Leap::kJump : Leap::kSkip);
+  const Label label = store().sync()->label();
+  const auto skip = witness().standing().skip_after(label.version);
+  if (!skip) return label.version;
+  open_epoch(label, *skip);
   applier_->measure_ids();
   return store().sync()->version();
 }
@@ -153,17 +145,7 @@ Version MemberEngine::found_group() {
 // Only once DIR/member is there, or a crash would leave a follower's directory looking like a primary's.
 void MemberEngine::become_member() {
   Disk& disk = environment().disk;
-  const DatabaseId database = database_id_of(database_key());
-  WitnessRecord witnessed = witness().read(database).value_or(WitnessRecord{.database = database});
-  // Release 0.2.0 kept a member's restore id in its store alone.
-  const uint64_t restore_id = store().current()->label().restore_id;
-  if (!witnessed.primary || witnessed.copied || witnessed.restore_id < restore_id) {
-    witnessed.restore_id = std::max(witnessed.restore_id, restore_id);
-    witnessed.node_id = environment().random.next();
-    witnessed.primary = true;
-    witnessed.copied = false;
-    witness().save(witnessed);
-  }
+  witness().apply(event::BecameMember{store().current()->label().restore_id, environment().random.next()});
   const Path key_file = options().directory / kKeyFile;
   if (disk.exists(key_file)) {
     try {
@@ -172,37 +154,24 @@ void MemberEngine::become_member() {
       spdlog::error("{}; writing it again from --key-file", error.what());
     }
   }
-  replace_file(disk, key_file, key_.text());
+  replace_file(disk, key_file, key().text());
 }
 
 void MemberEngine::finish_copy(const Ref& root, const Position& target, uint64_t primary_restore_id,
                                bool first) {
   become_member();
   remove_stand_in(environment().disk, options().directory);
-  const WitnessRecord before = witness().read(database_id_of(database_key())).value_or(WitnessRecord());
   const auto data = held();
-  const bool abandons = data && relate(*data, target) == Relation::kAbandoned;
-  if (abandons)
+  if (data && relate(*data, target) == Relation::kAbandoned)
     save_abandoned_records(environment().disk, options().directory, store().stage(), *data, root, target);
-  // A first copy has all that the group has shown, so what else this node has shown is not the group's.
-  const bool takes_back = abandons || (first && !before.shown.none() && !target.includes(before.shown));
-  uint64_t restore_id = std::max(store().current()->label().restore_id, before.restore_id);
-  if (!data && before.shown.none()) restore_id = std::max(restore_id, primary_restore_id);
-  if (takes_back) restore_id = next_restore_id(restore_id, environment());
   // Before the store, from which a second try could not tell that anything was taken back.
-  witness().update([&](WitnessRecord& witnessed) {
-    witnessed.restore_id = restore_id;
-    if (takes_back) witnessed.shown = target.point();
-    if (!first) return true;
-    witnessed.header.reset();
-    witnessed.doubt = Doubt::kNone;
-    witnessed.fenced_by = 0;
-    return true;
-  });
+  const Standing standing =
+      witness().apply(event::TakingCopy{data, store().current()->label().restore_id, target,
+                                        primary_restore_id, first, Draw::from(environment())});
   in_group_ = true;
   std::vector<Damage> damaged = store().damage();
-  store().finish_staging({root, label_for(database_key(), target, restore_id)});
-  has_data_ = true;
+  store().finish_staging({root, label_for(database_key(), target, standing.record().restore_id)});
+  note_data();
   note_repairs_among(std::move(damaged));
 }
 

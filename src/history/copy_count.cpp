@@ -26,28 +26,29 @@ uint64_t read_copy_count(Disk& disk, const Path& witness, const Path& directory)
       if (const auto content = read_wrapped(disk, place, kEnvelope))
         count = std::max(count, ByteReader(*content).fixed<uint64_t>());
     } catch (const Error& error) {
-      if (error.code() == Code::kInvalid) throw;
+      fail(error.code(),
+           "cannot tell whether this node has run on copies of its directories: {}; if that lasts, "
+           "and these are the directories that it last ran on, remove that file",
+           error.what());
     }
   }
   return count;
 }
 
-void write_copy_count(Disk& disk, const Path& witness, const Path& directory, uint64_t count,
-                      spdlog::logger& log) {
+void write_copy_count(Disk& disk, const Path& witness, const Path& directory, uint64_t count) {
   std::optional<Error> failure;
   bool written = false;
   for (const Path& place : places(disk, witness, directory)) {
     try {
       replace_file(disk, place, kEnvelope.wrap(bytes_of(count)));
       written = true;
+      // A chown of the node's directories does not reach it.
+      disk.let_all_read(place);
     } catch (const Error& error) {
       failure = error;
     }
   }
-  if (failure && !written) {
-    log.warn("if the originals of this node's directories were kept, do not rename them back: {}",
-             failure->what());
-  }
+  if (failure && !written) throw Error(*failure);
 }
 
 }  // namespace tidemark

@@ -1,18 +1,15 @@
 // How often a node has gone on from a witness that was a copy. The originals may have been renamed aside, and
-// no seal tells them if they come back. So the count is also kept where such a rename leaves it: next to the
-// state directory and next to the data directory. A witness with a lower count has been superseded.
+// no canary tells them if they come back. So the count is also kept where such a rename leaves it: next to
+// the state directory and next to the data directory. A witness with a lower count has been superseded.
 #pragma once
-
-#include <spdlog/spdlog.h>
 
 #include "io/disk.h"
 
 namespace tidemark {
 
-// 0 if neither place has it.
+// 0 if neither place has it. Throws if one cannot be read.
 uint64_t read_copy_count(Disk& disk, const Path& witness, const Path& directory);
-// Durably. Neither place need be the node's own, so a failure is only logged.
-void write_copy_count(Disk& disk, const Path& witness, const Path& directory, uint64_t count,
-                      spdlog::logger& log);
+// Durably. Throws if neither place takes it.
+void write_copy_count(Disk& disk, const Path& witness, const Path& directory, uint64_t count);
 
 }  // namespace tidemark

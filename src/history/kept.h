@@ -21,7 +21,7 @@ struct Kept {
   // A version that the fleet has already abandoned is not lost again.
   [[nodiscard]] bool loses(const Point& point) const {
     if (lineage->contains(point)) return point.version > version;
-    return point.version >= followed_jump();
+    return !lineage->up_to(followed).abandons(point);
   }
   [[nodiscard]] Version followed_jump() const { return lineage->latest_jump(followed); }
 };

@@ -2,19 +2,17 @@
 // The note needs no trust: whatever witness it leads to, the data is still compared with that.
 #pragma once
 
-#include <spdlog/spdlog.h>
-
 #include <optional>
 
 #include "io/disk.h"
 
 namespace tidemark {
 
-// The canonical path noted in `directory`, if that is not its own.
-std::optional<Path> former_path(Disk& disk, const Path& directory, spdlog::logger& log);
+// The canonical path noted in `directory`, if that is not its own. Throws if the note cannot be read.
+std::optional<Path> former_path(Disk& disk, const Path& directory);
 // Whether another directory is still there, so that this one is a copy and was not moved.
 bool left_behind(Disk& disk, const Path& former, const Path& directory);
-// A failure is logged: the node runs as well without the note.
-void note_path(Disk& disk, const Path& directory, spdlog::logger& log = *spdlog::default_logger_raw());
+// Durably.
+void note_path(Disk& disk, const Path& directory);
 
 }  // namespace tidemark

@@ -40,7 +40,9 @@ class Lineage {
   // Throws Error(kCorrupt) if it does not fit.
   [[nodiscard]] Lineage with(const Epoch& epoch) const;
   // With the epoch of a primary that starts at version `last`, and skips those up to `spent`.
-  [[nodiscard]] Lineage with_run(uint64_t id, Version last, Version spent) const;
+  [[nodiscard]] Lineage with_run(uint64_t random, Version last, Version spent) const;
+  // The id for any other new epoch.
+  static uint64_t plain_id(uint64_t random);
   // The epochs that made the versions up to this one. A signed header names these, so that it depends on
   // its state alone.
   [[nodiscard]] Lineage up_to(Version version) const;
@@ -48,7 +50,8 @@ class Lineage {
   // None for an abandoned or skipped version.
   [[nodiscard]] Point point_at(Version version) const;
   [[nodiscard]] bool contains(const Point& point) const;
-  // Whether a restore or promotion dropped this version on purpose.
+  // Whether a restore or promotion dropped this version on purpose: it is not on this history, and is
+  // below the latest jump, or would be if its own history had skipped nothing since its last jump.
   [[nodiscard]] bool abandons(const Point& point) const;
   // The version that the latest restore or promotion up to that one jumped to, or 0.
   [[nodiscard]] Version latest_jump(Version up_to = kVersionLimit) const;

@@ -27,7 +27,9 @@ Relation relate(const Position& base, const Position& source) {
   if (base.point() == source.point()) return Relation::kSame;
   if (source.includes(base.point())) return Relation::kAncestor;
   if (base.includes(source.point())) return Relation::kAhead;
-  if (source.lineage->abandons(base.point())) return Relation::kAbandoned;
+  // No store goes to a lower version, so a base that has skipped ahead waits for the primary to skip past it.
+  if (source.lineage->abandons(base.point()))
+    return base.version() < source.version() ? Relation::kAbandoned : Relation::kForked;
   if (base.lineage->abandons(source.point())) return Relation::kSuperseding;
   return Relation::kForked;
 }

@@ -18,6 +18,10 @@ struct Position {
   [[nodiscard]] Version version() const { return header.point.version; }
   // Whether this is that state, or descends from it.
   [[nodiscard]] bool includes(const Point& earlier) const;
+  // Whether it includes that state, or dropped it on purpose.
+  [[nodiscard]] bool explains(const Point& point) const {
+    return includes(point) || lineage->abandons(point);
+  }
   // Whether the header is signed by this key, and the lineage is the one that it names. Takes about 100 µs.
   [[nodiscard]] bool authentic(const PublicKey& key) const;
 

@@ -47,9 +47,10 @@ class File {
   // A hint, which does not wait, that the range will be read soon.
   virtual void prefetch(uint64_t offset, uint64_t size) = 0;
   // A number that only grows, and that stays when the file is overwritten, even by a tool that copies its
-  // attributes. It is durable. It stays 0 on a file system that has no extended attributes.
+  // attributes. It is durable. It is nothing on a file system that has no extended attributes, and
+  // stays behind where there is no room or right for one.
   virtual void raise_tally(uint64_t /*tally*/) {}
-  virtual uint64_t tally() { return 0; }
+  virtual std::optional<uint64_t> tally() { return std::nullopt; }
   // Takes the file's exclusive lock until it is closed. False if another holder has it. Readers share it.
   virtual bool try_lock() = 0;
 };
@@ -74,6 +75,10 @@ class Disk {
   virtual std::unique_ptr<File> open(const Path& path, Open mode) = 0;
   virtual bool exists(const Path& path) = 0;
   virtual FileTimes times(const Path& path) = 0;
+  // A number that a file keeps whatever is done to its owner, mode or times, or 0 if the system gives none.
+  // On most file systems no later file has it again.
+  virtual uint64_t identity(const Path& /*path*/) { return 0; }
+  virtual void let_all_read(const Path& /*path*/) {}
   // The names in a directory, sorted.
   virtual std::vector<std::string> list(const Path& directory) = 0;
   // With its parents, durably.

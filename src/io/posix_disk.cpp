@@ -5,18 +5,16 @@
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 #include <sys/uio.h>
-#include <sys/xattr.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <boost/align/aligned_allocator.hpp>
 #include <cerrno>
-#include <charconv>
-#include <ranges>
 #include <system_error>
 
 #include "io/descriptor_reserve.h"
 #include "io/file_guard.h"
+#include "io/file_marks.h"
 #include "io/forks.h"
 #include "io/prefetcher.h"
 #include "io/residency.h"
@@ -46,21 +44,6 @@ auto checked(std::string_view action, const Path& path, const Call& call) {
 Path or_current(const Path& directory) { return directory.empty() ? "." : directory; }
 
 off_t to_offset(uint64_t value) { return static_cast<off_t>(value); }
-
-// The number is in the name, since a copy would bring an old value along, but leaves other names alone.
-constexpr std::string_view kTallyPrefix = "user.tidemark.";
-
-std::vector<uint64_t> tallies(int descriptor) {
-  std::array<char, 4096> names{};
-  const ssize_t size = std::max<ssize_t>(::flistxattr(descriptor, names.data(), names.size()), 0);
-  std::vector<uint64_t> found;
-  for (const auto each : std::views::split(Bytes(names.data(), size), '\0')) {
-    const Bytes name(each);
-    if (name.starts_with(kTallyPrefix))
-      std::from_chars(name.data() + kTallyPrefix.size(), name.data() + name.size(), found.emplace_back());
-  }
-  return found;
-}
 
 class PosixFile final : public File {
  public:
@@ -182,15 +165,10 @@ class PosixFile final : public File {
   }
 
   void raise_tally(uint64_t tally) override {
-    const std::vector<uint64_t> earlier = tallies(fd_);
-    if (::fsetxattr(fd_, tally_name(tally).c_str(), "", 0, 0) != 0) return;
-    for (const uint64_t each : earlier) {
-      if (each < tally) ::fremovexattr(fd_, tally_name(each).c_str());
-    }
-    sync_entries();
+    if (tidemark::raise_tally(fd_, path_, tally)) sync_entries();
   }
 
-  uint64_t tally() override { return tally_of(fd_); }
+  std::optional<uint64_t> tally() override { return tally_of(fd_, path_); }
 
   bool try_lock() override {
     // NFS gives an exclusive lock only to a writer.
@@ -222,8 +200,6 @@ class PosixFile final : public File {
     }
     return opened;
   }
-
-  static std::string tally_name(uint64_t tally) { return fmt::format("{}{}", kTallyPrefix, tally); }
 
   void before_write() const {
     if (guarded_) guard_->before_write(*guarded_);
@@ -270,6 +246,12 @@ class PosixDisk final : public Disk {
     };
     return {(found.stx_mask & STATX_BTIME) != 0 ? nanoseconds(found.stx_btime) : 0,
             nanoseconds(found.stx_ctime)};
+  }
+
+  uint64_t identity(const Path& path) override { return identity_of(path); }
+
+  void let_all_read(const Path& path) override {
+    if (::chmod(path.c_str(), S_IRUSR | S_IWUSR | S_IRGRP | S_IROTH) != 0) fail_to("set the mode of", path);
   }
 
   std::vector<std::string> list(const Path& directory) override {
@@ -336,11 +318,6 @@ class PosixDisk final : public Disk {
 };
 
 }  // namespace
-
-uint64_t tally_of(int descriptor) {
-  const std::vector<uint64_t> all = tallies(descriptor);
-  return all.empty() ? 0 : std::ranges::max(all);
-}
 
 // ramfs, tmpfs without a size and some network mounts give zeros, and others -1 or a token size.
 std::optional<uint64_t> free_bytes_by(const struct statvfs& figures) {

@@ -1,5 +1,6 @@
 #include "library/local_store.h"
 
+#include "history/fresh_version.h"
 #include "io/posix_disk.h"
 
 namespace tidemark {
@@ -33,7 +34,7 @@ LocalStore::LocalStore(const Path& directory, const LocalStoreOptions& options)
   if (!made_by_library(saved.label))
     fail(Code::kInvalid, "{} belongs to a primary or a follower: reach it through a client",
          directory_.string());
-  store_fixed(reinterpret_cast<char*>(database_.data()), saved.birthmark);
+  store_fixed(reinterpret_cast<char*>(database_.data()), saved.salt);
 
   store_ = std::make_unique<Store>(
       environment, directory_,
@@ -48,17 +49,21 @@ LocalStore::LocalStore(const Path& directory, const LocalStoreOptions& options)
 
 // Each database has a folder for each path. So no other database at this path replaces the witness, and no
 // backup that is opened elsewhere takes it away.
-void LocalStore::open_witness(const LocalStoreOptions& options) try {
+void LocalStore::open_witness(const LocalStoreOptions& options) {
   const std::string name = to_hex(bytes_of(sha256({bytes_of(database_), directory_.string()})).substr(0, 16));
-  witness_.emplace(*disk_, disk_->canonical(options.state_directory) / "library" / name, directory_,
-                   std::make_shared<spdlog::logger>("silent"));
-} catch (const Error& error) {
-  if (options.needs_witness || error.code() != Code::kNoSpace) throw;
+  const Path folder = disk_->canonical(options.state_directory) / "library" / name;
+  const bool needed = options.needs_witness || WitnessFile::was_used(*disk_, folder, directory_);
+  try {
+    witness_file_.emplace(*disk_, folder, directory_, std::make_shared<spdlog::logger>("silent"));
+    witness_.emplace(*witness_file_, database_);
+  } catch (const Error& error) {
+    if (needed || error.code() != Code::kNoSpace) throw;
+  }
 }
 
 LocalStore::~LocalStore() {
   // With the lock still held, so that nobody opens a directory that is half put back. The first review lets
-  // a deleted witness drop its seal, which its copy would not match.
+  // a deleted witness drop its canary, which its copy would not match.
   review_files(false);
   review_files(true);
 }
@@ -71,21 +76,15 @@ void LocalStore::review_files(bool last) {
   }
 }
 
-WitnessRecord LocalStore::witnessed() const {
-  return (witness_ ? witness_->read(database_) : std::nullopt).value_or(WitnessRecord());
-}
-
 void LocalStore::settle_start(const LocalStoreOptions& options) {
-  const WitnessRecord before = witnessed();
+  const Standing standing = witness_ ? witness_->standing() : Standing(database_, std::nullopt);
   const Version held = store_->current()->version();
-  const std::optional<LogGap> gap = store_->log_gap();
-  const bool lost =
-      before.shown.version > held || (gap && !gap->torn) || before.copied || options.presume_loss;
+  const LogGap gap = store_->log_gap().value_or(LogGap());
+  LibraryFacts facts{
+      .version = held, .log_gap = gap.cause, .torn = gap.torn, .versions_in_gap = gap.most_versions};
+  const auto [action, cause] = standing.as_library(facts);
+  const bool lost = action != Start::kServe || options.presume_loss;
   if (lost && !options.accept_loss) {
-    std::string cause = fmt::format("it once had version {}, so it is an old copy or its log was cut short",
-                                    before.shown.version);
-    if (before.copied) cause = "its witness was copied or put back, so it may be an old copy too";
-    if (gap) cause = gap->cause;
     fail(Code::kCorrupt,
          "{} may have lost commits after version {}: {}. Put the right files back, or go on without those "
          "commits "
@@ -95,39 +94,26 @@ void LocalStore::settle_start(const LocalStoreOptions& options) {
   }
   if (lost) lost_after_ = held;
   store_->end_replay();
+  facts.log_end = store_->log_end();
 
   if (lost) {
     // No witness may know how far it had got.
-    const Version now = std::min(system_environment().clock.unix_micros(), kVersionLimit / 2);
-    move_on_to(std::max({held, before.shown.version, now}) + 1, Leap::kJump);
-  } else if (before.shown.version == held && store_->log_end() < before.log_end) {
-    // Conflicts take no version, and their ids are gone.
-    move_on_to(held + 1, Leap::kJump);
-  } else if (gap && before.shown.none()) {
-    move_on_to(held + gap->most_versions, Leap::kSkip);
+    move_on({fresh_version(std::max(held, standing.highest_version()), system_environment().clock), true});
+  } else if (const auto skip = standing.skip_in_library(facts)) {
+    move_on(*skip);
   }
-  if (witness_) {
-    witness_->save({.database = database_,
-                    .shown = {.version = store_->current()->version()},
-                    .log_end = store_->log_end()});
-  }
+  if (witness_) witness_->apply(event::LibraryOpened{store_->current()->version(), store_->log_end()});
 }
 
-void LocalStore::move_on_to(Version version, Leap leap) {
+void LocalStore::move_on(const Skip& skip) {
   Label label = store_->current()->label();
-  label.version = version;
-  store_->relabel(label, leap);
+  label.version = skip.up_to + 1;
+  store_->relabel(label, skip.forgets_ids ? Leap::kJump : Leap::kSkip);
   store_->sync();
 }
 
 void LocalStore::bear_witness(const Snapshot& snapshot) {
-  if (!witness_) return;
-  witness_->update([&](WitnessRecord& record) {
-    if (record.database != database_) return false;
-    record.shown.version = snapshot.version();
-    record.log_end = store_->log_end();
-    return true;
-  });
+  if (witness_) witness_->apply(event::Published{{.version = snapshot.version()}, store_->log_end()});
 }
 
 }  // namespace tidemark

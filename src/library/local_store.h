@@ -34,15 +34,15 @@ class LocalStore {
   void review_files(bool last = false);
 
  private:
-  [[nodiscard]] WitnessRecord witnessed() const;
   void open_witness(const LocalStoreOptions& options);
   void settle_start(const LocalStoreOptions& options);
-  void move_on_to(Version version, Leap leap);
+  void move_on(const Skip& skip);
   void bear_witness(const Snapshot& snapshot);
 
   const Path directory_;
   FileGuard guard_;
   const std::unique_ptr<Disk> disk_;
+  std::optional<WitnessFile> witness_file_;
   std::optional<Witness> witness_;
   DatabaseId database_{};
   Version lost_after_ = 0;

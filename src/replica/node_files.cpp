@@ -1,5 +1,7 @@
 #include "replica/node_files.h"
 
+#include <spdlog/spdlog.h>
+
 #include "store/store.h"
 
 namespace tidemark {
@@ -26,6 +28,11 @@ PrimaryKey read_primary_key(Disk& disk, const Path& file) {
   } catch (const Error& error) {
     fail(error.code(), "{}: {}", file.string(), error.what());
   }
+}
+
+void report_lost_ids(const Error& damage) {
+  spdlog::error("some commit IDs are lost: {}. No commit is, and a resend gets UNKNOWN; check the disk",
+                damage.what());
 }
 
 }  // namespace tidemark

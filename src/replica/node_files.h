@@ -17,5 +17,7 @@ void require_database(Disk& disk, const Path& directory);
 void require_no_member(Disk& disk, const Path& directory);
 // Throws kInvalid if the file is missing or holds no key.
 PrimaryKey read_primary_key(Disk& disk, const Path& file);
+// No other node has them, so there is nothing to do but go on.
+void report_lost_ids(const Error& damage);
 
 }  // namespace tidemark

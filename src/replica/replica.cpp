@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "history/last_path.h"
 #include "replica/follower/abandoned_records.h"
 #include "replica/repair_body.h"
 
@@ -45,7 +44,8 @@ Replica::Replica(Environment environment, Scheduler& scheduler, ReplicaOptions o
     : environment_(environment),
       options_(std::move(options)),
       database_key_(key),
-      witness_(environment.disk, options_.state_directory, options_.directory),
+      witness_file_(environment.disk, options_.state_directory, options_.directory),
+      witness_(witness_file_, database_id_of(key)),
       upkeep_(scheduler.make_executor("upkeep", 1)),
       savers_(scheduler.make_executor("save", 2)),
       spare_threads_(scheduler.make_executor("spare", options_.tuning.rebuild_threads + kWritingThreads)),
@@ -78,7 +78,10 @@ void Replica::stop() {
   } catch (const Error& error) {
     spdlog::warn("no checkpoint before stopping, so the next start replays the log: {}", error.what());
   }
-  try_to_save([this] { witness_.look_after(); });
+  try_to_save([this] {
+    witness_.look_after();
+    witness_file_.close();
+  });
   try_to_save([this] { save_notes(); });
 }
 
@@ -130,7 +133,7 @@ NodeStatus Replica::status() {
   }
   if (status.state != NodeState::kFenced) {
     add_role_status(status);
-    if (const auto trouble = witness_.trouble()) report_witness(status, *trouble);
+    if (const auto trouble = witness_file_.trouble()) report_witness(status, *trouble);
     if (!status.store.failure.empty()) {
       status.state = NodeState::kFailed;
       status.state_reason = status.store.failure;
@@ -185,7 +188,7 @@ void Replica::replace_store(const std::function<std::unique_ptr<Store>()>& open)
 }
 
 void Replica::start_upkeep() {
-  if (witness_.read(database_id_of(database_key_))) note_path(environment_.disk, options_.directory);
+  if (witness_.standing().state() != Standing::State::kUnknown) witness_file_.adopt_directory();
   for (const char* left_by_0_3 : {"shared-ids", "fleet.ids"})
     try_to_save([&] { environment_.disk.remove(options_.directory / left_by_0_3); });
   measure_room();

@@ -148,6 +148,7 @@ class Replica {
   Environment environment_;
   ReplicaOptions options_;
   PublicKey database_key_;
+  WitnessFile witness_file_;
   Witness witness_;
   // Taken by the calls that can run while a follower is empty, when its store may be replaced.
   std::shared_mutex store_mutex_;

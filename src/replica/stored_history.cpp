@@ -49,6 +49,14 @@ Label label_for(const PublicKey& key, const Position& position, uint64_t restore
           .history = StoredHistory{key, position.lineage, position.header}.encode()};
 }
 
+std::optional<Position> place_of(const Label& label) {
+  const auto history = StoredHistory::of(label);
+  if (!history) return std::nullopt;
+  return Position{
+      {.database = database_id_of(history->key), .point = history->lineage->point_at(label.version)},
+      history->lineage};
+}
+
 Position position_of(const Snapshot& snapshot, const PublicKey& key, const Lineage& lineage) {
   auto own = std::make_shared<const Lineage>(lineage.up_to(snapshot.version()));
   const SignedHeader header{.database = database_id_of(key),

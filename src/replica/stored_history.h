@@ -24,6 +24,9 @@ void require_on_history(const Label& label, Version version);
 
 Label label_for(const PublicKey& key, const Position& position, uint64_t restore_id);
 
+// The label's point and lineage, with nothing else of a header. Nothing at version 0.
+std::optional<Position> place_of(const Label& label);
+
 // The snapshot's position, not yet signed. Hashes its new pages.
 Position position_of(const Snapshot& snapshot, const PublicKey& key, const Lineage& lineage);
 

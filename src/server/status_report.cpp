@@ -6,6 +6,7 @@
 #include <ctime>
 
 #include "page/page_pool.h"
+#include "replica/stored_history.h"
 #include "server/group_report.h"
 #include "server/json_text.h"
 #include "status/node_status.h"
@@ -18,6 +19,18 @@ using Json = boost::json::object;
 
 // Raised when a field is removed or changes its meaning.
 constexpr int kStatusFormat = 1;
+
+boost::json::array jumps_in(const Label& label) {
+  constexpr size_t kMostJumps = 16;
+  boost::json::array jumps;
+  const auto place = label.history->empty() ? std::nullopt : place_of(label);
+  if (!place) return jumps;
+  for (const Epoch& epoch : place->lineage->epochs()) {
+    if (epoch.jumps()) jumps.emplace_back(Json{{"from", epoch.after}, {"to", epoch.first}});
+    if (jumps.size() > kMostJumps) jumps.erase(jumps.begin());
+  }
+  return jumps;
+}
 
 Json describe(const TransferProgress& transfer) {
   return {{"kind", transfer_name(transfer.kind)},
@@ -95,6 +108,8 @@ Json describe(const Context& context, const NodeStatus& status) {
           {"version", status.label.version},
           {"restore_id", status.label.restore_id},
           {"commit_time_ms", status.label.commit_time_ms},
+          {"unvouched", status.unvouched},
+          {"jumps", jumps_in(status.label)},
           {"sealed_version", status.sealed_version},
           {"root_hash", status.root_hash},
           {"lag_ms", status.lag_ms},

@@ -25,6 +25,7 @@ struct NodeStatus {
   NodeState state = NodeState::kLoading;
   std::string state_reason;  // what happened and what to do; empty if all is well
   bool ready = false;        // whether it answers reads
+  bool unvouched = false;    // a follower does so without the primary's word that it was not rolled back
   std::string database_id;   // in hex; empty until a new follower has learnt it
 
   Label label;  // of the version held, shown or not; version 0 if there is none

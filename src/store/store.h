@@ -167,7 +167,7 @@ class Store {
   // What the last checkpoint saved. It takes no lock and changes nothing, and throws as opening does.
   struct Saved {
     Label label;
-    uint32_t birthmark = 0;  // random, and the same in each copy of the directory
+    uint32_t salt = 0;  // random, and the same in each copy of the directory
   };
   static Saved peek(Disk& disk, const Path& directory);
   // Removes a closed store's files, and no others.

@@ -71,13 +71,13 @@ TEST_F(Chain, ANewFollowerIsNotVouchedForByARelayAlone) {
 TEST_F(Chain, EvidenceFromBehindARelayFencesAPrimaryThatLostCommits) {
   stop(relay);
   stop(ship);
+  Version lost = 0;
   roll_back_primary_after([&] {
     ship.options.source.clear();
-    write();
+    lost = write();
     join(ship);
     stop(ship);
   });
-  const Version lost = 22;
   start_primary(first);
   for (int i = 0; i < 5; ++i) write();
   join(relay);
@@ -195,11 +195,11 @@ class Restored : public Chain {
     });
     restore_directory(first.environment, offline(first), std::nullopt);
   }
-  void expect_ship_goes_on_by_delta() {
+  void expect_ship_goes_on_by_delta(bool serves_first = false) {
     start(ship);
     expect_all_exact();
     EXPECT_EQ(ship.status().snapshots_applied, 0);
-    EXPECT_EQ(ship.status().label.restore_id, ship.first_restore_id);
+    EXPECT_EQ(ship.status().label.restore_id != ship.first_restore_id, serves_first);
   }
 };
 
@@ -213,7 +213,7 @@ TEST_F(Restored, ARelayThatIsLeavingTheOldBranchFeedsNoneOfIt) {
   network.set_conditions("relay", kSlowLink);
   start_primary(first);
   ASSERT_TRUE(within(3s, [&] { return relay.status().transfer.kind == TransferKind::kSnapshot; }));
-  expect_ship_goes_on_by_delta();
+  expect_ship_goes_on_by_delta(/*serves_first=*/true);
 }
 
 TEST_F(Chain, APromotionFirstCatchesUpFromTheMostAdvancedPeer) {

@@ -33,6 +33,38 @@ TEST(Lineage, RelatesEveryKindOfBase) {
   EXPECT_EQ(relate(foreign, at(kFirst, 7)), Relation::kOtherDatabase);
 }
 
+TEST(Lineage, AReplacedPrimaryStaysAbandonedHoweverFarItSkips) {
+  constexpr Version kJump = 1'800'000'000'000'000;
+  constexpr Version kHour = 3'600'000'000;
+  const Lineage promoted = kFirst.with({5, 50, kJump});
+  const Lineage heir = promoted.with({6, kJump + 10, kJump + kHour});
+  const Lineage rival = kFirst.with({6, 40, kJump + kHour});
+  for (const Version count : {2 * kHour, 24 * kHour, 24 * 100 * kHour}) {
+    const Version spent = kJump + count;
+    const Lineage skipped = promoted.with_run(11, kJump + 10, spent);
+    const Lineage again = skipped.with_run(12, spent + 5, 0).with_run(13, spent + 9, spent + count);
+    for (const Position& old : {at(skipped, spent + 1), at(again, spent + 7), at(again, spent + count + 9)}) {
+      for (const Lineage& successor : {heir, rival}) {
+        EXPECT_TRUE(successor.abandons(old.point()));
+        EXPECT_FALSE(old.explains(successor.point_at(kJump + kHour)));
+        EXPECT_EQ(relate(old, at(successor, kJump + kHour)), Relation::kForked);
+        const Lineage past = successor.with_run(14, kJump + kHour, old.version());
+        EXPECT_EQ(relate(old, at(past, old.version() + 1)), Relation::kAbandoned);
+        EXPECT_EQ(relate(at(past, old.version() + 1), old), Relation::kSuperseding);
+      }
+    }
+  }
+}
+
+TEST(Lineage, NoSkipMakesAHistoryAbandonItsOwnLostVersions) {
+  const Lineage promoted = kFirst.with({5, 50, 5000});
+  for (Version count = 1; count < kVersionLimit / 2; count += count / 7 + 1) {
+    const Point lost = promoted.with_run(count, 5000, 5000 + count).point_at(5001 + count);
+    ASSERT_FALSE(promoted.abandons(lost)) << count;
+    ASSERT_NE(Lineage::plain_id(lost.epoch), lost.epoch);
+  }
+}
+
 TEST(Lineage, ForgetsEpochsThatMadeNoVersion) {
   EXPECT_EQ(kRestarted.with({9, 100, 101}).epochs().size(), 2);
   EXPECT_EQ(kRestarted.up_to(100).hash(), kFirst.hash());
@@ -71,9 +103,9 @@ TEST(Position, IsNotAuthenticWithAnyByteChanged) {
 
 TEST(RestoreId, GrowsWhateverTheClockSays) {
   SimEnvironment world;
-  const uint64_t first = next_restore_id(0, world);
+  const uint64_t first = next_restore_id(0, Draw::from(world));
   world.clock.jump(-std::chrono::years(10));
-  EXPECT_GT(next_restore_id(first, world), first);
+  EXPECT_GT(next_restore_id(first, Draw::from(world)), first);
 }
 
 }  // namespace

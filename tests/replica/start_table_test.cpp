@@ -1,7 +1,7 @@
 // The start-up table of docs/history.md, row by row. start_up_test.cpp checks that nodes obey it.
 #include <gmock/gmock.h>
 
-#include "replica/start_up.h"
+#include "history/standing.h"
 
 namespace tidemark {
 namespace {
@@ -20,17 +20,36 @@ WitnessRecord of_primary(Doubt doubt = Doubt::kNone, Version fenced_by = 0) {
   return {.shown = kShown, .primary = true, .doubt = doubt, .fenced_by = fenced_by};
 }
 
+struct Facts {
+  std::optional<WitnessRecord> witness;
+  Path witness_file;
+  Path original;
+  StoreDamage damage = StoreDamage::kNone;
+  std::optional<Position> data;
+  bool asking = false;
+  std::optional<Point> vouched;
+};
+
+StartDecision decide(bool primary, const Facts& facts) {
+  Standing standing({}, facts.witness);
+  if (primary)
+    return standing.as_primary(
+        {facts.damage, facts.data, facts.asking, 0, facts.witness_file, facts.original});
+  if (facts.damage == StoreDamage::kNone) standing = standing.after(event::FollowerStarted{facts.data});
+  if (facts.vouched) standing = standing.after(event::Vouched{{.current = *facts.vouched}});
+  return standing.as_follower({facts.damage, facts.data, facts.asking});
+}
+
 struct Row {
-  StartFacts facts;
+  Facts facts;
   Start action;
   std::string_view says;
 };
 
-void check(bool primary, std::vector<Row> rows) {
+void check(bool primary, const std::vector<Row>& rows) {
   for (size_t index = 0; index < rows.size(); ++index) {
-    Row& row = rows[index];
-    row.facts.primary = primary;
-    const StartDecision decision = decide_start(row.facts);
+    const Row& row = rows[index];
+    const StartDecision decision = decide(primary, row.facts);
     EXPECT_EQ(decision.action, row.action) << "row " << index;
     EXPECT_THAT(decision.reason, testing::HasSubstr(row.says)) << "row " << index;
     EXPECT_EQ(decision.reason.empty(), row.action == Start::kServe) << "row " << index;
@@ -82,6 +101,12 @@ TEST(StartTable, Primary) {
           {{.witness = sound, .data = at(25, kEpoch + 1)}, Start::kFence, "lacks version 20"},
           {{.original = "/old", .data = at(20)}, Start::kFence, "a copy of /old"},
           {{.witness_file = "/w", .data = at(20)}, Start::kFence, "witness /w is missing"},
+          {{.witness = WitnessRecord{.shown = kShown, .primary = true, .copied = true}, .data = at(20)},
+           Start::kFence,
+           "was copied"},
+          {{.witness = WitnessRecord{.header = at(30).header, .primary = true}, .data = at(20)},
+           Start::kFence,
+           "version 30"},
           {{.witness = of_follower(), .data = at(20)}, Start::kFence, "used by a follower"},
           {{.witness = of_primary(Doubt::kNone, 40), .data = at(20)}, Start::kFence, "version 40"},
           {{.witness = of_primary(Doubt::kNeedsVoucher), .data = at(20)}, Start::kFence, "did not finish"},
@@ -93,6 +118,12 @@ TEST(StartTable, Primary) {
 }
 
 TEST(StartTable, DataIsDoubtedUnlessASoundWitnessIsInIt) {
+  const auto doubt_of = [](const std::optional<WitnessRecord>& witness, const std::optional<Position>& data) {
+    const Standing standing({}, witness);
+    const Doubt doubt = standing.after(event::FollowerStarted{data}).record().doubt;
+    EXPECT_EQ(standing.has_all_shown(data), doubt == Doubt::kNone);
+    return doubt;
+  };
   EXPECT_EQ(doubt_of(of_follower(), at(20)), Doubt::kNone);
   EXPECT_EQ(doubt_of(of_follower(), at(19)), Doubt::kWasBehind);
   EXPECT_EQ(doubt_of(of_follower(), {}), Doubt::kWasBehind);

@@ -10,28 +10,38 @@
 namespace tidemark {
 namespace {
 
+// As Witness does, it saves only a change.
+void update(auto&& witness, const auto& change) {
+  WitnessRecord record = witness.read().value();
+  if (change(record)) witness.save(record);
+}
+
+bool doubt(WitnessRecord& witnessed) {
+  return std::exchange(witnessed.doubt, Doubt::kNeedsVoucher) != Doubt::kNeedsVoucher;
+}
+
 TEST(Witness, KeepsEveryChangeThroughAPowerLossAndFailedWritesAndSyncs) {
   for (uint64_t seed = 1; seed <= 300; ++seed) {
     SimEnvironment world(seed);
     Version written = 1;
     {
-      Witness witness(world.disk, "/state", "/db");
+      WitnessFile witness(world.disk, "/state", "/db");
       witness.save({.shown = {1, written}});
       for (uint64_t left = world.random.below(30); left > 0; --left) {
         const auto advance = [&](WitnessRecord& witnessed) {
           return (witnessed.shown.version = written + 1) > 0;
         };
-        witness.update(advance);
+        update(witness, advance);
         ++written;
         EXPECT_FALSE(witness.trouble());
         if (!world.random.chance(0.7)) continue;
         world.disk.fault_after(world.random.below(3), DiskFault::kError);
-        EXPECT_EQ(code_thrown_by([&] { witness.update(advance); }), Code::kIo);
+        EXPECT_EQ(code_thrown_by([&] { update(witness, advance); }), Code::kIo);
         EXPECT_TRUE(witness.trouble());
       }
     }
     world.disk.crash();
-    const auto witnessed = Witness(world.disk, "/state", "/db").read({});
+    const auto witnessed = WitnessFile(world.disk, "/state", "/db").read();
     ASSERT_TRUE(witnessed) << seed;
     EXPECT_GE(witnessed->shown.version, written) << seed;
   }
@@ -43,16 +53,15 @@ TEST(Witness, TellsACopyOfItselfWhereverAStartIsCutShort) {
       for (uint64_t changes = 0; changes < 60; ++changes) {
         SimEnvironment world(changes);
         world.disk.make_directory("/db");
-        Witness(world.disk, "/state", "/db").save({.shown = {1, 5}});
+        WitnessFile(world.disk, "/state", "/db").save({.shown = {1, 5}});
         world.disk.copy_tree(world.disk, "/db", directory);
         if (directory != "/db") world.disk.remove_tree("/db");
         if (touched) world.disk.touch_tree("/state");
         world.disk.fault_after(changes / 2, DiskFault::kHalt);
-        code_thrown_by([&] { Witness(world.disk, "/state", directory); });
+        code_thrown_by([&] { WitnessFile(world.disk, "/state", directory); });
         changes % 2 == 0 ? world.disk.crash() : world.disk.restart();
-        const WitnessRecord found = Witness(world.disk, "/state", directory).read({}).value();
+        const WitnessRecord found = WitnessFile(world.disk, "/state", directory).read().value();
         EXPECT_EQ(found.copied, touched) << changes;
-        EXPECT_EQ(found.doubt != Doubt::kNone, touched) << changes;
       }
     }
   }
@@ -61,7 +70,7 @@ TEST(Witness, TellsACopyOfItselfWhereverAStartIsCutShort) {
 TEST(Witness, TellsOldBytesThatWerePutBackInPlace) {
   for (const bool same_run : {false, true}) {
     SimEnvironment world;
-    std::optional<Witness> witness(std::in_place, world.disk, "/state", "/db");
+    std::optional<WitnessFile> witness(std::in_place, world.disk, "/state", "/db");
     witness->save({.shown = {1, 5}});
     const Path file = witness->path();
     const std::string old = read_file(world.disk, file);
@@ -70,17 +79,17 @@ TEST(Witness, TellsOldBytesThatWerePutBackInPlace) {
     if (same_run) witness->look_after();
     witness.reset();
     world.disk.open(file, Open::kExisting)->write(0, old);
-    EXPECT_TRUE(Witness(world.disk, "/state", "/db").read({}).value().copied) << same_run;
+    EXPECT_TRUE(WitnessFile(world.disk, "/state", "/db").read().value().copied) << same_run;
   }
 }
 
-TEST(Witness, RaisesNoAlarmWhereverARenewalOfItsSealIsCutShort) {
+TEST(Witness, RaisesNoAlarmWhereverARenewalOfItsCanaryIsCutShort) {
   for (uint64_t changes = 0; changes < 100; ++changes) {
     SimEnvironment world(changes);
-    Witness(world.disk, "/state", "/db").save({.shown = {1, 5}});
+    WitnessFile(world.disk, "/state", "/db").save({.shown = {1, 5}});
     world.disk.fault_after(changes / 2, DiskFault::kHalt);
     code_thrown_by([&] {
-      Witness witness(world.disk, "/state", "/db");
+      WitnessFile witness(world.disk, "/state", "/db");
       for (Version version = 6; version < 10; ++version) {
         witness.save({.shown = {1, version}});
         witness.look_after();
@@ -88,19 +97,19 @@ TEST(Witness, RaisesNoAlarmWhereverARenewalOfItsSealIsCutShort) {
     });
     world.disk.fault_after(0, DiskFault::kNone);
     changes % 2 == 0 ? world.disk.crash() : world.disk.restart();
-    EXPECT_FALSE(Witness(world.disk, "/state", "/db").read({}).value().copied) << changes;
+    EXPECT_FALSE(WitnessFile(world.disk, "/state", "/db").read().value().copied) << changes;
   }
 }
 
-TEST(Witness, RaisesNoAlarmForASealThatWasTouchedWhileItsNodeRan) {
+TEST(Witness, RaisesNoAlarmForACanaryThatWasTouchedWhileItsNodeRan) {
   SimEnvironment world;
   {
-    Witness witness(world.disk, "/state", "/db");
+    WitnessFile witness(world.disk, "/state", "/db");
     witness.save({.shown = {1, 5}});
     world.disk.touch_tree("/state");
     witness.look_after();
   }
-  EXPECT_FALSE(Witness(world.disk, "/state", "/db").read({}).value().copied);
+  EXPECT_FALSE(WitnessFile(world.disk, "/state", "/db").read().value().copied);
 }
 
 // As under a page cache, a bad block fails reads and partial writes until all of it is written.
@@ -122,20 +131,20 @@ TEST(Witness, KeepsItsFenceThroughOneUnreadableSlotAndRefusesTwo) {
     std::set<uint64_t> bad;
     SimEnvironment world;
     spoil_blocks(world.disk, bad);
-    const auto open = [&] { return Witness(world.disk, "/state", "/db"); };
+    const auto open = [&] { return WitnessFile(world.disk, "/state", "/db"); };
     open().save({.shown = {1, 5}});
     open().save({.shown = {1, 6}, .fenced_by = 9});
 
     bad = {block, (block + 1) % 3};
     EXPECT_EQ(code_thrown_by(open), Code::kIo);
     bad = {block};
-    EXPECT_EQ(open().read({}).value().fenced_by, 9);
+    EXPECT_EQ(open().read().value().fenced_by, 9);
     bad.insert((block + 1) % 3);
-    EXPECT_EQ(open().read({}).value().fenced_by, 9);
+    EXPECT_EQ(open().read().value().fenced_by, 9);
     bad.insert((block + 2) % 3);
-    EXPECT_EQ(open().read({}).value().fenced_by, 9);
+    EXPECT_EQ(open().read().value().fenced_by, 9);
     for (const Version version : {7, 8}) open().save({.shown = {1, version}});
-    EXPECT_EQ(open().read({}).value().shown.version, 8);
+    EXPECT_EQ(open().read().value().shown.version, 8);
   }
 }
 
@@ -147,9 +156,9 @@ TEST(Witness, KeepsItsNewestVersionThroughAnyOneBadBlock) {
       SimEnvironment world;
       Path path;
       {
-        Witness witness(world.disk, "/state", "/db");
+        WitnessFile witness(world.disk, "/state", "/db");
         witness.save({.shown = {1, 5}});
-        witness.update(advance);
+        update(witness, advance);
         path = witness.path();
       }
       std::set<uint64_t> bad{block};
@@ -158,7 +167,7 @@ TEST(Witness, KeepsItsNewestVersionThroughAnyOneBadBlock) {
       } else {
         spoil_blocks(world.disk, bad);
       }
-      EXPECT_EQ(Witness(world.disk, "/state", "/db").read({}).value().shown.version, 6) << block;
+      EXPECT_EQ(WitnessFile(world.disk, "/state", "/db").read().value().shown.version, 6) << block;
     }
   }
 }
@@ -166,22 +175,22 @@ TEST(Witness, KeepsItsNewestVersionThroughAnyOneBadBlock) {
 TEST(Witness, KeepsADoubtThatItFoundInOneCopyThroughABadBlock) {
   for (uint64_t block = 0; block < 6; ++block) {
     SimEnvironment world;
-    const auto open = [&] { return Witness(world.disk, "/state", "/db"); };
+    const auto open = [&] { return WitnessFile(world.disk, "/state", "/db"); };
     const Path path = open().path();
     open().save({.shown = {1, 5}});
     {
-      Witness witness = open();
+      WitnessFile witness = open();
       world.disk.set_fault_hook([&, changes = 0](const DiskOperation&) mutable {
         if (++changes == 2) world.disk.halt();
         return DiskFault::kNone;
       });
-      EXPECT_EQ(code_thrown_by([&] { witness.raise(Doubt::kNeedsVoucher); }), Code::kIo);
+      EXPECT_EQ(code_thrown_by([&] { update(witness, doubt); }), Code::kIo);
     }
     world.disk.set_fault_hook({});
     world.disk.restart();
-    open().raise(Doubt::kNeedsVoucher);
+    update(open(), doubt);
     world.disk.rot(path, block * 4096 + 30);
-    EXPECT_EQ(open().read({}).value().doubt, Doubt::kNeedsVoucher) << block;
+    EXPECT_EQ(open().read().value().doubt, Doubt::kNeedsVoucher) << block;
   }
 }
 
@@ -189,19 +198,19 @@ TEST(Witness, KeepsADoubtThatItFoundAfterAFailedSyncThroughAPowerLoss) {
   int lost = 0;
   for (uint64_t seed = 1; seed <= 20; ++seed) {
     SimEnvironment world(seed);
-    const auto open = [&] { return Witness(world.disk, "/state", "/db"); };
+    const auto open = [&] { return WitnessFile(world.disk, "/state", "/db"); };
     open().save({.shown = {1, 5}});
     {
-      Witness witness = open();
+      WitnessFile witness = open();
       world.disk.set_fault_hook([](const DiskOperation& operation) {
         return operation.kind == DiskOperation::Kind::kSync ? DiskFault::kError : DiskFault::kNone;
       });
-      EXPECT_EQ(code_thrown_by([&] { witness.raise(Doubt::kNeedsVoucher); }), Code::kIo);
+      EXPECT_EQ(code_thrown_by([&] { update(witness, doubt); }), Code::kIo);
     }
     world.disk.set_fault_hook({});
-    open().raise(Doubt::kNeedsVoucher);
+    update(open(), doubt);
     world.disk.crash();
-    lost += open().read({}).value().doubt != Doubt::kNeedsVoucher;
+    lost += open().read().value().doubt != Doubt::kNeedsVoucher;
   }
   EXPECT_EQ(lost, 0);
 }
@@ -214,7 +223,7 @@ bool loses_a_state(uint64_t seed, unsigned faults) {
   SimEnvironment world(seed);
   SimDisk& disk = world.disk;
   auto& random = world.random;
-  std::optional<Witness> witness(std::in_place, disk, "/state", "/db");
+  std::optional<WitnessFile> witness(std::in_place, disk, "/state", "/db");
   const Path path = witness->path();
   witness->save({.shown = {1, 1}});
   Version next = 1;
@@ -225,7 +234,7 @@ bool loses_a_state(uint64_t seed, unsigned faults) {
   const auto show = [&] {
     const Version version = ++next;
     const auto change = [&](WitnessRecord& witnessed) { return (witnessed.shown.version = version) > 0; };
-    if (!code_thrown_by([&] { witness->update(change); })) written = version;
+    if (!code_thrown_by([&] { update(*witness, change); })) written = version;
   };
   disk.set_fault_hook([&](const DiskOperation& operation) {
     using Kind = DiskOperation::Kind;
@@ -264,7 +273,7 @@ bool loses_a_state(uint64_t seed, unsigned faults) {
     }
     calm = run == 5;
     if (code_thrown_by([&] { witness.emplace(disk, "/state", "/db"); })) continue;
-    const Version found = witness->read({}).value_or(WitnessRecord()).shown.version;
+    const Version found = witness->read().value_or(WitnessRecord()).shown.version;
     if (found < written) return true;
     written = found;
   }
@@ -284,16 +293,16 @@ TEST(Witness, KeepsItsNewestVersionThroughTwoFailedWritesAndAKill) {
   for (uint64_t seed = 1; seed <= 20; ++seed) {
     SimEnvironment world(seed);
     {
-      Witness witness(world.disk, "/state", "/db");
+      WitnessFile witness(world.disk, "/state", "/db");
       witness.save({.shown = {1, 5}});
-      witness.update(advance);
+      update(witness, advance);
       for (const uint64_t copy : {1, 0}) {
         world.disk.fault_after(copy, DiskFault::kError);
-        code_thrown_by([&] { witness.update(advance); });
+        code_thrown_by([&] { update(witness, advance); });
       }
     }
     world.disk.restart();
-    lost += Witness(world.disk, "/state", "/db").read({}).value().shown.version < 6;
+    lost += WitnessFile(world.disk, "/state", "/db").read().value().shown.version < 6;
   }
   EXPECT_EQ(lost, 0);
 }
@@ -302,28 +311,28 @@ TEST(Witness, KeepsADurableStateThroughFailedSyncsInTwoRunsAndAPowerLoss) {
   int lost = 0;
   for (uint64_t seed = 1; seed <= 20000; ++seed) {
     SimEnvironment world(seed);
-    const auto open = [&] { return Witness(world.disk, "/state", "/db"); };
+    const auto open = [&] { return WitnessFile(world.disk, "/state", "/db"); };
     open().save({.shown = {1, 5}});
     for (int run = 0; run < 2; ++run) {
-      Witness witness = open();
+      WitnessFile witness = open();
       world.disk.fault_after(2, DiskFault::kError);
-      code_thrown_by([&] { witness.update(advance); });
+      code_thrown_by([&] { update(witness, advance); });
     }
-    open().update(advance);
+    update(open(), advance);
     world.disk.crash(0.9);
-    lost += !open().read({});
+    lost += !open().read();
   }
   EXPECT_EQ(lost, 0);
 }
 
 TEST(Witness, BelongsToOnePathAndOneProcess) {
   SimEnvironment world;
-  Witness witness(world.disk, "/state", "/db");
+  WitnessFile witness(world.disk, "/state", "/db");
   witness.save({.shown = {1, 5}});
-  EXPECT_FALSE(Witness(world.disk, "/state", "/db2").read({}));
-  EXPECT_FALSE(witness.read(DatabaseId{1}));
-  EXPECT_EQ(code_thrown_by([&] { Witness(world.disk, "/state", "/x/../db/"); }), Code::kInvalid);
-  EXPECT_EQ(code_thrown_by([&] { Witness(world.disk, "/db3/state", "/db3"); }), Code::kInvalid);
+  EXPECT_FALSE(WitnessFile(world.disk, "/state", "/db2").read());
+  EXPECT_EQ(Witness(witness, DatabaseId{1}).standing().state(), Standing::State::kUnknown);
+  EXPECT_EQ(code_thrown_by([&] { WitnessFile(world.disk, "/state", "/x/../db/"); }), Code::kInvalid);
+  EXPECT_EQ(code_thrown_by([&] { WitnessFile(world.disk, "/db3/state", "/db3"); }), Code::kInvalid);
 }
 
 }  // namespace

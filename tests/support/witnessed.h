@@ -1,6 +1,6 @@
 #pragma once
 
-#include "history/witness.h"
+#include "history/witness_file.h"
 #include "support/sim_disk.h"
 
 namespace tidemark {
@@ -10,7 +10,8 @@ inline std::optional<WitnessRecord> witnessed_on(const SimDisk& disk, const Path
                                                  const Path& directory, const PublicKey& key) {
   SimDisk copy;
   copy.copy_tree(disk, state_directory, state_directory);
-  return Witness(copy, state_directory, directory).read(database_id_of(key));
+  const auto record = WitnessFile(copy, state_directory, directory).read();
+  return record && record->database == database_id_of(key) ? record : std::nullopt;
 }
 
 }  // namespace tidemark

@@ -81,6 +81,10 @@ void print_node(const Json& node) {
   };
   if (node.at("role") != "primary") {
     table.push_back({"lag", lag_of(node)});
+    if (const auto* unvouched = node.as_object().if_contains("unvouched");
+        unvouched != nullptr && unvouched->as_bool())
+      table.push_back(
+          {"vouched for", "not since it started, so a rollback of its volumes would not show yet"});
     table.push_back({"source", text("source")});
     table.push_back({"link", link_of(node)});
     table.push_back({"last contact", time_of(node.at("last_contact_ms")) + " ago"});

@@ -13,13 +13,11 @@ constexpr unsigned kChunksInFlight = 4;
 }  // namespace
 
 StartMender::StartMender(const FleetContext& context, Primary& primary, RevocationFile& revocations,
-                         std::set<uint64_t> followers, Task mended)
+                         Task mended)
     : context_(context),
       primary_(primary),
       mending_(*primary.mending()),
       revocations_(revocations),
-      knew_followers_(!followers.empty()),
-      unaccounted_for_(std::move(followers)),
       mended_(std::move(mended)),
       patient_until_(context.now() + context.tuning.silence_limit) {}
 
@@ -83,14 +81,11 @@ void StartMender::handle(uint64_t serial, const Hello& hello) {
         header.signed_by(primary_.database_key()))
       evidence_ = header;
   }
-  if (want && !want->base) unaccounted_for_.erase(hello.follower.row.id);
   if (busy || !want || !want->base || revocations_.covers(callers_.at(serial).link->peer()))
     return dismiss(serial);
   std::erase_if(unjudged_, [&](const Helper& each) { return each.serial == serial; });
-  unjudged_.push_back({.serial = serial,
-                       .id = hello.follower.row.id,
-                       .name = printable(hello.follower.row.name),
-                       .position = *want->base});
+  unjudged_.push_back(
+      {.serial = serial, .name = printable(hello.follower.row.name), .position = *want->base});
   choose_helper();
 }
 
@@ -111,7 +106,6 @@ void StartMender::plan() {
 }
 
 void StartMender::ask(const Mending::Need& need) {
-  if (need.accounted_for) unaccounted_for_.erase(helper_->id);
   const auto page = std::ranges::find_if(
       need.pages, [&](const Damage& each) { return !helper_->asked_for.contains(each.hash); });
   if (!need.floors && page == need.pages.end()) return dismiss(helper_->serial);
@@ -186,8 +180,8 @@ void StartMender::go_on_alone() {
   trying_alone_ = true;
   context_.offload(
       context_.steps,
-      [this, all = knew_followers_ && unaccounted_for_.empty()] {
-        mending_.go_on_alone(all);
+      [this] {
+        mending_.go_on_alone();
         return mending_.status();
       },
       [this](const std::expected<MendingStatus, Error>& status) {

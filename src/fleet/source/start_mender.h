@@ -14,9 +14,8 @@ namespace tidemark {
 
 class StartMender {
  public:
-  // `followers` are the ids of those that the primary knew. `mended` must not destroy this.
-  StartMender(const FleetContext& context, Primary& primary, RevocationFile& revocations,
-              std::set<uint64_t> followers, Task mended);
+  // `mended` must not destroy this.
+  StartMender(const FleetContext& context, Primary& primary, RevocationFile& revocations, Task mended);
 
   void accept(std::unique_ptr<Link> link);
   void tick();
@@ -28,7 +27,6 @@ class StartMender {
   };
   struct Helper {
     uint64_t serial = 0;  // as a caller
-    uint64_t id = 0;
     std::string name;
     Position position;
     Instant progressed;
@@ -60,8 +58,6 @@ class StartMender {
   Primary& primary_;
   Mending& mending_;
   RevocationFile& revocations_;
-  const bool knew_followers_;
-  std::set<uint64_t> unaccounted_for_;
   std::optional<SignedHeader> evidence_;  // the latest that a caller has shown
   Task mended_;                           // until it is called
   std::map<uint64_t, Caller> callers_;

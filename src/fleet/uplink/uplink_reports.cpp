@@ -41,11 +41,11 @@ void Uplink::take(const Question& question) {
 
 // Being its own source tells this report from those of its followers.
 std::optional<FollowerReport> Uplink::account() {
-  Follower::Standing standing = follower_.standing();
-  if (const auto jump = jump_ahead()) standing.furthest = jump->point();
-  return FollowerReport{.row = {.name = context_.name, .state = NodeState::kOffline},
-                        .progress = {.follower_id = context_.id, .held = standing.furthest},
-                        .parent = context_.id};
+  const auto jump = jump_ahead();
+  return FollowerReport{
+      .row = {.name = context_.name, .state = NodeState::kOffline},
+      .progress = {.follower_id = context_.id, .held = jump ? jump->point() : follower_.furthest()},
+      .parent = context_.id};
 }
 
 Question Uplink::own_question(bool with_own_header) const {

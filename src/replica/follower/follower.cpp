@@ -20,15 +20,15 @@ constexpr size_t kStepsWhenBehind = 8;
 class FollowerEngine final : public Follower, private Applier::Work {
  public:
   FollowerEngine(Environment environment, Scheduler& scheduler, ReplicaOptions options, const PublicKey& key,
-                 std::string name)
+                 std::string name, Purpose purpose)
       : Follower(environment, scheduler, std::move(options), key),
         name_(std::move(name)),
         proofs_(environment.disk, this->options().directory, key),
         applier_(scheduler, environment.clock, *this),
         retry_alarm_(environment.clock, applier_.executor(), [this] { retry(); }) {
     recover_store();
-    gate_ = std::make_unique<ShowGate>(environment, witness(), database_id_of(key), assembler_->tip(),
-                                       assembler_->restore_id());
+    gate_ = std::make_unique<ShowGate>(environment, witness(), assembler_->tip(), assembler_->restore_id(),
+                                       purpose == Purpose::kFollowing);
     // The node takes its id from this once, and the first settle() may fail on a full disk.
     progress_.follower_id = gate_->node_id();
     applier_.settle();
@@ -111,12 +111,9 @@ class FollowerEngine final : public Follower, private Applier::Work {
   }
 
   std::optional<SignedHeader> evidence() override {
-    const auto witnessed = witness().read(database_id_of(database_key()));
+    const auto header = witness().standing().record().header;
     const SealedPtr held = newest();
-    if (!witnessed || !witnessed->header || (held && held->position.includes(witnessed->header->point))) {
-      return std::nullopt;
-    }
-    return witnessed->header;
+    return header && held && held->position.includes(header->point) ? std::nullopt : header;
   }
 
   Proofs& proofs() override { return proofs_; }
@@ -125,39 +122,11 @@ class FollowerEngine final : public Follower, private Applier::Work {
     const SealedPtr own = newest();
     if (!proofs_.take(position, own ? &own->position : nullptr)) return false;
     proofs_.save();
-    // The witness needs no room, and outlasts the directory.
-    const Version jump = position.lineage->latest_jump();
-    try {
-      witness().update([&](WitnessRecord& witnessed) {
-        witnessed.heard_jump = std::max(witnessed.heard_jump, jump);
-        return true;
-      });
-    } catch (const Error& error) {
-      spdlog::warn("cannot note a promotion or restore in the witness: {}", error.what());
-    }
     return true;
   }
 
-  Standing standing() override {
-    const auto witnessed = witness().read(database_id_of(database_key()));
-    const Point held = progress().held;
-    if (!witnessed) return {held, true};
-    return {std::ranges::max({held, witnessed->shown, witnessed->given_up}, {}, &Point::version),
-            witnessed->doubt != Doubt::kNone || witnessed->doubt_accepted, witnessed->heard_jump};
-  }
-
-  ListMark witnessed_list() override {
-    const auto witnessed = witness().read(database_id_of(database_key())).value_or(WitnessRecord());
-    return {witnessed.list_edition, witnessed.list_serial};
-  }
-
-  void witness_list(const ListMark& saved) override {
-    if (saved == witnessed_list()) return;
-    witness().update([&](WitnessRecord& witnessed) {
-      witnessed.list_edition = saved.edition;
-      witnessed.list_serial = saved.serial;
-      return true;
-    });
+  Point furthest() override {
+    return std::ranges::max(progress().held, witness().standing().record().shown, {}, &Point::version);
   }
 
   FollowerProgress progress() override {
@@ -196,7 +165,8 @@ class FollowerEngine final : public Follower, private Applier::Work {
     settings.before_publish = [this](const Snapshot& snapshot) {
       const auto history = StoredHistory::of(snapshot.label());
       if (!gate_ || !history || !history->header) return;
-      ShowGate::bear_witness(witness(), *history->header, *history->lineage, snapshot.label().restore_id);
+      witness().apply(
+          event::FollowerPublished{{*history->header, history->lineage}, snapshot.label().restore_id});
     };
     return with_step_replay(settings);
   }
@@ -364,15 +334,15 @@ class FollowerEngine final : public Follower, private Applier::Work {
     snapshots_applied_ += std::exchange(unsynced_snapshots_, 0);
 
     if (!showing()) {
-      if (tip) ShowGate::bear_witness(witness(), tip->header, *tip->lineage, assembler_->restore_id());
-      if (const auto why = gate_->try_open(tip)) {
+      if (tip) witness().apply(event::FollowerPublished{*tip, assembler_->restore_id()});
+      if (const auto why = gate_->review(tip)) {
         withhold(Error(Code::kLoading, *why));
       } else {
         spdlog::info("serving version {}", current->version());
         show();
       }
-    } else if (tip) {
-      gate_->end_doubt(*tip);
+    } else {
+      gate_->review(tip);
     }
     {
       const std::lock_guard lock(mutex_);
@@ -397,6 +367,7 @@ class FollowerEngine final : public Follower, private Applier::Work {
   }
 
   void add_role_status(NodeStatus& status) override {
+    status.unvouched = status.ready && !progress().vouched;
     status.deltas_applied = deltas_applied_;
     status.snapshots_applied = snapshots_applied_;
     status.transfers_refused = transfers_refused_;
@@ -445,7 +416,7 @@ std::unique_ptr<Follower> Follower::open(Environment environment, Scheduler& sch
          options.directory.string(), kKeyFile);
   }
   return std::make_unique<FollowerEngine>(environment, scheduler, std::move(options), database_key,
-                                          std::move(name));
+                                          std::move(name), purpose);
 }
 
 }  // namespace tidemark

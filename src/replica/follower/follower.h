@@ -3,7 +3,6 @@
 
 #include "history/voucher.h"
 #include "replica/follower/proofs.h"
-#include "replica/known_fleet.h"
 #include "replica/offer.h"
 #include "replica/replica.h"
 
@@ -78,15 +77,8 @@ class Follower : public Replica {
   virtual Proofs& proofs() = 0;
   // Takes the position among the proofs, durably. Returns whether it tells of a new jump.
   virtual bool hear_of(const Position& position) = 0;
-  struct Standing {
-    Point furthest;         // that it holds or has shown, signed or not
-    bool in_doubt = false;  // its directory may be an old copy
-    Version heard_jump = 0;
-  };
-  virtual Standing standing() = 0;
-  // Its witness's note of the list of followers. Writing it waits for the disk, and can throw.
-  virtual ListMark witnessed_list() = 0;
-  virtual void witness_list(const ListMark& saved) = 0;
+  // That it holds or has shown, signed or not.
+  virtual Point furthest() = 0;
   // For Primary::hear. It is up to date when on_sealed's listener or an outcome's callback runs.
   virtual FollowerProgress progress() = 0;
 

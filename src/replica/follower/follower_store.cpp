@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "replica/logged_step.h"
-#include "replica/start_up.h"
 #include "replica/stored_history.h"
 
 namespace tidemark {
@@ -40,8 +39,7 @@ std::unique_ptr<Store> open_follower_store(Environment environment, const Path& 
   try {
     if (!Store::exists(environment.disk, directory)) Store::create(environment, directory, {}, {});
   } catch (const Error& error) {
-    const StartDecision decision =
-        decide_start({.witness = witness.read(database_id_of(key)), .damage = StoreDamage::kWhole});
+    const StartDecision decision = witness.standing().as_follower({.damage = StoreDamage::kWhole});
     if (error.code() != Code::kCorrupt || decision.action == Start::kExit) throw;
     spdlog::error("{} has lost its headers; {}", directory.string(), decision.reason);
     return make_empty_store(environment, directory, options, {});
@@ -53,15 +51,14 @@ std::unique_ptr<Store> open_follower_store(Environment environment, const Path& 
       return open_checked(environment, directory, attempt, key);
     } catch (const Error& error) {
       if (error.code() != Code::kCorrupt) throw;
-      const auto witnessed = witness.read(database_id_of(key));
-      const StartDecision decision = decide_start({.witness = witnessed, .damage = damage});
+      const StartDecision decision = witness.standing().as_follower({.damage = damage});
       const std::string what =
           fmt::format("{} is damaged: {}; {}", directory.string(), error.what(), decision.reason);
       if (decision.action == Start::kExit) throw Error(Code::kCorrupt, what);
       spdlog::error("{}; check the disk", what);
       attempt.abandon_damaged_log = decision.action == Start::kCutLog;
       // A follower's witness names all that it must get back. A former primary may never get that.
-      if (witnessed && witnessed->primary) witness.raise(Doubt::kNeedsVoucher);
+      if (witness.standing().record().primary) witness.apply(event::GivingUpData());
     }
   }
   return make_empty_store(environment, directory, options, {});

@@ -35,7 +35,7 @@ DatabaseId init_database(Environment environment, const ReplicaOptions& options,
          directory.string(), name);
   }
   Store::require_no_remains(disk, directory);
-  Witness witness(disk, options.state_directory, directory);
+  WitnessFile witness(disk, options.state_directory, directory);
   const PrimaryKey key = PrimaryKey::generate(environment.random);
   const DatabaseId database = database_id_of(key.public_key());
   const auto lineage = std::make_shared<const Lineage>(Lineage().with({environment.random.next(), 0, 1}));
@@ -47,7 +47,7 @@ DatabaseId init_database(Environment environment, const ReplicaOptions& options,
                  .history = StoredHistory{key.public_key(), lineage}.encode()});
   replace_file(disk, directory / kKeyFile, key.text());
   replace_file(disk, directory / kFirstTokenFile, key.issue("join", environment.random).text());
-  witness.save({.database = database, .shown = lineage->point_at(1), .primary = true});
+  Witness(witness, database).apply(event::Created{lineage->point_at(1)});
   return database;
 }
 

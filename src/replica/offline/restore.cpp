@@ -14,7 +14,6 @@
 #include "replica/offline/offline.h"
 #include "replica/primary/follower_notes.h"
 #include "replica/saved_revocations.h"
-#include "replica/start_up.h"
 #include "replica/stored_history.h"
 #include "replica/token_hold.h"
 #include "store/directory.h"
@@ -35,7 +34,7 @@ class StoppedNode {
   StoppedNode(Environment environment, const ReplicaOptions& options, bool accept_member = false)
       : environment_(environment),
         options_(options),
-        witness_(environment.disk, options.state_directory, options.directory) {
+        witness_file_(environment.disk, options.state_directory, options.directory) {
     if (!accept_member) require_no_member(environment.disk, options.directory);
   }
 
@@ -98,22 +97,24 @@ class StoppedNode {
   // tell how old a copy of the whole machine is.
   [[nodiscard]] JumpPlan plan_restore(bool abandon) const {
     JumpPlan planned = plan();
-    const bool goes_back = abandon || (witnessed_ && planned.loses(witnessed_->shown));
-    if (!goes_back || (witnessed_ && witnessed_->copied)) planned.fetching = Fetching::kOwnHistory;
-    if (witnessed_ && !witnessed_->primary) planned.doubt = "this directory was last a follower's";
+    const bool goes_back = abandon || planned.loses(standing().record().shown);
+    if (!goes_back || standing().state() == Standing::State::kCopied)
+      planned.fetching = Fetching::kOwnHistory;
+    if (standing().was_follower()) planned.doubt = "this directory was last a follower's";
     planned.may_be_old = may_be_old();
     return planned;
   }
 
-  [[nodiscard]] const std::optional<WitnessRecord>& witnessed() const { return witnessed_; }
+  // After identify().
+  [[nodiscard]] Standing standing() const { return witness_->standing(); }
 
   // A primary is not one of its own followers.
   void leave_members() {
-    if (!witnessed_) return;
+    if (standing().state() == Standing::State::kUnknown) return;
     // Notes from an earlier time as the primary would hide how far the list says that followers got.
-    if (!witnessed_->primary) environment_.disk.remove(options_.directory / FollowerNotes::kFile);
+    if (standing().was_follower()) environment_.disk.remove(options_.directory / FollowerNotes::kFile);
     KnownFleet known = read_known_fleet(environment_.disk, options_.directory);
-    if (witnessed_->node_id != 0) known.list.forget(witnessed_->node_id);
+    if (const uint64_t id = standing().record().node_id; id != 0) known.list.forget(id);
     write_known_fleet(environment_.disk, options_.directory, known);
   }
 
@@ -122,11 +123,9 @@ class StoppedNode {
     key_ = key;
     heard_of_ = Proofs(environment_.disk, options_.directory, key).jump_after(lineage_->latest_jump());
     if (heard_of_) highest_ = std::max(highest_, heard_of_->version());
-    witnessed_ = witness_.read(database_id_of(key));
-    if (!witnessed_) return;
-    last_restore_id_ = std::max(last_restore_id_, witnessed_->restore_id);
-    highest_ = std::max({highest_, witnessed_->shown.version, witnessed_->fenced_by,
-                         witnessed_->given_up.version, witnessed_->heard_jump, witnessed_->spent});
+    witness_ = std::make_unique<Witness>(witness_file_, database_id_of(key));
+    last_restore_id_ = std::max(last_restore_id_, standing().record().restore_id);
+    highest_ = std::max(highest_, standing().highest_version());
   }
 
   // What a primary that goes on from that label is to have. If it does not jump, its next run skips ahead.
@@ -137,9 +136,10 @@ class StoppedNode {
       skip_to_ = fresh;
       return label;
     }
-    const Lineage lineage = StoredHistory::of(label)
-                                .value_or(StoredHistory())
-                                .lineage->with({environment_.random.next(), label.version, fresh});
+    const Lineage lineage =
+        StoredHistory::of(label)
+            .value_or(StoredHistory())
+            .lineage->with({Lineage::plain_id(environment_.random.next()), label.version, fresh});
     return {.version = fresh,
             .commit_time_ms = environment_.clock.unix_micros() / 1000,
             .restore_id = label.restore_id,
@@ -152,13 +152,14 @@ class StoppedNode {
     SavedRevocations(environment_.disk, options_, key_).add(approval.revoked);
   }
 
-  [[nodiscard]] uint64_t new_restore_id() const { return next_restore_id(last_restore_id_, environment_); }
+  [[nodiscard]] uint64_t new_restore_id() const {
+    return next_restore_id(last_restore_id_, Draw::from(environment_));
+  }
 
   // The same as before if the data has all that this node ever showed. A power loss can come between a
   // restore id reaching the store and its reaching the witness.
-  [[nodiscard]] uint64_t restore_id_to_keep(const LineagePtr& lineage) const {
-    const Position data{{.point = lineage->point_at(version())}, lineage};
-    return doubt_of(witnessed_, data) == Doubt::kNone ? last_restore_id_ : new_restore_id();
+  [[nodiscard]] uint64_t restore_id_to_keep() const {
+    return standing().has_all_shown(place_of(label())) ? last_restore_id_ : new_restore_id();
   }
 
   void relabel(const Label& label) {
@@ -171,7 +172,7 @@ class StoppedNode {
 
   void fill(BackupFile& backup, const Label& label) {
     // A primary's new data is past a jump, or else empty.
-    if (witnessed_ && !witnessed_->primary) witness_.raise(Doubt::kNeedsVoucher);
+    if (standing().was_follower()) witness_->apply(event::GivingUpData());
     store_.reset();
     environment_.disk.make_directory(options_.directory);
     store_ = make_empty_store(environment_, options_.directory, with_step_replay(options_.store),
@@ -181,31 +182,14 @@ class StoppedNode {
     store_->finish_staging({backup.stage_into(*store_), label});
   }
 
-  Restored testify(bool primary, Version from) {
+  Restored tell_witness(bool primary, Version from) {
     const Label label = store_->current()->label();
     const StoredHistory history = StoredHistory::of(label).value_or(StoredHistory());
-    // The primary may have counted on what a follower had, so a promotion must still hear of it. Nobody has
-    // served what the last restore or promotion made, so that one hands on what came before it.
-    const WitnessRecord before = witnessed_.value_or(WitnessRecord());
-    const bool hands_on = !before.primary || before.just_restored;
-    const Point had = std::ranges::max(before.just_restored ? Point() : before.shown,
-                                       hands_on ? before.given_up : Point(), {}, &Point::version);
     // They would keep it from founding a group, even if its directory was emptied.
-    for (const Path& mark : marks_beside(witness_.path())) environment_.disk.remove(mark);
-    environment_.disk.sync_directory(witness_.path().parent_path());
-    witness_.save({.database = database_id_of(key_),
-                   .node_id = witnessed_ ? witnessed_->node_id : environment_.random.next(),
-                   .shown = history.lineage->point_at(label.version),
-                   .restore_id = label.restore_id,
-                   .header = history.header,
-                   .primary = primary,
-                   .just_restored = true,
-                   .spent = skip_to_,
-                   .given_up = had,
-                   .heard_jump = primary ? 0 : before.heard_jump,
-                   .doubt_accepted =
-                       (hands_on && before.doubt_accepted) || before.copied || before.doubt != Doubt::kNone,
-                   .spent_answers = skip_to_ != 0});
+    for (const Path& mark : marks_beside(witness_file_.path())) environment_.disk.remove(mark);
+    environment_.disk.sync_directory(witness_file_.path().parent_path());
+    witness_->apply(event::Restored{primary, history.lineage->point_at(label.version), label.restore_id,
+                                    history.header, skip_to_, environment_.random.next()});
     return {primary, from, label.version, label.restore_id,
             holds_tokens(SavedRevocations(environment_.disk, options_, key_).read(),
                          history.lineage->latest_jump())};
@@ -227,17 +211,20 @@ class StoppedNode {
   [[nodiscard]] Version version() const { return label().version; }
 
  private:
-  [[nodiscard]] bool may_be_old() const { return !witnessed_ || witnessed_->copied; }
+  [[nodiscard]] bool may_be_old() const {
+    return standing().state() == Standing::State::kUnknown || standing().state() == Standing::State::kCopied;
+  }
 
   // Whether its witness is a primary's and sound, and knows of every jump that is kept.
   [[nodiscard]] bool led_to(const Kept& kept) const {
-    return witnessed_ && witnessed_->primary && witnessed_->doubt == Doubt::kNone &&
-           kept.lineage->latest_jump() <= witnessed_->shown.version;
+    const Standing::State state = standing().state();
+    return (state == Standing::State::kLeading || state == Standing::State::kFenced) &&
+           kept.lineage->latest_jump() <= standing().record().shown.version;
   }
 
   [[nodiscard]] JumpPlan plan_keeping(const Kept& kept) const {
     Disk& disk = environment_.disk;
-    const WitnessRecord witnessed = witnessed_.value_or(WitnessRecord());
+    const WitnessRecord witnessed = standing().record();
     // A jump that no commit has followed is an earlier try's. It has nothing to lose, and may have told
     // nobody.
     JumpPlan plan{.key = key_,
@@ -246,7 +233,6 @@ class StoppedNode {
                   .had = {lineage_->before_jumps(held_), lineage_->before_jumps(witnessed.shown)},
                   .known = read_known_fleet(disk, options_.directory),
                   .revoked = SavedRevocations(disk, options_, key_).read()};
-    if (!witnessed.given_up.none() && !witnessed.primary) plan.had.push_back(witnessed.given_up);
     for (const Point& point : plan.had) plan.kept.note_reached(point);
     if (heard_of_ && kept.lineage->latest_jump() < heard_of_->lineage->latest_jump())
       plan.heard_of = heard_of_->point();
@@ -255,7 +241,7 @@ class StoppedNode {
       plan.fenced_by = witnessed.fenced_by;
     // A follower's log has nothing that its witness does not know of.
     if (const auto gap = store_ ? store_->log_gap() : std::nullopt;
-        gap && !gap->torn && (!witnessed_ || witnessed.primary)) {
+        gap && !gap->torn && !standing().was_follower()) {
       plan.doubt = gap->cause;
     }
     return plan;
@@ -263,15 +249,15 @@ class StoppedNode {
 
   void accept_damage(std::string_view cause) {
     spdlog::warn("{} is damaged: {}; taking what is sound", options_.directory.string(), cause);
-    witness_.raise(Doubt::kNeedsVoucher);
+    witness_->apply(event::GivingUpData());
   }
 
   Environment environment_;
   const ReplicaOptions& options_;
-  Witness witness_;
+  WitnessFile witness_file_;
+  std::unique_ptr<Witness> witness_;
   std::unique_ptr<Store> store_;
   PublicKey key_;
-  std::optional<WitnessRecord> witnessed_;
   std::optional<Position> heard_of_;  // a jump that its data lacks
   uint64_t last_restore_id_ = 0;
   Version highest_ = 0;
@@ -323,7 +309,7 @@ Restored restore_in_place(Environment environment, const ReplicaOptions& options
   }
   stopped.end_replay();
   stopped.relabel(label);
-  return stopped.testify(key.has_value(), from);
+  return stopped.tell_witness(key.has_value(), from);
 }
 
 // The old data is removed first, so its room counts.
@@ -353,7 +339,7 @@ Restored restore_from(Environment environment, const ReplicaOptions& options, Ba
                  backup.verify_and_measure(environment, options.state_directory));
   if (key) stopped.save_revocations(approval, label, *key);
   stopped.fill(backup, label);
-  return stopped.testify(key.has_value(), position.version());
+  return stopped.tell_witness(key.has_value(), position.version());
 }
 
 }  // namespace
@@ -380,8 +366,7 @@ JumpPlan plan_promotion(Environment environment, const ReplicaOptions& options, 
   StoppedNode stopped(environment, options);
   stopped.open_if_possible(key, "the key");
   stopped.identify(key);
-  const auto& witnessed = stopped.witnessed();
-  if (has_key && (!witnessed || (witnessed->primary && !witnessed->just_restored))) {
+  if (has_key && !stopped.standing().was_follower() && !stopped.standing().record().just_restored) {
     fail(Code::kInvalid,
          "{} has been a primary's. Start it with 'tidemark primary'; or, to catch it up with peers first, "
          "move {} out of it and promote it again",
@@ -399,17 +384,16 @@ Promoted promote_directory(Environment environment, const ReplicaOptions& option
   const StoredHistory history = open_with_data(stopped, options.directory);
   require_same_database(key.public_key(), "the key", history.key, options.directory.string());
   stopped.end_replay();
-  stopped.identify(history.key);  // again, since a log that was cut leaves a doubt in the witness
   const Version from = stopped.version();
   Label label = stopped.label();
-  label.restore_id = stopped.restore_id_to_keep(history.lineage);
+  label.restore_id = stopped.restore_id_to_keep();
   label = stopped.go_on_from(label, approval, /*jump=*/true);
   stopped.save_revocations(approval, label, key);
   // The key comes first, so that no follower can start on a version that no primary has signed.
   replace_file(environment.disk, options.directory / kKeyFile, key.text());
   stopped.relabel(label);
   stopped.leave_members();
-  return {stopped.testify(true, from), stopped.sign(key)};
+  return {stopped.tell_witness(true, from), stopped.sign(key)};
 }
 
 }  // namespace tidemark

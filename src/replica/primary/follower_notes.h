@@ -5,9 +5,19 @@
 #include <mutex>
 
 #include "base/evictions.h"
-#include "replica/primary/primary.h"
+#include "history/voucher.h"
+#include "io/environment.h"
 
 namespace tidemark {
+
+// How far a follower is known to have got. It survives restarts, a moment behind.
+struct FollowerNote {
+  uint64_t follower_id = 0;
+  std::string name;
+  Point shown;
+  uint64_t restore_id = 0;
+  uint64_t unix_ms = 0;  // when it last reported
+};
 
 class FollowerNotes {
  public:

@@ -28,7 +28,7 @@ Mending::Mending(Store& store, Witness& witness, const PublicKey& key, const Sto
     : store_(store),
       witness_(witness),
       key_(key),
-      witnessed_(witness.read(database_id_of(key)).value_or(WitnessRecord())),
+      witnessed_(witness.standing().record()),
       same_directory_(same_directory),
       versions_in_a_file_(options.log_segment_bytes / 2),
       stuck_(!store.log_gap()) {}
@@ -51,10 +51,6 @@ bool Mending::may_be_torn() const {
 std::string Mending::trouble() const {
   const auto gap = store_.log_gap();
   const Version version = held().version();
-  if (witnessed_.copied && !gap && has_all_known()) {
-    return "its witness was copied or put back, so its data may be an old copy. It needs to hear from every "
-           "follower that it knew, and from one at least";
-  }
   const bool hole = gap && gap->resumes_after > version && !gap->torn;
   const Version needed = hole ? gap->resumes_after : std::max(shown_.version, furthest_);
   const std::string stop =
@@ -86,9 +82,9 @@ Mending::Need Mending::need_from(const Position& follower) {
   if (held().includes(follower.point())) {
     heard_ = true;
     std::erase_if(damage, [&](const Damage& page) { return page.birth > follower.version(); });
-    return {.pages = std::move(damage), .accounted_for = true};
+    return {.pages = std::move(damage)};
   }
-  if (!continues_log(follower)) return {.accounted_for = held().lineage->abandons(follower.point())};
+  if (!continues_log(follower)) return {};
   heard_ = true;
   furthest_ = std::max(furthest_, follower.version());
   Floors floors(held().version());
@@ -145,7 +141,7 @@ bool Mending::find_epoch_beyond(const LogGap& gap) {
   if (!same_directory_ || gap.resumes_after != own.version() || shown_.version <= own.version() ||
       gap.unbroken_until < shown_.version)
     return false;
-  const Lineage lineage = own.lineage->with_run(shown_.epoch, own.version(), 0);
+  const Lineage lineage = own.lineage->with({shown_.epoch, own.version(), own.version() + 1});
   store_.assume_history(StoredHistory{key_, std::make_shared<const Lineage>(lineage)}.encode());
   return true;
 }
@@ -158,7 +154,7 @@ void Mending::replay_on() {
                  gap->cause);
   }
   store_.replay_on(may_cross);
-  if (!store_.log_gap() && !lost_its_end_ && !witnessed_.copied && has_all_known()) finish();
+  if (!store_.log_gap() && !lost_its_end_ && has_all_known()) finish();
 }
 
 void Mending::finish() {
@@ -173,7 +169,7 @@ void Mending::finish() {
   }
 }
 
-void Mending::go_on_alone(bool all_accounted_for) {
+void Mending::go_on_alone() {
   if (done_) return;
   rebuilder_.reset();
   store_.discard_staging();
@@ -184,23 +180,20 @@ void Mending::go_on_alone(bool all_accounted_for) {
   // An earlier release's witness may trail, so it takes a follower to say that nothing more was acknowledged.
   // A part that the disk will not read may come back, so it is then given up only for a follower's copy of
   // it.
-  const bool sure = witnessed_.copied ? all_accounted_for : witnessed_.key_stamp != 0;
+  const bool sure = witnessed_.key_stamp != 0;
   const bool at_the_end = !gap || (gap->resumes_after == 0 && (sure || took_versions_ || !gap->unreadable));
   const bool nothing_missing = may_be_torn() || (at_the_end && (sure || heard_) && has_all_known());
-  stuck_ = !nothing_missing || (witnessed_.copied && !sure);
+  stuck_ = !nothing_missing;
   if (!stuck_) give_up_tail();
 }
 
 void Mending::give_up_tail() {
   const auto gap = store_.log_gap();
   const Version version = held().version();
-  if (witnessed_.copied) return finish();
   // No witness has ever trailed by as much as a file of the log.
   const Version spent = version + std::max(gap ? gap->most_versions : 0,
                                            may_be_torn() && !took_versions_ ? 0 : versions_in_a_file_);
-  witness_.update([&](WitnessRecord& witnessed) {
-    return std::exchange(witnessed.spent, std::max(witnessed.spent, spent)) < spent;
-  });
+  witness_.apply(event::VersionsSpent{spent});
   finish();
   spdlog::warn(
       "going on from version {}, and no follower that answered has a later one: {}. {} Versions up to {} "

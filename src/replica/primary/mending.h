@@ -33,7 +33,6 @@ class Mending {
   struct Need {
     std::optional<Floors> floors;  // for a delta
     std::vector<Damage> pages;     // for grafts
-    bool accounted_for = false;    // it holds no version that this primary lacks
   };
   Need need_from(const Position& follower);
 
@@ -43,9 +42,8 @@ class Mending {
   // Returns whether that was the last.
   bool take_chunk(Bytes chunk);
 
-  // The fleet has had its time. Goes on without it where that loses nothing that is known to exist. With a
-  // copied witness that takes `all_accounted_for`, of the followers that the primary knew.
-  void go_on_alone(bool all_accounted_for = false);
+  // The fleet has had its time. Goes on without it where that loses nothing that is known to exist.
+  void go_on_alone();
 
  private:
   [[nodiscard]] Position held() const;

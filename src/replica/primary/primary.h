@@ -1,9 +1,11 @@
-// The engine of the node that takes commits.
+// The engine of a node that signs versions, and what a lone primary and a group's member do alike: sealing,
+// heartbeats, vouchers, judging the headers of others, and the rule for SINCE.
 #pragma once
 
 #include <optional>
 
-#include "history/voucher.h"
+#include "replica/primary/follower_notes.h"
+#include "replica/primary/seal_pace.h"
 #include "replica/replica.h"
 
 namespace tidemark {
@@ -13,20 +15,11 @@ struct MendingStatus;
 
 using CommitDone = std::move_only_function<void(std::vector<CommitResult>)>;
 
-// How far a follower is known to have got. It survives restarts, a moment behind.
-struct FollowerNote {
-  uint64_t follower_id = 0;
-  std::string name;
-  Point shown;
-  uint64_t restore_id = 0;
-  uint64_t unix_ms = 0;  // when it last reported
-};
-
 class Primary : public Replica {
  public:
-  // Reads DIR/primary.key. Throws if the directory cannot be used. If the data is behind its witness, has
-  // none, or was fenced before, the result is fenced. One that is `asking` its fleet shows and ships nothing,
-  // and holds commits back, until stop_asking().
+  // A lone primary. Reads DIR/primary.key. Throws if the directory cannot be used. If the data is behind its
+  // witness, has none, or was fenced before, the result is fenced. One that is `asking` its fleet shows and
+  // ships nothing, and holds commits back, until stop_asking().
   static std::unique_ptr<Primary> open(Environment environment, Scheduler& scheduler, ReplicaOptions options,
                                        bool asking = false);
 
@@ -34,10 +27,11 @@ class Primary : public Replica {
   virtual void commit(std::vector<Commit> commits, CommitDone done) = 0;
   virtual void commit_on_this_thread(std::vector<Commit> commits, CommitDone done) = 0;
 
-  [[nodiscard]] virtual const PrimaryKey& key() const = 0;
-  // Both give nothing while fenced or asking.
-  virtual std::optional<Heartbeat> heartbeat() = 0;
-  virtual std::optional<Voucher> vouch(const Challenge& challenge) = 0;
+  [[nodiscard]] const PrimaryKey& key() const { return key_; }
+  void seal_current(Done<SealedPtr> done) final;
+  // Both give nothing unless it serves as the primary. For the fleet's loop.
+  std::optional<Heartbeat> heartbeat();
+  std::optional<Voucher> vouch(const Challenge& challenge);
 
   // Pass it every follower's base and Follower::evidence(), before answering that follower. An authentic
   // header that this history neither has nor abandoned fences the primary, also across restarts.
@@ -47,21 +41,73 @@ class Primary : public Replica {
   virtual bool stands_by() { return false; }
   // It serves from now on, unless it is fenced. Call it and confront() from one thread.
   virtual void stop_asking() = 0;
+  // Whether it knew followers, and has heard from none of them in this run.
+  virtual void set_unheard(bool /*unheard*/) {}
   // Not null if the log could not be replayed to its end. The primary then refuses everything, and takes no
   // confront() or stop_asking(), until that same thread tells it that the mending is done.
   // That can be repeated if it throws.
-  virtual Mending* mending() = 0;
-  virtual void note_mending(const MendingStatus& status) = 0;
+  virtual Mending* mending() { return nullptr; }
+  virtual void note_mending(const MendingStatus& /*status*/) {}
   // As rebuild_lost_page(). It reads the log, so call it on a thread that may wait.
   virtual Commit rebuild(const Damage& page, Bytes proof) = 0;
   // Moves the follower's note. Cheap.
-  virtual void hear(std::string_view name, const FollowerProgress& progress) = 0;
-  virtual std::vector<FollowerNote> notes() = 0;
+  void hear(std::string_view name, const FollowerProgress& progress);
+  FollowerNotes& follower_notes() { return notes_; }
+  std::vector<FollowerNote> notes() { return notes_.all(); }
   // For a follower of which it has no note: how far the list of an earlier primary says that it got.
-  virtual void inherit_note(uint64_t /*follower_id*/, Version /*shown*/, uint64_t /*restore_id*/) {}
+  void inherit_note(uint64_t follower_id, Version shown, uint64_t restore_id);
 
  protected:
-  using Replica::Replica;
+  Primary(Environment environment, Scheduler& scheduler, ReplicaOptions options, const PrimaryKey& key);
+
+  // Whether it may sign its current version now.
+  virtual bool may_seal() = 0;
+
+  // Once the store has a version. Until then it may be replaced, so nothing here looks at it.
+  void note_data() { has_data_ = true; }
+  // The point and lineage of the current version, or of that label's.
+  std::optional<Position> current_place();
+  std::optional<Position> place_at(const Label& label);
+  // Logs a new epoch after the tip, which has that label. Returns its first version.
+  Version open_epoch(Label label, const Skip& skip);
+  // Each time that it begins to serve as the primary. For the fleet's loop.
+  void begin_run();
+
+  // Whether it has that state, or dropped it on purpose.
+  bool explains(const Point& point);
+  // Whether the header proves that this history has lost commits or was replaced.
+  bool contradicted_by(const SignedHeader& header);
+  // The fence holds whatever the disk does. A failure to save it is logged, and it is saved later.
+  void fence_witness(const event::Any& contradiction);
+  // The store takes every version since its oldest id for one of this history. So a SINCE that is not, or
+  // that is past `sure_up_to`, becomes one that it refuses.
+  void disown_foreign_since(std::span<Commit> commits, Version sure_up_to = kVersionLimit);
+
+  Position sign(const Snapshot& snapshot);
+  // One call at a time: as it starts, and later on the sealer's thread.
+  void seal();
+  void seal_soon() { seal_alarm_.ring_by(seal_pace_.next()); }
+  // Whether a seal is under way though the next is due.
+  bool seal_overruns();
+  void stop_sealing() { sealer_->stop(); }
+
+ private:
+  bool speaks() { return showing() && !stands_by(); }
+
+  const PrimaryKey key_;
+  FollowerNotes notes_;
+  uint64_t run_ = 0;
+  Instant run_began_;
+
+  std::atomic<bool> has_data_ = false;
+  std::mutex place_mutex_;
+  std::shared_ptr<const std::string> history_;
+  std::optional<Position> place_;  // at some version of `history_`, which is slow to decode
+
+  std::unique_ptr<Executor> sealer_;
+  Alarm seal_alarm_;
+  SealPace seal_pace_{tuning()};
+  std::atomic<bool> sealing_ = false;
 };
 
 }  // namespace tidemark

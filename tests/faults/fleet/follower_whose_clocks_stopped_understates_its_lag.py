@@ -1,7 +1,9 @@
 """A follower is frozen for 15 s with all its clocks stopped, as a hypervisor can do, and its link is down
-when it goes on. Its lag should be no less than the time since the next commit.
+when it goes on. It cannot know of that time. But it must soon stop saying `in_step`, its lag must
+lack no more than that time, and the primary's row for it must be right.
 CONTROL=1 lets its clocks run meanwhile. Needs libfaketime.
 """
+import json
 import os
 import signal
 import sysconfig
@@ -37,10 +39,15 @@ since = time.time()
 time.sleep(FROZEN)
 set_clocks(0 if CONTROL else -FROZEN)
 ship.proc.send_signal(signal.SIGCONT)
+woken = time.time()
 wrong = []
-while (late := time.time() - since) < FROZEN + 4:
+while (late := time.time() - woken) < 4:
     status = ship.status()
-    if status["lag_ms"] < 1000 * late:
+    row = json.loads(primary.call("STATUS", "FLEET"))["fleet"][0]
+    known = late + FROZEN * CONTROL
+    if status["lag_ms"] < 1000 * known or (status["state"] == "in_step" and known > 2):
         wrong.append(f"{status['state']} with lag_ms {status['lag_ms']} at {late:.1f} s")
+    if row["lag_ms"] < 1000 * (woken + late - since):
+        wrong.append(f"a row with lag_ms {row['lag_ms']} at {late:.1f} s")
     time.sleep(0.1)
 finish(not wrong, f"{len(wrong)} answers understate the lag: {wrong[:1] + wrong[-1:]}")

@@ -1,13 +1,14 @@
 """A pin is granted ten minutes under --pin-mb 8, and then all 40 MB of the data are overwritten. A short disk
-does the same as that option. The pin must last, or else not have been granted. CONTROL=1 overwrites nothing.
+does the same as that option. Commits must go on, the pin must read exactly or say EXPIRED, and its pages must
+be let go. CONTROL=1 overwrites nothing.
 """
 import os
-import time
 
 from faults import CONTROL
-from rig import Client, Err, Node, finish
+from rig import Client, Err, Node, finish, until
 
-client = Client(Node("hq").init().primary("--cache-mb", 16, "--pin-mb", 8).port)
+node = Node("hq").init().primary("--cache-mb", 16, "--pin-mb", 8)
+client = Client(node.port)
 
 
 def overwrite():
@@ -17,10 +18,19 @@ def overwrite():
 
 overwrite()
 pin = client("PIN", 600_000)
-if isinstance(pin, Err):
-    finish(True, f"the pin is refused: {pin}")
+exact = client("AT", pin[0], "READ", 0)
+assert not isinstance(exact, Err), exact
+
+
+def has_expired():
+    reply = client("AT", pin[0], "READ", 0)
+    assert reply == exact or reply.startswith("EXPIRED"), str(reply)[:100]
+    return reply != exact
+
+
 for _ in range(0 if CONTROL else 2):
     overwrite()
-time.sleep(3)
-reply = client("AT", pin[0], "READ", "absent")
-finish(not isinstance(reply, Err), f"the pin answers {reply}")
+    has_expired()
+expired = until(has_expired, 3 if CONTROL else 60)
+assert until(lambda: node.status()["store"]["held_disk_bytes"] <= 8 << 20, 60)
+finish(expired != CONTROL, f"the pin has {'expired' if expired else 'lasted'}")

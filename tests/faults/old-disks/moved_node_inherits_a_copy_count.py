@@ -14,6 +14,7 @@ assert heir.reaches(version, 20) and ship.reaches(version, 20)
 p.stop()
 if not CONTROL:
     copy_out(p.dir, p.state)()
+    assert p.tool("restore", "--patience", "3s")[0] == 0
 read(p.start(), "k", 20)
 version = put(p, "k", "2")
 assert heir.reaches(version, 20) and ship.reaches(version, 20)

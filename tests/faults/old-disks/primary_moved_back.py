@@ -17,6 +17,8 @@ p.stop()
 for path in (p.dir, p.state):
     os.rename(path, path + ".kept")
     shutil.copytree(path + ".kept", path)
+code, said = p.tool("restore", "--patience", "3s")
+assert code == 0, said
 read(p.start(), "k", 20)
 last = put(p, "k", "acknowledged")
 assert f.reaches(last, 20)
@@ -26,7 +28,10 @@ for path in (p.dir, p.state):
     (shutil.copytree if CONTROL else os.rename)(path + ".kept", path)
 alone = read(p.start(), "k", 4)
 f.start()
-mended = read(p, "k", 20)
+p.stop()
+code, said = p.tool("restore", "--patience", "3s")
+assert code == 0, said
+mended = read(p.start(), "k", 20)
 finish(
     not isinstance(alone, list) and mended[2] == [b"acknowledged"],
     f"version {last} was acknowledged; alone it reads {str(alone)[:60]}, and with its follower {mended}",

@@ -19,6 +19,8 @@ p.dir, p.state = copies = [path + ("" if CONTROL else ".new") for path in origin
 for path, copy in zip(originals, copies):
     os.rename(path, path + ".kept")
     shutil.copytree(path + ".kept", copy)
+code, said = p.tool("restore", "--patience", "3s")
+assert code == 0, said
 read(p.start(), "k", 20)
 last = put(p, "k", "acknowledged")
 assert f.reaches(last, 20)

@@ -1,5 +1,6 @@
-"""Without --sync-followers, a primary is cut off from its only follower, which is promoted without --force.
-The old primary must not acknowledge commits that are then abandoned. CONTROL=1 mends the link first.
+"""A lone primary is cut off from its only follower, which is promoted. It cannot know, and acknowledges a
+commit. The new primary must call that version abandoned, and the old one must be fenced for good once the
+link is back. CONTROL=1 mends the link first.
 """
 import time
 
@@ -20,4 +21,9 @@ if CONTROL:
     link.cut = False
     until(lambda: primary.status()["state"] == "fenced", 30)
 reply = primary.call("COMMIT", "PUT", "cargo", "new")
-finish(isinstance(reply, Err), f"the replaced primary answers a commit with {reply}")
+assert isinstance(reply, Err) if CONTROL else standby.call("WAITVERSION", reply, 0).startswith("ABANDONED")
+link.cut = False
+assert until(lambda: primary.status()["state"] == "fenced", 30)
+standby.stop(), primary.kill()
+reply = primary.start().call("COMMIT", "PUT", "cargo", "newer")
+finish(str(reply).startswith("FENCED"), f"the replaced primary answers a commit with {reply}")

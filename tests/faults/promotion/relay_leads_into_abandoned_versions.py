@@ -1,11 +1,11 @@
 """The primary is restored while a relay is cut off from it. A follower on the common part then starts, and
-reaches only the relay. It must not move into the abandoned versions. CONTROL=1 lets the relay hear of the
-restore.
+reaches only the relay. Neither can know that its versions are abandoned. Once the relay hears, the follower
+must leave them, report a restore and save what it gives up. CONTROL=1 lets the relay hear at once.
 """
 import time
 
 from faults import CONTROL, Link, put, read, sh
-from rig import BIN, TMP, Node, finish
+from rig import BIN, TMP, Node, finish, until
 
 p = Node("p").init().primary()
 link, relay = Link(p), Node("relay")
@@ -21,12 +21,13 @@ link.cut = back.cut = not CONTROL
 p.stop()
 assert p.tool("restore", "--from", f"{TMP}/backup", "--force", "--patience", "1s")[0] == 0
 read(p.start(), "k"), time.sleep(3)
-f.start(), time.sleep(4)
+assert f.start().reaches(bad, 20)
 shown = read(f, "k")
-finish(
-    shown[2] == [b"good"],
-    (
-        f"after the restore the follower reads {shown}; the primary says"
-        f" {p.call('WAITVERSION', bad, 0)[:9]} of {bad}"
-    ),
-)
+assert shown[2] == [b"good" if CONTROL else b"abandoned"], shown
+assert p.call("WAITVERSION", bad, 0).startswith("ABANDONED")
+assert CONTROL or (f.status()["unvouched"] and f.status()["state"] != "in_step")
+link.cut = back.cut = False
+assert until(lambda: read(f, "k")[2] == [b"good"], 60)
+after = read(f, "k")
+assert f.call("WAITVERSION", bad, 0).startswith("ABANDONED")
+finish(CONTROL or (after[1] != shown[1] and f.status()["abandoned_file"]), f"it read {shown}, then {after}")

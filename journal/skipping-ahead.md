@@ -1,0 +1,44 @@
+# Skipping ahead, without fencing the successor
+
+A primary whose volume is rolled back cannot know it, and gave its lost versions to other commits. So one that has heard from none of
+its followers skips. But that is also just what a replaced primary does when it comes back, and "abandoned" meant "below the latest
+jump". After a skip it is not, and its header would fence the new primary.
+
+All options were judged by counter-examples. None is a matter of speed.
+
+## How far
+
+| Option | Verdict |
+|---|---|
+| To the time in microseconds, as a jump does | No. Every replaced primary lands above its successor, where followers of 0.3.0 see a fork. One start under a fast clock puts the database ahead of the clock for good. |
+| A fixed or random stride | No. Two rollbacks to one snapshot collide, or the second lands below the first and grows into it. |
+| As far as is sure to stay below any jump | No. After a promotion that can be a few seconds' worth, and a primary that runs on, cut off, cannot know when it was replaced. |
+| Let jumps leave room for skips | No. Rival jumps are ordered by the clock, and a restore from an old backup would land below the history that it replaces. |
+| **One version for each microsecond since its last commit** | Chosen. It keeps its distance from the clock, which before the first jump or restore is 57 years. |
+
+I first left the skip's empty version with the old commit time, so a second skip counted the same time again. And a rollback to just after a
+restore skipped to the very version that the restore had. Both were found on paper, and `standing_test.cpp` covers the second.
+
+## Staying abandoned
+
+After a promotion the distance is only as long as that primary has run. One that is away for longer passes its successor.
+
+| Option | Verdict |
+|---|---|
+| Compare the two lineages' jumps | Right, but half of the places that ask have only a point: evidence, vouchers, notes and witnesses, in formats that 0.3.0 must read. |
+| The successor jumps again by itself | No. It could so abandon a third primary's commits, on a follower's word. |
+| A hash of the last jump in the epoch's id | No. It fails when the successor never had that jump. |
+| **The number of skipped versions in the epoch's id** | Chosen. One function changes, and the old rule holds for the number that the version would have had. |
+
+The count has 14 bits and is rounded down, so an error can only fence, and needs an absence 8,000 times as long as the primary's term. Such an id
+keeps 24 random bits, and one older id in two million passes for such a one.
+
+I had assumed that a follower could take a snapshot of a lower version. No store does. So the successor skips past an abandoned version when it sees
+one, which also keeps it from reusing that number. A group does not skip: it is not fenced, but such a follower says `diverged` until it is restored.
+A version that the successor never sees can be given out again, once it has made that many commits.
+
+## Who counts as reached
+
+Only a follower that it knew, and that has all that it knew any follower to have. A ship that has been away for a week says nothing of yesterday.
+The choice waits for the first commit, so starting a primary a little before its followers costs no skip. A primary that never had a
+follower does not skip, since every restart of every small installation would.

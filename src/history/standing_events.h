@@ -1,0 +1,126 @@
+// Everything that can change a node's Standing.
+#pragma once
+
+#include <variant>
+
+#include "history/position.h"
+#include "history/voucher.h"
+#include "io/environment.h"
+
+namespace tidemark {
+
+// The time and a random number, drawn by the caller so that the rules stay pure.
+struct Draw {
+  uint64_t unix_micros = 0;
+  uint64_t random = 0;
+
+  static Draw from(Environment environment) {
+    return {environment.clock.unix_micros(), environment.random.next()};
+  }
+};
+
+namespace event {
+
+// Any node's
+
+struct Created {
+  Point first;
+};
+// The witness is not the file that the node wrote.
+struct FoundCopied {};
+// Before data is given up, which leaves no trace in the directory.
+struct GivingUpData {};
+// An operator's restore or promotion has made the data what it is.
+struct Restored {
+  bool primary = false;
+  Point point;
+  uint64_t restore_id = 0;
+  std::optional<SignedHeader> header;
+  Version spent = 0;    // a primary skips the versions up to here, and forgets its commit ids
+  uint64_t new_id = 0;  // for a node that has none
+};
+
+// A follower's
+
+struct FollowerStarted {
+  std::optional<Position> data;
+  uint64_t data_restore_id = 0;
+  Draw draw;
+};
+// That version is built. It has a new restore id if Standing::may_leave_history() said so.
+struct Advanced {
+  Position tip;
+  uint64_t restore_id = 0;
+};
+// That version is durable, and about to become current.
+struct FollowerPublished {
+  Position position;
+  uint64_t restore_id = 0;
+};
+// An authentic answer to this run's challenge.
+struct Vouched {
+  Voucher voucher;
+  std::optional<Position> tip;
+  Draw draw;
+};
+// After any of these, or once it stops asking. It begins to serve if it may, and then goes on.
+struct Settled {
+  std::optional<Position> current;
+  bool asking = false;
+  bool has_readers = true;  // not while a command catches it up
+};
+struct TookNewId {
+  uint64_t id = 0;
+};
+
+// Those of a node that makes versions: a lone primary, a member or the library
+
+// That version is durable, and about to become current.
+struct Published {
+  Point point;
+  std::optional<uint64_t> log_end;
+  std::optional<SignedHeader> header;
+};
+struct PrimaryStarted {
+  Version version = 0;
+  uint64_t log_end = 0;
+  uint64_t key_stamp = 0;
+};
+// Commits that this history lacks may have had the versions up to this one.
+struct VersionsSpent {
+  Version up_to = 0;
+};
+// Another node has shown a signed version that this history neither has nor abandoned.
+struct Contradicted {
+  Version version = 0;
+};
+struct GroupContradicted {
+  SignedHeader header;
+};
+struct BecameMember {
+  uint64_t data_restore_id = 0;
+  uint64_t new_id = 0;
+};
+struct FoundedGroup {};
+// A member is about to replace its data with the primary's.
+struct TakingCopy {
+  std::optional<Position> data;
+  uint64_t data_restore_id = 0;
+  Position target;
+  uint64_t primary_restore_id = 0;
+  bool first = false;  // from this group
+  Draw draw;
+};
+// Whatever was lost has been accepted.
+struct LibraryOpened {
+  Version version = 0;
+  uint64_t log_end = 0;
+};
+
+using Any =
+    std::variant<Created, FoundCopied, GivingUpData, Restored, FollowerStarted, Advanced, FollowerPublished,
+                 Vouched, Settled, TookNewId, Published, PrimaryStarted, VersionsSpent, Contradicted,
+                 GroupContradicted, BecameMember, FoundedGroup, TakingCopy, LibraryOpened>;
+
+}  // namespace event
+}  // namespace tidemark

@@ -1,0 +1,322 @@
+#include "history/witness_file.h"
+
+#include <algorithm>
+
+#include "history/copy_count.h"
+#include "history/last_path.h"
+#include "history/standing.h"
+
+namespace tidemark {
+namespace {
+
+constexpr size_t kSlots = 3;
+constexpr size_t kBlocks = 2 * kSlots;  // block b is a copy of slot b % kSlots
+constexpr size_t kBlockBytes = 4096;
+
+// Returns the block that cannot be read, if any. Two could hide both copies of the newest slot, so they
+// throw.
+std::optional<size_t> read_blocks(File& file, std::span<char> blocks) {
+  std::optional<size_t> unreadable;
+  for (size_t index = 0; index < kBlocks; ++index) {
+    const std::span block = blocks.subspan(index * kBlockBytes, kBlockBytes);
+    try {
+      file.read(index * kBlockBytes, block);
+    } catch (const Error&) {
+      if (std::exchange(unreadable, index)) throw;
+      std::ranges::fill(block, '\0');
+    }
+  }
+  return unreadable;
+}
+
+// `tally` is nothing where the file system keeps none.
+bool is_a_copy(Disk& disk, const Path& file, const WitnessSlot& slot, std::optional<uint64_t> tally) {
+  // An old witness that was written or renamed over this very file, under the last canary before a crash.
+  if (tally && (*tally > slot.sequence || (*tally == 0 && slot.tallied && !slot.canary.none()))) return true;
+  // No canary is made before the witness has the format for it. But an upgrade can be undone, by a restore
+  // with the older release, which leaves the canary and jumps to the time in microseconds.
+  if (slot.before_canaries) return has_canary_since(disk, file, slot.record.shown.version);
+  if (slot.canary.none()) return false;
+  const CanaryFate fate = fate_of(disk, file, slot.canary);
+  // A copy over the same files touches the canary as a chown does, so something else must rule that out.
+  const bool is_the_last_write = slot.closed || (tally && slot.tallied);
+  return fate == CanaryFate::kGone || (fate == CanaryFate::kTouched && !is_the_last_write);
+}
+
+// Of a directory's canonical path.
+std::string witness_name(const Path& directory) {
+  return to_hex(bytes_of(sha256({(directory / "").string()})).substr(0, 16)) + ".witness";
+}
+
+Path witness_path(Disk& disk, const Path& state_directory, const Path& directory) {
+  const std::string data = (disk.canonical(directory) / "").string();
+  const Path state = disk.canonical(state_directory) / "";
+  if (state.string().starts_with(data)) {
+    fail(Code::kInvalid,
+         "the state directory {} is inside {}, so an old copy would bring its own witness; "
+         "give --state-dir a place outside it",
+         state_directory.string(), directory.string());
+  }
+  return state / witness_name(disk.canonical(directory));
+}
+
+}  // namespace
+
+std::array<Path, 3> marks_beside(const Path& witness) {
+  return {Path(witness) += ".member", Path(witness) += ".member-0", Path(witness) += ".member-1"};
+}
+
+WitnessFile::WitnessFile(Disk& disk, const Path& state_directory, const Path& directory,
+                         std::shared_ptr<spdlog::logger> log)
+    : disk_(disk),
+      log_(std::move(log)),
+      directory_(directory),
+      path_(witness_path(disk, state_directory, directory)) {
+  disk.make_directory(state_directory);
+  load(path_);
+  const auto former = record_ ? std::nullopt : former_path(disk, directory);
+  const Path former_file = former ? path_.parent_path() / witness_name(*former) : Path();
+  if (former && disk.exists(former_file)) {
+    if (left_behind(disk, *former, directory)) {
+      original_ = *former;
+    } else {
+      move_from(former_file);
+      moved_from_ = *former;
+      log_->info("{} was moved from {}, and keeps its witness", disk.canonical(directory).string(),
+                 former->string());
+    }
+  }
+  disk.sync_directory(state_directory);
+  try {
+    // After a command that refuses, the older release must still be able to read its witness.
+    if (!record_ || !last_.canary.none() || last_.before_canaries) return;
+    write(*record_, {});
+    renew_canary();
+  } catch (const Error& error) {
+    // A full disk must not stop reads. look_after() tries again.
+    if (error.code() != Code::kNoSpace) throw;
+  }
+}
+
+WitnessFile::~WitnessFile() {
+  try {
+    close();
+  } catch (const Error& error) {
+    log_->debug("cannot close the witness: {}", error.what());
+  }
+}
+
+bool WitnessFile::was_used(Disk& disk, const Path& state_directory, const Path& directory) {
+  return has_canary_since(disk, witness_path(disk, state_directory, directory), 0);
+}
+
+void WitnessFile::move_from(const Path& former_file) {
+  const auto locked_meanwhile = std::move(file_);
+  load(former_file);
+  if (record_ && !last_.before_canaries) write(*record_, {});
+  remove_canaries(disk_, former_file);
+  // They go first, since nothing leads to them once the witness has gone.
+  const auto former_marks = marks_beside(former_file);
+  for (size_t index = 0; index < former_marks.size(); ++index) {
+    if (disk_.exists(former_marks[index])) disk_.rename(former_marks[index], marks_beside(path_)[index]);
+  }
+  disk_.sync_directory(path_.parent_path());
+  disk_.rename(former_file, path_);
+  disk_.sync_directory(path_.parent_path());
+  // Or it would not follow the directory any further.
+  adopt_directory();
+}
+
+void WitnessFile::load(const Path& file) {
+  file_ = disk_.open(file, Open::kCreate);
+  if (!file_->try_lock()) {
+    fail(Code::kInvalid, "{} is locked: another process is using it; stop that process first",
+         directory_.string());
+  }
+  std::string blocks(kBlocks * kBlockBytes, '\0');
+  const std::optional<size_t> unreadable = read_blocks(*file_, blocks);
+  std::optional<WitnessSlot> newest;
+  size_t newest_index = 0;
+  for (size_t index = 0; index < kBlocks; ++index) {
+    const auto found = WitnessSlot::decode(Bytes(blocks).substr(index * kBlockBytes), file);
+    if (!found || (newest && found->sequence <= newest->sequence)) continue;
+    newest = found;
+    newest_index = index;
+  }
+  const uint64_t copies_run = read_copy_count(disk_, file, directory_);
+  const uint64_t most_copies = std::max({last_.copies, copies_run, newest ? newest->copies : 0});
+  const std::optional<uint64_t> tally = file_->tally();
+  const bool copied = newest && (newest->copies < copies_run || is_a_copy(disk_, file, *newest, tally));
+  if (newest) {
+    last_ = *newest;
+    record_ = newest->record;
+    next_slot_ = (newest_index + 1) % kSlots;
+  }
+  last_.copies = most_copies;
+  last_.sequence = std::max(last_.sequence, tally.value_or(0));
+
+  if (const uint64_t size = file_->size(); size < blocks.size()) {
+    // Takes its room now, so that a full disk cannot stop a write later.
+    file_->write(size, Bytes(blocks).substr(size));
+  }
+  // The newest slot may have one sound copy, or be only in the cache after a failed sync. Whole blocks,
+  // because the kernel would have to read one to change a part.
+  std::string block = newest ? blocks.substr(newest_index * kBlockBytes, WitnessSlot::kBytes) : "";
+  block.resize(kBlockBytes);
+  for (size_t index = 0; index < kBlocks; ++index) {
+    if ((newest && index % kSlots == newest_index % kSlots) || index == unreadable)
+      file_->write(index * kBlockBytes, block);
+  }
+  file_->sync();
+  if (!copied) return;
+
+  log_->warn("{} was copied or put back while its node was stopped, so it may be an old one", file.string());
+  // Before any new canary, which would hide that.
+  write(Standing(newest->record.database, newest->record).after(event::FoundCopied()).record(), {});
+}
+
+std::optional<WitnessRecord> WitnessFile::read() const {
+  const std::lock_guard lock(mutex_);
+  return record_;
+}
+
+void WitnessFile::save(const WitnessRecord& record) {
+  const std::lock_guard lock(writing_);
+  // Not before it goes on, so that the originals can still be put back after a copy was only refused.
+  if (record_ && record_->copied && !record.copied) {
+    ++last_.copies;
+    write_count();
+  }
+  if (renewed_) {
+    changed_under_canary_ = true;
+    write(record, last_.canary);
+    return adopt_directory();
+  }
+  // A copy from before this run must be told as soon as the run has changed anything.
+  write(record, {});
+  adopt_directory();
+  remove_canaries(disk_, path_);
+  renewed_ = true;
+  try {
+    write(record, make_canary(disk_, path_));
+  } catch (const Error& error) {
+    // A full disk must not stop the change. look_after() tries again.
+    if (error.code() != Code::kNoSpace) throw;
+  }
+}
+
+// Neither place need be the node's own, so it goes on without them, and keeps trying.
+void WitnessFile::write_count() try {
+  write_copy_count(disk_, path_, directory_, last_.copies);
+  if (!moved_from_.empty())
+    write_copy_count(disk_, path_.parent_path() / witness_name(moved_from_), moved_from_, last_.copies);
+  last_.count_owed = false;
+} catch (const Error& error) {
+  if (std::exchange(last_.count_owed, true)) return;
+  log_->warn("if the originals of this node's directories were kept, do not rename them back: {}",
+             error.what());
+}
+
+// The node runs as well without the note.
+void WitnessFile::adopt_directory() {
+  if (adopted_.exchange(true)) return;
+  try {
+    adopted_ = disk_.exists(directory_);
+    if (adopted_) note_path(disk_, directory_);
+    path_owed_ = false;
+  } catch (const Error& error) {
+    if (!path_owed_.exchange(true))
+      log_->warn("{} will not find its witness if it is moved: {}", directory_.string(), error.what());
+  }
+}
+
+std::optional<Error> WitnessFile::trouble() const {
+  const std::lock_guard lock(mutex_);
+  return trouble_;
+}
+
+void WitnessFile::require_writable() {
+  if (!trouble()) return;
+  const std::lock_guard lock(writing_);
+  if (record_) write(*record_, last_.canary);
+}
+
+void WitnessFile::look_after() {
+  require_writable();
+  if (path_owed_) {
+    adopted_ = false;
+    adopt_directory();
+  }
+  std::unique_lock lock(writing_);
+  if (!record_) return;
+  if (last_.count_owed) write_count();
+  // A canary beside a witness of an older format would pass for the sign of a copy.
+  if (last_.before_canaries ||
+      (!last_.canary.none() && fate_of(disk_, path_, last_.canary) != CanaryFate::kUntouched))
+    write(*record_, {});
+  // A witness that was deleted is put back as a copy, which later writes do not reach.
+  if ((!last_.canary.none() && !changed_under_canary_) || !disk_.failure().empty()) return;
+  lock.unlock();
+  renew_canary();
+}
+
+void WitnessFile::close() {
+  const std::lock_guard lock(writing_);
+  // Only a canary that can be found touched needs it, and only where no tally tells the last write.
+  if (!record_ || last_.closed || last_.tallied || last_.canary.identity == 0) return;
+  renewed_ = false;
+  write(*record_, last_.canary, true);
+}
+
+// The record names one of two canaries throughout, so a crash raises no alarm, and changes wait for one
+// write.
+void WitnessFile::renew_canary() {
+  std::unique_lock lock(writing_);
+  renewed_ = true;
+  const Canary old = last_.canary;
+  lock.unlock();
+  const Canary made = make_canary(disk_, path_, old);
+  lock.lock();
+  write(*record_, made);
+  changed_under_canary_ = false;
+  lock.unlock();
+  try {
+    remove_canaries(disk_, path_, made);
+  } catch (const Error&) {
+    lock.lock();
+    changed_under_canary_ = true;  // under the old one, which must not stay
+    throw;
+  }
+}
+
+void WitnessFile::write(const WitnessRecord& record, Canary canary, bool closes) {
+  WitnessSlot slot{.sequence = ++last_.sequence,
+                   .record = record,
+                   .canary = canary,
+                   .copies = last_.copies,
+                   .count_owed = last_.count_owed,
+                   .closed = closes};
+  try {
+    slot.tallied = file_->tally().value_or(0) != 0;
+    const std::string encoded = slot.encode();
+    for (int left = 2; left > 0; --left) {
+      file_->write((next_slot_ + next_copy_ * kSlots) * kBlockBytes, encoded);
+      next_copy_ ^= 1;
+    }
+    file_->sync();
+    // Only now, or a power loss could leave the tally ahead.
+    file_->raise_tally(slot.sequence);
+  } catch (const Error& error) {
+    // The same slot is written again, so the one before it stays as it is.
+    const std::lock_guard lock(mutex_);
+    trouble_ = error;
+    throw;
+  }
+  next_slot_ = (next_slot_ + 1) % kSlots;
+  last_ = slot;
+  const std::lock_guard lock(mutex_);
+  record_ = slot.record;
+  trouble_.reset();
+}
+
+}  // namespace tidemark

@@ -1,0 +1,19 @@
+// What tells a file from a copy of it, for the real disk. "This system has no such thing" is an answer, and
+// any other failure throws kIo.
+#pragma once
+
+#include <optional>
+
+#include "io/disk.h"
+
+namespace tidemark {
+
+// As in File. The path is for messages.
+std::optional<uint64_t> tally_of(int descriptor, const Path& path);
+// Returns whether it could, and leaves the sync to the caller.
+bool raise_tally(int descriptor, const Path& path, uint64_t tally);
+
+// As in Disk.
+uint64_t identity_of(const Path& path);
+
+}  // namespace tidemark

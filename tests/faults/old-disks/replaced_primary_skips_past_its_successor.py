@@ -1,0 +1,41 @@
+"""A promoted primary is replaced in its turn, starts again with no follower in reach, and so skips beyond its
+successor's versions. A ship follows it there, and then moves to the successor. That one must not be fenced,
+must call the versions abandoned, and must feed the ship. CONTROL=1 leaves out the first promotion.
+"""
+import time
+
+from faults import CONTROL, promote, put, read
+from rig import Node, finish, free_port, until
+
+old = Node("first").init().primary()
+if not CONTROL:
+    first, old = old, Node("old").follower(old.addr)
+    assert old.reaches(put(first, "k", "first"), 20)
+    first.stop()
+    assert promote(old)[0] == 0
+    old.primary()
+began = time.time()
+heir = Node("heir").follower(old.addr)
+assert heir.reaches(put(old, "k", "kept"), 20)
+old.stop()
+assert promote(heir)[0] == 0
+current = put(heir.primary(), "k", "current")
+
+# At an address that its successor does not know.
+old.fleet = free_port()
+old.addr = f"127.0.0.1:{old.fleet}"
+time.sleep(time.time() - began)
+abandoned = put(old.start(), "k", "abandoned")
+assert (abandoned > current) != CONTROL, (abandoned, current)
+ship = Node("ship").follower(old.addr)
+assert ship.reaches(abandoned, 20)
+before = read(ship, "k")
+ship.stop()
+ship.follower(heir.addr)
+until(lambda: read(ship, "k")[2] == [b"current"], 30)
+after, fate = read(ship, "k"), heir.call("WAITVERSION", abandoned, 0)
+assert ship.reaches(put(heir, "k", "later"), 20) and until(lambda: ship.status()["state"] == "in_step", 20)
+finish(
+    after[2] == [b"current"] and after[1] != before[1] and str(fate).startswith("ABANDONED"),
+    f"the ship read {before}, then {after}; of {abandoned} the successor says {fate}",
+)
