@@ -127,8 +127,11 @@ class Succession {
     if (is_member()) group::MemberFiles::note_copying(disk_, node_.directory);
     // It fetches as a follower, and a primary that is refused after all must keep its own witness.
     const bool was_primary = plan_.fetching == Fetching::kOwnHistory;
-    if (was_primary)
-      follower.state_directory /= fmt::format("restoring-{:x}", fleet_.environment.random.next());
+    if (was_primary) {
+      follower.state_directory /=
+          fmt::format("restoring-{:x}", crc32c(disk_.canonical(node_.directory).string()));
+      remove_folder(follower.state_directory);  // of an interrupted try
+    }
     if (const auto& best = sources.back().position;
         !plan_.last_kept().none() && best && best->includes(plan_.last_kept()))
       sign_directory(fleet_.environment, replica_, key_);
@@ -144,17 +147,19 @@ class Succession {
     });
     const bool full = node->status(false).state == NodeState::kNoSpace;
     node.reset();
-    if (was_primary) {
-      for (const std::string& name : disk_.list(follower.state_directory))
-        disk_.remove(follower.state_directory / name);
-      disk_.remove(follower.state_directory);
-    }
+    if (was_primary) remove_folder(follower.state_directory);
     // Only a promotion has a word for abandoning what it could fetch.
     if (full && (was_primary || !options_.abandon)) {
       fail(Code::kNoSpace,
            "{} has no room to catch up with the fleet, so no commit was abandoned. Free some, and try again",
            node_.directory.string());
     }
+  }
+
+  void remove_folder(const Path& folder) const {
+    if (!disk_.exists(folder)) return;
+    for (const std::string& name : disk_.list(folder)) disk_.remove(folder / name);
+    disk_.remove(folder);
   }
 
   // The new primary must know of the followers that joined after this node last heard.

@@ -150,7 +150,8 @@ void run_restore(const RestoreCommand& command) {
   if (has(kKeyFile) || (command.force && has(kMemberFile))) return restore_as_primary(command, backup);
   const Restored restored = [&] {
     Progress progress("Restoring");
-    return restore_directory(environment, replica_options(command.local), backup, reporting_to(progress));
+    return restore_directory(environment, replica_options(command.local), backup, reporting_to(progress),
+                             {.accept_damaged_pages = command.accept_damage});
   }();
   say_restored(command.local.directory, restored);
   fmt::print("Start it with 'tidemark follower'. It serves at once, and catches up when it has a link.\n");

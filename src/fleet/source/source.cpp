@@ -77,6 +77,10 @@ void Source::receive(Child& child, const Message& message) try {
   child.heard = context_.now();
   if (revocations_.covers(child.link->peer())) return close(child, revoked(child.link->peer()));
   Frame frame = decode_frame(*message);
+  if (child.refusal) {
+    if (const auto* known = std::get_if<Revoked>(&frame)) revocations_.merge(known->list);
+    return close(child, *child.refusal);
+  }
   if (std::holds_alternative<Hello>(frame) == (child.feed != nullptr)) {
     fail(Code::kCorrupt, "a link must begin with exactly one hello");
   }
@@ -108,6 +112,10 @@ void Source::handle(Child& child, Hello& hello) {
   auto refusal = refusal_of_all();
   // A fenced primary may be the only node that knows of one.
   if (refusal || hello.follower.row.id == 0) revocations_.send_to_caller(*child.link);
+  if (refusal && hello.follower.row.id != 0 && token_gate_.asks_for_revocations(hello.run)) {
+    child.refusal = std::move(refusal);
+    return child.link->send(encode_frame(Welcome{.name = context_.name}));
+  }
   if (refusal) return close(child, std::move(*refusal));
   if (hello.follower.row.id == 0) return close(child, answer(hello.ask));  // an Inquiry
   for (auto& [serial, other] : children_) {

@@ -112,6 +112,7 @@ class Source {
     std::unique_ptr<Link> link;
     Instant heard;
     bool closing = false;
+    std::optional<Refusal> refusal;  // if it is welcomed only for its answer, which has its revocations
     // Once admitted.
     std::unique_ptr<Feed> feed;
     std::unique_ptr<CopyFeed> copies;

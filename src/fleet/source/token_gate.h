@@ -34,10 +34,16 @@ class TokenGate {
                    newest ? std::optional(newest->position) : std::nullopt};
   }
 
+  // Once for each run of a follower.
+  bool asks_for_revocations(uint64_t run) {
+    return shut() && asked_.size() < kMostKnownFollowers && asked_.insert(run).second;
+  }
+
  private:
   Replica& replica_;
   mutable std::mutex mutex_;
-  std::set<Version> holds_;
+  std::set<Version> holds_;  // under the mutex
+  std::set<uint64_t> asked_;
 };
 
 }  // namespace tidemark

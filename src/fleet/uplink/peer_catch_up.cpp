@@ -134,6 +134,7 @@ void PeerCatchUp::give_up(std::string_view why) {
   hang_up();
   broken_calls_ = 0;
   order_.sources.pop_back();
+  if (!follower_.status().takes_data) order_.sources.clear();
 }
 
 void PeerCatchUp::hang_up() {

@@ -23,6 +23,8 @@ Survey::Survey(Environment environment, Network& network, Executor& loop, Errand
   loop.post([this] {
     doorway_.emplace(network_, loop_, errand_.plan.known.listen, std::bind_front(&Survey::greet, this));
     for (const std::string& address : errand_.plan.known.primaries) peers_[address];
+    // The original of a copy may be running there.
+    if (!doorway_->open() && !errand_.plan.known.listen.empty()) peers_[errand_.plan.known.listen];
     seek(list_);
     tick();
   });
@@ -161,7 +163,10 @@ void Survey::closed(Call& call, const Error& error) {
 void Survey::tick() {
   const Instant now = environment_.clock.now();
   for (auto& [address, peer] : peers_) {
-    if (peer.call && peer.answered) peer.call->send(Ask{});
+    if (peer.call && peer.answered && (!peer.settled || now - peer.asked >= tuning_.report_interval)) {
+      peer.call->send(Ask{});
+      peer.asked = now;
+    }
     if (!peer.call && !peer.answered && now >= peer.redial.value_or(now))
       peer.call = Call::dial(network_, loop_, environment_.clock, address, Approach::kPromoting, *this);
   }

@@ -31,6 +31,7 @@ class Survey final : private Call::Owner {
   struct Peer {
     CallPtr call;
     std::optional<Instant> redial;  // set once a call has ended
+    Instant asked;
     SurveyedNode node;
     bool answered = false;
     bool cut_off = false;  // so says its last pulse

@@ -9,7 +9,7 @@ import subprocess
 import time
 
 from group_rig import Group, command
-from rig import BIN, TMP, Err, Node, finish
+from rig import BIN, TMP, Err, Node, finish, until
 
 first, depot, stolen = Node("first").init().primary(), Node("depot"), Node("stolen")
 depot.follower(first.addr)
@@ -32,6 +32,12 @@ assert code == 0, said
 group = Group(founder=m1)
 primary = group.primary()
 depot.follower(group.addrs)
+# The hold must outlast a switchover too, and the revocation is learnt in spite of it.
+assert command("switchover", f"127.0.0.1:{primary.port}")[0] == 0
+primary = group.primary()
+assert until(lambda: "revoked" in str(primary.call("TOKEN", "ISSUE", "aurora")), 20)
+assert "token confirm" in primary.status()["state_reason"] and depot.call("VERSION")[0] == 2
+assert command("token", "confirm", f"127.0.0.1:{primary.port}")[0] == 0
 assert depot.reaches(primary.call("COMMIT", "PUT", "second", "2"), 20)
 stolen.args = ["follower", "--primary", group.addrs, "--token-file", f"{TMP}/aurora.token"]
 stolen.start(), time.sleep(6)
