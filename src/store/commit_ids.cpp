@@ -12,10 +12,6 @@ constexpr size_t kRecordHeadBytes = sizeof kFormat + sizeof(Version);
 // here.
 constexpr size_t kMostUnsavedBytes = size_t{5} << 20;
 
-// The log does not say which ids had a SINCE. Of those that a replay finds, only the last can have missed the
-// seal that shares them, but a pipeline can fit tens of thousands between two seals.
-constexpr size_t kMostListedUntaken = size_t{1} << 17;
-
 struct FirstEntry {
   CommitId id;
   Version version;
@@ -58,9 +54,8 @@ CommitResult answer_again(const IdOutcome& first, const Commit& commit) {
 
 }  // namespace
 
-void CommitIds::Pending::add(const CommitId& id, const IdOutcome& outcome, bool has_since) {
+void CommitIds::Pending::add(const CommitId& id, const IdOutcome& outcome) {
   in_order_.emplace_back(id, outcome);
-  if (!has_since) without_since_.emplace_back(id, outcome);
   by_id_.emplace(id, outcome);
 }
 
@@ -151,15 +146,15 @@ std::optional<CommitResult> CommitIds::answer(const Commit& commit, Version tip,
   if (const auto found = pending.by_id_.find(id); found != pending.by_id_.end())
     return answer_again(found->second, commit);
   if (const auto first = window_.find(id)) return answer_again(*first, commit);
-  const auto since = commit.since();
-  if (!since || (*since >= complete_since() && *since <= tip)) return std::nullopt;
+  const Version since = commit.since().value_or(0);
+  if (since >= complete_since() && since <= tip) return std::nullopt;
   return refusal(
       Code::kUnknown,
       "whether this commit was made before, since version {} is {}; nothing changed now, so read what "
       "it writes, and if need be send it with a new ID and the version of that read",
-      *since,
-      *since > tip ? fmt::format("ahead of this node's {}", tip)
-                   : fmt::format("before {}, from which on every ID is known", complete_since()));
+      since,
+      since > tip ? fmt::format("ahead of this node's {}", tip)
+                  : fmt::format("before {}, from which on every ID is known", complete_since()));
 }
 
 void CommitIds::remember(const Pending& pending) {
@@ -173,31 +168,6 @@ void CommitIds::remember(const Pending& pending) {
   window_.return_to(newest, &unsaved_);
   bytes_ = window_.bytes();
   if (unsaved_.size() >= kMostUnsavedBytes) piled_up_ = true;
-  if (pending.without_since_.empty()) return;
-  const std::lock_guard lock(listing_);
-  without_since_.insert(without_since_.end(), pending.without_since_.begin(), pending.without_since_.end());
-  while (!list_is_taken_ && without_since_.size() > kMostListedUntaken) without_since_.pop_front();
-}
-
-IdOutcomes CommitIds::take_without_since(Version up_to) {
-  const std::lock_guard lock(listing_);
-  list_is_taken_ = true;
-  const auto end =
-      std::ranges::find_if(without_since_, [&](const auto& each) { return each.second.version > up_to; });
-  IdOutcomes taken(without_since_.begin(), end);
-  without_since_.erase(without_since_.begin(), end);
-  return taken;
-}
-
-size_t CommitIds::recall(const IdOutcomes& outcomes) {
-  Pending missing;
-  for (const auto& [id, outcome] : outcomes) {
-    // One that is too old for the window would push out a newer one.
-    if (outcome.version > window_.dropped_before() && !window_.find(id))
-      missing.in_order_.emplace_back(id, outcome);
-  }
-  remember(missing);
-  return missing.in_order_.size();
 }
 
 std::optional<std::string> CommitIds::read_on(IdCursor& cursor, Version tip, size_t record_bytes) const {

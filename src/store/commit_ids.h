@@ -5,7 +5,6 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
-#include <mutex>
 
 #include "store/disk/manifest.h"
 #include "store/id_reach.h"
@@ -18,13 +17,12 @@ class CommitIds {
   // The outcomes of commits that are not logged yet.
   class Pending {
    public:
-    void add(const CommitId& id, const IdOutcome& outcome, bool has_since = false);
+    void add(const CommitId& id, const IdOutcome& outcome);
     [[nodiscard]] bool empty() const { return in_order_.empty(); }
 
    private:
     friend class CommitIds;
     IdOutcomes in_order_;
-    IdOutcomes without_since_;  // or not known to have had one
     boost::unordered_flat_map<CommitId, IdOutcome> by_id_;
   };
   struct Record {
@@ -45,10 +43,6 @@ class CommitIds {
   [[nodiscard]] std::optional<CommitResult> answer(const Commit& commit, Version tip,
                                                    const Pending& pending) const;
   void remember(const Pending& pending);
-  // As Store::take_ids_without_since. It needs no lock.
-  IdOutcomes take_without_since(Version up_to);
-  // As Store::recall_ids.
-  size_t recall(const IdOutcomes& outcomes);
   // The outcomes in a saved record, up to that version.
   static Pending read(Bytes record, Version up_to);
   // A saved record for release 0.2.0, whose checksums differ: it would take each resend for another commit.
@@ -63,7 +57,7 @@ class CommitIds {
   [[nodiscard]] IdReach reach(Version tip) const { return {complete_since(), tip, window_.full(), gains_}; }
   // As Store::read_ids.
   std::optional<std::string> read_on(IdCursor& cursor, Version tip, size_t record_bytes) const;
-  // Unlike recall(), it keeps them in order, so that the oldest still go first. They are in memory alone
+  // It keeps them in order, so that the oldest still go first. They are in memory alone
   // until save_again().
   void merge(const HeldIds& others, Version tip);
   // The next checkpoint replaces the saved ids with those in memory.
@@ -106,10 +100,6 @@ class CommitIds {
   Version merged_before_ = 0;  // the disk lacks earlier ids, since they came by merge()
   uint64_t gains_ = 0;
   uint64_t edition_ = 0;  // rises when the window is replaced
-
-  std::mutex listing_;
-  std::deque<IdOutcomes::value_type> without_since_;
-  bool list_is_taken_ = false;
 
   std::deque<SavedRecord> records_;
   size_t saved_slots_ = 0;

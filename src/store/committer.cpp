@@ -256,7 +256,6 @@ bool Committer::try_commit(std::span<const Commit> commits, uint64_t time_ms,
           return false;
         }
         note_conflict(commit, label.version, record, new_ids);
-        if (commit.conflict_has_version()) note_commit({}, label.version++, record, new_ids);
         continue;
       }
       editor.set_version(label.version + 1);

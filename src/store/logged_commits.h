@@ -17,8 +17,7 @@ inline void note_commit(const Commit& commit, Version version, std::string& reco
   put_sized(record, id ? bytes_of(*id) : Bytes());
   put_sized(record, commit.encoded());
   if (!id) return;
-  ids.add(*id, {IdOutcome::Kind::kCommitted, version + 1, checksum_of(commit.encoded())},
-          commit.since().has_value());
+  ids.add(*id, {IdOutcome::Kind::kCommitted, version + 1, checksum_of(commit.encoded())});
 }
 
 inline void note_conflict(const Commit& commit, Version version, std::string& record,
@@ -30,7 +29,7 @@ inline void note_conflict(const Commit& commit, Version version, std::string& re
       commit.has_old_checksum() ? crc32c(commit.encoded()) : checksum_of(commit.encoded())};
   put_sized(record, bytes_of(conflict));
   put_sized(record, {});
-  ids.add(*id, {IdOutcome::Kind::kConflict, version, conflict.operations}, commit.since().has_value());
+  ids.add(*id, {IdOutcome::Kind::kConflict, version, conflict.operations});
 }
 
 // The reverse of both. Moves `version` on, if that was a commit.

@@ -1,14 +1,7 @@
-// The commit ids that a store gives to other nodes, and takes back from them.
+// The commit ids that a store gives to the other members of its group, and takes back from them.
 #include "store/store_impl.h"
 
 namespace tidemark {
-
-IdOutcomes Store::take_ids_without_since(Version up_to) { return impl_->ids.take_without_since(up_to); }
-
-size_t Store::recall_ids(const IdOutcomes& outcomes) {
-  const auto lock = impl_->tip.lock();
-  return impl_->ids.recall(outcomes);
-}
 
 IdReach Store::id_reach() const {
   const auto lock = impl_->tip.lock();

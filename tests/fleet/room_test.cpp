@@ -63,6 +63,7 @@ class AnyMix : public Fleet, public testing::WithParamInterface<uint64_t> {
         commits.emplace_back().erase_range(TestStore::key(number), TestStore::key(number + 4));
       commits.push_back(puts(number, work == Work::kRanges ? 4 : 1));
       if (work == Work::kIds) commits.back().set_id(chance.bytes(16));
+      commits.back().set_since(first.version());
     }
     return commits;
   }

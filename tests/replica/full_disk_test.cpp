@@ -51,6 +51,7 @@ class ShortDisk {
       for (int i = 0; i < width; ++i)
         commit.put(TestStore::key(static_cast<int>(random.below(among))), value());
       if (random.chance(0.5)) commit.set_id(random.bytes(8));
+      commit.set_since(store->current()->version());
     }
     return commits;
   }

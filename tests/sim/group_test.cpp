@@ -114,6 +114,7 @@ TEST_F(Group, APrimaryWhoseDiskHangsIsReplacedAsSoonAsOneThatIsSilent) {
     // The clients pause at random, and an idle disk cannot be seen to hang.
     Commit conflict;
     conflict.set_id("takes no version");
+    conflict.set_since(1);
     conflict.require("no such key", "");
     old.node()->commit({conflict}, [](const auto& /*results*/) {});
     EXPECT_LT(time_to_resume(old), 1100ms);

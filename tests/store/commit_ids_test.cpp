@@ -4,14 +4,14 @@
 namespace tidemark {
 namespace {
 
-Commit with_id(Bytes token, Bytes value, std::optional<Version> since = {}) {
+Commit with_id(Bytes token, Bytes value, Version since = 1) {
   Commit commit = put("key", value);
   commit.set_id(token);
-  if (since) commit.set_since(*since);
+  commit.set_since(since);
   return commit;
 }
 
-Commit needing_absence(Bytes token, std::optional<Version> since) {
+Commit needing_absence(Bytes token, Version since) {
   Commit commit = with_id(token, "booked", since);
   commit.require_absent("slot");
   return commit;
@@ -52,7 +52,7 @@ TEST(CommitId, RemembersExactlyTheWindowInBoundedSpace) {
   store.options.log_segment_bytes = 4096;
   store.open();
   for (int i = 0; i < 5000; ++i) {
-    store.commit(with_id(std::to_string(i), "v"));
+    store.commit(with_id(std::to_string(i), "v", 1 + i));
     if (i % 37 == 0) store->checkpoint();
   }
   in_every_state(store, [&] {
@@ -77,13 +77,13 @@ TEST(CommitId, SinceMustBeOnTheHistoryAndNotAhead) {
   EXPECT_EQ(store.commit(with_id("y", "v", 1000)).version, 1001);
 }
 
-TEST(CommitId, AConflictIsFinalWithOrWithoutSince) {
+TEST(CommitId, AConflictIsFinal) {
   TestStore store;
   store.commit(put("slot", "taken"));
   const Label before = store->current()->label();
   store.world.clock.advance(std::chrono::seconds(1));
   EXPECT_EQ(code_of(store.commit(needing_absence("x", 1))), Code::kConflict);
-  EXPECT_EQ(code_of(store.commit(needing_absence("y", {}))), Code::kConflict);
+  EXPECT_EQ(code_of(store.commit(needing_absence("y", 1))), Code::kConflict);
   in_every_state(store, [&] {
     EXPECT_EQ(store->current()->version(), before.version);
     EXPECT_EQ(store->current()->label().commit_time_ms, before.commit_time_ms);
@@ -99,8 +99,8 @@ TEST(CommitId, AConflictIsFinalWithOrWithoutSince) {
       EXPECT_EQ(code_of(store.commit(with_id(id, "other", 1))), Code::kIdReused);
     }
   });
-  EXPECT_EQ(code_of(store.commit(needing_absence("y", {}))), Code::kConflict);
-  EXPECT_EQ(store.commit(needing_absence("new", {})).version, 4);
+  EXPECT_EQ(code_of(store.commit(needing_absence("y", 1))), Code::kConflict);
+  EXPECT_EQ(store.commit(needing_absence("new", 1)).version, 4);
 }
 
 TEST(CommitId, AWindowFullOfConflictsForgetsSafelyAndStopsNobody) {

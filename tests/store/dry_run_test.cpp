@@ -12,7 +12,7 @@ Commit contended_commit(SeededRandom& random) {
   const auto value = [&] { return std::string(60, static_cast<char>('a' + random.below(2))); };
   Commit commit;
   if (random.chance(0.5)) commit.set_id(std::to_string(random.below(1500)));
-  if (commit.id() && random.chance(0.5)) commit.set_since(1);
+  commit.set_since(1);
   for (uint64_t left = random.between(1, 4); left > 0; --left) {
     const uint64_t kind = random.below(20);
     if (kind < 11) commit.put(key(), value());

@@ -238,6 +238,7 @@ TEST(Recovery, AbandoningDamagedCommitIdsKeepsEveryCommit) {
   const auto commit_with_id = [&](int number) {
     Commit commit = put(TestStore::key(number), "value");
     commit.set_id(std::to_string(number));
+    commit.set_since(1);
     return store.commit(commit).version;
   };
   commit_with_id(0);

@@ -58,6 +58,7 @@ class Pair {
     Commit commit;
     const std::string key = fmt::to_string(before);
     commit.set_id(key);
+    commit.set_since(1);
     commit.put(key, "value");
     machine.node()->commit({commit}, [](const auto& /*results*/) {});
     world_.scheduler.run_for(150ms);

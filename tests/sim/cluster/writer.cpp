@@ -58,29 +58,31 @@ bool Writer::find_tip() {
     tip_.reset();
     calls_in_flight_ = 0;
     in_doubt_.clear();
-    // A restored or promoted primary may remember no ids.
-    std::erase_if(resendable_, [&](StateId id) { return !may_resend(id) || !cluster_.auditor.keeps(id); });
+    std::erase_if(resendable_, [&](StateId id) { return !cluster_.auditor.keeps(id); });
   }
   if (tip_ || calls_in_flight_ > 0) return tip_.has_value();
   const SnapshotPtr view = cluster_.view(primary);
   if (!view || !cluster_.excusing(primary, [&] { tip_ = cluster_.history.identify(*view); })) return false;
   cluster_.auditor.found(view->version(), *tip_);
   // What survived without a reply is just what a client would send again.
-  if (may_resend(*tip_) && cluster_.history[*tip_].commit.id()) resendable_.push_back(*tip_);
+  if (since_.contains(*tip_)) resendable_.push_back(*tip_);
   seen_ = view->version();
   return true;
 }
-
-bool Writer::may_resend(StateId id) const { return since_.contains(id) || !cluster_.auditor.may_lack_ids(); }
 
 void Writer::send(std::vector<StateId> ids, bool again) {
   std::vector<Commit> commits;
   for (const StateId id : ids) {
     Commit& commit = commits.emplace_back(cluster_.history[id].commit);
-    // With a SINCE it may be refused, and only guards would stop the commits that were drawn on top of it.
-    const bool may_have_since = cluster_.settings.guarded_commits || !cluster_.auditor.may_lack_ids();
-    if (!again && commit.id() && id % 3 != 0 && may_have_since) since_[id] = seen_;
-    if (since_.contains(id)) commit.set_since(since_[id]);
+    // With an id it may be refused, and only guards would stop the commits that were drawn on top of it.
+    const bool may_have_id = cluster_.settings.guarded_commits || !cluster_.auditor.may_lack_ids();
+    if (!again && commit.id() && may_have_id) since_[id] = seen_;
+    if (since_.contains(id)) {
+      commit.set_since(since_[id]);
+    } else {
+      const Commit drawn = std::exchange(commit, {});
+      for (ByteReader reader(drawn.encoded()); !reader.done();) commit.add(read_operation(reader));
+    }
   }
   ++calls_in_flight_;
   Machine& primary = cluster_.primary();
@@ -135,7 +137,7 @@ void Writer::take(StateId id, const CommitResult& result, bool again, bool disk_
     if (again) return;
     expect(result.erased == entry.erased, "commit {} erased {}, not {}", id, result.erased, entry.erased);
     acknowledged_ = std::max(acknowledged_, id);
-    if (entry.commit.id()) resendable_.push_back(id);
+    if (since_.contains(id)) resendable_.push_back(id);
     return;
   }
   if (again) return take_resent(id, *result.error, disk_was_failing);

@@ -31,7 +31,6 @@ class Writer {
  private:
   void tick();
   bool find_tip();
-  [[nodiscard]] bool may_resend(StateId id) const;
   void send(std::vector<StateId> ids, bool again);
   bool overtaken(StateId id);
   void excuse(const Error& error, bool disk_was_failing);
@@ -49,9 +48,9 @@ class Writer {
   size_t calls_in_flight_ = 0;
   StateId acknowledged_ = 0;
   std::vector<StateId> resendable_;
-  std::set<StateId> conflicted_;      // with a SINCE
+  std::set<StateId> conflicted_;      // with an id
   Version seen_ = 0;                  // in this life of the primary
-  std::map<StateId, Version> since_;  // of the commits that name one
+  std::map<StateId, Version> since_;  // of the commits that were sent with an id
 };
 
 }  // namespace tidemark::sim

@@ -1,16 +1,10 @@
 #include "sim/store/sent_ids.h"
 
 namespace tidemark::sim {
-namespace {
-
-// A smaller window could fill with the conflicts of one version, and the model has no empty commits.
-constexpr size_t kLeastWindowForSince = 16;
-
-}  // namespace
 
 Commit SentIds::first_send(StateId id, Commit commit, Version tip) {
   if (!commit.id()) return commit;
-  if (window_ >= kLeastWindowForSince && random_.chance(0.7)) commit.set_since(tip);
+  commit.set_since(tip);
   sent_.push_back({id, commit});
   return commit;
 }
@@ -18,7 +12,7 @@ Commit SentIds::first_send(StateId id, Commit commit, Version tip) {
 void SentIds::answered(StateId id, std::optional<Version> version) {
   const auto sent = std::ranges::lower_bound(sent_, id, {}, &Sent::id);
   if (sent == sent_.end() || sent->id != id) return;
-  sent->answered = version || sent->commit.since();
+  sent->answered = true;
   sent->version = version;
 }
 
@@ -33,7 +27,7 @@ void SentIds::resend(Store& store, Tally& tally) {
   const size_t later = random_.skewed(0, sent_.size() - 1);
   const Sent& sent = sent_[sent_.size() - 1 - later];
   const bool must_know = later < window_;
-  if (!sent.answered || (!must_know && !sent.commit.since())) return;
+  if (!sent.answered) return;
   Commit commit = sent.commit;
   const bool altered = random_.chance(0.2);
   if (altered) commit.erase_range("", "");

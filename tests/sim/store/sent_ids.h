@@ -8,7 +8,8 @@ namespace tidemark::sim {
 
 class SentIds {
  public:
-  explicit SentIds(SeededRandom& random) : random_(random), window_(random.skewed(1, 1000)) {}
+  // A smaller window could fill with the conflicts of one version, and the model has no empty commits.
+  explicit SentIds(SeededRandom& random) : random_(random), window_(random.skewed(16, 1000)) {}
 
   [[nodiscard]] size_t window() const { return window_; }
   // The commit to send, perhaps with a SINCE.

@@ -278,7 +278,9 @@ void StoreSim::compare_with_a_quiet_store() {
     if (std::exchange(state, step.state) == step.state) {
       store.relabel({.version = version});
     } else {
-      store.commit({&history_[state].commit, 1});
+      Commit commit = history_[state].commit;
+      commit.set_since(version - 1);
+      store.commit({&commit, 1});
     }
   }
   expect(store.sync()->root_hash() == store_->current()->root_hash(), "the same commits gave another tree");

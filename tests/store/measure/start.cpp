@@ -30,6 +30,7 @@ void make_crashed_store(const Options& options) {
   uint64_t commits = 0;
   const auto queue = [&](size_t group_size) {
     group.emplace_back(commit_of(batch)).set_id(std::to_string(++commits));
+    group.back().set_since(store.current()->version());
     if (group.size() >= group_size) store.commit(std::exchange(group, {}));
     if (store.needs_checkpoint_first() && group_size != kSteadyBatch) store.checkpoint();
   };
