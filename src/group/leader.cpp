@@ -167,6 +167,9 @@ void Leader::take(const Process& from, const Appended& answer) {
 void Leader::take(const Process& from, CopyRequest request) {
   const Progress* other = roster_.heeded(from);
   if (other == nullptr || !other->answered) return;
+  // It replaces files that may only be mislaid, so the quorum must not rest on a run that stopped with that
+  // one.
+  if (from.memory == Memory::kNone && !roster_.has_answered_since(other->heeded_since)) return;
   // The copy would replace ids that only it may have.
   if (log_.config().has(from.id) && ids_.wants(from.id, other->ids)) return;
   copies_.take(from, std::move(request));

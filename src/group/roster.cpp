@@ -49,6 +49,7 @@ Progress& Roster::turn_to(const Process& process) {
   Progress& other = others_.try_emplace(process.id, Progress{.next = house_from_}).first->second;
   return other = {.member = process,
                   .next = other.next,
+                  .heeded_since = core_.context.now(),
                   .heard = core_.context.now(),
                   .able = other.able,
                   .round_trip = other.round_trip};
@@ -113,6 +114,13 @@ bool Roster::lately(Instant Progress::* field) const {
   return by_quorum(recent).has_value();
 }
 
+bool Roster::has_answered_since(Instant time) const {
+  const auto answered = [&](MemberId id) {
+    return only_if(id == core_.self.id || (others_.at(id).answered && others_.at(id).heard >= time));
+  };
+  return by_quorum(answered).has_value();
+}
+
 bool Roster::could_commit(const Config& config) const {
   return by_quorum([&](MemberId id) { return only_if(!hindrance(id)); }, config).has_value();
 }
@@ -126,6 +134,15 @@ bool Roster::could_elect() const {
 
 const Process& Roster::process(MemberId id) const {
   return id == core_.self.id ? core_.self : others_.at(id).member;
+}
+
+bool Roster::may_have_restarted(const Progress& other) const {
+  return other.answered && core_.peers.lost_since(other.member.fleet_address, other.heard);
+}
+
+bool Roster::confirmed(MemberId id) const {
+  return core_.log.config().has(id) && core_.is_confirmed(process(id)) &&
+         (id == core_.self.id || !may_have_restarted(others_.at(id)));
 }
 
 bool Roster::reachable(MemberId id) const {
@@ -179,8 +196,8 @@ std::vector<GroupRow> Roster::rows() const {
     GroupRow& row = rows.emplace_back(row_of(id, other.caught_up));
     row.version = other.version;
     row.last_contact_ms = to_millis(core_.context.now() - other.heard);
-    // Another process may be there already, and a rolling restart must not take this one's word for it.
-    if (other.answered && core_.peers.lost_since(other.member.fleet_address, other.heard)) row.counts = false;
+    // A rolling restart must not take the last run's confirmation for the next one's.
+    if (may_have_restarted(other)) row.counts = false;
   }
   return rows;
 }

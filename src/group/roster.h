@@ -24,6 +24,7 @@ struct Progress {
   Version version = 0;
   std::optional<IdReach> ids;
   Index told_shown = 0;
+  Instant heeded_since;
   Instant sent;
   Instant beaten_past;
   Instant heard;
@@ -80,13 +81,14 @@ class Roster {
   [[nodiscard]] bool in_touch() const { return lately(&Progress::heard); }
   // Whether a quorum has lately been able to sync, this member's own disk aside.
   [[nodiscard]] bool can_commit() const { return lately(&Progress::able); }
+  [[nodiscard]] bool has_answered_since(Instant time) const;
   [[nodiscard]] bool could_commit(const Config& config) const;
   // Whether a quorum could vote if this member stepped down.
   [[nodiscard]] bool could_elect() const;
 
   [[nodiscard]] const Process& process(MemberId id) const;
-  // Whether its run is confirmed, and that is committed.
-  [[nodiscard]] bool confirmed(MemberId id) const { return core_.is_confirmed(process(id)); }
+  // Whether its run is confirmed, that is committed, and nothing suggests that another has taken its place.
+  [[nodiscard]] bool confirmed(MemberId id) const;
   [[nodiscard]] bool reachable(MemberId id) const;
   // Why that member can sync no entries, or nothing.
   [[nodiscard]] std::optional<Error> hindrance(MemberId id) const;
@@ -115,6 +117,7 @@ class Roster {
   [[nodiscard]] bool is_alone_in(const Config& config) const {
     return alone() && !config.is_majority(config.count(Seat::kConfirmed));
   }
+  [[nodiscard]] bool may_have_restarted(const Progress& other) const;
   [[nodiscard]] bool lately(Instant Progress::* field) const;
   [[nodiscard]] bool is_recent(const Progress& other, Instant time) const;
 

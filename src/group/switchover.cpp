@@ -7,8 +7,9 @@ namespace tidemark::group {
 void Switchover::begin(const std::string& name, Done<std::string> done) {
   if (name == core_.self.name) return done(name);
   if (successor_) return done(std::unexpected(Error(Code::kInvalid, "a switchover is under way")));
-  successor_ = std::make_shared<Successor>(Contact{.name = name}, 0, std::move(done));
-  due_ = core_.context.now() + core_.context.tuning.patience;
+  successor_ = std::make_shared<Successor>(Contact(), 0, std::move(done));
+  name_ = name;
+  choose_by_ = core_.context.now() + core_.context.tuning.patience;
   choose_successor();
 }
 
@@ -31,19 +32,18 @@ const Process* Switchover::heir(const std::string& name) const {
 // It waits for one that answers to catch up, and to be confirmed.
 void Switchover::choose_successor() {
   const Instant now = core_.context.now();
-  const std::string name = successor_->member.name;
-  const Process* best = heir(name);
+  const Process* best = heir(name_);
   if (best == nullptr || !roster_.confirmed(best->id)) {
     const bool hopeful = std::ranges::any_of(roster_.others(), [&](const auto& each) {
-      return core_.log.config().has(each.first) && (name.empty() || each.second.member.name == name) &&
+      return core_.log.config().has(each.first) && (name_.empty() || each.second.member.name == name_) &&
              now - each.second.heard < core_.context.tuning.silence;
     });
-    if (hopeful && now < due_) return;
-    const std::string which = name.empty() ? "" : " named " + printable(name);
+    if (hopeful && now < choose_by_) return;
+    const std::string which = name_.empty() ? "" : " named " + printable(name_);
     return end(Error(Code::kInvalid, fmt::format("no standby{} is in step", which)));
   }
   // This member may be about to stop, after which the others can confirm nobody without a majority.
-  if (seats_.busy() && now < due_) return;
+  if (seats_.busy() && now < choose_by_) return;
 
   // Before any commit waits, so that a coordinator that is slow or down costs them nothing.
   successor_->member = *best;
@@ -51,7 +51,7 @@ void Switchover::choose_successor() {
     if (wanted.expired()) return;
     if (!term) return end(term.error());
     successor_->term = *term;
-    due_ = core_.context.now() + core_.context.tuning.silence;
+    hand_over_by_ = core_.context.now() + core_.context.tuning.silence;
     core_.engine.applier().pause();
   });
 }
@@ -67,8 +67,12 @@ void Switchover::pass_on_if_behind() {
 
 void Switchover::tick() {
   if (!successor_) return pass_on_if_behind();
+  if (successor_->member.id != 0 && !roster_.confirmed(successor_->member.id)) {
+    resume_();
+    successor_ = std::make_shared<Successor>(Contact(), 0, std::move(successor_->done));
+  }
   if (successor_->member.id == 0) return choose_successor();
-  if (!holds_commits() || core_.context.now() < due_) return;
+  if (!holds_commits() || core_.context.now() < hand_over_by_) return;
   resume_();
   end(Error(Code::kTimeout, "the standby did not catch up in time, so the primary stays"));
 }

@@ -41,7 +41,9 @@ class Switchover {
   const std::function<void()> resume_;
   // Its id is 0 until it is chosen, and its term until that is claimed.
   std::shared_ptr<Successor> successor_;
-  Instant due_;
+  std::string name_;  // that was asked for
+  Instant choose_by_;
+  Instant hand_over_by_;
 };
 
 }  // namespace tidemark::group

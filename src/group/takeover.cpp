@@ -12,7 +12,7 @@ Mandate mandate_of(bool force) { return force ? Mandate::kForce : Mandate::kQuor
 }  // namespace
 
 void Takeover::begin(bool force, Done<void> done) {
-  if (order_) return done(std::unexpected(Error(Code::kReadOnly, "a takeover is under way")));
+  if (order_ && order_->done) return done(std::unexpected(Error(Code::kReadOnly, "a takeover is under way")));
   order_ = {.force = force, .done = std::move(done), .given = core_.context.now()};
   election_.call({mandate_of(force), true});
 }
@@ -64,6 +64,7 @@ void Takeover::tick_as_standby(const Contact* primary) {
   if (waited > (order_->passed_on ? 2 : 1) * tuning.patience) return refuse(why_not(*order_));
   const auto& ahead = election_.ahead();
   if (!ahead || primary != nullptr || !order_->done || waited < tuning.silence) return;
+  if (!core_.log.config().is_present(core_.self.id)) return;
   order_->passed_on = true;
   core_.send(ahead->fleet_address, StandFor{ahead->run, order_->force});
 }
