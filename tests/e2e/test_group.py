@@ -253,6 +253,10 @@ def test_without_a_majority_nothing_is_committed_or_read_from_a_primary(lab, gro
     with pytest.raises(redis.RedisError, match="majority"):
         last.put({"a": "2"})
     others[0].start()
+    wait_until(lambda: "takeover --force" in last.info()["state_reason"])
+    with pytest.raises(redis.RedisError, match="majority"):
+        last.put({"a": "2"})
+    lab.run("takeover", last.address, "--force")
     assert group.primary().read("a") == b"1"
 
 

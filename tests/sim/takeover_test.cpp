@@ -85,11 +85,12 @@ TEST_F(Takeover, IsRefusedEvenByForceOnOneThatHasHeardOfAnother) {
   Region& region = begin();
   Machine& old = *region.primary();
   Machine& heir = *region.standbys().front();
-  region.network.isolate(old.name);
+  // A partition would deliver the term's first entry late.
+  region.network.set_tamper([](const auto&... /*message*/) { return std::vector<Message>(); });
   ASSERT_TRUE(take_over(heir));
   region.run_for(10s);
   region.network.set_conditions(old.name, {.delay = 20ms});
-  region.network.rejoin(old.name);
+  region.network.set_tamper({});
   ASSERT_TRUE(region.run_until([&] { return old.status().state_reason.contains("copying"); }));
   region.stop(heir, Stop::kPowerLoss);
   EXPECT_THAT(refusal(old, false), HasSubstr("without " + heir.name));
