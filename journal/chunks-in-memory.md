@@ -45,3 +45,26 @@ reader's place, 16 MiB over all bodies, and was walked and packed again for the 
 
 It passed the script, and was not kept. The slices shrink as the crowd grows, so the work grows with its square, and links then wait for the processor for longer than they had waited for each other.
 Each copy of a place also kept its version's pages, even after the body had been told to let them go.
+
+## Admit what fits, and queue the rest
+
+Twelve chunks of 8 MB are 96 MB, and the lanes had 256 MiB in all. The crowd waited because its own lane had 48 MiB while the others stood empty, and because the first bodies
+took a second chunk each before the last had one. Three changes went in together:
+
+- The lanes of long bodies share 112 MiB, each with a floor. All lanes together can still take no more than before.
+- A chunk that is ahead of its link may be made only in the first half of a lane.
+- A body that has been admitted gets its next chunk before any that queues, so that it ends and lets its version go.
+
+Single runs of `slow_resumers_take_turns`, with `--spool-mb 16` and links of 500 kB/s:
+
+| Followers | Links that were full: before, after | The primary's peak: before, after |
+|---:|---|---|
+| 12 | 6, 12 | 119 MB, 157 MB |
+| 24 | 6, 12 | 113 MB, 166 MB |
+
+The borrowing is what passes that script, and the queue only orders those that do not fit. A larger crowd still waits, as it must: each link needs its chunk somewhere, and neither the disk nor the memory may hold it.
+
+| Option | Verdict |
+|---|---|
+| Queue before a body is begun | Not built. Only a body can try the fast lane, so a depot would wait behind the ships again. |
+| Keep a place until the body ends | Not built. At 2 kB/s that is days, in which a ship with short contacts gets nothing. A place lasts ten minutes. |

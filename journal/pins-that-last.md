@@ -34,6 +34,8 @@ It is the version that the graft made, since the current one can have later comm
 | Keep nothing | The first design. A second mended page was lost to the pin at its next change. |
 | Keep it anyway | Not built. Each version keeps the pages that were unsaved then, and a bad disk brings thousands of repairs. |
 | Copy the mended page alone | Not built. An interior page or a leaf with large values points to places that only its own version keeps. |
-| **Copy it and all below it into memory, up to 64 MiB for the node** | Chosen. That is 16,384 pages of 4 KiB. Pointers past the limit are marked as lost. |
+| Copy it and all below it into memory, up to 64 MiB for the node | The second design. Of 75 mended values of 1 MiB, a pin lost 12. |
+| Copy them to a file of their own | Not built. Every read of a page would have to ask which file its pointer names. |
+| **Copy them to segments of the data file that no header counts** | Chosen, and all 75 are read. They are ordinary records, so reading, checking and caching need nothing new, and a crash leaks none. They count against the pins' share of the disk, and pointers past that are marked as lost. |
 
 If a commit replaces the page before any repair, no node has it any more, and that part of the pinned version answers `CORRUPT`.

@@ -1,7 +1,7 @@
-# Text that many deleted records shared stays in the headers (K31, open)
+# Text that many deleted records shared stays in the headers (K31)
 
 - **Found by:** reading the documents' limits.
 - **How it showed:** with all data deleted, the headers hold the names of three customers whom thousands of records named.
 - **Cause:** such text is what a dictionary is for, and none is ever removed.
-- **Fix:** none yet. [Doing without dictionaries](../text-in-dictionaries.md#what-stays) cost up to three tenths more disk.
-- **Test:** `tests/faults/limits/deleted_text_that_records_shared_stays_in_the_headers.py`, expected to fail.
+- **Fix:** [`tidemark compact`](../text-in-dictionaries.md#the-rewrite) rewrites a stopped node with new dictionaries.
+- **Test:** `tests/faults/limits/deleted_text_that_records_shared_stays_in_the_headers.py`.

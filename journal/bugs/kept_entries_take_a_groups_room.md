@@ -5,5 +5,6 @@
   That other script leaves 57 to 71 MiB as a rule, by how those files happen to be cut, so it can fail for this reason.
 - **Cause:** Applied entries may have a quarter of the room, and more until a whole file can go, whatever a waiting commit needs.
 - **Tried:** `GroupMember` kept only the least of them while a commit was stalled on its own disk. The commit was taken with 54 MiB free (one run), but with 52 MiB only in 1 of 2 runs.
-  Not kept: it is not enough, and it can force a lagging standby into a copy. **Open.**
-- **Test:** `tests/faults/group/kept_entries_take_a_groups_room.py`, expected to fail.
+  Not kept: it is not enough, and it can force a lagging standby into a copy.
+- **Fix:** [The policy](../room-policy.md) drops applied entries first, but for those that a standby lacks. The try above fell short because `Log::trim` removes files one call late, and never the last.
+- **Test:** `tests/faults/group/kept_entries_take_a_groups_room.py`.

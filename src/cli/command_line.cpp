@@ -225,6 +225,12 @@ void add_recovery_commands(App& root) {
     app.get_option("dir")->description("The data directory, or a backup file");
   }
   {
+    auto [app, local] =
+        add_command(root, "compact", run_compact, "Rewrite a stopped node's data, leaving no deleted text",
+                    "tidemark compact /srv/freight");
+    add_local(app, local);
+  }
+  {
     auto [app, command] =
         add_command(root, "backup", run_backup, "Write one version of a running node to a file",
                     "tidemark backup 127.0.0.1:7379 /media/usb/freight.backup");

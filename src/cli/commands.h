@@ -186,6 +186,7 @@ void run_follower(const FollowerCommand& command);
 void run_cluster(const ClusterCommand& command);
 void run_status(const StatusCommand& command);
 void run_verify(const Local& local);
+void run_compact(const Local& local);
 void run_backup(const FileCommand& command);
 void run_restore(const RestoreCommand& command);
 void run_promote(const PromoteCommand& command);

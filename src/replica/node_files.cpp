@@ -21,6 +21,15 @@ void require_no_member(Disk& disk, const Path& directory) {
        directory.string());
 }
 
+void remove_spools(Disk& disk, const Path& directory) {
+  const Path folder = directory / kSpoolDirectory;
+  if (!disk.exists(folder)) return;
+  for (const std::string& name : disk.list(folder)) {
+    if (name.size() == 16 && name.find_first_not_of("0123456789abcdef") == std::string::npos)
+      disk.remove(folder / name);
+  }
+}
+
 PrimaryKey read_primary_key(Disk& disk, const Path& file) {
   if (!disk.exists(file)) fail(Code::kInvalid, "the key file {} is missing", file.string());
   try {

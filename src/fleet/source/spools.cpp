@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "replica/node_files.h"
 #include "transfer/delta_size.h"
 
 namespace tidemark {
@@ -22,7 +23,7 @@ constexpr uint64_t kMostHeldMemory = uint64_t{64} << 20;
 Spools::Spools(const FleetContext& context, const Roster& roster, std::function<void()> changed)
     : context_(context),
       roster_(roster),
-      space_{.directory = context.directory / "spool",
+      space_{.directory = context.directory / kSpoolDirectory,
              .changed =
                  [this, changed] {
                    space_.consumed();
@@ -34,13 +35,8 @@ Spools::Spools(const FleetContext& context, const Roster& roster, std::function<
                    copier_.review();
                  }},
       copier_(context, std::bind_front(&Spools::keep_copy, this), std::move(changed)) {
-  Disk& disk = context.environment.disk;
   try {
-    if (!disk.exists(space_.directory)) return;
-    for (const std::string& name : disk.list(space_.directory)) {
-      if (name.size() == 16 && name.find_first_not_of("0123456789abcdef") == std::string::npos)
-        disk.remove(space_.directory / name);
-    }
+    remove_spools(context.environment.disk, context.directory);
   } catch (const Error& error) {
     spdlog::warn("old spool files could not be removed: {}", error.what());
   }

@@ -2,13 +2,12 @@
 // steps.
 #include "replica/body_header.h"
 #include "replica/carried/carried.h"
+#include "replica/node_files.h"
 #include "transfer/body_file.h"
 #include "transfer/chunk.h"
 
 namespace tidemark {
 namespace {
-
-constexpr std::string_view kIncomingFile = "incoming.delta";
 
 std::expected<Version, Error> result_of(const Outcome& outcome, Version held) {
   const auto refusal = [&](Code code, std::string_view remedy) {

@@ -23,4 +23,18 @@ void SpareHeader::keep_up(uint64_t checkpoints) {
   }
 }
 
+bool SpareHeader::remove() {
+  const bool was_there = disk_.exists(path_);
+  const Path folder = path_.parent_path();
+  for (const std::string& name : disk_.list(folder)) {
+    const Path spare = folder / (name.ends_with(".new") ? Path(name).stem() : Path(name));
+    const Path witness = folder / spare.stem();
+    const bool orphan = spare.extension() == kEnding && witness.extension() == path_.stem().extension() &&
+                        !disk_.exists(witness);
+    if (spare == path_ || orphan) disk_.remove(folder / name);
+  }
+  disk_.sync_directory(folder);
+  return was_there;
+}
+
 }  // namespace tidemark

@@ -11,14 +11,18 @@ namespace tidemark {
 class SpareHeader {
  public:
   SpareHeader(Disk& disk, Path directory, const Path& witness)
-      : disk_(disk), directory_(std::move(directory)), path_(Path(witness) += ".header") {}
+      : disk_(disk), directory_(std::move(directory)), path_(Path(witness) += kEnding) {}
 
   // Before the store is opened. Does nothing unless both its headers are damaged and the copy is sound.
   void put_back_if_needed();
   // For one thread at a time, with the store's count of checkpoints.
   void keep_up(uint64_t checkpoints);
+  // Durably, with any that a witness has left behind in a move. Returns whether there was one.
+  bool remove();
 
  private:
+  static constexpr std::string_view kEnding = ".header";
+
   Disk& disk_;
   const Path directory_;
   const Path path_;

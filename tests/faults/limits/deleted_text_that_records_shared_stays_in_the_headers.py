@@ -1,5 +1,5 @@
-"""Thousands of records name each of three customers. All are deleted, and no name may stay in the headers'
-dictionaries. CONTROL=1 stores no names.
+"""Thousands of records name each of three customers. All are deleted, and after `tidemark compact` no name
+may stay in the headers' dictionaries. CONTROL=1 stores no names.
 """
 import glob
 import os
@@ -24,6 +24,7 @@ for first in range(0, 20_000, 1000):
 node.stop()
 assert isinstance(node.start().call("COMMIT", "DELRANGE", "", ""), int)
 node.stop()
+assert node.tool("compact")[0] == 0
 headers = b"".join(open(path, "rb").read() for path in glob.glob(os.path.join(node.dir, "header.*")))
 assert headers
 found = set(re.findall(rb"customer-\d", headers))

@@ -1,0 +1,24 @@
+// Rewrites a stopped node's directory, or a library's, so that none of its files keeps deleted text.
+#pragma once
+
+#include "replica/options.h"
+
+namespace tidemark {
+
+struct Compacted {
+  Version version = 0;
+  Digest root_hash{};
+  uint64_t bytes_before = 0;  // that its store took of the disk
+  uint64_t bytes_after = 0;
+  bool lacks_witness = false;  // so its state directory may be another, which was left as it is
+};
+
+// For a role's own files, once the store has that label durably. It may throw to refuse.
+using CompactRole = std::function<void(const Path& witness, const Label& label)>;
+
+// Whatever it throws, nothing is lost and it can be run again. The witness says what it did before, so a node
+// that would have doubted its data still does.
+Compacted compact_directory(Environment environment, const ReplicaOptions& options,
+                            const Store::CompactionProgress& progress = {}, const CompactRole& role = {});
+
+}  // namespace tidemark
